@@ -1,0 +1,45 @@
+// Package httpapi serves the public HTTP interface of a node.
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+)
+
+// role is the permission that a route requires.
+type role uint8
+
+const (
+	rolePublic role = iota
+	roleRead
+	roleWrite
+	roleAdmin
+)
+
+// route is one endpoint. pattern uses the syntax of http.ServeMux and names a method.
+type route struct {
+	pattern string
+	role    role
+	handler http.HandlerFunc
+}
+
+// routeTable collects the endpoints of a node.
+type routeTable struct{ routes []route }
+
+func (table *routeTable) add(pattern string, required role, handler http.HandlerFunc) {
+	table.routes = append(table.routes, route{pattern, required, handler})
+}
+
+// writeJSON sends body with the given status code.
+func writeJSON(response http.ResponseWriter, status int, body any) {
+	response.Header().Set("Content-Type", "application/json")
+	response.WriteHeader(status)
+	_ = json.NewEncoder(response).Encode(body) // An error means that the client has disconnected.
+}
+
+// writeError sends message in the error fields of InfluxDB 1 and 2 and of Prometheus.
+func writeError(response http.ResponseWriter, status int, code, message string) {
+	writeJSON(response, status, map[string]string{
+		"status": "error", "errorType": code, "error": message, "code": code, "message": message,
+	})
+}
