@@ -1,0 +1,176 @@
+package harness
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// network proxies the peer connections. It identifies the dialing node by the
+// process that owns the socket, so it needs no knowledge of the peer protocol.
+//
+// A blocked link holds its bytes and its end of stream, as TCP does during a
+// partition, and delivers them late when it is unblocked.
+type network struct {
+	mutex       sync.Mutex
+	changed     *sync.Cond
+	nodes       []*Node
+	blocked     map[link]bool
+	connections map[net.Conn]bool
+}
+
+// link is one direction between two nodes.
+type link struct{ from, to *Node }
+
+func newNetwork() *network {
+	created := &network{blocked: map[link]bool{}, connections: map[net.Conn]bool{}}
+	created.changed = sync.NewCond(&created.mutex)
+	return created
+}
+
+// Block holds everything that one node sends to another. The opposite direction
+// keeps working on established connections. HTTP clients are not affected.
+func (c *Cluster) Block(from, to *Node) {
+	c.t.Helper()
+	if !c.options.Proxies {
+		c.t.Fatal("a partition requires Options.Proxies")
+	}
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	c.network.blocked[link{from, to}] = true
+}
+
+// Partition blocks both directions between each node of left and each of right.
+func (c *Cluster) Partition(left, right []*Node) {
+	c.t.Helper()
+	for _, leftNode := range left {
+		for _, rightNode := range right {
+			c.Block(leftNode, rightNode)
+			c.Block(rightNode, leftNode)
+		}
+	}
+}
+
+// Isolate partitions one node from all others.
+func (c *Cluster) Isolate(node *Node) {
+	c.t.Helper()
+	c.Partition([]*Node{node}, c.Others(node))
+}
+
+// Heal unblocks every link. Held bytes are delivered, unless ResetConnections
+// was called first.
+func (c *Cluster) Heal() { c.network.unblockLinks() }
+
+// ResetConnections closes every proxied connection, and drops the bytes in transit.
+func (c *Cluster) ResetConnections() { c.network.closeConnections() }
+
+func (w *network) unblockLinks() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	clear(w.blocked)
+	w.changed.Broadcast()
+}
+
+func (w *network) closeConnections() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for connection := range w.connections {
+		_ = connection.Close()
+	}
+}
+
+func (w *network) close() {
+	w.closeConnections()
+	w.unblockLinks()
+}
+
+func (w *network) addNode(node *Node) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.nodes = append(w.nodes, node)
+}
+
+// serve proxies connections to the node until stop is called. The proxy listens
+// only while the process exists, so that a dial to a dead node is refused.
+func (w *network) serve(node *Node) (stop func()) {
+	if node.PeerAddress == node.listenAddress {
+		return func() {}
+	}
+	listener, err := net.Listen("tcp", node.PeerAddress)
+	if err != nil {
+		node.cluster.t.Errorf("proxy of %s: %v", node.Name, err)
+		return func() {}
+	}
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go w.proxyConnection(accepted, node)
+		}
+	}()
+	return func() { _ = listener.Close() }
+}
+
+func (w *network) proxyConnection(accepted net.Conn, to *Node) {
+	defer w.trackConnection(accepted)()
+	from := w.findDialer(accepted)
+	if from == nil {
+		return // The dialer has closed its socket.
+	}
+	dialed, err := net.DialTimeout("tcp", to.listenAddress, 5*time.Second)
+	if err != nil {
+		return
+	}
+	defer w.trackConnection(dialed)()
+	var copies sync.WaitGroup
+	copies.Go(func() { w.copyStream(dialed, accepted, link{from, to}) })
+	copies.Go(func() { w.copyStream(accepted, dialed, link{to, from}) })
+	copies.Wait()
+}
+
+func (w *network) trackConnection(connection net.Conn) (release func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.connections[connection] = true
+	return func() {
+		_ = connection.Close()
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		delete(w.connections, connection)
+	}
+}
+
+func (w *network) findDialer(accepted net.Conn) *Node {
+	inode, err := findDialerInode(accepted)
+	if err != nil {
+		return nil
+	}
+	w.mutex.Lock()
+	nodes := slices.Clone(w.nodes)
+	w.mutex.Unlock()
+	for _, node := range nodes {
+		if node.ownsSocket(inode) {
+			return node
+		}
+	}
+	return nil
+}
+
+func (w *network) copyStream(destination, source net.Conn, direction link) {
+	defer func() { _ = destination.Close() }()
+	buffer := make([]byte, 64<<10)
+	for {
+		count, readErr := source.Read(buffer)
+		w.mutex.Lock()
+		for w.blocked[direction] {
+			w.changed.Wait()
+		}
+		w.mutex.Unlock()
+		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
