@@ -1,0 +1,155 @@
+package row
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+)
+
+// The limits on one row.
+const (
+	MaxKeyBytes       = 16 << 10 // An encoded source key.
+	MaxFieldNameBytes = 1 << 10
+	MaxStringBytes    = 64 << 10
+	MaxFieldIndex     = 1<<24 - 1
+)
+
+// Summary describes validated rows.
+type Summary struct {
+	RowCount, NamedRowCount, ReadingCount int
+	Times                                 TimeRange // Empty if there are no rows.
+}
+
+// Validate checks that every reader of this package can decode rows, that each row
+// has a value, and that values and names respect their invariants and limits.
+// It cannot tell whether source IDs and field indexes are defined.
+func Validate(rows []byte) (Summary, error) {
+	summary := Summary{Times: TimeRange{Min: math.MaxInt64, Max: math.MinInt64}}
+	for len(rows) > 0 {
+		current, valueCount, err := validateRow(rows)
+		if err != nil {
+			return Summary{}, fmt.Errorf("%w: row %d: %w", ErrMalformed, summary.RowCount, err)
+		}
+		summary.RowCount++
+		if current.Named() {
+			summary.NamedRowCount++
+		}
+		summary.ReadingCount += valueCount
+		summary.Times.Min = min(summary.Times.Min, current.Timestamp())
+		summary.Times.Max = max(summary.Times.Max, current.Timestamp())
+		rows = rows[len(current):]
+	}
+	return summary, nil
+}
+
+func validateRow(rows []byte) (current Row, valueCount int, err error) {
+	if len(rows) < HeaderBytes {
+		return nil, 0, fmt.Errorf("header has %d bytes, expected %d", len(rows), HeaderBytes)
+	}
+	if length := int(binary.LittleEndian.Uint32(rows) &^ namedFlag); length <= HeaderBytes || length > len(rows) {
+		return nil, 0, fmt.Errorf("length is %d, expected %d to %d", length, HeaderBytes+1, len(rows))
+	}
+	current, _ = NextRow(rows)
+	if offset := int(current.valuesOffset()); offset < HeaderBytes || offset >= len(current) {
+		return nil, 0, fmt.Errorf("values start at offset %d of %d", offset, len(current))
+	}
+	if valueCount, err = validateValues(current); err == nil && current.Named() {
+		err = validateNames(current, valueCount)
+	}
+	return current, valueCount, err
+}
+
+// uncheckedTags marks the tags that are valid with any payload.
+var uncheckedTags = func() (table [256]bool) {
+	for tag := range table {
+		kind := Kind(tag >> 3)
+		table[tag] = kind <= MaxScale && tag&7 < 7 || kind == KindFloat64 || kind == KindInt || kind == KindUint
+	}
+	return table
+}()
+
+func validateValues(current Row) (valueCount int, err error) {
+	offset, jumpEnd := int(current.valuesOffset()), 0
+	for offset < len(current) {
+		tag := current[offset]
+		end := offset + 1 + payloadBytes(tag)
+		if uncheckedTags[tag] || end > len(current) {
+			offset = end
+			valueCount++
+			continue
+		}
+		kind, payload, _ := readNumber(current, offset)
+		if !isValidPayload(kind, payload) {
+			return 0, fmt.Errorf("kind %d at offset %d cannot have payload %d", kind, offset, payload)
+		}
+		switch kind {
+		case kindJump:
+			if current.Named() || offset == jumpEnd || end == len(current) {
+				return 0, fmt.Errorf("unexpected jump at offset %d", offset)
+			}
+			jumpEnd = end
+		case KindString:
+			end += int(payload)
+			valueCount++
+		default:
+			valueCount++
+		}
+		offset = end
+	}
+	if offset != len(current) {
+		return 0, fmt.Errorf("last value ends at offset %d of %d", offset, len(current))
+	}
+	return valueCount, nil
+}
+
+func isValidPayload(kind Kind, payload uint64) bool {
+	switch kind {
+	case KindFloat32:
+		return payload <= math.MaxUint32 && payload&0x7fffffff <= 0x7f800000
+	case KindBool:
+		return payload <= 1
+	case KindString:
+		return payload <= MaxStringBytes
+	case kindJump:
+		return payload <= MaxFieldIndex
+	default:
+		return kind <= MaxScale && payload <= 2*MaxMantissa
+	}
+}
+
+func validateNames(current Row, valueCount int) error {
+	key, names, ok := cutText(current[HeaderBytes:current.valuesOffset()])
+	if !ok {
+		return errors.New("source key is truncated")
+	}
+	if err := ValidateSourceKey(key); err != nil {
+		return err
+	}
+	nameCount := 0
+	for ; len(names) > 0; nameCount++ {
+		var name []byte
+		if name, names, ok = cutText(names); !ok {
+			return fmt.Errorf("field name %d is truncated", nameCount)
+		}
+		if err := ValidateFieldName(name); err != nil {
+			return err
+		}
+	}
+	if nameCount != valueCount {
+		return fmt.Errorf("row has %d names and %d values", nameCount, valueCount)
+	}
+	return nil
+}
+
+// ValidateFieldName checks that name is non-empty, valid UTF-8 and within MaxFieldNameBytes.
+func ValidateFieldName(name []byte) error {
+	if len(name) == 0 || len(name) > MaxFieldNameBytes {
+		return fmt.Errorf("field name has %d bytes, expected 1 to %d", len(name), MaxFieldNameBytes)
+	}
+	if !utf8.Valid(name) {
+		return fmt.Errorf("field name %.64q is not valid UTF-8", name)
+	}
+	return nil
+}
