@@ -1,0 +1,102 @@
+// Package rollup computes, merges and encodes the aggregates of time buckets.
+package rollup
+
+import (
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Summary holds the aggregates of a set of numeric readings (see IsNumeric).
+// The zero value is the empty set. Only the rounding of Sum and M2 depends on
+// the order in which readings are added and summaries are merged.
+type Summary struct {
+	Count uint64
+	Sum   float64
+	// M2 is the sum of the squared deviations from the mean.
+	M2 float64
+	// Min and Max are NaN only if every reading is NaN.
+	Min, Max Number
+	// First and Last are the readings at FirstTimestamp and LastTimestamp.
+	// Among readings of different series with equal timestamps, First is the
+	// least and Last is the greatest.
+	First, Last                   Number
+	FirstTimestamp, LastTimestamp int64
+}
+
+// Mean returns the arithmetic mean, or NaN if s is empty.
+func (s *Summary) Mean() float64 { return s.Sum / float64(s.Count) }
+
+// StandardDeviation returns the population standard deviation, or NaN if s is empty.
+func (s *Summary) StandardDeviation() float64 { return math.Sqrt(s.M2 / float64(s.Count)) }
+
+// Add adds one reading, unless its value is not numeric.
+func (s *Summary) Add(timestamp int64, value row.Value) {
+	if IsNumeric(value.Kind, value.Bits) {
+		single := summarizeReading(timestamp, Number{Kind: value.Kind, Bits: value.Bits})
+		s.Merge(&single)
+	}
+}
+
+// AddColumn adds the readings at indexes [start, end) of the ascending
+// timestamps and of column.
+func (s *Summary) AddColumn(timestamps []int64, column *codec.Column, start, end int) {
+	for index := start; index < end; index++ {
+		s.Add(timestamps[index], column.Value(index))
+	}
+}
+
+// Merge adds the readings of other, which must be disjoint from those of s.
+func (s *Summary) Merge(other *Summary) {
+	if other.Count == 0 {
+		return
+	}
+	if s.Count == 0 {
+		*s = *other
+		return
+	}
+	// The pairwise update of Chan, Golub and LeVeque subtracts means, never
+	// sums of squares, so a large offset does not cancel the variance.
+	count, otherCount := float64(s.Count), float64(other.Count)
+	difference := other.Sum/otherCount - s.Sum/count
+	s.M2 += other.M2 + difference*difference*(count*otherCount/(count+otherCount))
+	s.Sum += other.Sum
+	s.Count += other.Count
+	s.Min = selectExtremum(s.Min, other.Min, -1)
+	s.Max = selectExtremum(s.Max, other.Max, 1)
+	if other.FirstTimestamp < s.FirstTimestamp ||
+		other.FirstTimestamp == s.FirstTimestamp && compareNumbers(other.First, s.First) < 0 {
+		s.First, s.FirstTimestamp = other.First, other.FirstTimestamp
+	}
+	if other.LastTimestamp > s.LastTimestamp ||
+		other.LastTimestamp == s.LastTimestamp && compareNumbers(other.Last, s.Last) > 0 {
+		s.Last, s.LastTimestamp = other.Last, other.LastTimestamp
+	}
+	if !math.IsNaN(s.M2) && s.Min.Float64() == s.Max.Float64() {
+		s.M2 = 0 // The rounding of Sum must not give a constant series a variance.
+	}
+}
+
+func summarizeReading(timestamp int64, number Number) Summary {
+	value := number.Float64()
+	return Summary{
+		Count: 1, Sum: value,
+		M2:  value * 0 * value, // NaN if value is not finite.
+		Min: number, Max: number, First: number, Last: number,
+		FirstTimestamp: timestamp, LastTimestamp: timestamp,
+	}
+}
+
+// BucketStart returns the greatest multiple of the positive step that does not
+// exceed timestamp, or math.MinInt64 if that multiple is below the int64 range.
+func BucketStart(timestamp, step int64) int64 {
+	remainder := timestamp % step
+	if remainder < 0 {
+		remainder += step
+	}
+	if start := timestamp - remainder; start <= timestamp {
+		return start
+	}
+	return math.MinInt64
+}
