@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"bytes"
+	"hash/maphash"
+	"sync/atomic"
+	"unsafe"
+)
+
+// The containers in this file have one writer and any number of lock-free
+// readers. They only grow and hold no pointers, so the garbage collector does
+// not scan them. A cell that changes after it was appended is accessed atomically.
+
+// vector is an append-only array. Growth copies it; a reader that still holds
+// the previous array sees an older state.
+type vector[T any] struct {
+	array  atomic.Pointer[[]T]
+	length atomic.Int64
+}
+
+func (v *vector[T]) len() int { return int(v.length.Load()) }
+
+func (v *vector[T]) at(index int) *T { return &(*v.array.Load())[index] }
+
+func (v *vector[T]) slice(start, end int) []T {
+	if start == end {
+		return nil
+	}
+	return (*v.array.Load())[start:end:end]
+}
+
+func (v *vector[T]) append(items ...T) {
+	length := v.len()
+	needed := length + len(items)
+	if array := v.array.Load(); array == nil || needed > len(*array) {
+		grown := make([]T, needed+needed/2+4)
+		copy(grown, v.slice(0, length))
+		v.array.Store(&grown)
+	}
+	copy((*v.array.Load())[length:], items)
+	v.length.Store(int64(needed))
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// dictionary assigns dense IDs to byte strings in order of insertion.
+type dictionary struct {
+	text vector[byte]
+	ends vector[int]
+	// slots is an open-addressing table of hash<<32 | ID+1. Its length is a power of two.
+	slots atomic.Pointer[[]atomic.Uint64]
+}
+
+func (d *dictionary) len() int { return d.ends.len() }
+
+func (d *dictionary) bytesOf(id uint32) []byte {
+	start := 0
+	if id > 0 {
+		start = *d.ends.at(int(id) - 1)
+	}
+	return d.text.slice(start, *d.ends.at(int(id)))
+}
+
+func (d *dictionary) stringOf(id uint32) string { return viewString(d.bytesOf(id)) }
+
+func (d *dictionary) lookup(key []byte) (id uint32, ok bool) {
+	table := d.slots.Load()
+	if table == nil {
+		return 0, false
+	}
+	slots, hash := *table, maphash.Bytes(hashSeed, key)>>32
+	for index := hash; ; index++ {
+		slot := slots[index&uint64(len(slots)-1)].Load()
+		if slot == 0 {
+			return 0, false
+		}
+		if id = uint32(slot) - 1; slot>>32 == hash && bytes.Equal(d.bytesOf(id), key) {
+			return id, true
+		}
+	}
+}
+
+// insert adds a key that is not present. Readers can find the ID at once, so
+// the caller extends the arrays that the ID indexes first.
+func (d *dictionary) insert(key []byte) uint32 {
+	id := uint32(d.len())
+	d.text.append(key...)
+	d.ends.append(d.text.len())
+	var slots []atomic.Uint64
+	if table := d.slots.Load(); table != nil {
+		slots = *table
+	}
+	if d.len()*4 > len(slots)*3 {
+		grown := make([]atomic.Uint64, max(8, 2*len(slots)))
+		for index := range slots {
+			if slot := slots[index].Load(); slot != 0 {
+				storeSlot(grown, slot)
+			}
+		}
+		d.slots.Store(&grown)
+		slots = grown
+	}
+	storeSlot(slots, maphash.Bytes(hashSeed, key)>>32<<32|uint64(id+1))
+	return id
+}
+
+func storeSlot(slots []atomic.Uint64, slot uint64) {
+	for index := slot >> 32; ; index++ {
+		if target := &slots[index&uint64(len(slots)-1)]; target.Load() == 0 {
+			target.Store(slot)
+			return
+		}
+	}
+}
+
+// postings is a set of append-only lists, linked backwards through one array.
+type postings struct {
+	heads vector[uint64] // Per list: length<<32 | index of the last link + 1.
+	links vector[link]   // In order of insertion, over all lists.
+}
+
+type link struct{ value, previous uint32 }
+
+func (p *postings) addList() { p.heads.append(0) }
+
+func (p *postings) add(list, value uint32) {
+	head := p.heads.at(int(list))
+	current := atomic.LoadUint64(head)
+	p.links.append(link{value, uint32(current)})
+	atomic.StoreUint64(head, (current>>32+1)<<32|uint64(p.links.len()))
+}
+
+func (p *postings) count(list uint32) int {
+	return int(atomic.LoadUint64(p.heads.at(int(list))) >> 32)
+}
+
+// appendValues appends the values of list to dst, newest first.
+func (p *postings) appendValues(dst []uint32, list uint32) []uint32 {
+	next := uint32(atomic.LoadUint64(p.heads.at(int(list))))
+	links := p.links.slice(0, int(next))
+	for next != 0 {
+		dst = append(dst, links[next-1].value)
+		next = links[next-1].previous
+	}
+	return dst
+}
+
+// viewString returns immutable bytes as a string without copying them.
+func viewString(immutable []byte) string {
+	return unsafe.String(unsafe.SliceData(immutable), len(immutable))
+}
+
+// viewBytes returns the bytes of text without copying them. They must not be modified.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

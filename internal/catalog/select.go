@@ -1,0 +1,311 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Selection is a non-empty, ascending list of fields of one source.
+type Selection struct {
+	Source row.SourceID
+	Fields []row.FieldIndex
+}
+
+// Select visits the series that match at least one of selectors, by ascending
+// source ID, until visit returns false. An absent label matches as the empty
+// string, and a selector without matchers matches every series.
+// Selection.Fields is valid only during the call.
+func (c *Catalog) Select(selectors [][]*labels.Matcher, visit func(Selection) bool) {
+	if len(selectors) == 1 {
+		c.selectSeries(selectors[0], visit)
+		return
+	}
+	var series []uint64 // source<<32 | field
+	for _, matchers := range selectors {
+		c.selectSeries(matchers, func(selection Selection) bool {
+			for _, field := range selection.Fields {
+				series = append(series, uint64(selection.Source)<<32|uint64(field))
+			}
+			return true
+		})
+		if len(series) > 2*c.SeriesCount() { // Bounds the memory of overlapping selectors.
+			series = sortUnique(series)
+		}
+	}
+	series = sortUnique(series)
+	var fields []row.FieldIndex
+	for index, current := range series {
+		fields = append(fields, row.FieldIndex(current))
+		if index+1 == len(series) || series[index+1]>>32 != current>>32 {
+			if !visit(Selection{row.SourceID(current >> 32), fields}) {
+				return
+			}
+			fields = fields[:0]
+		}
+	}
+}
+
+// VisitLabelNames visits the name of every label in use, row.FieldLabel included, in no particular order.
+func (c *Catalog) VisitLabelNames(visit func(name string)) {
+	if c.SeriesCount() > 0 {
+		visit(row.FieldLabel)
+	}
+	for id := range uint32(c.labelNames.len()) {
+		visit(c.labelNames.stringOf(id))
+	}
+}
+
+// VisitLabelValues visits every value of the named label, in no particular order.
+func (c *Catalog) VisitLabelValues(name string, visit func(value string)) {
+	if name == row.FieldLabel {
+		for id := range uint32(c.fieldNames.len()) {
+			visit(c.fieldNames.stringOf(id))
+		}
+	} else if label, ok := c.labelNames.lookup(viewBytes(name)); ok {
+		for _, pair := range c.pairsByLabel.appendValues(nil, label) {
+			visit(c.pairValue(pair))
+		}
+	}
+}
+
+// selectSeries reads the postings of the most selective matcher, and tests the
+// other matchers against each of those sources.
+func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection) bool) {
+	best := c.chooseCandidates(matchers)
+	if best.count == 0 {
+		return
+	}
+	filter := seriesFilter{catalog: c}
+	for _, matcher := range matchers {
+		if matcher.Name == row.FieldLabel {
+			filter.nameMatchers = append(filter.nameMatchers, matcher)
+		} else if matcher != best.matcher {
+			filter.labelMatchers = append(filter.labelMatchers, matcher)
+		}
+	}
+	filter.prepare()
+	visitSource := func(source row.SourceID) bool {
+		fields := filter.matchFields(source)
+		return len(fields) == 0 || visit(Selection{source, fields})
+	}
+	if best.matcher == nil {
+		for source := range row.SourceID(best.count) {
+			if !visitSource(source) {
+				return
+			}
+		}
+		return
+	}
+	sources := make([]uint32, 0, best.count)
+	for _, list := range best.lists {
+		sources = best.postings.appendValues(sources, list)
+	}
+	for _, source := range sortUnique(sources) {
+		if !visitSource(row.SourceID(source)) {
+			return
+		}
+	}
+}
+
+// candidates is the set of sources that satisfy one matcher, or all sources if matcher is nil.
+type candidates struct {
+	matcher  *labels.Matcher
+	postings *postings
+	lists    []uint32
+	count    int // Upper bound on the number of sources.
+}
+
+func (c *Catalog) chooseCandidates(matchers []*labels.Matcher) candidates {
+	best := candidates{count: c.SourceCount()}
+	// Literals go first: the fewer sources they leave, the fewer patterns are worth a scan of their label's values.
+	for _, literalPass := range [...]bool{true, false} {
+		for _, matcher := range matchers {
+			if best.count == 0 {
+				return best
+			}
+			literals := listLiterals(matcher)
+			if (literals != nil) != literalPass || matcher.Name != row.FieldLabel && matcher.Matches("") {
+				continue
+			}
+			current := candidates{matcher: matcher, postings: &c.sourcesByPair}
+			var ok bool
+			if matcher.Name == row.FieldLabel {
+				current.postings = &c.sourcesByName
+				current.lists, ok = c.findNames(matcher, literals, best.count)
+			} else {
+				current.lists, ok = c.findPairs(matcher, literals, best.count)
+			}
+			for _, list := range current.lists {
+				current.count += current.postings.count(list)
+			}
+			if ok && current.count < best.count {
+				best = current
+			}
+		}
+	}
+	return best
+}
+
+// listLiterals returns all values that matcher accepts, or nil if it is not a finite set.
+func listLiterals(matcher *labels.Matcher) []string {
+	if matcher.Type == labels.MatchEqual {
+		return []string{matcher.Value}
+	}
+	if matcher.Type == labels.MatchRegexp {
+		if literals := matcher.SetMatches(); len(literals) > 0 {
+			return literals
+		}
+	}
+	return nil
+}
+
+// findNames returns the name IDs that matcher accepts. It gives up rather than test more than scanLimit names.
+func (c *Catalog) findNames(matcher *labels.Matcher, literals []string, scanLimit int) (nameIDs []uint32, ok bool) {
+	if literals != nil {
+		for _, literal := range literals {
+			if id, found := c.fieldNames.lookup(viewBytes(literal)); found {
+				nameIDs = append(nameIDs, id)
+			}
+		}
+		return nameIDs, true
+	}
+	if c.fieldNames.len() > scanLimit {
+		return nil, false
+	}
+	for id := range uint32(c.fieldNames.len()) {
+		if matcher.Matches(c.fieldNames.stringOf(id)) {
+			nameIDs = append(nameIDs, id)
+		}
+	}
+	return nameIDs, true
+}
+
+// findPairs returns the label pairs that matcher accepts. It gives up rather than test more than scanLimit values.
+func (c *Catalog) findPairs(matcher *labels.Matcher, literals []string, scanLimit int) (pairs []uint32, ok bool) {
+	label, found := c.labelNames.lookup(viewBytes(matcher.Name))
+	if !found {
+		return nil, true
+	}
+	if literals != nil {
+		for _, literal := range literals {
+			if pair, found := c.lookupLabelPair(label, viewBytes(literal)); found {
+				pairs = append(pairs, pair)
+			}
+		}
+		return pairs, true
+	}
+	if c.pairsByLabel.count(label) > scanLimit {
+		return nil, false
+	}
+	pairs = c.pairsByLabel.appendValues(nil, label)
+	return slices.DeleteFunc(pairs, func(pair uint32) bool { return !matcher.Matches(c.pairValue(pair)) }), true
+}
+
+// seriesFilter tests the fields of one source at a time against a selector.
+type seriesFilter struct {
+	catalog                     *Catalog
+	nameMatchers, labelMatchers []*labels.Matcher
+
+	hasLiteralNames bool
+	literalNames    []uint32      // The accepted name IDs, if hasLiteralNames.
+	verdicts        []nameVerdict // By name ID, filled on demand, otherwise.
+
+	labelValues [][]byte // Parallel to labelMatchers.
+	fields      []row.FieldIndex
+}
+
+type nameVerdict uint8
+
+const (
+	nameUntested nameVerdict = iota
+	nameAccepted
+	nameRejected
+)
+
+func (f *seriesFilter) prepare() {
+	f.labelValues = make([][]byte, len(f.labelMatchers))
+	for _, matcher := range f.nameMatchers {
+		if literals := listLiterals(matcher); literals != nil {
+			nameIDs, _ := f.catalog.findNames(matcher, literals, 0)
+			f.literalNames = slices.DeleteFunc(sortUnique(nameIDs), func(id uint32) bool { return !f.matchName(id) })
+			f.hasLiteralNames = true
+			return
+		}
+	}
+}
+
+func (f *seriesFilter) matchFields(source row.SourceID) []row.FieldIndex {
+	f.fields = f.fields[:0]
+	if !f.matchLabels(source) {
+		return nil
+	}
+	if f.hasLiteralNames {
+		for _, nameID := range f.literalNames {
+			if field, ok := f.catalog.findField(source, nameID); ok {
+				f.fields = append(f.fields, field)
+			}
+		}
+		slices.Sort(f.fields)
+		return f.fields
+	}
+	nameIDs := f.catalog.nameIDsOf(source)
+	f.fields = slices.Grow(f.fields, len(nameIDs))
+	for field, nameID := range nameIDs {
+		if len(f.nameMatchers) == 0 || f.matchNameCached(nameID) {
+			f.fields = append(f.fields, row.FieldIndex(field))
+		}
+	}
+	return f.fields
+}
+
+func (f *seriesFilter) matchLabels(source row.SourceID) bool {
+	if len(f.labelMatchers) == 0 {
+		return true
+	}
+	clear(f.labelValues)
+	// A malformed key matches by its readable labels, as in the index.
+	_ = row.VisitLabels(f.catalog.SourceKey(source), func(name, value []byte) {
+		for index, matcher := range f.labelMatchers {
+			if matcher.Name == string(name) {
+				f.labelValues[index] = value
+			}
+		}
+	})
+	for index, matcher := range f.labelMatchers {
+		if !matcher.Matches(viewString(f.labelValues[index])) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *seriesFilter) matchNameCached(nameID uint32) bool {
+	if int(nameID) >= len(f.verdicts) {
+		f.verdicts = append(f.verdicts, make([]nameVerdict, f.catalog.fieldNames.len()-len(f.verdicts))...)
+	}
+	if f.verdicts[nameID] == nameUntested {
+		f.verdicts[nameID] = nameRejected
+		if f.matchName(nameID) {
+			f.verdicts[nameID] = nameAccepted
+		}
+	}
+	return f.verdicts[nameID] == nameAccepted
+}
+
+func (f *seriesFilter) matchName(nameID uint32) bool {
+	name := f.catalog.fieldNames.stringOf(nameID)
+	for _, matcher := range f.nameMatchers {
+		if !matcher.Matches(name) {
+			return false
+		}
+	}
+	return true
+}
+
+func sortUnique[T uint32 | uint64](values []T) []T {
+	slices.Sort(values)
+	return slices.Compact(values)
+}
