@@ -1,0 +1,7 @@
+//go:build !linux
+
+package wal
+
+import "golang.org/x/sys/unix"
+
+func readBootID() ([]byte, error) { return unix.SysctlRaw("kern.boottime") }
