@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// acknowledgment is the prefix that matches the current term's leader. It is
+// sent with the next write, so one response covers every append since the last.
+type acknowledgment struct {
+	isPending bool
+	leader    topology.ReplicaID
+	index     uint64
+	epoch     uint64
+}
+
+// SegmentOffer is a leader's request to fetch the segment after the applied index.
+type SegmentOffer struct {
+	From topology.ReplicaID
+	// IsUrgent means that the group cannot commit without this replica.
+	IsUrgent bool
+}
+
+// TakeSegmentOffer returns the latest offer once. The leader repeats it while it applies.
+func (r *Replica) TakeSegmentOffer() (SegmentOffer, bool) {
+	offer := r.offer
+	r.offer = SegmentOffer{}
+	return offer, offer.From != 0
+}
+
+func (r *Replica) handleLeaderMessage(m *Message) {
+	if r.role == Leader {
+		panic(fmt.Sprintf("replicas %v and %v both lead term %d", r.id, m.From, m.Term))
+	}
+	r.role, r.leader, r.leaderContact = Follower, m.From, r.now
+	if r.electionDeadline < r.now+r.config.ElectionTicks {
+		r.resetElectionDeadline()
+	}
+	switch m.Kind {
+	case MessageAppend:
+		r.handleAppend(m)
+	case MessageHeartbeat:
+		r.handleCommitNotice(m.Commit)
+		r.send(Message{
+			Kind: MessageHeartbeatResponse, To: m.From, Nonce: m.Nonce, Epoch: m.Epoch,
+			Flag: r.recovery != nil, Commit: Position{Index: r.applied},
+		})
+	case MessageSegmentOffer:
+		r.acknowledgment.epoch = m.Epoch
+		if r.applied <= m.Position.Index { // Otherwise the offer predates an install.
+			r.offer = SegmentOffer{From: m.From, IsUrgent: m.Flag}
+		}
+	case MessageTimeoutNow:
+		if r.canCampaign() {
+			r.campaign(true)
+		}
+	}
+}
+
+func (r *Replica) handleAppend(m *Message) {
+	index := m.Position.Index
+	// Committed entries match every current leader's log, even if they are compacted here.
+	if index >= r.commit && !r.log.contains(m.Position) {
+		hint := r.commit
+		if index > r.log.lastIndex() {
+			hint = r.log.lastIndex()
+		}
+		r.send(Message{
+			Kind: MessageAppendResponse, To: m.From, Flag: true, Epoch: m.Epoch,
+			Position: Position{Index: hint}, Commit: Position{Index: r.applied},
+		})
+		return
+	}
+	for _, entry := range m.Entries {
+		index++
+		if index <= r.commit || r.log.contains(Position{Index: index, Term: entry.Term}) {
+			continue
+		}
+		if index <= r.log.lastIndex() {
+			r.log.truncate(index - 1)
+		}
+		r.log.append(entry)
+	}
+	r.handleCommitNotice(m.Commit)
+	r.acknowledge(max(index, r.commit), m.Epoch)
+}
+
+func (r *Replica) handleCommitNotice(notice Position) {
+	if notice.Index > r.commit && r.log.contains(notice) {
+		r.commit = notice.Index
+	}
+}
+
+func (r *Replica) acknowledge(index, epoch uint64) {
+	r.acknowledgment = acknowledgment{isPending: true, leader: r.leader, index: max(index, r.acknowledgment.index), epoch: epoch}
+}

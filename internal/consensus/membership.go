@@ -1,0 +1,137 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// Membership lists a group's replicas. Its slices are immutable.
+type Membership struct {
+	// Position is the entry that holds this membership; zero for the founding one.
+	Position         Position
+	Voters, Learners []topology.ReplicaID
+}
+
+// IsVoter reports whether id counts toward a majority.
+func (m Membership) IsVoter(id topology.ReplicaID) bool { return slices.Contains(m.Voters, id) }
+
+// Contains reports whether id is a voter or a learner.
+func (m Membership) Contains(id topology.ReplicaID) bool {
+	return m.IsVoter(id) || slices.Contains(m.Learners, id)
+}
+
+// Members returns the voters followed by the learners.
+func (m Membership) Members() []topology.ReplicaID { return slices.Concat(m.Voters, m.Learners) }
+
+// FindOnNode returns the member that node hosts, or zero.
+func (m Membership) FindOnNode(node topology.NodeID) topology.ReplicaID {
+	for _, id := range m.Members() {
+		if id.Node() == node {
+			return id
+		}
+	}
+	return 0
+}
+
+func (m Membership) majority() int { return len(m.Voters)/2 + 1 }
+
+// Append appends the encoding of m to dst.
+func (m Membership) Append(dst []byte) []byte {
+	dst = wire.AppendUvarints(dst, m.Position.Index, m.Position.Term)
+	for _, ids := range [][]topology.ReplicaID{m.Voters, m.Learners} {
+		dst = binary.AppendUvarint(dst, uint64(len(ids)))
+		for _, id := range ids {
+			dst = binary.AppendUvarint(dst, uint64(id))
+		}
+	}
+	return dst
+}
+
+// DecodeMembership reads a value written by Membership.Append.
+func DecodeMembership(decoder *wire.Decoder) Membership {
+	m := Membership{Position: decodePosition(decoder)}
+	for _, ids := range []*[]topology.ReplicaID{&m.Voters, &m.Learners} {
+		for range decoder.Count() {
+			*ids = append(*ids, topology.ReplicaID(decoder.Uvarint()))
+		}
+	}
+	return m
+}
+
+// ChangeKind is one step of a membership change.
+type ChangeKind uint8
+
+// Membership change steps. Each changes the voters by at most one.
+const (
+	AddLearner ChangeKind = iota
+	Promote
+	Remove
+)
+
+// Change is one membership change.
+type Change struct {
+	Kind    ChangeKind
+	Replica topology.ReplicaID
+}
+
+// ProposeChange appends a membership entry and returns its index. If the
+// committed membership already reflects change, it returns that entry's index.
+func (r *Replica) ProposeChange(change Change) (uint64, error) {
+	if !r.IsReady() {
+		return 0, ErrNotLeader
+	}
+	current, id := r.Membership(), change.Replica
+	if current.Position.Index > r.commit {
+		return 0, ErrChangePending
+	}
+	without := func(ids []topology.ReplicaID) []topology.ReplicaID {
+		return slices.DeleteFunc(slices.Clone(ids), func(other topology.ReplicaID) bool { return other == id })
+	}
+	next := Membership{Voters: without(current.Voters), Learners: without(current.Learners)}
+	switch {
+	case change.Kind == AddLearner && current.Contains(id),
+		change.Kind == Promote && current.IsVoter(id),
+		change.Kind == Remove && !current.Contains(id):
+		return current.Position.Index, nil
+	case change.Kind == AddLearner:
+		if other := current.FindOnNode(id.Node()); other != 0 {
+			return 0, fmt.Errorf("cannot add replica %v: its node already hosts member %v", id, other)
+		}
+		next.Learners = append(next.Learners, id)
+	case change.Kind == Promote:
+		if !current.Contains(id) {
+			return 0, fmt.Errorf("cannot promote replica %v: it is not a learner", id)
+		}
+		if !r.IsFollowerCurrent(id) {
+			return 0, ErrLearnerBehind
+		}
+		next.Voters = append(next.Voters, id)
+	case id == r.id:
+		return 0, fmt.Errorf("cannot remove replica %v: it is the leader", id)
+	case current.IsVoter(id) && !r.hasActiveMajority(next, 0):
+		return 0, fmt.Errorf("cannot remove replica %v: fewer than %d of the remaining voters respond", id, next.majority())
+	}
+	return r.appendMembership(next), nil
+}
+
+func (r *Replica) appendMembership(next Membership) uint64 {
+	next.Position = Position{Index: r.log.lastIndex() + 1, Term: r.hard.Term}
+	r.log.append(Entry{Term: r.hard.Term, Kind: EntryMembership, Data: next.Append(nil)})
+	if r.role == Leader {
+		r.updateFollowers()
+	}
+	return next.Position.Index
+}
+
+// ForceRecovery makes this replica the only voter of a new shard epoch. Entries
+// that only other replicas hold are lost, including acknowledged ones.
+func (r *Replica) ForceRecovery() {
+	r.becomeFollower(uint64(EpochOf(r.hard.Term)+1)<<epochShift, 0)
+	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
+	r.endRecovery()
+	r.campaign(false)
+}

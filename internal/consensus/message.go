@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// MessageKind selects the meaning of a Message's fields.
+type MessageKind uint8
+
+// Message kinds. The values are part of the wire format.
+const (
+	// MessageAppend carries Entries after Position, Commit and Epoch.
+	MessageAppend MessageKind = iota
+	// MessageAppendResponse acknowledges the durable prefix through Position.Index,
+	// or with Flag rejects the append and suggests that index. It echoes Epoch.
+	MessageAppendResponse
+	// MessageHeartbeat carries Commit, Epoch, and the read round in Nonce.
+	MessageHeartbeat
+	// MessageHeartbeatResponse echoes Nonce and Epoch. Flag means recovering.
+	MessageHeartbeatResponse
+	// MessageSegmentOffer asks the follower to fetch the segment that follows its
+	// applied index. Flag means that commits wait for this transfer.
+	MessageSegmentOffer
+	// MessageTimeoutNow hands leadership to the receiver.
+	MessageTimeoutNow
+	// MessagePreVote and MessageVote carry the log end in Position and a Nonce that
+	// the response echoes. Flag means a leadership transfer, or a grant in the response.
+	MessagePreVote
+	MessagePreVoteResponse
+	MessageVote
+	MessageVoteResponse
+	// MessagePoll asks for a MessageReport: the term, the durable log end in Position,
+	// and Memberships (the last known to be committed, then the latest). It echoes Nonce.
+	MessagePoll
+	MessageReport
+	// MessageDistrust says that the lineage in Nonce is not the recorded one.
+	MessageDistrust
+	messageKindCount
+)
+
+// Message is a protocol message between two replicas of one group.
+type Message struct {
+	Kind     MessageKind
+	Flag     bool
+	From, To topology.ReplicaID
+	Term     uint64
+	Lineage  uint64
+	Position Position
+	// Commit is the leader's commit notice. In a response, its Index is the follower's applied index.
+	Commit      Position
+	Epoch       uint64
+	Nonce       uint64
+	Entries     []Entry
+	Memberships []Membership
+}
+
+// Append appends the encoding of m to dst. The node halves of From and To are
+// left out, because the connection supplies them.
+func (m *Message) Append(dst []byte) []byte {
+	dst = wire.AppendBool(append(dst, byte(m.Kind)), m.Flag)
+	dst = wire.AppendUvarints(dst, uint64(m.From>>32), uint64(m.To>>32), m.Term, m.Lineage,
+		m.Position.Index, m.Position.Term, m.Commit.Index, m.Commit.Term, m.Epoch, m.Nonce)
+	switch m.Kind {
+	case MessageAppend:
+		dst = AppendEntries(dst, m.Entries)
+	case MessageReport:
+		dst = m.Memberships[1].Append(m.Memberships[0].Append(dst))
+	}
+	return dst
+}
+
+// Decode replaces m by the next message in decoder. It reuses the capacity of
+// m.Entries, whose data aliases the decoder's buffer.
+func (m *Message) Decode(decoder *wire.Decoder, from, to topology.NodeID) {
+	m.Kind, m.Flag = MessageKind(decoder.Byte()), decoder.Bool()
+	m.From = topology.NewReplicaID(from, uint32(decoder.Uvarint()))
+	m.To = topology.NewReplicaID(to, uint32(decoder.Uvarint()))
+	m.Term, m.Lineage = decoder.Uvarint(), decoder.Uvarint()
+	m.Position, m.Commit = decodePosition(decoder), decodePosition(decoder)
+	m.Epoch, m.Nonce = decoder.Uvarint(), decoder.Uvarint()
+	m.Entries, m.Memberships = m.Entries[:0], nil
+	switch {
+	case m.Kind == MessageAppend:
+		m.Entries = DecodeEntries(decoder, m.Entries)
+	case m.Kind == MessageReport:
+		m.Memberships = []Membership{DecodeMembership(decoder), DecodeMembership(decoder)}
+	case m.Kind >= messageKindCount:
+		decoder.Fail()
+	}
+}
+
+func decodePosition(decoder *wire.Decoder) Position {
+	return Position{Index: decoder.Uvarint(), Term: decoder.Uvarint()}
+}
+
+// AppendEntries appends the encoding of entries to dst.
+func AppendEntries(dst []byte, entries []Entry) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(entries)))
+	for i := range entries {
+		dst = binary.AppendUvarint(append(dst, byte(entries[i].Kind)), entries[i].Term)
+		dst = wire.AppendBytes(dst, entries[i].Data)
+	}
+	return dst
+}
+
+// DecodeEntries appends entries written by AppendEntries to dst. Their data aliases the decoder's buffer.
+func DecodeEntries(decoder *wire.Decoder, dst []Entry) []Entry {
+	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+		entry := Entry{Kind: EntryKind(decoder.Byte()), Term: decoder.Uvarint(), Data: decoder.Bytes()}
+		if entry.Kind >= entryKindCount {
+			decoder.Fail()
+		}
+		dst = append(dst, entry)
+	}
+	return dst
+}
+
+// Append appends the encoding of h to dst.
+func (h *HardState) Append(dst []byte) []byte {
+	dst = wire.AppendBool(dst, h.Recovering)
+	dst = wire.AppendUvarints(dst, h.Term, uint64(h.Vote), h.Lineage, uint64(len(h.PeerLineages)))
+	for _, peer := range h.PeerLineages {
+		dst = wire.AppendUvarints(dst, uint64(peer.Replica), peer.Nonce)
+	}
+	return dst
+}
+
+// DecodeHardState reads a value written by HardState.Append.
+func DecodeHardState(decoder *wire.Decoder) HardState {
+	h := HardState{Recovering: decoder.Bool(), Term: decoder.Uvarint(), Vote: topology.ReplicaID(decoder.Uvarint()), Lineage: decoder.Uvarint()}
+	for range decoder.Count() {
+		h.PeerLineages = append(h.PeerLineages, Lineage{Replica: topology.ReplicaID(decoder.Uvarint()), Nonce: decoder.Uvarint()})
+	}
+	return h
+}

@@ -1,0 +1,239 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// recovery is the state of a replica whose disk may lack something that it promised.
+//
+// While polling, the replica takes no part in the protocol except to report.
+// Once every other voter has reported, it follows a leader, but votes only for a
+// log at least as new as floor. It has recovered when its synced log is that new.
+type recovery struct {
+	isPolling bool
+	nonce     uint64
+	nextPoll  uint64
+	reports   []report
+	// contacts are leaders that have addressed this replica; its own membership may be old or absent.
+	contacts []topology.ReplicaID
+	floor    Position
+}
+
+// report is one peer's answer to a poll.
+type report struct {
+	from              topology.ReplicaID
+	term              uint64
+	last              Position
+	committed, latest Membership
+}
+
+// IsRecovering reports whether this replica must not serve reads.
+func (r *Replica) IsRecovering() bool { return r.recovery != nil }
+
+func (r *Replica) isPolling() bool { return r.recovery != nil && r.recovery.isPolling }
+
+func (r *Replica) startRecovery() {
+	r.becomeFollower(r.hard.Term, 0)
+	r.acknowledgment, r.messagesAfterSync = acknowledgment{}, nil
+	// Recorded lineages may be as old as the disk. Polls and reports restore them.
+	r.hard.Recovering, r.hard.Lineage, r.hard.PeerLineages = true, uint64(r.config.Random.Uint32())+1, nil
+	r.hardChanged = true
+	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64()}
+	r.pollAwaited()
+	r.evaluateReports()
+}
+
+func (r *Replica) endRecovery() {
+	r.recovery, r.hard.Recovering, r.hardChanged = nil, false, true
+}
+
+// Vouch ends recovery on the operator's word that the disk holds everything that it ever synced.
+func (r *Replica) Vouch() {
+	if r.recovery != nil {
+		r.endRecovery()
+	}
+}
+
+func (r *Replica) tickRecovery() {
+	state := r.recovery
+	switch {
+	case r.now < state.nextPoll:
+	case state.isPolling:
+		r.pollAwaited()
+	case !r.hasRecentLeader():
+		// A reporter may have lost the log that it reported, so that none can reach floor.
+		state.nonce, state.nextPoll = r.config.Random.Uint64(), r.now+r.config.ElectionTicks
+		for _, previous := range state.reports {
+			r.sendPoll(previous.from)
+		}
+		r.pollAwaited()
+	}
+}
+
+func (r *Replica) pollAwaited() {
+	state := r.recovery
+	state.nextPoll = max(state.nextPoll, r.now+2*r.config.HeartbeatTicks)
+	for _, id := range slices.Concat(r.AwaitedPeers(), state.contacts) {
+		r.sendPoll(id)
+	}
+	state.contacts = nil
+}
+
+// sendPoll waits for a sync, because the disk must hold the lineage that peers record.
+func (r *Replica) sendPoll(to topology.ReplicaID) {
+	isQueued := func(m Message) bool { return m.Kind == MessagePoll && m.To == to }
+	r.messagesAfterSync = slices.DeleteFunc(r.messagesAfterSync, isQueued)
+	r.sendAfterSync(Message{Kind: MessagePoll, To: to, Nonce: r.recovery.nonce})
+}
+
+func (r *Replica) addPollTarget(id topology.ReplicaID) {
+	if !slices.Contains(r.recovery.contacts, id) {
+		r.recovery.contacts = append(r.recovery.contacts, id)
+	}
+}
+
+// committedMembership returns the newest membership known to be committed. Changes
+// are made one at a time, so the predecessor of the latest always is.
+func (r *Replica) committedMembership() Membership {
+	return r.log.memberships[max(r.log.findMembership(r.commit), len(r.log.memberships)-2)]
+}
+
+// ReportedMembership returns the newest committed membership that this replica or its reports know.
+func (r *Replica) ReportedMembership() Membership {
+	newest := r.committedMembership()
+	if r.recovery != nil {
+		for _, report := range r.recovery.reports {
+			if len(newest.Voters) == 0 || newest.Position.IsOlderThan(report.committed.Position) {
+				newest = report.committed
+			}
+		}
+	}
+	return newest
+}
+
+// AwaitedPeers returns the voters whose report a recovering replica still needs:
+// those of the newest committed membership and of any later one.
+func (r *Replica) AwaitedPeers() []topology.ReplicaID {
+	if r.recovery == nil {
+		return nil
+	}
+	committed := r.ReportedMembership()
+	awaited := slices.Clone(committed.Voters)
+	addIfLater := func(latest Membership) {
+		if committed.Position.IsOlderThan(latest.Position) {
+			awaited = append(awaited, latest.Voters...)
+		}
+	}
+	addIfLater(r.Membership())
+	for _, report := range r.recovery.reports {
+		addIfLater(report.latest)
+	}
+	slices.Sort(awaited)
+	return slices.DeleteFunc(slices.Compact(awaited), func(id topology.ReplicaID) bool {
+		return id == r.id || slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from == id })
+	})
+}
+
+func (r *Replica) handlePoll(m *Message) {
+	r.recordLineage(m.From, m.Lineage)
+	if p := r.findFollower(m.From); p != nil {
+		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
+		r.restartReplication(p, stateProbing)
+	}
+	r.unansweredPolls = slices.DeleteFunc(r.unansweredPolls, func(other Message) bool { return other.From == m.From })
+	r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Nonce: m.Nonce})
+}
+
+func (r *Replica) buildReport(to topology.ReplicaID, nonce uint64) Message {
+	return r.address(Message{
+		Kind: MessageReport, To: to, Nonce: nonce, Position: r.log.last(),
+		Memberships: []Membership{r.committedMembership(), r.Membership()},
+	})
+}
+
+func (r *Replica) handleReport(m *Message) {
+	state := r.recovery
+	if state == nil || m.Nonce != state.nonce {
+		return
+	}
+	if _, ok := r.findLineage(m.From); !ok {
+		r.recordLineage(m.From, m.Lineage)
+	}
+	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
+	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Memberships[0], m.Memberships[1]})
+	r.evaluateReports()
+}
+
+func (r *Replica) evaluateReports() {
+	state := r.recovery
+	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() {
+		return
+	}
+	term := r.hard.Term
+	state.floor = Position{}
+	for _, report := range state.reports {
+		term = max(term, report.term)
+		if state.floor.IsOlderThan(report.last) {
+			state.floor = report.last
+		}
+	}
+	if state.isPolling || term > r.hard.Term {
+		r.becomeFollower(term, 0)
+		r.hard.Vote, r.hardChanged = spentVote, true
+		state.isPolling, state.nextPoll = false, r.now+r.config.ElectionTicks
+	}
+	r.checkCaughtUp()
+}
+
+// isReportedMember is false for a replica that its group has removed, or that knows no group yet.
+func (r *Replica) isReportedMember() bool {
+	committed := r.ReportedMembership()
+	return committed.Contains(r.id) || slices.ContainsFunc(r.recovery.reports, func(other report) bool {
+		return committed.Position.IsOlderThan(other.latest.Position) && other.latest.Contains(r.id)
+	})
+}
+
+func (r *Replica) checkCaughtUp() {
+	if r.recovery != nil && !r.recovery.isPolling && !r.log.position(r.log.synced).IsOlderThan(r.recovery.floor) {
+		r.endRecovery()
+	}
+}
+
+func (r *Replica) findLineage(id topology.ReplicaID) (uint64, bool) {
+	for _, peer := range r.hard.PeerLineages {
+		if peer.Replica == id {
+			return peer.Nonce, true
+		}
+	}
+	return 0, false
+}
+
+// recordLineage keeps one record per node, since a node hosts one replica of a group at a time.
+func (r *Replica) recordLineage(id topology.ReplicaID, nonce uint64) {
+	if recorded, ok := r.findLineage(id); ok && recorded == nonce {
+		return
+	}
+	others := slices.DeleteFunc(r.hard.PeerLineages, func(peer Lineage) bool { return peer.Replica.Node() == id.Node() })
+	r.hard.PeerLineages, r.hardChanged = append(others, Lineage{Replica: id, Nonce: nonce}), true
+}
+
+// checkLineage reports whether the sender's disk holds the lineage of its last poll.
+func (r *Replica) checkLineage(m *Message) bool {
+	if recorded, ok := r.findLineage(m.From); ok && recorded != m.Lineage {
+		r.send(Message{Kind: MessageDistrust, To: m.From, Nonce: m.Lineage})
+		return false
+	}
+	return true
+}
+
+func (r *Replica) handleDistrust(m *Message) {
+	if m.Nonce != r.hard.Lineage {
+		return
+	}
+	if !r.isPolling() {
+		r.startRecovery()
+	}
+	r.sendPoll(m.From)
+}

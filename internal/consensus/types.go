@@ -1,0 +1,125 @@
+// Package consensus implements one replica of a compaction-aware replicated log.
+//
+// A Replica is a deterministic state machine. Its inputs are messages, ticks and
+// a seeded random source; its outputs are messages (TakeMessages), data to
+// persist (TakeWrite) and committed entries (NextCommitted). It performs no I/O,
+// reads no clock and does not interpret commands. It is not safe for concurrent
+// use. docs/consensus.md gives the protocol and its safety argument.
+package consensus
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// Position identifies a logical entry. The zero value precedes every entry.
+type Position struct{ Index, Term uint64 }
+
+// IsOlderThan compares two log ends as elections do: by term, then by index.
+func (p Position) IsOlderThan(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// epochShift is the number of term bits below the shard epoch.
+const epochShift = 40
+
+// EpochOf returns the shard epoch of a term. Only a forced recovery changes it.
+func EpochOf(term uint64) uint32 { return uint32(term >> epochShift) }
+
+// EntryKind says how an entry's data is interpreted.
+type EntryKind uint8
+
+// Entry kinds. The values are part of the wire and WAL formats.
+const (
+	EntryNoop       EntryKind = iota // The first entry of a term.
+	EntryCommand                     // Data belongs to the state machine.
+	EntrySeal                        // Every replica ends a segment at this index.
+	EntryMembership                  // Data is an encoded Membership, effective once appended.
+	EntryDigest                      // Every replica keeps a snapshot of this index for comparison.
+	entryKindCount
+)
+
+// Entry is the log element that covers one index.
+type Entry struct {
+	Term uint64
+	Data []byte
+	Kind EntryKind
+	// endOffset is the size of the log through this entry, counted from an arbitrary origin.
+	endOffset int64
+}
+
+// Role is a replica's part in the current term.
+type Role uint8
+
+// Roles.
+const (
+	Follower Role = iota
+	PreCandidate
+	Candidate
+	Leader
+)
+
+func (r Role) String() string {
+	return [...]string{"follower", "pre-candidate", "candidate", "leader"}[r]
+}
+
+// spentVote is the vote of a replica that may have voted in its term and forgotten for whom.
+const spentVote topology.ReplicaID = math.MaxUint64
+
+// Lineage is the random number under which a replica last polled its group. A
+// disk that does not hold the lineage that its peers recorded is an old copy.
+type Lineage struct {
+	Replica topology.ReplicaID
+	Nonce   uint64
+}
+
+// HardState is what a replica persists besides its log.
+type HardState struct {
+	Term uint64
+	Vote topology.ReplicaID
+	// Recovering is set while the disk may lack something that the replica promised.
+	Recovering   bool
+	Lineage      uint64
+	PeerLineages []Lineage
+}
+
+// SegmentIndex describes the durable segments that stand for the log's committed prefix.
+type SegmentIndex interface {
+	// FindSegment returns the last index and size of the segment that covers index.
+	FindSegment(index uint64) (last uint64, sizeBytes int64, ok bool)
+}
+
+// Config holds the parameters of a Replica. The caller may change the byte
+// limits between calls; the replicas of one node share one Config.
+type Config struct {
+	// HeartbeatTicks is the interval of heartbeats. A follower campaigns after
+	// ElectionTicks to 1.5 times ElectionTicks without one.
+	HeartbeatTicks, ElectionTicks uint64
+	// WindowBytes limits the unacknowledged entries sent to one follower.
+	WindowBytes int64
+	// SegmentGapBytes is the smallest gap for which a segment is considered
+	// while the entries are still available. Zero means never.
+	SegmentGapBytes int64
+	Random          *rand.Rand
+}
+
+// DurableState is the state of a replica on its disk.
+type DurableState struct {
+	HardState HardState
+	// Base is the last entry that segments cover, and Membership the membership at Base.
+	Base       Position
+	Membership Membership
+	// Entries follow Base without a gap.
+	Entries []Entry
+	Commit  uint64
+}
+
+// Errors of proposals and membership changes.
+var (
+	ErrNotLeader     = errors.New("this replica is not the leader")
+	ErrChangePending = errors.New("the previous membership change has not committed")
+	ErrLearnerBehind = errors.New("the learner has not caught up")
+)
