@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// maxRetainedQueueBytes limits the queue capacity kept between bursts.
+const maxRetainedQueueBytes = 1 << 20
+
+var errIdleCloseTimeout = errors.New("peer did not confirm the close of an idle connection")
+
+// connection is one frame connection, from its dial or accept to its close. It
+// has one goroutine, which reads. A second one exists only while bytes are queued.
+type connection struct {
+	peer          *peer
+	identity      identity
+	dialedAddress string // Empty if the peer dialed.
+
+	closed atomic.Bool
+	active atomic.Bool // A frame was sent or received since the last idle check.
+
+	// The peer's mutex guards the fields below.
+	socket        net.Conn // Nil during the dial.
+	instance      string   // The peer's process.
+	stream        uint32   // Labels the frames sent on this connection.
+	direct        *directWriter
+	header        [frameHeaderBytes]byte
+	queue, spare  []byte
+	flushing      bool // flushQueue is running.
+	flushingBytes int
+	flushed       sync.Cond
+	retired       bool // The control frame that ends this direction is queued.
+	closeError    error
+}
+
+func newConnection(remote *peer, self identity) *connection {
+	link := &connection{peer: remote, identity: self}
+	link.flushed.L = &remote.mutex
+	link.active.Store(true)
+	return link
+}
+
+// attachLocked completes the handshake and writes the frames queued meanwhile.
+func (link *connection) attachLocked(socket net.Conn, instance string) {
+	link.peer.closeOtherInstancesLocked(instance)
+	link.socket, link.instance = socket, instance
+	if plain, ok := socket.(syscall.Conn); ok {
+		link.direct = newDirectWriter(plain)
+	}
+	link.startFlushLocked()
+}
+
+// writeFrameLocked writes as much of the frame as the socket takes without
+// blocking, and queues the rest.
+func (link *connection) writeFrameLocked(stream uint32, payload []byte) {
+	link.active.Store(true)
+	header := appendFrameHeader(link.header[:0], stream, payload)
+	if link.direct != nil && !link.flushing {
+		count := link.direct.tryWrite(header, payload)
+		header, payload = header[min(count, len(header)):], payload[max(0, count-len(header)):]
+	}
+	link.queue = append(append(link.queue, header...), payload...)
+	link.startFlushLocked()
+}
+
+func (link *connection) startFlushLocked() {
+	if len(link.queue) > 0 && link.socket != nil && !link.flushing {
+		link.flushing = true
+		go link.flushQueue()
+	}
+}
+
+func (link *connection) flushQueue() {
+	link.peer.mutex.Lock()
+	defer link.peer.mutex.Unlock()
+	for len(link.queue) > 0 {
+		batch := link.queue
+		link.queue, link.spare, link.flushingBytes = link.spare, nil, len(batch)
+		link.peer.mutex.Unlock()
+		_, err := link.socket.Write(batch)
+		link.peer.mutex.Lock()
+		if err != nil {
+			link.closeLocked(err)
+		} else if cap(batch) <= maxRetainedQueueBytes {
+			link.spare = batch[:0]
+		}
+	}
+	link.flushing, link.flushingBytes = false, 0
+	link.flushed.Broadcast()
+}
+
+// receiveFrames delivers frames until the connection fails, or until the peer
+// retires it, in which case the result is nil.
+func (link *connection) receiveFrames(reader *frameReader) error {
+	for {
+		stream, payload, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		if stream == controlStream {
+			break
+		}
+		link.active.Store(true)
+		if err := link.peer.deliverFrame(link, stream, payload); err != nil {
+			return err
+		}
+	}
+	link.peer.mutex.Lock()
+	defer link.peer.mutex.Unlock()
+	link.retireLocked()
+	for link.flushing {
+		link.flushed.Wait()
+	}
+	return link.closeError
+}
+
+// retireLocked ends the sending direction after the queued frames. The
+// connection closes once both sides have done so, which loses no frame.
+func (link *connection) retireLocked() {
+	if link.retired || link.closed.Load() {
+		return
+	}
+	link.retired = true
+	if link.peer.sender == link {
+		link.peer.sender = nil
+	}
+	link.writeFrameLocked(controlStream, nil)
+}
+
+func (link *connection) checkIdleLocked() {
+	switch {
+	case link.active.Swap(false) || link.socket == nil:
+	case link.retired:
+		link.closeLocked(errIdleCloseTimeout)
+	default:
+		link.retireLocked()
+	}
+}
+
+// closeLocked drops the queue and closes the socket, which ends the goroutines.
+func (link *connection) closeLocked(cause error) {
+	if link.closed.Swap(true) {
+		return
+	}
+	remote := link.peer
+	link.closeError, link.queue = cause, nil
+	remote.connections = slices.DeleteFunc(remote.connections, func(other *connection) bool { return other == link })
+	if remote.sender == link {
+		remote.sender = nil
+	}
+	if link.socket != nil {
+		unwrapSocket(link.socket).Close() // Closing the TLS layer could block.
+	}
+}

@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	framesPath      = "/frames"
+	upgradeProtocol = "sensorlog-frames"
+
+	// connectTimeout is short because a new attempt sends its SYN at once,
+	// whereas the kernel retransmits with exponential backoff.
+	connectTimeout = time.Second
+	// retransmissionTimeout ends a frame connection whose data stays
+	// unacknowledged, for the same reason: journal/transport.md.
+	retransmissionTimeout = 2 * time.Second
+	handshakeTimeout      = 5 * time.Second
+	maxHandshakeBytes     = 16 << 10
+)
+
+// dialAndReceive runs a connection that this node opens.
+func (link *connection) dialAndReceive() error {
+	remote, transport := link.peer, link.peer.transport
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: buildTimeoutControl(retransmissionTimeout)}
+	plain, err := dialer.DialContext(transport.lifetime, "tcp", link.dialedAddress)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	defer context.AfterFunc(transport.lifetime, func() { plain.Close() })()
+	socket := plain
+	if transport.clientTLS != nil {
+		config := transport.clientTLS.Clone()
+		host, _, _ := net.SplitHostPort(link.dialedAddress) // The dial has parsed it.
+		config.ServerName = cmp.Or(config.ServerName, host)
+		socket = tls.Client(plain, config)
+	}
+	instance, err := link.requestUpgrade(socket)
+	if err != nil {
+		return fmt.Errorf("handshake with %s: %w", link.dialedAddress, err)
+	}
+	remote.mutex.Lock()
+	if err = link.closeError; err == nil {
+		link.attachLocked(socket, instance)
+	}
+	remote.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return link.receiveFrames(&frameReader{source: socket})
+}
+
+// requestUpgrade performs the dialer's side of the handshake and returns the
+// peer's instance.
+func (link *connection) requestUpgrade(socket net.Conn) (string, error) {
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return "", err
+	}
+	request := &http.Request{
+		Method: http.MethodGet, URL: &url.URL{Host: link.dialedAddress, Path: framesPath},
+		Header: link.identity.buildHeader(link.peer.node),
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", upgradeProtocol)
+	request.Header.Set(instanceHeader, link.peer.transport.instance)
+	if err := request.Write(socket); err != nil {
+		return "", err
+	}
+	// The peer sends no frame before the confirmation, so none is buffered here.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxHandshakeBytes)), request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		return "", readStatusError(response)
+	}
+	if _, err := socket.Write(appendFrameHeader(nil, controlStream, nil)); err != nil {
+		return "", err
+	}
+	return response.Header.Get(instanceHeader), socket.SetDeadline(time.Time{})
+}
+
+// acceptFrames is the handler of framesPath.
+func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *http.Request) {
+	self := *transport.identity.Load()
+	if err := self.checkRequest(request); err != nil {
+		http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
+		return
+	}
+	socket, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	stopClosing := context.AfterFunc(transport.lifetime, func() { unwrapSocket(socket).Close() })
+	defer stopClosing()
+	remote := transport.findPeer(ParseCaller(request))
+	if err := transport.confirmUpgrade(socket); err != nil {
+		transport.config.Logger.Debug("peer abandoned a handshake", "peer", remote.node, "error", err)
+		unwrapSocket(socket).Close()
+		return
+	}
+	link := newConnection(remote, self)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	link.attachLocked(socket, request.Header.Get(instanceHeader))
+	if self != *transport.identity.Load() ||
+		!remote.startConnectionLocked(link, func() error { return link.receiveFrames(&frameReader{source: socket}) }) {
+		link.closeLocked(net.ErrClosed)
+	}
+}
+
+// confirmUpgrade answers the request and waits for the dialer's confirmation. A
+// process that was paused finds abandoned requests in its listen backlog; they
+// fail here and do not disturb the current connection.
+func (transport *Transport) confirmUpgrade(socket net.Conn) error {
+	if err := configureAcceptedSocket(socket, retransmissionTimeout); err != nil {
+		return err
+	}
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
+		upgradeProtocol, instanceHeader, transport.instance); err != nil {
+		return err
+	}
+	confirmation := make([]byte, frameHeaderBytes)
+	if _, err := io.ReadFull(socket, confirmation); err != nil {
+		return err
+	}
+	if !bytes.Equal(confirmation, appendFrameHeader(nil, controlStream, nil)) {
+		return fmt.Errorf("%w: handshake ends with %x, expected a control frame", ErrCorruption, confirmation)
+	}
+	return socket.SetDeadline(time.Time{})
+}

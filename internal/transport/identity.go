@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	protocolVersion = "1"
+
+	versionHeader  = "Sensorlog-Version"
+	clusterHeader  = "Sensorlog-Cluster"
+	fromHeader     = "Sensorlog-From"
+	toHeader       = "Sensorlog-To"
+	instanceHeader = "Sensorlog-Instance"
+	checksumHeader = "Sensorlog-Checksum"
+)
+
+var (
+	errNoIdentity      = errors.New("node does not belong to a cluster yet")
+	errIdentityChanged = errors.New("cluster ID or node ID changed")
+)
+
+// identity is the cluster and node of a Transport. Node 0 means none yet.
+type identity struct {
+	clusterID string
+	node      topology.NodeID
+}
+
+func formatNode(node topology.NodeID) string { return strconv.FormatUint(uint64(node), 10) }
+
+// buildHeader returns the header of a request to the given node.
+func (self identity) buildHeader(to topology.NodeID) http.Header {
+	return http.Header{
+		versionHeader: {protocolVersion},
+		clusterHeader: {self.clusterID},
+		fromHeader:    {formatNode(self.node)},
+		toHeader:      {formatNode(to)},
+	}
+}
+
+func checkVersion(request *http.Request) error {
+	if version := request.Header.Get(versionHeader); version != protocolVersion {
+		return fmt.Errorf("request has peer protocol version %q, expected %q", version, protocolVersion)
+	}
+	return nil
+}
+
+// checkRequest verifies that request comes from this cluster and is meant for
+// this node.
+func (self identity) checkRequest(request *http.Request) error {
+	if err := checkVersion(request); err != nil {
+		return err
+	}
+	if self.node == 0 {
+		return errNoIdentity
+	}
+	if clusterID := request.Header.Get(clusterHeader); clusterID != self.clusterID {
+		return fmt.Errorf("request is for cluster %q, but this node belongs to cluster %q", clusterID, self.clusterID)
+	}
+	if to := request.Header.Get(toHeader); to != formatNode(self.node) {
+		return fmt.Errorf("request is for node %q, but this is node %d", to, self.node)
+	}
+	if ParseCaller(request) == 0 {
+		return fmt.Errorf("request has invalid sender node ID %q", request.Header.Get(fromHeader))
+	}
+	return nil
+}
+
+// ParseCaller returns the node that made a call, or 0 if it has no identity.
+func ParseCaller(request *http.Request) topology.NodeID {
+	node, err := strconv.ParseUint(request.Header.Get(fromHeader), 10, 32)
+	if err != nil {
+		return 0
+	}
+	return topology.NodeID(node)
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package transport
+
+import "time"
+
+// setUserTimeout does nothing, because TCP_USER_TIMEOUT is specific to Linux.
+// Recovery from a partition then waits for the kernel's next retransmission.
+func setUserTimeout(int, time.Duration) error { return nil }
