@@ -1,0 +1,224 @@
+// Package apiclient calls the public HTTP API for tests. It shares no code with
+// the server, and never retries, so each call is exactly one request.
+package apiclient
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+)
+
+// Client is safe for concurrent use.
+type Client struct{ httpClient *http.Client }
+
+// New returns a client whose requests end after timeout.
+func New(timeout time.Duration) *Client {
+	return &Client{&http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second}}}
+}
+
+// WriteRequest is one line protocol request with nanosecond timestamps.
+type WriteRequest struct {
+	Body    []byte
+	BatchID string // The Idempotency-Key header, if not empty.
+	UseGzip bool
+}
+
+// WriteResult is everything that a client learns from a write.
+type WriteResult struct {
+	Status       int    // Zero without a response.
+	IsUnsent     bool   // No connection was established.
+	Outcome      string // The "outcome" field of the response.
+	InvalidLines []int
+	Message      string // The response body, or the transport error.
+}
+
+// Write sends one write request to the node at baseURL.
+func (c *Client) Write(baseURL string, write WriteRequest) WriteResult {
+	body := write.Body
+	if write.UseGzip {
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		_, _ = writer.Write(body) // A bytes.Buffer returns no error.
+		_ = writer.Close()
+		body = compressed.Bytes()
+	}
+	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v2/write?bucket=default&precision=ns", bytes.NewReader(body))
+	if err != nil {
+		return WriteResult{IsUnsent: true, Message: err.Error()}
+	}
+	request.GetBody = nil // Otherwise net/http silently replays a request with an Idempotency-Key.
+	if write.BatchID != "" {
+		request.Header.Set("Idempotency-Key", write.BatchID)
+	}
+	if write.UseGzip {
+		request.Header.Set("Content-Encoding", "gzip")
+	}
+	status, responseBody, err := c.send(request)
+	if err != nil {
+		operationError, ok := errors.AsType[*net.OpError](err)
+		return WriteResult{IsUnsent: ok && operationError.Op == "dial", Message: err.Error()}
+	}
+	var fields struct {
+		Outcome      string `json:"outcome"`
+		InvalidLines []struct {
+			Line int `json:"line"`
+		} `json:"invalid_lines"`
+	}
+	_ = json.Unmarshal(responseBody, &fields) // Callers treat the missing fields as a violation.
+	result := WriteResult{Status: status, Outcome: fields.Outcome, Message: string(responseBody)}
+	for _, invalid := range fields.InvalidLines {
+		result.InvalidLines = append(result.InvalidLines, invalid.Line)
+	}
+	return result
+}
+
+func (c *Client) send(request *http.Request) (int, []byte, error) {
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(response.Body)
+	return response.StatusCode, body, err
+}
+
+// ErrUnavailable marks the read failures that the API permits: status 503, no
+// response, or an aborted response.
+var ErrUnavailable = errors.New("unavailable")
+
+// Query holds the parameters of a read.
+type Query struct {
+	Selector   string
+	Start, End time.Time // A zero time is omitted.
+	IsFollower bool
+	Parameters url.Values // Further parameters, such as step.
+}
+
+func (c *Client) read(endpoint, format string, query Query) ([]byte, error) {
+	values := url.Values{"match[]": {query.Selector}, "format": {format}}
+	for name, bound := range map[string]time.Time{"start": query.Start, "end": query.End} {
+		if !bound.IsZero() {
+			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	if query.IsFollower {
+		values.Set("consistency", "follower")
+	}
+	for name, value := range query.Parameters {
+		values[name] = value
+	}
+	request, err := http.NewRequest(http.MethodGet, endpoint+"?"+values.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	status, body, err := c.send(request)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case status == http.StatusServiceUnavailable:
+		return nil, fmt.Errorf("%w: %s: %s", ErrUnavailable, endpoint, body)
+	case status != http.StatusOK:
+		return nil, fmt.Errorf("%s for %s: status %d: %s", endpoint, query.Selector, status, body)
+	}
+	return body, nil
+}
+
+// Reading is one value of a response.
+type Reading struct {
+	Tags      map[string]string
+	Field     string
+	Timestamp int64
+	Value     any // A float64, int64, uint64, bool or string.
+}
+
+// FormatValue returns text that is equal for two values exactly if their types and bits are.
+func FormatValue(value any) string {
+	if float, ok := value.(float64); ok {
+		return fmt.Sprintf("float64 %v (%#x)", float, math.Float64bits(float))
+	}
+	return fmt.Sprintf("%T %#v", value, value)
+}
+
+// ReadReadings calls /api/v1/readings.
+func (c *Client) ReadReadings(baseURL string, query Query) ([]Reading, error) {
+	return c.readLines(baseURL+"/api/v1/readings", query)
+}
+
+// ReadLatest calls /api/v1/latest.
+func (c *Client) ReadLatest(baseURL string, query Query) ([]Reading, error) {
+	return c.readLines(baseURL+"/api/v1/latest", query)
+}
+
+func (c *Client) readLines(endpoint string, query Query) ([]Reading, error) {
+	body, err := c.read(endpoint, "line", query)
+	if err != nil {
+		return nil, err
+	}
+	var readings []Reading
+	for decoder := lineprotocol.NewDecoderWithBytes(body); decoder.Next(); {
+		if readings, err = appendLine(readings, decoder); err != nil {
+			return nil, fmt.Errorf("%s for %s: %w", endpoint, query.Selector, err)
+		}
+	}
+	return readings, nil
+}
+
+func appendLine(readings []Reading, decoder *lineprotocol.Decoder) ([]Reading, error) {
+	tags := map[string]string{}
+	for {
+		key, value, err := decoder.NextTag()
+		if err != nil {
+			return nil, err
+		}
+		if key == nil {
+			break
+		}
+		tags[string(key)] = string(value)
+	}
+	first := len(readings)
+	for {
+		key, value, err := decoder.NextField()
+		if err != nil {
+			return nil, err
+		}
+		if key == nil {
+			break
+		}
+		readings = append(readings, Reading{Tags: tags, Field: string(key), Value: value.Interface()})
+	}
+	timestamp, err := decoder.Time(lineprotocol.Nanosecond, time.Time{})
+	for i := first; i < len(readings); i++ {
+		readings[i].Timestamp = timestamp.UnixNano()
+	}
+	return readings, err
+}
+
+// AggregateSeries is one series of an /api/v1/aggregate response. Its slices are parallel.
+type AggregateSeries struct {
+	Labels                                          map[string]string
+	Timestamps                                      []int64
+	Count, Sum, Min, Max, Mean, Stddev, First, Last []float64
+}
+
+// ReadAggregate calls /api/v1/aggregate.
+func (c *Client) ReadAggregate(baseURL string, query Query) ([]AggregateSeries, error) {
+	body, err := c.read(baseURL+"/api/v1/aggregate", "json", query)
+	if err != nil {
+		return nil, err
+	}
+	var response struct{ Series []AggregateSeries }
+	if err := json.Unmarshal(body, &response); err != nil {
+		return nil, fmt.Errorf("aggregate for %s: %w", query.Selector, err)
+	}
+	return response.Series, nil
+}
