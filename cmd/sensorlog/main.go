@@ -3,6 +3,9 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -12,12 +15,31 @@ import (
 
 // commandLine lists the subcommands. Each has a method Run(context.Context) error.
 type commandLine struct {
+	Generate generateCommand `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
+	Bench    benchCommand    `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
 }
 
 // clientFlags are the flags of every command that calls a cluster.
 type clientFlags struct {
-	URL   []string `default:"http://127.0.0.1:8086" help:"Node URLs, comma-separated."`
-	Token string   `help:"Access token."`
+	URL    []string `default:"http://127.0.0.1:8086" help:"Node URLs, comma-separated."`
+	Token  string   `help:"Access token."`
+	CAFile string   `name:"ca-file" type:"existingfile" help:"PEM file of the certificate authorities to trust (default: the system's)."`
+}
+
+// loadTLSConfig returns the configuration for https URLs: nil, the default, without --ca-file.
+func (f clientFlags) loadTLSConfig() (*tls.Config, error) {
+	if f.CAFile == "" {
+		return nil, nil
+	}
+	certificates, err := os.ReadFile(f.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("--ca-file %s holds no PEM certificate", f.CAFile)
+	}
+	return &tls.Config{RootCAs: pool}, nil
 }
 
 func main() {

@@ -1,7 +1,10 @@
 package generator
 
-// Every turbine model has a sensor named PrimarySensor.
+// PrimarySensor names a sensor that every turbine model has.
 const PrimarySensor = "wind_speed"
+
+// QualityField names the string field on each line of the narrow profile.
+const QualityField = "Quality"
 
 func defineAnalog(name string, scale uint8, offset, gain float64, source driver, stepBits uint8, noise float64) Sensor {
 	return Sensor{Name: name, scale: scale, offset: offset, gain: gain, driver: source, stepBits: stepBits, noise: noise}

@@ -162,3 +162,6 @@ func (f *Fleet) CountSeries() int {
 	}
 	return count
 }
+
+// ComputeRate returns the turbine's readings per second, without retransmissions.
+func (t *Turbine) ComputeRate() float64 { return t.model.computeRate() }

@@ -125,3 +125,22 @@ func (g *Gateway) AppendPacket(batch *Batch, turbine *Turbine, tick int64, corre
 		slices.Reverse(batch.Rows[firstRow:])
 	}
 }
+
+// ComputeEnd returns an exclusive upper bound on the timestamps of the gateway's
+// first tickCount batches, in Unix nanoseconds.
+func (g *Gateway) ComputeEnd(tickCount int64) int64 {
+	return g.Origin + max(tickCount, g.TickCount)*int64(g.Interval) + int64(maximumJitter)
+}
+
+// FindTicks returns the ticks [first, end) whose packets may hold timestamps in [startTime, endTime).
+func (g *Gateway) FindTicks(startTime, endTime int64) (first, end int64) {
+	interval := int64(g.Interval)
+	first, end = max(0, (startTime-int64(maximumJitter)-g.Origin)/interval), max(0, (endTime-g.Origin)/interval+1)
+	if g.IsBackfill() {
+		end = min(end, g.TickCount)
+	}
+	if g.newestFirst {
+		return g.TickCount - end, g.TickCount - first
+	}
+	return first, end
+}

@@ -62,7 +62,7 @@ func newStandardModel() *model {
 func newNarrowModel() *model {
 	m := newStandardModel()
 	m.jitterUnit = time.Millisecond
-	m.quality = &Sensor{Name: "Quality", Index: -1, prefix: ",Quality=", process: processQuality}
+	m.quality = &Sensor{Name: QualityField, Index: -1, prefix: "," + QualityField + "=", process: processQuality}
 	for index := range m.sensors {
 		sensor := &m.sensors[index]
 		sensor.nodeID, sensor.escapedID = fmt.Sprintf("ns=3;i=%d", 1001+index), fmt.Sprintf(`ns\=3;i\=%d`, 1001+index)
@@ -147,7 +147,7 @@ func newVibrationModel(random *rand.Rand, index int) *model {
 			scale: uint8(3 + index%2), gain: 0.2 + 2*random.Float64(), noise: 30 + 300*random.Float64(),
 		}
 	}
-	period := []time.Duration{20, 25, 40, 50}[random.IntN(4)] * time.Millisecond
+	period := time.Duration([]int{20, 25, 40, 50}[random.IntN(4)]) * time.Millisecond
 	m := newModel(sampleGroup{standardPeriod, standardSensors[:2]}, sampleGroup{period, channels})
 	m.name = fmt.Sprintf("v%02d", index)
 	return m

@@ -110,11 +110,11 @@ func (b *fleetBuilder) buildIrregular() {
 			}
 			return extension
 		})
-		intervals := []time.Duration{250, 500, 500, 500, 1000, 1000, 2000, 5000}
+		intervalMilliseconds := []int{250, 500, 500, 500, 1000, 1000, 2000, 5000}
 		if size > 200 {
-			intervals = intervals[:6]
+			intervalMilliseconds = intervalMilliseconds[:6]
 		}
-		b.addLiveGateway(farm, farm.Turbines, intervals[b.random.IntN(len(intervals))]*time.Millisecond)
+		b.addLiveGateway(farm, farm.Turbines, time.Duration(intervalMilliseconds[b.random.IntN(len(intervalMilliseconds))])*time.Millisecond)
 	}
 }
 

@@ -1,0 +1,107 @@
+#!/usr/bin/env bash
+# Starts a server on loopback, runs `sensorlog bench` against it, prints the figures and cleans up.
+#
+# Usage: bench/run.sh 'KIND[=BINARY] [SERVER_FLAG...]' [BENCH_FLAG...]
+#
+#   KIND              sensorlog, victoria-metrics or influxdb
+#   CLIENT            sensorlog binary that generates the load (default: built from this tree)
+#   SERVER_CPUS       one CPU list per server process, such as "0-3 4-7 8-11"
+#   CLIENT_CPUS       CPU list of the load generator
+#   NODE_COUNT        sensorlog nodes (default: 3)
+#   WRITE_NODE_COUNT  nodes that receive requests, from the first (default: all)
+#   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node
+#   PORT_BASE         first of 2 * NODE_COUNT ports (default: 18086)
+#   DATA_ROOT         parent of the temporary data directory, on a real disk (default: /var/tmp)
+#   OUTPUT_DIRECTORY  keeps summary.json, series.csv, stored_bytes and the server logs
+set -euo pipefail
+repository=$(cd "$(dirname "$0")/.." && pwd)
+# shellcheck source=bench/servers.sh
+source "$repository/bench/servers.sh"
+
+if (($# == 0)) || [[ $1 == -* ]]; then
+	sed -n '2,/^set /s/^# \?//p' "$0" >&2
+	exit 2
+fi
+read -r -a server_flags <<<"$1"
+shift
+server=${server_flags[0]}
+server_flags=("${server_flags[@]:1}")
+kind=${server%%=*}
+[[ $kind =~ ^(sensorlog|victoria-metrics|influxdb)$ ]] || fail "server kind is '$kind', expected sensorlog, victoria-metrics or influxdb"
+[[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:(pause|kill|erase):[0-9]+:[0-9]+$ ]] ||
+	fail "FAULT is '$FAULT', expected pause, kill or erase, then :AT:SECONDS, with a sensorlog server"
+
+data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
+client_pid=
+clean_up() {
+	[[ -z $client_pid ]] || kill "$client_pid" 2>/dev/null || true
+	stop_servers
+	rm -rf "$data_directory"
+}
+trap clean_up EXIT
+output_directory=${OUTPUT_DIRECTORY:-$data_directory}
+mkdir -p "$output_directory"
+
+client=${CLIENT:-$data_directory/sensorlog}
+[[ -n ${CLIENT:-} ]] || go build -C "$repository" -o "$client" ./cmd/sensorlog
+case $server in
+*=*) server_binary=${server#*=} ;;
+sensorlog) server_binary=$client ;;
+influxdb) server_binary=influxd ;;
+*) server_binary=$server ;;
+esac
+"start_${kind//-/_}"
+
+# wait_for_seconds SECONDS returns early if the load generator has exited.
+wait_for_seconds() {
+	local deadline=$((${EPOCHREALTIME/[.,]/} + $1 * 1000000))
+	while ((${EPOCHREALTIME/[.,]/} < deadline)) && kill -0 "$client_pid" 2>/dev/null; do
+		sleep 0.05
+	done
+}
+
+inject_fault() {
+	local action start length index=$((${#server_pids[@]} - 1))
+	IFS=: read -r action start length <<<"$FAULT"
+	wait_for_seconds "$start"
+	echo "fault_start $EPOCHREALTIME" | tee "$output_directory/fault_times"
+	if [[ $action == pause ]]; then
+		kill -STOP "${server_pids[index]}"
+		wait_for_seconds "$length"
+		kill -CONT "${server_pids[index]}"
+	else
+		kill -KILL "${server_pids[index]}"
+		wait "${server_pids[index]}" 2>/dev/null || true
+		[[ $action == kill ]] || rm -rf "$data_directory/n$((index + 1))"
+		wait_for_seconds "$length"
+		start_sensorlog_node "$index"
+	fi
+	echo "fault_end $EPOCHREALTIME" | tee -a "$output_directory/fault_times"
+}
+
+join_with_commas() {
+	local IFS=,
+	echo "$*"
+}
+
+pinning=()
+[[ -z ${CLIENT_CPUS:-} ]] || pinning=(taskset -c "$CLIENT_CPUS")
+"${pinning[@]}" "$client" bench --metrics-url "$(join_with_commas "${server_urls[@]}")" \
+	--url "$(join_with_commas "${server_urls[@]:0:${WRITE_NODE_COUNT:-${#server_urls[@]}}}")" \
+	--json "$output_directory/summary.json" --time-series "$output_directory/series.csv" "${server_bench_flags[@]}" "$@" &
+client_pid=$!
+[[ -z ${FAULT:-} ]] || inject_fault
+status=0
+wait "$client_pid" || status=$?
+client_pid=
+for index in "${!server_pids[@]}"; do
+	if ! kill -0 "${server_pids[index]}" 2>/dev/null; then
+		echo "server $((index + 1)) exited during the run:" >&2
+		tail -n 40 "$output_directory/server$((index + 1)).log" >&2
+		status=1
+	fi
+done
+stop_servers
+du -scB1 "$data_directory"/n[0-9]* | tail -n 1 | cut -f 1 >"$output_directory/stored_bytes"
+echo "stored          $(($(<"$output_directory/stored_bytes") >> 20)) MiB in all data directories, logs and unmerged files included"
+exit "$status"

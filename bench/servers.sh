@@ -1,0 +1,117 @@
+# shellcheck shell=bash
+# Starts and stops the servers under test, on loopback. Sourced by run.sh, which sets
+# server_binary, server_flags, data_directory and output_directory.
+
+port_base=${PORT_BASE:-18086}
+read -r -a server_cpus <<<"${SERVER_CPUS:-}"
+server_pids=()
+server_urls=()
+server_bench_flags=()
+
+fail() {
+	echo "${0##*/}: $*" >&2
+	exit 1
+}
+
+# require_free_ports PORT... keeps the load away from a server that this script did not start.
+require_free_ports() {
+	local port
+	for port; do
+		if (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; then
+			fail "port $port is in use; set PORT_BASE"
+		fi
+	done
+}
+
+# start_process INDEX ARGUMENT... starts server_binary, pinned to word INDEX of SERVER_CPUS.
+start_process() {
+	local index=$1 pinning=()
+	shift
+	[[ -z ${server_cpus[index]:-} ]] || pinning=(taskset -c "${server_cpus[index]}")
+	"${pinning[@]}" "$server_binary" "$@" "${server_flags[@]}" >>"$output_directory/server$((index + 1)).log" 2>&1 &
+	server_pids[index]=$!
+	server_urls[index]=http://127.0.0.1:$((port_base + index))
+}
+
+# wait_until_ready PATH waits up to 60 s for a 2xx answer from every server.
+wait_until_ready() {
+	local index deadline=$((SECONDS + 60))
+	for index in "${!server_pids[@]}"; do
+		until curl -fs --max-time 2 -o /dev/null "${server_urls[index]}$1"; do
+			if ! kill -0 "${server_pids[index]}" 2>/dev/null || ((SECONDS > deadline)); then
+				tail "$output_directory/server$((index + 1)).log" >&2
+				fail "server $((index + 1)) did not become ready"
+			fi
+			sleep 0.2
+		done
+	done
+}
+
+# start_sensorlog_node INDEX also restarts a node.
+start_sensorlog_node() {
+	local index seeds=
+	for ((index = 0; index < node_count; index++)); do
+		seeds+=,127.0.0.1:$((port_base + node_count + index))
+	done
+	start_process "$1" server --name "n$(($1 + 1))" --data-dir "$data_directory/n$(($1 + 1))" --seeds "${seeds#,}" \
+		--http-address "127.0.0.1:$((port_base + $1))" --peer-address "127.0.0.1:$((port_base + node_count + $1))"
+}
+
+start_sensorlog() {
+	local node
+	node_count=${NODE_COUNT:-3}
+	for ((node = 0; node < node_count; node++)); do
+		require_free_ports $((port_base + node)) $((port_base + node_count + node))
+		start_sensorlog_node "$node"
+	done
+	wait_until_ready /ready
+}
+
+start_victoria_metrics() {
+	require_free_ports "$port_base"
+	start_process 0 -httpListenAddr "127.0.0.1:$port_base" -storageDataPath "$data_directory/n1" -retentionPeriod 24 \
+		-influxSkipMeasurement -influx.maxLineSize 1MiB -search.disableCache -search.latencyOffset 1ms
+	wait_until_ready /health
+	server_bench_flags=(--no-check --no-replica-lag --query-api promql --server-pids "${server_pids[0]}")
+}
+
+start_influxdb() {
+	require_free_ports "$port_base" $((port_base + 1))
+	cat >"$output_directory/influxdb.conf" <<-EOF
+		reporting-disabled = true
+		bind-address = "127.0.0.1:$((port_base + 1))"
+		[meta]
+		dir = "$data_directory/n1/meta"
+		[data]
+		dir = "$data_directory/n1/data"
+		wal-dir = "$data_directory/n1/wal"
+		cache-max-memory-size = "8g"
+		max-series-per-database = 0
+		max-values-per-tag = 0
+		[monitor]
+		store-enabled = false
+		[http]
+		bind-address = "127.0.0.1:$port_base"
+		log-enabled = false
+		max-body-size = 0
+	EOF
+	start_process 0 run -config "$output_directory/influxdb.conf"
+	wait_until_ready /ping
+	curl -fsS -o /dev/null "${server_urls[0]}/query" --data-urlencode 'q=CREATE DATABASE bench'
+	server_bench_flags=(--no-check --no-replica-lag --bucket bench --server-pids "${server_pids[0]}")
+}
+
+# stop_servers allows 30 s for a clean shutdown.
+stop_servers() {
+	local pid deadline=$((SECONDS + 30))
+	for pid in "${server_pids[@]}"; do
+		kill -TERM "$pid" 2>/dev/null && kill -CONT "$pid" 2>/dev/null || true
+	done
+	for pid in "${server_pids[@]}"; do
+		while kill -0 "$pid" 2>/dev/null; do
+			((SECONDS <= deadline)) || kill -KILL "$pid"
+			sleep 0.1
+		done
+	done
+	server_pids=()
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/bench"
+)
+
+type benchCommand struct {
+	workloadFlags `group:"Workload"`
+	targetFlags   `group:"Server"`
+
+	MetricsURL []string `group:"Server" help:"One URL per server process, whose /metrics gives CPU, memory and disk bytes (default: --url)."`
+	ServerPIDs []int    `group:"Server" name:"server-pids" help:"Read CPU, memory and disk bytes of these local processes from /proc instead."`
+	ReplicaLag bool     `group:"Server" default:"true" negatable:"" help:"Poll /api/v1/cluster each second."`
+
+	WarmUp              time.Duration `group:"Load" default:"10s" help:"Load before the measurement, in whole seconds."`
+	Duration            time.Duration `group:"Load" help:"Length of the measurement (default: 1m; history: until it is loaded)."`
+	Rate                float64       `group:"Load" xor:"loop" help:"Open loop: readings per second of all partitions, such as 4e6 (default: real time)."`
+	Concurrency         int           `group:"Load" xor:"loop,burst" help:"Closed loop with this many live batches in flight."`
+	BurstRate           float64       `group:"Load" xor:"burst" help:"Open loop: readings per second during bursts."`
+	BurstPeriod         time.Duration `group:"Load" default:"1m" help:"Each period ends with a burst."`
+	BurstLength         time.Duration `group:"Load" default:"10s" help:"Length of a burst."`
+	BackfillConcurrency int           `group:"Load" default:"8" help:"Backlog and history batches in flight."`
+	BatchIDs            *bool         `group:"Load" name:"batch-ids" negatable:"" help:"Send batch IDs (default: by profile)."`
+	Gzip                *bool         `group:"Load" negatable:"" help:"Compress requests (default: by profile)."`
+	Timeout             time.Duration `group:"Load" default:"5s" help:"Timeout of one write attempt."`
+	RetryTimeout        time.Duration `group:"Load" default:"2m" help:"Abandon a batch this long after its due time."`
+	LaunchTime          time.Time     `group:"Load" help:"RFC 3339 time at which the load begins, to synchronize partitions (default: now)."`
+	Write               bool          `group:"Load" default:"true" negatable:"" help:"Write; without it only the dashboards run."`
+
+	Dashboards int                `group:"Dashboards" help:"Number of dashboards, each with one query per second."`
+	QueryAPI   string             `group:"Dashboards" default:"native" enum:"native,promql" help:"API of the queries: ${enum}."`
+	QueryMix   map[string]float64 `group:"Dashboards" mapsep:"," placeholder:"KIND=WEIGHT,..." help:"Kinds: turbine-latest, farm-latest, sensor-hour, fleet-mean, sensor-year, turbine-year, fleet-year."`
+
+	Check         bool `group:"Check" default:"true" negatable:"" help:"Compare the stored data with the acknowledged batches. Needs sensorlog's read API."`
+	ExactTurbines int  `group:"Check" default:"30" help:"Turbines whose readings are compared one by one."`
+	CheckReplicas bool `group:"Check" help:"Also check follower reads of each --metrics-url."`
+
+	JSON       string `group:"Output" type:"path" placeholder:"FILE" help:"Write the summary as JSON."`
+	TimeSeries string `group:"Output" type:"path" placeholder:"FILE" help:"Write one CSV row per second."`
+	Quiet      bool   `group:"Output" help:"Print no progress on standard error."`
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	config, err := c.buildConfig()
+	if err != nil {
+		return err
+	}
+	// Both files are created first, so that a bad path does not waste a run.
+	summaryFile, err := createOutput(c.JSON)
+	if err != nil {
+		return err
+	}
+	defer summaryFile.Close()
+	seriesFile, err := createOutput(c.TimeSeries)
+	if err != nil {
+		return err
+	}
+	defer seriesFile.Close()
+	series, intervalCount := csv.NewWriter(seriesFile), 0
+	config.OnInterval = func(interval bench.Interval) {
+		names, values := interval.ListColumns()
+		if intervalCount++; intervalCount == 1 {
+			_ = series.Write(names) // series.Error reports failures.
+		}
+		_ = series.Write(values)
+		series.Flush()
+		if !c.Quiet {
+			fmt.Fprintln(os.Stderr, interval)
+		}
+	}
+	report, err := bench.Run(ctx, config)
+	if report == nil {
+		return err
+	}
+	report.WriteText(os.Stdout)
+	encoder := json.NewEncoder(summaryFile)
+	encoder.SetIndent("", "  ")
+	return errors.Join(err, report.Err(), encoder.Encode(report), series.Error())
+}
+
+// createOutput creates the file path, or opens the null device if path is empty.
+func createOutput(path string) (*os.File, error) {
+	if path == "" {
+		path = os.DevNull
+	}
+	return os.Create(path)
+}
+
+func (c *benchCommand) buildConfig() (bench.Config, error) {
+	if c.Start.IsZero() {
+		c.Start = c.LaunchTime
+	}
+	fleet, err := c.buildFleet()
+	if err != nil {
+		return bench.Config{}, err
+	}
+	if c.BatchIDs != nil {
+		fleet.BatchIDs = *c.BatchIDs
+	}
+	if c.Gzip != nil {
+		fleet.Gzip = *c.Gzip
+	}
+	if c.Duration == 0 && (fleet.TotalRate > 0 || !c.Write) {
+		c.Duration = time.Minute
+	}
+	if len(c.MetricsURL) == 0 {
+		c.MetricsURL = c.URL
+	}
+	var followerURLs []string
+	if c.CheckReplicas {
+		followerURLs = c.MetricsURL
+	}
+	target, err := c.buildTarget()
+	return bench.Config{
+		Fleet: fleet, Target: target, DisableWrites: !c.Write, Launch: c.LaunchTime, WarmUp: c.WarmUp, Duration: c.Duration,
+		Pace:        bench.Pace{Rate: c.Rate, BurstRate: c.BurstRate, BurstPeriod: c.BurstPeriod, BurstLength: c.BurstLength},
+		Concurrency: c.Concurrency, BackfillConcurrency: c.BackfillConcurrency, RequestTimeout: c.Timeout, RetryTimeout: c.RetryTimeout,
+		Dashboards: bench.DashboardConfig{Count: c.Dashboards, PromQL: c.QueryAPI == "promql", Mix: c.QueryMix},
+		Monitor:    bench.MonitorConfig{URLs: c.MetricsURL, ProcessIDs: c.ServerPIDs, ReplicaLag: c.ReplicaLag},
+		Check:      bench.CheckConfig{Enabled: c.Check, ExactTurbines: c.ExactTurbines, FollowerURLs: followerURLs},
+	}, err
+}
