@@ -37,14 +37,6 @@ func (osFS) Open(path string) (File, error) { return openFile(path, os.O_RDONLY)
 
 func (osFS) OpenReadWrite(path string) (File, error) { return openFile(path, os.O_RDWR) }
 
-func (osFS) OpenDirect(path string) (File, error) {
-	file, err := openFile(path, os.O_WRONLY|os.O_CREATE|directFlag)
-	if errors.Is(err, unix.EINVAL) { // For example tmpfs before Linux 6.6.
-		return openFile(path, os.O_WRONLY|os.O_CREATE)
-	}
-	return file, err
-}
-
 func (osFS) Remove(path string) error { return os.Remove(path) }
 
 func (osFS) RemoveAll(path string) error { return os.RemoveAll(path) }

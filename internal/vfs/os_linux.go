@@ -3,11 +3,36 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-const directFlag = unix.O_DIRECT
+// synchronousFile is open with O_DSYNC, which takes about a tenth less CPU than a
+// write followed by fdatasync: journal/wal-io.md.
+type synchronousFile struct{ File }
+
+func (osFS) OpenDirect(path string) (File, error) {
+	const flags = os.O_WRONLY | os.O_CREATE | unix.O_DSYNC
+	file, err := openFile(path, flags|unix.O_DIRECT)
+	if errors.Is(err, unix.EINVAL) { // For example tmpfs before Linux 6.6.
+		file, err = openFile(path, flags)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return synchronousFile{file}, nil
+}
+
+// Sync has nothing to do: each change was durable when it returned.
+func (synchronousFile) Sync() error { return nil }
+
+func (file synchronousFile) Truncate(size int64) error {
+	if err := file.File.Truncate(size); err != nil {
+		return err
+	}
+	return file.File.Sync()
+}
 
 // Sync uses fdatasync, which needs no journal commit for an overwrite.
 func (file osFile) Sync() error {

@@ -2,5 +2,7 @@
 
 package vfs
 
-// directFlag is zero because O_DIRECT is not portable.
-const directFlag = 0
+import "os"
+
+// OpenDirect uses the page cache, because O_DIRECT is not portable.
+func (osFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_WRONLY|os.O_CREATE) }

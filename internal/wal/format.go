@@ -45,7 +45,11 @@ func (header frameHeader) encode(dst []byte) {
 	binary.LittleEndian.PutUint64(dst[32:], header.sequence)
 	binary.LittleEndian.PutUint64(dst[40:], header.payloadBytes)
 	binary.LittleEndian.PutUint64(dst[48:], header.payloadHash)
-	binary.LittleEndian.PutUint64(dst[56:], xxh3.Hash(dst[:56]))
+	storeHeaderHash(dst)
+}
+
+func storeHeaderHash(header []byte) {
+	binary.LittleEndian.PutUint64(header[56:], xxh3.Hash(header[:56]))
 }
 
 // decodeHeader reports whether src starts with an intact header that was written

@@ -95,7 +95,10 @@ func (log *Log) listFiles() ([]uint64, error) {
 	if !log.marker.exists && len(numbers) > 0 {
 		// The start of the log is unknown, so no prefix is known to be intact.
 		log.marker.number = log.nextNumber
-		return numbers, nil
+		for _, number := range numbers {
+			log.garbageNames = append(log.garbageNames, formatName(number, logSuffix))
+		}
+		return nil, nil
 	}
 	releasedCount, _ := slices.BinarySearch(numbers, log.marker.number)
 	for _, number := range numbers[:releasedCount] {

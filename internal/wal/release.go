@@ -11,8 +11,7 @@ type marker struct {
 // needed: whatever replaces them must already be durable. It does not block.
 //
 // The next Append drops those files before it writes, so it frees space even on
-// a full disk. The file of the last frame before that Append stays until the
-// Append after the log has moved on.
+// a full disk. It keeps the file that holds the last durable frame.
 func (log *Log) Release(beforeFile uint64) {
 	for {
 		current := log.releasedBefore.Load()
