@@ -41,12 +41,14 @@ func (r *Replica) HandleDisconnect(node topology.NodeID, rotation uint64) {
 
 // CampaignSoon starts a pre-vote at the next tick unless a leader is known.
 func (r *Replica) CampaignSoon() {
-	if r.role == Follower && r.leader == 0 {
+	if r.role <= PreCandidate && r.leader == 0 {
 		r.electionDeadline = r.now
 	}
 }
 
-func (r *Replica) canCampaign() bool { return r.recovery == nil && r.Membership().IsVoter(r.id) }
+func (r *Replica) canCampaign() bool {
+	return r.recovery == nil && !r.config.IsUnfitToLead && r.Membership().IsVoter(r.id)
+}
 
 func (r *Replica) startPreVote() {
 	r.becomeFollower(r.hard.Term, 0)
@@ -81,9 +83,10 @@ func (r *Replica) handleVoteRequest(m *Message) {
 		if isCurrent && m.Term > r.hard.Term && !r.hasRecentLeader() {
 			response.Flag, response.Term = true, m.Term
 			// Yield to this candidate, so that two concurrent pre-votes do not split the vote.
-			if r.role == Follower || m.From < r.id || m.Position != r.log.last() {
-				r.becomeFollower(r.hard.Term, 0)
+			if r.role == PreCandidate && (m.From < r.id || m.Position != r.log.last()) {
+				r.role = Follower
 			}
+			r.electionDeadline = max(r.electionDeadline, r.now+r.config.HeartbeatTicks)
 		}
 		r.send(response)
 		return

@@ -2,17 +2,12 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-const (
-	// entryOverheadBytes is the memory of an Entry besides its data.
-	entryOverheadBytes = 48
-	minChunkBytes      = 1 << 10
-	maxChunkBytes      = 128 << 10
-)
+// EntryOverheadBytes is the memory of an Entry besides its data.
+const EntryOverheadBytes = 48
 
 // entryLog holds the entries after base in memory.
 //
@@ -25,9 +20,7 @@ type entryLog struct {
 	baseOffset  int64
 	entries     []Entry
 	memberships []Membership
-	// chunk receives copies of entry data, so that the state machine can retain
-	// them without pinning a network frame. Written bytes are never reused.
-	chunk []byte
+	arena       Arena
 	// unwritten is the first index that TakeWrite has not returned.
 	unwritten uint64
 	// synced is the last index of the prefix that is durable.
@@ -74,22 +67,12 @@ func (l *entryLog) sizeBytes(after, through uint64) int64 {
 
 // append adds entry with a private copy of its data.
 func (l *entryLog) append(entry Entry) {
-	size := len(entry.Data)
-	if size > maxChunkBytes/8 {
-		entry.Data = slices.Clone(entry.Data)
-	} else {
-		if size > cap(l.chunk)-len(l.chunk) {
-			l.chunk = make([]byte, 0, max(size, minChunkBytes, min(2*cap(l.chunk), maxChunkBytes)))
-		}
-		start := len(l.chunk)
-		l.chunk = append(l.chunk, entry.Data...)
-		entry.Data = l.chunk[start:len(l.chunk):len(l.chunk)]
-	}
+	entry.Data = l.arena.Copy(entry.Data)
 	l.appendOwned(entry)
 }
 
 func (l *entryLog) appendOwned(entry Entry) {
-	entry.endOffset = l.offset(l.lastIndex()) + int64(len(entry.Data)) + entryOverheadBytes
+	entry.endOffset = l.offset(l.lastIndex()) + int64(len(entry.Data)) + EntryOverheadBytes
 	l.entries = append(l.entries, entry)
 	if entry.Kind == EntryMembership {
 		decoder := wire.NewDecoder(entry.Data)

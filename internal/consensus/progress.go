@@ -98,7 +98,7 @@ func (r *Replica) replicate() {
 		l.readRound++
 	}
 	for _, p := range l.followers {
-		if p.state == stateStreaming && p.next > r.log.base.Index && p.next <= r.log.lastIndex() {
+		if r.hasUnsentEntries(p) {
 			r.sendEntries(p)
 		}
 		if l.isHeartbeatDue {
@@ -107,6 +107,10 @@ func (r *Replica) replicate() {
 	}
 	l.isHeartbeatDue = false
 	r.continueTransfer()
+}
+
+func (r *Replica) hasUnsentEntries(p *progress) bool {
+	return p.state == stateStreaming && p.next > r.log.base.Index && p.next <= r.log.lastIndex()
 }
 
 func (r *Replica) buildCommitNotice(p *progress) Position {

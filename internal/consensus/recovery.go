@@ -16,7 +16,7 @@ type recovery struct {
 	nonce     uint64
 	nextPoll  uint64
 	reports   []report
-	// contacts are leaders that have addressed this replica; its own membership may be old or absent.
+	// contacts are peers that have addressed this replica; its own membership may be old or absent.
 	contacts []topology.ReplicaID
 	floor    Position
 }
@@ -32,7 +32,8 @@ type report struct {
 // IsRecovering reports whether this replica must not serve reads.
 func (r *Replica) IsRecovering() bool { return r.recovery != nil }
 
-func (r *Replica) isPolling() bool { return r.recovery != nil && r.recovery.isPolling }
+// IsPolling reports whether a recovering replica still waits for reports.
+func (r *Replica) IsPolling() bool { return r.recovery != nil && r.recovery.isPolling }
 
 func (r *Replica) startRecovery() {
 	r.becomeFollower(r.hard.Term, 0)
@@ -83,6 +84,9 @@ func (r *Replica) pollAwaited() {
 
 // sendPoll waits for a sync, because the disk must hold the lineage that peers record.
 func (r *Replica) sendPoll(to topology.ReplicaID) {
+	if to.Node() == r.id.Node() {
+		return
+	}
 	isQueued := func(m Message) bool { return m.Kind == MessagePoll && m.To == to }
 	r.messagesAfterSync = slices.DeleteFunc(r.messagesAfterSync, isQueued)
 	r.sendAfterSync(Message{Kind: MessagePoll, To: to, Nonce: r.recovery.nonce})
@@ -100,8 +104,8 @@ func (r *Replica) committedMembership() Membership {
 	return r.log.memberships[max(r.log.findMembership(r.commit), len(r.log.memberships)-2)]
 }
 
-// ReportedMembership returns the newest committed membership that this replica or its reports know.
-func (r *Replica) ReportedMembership() Membership {
+// reportedMembership returns the newest committed membership that this replica or its reports know.
+func (r *Replica) reportedMembership() Membership {
 	newest := r.committedMembership()
 	if r.recovery != nil {
 		for _, report := range r.recovery.reports {
@@ -113,13 +117,27 @@ func (r *Replica) ReportedMembership() Membership {
 	return newest
 }
 
+// FindSuccessor returns the member that has replaced this replica on its node, or zero.
+// A membership from before this replica joined may name its predecessor, so the
+// result is trusted only when all of that membership's voters have reported.
+func (r *Replica) FindSuccessor() topology.ReplicaID {
+	if !r.IsPolling() || r.isReportedMember() {
+		return 0
+	}
+	other := r.reportedMembership().FindOnNode(r.id.Node())
+	if slices.ContainsFunc(r.AwaitedPeers(), func(id topology.ReplicaID) bool { return id != other }) {
+		return 0
+	}
+	return other
+}
+
 // AwaitedPeers returns the voters whose report a recovering replica still needs:
 // those of the newest committed membership and of any later one.
 func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 	if r.recovery == nil {
 		return nil
 	}
-	committed := r.ReportedMembership()
+	committed := r.reportedMembership()
 	awaited := slices.Clone(committed.Voters)
 	addIfLater := func(latest Membership) {
 		if committed.Position.IsOlderThan(latest.Position) {
@@ -138,6 +156,9 @@ func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 
 func (r *Replica) handlePoll(m *Message) {
 	r.recordLineage(m.From, m.Lineage)
+	if r.IsPolling() && !r.reportedMembership().IsVoter(m.From) {
+		r.addPollTarget(m.From)
+	}
 	if p := r.findFollower(m.From); p != nil {
 		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
 		r.restartReplication(p, stateProbing)
@@ -189,7 +210,7 @@ func (r *Replica) evaluateReports() {
 
 // isReportedMember is false for a replica that its group has removed, or that knows no group yet.
 func (r *Replica) isReportedMember() bool {
-	committed := r.ReportedMembership()
+	committed := r.reportedMembership()
 	return committed.Contains(r.id) || slices.ContainsFunc(r.recovery.reports, func(other report) bool {
 		return committed.Position.IsOlderThan(other.latest.Position) && other.latest.Contains(r.id)
 	})
@@ -232,7 +253,7 @@ func (r *Replica) handleDistrust(m *Message) {
 	if m.Nonce != r.hard.Lineage {
 		return
 	}
-	if !r.isPolling() {
+	if !r.IsPolling() {
 		r.startRecovery()
 	}
 	r.sendPoll(m.From)

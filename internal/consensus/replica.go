@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -138,7 +140,7 @@ func (r *Replica) HandleMessage(m *Message) {
 		return
 	}
 	isFromLeader := m.Kind == MessageAppend || m.Kind == MessageHeartbeat || m.Kind == MessageSegmentOffer || m.Kind == MessageTimeoutNow
-	if r.isPolling() {
+	if r.IsPolling() {
 		if isFromLeader {
 			r.addPollTarget(m.From)
 		}
@@ -209,6 +211,12 @@ func (r *Replica) send(m Message) { r.messages = append(r.messages, r.address(m)
 
 func (r *Replica) sendAfterSync(m Message) {
 	r.messagesAfterSync = append(r.messagesAfterSync, r.address(m))
+}
+
+// HasMessages reports whether TakeMessages may have anything to pass.
+func (r *Replica) HasMessages() bool {
+	l := &r.leadership
+	return len(r.messages) > 0 || l.isHeartbeatDue || l.transferTarget != 0 || slices.ContainsFunc(l.followers, r.hasUnsentEntries)
 }
 
 // TakeMessages passes to send every message that does not wait for a sync. The

@@ -92,8 +92,8 @@ type SegmentIndex interface {
 	FindSegment(index uint64) (last uint64, sizeBytes int64, ok bool)
 }
 
-// Config holds the parameters of a Replica. The caller may change the byte
-// limits between calls; the replicas of one node share one Config.
+// Config holds the parameters of a Replica. The caller may change them
+// between calls; the replicas of one node share one Config.
 type Config struct {
 	// HeartbeatTicks is the interval of heartbeats. A follower campaigns after
 	// ElectionTicks to 1.5 times ElectionTicks without one.
@@ -103,7 +103,9 @@ type Config struct {
 	// SegmentGapBytes is the smallest gap for which a segment is considered
 	// while the entries are still available. Zero means never.
 	SegmentGapBytes int64
-	Random          *rand.Rand
+	// IsUnfitToLead prevents campaigns while the node's disk fails or the node shuts down.
+	IsUnfitToLead bool
+	Random        *rand.Rand
 }
 
 // DurableState is the state of a replica on its disk.

@@ -9,11 +9,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 var (
 	selectedName, countText, _ = strings.Cut(os.Getenv("SENSORLOG_FAILPOINT"), ":")
 	reachedCount               atomic.Int64
+	stallFile                  = os.Getenv("SENSORLOG_FAILPOINT_STALL_FILE")
 )
 
 // Reach marks a step at which a test may kill the process.
@@ -26,5 +28,15 @@ func Reach(name string) {
 		fmt.Fprintln(os.Stderr, "failpoint reached:", name)
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 		select {}
+	}
+}
+
+// Stall marks a disk operation that a test may block.
+func Stall() {
+	for stallFile != "" {
+		if _, err := os.Stat(stallFile); err != nil {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }

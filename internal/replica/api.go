@@ -1,0 +1,123 @@
+// Package replica runs all replicas of one node: it binds each consensus replica
+// to its store, shares one write-ahead log and one frame per peer among them, and
+// routes writes to leaders.
+//
+// Host is the deterministic part. It is single-threaded, counts time in ticks and
+// does blocking work through an Environment, so a simulation can run it under a
+// seed. Engine drives a Host with real goroutines, sockets and time.
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// TickInterval is the real time between calls of Host.Tick.
+const TickInterval = 25 * time.Millisecond
+
+const (
+	ticksPerSecond = uint64(time.Second / TickInterval)
+	heartbeatTicks = 4
+	electionTicks  = 24
+)
+
+// CatchUp selects how a lagging follower is brought up to date.
+type CatchUp uint8
+
+const (
+	// CatchUpAuto chooses between entries and segments by cost.
+	CatchUpAuto CatchUp = iota
+	// CatchUpEntries sends entries for as long as they are retained. It is plain
+	// Raft, kept as the baseline for measurements; it gains nothing in production
+	// (journal/catch-up.md).
+	CatchUpEntries
+)
+
+// Outcome is the result of one Part.
+type Outcome uint8
+
+// Every outcome except Committed and Unknown means that the part never takes effect.
+const (
+	Unknown     Outcome = iota // The part may take effect, now or later.
+	Committed                  // A majority has persisted it, or an earlier copy of it.
+	Rejected                   // A temporary failure.
+	Conflict                   // The batch ID was recently used with other content.
+	StaleEpoch                 // Its cached IDs are not of the shard's epoch, Part.Epoch.
+	SeriesLimit                // Part.RefusedRows would exceed the series limit.
+	Invalid                    // The command is malformed.
+)
+
+// Part is one shard's share of a write.
+type Part struct {
+	Shard   topology.ShardID
+	Command []byte
+	// Term, if not zero, is the only leader term that may append the command.
+	Term uint64
+
+	Outcome Outcome
+	Reason  string
+	// Resolution holds the IDs of Command's named rows. It is empty for a recognized retry.
+	Resolution  []byte
+	Epoch       uint32
+	RefusedRows []int
+}
+
+// ReadResult is one shard's snapshot, which the caller releases, or an error.
+type ReadResult struct {
+	Snapshot *store.Snapshot
+	Err      error
+}
+
+// Change is one step of a membership change.
+type Change = consensus.Change
+
+// Membership change steps.
+const (
+	AddLearner = consensus.AddLearner
+	Promote    = consensus.Promote
+	Remove     = consensus.Remove
+)
+
+// Errors of reads and administrative calls.
+var (
+	ErrNotLeader     = consensus.ErrNotLeader
+	ErrChangePending = consensus.ErrChangePending
+	ErrLearnerBehind = consensus.ErrLearnerBehind
+	ErrNoReplica     = errors.New("this node has no replica of the shard")
+	ErrRecovering    = errors.New("the replica is recovering")
+	ErrReplicaExists = errors.New("this node already has a replica of the shard")
+	ErrStopped       = errors.New("the node is shutting down")
+)
+
+// Status is the state of one local replica.
+type Status struct {
+	Shard    topology.ShardID
+	ID       topology.ReplicaID
+	IsLeader bool
+	Leader   topology.ReplicaID
+	Term     uint64
+	// DurableIndex is the last index that segments cover.
+	CommitIndex, AppliedIndex, LastIndex, DurableIndex uint64
+	IsRecovering                                       bool
+	// AwaitedPeers must report before a recovering replica can rejoin.
+	AwaitedPeers []topology.ReplicaID
+	// IsDamaged means that a segment awaits repair from a peer.
+	IsDamaged bool
+	// Membership is the latest one; it is committed if its index is at most CommitIndex.
+	Membership consensus.Membership
+	// Followers is set on a leader.
+	Followers []consensus.FollowerStatus
+	Store     store.Stats
+}
+
+// Counters are a Host's totals since it was opened.
+type Counters struct {
+	ReceivedEntryBytes, ReceivedSegmentBytes         int64
+	SentFrames, Syncs, FailedSyncs                   int64
+	Proposals, Duplicates, DiskLookups, Resends      int64
+	Flushes, Merges, Installs, Repairs, LeaderStarts int64
+}

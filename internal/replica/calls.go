@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// A call is a request and a reply outside the frame connection: docs/formats/replication.md.
+const callVersion = 1
+
+// Call kinds.
+const (
+	callDescribe byte = iota
+	callRead
+	callDigest
+)
+
+// leaseTicks is how long a segment stays pinned without a read, so that an absent follower pins nothing.
+const leaseTicks = 20 * ticksPerSecond
+
+// lease pins a segment that a peer is downloading, so that a merge does not delete it.
+type lease struct {
+	group  *group
+	pinned *store.PinnedSegment
+	expiry uint64
+}
+
+// Reply computes the reply to a call. It may block, and runs concurrently with the Host.
+type Reply func(context.Context) ([]byte, error)
+
+func encodeCall(kind byte, shard topology.ShardID, arguments ...uint64) []byte {
+	return wire.AppendUvarints(binary.AppendUvarint([]byte{callVersion, kind}, uint64(shard)), arguments...)
+}
+
+// PrepareCall handles another node's Environment.Call. The caller runs the Reply exactly once.
+func (h *Host) PrepareCall(request []byte) (Reply, error) {
+	decoder := wire.NewDecoder(request)
+	if version := decoder.Byte(); version != callVersion {
+		return nil, fmt.Errorf("call has version %d, expected %d", version, callVersion)
+	}
+	kind, shard := decoder.Byte(), topology.ShardID(decoder.Uvarint())
+	var arguments []uint64
+	for decoder.Len() > 0 {
+		arguments = append(arguments, decoder.Uvarint())
+	}
+	g := h.groups[shard]
+	switch {
+	case decoder.Err() != nil:
+	case g == nil:
+		return nil, ErrNoReplica
+	case kind == callDescribe && len(arguments) == 1:
+		return h.prepareDescribe(g, arguments[0])
+	case kind == callRead && len(arguments) == 5:
+		return h.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
+	case kind == callDigest && len(arguments) == 1:
+		return g.prepareDigest(arguments[0])
+	}
+	return nil, wire.ErrMalformed
+}
+
+func (h *Host) findLease(g *group, first, last uint64) *lease {
+	for _, l := range h.transfers.leases {
+		if descriptor := l.pinned.Descriptor(); l.group == g && descriptor.First == first && descriptor.Last.Index == last {
+			l.expiry = h.now + leaseTicks
+			return l
+		}
+	}
+	return nil
+}
+
+func (h *Host) prepareDescribe(g *group, index uint64) (Reply, error) {
+	// A recovering replica may have forgotten the term in which its segments were committed.
+	if g.core.IsPolling() {
+		return nil, ErrRecovering
+	}
+	pinned := g.store.PinSegment(index)
+	if pinned == nil {
+		return nil, fmt.Errorf("no intact segment of shard %d covers index %d", g.shard, index)
+	}
+	descriptor := pinned.Descriptor()
+	if l := h.findLease(g, descriptor.First, descriptor.Last.Index); l != nil {
+		l.pinned.Release() // A repair or a rewrite may have replaced the file under the same range.
+		l.pinned = pinned
+	} else {
+		h.transfers.leases = append(h.transfers.leases, &lease{group: g, pinned: pinned, expiry: h.now + leaseTicks})
+	}
+	reply := wire.AppendBytes(binary.AppendUvarint(nil, g.core.Term()), descriptor.Encode(nil))
+	return func(context.Context) ([]byte, error) { return reply, nil }, nil
+}
+
+func (h *Host) prepareRead(g *group, first, last, file, offset, size uint64) (Reply, error) {
+	l := h.findLease(g, first, last)
+	if l == nil {
+		return nil, fmt.Errorf("the lease of segment [%d, %d] of shard %d has expired", first, last, g.shard)
+	}
+	pinned := l.pinned
+	if files := pinned.Descriptor().Files; file >= uint64(len(files)) || offset > uint64(files[file].Size) || size > transferChunkBytes {
+		return nil, fmt.Errorf("%w: file %d, offset %d, size %d", wire.ErrMalformed, file, offset, size)
+	}
+	return func(context.Context) ([]byte, error) {
+		chunk := make([]byte, size)
+		count, err := pinned.ReadFile(int(file), int64(offset), chunk)
+		failpoint.Reach(failpoint.ChunkSent)
+		return chunk[:count], err
+	}, nil
+}
+
+func (h *Host) releaseLeases(isEnded func(*lease) bool) {
+	h.transfers.leases = slices.DeleteFunc(h.transfers.leases, func(l *lease) bool {
+		if !isEnded(l) {
+			return false
+		}
+		l.pinned.Release()
+		return true
+	})
+}

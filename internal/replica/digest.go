@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// digestTicks is how long a replica keeps the snapshot of a digest entry.
+const digestTicks = 30 * ticksPerSecond
+
+// digestSnapshot is the state at the last digest entry, until it is asked for.
+type digestSnapshot struct {
+	snapshot      *store.Snapshot
+	index, expiry uint64
+}
+
+// ReplicaDigest is one replica's logical digest, or the reason why it has none.
+type ReplicaDigest struct {
+	Replica topology.ReplicaID
+	Digest  store.Digest
+	Err     error
+}
+
+// ShardDigests holds the digests of a shard's replicas at one index.
+type ShardDigests struct {
+	Index    uint64
+	Replicas []ReplicaDigest
+}
+
+func (h *Host) keepDigestSnapshot(g *group) {
+	g.releaseDigestSnapshot()
+	g.digest = digestSnapshot{snapshot: g.store.Snapshot(), index: g.core.Applied(), expiry: h.now + digestTicks}
+}
+
+func (h *Host) expireDigestSnapshot(g *group) {
+	if h.now >= g.digest.expiry {
+		g.releaseDigestSnapshot()
+	}
+}
+
+func (g *group) releaseDigestSnapshot() {
+	if g.digest.snapshot != nil {
+		g.digest.snapshot.Release()
+	}
+	g.digest = digestSnapshot{}
+}
+
+// proposeDigest logs a digest entry and lists the replicas that will apply it.
+func (h *Host) proposeDigest(shard topology.ShardID) (digests ShardDigests, condition Condition, err error) {
+	err = h.withGroup(shard, func(g *group) error {
+		if !g.core.IsReady() {
+			return ErrNotLeader
+		}
+		digests.Index = g.core.Propose(consensus.EntryDigest, nil)
+		for _, id := range g.core.Membership().Members() {
+			digests.Replicas = append(digests.Replicas, ReplicaDigest{Replica: id})
+		}
+		condition = g.awaitEntry(digests.Index)
+		return nil
+	})
+	return digests, condition, err
+}
+
+// prepareDigest replies with the digest at index, or with nothing if index is not applied yet.
+func (g *group) prepareDigest(index uint64) (Reply, error) {
+	if g.core.Applied() < index {
+		return func(context.Context) ([]byte, error) { return nil, nil }, nil
+	}
+	if g.digest.index != index {
+		return nil, fmt.Errorf("the replica has no snapshot of index %d, because it caught up by segments or another check ran", index)
+	}
+	snapshot := g.digest.snapshot
+	g.digest = digestSnapshot{}
+	return func(ctx context.Context) ([]byte, error) {
+		defer snapshot.Release()
+		digest, err := snapshot.Digest(ctx)
+		return wire.AppendUvarints(nil, digest.ReadingCount, digest.Sum), err
+	}, nil
+}

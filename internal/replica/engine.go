@@ -1,0 +1,265 @@
+package replica
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/wal"
+)
+
+const (
+	callPath = "/replica/call"
+	// maxCallBytes is far above the largest request, which holds seven numbers.
+	maxCallBytes = 1 << 10
+	// defaultTransferBytesPerSecond leaves disk and network capacity for live writes during catch-up.
+	defaultTransferBytesPerSecond = 256 << 20
+)
+
+// Config configures an Engine. HostOptions describes the fields of the same name.
+type Config struct {
+	Node                        topology.NodeID
+	FS                          vfs.FS
+	Directory                   string
+	Witness                     wal.Witness
+	Transport                   *transport.Transport
+	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
+	CatchUp                     CatchUp
+	EntryRetentionBytes         int64
+	// MemoryBytes is divided between memtables (four fifths) and the block cache.
+	MemoryBytes int64
+	SealBytes   int64
+	// TransferBytesPerSecond defaults to 256 MiB.
+	TransferBytesPerSecond int64
+	SeriesLimitPerShard    int
+	Logger                 *slog.Logger
+	Registerer             prometheus.Registerer
+}
+
+// Engine runs a Host in real time. It is safe for concurrent use.
+//
+// There is no event loop goroutine: whoever has an input takes the mutex, applies
+// it and emits the outputs, which saves a goroutine wake-up per frame.
+type Engine struct {
+	transport *transport.Transport
+	logger    *slog.Logger
+	shared    *store.Shared
+	jobs      sync.WaitGroup
+	stopped   chan struct{}
+
+	mutex     sync.Mutex
+	host      *Host
+	isStopped bool
+}
+
+// Start recovers the node's replicas and starts to serve them.
+func Start(config Config) (*Engine, error) {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	e := &Engine{
+		transport: config.Transport, logger: config.Logger, stopped: make(chan struct{}),
+		shared: store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now}),
+	}
+	if config.TransferBytesPerSecond == 0 {
+		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
+	}
+	memoryBytes := config.MemoryBytes * 4 / 5
+	walFileBytes := min(max(min(memoryBytes, maxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
+	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
+	host, err := OpenHost(HostOptions{
+		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness,
+		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
+		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
+		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
+		WorkerCount: min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
+		WAL:         wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
+	}, (*engineEnvironment)(e))
+	e.host = host
+	e.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(collector{e})
+	}
+	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
+	config.Transport.SetReceiver((*engineEnvironment)(e))
+	e.jobs.Go(e.runTicks)
+	return e, nil
+}
+
+// update applies an input to the Host and emits its outputs. It reports false after Stop.
+func (e *Engine) update(input func()) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isStopped {
+		return false
+	}
+	input()
+	e.host.Advance()
+	e.host.StartSync()
+	e.host.SendFrames()
+	return true
+}
+
+// runTicks relies on time.Ticker dropping the ticks that a paused process misses.
+func (e *Engine) runTicks() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			e.update(e.host.Tick)
+		case <-e.stopped:
+			return
+		}
+	}
+}
+
+// Stop hands over leadership, for as long as ctx and one election timeout allow, and closes the files.
+func (e *Engine) Stop(ctx context.Context) error {
+	handover, cancel := context.WithTimeout(ctx, 2*electionTicks*TickInterval)
+	defer cancel()
+	// After a failed handover the other replicas hold an election.
+	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
+	isFirstCall := e.update(func() {
+		e.host.Interrupt()
+		e.isStopped = true
+		close(e.stopped)
+	})
+	if !isFirstCall {
+		return nil
+	}
+	finished := make(chan error, 1)
+	go func() {
+		e.jobs.Wait()
+		finished <- e.host.Close()
+	}()
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("background disk work did not finish: %w", ctx.Err())
+	}
+}
+
+// Write blocks until every part has an outcome, or until deadline. It does not retain the commands.
+func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
+	done := make(chan struct{})
+	write := &Write{Parts: parts, IsBackfill: isBackfill, Done: func() { close(done) }}
+	if !e.update(func() { e.host.StartWrite(write) }) {
+		for i := range parts {
+			parts[i].Outcome, parts[i].Reason = Rejected, ErrStopped.Error()
+		}
+		return
+	}
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-done:
+	case <-timer.C:
+		e.update(func() { e.host.CancelWrite(write) })
+		<-done
+	}
+}
+
+// Read returns a snapshot of the local replica of each shard. A linearizable read fails with
+// ErrNotLeader unless the shard is led here; any other with ErrNoReplica or ErrRecovering.
+func (e *Engine) Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []ReadResult {
+	done := make(chan []ReadResult, 1)
+	read := &Read{Shards: shards, IsLinearizable: isLinearizable, Done: func(results []ReadResult) { done <- results }}
+	err := ErrStopped
+	if e.update(func() { e.host.StartRead(read) }) {
+		select {
+		case results := <-done:
+			return results
+		case <-ctx.Done():
+			err = ctx.Err()
+			go func() { releaseSnapshots(<-done) }()
+		}
+	}
+	results := make([]ReadResult, len(shards))
+	for i := range results {
+		results[i].Err = err
+	}
+	return results
+}
+
+func releaseSnapshots(results []ReadResult) {
+	for _, result := range results {
+		if result.Snapshot != nil {
+			result.Snapshot.Release()
+		}
+	}
+}
+
+func (e *Engine) serveCall(response http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxCallBytes))
+	if err == nil {
+		body, err = e.callLocally(request.Context(), body)
+	}
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = response.Write(body) // The caller detects a truncated reply.
+}
+
+func (e *Engine) callLocally(ctx context.Context, request []byte) ([]byte, error) {
+	var reply Reply
+	err := ErrStopped
+	if e.update(func() { reply, err = e.host.PrepareCall(request) }); err != nil {
+		return nil, err
+	}
+	return reply(ctx)
+}
+
+// engineEnvironment is the Engine as the Host's Environment and the transport's receiver.
+type engineEnvironment Engine
+
+func (env *engineEnvironment) Send(node topology.NodeID, frame []byte) bool {
+	return env.transport.Send(node, frame)
+}
+
+func (env *engineEnvironment) Run(work, done func()) {
+	env.jobs.Go(func() {
+		work()
+		(*Engine)(env).update(done)
+	})
+}
+
+func (env *engineEnvironment) Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error) {
+	if node == env.host.options.Node {
+		return (*Engine)(env).callLocally(ctx, request)
+	}
+	reply, err := env.transport.Call(ctx, node, callPath, request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Close()
+	return io.ReadAll(reply)
+}
+
+func (env *engineEnvironment) HandleFrame(from topology.NodeID, frame []byte) {
+	var err error
+	if (*Engine)(env).update(func() { err = env.host.HandleFrame(from, frame) }); err != nil {
+		env.logger.Error("cannot decode a frame", "from", from, "size_bytes", len(frame), "error", err)
+	}
+}
+
+func (env *engineEnvironment) HandleDisconnect(peer topology.NodeID) {
+	(*Engine)(env).update(func() { env.host.HandleDisconnect(peer) })
+}

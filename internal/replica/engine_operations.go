@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// digestWait is how long Digest waits for a follower to apply the digest entry.
+const digestWait = 10 * time.Second
+
+// await polls condition, at intervals that grow from 250 µs to one tick.
+func (e *Engine) await(ctx context.Context, condition Condition) error {
+	for interval := 250 * time.Microsecond; ; interval = min(2*interval, TickInterval) {
+		isDone, err := false, ErrStopped
+		if e.update(func() { isDone, err = condition() }); isDone || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// perform starts an operation on the Host and waits for the Condition that it returns.
+func (e *Engine) perform(ctx context.Context, start func() (Condition, error)) error {
+	var condition Condition
+	err := ErrStopped
+	if e.update(func() { condition, err = start() }); err != nil {
+		return err
+	}
+	return e.await(ctx, condition)
+}
+
+// performDurably runs operation and waits until its changes are durable.
+func (e *Engine) performDurably(ctx context.Context, operation func() error) error {
+	return e.perform(ctx, func() (Condition, error) { return e.host.AwaitSync(), operation() })
+}
+
+// FindLeaders returns each shard's leader, or zero where none answered before
+// ctx ended. With refresh it ignores the cache and waits for each leader's own answer.
+func (e *Engine) FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID {
+	leaders := make([]topology.NodeID, len(shards))
+	var since uint64
+	if refresh {
+		e.update(func() { since = e.host.ConfirmationCount() })
+	}
+	// After an error the leaders that are still missing stay zero.
+	_ = e.await(ctx, func() (bool, error) {
+		isComplete := true
+		for i, shard := range shards {
+			leaders[i] = e.host.FindLeader(shard, since)
+			isComplete = isComplete && leaders[i] != 0
+		}
+		return isComplete, nil
+	})
+	return leaders
+}
+
+// Status returns the state of every local replica, ascending by shard.
+func (e *Engine) Status() (statuses []Status) {
+	e.update(func() { statuses = e.host.Status() })
+	return statuses
+}
+
+// SetPlacement replaces the placement, which the caller must not modify afterwards.
+// Leadership of a shard moves to the first node in its list.
+func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
+	e.update(func() { e.host.SetPlacement(placement) })
+}
+
+// CreateReplica durably creates an empty replica under an unused ID. If a used
+// replica is in the way, it returns that replica's ID and ErrReplicaExists.
+func (e *Engine) CreateReplica(ctx context.Context, shard topology.ShardID) (id topology.ReplicaID, err error) {
+	err = e.performDurably(ctx, func() error {
+		id, err = e.host.CreateReplica(shard)
+		return err
+	})
+	return id, err
+}
+
+// ChangeMembership returns once change has committed. It is idempotent, and must run on the shard's leader.
+func (e *Engine) ChangeMembership(ctx context.Context, shard topology.ShardID, change Change) error {
+	return e.perform(ctx, func() (Condition, error) { return e.host.ChangeMembership(shard, change) })
+}
+
+// TransferLeadership starts to hand the shard's leadership to the voter on node.
+func (e *Engine) TransferLeadership(shard topology.ShardID, node topology.NodeID) error {
+	err := ErrStopped
+	e.update(func() { err = e.host.TransferLeadership(shard, node) })
+	return err
+}
+
+// DropReplica deletes replica id, which a committed membership must exclude.
+func (e *Engine) DropReplica(ctx context.Context, shard topology.ShardID, id topology.ReplicaID) error {
+	return e.performDurably(ctx, func() error { return e.host.DropReplica(shard, id) })
+}
+
+// Vouch ends the replica's recovery on the operator's word that its disk is current.
+func (e *Engine) Vouch(ctx context.Context, shard topology.ShardID) error {
+	return e.performDurably(ctx, func() error { return e.host.Vouch(shard) })
+}
+
+// ForceRecovery makes the local replica the shard's only voter, in a new epoch.
+func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID) error {
+	return e.performDurably(ctx, func() error { return e.host.ForceRecovery(shard) })
+}
+
+// Flush returns once segments cover everything that the local replica has applied.
+func (e *Engine) Flush(ctx context.Context, shard topology.ShardID) error {
+	return e.perform(ctx, func() (Condition, error) { return e.host.Flush(shard) })
+}
+
+// Digest returns every member's digest at one new index. It must run on the shard's leader.
+func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests ShardDigests, err error) {
+	if err := e.perform(ctx, func() (condition Condition, err error) {
+		digests, condition, err = e.host.proposeDigest(shard)
+		return condition, err
+	}); err != nil {
+		return ShardDigests{}, err
+	}
+	var calls sync.WaitGroup
+	for i := range digests.Replicas {
+		replica := &digests.Replicas[i]
+		calls.Go(func() { replica.Digest, replica.Err = e.fetchDigest(ctx, replica.Replica.Node(), shard, digests.Index) })
+	}
+	calls.Wait()
+	return digests, nil
+}
+
+func (e *Engine) fetchDigest(ctx context.Context, node topology.NodeID, shard topology.ShardID, index uint64) (store.Digest, error) {
+	for deadline := time.Now().Add(digestWait); time.Now().Before(deadline); time.Sleep(TickInterval) {
+		reply, err := (*engineEnvironment)(e).Call(ctx, node, encodeCall(callDigest, shard, index))
+		if err != nil {
+			return store.Digest{}, err
+		}
+		if len(reply) > 0 {
+			decoder := wire.NewDecoder(reply)
+			digest := store.Digest{ReadingCount: decoder.Uvarint(), Sum: decoder.Uvarint()}
+			return digest, decoder.Err()
+		}
+	}
+	return store.Digest{}, fmt.Errorf("the replica did not apply index %d within %v", index, digestWait)
+}

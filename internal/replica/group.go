@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// group is this node's replica of one shard.
+type group struct {
+	shard topology.ShardID
+	core  *consensus.Replica
+	store *store.Store
+	// founding is the membership before the first entry; empty on a replica that joined later.
+	founding consensus.Membership
+
+	isQueuedForAdvance, isQueuedForSend, isQueuedForSync bool
+	isDropped                                            bool
+	// dropSyncCount is the WAL frame that holds the drop record.
+	dropSyncCount uint64
+	jobCount      int
+
+	// leader and term are the values that Advance last saw.
+	leader topology.ReplicaID
+	term   uint64
+	// startTick is the last tick before the replica could first campaign.
+	startTick uint64
+	waiters   []waiter
+	reads     []pendingRead
+
+	// sealedIndex ends the last frozen memtable or segment; durableIndex ends the last segment.
+	sealedIndex, durableIndex uint64
+	isSealDue                 bool
+	isFlushing, isMerging     bool
+	// retryTick delays flushes and merges after an error.
+	retryTick uint64
+
+	walUse   walUse
+	transfer groupTransfer
+	digest   digestSnapshot
+}
+
+const (
+	shardsDirectory    = "shards"
+	groupDirectoryName = "%d-%x" // The shard and the generation of the replica ID.
+)
+
+func (h *Host) groupDirectory(shard topology.ShardID, id topology.ReplicaID) string {
+	return filepath.Join(h.options.Directory, shardsDirectory, fmt.Sprintf(groupDirectoryName, shard, uint64(id>>32)))
+}
+
+// FindSegment implements consensus.SegmentIndex.
+func (g *group) FindSegment(index uint64) (last uint64, sizeBytes int64, ok bool) {
+	pinned := g.store.PinSegment(index)
+	if pinned == nil {
+		return 0, 0, false
+	}
+	defer pinned.Release()
+	descriptor := pinned.Descriptor()
+	return descriptor.Last.Index, descriptor.Bytes(), true
+}
+
+func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
+
+func (h *Host) advanceGroup(g *group) {
+	if leader, term := g.core.Leader(), g.core.Term(); leader != g.leader || term != g.term {
+		g.leader, g.term = leader, term
+		h.handleLeaderChange(g)
+	}
+	if !g.transfer.isInstalling {
+		for entry := g.core.NextCommitted(); entry != nil; entry = g.core.NextCommitted() {
+			h.applyEntry(g, entry)
+		}
+	}
+	if len(g.reads) > 0 {
+		g.serveConfirmedReads()
+	}
+	if offer, ok := g.core.TakeSegmentOffer(); ok {
+		h.acceptOffer(g, offer)
+	}
+	if !g.isQueuedForSend && g.core.HasMessages() {
+		g.isQueuedForSend = true
+		h.sendQueue = append(h.sendQueue, g)
+	}
+	if !g.isQueuedForSync && g.core.HasWrite() {
+		g.isQueuedForSync = true
+		h.syncQueue = append(h.syncQueue, g)
+	}
+}
+
+// handleLeaderChange runs before further entries are applied, because another
+// leader may have replaced the entries that the waiters refer to.
+func (h *Host) handleLeaderChange(g *group) {
+	h.failWaiters(g)
+	g.failReads(ErrNotLeader)
+	if g.leader != 0 {
+		h.updateRoute(g.shard, g.routeInfo(), true)
+	}
+	if g.isLeader() {
+		h.counters.LeaderStarts++
+		h.options.Logger.Debug("became leader", "shard", g.shard, "term", g.term)
+	}
+}
+
+func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
+	var resolution []byte
+	switch entry.Kind {
+	case consensus.EntryCommand:
+		command := entry.Data[requestIDBytes:]
+		resolution = g.store.Apply(g.core.Applied(), command)
+		// A deletion or retention floor frees disk space only once it is in a segment.
+		g.isSealDue = g.isSealDue || !row.IsBatch(command)
+	case consensus.EntrySeal:
+		h.sealGroup(g)
+		failpoint.Reach(failpoint.SealApplied)
+	case consensus.EntryDigest:
+		h.keepDigestSnapshot(g)
+	}
+	if len(g.waiters) > 0 {
+		h.answerWaiters(g, resolution)
+	}
+}
+
+func (g *group) appliedPosition() store.Position {
+	position, membership := g.core.AppliedState()
+	return store.Position{Index: position.Index, Term: position.Term, Membership: membership.Append(nil)}
+}
+
+func (g *group) status() Status {
+	core := g.core
+	return Status{
+		Shard: g.shard, ID: core.ID(), IsLeader: g.isLeader(), Leader: core.Leader(), Term: core.Term(),
+		CommitIndex: core.Commit(), AppliedIndex: core.Applied(), LastIndex: core.LastIndex(), DurableIndex: g.durableIndex,
+		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsDamaged: len(g.store.DamagedRanges()) > 0,
+		Membership: core.Membership(), Followers: core.Followers(), Store: g.store.Stats(),
+	}
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/wal"
+)
+
+// Environment performs a Host's network I/O and runs its blocking work.
+type Environment interface {
+	// Send copies frame and queues it. False means that it is never delivered.
+	Send(node topology.NodeID, frame []byte) bool
+	// Run calls work concurrently with the Host, and later calls done as an input of the Host.
+	Run(work, done func())
+	// Call passes request to PrepareCall on node and returns the reply. Only work may use it.
+	Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error)
+}
+
+// HostOptions configures a Host.
+type HostOptions struct {
+	Node      topology.NodeID
+	FS        vfs.FS
+	Directory string
+	Witness   wal.Witness
+	// Placement lists each shard's nodes, the preferred leader first.
+	Placement map[topology.ShardID][]topology.NodeID
+	// FoundingReplicas lists the founding voters of each group in which this node
+	// is still a founding member. A replica that is absent on disk is created as recovering.
+	FoundingReplicas map[topology.ShardID][]topology.NodeID
+
+	CatchUp CatchUp
+	// EntryRetentionBytes limits the entries that CatchUpEntries keeps for lagging followers.
+	EntryRetentionBytes int64
+	// MemoryBytes limits the log entries and memtables of all replicas.
+	MemoryBytes int64
+	// SealBytes is the memtable size at which a leader logs a seal. Zero derives it from MemoryBytes.
+	SealBytes int64
+	// TransferBytesPerSecond paces the segment downloads that no commit waits for. Zero means no limit.
+	TransferBytesPerSecond int64
+	// SeriesLimitPerShard is the series count at which new series are refused. Zero means no limit.
+	SeriesLimitPerShard int
+	// WorkerCount limits concurrent flushes and, separately, merges.
+	WorkerCount int
+
+	WAL    wal.Options
+	Shared *store.Shared
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Host holds a node's replicas. Its methods must not be called concurrently.
+// After each input the caller runs Advance, and then, at once or after a delay
+// that gathers more work, SendFrames and StartSync.
+type Host struct {
+	options HostOptions
+	env     Environment
+	config  consensus.Config
+	now     uint64
+	// ctx ends when the Host closes, and with it merges and downloads.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	isStopping bool
+	counters   Counters
+
+	groups map[topology.ShardID]*group
+	// sortedGroups ascends by shard, so that iteration is deterministic.
+	sortedGroups []*group
+	// The queues hold groups that may have work for Advance, SendFrames and StartSync.
+	advanceQueue, sendQueue, syncQueue []*group
+
+	peers       peerTable
+	router      router
+	persistence persistence
+	maintenance maintenance
+	transfers   transfers
+	removals    removals
+	lookupCount int
+}
+
+// Tick advances the logical clock.
+func (h *Host) Tick() {
+	h.now++
+	h.tickPersistence()
+	for _, g := range h.sortedGroups {
+		g.core.Tick()
+		h.touch(g)
+	}
+	h.tickLeadership()
+	h.tickMaintenance()
+	h.tickTransfers()
+	h.tickRemovals()
+	h.router.needsScan = true
+}
+
+// touch queues g after an input that may have changed it.
+func (h *Host) touch(g *group) {
+	if !g.isQueuedForAdvance {
+		g.isQueuedForAdvance = true
+		h.advanceQueue = append(h.advanceQueue, g)
+	}
+}
+
+// Advance applies committed entries and completes the writes and reads that were waiting.
+func (h *Host) Advance() {
+	for len(h.advanceQueue) > 0 || h.router.needsScan || h.hasLoopbackFrame() {
+		h.deliverLoopbackFrame()
+		for i := 0; i < len(h.advanceQueue); i++ {
+			g := h.advanceQueue[i]
+			g.isQueuedForAdvance = false
+			if !g.isDropped {
+				h.advanceGroup(g)
+			}
+		}
+		h.advanceQueue = h.advanceQueue[:0]
+		if h.router.needsScan {
+			h.scanWrites()
+		}
+	}
+}
+
+// SetPlacement replaces the placement. The Host retains the map.
+func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
+	h.options.Placement = placement
+}
+
+func (h *Host) addGroup(g *group) {
+	h.groups[g.shard] = g
+	index, _ := slices.BinarySearchFunc(h.sortedGroups, g.shard, func(other *group, shard topology.ShardID) int {
+		return cmp.Compare(other.shard, shard)
+	})
+	h.sortedGroups = slices.Insert(h.sortedGroups, index, g)
+	h.touch(g)
+}
+
+// runGroupJob runs work in the background and keeps g's store open until done has run.
+func (h *Host) runGroupJob(g *group, work, done func()) {
+	g.jobCount++
+	h.env.Run(work, func() {
+		g.jobCount--
+		done()
+		h.touch(g)
+	})
+}
+
+// Counters returns the Host's totals.
+func (h *Host) Counters() Counters { return h.counters }
+
+// Status returns the state of every local replica, ascending by shard.
+func (h *Host) Status() []Status {
+	statuses := make([]Status, len(h.sortedGroups))
+	for i, g := range h.sortedGroups {
+		statuses[i] = g.status()
+	}
+	return statuses
+}
+
+// Interrupt ends merges and downloads early, and gives every waiting write and read its result.
+func (h *Host) Interrupt() {
+	h.cancel()
+	for _, write := range slices.Clone(h.router.writes) {
+		h.CancelWrite(write)
+	}
+	for _, g := range h.sortedGroups {
+		g.failReads(ErrStopped)
+	}
+}
+
+// Close releases the Host's files. No background work may be running.
+func (h *Host) Close() error {
+	h.cancel()
+	h.releaseLeases(func(*lease) bool { return true })
+	for _, g := range slices.Concat(h.sortedGroups, h.removals.groups) {
+		g.releaseDigestSnapshot()
+		g.store.Close()
+	}
+	return h.persistence.log.Close()
+}

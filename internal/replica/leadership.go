@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// settleTicks is how long the preferred leader must have been current before it leads again.
+	settleTicks = 3 * ticksPerSecond
+	// earlyCampaignTicks is how long after its start the preferred leader campaigns without waiting for a timeout.
+	earlyCampaignTicks = electionTicks
+)
+
+// tickLeadership moves leadership to the preferred nodes, and away from this one if it cannot serve.
+func (h *Host) tickLeadership() {
+	isUnfit := h.config.IsUnfitToLead || h.maintenance.isMemoryFull && h.maintenance.hasFlushFailed
+	// A full disk is no reason to step down without a successor: the leader still serves reads.
+	isStalled := h.persistence.failure == nil && h.syncAge() > 2*stallTicks
+	for _, g := range h.sortedGroups {
+		switch {
+		case g.core.IsRecovering():
+			g.startTick = h.now
+		case !g.isLeader():
+			if age := h.now - g.startTick; age <= earlyCampaignTicks && age%heartbeatTicks == 1 && h.preferredLeader(g) == h.options.Node {
+				g.core.CampaignSoon()
+			}
+		case isStalled:
+			g.core.StepDown()
+		case isUnfit:
+			h.handOver(g)
+		case h.now%ticksPerSecond == 0 && h.preferredLeader(g) != h.options.Node:
+			for _, follower := range g.core.Followers() {
+				if follower.ID.Node() == h.preferredLeader(g) && follower.CurrentTicks >= settleTicks {
+					g.core.TransferLeadership(follower.ID)
+				}
+			}
+		}
+	}
+}
+
+func (h *Host) preferredLeader(g *group) topology.NodeID {
+	if nodes := h.options.Placement[g.shard]; len(nodes) > 0 {
+		return nodes[0]
+	}
+	return 0
+}
+
+// handOver transfers g's leadership to a current voter, and reports whether there is one.
+func (h *Host) handOver(g *group) bool {
+	followers := g.core.Followers()
+	if scatterShard(g.shard) < 0.5 { // Spread the shards over the other nodes.
+		slices.Reverse(followers)
+	}
+	h.touch(g)
+	return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return g.core.TransferLeadership(follower.ID) })
+}
+
+// HandOverLeadership starts to move every leadership away for good. It returns the number of transfers in progress.
+func (h *Host) HandOverLeadership() int {
+	h.isStopping, h.config.IsUnfitToLead = true, true
+	count := 0
+	for _, g := range h.sortedGroups {
+		if g.isLeader() && h.handOver(g) {
+			count++
+		}
+	}
+	return count
+}
+
+// TransferLeadership asks the voter on node to take over. It fails unless that voter is current.
+func (h *Host) TransferLeadership(shard topology.ShardID, node topology.NodeID) error {
+	return h.withGroup(shard, func(g *group) error {
+		if !g.isLeader() {
+			return ErrNotLeader
+		}
+		if !g.core.TransferLeadership(g.core.Membership().FindOnNode(node)) {
+			return fmt.Errorf("node %d has no current voter of shard %d", node, shard)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// removals tracks dropped replicas.
+type removals struct {
+	// tombstones lists the dropped replicas, which a delayed message must not recreate.
+	tombstones []replicaKey
+	// groups keep their files until their drop record is durable and their jobs have ended.
+	groups []*group
+	// createRetryTick delays the recreation of replicas after an error.
+	createRetryTick uint64
+}
+
+// Condition reports whether an operation has completed. The caller polls it between the Host's inputs.
+type Condition func() (isDone bool, err error)
+
+func (h *Host) withGroup(shard topology.ShardID, action func(*group) error) error {
+	g := h.groups[shard]
+	if g == nil {
+		return ErrNoReplica
+	}
+	h.touch(g)
+	return action(g)
+}
+
+// AwaitSync returns a Condition that holds once the changes made so far are durable.
+func (h *Host) AwaitSync() Condition {
+	p := &h.persistence
+	target := p.startCount + 1
+	return func() (bool, error) {
+		return p.syncCount >= target || !p.isInFlight && !h.CanSync() && len(h.advanceQueue) == 0, nil
+	}
+}
+
+// awaitEntry returns a Condition that holds once the leader's entry at index has been applied.
+func (g *group) awaitEntry(index uint64) Condition {
+	term := g.core.Term()
+	return func() (bool, error) {
+		if g.isDropped || g.core.Term() != term || !g.isLeader() {
+			return false, ErrNotLeader
+		}
+		return g.core.Applied() >= index, nil
+	}
+}
+
+func (h *Host) createGroup(key replicaKey, isRecovering bool) (*group, error) {
+	replayed, err := h.openGroup(key)
+	if err != nil {
+		return nil, err
+	}
+	h.startGroup(replayed, isRecovering)
+	return replayed.group, nil
+}
+
+// recreateGroup makes an empty, recovering replica for a member whose disk has lost it.
+func (h *Host) recreateGroup(shard topology.ShardID, id topology.ReplicaID) *group {
+	key := replicaKey{shard, id}
+	if !slices.Contains(h.options.Placement[shard], h.options.Node) || h.isDropped(key) || h.now < h.removals.createRetryTick {
+		return nil
+	}
+	g, err := h.createGroup(key, true)
+	if err != nil {
+		h.removals.createRetryTick = h.now + ticksPerSecond
+		h.options.Logger.Error("cannot recreate a lost replica", "shard", shard, "error", err)
+	}
+	return g
+}
+
+// CreateReplica makes an empty replica under an ID that has never been used, so
+// it has promised nothing and needs no recovery. The caller waits for AwaitSync
+// before it passes the ID on. Repeating the call returns the same unused replica.
+func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, error) {
+	if g := h.groups[shard]; g != nil {
+		if g.core.LastIndex() > 0 || g.core.IsRecovering() || len(g.founding.Voters) > 0 {
+			return g.core.ID(), ErrReplicaExists
+		}
+		return g.core.ID(), nil
+	}
+	id := topology.NewReplicaID(h.options.Node, 1+h.options.Random.Uint32N(1<<32-1))
+	_, err := h.createGroup(replicaKey{shard, id}, false)
+	return id, err
+}
+
+// ChangeMembership proposes change on the shard's leader.
+func (h *Host) ChangeMembership(shard topology.ShardID, change Change) (condition Condition, err error) {
+	err = h.withGroup(shard, func(g *group) error {
+		index, err := g.core.ProposeChange(change)
+		condition = g.awaitEntry(index)
+		return err
+	})
+	return condition, err
+}
+
+// DropReplica deletes replica id, which a committed membership must exclude. It does nothing if id is not here.
+func (h *Host) DropReplica(shard topology.ShardID, id topology.ReplicaID) error {
+	g := h.groups[shard]
+	if g == nil || g.core.ID() != id {
+		return nil
+	}
+	if g.isLeader() {
+		return fmt.Errorf("cannot drop replica %v: it leads shard %d", id, shard)
+	}
+	g.isDropped, g.dropSyncCount = true, h.persistence.startCount+1
+	h.failWaiters(g)
+	g.failReads(ErrNotLeader)
+	h.cancelTransfer(g)
+	delete(h.groups, shard)
+	h.sortedGroups = slices.DeleteFunc(slices.Clone(h.sortedGroups), func(other *group) bool { return other == g })
+	h.addTombstone(replicaKey{shard, id})
+	h.persistence.areDropsDue = true
+	h.removals.groups = append(h.removals.groups, g)
+	return nil
+}
+
+func (h *Host) addTombstone(key replicaKey) {
+	if !h.isDropped(key) {
+		h.removals.tombstones = append(h.removals.tombstones, key)
+	}
+}
+
+func (h *Host) isDropped(key replicaKey) bool { return slices.Contains(h.removals.tombstones, key) }
+
+func (h *Host) tickRemovals() {
+	if h.now%heartbeatTicks != 0 {
+		return
+	}
+	// An old disk may hold a replica that this node has since replaced by another member.
+	for _, g := range h.sortedGroups {
+		if !g.core.IsRecovering() {
+			continue
+		}
+		if successor := g.core.FindSuccessor(); successor != 0 && h.DropReplica(g.shard, g.core.ID()) == nil {
+			h.recreateGroup(g.shard, successor)
+		}
+	}
+	h.removals.groups = slices.DeleteFunc(h.removals.groups, func(g *group) bool {
+		if g.jobCount > 0 || h.persistence.syncCount < g.dropSyncCount {
+			return false
+		}
+		h.releaseLeases(func(l *lease) bool { return l.group == g })
+		g.releaseDigestSnapshot()
+		var err error
+		h.env.Run(func() {
+			g.store.Close()
+			err = h.options.FS.RemoveAll(h.groupDirectory(g.shard, g.core.ID()))
+		}, func() {
+			if err != nil {
+				h.options.Logger.Error("cannot delete a dropped replica; the next start retries", "shard", g.shard, "error", err)
+			}
+		})
+		return true
+	})
+}
+
+// Vouch ends the replica's recovery on the operator's word that its disk is current.
+func (h *Host) Vouch(shard topology.ShardID) error {
+	return h.withGroup(shard, func(g *group) error {
+		if g.core.IsRecovering() && g.core.Term() == 0 {
+			return errors.New("the replica's disk is empty, so it cannot be current")
+		}
+		g.core.Vouch()
+		return nil
+	})
+}
+
+// ForceRecovery makes the local replica the shard's only voter. Writes that only other replicas hold are lost.
+func (h *Host) ForceRecovery(shard topology.ShardID) error {
+	return h.withGroup(shard, func(g *group) error {
+		g.core.ForceRecovery()
+		h.options.Logger.Warn("forced recovery", "shard", shard, "epoch", consensus.EpochOf(g.core.Term()), "last_index", g.core.LastIndex())
+		return nil
+	})
+}
+
+// Flush seals the replica's applied entries. The Condition holds once segments cover them.
+func (h *Host) Flush(shard topology.ShardID) (condition Condition, err error) {
+	err = h.withGroup(shard, func(g *group) error {
+		index := g.core.Applied()
+		condition = func() (bool, error) {
+			if g.isDropped {
+				return false, ErrNoReplica
+			}
+			if g.sealedIndex < index {
+				h.sealGroup(g)
+			}
+			return g.durableIndex >= index, nil
+		}
+		return nil
+	})
+	return condition, err
+}

@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wal"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// replicaKey names a replica on this node.
+type replicaKey struct {
+	shard topology.ShardID
+	id    topology.ReplicaID
+}
+
+// replayedGroup is a group whose log is being rebuilt from its segments and the WAL.
+type replayedGroup struct {
+	replicaKey
+	group    *group
+	state    consensus.DurableState
+	hasState bool
+	// hasGap means that the last entries record did not continue the segments and earlier records.
+	hasGap    bool
+	isDamaged bool
+	arena     consensus.Arena
+}
+
+// replay collects the groups of a data directory.
+type replay struct {
+	host    *Host
+	groups  map[replicaKey]*replayedGroup
+	entries []consensus.Entry
+}
+
+// OpenHost recovers the replicas in options.Directory. Every replica is recovering
+// unless the witness proves that the disk holds the last frame that was synced.
+func OpenHost(options HostOptions, env Environment) (*Host, error) {
+	h := &Host{options: options, env: env, groups: map[topology.ShardID]*group{}}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.options.WAL.Incarnation = options.Random.Uint64()
+	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Random: options.Random}
+	h.peers = peerTable{byNode: map[topology.NodeID]*peer{}, receivedSequences: map[uint64]uint64{}}
+	h.router = router{routes: map[topology.ShardID]*route{}, attempts: map[uint64]*attempt{}, lastRequestID: options.Random.Uint64()}
+	h.peers.loopback.node = options.Node
+
+	r := replay{host: h, groups: map[replicaKey]*replayedGroup{}}
+	if err := r.run(); err != nil {
+		for _, replayed := range r.groups {
+			replayed.group.store.Close()
+		}
+		if h.persistence.log != nil {
+			_ = h.persistence.log.Close() // Nothing has been written.
+		}
+		return nil, err
+	}
+	h.updateLimits()
+	h.Advance()
+	return h, nil
+}
+
+func (r *replay) run() error {
+	h := r.host
+	if err := r.openDirectories(); err != nil {
+		return err
+	}
+	log, recovery, err := wal.Open(h.options.FS, filepath.Join(h.options.Directory, "wal"), h.options.WAL, r.replayFrame)
+	if err != nil {
+		return fmt.Errorf("open the write-ahead log: %w", err)
+	}
+	h.persistence.log, h.persistence.areDropsDue = log, len(h.removals.tombstones) > 0
+	incarnation, sequence, hasWitness := h.options.Witness.Load()
+	isCurrent := hasWitness && !recovery.Damaged && recovery.Incarnation == incarnation && recovery.Sequence >= sequence
+	if !isCurrent && recovery.Sequence > 0 {
+		h.options.Logger.Warn("no evidence that the data directory is current; replicas recover from their peers",
+			"has_witness", hasWitness, "is_wal_damaged", recovery.Damaged, "wal_sequence", recovery.Sequence, "witness_sequence", sequence)
+	}
+	if err := r.startGroups(isCurrent); err != nil {
+		return err
+	}
+	for _, shard := range slices.Sorted(maps.Keys(h.options.FoundingReplicas)) {
+		if key := (replicaKey{shard, topology.NewReplicaID(h.options.Node, 0)}); h.groups[shard] == nil && !h.isDropped(key) {
+			if _, err := h.createGroup(key, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replay) openDirectories() error {
+	h := r.host
+	directory := filepath.Join(h.options.Directory, shardsDirectory)
+	if err := h.options.FS.MkdirAll(directory); err != nil {
+		return err
+	}
+	names, err := h.options.FS.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var shard, generation uint32
+		if _, err := fmt.Sscanf(name, groupDirectoryName, &shard, &generation); err != nil || fmt.Sprintf(groupDirectoryName, shard, generation) != name {
+			continue
+		}
+		if _, err := r.findGroup(replicaKey{topology.ShardID(shard), topology.NewReplicaID(h.options.Node, generation)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replay) findGroup(key replicaKey) (*replayedGroup, error) {
+	if replayed := r.groups[key]; replayed != nil {
+		return replayed, nil
+	}
+	replayed, err := r.host.openGroup(key)
+	if err == nil {
+		r.groups[key] = replayed
+	}
+	return replayed, err
+}
+
+// openGroup opens a replica's store, and starts its log at the end of the segments.
+func (h *Host) openGroup(key replicaKey) (*replayedGroup, error) {
+	opened, report, err := store.Open(h.options.FS, h.groupDirectory(key.shard, key.id), h.options.Shared)
+	if err != nil {
+		return nil, fmt.Errorf("open shard %d: %w", key.shard, err)
+	}
+	if report.Damaged {
+		h.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", key.shard, "cause", report.Cause)
+	}
+	durable := opened.Durable()
+	g := &group{shard: key.shard, store: opened, sealedIndex: durable.Index, durableIndex: durable.Index, startTick: h.now}
+	if key.id == topology.NewReplicaID(h.options.Node, 0) {
+		for _, node := range h.options.FoundingReplicas[key.shard] {
+			g.founding.Voters = append(g.founding.Voters, topology.NewReplicaID(node, 0))
+		}
+	}
+	replayed := &replayedGroup{replicaKey: key, group: g, isDamaged: report.Damaged}
+	replayed.state.Base, replayed.state.Membership = decodeStorePosition(durable)
+	return replayed, nil
+}
+
+func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {
+	decoder := wire.NewDecoder(position.Membership)
+	return consensus.Position{Index: position.Index, Term: position.Term}, consensus.DecodeMembership(&decoder)
+}
+
+func (r *replay) replayFrame(file uint64, payload []byte) error {
+	h := r.host
+	h.persistence.file = file
+	decoder := wire.NewDecoder(payload)
+	if version := decoder.Byte(); version != walVersion {
+		return fmt.Errorf("frame has version %d, expected %d", version, walVersion)
+	}
+	for decoder.Len() > 0 {
+		kind := decoder.Byte()
+		key := replicaKey{topology.ShardID(decoder.Uvarint()), topology.NewReplicaID(h.options.Node, uint32(decoder.Uvarint()))}
+		if decoder.Err() != nil || kind > walDrop {
+			return wire.ErrMalformed
+		}
+		if kind == walDrop {
+			h.addTombstone(key)
+			h.persistence.dropsFile = file
+			continue
+		}
+		replayed, err := r.findGroup(key)
+		if err != nil {
+			return err
+		}
+		if kind == walState {
+			replayed.state.HardState, replayed.group.founding = consensus.DecodeHardState(&decoder), consensus.DecodeMembership(&decoder)
+			replayed.hasState, replayed.group.walUse.stateFile = true, file
+			continue
+		}
+		previous := consensus.Position{Index: decoder.Uvarint(), Term: decoder.Uvarint()}
+		commit := decoder.Uvarint()
+		r.entries = consensus.DecodeEntries(&decoder, r.entries[:0])
+		replayed.replayEntries(file, previous, r.entries, commit)
+	}
+	return decoder.Err()
+}
+
+// replayEntries applies a record that says: the log is the prefix through previous, then entries.
+func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Position, entries []consensus.Entry, commit uint64) {
+	state := &replayed.state
+	base := state.Base
+	lastIndex := previous.Index + uint64(len(entries))
+	isComplete := previous.Index <= base.Index
+	if isComplete {
+		state.Entries, replayed.hasGap = state.Entries[:0], false
+		covered := min(base.Index-previous.Index, uint64(len(entries)))
+		if covered > 0 {
+			previous = consensus.Position{Index: previous.Index + covered, Term: entries[covered-1].Term}
+		}
+		if entries = entries[covered:]; previous != base { // An installed segment replaced these entries.
+			return
+		}
+	} else {
+		keptCount := previous.Index - base.Index
+		if replayed.hasGap = keptCount > uint64(len(state.Entries)) || state.Entries[keptCount-1].Term != previous.Term; replayed.hasGap {
+			return
+		}
+		state.Entries = state.Entries[:keptCount]
+	}
+	state.Commit = min(commit, lastIndex)
+	for _, entry := range entries {
+		entry.Data = replayed.arena.Copy(entry.Data)
+		state.Entries = append(state.Entries, entry)
+	}
+	if len(entries) > 0 {
+		replayed.group.walUse.recordEntries(file, lastIndex, isComplete)
+	}
+}
+
+func (r *replay) startGroups(isCurrent bool) error {
+	h := r.host
+	// Two replicas of one shard remain only if the WAL lost a drop record. The one that holds more comes first.
+	sorted := slices.SortedFunc(maps.Values(r.groups), func(a, b *replayedGroup) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(b.state.Base.Index, a.state.Base.Index), cmp.Compare(a.id, b.id))
+	})
+	for _, replayed := range sorted {
+		isUnused := !replayed.hasState && replayed.state.Base.Index == 0 && len(replayed.state.Entries) == 0
+		if h.isDropped(replayed.replicaKey) || isUnused || h.groups[replayed.shard] != nil {
+			delete(r.groups, replayed.replicaKey)
+			replayed.group.store.Close()
+			if err := h.options.FS.RemoveAll(h.groupDirectory(replayed.shard, replayed.id)); err != nil {
+				return err
+			}
+			continue
+		}
+		if replayed.hasGap {
+			h.options.Logger.Error("the log does not continue the segments; the replica recovers from its peers", "shard", replayed.shard)
+		}
+		h.startGroup(replayed, !isCurrent || !replayed.hasState || replayed.hasGap || replayed.isDamaged)
+	}
+	return nil
+}
+
+func (h *Host) startGroup(replayed *replayedGroup, isRecovering bool) {
+	g, state := replayed.group, replayed.state
+	state.HardState.Recovering = state.HardState.Recovering || isRecovering
+	if state.Base.Index == 0 {
+		state.Membership = g.founding
+	}
+	g.core = consensus.New(replayed.id, &h.config, g, state, h.now)
+	h.addGroup(g)
+}

@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wal"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// A WAL frame holds the writes of all replicas since the previous one: docs/formats/replication.md.
+const walVersion = 1
+
+// WAL record kinds.
+const (
+	walState byte = iota
+	walEntries
+	walDrop
+)
+
+const (
+	// stallTicks is how long a sync may take before this node hands over its leadership.
+	stallTicks = 2 * ticksPerSecond
+	// syncRetryTicks is the delay before a failed frame is written again.
+	syncRetryTicks = 8
+	// smallTailBytes is the size up to which entries are copied to each new WAL file, so that an idle shard pins none.
+	smallTailBytes = 4 << 10
+)
+
+// walUse records which WAL files a group needs.
+type walUse struct {
+	// stateFile holds the latest hard state.
+	stateFile uint64
+	// spans ascend by file. Each file is needed until segments cover its lastIndex.
+	spans []walSpan
+}
+
+type walSpan struct{ file, lastIndex uint64 }
+
+// recordEntries notes that file holds the log through lastIndex. A complete record starts within the segments.
+func (use *walUse) recordEntries(file, lastIndex uint64, isComplete bool) {
+	if isComplete {
+		use.spans = use.spans[:0]
+	}
+	if count := len(use.spans); count > 0 && use.spans[count-1].file == file {
+		use.spans[count-1].lastIndex = max(use.spans[count-1].lastIndex, lastIndex)
+	} else {
+		use.spans = append(use.spans, walSpan{file, lastIndex})
+	}
+}
+
+// findOldestFile returns the first file that is needed once segments cover durableIndex.
+func (use *walUse) findOldestFile(durableIndex uint64) uint64 {
+	for len(use.spans) > 0 && use.spans[0].lastIndex <= durableIndex {
+		use.spans = slices.Delete(use.spans, 0, 1)
+	}
+	if len(use.spans) > 0 {
+		return min(use.stateFile, use.spans[0].file)
+	}
+	return use.stateFile
+}
+
+// groupWrite is one group's share of the frame in flight.
+type groupWrite struct {
+	group                            *group
+	receipt                          consensus.Receipt
+	hasState, hasEntries, isComplete bool
+	// messageEnd is the end of this group's messages in persistence.messages.
+	messageEnd int
+}
+
+// persistence is the group commit: one frame is in flight, and everything else waits for the next.
+type persistence struct {
+	log        *wal.Log
+	isInFlight bool
+	frame      []byte
+	writes     []groupWrite
+	messages   []consensus.Message
+	startTick  uint64
+	// failure is the error of the frame in flight, which is written again at retryTick.
+	failure   error
+	retryTick uint64
+	// file holds the last frame; the files before releasedFile are recycled.
+	file, releasedFile uint64
+	// startCount and syncCount number the frames that were started and completed.
+	startCount, syncCount uint64
+	// dropsFile holds the latest copy of the drop records, which hasDrops says are in the frame in flight.
+	dropsFile             uint64
+	areDropsDue, hasDrops bool
+}
+
+// CanSync reports whether StartSync has anything to write.
+func (h *Host) CanSync() bool {
+	return !h.persistence.isInFlight && (len(h.syncQueue) > 0 || h.persistence.areDropsDue)
+}
+
+// StartSync writes the changes of all replicas as one frame, unless a frame is in flight.
+func (h *Host) StartSync() {
+	if !h.CanSync() {
+		return
+	}
+	p := &h.persistence
+	p.frame = append(p.frame[:0], walVersion)
+	p.hasDrops, p.areDropsDue = p.areDropsDue, false
+	if p.hasDrops {
+		for _, dropped := range h.removals.tombstones {
+			p.frame = appendWALHeader(p.frame, walDrop, dropped.shard, dropped.id)
+		}
+	}
+	for _, g := range h.syncQueue {
+		g.isQueuedForSync = false
+		if !g.isDropped {
+			p.appendWrite(g)
+		}
+	}
+	h.syncQueue = h.syncQueue[:0]
+	p.isInFlight, p.startTick = true, h.now
+	p.startCount++
+	if len(p.frame) > 1 {
+		h.writeFrame()
+	} else { // Only messages wait, and what they certify is already durable.
+		h.env.Run(func() {}, h.completeSync)
+	}
+}
+
+func appendWALHeader(dst []byte, kind byte, shard topology.ShardID, id topology.ReplicaID) []byte {
+	return wire.AppendUvarints(append(dst, kind), uint64(shard), uint64(id>>32))
+}
+
+func (p *persistence) appendWrite(g *group) {
+	var write consensus.Write
+	write, p.messages = g.core.TakeWrite(p.messages)
+	if write.HardState != nil {
+		p.frame = g.founding.Append(write.HardState.Append(appendWALHeader(p.frame, walState, g.shard, g.core.ID())))
+	}
+	// Even without entries the record marks the log's end, by which replay detects lost segments.
+	if write.HardState != nil || len(write.Entries) > 0 {
+		p.frame = wire.AppendUvarints(appendWALHeader(p.frame, walEntries, g.shard, g.core.ID()), write.Previous.Index, write.Previous.Term)
+		p.frame = consensus.AppendEntries(binary.AppendUvarint(p.frame, write.Commit), write.Entries)
+	}
+	p.writes = append(p.writes, groupWrite{
+		group: g, receipt: write.Receipt, messageEnd: len(p.messages),
+		hasState: write.HardState != nil, hasEntries: len(write.Entries) > 0, isComplete: write.Previous.Index <= g.durableIndex,
+	})
+}
+
+func (h *Host) writeFrame() {
+	p := &h.persistence
+	var position wal.Position
+	var err error
+	h.env.Run(func() {
+		failpoint.Stall()
+		if position, err = p.log.Append(p.frame); err == nil {
+			h.options.Witness.Store(h.options.WAL.Incarnation, position.Sequence)
+		}
+	}, func() {
+		if err != nil {
+			if p.failure == nil {
+				h.options.Logger.Error("cannot write the write-ahead log; refusing writes until it succeeds", "error", err)
+			}
+			h.counters.FailedSyncs++
+			p.failure, p.retryTick = err, h.now+syncRetryTicks
+			return
+		}
+		h.counters.Syncs++
+		hasRolledOver := position.File != p.file
+		p.failure, p.file = nil, position.File
+		h.completeSync()
+		if hasRolledOver {
+			h.checkpointGroups()
+		}
+	})
+}
+
+func (h *Host) completeSync() {
+	p := &h.persistence
+	messageStart := 0
+	for _, write := range p.writes {
+		g := write.group
+		if write.hasState {
+			g.walUse.stateFile = p.file
+		}
+		if write.hasEntries {
+			g.walUse.recordEntries(p.file, write.receipt.Last.Index, write.isComplete)
+		}
+		g.core.HandleSynced(write.receipt)
+		for i := messageStart; i < write.messageEnd && !g.isDropped; i++ {
+			h.queueMessage(g.shard, &p.messages[i])
+		}
+		messageStart = write.messageEnd
+		h.touch(g)
+	}
+	if p.hasDrops {
+		p.dropsFile = p.file
+	}
+	clear(p.writes)
+	p.writes, p.messages, p.isInFlight = p.writes[:0], p.messages[:0], false
+	p.syncCount++
+	if cap(p.frame) > 4*maxFrameBytes {
+		p.frame = nil
+	}
+}
+
+// checkpointGroups copies each group's state to the new WAL file.
+func (h *Host) checkpointGroups() {
+	h.persistence.areDropsDue = len(h.removals.tombstones) > 0
+	for _, g := range h.sortedGroups {
+		after := g.core.LastIndex()
+		if g.core.BytesAfter(g.durableIndex) <= min(smallTailBytes, h.options.WAL.FileBytes/int64(8*len(h.sortedGroups))) {
+			after = g.durableIndex
+		}
+		g.core.RewriteAfter(after)
+		h.touch(g)
+	}
+}
+
+func (h *Host) tickPersistence() {
+	p := &h.persistence
+	if p.failure != nil && p.retryTick != 0 && h.now >= p.retryTick {
+		p.retryTick = 0
+		h.writeFrame()
+	}
+	h.config.IsUnfitToLead = h.isStopping || p.failure != nil || h.syncAge() > stallTicks
+	if h.now%heartbeatTicks == 0 {
+		h.releaseWALFiles()
+	}
+}
+
+// syncAge returns the ticks for which the frame in flight has been waiting.
+func (h *Host) syncAge() uint64 {
+	if !h.persistence.isInFlight {
+		return 0
+	}
+	return h.now - h.persistence.startTick
+}
+
+// releaseWALFiles recycles the files that no group needs, and makes groups let go of files beyond the limit.
+func (h *Host) releaseWALFiles() {
+	p := &h.persistence
+	oldest := p.file
+	if len(h.removals.tombstones) > 0 {
+		oldest = min(oldest, p.dropsFile)
+	}
+	maxFileCount := uint64(h.maintenance.maxWALBytes/h.options.WAL.FileBytes) + 2
+	for _, g := range h.sortedGroups {
+		file := g.walUse.findOldestFile(g.durableIndex)
+		oldest = min(oldest, file)
+		if file == 0 || file+maxFileCount >= p.file || g.sealedIndex > g.durableIndex || g.transfer.isInstalling {
+			continue
+		}
+		// Copying a short tail costs less than a small segment, and uncommitted entries cannot be sealed.
+		if g.core.BytesAfter(g.durableIndex)-g.core.BytesAfter(g.core.Applied()) > h.maintenance.sealBytes/16 {
+			h.sealGroup(g)
+		} else if !p.isInFlight || !slices.ContainsFunc(p.writes, func(w groupWrite) bool { return w.group == g && w.isComplete }) {
+			g.core.RewriteAfter(g.durableIndex)
+		}
+	}
+	if oldest > p.releasedFile {
+		failpoint.Reach(failpoint.BeforeWALRelease)
+		p.releasedFile = oldest
+		p.log.Release(oldest)
+	}
+}

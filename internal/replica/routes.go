@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// leaderQueryTicks is the least interval between leader queries for one shard.
+const leaderQueryTicks = 2
+
+// routeInfo is what one replica knows of its group's leader.
+type routeInfo struct {
+	leader       topology.NodeID
+	term, commit uint64
+}
+
+func (info routeInfo) append(dst []byte) []byte {
+	return wire.AppendUvarints(dst, uint64(info.leader), info.term, info.commit)
+}
+
+func decodeRouteInfo(decoder *wire.Decoder) routeInfo {
+	return routeInfo{leader: topology.NodeID(decoder.Uvarint()), term: decoder.Uvarint(), commit: decoder.Uvarint()}
+}
+
+func (g *group) routeInfo() routeInfo {
+	if g.isDropped {
+		return routeInfo{}
+	}
+	return routeInfo{leader: g.core.Leader().Node(), term: g.core.Term(), commit: g.core.Commit()}
+}
+
+// route is this node's cached knowledge of a shard's leader.
+type route struct {
+	routeInfo
+	// confirmation is the value of router.confirmationCount when the leader itself last answered.
+	confirmation  uint64
+	nextQueryTick uint64
+}
+
+func (h *Host) findRoute(shard topology.ShardID) *route {
+	r := h.router.routes[shard]
+	if r == nil {
+		r = &route{}
+		h.router.routes[shard] = r
+	}
+	return r
+}
+
+// updateRoute records a leader. A leader that has been forgotten is believed
+// again only on its own word, since its followers notice a failure late.
+func (h *Host) updateRoute(shard topology.ShardID, info routeInfo, isFromLeader bool) {
+	r := h.findRoute(shard)
+	if info.term < r.term || info.term == r.term && !isFromLeader {
+		return
+	}
+	if info.leader != r.leader || info.term != r.term {
+		h.router.needsScan = true
+	}
+	if consensus.EpochOf(info.term) == consensus.EpochOf(r.term) {
+		info.commit = max(info.commit, r.commit)
+	}
+	r.routeInfo = info
+	if isFromLeader {
+		h.router.confirmationCount++
+		r.confirmation = h.router.confirmationCount
+	}
+}
+
+func (h *Host) handleRouteInfo(from topology.NodeID, shard topology.ShardID, info routeInfo) {
+	if info.leader != 0 {
+		h.updateRoute(shard, info, info.leader == from)
+	}
+	if info.leader == from {
+		return
+	}
+	r := h.findRoute(shard)
+	switch {
+	case r.leader == from:
+		r.leader = 0
+	case r.leader == 0 && info.leader != 0 && info.term == r.term && !slices.Contains(h.options.Placement[shard], info.leader):
+		h.beginRecord(info.leader, recordLeaderQuery, shard) // The placement is stale.
+	}
+}
+
+// queryLeader asks the shard's replicas who leads it.
+func (h *Host) queryLeader(shard topology.ShardID, r *route) {
+	if h.now < r.nextQueryTick {
+		return
+	}
+	r.nextQueryTick = h.now + leaderQueryTicks
+	nodes := h.options.Placement[shard]
+	for _, node := range nodes {
+		h.beginRecord(node, recordLeaderQuery, shard)
+	}
+	if r.leader != 0 && !slices.Contains(nodes, r.leader) {
+		h.beginRecord(r.leader, recordLeaderQuery, shard)
+	}
+}
+
+func (h *Host) answerLeaderQuery(from topology.NodeID, shard topology.ShardID) {
+	var info routeInfo
+	if g := h.groups[shard]; g != nil {
+		info = g.routeInfo()
+	}
+	p := h.beginRecord(from, recordLeaderAnswer, shard)
+	p.frame = info.append(p.frame)
+}
+
+// ConfirmationCount returns a value for FindLeader that every later answer of a leader exceeds.
+func (h *Host) ConfirmationCount() uint64 { return h.router.confirmationCount }
+
+// FindLeader returns the shard's leader if it has answered since the given
+// ConfirmationCount. Otherwise it asks the shard's replicas and returns zero.
+func (h *Host) FindLeader(shard topology.ShardID, since uint64) topology.NodeID {
+	r := h.findRoute(shard)
+	if r.leader != 0 && r.confirmation > since {
+		return r.leader
+	}
+	h.queryLeader(shard, r)
+	return 0
+}
+
+func (h *Host) forgetLeaderNode(node topology.NodeID) {
+	for _, r := range h.router.routes {
+		if r.leader == node {
+			r.leader = 0
+		}
+	}
+	for _, write := range h.router.writes {
+		for i := range write.attempts {
+			if a := &write.attempts[i]; a.isInFlight && a.node == node {
+				a.isInFlight, a.isUncertain = false, true
+			}
+		}
+	}
+	h.router.needsScan = true
+}

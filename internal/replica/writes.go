@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+const (
+	// An attempt without an answer starts leader queries after suspectTicks, and is resent after resendTicks.
+	suspectTicks = 8
+	resendTicks  = 40
+	// overloadTicks is how long a write waits for an overloaded leader before it is rejected.
+	overloadTicks = 10
+)
+
+// Write is a request's commands on their way to their shards' leaders.
+type Write struct {
+	Parts      []Part
+	IsBackfill bool
+	// Done is called once, when every part has its outcome.
+	Done func()
+
+	attempts     []attempt
+	pendingCount int
+	startTick    uint64
+	// slot is the index in router.writes.
+	slot int
+}
+
+// attempt tracks one Part. Each send names one leader term, and only that term
+// can append it; a resend first searches the log. So a part applies at most once.
+type attempt struct {
+	write     *Write
+	part      *Part
+	requestID uint64
+	number    uint64
+	node      topology.NodeID
+	term      uint64
+	// searchAfter was committed before the first send that may have been appended.
+	searchAfter uint64
+	// tick is the time of the last send or refusal.
+	tick uint64
+	// isInFlight means that the last send has no answer; isUncertain that an earlier one may have been appended.
+	isInFlight, isUncertain, isDone bool
+}
+
+// router is the origin node's side of writes.
+type router struct {
+	routes            map[topology.ShardID]*route
+	confirmationCount uint64
+	writes            []*Write
+	attempts          map[uint64]*attempt
+	// lastRequestID starts at a random value, so IDs of different processes do not meet.
+	lastRequestID uint64
+	// needsScan means that time has passed or a leader has changed.
+	needsScan bool
+}
+
+// StartWrite sends each part to its leader, and keeps trying until it has an outcome or CancelWrite is called.
+func (h *Host) StartWrite(write *Write) {
+	if len(write.Parts) == 0 {
+		write.Done()
+		return
+	}
+	write.attempts = slices.Grow(write.attempts[:0], len(write.Parts))[:len(write.Parts)]
+	write.pendingCount, write.startTick, write.slot = len(write.Parts), h.now, len(h.router.writes)
+	h.router.writes = append(h.router.writes, write)
+	for i := range write.Parts {
+		part := &write.Parts[i]
+		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term}
+		h.router.lastRequestID++
+		write.attempts[i] = attempt{write: write, part: part, requestID: h.router.lastRequestID}
+		h.router.attempts[h.router.lastRequestID] = &write.attempts[i]
+	}
+	h.dispatchWrite(write)
+}
+
+// CancelWrite gives each waiting part the outcome Rejected or Unknown.
+func (h *Host) CancelWrite(write *Write) {
+	for i := 0; i < len(write.attempts) && write.pendingCount > 0; i++ {
+		a := &write.attempts[i]
+		if a.isDone {
+			continue
+		}
+		reason := a.part.Reason
+		if a.isInFlight {
+			reason = fmt.Sprintf("its leader, node %d, did not confirm a majority in time", a.node)
+		} else if reason == "" {
+			reason = "no leader is reachable"
+		}
+		h.refuse(a, Rejected, reason)
+	}
+}
+
+func (h *Host) scanWrites() {
+	h.router.needsScan = false
+	// Descending, because a finished write is replaced by the last one.
+	for i := len(h.router.writes) - 1; i >= 0; i-- {
+		h.dispatchWrite(h.router.writes[i])
+	}
+}
+
+func (h *Host) dispatchWrite(write *Write) {
+	for i := 0; i < len(write.attempts) && write.pendingCount > 0; i++ {
+		if a := &write.attempts[i]; !a.isDone {
+			h.dispatch(a)
+		}
+	}
+}
+
+// dispatch sends a if it is new, was refused, or its leader has been replaced or is silent.
+func (h *Host) dispatch(a *attempt) {
+	shard := a.part.Shard
+	r := h.findRoute(shard)
+	age := h.now - a.tick
+	if r.leader == 0 || r.term < a.part.Term || a.number > 1 || h.now-a.write.startTick >= suspectTicks {
+		h.queryLeader(shard, r)
+	}
+	switch {
+	case r.leader == 0 || r.term < a.part.Term:
+	case a.part.Term != 0 && r.term > a.part.Term:
+		h.refuse(a, Rejected, fmt.Sprintf("term %d has ended", a.part.Term))
+	case r.term > a.term, a.isInFlight && age >= resendTicks, !a.isInFlight && age > 0:
+		h.sendAttempt(a, r)
+	}
+}
+
+func (h *Host) sendAttempt(a *attempt, r *route) {
+	p := h.beginRecord(r.leader, recordProposal, a.part.Shard)
+	a.isUncertain = a.isUncertain || a.isInFlight
+	if a.isUncertain {
+		h.counters.Resends++
+	} else {
+		a.searchAfter = r.commit
+		if g := h.groups[a.part.Shard]; g != nil && consensus.EpochOf(g.core.Term()) == consensus.EpochOf(r.term) {
+			a.searchAfter = max(a.searchAfter, g.core.Commit())
+		}
+	}
+	a.number++
+	a.node, a.term, a.tick, a.isInFlight = r.leader, r.term, h.now, true
+	p.frame = appendProposal(p.frame, &proposal{
+		sender: sender{requestID: a.requestID, attempt: a.number},
+		term:   a.term, isResend: a.isUncertain, isBackfill: a.write.IsBackfill, searchAfter: a.searchAfter,
+	}, a.part.Command)
+	if p != &h.peers.loopback {
+		p.sent = append(p.sent, sender{requestID: a.requestID, attempt: a.number})
+	}
+}
+
+// handleUnsent notes that the frame with this attempt never left the node.
+func (h *Host) handleUnsent(sent sender) {
+	if a := h.router.attempts[sent.requestID]; a != nil && a.number == sent.attempt && a.isInFlight {
+		a.isInFlight, a.part.Reason = false, fmt.Sprintf("its leader, node %d, is unreachable", a.node)
+	}
+}
+
+func (h *Host) handleResult(from topology.NodeID, shard topology.ShardID, r *result) {
+	h.handleRouteInfo(from, shard, r.route)
+	a := h.router.attempts[r.requestID]
+	if a == nil {
+		return
+	}
+	part := a.part
+	part.Epoch = consensus.EpochOf(r.route.term)
+	if r.verdict == verdictCommitted {
+		if len(r.detail) > 0 {
+			part.Resolution = slices.Clone(r.detail)
+		}
+		h.finish(a, Committed, "")
+		return
+	}
+	if r.attempt != a.number {
+		return
+	}
+	a.isInFlight, a.tick, part.Reason = false, h.now, string(r.detail)
+	switch r.verdict {
+	case verdictDeposed:
+		a.isUncertain = true
+	case verdictUndecidable:
+		h.finish(a, Unknown, "the leader changed, and the write's entry may already be compacted")
+	case verdictOverloaded:
+		if h.now-a.write.startTick >= overloadTicks {
+			h.refuse(a, Rejected, part.Reason)
+		}
+	case verdictConflict:
+		h.refuse(a, Conflict, "the batch ID was recently used with different content")
+	case verdictStaleEpoch:
+		h.refuse(a, StaleEpoch, "the shard epoch has changed")
+	case verdictSeriesLimit:
+		for decoder := wire.NewDecoder(r.detail); decoder.Len() > 0; {
+			part.RefusedRows = append(part.RefusedRows, int(decoder.Uvarint()))
+		}
+		h.refuse(a, SeriesLimit, "the series limit is reached")
+	case verdictInvalid:
+		h.refuse(a, Invalid, part.Reason)
+	}
+	if !a.isDone {
+		h.dispatch(a)
+	}
+}
+
+// refuse ends a with outcome, or with Unknown if one of its sends may still take effect.
+func (h *Host) refuse(a *attempt, outcome Outcome, reason string) {
+	if a.isInFlight || a.isUncertain {
+		outcome = Unknown
+	}
+	h.finish(a, outcome, reason)
+}
+
+func (h *Host) finish(a *attempt, outcome Outcome, reason string) {
+	a.isDone, a.isInFlight, a.part.Outcome, a.part.Reason = true, false, outcome, reason
+	delete(h.router.attempts, a.requestID)
+	write := a.write
+	if write.pendingCount--; write.pendingCount > 0 {
+		return
+	}
+	writes := h.router.writes
+	last := len(writes) - 1
+	writes[write.slot] = writes[last]
+	writes[write.slot].slot = write.slot
+	writes[last] = nil
+	h.router.writes = writes[:last]
+	write.Done()
+}
