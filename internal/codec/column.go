@@ -62,7 +62,7 @@ func (c *Column) AppendRange(from *Column, start, end int) {
 func (c *Column) AppendFloats(dst []float64) []float64 {
 	dst, floats := extendSlice(dst, len(c.Kinds))
 	for index, kind := range c.Kinds {
-		floats[index] = row.Value{Kind: kind, Bits: c.Bits[index]}.Float64()
+		floats[index] = row.ToFloat64(kind, c.Bits[index])
 	}
 	return dst
 }

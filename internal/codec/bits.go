@@ -1,0 +1,151 @@
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// paddingBytes lets bit readers and writers access whole words beyond the last byte.
+	paddingBytes = 32
+	// maxFieldBits is the widest field that one word access covers at any bit offset.
+	maxFieldBits = 56
+)
+
+// encodeZigzag maps the two's complement values 0, -1, 1, -2 to 0, 1, 2, 3.
+func encodeZigzag(value uint64) uint64 { return value<<1 ^ uint64(int64(value)>>63) }
+
+func decodeZigzag(code uint64) uint64 { return code>>1 ^ -(code & 1) }
+
+func appendSigned(dst []byte, value uint64) []byte { return binary.AppendVarint(dst, int64(value)) }
+
+func appendCount(dst []byte, count int) []byte { return binary.AppendUvarint(dst, uint64(count)) }
+
+func measureSigned(value uint64) int { return (bits.Len64(encodeZigzag(value)|1) + 6) / 7 }
+
+// keepShorter takes dst with two encodings of the same data, at [first, second)
+// and from second on, and returns dst with only the shorter one.
+func keepShorter(dst []byte, first, second int) []byte {
+	if len(dst)-second < second-first {
+		return append(dst[:first], dst[second:]...)
+	}
+	return dst[:second]
+}
+
+// bitWriter appends fields to a buffer, least significant bit first. Its methods
+// take and return it by value, so that it stays in registers.
+type bitWriter struct {
+	offset       int    // Of the byte that holds the pending bits.
+	pending      uint64 // Fewer than 8 bits between calls.
+	pendingCount uint
+}
+
+// reserveBits returns dst extended by space for maxBitCount bits, and a writer at its former end.
+func reserveBits(dst []byte, maxBitCount int) ([]byte, bitWriter) {
+	buffer := slices.Grow(dst, maxBitCount/8+paddingBytes)
+	return buffer[:cap(buffer)], bitWriter{offset: len(dst)}
+}
+
+// writeField writes a value below 2^width, where width is at most maxFieldBits.
+func (w bitWriter) writeField(buffer []byte, value uint64, width uint) bitWriter {
+	pending, count := w.pending|value<<(w.pendingCount&63), w.pendingCount+width
+	binary.LittleEndian.PutUint64(buffer[w.offset:w.offset+8], pending)
+	return bitWriter{w.offset + int(count>>3), pending >> (count & 56), count & 7}
+}
+
+// writeWideField writes the low width bits of value, where width is at most 64.
+func (w bitWriter) writeWideField(buffer []byte, value uint64, width uint) bitWriter {
+	if width > maxFieldBits {
+		w = w.writeField(buffer, value&(1<<32-1), 32)
+		value, width = value>>32, width-32
+	}
+	return w.writeField(buffer, value&(1<<width-1), width)
+}
+
+// finishBits returns buffer up to the last written bit, rounded up to a byte.
+func (w bitWriter) finishBits(buffer []byte) []byte {
+	return buffer[:w.offset+int(w.pendingCount+7)/8]
+}
+
+// loadBits returns at least maxFieldBits bits of data from bitOffset on.
+func loadBits(data []byte, bitOffset uint) uint64 {
+	offset := bitOffset >> 3
+	return binary.LittleEndian.Uint64(data[offset:offset+8]) >> (bitOffset & 7)
+}
+
+// loadWideField returns the field of width bits at bitOffset, where width is at most 64.
+func loadWideField(data []byte, bitOffset, width uint) uint64 {
+	return (loadBits(data, bitOffset)&(1<<32-1) | loadBits(data, bitOffset+32)<<32) & (1<<width - 1)
+}
+
+// input is a cursor over one block. It keeps the first error, after which it is
+// at the end and reads return zeros.
+//
+// Invariant: offset <= end and len(data) == end+paddingBytes.
+type input struct {
+	data        []byte
+	offset, end int
+	err         error
+}
+
+func (in *input) loadInput(src []byte) {
+	var padding [paddingBytes]byte
+	in.data = append(append(in.data[:0], src...), padding[:]...)
+	in.offset, in.end, in.err = 0, len(src), nil
+}
+
+func (in *input) recordError(format string, arguments ...any) {
+	if in.err == nil {
+		in.err = fmt.Errorf("%w: at byte %d of %d: %w", ErrMalformed, in.offset, in.end, fmt.Errorf(format, arguments...))
+	}
+	in.offset = in.end
+}
+
+func (in *input) readByte() byte {
+	if in.offset == in.end {
+		in.recordError("missing header")
+		return 0
+	}
+	in.offset++
+	return in.data[in.offset-1]
+}
+
+func (in *input) readUnsigned() uint64 {
+	value, length := binary.Uvarint(in.data[in.offset:in.end])
+	if length <= 0 {
+		in.recordError("invalid varint")
+		return 0
+	}
+	in.offset += length
+	return value
+}
+
+func (in *input) readSigned() uint64 { return decodeZigzag(in.readUnsigned()) }
+
+// readCount reads a number from 0 to limit.
+func (in *input) readCount(limit int) int {
+	count := in.readUnsigned()
+	if count > uint64(limit) {
+		in.recordError("count %d exceeds %d", count, limit)
+		return 0
+	}
+	return int(count)
+}
+
+// readBytes returns the next length bytes, which are valid until the next block.
+func (in *input) readBytes(length uint64) []byte {
+	if length > uint64(in.end-in.offset) {
+		in.recordError("length %d exceeds the block", length)
+		return nil
+	}
+	start := in.offset
+	in.offset += int(length)
+	return in.data[start:in.offset]
+}
+
+// skipToBit moves to the first byte boundary at or after bitOffset.
+func (in *input) skipToBit(bitOffset uint) {
+	in.readBytes(uint64((bitOffset+7)/8) - uint64(in.offset))
+}

@@ -1,0 +1,185 @@
+package codec
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// maxPlainScale is the greatest scale at which Fast takes decimals as they are.
+// Values with more digits are often printed float32 values.
+const maxPlainScale = 4
+
+// appendFloats appends a column whose kinds are all in floatKinds.
+func (e *Encoder) appendFloats(dst []byte, column *Column, kinds kindSet, depth int) []byte {
+	var mantissas []uint64
+	if kinds&^decimalKinds == 0 {
+		mantissas = e.alignScales(column, kinds)
+	}
+	aligned := floatModel{form: formDecimal, scale: kinds.maxKind()}
+	if mantissas != nil && (aligned.scale == 0 || aligned.scale <= maxPlainScale && e.Effort == Fast || len(mantissas) == 1) {
+		return e.appendIntegers(append(dst, aligned.encodeHeader()), mantissas, 0)
+	}
+	model, hasModel := e.chooseFloatModel(column)
+	start := len(dst)
+	if mantissas != nil {
+		// Without a clearly shorter model, the decimals are best as they are.
+		isAligned := !hasModel || model.scale >= aligned.scale
+		if isAligned || e.Effort == Compact {
+			dst = e.appendIntegers(append(dst, aligned.encodeHeader()), mantissas, 0)
+		}
+		if isAligned {
+			return dst
+		}
+	}
+	second := len(dst)
+	floats := column.AppendFloats(e.arena.floats.allocate(column.Len())[:0])
+	if hasModel {
+		dst = e.appendModeledFloats(dst, column, floats, model, depth)
+	} else {
+		dst = e.appendBinaryFloats(dst, floats)
+	}
+	if second > start {
+		return keepShorter(dst, start, second)
+	}
+	return dst
+}
+
+// alignScales returns the mantissas of a column of decimals at their greatest
+// scale, or nil if one may exceed row.MaxMantissa.
+func (e *Encoder) alignScales(column *Column, kinds kindSet) []uint64 {
+	minScale, maxScale := kinds.minKind(), kinds.maxKind()
+	if minScale == maxScale {
+		return column.Bits
+	}
+	var multipliers [32]uint64
+	multiplier := uint64(1)
+	for scale := maxScale; scale > minScale; scale-- {
+		multipliers[scale] = multiplier
+		if multiplier *= 10; multiplier > row.MaxMantissa {
+			return nil
+		}
+	}
+	multipliers[minScale] = multiplier
+	mantissas, scales := e.arena.words.allocate(len(column.Bits)), column.Kinds[:len(column.Bits)]
+	var codeUnion uint64 // At least the greatest magnitude of a mantissa.
+	for index, mantissa := range column.Bits {
+		mantissas[index] = mantissa * multipliers[scales[index]&31]
+		codeUnion |= mantissa ^ mantissa<<1
+	}
+	if high, low := bits.Mul64(codeUnion, multiplier); high != 0 || low > row.MaxMantissa {
+		return nil
+	}
+	return mantissas
+}
+
+// appendModeledFloats appends floats, the values of column, as mantissas of model.
+// Values that the model does not fit go to the second part of a partition.
+func (e *Encoder) appendModeledFloats(dst []byte, column *Column, floats []float64, model floatModel, depth int) []byte {
+	mantissas, corrections := e.arena.words.allocate(len(floats)), e.arena.words.allocate(len(floats))
+	if !model.splitFloats(mantissas, corrections, floats) {
+		return e.appendIntegers(append(dst, model.encodeHeader()), mantissas, 0)
+	}
+	classes := e.arena.words.allocate(len(floats))
+	fitCount, correctionUnion := 0, uint64(0)
+	for index, correction := range corrections {
+		classes[index] = 1
+		if isSmallCorrection(correction) {
+			classes[index], mantissas[fitCount], corrections[fitCount] = 0, mantissas[index], correction
+			correctionUnion |= correction
+			fitCount++
+		}
+	}
+	hasExceptions := fitCount < len(floats)
+	if hasExceptions {
+		if depth == maxNestingDepth || fitCount == 0 {
+			return e.appendBinaryFloats(dst, floats)
+		}
+		dst = e.appendIntegers(append(dst, layoutPartition), classes, 0)
+	}
+	if correctionUnion != 0 {
+		dst = append(dst, layoutCorrected)
+	}
+	dst = e.appendIntegers(append(dst, model.encodeHeader()), mantissas[:fitCount], 0)
+	if correctionUnion != 0 {
+		dst = e.appendIntegers(dst, corrections[:fitCount], 0)
+	}
+	if hasExceptions {
+		exceptions := e.selectClass(column, classes, 1)
+		dst = e.appendValues(dst, &exceptions, depth+1)
+	}
+	return dst
+}
+
+func (d *Decoder) readDecimalFloats(column *Column, header byte) {
+	isCorrected := header == layoutCorrected
+	if isCorrected {
+		header = d.readByte()
+	}
+	model := floatModel{form: floatForm(header >> scaleBits), scale: row.Kind(header & (1<<scaleBits - 1))}
+	if model.form >= formCount || model.scale > row.MaxScale {
+		d.recordError("unknown value block header %#x", header)
+		return
+	}
+	d.readIntegers(column.Bits, 0)
+	model.expandMantissas(column)
+	if !isCorrected {
+		return
+	}
+	corrections := d.arena.words.allocate(column.Len())
+	d.readIntegers(corrections, 0)
+	for index, correction := range corrections {
+		if correction != 0 {
+			column.Bits[index] = math.Float64bits(row.ToFloat64(column.Kinds[index], column.Bits[index])) + correction
+			column.Kinds[index] = row.KindFloat64
+		}
+	}
+}
+
+// appendBinaryFloats appends the IEEE 754 bits of floats as integers, 32 of them
+// if that is exact. If the signs differ, the sign becomes the lowest bit, so that
+// values of similar magnitude remain close.
+func (e *Encoder) appendBinaryFloats(dst []byte, floats []float64) []byte {
+	words := e.arena.words.allocate(len(floats))
+	layout, signShift := byte(layoutFloat32), 31
+	var differingBits uint64
+	for index, value := range floats {
+		if !isFloat32(value) {
+			layout, signShift = layoutFloat64, 63
+			break
+		}
+		words[index] = uint64(math.Float32bits(float32(value)))
+		differingBits |= words[index] ^ words[0]
+	}
+	if layout == layoutFloat64 {
+		differingBits = 0
+		for index, value := range floats {
+			words[index] = math.Float64bits(value)
+			differingBits |= words[index] ^ words[0]
+		}
+	}
+	if differingBits>>signShift != 0 {
+		layout++
+		for index, word := range words {
+			words[index] = word&^(1<<signShift)<<1 | word>>signShift
+		}
+	}
+	return e.appendIntegers(append(dst, layout), words, 0)
+}
+
+func isFloat32(value float64) bool { return float64(float32(value)) == value }
+
+func (d *Decoder) readBinaryFloats(column *Column, layout byte) {
+	kind, signShift := row.KindFloat32, 31
+	if layout >= layoutFloat64 {
+		kind, signShift = row.KindFloat64, 63
+	}
+	fillSlice(column.Kinds, kind)
+	d.readIntegers(column.Bits, 0)
+	if layout == layoutFloat32SignLast || layout == layoutFloat64SignLast {
+		for index, word := range column.Bits {
+			column.Bits[index] = word>>1 | word&1<<signShift
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package codec
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestPresenceRoundTrips(t *testing.T) {
+	var encoder Encoder
+	var decoder Decoder
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		rowCount, period := random.IntN(1<<random.IntN(17)+1), 1+random.IntN(2)*random.IntN(20)
+		probability := []float64{0, 0.01, 0.3, 0.5, 0.7, 0.99, 1}[random.IntN(7)]
+		var expected []uint16
+		for position := 0; position < rowCount; position += period {
+			if random.Float64() < probability {
+				expected = append(expected, uint16(position))
+			}
+		}
+		encoder.Effort = Effort(seed % 2)
+		encoded := encoder.AppendPresence(nil, expected, rowCount)
+		actual, consumed, err := decoder.DecodePresence(nil, append(encoded, "next block"...), rowCount)
+		if err != nil || consumed != len(encoded) || !slices.Equal(actual, expected) {
+			t.Fatalf("seed %d: DecodePresence = %v, %d, %v; expected %v, %d", seed, actual, consumed, err, expected, len(encoded))
+		}
+		if len(expected) == rowCount && len(encoded) != 1 {
+			t.Fatalf("seed %d: the full set takes %d bytes, expected 1", seed, len(encoded))
+		}
+	}
+}
+
+func FuzzDecodePresence(f *testing.F) {
+	for _, positions := range [][]uint16{{1, 2, 3, 5}, {0, 30, 60, 90}, appendSequence(nil, 2, 99)} {
+		f.Add(new(Encoder).AppendPresence(nil, positions, 100), uint16(100))
+	}
+	f.Fuzz(func(t *testing.T, src []byte, rowCount uint16) {
+		positions, consumed, _ := new(Decoder).DecodePresence(nil, src, int(rowCount))
+		if consumed > len(src) {
+			t.Fatalf("consumed %d of %d bytes", consumed, len(src))
+		}
+		for index, position := range positions {
+			if position >= rowCount || index > 0 && position <= positions[index-1] {
+				t.Fatalf("positions %v do not ascend within rowCount %d", positions, rowCount)
+			}
+		}
+	})
+}
