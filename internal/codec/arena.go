@@ -1,6 +1,11 @@
 package codec
 
-import "github.com/juniper-grid/sensorlog/internal/row"
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
 
 // arena holds the temporary arrays of one block.
 type arena struct {
@@ -30,4 +35,26 @@ func (b *bumpAllocator[T]) allocate(count int) []T {
 		b.buffer = make([]T, b.usedCount+b.usedCount/2)
 	}
 	return b.buffer[start:b.usedCount:b.usedCount]
+}
+
+// allocateSymbols returns count bytes with symbolPadding spare capacity.
+func (a *arena) allocateSymbols(count int) []byte {
+	return a.bytes.allocate(count + symbolPadding)[:count]
+}
+
+// extendSlice lengthens slice by count elements of unspecified content, and
+// returns the whole slice and the added part.
+func extendSlice[T any](slice []T, count int) (whole, added []T) {
+	length := len(slice)
+	whole = slices.Grow(slice, count)[:length+count]
+	return whole, whole[length:]
+}
+
+// reinterpretSlice returns the memory of slice as elements of type To. Neither
+// type contains pointers, and To needs no stricter alignment than From.
+func reinterpretSlice[To, From any](slice []From) []To {
+	var to To
+	var from From
+	length := uintptr(len(slice)) * unsafe.Sizeof(from) / unsafe.Sizeof(to)
+	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(slice))), length)
 }

@@ -4,12 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 )
 
 const (
 	// paddingBytes lets bit readers and writers access whole words beyond the last byte.
-	paddingBytes = 32
+	paddingBytes = 16
 	// maxFieldBits is the widest field that one word access covers at any bit offset.
 	maxFieldBits = 56
 )
@@ -39,45 +38,21 @@ func keepShorter(dst []byte, first, second int) []byte {
 type bitWriter struct {
 	offset       int    // Of the byte that holds the pending bits.
 	pending      uint64 // Fewer than 8 bits between calls.
-	pendingCount uint
-}
-
-// reserveBits returns dst extended by space for maxBitCount bits, and a writer at its former end.
-func reserveBits(dst []byte, maxBitCount int) ([]byte, bitWriter) {
-	buffer := slices.Grow(dst, maxBitCount/8+paddingBytes)
-	return buffer[:cap(buffer)], bitWriter{offset: len(dst)}
+	pendingCount uint64
 }
 
 // writeField writes a value below 2^width, where width is at most maxFieldBits.
-func (w bitWriter) writeField(buffer []byte, value uint64, width uint) bitWriter {
+func (w bitWriter) writeField(buffer []byte, value, width uint64) bitWriter {
 	pending, count := w.pending|value<<(w.pendingCount&63), w.pendingCount+width
 	binary.LittleEndian.PutUint64(buffer[w.offset:w.offset+8], pending)
 	return bitWriter{w.offset + int(count>>3), pending >> (count & 56), count & 7}
 }
 
-// writeWideField writes the low width bits of value, where width is at most 64.
-func (w bitWriter) writeWideField(buffer []byte, value uint64, width uint) bitWriter {
-	if width > maxFieldBits {
-		w = w.writeField(buffer, value&(1<<32-1), 32)
-		value, width = value>>32, width-32
-	}
-	return w.writeField(buffer, value&(1<<width-1), width)
-}
-
-// finishBits returns buffer up to the last written bit, rounded up to a byte.
-func (w bitWriter) finishBits(buffer []byte) []byte {
-	return buffer[:w.offset+int(w.pendingCount+7)/8]
-}
-
 // loadBits returns at least maxFieldBits bits of data from bitOffset on.
-func loadBits(data []byte, bitOffset uint) uint64 {
+// It may read the spare capacity of data.
+func loadBits(data []byte, bitOffset uint64) uint64 {
 	offset := bitOffset >> 3
 	return binary.LittleEndian.Uint64(data[offset:offset+8]) >> (bitOffset & 7)
-}
-
-// loadWideField returns the field of width bits at bitOffset, where width is at most 64.
-func loadWideField(data []byte, bitOffset, width uint) uint64 {
-	return (loadBits(data, bitOffset)&(1<<32-1) | loadBits(data, bitOffset+32)<<32) & (1<<width - 1)
 }
 
 // input is a cursor over one block. It keeps the first error, after which it is
@@ -143,9 +118,4 @@ func (in *input) readBytes(length uint64) []byte {
 	start := in.offset
 	in.offset += int(length)
 	return in.data[start:in.offset]
-}
-
-// skipToBit moves to the first byte boundary at or after bitOffset.
-func (in *input) skipToBit(bitOffset uint) {
-	in.readBytes(uint64((bitOffset+7)/8) - uint64(in.offset))
 }

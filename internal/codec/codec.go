@@ -8,8 +8,6 @@ package codec
 import (
 	"errors"
 	"fmt"
-
-	"github.com/klauspost/compress/fse"
 )
 
 // MaxBlockValues is the greatest number of values or timestamps in one block.
@@ -30,7 +28,7 @@ type Effort uint8
 const (
 	// Fast uses fixed predictors and Rice codes.
 	Fast Effort = iota
-	// Compact also tries a fitted predictor, entropy coding, numeric
+	// Compact also tries a fitted predictor, Huffman codes, numeric
 	// dictionaries and compression of text.
 	Compact
 )
@@ -42,7 +40,11 @@ type Encoder struct {
 
 	arena     arena
 	hashSlots []uint16
-	entropy   *fse.Scratch
+
+	// Kernels are called indirectly, so as local variables these would be allocated on the heap.
+	huffman   prefixCode
+	filter    linearFilter
+	equations normalEquations
 }
 
 // Decoder decodes blocks. The zero value is ready, and it stops allocating once
@@ -50,18 +52,14 @@ type Encoder struct {
 type Decoder struct {
 	input
 	arena   arena
-	entropy *fse.Scratch
+	huffman *huffmanTable
 }
 
 // AppendTimestamps appends the encoding of at most MaxBlockValues timestamps to
 // dst. Any int64 sequence is valid; regular intervals give the smallest blocks.
 func (e *Encoder) AppendTimestamps(dst []byte, timestamps []int64) []byte {
 	e.beginBlock(len(timestamps))
-	values := e.arena.words.allocate(len(timestamps))
-	for index, timestamp := range timestamps {
-		values[index] = uint64(timestamp)
-	}
-	return e.appendIntegers(dst, values, 0)
+	return e.appendIntegers(dst, reinterpretSlice[uint64](timestamps), 0)
 }
 
 // DecodeTimestamps appends the count timestamps of the block src to dst.
@@ -70,16 +68,12 @@ func (d *Decoder) DecodeTimestamps(dst []int64, src []byte, count int) ([]int64,
 	if err := d.beginBlock(src, count); err != nil {
 		return dst, err
 	}
-	values := d.arena.words.allocate(count)
-	d.readIntegers(values, 0)
+	extended, added := extendSlice(dst, count)
+	d.readIntegers(reinterpretSlice[uint64](added), 0)
 	if err := d.finishBlock(); err != nil {
 		return dst, err
 	}
-	dst, timestamps := extendSlice(dst, count)
-	for index, value := range values {
-		timestamps[index] = int64(value)
-	}
-	return dst, nil
+	return extended, nil
 }
 
 func (e *Encoder) beginBlock(count int) {

@@ -1,8 +1,6 @@
 package codec
 
 import (
-	"slices"
-
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -61,8 +59,10 @@ func (c *Column) AppendRange(from *Column, start, end int) {
 // AppendFloats appends row.Value.Float64 of every value to dst.
 func (c *Column) AppendFloats(dst []float64) []float64 {
 	dst, floats := extendSlice(dst, len(c.Kinds))
-	for index, kind := range c.Kinds {
-		floats[index] = row.ToFloat64(kind, c.Bits[index])
+	if kernels.collectKinds(c.Kinds)&^floatKinds == 0 {
+		kernels.convertFloats(floats, c.Bits[:len(floats)], c.Kinds)
+	} else {
+		convertFloats(floats, c.Bits, c.Kinds)
 	}
 	return dst
 }
@@ -85,12 +85,4 @@ func (c *Column) resolveText(reference uint64) []byte {
 	offset := reference >> 32
 	end := offset + uint64(uint32(reference))
 	return c.Text[offset:end:end]
-}
-
-// extendSlice lengthens slice by count elements of unspecified content, and
-// returns the whole slice and the added part.
-func extendSlice[T any](slice []T, count int) (whole, added []T) {
-	length := len(slice)
-	whole = slices.Grow(slice, count)[:length+count]
-	return whole, whole[length:]
 }

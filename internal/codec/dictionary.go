@@ -41,7 +41,7 @@ func findSlot(slots []uint16, hash uint64, isEqual func(entryIndex int) bool) *u
 // sorted distinct values and ranks, if that is shorter. It is for sensors whose
 // steps are not a whole number of the last printed digit, and for status codes.
 func (e *Encoder) replaceWithDictionary(dst []byte, start int, values []uint64) []byte {
-	if len(values) < minDictionaryCount || 8*(len(dst)-start) < minDictionaryBits*len(values) {
+	if len(values) < minDictionaryCount || 8*(len(dst)-start) < minDictionaryBits*len(values) || !hasExcessRepetitions(values) {
 		return dst
 	}
 	maxEntryCount := len(values) / 2
@@ -79,6 +79,18 @@ func (e *Encoder) replaceWithDictionary(dst []byte, start int, values []uint64) 
 	second := len(dst)
 	dst = e.appendIntegers(appendCount(append(dst, headerDictionary), len(order)), order, 1)
 	return keepShorter(e.appendIntegers(dst, ranks, 1), start, second)
+}
+
+// hasExcessRepetitions reports whether a prefix of values has more deltas of 0 than
+// of 1 and -1 together. Values that use every integer have half as many.
+func hasExcessRepetitions(values []uint64) bool {
+	var counts [3]int
+	for index := 1; index < min(len(values), 1024); index++ {
+		if delta := values[index] - values[index-1] + 1; delta < 3 {
+			counts[delta]++
+		}
+	}
+	return counts[1] > counts[0]+counts[2]
 }
 
 func (d *Decoder) readDictionary(values []uint64, depth int) {

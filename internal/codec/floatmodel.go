@@ -61,15 +61,9 @@ func convertToFloat32(mantissa uint64, inversePower float64) float32 {
 	return float32(float64(int64(mantissa)) * inversePower)
 }
 
-// expandMantissa returns the kind and bits of the value that mantissa maps to.
-func (m floatModel) expandMantissa(mantissa uint64) (row.Kind, uint64) {
-	if m.form == formDecimal {
-		return m.scale, mantissa
-	}
+// expandPrinted returns the decimal that mantissa maps to in a printed form.
+func (m floatModel) expandPrinted(mantissa uint64) (row.Kind, uint64) {
 	narrow := convertToFloat32(mantissa, inversePowersOfTen[m.scale])
-	if m.form == formFloat32 {
-		return row.KindFloat32, uint64(math.Float32bits(narrow))
-	}
 	// The printed scale is the greatest that leaves at most digitCount digits.
 	// 1233/4096 approximates log10(2), so the estimate is exact or one too great.
 	digitCount := 8 + int(m.form-formPrinted8)
@@ -85,44 +79,34 @@ func (m floatModel) expandMantissa(mantissa uint64) (row.Kind, uint64) {
 func (m floatModel) expandMantissas(column *Column) {
 	switch words := column.Bits; m.form {
 	case formDecimal:
-		fillSlice(column.Kinds, m.scale)
+		fillKinds(column.Kinds, m.scale)
 	case formFloat32:
-		fillSlice(column.Kinds, row.KindFloat32)
-		inversePower := inversePowersOfTen[m.scale]
-		for index, mantissa := range words {
-			words[index] = uint64(math.Float32bits(convertToFloat32(mantissa, inversePower)))
-		}
+		fillKinds(column.Kinds, row.KindFloat32)
+		kernels.expandFloat32s(words, inversePowersOfTen[m.scale])
 	default:
 		for index, mantissa := range words {
-			column.Kinds[index], words[index] = m.expandMantissa(mantissa)
+			column.Kinds[index], words[index] = m.expandPrinted(mantissa)
 		}
 	}
 }
 
-func (m floatModel) splitFloat(value float64) (mantissa, correction uint64) {
-	mantissa = roundProduct(value, row.PowersOfTen[m.scale])
-	return mantissa, math.Float64bits(value) - math.Float64bits(row.ToFloat64(m.expandMantissa(mantissa)))
-}
-
-// splitFloats applies splitFloat to floats, and reports whether any correction is nonzero.
+// splitFloats computes the mantissas and corrections of floats, and reports whether any correction is nonzero.
 func (m floatModel) splitFloats(mantissas, corrections []uint64, floats []float64) bool {
-	mantissas, corrections = mantissas[:len(floats)], corrections[:len(floats)]
-	var correctionUnion uint64
-	if m.form != formFloat32 {
+	power := row.PowersOfTen[m.scale]
+	switch m.form {
+	case formDecimal:
+		return kernels.splitDecimals(mantissas, corrections, floats, power) != 0
+	case formFloat32:
+		return kernels.splitFloat32s(mantissas, corrections, floats, power, inversePowersOfTen[m.scale]) != 0
+	default:
+		var union uint64
 		for index, value := range floats {
-			mantissas[index], corrections[index] = m.splitFloat(value)
-			correctionUnion |= corrections[index]
+			mantissas[index] = roundProduct(value, power)
+			corrections[index] = math.Float64bits(value) - math.Float64bits(row.ToFloat64(m.expandPrinted(mantissas[index])))
+			union |= corrections[index]
 		}
-		return correctionUnion != 0
+		return union != 0
 	}
-	power, inversePower := row.PowersOfTen[m.scale], inversePowersOfTen[m.scale]
-	for index, value := range floats {
-		mantissa := roundProduct(value, power)
-		correction := math.Float64bits(value) - math.Float64bits(float64(convertToFloat32(mantissa, inversePower)))
-		mantissas[index], corrections[index] = mantissa, correction
-		correctionUnion |= correction
-	}
-	return correctionUnion != 0
 }
 
 const (
@@ -138,13 +122,12 @@ const (
 //
 // The size of every form grows with the resolution, that is, with the number of
 // bits after the binary point, so the estimates compare only that.
-func (e *Encoder) chooseFloatModel(column *Column) (floatModel, bool) {
+func (e *Encoder) chooseFloatModel(column *Column, hasOnlyDecimals bool) (floatModel, bool) {
 	sampleLimit := minFloatSamples
 	if e.Effort == Compact {
 		sampleLimit = min(max(column.Len()/16, minFloatSamples), maxFloatSamples)
 	}
-	var buffer [maxFloatSamples]float64
-	sample := buffer[:0]
+	sample := e.arena.floats.allocate(sampleLimit)[:0]
 	var exponentSum, float32Count int
 	for index, stride := 0, (column.Len()+sampleLimit-1)/sampleLimit; index < column.Len(); index += stride {
 		// Every model fits zero, and none fits NaN or an infinity.
@@ -161,22 +144,21 @@ func (e *Encoder) chooseFloatModel(column *Column) (floatModel, bool) {
 		return floatModel{}, false
 	}
 	meanExponent := float64(exponentSum) / float64(len(sample))
-	search := modelSearch{sample: sample, binaryBits: 52 - meanExponent}
+	search := modelSearch{
+		sample: sample, binaryBits: 52 - meanExponent,
+		mantissas: e.arena.words.allocate(len(sample)), corrections: e.arena.words.allocate(len(sample)),
+	}
 	// With few spare bits, any value is within maxCorrection of some decimal.
 	search.bestBits = search.binaryBits - 8
-	if 4*float32Count >= 3*len(sample) {
+	// Short decimals such as 0.5 are float32 values by coincidence.
+	if 4*float32Count >= 3*len(sample) && !hasOnlyDecimals {
 		search.binaryBits = 23 - meanExponent
 		search.bestBits = search.binaryBits - 1
 		search.tryForm(formFloat32)
-		// Short decimals such as 0.5 are also float32 values; they decode faster as decimals.
-		if search.hasModel && collectKinds(column.Kinds[:min(column.Len(), minFloatSamples)])&^decimalKinds == 0 {
-			search.bestBits++
-			search.tryForm(formDecimal)
-		}
 		return search.best, search.hasModel
 	}
 	search.tryForm(formDecimal)
-	if search.bestBits+meanExponent > 6*bitsPerDigit {
+	if search.hasModel && search.bestBits+meanExponent > 5.5*bitsPerDigit {
 		search.tryForm(formPrinted8)
 		search.tryForm(formPrinted9)
 	}
@@ -185,11 +167,12 @@ func (e *Encoder) chooseFloatModel(column *Column) (floatModel, bool) {
 
 // modelSearch holds the best model so far. Sizes are in bits per value.
 type modelSearch struct {
-	sample     []float64
-	binaryBits float64
-	best       floatModel
-	bestBits   float64
-	hasModel   bool
+	sample                 []float64
+	mantissas, corrections []uint64 // Temporary, as long as sample.
+	binaryBits             float64
+	best                   floatModel
+	bestBits               float64
+	hasModel               bool
 }
 
 // tryForm tries every scale of form that can be better than the best model.
@@ -197,10 +180,10 @@ func (s *modelSearch) tryForm(form floatForm) {
 	for scale := row.Kind(0); scale <= row.MaxScale && float64(scale)*bitsPerDigit < s.bestBits; scale++ {
 		model := floatModel{form: form, scale: scale}
 		missCount := 0
-		for _, value := range s.sample {
-			if _, correction := model.splitFloat(value); !isSmallCorrection(correction) {
-				if missCount++; 4*missCount > len(s.sample) {
-					break
+		if model.splitFloats(s.mantissas, s.corrections, s.sample) {
+			for _, correction := range s.corrections {
+				if !isSmallCorrection(correction) {
+					missCount++
 				}
 			}
 		}

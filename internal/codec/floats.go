@@ -21,7 +21,7 @@ func (e *Encoder) appendFloats(dst []byte, column *Column, kinds kindSet, depth 
 	if mantissas != nil && (aligned.scale == 0 || aligned.scale <= maxPlainScale && e.Effort == Fast || len(mantissas) == 1) {
 		return e.appendIntegers(append(dst, aligned.encodeHeader()), mantissas, 0)
 	}
-	model, hasModel := e.chooseFloatModel(column)
+	model, hasModel := e.chooseFloatModel(column, mantissas != nil)
 	start := len(dst)
 	if mantissas != nil {
 		// Without a clearly shorter model, the decimals are best as they are.
@@ -34,7 +34,8 @@ func (e *Encoder) appendFloats(dst []byte, column *Column, kinds kindSet, depth 
 		}
 	}
 	second := len(dst)
-	floats := column.AppendFloats(e.arena.floats.allocate(column.Len())[:0])
+	floats := e.arena.floats.allocate(column.Len())
+	kernels.convertFloats(floats, column.Bits, column.Kinds)
 	if hasModel {
 		dst = e.appendModeledFloats(dst, column, floats, model, depth)
 	} else {
@@ -53,22 +54,12 @@ func (e *Encoder) alignScales(column *Column, kinds kindSet) []uint64 {
 	if minScale == maxScale {
 		return column.Bits
 	}
-	var multipliers [32]uint64
-	multiplier := uint64(1)
-	for scale := maxScale; scale > minScale; scale-- {
-		multipliers[scale] = multiplier
-		if multiplier *= 10; multiplier > row.MaxMantissa {
-			return nil
-		}
+	if int(maxScale-minScale) >= len(integerPowersOfTen) {
+		return nil
 	}
-	multipliers[minScale] = multiplier
-	mantissas, scales := e.arena.words.allocate(len(column.Bits)), column.Kinds[:len(column.Bits)]
-	var codeUnion uint64 // At least the greatest magnitude of a mantissa.
-	for index, mantissa := range column.Bits {
-		mantissas[index] = mantissa * multipliers[scales[index]&31]
-		codeUnion |= mantissa ^ mantissa<<1
-	}
-	if high, low := bits.Mul64(codeUnion, multiplier); high != 0 || low > row.MaxMantissa {
+	mantissas := e.arena.words.allocate(column.Len())
+	magnitudeLimit := kernels.multiplyMantissas(mantissas, column.Bits, column.Kinds, maxScale)
+	if high, low := bits.Mul64(magnitudeLimit, integerPowersOfTen[maxScale-minScale]); high != 0 || low > row.MaxMantissa {
 		return nil
 	}
 	return mantissas
@@ -175,7 +166,7 @@ func (d *Decoder) readBinaryFloats(column *Column, layout byte) {
 	if layout >= layoutFloat64 {
 		kind, signShift = row.KindFloat64, 63
 	}
-	fillSlice(column.Kinds, kind)
+	fillKinds(column.Kinds, kind)
 	d.readIntegers(column.Bits, 0)
 	if layout == layoutFloat32SignLast || layout == layoutFloat64SignLast {
 		for index, word := range column.Bits {

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 )
@@ -15,7 +16,7 @@ const (
 	coderZero    residualCoder = maxRiceShift + 1 // Every residual is zero.
 	coderSparse  residualCoder = maxRiceShift + 2 // Indexes and values of the nonzero residuals.
 	coderFactor  residualCoder = maxRiceShift + 3 // A common factor and the quotients.
-	coderEntropy residualCoder = maxRiceShift + 4
+	coderHuffman residualCoder = maxRiceShift + 4
 	coderRaw     residualCoder = maxRiceShift + 5 // 8 bytes per zigzag code.
 
 	// These headers have no predictor.
@@ -44,14 +45,10 @@ func (e *Encoder) appendIntegers(dst []byte, values []uint64, depth int) []byte 
 	return dst
 }
 
+// isConstant reports whether the non-empty values are all equal.
 func isConstant(values []uint64) bool {
-	first := values[0]
-	for _, value := range values {
-		if value != first {
-			return false
-		}
-	}
-	return true
+	last := len(values) - 1
+	return values[0] == values[last] && bytes.Equal(reinterpretSlice[byte](values[:last]), reinterpretSlice[byte](values[1:]))
 }
 
 // appendPredicted appends at least two values as a predictor and its residuals.
@@ -84,46 +81,29 @@ func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte
 	return dst
 }
 
-// tryLinearModel reports whether a fitted model has smaller residuals than the fixed prediction.
-func (e *Encoder) tryLinearModel(values []uint64, fixed prediction, fixedResiduals residualCodes) (linearModel, residualCodes, bool) {
-	if e.Effort != Compact || len(values) < minLinearCount {
-		return linearModel{}, residualCodes{}, false
-	}
-	model, isPromising := fitLinearModel(values, fixed, fixedResiduals.totalBits/fixedResiduals.nonzeroCount+3)
-	if !isPromising {
-		return linearModel{}, residualCodes{}, false
-	}
-	signed := e.arena.words.allocate(len(values) - 1)
-	model.subtractPredictions(signed, values)
-	residuals := e.computeResiduals(signed, prediction{predictor: predictCenter})
-	const coefficientBits = 2 * 8 * regressorCount
-	return model, residuals, residuals.totalBits+coefficientBits < fixedResiduals.totalBits
-}
-
 // prefersSparse reports whether listing the nonzero residuals is smaller than coding all.
 func (e *Encoder) prefersSparse(residuals residualCodes) bool {
 	count, zeroCount := len(residuals.codes), len(residuals.codes)-residuals.nonzeroCount
 	// A Rice code spends about the mean bit length of the nonzero codes on each zero.
 	const headerBits = 24
+	if e.Effort == Compact && 5*zeroCount >= 3*count+8*headerBits {
+		return true // A prefix code cannot spend less than one bit on a zero.
+	}
 	return 4*zeroCount >= 3*count+headerBits ||
 		2*zeroCount*residuals.totalBits > (5*count+2*headerBits)*residuals.nonzeroCount
 }
 
 func (e *Encoder) appendSparse(dst []byte, residuals residualCodes, depth int) []byte {
-	// The loop has no branch on the data, so it writes one element past the last nonzero.
-	gaps, nonzeros := e.arena.words.allocate(residuals.nonzeroCount+1), e.arena.words.allocate(residuals.nonzeroCount+1)
-	count := 0
-	for index, code := range residuals.codes {
-		gaps[count] = uint64(index)
-		count += int((code | -code) >> 63)
-	}
+	count := residuals.nonzeroCount
+	gaps, nonzeros := e.arena.words.allocate(count+vectorLanes), e.arena.words.allocate(count)
+	kernels.findNonzeros(gaps, residuals.codes)
 	var next uint64
 	for ordinal, index := range gaps[:count] {
 		nonzeros[ordinal] = decodeZigzag(residuals.codes[index])
 		gaps[ordinal], next = index-next, index+1
 	}
 	dst = e.appendIntegers(appendCount(dst, count), gaps[:count], depth)
-	return e.appendIntegers(dst, nonzeros[:count], depth)
+	return e.appendIntegers(dst, nonzeros, depth)
 }
 
 func (d *Decoder) readSparse(residuals []uint64, depth int) {
@@ -187,44 +167,6 @@ func (e *Encoder) appendQuotients(dst []byte, codes []uint64, factor uint64, dep
 	return e.appendIntegers(binary.AppendUvarint(dst, factor), codes, depth)
 }
 
-// appendDense appends every residual with the coder that it returns.
-func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, residualCoder) {
-	codes, shift := residuals.codes, residuals.estimateRiceShift()
-	if shift > maxRiceShift+3 {
-		for _, code := range codes {
-			dst = binary.LittleEndian.AppendUint64(dst, code)
-		}
-		return dst, coderRaw
-	}
-	shift = min(shift, maxRiceShift)
-	if e.Effort == Compact {
-		size := measureRice(codes, shift)
-		if len(codes) >= minEntropyCount {
-			// Rice codes decode faster, so the entropy coder must save 2%.
-			if coded, isShorter := e.appendEntropyCoded(dst, codes, size-size/50); isShorter {
-				return coded, coderEntropy
-			}
-		}
-		if shift < maxRiceShift && measureRice(codes, shift+1) < size {
-			shift++
-		}
-	}
-	return appendRice(dst, codes, shift), residualCoder(shift)
-}
-
-// estimateRiceShift derives the shift from the mean bit length, which unlike
-// the mean magnitude is insensitive to outliers.
-func (r residualCodes) estimateRiceShift() uint {
-	switch count := len(r.codes); {
-	case 10*r.totalBits < 13*count:
-		return 0
-	case r.totalBits >= 5*r.nonzeroCount:
-		return uint(r.totalBits / r.nonzeroCount)
-	default:
-		return uint((10*r.totalBits + count) / (10 * count))
-	}
-}
-
 // readIntegers fills values from an integer stream inside depth other streams.
 // After an error their content is unspecified.
 func (d *Decoder) readIntegers(values []uint64, depth int) {
@@ -248,20 +190,21 @@ func (d *Decoder) readIntegers(values []uint64, depth int) {
 		return
 	}
 	p, coder := d.readPrediction(predictor(header>>coderBits)), residualCoder(header&(1<<coderBits-1))
+	residuals := values
 	if p.predictor != predictCenter {
-		values[0], values = p.first, values[1:]
+		values[0], residuals = p.first, values[1:]
 	}
 	if p.predictor != predictLinear {
-		d.readResiduals(values, coder, depth)
-		p.addPredictions(values)
+		d.readResiduals(residuals, coder, depth)
+		p.addPredictions(residuals)
 		return
 	}
 	var model linearModel
 	for regressor := range model {
 		model[regressor] = int64(d.readSigned())
 	}
-	d.readResiduals(values, coder, depth)
-	model.addPredictions(values, p.first)
+	d.readResiduals(residuals, coder, depth)
+	model.addPredictions(values)
 }
 
 func (d *Decoder) readResiduals(residuals []uint64, coder residualCoder, depth int) {
@@ -276,8 +219,8 @@ func (d *Decoder) readResiduals(residuals []uint64, coder residualCoder, depth i
 		for index := range residuals {
 			residuals[index] *= factor
 		}
-	case coderEntropy:
-		d.readEntropyCoded(residuals)
+	case coderHuffman:
+		d.readHuffman(residuals)
 	case coderRaw:
 		data := d.readBytes(8 * uint64(len(residuals)))
 		for index := range len(data) / 8 {
@@ -288,6 +231,6 @@ func (d *Decoder) readResiduals(residuals []uint64, coder residualCoder, depth i
 			d.recordError("unknown residual coder %d", coder)
 			return
 		}
-		d.readRice(residuals, uint(coder))
+		d.readRice(residuals, uint64(coder))
 	}
 }

@@ -11,104 +11,155 @@ const (
 	regressorDelta1   // The three previous deltas.
 	regressorDelta2
 	regressorDelta3
-	regressorAverage // An exponential moving average minus the previous value.
+	regressorAverage // The sum of the history's differences from the previous value.
 	regressorCount
 )
 
 const (
 	coefficientFractionBits = 12
-	averageFractionBits     = 3
-	averageDecayShift       = 3 // Each value has the weight 1/8 in the average.
+	// historyLength is the number of previous values that a prediction uses.
+	// The first value stands in for those before it.
+	historyLength = 8
 	// minLinearCount is the number of values below which fitting does not repay the coefficients.
 	minLinearCount = 256
-	// A fit uses windows of consecutive values, each after a warm-up of the average.
-	fitWindowLength = 48
-	fitWarmupLength = 16
-	maxFitWindows   = 6
+	minFitSamples  = 128
+	maxFitSamples  = 256
 )
 
 // linearModel predicts the next delta as the sum of coefficient times regressor,
 // in fixed-point arithmetic.
 type linearModel [regressorCount]int64
 
-// linearState holds the regressors that depend on earlier deltas.
-type linearState struct{ delta1, delta2, delta3, average int64 }
-
-func (s linearState) addDelta(delta int64) linearState {
-	gap := s.average - delta<<averageFractionBits
-	return linearState{delta, s.delta1, s.delta2, gap - gap>>averageDecayShift}
+// linearFilter is a linearModel expanded to a coefficient for each value of the
+// history, oldest first. The two are equal modulo 2^64.
+type linearFilter struct {
+	constant   uint64
+	olderTap   uint64 // Of each of the first four values.
+	recentTaps [4]uint64
 }
 
-func (m *linearModel) predictDelta(level int64, s linearState) int64 {
-	return (m[regressorConstant] + m[regressorDelta2]*s.delta2 + m[regressorDelta3]*s.delta3 +
-		m[regressorLevel]*level + m[regressorDelta1]*s.delta1 + m[regressorAverage]*s.average) >> coefficientFractionBits
-}
-
-// subtractPredictions sets residuals to the signed residuals of values[1:].
-func (m *linearModel) subtractPredictions(residuals, values []uint64) {
-	var state linearState
-	var level int64
-	for index := range residuals {
-		delta := int64(values[index+1] - values[index])
-		residuals[index] = uint64(delta - m.predictDelta(level, state))
-		state, level = state.addDelta(delta), level+delta
+func (m *linearModel) buildFilter(first uint64) linearFilter {
+	level, average := uint64(m[regressorLevel]), uint64(m[regressorAverage])
+	delta1, delta2, delta3 := uint64(m[regressorDelta1]), uint64(m[regressorDelta2]), uint64(m[regressorDelta3])
+	return linearFilter{
+		constant: uint64(m[regressorConstant]) - level*first,
+		olderTap: average,
+		recentTaps: [4]uint64{
+			average - delta3, average + delta3 - delta2, average + delta2 - delta1,
+			level + delta1 - (historyLength-1)*average,
+		},
 	}
 }
 
-// addPredictions replaces the signed residuals with the values that follow first.
-func (m *linearModel) addPredictions(residuals []uint64, first uint64) {
-	var state linearState
-	var level int64
-	for index, residual := range residuals {
-		delta := int64(residual) + m.predictDelta(level, state)
-		state, level = state.addDelta(delta), level+delta
-		residuals[index] = first + uint64(level)
+func (f *linearFilter) predictValue(history *[historyLength]uint64) uint64 {
+	sum := f.constant + f.olderTap*(history[0]+history[1]+history[2]+history[3]) +
+		f.recentTaps[0]*history[4] + f.recentTaps[1]*history[5] + f.recentTaps[2]*history[6] + f.recentTaps[3]*history[7]
+	return history[7] + uint64(int64(sum)>>coefficientFractionBits)
+}
+
+// predictPrefix predicts values[index], where 0 < index < historyLength.
+func (f *linearFilter) predictPrefix(values []uint64, index int) uint64 {
+	var history [historyLength]uint64
+	for offset := range history {
+		history[offset] = values[max(index-historyLength+offset, 0)]
+	}
+	return f.predictValue(&history)
+}
+
+// addPredictions replaces the signed residuals in values[1:] with the values.
+func (m *linearModel) addPredictions(values []uint64) {
+	filter := m.buildFilter(values[0])
+	for index := 1; index < min(historyLength, len(values)); index++ {
+		values[index] += filter.predictPrefix(values, index)
+	}
+	for ; len(values) > historyLength; values = values[1:] {
+		values[historyLength] += filter.predictValue((*[historyLength]uint64)(values))
 	}
 }
 
-// normalEquations is the upper triangle of the sums of products of the
-// regressors and, in the last row and column, the delta to predict.
-type normalEquations [regressorCount + 1][regressorCount + 1]float64
-
-// fitLinearModel fits a model to a sample of values by least squares, and reports
-// whether it is clearly better there than the fixed prediction. It skips
-// outliers: values whose residual under that prediction exceeds outlierBits.
-func fitLinearModel(values []uint64, fixed prediction, outlierBits int) (linearModel, bool) {
-	var sums normalEquations
-	var fixedSquaredError float64
-	// Regressors are centered, so that a large offset does not cancel their variance.
-	levelOrigin, deltaOrigin := values[len(values)/2], int64(0)
-	if fixed.predictor == predictDrift {
-		deltaOrigin = int64(fixed.offset)
+// tryLinearModel reports whether a fitted model has smaller residuals than the fixed prediction.
+func (e *Encoder) tryLinearModel(values []uint64, fixed prediction, fixedResiduals residualCodes) (linearModel, residualCodes, bool) {
+	if e.Effort != Compact || len(values) < minLinearCount {
+		return linearModel{}, residualCodes{}, false
 	}
-	windowCount := min(2+len(values)/1024, maxFitWindows)
-	for window := range windowCount {
-		start := 1 + window*(len(values)-1-fitWarmupLength-fitWindowLength)/(windowCount-1)
-		var state linearState
-		firstSample := start + fitWarmupLength
-		for index := start; index < start+fitWarmupLength+fitWindowLength; index++ {
-			delta := int64(values[index]-values[index-1]) - deltaOrigin
-			residual := uint64(delta)
-			if fixed.predictor == predictCenter {
-				residual = values[index] - fixed.offset
-			}
-			if measureResidual(residual) > outlierBits {
-				state, firstSample = linearState{}, index+fitWarmupLength/2
-				continue
-			}
-			if index >= firstSample {
-				fixedSquaredError += float64(int64(residual)) * float64(int64(residual))
-				sums.addSample(int64(values[index-1]-levelOrigin), state, delta)
-			}
-			state = state.addDelta(delta)
+	outlierCode := uint64(1) << min(fixedResiduals.totalBits/fixedResiduals.nonzeroCount+3, 63)
+	if !isAutocorrelated(fixedResiduals.codes, outlierCode) {
+		return linearModel{}, residualCodes{}, false
+	}
+	model, isPromising := e.fitLinearModel(values, fixed, fixedResiduals.codes, outlierCode)
+	if !isPromising {
+		return linearModel{}, residualCodes{}, false
+	}
+	e.filter = model.buildFilter(values[0])
+	predictions := e.arena.words.allocate(len(values))
+	for index := 1; index < historyLength; index++ {
+		predictions[index] = e.filter.predictPrefix(values, index)
+	}
+	kernels.applyFilter(predictions[historyLength:], values, &e.filter)
+	residuals := computeCodes(predictions[1:], values[1:], predictions[1:], math.MaxUint64, 0)
+	const coefficientBits = 2 * 8 * regressorCount
+	return model, residuals, residuals.totalBits+coefficientBits < fixedResiduals.totalBits
+}
+
+// isAutocorrelated reports whether a sample of the residuals, without outliers,
+// correlates with the previous residual or the one before it. If not, a linear
+// model cannot predict them, and fitting one would only cost time.
+func isAutocorrelated(codes []uint64, outlierCode uint64) bool {
+	var squares, products1, products2 float64
+	for index, stride := 2, len(codes)/minFitSamples|1; index < len(codes); index += stride {
+		if code, code1, code2 := codes[index], codes[index-1], codes[index-2]; code|code1|code2 < outlierCode {
+			residual := float64(int64(decodeZigzag(code)))
+			squares += residual * residual
+			products1 += residual * float64(int64(decodeZigzag(code1)))
+			products2 += residual * float64(int64(decodeZigzag(code2)))
 		}
 	}
-	sampleCount := sums[regressorConstant][regressorConstant]
-	if sampleCount < fitWindowLength {
+	return max(math.Abs(products1), math.Abs(products2)) > 0.27*squares
+}
+
+// fitSample holds the regressors and the delta to predict, padded to a vector.
+type fitSample [vectorLanes]float64
+
+// normalEquations holds the sums of the products of the samples' elements.
+type normalEquations [regressorCount + 1]fitSample
+
+// fitLinearModel fits a model to a sample of values by least squares, and reports
+// whether it is clearly better there than the fixed prediction, whose codes it
+// takes. It skips values with an outlier in their history.
+func (e *Encoder) fitLinearModel(values []uint64, fixed prediction, codes []uint64, outlierCode uint64) (linearModel, bool) {
+	// Regressors are centered, so that a large offset does not cancel their variance.
+	levelOrigin, drift := values[len(values)/2], uint64(0)
+	if fixed.predictor == predictDrift {
+		drift = fixed.offset
+	}
+	const averageDrifts = historyLength * (historyLength - 1) / 2
+	values = values[len(values)-len(codes):]
+	stride := len(codes)/min(max(len(codes)/16, minFitSamples), maxFitSamples) | 1
+	samples := reinterpretSlice[fitSample](e.arena.floats.allocate((len(codes)/stride + 1) * vectorLanes))[:0]
+	var fixedSquaredError float64
+	for index := 0; index+historyLength < len(codes); index += stride {
+		c, v := (*[historyLength + 1]uint64)(codes[index:]), (*[historyLength + 1]uint64)(values[index:])
+		if c[0]|c[1]|c[2]|c[3]|c[4]|c[5]|c[6]|c[7]|c[8] >= outlierCode {
+			continue
+		}
+		residual := convertSigned(decodeZigzag(c[8]))
+		fixedSquaredError += residual * residual
+		samples = samples[:len(samples)+1]
+		sample := &samples[len(samples)-1]
+		sample[regressorConstant] = 1
+		sample[regressorLevel] = convertSigned(v[7] - levelOrigin)
+		sample[regressorDelta1] = convertSigned(v[7] - v[6] - drift)
+		sample[regressorDelta2] = convertSigned(v[6] - v[5] - drift)
+		sample[regressorDelta3] = convertSigned(v[5] - v[4] - drift)
+		sample[regressorAverage] = convertSigned(v[0] + v[1] + v[2] + v[3] + v[4] + v[5] + v[6] - 7*v[7] + averageDrifts*drift)
+		sample[regressorCount], sample[regressorCount+1] = convertSigned(v[8]-v[7]-drift), 0
+	}
+	if len(samples) < minFitSamples/4 {
 		return linearModel{}, false
 	}
-	means := sums[regressorConstant]
-	coefficients, squaredError := sums.solveCoefficients()
+	kernels.sumProducts(&e.equations, samples)
+	sums, sampleCount := e.equations[regressorConstant], float64(len(samples))
+	coefficients, squaredError := e.equations.solveCoefficients()
 	// A fit to noise removes about regressorCount/sampleCount of the squared error.
 	if squaredError > fixedSquaredError*(0.95-2*regressorCount/sampleCount) {
 		return linearModel{}, false
@@ -117,39 +168,29 @@ func fitLinearModel(values []uint64, fixed prediction, outlierBits int) (linearM
 	// The constant is computed last, so that it absorbs the origins, the
 	// rounding of the other coefficients, and the rounding of the prediction.
 	const one = 1 << coefficientFractionBits
-	origin := float64(deltaOrigin)
+	deltaOrigin := convertSigned(drift)
 	origins := [regressorCount]float64{
-		regressorLevel:  float64(int64(levelOrigin - values[0])),
-		regressorDelta1: origin, regressorDelta2: origin, regressorDelta3: origin,
-		regressorAverage: -origin * (1<<averageDecayShift - 1) * (1 << averageFractionBits),
+		regressorDelta1: deltaOrigin, regressorDelta2: deltaOrigin, regressorDelta3: deltaOrigin,
+		regressorAverage: -averageDrifts * deltaOrigin,
+		regressorLevel:   convertSigned(levelOrigin - fixed.first),
 	}
 	var model linearModel
-	constant := (means[regressorCount]/sampleCount + origin + 0.5) * one
+	constant := (sums[regressorCount]/sampleCount + deltaOrigin + 0.5) * one
 	for regressor := regressorLevel; regressor < regressorCount; regressor++ {
 		model[regressor] = int64(math.Round(coefficients[regressor] * one))
-		constant -= float64(model[regressor]) * (means[regressor]/sampleCount + origins[regressor])
+		constant -= float64(model[regressor]) * (sums[regressor]/sampleCount + origins[regressor])
 	}
 	model[regressorConstant] = int64(constant)
 	return model, true
 }
 
-func (n *normalEquations) addSample(level int64, state linearState, delta int64) {
-	sample := [regressorCount + 1]float64{
-		1, float64(level), float64(state.delta1), float64(state.delta2), float64(state.delta3),
-		float64(state.average), float64(delta),
-	}
-	for row, factor := range &sample {
-		for column := row; column < len(sample); column++ {
-			n[row][column] += factor * sample[column]
-		}
-	}
-}
+func convertSigned(value uint64) float64 { return float64(int64(value)) }
 
 // solveCoefficients destroys n by Gaussian elimination. It returns the least-squares
-// coefficients and their squared error. A collinear regressor gets the coefficient 0.
+// coefficients and their squared error.
 func (n *normalEquations) solveCoefficients() (coefficients [regressorCount]float64, squaredError float64) {
 	for pivot := range regressorCount {
-		n[pivot][pivot] += n[pivot][pivot]*1e-9 + 1e-3 // Ridge term: keeps the pivot positive.
+		n[pivot][pivot] += n[pivot][pivot]*1e-9 + 1e-3 // Ridge term: keeps the pivots of collinear regressors positive.
 	}
 	for pivot := range regressorCount {
 		for row := pivot + 1; row <= regressorCount; row++ {

@@ -1,6 +1,9 @@
 package codec
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // predictor says how an integer stream predicts each value. All arithmetic
 // wraps, so every predictor is lossless for every input.
@@ -16,7 +19,7 @@ const (
 // prediction is a predictor with its parameters.
 type prediction struct {
 	predictor predictor
-	first     uint64 // The first value, unless the predictor is predictCenter.
+	first     uint64 // The first value. predictCenter does not store it.
 	offset    uint64 // The constant of predictCenter and predictDrift.
 }
 
@@ -55,7 +58,7 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 	driftBits += 8*measureSigned(drift)*sampleCount/last + sampleCount/8
 	switch {
 	case centerBits < min(deltaBits, driftBits):
-		return prediction{predictor: predictCenter, offset: center}
+		return prediction{predictor: predictCenter, first: values[0], offset: center}
 	case driftBits < deltaBits:
 		return prediction{predictor: predictDrift, first: values[0], offset: drift}
 	default:
@@ -63,7 +66,7 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 	}
 }
 
-var maxPredictorSamples = [...]int{Fast: 12, Compact: 192}
+var maxPredictorSamples = [...]int{Fast: 8, Compact: 64}
 
 func computeMedian(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
 
@@ -72,29 +75,15 @@ func measureResidual(residual uint64) int { return bits.Len64(encodeZigzag(resid
 
 // computeResiduals applies a fixed predictor to values.
 func (e *Encoder) computeResiduals(values []uint64, p prediction) residualCodes {
-	var previous, previousMask uint64
-	if p.predictor != predictCenter {
-		previous, previousMask, values = values[0], ^uint64(0), values[1:]
+	if p.predictor == predictCenter {
+		return computeCodes(e.arena.words.allocate(len(values)), values, values, 0, p.offset)
 	}
-	codes := e.arena.words.allocate(len(values))
-	nonzeroCount, totalBits := subtractPredictions(codes, values, previous, previousMask, p.offset)
-	return residualCodes{codes: codes, nonzeroCount: nonzeroCount, totalBits: totalBits}
+	return computeCodes(e.arena.words.allocate(len(values)-1), values[1:], values, math.MaxUint64, p.offset)
 }
 
-// subtractPredictions is the loop of computeResiduals, separate so that its state fits the registers.
-//
-//go:noinline
-func subtractPredictions(codes, values []uint64, previous, previousMask, offset uint64) (nonzeroCount, totalBits int) {
-	codes = codes[:len(values)]
-	for index, value := range values {
-		code := encodeZigzag(value - previous - offset)
-		previous = value & previousMask
-		codes[index] = code
-		length := bits.Len64(code)
-		totalBits += length
-		nonzeroCount += (length + 63) >> 6
-	}
-	return nonzeroCount, totalBits
+func computeCodes(codes, values, previous []uint64, previousMask, offset uint64) residualCodes {
+	nonzeroCount, totalBits := kernels.subtractPredictions(codes, values, previous, previousMask, offset)
+	return residualCodes{codes: codes, nonzeroCount: nonzeroCount, totalBits: totalBits}
 }
 
 // appendHeader appends the header of an integer stream and the parameters of a fixed predictor.
@@ -123,15 +112,9 @@ func (in *input) readPrediction(kind predictor) prediction {
 
 // addPredictions replaces the signed residuals of a fixed predictor with the values.
 func (p prediction) addPredictions(residuals []uint64) {
-	previous, offset := p.first, p.offset
 	if p.predictor == predictCenter {
-		for index := range residuals {
-			residuals[index] += offset
-		}
-		return
-	}
-	for index, residual := range residuals {
-		previous += residual + offset
-		residuals[index] = previous
+		kernels.addOffset(residuals, p.offset)
+	} else {
+		kernels.accumulateDeltas(residuals, p.first, p.offset)
 	}
 }

@@ -1,133 +1,147 @@
 package codec
 
-import "math/bits"
-
-// A Rice code with shift k is code>>k in unary (zeros, then a one), followed by
-// the low k bits. A larger quotient is escaped: riceEscapeZeros zeros, the
-// code's bit length minus one, and the code.
-const (
-	riceEscapeZeros = 16
-	riceLengthBits  = 6
-	riceEscapeBits  = riceEscapeZeros + riceLengthBits
-	maxRiceShift    = maxFieldBits - 1
-	// maxPairedShift is the greatest shift at which two unescaped codes fit one field.
-	maxPairedShift = maxFieldBits/2 - riceEscapeZeros
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
 )
 
-// appendRice appends the Rice codes of the zigzag codes.
-func appendRice(dst []byte, codes []uint64, shift uint) []byte {
-	buffer, writer := reserveBits(dst, len(codes)*(riceEscapeBits+64))
-	for len(codes) > 0 {
-		if shift <= maxPairedShift {
-			if codes, writer = writeRicePairs(buffer, writer, codes, shift); len(codes) == 0 {
-				break
+// The dense coders split each zigzag code at a shift. They store three parts: the
+// bit-packed remainders, a prefix code word for each quotient, and a varint with
+// the excess of each quotient that reached the escape symbol. Rice codes use unary
+// code words. Separate parts let each one be processed a vector at a time.
+const (
+	maxRiceShift = maxFieldBits - 1
+	// maxWordBits is the length of the longest code word, so that four fit one field.
+	maxWordBits = maxFieldBits / 4
+	riceEscape  = maxWordBits - 1
+	symbolCount = 32
+)
+
+// prefixCode holds each symbol's code word, with the first bit lowest.
+type prefixCode struct{ words, lengths [symbolCount]uint16 }
+
+// prependWord returns the code word of symbol followed by field, and their width.
+func (c *prefixCode) prependWord(field, width uint64, symbol byte) (uint64, uint64) {
+	length := uint64(c.lengths[symbol%symbolCount])
+	return field<<(length&63) | uint64(c.words[symbol%symbolCount]), width + length
+}
+
+var unaryCode = func() (code prefixCode) {
+	for symbol := range riceEscape + 1 {
+		code.words[symbol], code.lengths[symbol] = 1<<symbol, uint16(symbol+1)
+	}
+	return code
+}()
+
+// appendDense appends every residual with the coder that it returns.
+func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, residualCoder) {
+	codes, shift := residuals.codes, residuals.estimateRiceShift()
+	if shift > maxRiceShift+3 {
+		for _, code := range codes {
+			dst = binary.LittleEndian.AppendUint64(dst, code)
+		}
+		return dst, coderRaw
+	}
+	shift = min(shift, maxRiceShift)
+	quotients := e.arena.allocateSymbols(len(codes))
+	if e.Effort == Compact && len(codes) >= minHuffmanCount {
+		huffmanShift := shift - min(shift, huffmanShiftReduction)
+		kernels.extractQuotients(quotients, codes, huffmanShift, huffmanEscape)
+		counts := countSymbols(quotients)
+		var riceBits int
+		shift, riceBits = chooseRiceShift(&counts, huffmanShift)
+		// Rice codes decode faster, so Huffman codes must save about 1.5%.
+		if e.huffman.buildHuffman(&counts)+len(codes)*int(huffmanShift) < riceBits-riceBits/64 {
+			dst = e.huffman.appendLengths(append(dst, byte(huffmanShift)))
+			return appendSplitCodes(dst, codes, quotients, &e.huffman, huffmanShift, huffmanEscape), coderHuffman
+		}
+	}
+	kernels.extractQuotients(quotients, codes, shift, riceEscape)
+	return appendSplitCodes(dst, codes, quotients, &unaryCode, shift, riceEscape), residualCoder(shift)
+}
+
+// estimateRiceShift derives the shift from the mean bit length, which unlike
+// the mean magnitude is insensitive to outliers.
+func (r residualCodes) estimateRiceShift() uint64 {
+	switch count := len(r.codes); {
+	case 10*r.totalBits < 13*count:
+		return 0
+	case r.totalBits >= 5*r.nonzeroCount:
+		return uint64(r.totalBits / r.nonzeroCount)
+	default:
+		return uint64((10*r.totalBits + count) / (10 * count))
+	}
+}
+
+// chooseRiceShift returns the best shift and its size, given the counts of the quotients
+// at countShift. The size leaves out the excess of quotients that are escaped there.
+func chooseRiceShift(counts *symbolCounts, countShift uint64) (bestShift uint64, bestBits int) {
+	for shift := countShift; shift <= min(countShift+huffmanShiftReduction+1, maxRiceShift); shift++ {
+		bitCount := 0
+		for symbol, count := range counts {
+			quotient := symbol >> (shift - countShift)
+			switch {
+			case symbol == huffmanEscape:
+				quotient = riceEscape // The magnitude is unknown.
+			case quotient >= riceEscape:
+				quotient = riceEscape + 8
 			}
+			bitCount += count * (quotient + 1 + int(shift))
 		}
-		code := codes[0]
-		codes = codes[1:]
-		quotient, remainder := uint(min(code>>(shift&63), riceEscapeZeros)), code&(1<<(shift&63)-1)
-		switch {
-		case quotient == riceEscapeZeros:
-			length := uint(bits.Len64(code))
-			writer = writer.writeField(buffer, uint64(length-1)<<riceEscapeZeros, riceEscapeBits)
-			writer = writer.writeWideField(buffer, code, length)
-		case shift <= maxFieldBits-riceEscapeZeros:
-			writer = writer.writeField(buffer, (remainder<<1|1)<<(quotient&63), quotient+1+shift)
-		default:
-			writer = writer.writeField(buffer, 1<<(quotient&63), quotient+1)
-			writer = writer.writeField(buffer, remainder, shift)
+		if shift == countShift || bitCount < bestBits {
+			bestShift, bestBits = shift, bitCount
 		}
 	}
-	return writer.finishBits(buffer)
+	return bestShift, bestBits
 }
 
-// writeRicePairs writes codes two at a time until a pair needs an escape, and returns the rest.
-func writeRicePairs(buffer []byte, writer bitWriter, codes []uint64, shift uint) ([]uint64, bitWriter) {
-	shift &= 63
-	mask := uint64(1)<<shift - 1
-	index := 0
-	for ; index < len(codes)-1; index += 2 {
-		first, second := codes[index], codes[index+1]
-		firstQuotient, secondQuotient := first>>shift, second>>shift
-		if firstQuotient|secondQuotient >= riceEscapeZeros {
-			break
-		}
-		gap := uint64(shift) + 1 + secondQuotient
-		field := (second&mask*2+1)<<(gap&63) | (first&mask*2 + 1)
-		writer = writer.writeField(buffer, field<<(firstQuotient&63), uint(firstQuotient+gap)+shift+1)
+func appendSplitCodes(dst []byte, codes []uint64, quotients []byte, code *prefixCode, shift uint64, escape byte) []byte {
+	remainderBytes := (len(codes)*int(shift) + 7) / 8
+	dst = slices.Grow(dst, remainderBytes+len(codes)*maxWordBits/8+paddingBytes)
+	buffer := dst[len(dst):cap(dst)]
+	if shift > maxKernelShift {
+		packRemainders(buffer, codes, shift)
+	} else if shift > 0 {
+		kernels.packRemainders(buffer, codes, shift)
 	}
-	return codes[index:], writer
+	dst = dst[:len(dst)+remainderBytes+kernels.writePrefixCodes(buffer[remainderBytes:], quotients, code)]
+	for index := findSymbol(quotients, 0, escape); index >= 0; index = findSymbol(quotients, index+1, escape) {
+		dst = binary.AppendUvarint(dst, codes[index]>>shift-uint64(escape))
+	}
+	return dst
 }
 
-// measureRice returns the number of bytes that appendRice appends.
-func measureRice(codes []uint64, shift uint) int {
-	bitCount := len(codes) * int(shift+1)
-	for _, code := range codes {
-		quotient := code >> (shift & 63)
-		if quotient >= riceEscapeZeros {
-			quotient = uint64(riceEscapeBits+bits.Len64(code)) - uint64(shift+1)
-		}
-		bitCount += int(quotient)
+// findSymbol returns the index of the first symbol from start on, or -1.
+func findSymbol(symbols []byte, start int, symbol byte) int {
+	if offset := bytes.IndexByte(symbols[start:], symbol); offset >= 0 {
+		return start + offset
 	}
-	return (bitCount + 7) / 8
+	return -1
 }
 
 // readRice fills residuals with the signed values of Rice codes.
-func (in *input) readRice(residuals []uint64, shift uint) {
-	data, bitOffset, bitEnd := in.data, uint(in.offset)*8, uint(in.end)*8
-	for len(residuals) > 0 && bitOffset < bitEnd {
-		if shift <= maxPairedShift {
-			residuals, bitOffset = readRiceQuads(data, bitOffset, residuals, shift)
-			if len(residuals) == 0 || bitOffset >= bitEnd {
-				break
-			}
-		}
-		word := loadBits(data, bitOffset)
-		quotient := uint(bits.TrailingZeros64(word | 1<<riceEscapeZeros))
-		var code uint64
-		if quotient == riceEscapeZeros {
-			length := uint(word>>riceEscapeZeros)&(1<<riceLengthBits-1) + 1
-			code = loadWideField(data, bitOffset+riceEscapeBits, length)
-			bitOffset += riceEscapeBits + length
-		} else {
-			code = uint64(quotient)<<(shift&63) | loadBits(data, bitOffset+quotient+1)&(1<<(shift&63)-1)
-			bitOffset += quotient + 1 + shift
-		}
-		residuals[0] = decodeZigzag(code)
-		residuals = residuals[1:]
-	}
-	if len(residuals) > 0 {
-		in.recordError("%d Rice codes are missing", len(residuals))
+func (d *Decoder) readRice(residuals []uint64, shift uint64) {
+	remainders, quotients := d.readRemainders(len(residuals), shift), d.arena.allocateSymbols(len(residuals))
+	d.readBytes(uint64(kernels.readUnaryCodes(quotients, d.data[d.offset:d.end])))
+	d.joinSplitCodes(residuals, quotients, remainders, shift, riceEscape)
+}
+
+func (d *Decoder) readRemainders(count int, shift uint64) []byte {
+	return d.readBytes((uint64(count)*shift + 7) / 8)
+}
+
+// joinSplitCodes fills residuals from their first two parts, and reads the third.
+func (d *Decoder) joinSplitCodes(residuals []uint64, quotients, remainders []byte, shift uint64, escape byte) {
+	switch {
+	case d.err != nil:
 		return
+	case shift > maxKernelShift:
+		joinResiduals(residuals, quotients, remainders, shift)
+	default:
+		kernels.joinResiduals(residuals, quotients, remainders, shift)
 	}
-	in.skipToBit(bitOffset)
-}
-
-// readRiceQuads reads four codes per word load, until four codes include an
-// escape or exceed the word. It returns the unfilled residuals and the next offset.
-func readRiceQuads(data []byte, bitOffset uint, residuals []uint64, shift uint) ([]uint64, uint) {
-	shift &= 63
-	mask := uint64(1)<<shift - 1
-	index := 0
-	for ; index < len(residuals)-3 && bitOffset>>3+8 <= uint(len(data)); index += 4 {
-		quad := (*[4]uint64)(residuals[index:])
-		word := loadBits(data, bitOffset)
-		var quotients [4]uint
-		quad[0], quotients[0], word = splitRiceCode(word, shift, mask)
-		quad[1], quotients[1], word = splitRiceCode(word, shift, mask)
-		quad[2], quotients[2], word = splitRiceCode(word, shift, mask)
-		quad[3], quotients[3], _ = splitRiceCode(word, shift, mask)
-		width := quotients[0] + quotients[1] + quotients[2] + quotients[3] + 4*(shift+1)
-		if width > maxFieldBits || quotients[0]|quotients[1]|quotients[2]|quotients[3] >= riceEscapeZeros {
-			break
-		}
-		bitOffset += width
+	for index := findSymbol(quotients, 0, escape); index >= 0; index = findSymbol(quotients, index+1, escape) {
+		residuals[index] = decodeZigzag(encodeZigzag(residuals[index]) + d.readUnsigned()<<shift)
 	}
-	return residuals[index:], bitOffset
-}
-
-func splitRiceCode(word uint64, shift uint, mask uint64) (residual uint64, quotient uint, rest uint64) {
-	quotient = uint(bits.TrailingZeros64(word))
-	rest = word >> 1 >> (quotient & 63)
-	return decodeZigzag(uint64(quotient)<<(shift&63) | rest&mask), quotient, rest >> (shift & 63)
 }

@@ -57,7 +57,7 @@ func (e *Encoder) appendStrings(dst []byte, column *Column) []byte {
 	}
 	textEnd := len(dst)
 	if length := textEnd - textStart; e.Effort == Compact && length >= minCompressedTextBytes && length <= maxCompressedTextBytes {
-		compressed := getTextCompressor().EncodeAll(dst[textStart:], e.arena.bytes.allocate(length)[:0])
+		compressed := getTextCompressor().EncodeAll(dst[textStart:], e.arena.bytes.allocate(2 * length)[:0])
 		dst = keepShorter(append(appendCount(dst, len(compressed)), compressed...), textStart, textEnd)
 		if len(dst) < textEnd {
 			dst[start] = layoutCompressedStrings
@@ -67,8 +67,11 @@ func (e *Encoder) appendStrings(dst []byte, column *Column) []byte {
 }
 
 func isConstantString(column *Column, text []byte) bool {
+	if isConstant(column.Bits) {
+		return true
+	}
 	for _, bits := range column.Bits {
-		if bits != column.Bits[0] && !bytes.Equal(column.resolveText(bits), text) {
+		if !bytes.Equal(column.resolveText(bits), text) {
 			return false
 		}
 	}
@@ -102,9 +105,10 @@ func (e *Encoder) buildStringDictionary(column *Column) (entries, references []u
 }
 
 func (d *Decoder) readStrings(column *Column, layout byte) {
-	fillSlice(column.Kinds, row.KindString)
+	fillKinds(column.Kinds, row.KindString)
 	if layout == layoutConstantString {
-		fillSlice(column.Bits, column.appendText(d.readBytes(d.readUnsigned())))
+		clear(column.Bits)
+		kernels.addOffset(column.Bits, column.appendText(d.readBytes(d.readUnsigned())))
 		return
 	}
 	entries := d.arena.words.allocate(d.readCount(column.Len()))

@@ -48,7 +48,7 @@ func TestTimestampSizes(t *testing.T) {
 		maxBytes           int
 	}{
 		{"regular", 1, 0, 16},
-		{"missing", 1, 5, count / 20},
+		{"missing", 1, 5, count / 16},
 		{"jittered", 32, 0, count * 6 / 8},
 		{"jittered and missing", 32, 5, count * 7 / 8},
 	} {

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"encoding/binary"
+	"fmt"
 	"math/bits"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -33,13 +35,6 @@ const (
 	floatKinds           = decimalKinds | 1<<row.KindFloat64 | 1<<row.KindFloat32
 )
 
-func collectKinds(kinds []row.Kind) (set kindSet) {
-	for _, kind := range kinds {
-		set |= 1 << (kind & 31)
-	}
-	return set
-}
-
 func (s kindSet) minKind() row.Kind { return row.Kind(bits.TrailingZeros32(uint32(s))) }
 
 func (s kindSet) maxKind() row.Kind { return row.Kind(bits.Len32(uint32(s)) - 1) }
@@ -47,13 +42,16 @@ func (s kindSet) maxKind() row.Kind { return row.Kind(bits.Len32(uint32(s)) - 1)
 // AppendValues appends the encoding of column, which has at most MaxBlockValues
 // values, to dst. The count is not stored.
 func (e *Encoder) AppendValues(dst []byte, column *Column) []byte {
+	if len(column.Bits) != len(column.Kinds) {
+		panic(fmt.Sprintf("column has %d Bits and %d Kinds", len(column.Bits), len(column.Kinds)))
+	}
 	e.beginBlock(column.Len())
 	return e.appendValues(dst, column, 0)
 }
 
 // appendValues appends column as a value block inside depth partitions.
 func (e *Encoder) appendValues(dst []byte, column *Column, depth int) []byte {
-	switch kinds := collectKinds(column.Kinds); {
+	switch kinds := kernels.collectKinds(column.Kinds); {
 	case kinds == 0:
 		return dst
 	case kinds&^floatKinds == 0:
@@ -68,8 +66,9 @@ func (e *Encoder) appendValues(dst []byte, column *Column, depth int) []byte {
 			classes[index] = uint64(kind.Type())
 		}
 		dst = e.appendIntegers(append(dst, layoutPartition), classes, 0)
+		var part Column
 		for class := range uint64(maxClassCount) {
-			part := e.selectClass(column, classes, class)
+			part = e.selectClass(column, classes, class)
 			dst = e.appendValues(dst, &part, depth+1)
 		}
 		return dst
@@ -124,7 +123,7 @@ func (d *Decoder) readValues(column *Column, depth int) {
 	switch header := d.readByte(); header {
 	case layoutInt, layoutUint, layoutBool:
 		d.readIntegers(column.Bits, 0)
-		fillSlice(column.Kinds, row.KindInt+row.Kind(header-layoutInt))
+		fillKinds(column.Kinds, row.KindInt+row.Kind(header-layoutInt))
 	case layoutFloat32, layoutFloat32SignLast, layoutFloat64, layoutFloat64SignLast:
 		d.readBinaryFloats(column, header)
 	case layoutConstantString, layoutStrings, layoutCompressedStrings:
@@ -153,8 +152,9 @@ func (d *Decoder) readPartition(column *Column, depth int) {
 	}
 	kinds, words := d.arena.kinds.allocate(len(classes)), d.arena.words.allocate(len(classes))
 	start := 0
+	var part Column
 	for class, count := range counts {
-		part := Column{Kinds: kinds[start : start+count], Bits: words[start : start+count], Text: column.Text}
+		part = Column{Kinds: kinds[start : start+count], Bits: words[start : start+count], Text: column.Text}
 		d.readValues(&part, depth)
 		column.Text, offsets[class] = part.Text, start
 		start += count
@@ -165,10 +165,13 @@ func (d *Decoder) readPartition(column *Column, depth int) {
 	}
 }
 
-// fillSlice sets every element of the non-empty slice to value.
-func fillSlice[T any](slice []T, value T) {
-	slice[0] = value
-	for filled := 1; filled < len(slice); filled *= 2 {
-		copy(slice[filled:], slice[:filled])
+func fillKinds(kinds []row.Kind, kind row.Kind) {
+	rest := reinterpretSlice[byte](kinds)
+	for repeated := uint64(kind) * 0x0101010101010101; len(rest) >= 16; rest = rest[16:] {
+		binary.LittleEndian.PutUint64(rest, repeated)
+		binary.LittleEndian.PutUint64(rest[8:], repeated)
+	}
+	for index := range rest {
+		rest[index] = byte(kind)
 	}
 }

@@ -1,0 +1,63 @@
+//go:build !purego
+
+package codec
+
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+func init() {
+	// Every processor with these extensions (Ice Lake, Zen 4 and later) runs
+	// 512-bit instructions, PEXT and PDEP at full speed.
+	x86 := &cpu.X86
+	if !x86.HasAVX512F || !x86.HasAVX512BW || !x86.HasAVX512CD || !x86.HasAVX512DQ || !x86.HasAVX512VL ||
+		!x86.HasAVX512VBMI2 || !x86.HasBMI1 || !x86.HasBMI2 || !x86.HasPOPCNT {
+		return
+	}
+	kernels = kernelSet{
+		collectKinds: collectKindsAVX512, multiplyMantissas: multiplyMantissasAVX512, convertFloats: convertFloatsAVX512,
+		splitDecimals: splitDecimalsAVX512, splitFloat32s: splitFloat32sAVX512, expandFloat32s: expandFloat32sAVX512,
+		subtractPredictions: subtractPredictionsAVX512, applyFilter: applyFilterAVX512, sumProducts: sumProductsAVX512,
+		findNonzeros: findNonzerosAVX512, extractQuotients: extractQuotientsAVX512, packRemainders: packRemaindersAVX512,
+		writePrefixCodes: writePrefixCodesAVX512, readUnaryCodes: readUnaryCodesAVX512, joinResiduals: joinResidualsAVX512,
+		addOffset: addOffsetAVX512, accumulateDeltas: accumulateDeltasAVX512,
+	}
+}
+
+// kindFloat64 makes the constant visible to the assembler.
+const kindFloat64 = row.KindFloat64
+
+// decimalPowers is row.PowersOfTen, padded to three vectors.
+var decimalPowers = func() (powers [3 * vectorLanes]float64) {
+	copy(powers[:], row.PowersOfTen[:])
+	powers[kindFloat64] = 1
+	return powers
+}()
+
+// ascendingBytes holds each byte's own index.
+var ascendingBytes = func() (indexes [64]byte) {
+	for index := range indexes {
+		indexes[index] = byte(index)
+	}
+	return indexes
+}()
+
+func collectKindsAVX512(kinds []row.Kind) kindSet
+func multiplyMantissasAVX512(products, mantissas []uint64, scales []row.Kind, maxScale row.Kind) (union uint64)
+func convertFloatsAVX512(floats []float64, words []uint64, kinds []row.Kind)
+func splitDecimalsAVX512(mantissas, corrections []uint64, floats []float64, power float64) (union uint64)
+func splitFloat32sAVX512(mantissas, corrections []uint64, floats []float64, power, inversePower float64) (union uint64)
+func expandFloat32sAVX512(words []uint64, inversePower float64)
+func subtractPredictionsAVX512(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int)
+func applyFilterAVX512(predictions, history []uint64, filter *linearFilter)
+func sumProductsAVX512(sums *normalEquations, samples []fitSample)
+func findNonzerosAVX512(indexes, codes []uint64)
+func extractQuotientsAVX512(quotients []byte, codes []uint64, shift, limit uint64)
+func packRemaindersAVX512(buffer []byte, codes []uint64, shift uint64)
+func writePrefixCodesAVX512(buffer, symbols []byte, code *prefixCode) (byteCount int)
+func readUnaryCodesAVX512(symbols, data []byte) (byteCount int)
+func joinResidualsAVX512(residuals []uint64, quotients, remainders []byte, shift uint64)
+func addOffsetAVX512(values []uint64, offset uint64)
+func accumulateDeltasAVX512(values []uint64, previous, offset uint64)

@@ -1,0 +1,158 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "kernels_amd64.h"
+#include "textflag.h"
+
+// Each function implements the function of kernels.go that has its name without the suffix.
+
+// func subtractPredictionsAVX512(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int)
+TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-104
+	MOVQ codes_base+0(FP), DI
+	MOVQ values_base+24(FP), SI
+	MOVQ values_len+32(FP), CX
+	MOVQ previous_base+48(FP), DX
+	BROADCAST(previousMask+72(FP), Z8)
+	BROADCAST(offset+80(FP), Z9)
+
+	// Each nonzero code adds 1<<32 plus its bit length to Z0.
+	BROADCAST($0x100000040, Z10)
+	VPXOR X0, X0, X0
+	BEGIN_LOOP
+	VMOVDQU64.Z (SI)(BX*8), K1, Z1
+	VPANDQ.Z (DX)(BX*8), Z8, K1, Z2
+	VPSUBQ Z2, Z1, Z1
+	VPSUBQ Z9, Z1, Z1
+	VPSRAQ $63, Z1, Z2
+	VPADDQ Z1, Z1, Z1
+	VPXORQ Z2, Z1, Z1
+	VMOVDQU64 Z1, K1, (DI)(BX*8)
+	VPTESTMQ Z1, Z1, K1, K2
+	VPLZCNTQ Z1, Z1
+	VPSUBQ.Z Z1, Z10, K2, Z1
+	VPADDQ Z1, Z0, Z0
+	END_LOOP(8)
+	REDUCE(VPADDQ)
+	MOVL AX, BX
+	SHRQ $32, AX
+	MOVQ AX, nonzeroCount+88(FP)
+	MOVQ BX, totalBits+96(FP)
+	VZEROUPPER
+	RET
+
+// ADD_TAP adds the history element at byte offset, times tap, to Z0, and leaves the element in Z1.
+#define ADD_TAP(offset, tap) \
+	VMOVDQU64.Z offset(SI)(BX*8), K1, Z1 \
+	VPMULLQ     tap, Z1, Z2              \
+	VPADDQ      Z2, Z0, Z0
+
+// func applyFilterAVX512(predictions, history []uint64, filter *linearFilter)
+TEXT ·applyFilterAVX512(SB), NOSPLIT, $0-56
+	MOVQ predictions_base+0(FP), DI
+	MOVQ predictions_len+8(FP), CX
+	MOVQ history_base+24(FP), SI
+	MOVQ filter+48(FP), DX
+	VPBROADCASTQ linearFilter_constant(DX), Z8
+	VPBROADCASTQ linearFilter_olderTap(DX), Z9
+	VPBROADCASTQ linearFilter_recentTaps+0(DX), Z10
+	VPBROADCASTQ linearFilter_recentTaps+8(DX), Z11
+	VPBROADCASTQ linearFilter_recentTaps+16(DX), Z12
+	VPBROADCASTQ linearFilter_recentTaps+24(DX), Z13
+	BEGIN_LOOP
+	VMOVDQU64.Z (SI)(BX*8), K1, Z0
+	VPADDQ.Z 8(SI)(BX*8), Z0, K1, Z0
+	VPADDQ.Z 16(SI)(BX*8), Z0, K1, Z0
+	VPADDQ.Z 24(SI)(BX*8), Z0, K1, Z0
+	VPMULLQ Z9, Z0, Z0
+	VPADDQ Z8, Z0, Z0
+	ADD_TAP(32, Z10)
+	ADD_TAP(40, Z11)
+	ADD_TAP(48, Z12)
+	ADD_TAP(56, Z13)
+	VPSRAQ $const_coefficientFractionBits, Z0, Z0
+	VPADDQ Z1, Z0, Z0
+	VMOVDQU64 Z0, K1, (DI)(BX*8)
+	END_LOOP(8)
+	VZEROUPPER
+	RET
+
+// ADD_ROW adds the sample in Z8, times its element at byte offset, to sum.
+#define ADD_ROW(offset, sum) \
+	VMULPD.BCST offset(SI), Z8, Z9 \
+	VADDPD      Z9, sum, sum
+
+// func sumProductsAVX512(sums *normalEquations, samples []fitSample)
+TEXT ·sumProductsAVX512(SB), NOSPLIT, $0-32
+	MOVQ sums+0(FP), DI
+	MOVQ samples_base+8(FP), SI
+	MOVQ samples_len+16(FP), CX
+	VPXOR X0, X0, X0
+	VPXOR X1, X1, X1
+	VPXOR X2, X2, X2
+	VPXOR X3, X3, X3
+	VPXOR X4, X4, X4
+	VPXOR X5, X5, X5
+	VPXOR X6, X6, X6
+	JMP check
+
+loop:
+	VMOVUPD (SI), Z8
+	ADD_ROW(0, Z0)
+	ADD_ROW(8, Z1)
+	ADD_ROW(16, Z2)
+	ADD_ROW(24, Z3)
+	ADD_ROW(32, Z4)
+	ADD_ROW(40, Z5)
+	ADD_ROW(48, Z6)
+	ADDQ $64, SI
+
+check:
+	DECQ CX
+	JGE loop
+	VMOVUPD Z0, 0(DI)
+	VMOVUPD Z1, 64(DI)
+	VMOVUPD Z2, 128(DI)
+	VMOVUPD Z3, 192(DI)
+	VMOVUPD Z4, 256(DI)
+	VMOVUPD Z5, 320(DI)
+	VMOVUPD Z6, 384(DI)
+	VZEROUPPER
+	RET
+
+// func addOffsetAVX512(values []uint64, offset uint64)
+TEXT ·addOffsetAVX512(SB), NOSPLIT, $0-32
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	BROADCAST(offset+24(FP), Z8)
+	BEGIN_LOOP
+	VPADDQ.Z (DI)(BX*8), Z8, K1, Z0
+	VMOVDQU64 Z0, K1, (DI)(BX*8)
+	END_LOOP(8)
+	VZEROUPPER
+	RET
+
+// func accumulateDeltasAVX512(values []uint64, previous, offset uint64)
+TEXT ·accumulateDeltasAVX512(SB), NOSPLIT, $0-40
+	MOVQ values_base+0(FP), DI
+	MOVQ values_len+8(FP), CX
+	BROADCAST(previous+24(FP), Z2)
+	BROADCAST(offset+32(FP), Z8)
+	BROADCAST($7, Z9)
+	VPXOR X10, X10, X10
+	BEGIN_LOOP
+	VPADDQ.Z (DI)(BX*8), Z8, K1, Z0
+
+	// Prefix sum: add the vector moved up by 1, 2 and 4 lanes.
+	VALIGNQ $7, Z10, Z0, Z1
+	VPADDQ Z1, Z0, Z0
+	VALIGNQ $6, Z10, Z0, Z1
+	VPADDQ Z1, Z0, Z0
+	VALIGNQ $4, Z10, Z0, Z1
+	VPADDQ Z1, Z0, Z0
+	VPADDQ Z2, Z0, Z1
+	VMOVDQU64 Z1, K1, (DI)(BX*8)
+	VPERMQ Z0, Z9, Z0
+	VPADDQ Z0, Z2, Z2
+	END_LOOP(8)
+	VZEROUPPER
+	RET
