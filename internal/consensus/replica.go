@@ -84,6 +84,9 @@ func (r *Replica) Base() Position { return r.log.base }
 // LastIndex returns the index of the last logical entry.
 func (r *Replica) LastIndex() uint64 { return r.log.lastIndex() }
 
+// LastTerm returns the term of the last logical entry.
+func (r *Replica) LastTerm() uint64 { return r.log.last().Term }
+
 // Entries returns the entries after index, which must be at least Base().Index.
 // The slice is valid until the next call that changes the log.
 func (r *Replica) Entries(after uint64) []Entry { return r.log.slice(after, r.log.lastIndex()) }

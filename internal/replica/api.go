@@ -69,7 +69,9 @@ type Part struct {
 // ReadResult is one shard's snapshot, which the caller releases, or an error.
 type ReadResult struct {
 	Snapshot *store.Snapshot
-	Err      error
+	// Index is the last entry that Snapshot reflects.
+	Index uint64
+	Err   error
 }
 
 // Change is one step of a membership change.
@@ -102,7 +104,10 @@ type Status struct {
 	Term     uint64
 	// DurableIndex is the last index that segments cover.
 	CommitIndex, AppliedIndex, LastIndex, DurableIndex uint64
-	IsRecovering                                       bool
+	LastTerm                                           uint64
+	// AppliedBytes is the size of the commands applied since the node started.
+	AppliedBytes int64
+	IsRecovering bool
 	// AwaitedPeers must report before a recovering replica can rejoin.
 	AwaitedPeers []topology.ReplicaID
 	// IsDamaged means that a segment awaits repair from a peer.

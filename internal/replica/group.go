@@ -40,9 +40,10 @@ type group struct {
 	// retryTick delays flushes and merges after an error.
 	retryTick uint64
 
-	walUse   walUse
-	transfer groupTransfer
-	digest   digestSnapshot
+	appliedBytes int64
+	walUse       walUse
+	transfer     groupTransfer
+	digest       digestSnapshot
 }
 
 const (
@@ -108,10 +109,14 @@ func (h *Host) handleLeaderChange(g *group) {
 }
 
 func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
+	if h.options.ObserveEntry != nil {
+		h.options.ObserveEntry(g.shard, g.core.Applied(), entry)
+	}
 	var resolution []byte
 	switch entry.Kind {
 	case consensus.EntryCommand:
 		command := entry.Data[requestIDBytes:]
+		g.appliedBytes += int64(len(command))
 		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
 		g.isSealDue = g.isSealDue || !row.IsBatch(command)
@@ -136,6 +141,7 @@ func (g *group) status() Status {
 	return Status{
 		Shard: g.shard, ID: core.ID(), IsLeader: g.isLeader(), Leader: core.Leader(), Term: core.Term(),
 		CommitIndex: core.Commit(), AppliedIndex: core.Applied(), LastIndex: core.LastIndex(), DurableIndex: g.durableIndex,
+		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
 		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsDamaged: len(g.store.DamagedRanges()) > 0,
 		Membership: core.Membership(), Followers: core.Followers(), Store: g.store.Stats(),
 	}

@@ -50,6 +50,9 @@ type HostOptions struct {
 	// WorkerCount limits concurrent flushes and, separately, merges.
 	WorkerCount int
 
+	// ObserveEntry, if set, sees every entry that is applied. The simulation checks them.
+	ObserveEntry func(shard topology.ShardID, index uint64, entry *consensus.Entry)
+
 	WAL    wal.Options
 	Shared *store.Shared
 	Random *rand.Rand

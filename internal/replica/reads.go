@@ -37,7 +37,7 @@ func (h *Host) StartRead(read *Read) {
 		case g == nil || !g.core.Membership().IsVoter(g.core.ID()):
 			read.complete(slot, ReadResult{Err: ErrNoReplica})
 		default:
-			read.complete(slot, ReadResult{Snapshot: g.store.Snapshot()})
+			read.complete(slot, g.takeSnapshot())
 		}
 	}
 	read.decrement()
@@ -58,7 +58,7 @@ func (g *group) serveConfirmedReads() {
 	confirmed := g.core.ConfirmedReadRound()
 	count := 0
 	for ; count < len(g.reads) && g.reads[count].round <= confirmed; count++ {
-		g.reads[count].read.complete(g.reads[count].slot, ReadResult{Snapshot: g.store.Snapshot()})
+		g.reads[count].read.complete(g.reads[count].slot, g.takeSnapshot())
 	}
 	remaining := copy(g.reads, g.reads[count:])
 	clear(g.reads[remaining:])
@@ -70,4 +70,8 @@ func (g *group) failReads(err error) {
 		pending.read.complete(pending.slot, ReadResult{Err: err})
 	}
 	g.reads = nil
+}
+
+func (g *group) takeSnapshot() ReadResult {
+	return ReadResult{Snapshot: g.store.Snapshot(), Index: g.core.Applied()}
 }
