@@ -17,6 +17,7 @@ import (
 type commandLine struct {
 	Generate generateCommand `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
 	Bench    benchCommand    `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
+	Query    queryCommand    `cmd:"" help:"Read latest values, readings, aggregates or gaps."`
 }
 
 // clientFlags are the flags of every command that calls a cluster.

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
 // definitionsVersion is the first byte of the format in docs/formats/definitions.md.
@@ -121,9 +122,8 @@ func MergeDefinitions(oldestFirst [][]byte) ([]byte, error) {
 
 // DefinitionsRange returns the marks between which encoded was made. It reads the header only.
 func DefinitionsRange(encoded []byte) (from, to Mark, err error) {
-	decoder := definitionsDecoder{rest: encoded}
-	from, to = decoder.readHeader()
-	return from, to, decoder.err
+	decoder := wire.NewDecoder(encoded)
+	return decodeHeader(&decoder)
 }
 
 type definitionsEncoder struct {
@@ -144,7 +144,7 @@ func newDefinitionsEncoder(dst []byte, from, to Mark) *definitionsEncoder {
 }
 
 func (e *definitionsEncoder) appendText(text []byte) {
-	e.encoded = append(binary.AppendUvarint(e.encoded, uint64(len(text))), text...)
+	e.encoded = wire.AppendBytes(e.encoded, text)
 }
 
 func (e *definitionsEncoder) appendSeries(source uint32, name []byte) {
@@ -169,75 +169,51 @@ type definitions struct {
 
 type seriesDefinition struct{ source, name uint32 }
 
-func decodeDefinitions(encoded []byte) (definitions, error) {
-	decoder := definitionsDecoder{rest: encoded}
-	var decoded definitions
-	decoded.from, decoded.to = decoder.readHeader()
-	for id := decoded.from.Sources; id < decoded.to.Sources && decoder.err == nil; id++ {
-		decoded.keys = append(decoded.keys, decoder.readText())
+func decodeDefinitions(encoded []byte) (decoded definitions, err error) {
+	decoder := wire.NewDecoder(encoded)
+	if decoded.from, decoded.to, err = decodeHeader(&decoder); err != nil {
+		return decoded, err
+	}
+	for id := decoded.from.Sources; id < decoded.to.Sources && decoder.Err() == nil; id++ {
+		decoded.keys = append(decoded.keys, decoder.Bytes())
 	}
 	var source uint32
-	for id := decoded.from.Series; id < decoded.to.Series && decoder.err == nil; id++ {
-		zigzag := decoder.readNumber()
+	for id := decoded.from.Series; id < decoded.to.Series && decoder.Err() == nil; id++ {
+		zigzag := decodeUint32(&decoder)
 		source += zigzag>>1 ^ -(zigzag & 1)
-		reference := decoder.readNumber()
+		reference := decodeUint32(&decoder)
 		if reference == 0 {
-			decoded.names = append(decoded.names, decoder.readText())
+			decoded.names = append(decoded.names, decoder.Bytes())
 			reference = uint32(len(decoded.names))
 		}
 		if source >= decoded.to.Sources || int(reference) > len(decoded.names) {
-			decoder.fail("series %d refers to source %d of %d and name %d of %d", id, source, decoded.to.Sources, reference, len(decoded.names))
+			return decoded, fmt.Errorf("%w: series %d refers to source %d of %d and name %d of %d",
+				ErrInvalidDefinitions, id, source, decoded.to.Sources, reference, len(decoded.names))
 		}
 		decoded.series = append(decoded.series, seriesDefinition{source, reference - 1})
 	}
-	if len(decoder.rest) > 0 {
-		decoder.fail("%d trailing bytes", len(decoder.rest))
+	if decoder.Err() != nil || decoder.Len() > 0 {
+		return decoded, fmt.Errorf("%w: %d bytes do not hold exactly %+v to %+v", ErrInvalidDefinitions, len(encoded), decoded.from, decoded.to)
 	}
-	return decoded, decoder.err
+	return decoded, nil
 }
 
-// definitionsDecoder keeps its first error and returns zero values after it.
-type definitionsDecoder struct {
-	rest []byte
-	err  error
+func decodeHeader(decoder *wire.Decoder) (from, to Mark, err error) {
+	if version := decoder.Byte(); version != definitionsVersion {
+		return from, to, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidDefinitions, version, definitionsVersion)
+	}
+	from = Mark{decodeUint32(decoder), decodeUint32(decoder)}
+	to = Mark{from.Sources + decodeUint32(decoder), from.Series + decodeUint32(decoder)}
+	if decoder.Err() != nil || !to.Covers(from) {
+		return from, to, fmt.Errorf("%w: malformed header with marks %+v and %+v", ErrInvalidDefinitions, from, to)
+	}
+	return from, to, nil
 }
 
-func (d *definitionsDecoder) fail(format string, arguments ...any) {
-	if d.err == nil {
-		d.err = fmt.Errorf("%w: %s", ErrInvalidDefinitions, fmt.Sprintf(format, arguments...))
+func decodeUint32(decoder *wire.Decoder) uint32 {
+	number := decoder.Uvarint()
+	if number > math.MaxUint32 {
+		decoder.Fail()
 	}
-	d.rest = nil
-}
-
-func (d *definitionsDecoder) readHeader() (from, to Mark) {
-	if version := d.readNumber(); version != definitionsVersion {
-		d.fail("format version %d, expected %d", version, definitionsVersion)
-	}
-	from = Mark{d.readNumber(), d.readNumber()}
-	to = Mark{from.Sources + d.readNumber(), from.Series + d.readNumber()}
-	if !to.Covers(from) {
-		d.fail("counts after %+v overflow", from)
-	}
-	return from, to
-}
-
-func (d *definitionsDecoder) readNumber() uint32 {
-	number, size := binary.Uvarint(d.rest)
-	if size <= 0 || number > math.MaxUint32 {
-		d.fail("truncated or oversized number")
-		return 0
-	}
-	d.rest = d.rest[size:]
 	return uint32(number)
-}
-
-func (d *definitionsDecoder) readText() []byte {
-	length := int(d.readNumber())
-	if length > len(d.rest) {
-		d.fail("text of %d bytes exceeds the remaining %d", length, len(d.rest))
-		return nil
-	}
-	text := d.rest[:length]
-	d.rest = d.rest[length:]
-	return text
 }

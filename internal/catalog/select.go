@@ -126,7 +126,7 @@ func (c *Catalog) chooseCandidates(matchers []*labels.Matcher) candidates {
 			if best.count == 0 {
 				return best
 			}
-			literals := listLiterals(matcher)
+			literals := ListLiterals(matcher)
 			if (literals != nil) != literalPass || matcher.Name != row.FieldLabel && matcher.Matches("") {
 				continue
 			}
@@ -149,8 +149,8 @@ func (c *Catalog) chooseCandidates(matchers []*labels.Matcher) candidates {
 	return best
 }
 
-// listLiterals returns all values that matcher accepts, or nil if it is not a finite set.
-func listLiterals(matcher *labels.Matcher) []string {
+// ListLiterals returns all values that matcher accepts, or nil if it is not a finite set.
+func ListLiterals(matcher *labels.Matcher) []string {
 	if matcher.Type == labels.MatchEqual {
 		return []string{matcher.Value}
 	}
@@ -228,7 +228,7 @@ const (
 func (f *seriesFilter) prepare() {
 	f.labelValues = make([][]byte, len(f.labelMatchers))
 	for _, matcher := range f.nameMatchers {
-		if literals := listLiterals(matcher); literals != nil {
+		if literals := ListLiterals(matcher); literals != nil {
 			nameIDs, _ := f.catalog.findNames(matcher, literals, 0)
 			f.literalNames = slices.DeleteFunc(sortUnique(nameIDs), func(id uint32) bool { return !f.matchName(id) })
 			f.hasLiteralNames = true

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// sendRequest returns the body of the first node's reply of status 200. It
+// passes over a node that is unreachable or answers 5xx. form may be nil.
+// timeout applies to each node and includes reading the body; zero means none.
+func (f clientFlags) sendRequest(ctx context.Context, method, path string, form url.Values, timeout time.Duration) (io.ReadCloser, error) {
+	tlsConfig, err := f.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.DisableKeepAlives = tlsConfig, true
+	client := &http.Client{Transport: transport, Timeout: timeout}
+	var failures error
+	for _, baseURL := range f.URL {
+		request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
+		if err != nil {
+			return nil, err
+		}
+		if form != nil {
+			request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		}
+		if f.Token != "" {
+			request.Header.Set("Authorization", "Bearer "+f.Token)
+		}
+		response, err := client.Do(request)
+		if err == nil {
+			if response.StatusCode == http.StatusOK {
+				return response.Body, nil
+			}
+			if err = readFailure(response); response.StatusCode < http.StatusInternalServerError {
+				return nil, err
+			}
+		}
+		failures = errors.Join(failures, err)
+	}
+	if failures == nil {
+		return nil, errors.New("--url is empty")
+	}
+	return nil, failures
+}
+
+func readFailure(response *http.Response) error {
+	defer response.Body.Close()
+	failure := struct{ Message string }{response.Status}
+	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&failure) // Otherwise the status line is the message.
+	return fmt.Errorf("%s: %s", response.Request.URL.Host, failure.Message)
+}

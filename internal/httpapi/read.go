@@ -1,0 +1,196 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const (
+	// latestClockSlack is how far past the node's clock /api/v1/latest looks by default.
+	latestClockSlack = 10 * time.Minute
+	// clientStallTimeout ends a response whose client accepts no data.
+	clientStallTimeout = time.Minute
+)
+
+// readCall is a parsed request to one of the read endpoints.
+type readCall struct {
+	request  query.Request
+	table    format.Table
+	grouping *query.Grouping
+	run      func(context.Context, format.Writer) error
+}
+
+func registerReadRoutes(routes *routeTable, service *query.Service) {
+	for path, prepare := range map[string]func(*query.Service, *readParameters, *readCall){
+		"/api/v1/readings": prepareReadings, "/api/v1/latest": prepareLatest,
+		"/api/v1/aggregate": prepareAggregate, "/api/v1/gaps": prepareGaps,
+	} {
+		handler := func(response http.ResponseWriter, request *http.Request) {
+			parameters := newReadParameters(request)
+			call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
+			outputFormat := parameters.parseFormat()
+			if prepare(service, parameters, call); parameters.err != nil {
+				writeQueryError(response, parameters.err)
+				return
+			}
+			serveRead(request.Context(), response, service, call, outputFormat)
+		}
+		routes.add("GET "+path, roleRead, handler)
+		routes.add("POST "+path, roleRead, handler)
+	}
+}
+
+func prepareReadings(service *query.Service, _ *readParameters, call *readCall) {
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		return service.Readings(ctx, call.request, forwardReadings(writer))
+	}
+}
+
+func prepareLatest(service *query.Service, parameters *readParameters, call *readCall) {
+	reference := call.request.Range.Max
+	if parameters.get("end") == "" {
+		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(latestClockSlack).UnixNano()-1
+	}
+	silence := parameters.parseDuration("silent_for")
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		if silence > 0 {
+			return service.Silent(ctx, call.request, query.ClampTime(time.Unix(0, reference).Add(-silence)), forwardReadings(writer))
+		}
+		return service.Latest(ctx, call.request, forwardReadings(writer))
+	}
+}
+
+func prepareGaps(service *query.Service, parameters *readParameters, call *readCall) {
+	if parameters.get("end") == "" {
+		call.request.Range.Max = parameters.now.UnixNano() - 1
+	}
+	maxGap := parameters.parseDuration("max_gap")
+	call.table.Columns = []format.Column{{Name: "end", Type: format.ColumnTimestamp}}
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		return service.Gaps(ctx, call.request, maxGap, forwardReadings(writer))
+	}
+}
+
+func forwardReadings(writer format.Writer) query.ReadingsVisitor {
+	columns := make([]codec.Column, 1)
+	return func(series *query.Series, timestamps []int64, values *codec.Column) error {
+		columns[0] = *values
+		return writer.WriteRows(series, timestamps, columns)
+	}
+}
+
+func prepareAggregate(service *query.Service, parameters *readParameters, call *readCall) {
+	aggregation := parameters.parseAggregation()
+	call.grouping = aggregation.Grouping
+	for _, function := range aggregation.Functions {
+		column := format.Column{Name: function.String()}
+		if function == query.FunctionCount {
+			column.Type = format.ColumnInt
+		}
+		call.table.Columns = append(call.table.Columns, column)
+	}
+	call.run = func(ctx context.Context, writer format.Writer) error {
+		var timestamps []int64
+		columns := make([]codec.Column, len(aggregation.Functions))
+		return service.Aggregate(ctx, call.request, aggregation, func(series *query.Series, buckets []query.Bucket) error {
+			timestamps = timestamps[:0]
+			for index := range buckets {
+				timestamps = append(timestamps, buckets[index].Start)
+			}
+			for column, function := range aggregation.Functions {
+				columns[column].Reset()
+				for index := range buckets {
+					value, ok := aggregation.Evaluate(function, &buckets[index])
+					if !ok {
+						value = row.Value{Kind: format.KindMissing}
+					}
+					columns[column].Append(value)
+				}
+			}
+			return writer.WriteRows(series, timestamps, columns)
+		})
+	}
+}
+
+// serveRead sends a complete result, an error status, or, once bytes have been sent, an aborted response.
+func serveRead(ctx context.Context, response http.ResponseWriter, service *query.Service, call *readCall, outputFormat format.Format) {
+	controller, hasStarted := http.NewResponseController(response), false
+	sink := func(data []byte, isLast bool) error {
+		if !hasStarted {
+			hasStarted = true
+			response.Header().Set("Content-Type", outputFormat.ContentType)
+			response.Header().Set("X-Content-Type-Options", "nosniff")
+			if isLast {
+				response.Header().Set("Content-Length", strconv.Itoa(len(data)))
+			}
+		}
+		// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
+		_ = controller.SetWriteDeadline(time.Now().Add(clientStallTimeout))
+		_, err := response.Write(data)
+		return err
+	}
+	err := call.writeResult(ctx, service, outputFormat, sink)
+	if errors.Is(err, format.ErrUnknownLabel) && !hasStarted {
+		err = call.writeResult(ctx, service, outputFormat, sink)
+	}
+	if err != nil && hasStarted {
+		panic(http.ErrAbortHandler)
+	} else if err != nil {
+		writeQueryError(response, err)
+	}
+}
+
+func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {
+	if outputFormat.NeedsLabelNames {
+		if c.table.LabelNames, err = c.listLabelNames(ctx, service); err != nil {
+			return err
+		}
+	}
+	writer := outputFormat.NewWriter(sink, c.table)
+	defer writer.Close()
+	if err = c.run(ctx, writer); err != nil {
+		return err
+	}
+	return writer.Finish()
+}
+
+// maxLabelColumns bounds the width of a result that has one column per label.
+const maxLabelColumns = 1000
+
+func (c *readCall) listLabelNames(ctx context.Context, service *query.Service) (names []string, err error) {
+	if c.grouping != nil {
+		names = c.grouping.Labels
+	} else if names, err = service.LabelNames(ctx, c.request); err != nil {
+		return nil, err
+	} else if index := slices.Index(names, row.FieldLabel); index > 0 {
+		names = slices.Insert(slices.Delete(names, index, index+1), 0, row.FieldLabel)
+	}
+	if len(names) > maxLabelColumns {
+		return nil, fmt.Errorf("%w: %d labels exceed the limit of %d label columns; use format=json or line", query.ErrLimit, len(names), maxLabelColumns)
+	}
+	return names, nil
+}
+
+// writeQueryError sends an error of a query.Service, with the error types of the Prometheus API.
+func writeQueryError(response http.ResponseWriter, err error) {
+	status, code := http.StatusServiceUnavailable, "unavailable"
+	switch {
+	case errors.Is(err, query.ErrInvalid):
+		status, code = http.StatusBadRequest, "bad_data"
+	case errors.Is(err, query.ErrLimit):
+		status, code = http.StatusUnprocessableEntity, "execution"
+	case errors.Is(err, query.ErrTimeout):
+		code = "timeout"
+	}
+	writeError(response, status, code, err.Error())
+}

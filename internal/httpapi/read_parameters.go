@@ -1,0 +1,199 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// readParameters parses the form of a read request. It keeps the first error, which wraps query.ErrInvalid.
+type readParameters struct {
+	form url.Values
+	now  time.Time
+	err  error
+}
+
+func newReadParameters(request *http.Request) *readParameters {
+	parameters := &readParameters{now: time.Now()}
+	if err := request.ParseForm(); err != nil {
+		parameters.fail("%v", err)
+	}
+	parameters.form = request.Form
+	return parameters
+}
+
+func (p *readParameters) fail(message string, arguments ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf("%w: %s", query.ErrInvalid, fmt.Sprintf(message, arguments...))
+	}
+}
+
+func (p *readParameters) get(name string) string { return p.form.Get(name) }
+
+// parseChoice returns the value that the parameter names, or that of the empty name if it is missing.
+func parseChoice[T any](p *readParameters, name string, choices map[string]T, expected string) T {
+	value, ok := choices[p.get(name)]
+	if !ok {
+		p.fail("%s is %.50q, expected %s", name, p.get(name), expected)
+	}
+	return value
+}
+
+var (
+	readConsistencies = map[string]query.Consistency{"": query.ConsistencyLeader, "leader": query.ConsistencyLeader, "follower": query.ConsistencyFollower}
+	readPrecisions    = map[string]int64{"": 1, "ns": 1, "us": 1e3, "ms": 1e6, "s": 1e9}
+	interpolations    = map[string]bool{"": false, "previous": false, "linear": true}
+)
+
+func (p *readParameters) parseRequest() query.Request {
+	selectors, err := query.ParseSelectors(p.form["match[]"])
+	if p.err = cmp.Or(p.err, err); len(selectors) == 0 {
+		p.fail(`match[] is missing, expected a selector such as power{turbine="t00412"}`)
+	}
+	request := query.Request{
+		Selectors: selectors, Range: p.parseRange(), Timeout: p.parseDuration("timeout"),
+		Consistency: parseChoice(p, "consistency", readConsistencies, "leader or follower"),
+	}
+	if text := p.get("max_series"); text != "" {
+		if request.MaxSeries, err = strconv.Atoi(text); err != nil || request.MaxSeries <= 0 {
+			p.fail("max_series is %.50q, expected a positive integer", text)
+		}
+	}
+	return request
+}
+
+func (p *readParameters) parsePrecision() int64 {
+	return parseChoice(p, "precision", readPrecisions, "ns, us, ms or s")
+}
+
+func (p *readParameters) parseFormat() format.Format {
+	outputFormat, err := format.Lookup(cmp.Or(p.get("format"), "json"))
+	if err != nil {
+		p.fail("%v", err)
+	}
+	return outputFormat
+}
+
+// parseRange converts the half-open [start, end) to a closed range.
+func (p *readParameters) parseRange() row.TimeRange {
+	times := row.AllTime
+	start, hasStart := p.parseTime("start")
+	end, hasEnd := p.parseTime("end")
+	switch {
+	case hasStart && start.After(time.Unix(0, math.MaxInt64)):
+		p.fail("start %.50q is after the year 2262; a number means Unix seconds, whatever precision is", p.get("start"))
+	case hasStart && hasEnd && end.Before(start):
+		p.fail("end %.50q is before start %.50q", p.get("end"), p.get("start"))
+	case hasEnd && !end.After(time.Unix(0, math.MinInt64)):
+		return row.TimeRange{Min: 0, Max: -1}
+	}
+	if hasStart {
+		times.Min = query.ClampTime(start)
+	}
+	if hasEnd {
+		times.Max = query.ClampTime(end.Add(-1))
+	}
+	return times
+}
+
+func (p *readParameters) parseTime(name string) (instant time.Time, ok bool) {
+	text := p.get(name)
+	if text == "" {
+		return instant, false
+	}
+	if text == "now" {
+		return p.now, true
+	}
+	if ago, isRelative := strings.CutPrefix(text, "now-"); isRelative {
+		if duration, err := model.ParseDuration(ago); err == nil {
+			return p.now.Add(-time.Duration(duration)), true
+		}
+	}
+	if instant, ok = parseUnixSeconds(text); ok {
+		return instant, true
+	}
+	// A plus sign that a client did not escape arrives as a space.
+	instant, err := time.Parse(time.RFC3339Nano, strings.ToUpper(strings.ReplaceAll(text, " ", "+")))
+	if err != nil {
+		p.fail("%s is %.50q, expected RFC 3339 with a zone (2024-03-01T00:00:00Z), Unix seconds with at most nine decimals, now or now-1h", name, text)
+	}
+	return instant, err == nil
+}
+
+// parseUnixSeconds parses a decimal exactly, which a float64 cannot.
+func parseUnixSeconds(text string) (instant time.Time, ok bool) {
+	const maxSeconds = 1 << 40 // Far outside the range of timestamps, and safe for time.Unix.
+	digits, isNegative := strings.CutPrefix(text, "-")
+	whole, fraction, _ := strings.Cut(digits, ".")
+	seconds, err := strconv.ParseUint(whole, 10, 64)
+	if err != nil || len(fraction) > 9 {
+		return instant, false
+	}
+	nanoseconds, err := strconv.ParseUint(fraction+"000000000"[len(fraction):], 10, 64)
+	sign := int64(1)
+	if isNegative {
+		sign = -1
+	}
+	return time.Unix(sign*int64(min(seconds, maxSeconds)), sign*int64(nanoseconds)), err == nil
+}
+
+// parseDuration returns a positive duration, or 0 if the parameter is missing.
+func (p *readParameters) parseDuration(name string) time.Duration {
+	text := p.get(name)
+	if text == "" {
+		return 0
+	}
+	duration, err := model.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		p.fail("%s is %.50q, expected a positive duration such as 500ms, 10m or 7d", name, text)
+	}
+	return time.Duration(duration)
+}
+
+// parseList returns the distinct comma-separated items of all occurrences of a parameter.
+func (p *readParameters) parseList(name string) (items []string) {
+	for item := range strings.SplitSeq(strings.Join(p.form[name], ","), ",") {
+		if item = strings.TrimSpace(item); item != "" && !slices.Contains(items, item) {
+			if items = append(items, item); len(items) > maxLabelColumns {
+				p.fail("%s has more than the limit of %d items", name, maxLabelColumns)
+				return nil
+			}
+		}
+	}
+	return items
+}
+
+func (p *readParameters) parseAggregation() query.Aggregation {
+	aggregation := query.Aggregation{
+		Bucketing: query.Bucketing{Calendar: query.CalendarUnits[p.get("step")], Zone: p.get("time_zone")},
+		MaxGap:    p.parseDuration("max_gap"), IntegralUnit: p.parseDuration("integral_unit"),
+		Linear: parseChoice(p, "interpolation", interpolations, "previous or linear"),
+	}
+	if aggregation.Calendar == query.CalendarNone {
+		aggregation.Step = int64(p.parseDuration("step"))
+	}
+	aggregation.Offset = int64(p.parseDuration("offset"))
+	for _, name := range p.parseList("functions") {
+		function, err := query.ParseFunction(name)
+		aggregation.Functions, p.err = append(aggregation.Functions, function), cmp.Or(p.err, err)
+	}
+	if len(aggregation.Functions) == 0 {
+		aggregation.Functions = []query.Function{query.FunctionCount, query.FunctionMean, query.FunctionMin, query.FunctionMax}
+	}
+	if p.form.Has("group_by") {
+		aggregation.Grouping = &query.Grouping{Labels: p.parseList("group_by")}
+	}
+	return aggregation
+}

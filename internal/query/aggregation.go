@@ -1,0 +1,212 @@
+package query
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Function is an aggregate of a bucket.
+type Function uint8
+
+// The functions. Those from FunctionCircularMean on read every reading, never rollups.
+const (
+	FunctionCount Function = iota
+	FunctionSum
+	FunctionMin
+	FunctionMax
+	FunctionMean
+	FunctionStddev
+	FunctionFirst
+	FunctionLast
+	FunctionCircularMean
+	FunctionTimeWeightedMean
+	FunctionIntegral
+	FunctionCoverage
+)
+
+// parts is a set of fields of a Bucket. Count is always present.
+type parts uint8
+
+const (
+	partSum parts = 1 << iota
+	partM2
+	partMin
+	partMax
+	partFirst
+	partLast
+	partDirection
+	partIntegral
+)
+
+type functionDefinition struct {
+	name  string
+	parts parts
+}
+
+var functionDefinitions = []functionDefinition{
+	FunctionCount:            {"count", 0},
+	FunctionSum:              {"sum", partSum},
+	FunctionMin:              {"min", partMin},
+	FunctionMax:              {"max", partMax},
+	FunctionMean:             {"mean", partSum},
+	FunctionStddev:           {"stddev", partSum | partM2 | partMin | partMax}, // Summary.Merge reads all four.
+	FunctionFirst:            {"first", partFirst},
+	FunctionLast:             {"last", partLast},
+	FunctionCircularMean:     {"circular_mean", partDirection},
+	FunctionTimeWeightedMean: {"time_weighted_mean", partIntegral},
+	FunctionIntegral:         {"integral", partIntegral},
+	FunctionCoverage:         {"coverage", partIntegral},
+}
+
+func (f Function) String() string { return functionDefinitions[f].name }
+
+// ListFunctionNames returns the name of each Function, by value.
+func ListFunctionNames() (names []string) {
+	for _, definition := range functionDefinitions {
+		names = append(names, definition.name)
+	}
+	return names
+}
+
+// ParseFunction returns the function with the given name.
+func ParseFunction(name string) (Function, error) {
+	if index := slices.IndexFunc(functionDefinitions, func(definition functionDefinition) bool { return definition.name == name }); index >= 0 {
+		return Function(index), nil
+	}
+	return 0, fmt.Errorf("%w: unknown function %.50q, expected one of %s", ErrInvalid, name, strings.Join(ListFunctionNames(), ", "))
+}
+
+// Aggregation describes how readings become buckets.
+type Aggregation struct {
+	Bucketing
+	// Functions decides which fields of each Bucket are filled.
+	Functions []Function
+	// Grouping combines the readings of several series. Nil keeps series apart.
+	Grouping *Grouping
+	// MaxGap is the longest interval between two readings that the time-weighted
+	// functions cover. They require it.
+	MaxGap time.Duration
+	// Linear interpolates within an interval. Otherwise the earlier value holds.
+	Linear bool
+	// IntegralUnit is the time unit of FunctionIntegral. Zero means one hour.
+	IntegralUnit time.Duration
+}
+
+// Grouping combines the series that agree in Labels or, if Without is set, in all other labels.
+// The name is an ordinary label here.
+type Grouping struct {
+	Labels  []string
+	Without bool
+}
+
+// keepsLabel reports whether groups have the named label.
+func (g *Grouping) keepsLabel(name string) bool { return slices.Contains(g.Labels, name) != g.Without }
+
+func (a *Aggregation) neededParts() (needed parts) {
+	for _, function := range a.Functions {
+		needed |= functionDefinitions[function].parts
+	}
+	return needed
+}
+
+func (a *Aggregation) validate() error {
+	for _, function := range a.Functions {
+		if int(function) >= len(functionDefinitions) {
+			return fmt.Errorf("%w: unknown function %d", ErrInvalid, uint8(function))
+		}
+		if functionDefinitions[function].parts == partIntegral && a.MaxGap <= 0 {
+			return fmt.Errorf("%w: function %s needs max_gap, the longest interval between two readings that counts as measured", ErrInvalid, function)
+		}
+	}
+	return a.Bucketing.validate()
+}
+
+// Evaluate returns the value of function for bucket. ok is false if there is
+// none: the bucket has no reading or no coverage, or its directions cancel out.
+func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value row.Value, ok bool) {
+	hasReadings := bucket.Count > 0
+	switch function {
+	case FunctionCount:
+		return row.IntValue(int64(bucket.Count)), true
+	case FunctionSum:
+		return makeFloat(bucket.Sum), hasReadings
+	case FunctionMin:
+		return bucket.Min.Value(), hasReadings
+	case FunctionMax:
+		return bucket.Max.Value(), hasReadings
+	case FunctionMean:
+		return makeFloat(bucket.Mean()), hasReadings
+	case FunctionStddev:
+		return makeFloat(bucket.StandardDeviation()), hasReadings
+	case FunctionFirst:
+		return bucket.First.Value(), hasReadings
+	case FunctionLast:
+		return bucket.Last.Value(), hasReadings
+	case FunctionCircularMean:
+		degrees, defined := bucket.computeDirection()
+		return makeFloat(degrees), defined
+	case FunctionTimeWeightedMean:
+		return makeFloat(bucket.Integral / bucket.CoveredSeconds), bucket.CoveredSeconds > 0
+	case FunctionIntegral:
+		unit := a.IntegralUnit
+		if unit == 0 {
+			unit = time.Hour
+		}
+		return makeFloat(bucket.Integral / unit.Seconds()), bucket.CoveredSeconds > 0
+	default:
+		return makeFloat(bucket.CoveredSeconds), true
+	}
+}
+
+func makeFloat(number float64) row.Value {
+	return row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(number)}
+}
+
+// Bucket holds the aggregates of one time bucket of a series or a group.
+type Bucket struct {
+	Start int64
+	rollup.Summary
+	// SineSum and CosineSum treat the readings as angles in degrees.
+	SineSum, CosineSum float64
+	// Integral is in value-seconds, over the CoveredSeconds that lie between close readings.
+	Integral, CoveredSeconds float64
+}
+
+func (b *Bucket) mergeSummary(other *rollup.Summary, needed parts) {
+	if needed&(partM2|partMin|partMax|partFirst|partLast) != 0 {
+		b.Merge(other)
+		return
+	}
+	b.Count += other.Count
+	b.Sum += other.Sum
+}
+
+func (b *Bucket) mergeBucket(other *Bucket, needed parts) {
+	b.mergeSummary(&other.Summary, needed)
+	b.SineSum += other.SineSum
+	b.CosineSum += other.CosineSum
+	b.Integral += other.Integral
+	b.CoveredSeconds += other.CoveredSeconds
+}
+
+func (b *Bucket) addDirection(degrees float64) {
+	// Reducing to [-180, 180] first makes the sines of 359 and 1 cancel exactly.
+	sine, cosine := math.Sincos((degrees - 360*math.Round(degrees/360)) * (math.Pi / 180))
+	b.SineSum += sine
+	b.CosineSum += cosine
+}
+
+// computeDirection returns the mean angle in [0, 360), rounded to nine decimals.
+func (b *Bucket) computeDirection() (degrees float64, defined bool) {
+	if math.Hypot(b.SineSum, b.CosineSum) <= 1e-9*float64(b.Count) {
+		return 0, false
+	}
+	nanodegrees := math.Round(math.Atan2(b.SineSum, b.CosineSum) * (180e9 / math.Pi))
+	return math.Mod(nanodegrees+360e9, 360e9) / 1e9, true
+}

@@ -1,0 +1,292 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// maxStreams bounds the nodes that one query reads from at a time.
+	maxStreams = 64
+	// maxHeldBytes is how much of a node's answer is held back, so that a failure can still be retried.
+	maxHeldBytes = 128 << 10
+	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
+	defaultRetryTimeout = 5 * time.Second
+	leaderSearchTimeout = time.Second
+	minBackoff          = 5 * time.Millisecond
+	maxBackoff          = 200 * time.Millisecond
+)
+
+// coordinator runs one query: it assigns the shards to nodes, retries those
+// that fail, and passes every shard's pages to the decoder exactly once.
+type coordinator struct {
+	service *Service
+	plan    *plan
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	account account
+	tasks   sync.WaitGroup
+	streams chan struct{} // Semaphore of maxStreams.
+
+	// barrier closes once every shard is reached, or streams is full. No page is
+	// decoded before, so that an unreachable shard fails a query before its first byte.
+	barrier        chan struct{}
+	openBarrier    func()
+	mutex          sync.Mutex // Guards the next two fields.
+	unreachedCount int
+	seriesCount    int
+
+	outputMutex sync.Mutex // Guards the next two fields.
+	decoder     *pageDecoder
+	pacer       pacer
+}
+
+// attempt is one try at some shards.
+type attempt struct {
+	assignment
+	failureCount int
+	deadline     time.Time // Set at the first failure.
+}
+
+// coordinate runs p to its end. finish, if not nil, runs after the last page.
+func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(p.Timeout, func() {
+		cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout))
+	}).Stop()
+	shards := p.listShards(s.config.ShardKey, s.config.ShardCount)
+	c := &coordinator{
+		service: s, plan: p, ctx: ctx, cancel: cancel, account: account{lane: s.lane}, decoder: decoder,
+		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
+	}
+	defer c.account.close()
+	c.pacer.account = &c.account
+	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
+	c.dispatch(attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}})
+	c.tasks.Wait()
+	if err := context.Cause(ctx); err != nil || finish == nil {
+		return err
+	}
+	return finish(c)
+}
+
+// dispatch sends one request to each node that current needs. The last runs on the calling goroutine.
+func (c *coordinator) dispatch(current attempt) {
+	nodes := c.chooseNodes(current)
+	shardsByNode := map[topology.NodeID][]topology.ShardID{}
+	for index, shard := range current.shards {
+		shardsByNode[nodes[index]] = append(shardsByNode[nodes[index]], shard)
+	}
+	remainingCount := len(shardsByNode)
+	for node, shards := range shardsByNode {
+		remainingCount--
+		current.shards = shards
+		if node == 0 {
+			c.retry(current, errors.New("no leader is known"))
+			continue
+		}
+		if !c.acquireStream() {
+			return
+		}
+		if next := (&stream{coordinator: c, attempt: current, node: node}); remainingCount > 0 {
+			c.tasks.Go(next.run)
+		} else {
+			next.run()
+		}
+	}
+}
+
+// chooseNodes returns the node to ask for each shard of current, or 0.
+func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
+	config := &c.service.config
+	if current.linearizable {
+		ctx, cancel := context.WithTimeout(c.ctx, leaderSearchTimeout)
+		defer cancel()
+		return config.Engine.FindLeaders(ctx, current.shards, current.failureCount > 0)
+	}
+	nodes := make([]topology.NodeID, len(current.shards))
+	for index, shard := range current.shards {
+		if replicas := config.Placement(shard); slices.Contains(replicas, config.Node) {
+			nodes[index] = config.Node
+		} else if len(replicas) > 0 {
+			// The rotation differs by node to spread the load, and by attempt to pass a failed replica.
+			nodes[index] = replicas[(int(config.Node)+current.failureCount)%len(replicas)]
+		}
+	}
+	return nodes
+}
+
+func (c *coordinator) acquireStream() bool {
+	select {
+	case c.streams <- struct{}{}:
+		return true
+	default:
+		c.openBarrier()
+	}
+	select {
+	case c.streams <- struct{}{}:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// retry dispatches the shards of failed again, or fails the query once their time is up.
+func (c *coordinator) retry(failed attempt, cause error) {
+	if failed.failureCount++; failed.failureCount == 1 {
+		failed.deadline = time.Now().Add(c.service.retryTimeout)
+	} else if time.Now().After(failed.deadline) {
+		c.cancel(fmt.Errorf("%w: shard %d, one of %d that did not answer within %v: %s",
+			ErrUnavailable, failed.shards[0], len(failed.shards), c.service.retryTimeout, cause.Error()))
+		return
+	}
+	c.service.metrics.retries.Inc()
+	c.tasks.Go(func() {
+		backoff := min(maxBackoff, minBackoff<<min(failed.failureCount-1, 8))
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+			c.dispatch(failed)
+		case <-c.ctx.Done():
+		}
+	})
+}
+
+// recordReached counts shards and their series as reached. Negative counts undo that.
+func (c *coordinator) recordReached(shardCount, seriesCount int) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unreachedCount -= shardCount
+	c.seriesCount += seriesCount
+	if err := c.plan.checkSeriesCount(c.seriesCount); err != nil {
+		return err
+	}
+	if c.unreachedCount == 0 {
+		c.openBarrier()
+	}
+	return nil
+}
+
+// stream is the answer of one node. It implements resultSink.
+type stream struct {
+	*coordinator
+	attempt
+	node topology.NodeID
+
+	hasHeader, hasDelivered bool
+	matchedCount            int
+	heldPages               []heldPage
+	heldBytes               int
+	output                  seriesLock
+}
+
+type heldPage struct {
+	page       []byte
+	unfinished bool
+}
+
+func (s *stream) run() {
+	s.output.mutex = &s.outputMutex
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			s.cancel(reportPanic(recovered))
+		}
+		s.output.unlock()
+		<-s.streams
+	}()
+	var err error
+	isLocal := s.node == s.service.config.Node
+	if isLocal {
+		err = s.service.execute(s.ctx, s.plan, s.assignment, &s.account, s)
+	} else {
+		err = s.service.callPeer(s.ctx, s.node, s.plan, s.assignment, s)
+	}
+	if err == nil {
+		err = s.deliverHeldPages()
+	}
+	switch {
+	case err == nil || s.ctx.Err() != nil:
+	case errors.Is(err, ErrInvalid) || errors.Is(err, ErrLimit) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTimeout):
+		s.cancel(err)
+	case s.hasDelivered:
+		s.cancel(fmt.Errorf("%w: node %d failed in mid-stream: %s", ErrUnavailable, s.node, err.Error()))
+	default:
+		if s.hasHeader {
+			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
+		}
+		// Asking the node's own damaged replica again would not help.
+		s.linearizable = s.linearizable || isLocal
+		if len(s.shards) > 0 {
+			s.retry(s.attempt, fmt.Errorf("node %d: %w", s.node, err))
+		}
+	}
+}
+
+func (s *stream) writeHeader(answer header) error {
+	if len(answer.refusedShards) > 0 {
+		// A replica that is recovering or gone is bypassed through a leader read.
+		refused := s.attempt
+		refused.assignment = assignment{linearizable: true}
+		var accepted []topology.ShardID
+		for _, shard := range s.shards {
+			if slices.Contains(answer.refusedShards, shard) {
+				refused.shards = append(refused.shards, shard)
+			} else {
+				accepted = append(accepted, shard)
+			}
+		}
+		if s.shards = accepted; len(refused.shards) > 0 {
+			s.retry(refused, fmt.Errorf("node %d: %s", s.node, cmp.Or(answer.reason, "refused")))
+		}
+	}
+	s.hasHeader, s.matchedCount = true, answer.seriesCount
+	return s.recordReached(len(s.shards), answer.seriesCount)
+}
+
+func (s *stream) writePage(page []byte, unfinished bool) error {
+	if s.heldBytes += len(page); s.heldBytes <= maxHeldBytes {
+		s.heldPages = append(s.heldPages, heldPage{bytes.Clone(page), unfinished})
+		return nil
+	}
+	if err := s.deliverHeldPages(); err != nil {
+		return err
+	}
+	return s.deliverPage(page, unfinished)
+}
+
+func (s *stream) deliverHeldPages() error {
+	for _, held := range s.heldPages {
+		if err := s.deliverPage(held.page, held.unfinished); err != nil {
+			return err
+		}
+	}
+	s.heldPages = nil
+	return nil
+}
+
+// deliverPage decodes a page. Any failure in it ends the query.
+func (s *stream) deliverPage(page []byte, unfinished bool) error {
+	select {
+	case <-s.barrier:
+	case <-s.ctx.Done():
+	}
+	s.hasDelivered = true
+	s.output.lock()
+	if err := s.pacer.runLeased(s.ctx, func() error { return s.decoder.decodePage(page) }); err != nil {
+		s.cancel(err)
+		return err
+	}
+	if !unfinished {
+		s.output.unlock()
+	}
+	return nil
+}

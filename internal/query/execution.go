@@ -1,0 +1,173 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// confirmationTimeout bounds the wait for a read confirmation, which a cut-off leader never gets.
+	confirmationTimeout = 750 * time.Millisecond
+	// parallelThreshold is how long an execution runs on one goroutine.
+	parallelThreshold = 500 * time.Microsecond
+	maxWorkers        = 8
+)
+
+// header is the first part of a node's answer.
+type header struct {
+	refusedShards []topology.ShardID // The node does not answer for these.
+	reason        string             // Why it refused the first of them.
+	seriesCount   int                // The matching series of the other shards.
+}
+
+// resultSink receives a node's answer: one header, then pages. Calls never overlap.
+type resultSink interface {
+	writeHeader(header) error
+	writePage(page []byte, unfinished bool) error
+}
+
+// seriesLock is one producer's hold on a shared output. A producer keeps it
+// from page to page while a series is unfinished.
+type seriesLock struct {
+	mutex  *sync.Mutex
+	isHeld bool
+}
+
+func (l *seriesLock) lock() {
+	if !l.isHeld {
+		l.mutex.Lock()
+		l.isHeld = true
+	}
+}
+
+func (l *seriesLock) unlock() {
+	if l.isHeld {
+		l.isHeld = false
+		l.mutex.Unlock()
+	}
+}
+
+// execution runs a plan on the local replicas of some shards.
+type execution struct {
+	service *Service
+	plan    *plan
+	account *account
+	sink    resultSink
+	cancel  context.CancelCauseFunc
+
+	snapshots    []*store.Snapshot
+	nextSnapshot atomic.Int64
+	outputMutex  sync.Mutex
+	hasHelpers   atomic.Bool
+	helpers      sync.WaitGroup
+}
+
+func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usage *account, sink resultSink) error {
+	confirmationContext, stop := context.WithTimeout(ctx, confirmationTimeout)
+	results := s.config.Engine.Read(confirmationContext, assigned.shards, assigned.linearizable)
+	stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	e := &execution{service: s, plan: p, account: usage, sink: sink, cancel: cancel, snapshots: make([]*store.Snapshot, 0, len(results))}
+	defer func() {
+		for _, result := range results {
+			if result.Err == nil {
+				result.Snapshot.Release()
+			}
+		}
+	}()
+	var answer header
+	for index, result := range results {
+		if result.Err == nil {
+			e.snapshots = append(e.snapshots, result.Snapshot)
+		} else if answer.refusedShards = append(answer.refusedShards, assigned.shards[index]); answer.reason == "" {
+			answer.reason = result.Err.Error()
+		}
+	}
+	first := newWorker(ctx, e)
+	var err error
+	if answer.seriesCount, err = e.countSeries(first); err == nil {
+		err = sink.writeHeader(answer)
+	}
+	if err != nil {
+		return err
+	}
+	_ = first.run() // A worker's error is the cause of ctx.
+	e.helpers.Wait()
+	if err = context.Cause(ctx); errors.Is(err, store.ErrSplitsRollup) {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return err
+}
+
+// countSeries counts the matching series, so that the series limit refuses a
+// query before its first byte. It drops the snapshots that have none.
+func (e *execution) countSeries(w *worker) (total int, err error) {
+	if e.plan.Range.Min > e.plan.Range.Max {
+		e.snapshots = nil
+	}
+	if e.plan.operation >= operationSeries {
+		return 0, nil
+	}
+	defer w.close(&err)
+	if err = w.pacer.resume(w.ctx); err != nil {
+		return 0, err
+	}
+	matching := e.snapshots[:0]
+	for _, snapshot := range e.snapshots {
+		previousTotal := total
+		err = w.selectSources(snapshot.Catalog(), func(selection catalog.Selection) error {
+			total += len(selection.Fields)
+			return e.plan.checkSeriesCount(total)
+		})
+		if err != nil {
+			return 0, err
+		}
+		if total > previousTotal {
+			matching = append(matching, snapshot)
+		}
+	}
+	e.snapshots = matching
+	return total, nil
+}
+
+func (p *plan) checkSeriesCount(count int) error {
+	if count > p.MaxSeries {
+		return fmt.Errorf("%w: the selectors match more than max_series = %d series", ErrLimit, p.MaxSeries)
+	}
+	return nil
+}
+
+// takeSnapshot returns a shard that no worker has processed, or nil.
+func (e *execution) takeSnapshot() *store.Snapshot {
+	if index := int(e.nextSnapshot.Add(1)) - 1; index < len(e.snapshots) {
+		return e.snapshots[index]
+	}
+	return nil
+}
+
+// startHelpers adds workers for the remaining shards, once.
+func (e *execution) startHelpers(ctx context.Context) {
+	if e.hasHelpers.Swap(true) {
+		return
+	}
+	for range min(len(e.snapshots)-int(e.nextSnapshot.Load()), cap(e.service.lane.slots)-1, maxWorkers-1) {
+		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
+	}
+}
+
+// reportPanic confines a defect to its query, which would otherwise stop every node that it reaches.
+func reportPanic(recovered any) error {
+	slog.Error("query panicked", "panic", recovered, "stack", string(debug.Stack()))
+	return fmt.Errorf("query panicked: %v", recovered)
+}

@@ -1,0 +1,99 @@
+package format
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// typeNames holds the cells of the CSV column "type".
+var typeNames = [...]string{row.TypeFloat: "float", row.TypeInt: "int", row.TypeUint: "uint", row.TypeBool: "bool", row.TypeString: "string"}
+
+// csvWriter writes one line per row, with one column per label.
+type csvWriter struct {
+	*output
+	table       Table
+	ordinal     int
+	labelValues [][]byte
+	prefix      []byte // The label cells of the current series, each before a comma.
+}
+
+func newCSVWriter(destination *output, table Table) Writer {
+	w := &csvWriter{output: destination, table: table, labelValues: make([][]byte, len(table.LabelNames))}
+	for _, name := range table.LabelNames {
+		w.buffer = append(appendCSVText(w.buffer, []byte(nameLabelColumn(name))), ',')
+	}
+	w.buffer = append(w.buffer, "timestamp"...)
+	if len(table.Columns) == 0 {
+		w.buffer = append(w.buffer, ",value,type"...)
+	}
+	for _, column := range table.Columns {
+		w.buffer = append(append(w.buffer, ','), column.Name...)
+	}
+	w.buffer = append(w.buffer, '\n')
+	return w
+}
+
+func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error {
+	if series.Ordinal != w.ordinal {
+		if err := w.table.spreadLabels(w.labelValues, series); err != nil {
+			return err
+		}
+		w.ordinal, w.prefix = series.Ordinal, w.prefix[:0]
+		for _, value := range w.labelValues {
+			w.prefix = append(appendCSVText(w.prefix, value), ',')
+		}
+	}
+	for index, timestamp := range timestamps {
+		line := strconv.AppendInt(append(w.buffer, w.prefix...), w.table.scaleTimestamp(timestamp), 10)
+		for column := range columns {
+			line = appendCSVValue(append(line, ','), w.table.readCell(columns, column, index))
+		}
+		if len(w.table.Columns) == 0 {
+			line = append(append(line, ','), typeNames[columns[0].Kinds[index].Type()]...)
+		}
+		line = append(line, '\n')
+		w.buffer = line
+		if err := w.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendCSVValue(dst []byte, value row.Value) []byte {
+	switch {
+	case value.Kind == KindMissing:
+		return dst
+	case value.Kind == row.KindString:
+		return appendCSVText(dst, value.Text)
+	case isNonFinite(value):
+		return appendCSVText(dst, appendNumber(nil, value)) // "+Inf" and "-Inf" would be formulas.
+	default:
+		return appendNumber(dst, value)
+	}
+}
+
+// appendCSVText appends a text cell. Text that a spreadsheet might evaluate gets
+// a leading apostrophe, and so does text that starts with one, so UnguardText can undo it.
+func appendCSVText(dst, text []byte) []byte {
+	// A semicolon or tab is quoted too, since it separates cells in some locales.
+	needsQuotes := bytes.ContainsAny(text, "\",;\t\r\n")
+	if needsQuotes {
+		dst = append(dst, '"')
+	}
+	if trimmed := bytes.TrimLeft(text, " "); len(trimmed) > 0 && strings.IndexByte("=+-@\t\r\n'", trimmed[0]) >= 0 {
+		dst = append(dst, '\'')
+	}
+	if !needsQuotes {
+		return append(dst, text...)
+	}
+	return append(append(dst, bytes.ReplaceAll(text, []byte(`"`), []byte(`""`))...), '"')
+}
+
+// UnguardText returns the original text of a cell of this package's CSV.
+func UnguardText(cell string) string { return strings.TrimPrefix(cell, "'") }

@@ -1,0 +1,180 @@
+// Package format writes query results as JSON, CSV, line protocol or Parquet.
+// docs/queries.md describes each layout.
+package format
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// KindMissing marks a cell without a value in a column passed to WriteRows.
+const KindMissing = row.KindString + 1
+
+// ErrUnknownLabel means that a series has a label that Table.LabelNames lacks.
+var ErrUnknownLabel = errors.New("a new label appeared during the query; repeat it")
+
+// Table describes a result. Each row has a series, a timestamp and one cell per column.
+type Table struct {
+	// Columns is empty for readings, which have one cell of any type.
+	Columns []Column
+	// LabelNames lists every label that occurs, if Format.NeedsLabelNames.
+	LabelNames []string
+	// Precision is the unit of written timestamps in nanoseconds: 1, 1e3, 1e6 or 1e9.
+	Precision int64
+}
+
+// Column is a numeric column.
+type Column struct {
+	Name string
+	Type ColumnType
+}
+
+// ColumnType is the type of a Column in a format with a schema.
+type ColumnType uint8
+
+// The column types.
+const (
+	ColumnFloat ColumnType = iota
+	ColumnInt
+	ColumnTimestamp // Integer nanoseconds, written in Table.Precision.
+)
+
+// Writer writes one result. Its methods must not be called concurrently.
+type Writer interface {
+	// WriteRows writes a chunk of a series. Chunks of one series must be consecutive.
+	WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error
+	// Finish completes the result.
+	Finish() error
+	// Close releases the writer's resources. It does not complete the result.
+	Close()
+}
+
+// A Sink receives the bytes of a result, in pieces of at least 256 KiB but for the last.
+type Sink func(data []byte, isLast bool) error
+
+// Format is one output format.
+type Format struct {
+	Name, ContentType string
+	NeedsLabelNames   bool // The format has one column per label.
+	newWriter         func(*output, Table) Writer
+}
+
+var formats = []Format{
+	{"json", "application/json", false, newJSONWriter},
+	{"csv", "text/csv; charset=utf-8", true, newCSVWriter},
+	{"line", "text/plain; charset=utf-8", false, newLineWriter},
+	{"parquet", "application/vnd.apache.parquet", true, newParquetWriter},
+}
+
+// Lookup returns the format with the given name.
+func Lookup(name string) (Format, error) {
+	if index := slices.IndexFunc(formats, func(candidate Format) bool { return candidate.Name == name }); index >= 0 {
+		return formats[index], nil
+	}
+	return Format{}, fmt.Errorf("unknown format %.50q, expected json, csv, line or parquet", name)
+}
+
+// NewWriter starts a result.
+func (f Format) NewWriter(sink Sink, table Table) Writer {
+	result := outputPool.Get().(*output)
+	result.sink = sink
+	return f.newWriter(result, table)
+}
+
+const flushBytes = 256 << 10
+
+// output buffers the bytes of a result. Writers append to buffer directly.
+type output struct {
+	sink   Sink
+	buffer []byte
+}
+
+var outputPool = sync.Pool{New: func() any { return &output{} }}
+
+func (o *output) flushIfFull() error {
+	if len(o.buffer) < flushBytes {
+		return nil
+	}
+	data := o.buffer
+	o.buffer = o.buffer[:0]
+	return o.sink(data, false)
+}
+
+func (o *output) Write(data []byte) (int, error) {
+	o.buffer = append(o.buffer, data...)
+	return len(data), o.flushIfFull()
+}
+
+func (o *output) Finish() error { return o.sink(o.buffer, true) }
+
+func (o *output) Close() {
+	if cap(o.buffer) <= 4*flushBytes {
+		o.sink, o.buffer = nil, o.buffer[:0]
+		outputPool.Put(o)
+	}
+}
+
+// scaleTimestamp converts nanoseconds to the table's precision, rounding down.
+func (t *Table) scaleTimestamp(timestamp int64) int64 {
+	if t.Precision == 1 {
+		return timestamp
+	}
+	scaled := timestamp / t.Precision
+	if timestamp%t.Precision < 0 {
+		scaled--
+	}
+	return scaled
+}
+
+// readCell returns the value to write for one cell.
+func (t *Table) readCell(columns []codec.Column, column, index int) row.Value {
+	value := columns[column].Value(index)
+	if column < len(t.Columns) && t.Columns[column].Type == ColumnTimestamp {
+		value.Bits = uint64(t.scaleTimestamp(int64(value.Bits)))
+	}
+	return value
+}
+
+// LabelPrefix precedes the column name of a label that would otherwise be mistaken for another column.
+const LabelPrefix = "label:"
+
+// reservedColumns lists every column that is not a label, in all formats and results.
+var reservedColumns = append([]string{
+	"timestamp", "end", "value", "type", "value_float", "value_int", "value_uint", "value_bool", "value_string",
+}, query.ListFunctionNames()...)
+
+func nameLabelColumn(label string) string {
+	if slices.Contains(reservedColumns, label) || strings.HasPrefix(label, LabelPrefix) {
+		return LabelPrefix + label
+	}
+	return label
+}
+
+// spreadLabels sets values[i] to the series' label LabelNames[i], or to nil.
+func (t *Table) spreadLabels(values [][]byte, series *query.Series) error {
+	clear(values)
+	set := func(name string, value []byte) error {
+		index := slices.Index(t.LabelNames, name)
+		if index < 0 {
+			return ErrUnknownLabel
+		}
+		values[index] = value
+		return nil
+	}
+	for name, value, rest, ok := row.CutLabel(series.Key); ok; name, value, rest, ok = row.CutLabel(rest) {
+		if err := set(string(name), value); err != nil {
+			return err
+		}
+	}
+	if len(series.Name) == 0 {
+		return nil
+	}
+	return set(row.FieldLabel, series.Name)
+}

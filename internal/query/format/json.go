@@ -1,0 +1,180 @@
+package format
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// jsonWriter writes one array per column and series. The timestamps are
+// streamed; the other columns wait until their series ends.
+type jsonWriter struct {
+	*output
+	table   Table
+	ordinal int
+	key     []byte
+	keyText []byte // The labels of key, each after a comma.
+	columns []pendingColumn
+}
+
+// maxPendingBytes is the text of one column that stays in memory. The rest goes to a temporary file.
+const maxPendingBytes = 1 << 20
+
+type pendingColumn struct {
+	opening string
+	text    []byte
+	spill   *os.File // Unlinked. Its content precedes text.
+}
+
+func newJSONWriter(destination *output, table Table) Writer {
+	w := &jsonWriter{output: destination, table: table}
+	for _, column := range table.Columns {
+		w.columns = append(w.columns, pendingColumn{opening: `],"` + column.Name + `":[`})
+	}
+	if len(w.columns) == 0 {
+		w.columns = []pendingColumn{{opening: `],"values":[`}}
+	}
+	w.buffer = append(w.buffer, `{"series":[`...)
+	return w
+}
+
+func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error {
+	isNewSeries := series.Ordinal != w.ordinal
+	if isNewSeries {
+		if err := w.beginSeries(series); err != nil {
+			return err
+		}
+	}
+	buffer := w.buffer
+	for index, timestamp := range timestamps {
+		if index > 0 || !isNewSeries {
+			buffer = append(buffer, ',')
+		}
+		buffer = strconv.AppendInt(buffer, w.table.scaleTimestamp(timestamp), 10)
+	}
+	w.buffer = buffer
+	for columnIndex := range w.columns {
+		pending := &w.columns[columnIndex]
+		text := pending.text
+		for index := range timestamps {
+			if index > 0 || !isNewSeries {
+				text = append(text, ',')
+			}
+			text = appendJSONValue(text, w.table.readCell(columns, columnIndex, index))
+		}
+		if pending.text = text; len(text) > maxPendingBytes {
+			if err := pending.spillText(); err != nil {
+				return fmt.Errorf("buffering a long series for format=json (the other formats need no temporary file): %w", err)
+			}
+		}
+	}
+	return w.flushIfFull()
+}
+
+func (w *jsonWriter) beginSeries(series *query.Series) error {
+	if w.ordinal != 0 {
+		if err := w.endSeries(); err != nil {
+			return err
+		}
+		w.buffer = append(w.buffer, ",\n"...)
+	}
+	if w.ordinal = series.Ordinal; !bytes.Equal(w.key, series.Key) {
+		w.key, w.keyText = append(w.key[:0], series.Key...), w.keyText[:0]
+		for name, value, rest, ok := row.CutLabel(w.key); ok; name, value, rest, ok = row.CutLabel(rest) {
+			w.keyText = appendJSONString(append(appendJSONString(append(w.keyText, ','), name), ':'), value)
+		}
+	}
+	buffer := append(w.buffer, `{"labels":{`...) //nolint:gocritic // Assigned back below.
+	if len(series.Name) > 0 {
+		buffer = append(appendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), w.keyText...)
+	} else if len(w.keyText) > 0 {
+		buffer = append(buffer, w.keyText[1:]...)
+	}
+	w.buffer = append(buffer, `},"timestamps":[`...) //nolint:gocritic // buffer extends w.buffer.
+	return nil
+}
+
+func (w *jsonWriter) endSeries() error {
+	for index := range w.columns {
+		pending := &w.columns[index]
+		w.buffer = append(w.buffer, pending.opening...)
+		if pending.spill != nil {
+			if _, err := io.Copy(w.output, io.NewSectionReader(pending.spill, 0, 1<<62)); err != nil {
+				return err
+			}
+			pending.closeSpill()
+		}
+		w.buffer = append(w.buffer, pending.text...)
+		pending.text = pending.text[:0]
+	}
+	w.buffer = append(w.buffer, "]}"...)
+	return nil
+}
+
+func (w *jsonWriter) Finish() error {
+	if w.ordinal != 0 {
+		if err := w.endSeries(); err != nil {
+			return err
+		}
+	}
+	w.buffer = append(w.buffer, "]}\n"...)
+	return w.output.Finish()
+}
+
+func (w *jsonWriter) Close() {
+	for index := range w.columns {
+		w.columns[index].closeSpill()
+	}
+	w.output.Close()
+}
+
+func (c *pendingColumn) spillText() (err error) {
+	if c.spill == nil {
+		if c.spill, err = os.CreateTemp("", "sensorlog-query-"); err != nil {
+			return err
+		}
+		if err = os.Remove(c.spill.Name()); err != nil {
+			return err
+		}
+	}
+	_, err = c.spill.Write(c.text)
+	c.text = c.text[:0]
+	return err
+}
+
+func (c *pendingColumn) closeSpill() {
+	if c.spill != nil {
+		c.spill.Close()
+		c.spill = nil
+	}
+}
+
+func appendJSONValue(dst []byte, value row.Value) []byte {
+	switch {
+	case value.Kind == KindMissing:
+		return append(dst, "null"...)
+	case value.Kind == row.KindString:
+		return appendJSONString(dst, value.Text)
+	case isNonFinite(value):
+		return append(appendNumber(append(dst, '"'), value), '"')
+	default:
+		return appendNumber(dst, value)
+	}
+}
+
+func appendJSONString(dst, text []byte) []byte {
+	for _, character := range text {
+		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+			encoded, _ := json.Marshal(string(text)) // A string always marshals.
+			return append(dst, encoded...)
+		}
+	}
+	return append(append(append(dst, '"'), text...), '"')
+}

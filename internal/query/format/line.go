@@ -1,0 +1,105 @@
+package format
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// absentMeasurement stands in for the measurement that line protocol requires.
+const absentMeasurement = "_"
+
+// escapes maps a character to the one that follows a backslash in its place, or to 0.
+// Line protocol cannot express a control character in a name; those are escaped to keep the line whole.
+type escapes [256]byte
+
+var (
+	measurementEscapes = escapes{',': ',', ' ': ' ', '\n': 'n', '\r': 'r', '\t': 't'}
+	nameEscapes        = escapes{',': ',', ' ': ' ', '=': '=', '\n': 'n', '\r': 'r', '\t': 't'}
+	stringEscapes      = escapes{'"': '"', '\\': '\\', '\n': 'n', '\r': 'r'}
+)
+
+// lineWriter writes one line of InfluxDB line protocol per row.
+type lineWriter struct {
+	*output
+	table       Table
+	ordinal     int
+	key, prefix []byte // prefix is the measurement and tags of key.
+	fieldPrefix []byte // Precedes the name of each column.
+}
+
+func newLineWriter(destination *output, table Table) Writer {
+	return &lineWriter{output: destination, table: table}
+}
+
+func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error {
+	if series.Ordinal != w.ordinal {
+		w.beginSeries(series)
+	}
+	for index, timestamp := range timestamps {
+		line, separator := append(w.buffer, w.prefix...), byte(' ')
+		for column := range columns {
+			if value := w.table.readCell(columns, column, index); value.Kind != KindMissing {
+				line, separator = append(append(line, separator), w.fieldPrefix...), ','
+				if len(w.table.Columns) > 0 {
+					line = append(line, w.table.Columns[column].Name...)
+				}
+				line = appendLineValue(append(line, '='), value)
+			}
+		}
+		if separator == ' ' { // A line needs a field.
+			continue
+		}
+		w.buffer = append(strconv.AppendInt(append(line, ' '), w.table.scaleTimestamp(timestamp), 10), '\n')
+		if err := w.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *lineWriter) beginSeries(series *query.Series) {
+	w.ordinal, w.fieldPrefix = series.Ordinal, appendEscaped(w.fieldPrefix[:0], series.Name, &nameEscapes)
+	if len(w.table.Columns) > 0 && len(series.Name) > 0 {
+		w.fieldPrefix = append(w.fieldPrefix, '_')
+	}
+	if len(w.prefix) > 0 && bytes.Equal(w.key, series.Key) {
+		return
+	}
+	w.key = append(w.key[:0], series.Key...)
+	if w.prefix = appendEscaped(w.prefix[:0], row.FindLabel(w.key, row.MeasurementLabel), &measurementEscapes); len(w.prefix) == 0 {
+		w.prefix = append(w.prefix, absentMeasurement...)
+	}
+	for name, value, rest, ok := row.CutLabel(w.key); ok; name, value, rest, ok = row.CutLabel(rest) {
+		if string(name) != row.MeasurementLabel {
+			w.prefix = appendEscaped(append(appendEscaped(append(w.prefix, ','), name, &nameEscapes), '='), value, &nameEscapes)
+		}
+	}
+}
+
+func appendLineValue(dst []byte, value row.Value) []byte {
+	switch value.Kind {
+	case row.KindString:
+		return append(appendEscaped(append(dst, '"'), value.Text, &stringEscapes), '"')
+	case row.KindInt:
+		return append(appendNumber(dst, value), 'i')
+	case row.KindUint:
+		return append(appendNumber(dst, value), 'u')
+	default:
+		return appendNumber(dst, value)
+	}
+}
+
+func appendEscaped(dst, text []byte, table *escapes) []byte {
+	for _, character := range text {
+		if replacement := table[character]; replacement != 0 {
+			dst = append(dst, '\\', replacement)
+		} else {
+			dst = append(dst, character)
+		}
+	}
+	return dst
+}

@@ -1,0 +1,217 @@
+package query
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+const peerPath = "/query"
+
+// An answer is a sequence of frames: a type byte, a 32-bit length and a payload.
+const (
+	frameHeader = iota
+	framePage
+	frameUnfinishedPage
+	frameKeepalive
+	frameEnd
+	frameError
+
+	frameHeaderBytes = 5
+	maxFrameBytes    = 4 << 20
+	maxRequestBytes  = 16 << 20
+)
+
+// A node that computes or waits sends keepalives, so silence means that it is paused or cut off.
+const (
+	keepaliveInterval = 200 * time.Millisecond
+	// headerIdleTimeout applies until the header, while a retry is cheap; streamIdleTimeout after it.
+	headerIdleTimeout = time.Second
+	streamIdleTimeout = 4 * time.Second
+)
+
+// peerErrors gives the errors their codes in a frameError. Any other is sent as ErrUnavailable.
+var peerErrors = []error{ErrUnavailable, ErrInvalid, ErrLimit, ErrOverloaded, ErrTimeout}
+
+// peerError is an error that another node reported.
+type peerError struct {
+	kind    error
+	message string
+}
+
+func (e peerError) Error() string { return e.message }
+func (e peerError) Unwrap() error { return e.kind }
+
+// servePeer executes the part of a query that another node assigned to this one.
+func (s *Service) servePeer(response http.ResponseWriter, request *http.Request) {
+	writer := &frameWriter{response: response}
+	writer.keepalive = time.AfterFunc(keepaliveInterval, writer.sendKeepalive)
+	defer writer.close()
+	// A failed write means that the coordinator is gone.
+	if err := s.executeForPeer(request, writer); err == nil {
+		_ = writer.writeFrame(frameEnd, nil)
+	} else {
+		code := max(0, slices.IndexFunc(peerErrors, func(kind error) bool { return errors.Is(err, kind) }))
+		_ = writer.writeFrame(frameError, append([]byte{byte(code)}, err.Error()...))
+	}
+}
+
+func (s *Service) executeForPeer(request *http.Request, writer *frameWriter) error {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxRequestBytes))
+	if err != nil {
+		return err
+	}
+	p, assigned, err := decodeRequest(body)
+	if err != nil {
+		return err
+	}
+	defer s.queryCount.Add(-1)
+	if err := s.admitQuery(); err != nil {
+		return err
+	}
+	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
+	ctx, cancel := context.WithTimeout(request.Context(), p.Timeout+time.Second)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = http.NewResponseController(writer.response).SetWriteDeadline(time.Now()) })()
+	usage := account{lane: s.lane}
+	defer usage.close()
+	return s.execute(ctx, p, assigned, &usage, writer)
+}
+
+// frameWriter is the resultSink of a query that another node coordinates.
+type frameWriter struct {
+	response  http.ResponseWriter
+	mutex     sync.Mutex
+	keepalive *time.Timer
+	isClosed  bool
+}
+
+func (w *frameWriter) writeHeader(answer header) error {
+	payload := wire.AppendUvarints(appendShards(nil, answer.refusedShards), uint64(answer.seriesCount))
+	if err := w.writeFrame(frameHeader, appendStrings(payload, answer.reason)); err != nil {
+		return err
+	}
+	if len(answer.refusedShards) > 0 {
+		w.sendKeepalive() // Flushes, so that the retry starts at once.
+	}
+	return nil
+}
+
+func (w *frameWriter) writePage(page []byte, unfinished bool) error {
+	if unfinished {
+		return w.writeFrame(frameUnfinishedPage, page)
+	}
+	return w.writeFrame(framePage, page)
+}
+
+func (w *frameWriter) writeFrame(frameType byte, payload []byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return writeFrame(w.response, frameType, payload)
+}
+
+func writeFrame(output io.Writer, frameType byte, payload []byte) error {
+	if _, err := output.Write(binary.LittleEndian.AppendUint32(append(make([]byte, 0, frameHeaderBytes), frameType), uint32(len(payload)))); err != nil {
+		return err
+	}
+	_, err := output.Write(payload)
+	return err
+}
+
+func (w *frameWriter) sendKeepalive() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isClosed && writeFrame(w.response, frameKeepalive, nil) == nil && http.NewResponseController(w.response).Flush() == nil {
+		w.keepalive.Reset(keepaliveInterval)
+	}
+}
+
+func (w *frameWriter) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	w.keepalive.Stop()
+}
+
+var errPeerSilent = errors.New("no data or keepalive within the idle timeout")
+
+// callPeer has node execute assigned, and passes its answer to sink.
+func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, assigned assignment, sink resultSink) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	source := &idleReader{timeout: headerIdleTimeout, timer: time.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
+	defer source.timer.Stop()
+	body, err := s.config.Transport.Call(ctx, node, peerPath, appendRequest(make([]byte, 0, 256), p, assigned))
+	if err == nil {
+		defer body.Close()
+		source.reader = body
+		err = readAnswer(bufio.NewReaderSize(source, 2048), sink, func() { source.timeout = streamIdleTimeout })
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// idleReader runs timer only during a Read, so that a slow sink does not count against the peer.
+type idleReader struct {
+	reader  io.Reader
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (r *idleReader) Read(dst []byte) (int, error) {
+	r.timer.Reset(r.timeout)
+	defer r.timer.Stop()
+	return r.reader.Read(dst)
+}
+
+// readAnswer returns nil only after a complete answer.
+func readAnswer(source io.Reader, sink resultSink, onHeader func()) error {
+	var prefix [frameHeaderBytes]byte
+	var payload []byte
+	for hasHeader := false; ; {
+		if _, err := io.ReadFull(source, prefix[:]); err != nil {
+			return fmt.Errorf("reading a frame: %w", err)
+		}
+		length := int(binary.LittleEndian.Uint32(prefix[1:]))
+		if length > maxFrameBytes {
+			return fmt.Errorf("frame of %d bytes exceeds limit %d", length, maxFrameBytes)
+		}
+		payload = slices.Grow(payload[:0], length)[:length]
+		_, err := io.ReadFull(source, payload)
+		switch frameType := prefix[0]; {
+		case err != nil || frameType == frameKeepalive:
+		case frameType == frameHeader && !hasHeader:
+			decoder := wire.NewDecoder(payload)
+			answer := header{refusedShards: decodeShards(&decoder), seriesCount: int(decoder.Uvarint()), reason: string(decoder.Bytes())}
+			if err = decoder.Err(); err == nil {
+				hasHeader = true
+				onHeader()
+				err = sink.writeHeader(answer)
+			}
+		case (frameType == framePage || frameType == frameUnfinishedPage) && hasHeader:
+			err = sink.writePage(payload, frameType == frameUnfinishedPage)
+		case frameType == frameEnd && hasHeader:
+			_, _ = source.Read(prefix[:]) // Reaching the end of the body lets the connection be reused.
+			return nil
+		case frameType == frameError && length > 0 && int(payload[0]) < len(peerErrors):
+			err = peerError{peerErrors[payload[0]], string(payload[1:])}
+		default:
+			err = fmt.Errorf("unexpected frame of type %d with %d bytes", frameType, length)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

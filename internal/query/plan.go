@@ -1,0 +1,201 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// protocolVersion is the first byte of a request between nodes; see docs/formats/query.md.
+const protocolVersion = 1
+
+type operation uint8
+
+const (
+	operationReadings operation = iota
+	operationLatest
+	operationAggregate
+	operationGaps
+	operationSeries
+	operationLabelNames
+	operationLabelValues
+)
+
+var operationNames = []string{"readings", "latest", "aggregate", "gaps", "series", "label_names", "label_values"}
+
+// plan is a query in the form that every node executes. It is immutable once prepared.
+type plan struct {
+	Request
+	operation    operation
+	aggregation  Aggregation
+	latestBefore int64         // operationLatest omits series whose latest reading is after it.
+	minGap       time.Duration // operationGaps.
+	labelName    string        // operationLabelValues.
+
+	// Set by prepare.
+	parts    parts
+	location *time.Location
+}
+
+// prepare validates p and fills in defaults and derived fields.
+func (p *plan) prepare() (err error) {
+	switch {
+	case p.operation > operationLabelValues || p.Consistency > ConsistencyFollower:
+		return fmt.Errorf("%w: operation %d with consistency %d", ErrInvalid, p.operation, p.Consistency)
+	case len(p.Selectors) == 0 && p.operation < operationLabelNames:
+		return fmt.Errorf("%w: match[] is missing, expected a selector such as power{turbine=\"t00412\"}", ErrInvalid)
+	case p.Timeout < 0 || p.Timeout > MaxTimeout:
+		return fmt.Errorf("%w: timeout %v is not between 0 and %v", ErrInvalid, p.Timeout, MaxTimeout)
+	case p.MaxSeries < 0:
+		return fmt.Errorf("%w: max_series %d is negative", ErrInvalid, p.MaxSeries)
+	case p.operation == operationGaps && (p.minGap <= 0 || p.Range.Min == row.AllTime.Min || p.Range.Max == row.AllTime.Max):
+		return fmt.Errorf("%w: listing gaps needs start, end and a positive max_gap", ErrInvalid)
+	}
+	if err = p.aggregation.validate(); err != nil {
+		return err
+	}
+	p.Timeout, p.MaxSeries = cmp.Or(p.Timeout, DefaultTimeout), cmp.Or(p.MaxSeries, DefaultMaxSeries)
+	p.parts = p.aggregation.neededParts()
+	p.location, err = loadZone(p.aggregation.Zone)
+	return err
+}
+
+// listShards returns the shards that may hold a matching series.
+func (p *plan) listShards(shardKey string, shardCount int) []topology.ShardID {
+	var shards []topology.ShardID
+	for _, matchers := range p.Selectors {
+		values := findShardKeyValues(matchers, shardKey)
+		if values == nil {
+			shards = nil
+			break
+		}
+		for _, value := range values {
+			shards = append(shards, row.ShardOfValue(value, shardCount))
+		}
+	}
+	if shards != nil {
+		slices.Sort(shards)
+		return slices.Compact(shards)
+	}
+	shards = make([]topology.ShardID, shardCount)
+	for index := range shards {
+		shards[index] = topology.ShardID(index)
+	}
+	return shards
+}
+
+// findShardKeyValues returns the non-empty values to which matchers restrict shardKey, or nil.
+func findShardKeyValues(matchers []*labels.Matcher, shardKey string) []string {
+	for _, matcher := range matchers {
+		if matcher.Name == shardKey && shardKey != row.FieldLabel && !matcher.Matches("") {
+			if literals := catalog.ListLiterals(matcher); literals != nil {
+				return literals
+			}
+		}
+	}
+	return nil
+}
+
+// assignment is the part of a query that one node executes.
+type assignment struct {
+	shards       []topology.ShardID
+	linearizable bool
+}
+
+func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
+	dst = wire.AppendBool(append(dst, protocolVersion, byte(p.operation)), assigned.linearizable)
+	dst = appendShards(dst, assigned.shards)
+	dst = wire.AppendUvarints(dst, uint64(p.Range.Min), uint64(p.Range.Max), uint64(p.Timeout), uint64(p.MaxSeries),
+		uint64(p.latestBefore), uint64(p.minGap), uint64(len(p.Selectors)))
+	for _, matchers := range p.Selectors {
+		dst = wire.AppendUvarints(dst, uint64(len(matchers)))
+		for _, matcher := range matchers {
+			dst = appendStrings(append(dst, byte(matcher.Type)), matcher.Name, matcher.Value)
+		}
+	}
+	aggregation := &p.aggregation
+	dst = appendStrings(dst, p.labelName, aggregation.Zone)
+	dst = wire.AppendUvarints(dst, uint64(aggregation.Step), uint64(aggregation.Offset), uint64(aggregation.MaxGap), uint64(len(aggregation.Functions)))
+	for _, function := range aggregation.Functions {
+		dst = append(dst, byte(function))
+	}
+	dst = wire.AppendBool(append(dst, byte(aggregation.Calendar)), aggregation.Linear)
+	dst = wire.AppendBool(dst, aggregation.Grouping != nil)
+	if grouping := aggregation.Grouping; grouping != nil {
+		dst = wire.AppendUvarints(wire.AppendBool(dst, grouping.Without), uint64(len(grouping.Labels)))
+		dst = appendStrings(dst, grouping.Labels...)
+	}
+	return dst
+}
+
+func decodeRequest(encoded []byte) (*plan, assignment, error) {
+	decoder := wire.NewDecoder(encoded)
+	if version := decoder.Byte(); version != protocolVersion {
+		return nil, assignment{}, fmt.Errorf("%w: query protocol version %d, expected %d", ErrUnavailable, version, protocolVersion)
+	}
+	readInt64 := func() int64 { return int64(decoder.Uvarint()) }
+	p := &plan{operation: operation(decoder.Byte())}
+	assigned := assignment{linearizable: decoder.Bool(), shards: decodeShards(&decoder)}
+	p.Range = row.TimeRange{Min: readInt64(), Max: readInt64()}
+	p.Timeout, p.MaxSeries, p.latestBefore, p.minGap = time.Duration(readInt64()), int(readInt64()), readInt64(), time.Duration(readInt64())
+	for range decoder.Count() {
+		var matchers []*labels.Matcher
+		for range decoder.Count() {
+			matchType := labels.MatchType(decoder.Byte())
+			matcher, err := labels.NewMatcher(matchType, string(decoder.Bytes()), string(decoder.Bytes()))
+			if err != nil || matchType > labels.MatchNotRegexp {
+				decoder.Fail()
+			}
+			matchers = append(matchers, matcher)
+		}
+		p.Selectors = append(p.Selectors, matchers)
+	}
+	aggregation := &p.aggregation
+	p.labelName, aggregation.Zone = string(decoder.Bytes()), string(decoder.Bytes())
+	aggregation.Step, aggregation.Offset, aggregation.MaxGap = readInt64(), readInt64(), time.Duration(readInt64())
+	for _, function := range decoder.Bytes() {
+		aggregation.Functions = append(aggregation.Functions, Function(function))
+	}
+	aggregation.Calendar, aggregation.Linear = CalendarUnit(decoder.Byte()), decoder.Bool()
+	if decoder.Bool() {
+		aggregation.Grouping = &Grouping{Without: decoder.Bool()}
+		for range decoder.Count() {
+			aggregation.Grouping.Labels = append(aggregation.Grouping.Labels, string(decoder.Bytes()))
+		}
+	}
+	if err := decoder.Err(); err != nil {
+		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return p, assigned, p.prepare()
+}
+
+func appendStrings(dst []byte, texts ...string) []byte {
+	for _, text := range texts {
+		dst = append(wire.AppendUvarints(dst, uint64(len(text))), text...)
+	}
+	return dst
+}
+
+func appendShards(dst []byte, shards []topology.ShardID) []byte {
+	dst = wire.AppendUvarints(dst, uint64(len(shards)))
+	for _, shard := range shards {
+		dst = wire.AppendUvarints(dst, uint64(shard))
+	}
+	return dst
+}
+
+func decodeShards(decoder *wire.Decoder) []topology.ShardID {
+	shards := make([]topology.ShardID, decoder.Count())
+	for index := range shards {
+		shards[index] = topology.ShardID(decoder.Uvarint())
+	}
+	return shards
+}

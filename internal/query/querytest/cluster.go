@@ -1,0 +1,192 @@
+// Package querytest runs query services over real stores and transports, with
+// scripted leadership in place of consensus.
+package querytest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+// ShardKey is the shard key of every Cluster.
+const ShardKey = "turbine"
+
+// Options shapes a Cluster.
+type Options struct {
+	NodeCount, ShardCount int
+	MemoryBytes           int64 // Default: 256 MiB.
+	// WrapTransport, if set, lets a test intercept the calls of a node.
+	WrapTransport func(node topology.NodeID, base query.Transport) query.Transport
+}
+
+// Cluster has one store per shard, which up to three nodes share as their replica.
+type Cluster struct {
+	Services []*query.Service // Services[i] is node i+1.
+
+	t       testing.TB
+	mutex   sync.Mutex
+	stores  []*store.Store
+	index   uint64
+	leaders []topology.NodeID
+	refuse  func(node topology.NodeID, shard topology.ShardID) error
+}
+
+// NewCluster starts a cluster that ends with the test.
+func NewCluster(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Services: make([]*query.Service, options.NodeCount)}
+	fileSystem, shared := memfs.New(), store.NewShared(store.SharedOptions{})
+	for shard := range options.ShardCount {
+		opened, _, err := store.Open(fileSystem, fmt.Sprint("/shard", shard), shared)
+		c.requireNoError(err)
+		t.Cleanup(opened.Close)
+		c.stores, c.leaders = append(c.stores, opened), append(c.leaders, c.ListReplicas(topology.ShardID(shard))[0])
+	}
+	if options.MemoryBytes == 0 {
+		options.MemoryBytes = 256 << 20
+	}
+	transports := make([]*transport.Transport, options.NodeCount)
+	for index := range transports {
+		listener, err := transport.Listen(transport.Config{Address: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
+		c.requireNoError(err)
+		t.Cleanup(func() { listener.Close() })
+		node := topology.NodeID(index + 1)
+		listener.SetIdentity("test", node)
+		transports[index] = listener
+		config := query.Config{
+			ShardCount: options.ShardCount, ShardKey: ShardKey, Node: node, Engine: engine{c, node}, Transport: listener,
+			Placement: c.ListReplicas, MemoryBytes: options.MemoryBytes,
+		}
+		if options.WrapTransport != nil {
+			config.Transport = options.WrapTransport(node, listener)
+		}
+		c.Services[index] = query.NewService(config)
+	}
+	for _, from := range transports {
+		for index, to := range transports {
+			from.SetAddress(topology.NodeID(index+1), to.Address())
+		}
+	}
+	return c
+}
+
+func (c *Cluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// ListReplicas returns the nodes of a shard, its initial leader first.
+func (c *Cluster) ListReplicas(shard topology.ShardID) (nodes []topology.NodeID) {
+	for offset := range min(3, len(c.Services)) {
+		nodes = append(nodes, topology.NodeID((int(shard)+offset)%len(c.Services)+1))
+	}
+	return nodes
+}
+
+// MakeKey returns the source key of alternating label names and values.
+func MakeKey(namesAndValues ...string) []byte {
+	var labels []row.Label
+	for pair := range slices.Chunk(namesAndValues, 2) {
+		labels = append(labels, row.Label{Name: pair[0], Value: pair[1]})
+	}
+	slices.SortFunc(labels, func(a, b row.Label) int { return strings.Compare(a.Name, b.Name) })
+	return row.AppendSourceKey(nil, labels)
+}
+
+// Write applies one row.
+func (c *Cluster) Write(key []byte, timestamp int64, fields ...row.NamedField) {
+	command := row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, timestamp, fields...)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.index++
+	c.stores[row.ShardOf(key, ShardKey, len(c.stores))].Apply(c.index, command)
+}
+
+// ApplyEverywhere applies a deletion or retention command to every shard.
+func (c *Cluster) ApplyEverywhere(command []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.index++
+	for _, shard := range c.stores {
+		shard.Apply(c.index, command)
+	}
+}
+
+// Compact moves all readings to merged segments with rollups.
+func (c *Cluster) Compact() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.index++
+	for _, shard := range c.stores {
+		shard.Seal(store.Position{Index: c.index, Term: 1})
+		c.requireNoError(shard.Flush())
+		c.requireNoError(shard.Compact(context.Background()))
+	}
+}
+
+// ReplaceLeader gives each shard that node leads to its next replica.
+func (c *Cluster) ReplaceLeader(node topology.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for shard, leader := range c.leaders {
+		if replicas := c.ListReplicas(topology.ShardID(shard)); leader == node {
+			c.leaders[shard] = replicas[(slices.Index(replicas, node)+1)%len(replicas)]
+		}
+	}
+}
+
+// SetRefusal installs a function that sees every read of a replica, and may fail it.
+func (c *Cluster) SetRefusal(refuse func(node topology.NodeID, shard topology.ShardID) error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refuse = refuse
+}
+
+type engine struct {
+	*Cluster
+	node topology.NodeID
+}
+
+func (e engine) Read(_ context.Context, shards []topology.ShardID, linearizable bool) []replica.ReadResult {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	results := make([]replica.ReadResult, len(shards))
+	for index, shard := range shards {
+		result := &results[index]
+		switch {
+		case linearizable && e.leaders[shard] != e.node:
+			result.Err = replica.ErrNotLeader
+		case !slices.Contains(e.ListReplicas(shard), e.node):
+			result.Err = replica.ErrNoReplica
+		case e.refuse != nil:
+			result.Err = e.refuse(e.node, shard)
+		}
+		if result.Err == nil {
+			result.Snapshot = e.stores[shard].Snapshot()
+		}
+	}
+	return results
+}
+
+func (e engine) FindLeaders(_ context.Context, shards []topology.ShardID, _ bool) (leaders []topology.NodeID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, shard := range shards {
+		leaders = append(leaders, e.leaders[shard])
+	}
+	return leaders
+}

@@ -1,0 +1,309 @@
+package query
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// A result travels from the shards to the coordinator in pages of records, also
+// within one node. docs/formats/query.md has the layout.
+const (
+	recordSource   = iota // The key of the series that follow in this page.
+	recordSeries          // The name of a new series.
+	recordResumed         // The name of the series that the previous page left unfinished.
+	recordReadings        // A chunk of the current series.
+	recordBuckets         // A chunk of the current series.
+	recordText            // A label name or value.
+)
+
+const (
+	// pageBytes is the size from which a page ends at the next series. Within a series it ends at four times that.
+	pageBytes = 32 << 10
+	// maxChunkBuckets is the greatest number of buckets in a record.
+	maxChunkBuckets = 1024
+)
+
+// pageEncoder builds pages. If unfinished is set, the next page resumes the last series of this one.
+type pageEncoder struct {
+	emit func(page []byte, unfinished bool) error
+	page []byte
+
+	key                        []byte
+	name                       string
+	isKeyInPage, isSeriesBegun bool
+	hasUnfinishedSeries        bool
+}
+
+// setSource starts a source. key must not change until the next call.
+func (e *pageEncoder) setSource(key []byte) { e.key, e.isKeyInPage = key, false }
+
+// setSeries starts a series of the current source. It is omitted unless a record follows.
+func (e *pageEncoder) setSeries(name string) { e.name, e.isSeriesBegun = name, false }
+
+// beginRecord writes what must precede a record of the current series.
+func (e *pageEncoder) beginRecord() error {
+	seriesRecord := byte(recordSeries)
+	if e.isSeriesBegun {
+		if len(e.page) < 4*pageBytes {
+			return nil
+		}
+		seriesRecord = recordResumed
+	}
+	if len(e.page) >= pageBytes || e.hasUnfinishedSeries {
+		if err := e.emitPage(e.isSeriesBegun); err != nil {
+			return err
+		}
+	}
+	if !e.isKeyInPage {
+		e.page = wire.AppendBytes(append(e.page, recordSource), e.key)
+	}
+	e.page = appendStrings(append(e.page, seriesRecord), e.name)
+	e.isKeyInPage, e.isSeriesBegun = true, true
+	return nil
+}
+
+func (e *pageEncoder) emitPage(unfinished bool) error {
+	page := e.page
+	e.page, e.isKeyInPage, e.hasUnfinishedSeries = e.page[:0], false, unfinished
+	if len(page) == 0 {
+		return nil
+	}
+	return e.emit(page, unfinished)
+}
+
+func (e *pageEncoder) appendText(text string) error {
+	e.page = appendStrings(append(e.page, recordText), text)
+	if len(e.page) < pageBytes {
+		return nil
+	}
+	return e.emitPage(false)
+}
+
+func (e *pageEncoder) appendReading(timestamp int64, value row.Value) error {
+	if err := e.beginRecord(); err != nil {
+		return err
+	}
+	e.page = appendValue(binary.AppendVarint(append(e.page, recordReadings, 1), timestamp), value)
+	return nil
+}
+
+func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) error {
+	for start := 0; start < len(timestamps); {
+		if err := e.beginRecord(); err != nil {
+			return err
+		}
+		end := min(len(timestamps), start+codec.MaxBlockValues)
+		for index, textBytes := start, 0; index < end && len(values.Text) > 0; index++ {
+			if textBytes += len(values.Value(index).Text); textBytes >= pageBytes {
+				end = index + 1
+			}
+		}
+		page := binary.AppendUvarint(append(e.page, recordReadings), uint64(end-start))
+		var deltas timestampDeltas
+		for index := start; index < end; index++ {
+			page = appendValue(binary.AppendVarint(page, deltas.encode(timestamps[index])), values.Value(index))
+		}
+		e.page, start = page, end
+	}
+	return nil
+}
+
+// appendBuckets takes 1 to maxChunkBuckets buckets.
+func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
+	if err := e.beginRecord(); err != nil {
+		return err
+	}
+	page := binary.AppendUvarint(append(e.page, recordBuckets, byte(needed)), uint64(len(buckets)))
+	var deltas timestampDeltas
+	for index := range buckets {
+		bucket := &buckets[index]
+		page = binary.AppendUvarint(binary.AppendVarint(page, deltas.encode(bucket.Start)), bucket.Count)
+		if needed&partSum != 0 {
+			page = appendFloats(page, bucket.Sum)
+		}
+		if needed&partM2 != 0 {
+			page = appendFloats(page, bucket.M2)
+		}
+		if needed&partMin != 0 {
+			page = appendValue(page, bucket.Min.Value())
+		}
+		if needed&partMax != 0 {
+			page = appendValue(page, bucket.Max.Value())
+		}
+		if needed&partFirst != 0 {
+			page = binary.AppendVarint(appendValue(page, bucket.First.Value()), bucket.FirstTimestamp-bucket.Start)
+		}
+		if needed&partLast != 0 {
+			page = binary.AppendVarint(appendValue(page, bucket.Last.Value()), bucket.LastTimestamp-bucket.Start)
+		}
+		if needed&partDirection != 0 {
+			page = appendFloats(page, bucket.SineSum, bucket.CosineSum)
+		}
+		if needed&partIntegral != 0 {
+			page = appendFloats(page, bucket.Integral, bucket.CoveredSeconds)
+		}
+	}
+	e.page = page
+	return nil
+}
+
+func appendValue(dst []byte, value row.Value) []byte {
+	dst = append(dst, byte(value.Kind))
+	if value.Kind == row.KindString {
+		return wire.AppendBytes(dst, value.Text)
+	}
+	return binary.AppendVarint(dst, int64(value.Bits))
+}
+
+func appendFloats(dst []byte, numbers ...float64) []byte {
+	for _, number := range numbers {
+		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(number))
+	}
+	return dst
+}
+
+// timestampDeltas converts between timestamps and second differences, with wraparound.
+type timestampDeltas struct{ previous, interval int64 }
+
+func (d *timestampDeltas) encode(timestamp int64) int64 {
+	difference := timestamp - d.previous - d.interval
+	d.decode(difference)
+	return difference
+}
+
+func (d *timestampDeltas) decode(difference int64) int64 {
+	d.interval += difference
+	d.previous += d.interval
+	return d.previous
+}
+
+// pageDecoder passes the records of successive pages to its visitors, of which an operation needs one.
+type pageDecoder struct {
+	visitReadings ReadingsVisitor
+	visitBuckets  BucketsVisitor
+	visitSeries   func(*Series) error
+	visitText     func([]byte) error
+
+	series     Series
+	timestamps []int64
+	values     codec.Column
+	buckets    []Bucket
+}
+
+func (d *pageDecoder) decodePage(page []byte) (err error) {
+	decoder := wire.NewDecoder(page)
+	for decoder.Len() > 0 && err == nil {
+		switch record := decoder.Byte(); {
+		case record == recordSource:
+			d.series.Key = decoder.Bytes()
+		case record == recordResumed:
+			d.series.Name = decoder.Bytes()
+		case record == recordSeries:
+			d.series.Ordinal++
+			if d.series.Name = decoder.Bytes(); d.visitSeries != nil && decoder.Err() == nil {
+				err = d.visitSeries(&d.series)
+			}
+		case record == recordReadings && d.visitReadings != nil:
+			if d.decodeReadings(&decoder); decoder.Err() == nil {
+				err = d.visitReadings(&d.series, d.timestamps, &d.values)
+			}
+		case record == recordBuckets && d.visitBuckets != nil:
+			if d.decodeBuckets(&decoder); decoder.Err() == nil {
+				err = d.visitBuckets(&d.series, d.buckets)
+			}
+		case record == recordText && d.visitText != nil:
+			if text := decoder.Bytes(); decoder.Err() == nil {
+				err = d.visitText(text)
+			}
+		default:
+			decoder.Fail()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return decoder.Err()
+}
+
+func (d *pageDecoder) decodeReadings(decoder *wire.Decoder) {
+	d.timestamps = d.timestamps[:0]
+	d.values.Reset()
+	var deltas timestampDeltas
+	for range decodeChunkLength(decoder, codec.MaxBlockValues) {
+		d.timestamps = append(d.timestamps, deltas.decode(decodeVarint(decoder)))
+		d.values.Append(decodeValue(decoder))
+	}
+}
+
+func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder) {
+	d.buckets = d.buckets[:0]
+	needed := parts(decoder.Byte())
+	var deltas timestampDeltas
+	for range decodeChunkLength(decoder, maxChunkBuckets) {
+		d.buckets = append(d.buckets, Bucket{Start: deltas.decode(decodeVarint(decoder))})
+		bucket := &d.buckets[len(d.buckets)-1]
+		bucket.Count = decoder.Uvarint()
+		if needed&partSum != 0 {
+			bucket.Sum = decodeFloat(decoder)
+		}
+		if needed&partM2 != 0 {
+			bucket.M2 = decodeFloat(decoder)
+		}
+		if needed&partMin != 0 {
+			bucket.Min = decodeNumber(decoder)
+		}
+		if needed&partMax != 0 {
+			bucket.Max = decodeNumber(decoder)
+		}
+		if needed&partFirst != 0 {
+			bucket.First, bucket.FirstTimestamp = decodeNumber(decoder), bucket.Start+decodeVarint(decoder)
+		}
+		if needed&partLast != 0 {
+			bucket.Last, bucket.LastTimestamp = decodeNumber(decoder), bucket.Start+decodeVarint(decoder)
+		}
+		if needed&partDirection != 0 {
+			bucket.SineSum, bucket.CosineSum = decodeFloat(decoder), decodeFloat(decoder)
+		}
+		if needed&partIntegral != 0 {
+			bucket.Integral, bucket.CoveredSeconds = decodeFloat(decoder), decodeFloat(decoder)
+		}
+	}
+}
+
+func decodeChunkLength(decoder *wire.Decoder, limit int) int {
+	count := decoder.Count()
+	if count == 0 || count > limit {
+		decoder.Fail()
+		return 0
+	}
+	return count
+}
+
+func decodeVarint(decoder *wire.Decoder) int64 {
+	zigzag := decoder.Uvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+func decodeFloat(decoder *wire.Decoder) float64 { return math.Float64frombits(decoder.Uint64()) }
+
+func decodeValue(decoder *wire.Decoder) row.Value {
+	switch kind := row.Kind(decoder.Byte()); {
+	case kind < row.KindString:
+		return row.Value{Kind: kind, Bits: uint64(decodeVarint(decoder))}
+	case kind == row.KindString:
+		return row.StringValue(decoder.Bytes())
+	default:
+		decoder.Fail()
+		return row.Value{}
+	}
+}
+
+func decodeNumber(decoder *wire.Decoder) rollup.Number {
+	value := decodeValue(decoder)
+	return rollup.Number{Kind: value.Kind, Bits: value.Bits}
+}

@@ -1,0 +1,195 @@
+// Package query answers reads from any node of a cluster.
+//
+// The node that receives a query coordinates it: it sends one request to each
+// node that holds a needed shard. Those nodes filter and aggregate their
+// shards and stream the result back. A method that returns nil has visited the
+// complete answer; after an error the caller must discard what it received.
+// Series arrive in no particular order, except groups, which are sorted.
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// Engine is the part of replica.Engine that queries use.
+type Engine interface {
+	Read(ctx context.Context, shards []topology.ShardID, linearizable bool) []replica.ReadResult
+	FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID
+}
+
+// Transport is the part of transport.Transport that queries use.
+type Transport interface {
+	Handle(path string, handler http.Handler)
+	Call(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	ShardCount int
+	ShardKey   string
+	Node       topology.NodeID
+	Engine     Engine
+	Transport  Transport
+	// Placement returns the nodes that hold a replica of shard.
+	Placement func(shard topology.ShardID) []topology.NodeID
+	// MemoryBytes bounds the groups and label sets that all queries retain. One query may use half.
+	MemoryBytes int64
+	Registerer  prometheus.Registerer // May be nil.
+}
+
+// Service runs queries. It is safe for concurrent use.
+type Service struct {
+	config       Config
+	retryTimeout time.Duration
+	lane         *heavyLane
+	memory       memoryBudget
+	queryCount   atomic.Int64
+	metrics      struct {
+		durations *prometheus.HistogramVec
+		failures  *prometheus.CounterVec
+		retries   prometheus.Counter
+	}
+}
+
+// NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
+func NewService(config Config) *Service {
+	s := &Service{config: config, retryTimeout: defaultRetryTimeout, lane: newHeavyLane(), memory: memoryBudget{limitBytes: config.MemoryBytes}}
+	factory := promauto.With(config.Registerer)
+	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+	}, []string{"operation"})
+	s.metrics.failures = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "sensorlog_query_failures_total", Help: "Queries that this node coordinated and that failed.",
+	}, []string{"reason"})
+	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
+		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_heavy", Help: "Queries in the heavy lane."},
+		func() float64 { return float64(s.lane.queryCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups and label sets."},
+		func() float64 { return float64(s.memory.usedBytes.Load()) })
+	config.Transport.Handle(peerPath, http.HandlerFunc(s.servePeer))
+	return s
+}
+
+// Readings visits every reading in the range.
+func (s *Service) Readings(ctx context.Context, request Request, visit ReadingsVisitor) error {
+	return s.run(ctx, &plan{Request: request, operation: operationReadings}, &pageDecoder{visitReadings: visit}, nil)
+}
+
+// Latest visits the last reading in the range of each series.
+func (s *Service) Latest(ctx context.Context, request Request, visit ReadingsVisitor) error {
+	return s.Silent(ctx, request, math.MaxInt64, visit)
+}
+
+// Silent is like Latest, but omits the series whose last reading in the range is after the timestamp since.
+func (s *Service) Silent(ctx context.Context, request Request, since int64, visit ReadingsVisitor) error {
+	return s.run(ctx, &plan{Request: request, operation: operationLatest, latestBefore: since}, &pageDecoder{visitReadings: visit}, nil)
+}
+
+// Gaps visits the intervals longer than maxGap between neighboring readings, or
+// between a reading and an edge of the range, which must be bounded. Each
+// timestamp is the start of a gap, and each value is its end as an integer.
+func (s *Service) Gaps(ctx context.Context, request Request, maxGap time.Duration, visit ReadingsVisitor) error {
+	return s.run(ctx, &plan{Request: request, operation: operationGaps, minGap: maxGap}, &pageDecoder{visitReadings: visit}, nil)
+}
+
+// Aggregate visits the buckets that hold a numeric reading or, for the time-weighted functions, covered time.
+func (s *Service) Aggregate(ctx context.Context, request Request, aggregation Aggregation, visit BucketsVisitor) error {
+	p := &plan{Request: request, operation: operationAggregate, aggregation: aggregation}
+	if aggregation.Grouping == nil {
+		return s.run(ctx, p, &pageDecoder{visitBuckets: visit}, nil)
+	}
+	groups := groupTable{memory: reservation{budget: &s.memory}}
+	defer groups.memory.release()
+	merge := func(series *Series, buckets []Bucket) error {
+		groups.parts = p.parts
+		return groups.add(series.Key, series.Name, buckets)
+	}
+	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
+		return groups.drain(func(series *Series, buckets []Bucket) error {
+			return c.pacer.runLeased(c.ctx, func() error { return visit(series, buckets) })
+		})
+	})
+}
+
+// Series visits the series that have a reading in the range. Request.MaxSeries does not apply.
+func (s *Service) Series(ctx context.Context, request Request, visit func(*Series) error) error {
+	return s.run(ctx, &plan{Request: request, operation: operationSeries}, &pageDecoder{visitSeries: visit}, nil)
+}
+
+// LabelNames returns the sorted label names of the matching series, or of all
+// series if there is no selector. It includes series without readings in the range.
+func (s *Service) LabelNames(ctx context.Context, request Request) ([]string, error) {
+	return s.collectTexts(ctx, &plan{Request: request, operation: operationLabelNames})
+}
+
+// LabelValues is like LabelNames, for the values of one label.
+func (s *Service) LabelValues(ctx context.Context, request Request, name string) ([]string, error) {
+	return s.collectTexts(ctx, &plan{Request: request, operation: operationLabelValues, labelName: name})
+}
+
+func (s *Service) collectTexts(ctx context.Context, p *plan) ([]string, error) {
+	const entryBytes = 64
+	texts, memory := map[string]struct{}{}, reservation{budget: &s.memory}
+	defer memory.release()
+	err := s.run(ctx, p, &pageDecoder{visitText: func(text []byte) error {
+		if _, isKnown := texts[string(text)]; isKnown {
+			return nil
+		}
+		texts[string(text)] = struct{}{}
+		return memory.grow(len(text) + entryBytes)
+	}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Sorted(maps.Keys(texts)), nil
+}
+
+var failureReasons = map[error]string{
+	ErrInvalid: "invalid", ErrLimit: "limit", ErrOverloaded: "overloaded", ErrUnavailable: "unavailable", ErrTimeout: "timeout",
+}
+
+func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) (err error) {
+	start := time.Now()
+	defer s.queryCount.Add(-1)
+	if err = s.admitQuery(); err == nil {
+		err = p.prepare()
+	}
+	if err == nil {
+		err = s.coordinate(ctx, p, decoder, finish)
+	}
+	s.metrics.durations.WithLabelValues(operationNames[p.operation]).Observe(time.Since(start).Seconds())
+	if err != nil {
+		for kind, reason := range failureReasons {
+			if errors.Is(err, kind) {
+				s.metrics.failures.WithLabelValues(reason).Inc()
+			}
+		}
+	}
+	return err
+}
+
+// admitQuery increments queryCount, also if it fails.
+func (s *Service) admitQuery() error {
+	if s.queryCount.Add(1) > maxQueries {
+		return fmt.Errorf("%w: the limit of %d concurrent queries per node is reached", ErrOverloaded, maxQueries)
+	}
+	return nil
+}

@@ -1,0 +1,276 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+// Costs are in units of about one reading. They decide only how often a worker reads the clock.
+const (
+	bucketCost     = 8
+	seriesCost     = 64
+	clockCheckCost = 4096
+)
+
+// maxRememberedTexts bounds the set with which a worker avoids sending a label name or value twice.
+const maxRememberedTexts = 1 << 16
+
+// worker is one goroutine of an execution. It processes one shard at a time.
+type worker struct {
+	*execution
+	ctx     context.Context
+	pacer   pacer
+	cost    int
+	encoder pageEncoder
+	output  seriesLock
+
+	snapshot *store.Snapshot
+	catalog  *catalog.Catalog
+	reader   *store.Reader
+	source   row.SourceID
+
+	aggregator *aggregator
+	sentTexts  map[string]struct{}
+}
+
+func newWorker(ctx context.Context, owner *execution) *worker {
+	w := &worker{execution: owner, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
+	w.encoder.emit = w.emitPage
+	if owner.plan.operation == operationAggregate {
+		w.aggregator = newAggregator(w)
+	}
+	return w
+}
+
+// run processes shards until none is left.
+func (w *worker) run() (err error) {
+	defer w.close(&err)
+	if err = w.pacer.resume(w.ctx); err != nil {
+		return err
+	}
+	for snapshot := w.takeSnapshot(); snapshot != nil; snapshot = w.takeSnapshot() {
+		if err = w.processShard(snapshot); err != nil {
+			return err
+		}
+	}
+	if w.aggregator != nil {
+		if err = w.aggregator.flushGroups(); err != nil {
+			return err
+		}
+	}
+	return w.encoder.emitPage(false)
+}
+
+// close must be deferred. It stops the other workers before it unlocks the output of a failed series.
+func (w *worker) close(err *error) {
+	if recovered := recover(); recovered != nil {
+		*err = reportPanic(recovered)
+	}
+	if *err != nil {
+		w.cancel(*err)
+	}
+	w.pacer.pause()
+	w.output.unlock()
+	if w.aggregator != nil {
+		w.aggregator.groups.memory.release()
+	}
+}
+
+func (w *worker) emitPage(page []byte, unfinished bool) error {
+	w.pacer.pause()
+	w.output.lock()
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	if err := w.sink.writePage(page, unfinished); err != nil {
+		return err
+	}
+	if !unfinished {
+		w.output.unlock()
+	}
+	return w.pacer.resume(w.ctx)
+}
+
+// charge accounts for work that was done. It is where a query is canceled, paced and parallelized.
+func (w *worker) charge(cost int) error {
+	if w.cost += cost; w.cost < clockCheckCost {
+		return nil
+	}
+	return w.endSliceIfDue()
+}
+
+func (w *worker) endSliceIfDue() error {
+	w.cost = 0
+	elapsed := time.Since(w.pacer.sliceStart)
+	if w.snapshot != nil && elapsed+time.Duration(w.account.elapsed.Load()) > parallelThreshold {
+		w.startHelpers(w.ctx)
+	}
+	if elapsed < sliceDuration {
+		return nil
+	}
+	w.pacer.pause()
+	return w.pacer.resume(w.ctx)
+}
+
+// selectSources passes the query's series in one catalog to visit, source by source.
+func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Selection) error) (err error) {
+	index.Select(w.plan.Selectors, func(selection catalog.Selection) bool {
+		err = visit(selection)
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	return w.charge(seriesCost + index.SourceCount()/8)
+}
+
+func (w *worker) processShard(snapshot *store.Snapshot) (err error) {
+	w.snapshot, w.catalog = snapshot, snapshot.Catalog()
+	if w.plan.operation >= operationLabelNames {
+		return w.listLabels()
+	}
+	w.reader = snapshot.NewReader()
+	if w.aggregator != nil {
+		w.aggregator.pieceReader = nil
+	}
+	return w.selectSources(w.catalog, w.processSource)
+}
+
+func (w *worker) processSource(selection catalog.Selection) (err error) {
+	w.source = selection.Source
+	w.encoder.setSource(w.catalog.SourceKey(w.source))
+	switch w.plan.operation {
+	case operationReadings:
+		err = w.copyReadings(selection)
+	case operationLatest:
+		err = w.reader.Latest(selection, w.plan.Range, func(field row.FieldIndex, timestamp int64, value row.Value) error {
+			if timestamp > w.plan.latestBefore {
+				return nil
+			}
+			w.selectField(field)
+			return w.encoder.appendReading(timestamp, value)
+		})
+	case operationSeries:
+		err = w.reader.Latest(selection, w.plan.Range, func(field row.FieldIndex, _ int64, _ row.Value) error {
+			w.selectField(field)
+			return w.encoder.beginRecord()
+		})
+	case operationGaps:
+		err = w.listGaps(selection)
+	default:
+		err = w.aggregator.aggregateSource(selection)
+	}
+	if err == nil && w.encoder.hasUnfinishedSeries { // Other workers wait for the end of the series.
+		err = w.encoder.emitPage(false)
+	}
+	if err != nil {
+		return err
+	}
+	return w.charge(seriesCost * len(selection.Fields))
+}
+
+func (w *worker) selectField(field row.FieldIndex) {
+	w.encoder.setSeries(w.catalog.FieldName(w.source, field))
+}
+
+func (w *worker) copyReadings(selection catalog.Selection) error {
+	current := -1
+	return w.reader.Read(selection, w.plan.Range, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
+		if int(field) != current {
+			current = int(field)
+			w.selectField(field)
+		}
+		if err := w.encoder.appendReadings(timestamps, values); err != nil {
+			return err
+		}
+		return w.charge(len(timestamps))
+	})
+}
+
+// listGaps sends each gap as a reading whose timestamp is its start and whose value is its end.
+func (w *worker) listGaps(selection catalog.Selection) error {
+	if err := w.checkReadingsRetained(); err != nil {
+		return err
+	}
+	// A series whose readings are all deleted has no gaps.
+	var fields []row.FieldIndex
+	err := w.reader.Latest(selection, row.AllTime, func(field row.FieldIndex, _ int64, _ row.Value) error {
+		fields = append(fields, field)
+		return nil
+	})
+	for index := 0; index < len(fields) && err == nil; index++ {
+		w.selectField(fields[index])
+		err = w.listGapsOfSeries(catalog.Selection{Source: selection.Source, Fields: fields[index : index+1]})
+	}
+	return err
+}
+
+func (w *worker) listGapsOfSeries(selection catalog.Selection) error {
+	previous := w.plan.Range.Min
+	advance := func(timestamp int64) (err error) {
+		if uint64(timestamp-previous) > uint64(w.plan.minGap) {
+			err = w.encoder.appendReading(previous, row.IntValue(timestamp))
+		}
+		previous = timestamp
+		return err
+	}
+	err := w.reader.Read(selection, w.plan.Range, func(_ row.FieldIndex, timestamps []int64, _ *codec.Column) error {
+		for _, timestamp := range timestamps {
+			if err := advance(timestamp); err != nil {
+				return err
+			}
+		}
+		return w.charge(len(timestamps))
+	})
+	if err != nil {
+		return err
+	}
+	return advance(w.plan.Range.Max + 1)
+}
+
+// listLabels sends label names or values from the catalog alone.
+func (w *worker) listLabels() (err error) {
+	send := func(text string) {
+		if _, isSent := w.sentTexts[text]; !isSent && text != "" && err == nil {
+			if w.sentTexts == nil || len(w.sentTexts) == maxRememberedTexts {
+				w.sentTexts = map[string]struct{}{}
+			}
+			w.sentTexts[text] = struct{}{}
+			err = w.encoder.appendText(text)
+		}
+	}
+	listsNames := w.plan.operation == operationLabelNames
+	if len(w.plan.Selectors) == 0 {
+		if listsNames {
+			w.catalog.VisitLabelNames(send)
+		} else {
+			w.catalog.VisitLabelValues(w.plan.labelName, send)
+		}
+		return err
+	}
+	return w.selectSources(w.catalog, func(selection catalog.Selection) error {
+		if listsNames {
+			send(row.FieldLabel)
+		} else if w.plan.labelName == row.FieldLabel {
+			for _, field := range selection.Fields {
+				send(w.catalog.FieldName(selection.Source, field))
+			}
+		}
+		for name, value, rest, ok := row.CutLabel(w.catalog.SourceKey(selection.Source)); ok; name, value, rest, ok = row.CutLabel(rest) {
+			if listsNames {
+				send(string(name))
+			} else if string(name) == w.plan.labelName {
+				send(string(value))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return w.charge(seriesCost + len(selection.Fields))
+	})
+}
