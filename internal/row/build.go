@@ -9,13 +9,14 @@ import (
 // HeaderBytes is the size of a row's fixed header.
 const HeaderBytes = 16
 
-// MaxNumberBytes is the space that PutNumber and PutJump need.
+// MaxNumberBytes is the space that PutNumber needs.
 const MaxNumberBytes = 9
+
+// KindJump is the kind of no value. Its payload is the field index of the next value.
+const KindJump Kind = 31
 
 const (
 	namedFlag = 1 << 31
-	// kindJump sets the field index of the next value to its payload.
-	kindJump Kind = 31
 	// signedKinds has a bit for each kind whose payload is zigzag-encoded.
 	signedKinds = 1<<(MaxScale+1) - 1 | 1<<KindInt
 )
@@ -82,7 +83,7 @@ func BeginRow(dst []byte, source SourceID, timestamp int64) Builder {
 // Add appends a value. Fields may come in any order; if one repeats, the later value wins.
 func (b *Builder) Add(field FieldIndex, value Value) {
 	if field != b.nextField {
-		b.buffer = appendNumber(b.buffer, kindJump, uint64(field))
+		b.buffer = AppendNumber(b.buffer, KindJump, uint64(field))
 	}
 	b.buffer = AppendValue(b.buffer, value)
 	b.nextField = field + 1
@@ -121,12 +122,13 @@ func PutHeader(encoded []byte, source SourceID, timestamp int64) {
 // AppendValue appends the encoding of one value.
 func AppendValue(dst []byte, value Value) []byte {
 	if value.Kind == KindString {
-		return append(appendNumber(dst, KindString, uint64(len(value.Text))), value.Text...)
+		return append(AppendNumber(dst, KindString, uint64(len(value.Text))), value.Text...)
 	}
-	return appendNumber(dst, value.Kind, Payload(value.Kind, value.Bits))
+	return AppendNumber(dst, value.Kind, Payload(value.Kind, value.Bits))
 }
 
-func appendNumber(dst []byte, kind Kind, payload uint64) []byte {
+// AppendNumber appends what PutNumber writes.
+func AppendNumber(dst []byte, kind Kind, payload uint64) []byte {
 	dst = slices.Grow(dst, MaxNumberBytes)
 	start := len(dst)
 	return dst[:start+PutNumber((*[MaxNumberBytes]byte)(dst[start:start+MaxNumberBytes]), kind, payload)]
@@ -147,9 +149,4 @@ func PutNumber(dst *[MaxNumberBytes]byte, kind Kind, payload uint64) int {
 	dst[0] = byte(kind)<<3 | byte(code)
 	binary.LittleEndian.PutUint64(dst[1:], payload)
 	return 1 + code + (code+1)>>3
-}
-
-// PutJump writes the field index of the next value, and returns the size.
-func PutJump(dst *[MaxNumberBytes]byte, field FieldIndex) int {
-	return PutNumber(dst, kindJump, uint64(field))
 }

@@ -19,6 +19,9 @@ const (
 	BucketLabel      = "_bucket"
 )
 
+// DefaultBucket is the name of the bucket whose sources have no BucketLabel.
+const DefaultBucket = "default"
+
 // ErrMalformed is wrapped by every decoding error of this package.
 var ErrMalformed = errors.New("malformed binary rows")
 

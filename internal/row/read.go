@@ -64,7 +64,7 @@ func (c *Cursor) Next() bool {
 	}
 	kind, payload, offset := readNumber(c.encoded, offset)
 	c.Field++
-	if kind == kindJump {
+	if kind == KindJump {
 		c.Field = FieldIndex(payload)
 		kind, payload, offset = readNumber(c.encoded, offset)
 	}
@@ -110,7 +110,7 @@ func (r Row) Find(field FieldIndex) (value Value, found bool) {
 			offset += 1 + payloadBytes(tag)
 		} else {
 			kind, payload, end := readNumber(r, offset)
-			if kind == kindJump {
+			if kind == KindJump {
 				current, offset = FieldIndex(payload), end
 				continue
 			}
@@ -139,7 +139,7 @@ func (r Row) FieldLimit() int {
 			continue
 		}
 		kind, payload, end := readNumber(r, offset)
-		if kind == kindJump {
+		if kind == KindJump {
 			limit, current, offset = max(limit, current), int(payload), end
 		} else {
 			current, offset = current+1, end+int(payload)

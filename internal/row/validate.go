@@ -85,7 +85,7 @@ func validateValues(current Row) (valueCount int, err error) {
 			return 0, fmt.Errorf("kind %d at offset %d cannot have payload %d", kind, offset, payload)
 		}
 		switch kind {
-		case kindJump:
+		case KindJump:
 			if current.Named() || offset == jumpEnd || end == len(current) {
 				return 0, fmt.Errorf("unexpected jump at offset %d", offset)
 			}
@@ -112,7 +112,7 @@ func isValidPayload(kind Kind, payload uint64) bool {
 		return payload <= 1
 	case KindString:
 		return payload <= MaxStringBytes
-	case kindJump:
+	case KindJump:
 		return payload <= MaxFieldIndex
 	default:
 		return kind <= MaxScale && payload <= 2*MaxMantissa

@@ -1,0 +1,222 @@
+package ingest
+
+import (
+	"errors"
+	"time"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// batch is the state of one request. Parsers append rows in line order to one
+// staging buffer, and splitRows then copies them into one command per shard.
+type batch struct {
+	reservation
+	rejections
+	writer *Writer
+	cache  *sourceCache
+	parser lineParser
+
+	bucket         []byte // Empty for the default bucket.
+	key            row.BatchKey
+	hasID          bool
+	retentionFloor int64
+	readingCount   int
+
+	rows    []byte
+	staging []byte // The charged buffer; rows leaves it if one line outgrows the spare capacity.
+	// checkProgress does its work once the input position or the size of rows reaches these.
+	nextYield, rowsLimit int
+
+	records     []rowRecord
+	namedHashes []sourceHash
+	shards      []shardState       // By shard ID.
+	usedShards  []topology.ShardID // The elements of shards that are not zero.
+	parts       []replica.Part
+}
+
+// rowRecord describes one row of batch.rows.
+type rowRecord struct {
+	shard        topology.ShardID
+	line         uint32
+	readingCount uint32
+	hashIndex    int32 // The index in batch.namedHashes, or -1 for a numbered row.
+	next         int32 // The next record of the same shard, or -1.
+}
+
+// shardState describes the rows that a batch has for one shard.
+type shardState struct {
+	isUsed                  bool
+	epoch                   uint32
+	rowCount, namedRowCount int
+	firstRecord, lastRecord int32
+	sizeBytes               int
+	command                 []byte
+}
+
+// useShard returns the state of shard. The first call fixes the epoch of its rows.
+func (b *batch) useShard(shard topology.ShardID) *shardState {
+	state := &b.shards[shard]
+	if !state.isUsed {
+		state.isUsed, state.epoch = true, b.writer.epochs[shard].Load()
+		b.usedShards = append(b.usedShards, shard)
+	}
+	return state
+}
+
+// findSource returns the cached IDs of hash if they are valid in this batch.
+func (b *batch) findSource(hash sourceHash) cachedSource {
+	source := b.cache.findSource(hash)
+	if source.layout != nil && b.useShard(source.shard).epoch != source.epoch {
+		source.layout = nil
+	}
+	return source
+}
+
+var errRetention = errors.New("the timestamp is older than the retention period")
+
+// checkTimestamp accounts for the timestamp of an otherwise valid row. A refused
+// row counts too, so that retries agree on key.MaxTimestamp when the floor moves.
+func (b *batch) checkTimestamp(timestamp int64) lineProblem {
+	b.key.MaxTimestamp = max(b.key.MaxTimestamp, timestamp)
+	if timestamp < b.retentionFloor {
+		return lineProblem{cause: causeRetention, err: errRetention}
+	}
+	return lineProblem{}
+}
+
+// addRow accepts extended, which is rows and one more row. useShard must have seen shard.
+func (b *batch) addRow(extended []byte, shard topology.ShardID, line, readingCount int) {
+	state, record := &b.shards[shard], int32(len(b.records))
+	if state.rowCount == 0 {
+		state.firstRecord = record
+	} else {
+		b.records[state.lastRecord].next = record
+	}
+	state.lastRecord = record
+	state.rowCount++
+	state.sizeBytes += len(extended) - len(b.rows)
+	b.records = append(b.records, rowRecord{shard, uint32(line), uint32(readingCount), -1, -1})
+	b.readingCount += readingCount
+	b.rows = extended
+}
+
+// addNamedRow is addRow for a named row with the given source key and spelling.
+func (b *batch) addNamedRow(extended, key []byte, hash sourceHash, line, readingCount int) {
+	shard := row.ShardOf(key, b.writer.config.ShardKey, b.writer.config.ShardCount)
+	b.useShard(shard).namedRowCount++
+	b.addRow(extended, shard, line, readingCount)
+	b.records[len(b.records)-1].hashIndex = int32(len(b.namedHashes))
+	b.namedHashes = append(b.namedHashes, hash)
+}
+
+// checkProgress is called before each row, with the position in the input.
+func (b *batch) checkProgress(position int) error {
+	if position < b.nextYield && len(b.rows) < b.rowsLimit {
+		return nil
+	}
+	return b.renewResources(position)
+}
+
+var errRowsSize = newError(TooLarge, "the request exceeds the limit of %d bytes of binary rows; send smaller batches", maxRowsBytes)
+
+func (b *batch) renewResources(position int) error {
+	if len(b.rows) >= b.rowsLimit {
+		if err := b.growStaging(2 * len(b.rows)); err != nil {
+			return err
+		}
+	}
+	if position < b.nextYield {
+		return nil
+	}
+	b.nextYield = position + yieldBytes
+	if err := b.setBackfill(b.isBackfill()); err != nil {
+		return err
+	}
+	return b.yieldSlots()
+}
+
+// growStaging moves rows to a buffer of at least size bytes. An eighth stays spare, so a
+// line outgrows the buffer only if the line is large enough to amortize the copy.
+func (b *batch) growStaging(size int) error {
+	if len(b.rows) >= maxRowsBytes {
+		return errRowsSize
+	}
+	grown, err := b.allocateBuffer(size)
+	if err != nil {
+		return err
+	}
+	b.rows = append(grown, b.rows...)
+	b.freeBuffer(b.staging)
+	b.staging, b.rowsLimit = grown, min(cap(grown)/8*7, maxRowsBytes)
+	return nil
+}
+
+func (b *batch) isBackfill() bool {
+	return b.readingCount > 0 && b.key.MaxTimestamp < time.Now().Add(-backfillAge).UnixNano()
+}
+
+// splitRows builds parts from rows.
+func (b *batch) splitRows() error {
+	if len(b.rows) >= maxRowsBytes {
+		return errRowsSize
+	}
+	if err := b.chargeBytes(int64(b.recordBytes())); err != nil {
+		return err
+	}
+	commands, err := b.allocateBuffer(len(b.rows) + len(b.usedShards)*row.BatchHeaderBytes)
+	if err != nil {
+		return err
+	}
+	offset := 0
+	for _, shard := range b.usedShards {
+		state := &b.shards[shard]
+		if state.rowCount == 0 {
+			continue
+		}
+		end := offset + row.BatchHeaderBytes + state.sizeBytes
+		state.command = commands[offset : offset+row.BatchHeaderBytes : end]
+		b.putHeader(state.command, state)
+		b.parts = append(b.parts, replica.Part{Shard: shard, Command: commands[offset:end:end]})
+		offset = end
+	}
+	rows := b.rows
+	for index := range b.records {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		state := &b.shards[b.records[index].shard]
+		state.command = append(state.command, current...)
+	}
+	b.freeBuffer(b.staging)
+	b.rows, b.staging = nil, nil
+	return nil
+}
+
+func (b *batch) recordBytes() int {
+	return len(b.records)*int(unsafe.Sizeof(rowRecord{})) + len(b.namedHashes)*int(unsafe.Sizeof(sourceHash{}))
+}
+
+func (b *batch) putHeader(command []byte, state *shardState) {
+	row.PutBatchHeader(command, row.BatchHeader{Key: b.key, HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch})
+}
+
+// maxPooledBytes is the size of each scratch slice above which a batch is not reused.
+const maxPooledBytes = 4 << 20
+
+// release returns the batch and its resources to the writer.
+func (b *batch) release() {
+	b.releaseAll()
+	if max(b.recordBytes(), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
+		return
+	}
+	for _, shard := range b.usedShards {
+		b.shards[shard] = shardState{}
+	}
+	clear(b.parts)
+	clear(b.parser.tags[:cap(b.parser.tags)])
+	b.records, b.namedHashes, b.usedShards, b.parts = b.records[:0], b.namedHashes[:0], b.usedShards[:0], b.parts[:0]
+	b.rejections, b.rows, b.staging, b.cache, b.readingCount = rejections{}, nil, nil, nil, 0
+	b.writer.batches.Put(b)
+}

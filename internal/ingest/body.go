@@ -1,0 +1,148 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+)
+
+// yieldBytes is the amount of input that a request decompresses or parses before it yields.
+const yieldBytes = 256 << 10
+
+var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d bytes, before or after decompression", MaxBodyBytes)
+
+// receiveBody returns the decompressed body, with paddingBytes of spare capacity.
+// It sets the deadline, and on success the request holds a parse slot.
+func (r *reservation) receiveBody(request *Request) ([]byte, error) {
+	start := time.Now()
+	decompress, supported := decompressors[request.Encoding]
+	if !supported {
+		return nil, newError(Unsupported, "Content-Encoding is %.32q, expected gzip, zstd, snappy or none", request.Encoding)
+	}
+	if request.ContentLength > MaxBodyBytes {
+		return nil, errBodySize
+	}
+	body, err := r.readAll(request.Body, int(max(request.ContentLength, 0)))
+	if err != nil {
+		// The connection failed or timed out, so the client should send the batch again.
+		return nil, classifyError(err, Rejected, "the request body is incomplete")
+	}
+	received := time.Now()
+	r.deadline = received.Add(requestTimeout - min(received.Sub(start), maxUploadDeduction))
+	if err := r.acquireSlots(received.Add(maxQueueDelay)); err != nil {
+		return nil, err
+	}
+	if decompress == nil || len(body) == 0 {
+		return body, nil
+	}
+	defer r.freeBuffer(body)
+	plain, err := decompress(r, body)
+	if err != nil {
+		return nil, classifyError(err, Invalid, "the request body is not valid "+request.Encoding)
+	}
+	return plain, nil
+}
+
+// classifyError gives err a class, unless it has one.
+func classifyError(err error, class ErrorClass, context string) error {
+	if _, ok := errors.AsType[*Error](err); ok {
+		return err
+	}
+	return newError(class, "%s: %v", context, err)
+}
+
+// readAll reads up to MaxBodyBytes into a buffer that starts at expectedBytes.
+func (r *reservation) readAll(reader io.Reader, expectedBytes int) ([]byte, error) {
+	buffer, err := r.allocateBuffer(min(expectedBytes, MaxBodyBytes) + paddingBytes + 1)
+	for nextYield := yieldBytes; err == nil; {
+		var count int
+		count, err = reader.Read(buffer[len(buffer) : cap(buffer)-paddingBytes])
+		buffer = buffer[:len(buffer)+count]
+		switch {
+		case len(buffer) > MaxBodyBytes:
+			return nil, errBodySize
+		case err == io.EOF:
+			return buffer, nil
+		case err != nil:
+		case len(buffer) == cap(buffer)-paddingBytes:
+			buffer, err = r.growBuffer(buffer, 2*cap(buffer))
+		case r.hasParseSlot && len(buffer) >= nextYield:
+			nextYield = len(buffer) + yieldBytes
+			err = r.yieldSlots()
+		}
+	}
+	return nil, err
+}
+
+var decompressors = map[string]func(*reservation, []byte) ([]byte, error){
+	"": nil, "identity": nil, "gzip": decompressGzip, "x-gzip": decompressGzip, "zstd": decompressZstd, "snappy": decompressSnappy,
+}
+
+type gzipReader struct {
+	input  bytes.Reader
+	output gzip.Reader
+}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzipReader) }}
+
+func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
+	reader := gzipReaders.Get().(*gzipReader)
+	defer gzipReaders.Put(reader)
+	defer reader.input.Reset(nil)
+	reader.input.Reset(compressed)
+	if err := reader.output.Reset(&reader.input); err != nil {
+		return nil, err
+	}
+	// The trailer states the size, but is arbitrary in a truncated stream.
+	statedBytes := int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:]))
+	return r.readAll(&reader.output, min(statedBytes, 32*len(compressed)))
+}
+
+// maxZstdWindowBytes bounds the memory of a decoder. Levels up to 19 use 8 MiB at most.
+const maxZstdWindowBytes = 32 << 20
+
+var zstdReaders = sync.Pool{New: func() any {
+	// With a concurrency of 1 the decoder starts no goroutine, so it needs no Close.
+	reader, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	if err != nil {
+		panic(fmt.Sprintf("invalid zstd options: %v", err))
+	}
+	return reader
+}}
+
+func decompressZstd(r *reservation, compressed []byte) ([]byte, error) {
+	reader := zstdReaders.Get().(*zstd.Decoder)
+	defer zstdReaders.Put(reader)
+	if err := reader.Reset(bytes.NewReader(compressed)); err != nil {
+		return nil, err
+	}
+	expectedBytes := 4 * len(compressed)
+	var header zstd.Header
+	if header.Decode(compressed) == nil && header.HasFCS {
+		expectedBytes = int(min(header.FrameContentSize, MaxBodyBytes))
+	}
+	return r.readAll(reader, expectedBytes)
+}
+
+func decompressSnappy(r *reservation, compressed []byte) ([]byte, error) {
+	size, err := snappy.DecodedLen(compressed)
+	if err != nil {
+		return nil, err
+	}
+	if size > MaxBodyBytes {
+		return nil, errBodySize
+	}
+	buffer, err := r.allocateBuffer(size + paddingBytes)
+	if err != nil {
+		return nil, err
+	}
+	return snappy.Decode(buffer[:size], compressed)
+}

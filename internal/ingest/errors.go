@@ -1,0 +1,153 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// ErrorClass tells a client what happened to its batch, and whether to send it again.
+type ErrorClass uint8
+
+// The classes.
+const (
+	// Invalid: the request is malformed and nothing was written, or Error.Lines are
+	// invalid and every other line is persisted.
+	Invalid     ErrorClass = iota
+	TooLarge               // Nothing was written.
+	Unsupported            // Nothing was written.
+	Conflict               // The batch ID was recently used with different content.
+	Rejected               // Temporary. No part of this attempt will ever take effect.
+	Unknown                // Temporary. Any part of this attempt may take effect.
+)
+
+var classNames = [...]string{"invalid", "too_large", "unsupported", "conflict", "rejected", "unknown"}
+
+func (c ErrorClass) String() string { return classNames[c] }
+
+// Error is the type of every error that the methods of Writer return.
+type Error struct {
+	Class   ErrorClass
+	Message string
+	Lines   []InvalidLine // At most MaxReportedLines, ascending.
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// discardPhrases rewords the phrases on which InfluxDB clients discard a batch,
+// whatever the status code.
+var discardPhrases = strings.NewReplacer(
+	"partial write", "incomplete write",
+	"unable to parse", "cannot parse",
+	"points beyond retention policy", "readings beyond retention",
+	"hinted handoff queue not empty", "queue not empty",
+	"retention policy not found", "unknown retention policy",
+	"database not found", "unknown database",
+)
+
+func newError(class ErrorClass, format string, arguments ...any) *Error {
+	message := fmt.Sprintf(format, arguments...)
+	if class == Rejected || class == Unknown {
+		message = discardPhrases.Replace(message)
+	}
+	return &Error{Class: class, Message: message}
+}
+
+// InvalidLine describes a line, or a remote write series, that was not written.
+type InvalidLine struct {
+	Line    int    `json:"line"` // 1-based.
+	Cause   string `json:"cause"`
+	Message string `json:"message"`
+	Text    string `json:"text,omitempty"` // The start of the line.
+}
+
+// cause is the reason for which a line is rejected.
+type cause uint8
+
+const (
+	causeNone cause = iota
+	causeSyntax
+	causeName
+	causeValue
+	causeTimestamp
+	causeMissingTimestamp
+	causeLimit
+	causeRetention
+	causeSeriesLimit
+	causeCount
+)
+
+var causeNames = [causeCount]string{
+	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit",
+}
+
+// lineProblem is an unformatted InvalidLine, which costs no allocation.
+type lineProblem struct {
+	cause   cause
+	subject []byte // The tag or field concerned, if any.
+	err     error
+}
+
+const maxReportedTextBytes = 256
+
+// rejections collects the invalid lines of one request.
+type rejections struct {
+	lines        []InvalidLine
+	count        int
+	countByCause [causeCount]int
+}
+
+func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {
+	r.count++
+	r.countByCause[problem.cause]++
+	if len(r.lines) == MaxReportedLines {
+		return
+	}
+	message := problem.err.Error()
+	if len(problem.subject) > 0 {
+		message = fmt.Sprintf("%.64q: %s", problem.subject, message)
+	}
+	r.lines = append(r.lines, InvalidLine{
+		Line: line, Cause: causeNames[problem.cause], Message: message, Text: string(text[:min(len(text), maxReportedTextBytes)]),
+	})
+}
+
+// RejectedLine is an entry of the node's list of recent invalid lines.
+type RejectedLine struct {
+	Time   time.Time `json:"time"`
+	Client string    `json:"client"`
+	Bucket string    `json:"bucket"`
+	InvalidLine
+}
+
+const (
+	maxRecentRejections = 1000
+	// maxRejectionsPerRequest keeps one bad request from displacing all others.
+	maxRejectionsPerRequest = 10
+)
+
+// rejectionLog holds the most recent invalid lines, oldest first.
+type rejectionLog struct {
+	mutex sync.Mutex
+	lines []RejectedLine
+}
+
+func (l *rejectionLog) addLines(request *Request, lines []InvalidLine) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, line := range lines[:min(len(lines), maxRejectionsPerRequest)] {
+		l.lines = append(l.lines, RejectedLine{time.Now().UTC(), request.Client, strings.Clone(request.Bucket), line})
+	}
+	l.lines = l.lines[max(0, len(l.lines)-maxRecentRejections):]
+}
+
+// RecentRejections returns the invalid lines that this node last received, newest first.
+func (w *Writer) RecentRejections() []RejectedLine {
+	w.rejectionLog.mutex.Lock()
+	defer w.rejectionLog.mutex.Unlock()
+	lines := append([]RejectedLine{}, w.rejectionLog.lines...)
+	slices.Reverse(lines)
+	return lines
+}

@@ -1,0 +1,217 @@
+// Package ingesttest provides an in-memory stand-in for the replication engine.
+package ingesttest
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// Reading identifies a reading. Series has the form field{name=value,name=value}.
+type Reading struct {
+	Series    string
+	Timestamp int64
+}
+
+// Engine applies parts to a map. Its zero value is ready. Set its exported fields
+// while no Write is running.
+type Engine struct {
+	SeriesLimit int // Per shard; 0 for none.
+	// Intercept, if set, replaces the handling of a part. apply is the normal handling.
+	Intercept func(part *replica.Part, backfill bool, apply func())
+
+	mutex         sync.Mutex
+	epoch         uint32
+	shards        map[topology.ShardID]*shard
+	readings      map[Reading]string
+	namedRowCount int
+}
+
+type shard struct {
+	sourceIDs   map[string]row.SourceID
+	sources     []*source
+	seriesCount int
+	contentByID map[uint64]uint64
+}
+
+type source struct {
+	indexes map[string]row.FieldIndex
+	series  []string
+}
+
+// Readings returns the formatted value of every reading.
+func (e *Engine) Readings() map[Reading]string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return maps.Clone(e.readings)
+}
+
+// ClearReadings forgets every reading, and keeps the IDs.
+func (e *Engine) ClearReadings() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.readings = nil
+}
+
+// NamedRowCount returns the number of named rows that have been applied.
+func (e *Engine) NamedRowCount() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.namedRowCount
+}
+
+// ChangeEpoch forgets every source ID and batch ID, and keeps the readings.
+func (e *Engine) ChangeEpoch() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.epoch++
+	e.shards = nil
+}
+
+// Write implements ingest.Engine.
+func (e *Engine) Write(parts []replica.Part, _ time.Time, backfill bool) {
+	for index := range parts {
+		part := &parts[index]
+		if e.Intercept == nil {
+			e.applyPart(part)
+		} else {
+			e.Intercept(part, backfill, func() { e.applyPart(part) })
+		}
+	}
+}
+
+func (e *Engine) applyPart(part *replica.Part) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	header, rows, err := row.ParseBatch(part.Command)
+	if err != nil {
+		panic(err)
+	}
+	summary, err := row.Validate(rows)
+	if err != nil || summary.RowCount == 0 || header.HasNamedRows != (summary.NamedRowCount > 0) || summary.Times.Max > header.Key.MaxTimestamp {
+		panic(fmt.Sprintf("header %+v does not describe rows %+v (error: %v)", header, summary, err))
+	}
+	target := e.findShard(part.Shard)
+	part.Epoch, part.Outcome = e.epoch, replica.Committed
+	if header.Epoch != e.epoch {
+		part.Outcome = replica.StaleEpoch
+		return
+	}
+	if part.RefusedRows, err = target.checkRows(rows, e.SeriesLimit); err != nil {
+		part.Outcome, part.Reason = replica.Invalid, err.Error()
+		return
+	}
+	content, isRetry := target.contentByID[header.Key.ID]
+	switch {
+	case len(part.RefusedRows) > 0:
+		part.Outcome = replica.SeriesLimit
+	case isRetry && content != header.Key.Content:
+		part.Outcome = replica.Conflict
+	case !isRetry:
+		if header.HasID {
+			target.contentByID[header.Key.ID] = header.Key.Content
+		}
+		part.Resolution = e.applyRows(target, rows)
+	}
+}
+
+func (e *Engine) findShard(id topology.ShardID) *shard {
+	if e.readings == nil {
+		e.readings = map[Reading]string{}
+	}
+	if e.shards == nil {
+		e.shards = map[topology.ShardID]*shard{}
+	}
+	if e.shards[id] == nil {
+		e.shards[id] = &shard{sourceIDs: map[string]row.SourceID{}, contentByID: map[uint64]uint64{}}
+	}
+	return e.shards[id]
+}
+
+func (s *shard) checkRows(rows []byte, seriesLimit int) (refusedRows []int, err error) {
+	seriesCount := s.seriesCount
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var current row.Row
+		if current, rows = row.NextRow(rows); !current.Named() {
+			if id := int(current.Source()); id >= len(s.sources) || current.FieldLimit() > len(s.sources[id].series) {
+				return nil, fmt.Errorf("row %d has an unknown source ID or field index", ordinal)
+			}
+			continue
+		}
+		key, names := current.Names()
+		id, isDefined := s.sourceIDs[string(key)]
+		newCount := 0
+		for len(names) > 0 {
+			var name []byte
+			if name, names = row.NextName(names); !isDefined || !s.sources[id].hasField(name) {
+				newCount++
+			}
+		}
+		if seriesLimit > 0 && seriesCount+newCount > seriesLimit {
+			refusedRows = append(refusedRows, ordinal)
+		} else {
+			seriesCount += newCount
+		}
+	}
+	return refusedRows, nil
+}
+
+func (s *source) hasField(name []byte) bool {
+	_, found := s.indexes[string(name)]
+	return found
+}
+
+func (e *Engine) applyRows(target *shard, rows []byte) (resolution []byte) {
+	for len(rows) > 0 {
+		var current row.Row
+		if current, rows = row.NextRow(rows); current.Named() {
+			id, fields := target.defineNames(current)
+			resolution = row.AppendResolution(resolution, id, fields)
+			current = row.AppendResolvedRow(nil, current, id, fields)
+			e.namedRowCount++
+		}
+		series := target.sources[current.Source()].series
+		for cursor := current.Values(); cursor.Next(); {
+			e.readings[Reading{series[cursor.Field], current.Timestamp()}] = cursor.Value.String()
+		}
+	}
+	return resolution
+}
+
+func (s *shard) defineNames(named row.Row) (id row.SourceID, fields []row.FieldIndex) {
+	key, names := named.Names()
+	id, found := s.sourceIDs[string(key)]
+	if !found {
+		id = row.SourceID(len(s.sources))
+		s.sourceIDs[string(key)] = id
+		s.sources = append(s.sources, &source{indexes: map[string]row.FieldIndex{}})
+	}
+	defined := s.sources[id]
+	for len(names) > 0 {
+		var name []byte
+		if name, names = row.NextName(names); !defined.hasField(name) {
+			defined.indexes[string(name)] = row.FieldIndex(len(defined.series))
+			defined.series = append(defined.series, FormatSeries(name, key))
+			s.seriesCount++
+		}
+		fields = append(fields, defined.indexes[string(name)])
+	}
+	return id, fields
+}
+
+// FormatSeries returns the Reading.Series of a field and a source key.
+func FormatSeries(field, key []byte) string {
+	var labels []string
+	if err := row.VisitLabels(key, func(name, value []byte) {
+		labels = append(labels, string(name)+"="+string(value))
+	}); err != nil {
+		panic(err)
+	}
+	return string(field) + "{" + strings.Join(labels, ",") + "}"
+}

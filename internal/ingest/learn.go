@@ -1,0 +1,172 @@
+package ingest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// resolvedRow is a committed named row and the IDs that its shard gave to its names.
+type resolvedRow struct {
+	hash    sourceHash
+	source  row.SourceID
+	shard   topology.ShardID
+	epoch   uint32
+	names   []byte
+	indexes []row.FieldIndex
+}
+
+// mergeAmortization bounds the cost of rebuilding a layout to this many names per
+// learned value, on average. A source with thousands of fields that arrive one per
+// request would otherwise cost quadratic time.
+const mergeAmortization = 128
+
+// learnRows caches the IDs of one shard's rows, which it reorders. It reports whether the cache
+// has been full for fullCacheLifetime.
+func (c *sourceCache) learnRows(rows []resolvedRow, now time.Time) (expired bool) {
+	slices.SortStableFunc(rows, func(a, b resolvedRow) int {
+		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.hash.Hi, b.hash.Hi))
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(rows) > 0 {
+		if c.usedBytes.Load() >= c.limitBytes {
+			if c.fullSince.IsZero() {
+				c.fullSince = now
+			}
+			return now.Sub(c.fullSince) >= fullCacheLifetime
+		}
+		count := 1
+		for count < len(rows) && rows[count].hash == rows[0].hash {
+			count++
+		}
+		c.learnSource(rows[:count])
+		rows = rows[count:]
+	}
+	return false
+}
+
+// learnSource merges rows, which have one spelling, into the cached layout.
+func (c *sourceCache) learnSource(rows []resolvedRow) {
+	first := &rows[0]
+	c.merger.reset()
+	if cached := c.findSource(first.hash); cached.layout != nil && cached.epoch == first.epoch {
+		valueCount := 0
+		for index := range rows {
+			valueCount += len(rows[index].indexes)
+		}
+		if rand.IntN(len(cached.layout.indexes)) >= valueCount*mergeAmortization {
+			return
+		}
+		c.merger.addLayout(cached.layout)
+	}
+	knownCount := len(c.merger.nodes)
+	for index := range rows {
+		c.merger.addRow(&rows[index])
+	}
+	if len(c.merger.nodes) > knownCount {
+		merged := c.acquireLayout(c.merger.collectFields())
+		c.storeSource(first.hash, cachedSource{layout: merged, id: first.source, shard: first.shard, epoch: first.epoch})
+	}
+}
+
+// layoutMerger keeps the fields of one source in a linked list, in line order.
+type layoutMerger struct {
+	nodes       []fieldNode // nodes[0] is the head and holds no field.
+	last        int
+	nodeByField map[row.FieldIndex]int
+	names       []byte
+	merged      mergedFields
+}
+
+type fieldNode struct {
+	field              row.FieldIndex
+	nameStart, nameEnd int // In layoutMerger.names.
+	next               int // 0 ends the list.
+}
+
+// mergedFields describes a layout.
+type mergedFields struct {
+	// identity holds the escaped names, then ends, then indexes.
+	identity           []byte
+	namesIdentityBytes int // The size of the names and ends.
+	ends               []uint32
+	indexes            []row.FieldIndex
+}
+
+func (m *mergedFields) text() []byte { return m.identity[:m.ends[len(m.ends)-1]] }
+
+func (m *layoutMerger) reset() {
+	for index := 1; index < len(m.nodes); index++ { // clear would cost the map's capacity.
+		delete(m.nodeByField, m.nodes[index].field)
+	}
+	m.nodes, m.names, m.last = append(m.nodes[:0], fieldNode{}), m.names[:0], 0
+}
+
+// insertAfter links field, whose name is names[nameStart:], and returns its node.
+func (m *layoutMerger) insertAfter(previous int, field row.FieldIndex, nameStart int) int {
+	inserted := len(m.nodes)
+	m.nodes = append(m.nodes, fieldNode{field: field, nameStart: nameStart, nameEnd: len(m.names), next: m.nodes[previous].next})
+	m.nodes[previous].next = inserted
+	m.nodeByField[field] = inserted
+	if previous == m.last {
+		m.last = inserted
+	}
+	return inserted
+}
+
+func (m *layoutMerger) addLayout(known *layout) {
+	for slot, field := range known.indexes {
+		nameStart := len(m.names)
+		m.names = append(m.names, known.dictionary.name(slot)...)
+		m.insertAfter(m.last, field, nameStart)
+	}
+}
+
+// addRow inserts each new field after the one that precedes it in the row. Leading
+// new fields go to the front if a known field follows them, and otherwise to the end.
+func (m *layoutMerger) addRow(resolved *resolvedRow) {
+	previous := m.last
+	if slices.ContainsFunc(resolved.indexes, func(field row.FieldIndex) bool { return m.nodeByField[field] != 0 }) {
+		previous = 0
+	}
+	names := resolved.names
+	for _, field := range resolved.indexes {
+		var name []byte
+		name, names = row.NextName(names)
+		if known := m.nodeByField[field]; known != 0 {
+			previous = known
+			continue
+		}
+		nameStart := len(m.names)
+		m.names = appendEscapedName(m.names, name)
+		previous = m.insertAfter(previous, field, nameStart)
+	}
+}
+
+// collectFields returns the list in a form that is valid until the next call.
+func (m *layoutMerger) collectFields() *mergedFields {
+	merged := &m.merged
+	merged.identity, merged.ends, merged.indexes = merged.identity[:0], merged.ends[:0], merged.indexes[:0]
+	for index := m.nodes[0].next; index != 0; index = m.nodes[index].next {
+		node := &m.nodes[index]
+		merged.identity = append(merged.identity, m.names[node.nameStart:node.nameEnd]...)
+		merged.ends = append(merged.ends, uint32(len(merged.identity)))
+		merged.indexes = append(merged.indexes, node.field)
+	}
+	for _, end := range merged.ends {
+		merged.identity = binary.LittleEndian.AppendUint32(merged.identity, end)
+	}
+	merged.identity = binary.LittleEndian.AppendUint32(merged.identity, uint32(len(merged.ends)))
+	merged.namesIdentityBytes = len(merged.identity)
+	for _, field := range merged.indexes {
+		merged.identity = binary.LittleEndian.AppendUint32(merged.identity, uint32(field))
+	}
+	merged.identity = binary.LittleEndian.AppendUint32(merged.identity, uint32(len(merged.ends)))
+	return merged
+}

@@ -1,0 +1,243 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+var (
+	errMeasurement      = errors.New("expected a measurement name")
+	errTag              = errors.New("expected a tag of the form name=value")
+	errReservedTag      = errors.New("this name is reserved")
+	errNoFields         = errors.New("expected a space and at least one field")
+	errField            = errors.New("expected a field of the form name=value")
+	errAfterValue       = errors.New("expected a comma, a space or the end of the line after a field value")
+	errUnclosedString   = errors.New("the string has no closing quote")
+	errStringEncoding   = errors.New("the string is not valid UTF-8")
+	errStringSize       = fmt.Errorf("the string exceeds the limit of %d bytes", row.MaxStringBytes)
+	errSourceSize       = fmt.Errorf("the measurement and tags exceed the limit of %d bytes", row.MaxKeyBytes)
+	errFieldCount       = fmt.Errorf("the line exceeds the limit of %d fields", MaxLineFields)
+	errMissingTimestamp = errors.New("every line of a request with an Idempotency-Key needs a timestamp")
+)
+
+// tag is one label of the current line.
+type tag struct{ name, value []byte }
+
+var (
+	measurementLabel = []byte(row.MeasurementLabel)
+	bucketLabel      = []byte(row.BucketLabel)
+)
+
+// parseNamedLine appends a named row for the line at start, unless it returns a problem.
+func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, problem lineProblem) {
+	text := p.text
+	position, problem := p.parseSource(start)
+	if problem.cause != causeNone {
+		return 0, problem
+	}
+	output := row.BeginNamedRow(p.batch.rows, p.key)
+	p.values = p.values[:0]
+	fieldCount := 0
+	for position = text.skipSpaces(position); ; position++ {
+		var name []byte
+		p.unescaped = p.unescaped[:0]
+		if name, position = p.cutToken(position, '='); text.byteAt(position) != '=' {
+			return 0, lineProblem{cause: causeSyntax, subject: name, err: errField}
+		}
+		if err := row.ValidateFieldName(name); err != nil {
+			return 0, lineProblem{cause: causeName, err: err}
+		}
+		if fieldCount++; fieldCount > MaxLineFields {
+			return 0, lineProblem{cause: causeLimit, err: errFieldCount}
+		}
+		output = row.AppendName(output, name)
+		var err error
+		if p.values, position, err = p.appendValue(p.values, position+1); err != nil {
+			return 0, lineProblem{cause: causeValue, subject: name, err: err}
+		}
+		if text.byteAt(position) != ',' {
+			break
+		}
+	}
+	timestamp, newline, problem := p.parseLineEnd(position)
+	if problem.cause != causeNone {
+		return 0, problem
+	}
+	valuesOffset := len(output) - len(p.batch.rows)
+	output = append(output, p.values...)
+	row.PutNamedHeader(output[len(p.batch.rows):], valuesOffset, timestamp)
+	p.batch.addNamedRow(output, p.key, hash, p.line, fieldCount)
+	return newline, lineProblem{}
+}
+
+// parseSource sets key from the measurement and tags at start, and returns the position of the space after them.
+func (p *lineParser) parseSource(start int) (end int, problem lineProblem) {
+	text := p.text
+	p.unescaped = p.unescaped[:0]
+	measurement, position := p.cutToken(start, ',')
+	if len(measurement) == 0 {
+		return 0, lineProblem{cause: causeSyntax, err: errMeasurement}
+	}
+	p.tags = append(p.tags[:0], tag{measurementLabel, measurement})
+	for text.byteAt(position) == ',' {
+		var name, value []byte
+		if name, position = p.cutToken(position+1, '='); text.byteAt(position) == '=' {
+			value, position = p.cutToken(position+1, '=')
+		}
+		switch {
+		case len(name) == 0 || len(value) == 0 || text.byteAt(position) == '=':
+			return 0, lineProblem{cause: causeSyntax, subject: name, err: errTag}
+		case isReservedLabel(name):
+			return 0, lineProblem{cause: causeName, subject: name, err: errReservedTag}
+		case position-start > 2*row.MaxKeyBytes: // Escapes at most double the text.
+			return 0, lineProblem{cause: causeLimit, err: errSourceSize}
+		}
+		p.tags = append(p.tags, tag{name, value})
+	}
+	if text.byteAt(position) != ' ' {
+		return 0, lineProblem{cause: causeSyntax, err: errNoFields}
+	}
+	p.key, problem = p.batch.appendSourceKey(p.key[:0], p.tags)
+	return position, problem
+}
+
+func isReservedLabel(name []byte) bool {
+	return string(name) == row.FieldLabel || string(name) == row.MeasurementLabel || string(name) == row.BucketLabel
+}
+
+// appendSourceKey appends the canonical key of the batch's bucket and tags, which it reorders.
+func (b *batch) appendSourceKey(key []byte, tags []tag) ([]byte, lineProblem) {
+	slices.SortFunc(tags, func(first, second tag) int { return bytes.Compare(first.name, second.name) })
+	bucket := b.bucket
+	for _, current := range tags {
+		if len(bucket) > 0 && bytes.Compare(bucketLabel, current.name) < 0 {
+			key, bucket = row.AppendLabel(key, bucketLabel, bucket), nil
+		}
+		key = row.AppendLabel(key, current.name, current.value)
+	}
+	if len(bucket) > 0 {
+		key = row.AppendLabel(key, bucketLabel, bucket)
+	}
+	if len(key) > row.MaxKeyBytes {
+		return key, lineProblem{cause: causeLimit, err: errSourceSize}
+	}
+	if err := row.ValidateSourceKey(key); err != nil {
+		return key, lineProblem{cause: causeName, err: err}
+	}
+	return key, lineProblem{}
+}
+
+// cutToken returns the unescaped name or tag value at start. It ends at a control
+// character or at an unescaped comma, space or delimiter.
+func (p *lineParser) cutToken(start int, delimiter byte) (token []byte, end int) {
+	text := p.text
+	unescapedStart, copied := len(p.unescaped), start
+	for end = start; ; end++ {
+		character := text.byteAt(end)
+		if character <= ' ' || character == ',' || character == delimiter || character == 0x7f {
+			break
+		}
+		if character != '\\' {
+			continue
+		}
+		if next := text.byteAt(end + 1); next == ',' || next == ' ' || next == delimiter {
+			p.unescaped = append(p.unescaped, text[copied:end]...)
+			end++
+			copied = end
+		}
+	}
+	if copied == start {
+		return text[start:end], end
+	}
+	p.unescaped = append(p.unescaped, text[copied:end]...)
+	return p.unescaped[unescapedStart:], end
+}
+
+// stringEscapes maps the character after a backslash in a string to its meaning.
+var stringEscapes = [256]byte{'\\': '\\', '"': '"', 'n': '\n', 'r': '\r', 't': '\t'}
+
+// appendString appends the encoding of the string whose content starts at start.
+func (p *lineParser) appendString(output []byte, start int) (extended []byte, end int, err error) {
+	quote, isPlain := p.text.findClosingQuote(start)
+	if quote < 0 {
+		return output, 0, errUnclosedString
+	}
+	content := []byte(p.text[start:quote])
+	if !isPlain {
+		if !utf8.Valid(content) {
+			return output, 0, errStringEncoding
+		}
+		p.stringLineCount += bytes.Count(content, []byte{'\n'})
+		content = p.unescapeString(content)
+	}
+	if len(content) > row.MaxStringBytes {
+		return output, 0, errStringSize
+	}
+	return row.AppendValue(output, row.StringValue(content)), quote + 1, nil
+}
+
+// unescapeString returns a result that is valid until the next call.
+func (p *lineParser) unescapeString(content []byte) []byte {
+	result := p.stringBuffer[:0]
+	for index := 0; index < len(content) && len(result) <= row.MaxStringBytes; index++ {
+		character := content[index]
+		if character == '\\' && index+1 < len(content) && stringEscapes[content[index+1]] != 0 {
+			index++
+			character = stringEscapes[content[index]]
+		}
+		result = append(result, character)
+	}
+	p.stringBuffer = result
+	return result
+}
+
+// findClosingQuote returns the position of the first unescaped quote, or -1. isPlain
+// reports that the content before it is ASCII without backslashes and newlines.
+func (t paddedText) findClosingQuote(position int) (quote int, isPlain bool) {
+	for isPlain = true; position < len(t); {
+		word := t.wordAt(position)
+		index := bits.TrailingZeros64(markEqual(word, '"')|markEqual(word, '\\')|markEqual(word, '\n')|word&highBits) >> 3
+		if position += index; index == 8 {
+			continue
+		}
+		switch t.byteAt(position) {
+		case '"':
+			return position, isPlain
+		case '\\':
+			position++
+		}
+		position++
+		isPlain = false
+	}
+	return -1, false
+}
+
+// findNewline returns the position of the first newline from position on, or len(t).
+func (t paddedText) findNewline(position int) int {
+	if index := bytes.IndexByte(t[position:], '\n'); index >= 0 {
+		return position + index
+	}
+	return len(t)
+}
+
+// skipInvalidLine returns the position of the newline that ends the invalid line at
+// start. It skips well-formed strings, so that their content never parses as lines,
+// but not a string that lacks its closing quote, so that the next lines are kept.
+func (t paddedText) skipInvalidLine(start int) int {
+	position := t.findPrefixEnd(start)
+	for ; t.byteAt(position) != '\n'; position++ {
+		if t.byteAt(position) != '=' || t.byteAt(position+1) != '"' {
+			continue
+		}
+		if quote, _ := t.findClosingQuote(position + 2); quote >= 0 && isTerminator(t.byteAt(quote+1)) {
+			position = quote
+		}
+	}
+	return position
+}

@@ -1,0 +1,312 @@
+#include "textflag.h"
+#include "go_asm.h"
+
+// The registers that live across fields.
+#define FIELD      SI  // The start of the current field.
+#define OUTPUT     DI
+#define SLOT       R8  // The expected slot.
+#define TABLES     R9
+#define NEXT_FIELD R10
+#define NAMES      R11 // dictionary.text
+#define SLOTS      R12 // dictionary.slots
+
+// The registers that describe the current value.
+#define END     R13 // The address of its terminator.
+#define KIND    R14
+#define SIGN    R15 // 1 if it is negative.
+#define PAYLOAD AX
+
+#define MINUS         Y8
+#define POINT         Y9
+#define ZERO          Y10
+#define NINE          Y11
+#define TENS          Y12
+#define HUNDREDS      Y13
+#define TEN_THOUSANDS Y14
+
+// PUT_NUMBER is row.PutNumber. It advances OUTPUT, and overwrites CX and kind.
+#define PUT_NUMBER(kind, payload) \
+	LZCNTQ  payload, CX                              \
+	MOVQ    payload, 1(OUTPUT)                       \
+	SHLL    $3, kind                                 \
+	ORB     scanTables_lengthCodes(TABLES)(CX*1), kind \
+	MOVB    kind, (OUTPUT)                           \
+	MOVBLZX scanTables_sizes(TABLES)(CX*1), CX       \
+	ADDQ    CX, OUTPUT
+
+// func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
+TEXT ·scanFieldsAVX2(SB), NOSPLIT, $32-17
+	MOVQ scan+0(FP), BX
+	MOVQ tables+8(FP), TABLES
+	MOVQ fieldScan_text(BX), FIELD
+	ADDQ fieldScan_position(BX), FIELD
+	MOVQ fieldScan_slot(BX), SLOT
+	MOVL fieldScan_nextField(BX), NEXT_FIELD
+	MOVQ fieldScan_dictionary(BX), CX
+	MOVQ dictionary_text(CX), NAMES
+	MOVQ dictionary_slots(CX), SLOTS
+	MOVQ fieldScan_indexes(BX), CX
+	MOVQ CX, indexes-8(SP)
+	MOVQ fieldScan_indexes+8(BX), CX
+	MOVQ CX, slotCount-16(SP)
+	MOVQ $0, fieldCount-24(SP)
+
+	// outputLimit = &output[min(cap-scanFieldBytes, len+scanMaxOutputBytes)]
+	MOVQ    fieldScan_output+8(BX), OUTPUT
+	MOVQ    fieldScan_output+16(BX), CX
+	SUBQ    $const_scanFieldBytes, CX
+	LEAQ    const_scanMaxOutputBytes(OUTPUT), DX
+	CMPQ    CX, DX
+	CMOVQGT DX, CX
+	ADDQ    fieldScan_output(BX), CX
+	MOVQ    CX, outputLimit-32(SP)
+	ADDQ    fieldScan_output(BX), OUTPUT
+
+	VMOVDQU scanTables_minus(TABLES), MINUS
+	VMOVDQU scanTables_point(TABLES), POINT
+	VMOVDQU scanTables_zero(TABLES), ZERO
+	VMOVDQU scanTables_nine(TABLES), NINE
+	VMOVDQU scanTables_tens(TABLES), TENS
+	VMOVDQU scanTables_hundreds(TABLES), HUNDREDS
+	VMOVDQU scanTables_tenThousands(TABLES), TEN_THOUSANDS
+	MOVB    $0, finished+16(FP)
+
+nextField:
+	CMPQ    OUTPUT, outputLimit-32(SP)
+	JHI     save
+	VMOVDQU (FIELD), Y0
+	LEAQ    const_scanMaxSkippedSlots(SLOT), KIND // The last slot to try.
+
+compareName:
+	CMPQ      SLOT, slotCount-16(SP)
+	JGE       save
+	MOVL      nameSlot_offset(SLOTS)(SLOT*8), DX
+	MOVL      nameSlot_length(SLOTS)(SLOT*8), BX
+	VPCMPEQB  (NAMES)(DX*1), Y0, Y1
+	VPMOVMSKB Y1, CX
+	NOTL      CX
+	TZCNTL    CX, CX                             // The number of equal bytes, up to 32.
+	CMPL      CX, BX
+	JLO       nameDiffers
+
+	// The value starts at BX. It ends at the first byte below '-' or outside ASCII.
+parseValue:
+	ADDQ      FIELD, BX
+	VMOVDQU   (BX), Y0
+	VPCMPGTB  Y0, MINUS, Y1
+	VPMOVMSKB Y1, CX
+	TZCNTL    CX, CX        // The length, up to 32.
+	LEAQ      (BX)(CX*1), END
+
+	// DX marks the characters that are neither digits nor a leading minus sign.
+	VPSUBB    ZERO, Y0, Y1
+	VPMAXUB   NINE, Y1, Y1
+	VPCMPEQB  NINE, Y1, Y1
+	VPMOVMSKB Y1, DX
+	NOTL      DX
+	BZHIL     CX, DX, DX
+	XORL      SIGN, SIGN
+	CMPB      (BX), $0x2d
+	SETEQ     SIGN
+	XORL      SIGN, DX
+
+	// At most one may be marked: a point, or a final 'i', which is treated like a final point.
+	VPCMPEQB  POINT, Y0, Y1
+	VPMOVMSKB Y1, AX
+	XORL      KIND, KIND
+	CMPB      -1(END), $0x69
+	SETEQ     KIND
+	DECL      CX
+	SHLXL     CX, KIND, BX
+	ORL       BX, AX
+	ANDNL     DX, AX, AX
+	BLSRL     DX, BX
+	ORL       BX, AX
+	JNE       notNumber
+
+	// BX is the number of digits minus 1.
+	POPCNTL DX, AX
+	MOVL    CX, BX
+	SUBL    SIGN, BX
+	SUBL    AX, BX
+	CMPL    BX, $const_scanMaxDigits
+	JHS     save
+
+	// CX is the number of digits after the marked character, or 32 if there is none.
+	TZCNTL  DX, DX
+	SUBL    DX, CX
+	MOVL    $32, DX
+	CMOVLCS DX, CX
+
+	// Align the digits to the right of Y0. Those before the mark come from one byte earlier.
+	VMOVDQU   -33(END), Y0
+	VMOVDQU   scanTables_suffixMask(TABLES)(CX*1), Y1
+	VPBLENDVB Y1, -32(END), Y0, Y0
+	VPSUBB    ZERO, Y0, Y0
+	VPAND     scanTables_suffixMask+1(TABLES)(BX*1), Y0, Y0
+
+	// The kind is the scale, or KindInt after an 'i', where the scale is 0.
+	ANDL   $31, CX
+	IMUL3L $const_scanKindInt, KIND, KIND
+	ADDL   CX, KIND
+
+	// Reduce to three numbers of 8 digits, and combine those.
+	VPMADDUBSW   TENS, Y0, Y0
+	VPMADDWD     HUNDREDS, Y0, Y0
+	VPACKUSDW    Y0, Y0, Y0
+	VPMADDWD     TEN_THOUSANDS, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VMOVQ        X1, DX
+	MOVL         DX, PAYLOAD
+	SHRQ         $32, DX
+	IMUL3Q       $100000000, PAYLOAD, PAYLOAD
+	ADDQ         DX, PAYLOAD
+
+	// The digit count is known long before the mantissa, so this branch resolves early.
+	CMPL BX, $9
+	JHS  longNumber
+
+signedNumber:
+	ADDQ PAYLOAD, PAYLOAD
+	SUBQ SIGN, PAYLOAD
+	JCS  save // Negative zero.
+
+putValue:
+	MOVQ indexes-8(SP), DX
+	MOVL (DX)(SLOT*4), DX
+	CMPL DX, NEXT_FIELD
+	JNE  putJump
+
+putNumber:
+	PUT_NUMBER(KIND, PAYLOAD)
+	LEAL 1(DX), NEXT_FIELD
+	INCQ SLOT
+	INCQ fieldCount-24(SP)
+	LEAQ 1(END), FIELD
+	CMPB (END), $0x2c
+	JEQ  nextField
+	MOVQ END, FIELD
+	MOVB $1, finished+16(FP)
+
+save:
+	MOVQ scan+0(FP), BX
+	SUBQ fieldScan_text(BX), FIELD
+	MOVQ FIELD, fieldScan_position(BX)
+	SUBQ fieldScan_output(BX), OUTPUT
+	MOVQ OUTPUT, fieldScan_output+8(BX)
+	MOVQ SLOT, fieldScan_slot(BX)
+	MOVL NEXT_FIELD, fieldScan_nextField(BX)
+	MOVQ fieldCount-24(SP), CX
+	ADDQ CX, fieldScan_fieldCount(BX)
+	VZEROUPPER
+	RET
+
+putJump:
+	MOVL $const_scanKindJump, BX
+	PUT_NUMBER(BX, DX)
+	JMP  putNumber
+
+nameDiffers:
+	CMPL CX, $32
+	JEQ  compareLongName
+
+nextSlot:
+	INCQ SLOT
+	CMPQ SLOT, KIND
+	JLE  compareName
+	JMP  save
+
+	// The first CX bytes are equal. Names hold no newline, so those bytes are within the text.
+compareLongName:
+	ADDQ NAMES, DX
+
+compareNextBlock:
+	VMOVDQU   (FIELD)(CX*1), Y1
+	VPCMPEQB  (DX)(CX*1), Y1, Y1
+	VPMOVMSKB Y1, AX
+	NOTL      AX
+	TZCNTL    AX, AX
+	ADDL      AX, CX
+	CMPL      CX, BX
+	JHS       parseValue
+	CMPL      AX, $32
+	JEQ       compareNextBlock
+	JMP       nextSlot
+
+	// CX is the length minus 1. Compare the value with "true" and "false" without a branch between them.
+notNumber:
+	SUBL    $3, CX
+	CMPL    CX, $1
+	JHI     save
+	MOVL    $0x65757274, DX // "true"
+	MOVQ    $0x65736c6166, BX // "false"
+	CMOVQEQ BX, DX
+	NEGQ    CX
+	MOVQ    -4(END)(CX*1), BX
+	LEAL    1(CX), PAYLOAD
+	SHLL    $3, CX
+	NEGL    CX
+	ADDL    $32, CX
+	BZHIQ   CX, BX, BX
+	CMPQ    BX, DX
+	JNE     save
+	MOVL    $const_scanKindBool, KIND
+	JMP     putValue
+
+	// The number has 10 digits or more, leading zeros included. CX is its scale.
+longNumber:
+	VPEXTRD $1, X0, DX
+	CMPL    DX, $922 // The mantissa must stay below 2^63.
+	JHS     save
+	MOVQ    $10000000000000000, BX
+	IMULQ   BX, DX
+	ADDQ    DX, PAYLOAD
+	CMPL    KIND, $const_scanKindInt
+	JEQ     signedNumber
+	CMPQ    PAYLOAD, $const_scanMaxShortMantissa
+	JLS     signedNumber
+	CMPB    -1(END), $0x30 // encodeDecimal removes trailing zeros.
+	JEQ     save
+
+	// divideByPowerOfTen. X2 keeps the mantissa, and CX becomes the negated exponent.
+	VMOVQ      PAYLOAD, X2
+	MOVQ       scanTables_powersOfFive(TABLES)(CX*8), BX
+	LZCNTQ     BX, DX
+	SHLXQ      DX, BX, BX
+	SUBQ       DX, CX
+	LZCNTQ     PAYLOAD, DX
+	SHLXQ      DX, PAYLOAD, AX
+	LEAQ       62(CX)(DX*1), CX
+	MOVQ       AX, DX
+	SHRQ       $2, DX
+	SHLQ       $62, AX
+	DIVQ       BX
+	NEGQ       DX
+	SETCS      DX
+	ORB        DX, AX
+	VCVTSI2SDQ AX, X2, X1
+	VMOVQ      X1, AX
+	SHLQ       $52, CX
+	SUBQ       CX, AX
+	RORXQ      $1, SIGN, DX
+	ORQ        DX, AX
+
+	// The magnitude is within the normal range of float32, so the low bits decide whether it is one.
+	TESTL     $0x1fffffff, AX
+	JNE       notFloat32
+	VMOVQ     AX, X1
+	VCVTSD2SS X1, X1, X1
+	VMOVD     X1, PAYLOAD
+	MOVL      $const_scanKindFloat32, KIND
+	JMP       putValue
+
+notFloat32:
+	VMOVQ   X2, DX
+	MOVQ    DX, CX
+	ADDQ    DX, DX
+	SUBQ    SIGN, DX
+	MOVL    $const_scanKindFloat64, BX
+	SHRQ    $53, CX
+	CMOVQEQ DX, PAYLOAD
+	CMOVLNE BX, KIND
+	JMP     putValue

@@ -1,0 +1,179 @@
+package ingest
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// outcomeTally combines the outcomes of a request's parts.
+type outcomeTally struct {
+	mayTakeEffect bool
+	// The first failure of each kind.
+	temporary, conflict, invalid *replica.Part
+}
+
+func keepFirst(first **replica.Part, part *replica.Part) {
+	if *first == nil {
+		*first = &replica.Part{Shard: part.Shard, Reason: part.Reason}
+	}
+}
+
+func (t *outcomeTally) addPart(part *replica.Part) {
+	switch part.Outcome {
+	case replica.Committed:
+		t.mayTakeEffect = true
+	case replica.Conflict:
+		keepFirst(&t.conflict, part)
+	case replica.Invalid:
+		keepFirst(&t.invalid, part)
+	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit:
+		keepFirst(&t.temporary, part)
+	default:
+		t.mayTakeEffect = true
+		keepFirst(&t.temporary, part)
+	}
+}
+
+// toError returns nil if every part has committed. A temporary failure outranks the
+// others, because clients discard a batch on those.
+func (t *outcomeTally) toError() error {
+	switch {
+	case t.temporary != nil && t.mayTakeEffect:
+		return newError(Unknown, "shard %d: %s; some readings may be stored, send the batch again", t.temporary.Shard, t.temporary.Reason)
+	case t.temporary != nil:
+		return newError(Rejected, "shard %d: %s; nothing was stored, send the batch again", t.temporary.Shard, t.temporary.Reason)
+	case t.conflict != nil:
+		return newError(Conflict, "this Idempotency-Key was recently used with different content")
+	case t.invalid != nil:
+		return newError(Invalid, "shard %d refused its readings: %s", t.invalid.Shard, t.invalid.Reason)
+	}
+	return nil
+}
+
+// submitParts writes parts. It sends a part again only after an outcome which
+// guarantees that it was not appended, so each is applied at most once.
+func (b *batch) submitParts() error {
+	isBackfill := b.isBackfill()
+	if err := b.setBackfill(isBackfill); err != nil {
+		return err
+	}
+	var tally outcomeTally
+	for pending := b.parts; len(pending) > 0; {
+		b.writer.config.Engine.Write(pending, b.deadline, isBackfill)
+		b.learnResolutions(pending)
+		retries := pending[:0]
+		for index := range pending {
+			part := &pending[index]
+			if part.Outcome == replica.StaleEpoch {
+				b.writer.epochs[part.Shard].Store(part.Epoch)
+			}
+			switch {
+			case !b.revisePart(part):
+				tally.addPart(part)
+			case len(part.Command) > row.BatchHeaderBytes:
+				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
+			}
+		}
+		pending = retries
+	}
+	return tally.toError()
+}
+
+// revisePart removes the reason for which part was not appended, if it can.
+func (b *batch) revisePart(part *replica.Part) (revised bool) {
+	if part.Outcome != replica.StaleEpoch && part.Outcome != replica.SeriesLimit {
+		return false
+	}
+	state := &b.shards[part.Shard]
+	switch {
+	case time.Now().After(b.deadline):
+		part.Reason = "the request timed out"
+		return false
+	case part.Outcome == replica.SeriesLimit && len(part.RefusedRows) > 0:
+		b.removeRefusedRows(part, state)
+	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount:
+		state.epoch = part.Epoch
+	case part.Outcome == replica.StaleEpoch:
+		// The text is gone, so the client must send it again; that attempt will carry names.
+		part.Reason = "its source IDs changed in a restore or a forced recovery"
+		return false
+	default:
+		return false
+	}
+	b.putHeader(part.Command, state)
+	return true
+}
+
+var errSeriesLimit = errors.New("a new series would exceed the shard's series limit")
+
+// removeRefusedRows compacts the command of part, and reports the lines that it removes.
+func (b *batch) removeRefusedRows(part *replica.Part, state *shardState) {
+	slices.Sort(part.RefusedRows)
+	kept, rows := part.Command[:row.BatchHeaderBytes], part.Command[row.BatchHeaderBytes:]
+	link := &state.firstRecord
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		record := &b.records[*link]
+		if _, refused := slices.BinarySearch(part.RefusedRows, ordinal); !refused {
+			kept, link = append(kept, current...), &record.next
+			continue
+		}
+		b.rejectLine(int(record.line), lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}, nil)
+		b.readingCount -= int(record.readingCount)
+		*link = record.next
+		state.rowCount--
+		if current.Named() {
+			state.namedRowCount--
+		}
+	}
+	part.Command = kept
+}
+
+// learnResolutions caches the IDs that the committed named rows of parts received.
+func (b *batch) learnResolutions(parts []replica.Part) {
+	if len(b.namedHashes) == 0 {
+		return
+	}
+	var resolved []resolvedRow
+	for index := range parts {
+		part := &parts[index]
+		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
+			continue
+		}
+		resolved = b.appendResolvedRows(resolved[:0], part)
+		if b.cache.learnRows(resolved, time.Now()) {
+			b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
+		}
+	}
+}
+
+// appendResolvedRows pairs the named rows of part with its resolution. It appends
+// nothing unless they agree in shape.
+func (b *batch) appendResolvedRows(resolved []resolvedRow, part *replica.Part) []resolvedRow {
+	rows, resolution := part.Command[row.BatchHeaderBytes:], part.Resolution
+	state := &b.shards[part.Shard]
+	indexes := make([]row.FieldIndex, 0, len(resolution))
+	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
+		var current row.Row
+		if current, rows = row.NextRow(rows); !current.Named() {
+			continue
+		}
+		record := &b.records[next]
+		source, fields, rest, err := row.NextResolution(resolution, indexes)
+		if err != nil || len(fields) != int(record.readingCount) {
+			return nil
+		}
+		_, names := current.Names()
+		resolved = append(resolved, resolvedRow{b.namedHashes[record.hashIndex], source, part.Shard, state.epoch, names, fields})
+		indexes, resolution = fields[len(fields):], rest
+	}
+	if len(resolution) > 0 {
+		return nil
+	}
+	return resolved
+}

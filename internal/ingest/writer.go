@@ -1,0 +1,214 @@
+// Package ingest turns write requests into one command per shard, and the outcomes
+// of those commands into one answer. It parses line protocol and Prometheus remote
+// write, and validates the Go client's binary requests.
+package ingest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// The limits on a request. Package row has those on names and strings.
+const (
+	MaxBodyBytes     = 128_000_000 // Before and after decompression.
+	MaxLineFields    = 65536
+	MaxBatchIDBytes  = 128
+	MaxBucketBytes   = 255
+	MaxReportedLines = 100
+	maxRowsBytes     = 192 << 20 // Keeps the parts for one node within a transport frame.
+)
+
+const (
+	// requestTimeout leaves time to answer within 4 s.
+	requestTimeout = 3700 * time.Millisecond
+	// maxUploadDeduction is how much of its upload time counts against a request's
+	// timeout. The rest must suffice for an election, however slow the client's link is.
+	maxUploadDeduction = 1700 * time.Millisecond
+)
+
+// Protocol is the format of a request body.
+type Protocol uint8
+
+// The protocols. Their numbers are part of stored batch fingerprints.
+const (
+	LineProtocol Protocol = iota
+	RemoteWrite
+	Binary
+)
+
+var protocolNames = [...]string{"line", "remote_write", "binary"}
+
+// Engine replicates commands; see replica.Engine.
+type Engine interface {
+	Write(parts []replica.Part, deadline time.Time, backfill bool)
+}
+
+// Config configures a Writer.
+type Config struct {
+	ShardCount int
+	ShardKey   string
+	Engine     Engine
+	// MemoryBytes bounds the requests in flight. The source cache, which needs about
+	// 55 bytes per source, may grow to the same size again.
+	MemoryBytes int64
+	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
+	RetentionFloor func() int64
+	Registerer     prometheus.Registerer // Optional.
+}
+
+// Writer handles the write requests of one node. It is safe for concurrent use.
+type Writer struct {
+	config       Config
+	admission    *admission
+	cache        atomic.Pointer[sourceCache]
+	epochs       []atomic.Uint32 // The last epoch that each shard reported.
+	batches      sync.Pool
+	rejectionLog rejectionLog
+	metrics      *metrics
+}
+
+// NewWriter returns a Writer. It starts no goroutines.
+func NewWriter(config Config) *Writer {
+	writer := &Writer{
+		config:    config,
+		admission: newAdmission(config.MemoryBytes),
+		epochs:    make([]atomic.Uint32, config.ShardCount),
+	}
+	writer.cache.Store(newSourceCache(config.MemoryBytes))
+	writer.batches.New = func() any {
+		created := &batch{writer: writer, shards: make([]shardState, config.ShardCount)}
+		created.admission, created.parser.batch = writer.admission, created
+		return created
+	}
+	writer.metrics = newMetrics(writer)
+	return writer
+}
+
+// AutoPrecision takes the unit of each timestamp from its magnitude, as InfluxDB 3
+// does: seconds below 5e9, milliseconds below 5e12, microseconds below 5e15.
+const AutoPrecision time.Duration = -1
+
+// Request is one write request.
+type Request struct {
+	Body          io.Reader
+	ContentLength int64         // The size of Body, or -1 if unknown.
+	Encoding      string        // The lower-case Content-Encoding.
+	Bucket        string        // Empty or "default" for none.
+	Precision     time.Duration // The unit of line protocol timestamps; 0 means nanoseconds.
+	BatchID       string        // The Idempotency-Key; empty for none.
+	Client        string        // The sender's address, for the list of rejected lines.
+}
+
+// WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
+func (w *Writer) WriteLines(request *Request) error {
+	return w.handleRequest(LineProtocol, request, func(b *batch, body []byte) error {
+		parser := &b.parser
+		parser.namespace = newNamespace(LineProtocol, b.bucket)
+		parser.precision = cmp.Or(request.Precision, time.Nanosecond)
+		now := time.Now().UnixNano()
+		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
+		return b.writeParsedRows(LineProtocol, parser.precision, body, func() error { return parser.parseLines(padText(body)) })
+	})
+}
+
+// handleRequest receives the body of request and passes it to write, with a parse slot held.
+func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
+	start := time.Now()
+	b := w.batches.Get().(*batch)
+	defer b.release()
+	err := b.beginRequest(request)
+	if err == nil {
+		var body []byte
+		if body, err = b.receiveBody(request); err == nil {
+			err = write(b, body)
+		}
+	}
+	if err == nil {
+		w.metrics.countWritten(protocol, b)
+		err = b.reportRejections(request)
+	}
+	failure, _ := errors.AsType[*Error](err)
+	w.metrics.countRequest(protocol, failure, time.Since(start))
+	return err
+}
+
+func (b *batch) beginRequest(request *Request) error {
+	if len(request.BatchID) > MaxBatchIDBytes {
+		return newError(Invalid, "Idempotency-Key has %d bytes, expected 1 to %d", len(request.BatchID), MaxBatchIDBytes)
+	}
+	if len(request.Bucket) > MaxBucketBytes || !utf8.ValidString(request.Bucket) {
+		return newError(Invalid, "the bucket name must be valid UTF-8 of at most %d bytes", MaxBucketBytes)
+	}
+	b.bucket = b.bucket[:0]
+	if request.Bucket != row.DefaultBucket {
+		b.bucket = append(b.bucket, request.Bucket...)
+	}
+	b.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
+	if b.hasID = request.BatchID != ""; b.hasID {
+		b.key.ID = xxh3.HashString(request.BatchID)
+	}
+	b.cache, b.retentionFloor = b.writer.cache.Load(), math.MinInt64
+	if b.writer.config.RetentionFloor != nil {
+		b.retentionFloor = b.writer.config.RetentionFloor()
+	}
+	return nil
+}
+
+// setContent derives key.Content from the batch ID and all that determines the readings.
+func (b *batch) setContent(protocol Protocol, precision time.Duration, fingerprint uint64) {
+	identity := make([]byte, 0, 32+MaxBucketBytes)
+	for _, number := range [...]uint64{b.key.ID, uint64(protocol), uint64(precision), fingerprint} {
+		identity = binary.LittleEndian.AppendUint64(identity, number)
+	}
+	b.key.Content = xxh3.Hash(append(identity, b.bucket...))
+}
+
+// writeParsedRows calls parse, which stages the rows of body, and writes them.
+func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body []byte, parse func() error) error {
+	if b.hasID {
+		b.setContent(protocol, precision, xxh3.Hash(body))
+	}
+	b.nextYield = yieldBytes
+	if err := b.growStaging(len(body) / 2); err != nil {
+		return err
+	}
+	if err := parse(); err != nil {
+		return err
+	}
+	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
+	if err := b.splitRows(); err != nil {
+		return err
+	}
+	b.releaseSlots()
+	return b.submitParts()
+}
+
+// reportRejections returns the error of a request whose valid lines are persisted.
+func (b *batch) reportRejections(request *Request) error {
+	if b.rejections.count == 0 {
+		return nil
+	}
+	lines := b.rejections.lines
+	slices.SortStableFunc(lines, func(first, second InvalidLine) int { return cmp.Compare(first.Line, second.Line) })
+	b.writer.rejectionLog.addLines(request, lines)
+	// InfluxDB clients recognize the first two words, and do not send the batch again.
+	message := fmt.Sprintf("partial write: %d invalid lines, all others are stored; line %d: %s",
+		b.rejections.count, lines[0].Line, lines[0].Message)
+	return &Error{Class: Invalid, Message: message, Lines: lines}
+}

@@ -1,0 +1,324 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+)
+
+func requireWritten(t testing.TB, writer *Writer, request *Request) {
+	t.Helper()
+	if err := writer.WriteLines(request); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newRequestWithID(id, body string) *Request {
+	request := newRequest(body)
+	request.BatchID = id
+	return request
+}
+
+// formatTurbineLines returns one line for each of count turbines.
+func formatTurbineLines(count int, value, timestamp int64) string {
+	var text strings.Builder
+	for turbine := range count {
+		fmt.Fprintf(&text, "m,turbine=t%d v=%di %d\n", turbine, value, timestamp)
+	}
+	return text.String()
+}
+
+func requireNoMemoryHeld(t testing.TB, writer *Writer) {
+	t.Helper()
+	limits := writer.admission
+	if used, backfill := limits.usedBytes.Load(), limits.backfillBytes.Load(); used != 0 || backfill != 0 || len(limits.parseSlots)+len(limits.backfillSlots) != 0 {
+		t.Fatalf("an idle writer holds %d bytes, %d backfill bytes and %d slots", used, backfill, len(limits.parseSlots)+len(limits.backfillSlots))
+	}
+}
+
+func compress(t testing.TB, encoding string, plain []byte) []byte {
+	t.Helper()
+	var output bytes.Buffer
+	var compressor io.WriteCloser = gzip.NewWriter(&output)
+	switch encoding {
+	case "":
+		return plain
+	case "snappy":
+		return snappy.Encode(nil, plain)
+	case "zstd":
+		var err error
+		if compressor, err = zstd.NewWriter(&output); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := compressor.Write(plain); err != nil || compressor.Close() != nil {
+		t.Fatalf("compression failed: %v", err)
+	}
+	return output.Bytes()
+}
+
+func TestRetryIsRecognizedWhateverTheEncodingAndCache(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	original := strings.Repeat("m v=1 5\n", 100000)
+	requireWritten(t, writer, newRequestWithID("first", original))
+	requireWritten(t, writer, newRequestWithID("second", "m v=2 5"))
+	for _, encoding := range []string{"", "gzip", "zstd", "snappy"} {
+		for _, receiver := range []*Writer{writer, newTestWriter(engine)} {
+			body := bytes.NewReader(compress(t, encoding, []byte(original)))
+			requireWritten(t, receiver, &Request{Body: body, ContentLength: -1, Encoding: encoding, BatchID: "first", Bucket: "default"})
+		}
+	}
+	for _, change := range []func(*Request){
+		func(request *Request) { request.Body = strings.NewReader("m v=3 5") },
+		func(request *Request) { request.Precision = time.Second },
+	} {
+		request := newRequestWithID("first", original)
+		change(request)
+		requireClass(t, writer.WriteLines(request), Conflict)
+	}
+	if lines := listInvalidLines(t, writer.WriteLines(newRequestWithID("third", "m v=4"))); !slices.Equal(lines, []int{1}) {
+		t.Fatalf("invalid lines = %v, expected the one without a timestamp", lines)
+	}
+	requireReadings(t, engine, readings{{Series: "v{_measurement=m}", Timestamp: 5}: "2"})
+	requireNoMemoryHeld(t, writer)
+}
+
+func TestBucketsDoNotShareCachedSources(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	for index, bucket := range []string{"", "a", "b", "a", "default"} {
+		request := newRequest(fmt.Sprintf("m,Z=1,z=1 v=%d 1", index))
+		request.Bucket = bucket
+		requireWritten(t, writer, request)
+	}
+	requireReadings(t, engine, readings{
+		{Series: "v{Z=1,_measurement=m,z=1}", Timestamp: 1}:           "4",
+		{Series: "v{Z=1,_bucket=a,_measurement=m,z=1}", Timestamp: 1}: "3",
+		{Series: "v{Z=1,_bucket=b,_measurement=m,z=1}", Timestamp: 1}: "2",
+	})
+}
+
+func TestOutcomesCombine(t *testing.T) {
+	for _, test := range []struct {
+		first, others replica.Outcome
+		expected      ErrorClass
+	}{
+		{replica.Rejected, replica.Rejected, Rejected},
+		{replica.Rejected, replica.Committed, Unknown},
+		{replica.Unknown, replica.Rejected, Unknown},
+		{replica.Conflict, replica.Rejected, Rejected},
+		{replica.Conflict, replica.Committed, Conflict},
+		{replica.Invalid, replica.Committed, Invalid},
+	} {
+		attempts := map[string]int{}
+		writer := newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, _ func()) {
+			part.Outcome, part.Reason = test.others, "unable to parse a partial write"
+			if len(attempts) == 0 {
+				part.Outcome = test.first
+			}
+			if attempts[string(part.Command)]++; attempts[string(part.Command)] > 1 {
+				t.Errorf("shard %d was sent its part again", part.Shard)
+			}
+		}})
+		failure := requireClass(t, writer.WriteLines(newRequest(formatTurbineLines(50, 1, 1)+"invalid")), test.expected)
+		if test.expected >= Rejected && (strings.Contains(failure.Message, "unable to parse") || strings.Contains(failure.Message, "partial write")) {
+			t.Errorf("message %q makes clients discard the batch", failure.Message)
+		}
+		requireNoMemoryHeld(t, writer)
+	}
+}
+
+func TestChangedEpochInvalidatesCachedIDs(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	engine.ChangeEpoch()
+	writer := newTestWriter(engine)
+	requireWritten(t, writer, newRequest("m,turbine=t v=1 1"))
+	engine.ChangeEpoch()
+	requireWritten(t, newTestWriter(engine), newRequest("other,turbine=t w=7 1")) // Takes source ID 0.
+	requireClass(t, writer.WriteLines(newRequest("m,turbine=t v=2 2")), Rejected)
+	requireWritten(t, writer, newRequest("m,turbine=t v=2 2"))
+	requireWritten(t, writer, newRequest("m,turbine=t v=3 3"))
+	requireReadings(t, engine, readings{
+		{Series: "v{_measurement=m,turbine=t}", Timestamp: 1}:     "1",
+		{Series: "v{_measurement=m,turbine=t}", Timestamp: 2}:     "2",
+		{Series: "v{_measurement=m,turbine=t}", Timestamp: 3}:     "3",
+		{Series: "w{_measurement=other,turbine=t}", Timestamp: 1}: "7",
+	})
+	if actual := engine.NamedRowCount(); actual != 3 {
+		t.Fatalf("%d rows were named, expected 3", actual)
+	}
+}
+
+func TestSeriesLimitAndRetentionRefuseOnlyTheirLines(t *testing.T) {
+	engine := &ingesttest.Engine{SeriesLimit: 2}
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, MemoryBytes: 1 << 20, RetentionFloor: func() int64 { return 10 }})
+	for range 2 { // The retry must report the same lines.
+		err := writer.WriteLines(newRequestWithID("id", "m a=1 10\nn x=1,y=1 10\nm a=9 9\no b=2 10\np c=3 10"))
+		if lines := listInvalidLines(t, err); !slices.Equal(lines, []int{2, 3, 5}) {
+			t.Fatalf("invalid lines = %v, expected [2 3 5]", lines)
+		}
+	}
+	requireWritten(t, writer, newRequest("o b=4 10"))
+	requireReadings(t, engine, readings{{Series: "a{_measurement=m}", Timestamp: 10}: "1", {Series: "b{_measurement=o}", Timestamp: 10}: "4"})
+	if actual := engine.NamedRowCount(); actual != 2 {
+		t.Fatalf("%d rows were named, expected 2", actual)
+	}
+}
+
+func TestDamagedOrLargeBodiesWriteNothing(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, MemoryBytes: 4 << 20})
+	plain := []byte(formatTurbineLines(1000, 1, 1))
+	for _, encoding := range []string{"gzip", "zstd", "snappy"} {
+		compressed := compress(t, encoding, plain)
+		requireClass(t, writer.WriteLines(&Request{Body: bytes.NewReader(compressed[:len(compressed)-5]), Encoding: encoding}), Invalid)
+		bomb := compress(t, encoding, bytes.Repeat([]byte("m v=1 1\n"), 1<<20))
+		requireClass(t, writer.WriteLines(&Request{Body: bytes.NewReader(bomb), Encoding: encoding}), TooLarge)
+	}
+	requireClass(t, writer.WriteLines(&Request{Body: io.MultiReader(bytes.NewReader(plain), iotest.ErrReader(io.ErrUnexpectedEOF))}), Rejected)
+	requireClass(t, writer.WriteLines(&Request{Body: bytes.NewReader(plain), Encoding: "br"}), Unsupported)
+	requireClass(t, writer.WriteLines(&Request{ContentLength: MaxBodyBytes + 1}), TooLarge)
+	// Named rows can be far larger than their text.
+	requireClass(t, writer.WriteLines(&Request{Body: strings.NewReader(strings.Repeat("m v=1\n", 20000)), Bucket: strings.Repeat("b", 255)}), TooLarge)
+	requireReadings(t, engine, nil)
+	requireNoMemoryHeld(t, writer)
+}
+
+func TestBackfillLeavesMemoryForLiveWrites(t *testing.T) {
+	entered, unblock := make(chan bool), make(chan struct{})
+	writer := NewWriter(Config{ShardCount: 1, MemoryBytes: 2 << 20, Engine: &ingesttest.Engine{
+		Intercept: func(part *replica.Part, backfill bool, _ func()) {
+			entered <- backfill
+			<-unblock
+			part.Outcome = replica.Committed
+		},
+	}})
+	var group sync.WaitGroup
+	countAdmitted := func(timestamp int64, expectedBackfill bool) (count int) {
+		for ; count < 100; count++ {
+			result := make(chan error, 1)
+			group.Go(func() { result <- writer.WriteLines(newRequest(formatTurbineLines(1000, 1, timestamp))) })
+			select {
+			case backfill := <-entered:
+				if backfill != expectedBackfill {
+					t.Errorf("backfill = %t for timestamp %d", backfill, timestamp)
+				}
+			case err := <-result:
+				requireClass(t, err, Rejected)
+				return count
+			}
+		}
+		return count
+	}
+	backfillCount := countAdmitted(1, true)
+	liveCount := countAdmitted(time.Now().UnixNano(), false)
+	if used := writer.admission.usedBytes.Load(); backfillCount < 5 || liveCount < 5 || used > 2<<20 {
+		t.Errorf("admitted %d backfill and %d live requests in %d bytes", backfillCount, liveCount, used)
+	}
+	close(unblock)
+	group.Wait()
+	requireNoMemoryHeld(t, writer)
+}
+
+// Each goroutine writes its own timestamps of shared sources whose fields appear in random order.
+func TestConcurrentWritersConvergeToNumberedRows(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	expected := readings{}
+	var bodies [4][]string
+	random := rand.New(rand.NewPCG(4, 0))
+	for timestamp := range int64(400) {
+		var body strings.Builder
+		for range 100 {
+			turbine, separator := random.IntN(3000)/(1+random.IntN(50)), " "
+			fmt.Fprintf(&body, "m,turbine=t%d", turbine)
+			for range 1 + random.IntN(4) {
+				field, value := random.IntN(12), random.IntN(1000)
+				fmt.Fprintf(&body, "%sf%d=%d", separator, field, value)
+				expected[ingesttest.Reading{Series: fmt.Sprintf("f%d{_measurement=m,turbine=t%d}", field, turbine), Timestamp: timestamp}] = fmt.Sprint(value)
+				separator = ","
+			}
+			fmt.Fprintf(&body, " %d\n", timestamp)
+		}
+		bodies[timestamp%4] = append(bodies[timestamp%4], body.String())
+	}
+	for pass := range 2 {
+		engine.ClearReadings()
+		namedBefore := engine.NamedRowCount()
+		var group sync.WaitGroup
+		for _, sequence := range bodies {
+			group.Go(func() {
+				for _, body := range sequence {
+					if err := writer.WriteLines(newRequest(body)); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		group.Wait()
+		requireReadings(t, engine, expected)
+		if named := engine.NamedRowCount() - namedBefore; pass == 1 && named > 0 {
+			t.Fatalf("%d rows were named although every name was cached", named)
+		}
+	}
+}
+
+func TestFullCacheStaysBoundedAndIsReplaced(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	const limitBytes = 64 << 10
+	full := newSourceCache(limitBytes)
+	writer.cache.Store(full)
+	body := formatTurbineLines(20000, 1, 1)
+	requireWritten(t, writer, newRequest(body))
+	requireWritten(t, writer, newRequest(body))
+	if used, named := full.usedBytes.Load(), engine.NamedRowCount(); used > limitBytes*11/10 || named > 39000 || writer.cache.Load() != full {
+		t.Fatalf("the cache uses %d bytes, and %d of 40000 rows were named", used, named)
+	}
+	full.fullSince = full.fullSince.Add(-fullCacheLifetime)
+	requireWritten(t, writer, newRequest(body))
+	if writer.cache.Load() == full {
+		t.Fatal("the expired cache was not replaced")
+	}
+}
+
+func TestPrecisionScalesTimestamps(t *testing.T) {
+	for _, test := range []struct {
+		text      string
+		precision time.Duration
+		expected  int64
+	}{
+		{"-3", time.Hour, -3 * int64(time.Hour)},
+		{"9223372036", time.Second, 9223372036e9},
+		{"0009223372036854775807", time.Nanosecond, math.MaxInt64},
+		{"1700000000", AutoPrecision, 17e17},
+		{"1700000000000", AutoPrecision, 17e17},
+		{"1700000000000000", AutoPrecision, 17e17},
+		{"1700000000000000000", AutoPrecision, 17e17},
+	} {
+		text := padText(slices.Grow([]byte(test.text), paddingBytes))
+		if actual, _, err := text.parseTimestamp(0, test.precision); err != nil || actual != test.expected {
+			t.Errorf("%s in %v = %d, %v, expected %d", test.text, test.precision, actual, err, test.expected)
+		}
+	}
+	if _, _, err := padText(slices.Grow([]byte("9223372037"), paddingBytes)).parseTimestamp(0, time.Second); !errors.Is(err, errTimestampRange) {
+		t.Errorf("error = %v, expected %v", err, errTimestampRange)
+	}
+}
