@@ -1,0 +1,50 @@
+/* Crashes and disk faults. The witness is not stored: each fault sets the
+ * recovering flag exactly when the witness is absent or ahead of the disk. */
+
+#define MAY_LOSE_DATA(r) (lossy_replica == NOBODY || lossy_replica == r)
+
+inline kill_process(r) {
+	truncate_after(r, SYNCED(r));
+	memory[r].unsynced_count = 0
+}
+
+inline reboot(r) {
+	kill_process(r); disk[r].recovering = 1; start_process(r)
+}
+
+inline inject_fault() {
+	if
+	:: d_step { FAULT_ALLOWED(RESTART) -> fault_count++; kill_process(actor); start_process(actor) }
+	:: d_step { FAULT_ALLOWED(REBOOT) -> fault_count++; reboot(actor) }
+	:: d_step { FAULT_ALLOWED(REBOOT) && actor == 0 -> fault_count++; reboot(0); reboot(1); reboot(2) }
+	:: d_step {
+		FAULT_ALLOWED(EMPTY_DISK) && MAY_LOSE_DATA(actor) ->
+		fault_count++; lossy_replica = actor;
+		clear_disk(actor); disk[actor].vote = NOBODY; disk[actor].recovering = 1; start_process(actor)
+	}
+	/* A copy and the later return to it count as one fault. */
+	:: d_step {
+		FAULT_ALLOWED(OLD_DISK) && copy_owner == NOBODY ->
+		fault_count++; copy_owner = actor;
+		copy_disk(COPY, actor); truncate_after(COPY, SYNCED(actor)); skip
+	}
+	:: d_step {
+		FAULT_ALLOWED(STALE_WITNESS) && copy_owner == NOBODY ->
+		fault_count++; copy_owner = actor; copy_has_witness = 1;
+		kill_process(actor); copy_disk(COPY, actor); reboot(actor)
+	}
+	:: d_step {
+		copy_owner == actor && MAY_LOSE_DATA(actor) ->
+		lossy_replica = actor;
+		copy_disk(actor, COPY); clear_disk(COPY);
+		if
+#ifndef TRUST_OLD_DISK
+		:: !copy_has_witness -> disk[actor].recovering = 1
+#endif
+		:: else
+		fi;
+		copy_owner = NOBODY; copy_has_witness = 0;
+		start_process(actor)
+	}
+	fi
+}
