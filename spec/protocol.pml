@@ -42,7 +42,7 @@ inline campaign(r) {
 
 /* Starts a process on the disk of r. Its new incarnation outdates its requests. */
 inline start_process(r) {
-	printf("%d starts: term=%d last=%d recovering=%d lineage=%d\n", r, disk[r].term, disk[r].last, disk[r].recovering, disk[r].lineage);
+	printf("%d starts: term=%d last=%d recovering=%d\n", r, disk[r].term, disk[r].last, disk[r].recovering);
 	drop_covered_entries(r);
 	become_follower(r);
 	memory[r].commit = disk[r].flushed;
@@ -222,7 +222,8 @@ inline handle_report() {
 	if
 	:: disk[RECEIVER].recovering ->
 		if
-		:: message.term >= disk[RECEIVER].term -> disk[RECEIVER].term = message.term; disk[RECEIVER].vote = SPENT
+		:: message.term > disk[RECEIVER].term -> disk[RECEIVER].term = message.term; disk[RECEIVER].vote = SPENT
+		:: message.term <= disk[RECEIVER].term && memory[RECEIVER].awaited != 0 -> disk[RECEIVER].vote = SPENT
 		:: else
 		fi;
 		if

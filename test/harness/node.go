@@ -3,6 +3,7 @@ package harness
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -193,7 +194,7 @@ func (n *Node) WipeDisk() {
 }
 
 // DiskCopy is a crash-consistent copy of a data directory.
-type DiskCopy struct{ directory string }
+type DiskCopy struct{ directory, witnessDirectory string }
 
 // CopyDisk copies the data directory. A running node is paused during the copy
 // and resumed afterwards.
@@ -208,15 +209,30 @@ func (n *Node) CopyDisk() DiskCopy {
 		c.WaitUntil(n.Name+" is paused", n.checkPaused)
 	}
 	c.requireNoError(os.CopyFS(directory, os.DirFS(n.DataDirectory)))
-	return DiskCopy{directory}
+	return DiskCopy{directory: directory}
+}
+
+// LeaveHost kills the node and returns its disk and witness as they remain on a
+// former host. The node's next process has the same data and no witness.
+func (n *Node) LeaveHost() DiskCopy {
+	n.cluster.t.Helper()
+	n.Kill()
+	diskCopy := n.CopyDisk()
+	diskCopy.witnessDirectory = filepath.Join(n.cluster.witnessDirectory, filepath.Base(diskCopy.directory))
+	n.cluster.requireNoError(os.Rename(n.witnessDirectory, diskCopy.witnessDirectory))
+	return diskCopy
 }
 
 // RestoreDisk kills the node and replaces its data directory with diskCopy,
-// which it consumes. The witness remains.
+// which it consumes. The witness remains, unless diskCopy is from LeaveHost.
 func (n *Node) RestoreDisk(diskCopy DiskCopy) {
 	n.cluster.t.Helper()
 	n.WipeDisk()
 	n.cluster.requireNoError(os.Rename(diskCopy.directory, n.DataDirectory))
+	if diskCopy.witnessDirectory != "" {
+		n.PowerOff()
+		n.cluster.requireNoError(os.Rename(diskCopy.witnessDirectory, n.witnessDirectory))
+	}
 }
 
 // ReadLog returns the output of all of the node's processes.

@@ -115,7 +115,7 @@ var scripts = []struct {
 		s.readCells(1, 1)
 		s.readFinalLedger(1, 2)
 	}},
-	{"follower shows a truncated entry", []Promise{PromiseCommittedOnly}, func(s *script) {
+	{"follower shows a truncated entry", []Promise{PromiseCommittedOnly, PromiseFresh}, func(s *script) {
 		s.write(2, unknown)
 		s.readCells(2, 2).IsFollower = true
 		s.readFinalLedger(1)

@@ -26,7 +26,8 @@ var (
 
 func getLedgerTime(batch int) time.Time { return ledgerStart.Add(time.Duration(batch) * time.Second) }
 
-func formatGroup(seed uint64, group int) string { return fmt.Sprintf("g%d-%d", seed, group) }
+// formatGroup returns a turbine name that package load also uses, so that its volume reaches the group's shard.
+func formatGroup(group int) string { return fmt.Sprintf("t%d", group) }
 
 // computeCellValue returns the value that a batch writes to a cell.
 func computeCellValue(batch int32, cell int) any {
@@ -59,7 +60,8 @@ func encodeBatch(seed uint64, batch *Batch) []byte {
 		encodeLine := func(measurement, unit string, timestamp time.Time, fields ...any) {
 			encoder.StartLine(measurement)
 			encoder.AddTag("run", fmt.Sprint(seed))
-			encoder.AddTag("turbine", formatGroup(seed, part.Group))
+			encoder.AddTag("site", "test")
+			encoder.AddTag("turbine", formatGroup(part.Group))
 			encoder.AddTag("unit", unit)
 			for i := 0; i < len(fields); i += 2 {
 				encoder.AddField(fields[i].(string), lineprotocol.MustNewValue(fields[i+1]))
@@ -97,7 +99,7 @@ func encodeBatch(seed uint64, batch *Batch) []byte {
 // executeRead sends the request that read describes and fills in the answer.
 func executeRead(client *apiclient.Client, history *History, read *Read) error {
 	selectGroup := func(measurement string) string {
-		return fmt.Sprintf(`{_measurement=%q,turbine=%q}`, measurement, formatGroup(history.Seed, read.Group))
+		return fmt.Sprintf(`{_measurement=%q,run="%d",site="test",turbine=%q}`, measurement, history.Seed, formatGroup(read.Group))
 	}
 	query := apiclient.Query{Selector: selectGroup("ledger"), IsFollower: read.IsFollower}
 	readReadings, decode := client.ReadReadings, decodeLedger
@@ -128,7 +130,7 @@ func decodeCounts(history *History, read *Read, response []apiclient.AggregateSe
 	read.Counts = make([]int, history.GroupCount)
 	for _, series := range response {
 		group := 0
-		for group < history.GroupCount && series.Labels["turbine"] != formatGroup(history.Seed, group) {
+		for group < history.GroupCount && series.Labels["turbine"] != formatGroup(group) {
 			group++
 		}
 		if group == history.GroupCount || len(series.Count) != 1 || read.Counts[group] != 0 {

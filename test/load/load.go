@@ -3,7 +3,8 @@
 //
 // Each farm sends one batch at a time, and retries it under its batch ID until
 // it is acknowledged. One row in 20 is withheld and sent late, or resent later
-// with changed values.
+// with changed values. Every row has the tag site=test, so --shard-key site
+// directs the whole load to one shard.
 package load
 
 import (
@@ -27,9 +28,9 @@ type Options struct {
 	URLs              []string
 	Seed              uint64 // Also distinguishes this load's series from those of other loads.
 	Farms             int    // Default 4.
-	TurbinesPerFarm   int    // Default 16.
+	TurbinesPerFarm   int    // Default 4.
 	Fields            int    // Default 30.
-	TicksPerBatch     int    // Default 10.
+	TicksPerBatch     int    // Default 40.
 	ReadingsPerSecond int    // Upper limit; default 300,000.
 }
 
@@ -42,6 +43,7 @@ type Load struct {
 	limiter      *rate.Limiter
 	readingCount atomic.Int64
 	isStopping   atomic.Bool
+	isPaused     atomic.Bool
 	cancel       context.CancelFunc
 	writers      sync.WaitGroup
 }
@@ -62,9 +64,9 @@ func getTickTime(tick int) time.Time { return firstTime.Add(time.Duration(tick) 
 // Start begins writing. Call Finish or Abort to end it.
 func Start(options Options) *Load {
 	options.Farms = cmp.Or(options.Farms, 4)
-	options.TurbinesPerFarm = cmp.Or(options.TurbinesPerFarm, 16)
+	options.TurbinesPerFarm = cmp.Or(options.TurbinesPerFarm, 4)
 	options.Fields = cmp.Or(options.Fields, 30)
-	options.TicksPerBatch = cmp.Or(options.TicksPerBatch, 10)
+	options.TicksPerBatch = cmp.Or(options.TicksPerBatch, 40)
 	options.ReadingsPerSecond = cmp.Or(options.ReadingsPerSecond, 300_000)
 	batchesPerSecond := float64(options.ReadingsPerSecond) / float64(options.TurbinesPerFarm*options.Fields*options.TicksPerBatch)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -85,6 +87,12 @@ func Start(options Options) *Load {
 
 // ReadingCount returns the number of acknowledged readings, duplicates included.
 func (l *Load) ReadingCount() int64 { return l.readingCount.Load() }
+
+// Pause sends no new batch until Resume is called.
+func (l *Load) Pause() { l.isPaused.Store(true) }
+
+// Resume continues a paused load.
+func (l *Load) Resume() { l.isPaused.Store(false) }
 
 // Finish sends no new batch, and waits until those in progress are acknowledged.
 func (l *Load) Finish(timeout time.Duration) error {
@@ -109,6 +117,9 @@ func (l *Load) runFarm(ctx context.Context, farm *farm) error {
 	urls := l.options.URLs
 	urlIndex := farm.index % len(urls)
 	for sequence := 0; l.limiter.Wait(ctx) == nil && !l.isStopping.Load(); sequence++ {
+		if l.isPaused.Load() {
+			continue
+		}
 		body, rowCount := l.buildBatch(farm, random)
 		request := apiclient.WriteRequest{Body: body, BatchID: fmt.Sprintf("load-%d-%d-%d", l.options.Seed, farm.index, sequence)}
 		for {
@@ -152,7 +163,7 @@ func (l *Load) buildBatch(farm *farm, random *rand.Rand) (body []byte, rowCount 
 }
 
 func (l *Load) appendLine(body []byte, farm *farm, tick, turbine int) []byte {
-	body = fmt.Appendf(body, "load,farm=%s,turbine=%s ", l.formatFarm(farm), formatTurbine(farm, turbine))
+	body = fmt.Appendf(body, "load,farm=%s,site=test,turbine=%s ", l.formatFarm(farm), l.formatTurbine(farm, turbine))
 	for field := range l.options.Fields {
 		body = append(strconv.AppendInt(append(body, 's'), int64(field), 10), '=')
 		quarters := farm.computeQuarters(tick, turbine, field)
@@ -167,9 +178,13 @@ func (l *Load) appendLine(body []byte, farm *farm, tick, turbine int) []byte {
 	return append(strconv.AppendInt(body, getTickTime(tick).UnixNano(), 10), '\n')
 }
 
-func (l *Load) formatFarm(farm *farm) string { return fmt.Sprintf("f%d-%d", l.options.Seed, farm.index) }
+func (l *Load) formatFarm(farm *farm) string {
+	return fmt.Sprintf("f%d-%d", l.options.Seed, farm.index)
+}
 
-func formatTurbine(farm *farm, turbine int) string { return fmt.Sprintf("t%d-%d", farm.index, turbine) }
+func (l *Load) formatTurbine(farm *farm, turbine int) string {
+	return "t" + strconv.Itoa(farm.index*l.options.TurbinesPerFarm+turbine)
+}
 
 func isIntegerField(field int) bool { return field%5 == 4 }
 

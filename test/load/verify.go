@@ -52,7 +52,7 @@ func (l *Load) verifyTotals(baseURL string, isFollower bool, farm *farm) error {
 	for turbine := range l.options.TurbinesPerFarm {
 		expected := farm.aggregate(turbine, 0, l.options.Fields, time.Hour)
 		expected.Mean, expected.Stddev, expected.First, expected.Last = nil, nil, nil, nil
-		if err := compareAggregates(response, "turbine", formatTurbine(farm, turbine), expected); err != nil {
+		if err := compareAggregates(response, "turbine", l.formatTurbine(farm, turbine), expected); err != nil {
 			return err
 		}
 	}
@@ -61,7 +61,7 @@ func (l *Load) verifyTotals(baseURL string, isFollower bool, farm *farm) error {
 
 func (l *Load) verifyTurbine(baseURL string, isFollower bool, farm *farm, turbine int) error {
 	query := apiclient.Query{
-		Selector:   fmt.Sprintf(`{farm=%q,turbine=%q}`, l.formatFarm(farm), formatTurbine(farm, turbine)),
+		Selector:   fmt.Sprintf(`{farm=%q,turbine=%q}`, l.formatFarm(farm), l.formatTurbine(farm, turbine)),
 		IsFollower: isFollower,
 	}
 	readings, err := l.readClient.ReadReadings(baseURL, query)

@@ -51,7 +51,7 @@ func (c *command) runRounds() error {
 }
 
 func (c *command) runRound(seed uint64) error {
-	background := load.Start(load.Options{URLs: c.URL, Seed: seed, Farms: 8, ReadingsPerSecond: c.ReadingsPerSecond})
+	background := load.Start(load.Options{URLs: c.URL, Seed: seed, Farms: (c.Groups + 3) / 4, ReadingsPerSecond: c.ReadingsPerSecond})
 	recorder := history.Start(history.Options{
 		URLs: c.URL, Seed: seed, GroupCount: c.Groups, OperationsPerSecond: c.OperationsPerSecond, ChecksLatency: c.CheckLatency,
 	})
