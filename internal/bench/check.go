@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,13 +79,16 @@ func (c *checker) requireEmptyPeriod(ctx context.Context) error {
 		}
 		return int64(10 * 365 * day / gateway.Interval)
 	})
-	totals, err := c.readTotals(ctx, view{}, c.turbines[0], period)
-	if err != nil {
-		return fmt.Errorf("the data check needs the native read API (disable the check for other servers): %w", err)
-	}
-	if len(totals) > 0 {
-		return fmt.Errorf("turbine %s already has readings from %s on, which would fail the data check: use another bucket or start time",
-			c.turbines[0].Name, time.Unix(0, period.start).UTC().Format(time.RFC3339))
+	const probeCount = 64 // Gateways end an earlier run at different timestamps.
+	for chunk := range slices.Chunk(c.turbines, (len(c.turbines)+probeCount-1)/probeCount) {
+		totals, err := c.readTotals(ctx, view{}, chunk[0], period)
+		if err != nil {
+			return fmt.Errorf("the data check cannot read (other servers than sensorlog need --no-check): %w", err)
+		}
+		if len(totals) > 0 {
+			return fmt.Errorf("turbine %s already has readings from %s on, which would fail the data check: use another --bucket or --start",
+				chunk[0].Name, time.Unix(0, period.start).UTC().Format(time.RFC3339))
+		}
 	}
 	return nil
 }

@@ -21,6 +21,9 @@ const (
 	// generated, so that generation is not part of its latency.
 	encodingLead = 200 * time.Millisecond
 
+	// maximumGenerators suffice for about 100 million readings per second. Each holds a batch's memory.
+	maximumGenerators = 12
+
 	// These limits bound an open loop's memory and connections while the server is stalled.
 	maximumBatchesInFlight  = 4096
 	maximumReadingsInFlight = 1 << 25
@@ -42,7 +45,7 @@ type load struct {
 
 func newLoad(config *Config, client *httpClient, recorder *recorder, abort context.CancelCauseFunc) *load {
 	l := &load{config: config, client: client, recorder: recorder, abort: abort, ledgers: newLedgers(config.Fleet)}
-	l.batches = make(chan *generator.Batch, max(1, runtime.GOMAXPROCS(0)-1))
+	l.batches = make(chan *generator.Batch, min(max(1, runtime.GOMAXPROCS(0)-1), maximumGenerators))
 	for range cap(l.batches) {
 		l.batches <- &generator.Batch{}
 	}
@@ -108,7 +111,7 @@ func (l *load) runOpenLoop(ctx, dispatchCtx context.Context, gateways []*generat
 		if sleepUntil(dispatchCtx, due.Add(-encodingLead)) && capacity.Acquire(dispatchCtx, weight) == nil {
 			l.dispatch(ctx, slot, due, func() { capacity.Release(weight) })
 		} else if ctx.Err() == nil {
-			l.recorder.recordUnsent()
+			l.recorder.recordUnsent(due)
 		}
 	}
 }

@@ -61,6 +61,10 @@ func (p lineProtocol) NewRequest() Request { return &lineRequest{lineProtocol: p
 func (r *lineRequest) Encode(batch *generator.Batch, batchID string) int {
 	r.batchID = batchID
 	if !r.gzip {
+		// One generous allocation touches less memory than growth in steps.
+		if estimate := 28*batch.ReadingCount + 80*len(batch.Rows); cap(r.body) < estimate {
+			r.body = make([]byte, 0, estimate+estimate/8)
+		}
 		r.body = batch.AppendLineProtocol(r.body[:0])
 		return len(r.body)
 	}

@@ -93,10 +93,15 @@ func (r *recorder) recordWrite(result writeResult) {
 	}
 }
 
-func (r *recorder) recordUnsent() {
+// recordUnsent counts a live batch that was still waiting at the end of the run, with that wait as its latency.
+func (r *recorder) recordUnsent(due time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.totals.UnsentBatches++
+	if !due.Before(r.measurementStart) {
+		r.live.measured.record(time.Since(due))
+		r.live.summary.Batches++
+	}
 }
 
 func (r *recorder) recordFailedAttempt(err error) {
