@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 )
 
 // maxRetainedQueueBytes limits the queue capacity kept between bursts.
@@ -49,9 +48,7 @@ func newConnection(remote *peer, self identity) *connection {
 func (link *connection) attachLocked(socket net.Conn, instance string) {
 	link.peer.closeOtherInstancesLocked(instance)
 	link.socket, link.instance = socket, instance
-	if plain, ok := socket.(syscall.Conn); ok {
-		link.direct = newDirectWriter(plain)
-	}
+	link.direct = newDirectWriter(socket)
 	link.startFlushLocked()
 }
 
@@ -96,7 +93,8 @@ func (link *connection) flushQueue() {
 
 // receiveFrames delivers frames until the connection fails, or until the peer
 // retires it, in which case the result is nil.
-func (link *connection) receiveFrames(reader *frameReader) error {
+func (link *connection) receiveFrames() error {
+	reader := frameReader{source: newSocketReader(link.socket)}
 	for {
 		stream, payload, err := reader.readFrame()
 		if err != nil {

@@ -48,6 +48,9 @@ func (transport *Transport) registerHandler(path string, handler http.Handler, c
 		reply := &replyWriter{ResponseWriter: writer, buffer: replyBuffers.Get().(*bufio.Writer)}
 		reply.buffer.Reset(replyFramer{writer})
 		handler.ServeHTTP(reply, request)
+		if request.Context().Err() != nil { // The handler may have stopped early.
+			panic(http.ErrAbortHandler)
+		}
 		reply.finishReply()
 	})
 }

@@ -57,7 +57,7 @@ func (link *connection) dialAndReceive() error {
 	if err != nil {
 		return err
 	}
-	return link.receiveFrames(&frameReader{source: socket})
+	return link.receiveFrames()
 }
 
 // requestUpgrade performs the dialer's side of the handshake and returns the
@@ -115,8 +115,7 @@ func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *ht
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	link.attachLocked(socket, request.Header.Get(instanceHeader))
-	if self != *transport.identity.Load() ||
-		!remote.startConnectionLocked(link, func() error { return link.receiveFrames(&frameReader{source: socket}) }) {
+	if self != *transport.identity.Load() || !remote.startConnectionLocked(link, link.receiveFrames) {
 		link.closeLocked(net.ErrClosed)
 	}
 }

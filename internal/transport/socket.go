@@ -3,11 +3,10 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // unwrapSocket returns the TCP connection below an optional TLS layer.
@@ -47,15 +46,25 @@ type directWriter struct {
 	count   int
 }
 
-// newDirectWriter returns nil if socket is closed.
-func newDirectWriter(socket syscall.Conn) *directWriter {
-	raw, err := socket.SyscallConn()
-	if err != nil {
+// findRawSocket returns nil if socket uses TLS.
+func findRawSocket(socket net.Conn) syscall.RawConn {
+	if plain, ok := socket.(*net.TCPConn); ok {
+		if raw, err := plain.SyscallConn(); err == nil {
+			return raw
+		}
+	}
+	return nil
+}
+
+// newDirectWriter returns nil if socket uses TLS.
+func newDirectWriter(socket net.Conn) *directWriter {
+	raw := findRawSocket(socket)
+	if raw == nil {
 		return nil
 	}
 	writer := &directWriter{raw: raw}
 	writer.write = func(descriptor uintptr) bool {
-		writer.count, _ = unix.Writev(int(descriptor), writer.buffers[:])
+		writer.count = writeNonblocking(descriptor, &writer.buffers)
 		return true
 	}
 	return writer
@@ -67,5 +76,42 @@ func (writer *directWriter) tryWrite(header, payload []byte) int {
 	writer.buffers, writer.count = [2][]byte{header, payload}, 0
 	_ = writer.raw.Write(writer.write)
 	writer.buffers = [2][]byte{}
-	return max(0, writer.count)
+	return writer.count
+}
+
+// directReader is the io.Reader of a socket without TLS.
+type directReader struct {
+	raw   syscall.RawConn
+	read  func(descriptor uintptr) bool // Built once, so that Read does not allocate.
+	dst   []byte
+	count int
+	err   error
+}
+
+func newSocketReader(socket net.Conn) io.Reader {
+	raw := findRawSocket(socket)
+	if raw == nil {
+		return socket
+	}
+	reader := &directReader{raw: raw}
+	reader.read = func(descriptor uintptr) bool {
+		reader.count, reader.err = readNonblocking(descriptor, reader.dst)
+		return !errors.Is(reader.err, syscall.EAGAIN)
+	}
+	return reader
+}
+
+func (reader *directReader) Read(dst []byte) (int, error) {
+	reader.dst = dst
+	switch err := reader.raw.Read(reader.read); {
+	case err != nil:
+		return 0, err
+	case errors.Is(reader.err, syscall.EINTR):
+		return 0, nil
+	case reader.err != nil:
+		return 0, reader.err
+	case reader.count == 0:
+		return 0, io.EOF
+	}
+	return reader.count, nil
 }

@@ -86,7 +86,9 @@ func Listen(config Config) (*Transport, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, defaultMaxQueueBytes)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	listener, err := net.Listen("tcp", config.Address)
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false) // On by default, but it lacks some TCP socket options.
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("listen on peer address %s: %w", config.Address, err)
 	}
