@@ -1,0 +1,235 @@
+package metadata
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// Defaults of a new cluster.
+const (
+	DefaultShardCount = 120
+	DefaultShardKey   = "turbine"
+)
+
+// ErrRemoved reports that the node is no longer a member of its cluster.
+var ErrRemoved = errors.New("this node was removed from the cluster; start it on an empty data directory to join again")
+
+var errStarting = errors.New("node is starting")
+
+// Config configures an Agent.
+type Config struct {
+	Self  Node     // Name, advertised addresses, zone and host.
+	Seeds []string // Peer addresses of the founding nodes.
+	// ShardCount and ShardKey must match the cluster's. Zero values accept any.
+	ShardCount int
+	ShardKey   string
+	// HealDelay is how long a node is unreachable before its replicas are rebuilt.
+	HealDelay  time.Duration
+	FS         vfs.FS
+	Directory  string
+	Transport  *transport.Transport
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Agent is one node's part of the cluster's control plane. Its lifecycle is
+// NewAgent, Bootstrap, Attach, Run.
+type Agent struct {
+	config Config
+	// nonce identifies this process.
+	nonce string
+
+	nodeID     atomic.Uint32
+	current    atomic.Pointer[Map]
+	engine     atomic.Pointer[replica.Engine]
+	controller atomic.Pointer[controller]
+	// waitReason says what Bootstrap waits for.
+	waitReason atomic.Pointer[string]
+	removed    chan struct{}
+
+	// mutex serializes changes of the identity, the map and the peer addresses.
+	mutex sync.Mutex
+	// pollCount is the number of formation polls answered with "not a member".
+	pollCount uint64
+	// announced holds the peer addresses that nodes have announced and the map lacks so far.
+	announced   map[topology.NodeID]string
+	subscribers []func(*Map)
+	isRemoved   bool
+
+	// replicaMutex makes checking the map atomic with creating or dropping a replica.
+	replicaMutex sync.Mutex
+	surveyCache  surveyCache
+
+	registrations    []func()
+	helloProcedure   *procedure[helloRequest, helloReply]
+	joinProcedure    *procedure[joinRequest, []byte]
+	pushProcedure    *procedure[pushRequest, struct{}]
+	reportProcedure  *procedure[struct{}, *nodeReport]
+	updateProcedure  *procedure[updateRequest, []byte]
+	replicaProcedure *procedure[replicaRequest, replicaReply]
+}
+
+// NewAgent loads the data directory's identity, if it has one, and serves peers' calls.
+func NewAgent(config Config) (*Agent, error) {
+	config.Seeds = slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
+	a := &Agent{config: config, nonce: rand.Text(), removed: make(chan struct{}), announced: map[topology.NodeID]string{}}
+	stored, err := loadIdentity(config.FS, config.Directory)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	default:
+		if name := stored.clusterMap.Node(stored.node).Name; name != config.Self.Name {
+			return nil, fmt.Errorf("data directory %s belongs to node %q of cluster %s, not to node %q",
+				config.Directory, name, stored.clusterMap.ClusterID, config.Self.Name)
+		}
+		if err := a.checkSettings(stored.clusterMap); err != nil {
+			return nil, fmt.Errorf("data directory %s: %w", config.Directory, err)
+		}
+		a.setIdentityLocked(stored)
+	}
+	open, member := config.Transport.HandleOpen, config.Transport.Handle
+	a.helloProcedure = newProcedure(a, open, "/cluster/v1/hello", a.handleHello)
+	a.joinProcedure = newProcedure(a, open, "/cluster/v1/join", a.handleJoin)
+	a.pushProcedure = newProcedure(a, member, "/cluster/v1/push", a.handlePush)
+	a.reportProcedure = newProcedure(a, member, "/cluster/v1/report", a.handleReport)
+	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
+	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
+	for _, register := range a.registrations {
+		register()
+	}
+	a.registerMetrics(config.Registerer)
+	return a, nil
+}
+
+// NodeID returns the local node's ID, or zero until it is a member of a cluster.
+func (a *Agent) NodeID() topology.NodeID { return topology.NodeID(a.nodeID.Load()) }
+
+// Map returns the newest known map, or nil until the node is a member of a cluster.
+func (a *Agent) Map() *Map { return a.current.Load() }
+
+// WaitReason says what Bootstrap waits for.
+func (a *Agent) WaitReason() string {
+	if reason := a.waitReason.Load(); reason != nil {
+		return *reason
+	}
+	return errStarting.Error()
+}
+
+// Subscribe calls observe with the current map, if any, and then with each newer
+// one, in order. observe must not block or update the map.
+func (a *Agent) Subscribe(observe func(*Map)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.subscribers = append(a.subscribers, observe)
+	if current := a.Map(); current != nil {
+		observe(current)
+	}
+}
+
+// Attach connects the node's replicas to the agent.
+func (a *Agent) Attach(engine *replica.Engine) {
+	a.Subscribe(func(current *Map) { engine.SetPlacement(current.Placement()) })
+	a.engine.Store(engine)
+}
+
+// Run keeps the map current, and runs the controller whenever this node leads the
+// metadata group. It returns nil when ctx ends, and an error if the node must stop.
+func (a *Agent) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	failure := make(chan error, 1)
+	goroutines.Go(func() { failure <- a.runGossip(ctx) })
+	goroutines.Go(func() { a.registerLocation(ctx) })
+	goroutines.Go(func() { a.runControllers(ctx) })
+	select {
+	case err := <-failure:
+		return err
+	case <-a.removed:
+		return ErrRemoved
+	}
+}
+
+func (a *Agent) checkSettings(clusterMap *Map) error {
+	if count := a.config.ShardCount; count != 0 && count != clusterMap.ShardCount {
+		return refusef("--shards is %d, but cluster %s was created with %d", count, clusterMap.ClusterID, clusterMap.ShardCount)
+	}
+	if key := a.config.ShardKey; key != "" && key != clusterMap.ShardKey {
+		return refusef("--shard-key is %q, but cluster %s was created with %q", key, clusterMap.ClusterID, clusterMap.ShardKey)
+	}
+	return nil
+}
+
+func (a *Agent) setIdentityLocked(self identity) {
+	a.config.Transport.SetIdentity(self.clusterMap.ClusterID, self.node)
+	a.nodeID.Store(uint32(self.node))
+	a.publishLocked(self.clusterMap)
+}
+
+func (a *Agent) publishLocked(next *Map) {
+	previous := a.Map()
+	for _, node := range next.Nodes {
+		if previous != nil {
+			if known := previous.Node(node.ID); known != nil && known.PeerAddress == node.PeerAddress {
+				continue
+			}
+		}
+		delete(a.announced, node.ID)
+		a.config.Transport.SetAddress(node.ID, node.PeerAddress)
+	}
+	a.current.Store(next)
+	for _, observe := range a.subscribers {
+		observe(next)
+	}
+}
+
+// install publishes a committed map if it is newer than the current one.
+func (a *Agent) install(next *Map) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	current := a.Map()
+	if a.isRemoved || next.ClusterID != current.ClusterID || next.Version <= current.Version {
+		return
+	}
+	if next.Node(a.NodeID()) == nil {
+		a.isRemoved = true
+		close(a.removed)
+		return
+	}
+	// The file is only a cache: a node that restarts with an older map fetches the newer one.
+	if err := (identity{a.NodeID(), next}).write(a.config.FS, a.config.Directory, mapFileName); err != nil {
+		a.config.Logger.Warn("cannot save the cluster map", "version", next.Version, "error", err)
+	}
+	a.publishLocked(next)
+}
+
+func (a *Agent) installEncoded(encoded []byte) error {
+	next, err := decodeMap(encoded)
+	if err == nil {
+		a.install(next)
+	}
+	return err
+}
+
+// scaleInterval returns perNode times the node count, but at least minimum. Work
+// that involves every node thus has a constant rate in a cluster of any size.
+func (m *Map) scaleInterval(minimum, perNode time.Duration) time.Duration {
+	return max(minimum, perNode*time.Duration(len(m.Nodes)))
+}

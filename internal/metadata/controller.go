@@ -1,0 +1,333 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	leadershipCheckInterval = 250 * time.Millisecond
+	// loadTimeConstant is the time constant of the moving average of a shard's write rate.
+	loadTimeConstant = 10 * time.Minute
+	// Sizes and rates far below these floors do not affect a shard's weight.
+	weightFloorBytes          = 1 << 30
+	weightFloorBytesPerSecond = 64 << 10
+)
+
+// errUnchanged ends an update that has nothing to write.
+var errUnchanged = errors.New("the cluster map is unchanged")
+
+// controller is the writer of the map during one term of the metadata group.
+// All that a successor needs is in the map, so it may stop at any point.
+type controller struct {
+	agent  *Agent
+	term   uint64
+	logger *slog.Logger
+	// surveyDue and pushDue wake the survey and push loops.
+	surveyDue, pushDue chan struct{}
+
+	// updateMutex serializes updates.
+	updateMutex sync.Mutex
+	// lastVersion is the version of the last attempted write. A write with an
+	// unknown outcome may still commit, so its version is never used again.
+	lastVersion uint64
+
+	// mutex guards the two fields below.
+	mutex sync.Mutex
+	// busyShards holds the shards that have a worker.
+	busyShards map[topology.ShardID]bool
+	// downSince holds, for each unreachable node, when it first missed a survey.
+	downSince map[topology.NodeID]time.Time
+
+	latestSurvey atomic.Pointer[survey]
+	workers      sync.WaitGroup
+	shardLoads   map[topology.ShardID]shardLoad
+}
+
+// shardLoad tracks a shard's size and write rate across surveys.
+type shardLoad struct {
+	leader         topology.ReplicaID
+	time           time.Time
+	appliedBytes   int64
+	diskBytes      int64
+	bytesPerSecond float64
+}
+
+// runControllers runs a controller for each term in which this node leads the metadata group.
+func (a *Agent) runControllers(ctx context.Context) {
+	for sleep(ctx, leadershipCheckInterval) {
+		term := a.findControllerTerm()
+		if term == 0 {
+			continue
+		}
+		termCtx, cancel := context.WithCancel(ctx)
+		var watcher sync.WaitGroup
+		watcher.Go(func() {
+			defer cancel()
+			for sleep(termCtx, leadershipCheckInterval) {
+				if a.findControllerTerm() != term {
+					return
+				}
+			}
+		})
+		c := &controller{
+			agent: a, term: term, logger: a.config.Logger.With("controller_term", term),
+			surveyDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
+			busyShards: map[topology.ShardID]bool{}, downSince: map[topology.NodeID]time.Time{}, shardLoads: map[topology.ShardID]shardLoad{},
+		}
+		if err := c.run(termCtx); err != nil && termCtx.Err() == nil {
+			c.logger.Warn("cannot read the cluster map from the metadata group", "error", err)
+		}
+		cancel()
+		watcher.Wait()
+	}
+}
+
+// findControllerTerm returns the term in which this node leads the metadata group, or zero.
+func (a *Agent) findControllerTerm() uint64 {
+	if a.Map().Group(topology.MetadataShard).replicaOn(a.NodeID()) == 0 {
+		return 0
+	}
+	if status, _ := a.findLocalStatus(topology.MetadataShard); status.IsLeader {
+		return status.Term
+	}
+	return 0
+}
+
+func (c *controller) run(ctx context.Context) error {
+	a := c.agent
+	stored, err := readStoredMap(ctx, a.engine.Load())
+	if err != nil {
+		return err
+	}
+	if stored != nil {
+		a.install(stored)
+	}
+	c.logger.Info("controller started", "map_version", a.Map().Version)
+	if consensus.EpochOf(c.term) > 0 {
+		// A forced recovery may have lost versions that other nodes have cached.
+		c.synchronizeMaps(ctx, a.runSurvey(ctx, a.Map(), a.Map().listNodeIDs()))
+	}
+	a.controller.Store(c)
+	defer c.workers.Wait()
+	defer a.controller.Store(nil)
+	c.workers.Go(func() { c.runPushes(ctx) })
+	for {
+		c.runRound(ctx)
+		current := a.Map()
+		interval := time.After(current.scaleInterval(time.Second, 15*time.Millisecond))
+		if !sleep(ctx, current.scaleInterval(20*time.Millisecond, 3*time.Millisecond)) {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-interval:
+		case <-c.surveyDue:
+		}
+	}
+}
+
+// runRound surveys the nodes and starts whatever work the survey calls for.
+func (c *controller) runRound(ctx context.Context) {
+	// A shard whose worker ends during the survey is described inconsistently by
+	// the survey's map and reports, so it waits for the next round.
+	c.mutex.Lock()
+	busyShards := maps.Clone(c.busyShards)
+	c.mutex.Unlock()
+	clusterMap := c.agent.Map()
+	observed := c.agent.runSurvey(ctx, clusterMap, clusterMap.listNodeIDs())
+	if ctx.Err() != nil {
+		return
+	}
+	c.workers.Go(func() { c.synchronizeMaps(ctx, observed) })
+	c.latestSurvey.Store(observed)
+	c.trackDownNodes(observed)
+	decision := computePlan(clusterMap, observed, c.computeWeights(observed), busyShards)
+	err := c.update(func(next *Map) error {
+		isChanged := c.updateNodes(next)
+		for shard, leader := range decision.leaders {
+			if group := next.Group(shard); group.Version == clusterMap.Group(shard).Version {
+				group.Replicas, group.Version, isChanged = preferLeader(group.Replicas, leader), next.Version, true
+			}
+		}
+		if !isChanged {
+			return errUnchanged
+		}
+		return nil
+	})
+	if err != nil {
+		c.logger.Warn("cannot update the cluster map", "error", err)
+		return
+	}
+	planned := map[topology.ShardID]*plannedMove{}
+	for _, move := range decision.moves {
+		planned[move.shard] = &move
+	}
+	for index := range clusterMap.Groups {
+		group := &clusterMap.Groups[index]
+		leader, orphans := observed.findLeader(group.Shard), observed.findOrphans(group)
+		if leader == nil || busyShards[group.Shard] {
+			continue
+		}
+		isSettled := group.Move == (Move{}) && len(leader.Learners) == 0 && haveSameElements(leader.Voters, group.Replicas)
+		if !isSettled || len(orphans) > 0 {
+			c.startWorker(ctx, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), orphans: orphans})
+		} else if move := planned[group.Shard]; move != nil {
+			c.startWorker(ctx, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), planned: move})
+		}
+	}
+}
+
+func (c *controller) startWorker(ctx context.Context, worker *groupWorker) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.busyShards[worker.shard] = true
+	c.workers.Go(func() {
+		err := worker.run(ctx)
+		c.mutex.Lock()
+		delete(c.busyShards, worker.shard)
+		c.mutex.Unlock()
+		if err == nil {
+			notify(c.surveyDue)
+		} else if ctx.Err() == nil {
+			c.logger.Info("membership change will be retried", "shard", FormatShard(worker.shard), "error", err)
+		}
+	})
+}
+
+// update commits and publishes the result of change, which may modify its argument.
+func (c *controller) update(change func(next *Map) error) error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	next := c.agent.Map().clone()
+	next.Version = max(next.Version, c.lastVersion) + 1
+	if err := change(next); errors.Is(err, errUnchanged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := next.validate(); err != nil {
+		return err
+	}
+	next.seal()
+	c.lastVersion = next.Version
+	if err := writeStoredMap(c.agent.engine.Load(), c.term, next); err != nil {
+		return err
+	}
+	c.agent.install(next)
+	notify(c.pushDue)
+	return nil
+}
+
+// runPushes sends the newest map to the reachable nodes after each burst of updates.
+func (c *controller) runPushes(ctx context.Context) {
+	previous := c.agent.Map()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.pushDue:
+		}
+		current := c.agent.Map()
+		// The nodes of the previous map include those that must learn of their removal.
+		recipients := slices.Compact(slices.Sorted(slices.Values(append(previous.listNodeIDs(), current.listNodeIDs()...))))
+		recipients = slices.DeleteFunc(recipients, func(id topology.NodeID) bool { return id == c.agent.NodeID() || c.measureDowntime(id) > 0 })
+		c.workers.Go(func() { c.agent.pushMap(ctx, current.encoded, recipients) })
+		previous = current
+		sleep(ctx, current.scaleInterval(20*time.Millisecond, 2*time.Millisecond))
+	}
+}
+
+// synchronizeMaps sends the map to the nodes that a push has missed, and fetches a newer one.
+func (c *controller) synchronizeMaps(ctx context.Context, observed *survey) {
+	var stale []topology.NodeID
+	for id, report := range observed.reports {
+		if report.MapVersion < observed.clusterMap.Version {
+			stale = append(stale, id)
+		} else if report.MapVersion > c.agent.Map().Version {
+			c.agent.exchangeHellos(ctx, c.agent.findAddresses(id))
+		}
+	}
+	c.agent.pushMap(ctx, c.agent.Map().encoded, stale)
+}
+
+func (c *controller) trackDownNodes(observed *survey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	downSince := map[topology.NodeID]time.Time{}
+	for _, node := range observed.clusterMap.Nodes {
+		if observed.reports[node.ID] == nil {
+			downSince[node.ID] = cmp.Or(c.downSince[node.ID], time.Now())
+		}
+	}
+	c.downSince = downSince
+}
+
+// measureDowntime returns for how long the node has missed every survey.
+func (c *controller) measureDowntime(id topology.NodeID) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if since, found := c.downSince[id]; found {
+		return max(1, time.Since(since))
+	}
+	return 0
+}
+
+// updateNodes sets each node's Dead flag and deletes the leaving nodes that hold
+// no replica. It reports whether it changed next.
+func (c *controller) updateNodes(next *Map) bool {
+	isChanged := false
+	for index := range next.Nodes {
+		node := &next.Nodes[index]
+		downtime := c.measureDowntime(node.ID)
+		if isDead := downtime > 0 && (node.Dead || downtime >= c.agent.config.HealDelay); isDead != node.Dead {
+			c.logger.Info("node changed state", "node", node.Name, "is_dead", isDead)
+			node.Dead, isChanged = isDead, true
+		}
+	}
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(node Node) bool {
+		isRemoved := node.State == NodeLeaving && !slices.ContainsFunc(next.Groups, func(group Group) bool { return group.replicaOn(node.ID) != 0 })
+		isChanged = isChanged || isRemoved
+		return isRemoved
+	})
+	return isChanged
+}
+
+// computeWeights returns each data shard's weight, with a mean of 1: half is
+// fixed, a quarter follows its size, and a quarter its write rate.
+func (c *controller) computeWeights(observed *survey) map[topology.ShardID]float64 {
+	now, shardCount := time.Now(), observed.clusterMap.ShardCount
+	var meanBytes, meanRate float64
+	for shard := range topology.ShardID(shardCount) {
+		load := c.shardLoads[shard]
+		if leader := observed.findLeader(shard); leader != nil {
+			if elapsed := now.Sub(load.time); leader.ID == load.leader && leader.AppliedBytes >= load.appliedBytes {
+				rate := float64(leader.AppliedBytes-load.appliedBytes) / elapsed.Seconds()
+				load.bytesPerSecond += (rate - load.bytesPerSecond) * (1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds()))
+			}
+			load.leader, load.time, load.appliedBytes, load.diskBytes = leader.ID, now, leader.AppliedBytes, leader.DiskBytes
+			c.shardLoads[shard] = load
+		}
+		meanBytes += float64(load.diskBytes) / float64(shardCount)
+		meanRate += load.bytesPerSecond / float64(shardCount)
+	}
+	weights := make(map[topology.ShardID]float64, shardCount)
+	for shard := range topology.ShardID(shardCount) {
+		load := c.shardLoads[shard]
+		weights[shard] = 0.5 + 0.25*(float64(load.diskBytes)+weightFloorBytes)/(meanBytes+weightFloorBytes) +
+			0.25*(load.bytesPerSecond+weightFloorBytesPerSecond)/(meanRate+weightFloorBytesPerSecond)
+	}
+	return weights
+}

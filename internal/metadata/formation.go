@@ -1,0 +1,253 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Bootstrap returns once the node is a member of a cluster. A node without an
+// identity takes the one that its name has in the seeds' cluster, joins that
+// cluster, or takes part in creating it.
+func (a *Agent) Bootstrap(ctx context.Context) error {
+	if a.Map() != nil {
+		return a.checkStoredIdentity(ctx)
+	}
+	f := &formation{agent: a, answers: make([]*helloReply, len(a.config.Seeds))}
+	// The interval grows with the seed count, because every founder calls the first seed.
+	interval := 50*time.Millisecond + 3*time.Millisecond*time.Duration(len(a.config.Seeds))
+	var nextLogTime time.Time
+	for {
+		err := f.attempt(ctx)
+		if err == nil || isRefusal(err) {
+			return err
+		}
+		reason := "waiting to form or join a cluster: " + err.Error()
+		a.waitReason.Store(&reason)
+		if time.Now().After(nextLogTime) {
+			a.config.Logger.Info(reason)
+			nextLogTime = time.Now().Add(10 * time.Second)
+		}
+		if !sleep(ctx, interval/2+mathrand.N(interval)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// formation is the state of a node without an identity.
+//
+// Only the coordinator, the first seed in sorted order, creates a cluster. It
+// polls all seeds twice, and requires the same process nonces and "not a member"
+// both times. There was then an instant at which no founder was a member. A
+// founder discards a map that it requested before it answered a poll, so no
+// message from an earlier cluster takes effect after that instant.
+type formation struct {
+	agent         *Agent
+	isCoordinator bool
+	// answers holds each seed's answer to the coordinator's first poll.
+	answers []*helloReply
+}
+
+// attempt returns nil once the node has an identity.
+func (f *formation) attempt(ctx context.Context) error {
+	a, seeds := f.agent, f.agent.config.Seeds
+	if !f.isCoordinator {
+		reply, err := a.joinThrough(ctx, seeds[0])
+		if f.isCoordinator = reply.Nonce == a.nonce || seeds[0] == a.config.Self.PeerAddress; !f.isCoordinator {
+			if err == nil || isRefusal(err) || len(seeds) == 1 {
+				return err
+			}
+			// The first seed may be down or empty while the others are members.
+			reply, otherErr := a.joinThrough(ctx, seeds[1+mathrand.N(len(seeds)-1)])
+			if reply.ClusterID != "" {
+				return otherErr
+			}
+			return err
+		}
+	}
+	return f.coordinate(ctx)
+}
+
+func (f *formation) coordinate(ctx context.Context) error {
+	a := f.agent
+	err := f.poll(ctx, f.answers)
+	secondAnswers := make([]*helloReply, len(f.answers))
+	if err == nil {
+		err = f.poll(ctx, secondAnswers)
+	}
+	if memberErr, found := errors.AsType[*memberFoundError](err); found {
+		clear(f.answers)
+		_, err = a.joinThrough(ctx, memberErr.address)
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	firstAnswers := f.answers
+	f.answers = secondAnswers
+	for index, answer := range secondAnswers {
+		if answer.Nonce != firstAnswers[index].Nonce {
+			return fmt.Errorf("seed %s restarted during the poll", a.config.Seeds[index])
+		}
+	}
+	clusterMap, err := a.buildFirstMap(secondAnswers)
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.adoptLocked(clusterMap)
+}
+
+type memberFoundError struct{ address string }
+
+func (e *memberFoundError) Error() string { return "seed " + e.address + " is a member of a cluster" }
+
+// poll fills the nil elements of answers, and returns nil if none remains.
+func (f *formation) poll(ctx context.Context, answers []*helloReply) error {
+	a := f.agent
+	failures := make([]error, len(answers))
+	forEachConcurrently(a.config.Seeds, func(index int, seed string) {
+		if answers[index] != nil {
+			return
+		}
+		reply, err := a.helloProcedure.callAddress(ctx, seed, 3*callTimeout, helloRequest{IsPoll: true})
+		switch {
+		case err != nil:
+			failures[index] = fmt.Errorf("seed %s: %w", seed, err)
+		case reply.ClusterID != "":
+			failures[index] = &memberFoundError{seed}
+		default:
+			answers[index] = &reply
+		}
+	})
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if len(failures) == 0 {
+		return nil
+	}
+	mathrand.Shuffle(len(failures), func(i, j int) { failures[i], failures[j] = failures[j], failures[i] })
+	if memberErr, found := errors.AsType[*memberFoundError](errors.Join(failures...)); found {
+		return memberErr
+	}
+	return fmt.Errorf("%d of %d seeds have not answered, among them %w", len(failures), len(answers), failures[0])
+}
+
+// buildFirstMap checks that the founders agree on the cluster's settings.
+func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
+	var founders []Node
+	shardCount, shardKey, seedsHash := 0, "", a.hashSeeds()
+	for _, answer := range answers {
+		name := answer.Node.Name
+		shardCount, shardKey = cmp.Or(shardCount, answer.ShardCount), cmp.Or(shardKey, answer.ShardKey)
+		switch {
+		case answer.SeedsHash != seedsHash:
+			return nil, fmt.Errorf("founding nodes %q and %q have different --seeds", a.config.Self.Name, name)
+		case answer.ShardCount != 0 && answer.ShardCount != shardCount:
+			return nil, fmt.Errorf("founding node %q has --shards %d, and another has %d", name, answer.ShardCount, shardCount)
+		case answer.ShardKey != "" && answer.ShardKey != shardKey:
+			return nil, fmt.Errorf("founding node %q has --shard-key %q, and another has %q", name, answer.ShardKey, shardKey)
+		case slices.ContainsFunc(founders, func(founder Node) bool { return founder.Name == name }):
+			return nil, fmt.Errorf("two seeds have --name %q", name)
+		}
+		founders = append(founders, answer.Node)
+	}
+	slices.SortFunc(founders, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) })
+	return newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey)), nil
+}
+
+func (a *Agent) hashSeeds() uint64 { return xxh3.HashString(strings.Join(a.config.Seeds, ",")) }
+
+// joinThrough makes this node a member of the cluster that the node at address belongs to.
+func (a *Agent) joinThrough(ctx context.Context, address string) (helloReply, error) {
+	a.mutex.Lock()
+	pollCount := a.pollCount
+	a.mutex.Unlock()
+	reply, err := a.helloProcedure.callAddress(ctx, address, 3*callTimeout, helloRequest{ExpectsMap: true})
+	if err != nil {
+		return reply, fmt.Errorf("seed %s: %w", address, err)
+	}
+	if reply.ClusterID == "" {
+		return reply, fmt.Errorf("seed %s is not a member of a cluster yet", address)
+	}
+	clusterMap, err := decodeMap(reply.Map)
+	if err == nil {
+		err = a.checkSettings(clusterMap)
+	}
+	if err == nil && clusterMap.FindNode(a.config.Self.Name) == nil {
+		var encoded []byte
+		if encoded, err = a.joinProcedure.callAddress(ctx, address, operationTimeout, joinRequest{reply.ClusterID, a.config.Self}); err == nil {
+			clusterMap, err = decodeMap(encoded)
+		}
+	}
+	if err == nil {
+		err = a.checkNameIsFree(ctx, clusterMap)
+	}
+	if err != nil {
+		return reply, fmt.Errorf("joining through %s: %w", address, err)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.pollCount != pollCount {
+		return reply, fmt.Errorf("the map from %s was requested before a formation poll", address)
+	}
+	return reply, a.adoptLocked(clusterMap)
+}
+
+// checkNameIsFree refuses if another process answers under this node's name at the map's address.
+func (a *Agent) checkNameIsFree(ctx context.Context, clusterMap *Map) error {
+	node := clusterMap.FindNode(a.config.Self.Name)
+	if node == nil {
+		return fmt.Errorf("cluster map version %d lacks node %q", clusterMap.Version, a.config.Self.Name)
+	}
+	if node.PeerAddress == a.config.Self.PeerAddress {
+		return nil
+	}
+	reply, err := a.helloProcedure.callAddress(ctx, node.PeerAddress, callTimeout, helloRequest{})
+	if err == nil && reply.Nonce != a.nonce && reply.Node.Name == node.Name && cmp.Or(reply.ClusterID, clusterMap.ClusterID) == clusterMap.ClusterID {
+		return refusef("node %q of cluster %s is already running at %s", node.Name, clusterMap.ClusterID, node.PeerAddress)
+	}
+	return nil
+}
+
+// adoptLocked durably takes the identity that this node's name has in clusterMap.
+func (a *Agent) adoptLocked(clusterMap *Map) error {
+	node := clusterMap.FindNode(a.config.Self.Name)
+	if node == nil {
+		return fmt.Errorf("no seed answered as node %q", a.config.Self.Name)
+	}
+	self := identity{node.ID, clusterMap}
+	for _, name := range []string{identityFileName, mapFileName} {
+		// A failed write may have left the file in place, so this process must not
+		// go on answering that it is not a member.
+		if err := self.write(a.config.FS, a.config.Directory, name); err != nil {
+			return refusef("saving the node's identity: %v", err)
+		}
+	}
+	a.setIdentityLocked(self)
+	a.config.Logger.Info("became a member", "cluster", clusterMap.ClusterID, "node_id", node.ID, "node_count", len(clusterMap.Nodes))
+	return nil
+}
+
+type joinRequest struct {
+	ClusterID string `json:"cluster_id"`
+	Node      Node   `json:"node"`
+}
+
+// handleJoin forwards a new node's request to the controller, and returns a map that contains the node.
+func (a *Agent) handleJoin(ctx context.Context, request joinRequest) ([]byte, error) {
+	if a.engine.Load() == nil || a.Map().ClusterID != request.ClusterID {
+		return nil, errStarting
+	}
+	if err := a.requestUpdate(ctx, updateRequest{Join: &request.Node}); err != nil {
+		return nil, err
+	}
+	return a.Map().encoded, nil
+}

@@ -1,0 +1,251 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// gossipInterval is the mean time between a node's exchanges with one random peer.
+	gossipInterval = 5 * time.Second
+	// pushFanOut is the number of children of a node in the tree that distributes a map.
+	pushFanOut = 8
+	// seedSampleSize is the number of seeds that a starting node compares its identity with.
+	seedSampleSize = 5
+)
+
+// helloRequest opens an exchange between two processes, members or not.
+type helloRequest struct {
+	// IsPoll marks the coordinator's question whether the callee is a member.
+	IsPoll bool `json:"is_poll,omitempty"`
+	// ExpectsMap asks for the callee's map if it is newer than MapVersion.
+	ExpectsMap bool `json:"expects_map,omitempty"`
+	// The remaining fields describe a caller that is a member.
+	ClusterID   string          `json:"cluster_id,omitempty"`
+	MapVersion  uint64          `json:"map_version,omitempty"`
+	NodeID      topology.NodeID `json:"node_id,omitempty"`
+	PeerAddress string          `json:"peer_address,omitempty"`
+}
+
+type helloReply struct {
+	Nonce string `json:"nonce"`
+	Node  Node   `json:"node"`
+	// A node that is not a member reports its flags.
+	SeedsHash  uint64 `json:"seeds_hash,omitempty"`
+	ShardCount int    `json:"shard_count,omitempty"`
+	ShardKey   string `json:"shard_key,omitempty"`
+	// A member reports its cluster.
+	ClusterID string `json:"cluster_id,omitempty"`
+	Map       []byte `json:"map,omitempty"`
+}
+
+func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply, error) {
+	reply := helloReply{Nonce: a.nonce, Node: a.config.Self}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	current := a.Map()
+	if current == nil {
+		if request.IsPoll {
+			a.pollCount++
+		}
+		reply.SeedsHash, reply.ShardCount, reply.ShardKey = a.hashSeeds(), a.config.ShardCount, a.config.ShardKey
+		return reply, nil
+	}
+	reply.ClusterID, reply.Node.ID = current.ClusterID, a.NodeID()
+	isSameCluster := request.ClusterID == current.ClusterID
+	if isSameCluster {
+		a.learnAddressLocked(request.NodeID, request.PeerAddress)
+	}
+	if request.ExpectsMap && (isSameCluster || request.ClusterID == "") && request.MapVersion < current.Version {
+		reply.Map = current.encoded
+	}
+	return reply, nil
+}
+
+// learnAddressLocked uses a peer's own word for its address, so that an address
+// change works while the metadata group is down, or has itself moved.
+func (a *Agent) learnAddressLocked(id topology.NodeID, address string) {
+	if node := a.Map().Node(id); node != nil && address != "" && address != a.findAddressLocked(node) {
+		a.announced[id] = address
+		a.config.Transport.SetAddress(id, address)
+	}
+}
+
+func (a *Agent) findAddressLocked(node *Node) string {
+	if address, found := a.announced[node.ID]; found {
+		return address
+	}
+	return node.PeerAddress
+}
+
+// findAddresses returns the peer addresses of the known nodes among ids, without the local node.
+func (a *Agent) findAddresses(ids ...topology.NodeID) []string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var addresses []string
+	for _, id := range ids {
+		if node := a.Map().Node(id); node != nil && id != a.NodeID() {
+			addresses = append(addresses, a.findAddressLocked(node))
+		}
+	}
+	return addresses
+}
+
+// exchangeHello trades addresses with the process at address, and installs its
+// map if that is newer. It returns that process's cluster ID, or "" if it is not a
+// member, is this process, or does not answer.
+func (a *Agent) exchangeHello(ctx context.Context, address string) string {
+	current := a.Map()
+	reply, err := a.helloProcedure.callAddress(ctx, address, callTimeout, helloRequest{
+		ExpectsMap: true, ClusterID: current.ClusterID, MapVersion: current.Version, NodeID: a.NodeID(), PeerAddress: a.config.Self.PeerAddress,
+	})
+	if err != nil || reply.Nonce == a.nonce {
+		return ""
+	}
+	if reply.ClusterID == current.ClusterID {
+		if reply.Map != nil {
+			if err := a.installEncoded(reply.Map); err != nil {
+				a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
+			}
+		}
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.learnAddressLocked(reply.Node.ID, reply.Node.PeerAddress)
+	}
+	return reply.ClusterID
+}
+
+func (a *Agent) exchangeHellos(ctx context.Context, addresses []string) {
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	forEachConcurrently(addresses, func(_ int, address string) { a.exchangeHello(ctx, address) })
+}
+
+// checkStoredIdentity refuses a data directory of another cluster, of a removed
+// node, or of a node that is running elsewhere. It does not wait for peers that are down.
+func (a *Agent) checkStoredIdentity(ctx context.Context) error {
+	if err := a.checkNameIsFree(ctx, a.Map()); err != nil {
+		return err
+	}
+	if _, err := a.compareWithSeeds(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-a.removed:
+		return fmt.Errorf("data directory %s: %w", a.config.Directory, ErrRemoved)
+	default:
+		return nil
+	}
+}
+
+// compareWithSeeds reports whether a seed is in this node's cluster, and refuses
+// if instead a majority of the sampled seeds are in another.
+func (a *Agent) compareWithSeeds(ctx context.Context) (isConfirmed bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sample := rand.Perm(len(a.config.Seeds))[:min(len(a.config.Seeds), seedSampleSize)]
+	clusterIDs := make(chan string, len(sample))
+	for _, index := range sample {
+		go func() { clusterIDs <- a.exchangeHello(ctx, a.config.Seeds[index]) }()
+	}
+	counts := map[string]int{}
+	for range sample {
+		clusterID := <-clusterIDs
+		if clusterID == a.Map().ClusterID {
+			return true, nil
+		}
+		if counts[clusterID]++; clusterID != "" && counts[clusterID] > len(sample)/2 {
+			err = refusef("data directory %s belongs to cluster %s, but the seeds are members of cluster %s",
+				a.config.Directory, a.Map().ClusterID, clusterID)
+		}
+	}
+	return false, err
+}
+
+// runGossip announces this node to the nodes that share a group with it, and then
+// exchanges hellos with random peers. That delivers maps that a push has missed.
+func (a *Agent) runGossip(ctx context.Context) error {
+	var neighbors []topology.NodeID
+	current := a.Map()
+	for _, group := range current.Groups {
+		if group.replicaOn(a.NodeID()) != 0 {
+			neighbors = append(neighbors, current.ShardNodes(group.Shard)...)
+		}
+	}
+	a.exchangeHellos(ctx, a.findAddresses(neighbors...))
+	isConfirmed := false
+	for sleep(ctx, gossipInterval/2+rand.N(gossipInterval)) {
+		if !isConfirmed {
+			var err error
+			if isConfirmed, err = a.compareWithSeeds(ctx); err != nil {
+				return err
+			}
+		}
+		nodes := a.Map().Nodes
+		a.exchangeHellos(ctx, a.findAddresses(nodes[rand.N(len(nodes))].ID))
+	}
+	return nil
+}
+
+// registerLocation returns once the map has this node's addresses, zone and host.
+func (a *Agent) registerLocation(ctx context.Context) {
+	for {
+		current := a.Map()
+		known := *current.Node(a.NodeID())
+		expected := known.withLocation(a.config.Self)
+		if known == expected {
+			return
+		}
+		if known.PeerAddress != expected.PeerAddress {
+			a.exchangeHellos(ctx, append(a.findAddresses(current.listNodeIDs()...), a.config.Seeds...))
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		err := a.requestUpdate(attemptCtx, updateRequest{Relocate: &expected})
+		cancel()
+		if err != nil && !sleep(ctx, current.scaleInterval(100*time.Millisecond, 20*time.Millisecond)) {
+			return
+		}
+	}
+}
+
+func (m *Map) listNodeIDs() []topology.NodeID {
+	ids := make([]topology.NodeID, len(m.Nodes))
+	for index, node := range m.Nodes {
+		ids[index] = node.ID
+	}
+	return ids
+}
+
+// pushRequest carries a committed map, and the nodes to which the callee passes it on.
+type pushRequest struct {
+	Map        []byte            `json:"map"`
+	Recipients []topology.NodeID `json:"recipients,omitempty"`
+}
+
+func (a *Agent) handlePush(ctx context.Context, request pushRequest) (struct{}, error) {
+	if a.Map() == nil {
+		return struct{}{}, errStarting
+	}
+	err := a.installEncoded(request.Map)
+	if err == nil && len(request.Recipients) > 0 {
+		go a.pushMap(context.WithoutCancel(ctx), request.Map, request.Recipients)
+	}
+	return struct{}{}, err
+}
+
+// pushMap distributes a map through a tree, so that no node sends more than
+// pushFanOut copies. The next node of a subtree replaces a root that does not answer.
+func (a *Agent) pushMap(ctx context.Context, encoded []byte, recipients []topology.NodeID) {
+	subtrees := slices.Collect(slices.Chunk(recipients, max(1, (len(recipients)+pushFanOut-1)/pushFanOut)))
+	forEachConcurrently(subtrees, func(_ int, subtree []topology.NodeID) {
+		for index, root := range subtree {
+			if _, err := a.pushProcedure.call(ctx, root, callTimeout, pushRequest{encoded, subtree[index+1:]}); err == nil {
+				return
+			}
+		}
+	})
+}

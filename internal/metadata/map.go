@@ -1,0 +1,258 @@
+// Package metadata forms a cluster and maintains its map: the nodes, the
+// placement of replicas, and named records.
+//
+// Every node runs an Agent, which caches the map in memory and on disk. The agent
+// on the leader of the metadata group also runs the controller, the only writer
+// of the map. Reads, writes and elections use the cached map and never wait for
+// the controller.
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	formatVersion = 1
+	// maxDocumentBytes bounds a decompressed map and every control message.
+	maxDocumentBytes = 64 << 20
+	// MaxShardCount is the largest supported value of Map.ShardCount.
+	MaxShardCount = 16384
+)
+
+// NodeState is the operator's intent for a node.
+type NodeState string
+
+// The values of NodeState.
+const (
+	NodeActive   NodeState = "active"
+	NodeDraining NodeState = "draining" // Its replicas move to other nodes.
+	NodeLeaving  NodeState = "leaving"  // Draining; deleted from the map once it holds no replica.
+)
+
+// Node is one member of the cluster.
+type Node struct {
+	ID          topology.NodeID `json:"id"`
+	Name        string          `json:"name"`
+	PeerAddress string          `json:"peer_address"`
+	HTTPAddress string          `json:"http_address"`
+	Zone        string          `json:"zone,omitempty"`
+	Host        string          `json:"host,omitempty"`
+	State       NodeState       `json:"state,omitempty"`
+	// Dead is set once the node has been unreachable for the heal delay.
+	Dead bool `json:"dead,omitempty"`
+}
+
+// withLocation returns the node with the addresses, zone and host of other.
+func (n Node) withLocation(other Node) Node {
+	n.PeerAddress, n.HTTPAddress, n.Zone, n.Host = other.PeerAddress, other.HTTPAddress, other.Zone, other.Host
+	return n
+}
+
+// Move is a membership change in progress. Add becomes a voter before Remove
+// leaves the group. Either may be zero; the zero Move means no change.
+type Move struct {
+	Add    topology.ReplicaID `json:"add,omitempty"`
+	Remove topology.ReplicaID `json:"remove,omitempty"`
+}
+
+// Group is the placement of one shard. Its slices are never modified in place.
+type Group struct {
+	Shard topology.ShardID `json:"shard"`
+	// Version is the map version of the group's last change. It fences membership operations.
+	Version uint64 `json:"version"`
+	// Replicas lists the voters as of the last finished move. The first is the preferred leader.
+	Replicas []topology.ReplicaID `json:"replicas"`
+	// Founders is the membership at log index 0.
+	Founders []topology.NodeID `json:"founders"`
+	Move     Move              `json:"move,omitzero"`
+}
+
+// members returns the voters and the replica that is being added.
+func (g *Group) members() []topology.ReplicaID {
+	if g.Move.Add == 0 {
+		return g.Replicas
+	}
+	return append(slices.Clip(g.Replicas), g.Move.Add)
+}
+
+// replicaOn returns the member on the node, or zero.
+func (g *Group) replicaOn(node topology.NodeID) topology.ReplicaID {
+	for _, id := range g.members() {
+		if id.Node() == node {
+			return id
+		}
+	}
+	return 0
+}
+
+// Map is one version of the cluster's metadata. A published Map is immutable.
+type Map struct {
+	ClusterID  string          `json:"cluster_id"`
+	Version    uint64          `json:"version"`
+	ShardCount int             `json:"shard_count"`
+	ShardKey   string          `json:"shard_key"`
+	NextNodeID topology.NodeID `json:"next_node_id"`
+	Nodes      []Node          `json:"nodes"` // Ascending by ID.
+	// Groups holds the data shards in order, then the metadata group.
+	Groups []Group `json:"groups"`
+	// Records holds small named values that every node needs. See Agent.UpdateRecord.
+	Records map[string]string `json:"records,omitempty"`
+
+	encoded []byte
+}
+
+// Node returns the node with the given ID, or nil.
+func (m *Map) Node(id topology.NodeID) *Node {
+	index, found := slices.BinarySearchFunc(m.Nodes, id, func(node Node, id topology.NodeID) int { return cmp.Compare(node.ID, id) })
+	if !found {
+		return nil
+	}
+	return &m.Nodes[index]
+}
+
+// FindNode returns the node with the given name, or nil.
+func (m *Map) FindNode(name string) *Node {
+	index := slices.IndexFunc(m.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &m.Nodes[index]
+}
+
+// nodeName returns the name of a node, or its ID if it has left the cluster.
+func (m *Map) nodeName(id topology.NodeID) string {
+	if node := m.Node(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+// Group returns the group of a shard, or nil.
+func (m *Map) Group(shard topology.ShardID) *Group {
+	switch {
+	case shard == topology.MetadataShard:
+		return &m.Groups[m.ShardCount]
+	case int64(shard) < int64(m.ShardCount):
+		return &m.Groups[shard]
+	}
+	return nil
+}
+
+// ShardNodes returns the nodes that hold a shard, the preferred leader first.
+func (m *Map) ShardNodes(shard topology.ShardID) []topology.NodeID {
+	group := m.Group(shard)
+	members := group.members()
+	if members[0] == group.Move.Remove {
+		// Leadership must not drift back to a replica that is leaving.
+		members = preferLeader(members, members[len(members)-1])
+	}
+	nodes := make([]topology.NodeID, len(members))
+	for index, id := range members {
+		nodes[index] = id.Node()
+	}
+	return nodes
+}
+
+// Placement returns ShardNodes of every group.
+func (m *Map) Placement() map[topology.ShardID][]topology.NodeID {
+	placement := make(map[topology.ShardID][]topology.NodeID, len(m.Groups))
+	for _, group := range m.Groups {
+		placement[group.Shard] = m.ShardNodes(group.Shard)
+	}
+	return placement
+}
+
+// FoundingReplicas returns the founders of each group in which node is still a founding member.
+func (m *Map) FoundingReplicas(node topology.NodeID) map[topology.ShardID][]topology.NodeID {
+	founding := map[topology.ShardID][]topology.NodeID{}
+	for _, group := range m.Groups {
+		if slices.Contains(group.Replicas, topology.NewReplicaID(node, 0)) {
+			founding[group.Shard] = group.Founders
+		}
+	}
+	return founding
+}
+
+// FormatShard returns a shard's number, or "metadata".
+func FormatShard(shard topology.ShardID) string {
+	if shard == topology.MetadataShard {
+		return "metadata"
+	}
+	return fmt.Sprint(uint32(shard))
+}
+
+// clone returns a copy to modify.
+func (m *Map) clone() *Map {
+	copied := *m
+	copied.Nodes, copied.Groups, copied.Records = slices.Clone(m.Nodes), slices.Clone(m.Groups), maps.Clone(m.Records)
+	copied.encoded = nil
+	return &copied
+}
+
+// seal stores the encoded form. It is the last step before a map is published.
+func (m *Map) seal() {
+	buffer := bytes.NewBuffer([]byte{formatVersion})
+	writer := gzip.NewWriter(buffer)
+	if err := errors.Join(json.NewEncoder(writer).Encode(m), writer.Close()); err != nil {
+		panic(fmt.Sprintf("encoding cluster map version %d: %v", m.Version, err))
+	}
+	m.encoded = buffer.Bytes()
+}
+
+// decodeMap parses and validates the output of seal. It retains encoded.
+func decodeMap(encoded []byte) (*Map, error) {
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return nil, fmt.Errorf("cluster map does not start with format version %d", formatVersion)
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(encoded[1:]))
+	if err != nil {
+		return nil, fmt.Errorf("decompressing cluster map: %w", err)
+	}
+	document, err := io.ReadAll(io.LimitReader(reader, maxDocumentBytes))
+	if err != nil {
+		return nil, fmt.Errorf("decompressing cluster map: %w", err)
+	}
+	decoded := &Map{encoded: encoded}
+	if err := json.Unmarshal(document, decoded); err != nil {
+		return nil, fmt.Errorf("parsing cluster map: %w", err)
+	}
+	if err := decoded.validate(); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
+
+func (m *Map) validate() error {
+	if m.ClusterID == "" || m.ShardCount < 1 || len(m.Groups) != m.ShardCount+1 {
+		return fmt.Errorf("cluster map has cluster ID %q, shard count %d and %d groups", m.ClusterID, m.ShardCount, len(m.Groups))
+	}
+	var previous topology.NodeID
+	for _, node := range m.Nodes {
+		if node.ID <= previous || node.ID >= m.NextNodeID {
+			return fmt.Errorf("cluster map has node ID %d after %d, with next node ID %d", node.ID, previous, m.NextNodeID)
+		}
+		previous = node.ID
+	}
+	for index := range m.Groups {
+		group := &m.Groups[index]
+		if m.Group(group.Shard) != group || len(group.Replicas) == 0 {
+			return fmt.Errorf("cluster map has shard %d with %d replicas at index %d", group.Shard, len(group.Replicas), index)
+		}
+		for _, id := range group.members() {
+			if m.Node(id.Node()) == nil {
+				return fmt.Errorf("cluster map places shard %s on unknown node %d", FormatShard(group.Shard), id.Node())
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// digestTimeout bounds the reading of one whole shard.
+const digestTimeout = 48 * time.Hour
+
+// replicaOperation is an action on one node's replica of a shard.
+type replicaOperation string
+
+const (
+	// On any node.
+	operationInspect       replicaOperation = "inspect"
+	operationCreate        replicaOperation = "create"
+	operationDrop          replicaOperation = "drop"
+	operationVouch         replicaOperation = "vouch"
+	operationForceRecovery replicaOperation = "force_recovery"
+	// On the leader.
+	operationDescribe   replicaOperation = "describe"
+	operationAddLearner replicaOperation = "add_learner"
+	operationPromote    replicaOperation = "promote"
+	operationRemove     replicaOperation = "remove"
+	operationTransfer   replicaOperation = "transfer"
+	operationDigest     replicaOperation = "digest"
+)
+
+type replicaRequest struct {
+	Operation replicaOperation   `json:"operation"`
+	Shard     topology.ShardID   `json:"shard"`
+	Replica   topology.ReplicaID `json:"replica,omitempty"`
+	// GroupVersion must equal the callee's, so a deposed controller cannot act on an
+	// outdated placement. A callee with an older one fetches the map from Caller.
+	GroupVersion uint64          `json:"group_version"`
+	Caller       topology.NodeID `json:"caller"`
+}
+
+type replicaReply struct {
+	Report          *replicaReport     `json:"report,omitempty"`
+	Replica         topology.ReplicaID `json:"replica,omitempty"`
+	IsLearnerBehind bool               `json:"is_learner_behind,omitempty"`
+	Verification    Verification       `json:"verification,omitzero"`
+}
+
+func (a *Agent) callReplica(ctx context.Context, node topology.NodeID, group *Group, operation replicaOperation, id topology.ReplicaID) (replicaReply, error) {
+	timeout := operationTimeout
+	if operation == operationDigest {
+		timeout = digestTimeout
+	}
+	reply, err := a.replicaProcedure.call(ctx, node, timeout, replicaRequest{operation, group.Shard, id, group.Version, a.NodeID()})
+	if err != nil {
+		err = fmt.Errorf("%s for shard %s on node %s: %w", operation, FormatShard(group.Shard), a.Map().nodeName(node), err)
+	}
+	return reply, err
+}
+
+func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (reply replicaReply, err error) {
+	engine, shard := a.engine.Load(), request.Shard
+	if engine == nil {
+		return reply, errStarting
+	}
+	if a.Map().Group(shard) == nil {
+		return reply, refusef("shard %d does not exist", shard)
+	}
+	if a.Map().Group(shard).Version < request.GroupVersion {
+		a.exchangeHellos(ctx, a.findAddresses(request.Caller))
+	}
+	if slices.Contains([]replicaOperation{operationInspect, operationCreate, operationDrop}, request.Operation) {
+		a.replicaMutex.Lock()
+		defer a.replicaMutex.Unlock()
+	}
+	group := a.Map().Group(shard)
+	if group.Version != request.GroupVersion {
+		return reply, fmt.Errorf("group has version %d, and the request %d", group.Version, request.GroupVersion)
+	}
+	switch request.Operation {
+	case operationInspect:
+		status, _ := a.findLocalStatus(shard)
+		reply.Replica = status.ID
+	case operationCreate:
+		reply.Replica, err = engine.CreateReplica(ctx, shard)
+	case operationDrop:
+		if slices.Contains(group.members(), request.Replica) {
+			return reply, fmt.Errorf("replica %v is a member in group version %d", request.Replica, group.Version)
+		}
+		err = engine.DropReplica(ctx, shard, request.Replica)
+	case operationVouch:
+		err = engine.Vouch(ctx, shard)
+	case operationForceRecovery:
+		err = engine.ForceRecovery(ctx, shard)
+	case operationDescribe:
+		reply.Report, err = a.describeGroup(ctx, shard)
+	case operationAddLearner:
+		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.AddLearner, Replica: request.Replica})
+	case operationPromote:
+		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Promote, Replica: request.Replica})
+		if errors.Is(err, consensus.ErrLearnerBehind) {
+			reply.IsLearnerBehind, err = true, nil
+		}
+	case operationRemove:
+		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Remove, Replica: request.Replica})
+	case operationTransfer:
+		err = engine.TransferLeadership(shard, request.Replica.Node())
+	case operationDigest:
+		reply.Verification, err = a.collectDigests(ctx, shard)
+	default:
+		err = refusef("unknown replica operation %q", request.Operation)
+	}
+	return reply, err
+}
+
+// describeGroup returns the leader's report with a committed membership that was current during the call.
+func (a *Agent) describeGroup(ctx context.Context, shard topology.ShardID) (*replicaReport, error) {
+	result := a.engine.Load().Read(ctx, []topology.ShardID{shard}, true)[0]
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	result.Snapshot.Release()
+	status, found := a.findLocalStatus(shard)
+	switch {
+	case !found || !status.IsLeader:
+		return nil, consensus.ErrNotLeader
+	case status.Membership.Position.Index > status.CommitIndex:
+		return nil, consensus.ErrChangePending
+	}
+	return new(newReplicaReport(status)), nil
+}
+
+func (a *Agent) collectDigests(ctx context.Context, shard topology.ShardID) (Verification, error) {
+	digests, err := a.engine.Load().Digest(ctx, shard)
+	verification := Verification{Index: digests.Index}
+	for _, digest := range digests.Replicas {
+		result := ReplicaDigest{Node: a.Map().nodeName(digest.Replica.Node())}
+		if digest.Err != nil {
+			result.Error = digest.Err.Error()
+		} else {
+			result.Digest = fmt.Sprintf("%016x over %d readings", digest.Digest.Sum, digest.Digest.ReadingCount)
+		}
+		verification.Replicas = append(verification.Replicas, result)
+	}
+	return verification, err
+}

@@ -1,0 +1,155 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// ReplicationFactor is the number of voters of a data shard.
+	ReplicationFactor = 3
+	// The metadata group has largeMetadataGroupSize voters from largeClusterSize active nodes up.
+	largeMetadataGroupSize = 5
+	largeClusterSize       = 10
+	// hostConflict is the cost of two replicas on one host, where two in one zone cost 1.
+	hostConflict = 8
+	// balanceThreshold is the load difference, in units of the shard's weight, above
+	// which a replica or a leader moves. At 1 a move would only swap the imbalance;
+	// the remainder is hysteresis against fluctuating weights.
+	balanceThreshold = 1.5
+)
+
+// nodeLoad is a node's share of the replicas and of the preferred leaders.
+type nodeLoad struct {
+	*Node
+	zoneIndex, hostIndex int
+	replicaLoad          float64
+	leaderLoad           float64
+	freeBytes            int64
+}
+
+// layout tracks the load of every node while replicas are placed.
+type layout struct {
+	nodes       []*nodeLoad // Ascending by ID.
+	nodesByID   map[topology.NodeID]*nodeLoad
+	activeCount int
+}
+
+func newLayout(nodes []Node) *layout {
+	l := &layout{nodesByID: make(map[topology.NodeID]*nodeLoad, len(nodes))}
+	indexes := map[string]int{}
+	intern := func(key string) int {
+		if _, found := indexes[key]; !found {
+			indexes[key] = len(indexes)
+		}
+		return indexes[key]
+	}
+	for index := range nodes {
+		node := &nodes[index]
+		load := &nodeLoad{Node: node, zoneIndex: intern(node.Zone), hostIndex: intern(node.Zone + "\x00" + node.Host)}
+		l.nodes = append(l.nodes, load)
+		l.nodesByID[node.ID] = load
+		if node.State == NodeActive {
+			l.activeCount++
+		}
+	}
+	return l
+}
+
+// expectedSize returns the number of voters that a shard has when enough nodes exist.
+func (l *layout) expectedSize(shard topology.ShardID) int {
+	if shard == topology.MetadataShard && l.activeCount >= largeClusterSize {
+		return largeMetadataGroupSize
+	}
+	return ReplicationFactor
+}
+
+// findHosts returns the nodes of all replicas but the excluded one.
+func (l *layout) findHosts(replicas []topology.ReplicaID, excluded topology.ReplicaID) []*nodeLoad {
+	hosts := make([]*nodeLoad, 0, len(replicas))
+	for _, id := range replicas {
+		if id != excluded {
+			hosts = append(hosts, l.nodesByID[id.Node()])
+		}
+	}
+	return hosts
+}
+
+// countConflicts scores the failure domains that node shares with others.
+func countConflicts(node *nodeLoad, others []*nodeLoad) int {
+	conflicts := 0
+	for _, other := range others {
+		if other.hostIndex == node.hostIndex {
+			conflicts += hostConflict
+		} else if other.zoneIndex == node.zoneIndex {
+			conflicts++
+		}
+	}
+	return conflicts
+}
+
+// chooseNode returns the candidate outside others with the fewest conflicts, and
+// among those the least loaded, or nil. Ties go to the first candidate, so equal
+// nodes form a few fixed sets that share all their shards: each node then has few
+// peers, and its frames carry more shards.
+func chooseNode(candidates, others []*nodeLoad) *nodeLoad {
+	var best *nodeLoad
+	bestConflicts := 0
+	for _, node := range candidates {
+		conflicts := countConflicts(node, others)
+		isBetter := best == nil || conflicts < bestConflicts || conflicts == bestConflicts && node.replicaLoad < best.replicaLoad
+		if isBetter && !slices.Contains(others, node) {
+			best, bestConflicts = node, conflicts
+		}
+	}
+	return best
+}
+
+// preferLeader returns a copy of replicas that starts with leader.
+func preferLeader(replicas []topology.ReplicaID, leader topology.ReplicaID) []topology.ReplicaID {
+	ordered := slices.Clone(replicas)
+	index := slices.Index(ordered, leader)
+	ordered[0], ordered[index] = ordered[index], ordered[0]
+	return ordered
+}
+
+// newMap returns the first map of a cluster. It assigns the founders' IDs.
+func newMap(clusterID string, founders []Node, shardCount int, shardKey string) *Map {
+	m := &Map{ClusterID: clusterID, Version: 1, ShardCount: shardCount, ShardKey: shardKey, NextNodeID: 1}
+	for _, founder := range founders {
+		m.addNode(founder)
+	}
+	l := newLayout(m.Nodes)
+	for index := range shardCount + 1 {
+		group := Group{Shard: topology.ShardID(index), Version: m.Version}
+		if index == shardCount {
+			group.Shard = topology.MetadataShard
+		}
+		var hosts []*nodeLoad
+		for range min(l.expectedSize(group.Shard), len(founders)) {
+			hosts = append(hosts, chooseNode(l.nodes, hosts))
+		}
+		leader := hosts[0]
+		for _, host := range hosts {
+			host.replicaLoad++
+			if host.leaderLoad < leader.leaderLoad {
+				leader = host
+			}
+			group.Founders = append(group.Founders, host.ID)
+			group.Replicas = append(group.Replicas, topology.NewReplicaID(host.ID, 0))
+		}
+		leader.leaderLoad++
+		group.Replicas = preferLeader(group.Replicas, topology.NewReplicaID(leader.ID, 0))
+		m.Groups = append(m.Groups, group)
+	}
+	m.seal()
+	return m
+}
+
+// addNode appends an active node with a never-used ID.
+func (m *Map) addNode(node Node) {
+	node.ID, node.State, node.Dead = m.NextNodeID, NodeActive, false
+	m.Nodes = append(m.Nodes, node)
+	m.NextNodeID++
+}

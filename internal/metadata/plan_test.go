@@ -1,0 +1,236 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// planModel is a cluster in which every planned move finishes before the next round.
+type planModel struct {
+	t          *testing.T
+	clusterMap *Map
+	down, full map[topology.NodeID]bool
+	weights    map[topology.ShardID]float64
+	generation uint32
+}
+
+func newPlanModel(t *testing.T, clusterMap *Map) *planModel {
+	model := &planModel{t, clusterMap.clone(), map[topology.NodeID]bool{}, map[topology.NodeID]bool{}, map[topology.ShardID]float64{}, 0}
+	for shard := range topology.ShardID(clusterMap.ShardCount) {
+		model.weights[shard] = 1
+	}
+	return model
+}
+
+func (model *planModel) markDead(nodes ...topology.NodeID) {
+	for _, id := range nodes {
+		model.down[id], model.clusterMap.Node(id).Dead = true, true
+	}
+}
+
+func (model *planModel) buildSurvey() *survey {
+	reports := map[topology.NodeID]*nodeReport{}
+	for _, node := range model.clusterMap.Nodes {
+		if model.full[node.ID] {
+			reports[node.ID] = &nodeReport{}
+		} else if !model.down[node.ID] {
+			reports[node.ID] = &nodeReport{FreeBytes: 1 << 40}
+		}
+	}
+	for _, group := range model.clusterMap.Groups {
+		reachable := slices.DeleteFunc(slices.Clone(group.Replicas), func(id topology.ReplicaID) bool { return model.down[id.Node()] })
+		for index, id := range reachable {
+			isLeader := index == 0 && len(reachable) > len(group.Replicas)/2
+			report := reports[id.Node()]
+			report.Replicas = append(report.Replicas, replicaReport{Shard: group.Shard, ID: id, IsLeader: isLeader, Voters: group.Replicas})
+		}
+	}
+	return newSurvey(model.clusterMap, reports)
+}
+
+func (model *planModel) computePlan() plan {
+	return computePlan(model.clusterMap, model.buildSurvey(), model.weights, nil)
+}
+
+// converge applies plans until one is empty, and returns the number of moves of data shards.
+func (model *planModel) converge() int {
+	model.t.Helper()
+	moveCount := 0
+	for range 1000 {
+		decision := model.computePlan()
+		if len(decision.moves)+len(decision.leaders) == 0 {
+			return moveCount
+		}
+		incoming := map[topology.NodeID]int{}
+		for _, move := range decision.moves {
+			group := model.clusterMap.Group(move.shard)
+			group.Move.Remove = move.remove
+			if move.target != 0 {
+				if incoming[move.target]++; incoming[move.target] > maxMovesPerTarget || group.replicaOn(move.target) != 0 {
+					model.t.Fatalf("move %+v is number %d to its target, for replicas %v", move, incoming[move.target], group.Replicas)
+				}
+				model.generation++
+				group.Move.Add = topology.NewReplicaID(move.target, model.generation)
+			}
+			voters := slices.DeleteFunc(slices.Clone(group.members()), func(id topology.ReplicaID) bool { return id == move.remove })
+			group.Replicas, group.Move = orderVoters(group, voters), Move{}
+			if move.shard != topology.MetadataShard {
+				moveCount++
+			}
+		}
+		for shard, leader := range decision.leaders {
+			group := model.clusterMap.Group(shard)
+			group.Replicas = preferLeader(group.Replicas, leader)
+		}
+	}
+	model.t.Fatalf("the planner has not converged after %d moves", moveCount)
+	return 0
+}
+
+func (model *planModel) countReplicas(node topology.NodeID) int {
+	return model.clusterMap.countGroups(func(group *Group) bool { return group.replicaOn(node) != 0 })
+}
+
+func (model *planModel) requireEven(nodes []topology.NodeID) {
+	model.t.Helper()
+	if replicaSpread, leaderSpread := measureSpread(model.clusterMap, nodes); replicaSpread > 1 || leaderSpread > 2 {
+		model.t.Fatalf("replica counts differ by %d and leader counts by %d, expected at most 1 and 2", replicaSpread, leaderSpread)
+	}
+}
+
+func TestNewClusterNeedsNoMove(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 40; nodeCount++ {
+		for zoneCount := 1; zoneCount <= 4; zoneCount++ {
+			if moveCount := newPlanModel(t, newTestMap(nodeCount, zoneCount, 1, 120)).converge(); moveCount != 0 {
+				t.Errorf("%d nodes in %d zones: %d moves, expected none", nodeCount, zoneCount, moveCount)
+			}
+		}
+	}
+}
+
+func TestGrowAndShrinkWithFewMoves(t *testing.T) {
+	for _, zoneCount := range []int{1, 3} {
+		model := newPlanModel(t, newTestMap(3, zoneCount, 1, 120))
+		m := model.clusterMap
+		for index := 3; index < 12; index++ {
+			m.addNode(newTestNode(index, zoneCount, 1))
+		}
+		const minimumMoveCount = 9 * 30
+		if moveCount := model.converge(); moveCount > minimumMoveCount*11/10 {
+			t.Errorf("%d zones: growing took %d moves, expected about %d", zoneCount, moveCount, minimumMoveCount)
+		}
+		model.requireEven(m.listNodeIDs())
+		requireSeparateDomains(t, m, zoneCount)
+		if size := len(m.Group(topology.MetadataShard).Replicas); size != largeMetadataGroupSize {
+			t.Errorf("the metadata group of 12 nodes has %d voters", size)
+		}
+		for index := range 9 {
+			m.Nodes[index].State = NodeDraining
+		}
+		if moveCount := model.converge(); moveCount != minimumMoveCount {
+			t.Errorf("%d zones: shrinking took %d moves, expected %d", zoneCount, moveCount, minimumMoveCount)
+		}
+		model.requireEven(m.listNodeIDs()[9:])
+		for _, id := range m.listNodeIDs()[:9] {
+			if count := model.countReplicas(id); count != 0 {
+				t.Errorf("drained node %d has %d replicas", id, count)
+			}
+		}
+	}
+}
+
+func TestOnlyDeadNodesAreHealed(t *testing.T) {
+	model := newPlanModel(t, newTestMap(12, 3, 1, 120))
+	model.down[5] = true
+	model.clusterMap.addNode(newTestNode(12, 3, 1))
+	if moveCount := model.converge(); moveCount != 0 {
+		t.Fatalf("%d moves while a node is down and not dead, expected none", moveCount)
+	}
+	model.markDead(5)
+	model.converge()
+	if count := model.countReplicas(5); count != 0 {
+		t.Fatalf("the dead node has %d replicas", count)
+	}
+	requireSeparateDomains(t, model.clusterMap, 3)
+}
+
+func TestZoneOutageStartsNoMove(t *testing.T) {
+	model := newPlanModel(t, newTestMap(12, 3, 1, 120))
+	model.markDead(1, 4, 7, 10)
+	if moveCount := model.converge(); moveCount != 0 {
+		t.Fatalf("%d moves, expected none", moveCount)
+	}
+	model.clusterMap.Node(4).State = NodeLeaving
+	if moveCount := model.converge(); moveCount != 30 || model.countReplicas(4) != 0 {
+		t.Fatalf("%d moves after one node was removed, expected its 30", moveCount)
+	}
+}
+
+func TestLeastRedundantShardsMoveFirst(t *testing.T) {
+	model := newPlanModel(t, newTestMap(9, 1, 1, 120))
+	model.clusterMap.Node(1).State = NodeDraining
+	model.markDead(9)
+	moves := model.computePlan().moves
+	if len(moves) == 0 || moves[0].remove.Node() != 9 {
+		t.Fatalf("moves = %+v, expected the first to replace the dead node 9", moves)
+	}
+}
+
+func TestFullNodeReceivesNoReplica(t *testing.T) {
+	model := newPlanModel(t, newTestMap(3, 1, 1, 12))
+	model.clusterMap.addNode(newTestNode(3, 1, 1))
+	model.clusterMap.addNode(newTestNode(4, 1, 1))
+	model.full[4] = true
+	model.converge()
+	if fullCount, otherCount := model.countReplicas(4), model.countReplicas(5); fullCount != 0 || otherCount == 0 {
+		t.Fatalf("the full node has %d replicas and the other new node %d", fullCount, otherCount)
+	}
+}
+
+func TestNewZoneRemovesConflicts(t *testing.T) {
+	model := newPlanModel(t, newTestMap(4, 2, 1, 24))
+	model.clusterMap.addNode(Node{Name: "n5", Zone: "zone2", Host: "host4"})
+	model.converge()
+	requireSeparateDomains(t, model.clusterMap, 3)
+}
+
+func TestHeavyShardsAreSpread(t *testing.T) {
+	model := newPlanModel(t, newTestMap(6, 1, 1, 24))
+	for _, group := range model.clusterMap.Groups[:24] {
+		if group.replicaOn(1) != 0 {
+			model.weights[group.Shard] = 3
+		}
+	}
+	model.converge()
+	loads := newPlanner(model.clusterMap, model.buildSurvey(), model.weights).nodes
+	for _, node := range loads {
+		if node.replicaLoad < 20 || node.replicaLoad > 28 {
+			t.Errorf("node %d has load %v, expected about the mean of 24", node.ID, node.replicaLoad)
+		}
+	}
+}
+
+func TestDrainIsRefusedWithoutMajorityOrSpareNode(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount int
+		down      []topology.NodeID
+		isRefused bool
+	}{{3, nil, true}, {4, nil, false}, {4, []topology.NodeID{1}, false}, {4, []topology.NodeID{2}, true}, {9, []topology.NodeID{1, 2}, true}, {9, []topology.NodeID{8, 9}, false}} {
+		model := newPlanModel(t, newTestMap(test.nodeCount, 1, 1, 12))
+		model.markDead(test.down...)
+		if err := setNodeState(model.clusterMap, model.buildSurvey(), "n1", NodeDraining); isRefusal(err) != test.isRefused {
+			t.Errorf("%+v: error = %v", test, err)
+		}
+	}
+}
+
+func BenchmarkPlanForThousandNodes(b *testing.B) {
+	model := newPlanModel(nil, newTestMap(1000, 3, 1, 1000))
+	observed := model.buildSurvey()
+	for b.Loop() {
+		computePlan(model.clusterMap, observed, model.weights, nil)
+	}
+	b.ReportMetric(float64(len(newTestMap(1000, 3, 1, 1000).encoded)), "map-bytes")
+}

@@ -1,0 +1,93 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// nodeReport is a node's answer to a survey.
+type nodeReport struct {
+	MapVersion uint64          `json:"map_version"`
+	FreeBytes  int64           `json:"free_bytes"`
+	Replicas   []replicaReport `json:"replicas"`
+}
+
+// replicaReport is the wire form of a replica's status.
+type replicaReport struct {
+	Shard        topology.ShardID     `json:"shard"`
+	ID           topology.ReplicaID   `json:"id"`
+	IsLeader     bool                 `json:"is_leader,omitempty"`
+	IsRecovering bool                 `json:"is_recovering,omitempty"`
+	IsDamaged    bool                 `json:"is_damaged,omitempty"`
+	AwaitedPeers []topology.ReplicaID `json:"awaited_peers,omitempty"`
+	Term         uint64               `json:"term"`
+	CommitIndex  uint64               `json:"commit_index"`
+	AppliedIndex uint64               `json:"applied_index"`
+	LastIndex    uint64               `json:"last_index"`
+	LastTerm     uint64               `json:"last_term"`
+	DiskBytes    int64                `json:"disk_bytes"`
+	// Only a leader reports the remaining fields.
+	AppliedBytes int64                `json:"applied_bytes,omitempty"`
+	SeriesCount  int64                `json:"series_count,omitempty"`
+	Voters       []topology.ReplicaID `json:"voters,omitempty"`
+	Learners     []topology.ReplicaID `json:"learners,omitempty"`
+	Progress     []memberProgress     `json:"progress,omitempty"`
+}
+
+// memberProgress is a leader's view of one member.
+type memberProgress struct {
+	ID         topology.ReplicaID `json:"id"`
+	MatchIndex uint64             `json:"match_index"`
+	IsBehind   bool               `json:"is_behind,omitempty"`
+}
+
+func (r *replicaReport) findProgress(id topology.ReplicaID) memberProgress {
+	index := slices.IndexFunc(r.Progress, func(progress memberProgress) bool { return progress.ID == id })
+	if index < 0 {
+		return memberProgress{ID: id}
+	}
+	return r.Progress[index]
+}
+
+func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
+	engine := a.engine.Load()
+	if engine == nil {
+		return nil, errStarting
+	}
+	// After an error the node reports no free space, and so receives no replica.
+	freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory)
+	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes}
+	for _, status := range engine.Status() {
+		report.Replicas = append(report.Replicas, newReplicaReport(status))
+	}
+	return report, nil
+}
+
+func newReplicaReport(status replica.Status) replicaReport {
+	report := replicaReport{
+		Shard: status.Shard, ID: status.ID, IsLeader: status.IsLeader, IsRecovering: status.IsRecovering, IsDamaged: status.IsDamaged,
+		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes,
+	}
+	if status.IsLeader {
+		report.AppliedBytes, report.SeriesCount = status.AppliedBytes, int64(status.Store.SeriesCount)
+		report.Voters, report.Learners = status.Membership.Voters, status.Membership.Learners
+		report.Progress = []memberProgress{{ID: status.ID, MatchIndex: status.LastIndex}}
+		for _, follower := range status.Followers {
+			report.Progress = append(report.Progress, memberProgress{follower.ID, follower.MatchIndex, follower.State != "current"})
+		}
+	}
+	return report
+}
+
+func (a *Agent) findLocalStatus(shard topology.ShardID) (replica.Status, bool) {
+	for _, status := range a.engine.Load().Status() {
+		if status.Shard == shard {
+			return status, true
+		}
+	}
+	return replica.Status{}, false
+}

@@ -1,0 +1,193 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// Status is the body of GET /api/v1/cluster.
+type Status struct {
+	ClusterID  string        `json:"cluster_id"`
+	MapVersion uint64        `json:"map_version"`
+	ShardKey   string        `json:"shard_key"`
+	Nodes      []NodeStatus  `json:"nodes"`
+	Shards     []ShardStatus `json:"shards"`
+	Metadata   ShardStatus   `json:"metadata"`
+	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
+	IsHealingSuspended bool `json:"healing_suspended"`
+}
+
+// States of a node in a Status, besides NodeDraining and NodeLeaving.
+const (
+	NodeUp      NodeState = "up"
+	NodeDown    NodeState = "down"
+	NodeDead    NodeState = "dead"
+	NodeDrained NodeState = "drained"
+)
+
+// NodeStatus describes one node. Sizes are zero if it is not reachable.
+type NodeStatus struct {
+	Name         string    `json:"name"`
+	HTTPAddress  string    `json:"http_address"`
+	PeerAddress  string    `json:"peer_address"`
+	Zone         string    `json:"zone"`
+	Host         string    `json:"host"`
+	State        NodeState `json:"state"`
+	IsReachable  bool      `json:"reachable"`
+	ReplicaCount int       `json:"replica_count"`
+	LeaderCount  int       `json:"leader_count"`
+	DiskBytes    int64     `json:"disk_bytes"`
+	FreeBytes    int64     `json:"free_bytes"`
+}
+
+// ShardStatus describes one group. Leader is empty if no reachable replica leads it.
+type ShardStatus struct {
+	ID          topology.ShardID `json:"id"`
+	Leader      string           `json:"leader"`
+	Term        uint64           `json:"term"`
+	CommitIndex uint64           `json:"commit_index"`
+	Replicas    []ReplicaStatus  `json:"replicas"`
+	SeriesCount int64            `json:"series_count"`
+	DiskBytes   int64            `json:"disk_bytes"`
+	// MovingFrom and MovingTo name the nodes of a move in progress.
+	MovingFrom string `json:"moving_from,omitempty"`
+	MovingTo   string `json:"moving_to,omitempty"`
+}
+
+// ReplicaState is the condition of a replica in a Status.
+type ReplicaState string
+
+// The values of ReplicaState. docs/operations.md gives the remedy for each.
+const (
+	ReplicaLeader     ReplicaState = "leader"
+	ReplicaFollower   ReplicaState = "follower"
+	ReplicaCatchingUp ReplicaState = "catching-up"
+	ReplicaLearner    ReplicaState = "learner"
+	ReplicaRecovering ReplicaState = "recovering"
+	ReplicaDamaged    ReplicaState = "damaged"
+	ReplicaDown       ReplicaState = "down"
+	ReplicaMissing    ReplicaState = "missing"
+)
+
+// ReplicaStatus describes one member of a group.
+type ReplicaStatus struct {
+	Node  string       `json:"node"`
+	State ReplicaState `json:"state"`
+	// MatchIndex is the last index that the leader knows to be on the replica's disk.
+	MatchIndex   uint64 `json:"match_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// AwaitedNodes names the nodes whose report a recovering replica still needs.
+	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+}
+
+// CollectStatus asks every node for its replicas. It works without the metadata group.
+func (a *Agent) CollectStatus(ctx context.Context) Status {
+	return a.loadRecentSurvey(ctx).buildStatus()
+}
+
+func (s *survey) buildStatus() Status {
+	m := s.clusterMap
+	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey}
+	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
+	for shard := range m.ShardCount {
+		shardStatus := s.buildShardStatus(&m.Groups[shard])
+		status.Shards = append(status.Shards, shardStatus)
+		leaderCounts[shardStatus.Leader]++
+		for _, replica := range shardStatus.Replicas {
+			replicaCounts[replica.Node]++
+		}
+	}
+	metadataGroup := m.Group(topology.MetadataShard)
+	status.Metadata = s.buildShardStatus(metadataGroup)
+	activeCount, downCount := 0, 0
+	for _, node := range m.Nodes {
+		report := s.reports[node.ID]
+		nodeStatus := NodeStatus{
+			Name: node.Name, HTTPAddress: node.HTTPAddress, PeerAddress: node.PeerAddress, Zone: node.Zone, Host: node.Host,
+			State: node.State, IsReachable: report != nil, ReplicaCount: replicaCounts[node.Name], LeaderCount: leaderCounts[node.Name],
+		}
+		if report != nil {
+			nodeStatus.FreeBytes = report.FreeBytes
+			for _, replica := range report.Replicas {
+				nodeStatus.DiskBytes += replica.DiskBytes
+			}
+		}
+		switch {
+		case node.State == NodeDraining && nodeStatus.ReplicaCount == 0 && metadataGroup.replicaOn(node.ID) == 0:
+			nodeStatus.State = NodeDrained
+		case node.State != NodeActive:
+		case report != nil:
+			nodeStatus.State = NodeUp
+		case node.Dead:
+			nodeStatus.State = NodeDead
+		default:
+			nodeStatus.State = NodeDown
+		}
+		if node.State == NodeActive {
+			activeCount++
+			if report == nil {
+				downCount++
+			}
+		}
+		status.Nodes = append(status.Nodes, nodeStatus)
+	}
+	status.IsHealingSuspended = isMassFailure(downCount, activeCount)
+	return status
+}
+
+func (s *survey) buildShardStatus(group *Group) ShardStatus {
+	m := s.clusterMap
+	status := ShardStatus{ID: group.Shard}
+	members, leader := group.members(), s.findLeader(group.Shard)
+	if leader != nil {
+		members = orderVoters(group, slices.Concat(leader.Voters, leader.Learners))
+		status.Leader, status.SeriesCount, status.DiskBytes = m.nodeName(leader.ID.Node()), leader.SeriesCount, leader.DiskBytes
+		status.Term, status.CommitIndex = leader.Term, leader.CommitIndex
+	}
+	if group.Move.Add != 0 {
+		status.MovingTo = m.nodeName(group.Move.Add.Node())
+	}
+	if group.Move.Remove != 0 {
+		status.MovingFrom = m.nodeName(group.Move.Remove.Node())
+	}
+	for _, id := range members {
+		replica := ReplicaStatus{Node: m.nodeName(id.Node()), State: s.classifyReplica(group.Shard, id, leader)}
+		if report := s.findReplica(group.Shard, id); report != nil {
+			replica.AppliedIndex = report.AppliedIndex
+			for _, awaited := range report.AwaitedPeers {
+				replica.AwaitedNodes = append(replica.AwaitedNodes, m.nodeName(awaited.Node()))
+			}
+			if leader == nil {
+				status.Term, status.CommitIndex = max(status.Term, report.Term), max(status.CommitIndex, report.CommitIndex)
+			}
+		}
+		if leader != nil {
+			replica.MatchIndex = leader.findProgress(id).MatchIndex
+		}
+		status.Replicas = append(status.Replicas, replica)
+	}
+	return status
+}
+
+func (s *survey) classifyReplica(shard topology.ShardID, id topology.ReplicaID, leader *replicaReport) ReplicaState {
+	report := s.findReplica(shard, id)
+	switch {
+	case s.isMissing(shard, id):
+		return ReplicaMissing
+	case report == nil:
+		return ReplicaDown
+	case report.IsRecovering:
+		return ReplicaRecovering
+	case report.IsDamaged:
+		return ReplicaDamaged
+	case report == leader:
+		return ReplicaLeader
+	case leader != nil && slices.Contains(leader.Learners, id):
+		return ReplicaLearner
+	case leader != nil && leader.findProgress(id).IsBehind:
+		return ReplicaCatchingUp
+	}
+	return ReplicaFollower
+}

@@ -1,0 +1,125 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// survey holds the reports that the nodes of one map gave at about one time.
+type survey struct {
+	clusterMap *Map
+	// reports lacks the nodes that did not answer.
+	reports map[topology.NodeID]*nodeReport
+	// replicas lists the reported replicas of each shard, members or not.
+	replicas map[topology.ShardID][]*replicaReport
+}
+
+func newSurvey(clusterMap *Map, reports map[topology.NodeID]*nodeReport) *survey {
+	s := &survey{clusterMap, reports, map[topology.ShardID][]*replicaReport{}}
+	for _, node := range clusterMap.Nodes {
+		if report := reports[node.ID]; report != nil {
+			for index := range report.Replicas {
+				replica := &report.Replicas[index]
+				s.replicas[replica.Shard] = append(s.replicas[replica.Shard], replica)
+			}
+		}
+	}
+	return s
+}
+
+// runSurvey asks the given nodes of clusterMap for their reports.
+func (a *Agent) runSurvey(ctx context.Context, clusterMap *Map, nodes []topology.NodeID) *survey {
+	var mutex sync.Mutex
+	reports := map[topology.NodeID]*nodeReport{}
+	timeout := clusterMap.scaleInterval(callTimeout, 2*time.Millisecond)
+	forEachConcurrently(nodes, func(_ int, node topology.NodeID) {
+		if report, err := a.reportProcedure.call(ctx, node, timeout, struct{}{}); err == nil && report != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			reports[node] = report
+		}
+	})
+	return newSurvey(clusterMap, reports)
+}
+
+// surveyCache lets concurrent status requests share a survey.
+type surveyCache struct {
+	mutex     sync.Mutex
+	latest    *survey
+	startTime time.Time
+}
+
+// loadRecentSurvey returns a survey of all nodes. In a small cluster it started after
+// this call did; in a large one it may be a few seconds older.
+func (a *Agent) loadRecentSurvey(ctx context.Context) *survey {
+	oldestStart := time.Now().Add(-2 * time.Millisecond * time.Duration(max(0, len(a.Map().Nodes)-50)))
+	cache := &a.surveyCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.startTime.Before(oldestStart) {
+		current := a.Map()
+		cache.startTime = time.Now()
+		cache.latest = a.runSurvey(context.WithoutCancel(ctx), current, current.listNodeIDs())
+	}
+	return cache.latest
+}
+
+// findReplica returns the report of one replica, or nil.
+func (s *survey) findReplica(shard topology.ShardID, id topology.ReplicaID) *replicaReport {
+	index := slices.IndexFunc(s.replicas[shard], func(report *replicaReport) bool { return report.ID == id })
+	if index < 0 {
+		return nil
+	}
+	return s.replicas[shard][index]
+}
+
+// findLeader returns the report of the leader with the greatest term, or nil.
+func (s *survey) findLeader(shard topology.ShardID) *replicaReport {
+	var leader *replicaReport
+	for _, report := range s.replicas[shard] {
+		if report.IsLeader && (leader == nil || report.Term > leader.Term) {
+			leader = report
+		}
+	}
+	return leader
+}
+
+// isMissing reports whether the replica's node answered and does not have it.
+func (s *survey) isMissing(shard topology.ShardID, id topology.ReplicaID) bool {
+	return s.reports[id.Node()] != nil && s.findReplica(shard, id) == nil
+}
+
+// isHealthy reports whether the replica answered and can vote.
+func (s *survey) isHealthy(shard topology.ShardID, id topology.ReplicaID) bool {
+	report := s.findReplica(shard, id)
+	return report != nil && !report.IsRecovering
+}
+
+func (s *survey) countHealthy(group *Group) int {
+	count := 0
+	for _, id := range group.Replicas {
+		if s.isHealthy(group.Shard, id) {
+			count++
+		}
+	}
+	return count
+}
+
+// findOrphans returns the reported replicas that the map does not list.
+func (s *survey) findOrphans(group *Group) []topology.ReplicaID {
+	var orphans []topology.ReplicaID
+	for _, report := range s.replicas[group.Shard] {
+		if !slices.Contains(group.members(), report.ID) {
+			orphans = append(orphans, report.ID)
+		}
+	}
+	return orphans
+}
+
+func haveSameElements(a, b []topology.ReplicaID) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(id topology.ReplicaID) bool { return !slices.Contains(b, id) })
+}

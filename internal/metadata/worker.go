@@ -1,0 +1,176 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// groupWorker brings one group's membership and its entry in the map into
+// agreement. A shard has at most one worker per controller. Each step follows from
+// the map and from a linearizable read of the membership, so a worker continues
+// wherever an earlier one stopped.
+type groupWorker struct {
+	*controller
+	shard topology.ShardID
+	// leader is the node that led the shard last.
+	leader topology.NodeID
+	// planned is a move to start, if any.
+	planned *plannedMove
+	// orphans are replicas to drop unless they are members.
+	orphans []topology.ReplicaID
+}
+
+// run returns nil once the group is settled. After an error the next survey starts a new worker.
+func (w *groupWorker) run(ctx context.Context) error {
+	if w.planned != nil {
+		if err := w.beginMove(ctx); err != nil {
+			return err
+		}
+	}
+	delay := 10 * time.Millisecond
+	for ctx.Err() == nil {
+		group := w.agent.Map().Group(w.shard)
+		reply, err := w.agent.callReplica(ctx, w.leader, group, operationDescribe, 0)
+		if err != nil {
+			return err
+		}
+		isSettled, err := w.step(ctx, group, reply.Report)
+		if errors.Is(err, consensus.ErrLearnerBehind) {
+			sleep(ctx, delay)
+			delay = min(2*delay, time.Second)
+		} else if err != nil || isSettled {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// beginMove creates the new replica, and then records the move. A failure in between leaves an orphan.
+func (w *groupWorker) beginMove(ctx context.Context) error {
+	group := w.agent.Map().Group(w.shard)
+	move := Move{Remove: w.planned.remove}
+	if w.planned.target != 0 {
+		reply, err := w.agent.callReplica(ctx, w.planned.target, group, operationCreate, 0)
+		if err != nil {
+			return err
+		}
+		move.Add = reply.Replica
+	}
+	return w.updateGroup(group, func(next *Group) { next.Move = move })
+}
+
+// step makes one change toward a settled group, given the leader's report.
+func (w *groupWorker) step(ctx context.Context, group *Group, leader *replicaReport) (isSettled bool, err error) {
+	add, remove := group.Move.Add, group.Move.Remove
+	for _, learner := range leader.Learners {
+		if learner != add {
+			return false, w.callLeader(ctx, group, operationRemove, learner)
+		}
+	}
+	switch {
+	case add != 0 && !slices.Contains(leader.Voters, add):
+		return false, w.addVoter(ctx, group, slices.Contains(leader.Learners, add))
+	case remove != 0 && haveSameElements(leader.Voters, group.members()):
+		// Other voters than the planned ones, as after a forced recovery, cancel the removal.
+		if leader.ID == remove {
+			return false, w.transferLeadership(ctx, group, leader)
+		}
+		return false, w.callLeader(ctx, group, operationRemove, remove)
+	case group.Move != (Move{}) || !haveSameElements(leader.Voters, group.Replicas):
+		w.orphans = append(w.orphans, remove)
+		w.logger.Info("group changed", "shard", FormatShard(w.shard), "from", group.Replicas, "to", leader.Voters)
+		return false, w.updateGroup(group, func(next *Group) { next.Replicas, next.Move = orderVoters(group, leader.Voters), Move{} })
+	}
+	for _, orphan := range w.orphans {
+		if orphan != 0 && !slices.Contains(leader.Voters, orphan) && w.measureDowntime(orphan.Node()) == 0 {
+			_, dropErr := w.agent.callReplica(ctx, orphan.Node(), group, operationDrop, orphan)
+			err = errors.Join(err, dropErr)
+		}
+	}
+	return true, err
+}
+
+// addVoter adds or promotes the move's new replica, or cancels the move if that replica is lost.
+func (w *groupWorker) addVoter(ctx context.Context, group *Group, isLearner bool) error {
+	add := group.Move.Add
+	isLost := w.agent.Map().Node(add.Node()).State != NodeActive || w.measureDowntime(add.Node()) > min(w.agent.config.HealDelay, time.Minute)
+	if !isLost {
+		// From this call on, the node's map lists the replica, and the node refuses to drop it.
+		reply, err := w.agent.callReplica(ctx, add.Node(), group, operationInspect, 0)
+		if err != nil {
+			return err
+		}
+		isLost = reply.Replica != add
+	}
+	switch {
+	case isLost:
+		w.logger.Info("move canceled", "shard", FormatShard(w.shard), "replica", add)
+		w.orphans = append(w.orphans, add)
+		return w.updateGroup(group, func(next *Group) { next.Move = Move{} })
+	case isLearner:
+		return w.callLeader(ctx, group, operationPromote, add)
+	}
+	return w.callLeader(ctx, group, operationAddLearner, add)
+}
+
+// transferLeadership hands the shard to a voter that stays, and waits until that voter leads.
+func (w *groupWorker) transferLeadership(ctx context.Context, group *Group, leader *replicaReport) error {
+	remaining := slices.DeleteFunc(orderVoters(group, leader.Voters), func(id topology.ReplicaID) bool {
+		return id == leader.ID || w.measureDowntime(id.Node()) > 0
+	})
+	if len(remaining) == 0 {
+		return fmt.Errorf("no voter of %v can take over from %v", leader.Voters, leader.ID)
+	}
+	if err := w.callLeader(ctx, group, operationTransfer, remaining[0]); err != nil {
+		return err
+	}
+	w.leader = remaining[0].Node()
+	var err error
+	for range 50 {
+		if _, err = w.agent.callReplica(ctx, w.leader, group, operationDescribe, 0); err == nil || !sleep(ctx, 20*time.Millisecond) {
+			break
+		}
+	}
+	return err
+}
+
+// orderVoters returns voters in the group's order, with the added replica at the index of the removed one.
+func orderVoters(group *Group, voters []topology.ReplicaID) []topology.ReplicaID {
+	var ordered []topology.ReplicaID
+	for _, id := range slices.Concat(group.Replicas, voters) {
+		if id == group.Move.Remove && slices.Contains(voters, group.Move.Add) && !slices.Contains(ordered, group.Move.Add) {
+			ordered = append(ordered, group.Move.Add)
+		}
+		if slices.Contains(voters, id) && !slices.Contains(ordered, id) {
+			ordered = append(ordered, id)
+		}
+	}
+	return ordered
+}
+
+// updateGroup applies change to the map's group, unless that is no longer the expected one.
+func (w *groupWorker) updateGroup(expected *Group, change func(next *Group)) error {
+	return w.update(func(next *Map) error {
+		group := next.Group(w.shard)
+		if group.Version != expected.Version {
+			return fmt.Errorf("group has version %d, expected %d", group.Version, expected.Version)
+		}
+		change(group)
+		group.Version = next.Version
+		return nil
+	})
+}
+
+func (w *groupWorker) callLeader(ctx context.Context, group *Group, operation replicaOperation, id topology.ReplicaID) error {
+	reply, err := w.agent.callReplica(ctx, w.leader, group, operation, id)
+	if reply.IsLearnerBehind {
+		return consensus.ErrLearnerBehind
+	}
+	return err
+}
