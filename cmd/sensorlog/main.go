@@ -15,6 +15,11 @@ import (
 
 // commandLine lists the subcommands. Each has a method Run(context.Context) error.
 type commandLine struct {
+	Server   serverCommand   `cmd:"" help:"Run one node."`
+	Dev      devCommand      `cmd:"" help:"Run a local cluster, one process per node, with optional generated load."`
+	Status   statusCommand   `cmd:"" help:"Show the nodes, the shards, and the remedy for each problem."`
+	Node     nodeCommand     `cmd:"" help:"List, drain, remove and recover nodes."`
+	Verify   verifyCommand   `cmd:"" help:"Compare the data of each shard's replicas at one log index."`
 	Generate generateCommand `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
 	Bench    benchCommand    `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
 	Query    queryCommand    `cmd:"" help:"Read latest values, readings, aggregates or gaps."`

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+)
+
+// operationTimeout bounds a request that changes the cluster, on one node.
+const operationTimeout = time.Minute
+
+type nodeCommand struct {
+	List          nodeListCommand          `cmd:"" help:"List the nodes."`
+	Drain         nodeDrainCommand         `cmd:"" help:"Move all replicas off a node. It stays a member and keeps serving clients."`
+	Remove        nodeRemoveCommand        `cmd:"" help:"Drain a node, running or not, and delete it from the cluster. Its process then exits."`
+	Activate      nodeActivateCommand      `cmd:"" help:"Cancel a drain, so that the node receives replicas again."`
+	Vouch         nodeVouchCommand         `cmd:"" help:"Declare a rebooted node's disk current, so that it need not wait for a peer that is down."`
+	ForceRecovery nodeForceRecoveryCommand `cmd:"" help:"Restart the shards that have lost their majority. Acknowledged writes may be lost."`
+}
+
+type nodeListCommand struct{ clientFlags }
+
+func (c *nodeListCommand) Run(ctx context.Context) error {
+	status, err := c.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return printNodes(os.Stdout, status)
+}
+
+// nodeFlags address one node.
+type nodeFlags struct {
+	clientFlags
+	Node string `arg:"" help:"Name of the node."`
+}
+
+func (f nodeFlags) post(ctx context.Context, action string, result any) error {
+	return f.callAdmin(ctx, http.MethodPost, "/api/v1/nodes/"+url.PathEscape(f.Node)+"/"+action, operationTimeout, result)
+}
+
+type evictionFlags struct {
+	nodeFlags
+	Wait bool `default:"true" negatable:"" help:"Show progress until the replicas have moved. Interrupting the command does not stop them."`
+}
+
+// evict requests action, and waits until the node has finalState or has left the cluster.
+func (f evictionFlags) evict(ctx context.Context, action string, finalState metadata.NodeState) error {
+	status, err := f.fetchStatus(ctx)
+	if err == nil {
+		err = f.post(ctx, action, new(any))
+	}
+	if err != nil || !f.Wait {
+		return err
+	}
+	// The node in --url may be the one that exits.
+	scheme, _, _ := strings.Cut(f.URL[0], "://")
+	for _, node := range status.Nodes {
+		if node.State == metadata.NodeUp && node.Name != f.Node && len(f.URL) < 4 {
+			f.URL = append(f.URL, scheme+"://"+node.HTTPAddress)
+		}
+	}
+	firstVersion, lastProgress := status.MapVersion, ""
+	for {
+		if status, err = f.fetchStatus(ctx); err != nil {
+			return err
+		}
+		index := slices.IndexFunc(status.Nodes, func(node metadata.NodeStatus) bool { return node.Name == f.Node })
+		if index < 0 {
+			fmt.Printf("%s is removed\n", f.Node)
+			return nil
+		}
+		node := status.Nodes[index]
+		if node.State == finalState {
+			fmt.Printf("%s is %s\n", f.Node, node.State)
+			return nil
+		}
+		if progress := fmt.Sprintf("%s is %s: %d replicas remain", f.Node, node.State, node.ReplicaCount); progress != lastProgress && status.MapVersion > firstVersion {
+			fmt.Println(progress)
+			lastProgress = progress
+		}
+		if err := sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+type nodeDrainCommand struct{ evictionFlags }
+
+func (c *nodeDrainCommand) Run(ctx context.Context) error {
+	return c.evict(ctx, "drain", metadata.NodeDrained)
+}
+
+type nodeRemoveCommand struct{ evictionFlags }
+
+func (c *nodeRemoveCommand) Run(ctx context.Context) error { return c.evict(ctx, "remove", "") }
+
+type nodeActivateCommand struct{ nodeFlags }
+
+func (c *nodeActivateCommand) Run(ctx context.Context) error {
+	return c.post(ctx, "activate", new(any))
+}
+
+var errNotConfirmed = errors.New("nothing was changed; repeat the command with --confirm to proceed")
+
+type nodeVouchCommand struct {
+	nodeFlags
+	Confirm bool `help:"Proceed. Without it, the command only lists the recovering replicas."`
+}
+
+func (c *nodeVouchCommand) Run(ctx context.Context) error {
+	var result metadata.VouchResult
+	if err := c.post(ctx, fmt.Sprintf("vouch?confirm=%t", c.Confirm), &result); err != nil {
+		return err
+	}
+	switch {
+	case len(result.Shards) == 0:
+		fmt.Printf("No replica on %s is recovering.\n", c.Node)
+	case result.Applied:
+		fmt.Printf("Vouched for %d replicas on %s: shards %s.\n", len(result.Shards), c.Node, formatList(result.Shards))
+	default:
+		fmt.Printf("%d replicas on %s are recovering: shards %s.\n", len(result.Shards), c.Node, formatList(result.Shards))
+		fmt.Println("Vouch only if this disk is the one that the node last ran on. If it was replaced, restored from a")
+		fmt.Println("snapshot or damaged, vouching can lose acknowledged writes.")
+		return errNotConfirmed
+	}
+	return nil
+}
+
+type nodeForceRecoveryCommand struct {
+	clientFlags
+	Confirm bool `help:"Proceed. Without it, the command only states what may be lost."`
+}
+
+func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
+	var result metadata.ForcedRecoveryResult
+	if err := c.callAdmin(ctx, http.MethodPost, fmt.Sprintf("/api/v1/force-recovery?confirm=%t", c.Confirm), operationTimeout, &result); err != nil {
+		return err
+	}
+	if len(result.Shards) == 0 {
+		fmt.Println("No shard has lost its majority.")
+		return nil
+	}
+	var unrecoverable []string
+	for _, shard := range result.Shards {
+		if shard.Node == "" {
+			unrecoverable = append(unrecoverable, shard.Shard)
+			fmt.Printf("shard %s: no replica is reachable (%s)\n", shard.Shard, formatList(shard.LostNodes))
+		} else {
+			fmt.Printf("shard %s: keeps the log of %s through index %d; gives up %s\n", shard.Shard, shard.Node, shard.LastIndex, formatList(shard.LostNodes))
+		}
+	}
+	fmt.Println("\nEvery write that only the given-up replicas hold is lost, even if it was acknowledged. Writes whose")
+	fmt.Println("outcome was unknown may take effect. The given-up nodes must be stopped, and their data directories")
+	fmt.Println("emptied before they start again: otherwise they can accept writes that are later discarded.")
+	switch {
+	case !result.Applied:
+		return errNotConfirmed
+	case len(unrecoverable) > 0:
+		return fmt.Errorf("shards %s were not recovered; start one of their nodes, on an empty data directory if need be", formatList(unrecoverable))
+	}
+	fmt.Printf("\nRecovered %d shards. Replicas are added as nodes are available.\n", len(result.Shards))
+	return nil
+}

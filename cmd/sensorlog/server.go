@@ -1,0 +1,164 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"regexp"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/juniper-grid/sensorlog/internal/httpapi"
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+)
+
+// shutdownTimeout bounds each of the two phases of a shutdown: finishing requests, and handing over leadership.
+const shutdownTimeout = 5 * time.Second
+
+var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// byteSize is a flag value such as 512MiB or 4GB.
+type byteSize int64
+
+func (size *byteSize) UnmarshalText(text []byte) error {
+	parsed, err := humanize.ParseBytes(string(text))
+	if err != nil || parsed > math.MaxInt64/100 {
+		return fmt.Errorf("%q is not a size such as 512MiB or 4GB", text)
+	}
+	*size = byteSize(parsed)
+	return nil
+}
+
+type serverCommand struct {
+	Name    string   `required:"" help:"Name of this node, unique in the cluster."`
+	DataDir string   `required:"" type:"path" placeholder:"DIR" help:"Data directory; created if absent."`
+	Seeds   []string `required:"" placeholder:"ADDRESS" help:"Peer addresses of the founding nodes. A node that is not listed joins through them."`
+
+	HTTPAddress          string `group:"Network" default:"127.0.0.1:8086" help:"Listen address for clients."`
+	PeerAddress          string `group:"Network" default:"127.0.0.1:7086" help:"Listen address for other nodes."`
+	AdvertiseHTTPAddress string `group:"Network" placeholder:"ADDRESS" help:"Client address shown in the cluster status (default: --http-address)."`
+	AdvertisePeerAddress string `group:"Network" placeholder:"ADDRESS" help:"Address that other nodes dial (default: --peer-address)."`
+	Insecure             bool   `group:"Network" help:"Allow non-loopback addresses without TLS and tokens."`
+
+	Shards    int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
+	ShardKey  string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
+	Zone      string        `group:"Placement" help:"Failure domain, such as an availability zone or a rack."`
+	Host      string        `group:"Placement" help:"Physical machine (default: the host name)."`
+	HealDelay time.Duration `group:"Placement" default:"5m" help:"Time after which an unreachable node's replicas are rebuilt elsewhere."`
+
+	MemoryLimit    byteSize   `group:"Resources" placeholder:"SIZE" help:"Memory for the heap, which sizes all buffers and caches (default: 75% of the machine or cgroup, with buffers sized as for at most 4GiB)."`
+	SeriesLimit    int        `group:"Resources" default:"2000000" help:"Maximum number of series in one shard."`
+	CatchUp        string     `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
+	EntryRetention byteSize   `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas."`
+	SealSize       byteSize   `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
+	TransferRate   byteSize   `group:"Resources" default:"256MiB" help:"Bytes per second at which this node receives segments that no write waits for."`
+	WitnessDir     string     `group:"Resources" default:"/dev/shm" type:"path" help:"Directory on tmpfs for the evidence that the data directory is not an old copy."`
+	LogLevel       slog.Level `group:"Resources" default:"info" help:"debug, info, warn or error."`
+}
+
+func (c *serverCommand) Run(ctx context.Context) error {
+	config, err := c.buildConfig(ctx)
+	if err != nil {
+		return err
+	}
+	n, err := node.Open(config)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	listener, err := net.Listen("tcp", c.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	server := httpapi.Serve(listener, n, config.Logger)
+	if err := n.Start(ctx); err != nil {
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	}
+	server.Activate()
+	config.Logger.Info("serving", "http_address", c.HTTPAddress, "peer_address", c.PeerAddress, "cluster", n.Agent.Map().ClusterID)
+
+	// The node keeps running while requests finish, so it outlives ctx.
+	runCtx, stopRun := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRun()
+	runResult := make(chan error, 1)
+	go func() { runResult <- n.Run(runCtx) }()
+	select {
+	case <-ctx.Done():
+	case err = <-runResult:
+	case err = <-server.Failure():
+	}
+	if errors.Is(err, metadata.ErrRemoved) {
+		config.Logger.Info(err.Error())
+		err = nil
+	}
+	config.Logger.Info("stopping")
+	requestsCtx, cancel := context.WithTimeout(runCtx, shutdownTimeout)
+	defer cancel()
+	server.Shutdown(requestsCtx)
+	stopRun()
+	handoverCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	return errors.Join(err, n.Stop(handoverCtx))
+}
+
+func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
+	if err := c.checkFlags(ctx); err != nil {
+		return node.Config{}, err
+	}
+	memoryBytes, memoryErr := node.ConfigureMemory(int64(c.MemoryLimit))
+	hostName, hostErr := os.Hostname()
+	catchUp := replica.CatchUpAuto
+	if c.CatchUp == "entries" {
+		catchUp = replica.CatchUpEntries
+	}
+	return node.Config{
+		Name: c.Name, Zone: c.Zone, Host: cmp.Or(c.Host, hostName), DataDirectory: c.DataDir, WitnessDirectory: c.WitnessDir,
+		PeerAddress: c.PeerAddress, AdvertisedPeerAddress: c.AdvertisePeerAddress, Seeds: c.Seeds,
+		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress,
+		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay,
+		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, MemoryBytes: memoryBytes,
+		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate),
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Name),
+	}, errors.Join(memoryErr, hostErr)
+}
+
+func (c *serverCommand) checkFlags(ctx context.Context) error {
+	switch {
+	case !nodeNamePattern.MatchString(c.Name):
+		return fmt.Errorf("--name is %q, expected 1 to 128 letters, digits, dots, hyphens or underscores", c.Name)
+	case c.Shards < 0 || c.Shards > metadata.MaxShardCount:
+		return fmt.Errorf("--shards is %d, expected 1 to %d", c.Shards, metadata.MaxShardCount)
+	case c.MemoryLimit != 0 && c.MemoryLimit < node.MinMemoryLimit:
+		return fmt.Errorf("--memory-limit is %d bytes, expected at least %s", c.MemoryLimit, humanize.IBytes(node.MinMemoryLimit))
+	case c.SeriesLimit < 1:
+		return fmt.Errorf("--series-limit is %d, expected at least 1", c.SeriesLimit)
+	case c.HealDelay < 0:
+		return fmt.Errorf("--heal-delay is %v, expected 0 or more", c.HealDelay)
+	case len(c.Seeds) == 0:
+		return errors.New("--seeds is empty, expected the peer addresses of the founding nodes")
+	}
+	for _, address := range append([]string{c.HTTPAddress, c.PeerAddress, cmp.Or(c.AdvertisePeerAddress, c.PeerAddress)}, c.Seeds...) {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || port == "0" {
+			return fmt.Errorf("address %q is not of the form host:port with a non-zero port", address)
+		}
+	}
+	for _, address := range []string{c.HTTPAddress, c.PeerAddress} {
+		if isLoopback, err := node.IsLoopback(ctx, address); err != nil {
+			return err
+		} else if !isLoopback && !c.Insecure {
+			return fmt.Errorf("%s is not a loopback address: anyone who reaches it could read, write and administer; pass --insecure to allow that", address)
+		}
+	}
+	return nil
+}

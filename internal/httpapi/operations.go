@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// registerHealthRoutes adds the routes that work before the node has started.
+func registerHealthRoutes(routes *routeTable, n *node.Node) {
+	routes.add("GET /ready", rolePublic, func(response http.ResponseWriter, request *http.Request) {
+		writeResult(response, map[string]string{"status": "ready"}, n.CheckReady(request.Context()))
+	})
+	routes.add("GET /metrics", roleRead, promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{}).ServeHTTP)
+	routes.add("GET /debug/pprof/", roleAdmin, pprof.Index)
+	routes.add("GET /debug/pprof/profile", roleAdmin, pprof.Profile)
+	routes.add("GET /debug/pprof/trace", roleAdmin, pprof.Trace)
+}
+
+// registerClusterRoutes adds the routes that show and change the cluster.
+func registerClusterRoutes(routes *routeTable, agent *metadata.Agent) {
+	routes.add("GET /api/v1/cluster", roleRead, func(response http.ResponseWriter, request *http.Request) {
+		writeJSON(response, http.StatusOK, agent.CollectStatus(request.Context()))
+	})
+	for action, state := range map[string]metadata.NodeState{
+		"drain": metadata.NodeDraining, "remove": metadata.NodeLeaving, "activate": metadata.NodeActive,
+	} {
+		routes.add("POST /api/v1/nodes/{name}/"+action, roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+			err := agent.SetNodeState(request.Context(), request.PathValue("name"), state)
+			writeResult(response, map[string]metadata.NodeState{"state": state}, err)
+		})
+	}
+	routes.add("POST /api/v1/nodes/{name}/vouch", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		result, err := agent.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true")
+		writeResult(response, result, err)
+	})
+	routes.add("POST /api/v1/force-recovery", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		result, err := agent.ForceRecovery(request.Context(), request.FormValue("confirm") == "true")
+		writeResult(response, result, err)
+	})
+	routes.add("POST /api/v1/shards/{id}/verify", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		shard, err := strconv.ParseUint(request.PathValue("id"), 10, 32)
+		if err != nil {
+			writeError(response, http.StatusBadRequest, "invalid", fmt.Sprintf("shard ID %q is not a number", request.PathValue("id")))
+			return
+		}
+		result, err := agent.VerifyShard(request.Context(), topology.ShardID(shard))
+		writeResult(response, result, err)
+	})
+}
+
+// writeResult sends result, or 409 for a refusal, or 503 for any other error.
+func writeResult(response http.ResponseWriter, result any, err error) {
+	if _, isRefusal := errors.AsType[*metadata.RefusalError](err); isRefusal {
+		writeError(response, http.StatusConflict, "conflict", err.Error())
+	} else if err != nil {
+		writeError(response, http.StatusServiceUnavailable, "unavailable", err.Error())
+	} else {
+		writeJSON(response, http.StatusOK, result)
+	}
+}

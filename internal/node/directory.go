@@ -1,0 +1,70 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/wal"
+)
+
+const (
+	lockFileName = "lock"
+	// replicaDirectoryName holds the write-ahead log and the shards.
+	replicaDirectoryName = "replicas"
+)
+
+// lockDirectory creates the data directory and locks it until the returned file is closed.
+func lockDirectory(directory string) (*os.File, error) {
+	if err := vfs.OS.MkdirAll(directory); err != nil {
+		return nil, fmt.Errorf("creating data directory %s: %w", directory, err)
+	}
+	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		defer file.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			owner, _ := os.ReadFile(file.Name())
+			return nil, fmt.Errorf("data directory %s is in use by process %s", directory, strings.TrimSpace(string(owner)))
+		}
+		return nil, fmt.Errorf("locking data directory %s: %w", directory, err)
+	}
+	// The process ID only improves the message above, so a full disk does not matter.
+	_ = file.Truncate(0)
+	_, _ = file.WriteString(strconv.Itoa(os.Getpid()) + "\n")
+	return file, nil
+}
+
+// checkNoReplicaData refuses replica data that has no identity, since it may be another cluster's.
+func checkNoReplicaData(directory string) error {
+	if entries, _ := os.ReadDir(filepath.Join(directory, replicaDirectoryName)); len(entries) > 0 {
+		return fmt.Errorf("data directory %s holds replica data but no identity; empty it to rebuild the node from its peers", directory)
+	}
+	return nil
+}
+
+// checkWitnessDirectory refuses a witness that would be copied or rolled back with the data.
+func checkWitnessDirectory(witnessDirectory, dataDirectory string) error {
+	witnessPath, witnessErr := filepath.Abs(witnessDirectory)
+	dataPath, dataErr := filepath.Abs(dataDirectory)
+	if err := errors.Join(witnessErr, dataErr); err != nil {
+		return err
+	}
+	if relative, err := filepath.Rel(dataPath, witnessPath); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("--witness-dir %s is inside data directory %s", witnessDirectory, dataDirectory)
+	}
+	return os.MkdirAll(witnessDirectory, 0o700)
+}
+
+func openWitness(directory, clusterID string, node topology.NodeID) (*wal.FileWitness, error) {
+	return wal.OpenWitness(filepath.Join(directory, fmt.Sprintf("sensorlog-%s-%d.witness", clusterID, node)))
+}

@@ -1,0 +1,172 @@
+// Package node assembles one server process: its data directory, its membership
+// in the cluster, its replicas, and the write and read paths.
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/juniper-grid/sensorlog/internal/ingest"
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// Percentages of Config.MemoryBytes. The remainder is the garbage collector's headroom.
+const (
+	replicaMemoryPercent = 45
+	ingestMemoryPercent  = 15
+	queryMemoryPercent   = 10
+)
+
+// Config configures a Node. docs/operations.md describes the corresponding flags.
+type Config struct {
+	Name, Zone, Host                string
+	DataDirectory, WitnessDirectory string
+	// PeerAddress and HTTPAddress are listen addresses. Empty advertised addresses derive from them.
+	PeerAddress, AdvertisedPeerAddress string
+	HTTPAddress, AdvertisedHTTPAddress string
+	Seeds                              []string
+	// ShardCount and ShardKey are zero for the cluster's values, or the defaults in a new cluster.
+	ShardCount             int
+	ShardKey               string
+	HealDelay              time.Duration
+	CatchUp                replica.CatchUp
+	EntryRetentionBytes    int64
+	SealBytes              int64
+	TransferBytesPerSecond int64
+	SeriesLimitPerShard    int
+	MemoryBytes            int64
+	Logger                 *slog.Logger
+}
+
+// Node is one server. Its lifecycle is Open, Start, Run, Stop and Close.
+type Node struct {
+	Registry *prometheus.Registry
+	Agent    *metadata.Agent
+	// Start sets the remaining exported fields.
+	Engine  *replica.Engine
+	Writer  *ingest.Writer
+	Queries *query.Service
+
+	config    Config
+	transport *transport.Transport
+	closers   []io.Closer
+	isStarted atomic.Bool
+	// leadersConfirmedUntil is the Unix time in nanoseconds up to which CheckReady trusts its cached leaders.
+	leadersConfirmedUntil atomic.Int64
+}
+
+// Open locks the data directory, checks its identity, and listens on the peer address.
+func Open(config Config) (_ *Node, err error) {
+	n := &Node{config: config, Registry: prometheus.NewRegistry()}
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	self, err := describeSelf(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkWitnessDirectory(config.WitnessDirectory, config.DataDirectory); err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, lock)
+	if n.transport, err = transport.Listen(transport.Config{Address: config.PeerAddress, Logger: config.Logger}); err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, n.transport)
+	n.Agent, err = metadata.NewAgent(metadata.Config{
+		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, HealDelay: config.HealDelay,
+		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
+	})
+	if err == nil && n.Agent.Map() == nil {
+		err = checkNoReplicaData(config.DataDirectory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return n, nil
+}
+
+func describeSelf(config Config) (self metadata.Node, err error) {
+	self = metadata.Node{
+		Name: config.Name, Zone: config.Zone, Host: config.Host,
+		PeerAddress: config.AdvertisedPeerAddress, HTTPAddress: config.AdvertisedHTTPAddress,
+	}
+	if self.PeerAddress == "" {
+		self.PeerAddress, err = findAdvertisedAddress(config.PeerAddress, config.Seeds)
+	}
+	if self.HTTPAddress == "" && err == nil {
+		self.HTTPAddress, err = findAdvertisedAddress(config.HTTPAddress, config.Seeds)
+	}
+	return self, err
+}
+
+// Start waits until the node is a member of a cluster, and opens its replicas.
+func (n *Node) Start(ctx context.Context) error {
+	if err := n.Agent.Bootstrap(ctx); err != nil {
+		return err
+	}
+	config, clusterMap, id := n.config, n.Agent.Map(), n.Agent.NodeID()
+	witness, err := openWitness(config.WitnessDirectory, clusterMap.ClusterID, id)
+	if err != nil {
+		return err
+	}
+	n.closers = slices.Insert(n.closers, 1, io.Closer(witness))
+	n.Engine, err = replica.Start(replica.Config{
+		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: witness,
+		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
+		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
+		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond,
+		MemoryBytes: config.MemoryBytes * replicaMemoryPercent / 100, Logger: config.Logger, Registerer: n.Registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.Agent.Attach(n.Engine)
+	n.Writer = ingest.NewWriter(ingest.Config{
+		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
+		MemoryBytes: config.MemoryBytes * ingestMemoryPercent / 100, Registerer: n.Registry,
+	})
+	n.Queries = query.NewService(query.Config{
+		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Node: id, Engine: n.Engine, Transport: n.transport,
+		Placement:   func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) },
+		MemoryBytes: config.MemoryBytes * queryMemoryPercent / 100, Registerer: n.Registry,
+	})
+	n.isStarted.Store(true)
+	return nil
+}
+
+// Run returns nil when ctx ends, and an error such as metadata.ErrRemoved if the node must stop earlier.
+func (n *Node) Run(ctx context.Context) error { return n.Agent.Run(ctx) }
+
+// Stop hands over the node's leaderships and closes its replicas.
+func (n *Node) Stop(ctx context.Context) error { return n.Engine.Stop(ctx) }
+
+// Close releases the peer address, the witness and the data directory.
+func (n *Node) Close() error {
+	var err error
+	for _, closer := range slices.Backward(n.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
