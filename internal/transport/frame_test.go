@@ -27,7 +27,7 @@ func TestDamagedOrTruncatedReplyIsAnError(t *testing.T) {
 	decodeReply := func(encoded []byte) (string, error) {
 		body := io.NopCloser(iotest.OneByteReader(bytes.NewReader(encoded)))
 		data, err := io.ReadAll(&replyReader{body: body, frames: frameReader{source: body}})
-		if !bytes.HasPrefix([]byte("abcdef"), data) {
+		if string(data) != "abcdef"[:min(len(data), 6)] {
 			t.Fatalf("read %q, expected a prefix of abcdef", data)
 		}
 		return string(data), err

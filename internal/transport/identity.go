@@ -34,11 +34,11 @@ type identity struct {
 func formatNode(node topology.NodeID) string { return strconv.FormatUint(uint64(node), 10) }
 
 // buildHeader returns the header of a request to the given node.
-func (self identity) buildHeader(to topology.NodeID) http.Header {
+func (local identity) buildHeader(to topology.NodeID) http.Header {
 	return http.Header{
 		versionHeader: {protocolVersion},
-		clusterHeader: {self.clusterID},
-		fromHeader:    {formatNode(self.node)},
+		clusterHeader: {local.clusterID},
+		fromHeader:    {formatNode(local.node)},
 		toHeader:      {formatNode(to)},
 	}
 }
@@ -52,18 +52,18 @@ func checkVersion(request *http.Request) error {
 
 // checkRequest verifies that request comes from this cluster and is meant for
 // this node.
-func (self identity) checkRequest(request *http.Request) error {
+func (local identity) checkRequest(request *http.Request) error {
 	if err := checkVersion(request); err != nil {
 		return err
 	}
-	if self.node == 0 {
+	if local.node == 0 {
 		return errNoIdentity
 	}
-	if clusterID := request.Header.Get(clusterHeader); clusterID != self.clusterID {
-		return fmt.Errorf("request is for cluster %q, but this node belongs to cluster %q", clusterID, self.clusterID)
+	if clusterID := request.Header.Get(clusterHeader); clusterID != local.clusterID {
+		return fmt.Errorf("request is for cluster %q, but this node belongs to cluster %q", clusterID, local.clusterID)
 	}
-	if to := request.Header.Get(toHeader); to != formatNode(self.node) {
-		return fmt.Errorf("request is for node %q, but this is node %d", to, self.node)
+	if to := request.Header.Get(toHeader); to != formatNode(local.node) {
+		return fmt.Errorf("request is for node %q, but this is node %d", to, local.node)
 	}
 	if ParseCaller(request) == 0 {
 		return fmt.Errorf("request has invalid sender node ID %q", request.Header.Get(fromHeader))

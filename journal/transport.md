@@ -1,0 +1,47 @@
+# Cost and failure detection of peer connections
+
+Every commit sends a frame to each follower's node and gets one back, so the fixed cost per frame counts against readings
+per CPU second. A healed partition must also carry frames again within about a second.
+
+## CPU per frame
+
+Two processes on loopback, `GOMAXPROCS=4`, one 4,000-byte frame echoed after each pause of 0.5 ms, 1,500 times. The figure is
+the echoing process's CPU in µs per frame received and sent, start-up included. Variants alternated for five rounds on a busy
+machine, and each row adds one change to the row above.
+
+| Variant | Rounds | Median |
+|---|---|---|
+| Queue each frame and start a goroutine to write it | 629, 763, 691, 732, 375 | 691 |
+| `Send` does a non-blocking `writev` when the queue is empty | 590, 536, 507, 409, 270 | 507 |
+| That write as a raw system call | 361, 522, 520, 337, 272 | 361 |
+| **The read as a raw system call too** | 145, 272, 251, 102, 187 | 187 |
+| One read per frame, without the read that returns `EAGAIN` | 241, 256, 250, 87, 86 | 241 |
+
+The guess was that the second read per frame would matter. It is within the noise, and skipping it can miss a FIN that arrives
+with the last data, so it stays. What matters is waking threads: an ordinary Go system call wakes the runtime's monitor thread
+if the process was idle. That explanation comes from the runtime's design and was not traced. A busy node, or one that makes
+other system calls at the same time, should gain less. TLS connections still use the first variant.
+
+Both directions share a connection so that a reply carries the TCP acknowledgment. This was not measured against one
+connection per direction.
+
+## Partitions
+
+The test drops packets with a socket filter on both nodes while each sends every 20 ms. Time from healing until both
+directions deliver, over three runs:
+
+| Partition | `TCP_USER_TIMEOUT` 2 s, connect timeout 1 s | Without `TCP_USER_TIMEOUT` (one run) |
+|---|---|---|
+| 0.7 s | 0.81 to 0.84 s | 0.83 s |
+| 1.6 s | 0.64 to 0.66 s | 1.58 s |
+| 3 s | 0.35 to 0.38 s | 0.19 s |
+| 7 s | 0.82 to 0.83 s | 6.35 s |
+
+The kernel doubles its retransmission interval, so the delay otherwise grows with the partition. The expected worst case is now
+one connect timeout plus the 100 ms backoff. The cost: a peer that stops reading for 2 s with full socket buffers loses its
+connection and the queued frames. Calls use 15 s on the caller's side only, because a receiver paces a transfer by not reading.
+
+## What the tests found
+
+- Go listens with Multipath TCP by default, and that socket refused the filter option. The listener now uses plain TCP.
+- A handler that returned because `Close` canceled its context produced a reply that read as complete. It is now aborted.
