@@ -1,0 +1,156 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// MaxBlockRows is the greatest number of timestamps in a block.
+const MaxBlockRows = codec.MaxBlockValues
+
+var allPositions = func() (positions [MaxBlockRows]uint16) {
+	for i := range positions {
+		positions[i] = uint16(i)
+	}
+	return positions
+}()
+
+// Block holds decoded readings of one source. Its fields share one list of timestamps.
+type Block struct {
+	Timestamps []int64  // Strictly ascending.
+	Columns    []Column // Strictly ascending by Field. Those past the length keep their buffers for reuse.
+}
+
+// Column holds one field's values in a block.
+type Column struct {
+	Field  row.FieldIndex
+	Values codec.Column
+	// Sparse holds the ascending index into Block.Timestamps of each value. It is empty if the values
+	// belong to the first Values.Len() timestamps.
+	Sparse []uint16
+}
+
+// Positions returns the index into Block.Timestamps of each value. The result must not be modified.
+func (c *Column) Positions() []uint16 {
+	if len(c.Sparse) > 0 {
+		return c.Sparse
+	}
+	return allPositions[:c.Values.Len()]
+}
+
+// MakeSparse fills Sparse, so that the caller can extend or modify it.
+func (c *Column) MakeSparse() {
+	if len(c.Sparse) == 0 {
+		c.Sparse = append(c.Sparse, allPositions[:c.Values.Len()]...)
+	}
+}
+
+// SelectTimestamps returns the timestamp of each value, given those of the block. The result is a prefix
+// of blockTimestamps or is stored in *buffer.
+func (c *Column) SelectTimestamps(blockTimestamps []int64, buffer *[]int64) []int64 {
+	if len(c.Sparse) == 0 || len(c.Sparse) == len(blockTimestamps) {
+		return blockTimestamps[:c.Values.Len()]
+	}
+	selected := slices.Grow((*buffer)[:0], len(c.Sparse))[:len(c.Sparse)]
+	for i, position := range c.Sparse {
+		selected[i] = blockTimestamps[position]
+	}
+	*buffer = selected
+	return selected
+}
+
+// RemoveRows removes the values at the positions [start, end), and reports whether there were any.
+func (c *Column) RemoveRows(start, end int) bool {
+	first, _ := slices.BinarySearch(c.Positions(), uint16(start))
+	last, _ := slices.BinarySearch(c.Positions(), uint16(end))
+	if first >= last {
+		return false
+	}
+	c.MakeSparse()
+	c.Sparse = slices.Delete(c.Sparse, first, last)
+	c.Values.Kinds = slices.Delete(c.Values.Kinds, first, last)
+	c.Values.Bits = slices.Delete(c.Values.Bits, first, last)
+	return true
+}
+
+// FindRows returns the indexes [start, end) of the ascending timestamps that lie in times.
+func FindRows(timestamps []int64, times row.TimeRange) (start, end int) {
+	if len(timestamps) > 0 && timestamps[0] < times.Min {
+		start, _ = slices.BinarySearch(timestamps, times.Min)
+	}
+	if end = len(timestamps); end > 0 && timestamps[end-1] > times.Max {
+		end = start + sort.Search(end-start, func(i int) bool { return timestamps[start+i] > times.Max })
+	}
+	return start, end
+}
+
+// Reset empties the block and keeps its buffers.
+func (b *Block) Reset() { b.Timestamps, b.Columns = b.Timestamps[:0], b.Columns[:0] }
+
+// AddColumn appends an empty column. The result is valid until the next call.
+func (b *Block) AddColumn(field row.FieldIndex) *Column {
+	b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
+	column := &b.Columns[len(b.Columns)-1]
+	column.Field, column.Sparse = field, column.Sparse[:0]
+	column.Values.Reset()
+	return column
+}
+
+// FindColumn returns the column of field, or nil.
+func (b *Block) FindColumn(field row.FieldIndex) *Column {
+	index := sort.Search(len(b.Columns), func(i int) bool { return b.Columns[i].Field >= field })
+	if index == len(b.Columns) || b.Columns[index].Field != field {
+		return nil
+	}
+	return &b.Columns[index]
+}
+
+// SortColumns establishes the order of Columns.
+func (b *Block) SortColumns() {
+	for i := 1; i < len(b.Columns); i++ {
+		if b.Columns[i-1].Field > b.Columns[i].Field {
+			slices.SortFunc(b.Columns, func(left, right Column) int { return cmp.Compare(left.Field, right.Field) })
+			return
+		}
+	}
+}
+
+// RemoveEmpty removes the columns and the timestamps that have no value.
+func (b *Block) RemoveEmpty() {
+	var used [MaxBlockRows]bool
+	columnCount := 0
+	for i := range b.Columns {
+		for _, position := range b.Columns[i].Positions() {
+			used[position] = true
+		}
+		if b.Columns[i].Values.Len() > 0 {
+			b.Columns[columnCount], b.Columns[i] = b.Columns[i], b.Columns[columnCount]
+			columnCount++
+		}
+	}
+	var newPositions [MaxBlockRows]uint16
+	kept := b.Timestamps[:0]
+	for position, timestamp := range b.Timestamps {
+		if used[position] {
+			newPositions[position], kept = uint16(len(kept)), append(kept, timestamp)
+		}
+	}
+	b.Timestamps, b.Columns = kept, b.Columns[:columnCount]
+	for i := range b.Columns {
+		for j, position := range b.Columns[i].Sparse {
+			b.Columns[i].Sparse[j] = newPositions[position]
+		}
+	}
+}
+
+// CountValues returns the number of readings in the block.
+func (b *Block) CountValues() (count int) {
+	for i := range b.Columns {
+		count += b.Columns[i].Values.Len()
+	}
+	return count
+}

@@ -1,0 +1,120 @@
+package segment
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Blocks and rollup tables are column sets. All numbers are varints:
+//
+//	| header_length | row_count | timestamps_length | entries | timestamps | columns |
+//
+// header_length covers row_count to entries. An entry is column_length<<2 | sparse<<1 | has_gap, followed,
+// if has_gap, by the number of field indexes skipped.
+const (
+	entryHasGap     = 1
+	entrySparse     = 2
+	entryFlagBits   = 2
+	maxPrefixBytes  = binary.MaxVarintLen64
+	wholeBlockBytes = 12 << 10 // Up to this size, one read fetches a column set.
+)
+
+// columnSetBuilder assembles a column set. The caller appends timestamps and columns to body.
+type columnSetBuilder struct {
+	header, body []byte
+	columnStart  int
+	nextField    row.FieldIndex
+}
+
+// endTimestamps starts the header, after the caller has reset body to the encoded timestamps.
+func (b *columnSetBuilder) endTimestamps(rowCount int) {
+	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header[:0], uint64(rowCount)), uint64(len(b.body)))
+	b.columnStart, b.nextField = len(b.body), 0
+}
+
+// endColumn records the bytes that were appended to body since the last call as the column of field.
+func (b *columnSetBuilder) endColumn(field row.FieldIndex, sparse bool) {
+	entry := uint64(len(b.body)-b.columnStart)<<entryFlagBits | toFlag(sparse)*entrySparse | toFlag(field != b.nextField)
+	if b.header = binary.AppendUvarint(b.header, entry); field != b.nextField {
+		b.header = binary.AppendUvarint(b.header, uint64(field-b.nextField))
+	}
+	b.columnStart, b.nextField = len(b.body), field+1
+}
+
+func (b *columnSetBuilder) writeTo(pages *pageWriter) (length int64) {
+	var prefix [maxPrefixBytes]byte
+	start := pages.write(binary.AppendUvarint(prefix[:0], uint64(len(b.header)))).Offset
+	pages.write(b.header)
+	return pages.write(b.body).end() - start
+}
+
+type columnEntry struct {
+	field  row.FieldIndex
+	sparse bool
+	end    int64 // The offset after the column.
+}
+
+// ColumnSet is the decoded header of a block or a rollup table.
+type ColumnSet struct {
+	rowCount   int
+	timestamps Extent
+	entries    []columnEntry
+}
+
+// EstimateDecodedBytes returns the memory that the header and the decoded timestamps take.
+func (s *ColumnSet) EstimateDecodedBytes() int { return 128 + 16*len(s.entries) + 8*s.rowCount }
+
+// FindField returns the index of the column of field.
+func (s *ColumnSet) FindField(field row.FieldIndex) (index int, found bool) {
+	if int(field) < len(s.entries) && s.entries[field].field == field {
+		return int(field), true
+	}
+	return slices.BinarySearchFunc(s.entries, field, func(entry columnEntry, field row.FieldIndex) int {
+		return int(entry.field) - int(field)
+	})
+}
+
+func (s *ColumnSet) locateColumn(index int) Extent {
+	start := s.timestamps.end()
+	if index > 0 {
+		start = s.entries[index-1].end
+	}
+	return Extent{Offset: start, Length: s.entries[index].end - start}
+}
+
+// ReadColumnSet decodes the header of the block or rollup table at extent.
+func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent) error {
+	prefix := extent
+	if extent.Length > wholeBlockBytes {
+		prefix.Length = pagePayloadBytes / 4
+	}
+	encoded, err := r.data.read(r.file, prefix)
+	if err != nil {
+		return err
+	}
+	parser := NewParser(encoded)
+	header := Extent{Length: parser.Bounded(extent.Length)}
+	header.Offset = extent.Offset + int64(parser.offset)
+	if encoded, err = r.data.read(r.file, header); err != nil {
+		return err
+	}
+
+	parser = NewParser(encoded)
+	dst.rowCount = int(parser.Bounded(MaxBlockRows))
+	dst.timestamps = Extent{Offset: header.end(), Length: parser.Bounded(extent.Length)}
+	entries, end := dst.entries[:0], dst.timestamps.end()
+	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {
+		entry := parser.Uvarint()
+		if entry&entryHasGap != 0 {
+			field += parser.Bounded(row.MaxFieldIndex - field)
+		}
+		end += int64(entry >> entryFlagBits)
+		entries = append(entries, columnEntry{field: row.FieldIndex(field), sparse: entry&entrySparse != 0, end: end})
+	}
+	if dst.entries = entries; end != extent.end() {
+		parser.fail()
+	}
+	return r.checkDecoding(parser.Finish("column set header"))
+}

@@ -1,0 +1,225 @@
+package segment
+
+import (
+	"container/list"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// The payload ends with the encoded Info and a trailer, little-endian:
+//
+//	| info_length u32 | format_version u32 | magic "SLOGSEGM" |
+const (
+	formatVersion = 1
+	trailerMagic  = "SLOGSEGM"
+	trailerBytes  = 8 + len(trailerMagic)
+)
+
+// File is a segment on disk. It opens its descriptor on demand, and is safe for concurrent use.
+type File struct {
+	Info
+	Size int64 // In bytes, with the page checksums.
+
+	cache      *Cache
+	fileSystem vfs.FS
+	path       string
+	id         uint64
+	damaged    atomic.Bool
+
+	mutex       sync.RWMutex // Held for reading while handle is in use.
+	handle      vfs.File
+	openElement *list.Element
+}
+
+// NewFile returns the segment at path that info describes. It does no I/O.
+func NewFile(cache *Cache, fileSystem vfs.FS, path string, size int64, info Info) *File {
+	return &File{Info: info, Size: size, cache: cache, fileSystem: fileSystem, path: path, id: cache.lastFileID.Add(1)}
+}
+
+// Damaged reports whether any read of the file has found corruption.
+func (f *File) Damaged() bool { return f.damaged.Load() }
+
+// ReportCorruption marks the file as damaged, and returns cause as an ErrCorruption that names the file.
+func (f *File) ReportCorruption(cause error) error {
+	f.damaged.Store(true)
+	if errors.Is(cause, ErrCorruption) {
+		return fmt.Errorf("segment %s: %w", f.path, cause)
+	}
+	return fmt.Errorf("segment %s: %w: %w", f.path, ErrCorruption, cause)
+}
+
+// Close releases the descriptor. A later read opens it again.
+func (f *File) Close() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.handle != nil {
+		_ = f.handle.Close() // A read-only descriptor has nothing to lose.
+		f.cache.removeOpenFile(f.openElement)
+		f.handle, f.openElement = nil, nil
+	}
+}
+
+func (f *File) readUnverified(dst []byte, offset int64) (err error) {
+	f.mutex.RLock()
+	if f.handle != nil {
+		_, err = f.handle.ReadAt(dst, offset)
+		f.mutex.RUnlock()
+		return err
+	}
+	f.mutex.RUnlock()
+
+	defer f.cache.closeExcessFiles()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.handle == nil {
+		handle, err := f.fileSystem.Open(f.path)
+		if err != nil {
+			return err
+		}
+		f.handle, f.openElement = handle, f.cache.addOpenFile(f)
+	}
+	_, err = f.handle.ReadAt(dst, offset)
+	return err
+}
+
+// readPages appends the verified pages [firstPage, endPage) to dst, with their checksums.
+func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
+	start, length := len(dst), int(min(endPage*pageBytes, f.Size)-firstPage*pageBytes)
+	dst = slices.Grow(dst, length)[:start+length]
+	err := f.readUnverified(dst[start:], firstPage*pageBytes)
+	if err == nil {
+		err = verifyPages(dst[start:], computeSalt(f.First, f.Last.Index), firstPage)
+	}
+	switch {
+	case err == nil:
+		return dst, nil
+	case errors.Is(err, ErrCorruption), errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+		return dst[:start], f.ReportCorruption(err)
+	default:
+		return dst[:start], fmt.Errorf("read segment %s: %w", f.path, err)
+	}
+}
+
+var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// ReadVerified copies the file's bytes from offset, checksums included, after verifying their pages.
+// It returns fewer than len(dst) bytes only at the end of the file.
+func (f *File) ReadVerified(dst []byte, offset int64) (int, error) {
+	if offset < 0 || offset > f.Size {
+		return 0, fmt.Errorf("offset %d is outside segment %s of %d bytes", offset, f.path, f.Size)
+	}
+	end := min(offset+int64(len(dst)), f.Size)
+	if end == offset {
+		return 0, nil
+	}
+	firstPage, endPage := offset/pageBytes, (end+pageBytes-1)/pageBytes
+	if offset%pageBytes == 0 && (end%pageBytes == 0 || end == f.Size) {
+		pages, err := f.readPages(dst[:0], firstPage, endPage)
+		return len(pages), err
+	}
+	buffer := pageBuffers.Get().(*[]byte)
+	defer pageBuffers.Put(buffer)
+	var err error
+	if *buffer, err = f.readPages((*buffer)[:0], firstPage, endPage); err != nil {
+		return 0, err
+	}
+	return copy(dst[:end-offset], (*buffer)[offset%pageBytes:]), nil
+}
+
+// ReadExtent returns the bytes of extent in new memory.
+func (f *File) ReadExtent(extent Extent) ([]byte, error) {
+	var buffer window
+	return buffer.read(f, extent)
+}
+
+// ReadInfo decodes the file's footer. Of f.Info it relies only on the log range, which it checks.
+func (f *File) ReadInfo() (Info, error) {
+	var buffer window
+	trailerOffset := computePayloadSize(f.Size) - int64(trailerBytes)
+	trailer, err := buffer.read(f, Extent{Offset: trailerOffset, Length: int64(trailerBytes)})
+	if err != nil {
+		return Info{}, err
+	}
+	if string(trailer[8:]) != trailerMagic {
+		return Info{}, f.ReportCorruption(fmt.Errorf("magic is %q, expected %q", trailer[8:], trailerMagic))
+	}
+	if version := binary.LittleEndian.Uint32(trailer[4:]); version != formatVersion {
+		return Info{}, fmt.Errorf("segment %s: %w %d, expected %d", f.path, ErrUnsupportedVersion, version, formatVersion)
+	}
+	length := int64(binary.LittleEndian.Uint32(trailer))
+	encoded, err := buffer.read(f, Extent{Offset: trailerOffset - length, Length: length})
+	if err != nil {
+		return Info{}, err
+	}
+	parser := NewParser(encoded)
+	info := parser.Info()
+	if err := parser.Finish("footer"); err != nil {
+		return Info{}, f.ReportCorruption(err)
+	}
+	if info.First != f.First || info.Last.Index != f.Last.Index {
+		return Info{}, f.ReportCorruption(fmt.Errorf("footer covers [%d, %d], expected [%d, %d]",
+			info.First, info.Last.Index, f.First, f.Last.Index))
+	}
+	return info, nil
+}
+
+// window holds the payload of the pages that were read last, so that nearby reads need no I/O.
+type window struct {
+	useCache       bool
+	readaheadBytes int64 // The least size of a read from the file.
+
+	fileID  uint64
+	offset  int64
+	payload []byte
+}
+
+// read returns the bytes of extent. They are valid until the next call.
+func (w *window) read(file *File, extent Extent) ([]byte, error) {
+	if extent.Offset < 0 || extent.Length < 0 || extent.end() > computePayloadSize(file.Size) {
+		return nil, file.ReportCorruption(fmt.Errorf("extent of %d bytes at offset %d is outside the file of %d bytes",
+			extent.Length, extent.Offset, file.Size))
+	}
+	if extent.Length == 0 {
+		return nil, nil
+	}
+	if w.fileID != file.id || extent.Offset < w.offset || extent.end() > w.offset+int64(len(w.payload)) {
+		if err := w.load(file, extent); err != nil {
+			w.payload = w.payload[:0]
+			return nil, err
+		}
+	}
+	return w.payload[extent.Offset-w.offset : extent.end()-w.offset], nil
+}
+
+func (w *window) load(file *File, extent Extent) (err error) {
+	end := min(extent.Offset+max(extent.Length, w.readaheadBytes), computePayloadSize(file.Size))
+	page, endPage := extent.Offset/pagePayloadBytes, (end+pagePayloadBytes-1)/pagePayloadBytes
+	w.fileID, w.offset, w.payload = file.id, page*pagePayloadBytes, w.payload[:0]
+	for ; w.useCache && page < endPage; page++ {
+		var found bool
+		if w.payload, found = file.cache.appendPage(w.payload, pageKey{file.id, page}); !found {
+			break
+		}
+	}
+	if page == endPage {
+		return nil
+	}
+	start := len(w.payload)
+	if w.payload, err = file.readPages(w.payload, page, endPage); err != nil {
+		return err
+	}
+	w.payload = w.payload[:start+len(stripChecksums(w.payload[start:]))]
+	for ; w.useCache && page < endPage; page, start = page+1, start+pagePayloadBytes {
+		file.cache.insertPage(pageKey{file.id, page}, w.payload[start:min(start+pagePayloadBytes, len(w.payload))])
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const sourcesPerChunk = 32
+
+// In a source's index, an element is length<<elementKindBits | kind, where kind is 0 for a block, or one
+// more than the level of a rollup table.
+const elementKindBits = 2
+
+// SourceEntry locates one source's data.
+type SourceEntry struct {
+	Source row.SourceID
+	Times  row.TimeRange // Rounded outward.
+
+	data       Extent // The blocks and rollup tables. The index follows.
+	indexBytes int64  // Zero if data is a single block.
+}
+
+// BlockEntry locates a block. The blocks of a source are disjoint in time and ascend.
+type BlockEntry struct {
+	Extent
+	Times row.TimeRange // Rounded outward, so those of neighbors may overlap.
+}
+
+// Group is a run of a source's blocks and the rollups of exactly their readings.
+type Group struct {
+	FirstBlock, EndBlock int
+	Tables               [LevelCount]Extent // Of zero length where the level is absent.
+}
+
+type lastBlock struct {
+	field row.FieldIndex
+	block int
+}
+
+// SourceIndex lists one source's blocks and rollups.
+type SourceIndex struct {
+	Blocks []BlockEntry
+	Groups []Group // They partition Blocks.
+
+	lastBlocks []lastBlock // Ascending by field. Empty if there is no stored index.
+}
+
+// CountBlocks returns the length of a prefix of Blocks outside which field has no reading.
+func (x *SourceIndex) CountBlocks(field row.FieldIndex) int {
+	if len(x.lastBlocks) == 0 {
+		return len(x.Blocks)
+	}
+	index, found := slices.BinarySearchFunc(x.lastBlocks, field, func(last lastBlock, field row.FieldIndex) int {
+		return int(last.field) - int(field)
+	})
+	if !found {
+		return 0
+	}
+	return x.lastBlocks[index].block + 1
+}
+
+// HasRollups reports whether any group has a rollup table.
+func (x *SourceIndex) HasRollups() bool {
+	return len(x.Groups) > 1 || len(x.Groups) == 1 && x.Groups[0].Tables != [LevelCount]Extent{}
+}
+
+// closeGroup adds a group without rollups for the blocks before endBlock that have no group yet.
+func (x *SourceIndex) closeGroup(endBlock int) {
+	firstBlock := 0
+	if len(x.Groups) > 0 {
+		firstBlock = x.Groups[len(x.Groups)-1].EndBlock
+	}
+	if firstBlock < endBlock {
+		x.Groups = append(x.Groups, Group{FirstBlock: firstBlock, EndBlock: endBlock})
+	}
+}
+
+// ReadIndex decodes the index of a source.
+func (r *Reader) ReadIndex(dst *SourceIndex, entry SourceEntry) error {
+	dst.Blocks, dst.Groups, dst.lastBlocks = dst.Blocks[:0], dst.Groups[:0], dst.lastBlocks[:0]
+	if entry.indexBytes == 0 {
+		dst.Blocks = append(dst.Blocks, BlockEntry{Extent: entry.data, Times: entry.Times})
+		dst.closeGroup(1)
+		return nil
+	}
+	encoded, err := r.indexes.read(r.file, Extent{Offset: entry.data.end(), Length: entry.indexBytes})
+	if err != nil {
+		return err
+	}
+	parser := NewParser(encoded)
+	offset, base, groupedBlocks := entry.data.Offset, toTick(entry.Times.Min), 0
+	for offset < entry.data.end() && !parser.failed {
+		element := parser.Bounded(maxFileBytes)
+		extent := Extent{Offset: offset, Length: element >> elementKindBits}
+		offset = extent.end()
+		kind := element & (1<<elementKindBits - 1)
+		if kind == 0 {
+			times := parser.ticks(base)
+			dst.Blocks, base = append(dst.Blocks, BlockEntry{Extent: extent, Times: times}), toTick(times.Max)
+			continue
+		}
+		if groupedBlocks < len(dst.Blocks) { // The first table of a group.
+			dst.closeGroup(len(dst.Blocks) - 1 - int(parser.Bounded(int64(len(dst.Blocks)-groupedBlocks-1))))
+			dst.closeGroup(len(dst.Blocks))
+			groupedBlocks = len(dst.Blocks)
+		}
+		if len(dst.Groups) == 0 {
+			parser.fail()
+			break
+		}
+		dst.Groups[len(dst.Groups)-1].Tables[kind-1] = extent
+	}
+	dst.closeGroup(len(dst.Blocks))
+	for field := int64(0); parser.remaining() > 0; field++ {
+		field += parser.Bounded(row.MaxFieldIndex - field)
+		block := len(dst.Blocks) - 1 - int(parser.Bounded(int64(len(dst.Blocks)-1)))
+		dst.lastBlocks = append(dst.lastBlocks, lastBlock{field: row.FieldIndex(field), block: block})
+	}
+	return r.checkDecoding(parser.Finish("source index"))
+}
+
+// directoryWriter collects the source directory in memory, at about 7 bytes per source.
+type directoryWriter struct {
+	chunks   []byte
+	table    []tableEntry
+	count    int
+	previous SourceEntry
+}
+
+func (d *directoryWriter) add(entry SourceEntry) {
+	if d.count%sourcesPerChunk == 0 {
+		key := tableKey{major: uint64(entry.Source), minor: uint64(entry.data.Offset)}
+		d.table = append(d.table, tableEntry{key: key, offset: int64(len(d.chunks))})
+		d.previous = SourceEntry{Source: entry.Source}
+	}
+	d.chunks = binary.AppendUvarint(d.chunks, uint64(entry.Source-d.previous.Source))
+	d.chunks = binary.AppendUvarint(d.chunks, uint64(entry.data.Length))
+	d.chunks = binary.AppendUvarint(d.chunks, uint64(entry.indexBytes))
+	d.chunks = appendTicks(d.chunks, entry.Times, toTick(d.previous.Times.Min))
+	d.count, d.previous = d.count+1, entry
+}
+
+// SourceChunkCount returns the number of chunks of the source directory.
+func (f *File) SourceChunkCount() int { return countChunks(f.sourceTable) }
+
+// ReadSources returns the ascending entries of one chunk of the source directory. They are valid until
+// the next call of ReadSources or FindSource.
+func (r *Reader) ReadSources(chunk int) ([]SourceEntry, error) {
+	r.sources = r.sources[:0]
+	key, extent, err := r.tables.locateChunk(r.file, r.file.sourceTable, chunk)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := r.chunks.read(r.file, extent)
+	if err != nil {
+		return nil, err
+	}
+	parser := NewParser(encoded)
+	sources := slices.Grow(r.sources, sourcesPerChunk)
+	source, offset, base := row.SourceID(key.major), int64(min(key.minor, maxFileBytes)), int64(0)
+	for parser.remaining() > 0 && len(sources) < sourcesPerChunk {
+		source += row.SourceID(parser.Bounded(math.MaxUint32 - int64(source)))
+		entry := SourceEntry{Source: source, data: Extent{Offset: offset, Length: parser.Bounded(maxFileBytes)}}
+		entry.indexBytes, entry.Times = parser.Bounded(maxFileBytes), parser.ticks(base)
+		sources, offset, base = append(sources, entry), entry.data.end()+entry.indexBytes, toTick(entry.Times.Min)
+	}
+	if err := parser.Finish("source directory"); err != nil {
+		return nil, r.file.ReportCorruption(err)
+	}
+	r.sources = sources
+	return sources, nil
+}
+
+// FindSource returns the directory entry of source. Lookups in ascending order are the fastest.
+func (r *Reader) FindSource(source row.SourceID) (entry SourceEntry, found bool, err error) {
+	if len(r.sources) == 0 || source < r.sources[0].Source || source > r.sources[len(r.sources)-1].Source {
+		chunk, err := r.tables.searchTable(r.file, r.file.sourceTable, tableKey{major: uint64(source), minor: math.MaxUint64})
+		if chunk < 0 {
+			return entry, false, err
+		}
+		if _, err := r.ReadSources(chunk); err != nil {
+			return entry, false, err
+		}
+	}
+	for i := range r.sources {
+		if r.sources[i].Source == source {
+			return r.sources[i], true, nil
+		}
+	}
+	return entry, false, nil
+}

@@ -1,0 +1,143 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+)
+
+const (
+	scanReadaheadBytes = 128 << 10
+	// maxBlockValues bounds the memory of a decoded block. It admits a row with every possible field.
+	maxBlockValues = 1 << 24
+)
+
+// Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
+type Decoder struct {
+	values    codec.Decoder
+	summaries rollup.Decoder
+	starts    []int64
+	columnSet ColumnSet
+}
+
+// Access is the pattern in which a Reader is used.
+type Access uint8
+
+const (
+	// RandomAccess reads as little as possible, and caches index pages.
+	RandomAccess Access = iota
+	// SequentialAccess reads ahead, and bypasses the cache.
+	SequentialAccess
+)
+
+// Reader decodes the parts of one file on one goroutine. Malformed data marks the file as damaged.
+type Reader struct {
+	file    *File
+	decoder *Decoder
+
+	tables, chunks, indexes, data window
+
+	sources []SourceEntry // The directory chunk that was read last.
+	batches []Batch
+}
+
+// Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.
+func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
+	r.file, r.decoder, r.sources = file, decoder, r.sources[:0]
+	random := access == RandomAccess
+	r.tables.useCache, r.chunks.useCache, r.indexes.useCache = random, random, random
+	if r.data.readaheadBytes = 0; !random {
+		r.data.readaheadBytes = scanReadaheadBytes
+	}
+}
+
+// File returns the file of the last Reset.
+func (r *Reader) File() *File { return r.file }
+
+func (r *Reader) checkDecoding(err error) error {
+	if err != nil {
+		return r.file.ReportCorruption(err)
+	}
+	return nil
+}
+
+// ReadTimestamps stores the timestamps of a block in dst's memory, and returns them.
+func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) {
+	if block.rowCount == 0 {
+		return dst[:0], r.file.ReportCorruption(errors.New("block has no rows"))
+	}
+	encoded, err := r.data.read(r.file, block.timestamps)
+	if err != nil {
+		return dst[:0], err
+	}
+	if dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, block.rowCount); err != nil {
+		return dst[:0], r.file.ReportCorruption(err)
+	}
+	for i := 1; i < len(dst); i++ {
+		if dst[i-1] >= dst[i] {
+			return dst[:0], r.file.ReportCorruption(fmt.Errorf("timestamp %d follows %d in a block", dst[i], dst[i-1]))
+		}
+	}
+	return dst, nil
+}
+
+// ReadColumn replaces the contents of dst with the column of a block that has the given index.
+func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
+	encoded, err := r.data.read(r.file, block.locateColumn(index))
+	if err != nil {
+		return err
+	}
+	dst.Field, dst.Sparse = block.entries[index].field, dst.Sparse[:0]
+	dst.Values.Reset()
+	count := block.rowCount
+	if block.entries[index].sparse {
+		var consumed int
+		if dst.Sparse, consumed, err = r.decoder.values.DecodePresence(dst.Sparse, encoded, block.rowCount); err != nil {
+			return r.file.ReportCorruption(err)
+		}
+		count, encoded = len(dst.Sparse), encoded[consumed:]
+	}
+	if count == 0 {
+		return r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
+	}
+	return r.checkDecoding(r.decoder.values.DecodeValues(&dst.Values, encoded, count))
+}
+
+// ReadBlock replaces the contents of dst with the whole block at extent.
+func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
+	dst.Reset()
+	if _, err = r.data.read(r.file, extent); err != nil { // The reads below are served from the window.
+		return err
+	}
+	block := &r.decoder.columnSet
+	if err = r.ReadColumnSet(block, extent); err != nil {
+		return err
+	}
+	if dst.Timestamps, err = r.ReadTimestamps(dst.Timestamps, block); err != nil {
+		return err
+	}
+	valueCount := 0
+	for index := range block.entries {
+		column := dst.AddColumn(0)
+		if err = r.ReadColumn(column, block, index); err != nil {
+			return err
+		}
+		if valueCount += column.Values.Len(); valueCount > maxBlockValues {
+			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
+		}
+	}
+	return nil
+}
+
+// ReadSummaries stores the ascending summaries of one column of a rollup table in dst's memory, and returns
+// them. There are none if the field has a reading that aggregates skip, such as a string.
+func (r *Reader) ReadSummaries(dst []rollup.Summary, table *ColumnSet, index int) ([]rollup.Summary, error) {
+	encoded, err := r.data.read(r.file, table.locateColumn(index))
+	if len(encoded) == 0 {
+		return dst[:0], err
+	}
+	r.decoder.starts, dst, err = DecodeSummaryList(&r.decoder.summaries, r.decoder.starts[:0], dst[:0], encoded)
+	return dst, r.checkDecoding(err)
+}

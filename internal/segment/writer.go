@@ -1,0 +1,198 @@
+package segment
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// Writer writes one segment at a time, in bounded memory that it keeps for the next. The order of calls is:
+// Reset; BeginSource, WriteBlock and EndSource for ascending sources; AddBatch; Finish.
+// Equal calls give equal bytes.
+type Writer struct {
+	info                 Info
+	policy               *RollupPolicy
+	pages                pageWriter
+	encoder              codec.Encoder
+	summaryEncoder       rollup.Encoder
+	columnSet            columnSetBuilder
+	directory            directoryWriter
+	batches              batchWriter
+	sampler              timeSampler
+	scratch, blockHeader []byte
+
+	// The current source.
+	entry                    SourceEntry
+	expectedRows             int
+	index                    []byte
+	blockCount, elementCount int
+	baseTick                 int64
+	lastBlocks, mergedBlocks []lastBlock
+	rollups                  rollupGroup
+}
+
+// Result describes a finished segment.
+type Result struct {
+	Info Info
+	Size int64
+	Hash [16]byte // XXH3-128 of the file.
+}
+
+// Reset starts a segment in the empty file.
+func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort, policy *RollupPolicy) {
+	w.info = Info{Header: header, Times: NoTime, ArchiveTimes: NoTime}
+	w.policy, w.encoder.Effort = policy, effort
+	w.pages.reset(file, computeSalt(header.First, header.Last.Index))
+	w.directory = directoryWriter{chunks: w.directory.chunks[:0], table: w.directory.table[:0]}
+	w.batches = batchWriter{pending: w.batches.pending[:0], table: w.batches.table[:0]}
+	w.sampler = timeSampler{samples: w.sampler.samples[:0], stride: 1}
+	w.rollups.reset()
+}
+
+// Err returns the first write error. Finish returns it too.
+func (w *Writer) Err() error { return w.pages.err }
+
+// BeginSource starts the blocks of source. expectedRows is an estimate that guides the choice of rollups.
+func (w *Writer) BeginSource(source row.SourceID, expectedRows int) {
+	w.entry = SourceEntry{Source: source, Times: NoTime, data: Extent{Offset: w.pages.offset}}
+	w.expectedRows, w.index, w.lastBlocks = expectedRows, w.index[:0], w.lastBlocks[:0]
+	w.blockCount, w.elementCount = 0, 0
+}
+
+// WriteBlock writes a block that has 1 to MaxBlockRows timestamps, all greater than those of the source's
+// previous block, and no empty column.
+func (w *Writer) WriteBlock(block *Block) {
+	// Rollup tables use the other builder, because they may have to precede this block.
+	set := columnSetBuilder{header: w.blockHeader, body: w.encoder.AppendTimestamps(w.scratch[:0], block.Timestamps)}
+	set.endTimestamps(len(block.Timestamps))
+	for i := range block.Columns {
+		column := &block.Columns[i]
+		sparse := column.Values.Len() != len(block.Timestamps)
+		if sparse {
+			set.body = w.encoder.AppendPresence(set.body, column.Positions(), len(block.Timestamps))
+		}
+		set.body = w.encoder.AppendValues(set.body, &column.Values)
+		set.endColumn(column.Field, sparse)
+	}
+	w.blockHeader, w.scratch = set.header, set.body
+
+	times := row.TimeRange{Min: block.Timestamps[0], Max: block.Timestamps[len(block.Timestamps)-1]}
+	level := -1
+	if w.entry.Source&ArchiveSource == 0 {
+		valueCount := block.CountValues()
+		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(valueCount)
+		level = w.policy.chooseLevel(block, valueCount, int64(len(set.body)), w.expectedRows)
+	} else {
+		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
+	}
+	if group := &w.rollups; level != group.level || group.summaryCount >= w.policy.MaxGroupSummaries ||
+		group.longestCount >= maxColumnSummaries {
+		w.writeRollups()
+	}
+	if w.rollups.level = level; level >= 0 {
+		w.rollups.addBlock(block)
+	}
+
+	length := set.writeTo(&w.pages)
+	if w.blockCount == 0 {
+		w.baseTick = toTick(times.Min)
+	}
+	w.index = appendTicks(binary.AppendUvarint(w.index, uint64(length)<<elementKindBits), times, w.baseTick)
+	w.entry.Times, w.baseTick = Union(w.entry.Times, times), toTick(times.Max)
+	w.sampler.add(block.Timestamps, length)
+	w.recordLastBlocks(block)
+	w.blockCount++
+	w.elementCount++
+}
+
+func (w *Writer) recordLastBlocks(block *Block) {
+	merged, previous := w.mergedBlocks[:0], w.lastBlocks
+	for i := range block.Columns {
+		field := block.Columns[i].Field
+		for ; len(previous) > 0 && previous[0].field <= field; previous = previous[1:] {
+			if previous[0].field < field {
+				merged = append(merged, previous[0])
+			}
+		}
+		merged = append(merged, lastBlock{field: field, block: w.blockCount})
+	}
+	w.mergedBlocks, w.lastBlocks = w.lastBlocks, append(merged, previous...)
+}
+
+// EndSource completes the current source. A source without blocks leaves no trace.
+func (w *Writer) EndSource() {
+	if w.blockCount == 0 {
+		return
+	}
+	w.writeRollups()
+	w.entry.data.Length = w.pages.offset - w.entry.data.Offset
+	if w.elementCount > 1 {
+		var nextField row.FieldIndex
+		for _, last := range w.lastBlocks {
+			w.index = binary.AppendUvarint(w.index, uint64(last.field-nextField))
+			w.index, nextField = binary.AppendUvarint(w.index, uint64(w.blockCount-1-last.block)), last.field+1
+		}
+		w.entry.indexBytes = w.pages.write(w.index).Length
+	}
+	w.directory.add(w.entry)
+}
+
+// Finish writes the remaining sections and syncs the file. The caller closes it.
+func (w *Writer) Finish(definitions []byte, tombstones []*Tombstone) (Result, error) {
+	w.writeBatchChunk()
+	w.info.batchTable = w.pages.writeTable(w.batches.table, 0)
+	w.info.Definitions = w.pages.write(definitions)
+	w.info.Tombstones = w.pages.write(appendTombstones(nil, tombstones))
+	chunks := w.pages.write(w.directory.chunks)
+	w.info.sourceTable = w.pages.writeTable(w.directory.table, chunks.Offset)
+	w.info.Quantiles = w.sampler.computeQuantiles()
+
+	footer := w.info.Append(w.scratch[:0])
+	footer = binary.LittleEndian.AppendUint32(footer, uint32(len(footer)))
+	footer = binary.LittleEndian.AppendUint32(footer, formatVersion)
+	w.pages.write(append(footer, trailerMagic...))
+	err := w.pages.finish()
+	return Result{Info: w.info, Size: w.pages.fileBytes, Hash: w.pages.hasher.Sum128().Bytes()}, err
+}
+
+// timeSampler keeps the timestamp at every stride-th stored byte, and doubles the stride to bound its memory.
+type timeSampler struct {
+	samples            []int64
+	stride, totalBytes int64
+}
+
+const maxTimeSamples = 512
+
+func (s *timeSampler) add(timestamps []int64, blockBytes int64) {
+	for {
+		offset := int64(len(s.samples))*s.stride - s.totalBytes
+		if offset >= blockBytes {
+			s.totalBytes += blockBytes
+			return
+		}
+		if s.samples = append(s.samples, timestamps[offset*int64(len(timestamps))/blockBytes]); len(s.samples) == maxTimeSamples {
+			for i := range maxTimeSamples / 2 {
+				s.samples[i] = s.samples[2*i]
+			}
+			// An odd stride does not resonate with equally sized blocks.
+			s.samples, s.stride = s.samples[:maxTimeSamples/2], 2*s.stride+1
+		}
+	}
+}
+
+func (s *timeSampler) computeQuantiles() []int64 {
+	if len(s.samples) == 0 {
+		return nil
+	}
+	slices.Sort(s.samples)
+	quantiles := make([]int64, QuantileCount)
+	for i := range quantiles {
+		tick := toTick(s.samples[(2*i+1)*len(s.samples)/(2*QuantileCount)])
+		quantiles[i] = expandTicks(tick, tick).Max
+	}
+	return quantiles
+}

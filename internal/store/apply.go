@@ -1,0 +1,126 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Apply applies the committed command at index, which exceeds that of every earlier call. It retains command,
+// which must not change afterward. For a batch with named rows it returns their IDs (see row.NextResolution).
+// A command that it cannot decode has no effect, on every replica alike.
+func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
+	if !row.IsBatch(command) {
+		s.applyMaintenance(index, command)
+		return nil
+	}
+	header, rows, err := row.ParseBatch(command)
+	if err != nil {
+		return nil
+	}
+	if header.HasNamedRows {
+		rows, resolution = s.resolveNames(rows)
+	}
+	s.mutex.Lock()
+	s.active.addRows(rows, s.catalog.SourceCount(), s.floors.Readings)
+	if header.HasID {
+		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
+		s.active.sizeBytes += batchOverheadBytes
+	}
+	s.mutex.Unlock()
+	return resolution
+}
+
+// resolveNames defines the names in rows, and returns a copy in which every row is numbered.
+func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
+	for len(rows) > 0 {
+		var encoded row.Row
+		if encoded, rows = row.NextRow(rows); !encoded.Named() {
+			numbered = append(numbered, encoded...)
+			continue
+		}
+		key, names := encoded.Names()
+		source, fields := s.catalog.DefineSource(key), s.resolvedFields[:0]
+		for len(names) > 0 {
+			var name []byte
+			name, names = row.NextName(names)
+			fields = append(fields, s.catalog.DefineField(source, name))
+		}
+		numbered = row.AppendResolvedRow(numbered, encoded, source, fields)
+		resolution = row.AppendResolution(resolution, source, fields)
+		s.resolvedFields = fields
+	}
+	return numbered, resolution
+}
+
+// CheckBatch examines a well-formed batch before the leader appends it. It returns the ordinals of the rows
+// that would raise the number of series above seriesLimit, where 0 means no limit. It returns an error if
+// the batch is untrusted and uses an ID that is not defined.
+func (s *Store) CheckBatch(command []byte, seriesLimit int) (refusedRows []int, err error) {
+	header, rows, err := row.ParseBatch(command)
+	if err != nil {
+		return nil, err
+	}
+	// A new series takes at least a byte of the batch, so most batches cannot reach the limit.
+	budget := seriesBudget{remaining: seriesLimit - s.catalog.SeriesCount()}
+	checkLimit := seriesLimit > 0 && len(rows) > budget.remaining
+	for ordinal := 0; len(rows) > 0 && (checkLimit || header.Untrusted); ordinal++ {
+		var encoded row.Row
+		encoded, rows = row.NextRow(rows)
+		switch {
+		case encoded.Named() && !header.HasNamedRows:
+			return nil, fmt.Errorf("row %d is named, but the batch header declares no named rows", ordinal)
+		case encoded.Named():
+			if checkLimit && !s.reserveSeries(&budget, encoded) {
+				refusedRows = append(refusedRows, ordinal)
+			}
+		case !header.Untrusted:
+		case int(encoded.Source()) >= s.catalog.SourceCount():
+			return nil, fmt.Errorf("row %d has the undefined source ID %d", ordinal, encoded.Source())
+		case encoded.FieldLimit() > s.catalog.FieldCount(encoded.Source()):
+			return nil, fmt.Errorf("row %d has the undefined field index %d of source %d",
+				ordinal, encoded.FieldLimit()-1, encoded.Source())
+		}
+	}
+	return refusedRows, nil
+}
+
+// seriesBudget tracks the series that a batch's accepted rows will define.
+type seriesBudget struct {
+	remaining int
+	reserved  map[seriesName]struct{}
+}
+
+type seriesName struct{ key, field string }
+
+// reserveSeries reports whether the budget admits the new series of a named row, and if so deducts them.
+func (s *Store) reserveSeries(budget *seriesBudget, named row.Row) bool {
+	key, names := named.Names()
+	source, sourceExists := s.catalog.LookupSource(key)
+	keyText := string(key)
+	var added []seriesName
+	for len(names) > 0 && len(added) <= max(0, budget.remaining) {
+		var name []byte
+		name, names = row.NextName(names)
+		if sourceExists {
+			if _, exists := s.catalog.LookupField(source, name); exists {
+				continue
+			}
+		}
+		series := seriesName{key: keyText, field: string(name)}
+		if _, exists := budget.reserved[series]; !exists {
+			if budget.reserved == nil {
+				budget.reserved = map[seriesName]struct{}{}
+			}
+			budget.reserved[series], added = struct{}{}, append(added, series)
+		}
+	}
+	if len(added) > max(0, budget.remaining) {
+		for _, series := range added {
+			delete(budget.reserved, series)
+		}
+		return false
+	}
+	budget.remaining -= len(added)
+	return true
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// BatchState is what a store knows about a batch key.
+type BatchState uint8
+
+const (
+	// BatchAbsent means that the batch was not applied.
+	BatchAbsent BatchState = iota
+	// BatchApplied means that the batch was applied.
+	BatchApplied
+	// BatchConflict means that the node recently applied the same ID with other content.
+	BatchConflict
+	// BatchNeedsDisk means that only FindBatchOnDisk can tell.
+	BatchNeedsDisk
+)
+
+// FindBatch looks key up in memory. checkedThrough is 0, or the index up to which FindBatchOnDisk found nothing.
+func (s *Store) FindBatch(key row.BatchKey, checkedThrough uint64) BatchState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	recent := s.shared.recent.lookup(key)
+	if s.active.batches.contains(key, recent) {
+		return BatchApplied
+	}
+	for _, table := range s.frozen {
+		if table.batches.contains(key, recent) {
+			return BatchApplied
+		}
+	}
+	for rank, stored := range slices.Backward(s.version.segments) {
+		if stored.Last.Index <= checkedThrough || key.MaxTimestamp > s.version.batchBounds[rank] {
+			break
+		}
+		if stored.MayHoldBatch(key.MaxTimestamp) && !recent.excludes(stored.recentSpan) {
+			return BatchNeedsDisk
+		}
+	}
+	if recent.conflict {
+		return BatchConflict
+	}
+	return BatchAbsent
+}
+
+// FindBatchOnDisk looks key up in the segments, which cover the log through checkedThrough.
+func (s *Store) FindBatchOnDisk(key row.BatchKey) (found bool, checkedThrough uint64, err error) {
+	snapshot := s.pinDurable()
+	defer snapshot.Release()
+	reader := snapshot.NewReader()
+	for rank, stored := range slices.Backward(snapshot.version.segments) {
+		if stored.MayHoldBatch(key.MaxTimestamp) {
+			if found, err = reader.openSegment(rank).HasBatch(key); found || err != nil {
+				break
+			}
+		}
+	}
+	return found, snapshot.version.durable.Index, err
+}
+
+// batchSet holds the batch keys of a memtable.
+type batchSet struct {
+	records      []segment.Batch
+	maxTimestamp int64
+	span         recentSpan
+	// contents indexes records[:indexedCount]. Lookups extend it, so followers never pay for it.
+	contents     map[uint64]struct{}
+	indexedCount int
+}
+
+func (b *batchSet) add(key row.BatchKey, span recentSpan) {
+	b.records = append(b.records, segment.NewBatch(key))
+	b.maxTimestamp, b.span = max(b.maxTimestamp, key.MaxTimestamp), b.span.join(span)
+}
+
+func (b *batchSet) contains(key row.BatchKey, recent recentLookup) bool {
+	if len(b.records) == 0 || key.MaxTimestamp > b.maxTimestamp || recent.excludes(b.span) {
+		return false
+	}
+	if b.contents == nil {
+		b.contents = make(map[uint64]struct{}, len(b.records))
+	}
+	for ; b.indexedCount < len(b.records); b.indexedCount++ {
+		b.contents[b.records[b.indexedCount].Content] = struct{}{}
+	}
+	_, found := b.contents[key.Content]
+	return found
+}
+
+// isRecent reports whether the segment can hold a batch that was applied less than recentPeriod ago.
+func (s *Store) isRecent(stored *storedSegment) bool {
+	return s.shared.options.Now().Sub(time.Unix(stored.flushSeconds+1, 0)) < recentPeriod
+}
+
+// loadRecentBatches adds the IDs of a recent segment to the node's table, and sets its recentSpan.
+func (s *Store) loadRecentBatches(stored *storedSegment) error {
+	if !stored.HasBatchIDs || !s.isRecent(stored) {
+		return nil
+	}
+	var reader segment.Reader
+	reader.Reset(stored.File, nil, segment.SequentialAccess)
+	var batches []segment.Batch
+	span := emptySpan
+	for chunk := range stored.BatchChunkCount() {
+		var err error
+		if batches, err = reader.ReadBatches(batches[:0], chunk); err != nil {
+			return err
+		}
+		for _, batch := range batches {
+			if batch.HasID {
+				span = span.join(s.shared.recent.add(batch.ID, batch.Content))
+			} else {
+				span.firstGeneration = 0
+			}
+		}
+	}
+	stored.recentSpan = span
+	return nil
+}
+
+// batchStream yields one merge input's batch records in order.
+type batchStream struct {
+	reader    *segment.Reader
+	keepIDs   bool
+	nextChunk int
+	buffer    []segment.Batch
+	pending   []segment.Batch
+}
+
+func (b *batchStream) refill() (err error) {
+	for err == nil && len(b.pending) == 0 && b.nextChunk < b.reader.File().BatchChunkCount() {
+		b.buffer, err = b.reader.ReadBatches(b.buffer[:0], b.nextChunk)
+		b.pending, b.nextChunk = b.buffer, b.nextChunk+1
+	}
+	return err
+}
+
+// mergeBatches writes the union of the streams' records, without those below floor.
+func mergeBatches(writer *segment.Writer, streams []*batchStream, floor int64) error {
+	var previous segment.Batch
+	for written := false; ; {
+		var least *batchStream
+		for _, stream := range streams {
+			if len(stream.pending) == 0 {
+				if err := stream.refill(); err != nil {
+					return err
+				}
+			}
+			// Of equal records the newest comes first, because it may have to keep its ID.
+			if len(stream.pending) > 0 && (least == nil || segment.CompareBatches(stream.pending[0], least.pending[0]) <= 0) {
+				least = stream
+			}
+		}
+		if least == nil {
+			return nil
+		}
+		batch := least.pending[0]
+		least.pending = least.pending[1:]
+		if batch.IsBelow(floor) || written && segment.CompareBatches(previous, batch) == 0 {
+			continue
+		}
+		batch.HasID = batch.HasID && least.keepIDs
+		writer.AddBatch(batch)
+		previous, written = batch, true
+	}
+}

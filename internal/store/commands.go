@@ -1,0 +1,150 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// A command starts with its type and its version. Type 1 is row.CommandBatch.
+const (
+	commandDeletion  = 2
+	commandRetention = 3
+	commandVersion   = 1
+)
+
+// ErrSplitsRollup refuses a query or a deletion that needs readings of which only rollups are retained.
+var ErrSplitsRollup = errors.New("only rollups are retained")
+
+// Floors are the least timestamps that retention keeps, or math.MinInt64. Rollups does not exceed Readings.
+type Floors segment.Floors
+
+func formatTimestamp(timestamp int64) string {
+	return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano)
+}
+
+// clipArchived returns the part of times in which only rollups are retained.
+func (f Floors) clipArchived(times row.TimeRange) row.TimeRange {
+	if f.Readings == math.MinInt64 {
+		return segment.NoTime
+	}
+	return row.TimeRange{Min: max(times.Min, f.Rollups), Max: min(times.Max, f.Readings-1)}
+}
+
+// isAligned reports whether times is empty or consists of whole buckets of the given width.
+func isAligned(times row.TimeRange, width int64) bool {
+	return times.Min > times.Max ||
+		segment.LocateBucket(times.Min, width).Min == times.Min && segment.LocateBucket(times.Max, width).Max == times.Max
+}
+
+// CheckDeletion returns an ErrSplitsRollup if times covers part of a day of which only rollups are retained.
+func (f Floors) CheckDeletion(times row.TimeRange) error {
+	if !isAligned(f.clipArchived(times), segment.Day) {
+		return fmt.Errorf("%w before %s: a deletion there must start and end at midnight UTC",
+			ErrSplitsRollup, formatTimestamp(f.Readings))
+	}
+	return nil
+}
+
+// alignDeletion shrinks times to whole days below floor. It matters only if the floor rose after CheckDeletion.
+func alignDeletion(times row.TimeRange, floor int64) row.TimeRange {
+	if day := segment.LocateBucket(times.Min, segment.Day); times.Min < floor && day.Min != times.Min {
+		times.Min = day.Max + 1
+	}
+	if day := segment.LocateBucket(times.Max, segment.Day); times.Max < floor && day.Max != times.Max {
+		if day.Min == math.MinInt64 {
+			return segment.NoTime
+		}
+		times.Max = day.Min - 1
+	}
+	return times
+}
+
+var selectorParser = parser.NewParser(parser.Options{})
+
+// EncodeDeletion returns the command that deletes the earlier writes within times to the series that match
+// any of the Prometheus selectors.
+func EncodeDeletion(selectors []string, times row.TimeRange) ([]byte, error) {
+	if len(selectors) == 0 {
+		return nil, errors.New("a deletion needs at least one selector")
+	}
+	command := segment.AppendTimeRange([]byte{commandDeletion, commandVersion}, times)
+	command = binary.AppendUvarint(command, uint64(len(selectors)))
+	for _, selector := range selectors {
+		if _, err := selectorParser.ParseMetricSelector(selector); err != nil {
+			return nil, fmt.Errorf("selector %q: %w", selector, err)
+		}
+		command = segment.AppendBytes(command, []byte(selector))
+	}
+	return command, nil
+}
+
+// EncodeRetention returns the command that raises the floors. Each is rounded down to a day and never
+// decreases; math.MinInt64 leaves it unchanged. The rollups floor does not rise above the readings floor.
+func EncodeRetention(readingsFloor, rollupsFloor int64) []byte {
+	return binary.AppendVarint(binary.AppendVarint([]byte{commandRetention, commandVersion}, readingsFloor), rollupsFloor)
+}
+
+func (s *Store) applyMaintenance(index uint64, command []byte) {
+	if len(command) < 2 || command[1] != commandVersion {
+		return
+	}
+	switch arguments := segment.NewParser(command[2:]); command[0] {
+	case commandDeletion:
+		s.applyDeletion(index, &arguments)
+	case commandRetention:
+		s.applyRetention(&arguments)
+	}
+}
+
+func (s *Store) applyRetention(arguments *segment.Parser) {
+	floors := segment.Floors{
+		Readings: rollup.BucketStart(arguments.Varint(), segment.Day),
+		Rollups:  rollup.BucketStart(arguments.Varint(), segment.Day),
+	}
+	if arguments.Finish("retention command") != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.floors = s.floors.Raise(floors)
+	s.floors.Rollups = min(s.floors.Rollups, s.floors.Readings)
+	s.active.sizeBytes += commandOverheadBytes
+}
+
+func (s *Store) applyDeletion(index uint64, arguments *segment.Parser) {
+	tombstone := &segment.Tombstone{Index: index, Times: arguments.TimeRange()}
+	selectors := make([]string, arguments.Count())
+	for i := range selectors {
+		selectors[i] = string(arguments.Bytes())
+	}
+	matchers, err := selectorParser.ParseMetricSelectors(selectors)
+	if err != nil || arguments.Finish("deletion command") != nil {
+		return
+	}
+	s.catalog.Select(matchers, func(selection catalog.Selection) bool {
+		for _, field := range selection.Fields {
+			tombstone.Series = append(tombstone.Series, segment.MakeSeriesID(selection.Source, field))
+		}
+		return true
+	})
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tombstone.Floor = s.floors.Readings
+	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)
+	if len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {
+		s.active.tombstones = append(slices.Clip(s.active.tombstones), memtableTombstone{tombstone, s.active.rowCount})
+		s.active.sizeBytes += int64(8 * len(tombstone.Series))
+	}
+}

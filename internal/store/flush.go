@@ -1,0 +1,110 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+type flushWorkspace struct {
+	writer     segment.Writer
+	transposer transposer
+	block      segment.Block
+	batches    []segment.Batch
+}
+
+// Flush writes the oldest frozen memtable, if there is one, as a segment. It can be retried after an error.
+func (s *Store) Flush() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	return s.flushOldest()
+}
+
+// flushOldest requires flushMutex.
+func (s *Store) flushOldest() error {
+	s.mutex.Lock()
+	frozen := s.frozen
+	s.mutex.Unlock()
+	if len(frozen) == 0 {
+		return nil
+	}
+	table := frozen[0]
+	// A failure to delete is reported by Merge, which NeedsMerge then requests.
+	defer func() { _ = s.removeObsolete() }()
+	var tombstones []*segment.Tombstone
+	for _, tombstone := range table.tombstones {
+		tombstones = append(tombstones, tombstone.Tombstone)
+	}
+	stored, err := s.createSegment(s.shared.options.Now().Unix(), func(file vfs.File) (segment.Result, error) {
+		result, err := s.writeMemtable(file, table, tombstones)
+		s.shared.flushBytes.Add(result.Size)
+		return result, err
+	})
+	if err != nil {
+		return fmt.Errorf("flush log range [%d, %d]: %w", table.first, table.last.Index, err)
+	}
+	defer s.unpinSegment(stored)
+	stored.tombstones, stored.recentSpan = tombstones, table.batches.span
+	return s.commitSegment(stored, nil)
+}
+
+// createSegment makes a durable file with the contents that write gives it. The caller unpins the result.
+func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.Result, error)) (*storedSegment, error) {
+	number, err := s.allocateFileNumber()
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.fileSystem.Create(s.locateSegment(number))
+	if err != nil {
+		return nil, err
+	}
+	result, err := write(file)
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = s.fileSystem.SyncDirectory(s.directory)
+	}
+	stored := s.newSegment(number, result, flushSeconds)
+	if stored.references = 1; err != nil {
+		s.unpinSegment(stored)
+		return nil, err
+	}
+	return stored, nil
+}
+
+func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segment.Tombstone) (segment.Result, error) {
+	workspace := flushWorkspaces.Get().(*flushWorkspace)
+	defer flushWorkspaces.Put(workspace)
+	writer, view := &workspace.writer, table.view()
+	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
+	writer.Reset(file, header, codec.Fast, s.shared.options.RollupPolicy)
+
+	for source := range row.SourceID(table.chains.capacity()) {
+		if view.findNewestRow(source) == 0 {
+			continue
+		}
+		writer.BeginSource(source, workspace.transposer.begin(&view, source, nil, row.AllTime))
+		for workspace.transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
+			if len(workspace.block.Timestamps) > 0 {
+				writer.WriteBlock(&workspace.block)
+			}
+		}
+		writer.EndSource()
+	}
+
+	batches := append(workspace.batches[:0], table.batches.records...)
+	slices.SortFunc(batches, segment.CompareBatches)
+	for _, batch := range slices.Compact(batches) {
+		writer.AddBatch(batch)
+	}
+	workspace.batches = batches
+
+	var definitions []byte
+	if table.startMark != table.endMark {
+		definitions = s.catalog.AppendDefinitions(nil, table.startMark, table.endMark)
+	}
+	return writer.Finish(definitions, tombstones)
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+)
+
+// Install adds a finished download to the store, whose last applied entry is applied. The segment must not
+// start after applied.Index+1, and the caller makes no call of Apply or Seal meanwhile.
+//
+// If the segment ends after applied, the store moves to the segment's last index. Otherwise the state does not
+// change, and the segment replaces those that it makes redundant, such as damaged ones. After an error the
+// state is unchanged, although the segment may be present after a restart.
+func (s *Store) Install(download *Download, applied Position) error {
+	stored := download.stored
+	if stored == nil || download.store != s {
+		return errors.New("install needs a finished, open download of this store")
+	}
+	if stored.First > applied.Index+1 {
+		return fmt.Errorf("segment [%d, %d] leaves a gap after the applied index %d", stored.First, stored.Last.Index, applied.Index)
+	}
+	if len(download.definitions) > 0 {
+		if from, _, err := catalog.DefinitionsRange(download.definitions); err != nil {
+			return stored.ReportCorruption(err)
+		} else if !s.catalog.Mark().Covers(from) {
+			return fmt.Errorf("the definitions of segment [%d, %d] start at %+v, after the catalog's end %+v",
+				stored.First, stored.Last.Index, from, s.catalog.Mark())
+		}
+	}
+
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	// A failure to delete is reported by Merge, which NeedsMerge then requests.
+	defer func() { _ = s.removeObsolete() }()
+	for s.Durable().Index+1 < stored.First {
+		if s.FrozenCount() == 0 {
+			s.Seal(applied)
+		}
+		if err := s.flushOldest(); err != nil {
+			return err
+		}
+	}
+	if stored.Last.Index < applied.Index {
+		return s.commitSegment(stored, nil)
+	}
+	return s.commitSegment(stored, func() (publish func()) {
+		if len(download.definitions) > 0 {
+			// The log assigns the same IDs on every replica, and the file's hash was verified.
+			if err := s.catalog.LoadDefinitions(download.definitions); err != nil {
+				panic(fmt.Sprintf("%s: segment [%d, %d] contradicts the catalog: %v", s.directory, stored.First, stored.Last.Index, err))
+			}
+		}
+		return func() { s.active = newMemtable(s.version.durable.Index+1, s.catalog.Mark()) }
+	})
+}

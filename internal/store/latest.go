@@ -1,0 +1,160 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
+// position back, so a reading replaces the best one only if its timestamp is greater.
+type latestSearch struct {
+	fields     []row.FieldIndex
+	candidates []latestCandidate // Parallel to fields.
+	times      row.TimeRange
+	text       []byte
+	deleted    []row.TimeRange
+	cursor     cursor
+}
+
+type latestCandidate struct {
+	found     bool
+	rowNumber uint32 // If it is from the memtable being searched: within one row, the later value wins.
+	timestamp int64
+	value     row.Value
+}
+
+// narrowRange returns the part of the searched range in which a reading would beat the candidate.
+func (l *latestSearch) narrowRange(candidate *latestCandidate) row.TimeRange {
+	switch {
+	case !candidate.found:
+		return l.times
+	case candidate.timestamp == math.MaxInt64:
+		return segment.NoTime
+	default:
+		return row.TimeRange{Min: candidate.timestamp + 1, Max: l.times.Max}
+	}
+}
+
+// computeOpenRange returns the range in which a reading would beat some candidate.
+func (l *latestSearch) computeOpenRange() row.TimeRange {
+	open := segment.NoTime
+	for i := range l.candidates {
+		if open = segment.Union(open, l.narrowRange(&l.candidates[i])); open == l.times {
+			break
+		}
+	}
+	return open
+}
+
+// Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
+func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
+) error {
+	r.beginSource(selection)
+	search := &r.latest
+	times.Min = max(times.Min, r.snapshot.floors.Readings)
+	search.fields, search.times, search.text = selection.Fields, times, search.text[:0]
+	search.candidates = append(search.candidates[:0], make([]latestCandidate, len(selection.Fields))...)
+	defer clear(search.candidates) // The pooled memory must not keep a memtable's commands alive.
+
+	open := times
+	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
+		if view := &r.snapshot.memtables[i]; view.times.Overlaps(open) {
+			open = r.searchMemtable(view, open)
+		}
+	}
+	for rank := len(r.snapshot.version.segments) - 1; rank >= 0; rank-- {
+		r.parts = r.parts[:0]
+		source, err := r.addSegmentPart(rank, open)
+		if source != nil && err == nil {
+			err = r.searchSegment(source)
+			open = search.computeOpenRange()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for i := range search.candidates {
+		if candidate := &search.candidates[i]; candidate.found {
+			if err := visit(selection.Fields[i], candidate.timestamp, candidate.value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// searchMemtable updates the candidates from the rows within open, and returns the new open range.
+func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange) row.TimeRange {
+	search := &r.latest
+	for i := range search.candidates {
+		search.candidates[i].rowNumber = 0
+	}
+	for number := view.findNewestRow(r.source); number != 0; {
+		link := view.table.links.at(number)
+		if link.maxTimestamp < open.Min {
+			break
+		}
+		if encoded := view.readRow(link); open.Contains(encoded.Timestamp()) && r.searchRow(view, number, encoded) {
+			open = search.computeOpenRange()
+		}
+		number = link.previous
+	}
+	return open
+}
+
+func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (improved bool) {
+	search, timestamp := &r.latest, encoded.Timestamp()
+	for values := encoded.Values(); values.Next(); {
+		index := int(values.Field)
+		if index >= len(search.fields) || search.fields[index] != values.Field {
+			var selected bool
+			if index, selected = slices.BinarySearch(search.fields, values.Field); !selected {
+				continue
+			}
+		}
+		candidate := &search.candidates[index]
+		if candidate.found && candidate.timestamp >= timestamp && candidate.rowNumber != number {
+			continue
+		}
+		if len(r.tombstones) > 0 || len(view.tombstones) > 0 {
+			search.deleted = r.appendDeleted(search.deleted[:0], values.Field, view.lastIndex)
+			if view.isDeleted(number, r.source, values.Field, timestamp) ||
+				slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps) {
+				continue
+			}
+		}
+		*candidate, improved = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: values.Value}, true
+	}
+	return improved
+}
+
+func (r *Reader) searchSegment(source *part) error {
+	search, blocks := &r.latest, source.index.Blocks
+	blocks = blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Min > search.times.Max })]
+	for i, field := range search.fields {
+		candidate, walker := &search.candidates[i], &search.cursor
+		times := search.narrowRange(candidate)
+		walker.reset(r, source, field, times, nil)
+		for index := min(len(blocks), walker.blockCount) - 1; index >= 0 && blocks[index].Times.Max >= times.Min; index-- {
+			if err := walker.loadBlock(index); err != nil {
+				return err
+			}
+			if start, end := segment.FindRows(walker.timestamps, times); start < end {
+				value := walker.values.Value(end - 1)
+				if textStart := len(search.text); value.Kind == row.KindString {
+					search.text = append(search.text, value.Text...)
+					value.Text = search.text[textStart:len(search.text):len(search.text)]
+				}
+				*candidate = latestCandidate{found: true, timestamp: walker.timestamps[end-1], value: value}
+				break
+			}
+		}
+	}
+	return nil
+}

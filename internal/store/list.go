@@ -1,0 +1,37 @@
+package store
+
+import "sync/atomic"
+
+const chunkLength = 256
+
+// chunkedList is an array that one goroutine extends while others read it. Its elements never move.
+type chunkedList[Element any] struct {
+	chunks atomic.Pointer[[]*[chunkLength]Element]
+}
+
+// extend returns the element at index, after growing the list to hold it.
+func (l *chunkedList[Element]) extend(index uint32) *Element {
+	if index >= l.capacity() {
+		var chunks []*[chunkLength]Element
+		if current := l.chunks.Load(); current != nil {
+			chunks = *current
+		}
+		for len(chunks) <= int(index/chunkLength) {
+			chunks = append(chunks, new([chunkLength]Element))
+		}
+		l.chunks.Store(&chunks)
+	}
+	return l.at(index)
+}
+
+// at returns the element at index, which is below capacity.
+func (l *chunkedList[Element]) at(index uint32) *Element {
+	return &(*l.chunks.Load())[index/chunkLength][index%chunkLength]
+}
+
+func (l *chunkedList[Element]) capacity() uint32 {
+	if chunks := l.chunks.Load(); chunks != nil {
+		return uint32(len(*chunks)) * chunkLength
+	}
+	return 0
+}

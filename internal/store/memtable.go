@@ -1,0 +1,179 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// The memory that a memtable spends per element, besides the commands' bytes.
+const (
+	commandOverheadBytes = 24
+	rowOverheadBytes     = 24
+	batchOverheadBytes   = 32
+)
+
+// memtable indexes the rows of applied commands, which stay where they are. Each source has a chain of its
+// rows, newest first. Rows are numbered from 1 in log order, and a reader ignores those after its view.
+type memtable struct {
+	first     uint64
+	startMark catalog.Mark
+
+	commands chunkedList[[]byte]
+	links    chunkedList[rowLink] // By row number.
+	chains   chunkedList[chain]   // By source ID.
+
+	// Store.mutex guards these fields until the seal.
+	commandCount, rowCount uint32
+	sizeBytes              int64
+	times                  row.TimeRange
+	tombstones             []memtableTombstone
+	batches                batchSet
+
+	// The seal sets these fields.
+	last    Position
+	endMark catalog.Mark
+	floors  segment.Floors
+}
+
+type rowLink struct {
+	command, offset uint32
+	previous        uint32 // The number of the source's previous row, or 0.
+	maxTimestamp    int64  // Of this row and all previous ones, so that a search can stop early.
+}
+
+type chain struct {
+	newest       atomic.Uint32
+	maxTimestamp int64 // For the writer only.
+}
+
+// memtableTombstone hides the rows numbered up to rowCount, besides older layers.
+type memtableTombstone struct {
+	*segment.Tombstone
+	rowCount uint32
+}
+
+func newMemtable(first uint64, startMark catalog.Mark) *memtable {
+	return &memtable{
+		first: first, startMark: startMark, times: segment.NoTime, last: Position{Index: activeLast},
+		batches: batchSet{maxTimestamp: math.MinInt64, span: emptySpan},
+	}
+}
+
+// addRows indexes numbered rows. It skips those of undefined sources and those below floor.
+func (m *memtable) addRows(rows []byte, sourceCount int, floor int64) {
+	*m.commands.extend(m.commandCount) = rows
+	m.sizeBytes += int64(len(rows)) + commandOverheadBytes
+	for rest := rows; len(rest) > 0; {
+		offset := uint32(len(rows) - len(rest))
+		var encoded row.Row
+		encoded, rest = row.NextRow(rest)
+		source, timestamp := encoded.Source(), encoded.Timestamp()
+		if encoded.Named() || int(source) >= sourceCount || timestamp < floor || len(encoded) <= row.HeaderBytes {
+			continue
+		}
+		head := m.chains.extend(uint32(source))
+		previous := head.newest.Load()
+		if previous == 0 || timestamp > head.maxTimestamp {
+			head.maxTimestamp = timestamp
+		}
+		m.rowCount++
+		*m.links.extend(m.rowCount) = rowLink{m.commandCount, offset, previous, head.maxTimestamp}
+		head.newest.Store(m.rowCount)
+		m.times = row.TimeRange{Min: min(m.times.Min, timestamp), Max: max(m.times.Max, timestamp)}
+		m.sizeBytes += rowOverheadBytes
+	}
+	m.commandCount++
+}
+
+// memtableView is a memtable as of one moment. It needs no lock.
+type memtableView struct {
+	table      *memtable
+	lastIndex  uint64
+	rowCount   uint32
+	times      row.TimeRange
+	tombstones []memtableTombstone
+}
+
+// view requires Store.mutex unless the memtable is sealed.
+func (m *memtable) view() memtableView {
+	return memtableView{table: m, lastIndex: m.last.Index, rowCount: m.rowCount, times: m.times, tombstones: m.tombstones}
+}
+
+// findNewestRow returns the number of the source's newest row in the view, or 0.
+func (v *memtableView) findNewestRow(source row.SourceID) uint32 {
+	if uint32(source) >= v.table.chains.capacity() {
+		return 0
+	}
+	number := v.table.chains.at(uint32(source)).newest.Load()
+	for number > v.rowCount {
+		number = v.table.links.at(number).previous
+	}
+	return number
+}
+
+func (v *memtableView) readRow(link *rowLink) row.Row {
+	encoded, _ := row.NextRow((*v.table.commands.at(link.command))[link.offset:])
+	return encoded
+}
+
+// isDeleted reports whether a tombstone of this memtable hides a value of the row with the given number.
+func (v *memtableView) isDeleted(number uint32, source row.SourceID, field row.FieldIndex, timestamp int64) bool {
+	for _, tombstone := range v.tombstones {
+		if number <= tombstone.rowCount && tombstone.Times.Contains(timestamp) && tombstone.HasSeries(source, field) {
+			return true
+		}
+	}
+	return false
+}
+
+type memtableRow struct {
+	encoded   row.Row
+	timestamp int64
+	number    uint32
+}
+
+// collectRows stores the source's rows within times in dst's memory, ordered by timestamp and then by number.
+func (v *memtableView) collectRows(dst []memtableRow, source row.SourceID, times row.TimeRange) []memtableRow {
+	dst = dst[:0]
+	for number := v.findNewestRow(source); number != 0; {
+		link := v.table.links.at(number)
+		if link.maxTimestamp < times.Min {
+			break
+		}
+		if encoded := v.readRow(link); times.Contains(encoded.Timestamp()) {
+			dst = append(dst, memtableRow{encoded: encoded, timestamp: encoded.Timestamp(), number: number})
+		}
+		number = link.previous
+	}
+	slices.Reverse(dst)
+	sortRows(dst)
+	return dst
+}
+
+// sortRows sorts rows that ascend by number. Few are late, which suits insertion until it has moved too many.
+func sortRows(rows []memtableRow) {
+	moveBudget := 16 * len(rows)
+	for i := 1; i < len(rows); i++ {
+		if rows[i-1].timestamp <= rows[i].timestamp {
+			continue
+		}
+		late, index := rows[i], i
+		for index > 0 && rows[index-1].timestamp > late.timestamp {
+			index--
+		}
+		if moveBudget -= i - index; moveBudget < 0 {
+			slices.SortFunc(rows, func(left, right memtableRow) int {
+				return cmp.Or(cmp.Compare(left.timestamp, right.timestamp), cmp.Compare(left.number, right.number))
+			})
+			return
+		}
+		copy(rows[index+1:i+1], rows[index:i])
+		rows[index] = late
+	}
+}

@@ -1,0 +1,285 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// NeedsMerge reports whether Merge has work.
+func (s *Store) NeedsMerge() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.needsMerge.Load() || len(s.obsolete) > 0
+}
+
+// Merge performs one merge, or rewrites one segment without its deleted and expired data. It also deletes
+// the files that are no longer in use.
+func (s *Store) Merge(ctx context.Context) error {
+	_, err := s.mergeOnce(ctx, s.planMerge)
+	return err
+}
+
+// Compact merges until the segments are as few as their size limit allows.
+func (s *Store) Compact(ctx context.Context) error {
+	for {
+		if merged, err := s.mergeOnce(ctx, s.planCompaction); !merged || err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegment) (merged bool, err error) {
+	s.mergeMutex.Lock()
+	defer s.mergeMutex.Unlock()
+	if err := s.removeObsolete(); err != nil {
+		return false, err
+	}
+	snapshot := s.pinDurable()
+	inputs := plan(snapshot.version)
+	if inputs != nil {
+		if err = s.mergeSegments(ctx, snapshot, inputs); err != nil {
+			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
+		}
+	}
+	snapshot.version.needsMerge.Store(s.planMerge(snapshot.version) != nil)
+	snapshot.Release()
+	return inputs != nil, errors.Join(err, s.removeObsolete())
+}
+
+func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*storedSegment) error {
+	job := &mergeJob{store: s, snapshot: snapshot, inputs: inputs, floors: choosePurgeFloors(snapshot.version)}
+	if needed, err := job.checkNeeded(); !needed || err != nil {
+		return err
+	}
+	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors}
+	flushSeconds, span := int64(math.MinInt64), emptySpan
+	for _, input := range inputs {
+		header.First, header.Last = min(header.First, input.First), input.Last
+		header.Floors, header.PurgedFloors = header.Floors.Raise(input.Floors), header.PurgedFloors.Raise(input.PurgedFloors)
+		if flushSeconds = max(flushSeconds, input.flushSeconds); len(input.BatchTimes) > 0 {
+			span = span.join(input.recentSpan)
+		}
+	}
+	// A tombstone is kept for older segments, which other replicas may hold in another shape.
+	var tombstones []*segment.Tombstone
+	if header.First > 1 {
+		tombstones = collectTombstones(inputs)
+	}
+	stored, err := s.createSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
+		result, err := job.write(ctx, file, header, tombstones)
+		s.shared.compactionBytes.Add(result.Size)
+		return result, err
+	})
+	if err != nil {
+		return err
+	}
+	defer s.unpinSegment(stored)
+	stored.tombstones, stored.recentSpan = tombstones, span
+	stored.cleanedIndex.Store(snapshot.version.durable.Index)
+	return s.commitSegment(stored, nil)
+}
+
+type mergeWorkspace struct {
+	writer  segment.Writer
+	decoder segment.Decoder
+	merger  rowMerger
+	streams []*segmentStream
+}
+
+// mergeJob writes the net effect of inputs, without what the snapshot's tombstones and floors hide.
+type mergeJob struct {
+	store    *Store
+	snapshot *Snapshot
+	inputs   []*storedSegment
+	floors   segment.Floors
+	archiver archiver
+}
+
+// checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
+func (j *mergeJob) checkNeeded() (bool, error) {
+	if len(j.inputs) > 1 {
+		var totalBytes int64
+		for _, input := range j.inputs {
+			totalBytes += input.Size
+		}
+		freeBytes, err := j.store.fileSystem.FreeBytes(j.store.directory)
+		if err == nil && freeBytes < totalBytes {
+			err = fmt.Errorf("%w: %d bytes are free, and the inputs have %d", syscall.ENOSPC, freeBytes, totalBytes)
+		}
+		return true, err
+	}
+	input := j.inputs[0]
+	pending := findPendingTombstones(j.snapshot.version, input)
+	if len(pending) == 0 || hasExpiredData(input, j.floors) {
+		return true, nil
+	}
+	var reader segment.Reader
+	reader.Reset(input.File, nil, segment.SequentialAccess)
+	for chunk := range input.SourceChunkCount() {
+		entries, err := reader.ReadSources(chunk)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			if slices.ContainsFunc(pending, func(tombstone *segment.Tombstone) bool {
+				return overlapsSource(tombstone, entry.Source, entry.Times) && tombstone.HasSource(entry.Source)
+			}) {
+				return true, nil
+			}
+		}
+	}
+	input.cleanedIndex.Store(j.snapshot.version.durable.Index)
+	return false, nil
+}
+
+func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Header, tombstones []*segment.Tombstone,
+) (segment.Result, error) {
+	workspace := mergeWorkspaces.Get().(*mergeWorkspace)
+	for len(workspace.streams) < len(j.inputs) {
+		workspace.streams = append(workspace.streams, new(segmentStream))
+	}
+	streams := workspace.streams[:len(j.inputs)]
+	batchStreams := make([]*batchStream, len(streams))
+	var definitions [][]byte
+	for i, input := range j.inputs {
+		streams[i].reset(j, input, &workspace.decoder)
+		batchStreams[i] = &batchStream{reader: &streams[i].reader, keepIDs: j.store.isRecent(input)}
+		if encoded, err := input.ReadExtent(input.Definitions); err != nil {
+			return segment.Result{}, err
+		} else if len(encoded) > 0 {
+			definitions = append(definitions, encoded)
+		}
+	}
+	var mergedDefinitions []byte
+	if len(definitions) > 0 {
+		var err error
+		if mergedDefinitions, err = catalog.MergeDefinitions(definitions); err != nil {
+			return segment.Result{}, err
+		}
+	}
+
+	writer := &workspace.writer
+	writer.Reset(file, header, codec.Compact, j.store.shared.options.RollupPolicy)
+	if err := j.writeSources(ctx, workspace, streams); err != nil {
+		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.
+	}
+	if err := mergeBatches(writer, batchStreams, j.floors.Readings); err != nil {
+		return segment.Result{}, err
+	}
+	for _, stream := range streams {
+		stream.job, stream.tombstones = nil, nil
+	}
+	defer mergeWorkspaces.Put(workspace)
+	return writer.Finish(mergedDefinitions, tombstones)
+}
+
+func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
+	j.archiver = archiver{snapshot: j.snapshot}
+	merger := &workspace.merger
+	for {
+		source, found := j.archiver.peekSource()
+		for _, stream := range streams {
+			if err := stream.loadDirectory(); err != nil {
+				return err
+			}
+			if len(stream.entries) > 0 && (!found || stream.entries[0].Source < source) {
+				source, found = stream.entries[0].Source, true
+			}
+		}
+		if !found {
+			return nil
+		}
+		merger.inputs = merger.inputs[:0]
+		for _, stream := range streams {
+			if len(stream.entries) > 0 && stream.entries[0].Source == source {
+				if err := stream.beginSource(); err != nil {
+					return err
+				}
+				merger.inputs = append(merger.inputs, &stream.input)
+			}
+		}
+		if next, found := j.archiver.peekSource(); found && next == source {
+			merger.inputs = append(merger.inputs, j.archiver.beginSource())
+		}
+		if err := merger.writeSource(ctx, &workspace.writer, source, j.store.shared.options.BlockRows); err != nil {
+			return err
+		}
+	}
+}
+
+// segmentStream yields the blocks of one merge input, source by source, without hidden data.
+type segmentStream struct {
+	input      mergeInput
+	job        *mergeJob
+	reader     segment.Reader
+	tombstones []*segment.Tombstone
+	nextChunk  int
+	entries    []segment.SourceEntry // The rest of the current directory chunk.
+	source     row.SourceID
+	index      segment.SourceIndex
+	blocks     []segment.BlockEntry // The rest of the current source.
+}
+
+func (s *segmentStream) reset(job *mergeJob, stored *storedSegment, decoder *segment.Decoder) {
+	s.reader.Reset(stored.File, decoder, segment.SequentialAccess)
+	s.job, s.tombstones, s.nextChunk, s.entries = job, findPendingTombstones(job.snapshot.version, stored), 0, nil
+	s.input.loader = s
+}
+
+func (s *segmentStream) loadDirectory() (err error) {
+	for err == nil && len(s.entries) == 0 && s.nextChunk < s.reader.File().SourceChunkCount() {
+		s.entries, err = s.reader.ReadSources(s.nextChunk)
+		s.nextChunk++
+	}
+	return err
+}
+
+func (s *segmentStream) beginSource() error {
+	entry := s.entries[0]
+	s.source, s.entries = entry.Source, s.entries[1:]
+	err := s.reader.ReadIndex(&s.index, entry)
+	s.blocks = s.index.Blocks
+	return err
+}
+
+func (s *segmentStream) countBlocks() int { return len(s.blocks) }
+
+func (s *segmentStream) loadBlock(block *segment.Block) error {
+	entry := s.blocks[0]
+	if s.blocks = s.blocks[1:]; entry.Times.Max < s.job.floors.Rollups {
+		block.Reset()
+		return nil
+	}
+	if err := s.reader.ReadBlock(block, entry.Extent); err != nil {
+		return err
+	}
+	removed := false
+	for _, tombstone := range s.tombstones {
+		start, end := segment.FindRows(block.Timestamps, tombstone.TimesOf(s.source))
+		for i := 0; i < len(block.Columns) && start < end; i++ {
+			if column := &block.Columns[i]; tombstone.HasSeries(s.source, column.Field) && column.RemoveRows(start, end) {
+				removed = true
+			}
+		}
+	}
+	if expiredCount := s.job.archiver.expireRows(s.source, block, s.job.floors); expiredCount > 0 {
+		for i := range block.Columns {
+			block.Columns[i].RemoveRows(0, expiredCount)
+		}
+		removed = true
+	}
+	if removed {
+		block.RemoveEmpty()
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+const (
+	// A segment of at least MaxSegmentBytes/fullSegmentDivisor is merged no further.
+	fullSegmentDivisor = 8
+	// Segments of less weight count as equal, so that tiny ones merge away.
+	minSegmentWeight = 16 << 10
+	// minExpiredQuantiles is the share of a segment, in eighths, that must have expired to justify a rewrite.
+	minExpiredQuantiles = 2
+)
+
+// computeWeight measures a segment by its readings, because its size shrinks with every merge.
+func computeWeight(stored *storedSegment) float64 {
+	return float64(max(stored.ReadingCount, stored.Size/16, minSegmentWeight))
+}
+
+// planMerge returns the neighbors that Merge combines next, or one segment to rewrite, or nil.
+func (s *Store) planMerge(current *version) []*storedSegment {
+	eligible := current.segments[:max(0, len(current.segments)-s.shared.options.UnmergedSegments)]
+	var inputs []*storedSegment
+	s.visitRuns(eligible, func(run []*storedSegment, closed bool) {
+		if chosen := s.chooseTier(run); chosen != nil {
+			inputs = chosen
+		} else if closed && len(run) > 1 {
+			inputs = s.limitInputs(run)
+		}
+	})
+	if inputs != nil {
+		return inputs
+	}
+	return planCleanup(current)
+}
+
+// planCompaction is planMerge without the wait for a full tier and without sparing the newest segments.
+func (s *Store) planCompaction(current *version) []*storedSegment {
+	var inputs []*storedSegment
+	s.visitRuns(current.segments, func(run []*storedSegment, _ bool) {
+		if len(run) > 1 {
+			inputs = s.limitInputs(run[max(0, len(run)-2*s.shared.options.MergeFanIn):])
+		}
+	})
+	for rank, stored := range current.segments {
+		if inputs == nil && stored.HasBatchIDs && !s.isRecent(stored) && !stored.Damaged() {
+			inputs = current.segments[rank : rank+1]
+		}
+	}
+	if inputs != nil {
+		return inputs
+	}
+	return planCleanup(current)
+}
+
+// visitRuns visits the maximal runs of neighbors that can merge, oldest first. A run is closed if a full
+// segment follows it, so that it cannot grow.
+func (s *Store) visitRuns(segments []*storedSegment, visit func(run []*storedSegment, closed bool)) {
+	start := 0
+	for rank, stored := range segments {
+		full := stored.Size >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
+		if full || stored.Damaged() {
+			visit(segments[start:rank], full)
+			start = rank + 1
+		} else if rank > start && stored.First > segments[rank-1].Last.Index+1 { // Only a damaged segment covers the gap.
+			visit(segments[start:rank], false)
+			start = rank
+		}
+	}
+	visit(segments[start:], false)
+}
+
+// chooseTier divides run into tiers, and returns the oldest segments of the newest tier that has enough.
+// A tier ends at the last segment whose weight is near the greatest remaining one. So a small segment between
+// large ones merges with them, and the number of segments is logarithmic in the total weight.
+func (s *Store) chooseTier(run []*storedSegment) (inputs []*storedSegment) {
+	fanIn := s.shared.options.MergeFanIn
+	for len(run) >= fanIn {
+		var greatest float64
+		for _, stored := range run {
+			greatest = max(greatest, computeWeight(stored))
+		}
+		end := len(run)
+		for computeWeight(run[end-1]) < greatest/math.Sqrt(float64(fanIn)) {
+			end--
+		}
+		if end >= fanIn {
+			inputs = s.limitInputs(run[:fanIn])
+		}
+		run = run[end:]
+	}
+	return inputs
+}
+
+// limitInputs returns the longest prefix of run that one merge admits.
+func (s *Store) limitInputs(run []*storedSegment) []*storedSegment {
+	var totalBytes int64
+	for count, stored := range run {
+		if totalBytes += stored.Size; totalBytes > s.shared.options.MaxSegmentBytes || count == 2*s.shared.options.MergeFanIn {
+			return run[:count]
+		}
+	}
+	return run
+}
+
+// planCleanup returns a segment from which a rewrite can remove deleted or expired data, or nil.
+func planCleanup(current *version) []*storedSegment {
+	floors := choosePurgeFloors(current)
+	for rank, stored := range current.segments {
+		if !stored.Damaged() && (hasExpiredData(stored, floors) || len(findPendingTombstones(current, stored)) > 0) {
+			return current.segments[rank : rank+1]
+		}
+	}
+	return nil
+}
+
+// choosePurgeFloors returns the floors that a merge enforces. Archiving reads all segments, so it waits for repair.
+func choosePurgeFloors(current *version) segment.Floors {
+	if slices.ContainsFunc(current.segments, func(stored *storedSegment) bool { return stored.Damaged() }) {
+		return segment.NoFloors
+	}
+	return current.floors
+}
+
+func hasExpiredData(stored *storedSegment, floors segment.Floors) bool {
+	isExpired := func(timestamp int64) bool {
+		return timestamp < floors.Rollups || stored.PurgedFloors.Readings <= timestamp && timestamp < floors.Readings
+	}
+	expiredCount := 0
+	for _, quantile := range stored.Quantiles {
+		if isExpired(quantile) {
+			expiredCount++
+		}
+	}
+	return stored.PurgedFloors.Raise(floors) != stored.PurgedFloors &&
+		(expiredCount >= minExpiredQuantiles || stored.ReadingCount > 0 && isExpired(stored.Times.Max))
+}
+
+// findPendingTombstones returns the durable tombstones that may hide data in the segment.
+func findPendingTombstones(current *version, stored *storedSegment) []*segment.Tombstone {
+	var pending []*segment.Tombstone
+	for _, tombstone := range selectLaterTombstones(current.tombstones, stored.cleanedIndex.Load()) {
+		if overlapsSource(tombstone, 0, stored.Times) || overlapsSource(tombstone, segment.ArchiveSource, stored.ArchiveTimes) {
+			pending = append(pending, tombstone)
+		}
+	}
+	return pending
+}
+
+func overlapsSource(tombstone *segment.Tombstone, source row.SourceID, times row.TimeRange) bool {
+	return tombstone.TimesOf(source).Overlaps(times)
+}
+
+// selectLaterTombstones returns the suffix of tombstones, which are in log order, after index.
+func selectLaterTombstones(tombstones []*segment.Tombstone, index uint64) []*segment.Tombstone {
+	start := len(tombstones)
+	for start > 0 && tombstones[start-1].Index > index {
+		start--
+	}
+	return tombstones[start:]
+}

@@ -1,0 +1,291 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// blockLoader yields one source's blocks in ascending order. A block may be empty.
+type blockLoader interface {
+	countBlocks() int // That remain.
+	loadBlock(*segment.Block) error
+}
+
+// mergeInput is the position of a rowMerger in one input.
+type mergeInput struct {
+	loader      blockLoader
+	block       segment.Block
+	cellsPerRow float64
+	// The rows [startRow, nextRow) of block belong to the current round.
+	startRow, nextRow int
+	outputRows        []uint16 // By row of block: its row in the output block.
+	nextValues        []int    // By column of block: the first value that no round has taken.
+	nextColumn        int
+}
+
+// advance loads blocks until one has unmerged rows, and reports whether one has.
+func (in *mergeInput) advance() (bool, error) {
+	for in.nextRow == len(in.block.Timestamps) {
+		if in.loader.countBlocks() == 0 {
+			return false, nil
+		}
+		if err := in.loader.loadBlock(&in.block); err != nil {
+			return false, err
+		}
+		rowCount, cellCount := len(in.block.Timestamps), 0
+		in.nextValues = in.nextValues[:0]
+		for i := range in.block.Columns {
+			cellCount += countCells(&in.block.Columns[i].Values)
+			in.nextValues = append(in.nextValues, 0)
+		}
+		in.nextRow, in.cellsPerRow = 0, float64(cellCount)/float64(max(1, rowCount))
+		in.outputRows = slices.Grow(in.outputRows[:0], rowCount)[:rowCount]
+	}
+	return true, nil
+}
+
+func countCells(values *codec.Column) int {
+	textBytes := 0
+	for i := 0; i < values.Len() && len(values.Text) > 0; i++ {
+		textBytes += len(values.Value(i).Text)
+	}
+	return values.Len() + textBytes/textBytesPerCell
+}
+
+// kindAbsent marks an output row for which no input has a value.
+const kindAbsent row.Kind = math.MaxUint8
+
+// rowMerger merges one source's blocks. It works in rounds: a round assigns output rows to the timestamps
+// up to the end of an input block or of the output block, and then moves the values field by field.
+type rowMerger struct {
+	inputs    []*mergeInput // Oldest first.
+	output    segment.Block
+	columns   columnMap
+	cellCount float64
+
+	round     []*mergeInput // The inputs that have rows in the round.
+	heads     []int64
+	pieces    []columnPiece
+	positions []uint16
+	kinds     [segment.MaxBlockRows]row.Kind
+	bits      [segment.MaxBlockRows]uint64
+}
+
+// columnPiece is the part of an input column that belongs to a round.
+type columnPiece struct {
+	input      *mergeInput
+	column     *segment.Column
+	start, end int
+}
+
+func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, source row.SourceID, maxRows int) error {
+	expectedRows := 0
+	for _, input := range m.inputs {
+		input.block.Reset()
+		input.nextRow = 0
+		if _, err := input.advance(); err != nil {
+			return err
+		}
+		expectedRows += len(input.block.Timestamps) * (1 + input.loader.countBlocks())
+	}
+	writer.BeginSource(source, expectedRows)
+	for {
+		horizon, err := m.advanceInputs()
+		if err != nil {
+			return err
+		}
+		rowCount := len(m.output.Timestamps)
+		if rowCount > 0 && (len(m.inputs) == 0 || rowCount == maxRows || m.cellCount >= maxBlockCells) {
+			m.columns.finishBlock(&m.output)
+			writer.WriteBlock(&m.output)
+			m.output.Reset()
+			if m.cellCount, rowCount = 0, 0; ctx.Err() != nil || writer.Err() != nil {
+				return cmp.Or(ctx.Err(), writer.Err())
+			}
+		}
+		if len(m.inputs) == 0 {
+			writer.EndSource()
+			return nil
+		}
+		m.mergeTimestamps(horizon, maxRows)
+		m.mergeColumns(rowCount)
+	}
+}
+
+// advanceInputs drops the exhausted inputs, and returns the timestamp up to which the loaded blocks are complete.
+func (m *rowMerger) advanceInputs() (horizon int64, err error) {
+	horizon = math.MaxInt64
+	remaining := m.inputs[:0]
+	for _, input := range m.inputs {
+		if hasRows, err := input.advance(); err != nil {
+			return 0, err
+		} else if !hasRows {
+			continue
+		}
+		if remaining = append(remaining, input); input.loader.countBlocks() > 0 {
+			horizon = min(horizon, input.block.Timestamps[len(input.block.Timestamps)-1])
+		}
+	}
+	m.inputs = remaining
+	return horizon, nil
+}
+
+// mergeTimestamps appends the union of the inputs' timestamps up to horizon to the output, while it has room.
+func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
+	pending, heads := m.round[:0], m.heads[:0]
+	for _, input := range m.inputs {
+		if input.startRow = input.nextRow; input.block.Timestamps[input.nextRow] <= horizon {
+			pending, heads = append(pending, input), append(heads, input.block.Timestamps[input.nextRow])
+		}
+	}
+	m.round, m.heads = pending, heads
+	output := m.output.Timestamps
+	for len(pending) > 0 {
+		// Take a run from the input with the least timestamp, up to the least timestamp of the others.
+		least, limit := 0, horizon
+		for i := 1; i < len(heads); i++ {
+			if heads[i] < heads[least] {
+				least, limit = i, min(limit, heads[least])
+			} else {
+				limit = min(limit, heads[i])
+			}
+		}
+		input := pending[least]
+		timestamps, next := input.block.Timestamps, input.nextRow
+		if len(output) > 0 && output[len(output)-1] == timestamps[next] {
+			input.outputRows[next] = uint16(len(output) - 1)
+			next++
+		} else if len(output) == maxRows || m.cellCount >= maxBlockCells {
+			break
+		}
+		room := min(maxRows-len(output), int(math.Ceil((maxBlockCells-m.cellCount)/input.cellsPerRow)))
+		for end := min(len(timestamps), next+room); next < end && timestamps[next] <= limit; next++ {
+			input.outputRows[next], output = uint16(len(output)), append(output, timestamps[next])
+		}
+		m.cellCount += float64(float64(next-input.nextRow) * input.cellsPerRow)
+		if input.nextRow = next; next < len(timestamps) && timestamps[next] <= horizon {
+			heads[least] = timestamps[next]
+		} else {
+			last := len(pending) - 1
+			pending[least], heads[least], pending, heads = pending[last], heads[last], pending[:last], heads[:last]
+		}
+	}
+	m.output.Timestamps, m.round = output, m.round[:0]
+	for _, input := range m.inputs {
+		if input.nextColumn = 0; input.nextRow > input.startRow {
+			m.round = append(m.round, input)
+		}
+	}
+}
+
+// mergeColumns moves the values of the round, whose output rows begin at firstRow.
+func (m *rowMerger) mergeColumns(firstRow int) {
+	for {
+		field := row.FieldIndex(math.MaxUint32)
+		for _, input := range m.round {
+			if input.nextColumn < len(input.block.Columns) {
+				field = min(field, input.block.Columns[input.nextColumn].Field)
+			}
+		}
+		if field == math.MaxUint32 {
+			return
+		}
+		m.pieces = m.pieces[:0]
+		valueCount := 0
+		for _, input := range m.round {
+			index := input.nextColumn
+			if index == len(input.block.Columns) || input.block.Columns[index].Field != field {
+				continue
+			}
+			column := &input.block.Columns[index]
+			piece := columnPiece{input: input, column: column, start: input.nextValues[index], end: column.Values.Len()}
+			if input.nextRow < len(input.block.Timestamps) {
+				piece.end, _ = slices.BinarySearch(column.Positions(), uint16(input.nextRow))
+			}
+			if input.nextColumn, input.nextValues[index] = index+1, piece.end; piece.start < piece.end {
+				m.pieces, valueCount = append(m.pieces, piece), valueCount+piece.end-piece.start
+			}
+		}
+		if valueCount > 0 {
+			m.mergePieces(m.columns.findColumn(&m.output, field), firstRow, valueCount)
+		}
+	}
+}
+
+// mergePieces scatters the pieces by output row, so that newer values overwrite older ones, and appends the result.
+func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int) {
+	endRow := len(m.output.Timestamps)
+	// Few values are cheaper to sort than all rows are to scan.
+	sortPositions := valueCount*16 < endRow-firstRow
+	kinds, positions := m.kinds[firstRow:endRow], m.positions[:0]
+	if !sortPositions {
+		copy(kinds, allAbsent[:])
+	}
+	for _, piece := range m.pieces {
+		m.scatterPiece(piece, &output.Values)
+		if sortPositions {
+			for _, position := range piece.column.Positions()[piece.start:piece.end] {
+				positions = append(positions, piece.input.outputRows[position])
+			}
+		}
+	}
+	values := &output.Values
+	switch {
+	case sortPositions:
+		slices.Sort(positions)
+		positions = slices.Compact(positions)
+	case len(output.Sparse) == 0 && values.Len() == firstRow && !slices.Contains(kinds, kindAbsent):
+		values.Kinds, values.Bits = append(values.Kinds, kinds...), append(values.Bits, m.bits[firstRow:endRow]...)
+		return
+	default:
+		for i, kind := range kinds {
+			if kind != kindAbsent {
+				positions = append(positions, uint16(firstRow+i))
+			}
+		}
+	}
+	output.MakeSparse()
+	output.Sparse, m.positions = append(output.Sparse, positions...), positions
+	for _, position := range positions {
+		values.Kinds, values.Bits = append(values.Kinds, m.kinds[position]), append(values.Bits, m.bits[position])
+	}
+}
+
+var allAbsent = func() (kinds [segment.MaxBlockRows]row.Kind) {
+	for i := range kinds {
+		kinds[i] = kindAbsent
+	}
+	return kinds
+}()
+
+// scatterPiece stores the piece's values in m.kinds and m.bits, and appends their text to that of output.
+func (m *rowMerger) scatterPiece(piece columnPiece, output *codec.Column) {
+	values, outputRows := &piece.column.Values, piece.input.outputRows
+	positions := piece.column.Positions()[piece.start:piece.end]
+	kinds, bits := values.Kinds[piece.start:piece.end], values.Bits[piece.start:piece.end]
+	for i, position := range positions {
+		target := outputRows[position] % segment.MaxBlockRows
+		m.kinds[target], m.bits[target] = kinds[i], bits[i]
+	}
+	if len(values.Text) == 0 {
+		return
+	}
+	previous, moved := uint64(0), uint64(0) // A repeated string is copied once.
+	for i, kind := range kinds {
+		if kind != row.KindString {
+			continue
+		}
+		if bits[i] != previous {
+			text := values.Value(piece.start + i).Text
+			previous, moved = bits[i], uint64(len(output.Text))<<32|uint64(len(text))
+			output.Text = append(output.Text, text...)
+		}
+		m.bits[outputRows[positions[i]]] = moved
+	}
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+const (
+	quarantineName = "quarantine"
+	// checkedFooterCount is the number of newest segments whose footers Open reads. Reads and Scrub check
+	// the others, so that the time to open does not grow with history.
+	checkedFooterCount = 64
+)
+
+// OpenReport describes what Open found.
+type OpenReport struct {
+	// Damaged reports that the store may have lost a suffix of its segments, so that Durable moved backward.
+	// Every Open reports it until a flush, a merge or an install succeeds.
+	Damaged bool
+	Cause   error // The first damage found.
+}
+
+// Open opens the store in directory, or creates an empty one. If the manifest or a segment that it needs is
+// unreadable, it keeps the intact prefix of the segments and moves the others to the quarantine subdirectory.
+func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenReport, error) {
+	s := &Store{fileSystem: fileSystem, directory: directory, shared: shared, catalog: catalog.New(), floors: segment.NoFloors}
+	report, err := s.recoverState()
+	if err != nil {
+		return nil, OpenReport{}, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	return s, report, nil
+}
+
+func (s *Store) recoverState() (report OpenReport, err error) {
+	if err := s.fileSystem.MkdirAll(s.directory); err != nil {
+		return report, err
+	}
+	// The previous process may have died between renaming the manifest and syncing the directory.
+	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
+		return report, err
+	}
+	names, err := s.fileSystem.List(s.directory)
+	if err != nil {
+		return report, err
+	}
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
+			s.lastFileNumber = max(s.lastFileNumber, number)
+		}
+	}
+	listed, err := s.readManifest(names)
+	if err != nil && !errors.Is(err, ErrCorruption) {
+		return report, err
+	}
+	report.Cause = err
+	defer func() {
+		for _, stored := range listed {
+			stored.Close()
+		}
+	}()
+	intact, err := s.loadSegments(listed, names)
+	if err != nil && !errors.Is(err, ErrCorruption) {
+		return report, err
+	}
+	report.Cause = cmp.Or(report.Cause, err)
+	report.Damaged = report.Cause != nil
+	if err := s.clearUnusedFiles(names, intact, report.Damaged); err != nil {
+		return report, err
+	}
+	s.setVersion(s.newVersion(intact))
+	s.active = newMemtable(s.version.durable.Index+1, s.catalog.Mark())
+	return report, nil
+}
+
+func (s *Store) readManifest(names []string) ([]*storedSegment, error) {
+	if !slices.Contains(names, manifestName) {
+		if s.lastFileNumber == 0 {
+			return nil, nil
+		}
+		// An empty manifest is invalid, so the damage stays evident once the segments are in quarantine.
+		if err := vfs.WriteFileAtomically(s.fileSystem, s.locateManifest(), nil); err != nil {
+			return nil, err
+		}
+		s.manifest.exists = true
+		return nil, fmt.Errorf("%w: %s is missing", ErrCorruption, s.locateManifest())
+	}
+	s.manifest.exists = true
+	encoded, err := vfs.ReadFile(s.fileSystem, s.locateManifest())
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return s.decodeManifest(encoded)
+}
+
+// loadSegments returns the usable segments that cover a prefix of the log, and the first damage that it met.
+func (s *Store) loadSegments(listed []*storedSegment, names []string) (intact []*storedSegment, damage error) {
+	// Definitions load without a gap in the order of first indexes.
+	byFirst := sortByFirst(listed)
+	var coveredIndex uint64
+	for i, stored := range byFirst {
+		s.lastFileNumber = max(s.lastFileNumber, stored.number)
+		var err error
+		if _, exists := slices.BinarySearch(names, formatSegmentName(stored.number)); !exists {
+			err = stored.ReportCorruption(errors.New("the file is missing"))
+		} else if stored.First > coveredIndex+1 {
+			err = stored.ReportCorruption(fmt.Errorf("it starts at index %d, after a gap from %d", stored.First, coveredIndex+1))
+		} else {
+			err = s.loadSegment(stored, i >= len(byFirst)-checkedFooterCount)
+		}
+		if err == nil {
+			coveredIndex = max(coveredIndex, stored.Last.Index)
+		} else if !errors.Is(err, ErrCorruption) {
+			return nil, err
+		}
+		damage = cmp.Or(damage, err)
+	}
+	return slices.DeleteFunc(slices.Clone(listed), func(stored *storedSegment) bool { return stored.Damaged() }), damage
+}
+
+func (s *Store) loadSegment(stored *storedSegment, checkFooter bool) error {
+	if checkFooter {
+		if _, err := stored.ReadInfo(); err != nil {
+			return err
+		}
+	}
+	definitions, err := s.readMetadata(stored)
+	if err != nil || len(definitions) == 0 {
+		return err
+	}
+	if err := s.catalog.LoadDefinitions(definitions); err != nil {
+		return stored.ReportCorruption(err)
+	}
+	return nil
+}
+
+// readMetadata loads the segment's tombstones and recent batch IDs, and returns its definitions.
+func (s *Store) readMetadata(stored *storedSegment) (definitions []byte, err error) {
+	if stored.tombstones, err = stored.ReadTombstones(); err != nil {
+		return nil, err
+	}
+	if err := s.loadRecentBatches(stored); err != nil {
+		return nil, err
+	}
+	return stored.ReadExtent(stored.Definitions)
+}
+
+// clearUnusedFiles deletes leftovers of interrupted work. After damage it moves unused segments to a new
+// numbered directory in quarantine instead, because they might be the last copy of their data.
+func (s *Store) clearUnusedFiles(names []string, used []*storedSegment, damaged bool) error {
+	usedNames := make(map[string]bool, len(used))
+	for _, stored := range used {
+		usedNames[formatSegmentName(stored.number)] = true
+	}
+	var quarantined []string
+	for _, name := range names {
+		switch extension := filepath.Ext(name); {
+		case usedNames[name]:
+		case extension == segmentSuffix && damaged:
+			quarantined = append(quarantined, name)
+		case extension == segmentSuffix, extension == partialSuffix, extension == vfs.TemporarySuffix:
+			if err := s.removeFile(filepath.Join(s.directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	if len(quarantined) == 0 {
+		return nil
+	}
+	return s.quarantineFiles(quarantined)
+}
+
+func (s *Store) quarantineFiles(names []string) error {
+	root := filepath.Join(s.directory, quarantineName)
+	if err := s.fileSystem.MkdirAll(root); err != nil {
+		return err
+	}
+	existing, err := s.fileSystem.List(root)
+	if err != nil {
+		return err
+	}
+	number := 1
+	for slices.Contains(existing, strconv.Itoa(number)) {
+		number++
+	}
+	target := filepath.Join(root, strconv.Itoa(number))
+	if err := s.fileSystem.MkdirAll(target); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := s.fileSystem.Rename(filepath.Join(s.directory, name), filepath.Join(target, name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.fileSystem.SyncDirectory(target), s.fileSystem.SyncDirectory(s.directory))
+}

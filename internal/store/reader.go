@@ -1,0 +1,290 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+const (
+	// chunkReadings and chunkTextBytes end the chunks that Read passes to its visitor.
+	chunkReadings  = 4096
+	chunkTextBytes = 1 << 20
+	// maxCachedHeaderBytes bounds the decoded block headers that the fields of one source share.
+	maxCachedHeaderBytes = 8 << 20
+)
+
+// Reader reads a snapshot on one goroutine. The arguments of a visitor are valid only during the call, and
+// a visitor must not use the same reader. An error from a visitor ends the read and is returned.
+type Reader struct {
+	snapshot       *Snapshot
+	decoder        segment.Decoder
+	segmentReaders []*segment.Reader // By rank; nil until first used.
+	archiveReader  *Reader
+
+	// The current source.
+	source     row.SourceID
+	tombstones []*segment.Tombstone // Those that name the source.
+	parts      []*part              // Ascending by minTimestamp. Those past the length are kept for reuse.
+	headers    headerCache
+	transposer transposer
+
+	active, idle []*cursor
+	collector    collector
+	summarizer   summarizer
+	latest       latestSearch
+}
+
+// part is the data of the current source in one layer.
+type part struct {
+	rank         int
+	minTimestamp int64
+	// cleanedIndex is the log index after which tombstones apply to the part.
+	cleanedIndex uint64
+
+	reader *segment.Reader // Nil for a memtable.
+	index  segment.SourceIndex
+	blocks []segment.Block // Of a memtable.
+}
+
+// detach drops the references that would keep a released snapshot's memory alive.
+func (r *Reader) detach() {
+	for _, reader := range r.segmentReaders {
+		if reader != nil {
+			reader.Reset(nil, nil, segment.RandomAccess)
+		}
+	}
+	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
+}
+
+func (r *Reader) openSegment(rank int) *segment.Reader {
+	if missing := rank + 1 - len(r.segmentReaders); missing > 0 {
+		r.segmentReaders = append(r.segmentReaders, make([]*segment.Reader, missing)...)
+	}
+	if r.segmentReaders[rank] == nil {
+		r.segmentReaders[rank] = new(segment.Reader)
+	}
+	reader := r.segmentReaders[rank]
+	if reader.File() == nil {
+		reader.Reset(r.snapshot.version.segments[rank].File, &r.decoder, segment.RandomAccess)
+	}
+	return reader
+}
+
+func (r *Reader) beginSource(selection catalog.Selection) {
+	r.source, r.parts, r.tombstones = selection.Source, r.parts[:0], r.tombstones[:0]
+	r.headers.reset(len(selection.Fields) > 1)
+	for _, tombstone := range r.snapshot.tombstones {
+		if tombstone.HasSource(selection.Source) {
+			r.tombstones = append(r.tombstones, tombstone)
+		}
+	}
+}
+
+// appendDeleted appends the ranges of field that tombstones after cleanedIndex hide.
+func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleanedIndex uint64) []row.TimeRange {
+	for _, tombstone := range selectLaterTombstones(r.tombstones, cleanedIndex) {
+		if tombstone.HasSeries(r.source, field) {
+			dst = append(dst, tombstone.TimesOf(r.source))
+		}
+	}
+	return dst
+}
+
+func (r *Reader) addPart(rank int, minTimestamp int64, cleanedIndex uint64) *part {
+	count := len(r.parts)
+	if r.parts = slices.Grow(r.parts, 1)[:count+1]; r.parts[count] == nil {
+		r.parts[count] = new(part)
+	}
+	added := r.parts[count]
+	added.rank, added.minTimestamp, added.cleanedIndex = rank, minTimestamp, cleanedIndex
+	added.reader, added.blocks = nil, added.blocks[:0]
+	return added
+}
+
+// addSegmentPart returns the current source's part in a segment, or nil if it has nothing within times.
+func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
+	stored := r.snapshot.version.segments[rank]
+	if !stored.BoundsOf(r.source).Overlaps(times) {
+		return nil, nil
+	}
+	reader := r.openSegment(rank)
+	entry, found, err := reader.FindSource(r.source)
+	if !found || !entry.Times.Overlaps(times) {
+		return nil, err
+	}
+	added := r.addPart(rank, entry.Times.Min, stored.cleanedIndex.Load())
+	added.reader = reader
+	return added, reader.ReadIndex(&added.index, entry)
+}
+
+// loadParts finds the selection's data within times in every layer.
+func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange) error {
+	r.beginSource(selection)
+	segmentCount := len(r.snapshot.version.segments)
+	for rank := range segmentCount {
+		if _, err := r.addSegmentPart(rank, times); err != nil {
+			return err
+		}
+	}
+	for i := range r.snapshot.memtables {
+		view := &r.snapshot.memtables[i]
+		if !view.times.Overlaps(times) || r.transposer.begin(view, r.source, selection.Fields, times) == 0 {
+			continue
+		}
+		added := r.addPart(segmentCount+i, r.transposer.pending[0].timestamp, view.lastIndex)
+		for {
+			count := len(added.blocks)
+			added.blocks = slices.Grow(added.blocks, 1)
+			if !r.transposer.fillBlock(&added.blocks[:count+1][count], segment.MaxBlockRows) {
+				break
+			}
+			added.blocks = added.blocks[:count+1]
+		}
+	}
+	r.transposer.view = nil
+	slices.SortFunc(r.parts, func(left, right *part) int { return cmp.Compare(left.minTimestamp, right.minTimestamp) })
+	return nil
+}
+
+// sink receives the data of one series in ascending order.
+type sink interface {
+	addReadings(timestamps []int64, values *codec.Column, start, end int) error
+	// acceptsLevel reports whether summaries of the given width can be of use.
+	acceptsLevel(width int64) bool
+	// acceptsSummary reports whether the summary can stand for its readings.
+	acceptsSummary(summary *rollup.Summary) bool
+	addSummary(summary *rollup.Summary) error
+}
+
+// mergeField sends the field's data within times from all parts to output. A part sends, as readings or as
+// summaries, everything before the next reading of any other part. So a summary is used only if no other
+// part has a reading within its span.
+func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output sink) error {
+	if times.Min > times.Max {
+		return nil
+	}
+	r.idle, r.active = append(r.idle, r.active...), r.active[:0]
+	for pending := r.parts; ; {
+		// active descends by head. Of equal heads, the greatest rank is last.
+		limit := times.Max
+		if count := len(r.active); count > 1 {
+			limit = r.active[count-2].head
+		}
+		var next *cursor
+		var err error
+		switch count := len(r.active); {
+		case len(pending) > 0 && pending[0].minTimestamp <= limit:
+			next, pending = r.openCursor(pending[0], field, times, output), pending[1:]
+			err = next.seek(times.Min)
+		case count == 0:
+			return nil
+		case count == 1:
+			next, r.active = r.active[0], r.active[:0]
+			err = next.send(limit)
+		case r.active[count-1].head < limit:
+			next, r.active = r.active[count-1], r.active[:count-1]
+			err = next.send(limit - 1)
+		default: // The reading is overwritten.
+			next, r.active = r.active[count-2], slices.Delete(r.active, count-2, count-1)
+			err = next.seekAfter(limit)
+		}
+		if r.requeue(next); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Reader) openCursor(source *part, field row.FieldIndex, times row.TimeRange, output sink) *cursor {
+	var opened *cursor
+	if last := len(r.idle) - 1; last >= 0 {
+		opened, r.idle = r.idle[last], r.idle[:last]
+	} else {
+		opened = new(cursor)
+	}
+	opened.reset(r, source, field, times, output)
+	return opened
+}
+
+func (r *Reader) requeue(moved *cursor) {
+	if moved.done {
+		r.idle = append(r.idle, moved)
+		return
+	}
+	index := len(r.active)
+	for r.active = append(r.active, moved); index > 0; index-- {
+		other := r.active[index-1]
+		if other.head > moved.head || other.head == moved.head && other.part.rank < moved.part.rank {
+			break
+		}
+		r.active[index] = other
+	}
+	r.active[index] = moved
+}
+
+// Read visits the selection's readings within times, field by field, in ascending chunks.
+func (r *Reader) Read(selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
+) error {
+	times.Min = max(times.Min, r.snapshot.floors.Readings)
+	return r.readRange(selection, times, visit)
+}
+
+// readRange is Read without the retention floor.
+func (r *Reader) readRange(selection catalog.Selection, times row.TimeRange,
+	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
+) error {
+	if err := r.loadParts(selection, times); err != nil || len(r.parts) == 0 {
+		return err
+	}
+	output := &r.collector
+	output.visit = visit
+	output.clear()
+	for _, output.field = range selection.Fields {
+		if err := r.mergeField(output.field, times, output); err != nil {
+			return err
+		}
+		if err := output.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collector is the sink that gathers readings into chunks.
+type collector struct {
+	field      row.FieldIndex
+	visit      func(field row.FieldIndex, timestamps []int64, values *codec.Column) error
+	timestamps []int64
+	values     codec.Column
+}
+
+func (*collector) acceptsLevel(int64) bool             { return false }
+func (*collector) acceptsSummary(*rollup.Summary) bool { return false }
+func (*collector) addSummary(*rollup.Summary) error    { panic("a collector accepts no summary") }
+
+func (c *collector) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
+	c.timestamps = append(c.timestamps, timestamps[start:end]...)
+	if c.values.AppendRange(values, start, end); len(c.timestamps) < chunkReadings && len(c.values.Text) < chunkTextBytes {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *collector) flush() error {
+	if len(c.timestamps) == 0 {
+		return nil
+	}
+	defer c.clear()
+	return c.visit(c.field, c.timestamps, &c.values)
+}
+
+func (c *collector) clear() {
+	c.timestamps = c.timestamps[:0]
+	c.values.Reset()
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// SharedOptions configures all stores of a node. A zero field takes its default.
+type SharedOptions struct {
+	CacheBytes   int64            // For index pages. Default 64 MiB.
+	MaxOpenFiles int              // Default 8,192.
+	Now          func() time.Time // Default time.Now.
+
+	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
+	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
+	MaxSegmentBytes  int64 // The greatest total size of a merge's inputs. Default 1 GiB.
+	BlockRows        int   // The greatest number of timestamps in a block. Default and limit 8,192.
+	// RollupPolicy defaults to segment.DefaultRollupPolicy.
+	RollupPolicy *segment.RollupPolicy
+}
+
+// Counters are the bytes that a node's stores have written, by cause.
+type Counters struct{ FlushBytes, CompactionBytes, TransferBytes int64 }
+
+// Shared holds what the stores of one node have in common. It is safe for concurrent use.
+type Shared struct {
+	options SharedOptions
+	cache   *segment.Cache
+	recent  recentBatches
+
+	flushBytes, compactionBytes, transferBytes atomic.Int64
+}
+
+// The pools hold scratch memory only, so that results never depend on them.
+var (
+	flushWorkspaces = sync.Pool{New: func() any { return new(flushWorkspace) }}
+	mergeWorkspaces = sync.Pool{New: func() any { return new(mergeWorkspace) }}
+	readers         = sync.Pool{New: func() any { return new(Reader) }}
+)
+
+// NewShared returns the shared state of a node.
+func NewShared(options SharedOptions) *Shared {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	options.MergeFanIn = max(2, cmp.Or(options.MergeFanIn, 16))
+	options.UnmergedSegments = max(0, cmp.Or(options.UnmergedSegments, 4))
+	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, 1<<30)
+	options.BlockRows = min(segment.MaxBlockRows, cmp.Or(options.BlockRows, segment.MaxBlockRows))
+	options.RollupPolicy = cmp.Or(options.RollupPolicy, &segment.DefaultRollupPolicy)
+	shared := &Shared{
+		options: options,
+		cache:   segment.NewCache(cmp.Or(options.CacheBytes, 64<<20), cmp.Or(options.MaxOpenFiles, 8192)),
+	}
+	shared.recent.initialize(options.Now)
+	return shared
+}
+
+// Counters returns the current totals.
+func (s *Shared) Counters() Counters {
+	return Counters{
+		FlushBytes:      s.flushBytes.Load(),
+		CompactionBytes: s.compactionBytes.Load(),
+		TransferBytes:   s.transferBytes.Load(),
+	}
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// Snapshot is the state of a store at one log index. It is safe for concurrent use.
+//
+// Its layers are the segments and then the memtables. A layer's rank is its index in that order, and for
+// equal series and timestamps the greater rank wins.
+type Snapshot struct {
+	store      *Store
+	version    *version
+	memtables  []memtableView
+	tombstones []*segment.Tombstone // Of all layers, in log order.
+	floors     Floors
+
+	memtableArray [2]memtableView // Saves an allocation in the usual case.
+	mutex         sync.Mutex
+	readers       []*Reader
+	released      bool
+}
+
+// Snapshot returns the state after the last Apply. The caller must release it.
+func (s *Store) Snapshot() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	snapshot := s.newSnapshot(s.floors)
+	snapshot.memtables = snapshot.memtableArray[:0]
+	for _, table := range s.frozen {
+		snapshot.addMemtable(table)
+	}
+	snapshot.addMemtable(s.active)
+	return snapshot
+}
+
+// pinDurable returns the state that the segments hold.
+func (s *Store) pinDurable() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.newSnapshot(s.version.floors)
+}
+
+// newSnapshot requires Store.mutex.
+func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
+	s.version.references++
+	// A received segment can lack data below a floor that this replica has not applied yet.
+	floors = floors.Raise(s.version.purgedFloors)
+	return &Snapshot{store: s, version: s.version, tombstones: s.version.tombstones, floors: Floors(floors)}
+}
+
+func (s *Snapshot) addMemtable(table *memtable) {
+	s.memtables = append(s.memtables, table.view())
+	for _, tombstone := range table.tombstones {
+		if tombstone.Index > s.version.durable.Index {
+			s.tombstones = append(slices.Clip(s.tombstones), tombstone.Tombstone)
+		}
+	}
+}
+
+// Catalog returns the shard's catalog. It may define series that have no readings in the snapshot.
+func (s *Snapshot) Catalog() *catalog.Catalog { return s.store.catalog }
+
+// Floors returns the retention floors. Reads hide everything below them.
+func (s *Snapshot) Floors() Floors { return s.floors }
+
+// PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
+// the state at the last one's last index. The caller must release each.
+func (s *Snapshot) PinSegments() []*PinnedSegment {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	pinned := make([]*PinnedSegment, len(s.version.segments))
+	for rank, stored := range sortByFirst(s.version.segments) {
+		pinned[rank] = s.store.pinSegment(stored)
+	}
+	return pinned
+}
+
+// NewReader returns a reader for one goroutine. It is valid until Release, which recycles its memory.
+func (s *Snapshot) NewReader() *Reader {
+	reader := readers.Get().(*Reader)
+	reader.snapshot = s
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readers = append(s.readers, reader)
+	return reader
+}
+
+// Release ends the use of the snapshot and of its readers. Further calls do nothing.
+func (s *Snapshot) Release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.released {
+		return
+	}
+	for _, reader := range s.readers {
+		reader.detach()
+		readers.Put(reader)
+	}
+	s.readers, s.released = nil, true
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	s.store.releaseVersion(s.version)
+}

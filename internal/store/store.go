@@ -1,0 +1,154 @@
+// Package store holds one shard's readings: a memtable over the applied log entries, and the segments that
+// a manifest lists. docs/storage.md explains the design.
+//
+// A Store starts no goroutines and is deterministic. Apply, Seal and CheckBatch are called by one goroutine
+// at a time. Flush, Merge, Compact, Scrub, Install, the download methods, FindBatchOnDisk and the methods of
+// Reader do I/O. All other methods only take a mutex that is never held during I/O.
+package store
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// ErrCorruption is wrapped by every error that damaged or missing data causes.
+var ErrCorruption = segment.ErrCorruption
+
+// Position identifies a log entry and the membership in force at it.
+type Position = segment.Position
+
+// IndexRange is the closed interval of log indexes that a segment covers.
+type IndexRange struct{ First, Last uint64 }
+
+// Store is the state of one replica of a shard.
+type Store struct {
+	fileSystem vfs.FS
+	directory  string
+	shared     *Shared
+	catalog    *catalog.Catalog
+
+	// The locks are taken in the order of their declaration.
+	mergeMutex sync.Mutex
+	flushMutex sync.Mutex // Held by Flush and Install, which consume frozen memtables.
+	scrub      scrubState
+	manifest   manifestState
+
+	mutex          sync.Mutex
+	active         *memtable
+	frozen         []*memtable // Oldest first, and all newer than version.durable. Never modified in place.
+	version        *version
+	floors         segment.Floors // In force at the last applied entry.
+	lastFileNumber uint64
+	obsolete       []*storedSegment // Unreferenced, and still on disk.
+	partial        partialDownload
+
+	resolvedFields []row.FieldIndex // Scratch memory of Apply.
+}
+
+// Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is
+// empty. It does nothing if last.Index is already sealed.
+func (s *Store) Seal(last Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	table := s.active
+	if last.Index < table.first {
+		return
+	}
+	last.Membership = slices.Clone(last.Membership)
+	table.last, table.endMark, table.floors = last, s.catalog.Mark(), s.floors
+	s.frozen = append(slices.Clip(s.frozen), table)
+	s.active = newMemtable(last.Index+1, table.endMark)
+}
+
+// MemtableBytes returns the memory that the entries since the last seal occupy.
+func (s *Store) MemtableBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.active.sizeBytes
+}
+
+// FrozenBytes returns the memory of the sealed memtables that await Flush.
+func (s *Store) FrozenBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sumFrozenBytes()
+}
+
+func (s *Store) sumFrozenBytes() (total int64) {
+	for _, table := range s.frozen {
+		total += table.sizeBytes
+	}
+	return total
+}
+
+// FrozenCount returns the number of sealed memtables that await Flush.
+func (s *Store) FrozenCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.frozen)
+}
+
+// Durable returns the position through which the manifest covers the log. Its membership must not be modified.
+func (s *Store) Durable() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.durable
+}
+
+// DamagedRanges returns the log ranges of the segments in which corruption was found and that intact ones
+// do not cover yet. Where an intact segment covers the start of such a range, only the rest is returned.
+func (s *Store) DamagedRanges() []IndexRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var ranges []IndexRange
+	for _, stored := range s.version.segments {
+		if stored.Damaged() {
+			first := findUncoveredIndex(s.version.segments, stored)
+			ranges = append(ranges, IndexRange{First: min(first, stored.Last.Index), Last: stored.Last.Index})
+		}
+	}
+	return ranges
+}
+
+// Stats describes the size of a store.
+type Stats struct {
+	SegmentCount, FrozenCount, SourceCount, SeriesCount int
+	SegmentBytes, MemtableBytes, FrozenBytes            int64
+	// StoredReadings counts the readings in segments. One that several segments hold counts once for each.
+	StoredReadings int64
+}
+
+// Stats returns the current sizes.
+func (s *Store) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Stats{
+		SegmentCount:   len(s.version.segments),
+		FrozenCount:    len(s.frozen),
+		SourceCount:    s.catalog.SourceCount(),
+		SeriesCount:    s.catalog.SeriesCount(),
+		SegmentBytes:   s.version.sizeBytes,
+		MemtableBytes:  s.active.sizeBytes,
+		FrozenBytes:    s.sumFrozenBytes(),
+		StoredReadings: s.version.readingCount,
+	}
+}
+
+// Close releases the file descriptors. It flushes nothing. Background calls must have returned.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	segments := slices.Concat(s.version.segments, s.obsolete)
+	s.mutex.Unlock()
+	for _, stored := range segments {
+		stored.Close()
+	}
+}
+
+// activeLast stands for the last index of the active memtable, which no tombstone outside it follows.
+const activeLast = math.MaxUint64

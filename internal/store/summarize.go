@@ -1,0 +1,114 @@
+package store
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// Summarize visits, field by field and in ascending order, the non-empty buckets of the selection's numeric
+// readings within times. Buckets are step nanoseconds wide and aligned to the Unix epoch. With a step of 0
+// there is one bucket, which starts at times.Min.
+//
+// Where only rollups are retained, step and the edges of times must be multiples of 10 minutes. Otherwise
+// the error is an ErrSplitsRollup.
+func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, step int64,
+	visit func(field row.FieldIndex, bucketStart int64, summary *rollup.Summary) error,
+) error {
+	if step < 0 {
+		return fmt.Errorf("step %d is negative", step)
+	}
+	floors := r.snapshot.floors
+	archived := floors.clipArchived(times)
+	if archived.Min <= archived.Max && (step%segment.TenMinutes != 0 || !isAligned(archived, segment.TenMinutes)) {
+		return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there",
+			ErrSplitsRollup, formatTimestamp(floors.Readings))
+	}
+	if err := r.loadParts(selection, row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}); err != nil {
+		return err
+	}
+	output := &r.summarizer
+	*output = summarizer{step: step, visit: visit, bucket: segment.NoTime}
+	if step == 0 {
+		output.bucket = row.TimeRange{Min: times.Min, Max: math.MaxInt64}
+	}
+	times.Min = max(times.Min, floors.Readings)
+	for _, output.field = range selection.Fields {
+		if archived.Min <= archived.Max {
+			if err := r.summarizeArchived(output.field, archived); err != nil {
+				return err
+			}
+		}
+		if err := r.mergeField(output.field, times, output); err != nil {
+			return err
+		}
+		if err := output.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// summarizer is the sink that aggregates into buckets.
+type summarizer struct {
+	field   row.FieldIndex
+	step    int64
+	visit   func(field row.FieldIndex, bucketStart int64, summary *rollup.Summary) error
+	bucket  row.TimeRange
+	summary rollup.Summary
+}
+
+func (s *summarizer) locateBucket(timestamp int64) row.TimeRange {
+	if s.bucket.Contains(timestamp) {
+		return s.bucket
+	}
+	return segment.LocateBucket(timestamp, s.step)
+}
+
+// enterBucket makes the bucket of timestamp the current one.
+func (s *summarizer) enterBucket(timestamp int64) error {
+	if s.bucket.Contains(timestamp) {
+		return nil
+	}
+	err := s.flush()
+	s.bucket = segment.LocateBucket(timestamp, s.step)
+	return err
+}
+
+func (s *summarizer) flush() error {
+	if s.summary.Count == 0 {
+		return nil
+	}
+	err := s.visit(s.field, s.bucket.Min, &s.summary)
+	s.summary = rollup.Summary{}
+	return err
+}
+
+func (s *summarizer) acceptsLevel(width int64) bool { return s.step == 0 || width <= s.step }
+
+func (s *summarizer) acceptsSummary(summary *rollup.Summary) bool {
+	return summary.LastTimestamp <= s.locateBucket(summary.FirstTimestamp).Max
+}
+
+func (s *summarizer) addSummary(summary *rollup.Summary) error {
+	err := s.enterBucket(summary.FirstTimestamp)
+	s.summary.Merge(summary)
+	return err
+}
+
+func (s *summarizer) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
+	for start < end {
+		if err := s.enterBucket(timestamps[start]); err != nil {
+			return err
+		}
+		_, count := segment.FindRows(timestamps[start:end], s.bucket)
+		s.summary.AddColumn(timestamps, values, start, start+count)
+		start += count
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+const segmentSuffix = ".segment"
+
+// storedSegment is a segment file and what this replica knows about it.
+type storedSegment struct {
+	*segment.File
+	number       uint64
+	hash         [16]byte
+	flushSeconds int64 // The Unix time at which its newest entries were flushed.
+	tombstones   []*segment.Tombstone
+	recentSpan   recentSpan
+	// cleanedIndex is at least Last.Index. No tombstone up to it hides a reading in the file.
+	cleanedIndex atomic.Uint64
+	references   int // Versions and pins, under Store.mutex.
+}
+
+func formatSegmentName(number uint64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
+
+func (s *Store) locateSegment(number uint64) string {
+	return filepath.Join(s.directory, formatSegmentName(number))
+}
+
+func (s *Store) newSegment(number uint64, file segment.Result, flushSeconds int64) *storedSegment {
+	stored := &storedSegment{
+		File:   segment.NewFile(s.shared.cache, s.fileSystem, s.locateSegment(number), file.Size, file.Info),
+		number: number, hash: file.Hash, flushSeconds: flushSeconds,
+	}
+	stored.cleanedIndex.Store(stored.Last.Index)
+	return stored
+}
+
+// version is an immutable list of segments that together cover the log from index 1 without a gap.
+// They ascend by last index, and a later one overwrites an earlier one. Their ranges may overlap.
+type version struct {
+	segments   []*storedSegment
+	tombstones []*segment.Tombstone // Of all segments, in log order.
+	// batchBounds[i] is at least the greatest timestamp of each batch in segments[:i+1].
+	batchBounds             []int64
+	durable                 Position
+	floors, purgedFloors    segment.Floors
+	sizeBytes, readingCount int64
+
+	needsMerge atomic.Bool
+	references int // Under Store.mutex.
+}
+
+func (s *Store) newVersion(segments []*storedSegment) *version {
+	next := &version{segments: segments, floors: segment.NoFloors, purgedFloors: segment.NoFloors}
+	batchBound := int64(math.MinInt64)
+	for _, stored := range segments {
+		for _, times := range stored.BatchTimes {
+			batchBound = max(batchBound, times.Max)
+		}
+		next.batchBounds = append(next.batchBounds, batchBound)
+		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
+		next.purgedFloors = next.purgedFloors.Raise(stored.PurgedFloors)
+		next.sizeBytes, next.readingCount = next.sizeBytes+stored.Size, next.readingCount+stored.ReadingCount
+	}
+	next.tombstones = collectTombstones(segments)
+	next.needsMerge.Store(s.planMerge(next) != nil)
+	return next
+}
+
+func collectTombstones(segments []*storedSegment) []*segment.Tombstone {
+	var tombstones []*segment.Tombstone
+	for _, stored := range segments {
+		tombstones = append(tombstones, stored.tombstones...)
+	}
+	slices.SortFunc(tombstones, func(left, right *segment.Tombstone) int { return cmp.Compare(left.Index, right.Index) })
+	return slices.CompactFunc(tombstones, func(left, right *segment.Tombstone) bool { return left.Index == right.Index })
+}
+
+// findUncoveredIndex returns the first index from subject.First on that no other intact segment covers.
+// Those segments ascend by first index as well, unless one of them is redundant.
+func findUncoveredIndex(segments []*storedSegment, subject *storedSegment) uint64 {
+	index := subject.First
+	for _, other := range segments {
+		if other.First <= index && index <= other.Last.Index && other != subject && !other.Damaged() {
+			index = other.Last.Index + 1
+		}
+	}
+	return index
+}
+
+// insertSegment returns a new list with added, and without the segments that intact ones make redundant.
+// added itself is the last to be dropped.
+func insertSegment(segments []*storedSegment, added *storedSegment) []*storedSegment {
+	rank := len(segments)
+	for rank > 0 && segments[rank-1].Last.Index > added.Last.Index {
+		rank--
+	}
+	result := slices.Insert(slices.Clone(segments), rank, added)
+	for _, stored := range append(slices.Clip(segments), added) {
+		affected := stored.Damaged() || stored.First <= added.Last.Index && added.First <= stored.Last.Index
+		if affected && findUncoveredIndex(result, stored) > stored.Last.Index {
+			result = slices.DeleteFunc(result, func(other *storedSegment) bool { return other == stored })
+		}
+	}
+	return result
+}
+
+// commitSegment durably adds a synced segment to the manifest, and publishes the new version. It drops the
+// frozen memtables that the segment covers. If install is not nil, it runs in between, and returns a function
+// that runs under Store.mutex with the publication. The caller holds a reference to added.
+func (s *Store) commitSegment(added *storedSegment, install func() (publish func())) error {
+	s.manifest.mutex.Lock()
+	defer s.manifest.mutex.Unlock()
+	previous := s.version // Writers of this field hold both locks.
+	if added.First > previous.durable.Index+1 {
+		panic(fmt.Sprintf("segment [%d, %d] leaves a gap after index %d", added.First, added.Last.Index, previous.durable.Index))
+	}
+	next := s.newVersion(insertSegment(previous.segments, added))
+	if err := s.writeManifest(next.segments); err != nil {
+		return err
+	}
+	publish := func() {}
+	if install != nil {
+		publish = install()
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setVersion(next)
+	s.releaseVersion(previous)
+	s.frozen = slices.DeleteFunc(slices.Clone(s.frozen), func(table *memtable) bool {
+		return table.last.Index <= next.durable.Index
+	})
+	publish()
+	return nil
+}
+
+// setVersion requires Store.mutex.
+func (s *Store) setVersion(next *version) {
+	for _, stored := range next.segments {
+		stored.references++
+	}
+	s.version, next.references, s.floors = next, 1, s.floors.Raise(next.floors)
+}
+
+// releaseVersion requires Store.mutex.
+func (s *Store) releaseVersion(released *version) {
+	if released.references--; released.references == 0 {
+		for _, stored := range released.segments {
+			s.releaseSegment(stored)
+		}
+	}
+}
+
+// releaseSegment requires Store.mutex.
+func (s *Store) releaseSegment(stored *storedSegment) {
+	if stored.references--; stored.references == 0 {
+		s.obsolete = append(s.obsolete, stored)
+	}
+}
+
+// unpinSegment drops a reference that no version holds.
+func (s *Store) unpinSegment(stored *storedSegment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseSegment(stored)
+}
+
+// removeObsolete deletes the files that nothing refers to. After an error they remain for the next call.
+func (s *Store) removeObsolete() error {
+	s.mutex.Lock()
+	obsolete := s.obsolete
+	s.obsolete = nil
+	s.mutex.Unlock()
+	if len(obsolete) == 0 {
+		return nil
+	}
+	err := s.settleManifest()
+	for err == nil && len(obsolete) > 0 {
+		obsolete[0].Close()
+		if err = s.removeFile(s.locateSegment(obsolete[0].number)); err == nil {
+			obsolete = obsolete[1:]
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.obsolete = append(s.obsolete, obsolete...)
+	return err
+}
+
+func (s *Store) removeFile(path string) error {
+	if err := s.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// sortByFirst returns a copy of segments in an order in which every prefix covers the log without a gap.
+func sortByFirst(segments []*storedSegment) []*storedSegment {
+	return slices.SortedStableFunc(slices.Values(segments), func(left, right *storedSegment) int {
+		return cmp.Compare(left.First, right.First)
+	})
+}
