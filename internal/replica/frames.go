@@ -182,7 +182,7 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 	}
 	for i := range message.Entries {
 		entry := &message.Entries[i]
-		if entry.Kind == consensus.EntryCommand && len(entry.Data) <= requestIDBytes {
+		if entry.Kind == consensus.EntryCommand && len(entry.Data) <= RequestIDBytes {
 			return
 		}
 		h.counters.ReceivedEntryBytes += int64(len(entry.Data))

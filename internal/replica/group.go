@@ -115,7 +115,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 	var resolution []byte
 	switch entry.Kind {
 	case consensus.EntryCommand:
-		command := entry.Data[requestIDBytes:]
+		command := entry.Data[RequestIDBytes:]
 		g.appliedBytes += int64(len(command))
 		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// requestIDBytes is the prefix of a command entry that identifies the Part that proposed it.
-	requestIDBytes = 8
+	// RequestIDBytes is the prefix of a command entry that identifies the Part that proposed it.
+	RequestIDBytes = 8
 	// maxWaiters and maxLookups bound the proposals that wait for a commit, per shard, and for a disk lookup, per node.
 	maxWaiters = 4096
 	maxLookups = 4096
@@ -44,14 +44,14 @@ type proposal struct {
 
 func appendProposal(dst []byte, p *proposal, command []byte) []byte {
 	dst = wire.AppendBool(wire.AppendBool(dst, p.isResend), p.isBackfill)
-	dst = wire.AppendUvarints(dst, p.attempt, p.term, p.searchAfter, uint64(requestIDBytes+len(command)))
+	dst = wire.AppendUvarints(dst, p.attempt, p.term, p.searchAfter, uint64(RequestIDBytes+len(command)))
 	return append(binary.LittleEndian.AppendUint64(dst, p.requestID), command...)
 }
 
 func decodeProposal(decoder *wire.Decoder, from topology.NodeID, shard topology.ShardID) proposal {
 	p := proposal{shard: shard, isResend: decoder.Bool(), isBackfill: decoder.Bool()}
 	p.node, p.attempt, p.term, p.searchAfter, p.data = from, decoder.Uvarint(), decoder.Uvarint(), decoder.Uvarint(), decoder.Bytes()
-	if len(p.data) < requestIDBytes {
+	if len(p.data) < RequestIDBytes {
 		decoder.Fail()
 		return p
 	}
@@ -126,9 +126,9 @@ func (h *Host) handleProposal(p *proposal) {
 	case !g.core.IsReady() || g.transfer.isInstalling:
 		h.answer(g, p, verdictNotReady, nil)
 	case p.isResend && h.answerResend(g, p):
-	case row.IsBatch(p.data[requestIDBytes:]):
+	case row.IsBatch(p.data[RequestIDBytes:]):
 		h.handleBatch(g, p)
-	case len(p.data) == requestIDBytes:
+	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, verdictInvalid, []byte("the command is empty"))
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})
@@ -151,7 +151,7 @@ func (h *Host) answerResend(g *group, p *proposal) bool {
 	if after <= p.searchAfter {
 		return false
 	}
-	if header, _, err := row.ParseBatch(p.data[requestIDBytes:]); err == nil && header.HasID {
+	if header, _, err := row.ParseBatch(p.data[RequestIDBytes:]); err == nil && header.HasID {
 		return false // The batch ID filter covers the compacted entries.
 	}
 	h.answer(g, p, verdictUndecidable, nil)
@@ -172,7 +172,7 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
 }
 
 func (h *Host) handleBatch(g *group, p *proposal) {
-	command := p.data[requestIDBytes:]
+	command := p.data[RequestIDBytes:]
 	header, _, err := row.ParseBatch(command)
 	if err == nil && header.Epoch != consensus.EpochOf(g.term) {
 		h.answer(g, p, verdictStaleEpoch, nil)

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const moveInterval = 100 * time.Millisecond
+
+// move replaces one voter by a replica on another node, through the steps that the controller takes.
+type move struct {
+	model   *shardModel
+	target  *node
+	removed topology.ReplicaID
+	added   topology.ReplicaID
+	// isSynced reports whether the target has persisted added.
+	isSynced  replica.Condition
+	creator   *process
+	isCreated bool
+}
+
+// withProcess runs action on the node if it is running and not paused.
+func (n *node) withProcess(action func(*replica.Host)) {
+	if n != nil && n.process != nil && n.s.now >= n.pausedUntil {
+		p := n.process
+		p.apply(func() { action(p.host) })
+	}
+}
+
+func (s *simulation) stepMove() {
+	s.schedule(moveInterval, s.stepMove)
+	if s.move == nil {
+		model, target := pick(s, s.shards...), pick(s, s.nodes...)
+		if s.settings.hasMoves && !s.isHealed && s.chance(0.1) && model.membership.FindOnNode(target.id) == 0 {
+			s.move = &move{model: model, target: target, removed: pick(s, model.membership.Voters...)}
+			s.log("move of shard %d from %v to node %d", model.shard, s.move.removed, target.id)
+		}
+		return
+	}
+	m := s.move
+	shard, committed := m.model.shard, m.model.membership
+	leader := s.findLeader(shard)
+	change := func(change replica.Change) {
+		leader.withProcess(func(host *replica.Host) { _, _ = host.ChangeMembership(shard, change) })
+	}
+	switch {
+	case !m.isCreated:
+		s.createLearner(m)
+	case !committed.Contains(m.added):
+		change(replica.Change{Kind: replica.AddLearner, Replica: m.added})
+	case !committed.IsVoter(m.added):
+		change(replica.Change{Kind: replica.Promote, Replica: m.added})
+	case committed.Contains(m.removed) && leader != nil && leader.id == m.removed.Node():
+		leader.withProcess(func(host *replica.Host) { _ = host.TransferLeadership(shard, m.target.id) })
+	case committed.Contains(m.removed):
+		s.updatePlacement(shard, func(nodes []topology.NodeID) []topology.NodeID { // The removed node must not be preferred.
+			if nodes[0] == m.removed.Node() {
+				slices.Reverse(nodes)
+			}
+			return nodes
+		}, 0)
+		change(replica.Change{Kind: replica.Remove, Replica: m.removed})
+	default:
+		s.updatePlacement(shard, nil, m.removed.Node())
+		if s.chance(0.7) { // Otherwise the removed replica stays, as on a node that the controller cannot reach.
+			s.nodes[m.removed.Node()-1].withProcess(func(host *replica.Host) { _ = host.DropReplica(shard, m.removed) })
+		}
+		s.record("replica moved", shard, m.removed, m.added)
+		s.move = nil
+	}
+}
+
+func (s *simulation) createLearner(m *move) {
+	shard := m.model.shard
+	m.target.withProcess(func(host *replica.Host) {
+		if m.creator == m.target.process {
+			if m.isCreated, _ = m.isSynced(); m.isCreated {
+				s.updatePlacement(shard, func(nodes []topology.NodeID) []topology.NodeID { return append(nodes, m.target.id) }, 0)
+			}
+			return
+		}
+		id, err := host.CreateReplica(shard)
+		if errors.Is(err, replica.ErrReplicaExists) {
+			_ = host.DropReplica(shard, id)
+		} else if err == nil {
+			m.added, m.isSynced, m.creator = id, host.AwaitSync(), m.target.process
+		}
+	})
+}
+
+// updatePlacement edits a shard's node list, and takes removed out of it. Nodes learn of it later.
+func (s *simulation) updatePlacement(shard topology.ShardID, edit func([]topology.NodeID) []topology.NodeID, removed topology.NodeID) {
+	without := func(nodes []topology.NodeID) []topology.NodeID {
+		return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == removed })
+	}
+	s.view.placement, s.view.founding = maps.Clone(s.view.placement), maps.Clone(s.view.founding)
+	s.view.placement[shard], s.view.founding[shard] = without(s.view.placement[shard]), without(s.view.founding[shard])
+	if edit != nil {
+		s.view.placement[shard] = edit(s.view.placement[shard])
+	}
+}

@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// network loses, duplicates, delays and so reorders frames, and has one-way cuts.
+type network struct {
+	lossRate, duplicateRate, lateRate float64
+	maxDelay                          time.Duration
+	// cuts counts the partitions that block each direction.
+	cuts map[[2]topology.NodeID]int
+}
+
+func (n *network) isOpen(from, to topology.NodeID) bool { return n.cuts[[2]topology.NodeID{from, to}] <= 0 }
+
+func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
+	target := s.nodes[to-1]
+	if target.process == nil && s.chance(0.5) {
+		return false
+	}
+	if !s.network.isOpen(from, to) || s.chance(s.network.lossRate) {
+		s.counts["frame lost"]++
+		return true
+	}
+	copyCount := 1
+	if s.chance(s.network.duplicateRate) {
+		s.counts["frame duplicated"]++
+		copyCount++
+	}
+	for range copyCount {
+		delay := s.delay(s.network.maxDelay)
+		if s.chance(s.network.lateRate) {
+			s.counts["frame delayed for seconds"]++
+			delay = s.delay(5 * time.Second)
+		}
+		// A late frame may reach a later process of the node.
+		s.schedule(delay, func() {
+			if p := target.process; p != nil {
+				p.deliver(0, func() {
+					if err := p.host.HandleFrame(from, frame); err != nil {
+						s.fail("node %d cannot decode a frame from node %d: %v", to, from, err)
+					}
+				})
+			}
+		})
+	}
+	return true
+}
+
+// cutLinks blocks the given directions for duration.
+func (s *simulation) cutLinks(duration time.Duration, links [][2]topology.NodeID) {
+	for _, link := range links {
+		s.network.cuts[link]++
+	}
+	s.schedule(duration, func() {
+		for _, link := range links {
+			s.network.cuts[link]--
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed to simulate")
+	seedCount = flag.Uint64("seeds", 600, "number of seeds to simulate")
+	traceSeed = flag.Uint64("trace-seed", 0, "simulate only this seed, and print its events")
+)
+
+// rarePaths must each occur in the default set of seeds.
+var rarePaths = []string{
+	"install", "merge", "repair", "duplicate recognized", "batch ID disk lookup", "proposal resent", "replica moved",
+	"WAL append failed", "crash inside a disk operation", "old disk", "empty disk", "power loss of all nodes",
+	"write rejected", "write outcome unknown", "read refused while recovering", "read refused for corruption",
+	"deletion applied", "retention applied", "leader read", "follower read",
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if *traceSeed != 0 {
+		if _, err := Run(*traceSeed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	const maxReportedFailures = 20
+	var nextSeed, failureCount atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	total := Counts{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := nextSeed.Add(1) - 1; i < *seedCount && failureCount.Load() < maxReportedFailures; i = nextSeed.Add(1) - 1 {
+				counts, err := Run(*firstSeed+i, nil)
+				if err != nil {
+					failureCount.Add(1)
+					t.Error(err)
+				}
+				mutex.Lock()
+				total.Add(counts)
+				total["seeds"]++
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%12d %s", total[name], name)
+	}
+	for _, name := range rarePaths {
+		if total[name] == 0 && !t.Failed() {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedDeterminesRun(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second bytes.Buffer
+		_, _ = Run(seed, &first)
+		_, _ = Run(seed, &second)
+		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d: two runs gave different traces, of %d and %d bytes", seed, first.Len(), second.Len())
+		}
+	}
+}
