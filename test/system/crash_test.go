@@ -1,0 +1,132 @@
+package system
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/load"
+)
+
+// receiverOnlySteps are never reached by a leader.
+var receiverOnlySteps = []string{failpoint.ChunkReceived, failpoint.BeforeInstall, failpoint.AfterInstall}
+
+// crashTest runs the workloads on one shard, whose preferred leader crashes at chosen steps.
+type crashTest struct {
+	*workload
+	shardID uint32
+	victim  *harness.Node
+	peers   []*harness.Node
+}
+
+func startCrashTest(t *testing.T) *crashTest {
+	runInParallel(t)
+	options := newSingleShardOptions()
+	options.Proxies, options.Failpoints = true, true
+	cluster := harness.Start(t, options)
+	test := &crashTest{workload: startWorkload(t, cluster, load.Options{})}
+	waitForIncrease(cluster, cluster.Nodes[0], flushBytesMetric, 0)
+	test.shardID = findBusiestShard(t, cluster)
+	test.victim = cluster.FindLeader(test.shardID)
+	test.peers = cluster.Others(test.victim)
+	return test
+}
+
+func findBusiestShard(t *testing.T, cluster *harness.Cluster) uint32 {
+	status, err := cluster.Nodes[0].Status()
+	requireNoError(t, err)
+	return slices.MaxFunc(status.Shards, func(a, b harness.ShardStatus) int { return int(a.CommitIndex) - int(b.CommitIndex) }).ID
+}
+
+func (c *crashTest) waitUntilVictimLeads() {
+	c.cluster.WaitUntilCaughtUp()
+	c.cluster.WaitUntil(c.victim.Name+" leads again", func() error {
+		if leader := c.cluster.FindLeader(c.shardID); leader != c.victim {
+			return errors.New(leader.Name + " leads")
+		}
+		return nil
+	})
+}
+
+// waitForCrash calls provoke until the victim has died at step.
+func (c *crashTest) waitForCrash(step string, provoke func()) {
+	c.cluster.WaitUntil(c.victim.Name+" reaches "+step, func() error {
+		if !c.victim.IsRunning() {
+			return nil
+		}
+		provoke()
+		return errors.New("it is still running")
+	})
+	if log := c.victim.ReadLog(); !strings.Contains(log[max(0, len(log)-2000):], "failpoint reached: "+step) {
+		c.t.Fatalf("%s ended with %v before it reached %s", c.victim.Name, c.victim.ExitState(), step)
+	}
+}
+
+// waitForSeals waits until the shard has moved on by several segments.
+func (c *crashTest) waitForSeals(node *harness.Node) {
+	waitForIncrease(c.cluster, node, flushBytesMetric, 300e3)
+}
+
+func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
+	c := startCrashTest(t)
+	for _, step := range failpoint.Names {
+		if slices.Contains(receiverOnlySteps, step) {
+			continue
+		}
+		c.recordFault("leader "+c.victim.Name+" crashes at "+step, func() {
+			// Without the background load nothing is sealed before the victim leads again.
+			c.background.Pause()
+			c.cluster.WaitUntilCaughtUp()
+			c.victim.Kill()
+			c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2")
+			c.waitUntilVictimLeads()
+			lagging, acknowledging := c.peers[0], c.peers[1]
+			lagging.Kill()
+			c.background.Resume()
+			if step == failpoint.ChunkSent {
+				c.waitForSeals(acknowledging)
+				lagging.Start()
+			}
+			// The acknowledgments are held most of the time, so the leader has an uncommitted tail.
+			c.waitForCrash(step, func() {
+				for deadline := time.Now().Add(5 * time.Second); c.victim.IsRunning() && time.Now().Before(deadline); {
+					c.cluster.Block(acknowledging, c.victim)
+					time.Sleep(20 * time.Millisecond)
+					c.cluster.Heal()
+					time.Sleep(time.Millisecond)
+				}
+			})
+			if !lagging.IsRunning() {
+				lagging.Start()
+			}
+			c.waitForSeals(acknowledging)
+			c.victim.Start()
+			c.cluster.WaitUntilCaughtUp()
+		})
+	}
+	c.finishAndVerify()
+}
+
+func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
+	c := startCrashTest(t)
+	for _, step := range append([]string{failpoint.BeforeManifestSwitch, failpoint.AfterManifestSwitch}, receiverOnlySteps...) {
+		c.waitUntilVictimLeads()
+		c.recordFault("deposed leader "+c.victim.Name+" crashes at "+step, func() {
+			// The isolated leader appends entries that never commit, and its successor seals others at their indexes.
+			c.cluster.Isolate(c.victim)
+			time.Sleep(300 * time.Millisecond)
+			c.victim.Kill()
+			c.cluster.ResetConnections()
+			c.cluster.Heal()
+			c.waitForSeals(c.peers[0])
+			c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step)
+			c.waitForCrash(step, func() {})
+			c.victim.Start()
+		})
+	}
+	c.finishAndVerify()
+}

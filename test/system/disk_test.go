@@ -1,0 +1,124 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/load"
+)
+
+// mountSmallDisk puts the data directory of a stopped node on a tmpfs of its own.
+func mountSmallDisk(t *testing.T, node *harness.Node) {
+	requireNoError(t, os.Mkdir(node.DataDirectory, 0o755))
+	if err := syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", 0, "size=256m"); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() {
+		node.Kill()
+		requireNoError(t, syscall.Unmount(node.DataDirectory, 0))
+	})
+}
+
+// fillDisk takes all free space of the node's disk, and returns a function that frees it.
+func fillDisk(t *testing.T, node *harness.Node) (free func()) {
+	file, err := os.CreateTemp(node.DataDirectory, "filler")
+	requireNoError(t, err)
+	requireNoError(t, os.Remove(file.Name()))
+	free = func() { _ = file.Close() }
+	t.Cleanup(free)
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(block)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	return free
+}
+
+func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.New(t, newSingleShardOptions())
+	for _, node := range cluster.Nodes {
+		mountSmallDisk(t, node)
+	}
+	cluster.StartStoppedNodes()
+	cluster.WaitUntilReady()
+	requireWrite(t, cluster.Nodes[0], "", formatFleetLines(1), http.StatusNoContent)
+	w := startWorkload(t, cluster, load.Options{ReadingsPerSecond: 1_000_000})
+	waitForIncrease(cluster, cluster.Nodes[0], flushBytesMetric, 300e3)
+
+	leader := cluster.FindLeader(findBusiestShard(t, cluster))
+	w.recordFault("the disk of "+leader.Name+" is full", func() {
+		defer fillDisk(t, leader)()
+		// This is several times the memory of the full node, so the other two must carry on without it.
+		target := w.background.ReadingCount() + 10_000_000
+		cluster.WaitUntil("the load continues", func() error {
+			if count := w.background.ReadingCount(); count < target {
+				return fmt.Errorf("%d readings are acknowledged, expected %d", count, target)
+			}
+			return nil
+		})
+	})
+	cluster.WaitUntilCaughtUp()
+
+	w.recordFault("all disks are full", func() {
+		for _, node := range cluster.Nodes {
+			defer fillDisk(t, node)()
+		}
+		for _, node := range cluster.Nodes {
+			cluster.WaitUntil(node.Name+" rejects writes", func() error {
+				if result := client.Write(node.URL, apiclient.WriteRequest{Body: []byte("probe,site=test value=1 1")}); result.Outcome != "rejected" {
+					return fmt.Errorf("it answered %+v", result)
+				}
+				return nil
+			})
+		}
+		for _, node := range cluster.Nodes {
+			requireNoError(t, checkFleetValue(node, true, 1))
+			cluster.WaitUntil(node.Name+" serves leader reads", func() error { return checkFleetValue(node, false, 1) })
+		}
+	})
+	writeUntilAcknowledged(cluster, leader, "after", formatFleetLines(2))
+	cluster.KillAll()
+	cluster.StartStoppedNodes()
+	w.finishAndVerify()
+}
+
+func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
+	runInParallel(t)
+	options := newCompactingOptions()
+	options.Failpoints = true
+	cluster := harness.New(t, options)
+	stalled, stallFile := cluster.Nodes[0], filepath.Join(t.TempDir(), "stall")
+	stalled.Start("SENSORLOG_FAILPOINT_STALL_FILE=" + stallFile)
+	cluster.StartStoppedNodes()
+	cluster.WaitUntilReady()
+	w := startWorkload(t, cluster, load.Options{})
+	waitForIncrease(cluster, stalled, flushBytesMetric, 0)
+	w.recordFault("the disk of "+stalled.Name+" stalls", func() {
+		requireNoError(t, os.WriteFile(stallFile, nil, 0o644))
+		cluster.WaitUntil("other nodes lead all shards", func() error {
+			status, err := cluster.Nodes[1].Status()
+			for _, shard := range status.Shards {
+				if shard.Leader == "" || shard.Leader == stalled.Name {
+					return fmt.Errorf("shard %d has leader %q", shard.ID, shard.Leader)
+				}
+			}
+			return err
+		})
+		for value, node := range cluster.Nodes {
+			writeUntilAcknowledged(cluster, node, "through "+node.Name, formatFleetLines(value))
+			requireNoError(t, checkFleetValue(node, false, int64(value)))
+		}
+		waitForIncrease(cluster, cluster.Nodes[1], flushBytesMetric, 1e6)
+		requireNoError(t, os.Remove(stallFile))
+	})
+	w.finishAndVerify()
+}

@@ -1,0 +1,194 @@
+package system
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/load"
+)
+
+// schedule injects faults in episodes. An episode is one or two overlapping
+// faults on different nodes, and ends with all nodes running and connected.
+type schedule struct {
+	*workload
+	random      *rand.Rand
+	diskCopies  map[*harness.Node]harness.DiskCopy
+	drainedNode *harness.Node
+}
+
+type fault struct {
+	name   string
+	inject func(*schedule, *harness.Node)
+	// losesData marks faults of which only one may be unrepaired at a time,
+	// since two could destroy both copies of an acknowledged write.
+	losesData bool
+	pauses    bool
+}
+
+var faults = []fault{
+	{name: "kill", inject: func(_ *schedule, node *harness.Node) { node.Kill() }},
+	{name: "restart", inject: func(_ *schedule, node *harness.Node) { node.Restart() }},
+	{name: "terminate", inject: func(_ *schedule, node *harness.Node) {
+		if _, err := node.Get("/health"); err == nil { // A process that is still starting has no signal handler.
+			node.Stop()
+		}
+	}},
+	{name: "pause", pauses: true, inject: func(_ *schedule, node *harness.Node) { node.Pause() }},
+	{name: "reboot", inject: func(_ *schedule, node *harness.Node) { node.Reboot() }},
+	{name: "kill-all", inject: func(s *schedule, _ *harness.Node) {
+		s.cluster.KillAll()
+		s.cluster.StartStoppedNodes()
+	}},
+	{name: "reboot-all", inject: func(s *schedule, _ *harness.Node) {
+		s.cluster.KillAll()
+		for _, node := range s.cluster.Nodes {
+			node.Reboot()
+		}
+	}},
+	{name: "isolate", inject: func(s *schedule, node *harness.Node) { s.cluster.Isolate(node) }},
+	{name: "block-inbound", inject: func(s *schedule, node *harness.Node) {
+		for _, other := range s.cluster.Others(node) {
+			s.cluster.Block(other, node)
+		}
+	}},
+	{name: "block-outbound", inject: func(s *schedule, node *harness.Node) {
+		for _, other := range s.cluster.Others(node) {
+			s.cluster.Block(node, other)
+		}
+	}},
+	{name: "block-one-link", inject: func(s *schedule, node *harness.Node) {
+		others := s.cluster.Others(node)
+		s.cluster.Partition([]*harness.Node{node}, others[s.random.IntN(len(others)):][:1])
+	}},
+	{name: "reset-connections", inject: func(s *schedule, _ *harness.Node) {
+		for range 10 {
+			s.cluster.ResetConnections()
+			s.sleepUpTo(100 * time.Millisecond)
+		}
+	}},
+	{name: "wipe", losesData: true, inject: func(_ *schedule, node *harness.Node) {
+		node.WipeDisk()
+		node.Start()
+	}},
+	{name: "roll-back", losesData: true, pauses: true, inject: func(s *schedule, node *harness.Node) {
+		diskCopy, exists := s.diskCopies[node]
+		if !exists {
+			diskCopy = node.CopyDisk()
+			s.sleepUpTo(time.Second)
+		}
+		s.diskCopies[node] = node.CopyDisk()
+		node.RestoreDisk(diskCopy)
+		node.Start()
+	}},
+	{name: "return-to-former-host", losesData: true, inject: func(s *schedule, node *harness.Node) {
+		formerHost := node.LeaveHost()
+		node.Start()
+		s.sleepUpTo(3 * time.Second)
+		node.RestoreDisk(formerHost)
+		node.Start()
+	}},
+}
+
+// placementChanges start replica moves, which continue during the episodes after them.
+var placementChanges = []func(*schedule){
+	func(s *schedule) {
+		s.recordFault("add a node", func() { s.cluster.AddNode() })
+		s.recorder.SetURLs(s.cluster.URLs())
+	},
+	func(s *schedule) {
+		s.drainedNode = s.cluster.Nodes[s.random.IntN(len(s.cluster.Nodes)-1)]
+		s.runUntilSuccess("node", "drain", s.drainedNode.Name, "--no-wait")
+	},
+	func(s *schedule) { s.runUntilSuccess("node", "activate", s.drainedNode.Name) },
+}
+
+func (s *schedule) runUntilSuccess(arguments ...string) {
+	description := strings.Join(arguments, " ")
+	s.recordFault(description, func() {
+		s.cluster.WaitUntil(description+" succeeds", func() error {
+			_, err := s.cluster.Nodes[0].Run(arguments...)
+			return err
+		})
+	})
+}
+
+func (s *schedule) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(s.random.Int64N(int64(limit))))
+}
+
+// runEpisode injects first, and half of the time a random second fault.
+func (s *schedule) runEpisode(first fault) {
+	selected := []fault{first}
+	if second := faults[s.random.IntN(len(faults))]; s.random.IntN(2) == 0 && (!first.losesData || !second.losesData) {
+		selected = append(selected, second)
+	}
+	var descriptions []string
+	var targets, pausedNodes []*harness.Node
+	for index, nodeIndex := range s.random.Perm(len(s.cluster.Nodes))[:len(selected)] {
+		node := s.cluster.Nodes[nodeIndex]
+		targets, descriptions = append(targets, node), append(descriptions, selected[index].name+" "+node.Name)
+		if selected[index].pauses {
+			pausedNodes = append(pausedNodes, node)
+		}
+	}
+	s.recordFault(strings.Join(descriptions, ", then "), func() {
+		for index, fault := range selected {
+			fault.inject(s, targets[index])
+			s.sleepUpTo([]time.Duration{300 * time.Millisecond, 3 * time.Second, 6 * time.Second}[s.random.IntN(3)])
+		}
+		if s.random.IntN(2) == 0 {
+			s.cluster.ResetConnections()
+		}
+		s.cluster.Heal()
+		for _, node := range pausedNodes {
+			node.Resume()
+		}
+		s.cluster.StartStoppedNodes()
+	}, pausedNodes...)
+	s.sleepUpTo(1500 * time.Millisecond)
+	if slices.ContainsFunc(selected, func(fault fault) bool { return fault.losesData }) {
+		waitUntilFullyReplicated(s.cluster)
+		s.cluster.WaitUntilReady()
+	}
+}
+
+// runSchedule injects every kind of fault once, in an order that the seed determines.
+// An odd seed also adds, drains and activates a node.
+func runSchedule(t *testing.T, seed uint64, nodeCount int) {
+	runInParallel(t)
+	options := newCompactingOptions()
+	options.Nodes, options.Proxies = nodeCount, true
+	cluster := harness.Start(t, options)
+	s := &schedule{
+		workload:   startWorkload(t, cluster, load.Options{Seed: seed}),
+		random:     rand.New(rand.NewPCG(seed, 2)),
+		diskCopies: map[*harness.Node]harness.DiskCopy{},
+	}
+	const episodesPerPlacementChange = 4
+	for episode, index := range s.random.Perm(len(faults)) {
+		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 {
+			placementChanges[episode/episodesPerPlacementChange](s)
+		}
+		s.runEpisode(faults[index])
+	}
+	s.finishAndVerify()
+}
+
+// TestRandomFaults runs one fixed seed. SENSORLOG_TEST_ROUNDS=N runs N new seeds
+// instead, or N consecutive ones from SENSORLOG_TEST_SEED. One seed in three uses five nodes.
+func TestRandomFaults(t *testing.T) {
+	roundCount, firstSeed := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0), 1
+	if roundCount > 0 {
+		firstSeed = rand.IntN(1e9)
+	}
+	firstSeed = readIntegerSetting(t, "SENSORLOG_TEST_SEED", firstSeed)
+	t.Parallel()
+	for seed := firstSeed; seed < firstSeed+max(1, roundCount); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { runSchedule(t, uint64(seed), []int{5, 3, 3}[seed%3]) })
+	}
+}
