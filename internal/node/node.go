@@ -22,6 +22,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/wal"
 )
 
 // Percentages of Config.MemoryBytes. The remainder is the garbage collector's headroom.
@@ -63,6 +64,7 @@ type Node struct {
 
 	config    Config
 	transport *transport.Transport
+	witness   *wal.FileWitness
 	closers   []io.Closer
 	isStarted atomic.Bool
 	// leadersConfirmedUntil is the Unix time in nanoseconds up to which CheckReady trusts its cached leaders.
@@ -127,13 +129,12 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	config, clusterMap, id := n.config, n.Agent.Map(), n.Agent.NodeID()
-	witness, err := openWitness(config.WitnessDirectory, clusterMap.ClusterID, id)
-	if err != nil {
+	var err error
+	if n.witness, err = openWitness(config.WitnessDirectory, clusterMap.ClusterID, id); err != nil {
 		return err
 	}
-	n.closers = slices.Insert(n.closers, 1, io.Closer(witness))
 	n.Engine, err = replica.Start(replica.Config{
-		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: witness,
+		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond,
@@ -160,9 +161,14 @@ func (n *Node) Start(ctx context.Context) error {
 func (n *Node) Run(ctx context.Context) error { return n.Agent.Run(ctx) }
 
 // Stop hands over the node's leaderships and closes its replicas.
-func (n *Node) Stop(ctx context.Context) error { return n.Engine.Stop(ctx) }
+func (n *Node) Stop(ctx context.Context) error {
+	if err := n.Engine.Stop(ctx); err != nil {
+		return err // A sync may still be running, and needs the witness.
+	}
+	return n.witness.Close()
+}
 
-// Close releases the peer address, the witness and the data directory.
+// Close releases the peer address and the data directory.
 func (n *Node) Close() error {
 	var err error
 	for _, closer := range slices.Backward(n.closers) {

@@ -1,0 +1,39 @@
+rule_files: [alerts.yml]
+tests:
+  - name: a majority is lost after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'sensorlog_replicas_without_leader{instance="n1"}', values: "0x10 120x20"}
+      - {series: 'sensorlog_cluster_controller{instance="n1"}', values: "1x10 0x20"}
+      - {series: 'sensorlog_ingest_requests_total{instance="n1",code="204"}', values: "0+600x10 6000x20"}
+      - {series: 'sensorlog_ingest_requests_total{instance="n1",code="503"}', values: "0x10 600+600x20"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SensorlogShardUnavailable, exp_alerts: []}
+      - {eval_time: 9m, alertname: SensorlogNoController, exp_alerts: []}
+      - {eval_time: 9m, alertname: SensorlogWritesRefused, exp_alerts: []}
+      - eval_time: 20m
+        alertname: SensorlogShardUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Shards have no leader, and refuse writes. Run sensorlog status."}
+      - eval_time: 20m
+        alertname: SensorlogNoController
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The metadata group has no leader: nodes cannot join, and nothing heals."}
+      - eval_time: 20m
+        alertname: SensorlogWritesRefused
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "More than 1% of writes are answered with 503."}
+  - name: only the disk that fills within a week alerts
+    interval: 1m
+    input_series:
+      - {series: 'sensorlog_data_directory_free_bytes{instance="n1"}', values: "1000000-200x480"}
+      - {series: 'sensorlog_data_directory_free_bytes{instance="n2"}', values: "1000000-20x480"}
+    alert_rule_test:
+      - eval_time: 8h
+        alertname: SensorlogDiskFillsWithinWeek
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n1}
+            exp_annotations: {summary: "At the current rate, the disk of n1 is full within 7 days."}
