@@ -1,53 +1,56 @@
 package codec
 
-import (
-	"fmt"
-	"testing"
-)
+import "testing"
 
-// benchmarkValueCount is large enough that the branch predictor cannot memorize the data.
-const benchmarkValueCount = 1 << 17
-
-// runBlockBenchmarks calls process repeatedly for the blocks of every signal and effort.
-func runBlockBenchmarks(b *testing.B, process func(encoder *Encoder, column *Column, block []byte)) {
-	for effort, count := range [...]int{Fast: 120, Compact: 4096} {
-		for _, source := range signals {
-			b.Run(fmt.Sprintf("%s/%s", effortNames[effort], source.name), func(b *testing.B) {
-				encoder := Encoder{Effort: Effort(effort)}
-				columns, blocks := make([]*Column, benchmarkValueCount/count), make([][]byte, benchmarkValueCount/count)
-				byteCount := 0
-				for index := range columns {
-					columns[index] = source.generateColumn(uint64(index), count)
-					blocks[index] = encoder.AppendValues(nil, columns[index])
-					byteCount += len(blocks[index])
+// runColumnBenchmarks measures encoding and decoding of the columns that generate returns.
+func runColumnBenchmarks(b *testing.B, name string, effort Effort, generate func(b *testing.B) []*Column) {
+	b.Run(name+"/"+effortNames[effort], func(b *testing.B) {
+		encoder, columns := Encoder{Effort: effort}, generate(b)
+		blocks := make([][]byte, len(columns))
+		var valueCount, byteCount int
+		for index, column := range columns {
+			blocks[index] = encoder.AppendValues(nil, column)
+			valueCount, byteCount = valueCount+column.Len(), byteCount+len(blocks[index])
+		}
+		reportMetrics := func(b *testing.B) {
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*valueCount), "ns/value")
+			b.ReportMetric(8*float64(byteCount)/float64(valueCount), "bits/value")
+		}
+		b.Run("encode", func(b *testing.B) {
+			var buffer []byte
+			for b.Loop() {
+				for _, column := range columns {
+					buffer = encoder.AppendValues(buffer[:0], column)
 				}
-				for b.Loop() {
-					for index, column := range columns {
-						process(&encoder, column, blocks[index])
+			}
+			reportMetrics(b)
+		})
+		b.Run("decode", func(b *testing.B) {
+			var decoder Decoder
+			var decoded Column
+			for b.Loop() {
+				for index, block := range blocks {
+					decoded.Reset()
+					if err := decoder.DecodeValues(&decoded, block, columns[index].Len()); err != nil {
+						b.Fatal(err)
 					}
 				}
-				valueCount := float64(len(columns) * count)
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/valueCount, "ns/value")
-				b.ReportMetric(8*float64(byteCount)/valueCount, "bits/value")
+			}
+			reportMetrics(b)
+		})
+	})
+}
+
+func BenchmarkSignals(b *testing.B) {
+	const valueCount = 1 << 17 // Too many for the branch predictor to memorize.
+	for _, source := range signals {
+		for effort, count := range [...]int{Fast: 120, Compact: 4096} {
+			runColumnBenchmarks(b, source.name, Effort(effort), func(*testing.B) (columns []*Column) {
+				for seed := range uint64(valueCount / count) {
+					columns = append(columns, source.generateColumn(seed, count))
+				}
+				return columns
 			})
 		}
 	}
-}
-
-func BenchmarkAppendValues(b *testing.B) {
-	var buffer []byte
-	runBlockBenchmarks(b, func(encoder *Encoder, column *Column, _ []byte) {
-		buffer = encoder.AppendValues(buffer[:0], column)
-	})
-}
-
-func BenchmarkDecodeValues(b *testing.B) {
-	var decoder Decoder
-	var decoded Column
-	runBlockBenchmarks(b, func(_ *Encoder, column *Column, block []byte) {
-		decoded.Reset()
-		if err := decoder.DecodeValues(&decoded, block, column.Len()); err != nil {
-			b.Fatal(err)
-		}
-	})
 }

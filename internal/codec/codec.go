@@ -40,6 +40,7 @@ type Encoder struct {
 
 	arena     arena
 	hashSlots []uint16
+	model     linearModel // The result of tryLinearModel.
 
 	// Kernels are called indirectly, so as local variables these would be allocated on the heap.
 	huffman   prefixCode

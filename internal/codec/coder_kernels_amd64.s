@@ -4,7 +4,7 @@
 #include "kernels_amd64.h"
 #include "textflag.h"
 
-// Each function implements the function of kernels.go that has its name without the suffix.
+// Each function implements the portable function that has its name without the suffix.
 
 // LOAD_REMAINDER_MASK sets the low R8 bits of each byte of R9. It clobbers AX.
 #define LOAD_REMAINDER_MASK \

@@ -12,6 +12,8 @@ const (
 	minDictionaryCount = 64
 	// maxProbeCount bounds the work per value when many hashes collide.
 	maxProbeCount = 32
+	// hashMultiplier is 2^64 divided by the golden ratio.
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
 // resetHashSlots returns an empty open-addressing table for count entries. A slot
@@ -49,7 +51,7 @@ func (e *Encoder) replaceWithDictionary(dst []byte, start int, values []uint64) 
 	entries, ranks := e.arena.words.allocate(maxEntryCount)[:0], e.arena.words.allocate(len(values))
 	least, greatest := int64(values[0]), int64(values[0])
 	for index, value := range values {
-		high, low := bits.Mul64(value, 0x9e3779b97f4a7c15)
+		high, low := bits.Mul64(value, hashMultiplier)
 		slot := findSlot(slots, (high^low)>>32, func(entryIndex int) bool { return entries[entryIndex] == value })
 		if *slot == 0 {
 			// Give up early if the first eighth has almost no repetitions.

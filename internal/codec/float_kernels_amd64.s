@@ -4,7 +4,7 @@
 #include "kernels_amd64.h"
 #include "textflag.h"
 
-// Each function implements the function of kernels.go that has its name without the suffix.
+// Each function implements the portable function that has its name without the suffix.
 
 // ROUND_PRODUCT sets Z3 to roundProduct(Z2, Z8). It needs LOAD_ROUNDING_CONSTANTS, and clobbers Z4 and K2.
 #define ROUND_PRODUCT \
@@ -19,6 +19,31 @@
 	BROADCAST($const_roundingOffset, Z9) \
 	VCVTQQ2PD Z9, Z9                     \
 	BROADCAST($const_maxModelMantissa, Z10)
+
+// LOAD_FLOATS sets Z4 to row.ToFloat64 of the kinds at DX and the bits at SI: it divides
+// as for decimals, then replaces the lanes of KindFloat64 and KindFloat32.
+// It needs LOAD_CONVERSION_CONSTANTS, and clobbers Z1 to Z3 and K2.
+#define LOAD_FLOATS \
+	VPMOVZXBQ.Z (DX)(BX*1), K1, Z1 \
+	VMOVDQU64.Z (SI)(BX*8), K1, Z2 \
+	VMOVDQA64 Z1, Z3 \
+	VPERMI2PD Z9, Z8, Z3 \
+	VPTESTMQ Z11, Z1, K2 \
+	VPERMPD Z10, Z1, K2, Z3 \
+	VCVTQQ2PD Z2, Z4 \
+	VDIVPD Z3, Z4, Z4 \
+	VPCMPEQQ Z12, Z1, K2 \
+	VMOVDQA64 Z2, K2, Z4 \
+	VPCMPGTQ Z12, Z1, K2 \
+	VPMOVQD Z2, Y2 \
+	VCVTPS2PD Y2, K2, Z4
+
+#define LOAD_CONVERSION_CONSTANTS \
+	VMOVUPD ·decimalPowers+0(SB), Z8 \
+	VMOVUPD ·decimalPowers+64(SB), Z9 \
+	VMOVUPD ·decimalPowers+128(SB), Z10 \
+	BROADCAST($16, Z11) \
+	BROADCAST($const_kindFloat64, Z12)
 
 // func collectKindsAVX512(kinds []row.Kind) kindSet
 TEXT ·collectKindsAVX512(SB), NOSPLIT, $0-28
@@ -71,25 +96,9 @@ TEXT ·convertFloatsAVX512(SB), NOSPLIT, $0-72
 	MOVQ words_base+24(FP), SI
 	MOVQ kinds_base+48(FP), DX
 	MOVQ kinds_len+56(FP), CX
-	VMOVUPD ·decimalPowers+0(SB), Z8
-	VMOVUPD ·decimalPowers+64(SB), Z9
-	VMOVUPD ·decimalPowers+128(SB), Z10
-	BROADCAST($16, Z11)
-	BROADCAST($const_kindFloat64, Z12)
+	LOAD_CONVERSION_CONSTANTS
 	BEGIN_LOOP
-	VPMOVZXBQ.Z (DX)(BX*1), K1, Z1
-	VMOVDQU64.Z (SI)(BX*8), K1, Z2
-	VMOVDQA64 Z1, Z3
-	VPERMI2PD Z9, Z8, Z3
-	VPTESTMQ Z11, Z1, K2 // Scales from 16.
-	VPERMPD Z10, Z1, K2, Z3
-	VCVTQQ2PD Z2, Z4
-	VDIVPD Z3, Z4, Z4
-	VPCMPEQQ Z12, Z1, K2 // KindFloat64.
-	VMOVDQA64 Z2, K2, Z4
-	VPCMPGTQ Z12, Z1, K2 // KindFloat32.
-	VPMOVQD Z2, Y2
-	VCVTPS2PD Y2, K2, Z4
+	LOAD_FLOATS
 	VMOVUPD Z4, K1, (DI)(BX*8)
 	END_LOOP(8)
 	VZEROUPPER
@@ -158,5 +167,76 @@ TEXT ·expandFloat32sAVX512(SB), NOSPLIT, $0-32
 	VPMOVZXDQ Y0, Z0
 	VMOVDQU64 Z0, K1, (DI)(BX*8)
 	END_LOOP(8)
+	VZEROUPPER
+	RET
+
+// func sumIntegersAVX512(words []uint64, origin int64) (least, greatest, offsets, squares int64)
+TEXT ·sumIntegersAVX512(SB), NOSPLIT, $0-64
+	MOVQ words_base+0(FP), SI
+	MOVQ words_len+8(FP), CX
+	BROADCAST(origin+24(FP), Z8)
+	VMOVDQA64 Z8, Z4
+	VMOVDQA64 Z8, Z5
+	VPXOR X6, X6, X6
+	VPXOR X7, X7, X7
+	BEGIN_LOOP
+	VMOVDQU64.Z (SI)(BX*8), K1, Z0
+	VPMINSQ Z0, Z4, K1, Z4
+	VPMAXSQ Z0, Z5, K1, Z5
+	VPSUBQ.Z Z8, Z0, K1, Z0
+	VPADDQ Z0, Z6, Z6
+	VPMULLQ Z0, Z0, Z0
+	VPADDQ Z0, Z7, Z7
+	END_LOOP(8)
+	VMOVDQA64 Z4, Z0
+	REDUCE(VPMINSQ)
+	MOVQ AX, least+32(FP)
+	VMOVDQA64 Z5, Z0
+	REDUCE(VPMAXSQ)
+	MOVQ AX, greatest+40(FP)
+	VMOVDQA64 Z6, Z0
+	REDUCE(VPADDQ)
+	MOVQ AX, offsets+48(FP)
+	VMOVDQA64 Z7, Z0
+	REDUCE(VPADDQ)
+	MOVQ AX, squares+56(FP)
+	VZEROUPPER
+	RET
+
+// func sumFloatsAVX512(words []uint64, kinds []row.Kind, origin float64) (minKey, maxKey int64, offsets, squares float64)
+TEXT ·sumFloatsAVX512(SB), NOSPLIT, $0-88
+	MOVQ words_base+0(FP), SI
+	MOVQ kinds_base+24(FP), DX
+	MOVQ kinds_len+32(FP), CX
+	VBROADCASTSD origin+48(FP), Z13
+	LOAD_CONVERSION_CONSTANTS
+	BROADCAST($0x7fffffffffffffff, Z5)
+	BROADCAST($0x8000000000000000, Z14)
+	VPXOR X6, X6, X6
+	VPXOR X7, X7, X7
+	BEGIN_LOOP
+	LOAD_FLOATS
+	VPSRAQ $63, Z4, Z0
+	VPSRLQ $1, Z0, Z0
+	VPXORQ Z4, Z0, Z0
+	VPMINSQ Z0, Z5, K1, Z5
+	VPMAXSQ Z0, Z14, K1, Z14
+	VSUBPD Z13, Z4, Z4
+	VADDPD Z4, Z6, K1, Z6
+	VMULPD Z4, Z4, Z4
+	VADDPD Z4, Z7, K1, Z7
+	END_LOOP(8)
+	VMOVDQA64 Z5, Z0
+	REDUCE(VPMINSQ)
+	MOVQ AX, minKey+56(FP)
+	VMOVDQA64 Z14, Z0
+	REDUCE(VPMAXSQ)
+	MOVQ AX, maxKey+64(FP)
+	VMOVDQA64 Z6, Z0
+	REDUCE(VADDPD)
+	MOVQ AX, offsets+72(FP)
+	VMOVDQA64 Z7, Z0
+	REDUCE(VADDPD)
+	MOVQ AX, squares+80(FP)
 	VZEROUPPER
 	RET

@@ -3,6 +3,7 @@ package codec
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -26,12 +27,15 @@ func (e *Encoder) appendFloats(dst []byte, column *Column, kinds kindSet, depth 
 	if mantissas != nil {
 		// Without a clearly shorter model, the decimals are best as they are.
 		isAligned := !hasModel || model.scale >= aligned.scale
-		if isAligned || e.Effort == Compact {
+		if isAligned || e.Effort == Compact && model.form == formDecimal {
 			dst = e.appendIntegers(append(dst, aligned.encodeHeader()), mantissas, 0)
 		}
 		if isAligned {
 			return dst
 		}
+	}
+	if !hasModel && kinds == 1<<row.KindFloat32 {
+		return e.appendFloatBits(dst, column.Bits, layoutFloat32, 31)
 	}
 	second := len(dst)
 	floats := e.arena.floats.allocate(column.Len())
@@ -128,35 +132,32 @@ func (d *Decoder) readDecimalFloats(column *Column, header byte) {
 	}
 }
 
-// appendBinaryFloats appends the IEEE 754 bits of floats as integers, 32 of them
-// if that is exact. If the signs differ, the sign becomes the lowest bit, so that
-// values of similar magnitude remain close.
+// appendBinaryFloats appends the IEEE 754 bits of floats, as float32 if that is exact.
 func (e *Encoder) appendBinaryFloats(dst []byte, floats []float64) []byte {
 	words := e.arena.words.allocate(len(floats))
-	layout, signShift := byte(layoutFloat32), 31
-	var differingBits uint64
 	for index, value := range floats {
 		if !isFloat32(value) {
-			layout, signShift = layoutFloat64, 63
-			break
+			return e.appendFloatBits(dst, reinterpretSlice[uint64](floats), layoutFloat64, 63)
 		}
 		words[index] = uint64(math.Float32bits(float32(value)))
-		differingBits |= words[index] ^ words[0]
 	}
-	if layout == layoutFloat64 {
-		differingBits = 0
-		for index, value := range floats {
-			words[index] = math.Float64bits(value)
-			differingBits |= words[index] ^ words[0]
-		}
+	return e.appendFloatBits(dst, words, layoutFloat32, 31)
+}
+
+// appendFloatBits appends words as integers. If their signs differ, the sign
+// becomes the lowest bit, so that values of similar magnitude remain close.
+func (e *Encoder) appendFloatBits(dst []byte, words []uint64, layout byte, signShift uint) []byte {
+	signShift &= 63
+	signMask := uint64(1) << signShift
+	firstSign := words[0] & signMask
+	if !slices.ContainsFunc(words, func(word uint64) bool { return word&signMask != firstSign }) {
+		return e.appendIntegers(append(dst, layout), words, 0)
 	}
-	if differingBits>>signShift != 0 {
-		layout++
-		for index, word := range words {
-			words[index] = word&^(1<<signShift)<<1 | word>>signShift
-		}
+	rotated := e.arena.words.allocate(len(words))
+	for index, word := range words {
+		rotated[index] = word&^signMask<<1 | word>>signShift
 	}
-	return e.appendIntegers(append(dst, layout), words, 0)
+	return e.appendIntegers(append(dst, layout+1), rotated, 0)
 }
 
 func isFloat32(value float64) bool { return float64(float32(value)) == value }

@@ -22,6 +22,11 @@ const (
 	// These headers have no predictor.
 	headerAllZero    = maxRiceShift + 6
 	headerDictionary = maxRiceShift + 7
+	headerVarints    = maxRiceShift + 8
+	headerCompressed = 1<<coderBits | headerVarints
+
+	// maxVarintCount is the number of values up to which a predictor rarely repays its parameters.
+	maxVarintCount = 8
 )
 
 // appendIntegers appends values as an integer stream inside depth other streams.
@@ -38,9 +43,20 @@ func (e *Encoder) appendIntegers(dst []byte, values []uint64, depth int) []byte 
 		return prediction{predictor: predictDelta, first: values[0]}.appendHeader(dst, coderZero)
 	}
 	start := len(dst)
+	if len(values) <= maxVarintCount {
+		dst = append(dst, headerVarints)
+		for _, value := range values {
+			dst = appendSigned(dst, value)
+		}
+		if len(dst)-start <= 4+len(values) {
+			return dst
+		}
+		dst = dst[:start]
+	}
 	dst = e.appendPredicted(dst, values, depth)
 	if e.Effort == Compact && depth == 0 {
 		dst = e.replaceWithDictionary(dst, start, values)
+		dst = e.replaceWithCompressed(dst, start, values)
 	}
 	return dst
 }
@@ -67,10 +83,9 @@ func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte
 		}
 	}
 	start := len(dst)
-	if model, linear, isBetter := e.tryLinearModel(values, fixed, residuals); isBetter {
-		residuals = linear
+	if e.Effort == Compact && e.tryLinearModel(values, fixed, &residuals) {
 		dst = prediction{predictor: predictLinear, first: values[0]}.appendHeader(dst, 0)
-		for _, coefficient := range model {
+		for _, coefficient := range &e.model {
 			dst = appendSigned(dst, uint64(coefficient))
 		}
 	} else {
@@ -184,6 +199,14 @@ func (d *Decoder) readIntegers(values []uint64, depth int) {
 	switch header {
 	case headerAllZero:
 		clear(values)
+		return
+	case headerVarints:
+		for index := range values {
+			values[index] = d.readSigned()
+		}
+		return
+	case headerCompressed:
+		d.readCompressedVarints(values)
 		return
 	case headerDictionary:
 		d.readDictionary(values, depth+1)

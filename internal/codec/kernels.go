@@ -28,6 +28,8 @@ type kernelSet struct {
 	joinResiduals       func(residuals []uint64, quotients, remainders []byte, shift uint64)
 	addOffset           func(values []uint64, offset uint64)
 	accumulateDeltas    func(values []uint64, previous, offset uint64)
+	sumIntegers         func(words []uint64, origin int64) (least, greatest, offsets, squares int64)
+	sumFloats           func(words []uint64, kinds []row.Kind, origin float64) (minKey, maxKey int64, offsets, squares float64)
 }
 
 var portableKernels = kernelSet{
@@ -36,7 +38,7 @@ var portableKernels = kernelSet{
 	subtractPredictions: subtractPredictions, applyFilter: applyFilter, sumProducts: sumProducts,
 	findNonzeros: findNonzeros, extractQuotients: extractQuotients, packRemainders: packRemainders,
 	writePrefixCodes: writePrefixCodes, readUnaryCodes: readUnaryCodes, joinResiduals: joinResiduals,
-	addOffset: addOffset, accumulateDeltas: accumulateDeltas,
+	addOffset: addOffset, accumulateDeltas: accumulateDeltas, sumIntegers: sumIntegers, sumFloats: sumFloats,
 }
 
 const (

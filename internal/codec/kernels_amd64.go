@@ -23,6 +23,7 @@ func init() {
 		findNonzeros: findNonzerosAVX512, extractQuotients: extractQuotientsAVX512, packRemainders: packRemaindersAVX512,
 		writePrefixCodes: writePrefixCodesAVX512, readUnaryCodes: readUnaryCodesAVX512, joinResiduals: joinResidualsAVX512,
 		addOffset: addOffsetAVX512, accumulateDeltas: accumulateDeltasAVX512,
+		sumIntegers: sumIntegersAVX512, sumFloats: sumFloatsAVX512,
 	}
 }
 
@@ -61,3 +62,5 @@ func readUnaryCodesAVX512(symbols, data []byte) (byteCount int)
 func joinResidualsAVX512(residuals []uint64, quotients, remainders []byte, shift uint64)
 func addOffsetAVX512(values []uint64, offset uint64)
 func accumulateDeltasAVX512(values []uint64, previous, offset uint64)
+func sumIntegersAVX512(words []uint64, origin int64) (least, greatest, offsets, squares int64)
+func sumFloatsAVX512(words []uint64, kinds []row.Kind, origin float64) (minKey, maxKey int64, offsets, squares float64)

@@ -2,8 +2,11 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 // runWithPortableKernels calls run with the portable kernels selected.
@@ -25,6 +28,27 @@ func TestKernelSetsProduceIdenticalBlocks(t *testing.T) {
 		runWithPortableKernels(func() {
 			if expected, _ := requireRoundTrip(t, &encoder, &decoder, column); !bytes.Equal(actual, expected) {
 				t.Fatalf("seed %d: block = %x, expected the portable kernels' %x", seed, actual, expected)
+			}
+		})
+	}
+}
+
+func TestKernelSetsProduceIdenticalSums(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 9))
+		column := generateIrregularColumn(random)
+		start := random.IntN(column.Len())
+		formatSums := func() string {
+			text := fmt.Sprint(column.SumIntegers(start, column.Len()))
+			if _, maxKind := column.FindKindRange(start, column.Len()); maxKind.Type() == row.TypeFloat {
+				text += fmt.Sprint(column.SumFloats(start, column.Len(), 0.1))
+			}
+			return text
+		}
+		actual := formatSums()
+		runWithPortableKernels(func() {
+			if expected := formatSums(); actual != expected {
+				t.Fatalf("seed %d: sums = %s, expected the portable kernels' %s", seed, actual, expected)
 			}
 		})
 	}

@@ -77,20 +77,15 @@ func (m *linearModel) addPredictions(values []uint64) {
 	}
 }
 
-// tryLinearModel reports whether a fitted model has smaller residuals than the fixed prediction.
-func (e *Encoder) tryLinearModel(values []uint64, fixed prediction, fixedResiduals residualCodes) (linearModel, residualCodes, bool) {
-	if e.Effort != Compact || len(values) < minLinearCount {
-		return linearModel{}, residualCodes{}, false
+// tryLinearModel fits e.model to values. If its residuals are smaller than those
+// of the fixed prediction, it replaces them and returns true.
+func (e *Encoder) tryLinearModel(values []uint64, fixed prediction, best *residualCodes) bool {
+	outlierCode := uint64(1) << min(best.totalBits/best.nonzeroCount+3, 63)
+	if len(values) < minLinearCount || !isAutocorrelated(best.codes, outlierCode) ||
+		!e.fitLinearModel(values, fixed, best.codes, outlierCode) {
+		return false
 	}
-	outlierCode := uint64(1) << min(fixedResiduals.totalBits/fixedResiduals.nonzeroCount+3, 63)
-	if !isAutocorrelated(fixedResiduals.codes, outlierCode) {
-		return linearModel{}, residualCodes{}, false
-	}
-	model, isPromising := e.fitLinearModel(values, fixed, fixedResiduals.codes, outlierCode)
-	if !isPromising {
-		return linearModel{}, residualCodes{}, false
-	}
-	e.filter = model.buildFilter(values[0])
+	e.filter = e.model.buildFilter(values[0])
 	predictions := e.arena.words.allocate(len(values))
 	for index := 1; index < historyLength; index++ {
 		predictions[index] = e.filter.predictPrefix(values, index)
@@ -98,7 +93,11 @@ func (e *Encoder) tryLinearModel(values []uint64, fixed prediction, fixedResidua
 	kernels.applyFilter(predictions[historyLength:], values, &e.filter)
 	residuals := computeCodes(predictions[1:], values[1:], predictions[1:], math.MaxUint64, 0)
 	const coefficientBits = 2 * 8 * regressorCount
-	return model, residuals, residuals.totalBits+coefficientBits < fixedResiduals.totalBits
+	if residuals.totalBits+coefficientBits >= best.totalBits {
+		return false
+	}
+	*best = residuals
+	return true
 }
 
 // isAutocorrelated reports whether a sample of the residuals, without outliers,
@@ -123,10 +122,10 @@ type fitSample [vectorLanes]float64
 // normalEquations holds the sums of the products of the samples' elements.
 type normalEquations [regressorCount + 1]fitSample
 
-// fitLinearModel fits a model to a sample of values by least squares, and reports
+// fitLinearModel fits e.model to a sample of values by least squares, and reports
 // whether it is clearly better there than the fixed prediction, whose codes it
 // takes. It skips values with an outlier in their history.
-func (e *Encoder) fitLinearModel(values []uint64, fixed prediction, codes []uint64, outlierCode uint64) (linearModel, bool) {
+func (e *Encoder) fitLinearModel(values []uint64, fixed prediction, codes []uint64, outlierCode uint64) bool {
 	// Regressors are centered, so that a large offset does not cancel their variance.
 	levelOrigin, drift := values[len(values)/2], uint64(0)
 	if fixed.predictor == predictDrift {
@@ -155,14 +154,14 @@ func (e *Encoder) fitLinearModel(values []uint64, fixed prediction, codes []uint
 		sample[regressorCount], sample[regressorCount+1] = convertSigned(v[8]-v[7]-drift), 0
 	}
 	if len(samples) < minFitSamples/4 {
-		return linearModel{}, false
+		return false
 	}
 	kernels.sumProducts(&e.equations, samples)
 	sums, sampleCount := e.equations[regressorConstant], float64(len(samples))
 	coefficients, squaredError := e.equations.solveCoefficients()
 	// A fit to noise removes about regressorCount/sampleCount of the squared error.
 	if squaredError > fixedSquaredError*(0.95-2*regressorCount/sampleCount) {
-		return linearModel{}, false
+		return false
 	}
 
 	// The constant is computed last, so that it absorbs the origins, the
@@ -174,14 +173,14 @@ func (e *Encoder) fitLinearModel(values []uint64, fixed prediction, codes []uint
 		regressorAverage: -averageDrifts * deltaOrigin,
 		regressorLevel:   convertSigned(levelOrigin - fixed.first),
 	}
-	var model linearModel
+	model := &e.model
 	constant := (sums[regressorCount]/sampleCount + deltaOrigin + 0.5) * one
 	for regressor := regressorLevel; regressor < regressorCount; regressor++ {
 		model[regressor] = int64(math.Round(coefficients[regressor] * one))
 		constant -= float64(model[regressor]) * (sums[regressor]/sampleCount + origins[regressor])
 	}
 	model[regressorConstant] = int64(constant)
-	return model, true
+	return true
 }
 
 func convertSigned(value uint64) float64 { return float64(int64(value)) }

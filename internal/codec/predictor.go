@@ -34,28 +34,27 @@ type residualCodes struct {
 // Its parameters are medians, which an outlier or a counter reset does not move.
 func (e *Encoder) choosePrediction(values []uint64) prediction {
 	last := len(values) - 1
-	var levels, deltas [3]int64
-	for group := range levels {
-		low, middle, high := 3*group*last/9, (3*group+1)*last/9, (3*group+2)*last/9
-		levels[group] = computeMedian(int64(values[low]), int64(values[middle]), int64(values[high]))
-		deltas[group] = computeMedian(
-			int64(values[low+1]-values[low]), int64(values[middle+1]-values[middle]), int64(values[high+1]-values[high]))
+	// Each is the median of three medians of three evenly spaced elements.
+	center, drift := computeMedians(values, 0, last/3)
+	if step := last / 9; step > 0 {
+		center2, drift2 := computeMedians(values, step, last/3)
+		center3, drift3 := computeMedians(values, 2*step, last/3)
+		center, drift = computeMedian(center, center2, center3), computeMedian(drift, drift2, drift3)
 	}
-	center := uint64(computeMedian(levels[0], levels[1], levels[2]))
-	drift := uint64(computeMedian(deltas[0], deltas[1], deltas[2]))
 
-	stride := last/maxPredictorSamples[e.Effort] | 1
-	var sampleCount, centerBits, deltaBits, driftBits int
+	stride := (last>>predictorSampleBits[e.Effort] + 1) | 1 // Odd, so that it does not alias with alternating values.
+	var centerBits, deltaBits, driftBits int
 	for index := last; index > 0; index -= stride {
 		delta := values[index] - values[index-1]
 		centerBits += measureResidual(values[index] - center)
 		deltaBits += measureResidual(delta)
 		driftBits += measureResidual(delta - drift)
-		sampleCount++
 	}
-	// Each alternative to predictDelta pays for its additional bytes.
-	centerBits += 8 * measureSigned(values[0]-center) * sampleCount / last
-	driftBits += 8*measureSigned(drift)*sampleCount/last + sampleCount/8
+	// Each alternative to predictDelta pays for its additional bytes. A drift that
+	// is only sampling noise must not win, so it also pays 1/8 bit per value.
+	centerBits = centerBits*stride + measureResidual(values[0]-center)
+	deltaBits *= stride
+	driftBits = driftBits*stride + 8*measureSigned(drift) + last/8
 	switch {
 	case centerBits < min(deltaBits, driftBits):
 		return prediction{predictor: predictCenter, first: values[0], offset: center}
@@ -66,9 +65,20 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 	}
 }
 
-var maxPredictorSamples = [...]int{Fast: 8, Compact: 64}
+// predictorSampleBits is the base 2 logarithm of the greatest sample size.
+var predictorSampleBits = [...]uint8{Fast: 3, Compact: 7}
 
-func computeMedian(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
+// computeMedians returns the medians of three values from start on, and of the deltas after them.
+func computeMedians(values []uint64, start, step int) (level, delta uint64) {
+	low, middle, high := start, start+step, start+2*step
+	return computeMedian(values[low], values[middle], values[high]),
+		computeMedian(values[low+1]-values[low], values[middle+1]-values[middle], values[high+1]-values[high])
+}
+
+// computeMedian returns the median in two's complement order.
+func computeMedian(a, b, c uint64) uint64 {
+	return uint64(max(min(int64(a), int64(b)), min(max(int64(a), int64(b)), int64(c))))
+}
 
 // measureResidual returns the bit length of the residual's zigzag code.
 func measureResidual(residual uint64) int { return bits.Len64(encodeZigzag(residual)) }

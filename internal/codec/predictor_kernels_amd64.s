@@ -4,7 +4,7 @@
 #include "kernels_amd64.h"
 #include "textflag.h"
 
-// Each function implements the function of kernels.go that has its name without the suffix.
+// Each function implements the portable function that has its name without the suffix.
 
 // func subtractPredictionsAVX512(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int)
 TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-104

@@ -137,6 +137,16 @@ var signals = []signal{
 	{"float32_noise", 26.5, newIndependent(func(random *rand.Rand) row.Value {
 		return row.FloatValue(float64(float32(random.NormFloat64())))
 	})},
+	// One of 16 sequences of 8 codes, at random.
+	{"event_codes", 0, func(random *rand.Rand) func() row.Value {
+		var sequence, step int64
+		return func() row.Value {
+			if step = (step + 1) % 8; step == 0 {
+				sequence = random.Int64N(16)
+			}
+			return row.IntValue((sequence*8 + step) * 7919 % 1009)
+		}
+	}},
 	{"constant_string", 0, newIndependent(func(*rand.Rand) row.Value { return row.StringValue([]byte("OK (0x0)")) })},
 	{"messages", 0, newIndependent(func(random *rand.Rand) row.Value {
 		return row.StringValue(fmt.Appendf(nil, "brake program %d", random.IntN(40)))

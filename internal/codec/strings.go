@@ -2,41 +2,16 @@ package codec
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"slices"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// Compact compresses the distinct strings of a block if their total length is
-// in this range. The upper limit bounds what a damaged block can allocate.
-const (
-	minCompressedTextBytes = 128
-	maxCompressedTextBytes = 16 << 20
-)
-
-var (
-	getTextCompressor = sync.OnceValue(func() *zstd.Encoder {
-		return requireValidOptions(zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2),
-			zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(1<<20)))
-	})
-	getTextDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		return requireValidOptions(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true),
-			zstd.WithDecoderMaxMemory(2*maxCompressedTextBytes)))
-	})
-)
-
-func requireValidOptions[T any](value T, err error) T {
-	if err != nil {
-		panic(fmt.Sprintf("invalid zstd options: %v", err))
-	}
-	return value
-}
+// minCompressedTextBytes is the total length of distinct strings from which Compact tries zstd.
+const minCompressedTextBytes = 128
 
 // appendStrings appends a column of strings as a dictionary in order of first use.
 func (e *Encoder) appendStrings(dst []byte, column *Column) []byte {
@@ -56,9 +31,8 @@ func (e *Encoder) appendStrings(dst []byte, column *Column) []byte {
 		dst = append(dst, column.resolveText(entry)...)
 	}
 	textEnd := len(dst)
-	if length := textEnd - textStart; e.Effort == Compact && length >= minCompressedTextBytes && length <= maxCompressedTextBytes {
-		compressed := getTextCompressor().EncodeAll(dst[textStart:], e.arena.bytes.allocate(2 * length)[:0])
-		dst = keepShorter(append(appendCount(dst, len(compressed)), compressed...), textStart, textEnd)
+	if length := textEnd - textStart; e.Effort == Compact && length >= minCompressedTextBytes && length <= maxCompressedBytes {
+		dst = keepShorter(e.appendCompressed(dst, dst[textStart:]), textStart, textEnd)
 		if len(dst) < textEnd {
 			dst[start] = layoutCompressedStrings
 		}
@@ -144,20 +118,14 @@ func (d *Decoder) readStrings(column *Column, layout byte) {
 }
 
 func (d *Decoder) readCompressedText(column *Column, length uint64) {
-	compressed := d.readBytes(d.readUnsigned())
-	if d.err != nil || length > maxCompressedTextBytes {
-		d.recordError("compressed text of %d bytes exceeds %d", length, maxCompressedTextBytes)
+	if d.err != nil || length > maxCompressedBytes {
+		d.recordError("compressed text of %d bytes exceeds %d", length, maxCompressedBytes)
 		return
 	}
-	start, end := len(column.Text), len(column.Text)+int(length)
-	buffer := slices.Grow(column.Text, int(length))
-	text, err := getTextDecompressor().DecodeAll(compressed, buffer[start:start:end])
-	switch {
-	case err != nil:
-		d.recordError("compressed text: %w", err)
-	case len(text) != int(length):
+	buffer, start := slices.Grow(column.Text, int(length)), len(column.Text)
+	text := d.readCompressed(buffer[start : start : start+int(length)])
+	if len(text) != int(length) {
 		d.recordError("compressed text has %d bytes, expected %d", len(text), length)
-	default:
-		column.Text = append(buffer, text...)
 	}
+	column.Text = append(buffer, text...)
 }

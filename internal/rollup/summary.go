@@ -4,7 +4,6 @@ package rollup
 import (
 	"math"
 
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -36,14 +35,6 @@ func (s *Summary) Add(timestamp int64, value row.Value) {
 	if IsNumeric(value.Kind, value.Bits) {
 		single := summarizeReading(timestamp, Number{Kind: value.Kind, Bits: value.Bits})
 		s.Merge(&single)
-	}
-}
-
-// AddColumn adds the readings at indexes [start, end) of the ascending
-// timestamps and of column.
-func (s *Summary) AddColumn(timestamps []int64, column *codec.Column, start, end int) {
-	for index := start; index < end; index++ {
-		s.Add(timestamps[index], column.Value(index))
 	}
 }
 
