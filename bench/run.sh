@@ -32,11 +32,12 @@ kind=${server%%=*}
 	fail "FAULT is '$FAULT', expected pause, kill or erase, then :AT:SECONDS, with a sensorlog server"
 
 data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
+witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
 client_pid=
 clean_up() {
 	[[ -z $client_pid ]] || kill "$client_pid" 2>/dev/null || true
 	stop_servers
-	rm -rf "$data_directory"
+	rm -rf "$data_directory" "$witness_directory"
 }
 trap clean_up EXIT
 output_directory=${OUTPUT_DIRECTORY:-$data_directory}

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Starts and stops the servers under test, on loopback. Sourced by run.sh, which sets
-# server_binary, server_flags, data_directory and output_directory.
+# server_binary, server_flags, data_directory, witness_directory and output_directory.
 
 port_base=${PORT_BASE:-18086}
 read -r -a server_cpus <<<"${SERVER_CPUS:-}"
@@ -54,6 +54,7 @@ start_sensorlog_node() {
 		seeds+=,127.0.0.1:$((port_base + node_count + index))
 	done
 	start_process "$1" server --name "n$(($1 + 1))" --data-dir "$data_directory/n$(($1 + 1))" --seeds "${seeds#,}" \
+		--witness-dir "$witness_directory" \
 		--http-address "127.0.0.1:$((port_base + $1))" --peer-address "127.0.0.1:$((port_base + node_count + $1))"
 }
 
