@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Shards have no leader, and refuse writes. Run sensorlog status."}
       - alert: SensorlogWritesRefused
-        expr: sum(rate(sensorlog_ingest_requests_total{result="unavailable"}[5m])) / sum(rate(sensorlog_ingest_requests_total[5m])) > 0.01
+        expr: sum(rate(sensorlog_ingest_requests_total{result=~"rejected|unknown"}[5m])) / sum(rate(sensorlog_ingest_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "More than 1% of writes are answered with 503."}

@@ -6,7 +6,7 @@ tests:
       - {series: 'sensorlog_replicas_without_leader{instance="n1"}', values: "0x10 120x20"}
       - {series: 'sensorlog_cluster_controller{instance="n1"}', values: "1x10 0x20"}
       - {series: 'sensorlog_ingest_requests_total{instance="n1",result="success"}', values: "0+600x10 6000x20"}
-      - {series: 'sensorlog_ingest_requests_total{instance="n1",result="unavailable"}', values: "0x10 600+600x20"}
+      - {series: 'sensorlog_ingest_requests_total{instance="n1",result="unknown"}', values: "0x10 600+600x20"}
     alert_rule_test:
       - {eval_time: 9m, alertname: SensorlogShardUnavailable, exp_alerts: []}
       - {eval_time: 9m, alertname: SensorlogNoController, exp_alerts: []}
