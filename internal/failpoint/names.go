@@ -10,6 +10,9 @@ const (
 	SegmentWritten       = "segment-written" // Before the file is synced.
 	BeforeManifestSwitch = "before-manifest-switch"
 	AfterManifestSwitch  = "after-manifest-switch"
+	MergeWritten         = "merge-written" // Before the file is synced.
+	BeforeMergeSwitch    = "before-merge-switch"
+	AfterMergeSwitch     = "after-merge-switch"
 	BeforeWALRelease     = "before-wal-release"
 	ChunkSent            = "chunk-sent"
 	ChunkReceived        = "chunk-received"
@@ -20,5 +23,6 @@ const (
 // Names lists every step.
 var Names = []string{
 	SealApplied, SegmentWritten, BeforeManifestSwitch, AfterManifestSwitch, BeforeWALRelease,
+	MergeWritten, BeforeMergeSwitch, AfterMergeSwitch,
 	ChunkSent, ChunkReceived, BeforeInstall, AfterInstall,
 }

@@ -38,6 +38,7 @@ type File struct {
 	mutex       sync.RWMutex // Held for reading while handle is in use.
 	handle      vfs.File
 	openElement *list.Element
+	retired     bool
 }
 
 // NewFile returns the segment at path that info describes. It does no I/O.
@@ -68,6 +69,14 @@ func (f *File) Close() {
 	}
 }
 
+// Retire closes the file for good, because its path may come to name another file. Later reads fail.
+func (f *File) Retire() {
+	f.mutex.Lock()
+	f.retired = true
+	f.mutex.Unlock()
+	f.Close()
+}
+
 func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 	f.mutex.RLock()
 	if f.handle != nil {
@@ -80,6 +89,9 @@ func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 	defer f.cache.closeExcessFiles()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.retired {
+		return fs.ErrClosed
+	}
 	if f.handle == nil {
 		handle, err := f.fileSystem.Open(f.path)
 		if err != nil {
@@ -172,12 +184,11 @@ func (f *File) ReadInfo() (Info, error) {
 	return info, nil
 }
 
-// window holds the payload of the pages that were read last, so that nearby reads need no I/O.
+// window holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
 type window struct {
 	useCache       bool
 	readaheadBytes int64 // The least size of a read from the file.
 
-	fileID  uint64
 	offset  int64
 	payload []byte
 }
@@ -191,7 +202,7 @@ func (w *window) read(file *File, extent Extent) ([]byte, error) {
 	if extent.Length == 0 {
 		return nil, nil
 	}
-	if w.fileID != file.id || extent.Offset < w.offset || extent.end() > w.offset+int64(len(w.payload)) {
+	if extent.Offset < w.offset || extent.end() > w.offset+int64(len(w.payload)) {
 		if err := w.load(file, extent); err != nil {
 			w.payload = w.payload[:0]
 			return nil, err
@@ -203,7 +214,7 @@ func (w *window) read(file *File, extent Extent) ([]byte, error) {
 func (w *window) load(file *File, extent Extent) (err error) {
 	end := min(extent.Offset+max(extent.Length, w.readaheadBytes), computePayloadSize(file.Size))
 	page, endPage := extent.Offset/pagePayloadBytes, (end+pagePayloadBytes-1)/pagePayloadBytes
-	w.fileID, w.offset, w.payload = file.id, page*pagePayloadBytes, w.payload[:0]
+	w.offset, w.payload = page*pagePayloadBytes, w.payload[:0]
 	for ; w.useCache && page < endPage; page++ {
 		var found bool
 		if w.payload, found = file.cache.appendPage(w.payload, pageKey{file.id, page}); !found {

@@ -47,8 +47,10 @@ type Reader struct {
 func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
 	r.file, r.decoder, r.sources = file, decoder, r.sources[:0]
 	random := access == RandomAccess
-	r.tables.useCache, r.chunks.useCache, r.indexes.useCache = random, random, random
-	if r.data.readaheadBytes = 0; !random {
+	for _, index := range [...]*window{&r.tables, &r.chunks, &r.indexes} {
+		*index = window{useCache: random, payload: index.payload[:0]}
+	}
+	if r.data = (window{payload: r.data.payload[:0]}); !random {
 		r.data.readaheadBytes = scanReadaheadBytes
 	}
 }

@@ -190,7 +190,8 @@ func (d *Download) finishFile() error {
 	if d.definitions, err = s.readMetadata(stored); err != nil {
 		return err
 	}
-	d.stored, stored.references = stored, 1
+	s.adoptSegment(stored)
+	d.stored = stored
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -50,6 +51,8 @@ func (s *Store) flushOldest() error {
 	}
 	defer s.unpinSegment(stored)
 	stored.tombstones, stored.recentSpan = tombstones, table.batches.span
+	failpoint.Reach(failpoint.BeforeManifestSwitch)
+	defer failpoint.Reach(failpoint.AfterManifestSwitch)
 	return s.commitSegment(stored, nil)
 }
 
@@ -68,7 +71,7 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 		err = s.fileSystem.SyncDirectory(s.directory)
 	}
 	stored := s.newSegment(number, result, flushSeconds)
-	if stored.references = 1; err != nil {
+	if s.adoptSegment(stored); err != nil {
 		s.unpinSegment(stored)
 		return nil, err
 	}
@@ -106,5 +109,6 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 	if table.startMark != table.endMark {
 		definitions = s.catalog.AppendDefinitions(nil, table.startMark, table.endMark)
 	}
+	failpoint.Reach(failpoint.SegmentWritten)
 	return writer.Finish(definitions, tombstones)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
 )
 
 // Install adds a finished download to the store, whose last applied entry is applied. The segment must not
@@ -42,6 +43,8 @@ func (s *Store) Install(download *Download, applied Position) error {
 			return err
 		}
 	}
+	failpoint.Reach(failpoint.BeforeManifestSwitch)
+	defer failpoint.Reach(failpoint.AfterManifestSwitch)
 	if stored.Last.Index < applied.Index {
 		return s.commitSegment(stored, nil)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -86,6 +87,8 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	defer s.unpinSegment(stored)
 	stored.tombstones, stored.recentSpan = tombstones, span
 	stored.cleanedIndex.Store(snapshot.version.durable.Index)
+	failpoint.Reach(failpoint.BeforeMergeSwitch)
+	defer failpoint.Reach(failpoint.AfterMergeSwitch)
 	return s.commitSegment(stored, nil)
 }
 
@@ -180,6 +183,7 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 		stream.job, stream.tombstones = nil, nil
 	}
 	defer mergeWorkspaces.Put(workspace)
+	failpoint.Reach(failpoint.MergeWritten)
 	return writer.Finish(mergedDefinitions, tombstones)
 }
 

@@ -77,6 +77,10 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	if err := s.clearUnusedFiles(names, intact, report.Damaged); err != nil {
 		return report, err
 	}
+	s.files = make(map[uint64]*segment.File, len(intact))
+	for _, stored := range intact {
+		s.files[stored.number] = stored.File
+	}
 	s.setVersion(s.newVersion(intact))
 	s.active = newMemtable(s.version.durable.Index+1, s.catalog.Mark())
 	return report, nil

@@ -191,7 +191,8 @@ func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output si
 			next, r.active = r.active[count-1], r.active[:count-1]
 			err = next.send(limit - 1)
 		default: // The reading is overwritten.
-			next, r.active = r.active[count-2], slices.Delete(r.active, count-2, count-1)
+			next, r.active[count-2] = r.active[count-2], r.active[count-1]
+			r.active = r.active[:count-1]
 			err = next.seekAfter(limit)
 		}
 		if r.requeue(next); err != nil {

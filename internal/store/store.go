@@ -7,6 +7,7 @@
 package store
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -45,7 +46,8 @@ type Store struct {
 	version        *version
 	floors         segment.Floors // In force at the last applied entry.
 	lastFileNumber uint64
-	obsolete       []*storedSegment // Unreferenced, and still on disk.
+	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
+	obsolete       []*storedSegment         // Unreferenced, and still on disk.
 	partial        partialDownload
 
 	resolvedFields []row.FieldIndex // Scratch memory of Apply.
@@ -141,12 +143,13 @@ func (s *Store) Stats() Stats {
 }
 
 // Close releases the file descriptors. It flushes nothing. Background calls must have returned.
+// Snapshots and pinned segments then fail where they need a file.
 func (s *Store) Close() {
 	s.mutex.Lock()
-	segments := slices.Concat(s.version.segments, s.obsolete)
+	files := slices.Collect(maps.Values(s.files))
 	s.mutex.Unlock()
-	for _, stored := range segments {
-		stored.Close()
+	for _, file := range files {
+		file.Retire()
 	}
 }
 

@@ -167,6 +167,13 @@ func (s *Store) releaseSegment(stored *storedSegment) {
 	}
 }
 
+// adoptSegment gives a new segment its first reference, which belongs to the caller.
+func (s *Store) adoptSegment(stored *storedSegment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored.references, s.files[stored.number] = 1, stored.File
+}
+
 // unpinSegment drops a reference that no version holds.
 func (s *Store) unpinSegment(stored *storedSegment) {
 	s.mutex.Lock()
@@ -185,8 +192,11 @@ func (s *Store) removeObsolete() error {
 	}
 	err := s.settleManifest()
 	for err == nil && len(obsolete) > 0 {
-		obsolete[0].Close()
+		obsolete[0].Retire()
 		if err = s.removeFile(s.locateSegment(obsolete[0].number)); err == nil {
+			s.mutex.Lock()
+			delete(s.files, obsolete[0].number)
+			s.mutex.Unlock()
 			obsolete = obsolete[1:]
 		}
 	}

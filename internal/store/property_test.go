@@ -1,0 +1,224 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", 120, "number of seeds of the property test")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of the property test")
+)
+
+// scenario drives replicas of one log through random operations, each at its own pace and into its own shape.
+type scenario struct {
+	t        *testing.T
+	random   *rand.Rand
+	workload *workload
+	now      time.Time
+	members  []*member
+	coverage map[string]int
+}
+
+type member struct {
+	*testReplica
+	fileSystem *memfs.FS
+	// purgedThrough bounds the deletions and floors that may already show in the member's segments.
+	purgedThrough uint64
+	// An open snapshot must keep its state, whatever happens to the store.
+	snapshot      *Snapshot
+	snapshotIndex uint64
+}
+
+func TestAnyHistoryEqualsReplay(t *testing.T) {
+	coverage := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if !t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runScenario(t, seed, coverage) }) {
+			return
+		}
+	}
+	t.Log(coverage)
+	for _, name := range []string{"catch-up", "overlapping install", "repair", "archive", "rollups", "purged tombstone", "comparison"} {
+		if coverage[name] == 0 && *seedCount >= 100 {
+			t.Errorf("no seed reached the path %q", name)
+		}
+	}
+}
+
+func runScenario(t *testing.T, seed uint64, coverage map[string]int) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	s := &scenario{t: t, random: random, workload: newWorkload(random), now: testStartTime, coverage: coverage}
+	for i := range 3 {
+		options := makeSmallOptions()
+		options.Now = func() time.Time { return s.now }
+		options.MergeFanIn, options.UnmergedSegments = 2+random.IntN(3), []int{-1, 1}[random.IntN(2)]
+		options.BlockRows, options.MaxSegmentBytes = []int{1, 7, 50, 0}[random.IntN(4)], []int64{60_000, 0}[random.IntN(2)]
+		if i == 0 { // Its answers come from readings, and must equal those from the others' rollups.
+			options.RollupPolicy = &segment.RollupPolicy{MinReadings: 1e30, MinSourceRows: 1 << 30, MinBlockSpan: 1 << 62}
+		}
+		fileSystem := memfs.New()
+		s.members = append(s.members, &member{testReplica: openReplica(t, fileSystem, options), fileSystem: fileSystem})
+	}
+	for range 150 {
+		s.runStep(s.members[random.IntN(len(s.members))])
+	}
+	s.checkConvergence()
+}
+
+func (s *scenario) runStep(m *member) {
+	switch choice := s.random.IntN(100); {
+	case choice < 35:
+		target := int(m.applied) + 1 + s.random.IntN(6)
+		for len(s.workload.entries) < target {
+			s.workload.appendEntry()
+		}
+		m.applyThrough(s.workload.entries, target)
+	case choice < 43:
+		m.Seal(makePosition(m.applied))
+	case choice < 48:
+		requireNoError(s.t, m.Flush())
+	case choice < 62:
+		requireNoError(s.t, m.flushAll())
+	case choice < 70:
+		requireNoError(s.t, m.Merge(context.Background()))
+	case choice < 71:
+		requireNoError(s.t, m.Compact(context.Background()))
+	case choice < 80:
+		s.install(m, m.applied+1)
+	case choice < 82:
+		s.install(m, 1+s.random.Uint64N(m.applied+1))
+	case choice < 84:
+		s.damageAndRepair(m)
+	case choice < 87:
+		s.checkOldSnapshot(m)
+		m.fileSystem = m.fileSystem.Crash(s.random)
+		durable := m.Durable()
+		if m.testReplica = openReplica(s.t, m.fileSystem, m.options); m.applied != durable.Index {
+			s.t.Fatalf("durable index is %d after a crash, expected %d", m.applied, durable.Index)
+		}
+	case choice < 90:
+		s.now = s.now.Add(time.Duration(s.random.IntN(15)) * time.Minute)
+	default:
+		s.checkOldSnapshot(m)
+		s.compare(m)
+	}
+}
+
+// install installs the segment with index from a random member that has one, and reports whether one has.
+func (s *scenario) install(m *member, index uint64) bool {
+	for _, senderIndex := range s.random.Perm(len(s.members)) {
+		if sender := s.members[senderIndex]; sender != m && sender.Durable().Index >= index {
+			if index > m.applied {
+				s.coverage["catch-up"]++
+			}
+			requireNoError(s.t, m.installFrom(sender.Store, index))
+			m.purgedThrough = max(m.purgedThrough, sender.purgedThrough, sender.Durable().Index)
+			for rank, stored := range m.version.segments {
+				if rank > 0 && stored.First <= m.version.segments[rank-1].Last.Index {
+					s.coverage["overlapping install"]++
+				}
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (s *scenario) damageAndRepair(m *member) {
+	segments := m.version.segments
+	if len(segments) == 0 {
+		return
+	}
+	victim := segments[s.random.IntN(len(segments))]
+	if !slices.ContainsFunc(s.members, func(other *member) bool { return other != m && other.Durable().Index >= victim.Last.Index }) {
+		return
+	}
+	s.checkOldSnapshot(m)
+	requireNoError(s.t, m.fileSystem.FlipBits(m.locateSegment(victim.number), s.random.Int64N(victim.Size), 0x10))
+	requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
+	if len(m.DamagedRanges()) != 1 {
+		s.t.Fatalf("damaged ranges = %v, expected one", m.DamagedRanges())
+	}
+	for count := 0; len(m.DamagedRanges()) > 0; count++ {
+		if !s.install(m, m.DamagedRanges()[0].First) || count > 200 {
+			s.t.Fatalf("%v remains damaged after %d installs", m.DamagedRanges(), count)
+		}
+		requireNoError(s.t, m.Merge(context.Background()))
+	}
+	s.coverage["repair"]++
+}
+
+func (s *scenario) compare(m *member) {
+	entries := s.workload.entries
+	if slices.ContainsFunc(entries[m.applied:max(m.applied, m.purgedThrough)], func(entry testEntry) bool {
+		return entry.deletion != nil || entry.floors != nil
+	}) {
+		return // A received segment shows a committed deletion early.
+	}
+	expected := replayIntoModel(entries[:m.applied])
+	m.snapshot, m.snapshotIndex = m.Snapshot(), m.applied
+	requireNoError(s.t, expected.checkAll(m.snapshot))
+	requireNoError(s.t, expected.checkRandomQueries(m.snapshot, s.workload, s.random))
+	requireNoError(s.t, m.checkBatchIDs(entries, expected.floors.Readings))
+
+	s.coverage["comparison"]++
+	for _, stored := range m.version.segments {
+		if stored.ArchiveTimes != segment.NoTime {
+			s.coverage["archive"]++
+		}
+		if len(selectLaterTombstones(m.version.tombstones, stored.Last.Index)) > len(selectLaterTombstones(m.version.tombstones, stored.cleanedIndex.Load())) {
+			s.coverage["purged tombstone"]++
+		}
+	}
+	for _, opened := range m.snapshot.readers[len(m.snapshot.readers)-1].parts {
+		if opened.reader != nil && opened.index.HasRollups() {
+			s.coverage["rollups"]++
+		}
+	}
+}
+
+func (s *scenario) checkOldSnapshot(m *member) {
+	if m.snapshot != nil {
+		requireNoError(s.t, replayIntoModel(s.workload.entries[:m.snapshotIndex]).checkRandomQueries(m.snapshot, s.workload, s.random))
+		m.snapshot.Release()
+		m.snapshot = nil
+	}
+}
+
+// checkConvergence brings all members to the end of the log, and compares their digests and files.
+func (s *scenario) checkConvergence() {
+	var digests []Digest
+	for _, m := range s.members {
+		s.checkOldSnapshot(m)
+		m.applyThrough(s.workload.entries, len(s.workload.entries))
+		requireNoError(s.t, errors.Join(m.flushAll(), m.mergeAll()))
+		s.compare(m)
+		digest, err := m.snapshot.Digest(context.Background())
+		requireNoError(s.t, err)
+		digests = append(digests, digest)
+		m.snapshot.Release()
+
+		fileCount := 0
+		for _, file := range m.fileSystem.ListFiles(testDirectory) {
+			if path.Base(file.Path) != manifestName {
+				fileCount++
+			}
+		}
+		if m.Close(); fileCount != m.Stats().SegmentCount || m.fileSystem.OpenFileCount() != 0 {
+			s.t.Fatalf("%d files for %d segments, and %d open files", fileCount, m.Stats().SegmentCount, m.fileSystem.OpenFileCount())
+		}
+	}
+	if len(slices.Compact(slices.Clone(digests))) != 1 {
+		s.t.Fatalf("digests differ: %v", digests)
+	}
+}
