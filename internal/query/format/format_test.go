@@ -1,0 +1,250 @@
+package format
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// reading is a row in a form that every decoder below can produce.
+type reading struct {
+	name, measurement, tag string // The tag is called "value", like a column.
+	timestamp              int64
+	value                  any
+}
+
+var awkwardTexts = []string{`=1+1`, `-x`, ` @a`, `'quoted`, `a,b "c"`, `é=ü; x`, `back\slash`}
+
+func generateReadings(random *rand.Rand) (readings []reading) {
+	for seriesIndex, text := range awkwardTexts {
+		for index := range []int{1, 40, 3000, 150_000, 7, 2, 900}[seriesIndex] {
+			readings = append(readings, reading{text + "_field", "m " + text, text, int64(index) - 5, []any{
+				float64(random.Int64N(2e6)-1e6) / row.PowersOfTen[random.IntN(9)], random.NormFloat64() * math.Pow(10, float64(random.IntN(60)-30)),
+				float64(random.Float32()), math.Copysign(0, -1), int64(random.Uint64()), random.Uint64(), random.IntN(2) == 0,
+				awkwardTexts[random.IntN(len(awkwardTexts))] + "\n\t<", "",
+			}[random.IntN(9)]})
+		}
+	}
+	return readings
+}
+
+func convertValue(value any) row.Value {
+	switch typed := value.(type) {
+	case float64:
+		return row.FloatValue(typed)
+	case int64:
+		return row.IntValue(typed)
+	case uint64:
+		return row.UintValue(typed)
+	case bool:
+		return row.BoolValue(typed)
+	default:
+		return row.StringValue([]byte(value.(string)))
+	}
+}
+
+func encodeReadings(t *testing.T, name string, readings []reading) []byte {
+	var encoded []byte
+	outputFormat, _ := Lookup(name)
+	writer := outputFormat.NewWriter(func(data []byte, _ bool) error { encoded = append(encoded, data...); return nil },
+		Table{LabelNames: []string{row.FieldLabel, row.MeasurementLabel, "value"}, Precision: 1})
+	defer writer.Close()
+	for series := (query.Series{}); len(readings) > 0; {
+		first := readings[0]
+		if first.name != string(series.Name) {
+			key := row.AppendSourceKey(nil, []row.Label{{Name: row.MeasurementLabel, Value: first.measurement}, {Name: "value", Value: first.tag}})
+			series = query.Series{Ordinal: series.Ordinal + 1, Key: key, Name: []byte(first.name)}
+		}
+		var timestamps []int64
+		columns := make([]codec.Column, 1)
+		for ; len(readings) > 0 && readings[0].name == first.name && len(timestamps) < 500; readings = readings[1:] {
+			timestamps = append(timestamps, readings[0].timestamp)
+			columns[0].Append(convertValue(readings[0].value))
+		}
+		requireNoError(t, writer.WriteRows(&series, timestamps, columns))
+	}
+	requireNoError(t, writer.Finish())
+	return encoded
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func parseTypedText(t *testing.T, text, typeName string) (value any) {
+	var err error
+	switch typeName {
+	case "float":
+		value, err = strconv.ParseFloat(text, 64)
+	case "int":
+		value, err = strconv.ParseInt(text, 10, 64)
+	case "uint":
+		value, err = strconv.ParseUint(text, 10, 64)
+	case "bool":
+		value, err = strconv.ParseBool(text)
+	default:
+		value = text
+	}
+	requireNoError(t, err)
+	return value
+}
+
+// decodeJSON takes the types, which JSON does not show, from expected.
+func decodeJSON(t *testing.T, encoded []byte, expected []reading) (readings []reading) {
+	var result struct {
+		Series []struct {
+			Labels     map[string]string
+			Timestamps []int64
+			Values     []any
+		}
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.UseNumber()
+	requireNoError(t, decoder.Decode(&result))
+	for _, series := range result.Series {
+		for index, value := range series.Values {
+			if number, ok := value.(json.Number); ok {
+				original := expected[len(readings)].value
+				if shortest, _ := json.Marshal(original); len(number) > len(shortest)+1 { // An exponent may have a leading zero.
+					t.Fatalf("number %s is longer than %s", number, shortest)
+				}
+				value = parseTypedText(t, number.String(), typeNames[convertValue(original).Type()])
+			}
+			readings = append(readings, reading{series.Labels["__name__"], series.Labels["_measurement"], series.Labels["value"], series.Timestamps[index], value})
+		}
+	}
+	return readings
+}
+
+func decodeCSV(t *testing.T, encoded []byte, _ []reading) (readings []reading) {
+	records, err := csv.NewReader(bytes.NewReader(encoded)).ReadAll()
+	requireNoError(t, err)
+	if header := strings.Join(records[0], ","); header != "__name__,_measurement,label:value,timestamp,value,type" {
+		t.Fatalf("header is %s", header)
+	}
+	for _, record := range records[1:] {
+		for column, cell := range record {
+			if isText := column < 3 || column == 4 && record[5] == "string"; isText && strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
+				t.Fatalf("cell %q is a formula", cell)
+			}
+			record[column] = UnguardText(cell)
+		}
+		readings = append(readings, reading{record[0], record[1], record[2], parseTypedText(t, record[3], "int").(int64), parseTypedText(t, record[4], record[5])})
+	}
+	return readings
+}
+
+func decodeLines(t *testing.T, encoded []byte, _ []reading) (readings []reading) {
+	for decoder := lineprotocol.NewDecoderWithBytes(encoded); decoder.Next(); {
+		var current reading
+		measurement, measurementError := decoder.Measurement()
+		current.measurement = string(measurement)
+		_, tag, tagError := decoder.NextTag()
+		current.tag = string(tag)
+		name, value, fieldError := decoder.NextField()
+		requireNoError(t, errors.Join(measurementError, tagError, fieldError))
+		current.name, current.value = string(name), value.Interface()
+		instant, err := decoder.Time(lineprotocol.Nanosecond, time.Time{})
+		requireNoError(t, err)
+		current.timestamp = instant.UnixNano()
+		readings = append(readings, current)
+	}
+	return readings
+}
+
+func decodeParquet(t *testing.T, encoded []byte, _ []reading) (readings []reading) {
+	rows, err := parquet.Read[struct {
+		Name        string   `parquet:"__name__,optional"`
+		Measurement string   `parquet:"_measurement,optional"`
+		Tag         string   `parquet:"label:value,optional"`
+		Timestamp   int64    `parquet:"timestamp,timestamp(nanosecond)"`
+		Float       *float64 `parquet:"value_float"`
+		Int         *int64   `parquet:"value_int"`
+		Uint        *uint64  `parquet:"value_uint"`
+		Bool        *bool    `parquet:"value_bool"`
+		String      *string  `parquet:"value_string"`
+	}](bytes.NewReader(encoded), int64(len(encoded)))
+	requireNoError(t, err)
+	for _, decoded := range rows {
+		values := slices.Concat(listPresent(decoded.Float), listPresent(decoded.Int), listPresent(decoded.Uint), listPresent(decoded.Bool), listPresent(decoded.String))
+		if len(values) != 1 {
+			t.Fatalf("row has values %v, expected one", values)
+		}
+		readings = append(readings, reading{decoded.Name, decoded.Measurement, decoded.Tag, decoded.Timestamp, values[0]})
+	}
+	return readings
+}
+
+func listPresent[T any](optional *T) []any {
+	if optional == nil {
+		return nil
+	}
+	return []any{*optional}
+}
+
+func TestReadingsRoundTrip(t *testing.T) {
+	for name, decode := range map[string]func(*testing.T, []byte, []reading) []reading{
+		"json": decodeJSON, "csv": decodeCSV, "line": decodeLines, "parquet": decodeParquet,
+	} {
+		t.Run(name, func(t *testing.T) {
+			expected := generateReadings(rand.New(rand.NewPCG(1, 0)))
+			if name != "line" { // Line protocol has no such numbers.
+				expected[0].value, expected[1].value = math.Inf(1), math.Inf(-1)
+			}
+			if name == "parquet" {
+				expected[2].value = math.Float64frombits(0x7ff0000000000002)
+			}
+			actual := decode(t, encodeReadings(t, name, expected), expected)
+			if len(actual) != len(expected) {
+				t.Fatalf("%d readings, expected %d", len(actual), len(expected))
+			}
+			if name == "json" {
+				expected[0].value, expected[1].value = "+Inf", "-Inf"
+			}
+			for index, decoded := range actual {
+				original := expected[index]
+				isEqual := convertValue(decoded.value).Equal(convertValue(original.value))
+				if decoded.value, original.value = nil, nil; !isEqual || decoded != original {
+					t.Fatalf("reading %d = %#v, expected %#v", index, actual[index], expected[index])
+				}
+			}
+			if empty := decode(t, encodeReadings(t, name, nil), nil); len(empty) != 0 {
+				t.Fatalf("an empty result decodes to %v", empty)
+			}
+		})
+	}
+}
+
+func TestRenderTable(t *testing.T) {
+	var actual strings.Builder
+	rowCount, err := RenderTable(&actual, strings.NewReader("turbine,timestamp,mean\nt2,1000000000,\n'=\x1b[0m,0,1.5\n"), time.FixedZone("", 3600))
+	expected := fmt.Sprintln("turbine     timestamp                  mean") +
+		fmt.Sprintln(`"=\x1b[0m"  1970-01-01T01:00:00+01:00  1.5`) +
+		fmt.Sprintln("t2          1970-01-01T01:00:01+01:00  -")
+	if err != nil || rowCount != 2 || actual.String() != expected {
+		t.Errorf("RenderTable = %d, %v:\n%s, expected:\n%s", rowCount, err, &actual, expected)
+	}
+	if _, err = RenderTable(io.Discard, strings.NewReader("turbine,timestamp,mean\nt2,10"), time.UTC); err == nil {
+		t.Error("a truncated result gave no error")
+	}
+}

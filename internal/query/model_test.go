@@ -1,0 +1,338 @@
+package query_test
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const (
+	minute = int64(time.Minute)
+	hour   = int64(time.Hour)
+	day    = 24 * hour
+)
+
+// origin is two days before a daylight-saving change in Europe.
+var origin = time.Date(2024, time.March, 29, 0, 0, 0, 0, time.UTC).UnixNano()
+
+// model holds what was written, by series.
+type model map[string]*modelSeries
+
+type modelSeries struct {
+	labels labels.Labels
+	values map[int64]row.Value
+}
+
+func (m model) write(cluster *querytest.Cluster, key []byte, name string, timestamp int64, value row.Value) {
+	cluster.Write(key, timestamp, row.NamedField{Name: name, Value: value})
+	seriesLabels := (&query.Series{Key: key, Name: []byte(name)}).Labels()
+	if m[seriesLabels.String()] == nil {
+		m[seriesLabels.String()] = &modelSeries{seriesLabels, map[int64]row.Value{}}
+	}
+	m[seriesLabels.String()].values[timestamp] = value
+}
+
+func (m model) writeRandomReadings(cluster *querytest.Cluster, random *rand.Rand, count int) {
+	for range count {
+		turbine := random.IntN(1 + random.IntN(8))
+		key := querytest.MakeKey("farm", fmt.Sprint("f", turbine%3), "turbine", fmt.Sprint("t", turbine))
+		if turbine == 5 {
+			key = querytest.MakeKey("farm", "f1")
+		}
+		value := []row.Value{
+			row.FloatValue(float64(random.IntN(36000)) / 100), row.FloatValue(random.NormFloat64()), row.IntValue(random.Int64N(100) - 50),
+			row.UintValue(random.Uint64N(100)), row.BoolValue(random.IntN(2) == 0), row.StringValue([]byte("text")),
+		}[random.IntN(1+random.IntN(6))]
+		resolution := []int64{int64(time.Second), 10 * minute}[random.IntN(2)]
+		m.write(cluster, key, []string{"power", "yaw"}[random.IntN(2)], origin+random.Int64N(4*day/resolution)*resolution, value)
+	}
+}
+
+func (m model) selectSeries(request query.Request) (selected []*modelSeries) {
+	for _, series := range m {
+		if slices.ContainsFunc(request.Selectors, func(matchers []*labels.Matcher) bool { return labels.Selector(matchers).Matches(series.labels) }) {
+			selected = append(selected, series)
+		}
+	}
+	return selected
+}
+
+func (s *modelSeries) listTimestamps(times row.TimeRange) []int64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.values)), func(timestamp int64) bool { return !times.Contains(timestamp) })
+}
+
+func makeRequest(t testing.TB, selectors ...string) query.Request {
+	t.Helper()
+	parsed, err := query.ParseSelectors(selectors)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return query.Request{Selectors: parsed, Range: row.AllTime}
+}
+
+func makeRandomRequest(t *testing.T, random *rand.Rand) query.Request {
+	selectors := []string{
+		`power`, `{turbine="t0"}`, `{turbine=~"t1|t2|t9"}`, `{turbine=""}`, `{turbine=~"t0|"}`, `yaw{farm="f1"}`, `{__name__!=""}`, `absent`,
+	}
+	random.Shuffle(len(selectors), func(i, j int) { selectors[i], selectors[j] = selectors[j], selectors[i] })
+	request := makeRequest(t, selectors[:1+random.IntN(2)]...)
+	request.Consistency = query.Consistency(random.IntN(2))
+	if random.IntN(4) > 0 {
+		resolution := []int64{1, 10 * minute, day}[random.IntN(3)]
+		request.Range.Min = origin + random.Int64N(3*day)/resolution*resolution
+		request.Range.Max = request.Range.Min + random.Int64N(3*day)/resolution*resolution - 1
+	}
+	return request
+}
+
+// collectReadings fails the test if the chunks of a series are not consecutive.
+func collectReadings(t testing.TB, result map[string][]string) query.ReadingsVisitor {
+	var ordinal int
+	return func(series *query.Series, timestamps []int64, values *codec.Column) error {
+		name := series.Labels().String()
+		if isKnown := result[name] != nil; isKnown != (series.Ordinal == ordinal) {
+			t.Errorf("series %s has ordinal %d after %d; visited before: %v", name, series.Ordinal, ordinal, isKnown)
+		}
+		ordinal = series.Ordinal
+		for index, timestamp := range timestamps {
+			result[name] = append(result[name], fmt.Sprint(timestamp, values.Value(index)))
+		}
+		return nil
+	}
+}
+
+func (m model) listReadings(request query.Request) map[string][]string {
+	expected := map[string][]string{}
+	for _, series := range m.selectSeries(request) {
+		for _, timestamp := range series.listTimestamps(request.Range) {
+			expected[series.labels.String()] = append(expected[series.labels.String()], fmt.Sprint(timestamp, series.values[timestamp]))
+		}
+	}
+	return expected
+}
+
+func requireEqualResults(t *testing.T, description string, err error, actual, expected map[string][]string) {
+	t.Helper()
+	if err != nil || !maps.EqualFunc(actual, expected, slices.Equal) {
+		t.Fatalf("%s = %.600s, %v, expected %.600s", description, fmt.Sprint(actual), err, fmt.Sprint(expected))
+	}
+}
+
+// buildCluster leaves readings in merged segments and, partly overwriting those, in memtables.
+func buildCluster(t *testing.T, random *rand.Rand) (*querytest.Cluster, model) {
+	cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 5, ShardCount: 7}), model{}
+	written.writeRandomReadings(cluster, random, 30000)
+	cluster.Compact()
+	written.writeRandomReadings(cluster, random, 30)
+	return cluster, written
+}
+
+func TestReadsMatchModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster, written := buildCluster(t, random)
+	for range 60 {
+		request, service := makeRandomRequest(t, random), cluster.Services[random.IntN(5)]
+		expected, actual := written.listReadings(request), map[string][]string{}
+		requireEqualResults(t, fmt.Sprint("Readings", request), service.Readings(t.Context(), request, collectReadings(t, actual)), actual, expected)
+
+		for name, readings := range expected {
+			expected[name] = readings[len(readings)-1:]
+		}
+		clear(actual)
+		requireEqualResults(t, fmt.Sprint("Latest", request), service.Latest(t.Context(), request, collectReadings(t, actual)), actual, expected)
+
+		var names []string
+		err := service.Series(t.Context(), request, func(series *query.Series) error {
+			names = append(names, series.Labels().String())
+			return nil
+		})
+		if slices.Sort(names); err != nil || !slices.Equal(names, slices.Sorted(maps.Keys(expected))) {
+			t.Fatalf("Series(%v) = %v, %v, expected the keys of %v", request, names, err, expected)
+		}
+	}
+}
+
+func TestLabelsAreListed(t *testing.T) {
+	cluster, _ := buildCluster(t, rand.New(rand.NewPCG(2, 0)))
+	for _, test := range []struct {
+		selectors       []string
+		label, expected string
+	}{
+		{nil, "", "[__name__ farm turbine]"}, {[]string{`{turbine=""}`}, "", "[__name__ farm]"}, {[]string{`absent`}, "", "[]"},
+		{nil, "farm", "[f0 f1 f2]"}, {nil, "__name__", "[power yaw]"}, {nil, "absent", "[]"},
+		{[]string{`{farm="f1"}`}, "turbine", "[t1 t4 t7]"}, {[]string{`{__name__=~"p.*"}`}, "__name__", "[power]"},
+	} {
+		actual, err := cluster.Services[0].LabelNames(t.Context(), makeRequest(t, test.selectors...))
+		if test.label != "" {
+			actual, err = cluster.Services[0].LabelValues(t.Context(), makeRequest(t, test.selectors...), test.label)
+		}
+		if err != nil || fmt.Sprint(actual) != test.expected {
+			t.Errorf("label %q of %v = %v, %v, expected %s", test.label, test.selectors, actual, err, test.expected)
+		}
+	}
+}
+
+// findBucket is the reference for query.Bucketing, for dates whose midnight exists once.
+func findBucket(bucketing query.Bucketing, location *time.Location, times row.TimeRange, timestamp int64) (start, end int64) {
+	year, month, date := time.Unix(0, timestamp).In(location).Date()
+	switch {
+	case bucketing.Calendar == query.CalendarDay:
+		return time.Date(year, month, date, 0, 0, 0, 0, location).UnixNano(), time.Date(year, month, date+1, 0, 0, 0, 0, location).UnixNano()
+	case bucketing.Calendar == query.CalendarMonth:
+		return time.Date(year, month, 1, 0, 0, 0, 0, location).UnixNano(), time.Date(year, month+1, 1, 0, 0, 0, 0, location).UnixNano()
+	case bucketing.Step > 0:
+		start = timestamp - (timestamp-bucketing.Offset)%bucketing.Step
+		return start, start + bucketing.Step
+	default:
+		return max(0, times.Min), math.MaxInt64
+	}
+}
+
+type modelBucket struct {
+	readings          [][2]float64 // Seconds since origin, and value.
+	integral, seconds float64
+}
+
+func (m model) computeBuckets(request query.Request, aggregation query.Aggregation) map[string]*modelBucket {
+	location, _ := time.LoadLocation(aggregation.Zone)
+	buckets := map[string]*modelBucket{}
+	for _, series := range m.selectSeries(request) {
+		group := series.labels
+		if grouping := aggregation.Grouping; grouping != nil && grouping.Without {
+			group = labels.NewBuilder(group).Del(grouping.Labels...).Labels()
+		} else if grouping != nil {
+			group = group.MatchLabels(true, grouping.Labels...)
+		}
+		prefix := group.String()
+		getBucket := func(timestamp int64) (*modelBucket, int64) {
+			start, end := findBucket(aggregation.Bucketing, location, request.Range, timestamp)
+			name := fmt.Sprint(prefix, start)
+			if buckets[name] == nil {
+				buckets[name] = &modelBucket{}
+			}
+			return buckets[name], end
+		}
+		timestamps := slices.DeleteFunc(series.listTimestamps(row.AllTime), func(timestamp int64) bool { return series.values[timestamp].Kind == row.KindString })
+		for index, timestamp := range timestamps {
+			value := series.values[timestamp].Float64()
+			if request.Range.Contains(timestamp) {
+				bucket, _ := getBucket(timestamp)
+				bucket.readings = append(bucket.readings, [2]float64{float64(timestamp-origin) / 1e9, value})
+			}
+			if index+1 == len(timestamps) || timestamps[index+1]-timestamp > int64(aggregation.MaxGap) {
+				continue
+			}
+			next, slope := timestamps[index+1], 0.0
+			if aggregation.Linear {
+				slope = (series.values[next].Float64() - value) / float64(next-timestamp)
+			}
+			for from := max(timestamp, request.Range.Min); from < next && from <= request.Range.Max; {
+				bucket, end := getBucket(from)
+				to := min(next-1, end-1, request.Range.Max) + 1
+				bucket.seconds += float64(to-from) / 1e9
+				bucket.integral += float64(to-from) / 1e9 * (value + slope*float64(from-timestamp+to-timestamp)/2)
+				from = to
+			}
+		}
+	}
+	return buckets
+}
+
+// evaluate returns NaN where there is no value.
+func (b *modelBucket) evaluate(function query.Function) float64 {
+	count := float64(len(b.readings))
+	var sum, squares, sine, cosine float64
+	low, high := math.Inf(1), math.Inf(-1)
+	for _, reading := range b.readings {
+		sum, low, high = sum+reading[1], min(low, reading[1]), max(high, reading[1])
+		sine, cosine = sine+math.Sin(reading[1]*math.Pi/180), cosine+math.Cos(reading[1]*math.Pi/180)
+	}
+	for _, reading := range b.readings {
+		squares += (reading[1] - sum/count) * (reading[1] - sum/count)
+	}
+	slices.SortFunc(b.readings, func(x, y [2]float64) int { return slices.Compare(x[:], y[:]) })
+	switch {
+	case function == query.FunctionCount:
+		return count
+	case function == query.FunctionCoverage:
+		return b.seconds
+	case function == query.FunctionTimeWeightedMean:
+		return b.integral / b.seconds
+	case function == query.FunctionIntegral && b.seconds > 0:
+		return b.integral / 3600
+	case function == query.FunctionIntegral || count == 0 || function == query.FunctionCircularMean && math.Hypot(sine, cosine) < 1e-9:
+		return math.NaN()
+	}
+	return []float64{
+		query.FunctionSum: sum, query.FunctionMin: low, query.FunctionMax: high, query.FunctionMean: sum / count,
+		query.FunctionStddev: math.Sqrt(squares / count), query.FunctionFirst: b.readings[0][1], query.FunctionLast: b.readings[len(b.readings)-1][1],
+		query.FunctionCircularMean: math.Mod(math.Atan2(sine, cosine)*180/math.Pi+360, 360),
+	}[function]
+}
+
+func makeRandomAggregation(random *rand.Rand) (aggregation query.Aggregation) {
+	switch random.IntN(6) {
+	case 0:
+	case 1:
+		aggregation.Calendar = []query.CalendarUnit{query.CalendarDay, query.CalendarMonth}[random.IntN(2)]
+		aggregation.Zone = []string{"", "Europe/Paris", "Asia/Kathmandu", "Asia/Kolkata"}[random.IntN(4)]
+	default:
+		aggregation.Step = []int64{minute, 7 * minute, 10 * minute, hour, 3 * hour, day, 2 * day}[random.IntN(7)]
+		aggregation.Offset = []int64{0, 0, 1, -hour, 20 * minute, random.Int64N(day)}[random.IntN(6)]
+	}
+	functionCount := []int{int(query.FunctionLast), int(query.FunctionLast), int(query.FunctionCoverage)}[random.IntN(3)] + 1
+	for _, function := range random.Perm(functionCount)[:1+random.IntN(3)] {
+		if aggregation.Functions = append(aggregation.Functions, query.Function(function)); function >= int(query.FunctionTimeWeightedMean) {
+			aggregation.MaxGap, aggregation.Linear = 10*time.Minute, random.IntN(2) == 0
+		}
+	}
+	if random.IntN(2) == 0 {
+		names := [][]string{nil, {"farm"}, {"turbine", "__name__"}}[random.IntN(3)]
+		aggregation.Grouping = &query.Grouping{Labels: names, Without: random.IntN(3) == 0}
+	}
+	return aggregation
+}
+
+func TestAggregatesMatchModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	cluster, written := buildCluster(t, random)
+	for iteration := range 400 {
+		request, aggregation := makeRandomRequest(t, random), makeRandomAggregation(random)
+		expected := written.computeBuckets(request, aggregation)
+		var ordinal int
+		var previousStart int64
+		err := cluster.Services[random.IntN(5)].Aggregate(t.Context(), request, aggregation, func(series *query.Series, buckets []query.Bucket) error {
+			prefix := series.Labels().String()
+			for _, bucket := range buckets {
+				name := fmt.Sprint(prefix, bucket.Start)
+				if expected[name] == nil || series.Ordinal == ordinal && bucket.Start <= previousStart {
+					return fmt.Errorf("bucket %s is unexpected or out of order", name)
+				}
+				ordinal, previousStart = series.Ordinal, bucket.Start
+				for _, function := range aggregation.Functions {
+					value, ok := aggregation.Evaluate(function, &bucket)
+					reference := expected[name].evaluate(function)
+					if ok == math.IsNaN(reference) || ok && !(math.Abs(value.Float64()-reference) <= 1e-7*max(1, math.Abs(reference))) {
+						return fmt.Errorf("%s of %s = %v, %v, expected %v", function, name, value, ok, reference)
+					}
+				}
+				delete(expected, name)
+			}
+			return nil
+		})
+		if err != nil || len(expected) > 0 {
+			t.Fatalf("iteration %d: Aggregate(%v, %+v): %v; %d buckets are missing", iteration, request, aggregation, err, len(expected))
+		}
+	}
+}
