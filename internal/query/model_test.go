@@ -124,8 +124,13 @@ func (m model) listReadings(request query.Request) map[string][]string {
 
 func requireEqualResults(t *testing.T, description string, err error, actual, expected map[string][]string) {
 	t.Helper()
-	if err != nil || !maps.EqualFunc(actual, expected, slices.Equal) {
-		t.Fatalf("%s = %.600s, %v, expected %.600s", description, fmt.Sprint(actual), err, fmt.Sprint(expected))
+	if err != nil || len(actual) != len(expected) {
+		t.Fatalf("%s returned %d series and %v, expected %d series", description, len(actual), err, len(expected))
+	}
+	for name, readings := range expected {
+		if !slices.Equal(actual[name], readings) {
+			t.Fatalf("%s: %s has %d readings %.300s, expected %d: %.300s", description, name, len(actual[name]), fmt.Sprint(actual[name]), len(readings), fmt.Sprint(readings))
+		}
 	}
 }
 

@@ -57,6 +57,7 @@ func (w *worker) run() (err error) {
 		if err = w.processShard(snapshot); err != nil {
 			return err
 		}
+		snapshot.Release() // Recycles its readers for the next shard. Releasing again is harmless.
 	}
 	if w.aggregator != nil {
 		if err = w.aggregator.flushGroups(); err != nil {

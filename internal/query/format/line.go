@@ -40,7 +40,8 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		w.beginSeries(series)
 	}
 	for index, timestamp := range timestamps {
-		line, separator := append(w.buffer, w.prefix...), byte(' ')
+		line, separator := w.buffer, byte(' ')
+		line = append(line, w.prefix...)
 		for column := range columns {
 			if value := w.table.readCell(columns, column, index); value.Kind != KindMissing {
 				line, separator = append(append(line, separator), w.fieldPrefix...), ','
@@ -53,7 +54,8 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		if separator == ' ' { // A line needs a field.
 			continue
 		}
-		w.buffer = append(strconv.AppendInt(append(line, ' '), w.table.scaleTimestamp(timestamp), 10), '\n')
+		w.buffer = strconv.AppendInt(append(line, ' '), w.table.scaleTimestamp(timestamp), 10)
+		w.buffer = append(w.buffer, '\n')
 		if err := w.flushIfFull(); err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ const ParquetLayoutKey = "sensorlog.layout"
 type parquetWriter struct {
 	*output
 	table  Table
-	writer *parquet.Writer
+	writer *parquet.GenericWriter[any]
 	// batch has the pending cells of each column, in the order above.
 	// leafIndexes has the index of each in the schema, which is sorted by name.
 	batch       [][]parquet.Value
@@ -67,7 +67,7 @@ func newParquetWriter(destination *output, table Table) Writer {
 	schema := parquet.NewSchema("sensorlog", group)
 	w := &parquetWriter{
 		output: destination, table: table, batch: make([][]parquet.Value, len(names)), labelValues: make([][]byte, len(table.LabelNames)),
-		writer: parquet.NewWriter(destination, schema, parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata(ParquetLayoutKey, "1")),
+		writer: parquet.NewGenericWriter[any](destination, schema, parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata(ParquetLayoutKey, "1")),
 	}
 	for _, name := range names {
 		leaf, _ := schema.Lookup(name)
