@@ -73,5 +73,7 @@ func (g *group) failReads(err error) {
 }
 
 func (g *group) takeSnapshot() ReadResult {
-	return ReadResult{Snapshot: g.store.Snapshot(), Index: g.core.Applied()}
+	snapshot := g.store.Snapshot()
+	// An install shows in the store a moment before the log learns of it.
+	return ReadResult{Snapshot: snapshot, Index: max(g.core.Applied(), g.store.Durable().Index)}
 }

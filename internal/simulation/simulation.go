@@ -105,7 +105,9 @@ func Run(seed uint64, trace io.Writer) (counts Counts, err error) {
 	s.heal()
 	s.checkProgress()
 	for _, n := range s.nodes {
-		n.addCounters()
+		if n.process != nil {
+			n.addCounters()
+		}
 	}
 	s.counts["events"] = int64(s.sequence)
 	return s.counts, nil

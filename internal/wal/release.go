@@ -1,5 +1,10 @@
 package wal
 
+import (
+	"errors"
+	"io/fs"
+)
+
 // marker is the state of the marker file.
 type marker struct {
 	number  uint64 // Replay ignores the files below it.
@@ -34,6 +39,7 @@ func (log *Log) applyRelease() error {
 	}
 	if number := min(log.releasedBefore.Load(), log.last.File); number > log.marker.number {
 		if err := log.fs.Rename(log.formatPath(log.marker.number, markerSuffix), log.formatPath(number, markerSuffix)); err != nil {
+			log.marker.exists = !errors.Is(err, fs.ErrNotExist) // The next Append recreates a deleted marker.
 			return err
 		}
 		log.marker.number, log.marker.durable = number, false
