@@ -71,11 +71,10 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 			span = span.join(input.recentSpan)
 		}
 	}
-	// A tombstone is kept for older segments, which other replicas may hold in another shape.
-	var tombstones []*segment.Tombstone
-	if header.First > 1 {
-		tombstones = collectTombstones(inputs)
-	}
+	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
+	tombstones := slices.DeleteFunc(collectTombstones(inputs), func(tombstone *segment.Tombstone) bool {
+		return tombstone.Times.Max < header.Floors.Rollups
+	})
 	stored, err := s.createSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
 		result, err := job.write(ctx, file, header, tombstones)
 		s.shared.compactionBytes.Add(result.Size)
