@@ -28,6 +28,7 @@ type benchCommand struct {
 	BurstPeriod         time.Duration `group:"Load" default:"1m" help:"Each period ends with a burst."`
 	BurstLength         time.Duration `group:"Load" default:"10s" help:"Length of a burst."`
 	BackfillConcurrency int           `group:"Load" default:"8" help:"Backlog and history batches in flight."`
+	Protocol            string        `group:"Load" default:"line" enum:"line,binary" help:"Write line protocol, or the Go client's binary protocol: ${enum}."`
 	BatchIDs            *bool         `group:"Load" name:"batch-ids" negatable:"" help:"Send batch IDs (default: by profile)."`
 	Gzip                *bool         `group:"Load" negatable:"" help:"Compress requests (default: by profile)."`
 	Timeout             time.Duration `group:"Load" default:"5s" help:"Timeout of one write attempt."`
@@ -52,6 +53,14 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	config, err := c.buildConfig()
 	if err != nil {
 		return err
+	}
+	if c.Protocol == "binary" {
+		protocol, err := bench.NewBinaryProtocol(config.Target)
+		if err != nil {
+			return err
+		}
+		defer protocol.Close()
+		config.Protocol = protocol
 	}
 	// Both files are created first, so that a bad path does not waste a run.
 	summaryFile, err := createOutput(c.JSON)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 )
 
@@ -22,6 +23,10 @@ func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
 		routes.add("POST "+path, roleWrite, newWriteHandler(writer.WriteLines))
 	}
 	routes.add("POST /api/v1/write", roleWrite, newRemoteWriteHandler(writer))
+	routes.add("POST "+binarywrite.Path, roleWrite, newBinaryWriteHandler(writer))
+	routes.add("GET "+binarywrite.Path, roleWrite, func(response http.ResponseWriter, _ *http.Request) {
+		writeJSON(response, http.StatusOK, writer.Cluster())
+	})
 	routes.add("GET /api/v1/rejected_lines", roleRead, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, http.StatusOK, map[string]any{"rejected_lines": writer.RecentRejections()})
 	})
@@ -102,17 +107,34 @@ func newRemoteWriteHandler(writer *ingest.Writer) http.HandlerFunc {
 	}
 }
 
+func newBinaryWriteHandler(writer *ingest.Writer) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		parsed, err := parseWriteRequest(response, request)
+		var results []byte
+		if err == nil {
+			results, err = writer.WriteBinary(parsed)
+		}
+		if err != nil {
+			sendWriteError(response, request, err)
+			return
+		}
+		response.Header().Set("Content-Type", binarywrite.ContentType)
+		_, _ = response.Write(results) // An error means that the client has disconnected.
+	}
+}
+
 // writeFailures maps each ingest.ErrorClass to a status and an InfluxDB 2 error code.
 var writeFailures = [...]struct {
 	status int
 	code   string
 }{
-	ingest.Invalid:     {http.StatusBadRequest, "invalid"},
-	ingest.TooLarge:    {http.StatusRequestEntityTooLarge, "request too large"},
-	ingest.Unsupported: {http.StatusUnsupportedMediaType, "unsupported media type"},
-	ingest.Conflict:    {http.StatusUnprocessableEntity, "unprocessable entity"},
-	ingest.Rejected:    {http.StatusServiceUnavailable, "unavailable"},
-	ingest.Unknown:     {http.StatusServiceUnavailable, "unavailable"},
+	ingest.Invalid:      {http.StatusBadRequest, "invalid"},
+	ingest.TooLarge:     {http.StatusRequestEntityTooLarge, "request too large"},
+	ingest.Unsupported:  {http.StatusUnsupportedMediaType, "unsupported media type"},
+	ingest.Conflict:     {http.StatusUnprocessableEntity, "unprocessable entity"},
+	ingest.OtherCluster: {http.StatusPreconditionFailed, "conflict"},
+	ingest.Rejected:     {http.StatusServiceUnavailable, "unavailable"},
+	ingest.Unknown:      {http.StatusServiceUnavailable, "unavailable"},
 }
 
 // writeErrorBody has the error fields of InfluxDB 1 and 3 (error) and 2 (code, message).

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -35,6 +36,9 @@ type batch struct {
 	shards      []shardState       // By shard ID.
 	usedShards  []topology.ShardID // The elements of shards that are not zero.
 	parts       []replica.Part
+
+	binaryRequest binarywrite.Request
+	binaryParts   []binaryPart
 }
 
 // rowRecord describes one row of batch.rows.
@@ -215,6 +219,8 @@ func (b *batch) release() {
 		b.shards[shard] = shardState{}
 	}
 	clear(b.parts)
+	clear(b.binaryParts)
+	b.binaryParts = b.binaryParts[:0]
 	clear(b.parser.tags[:cap(b.parser.tags)])
 	b.records, b.namedHashes, b.usedShards, b.parts = b.records[:0], b.namedHashes[:0], b.usedShards[:0], b.parts[:0]
 	b.rejections, b.rows, b.staging, b.cache, b.readingCount = rejections{}, nil, nil, nil, 0

@@ -69,7 +69,7 @@ func (r *reservation) readAll(reader io.Reader, expectedBytes int) ([]byte, erro
 		switch {
 		case len(buffer) > MaxBodyBytes:
 			return nil, errBodySize
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return buffer, nil
 		case err != nil:
 		case len(buffer) == cap(buffer)-paddingBytes:

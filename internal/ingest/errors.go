@@ -15,15 +15,16 @@ type ErrorClass uint8
 const (
 	// Invalid: the request is malformed and nothing was written, or Error.Lines are
 	// invalid and every other line is persisted.
-	Invalid     ErrorClass = iota
-	TooLarge               // Nothing was written.
-	Unsupported            // Nothing was written.
-	Conflict               // The batch ID was recently used with different content.
-	Rejected               // Temporary. No part of this attempt will ever take effect.
-	Unknown                // Temporary. Any part of this attempt may take effect.
+	Invalid      ErrorClass = iota
+	TooLarge                // Nothing was written.
+	Unsupported             // Nothing was written.
+	Conflict                // The batch ID was recently used with different content.
+	OtherCluster            // A binary request has the IDs of another cluster. Nothing was written.
+	Rejected                // Temporary. No part of this attempt will ever take effect.
+	Unknown                 // Temporary. Any part of this attempt may take effect.
 )
 
-var classNames = [...]string{"invalid", "too_large", "unsupported", "conflict", "rejected", "unknown"}
+var classNames = [...]string{"invalid", "too_large", "unsupported", "conflict", "other_cluster", "rejected", "unknown"}
 
 func (c ErrorClass) String() string { return classNames[c] }
 
@@ -94,22 +95,22 @@ const maxReportedTextBytes = 256
 
 // rejections collects the invalid lines of one request.
 type rejections struct {
-	lines        []InvalidLine
-	count        int
+	invalidLines []InvalidLine
+	invalidCount int
 	countByCause [causeCount]int
 }
 
 func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {
-	r.count++
+	r.invalidCount++
 	r.countByCause[problem.cause]++
-	if len(r.lines) == MaxReportedLines {
+	if len(r.invalidLines) == MaxReportedLines {
 		return
 	}
 	message := problem.err.Error()
 	if len(problem.subject) > 0 {
 		message = fmt.Sprintf("%.64q: %s", problem.subject, message)
 	}
-	r.lines = append(r.lines, InvalidLine{
+	r.invalidLines = append(r.invalidLines, InvalidLine{
 		Line: line, Cause: causeNames[problem.cause], Message: message, Text: string(text[:min(len(text), maxReportedTextBytes)]),
 	})
 }

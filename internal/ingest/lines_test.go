@@ -40,13 +40,13 @@ func listInvalidLines(t testing.TB, err error) (lines []int) {
 	return lines
 }
 
-func requireClass(t testing.TB, err error, expected ErrorClass) *Error {
+func requireClass(t testing.TB, err error, expected ErrorClass) Error {
 	t.Helper()
 	failure, ok := errors.AsType[*Error](err)
 	if !ok || failure.Class != expected {
 		t.Fatalf("error = %#v, expected class %v", err, expected)
 	}
-	return failure
+	return *failure
 }
 
 func requireReadings(t testing.TB, engine *ingesttest.Engine, expected readings) {

@@ -24,6 +24,8 @@ func (s *fieldScan) scanCommonFields() (finished bool) {
 func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
 
 // The constants that scan_amd64.s reads from go_asm.h.
+//
+//nolint:unused // The linter does not read assembly.
 const (
 	scanKindInt          = row.KindInt
 	scanKindBool         = row.KindBool

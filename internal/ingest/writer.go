@@ -61,6 +61,7 @@ type Engine interface {
 
 // Config configures a Writer.
 type Config struct {
+	ClusterID  string
 	ShardCount int
 	ShardKey   string
 	Engine     Engine
@@ -75,6 +76,7 @@ type Config struct {
 // Writer handles the write requests of one node. It is safe for concurrent use.
 type Writer struct {
 	config       Config
+	clusterHash  uint64
 	admission    *admission
 	cache        atomic.Pointer[sourceCache]
 	epochs       []atomic.Uint32 // The last epoch that each shard reported.
@@ -96,6 +98,7 @@ func NewWriter(config Config) *Writer {
 		created.admission, created.parser.batch = writer.admission, created
 		return created
 	}
+	writer.clusterHash = writer.Cluster().Hash()
 	writer.metrics = newMetrics(writer)
 	return writer
 }
@@ -141,7 +144,9 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 	}
 	if err == nil {
 		w.metrics.countWritten(protocol, b)
-		err = b.reportRejections(request)
+		if invalid := b.reportRejections(request); protocol != Binary { // Binary results name their rows.
+			err = invalid
+		}
 	}
 	failure, _ := errors.AsType[*Error](err)
 	w.metrics.countRequest(protocol, failure, time.Since(start))
@@ -201,14 +206,14 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 
 // reportRejections returns the error of a request whose valid lines are persisted.
 func (b *batch) reportRejections(request *Request) error {
-	if b.rejections.count == 0 {
+	if b.invalidCount == 0 {
 		return nil
 	}
-	lines := b.rejections.lines
+	lines := b.invalidLines
 	slices.SortStableFunc(lines, func(first, second InvalidLine) int { return cmp.Compare(first.Line, second.Line) })
 	b.writer.rejectionLog.addLines(request, lines)
 	// InfluxDB clients recognize the first two words, and do not send the batch again.
 	message := fmt.Sprintf("partial write: %d invalid lines, all others are stored; line %d: %s",
-		b.rejections.count, lines[0].Line, lines[0].Message)
+		b.invalidCount, lines[0].Line, lines[0].Message)
 	return &Error{Class: Invalid, Message: message, Lines: lines}
 }

@@ -145,7 +145,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	n.Agent.Attach(n.Engine)
 	n.Writer = ingest.NewWriter(ingest.Config{
-		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
+		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
 		MemoryBytes: config.MemoryBytes * ingestMemoryPercent / 100, Registerer: n.Registry,
 	})
 	n.Queries = query.NewService(query.Config{

@@ -23,7 +23,7 @@ func drawValue(random *rand.Rand) Value {
 	case 4:
 		return BoolValue(bits&1 == 1)
 	case 5:
-		return StringValue(bytes.Repeat([]byte{byte(bits)}, random.IntN(300)))
+		return StringValue(bytes.Repeat([]byte{byte(bits & 0x7f)}, random.IntN(300)))
 	default:
 		return Value{Kind: Kind(random.IntN(int(MaxScale) + 1)), Bits: uint64(int64(bits>>11) * int64(1-2*random.IntN(2)))}
 	}
@@ -130,6 +130,7 @@ func TestValidateRefusesBrokenInvariants(t *testing.T) {
 		"unknown kind":    AppendRow(nil, 0, 0, Field{0, Value{Kind: 29}}),
 		"large index":     AppendRow(nil, 0, 0, Field{MaxFieldIndex + 1, IntValue(1)}),
 		"long string":     AppendRow(nil, 0, 0, Field{0, StringValue(make([]byte, MaxStringBytes+1))}),
+		"binary string":   AppendRow(nil, 0, 0, Field{0, StringValue([]byte{0xff})}),
 		"unsorted labels": named("\x01b\x011\x01a\x011", "f"),
 		"padded length":   named("\x81\x00a\x011", "f"),
 		"empty value":     named("\x01a\x00", "f"),

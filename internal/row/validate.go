@@ -91,7 +91,10 @@ func validateValues(current Row) (valueCount int, err error) {
 			}
 			jumpEnd = end
 		case KindString:
-			end += int(payload)
+			start := end
+			if end += int(payload); end <= len(current) && !utf8.Valid(current[start:end]) {
+				return 0, fmt.Errorf("string at offset %d is not valid UTF-8", offset)
+			}
 			valueCount++
 		default:
 			valueCount++

@@ -1,0 +1,349 @@
+// Package client writes to and reads from a sensorlog cluster.
+//
+// A Client gives each batch an ID, sends it in a compact binary form, and retries
+// through failovers and outages until it is persisted on a majority. Several batches
+// are in flight at once, but the stored values are those of applying the batches in
+// the order of the calls. With a spool directory, batches survive a restart.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Config configures a Client. Only URLs is required.
+type Config struct {
+	URLs  []string // Of one or more nodes, such as http://127.0.0.1:8086.
+	Token string
+	TLS   *tls.Config // For https URLs. Default: the system's certificate authorities.
+	// DisableRouting sends every request to URLs, never to the address that a leader advertises.
+	DisableRouting bool
+
+	// MaxInFlight bounds the batches that are being sent. With 1, every batch is
+	// acknowledged before the next one starts. Default: 16.
+	MaxInFlight int
+	// MaxQueuedBytes bounds the unacknowledged batches; Send waits for room. Default:
+	// 256 MiB of memory, or 4 GiB of disk with SpoolDirectory.
+	MaxQueuedBytes int64
+	// SpoolDirectory, if set, keeps each batch on disk from Send until its acknowledgment.
+	// A new Client first sends the batches that it finds there.
+	SpoolDirectory string
+	// RequestTimeout bounds one attempt, upload included. Default: 1 minute.
+	RequestTimeout time.Duration
+
+	// OnError, if set, receives the error of each failed attempt and of each batch that
+	// fails for good. It must not block, and may be called from several goroutines at once.
+	OnError func(error)
+}
+
+// ErrClosed is the result of a batch that was unacknowledged when the Client was
+// closed. Any of its rows may be stored. A spooled batch remains in the spool.
+var ErrClosed = errors.New("the client is closed")
+
+// Client is safe for concurrent use.
+type Client struct {
+	config  Config
+	cluster *cluster
+	spool   *spool // Nil without Config.SpoolDirectory.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	queuedBytes *semaphore.Weighted
+	// enqueueMutex makes the order of the spool files that of the queue.
+	enqueueMutex sync.Mutex
+	wake         chan struct{}
+	overlaps     overlapIndex
+
+	mutex      sync.Mutex
+	queue      []*Receipt // Not yet dispatched, oldest first.
+	unfinished map[*Receipt]struct{}
+	// unreported holds the failures that neither Flush nor Receipt.Wait has returned.
+	unreported  []*Receipt
+	lastFailure error // Of an attempt.
+}
+
+// New returns a Client. It does not wait for a connection, so it works offline.
+func New(config Config) (*Client, error) {
+	if config.MaxInFlight < 0 || config.MaxQueuedBytes < 0 || config.RequestTimeout < 0 {
+		return nil, fmt.Errorf("MaxInFlight %d, MaxQueuedBytes %d and RequestTimeout %v must not be negative",
+			config.MaxInFlight, config.MaxQueuedBytes, config.RequestTimeout)
+	}
+	config.MaxInFlight = cmp.Or(config.MaxInFlight, 16)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, time.Minute)
+	if config.SpoolDirectory != "" {
+		config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 4<<30)
+	}
+	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 256<<20)
+	c := &Client{config: config, wake: make(chan struct{}, 1), unfinished: map[*Receipt]struct{}{}}
+	var err error
+	if c.cluster, err = newCluster(&c.config); err != nil {
+		return nil, err
+	}
+	var spooled []spoolFile
+	if config.SpoolDirectory != "" {
+		if c.spool, spooled, err = openSpool(config.SpoolDirectory); err != nil {
+			return nil, err
+		}
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.cluster.ctx = c.ctx
+	c.queuedBytes = semaphore.NewWeighted(config.MaxQueuedBytes)
+	for _, file := range spooled {
+		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name}
+		if c.queuedBytes.TryAcquire(file.sizeBytes) { // The limit may have been lowered.
+			receipt.chargedBytes = file.sizeBytes
+		}
+		c.queue, c.unfinished[receipt] = append(c.queue, receipt), struct{}{}
+	}
+	c.workers.Go(c.dispatchBatches)
+	return c, nil
+}
+
+// Receipt tracks one batch.
+type Receipt struct {
+	client       *Client
+	done         chan struct{}
+	err          error
+	chargedBytes int64
+	spoolName    string
+	// id and rows are empty while the batch is only in the spool.
+	id   string
+	rows []byte
+}
+
+// Wait returns nil once every row is persisted on a majority. If ctx ends first,
+// the Client keeps trying, and Wait may be called again.
+func (r *Receipt) Wait(ctx context.Context) error {
+	if err := r.waitUntilDone(ctx); err != nil {
+		return err
+	}
+	if r.err != nil {
+		r.client.mutex.Lock()
+		defer r.client.mutex.Unlock()
+		r.client.unreported = slices.DeleteFunc(r.client.unreported, func(failed *Receipt) bool { return failed == r })
+	}
+	return r.err
+}
+
+func (r *Receipt) waitUntilDone(ctx context.Context) error {
+	select {
+	case <-r.done:
+		return nil
+	case <-ctx.Done():
+		return r.client.explainTimeout(ctx)
+	}
+}
+
+// explainTimeout adds the latest failure of an attempt to the error of ctx.
+func (c *Client) explainTimeout(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lastFailure == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w; the latest attempt failed: %s", ctx.Err(), c.lastFailure.Error())
+}
+
+// Write is Send followed by Receipt.Wait.
+func (c *Client) Write(ctx context.Context, batch *Batch) error {
+	receipt, err := c.Send(ctx, batch)
+	if err != nil {
+		return err
+	}
+	return receipt.Wait(ctx)
+}
+
+const maxBatchIDBytes = 128
+
+// Send queues a copy of batch. With a spool, the copy is synced to disk when Send
+// returns. ctx bounds only the wait for room. After an error the batch is not queued.
+func (c *Client) Send(ctx context.Context, batch *Batch) (*Receipt, error) {
+	if len(batch.ID) > maxBatchIDBytes || strings.ContainsFunc(batch.ID, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, fmt.Errorf("batch ID %.32q must be up to %d bytes of printable ASCII without spaces", batch.ID, maxBatchIDBytes)
+	}
+	receipt := &Receipt{client: c, done: make(chan struct{}), chargedBytes: min(int64(len(batch.rows)), c.config.MaxQueuedBytes)}
+	if batch.rowCount == 0 {
+		close(receipt.done)
+		return receipt, nil
+	}
+	if c.queuedBytes.Acquire(ctx, receipt.chargedBytes) != nil {
+		return nil, c.explainTimeout(ctx)
+	}
+	if err := c.enqueue(receipt, cmp.Or(batch.ID, rand.Text()), batch.rows); err != nil {
+		c.queuedBytes.Release(receipt.chargedBytes)
+		return nil, err
+	}
+	return receipt, nil
+}
+
+func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
+	if c.spool == nil {
+		receipt.id, receipt.rows = id, slices.Clone(rows)
+	}
+	c.enqueueMutex.Lock()
+	defer c.enqueueMutex.Unlock()
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if c.spool != nil {
+		if receipt.spoolName, err = c.spool.appendBatch(id, rows); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	c.queue, c.unfinished[receipt] = append(c.queue, receipt), struct{}{}
+	c.mutex.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// Flush waits for every batch that was queued before the call. It returns the errors
+// of failed batches that no Receipt.Wait and no earlier Flush has returned.
+func (c *Client) Flush(ctx context.Context) error {
+	c.mutex.Lock()
+	awaited := slices.Collect(maps.Keys(c.unfinished))
+	c.mutex.Unlock()
+	for _, receipt := range awaited {
+		if err := receipt.waitUntilDone(ctx); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var err error
+	for _, failed := range c.unreported {
+		err = errors.Join(err, failed.err)
+	}
+	c.unreported = nil
+	return err
+}
+
+// Close stops at once; call Flush first to wait for acknowledgments. Without a
+// spool, it returns an error if that abandons batches.
+func (c *Client) Close() error {
+	c.enqueueMutex.Lock()
+	c.mutex.Lock()
+	abandonedCount := len(c.unfinished)
+	c.mutex.Unlock()
+	c.cancel(ErrClosed)
+	c.enqueueMutex.Unlock()
+	c.workers.Wait()
+	for receipt := c.dequeue(); receipt != nil; receipt = c.dequeue() {
+		c.finishBatch(receipt, ErrClosed)
+	}
+	c.cluster.httpClient.CloseIdleConnections()
+	switch {
+	case c.spool != nil:
+		return c.spool.lock.Unlock()
+	case abandonedCount > 0:
+		return fmt.Errorf("%w with %d unacknowledged batches", ErrClosed, abandonedCount)
+	}
+	return nil
+}
+
+// dequeue returns the oldest queued batch, or nil.
+func (c *Client) dequeue() (receipt *Receipt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) > 0 {
+		receipt, c.queue[0] = c.queue[0], nil
+		c.queue = c.queue[1:]
+	}
+	return receipt
+}
+
+// dispatchBatches starts the queued batches in order, until the Client is closed.
+func (c *Client) dispatchBatches() {
+	window := semaphore.NewWeighted(int64(c.config.MaxInFlight))
+	for window.Acquire(c.ctx, 1) == nil {
+		receipt := c.dequeue()
+		for ; receipt == nil; receipt = c.dequeue() {
+			select {
+			case <-c.wake:
+			case <-c.ctx.Done():
+				return
+			}
+		}
+		if err := c.loadSpooledBatch(receipt); err != nil {
+			c.finishBatch(receipt, err)
+			window.Release(1)
+			continue
+		}
+		claims, predecessors := c.overlaps.claimRows(receipt)
+		c.workers.Go(func() {
+			defer window.Release(1)
+			for _, predecessor := range predecessors {
+				<-predecessor.done
+			}
+			err := c.deliverBatch(receipt.id, receipt.rows)
+			c.overlaps.releaseClaims(claims, receipt)
+			c.finishBatch(receipt, err)
+		})
+	}
+}
+
+// loadSpooledBatch retries a failed read, because skipping the batch would reorder it.
+func (c *Client) loadSpooledBatch(receipt *Receipt) (err error) {
+	for attempt := 0; receipt.spoolName != ""; attempt++ {
+		receipt.id, receipt.rows, err = c.spool.readBatch(receipt.spoolName)
+		if err == nil || errors.Is(err, ErrDamagedSpoolFile) || errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		c.reportAttempt(err)
+		if !waitBeforeRetry(c.ctx, attempt) {
+			return ErrClosed
+		}
+	}
+	return err
+}
+
+// maxUnreported bounds the failures that are kept for Flush.
+const maxUnreported = 100
+
+func (c *Client) finishBatch(receipt *Receipt, err error) {
+	if receipt.spoolName != "" && !errors.Is(err, ErrClosed) {
+		// If this fails, the next Client sends the batch again, which its ID makes harmless.
+		if spoolErr := c.spool.retireBatch(receipt.spoolName, err != nil); spoolErr != nil {
+			c.reportAttempt(spoolErr)
+		}
+	}
+	if err != nil && !errors.Is(err, ErrClosed) && c.config.OnError != nil {
+		c.config.OnError(err)
+	}
+	receipt.err, receipt.rows = err, nil
+	c.mutex.Lock()
+	delete(c.unfinished, receipt)
+	if err == nil {
+		c.lastFailure = nil
+	} else if len(c.unreported) < maxUnreported {
+		c.unreported = append(c.unreported, receipt)
+	}
+	c.mutex.Unlock()
+	c.queuedBytes.Release(receipt.chargedBytes)
+	close(receipt.done)
+}
+
+func (c *Client) reportAttempt(err error) {
+	c.mutex.Lock()
+	c.lastFailure = err
+	c.mutex.Unlock()
+	if c.config.OnError != nil {
+		c.config.OnError(err)
+	}
+}

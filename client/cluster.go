@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+)
+
+const (
+	leaderRefreshInterval     = 30 * time.Second
+	leaderRefreshAfterFailure = time.Second
+	// minDirectBytes is the size from which a leader's parts get their own request.
+	// Forwarding fewer bytes costs the cluster less than another request does
+	// (journal/client-protocol.md).
+	minDirectBytes = 64 << 10
+)
+
+// cluster is the client's view of the nodes. Any node accepts any part, so a stale
+// view costs only a forwarding step.
+type cluster struct {
+	ctx        context.Context
+	config     *Config
+	httpClient *http.Client
+	scheme     string
+	seeds      []*node
+
+	session      atomic.Pointer[session]
+	handshake    singleflight.Group
+	view         atomic.Pointer[leaderView]
+	isRefreshing atomic.Bool
+	refreshedAt  atomic.Int64 // Unix nanoseconds.
+}
+
+// leaderView is immutable.
+type leaderView struct {
+	nodes   []*node // The seeds, then the other advertised addresses.
+	leaders []*node // By shard; nil where unknown.
+}
+
+func newCluster(config *Config) (*cluster, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("no URL is given")
+	}
+	c := &cluster{config: config, scheme: "http"}
+	for _, address := range config.URLs {
+		parsed, err := url.Parse(address)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("URL %q is invalid, expected http://HOST:PORT or https://HOST:PORT", address)
+		}
+		if parsed.Scheme == "https" {
+			c.scheme = parsed.Scheme
+		}
+		seed := &node{url: strings.TrimRight(address, "/")}
+		seed.isUp.Store(true)
+		c.seeds = append(c.seeds, seed)
+	}
+	c.view.Store(&leaderView{nodes: c.seeds})
+	c.httpClient = &http.Client{
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+			TLSClientConfig: config.TLS, MaxIdleConnsPerHost: config.MaxInFlight + 2, IdleConnTimeout: 5 * time.Minute,
+			WriteBufferSize: 64 << 10,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	return c, nil
+}
+
+// selectNode returns a random node that is up and is not avoided, preferring the
+// configured URLs, or failing that any configured URL.
+func (c *cluster) selectNode(avoided *node) *node {
+	for _, candidates := range [...][]*node{c.seeds, c.view.Load().nodes} {
+		first := rand.IntN(len(candidates))
+		for offset := range candidates {
+			if candidate := candidates[(first+offset)%len(candidates)]; candidate != avoided && c.isUsable(candidate) {
+				return candidate
+			}
+		}
+	}
+	if avoided != nil && avoided.isUp.Load() {
+		return avoided
+	}
+	return c.seeds[rand.IntN(len(c.seeds))]
+}
+
+// getJSON decodes the answer of any node to a GET of path.
+func (c *cluster) getJSON(path string, destination any) error {
+	ctx, cancel := context.WithTimeout(c.ctx, c.config.RequestTimeout)
+	defer cancel()
+	return c.call(ctx, c.selectNode(nil), call{path: path}, func(body io.Reader) error {
+		return json.NewDecoder(body).Decode(destination)
+	})
+}
+
+// openSession returns the current session, asking a node to describe the cluster if there is none.
+func (c *cluster) openSession() (*session, error) {
+	if current := c.session.Load(); current != nil {
+		return current, nil
+	}
+	opened, err, _ := c.handshake.Do("", func() (any, error) {
+		if current := c.session.Load(); current != nil {
+			return current, nil
+		}
+		var described binarywrite.Cluster
+		if err := c.getJSON(binarywrite.Path, &described); err != nil {
+			return nil, err
+		}
+		if described.ShardCount < 1 || described.ShardCount > binarywrite.MaxParts {
+			return nil, fmt.Errorf("the cluster reports %d shards, expected 1 to %d", described.ShardCount, binarywrite.MaxParts)
+		}
+		created := &session{Cluster: described, hash: described.Hash(), shards: make([]shardIDs, described.ShardCount)}
+		c.session.Store(created)
+		return created, nil
+	})
+	current, _ := opened.(*session)
+	return current, err
+}
+
+// refreshLeaders updates the view in the background if it is older than maxAge.
+func (c *cluster) refreshLeaders(maxAge time.Duration) {
+	if c.config.DisableRouting || time.Since(time.Unix(0, c.refreshedAt.Load())) < maxAge || c.isRefreshing.Swap(true) {
+		return
+	}
+	go func() {
+		defer c.isRefreshing.Store(false)
+		var status clusterStatus
+		if c.getJSON("/api/v1/cluster", &status) == nil { // A token may lack the right; writes work without it.
+			c.view.Store(c.buildView(&status))
+		}
+		c.refreshedAt.Store(time.Now().UnixNano())
+	}()
+}
+
+type clusterStatus struct {
+	Nodes []struct {
+		Name        string `json:"name"`
+		HTTPAddress string `json:"http_address"`
+	} `json:"nodes"`
+	Shards []struct {
+		Leader string `json:"leader"`
+	} `json:"shards"`
+}
+
+// buildView keeps the health of known addresses. A new one is down until it answers a
+// ping, because it may be unreachable from here.
+func (c *cluster) buildView(status *clusterStatus) *leaderView {
+	view := &leaderView{nodes: slices.Clone(c.seeds)}
+	nodeByURL, nodeByName := map[string]*node{}, map[string]*node{}
+	for _, known := range c.view.Load().nodes {
+		nodeByURL[known.url] = known
+	}
+	for _, advertised := range status.Nodes {
+		address := c.scheme + "://" + advertised.HTTPAddress
+		member := nodeByURL[address]
+		if member == nil {
+			member = &node{url: address}
+		}
+		if nodeByName[advertised.Name] = member; !slices.Contains(c.seeds, member) {
+			view.nodes = append(view.nodes, member)
+		}
+	}
+	for _, shard := range status.Shards {
+		view.leaders = append(view.leaders, nodeByName[shard.Leader])
+	}
+	return view
+}
+
+// routeParts assigns parts to nodes, keeping their order. The leader of the most bytes
+// takes all parts, except those of leaders with minDirectBytes. With ignoreLeaders any
+// node takes them all, in case the usual one is cut off from its peers.
+func (c *cluster) routeParts(parts []*part, ignoreLeaders bool) map[*node][]*part {
+	c.refreshLeaders(leaderRefreshInterval)
+	view := c.view.Load()
+	findLeader := func(p *part) *node {
+		if ignoreLeaders || int(p.shard) >= len(view.leaders) {
+			return nil
+		}
+		return view.leaders[p.shard]
+	}
+	var primary *node
+	bytesByLeader := map[*node]int{}
+	for _, p := range parts {
+		if leader := findLeader(p); leader != nil && c.isUsable(leader) {
+			if bytesByLeader[leader] += len(p.sent.Rows); bytesByLeader[leader] > bytesByLeader[primary] {
+				primary = leader
+			}
+		}
+	}
+	if primary == nil {
+		primary = c.selectNode(nil)
+	}
+	routes := map[*node][]*part{}
+	for _, p := range parts {
+		target := findLeader(p)
+		if bytesByLeader[target] < minDirectBytes {
+			target = primary
+		}
+		routes[target] = append(routes[target], p)
+	}
+	return routes
+}

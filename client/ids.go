@@ -1,0 +1,128 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"unique"
+
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// maxCachedSeries is the number of series of one shard at which its cache starts anew.
+const maxCachedSeries = 1 << 20
+
+// session holds the IDs that one cluster has given to names.
+type session struct {
+	binarywrite.Cluster
+	hash   uint64
+	shards []shardIDs
+}
+
+// shardIDs caches the IDs of one shard in one epoch.
+type shardIDs struct {
+	mutex   sync.Mutex
+	epoch   uint32
+	sources map[string]*sourceIDs // By source key.
+	nameIDs map[string]uint32
+	fields  map[fieldKey]row.FieldIndex
+}
+
+type fieldKey struct {
+	source row.SourceID
+	nameID uint32
+}
+
+type sourceIDs struct {
+	id row.SourceID
+	// names and indexes belong to the widest learned row, which most rows repeat.
+	names   unique.Handle[string]
+	indexes []row.FieldIndex
+}
+
+// encodeRows returns the named rows, each in its numbered form if all its names are cached.
+func (s *shardIDs) encodeRows(named []row.Row) (epoch uint32, encoded []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var indexes []row.FieldIndex
+	for _, current := range named {
+		key, names := current.Names()
+		source := s.sources[string(key)]
+		if source != nil && source.names.Value() == string(names) {
+			encoded = row.AppendResolvedRow(encoded, current, source.id, source.indexes)
+			continue
+		}
+		isCached := source != nil
+		for indexes = indexes[:0]; isCached && len(names) > 0; {
+			var name []byte
+			var index row.FieldIndex
+			name, names = row.NextName(names)
+			index, isCached = s.fields[fieldKey{source.id, s.nameIDs[string(name)]}]
+			indexes = append(indexes, index)
+		}
+		if isCached {
+			encoded = row.AppendResolvedRow(encoded, current, source.id, indexes)
+		} else {
+			encoded = append(encoded, current...)
+		}
+	}
+	return s.epoch, encoded
+}
+
+// learnResolution caches the IDs of the named rows of a committed part.
+func (s *shardIDs) learnResolution(part binarywrite.Part, resolution []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if part.Epoch != s.epoch {
+		return
+	}
+	if s.sources == nil || len(s.fields) > maxCachedSeries {
+		s.sources, s.nameIDs, s.fields = map[string]*sourceIDs{}, map[string]uint32{}, map[fieldKey]row.FieldIndex{}
+	}
+	for rows := part.Rows; len(rows) > 0; {
+		var current row.Row
+		if current, rows = row.NextRow(rows); !current.Named() {
+			continue
+		}
+		id, indexes, rest, err := row.NextResolution(resolution, nil)
+		if err != nil || !s.learnRow(current, id, indexes) {
+			return
+		}
+		resolution = rest
+	}
+}
+
+// learnRow reports whether the row has one name for each of indexes.
+func (s *shardIDs) learnRow(named row.Row, id row.SourceID, indexes []row.FieldIndex) bool {
+	key, names := named.Names()
+	var split [][]byte
+	for rest := names; len(rest) > 0; {
+		var name []byte
+		name, rest = row.NextName(rest)
+		split = append(split, name)
+	}
+	if len(split) != len(indexes) {
+		return false
+	}
+	for position, name := range split {
+		nameID := s.nameIDs[string(name)]
+		if nameID == 0 {
+			nameID = uint32(len(s.nameIDs) + 1)
+			s.nameIDs[string(name)] = nameID
+		}
+		s.fields[fieldKey{id, nameID}] = indexes[position]
+	}
+	if source := s.sources[string(key)]; source == nil || len(indexes) >= len(source.indexes) {
+		s.sources[string(key)] = &sourceIDs{id: id, names: unique.Make(string(names)), indexes: slices.Clip(indexes)}
+	}
+	return true
+}
+
+// forgetIDs empties the cache and moves it to newEpoch, unless it has already left usedEpoch.
+func (s *shardIDs) forgetIDs(usedEpoch, newEpoch uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.epoch == usedEpoch {
+		s.epoch, s.sources, s.nameIDs, s.fields = newEpoch, nil, nil, nil
+	}
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const (
+	// A request without an answer after suspicionDelay makes the client ping its node.
+	suspicionDelay = 500 * time.Millisecond
+	// pingMargin is how much later than another node a healthy node may answer a ping.
+	pingMargin = time.Second
+	// A node that is down is pinged at most once per probeInterval, for at most probeTimeout.
+	probeInterval = time.Second
+	probeTimeout  = 5 * time.Second
+)
+
+// node is one base URL and its health.
+type node struct {
+	url       string
+	isUp      atomic.Bool
+	nextProbe atomic.Int64 // Unix nanoseconds.
+	diagnosis singleflight.Group
+}
+
+// StatusError is an HTTP response that reports a failure.
+type StatusError struct {
+	URL        string
+	StatusCode int
+	Code       string // The error code of a sensorlog node; empty if something else answered.
+	Message    string
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%s answered %d: %s", e.URL, e.StatusCode, e.Message)
+}
+
+// call describes a request: a POST if it has a body, and otherwise a GET.
+type call struct {
+	path, contentType, batchID string
+	body                       []byte
+}
+
+var errUnresponsive = errors.New("the node does not answer pings, although another does")
+
+// call makes one request, and passes the body of a successful response to consume.
+// It marks the node as down if no response arrives.
+func (c *cluster) call(parent context.Context, target *node, request call, consume func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	waiting, stopWaiting := context.WithCancel(ctx)
+	watchdog := time.AfterFunc(suspicionDelay, func() { c.watchNode(waiting, target, cancel) })
+	response, err := c.send(ctx, target, request)
+	watchdog.Stop()
+	stopWaiting()
+	if err != nil {
+		if _, answered := errors.AsType[*StatusError](err); !answered && !errors.Is(parent.Err(), context.Canceled) {
+			target.isUp.Store(false)
+		}
+		return err
+	}
+	defer response.Body.Close()
+	target.isUp.Store(true)
+	return consume(response.Body)
+}
+
+func (c *cluster) send(ctx context.Context, target *node, request call) (*http.Response, error) {
+	method := http.MethodGet
+	if request.body != nil {
+		method = http.MethodPost
+	}
+	outgoing, err := http.NewRequestWithContext(ctx, method, target.url+request.path, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, err
+	}
+	if request.contentType != "" {
+		outgoing.Header.Set("Content-Type", request.contentType)
+	}
+	if request.batchID != "" {
+		outgoing.Header.Set("Idempotency-Key", request.batchID)
+	}
+	if c.config.Token != "" {
+		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	response, err := c.httpClient.Do(outgoing)
+	if err != nil || response.StatusCode/100 == 2 {
+		return response, err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // The status alone is an answer.
+	var body struct{ Code, Message string }
+	_ = json.Unmarshal(text, &body) // A proxy may answer with anything.
+	return nil, &StatusError{
+		URL: target.url + request.path, StatusCode: response.StatusCode, Code: body.Code,
+		Message: cmp.Or(body.Message, strings.TrimSpace(string(text))),
+	}
+}
+
+func (c *cluster) ping(ctx context.Context, target *node) bool {
+	response, err := c.send(ctx, target, call{path: "/ping"})
+	if err == nil {
+		response.Body.Close()
+	}
+	return err == nil
+}
+
+// watchNode aborts a request as soon as its node turns out to be paused or cut off, until ctx ends.
+func (c *cluster) watchNode(ctx context.Context, target *node, abort context.CancelCauseFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case diagnosis := <-target.diagnosis.DoChan("", func() (any, error) { return nil, c.diagnoseNode(target) }):
+			if diagnosis.Err != nil && ctx.Err() == nil {
+				abort(diagnosis.Err)
+				return
+			}
+		}
+	}
+}
+
+// diagnoseNode pings target and another node. A fixed timeout would instead abort
+// every request on a link that is merely slow. It takes at least suspicionDelay.
+func (c *cluster) diagnoseNode(target *node) error {
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	defer cancel()
+	pause := time.After(suspicionDelay)
+	if other := c.selectNode(target); other != target {
+		var otherAnswered atomic.Bool
+		go func() {
+			start := time.Now()
+			if c.ping(ctx, other) {
+				otherAnswered.Store(true)
+				time.AfterFunc(pingMargin+time.Since(start), cancel)
+			}
+		}()
+		if !c.ping(ctx, target) && ctx.Err() != nil && otherAnswered.Load() {
+			return errUnresponsive
+		}
+	}
+	<-pause
+	return nil
+}
+
+// isUsable reports whether target is up. If not, it may start a ping that can change that.
+func (c *cluster) isUsable(target *node) bool {
+	if target.isUp.Load() {
+		return true
+	}
+	now := time.Now()
+	if next := target.nextProbe.Load(); now.UnixNano() >= next && target.nextProbe.CompareAndSwap(next, now.Add(probeInterval).UnixNano()) {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+			defer cancel()
+			if c.ping(ctx, target) {
+				target.isUp.Store(true)
+			}
+		}()
+	}
+	return false
+}

@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Query selects readings.
+type Query struct {
+	// Selectors are Prometheus selectors, such as power{turbine="t00412"}. The result is their union.
+	Selectors []string
+	// The range is [Start, End). A zero time leaves that side open.
+	Start, End time.Time
+	// AllowStale permits follower reads, which need no majority but may miss recent writes.
+	AllowStale bool
+}
+
+// Labels identify a series: __name__ is its field, then _measurement, _bucket and the
+// tags. Consecutive results of one series share the map, so do not modify it.
+type Labels = map[string]string
+
+// Reading is one stored value.
+type Reading struct {
+	Labels Labels
+	Time   time.Time
+	Value  any // float64, int64, uint64, bool or string.
+}
+
+// Readings streams every selected reading, series by series in ascending time. An error ends the sequence.
+func (c *Client) Readings(ctx context.Context, query Query) iter.Seq2[Reading, error] {
+	return streamRecords(ctx, c, "/api/v1/readings", query.encode(), decodeReading)
+}
+
+// Latest streams the newest reading of each selected series. An error ends the sequence.
+func (c *Client) Latest(ctx context.Context, query Query) iter.Seq2[Reading, error] {
+	return streamRecords(ctx, c, "/api/v1/latest", query.encode(), decodeReading)
+}
+
+// Aggregation describes the buckets of Client.Aggregate.
+type Aggregation struct {
+	// Step is the length of a bucket, in whole milliseconds. 0 gives one bucket.
+	Step time.Duration
+	// Functions names the results, such as count, sum, min, max, mean, stddev, first and last.
+	Functions []string
+	// GroupBy, unless nil, combines the series that agree on these labels.
+	GroupBy []string
+}
+
+// Bucket is one non-empty bucket of a series or group.
+type Bucket struct {
+	Labels Labels
+	Start  time.Time
+	Values []float64 // One per function; NaN where it has no result.
+}
+
+// Aggregate streams buckets, series by series in ascending time. An error ends the sequence.
+func (c *Client) Aggregate(ctx context.Context, query Query, aggregation Aggregation) iter.Seq2[Bucket, error] {
+	form := query.encode()
+	form.Set("functions", strings.Join(aggregation.Functions, ","))
+	if aggregation.Step != 0 { // The server refuses a fraction.
+		form.Set("step", strconv.FormatFloat(float64(aggregation.Step)/float64(time.Millisecond), 'f', -1, 64)+"ms")
+	}
+	if aggregation.GroupBy != nil {
+		form.Set("group_by", strings.Join(aggregation.GroupBy, ","))
+	}
+	return streamRecords(ctx, c, "/api/v1/aggregate", form, decodeBucket)
+}
+
+func (q Query) encode() url.Values {
+	form := url.Values{"match[]": q.Selectors, "format": {"csv"}}
+	if !q.Start.IsZero() {
+		form.Set("start", q.Start.UTC().Format(time.RFC3339Nano))
+	}
+	if !q.End.IsZero() {
+		form.Set("end", q.End.UTC().Format(time.RFC3339Nano))
+	}
+	if q.AllowStale {
+		form.Set("consistency", "follower")
+	}
+	return form
+}
+
+// record is one CSV line. cells are those after the timestamp.
+type record struct {
+	labels Labels
+	time   time.Time
+	cells  []string
+}
+
+func decodeReading(line record) (reading Reading, err error) {
+	if len(line.cells) != 2 {
+		return reading, fmt.Errorf("received %d columns after the timestamp, expected value and type", len(line.cells))
+	}
+	reading = Reading{Labels: line.labels, Time: line.time}
+	switch text := decodeCell(line.cells[0]); line.cells[1] {
+	case "float":
+		reading.Value, err = strconv.ParseFloat(text, 64)
+	case "int":
+		reading.Value, err = strconv.ParseInt(text, 10, 64)
+	case "uint":
+		reading.Value, err = strconv.ParseUint(text, 10, 64)
+	case "bool":
+		reading.Value, err = strconv.ParseBool(text)
+	case "string":
+		reading.Value = text
+	default:
+		err = fmt.Errorf("received a value of the unknown type %q", line.cells[1])
+	}
+	return reading, err
+}
+
+func decodeBucket(line record) (bucket Bucket, err error) {
+	bucket = Bucket{Labels: line.labels, Start: line.time, Values: make([]float64, len(line.cells))}
+	for index, cell := range line.cells {
+		if cell == "" {
+			bucket.Values[index] = math.NaN()
+		} else if bucket.Values[index], err = strconv.ParseFloat(decodeCell(cell), 64); err != nil {
+			break
+		}
+	}
+	return bucket, err
+}
+
+// maxReadAttempts, with the backoff between them, outlasts an election.
+const maxReadAttempts = 8
+
+// streamRecords retries a read until its first record arrives. Later, a retry could repeat records.
+func streamRecords[Result any](ctx context.Context, c *Client, path string, form url.Values, decode func(record) (Result, error)) iter.Seq2[Result, error] {
+	request := call{path: path, contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode())}
+	return func(yield func(Result, error) bool) {
+		var target *node
+		for attempt, hasStarted := 1, false; ; attempt++ {
+			target = c.cluster.selectNode(target)
+			err := c.cluster.call(ctx, target, request, func(body io.Reader) error {
+				return readRecords(body, func(line record) (bool, error) {
+					hasStarted = true
+					result, err := decode(line)
+					return err == nil && yield(result, nil), err
+				})
+			})
+			if err == nil {
+				return
+			}
+			refusal, isAnswered := errors.AsType[*StatusError](err)
+			if hasStarted || attempt == maxReadAttempts || (isAnswered && refusal.StatusCode != http.StatusServiceUnavailable) || !waitBeforeRetry(ctx, attempt) {
+				var zero Result
+				yield(zero, errors.Join(err, ctx.Err()))
+				return
+			}
+		}
+	}
+}
+
+// readRecords calls visit for each line of a CSV answer, until it returns false.
+func readRecords(body io.Reader, visit func(record) (bool, error)) error {
+	reader := csv.NewReader(carriageReturnHider{body})
+	header, err := reader.Read()
+	if err != nil {
+		return fmt.Errorf("reading the header of the answer: %w", err)
+	}
+	labelCount := slices.Index(header, "timestamp")
+	if labelCount < 0 {
+		return fmt.Errorf("the answer has the columns %.200q, expected a timestamp", header)
+	}
+	var labels Labels
+	var labelCells []string
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if labels == nil || !slices.Equal(labelCells, cells[:labelCount]) {
+			labels, labelCells = Labels{}, cells[:labelCount]
+			for index, cell := range labelCells {
+				if cell != "" {
+					labels[strings.TrimPrefix(decodeCell(header[index]), "label:")] = decodeCell(cell)
+				}
+			}
+		}
+		nanoseconds, err := strconv.ParseInt(cells[labelCount], 10, 64)
+		if err != nil {
+			return err
+		}
+		if proceed, err := visit(record{labels, time.Unix(0, nanoseconds), cells[labelCount+1:]}); !proceed {
+			return err
+		}
+	}
+}
+
+// carriageReturnHider replaces each carriage return with a byte that UTF-8 never uses,
+// because encoding/csv drops one that precedes a newline in a quoted cell.
+type carriageReturnHider struct{ io.Reader }
+
+func (h carriageReturnHider) Read(buffer []byte) (int, error) {
+	count, err := h.Reader.Read(buffer)
+	for index, character := range buffer[:count] {
+		if character == '\r' {
+			buffer[index] = 0xff
+		}
+	}
+	return count, err
+}
+
+// decodeCell undoes carriageReturnHider, and the apostrophe that keeps text from being a spreadsheet formula.
+func decodeCell(cell string) string {
+	return strings.ReplaceAll(strings.TrimPrefix(cell, "'"), "\xff", "\r")
+}

@@ -1,0 +1,172 @@
+// Package binarywrite defines the messages of the Go client's write protocol.
+// docs/formats/binary-write.md has the layouts.
+package binarywrite
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// Path answers GET with a Cluster as JSON, and POST of a Request with results.
+const Path = "/api/v1/write_binary"
+
+// ContentType is the media type of requests and results.
+const ContentType = "application/vnd.sensorlog.rows"
+
+// magic starts both messages. Its last byte is the version.
+const magic = "SLW\x01"
+
+// Cluster is what a client needs to split rows by shard.
+type Cluster struct {
+	ID         string `json:"cluster_id"`
+	ShardCount int    `json:"shard_count"`
+	ShardKey   string `json:"shard_key"`
+}
+
+// Hash identifies the cluster whose source IDs a request uses.
+func (c Cluster) Hash() uint64 {
+	return xxh3.HashString(fmt.Sprintf("%q %d %q", c.ID, c.ShardCount, c.ShardKey))
+}
+
+// Request carries some shards' parts of a batch. The batch ID is in the Idempotency-Key header.
+type Request struct {
+	ClusterHash uint64
+	// Fingerprint and MaxTimestamp describe the whole batch with every row named, so
+	// they are the same in each attempt, whatever the client has cached.
+	Fingerprint  uint64
+	MaxTimestamp int64
+	Parts        []Part // Strictly ascending by shard.
+}
+
+// Part is the rows of one shard.
+type Part struct {
+	Shard topology.ShardID
+	Epoch uint32 // The shard epoch of the IDs in Rows.
+	Rows  []byte
+}
+
+// AppendRequest appends the encoding of request.
+func AppendRequest(dst []byte, request *Request) []byte {
+	dst = append(dst, magic...)
+	for _, number := range [...]uint64{request.ClusterHash, request.Fingerprint, uint64(request.MaxTimestamp)} {
+		dst = binary.LittleEndian.AppendUint64(dst, number)
+	}
+	dst = wire.AppendUvarints(dst, uint64(len(request.Parts)))
+	for _, part := range request.Parts {
+		dst = wire.AppendBytes(wire.AppendUvarints(dst, uint64(part.Shard), uint64(part.Epoch)), part.Rows)
+	}
+	return dst
+}
+
+// MaxParts bounds the parts of a request. It exceeds any shard count.
+const MaxParts = 1 << 16
+
+// DecodeRequest decodes data into request, reusing its Parts. The rows alias data, and are not validated.
+func DecodeRequest(request *Request, data []byte) error {
+	decoder := openMessage(data)
+	*request = Request{decoder.Uint64(), decoder.Uint64(), int64(decoder.Uint64()), request.Parts[:0]}
+	for index := range readPartCount(&decoder) {
+		part := Part{topology.ShardID(readUint32(&decoder)), readUint32(&decoder), decoder.Bytes()}
+		if len(part.Rows) == 0 || (index > 0 && part.Shard <= request.Parts[index-1].Shard) {
+			decoder.Fail()
+			break
+		}
+		request.Parts = append(request.Parts, part)
+	}
+	return closeMessage(&decoder)
+}
+
+// Outcome is what happened to a Part. The values are part of the wire format.
+type Outcome uint8
+
+// The outcomes. The part was not appended after any but Committed and Unavailable.
+const (
+	Committed   Outcome = iota // Persisted on a majority, now or by an earlier attempt.
+	Unavailable                // A temporary failure; send the part again.
+	StaleEpoch                 // Drop the shard's cached IDs, and send the part again with Result.Epoch.
+	RowsRefused                // Send the part again without Result.RefusedRows.
+	Conflict                   // The batch ID was recently used with different content.
+	Invalid                    // The rows have IDs that the shard does not know.
+)
+
+// Result answers the Part at the same position.
+type Result struct {
+	Outcome     Outcome
+	Epoch       uint32
+	Reason      string
+	Resolution  []byte // The IDs of the named rows; empty for a recognized retry.
+	RefusedRows []int  // Ordinals.
+}
+
+// BeginResults starts a response of count results.
+func BeginResults(dst []byte, count int) []byte {
+	return wire.AppendUvarints(append(dst, magic...), uint64(count))
+}
+
+// AppendResult appends one result to a response.
+func AppendResult(dst []byte, result *Result) []byte {
+	dst = wire.AppendUvarints(append(dst, byte(result.Outcome)), uint64(result.Epoch))
+	dst = wire.AppendBytes(wire.AppendBytes(dst, []byte(result.Reason)), result.Resolution)
+	dst = wire.AppendUvarints(dst, uint64(len(result.RefusedRows)))
+	for _, ordinal := range result.RefusedRows {
+		dst = wire.AppendUvarints(dst, uint64(ordinal))
+	}
+	return dst
+}
+
+// DecodeResults decodes a response. The resolutions alias data.
+func DecodeResults(data []byte) ([]Result, error) {
+	decoder := openMessage(data)
+	results := make([]Result, readPartCount(&decoder))
+	for index := range results {
+		result := &results[index]
+		*result = Result{Outcome(decoder.Byte()), readUint32(&decoder), string(decoder.Bytes()), decoder.Bytes(), nil}
+		for range decoder.Count() {
+			result.RefusedRows = append(result.RefusedRows, int(readUint32(&decoder)))
+		}
+		if result.Outcome > Invalid {
+			decoder.Fail()
+		}
+	}
+	return results, closeMessage(&decoder)
+}
+
+func openMessage(data []byte) wire.Decoder {
+	content, found := bytes.CutPrefix(data, []byte(magic))
+	decoder := wire.NewDecoder(content)
+	if !found {
+		decoder.Fail()
+	}
+	return decoder
+}
+
+func closeMessage(decoder *wire.Decoder) error {
+	if decoder.Err() != nil || decoder.Len() > 0 {
+		return fmt.Errorf("%w: expected a binary write message of version %d", wire.ErrMalformed, magic[len(magic)-1])
+	}
+	return nil
+}
+
+func readPartCount(decoder *wire.Decoder) int {
+	count := decoder.Count()
+	if count > MaxParts {
+		decoder.Fail()
+		return 0
+	}
+	return count
+}
+
+func readUint32(decoder *wire.Decoder) uint32 {
+	number := decoder.Uvarint()
+	if number > math.MaxUint32 {
+		decoder.Fail()
+	}
+	return uint32(number)
+}

@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Cluster describes the cluster to clients of WriteBinary.
+func (w *Writer) Cluster() binarywrite.Cluster {
+	return binarywrite.Cluster{ID: w.config.ClusterID, ShardCount: w.config.ShardCount, ShardKey: w.config.ShardKey}
+}
+
+// binaryPart is what validation found out about one part of a binary request.
+type binaryPart struct {
+	summary     row.Summary
+	expiredRows []int // The ordinals of rows below the retention floor. Such a part is not submitted.
+}
+
+// WriteBinary writes a binarywrite.Request and returns its encoded results. After
+// an error nothing was written. The client has done the work of a parser and of the
+// source cache; this node validates the rows, and each leader checks their IDs.
+func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
+	err = w.handleRequest(Binary, request, func(b *batch, body []byte) error {
+		if !b.hasID || len(b.bucket) > 0 {
+			return newError(Invalid, "a binary request needs an Idempotency-Key, and names its buckets in its rows only")
+		}
+		if err := b.buildBinaryParts(body); err != nil {
+			return err
+		}
+		b.freeBuffer(body)
+		b.releaseSlots()
+		isBackfill := b.isBackfill()
+		if err := b.setBackfill(isBackfill); err != nil {
+			return err
+		}
+		w.config.Engine.Write(b.parts, b.deadline, isBackfill)
+		results = b.encodeBinaryResults()
+		return nil
+	})
+	return results, err
+}
+
+func (b *batch) buildBinaryParts(body []byte) error {
+	decoded := &b.binaryRequest
+	defer func() { clear(decoded.Parts) }()
+	if err := binarywrite.DecodeRequest(decoded, body); err != nil {
+		return newError(Invalid, "%v", err)
+	}
+	if decoded.ClusterHash != b.writer.clusterHash {
+		return newError(OtherCluster, "the request was built for another cluster; this is %s", b.writer.config.ClusterID)
+	}
+	b.key.MaxTimestamp = decoded.MaxTimestamp
+	b.setContent(Binary, 0, decoded.Fingerprint)
+	commands, err := b.allocateBuffer(len(body) + len(decoded.Parts)*row.BatchHeaderBytes)
+	if err != nil {
+		return err
+	}
+	for _, part := range decoded.Parts {
+		checked, err := b.validatePart(part)
+		if err != nil {
+			return newError(Invalid, "shard %d: %v", part.Shard, err)
+		}
+		b.binaryParts = append(b.binaryParts, checked)
+		if len(checked.expiredRows) > 0 {
+			continue
+		}
+		start := len(commands)
+		commands = append(row.AppendBatchHeader(commands, row.BatchHeader{
+			Key: b.key, HasID: true, HasNamedRows: checked.summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
+		}), part.Rows...)
+		b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: commands[start:len(commands):len(commands)]})
+		b.readingCount += checked.summary.ReadingCount
+	}
+	return nil
+}
+
+func (b *batch) validatePart(part binarywrite.Part) (checked binaryPart, err error) {
+	config := &b.writer.config
+	if int64(part.Shard) >= int64(config.ShardCount) {
+		return checked, fmt.Errorf("the cluster has %d shards", config.ShardCount)
+	}
+	if checked.summary, err = row.Validate(part.Rows); err != nil {
+		return checked, err
+	}
+	if checked.summary.Times.Max > b.key.MaxTimestamp {
+		return checked, fmt.Errorf("timestamp %d exceeds the stated maximum %d", checked.summary.Times.Max, b.key.MaxTimestamp)
+	}
+	if checked.summary.NamedRowCount == 0 && checked.summary.Times.Min >= b.retentionFloor {
+		return checked, nil
+	}
+	for ordinal, rows := 0, part.Rows; len(rows) > 0; ordinal++ {
+		var current row.Row
+		if current, rows = row.NextRow(rows); current.Timestamp() < b.retentionFloor {
+			checked.expiredRows = append(checked.expiredRows, ordinal)
+		}
+		if !current.Named() {
+			continue
+		}
+		key, _ := current.Names()
+		if shard := row.ShardOf(key, config.ShardKey, config.ShardCount); shard != part.Shard {
+			return checked, fmt.Errorf("row %d belongs to shard %d", ordinal, shard)
+		}
+	}
+	return checked, nil
+}
+
+var binaryOutcomes = [...]binarywrite.Outcome{
+	replica.Unknown:     binarywrite.Unavailable,
+	replica.Committed:   binarywrite.Committed,
+	replica.Rejected:    binarywrite.Unavailable,
+	replica.Conflict:    binarywrite.Conflict,
+	replica.StaleEpoch:  binarywrite.StaleEpoch,
+	replica.SeriesLimit: binarywrite.RowsRefused,
+	replica.Invalid:     binarywrite.Invalid,
+}
+
+// encodeBinaryResults also leaves in readingCount only the committed readings.
+func (b *batch) encodeBinaryResults() []byte {
+	encoded := binarywrite.BeginResults(make([]byte, 0, 8+5*len(b.binaryParts)), len(b.binaryParts))
+	submitted := b.parts
+	for _, checked := range b.binaryParts {
+		var result binarywrite.Result
+		problem := lineProblem{cause: causeRetention, err: errRetention}
+		if len(checked.expiredRows) > 0 {
+			result = binarywrite.Result{Outcome: binarywrite.RowsRefused, RefusedRows: checked.expiredRows}
+		} else {
+			part := &submitted[0]
+			submitted = submitted[1:]
+			result = binarywrite.Result{
+				Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution, RefusedRows: part.RefusedRows,
+			}
+			problem = lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}
+			if part.Outcome != replica.Committed {
+				b.readingCount -= checked.summary.ReadingCount
+			}
+		}
+		for _, ordinal := range result.RefusedRows {
+			result.Reason = problem.err.Error()
+			b.rejectLine(ordinal+1, problem, nil)
+		}
+		encoded = binarywrite.AppendResult(encoded, &result)
+	}
+	return encoded
+}
