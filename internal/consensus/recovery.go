@@ -93,7 +93,7 @@ func (r *Replica) sendPoll(to topology.ReplicaID) {
 }
 
 func (r *Replica) addPollTarget(id topology.ReplicaID) {
-	if !slices.Contains(r.recovery.contacts, id) {
+	if !slices.Contains(r.recovery.contacts, id) && !slices.Contains(r.AwaitedPeers(), id) {
 		r.recovery.contacts = append(r.recovery.contacts, id)
 	}
 }
@@ -131,12 +131,18 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	return other
 }
 
-// AwaitedPeers returns the voters whose report a recovering replica still needs:
-// those of the newest committed membership and of any later one.
+// AwaitedPeers returns the voters whose report a recovering replica still needs.
 func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 	if r.recovery == nil {
 		return nil
 	}
+	return slices.DeleteFunc(r.listRequiredVoters(), func(id topology.ReplicaID) bool {
+		return id == r.id || slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from == id })
+	})
+}
+
+// listRequiredVoters returns the voters of the newest committed membership and of any later one.
+func (r *Replica) listRequiredVoters() []topology.ReplicaID {
 	committed := r.reportedMembership()
 	awaited := slices.Clone(committed.Voters)
 	addIfLater := func(latest Membership) {
@@ -149,14 +155,12 @@ func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 		addIfLater(report.latest)
 	}
 	slices.Sort(awaited)
-	return slices.DeleteFunc(slices.Compact(awaited), func(id topology.ReplicaID) bool {
-		return id == r.id || slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from == id })
-	})
+	return slices.Compact(awaited)
 }
 
 func (r *Replica) handlePoll(m *Message) {
 	r.recordLineage(m.From, m.Lineage)
-	if r.IsPolling() && !r.reportedMembership().IsVoter(m.From) {
+	if r.IsPolling() {
 		r.addPollTarget(m.From)
 	}
 	if p := r.findFollower(m.From); p != nil {
@@ -194,9 +198,11 @@ func (r *Replica) evaluateReports() {
 	}
 	term := r.hard.Term
 	state.floor = Position{}
+	voters := r.listRequiredVoters()
 	for _, report := range state.reports {
 		term = max(term, report.term)
-		if state.floor.IsOlderThan(report.last) {
+		// A non-voter may hold an uncommitted entry that no electable log has.
+		if slices.Contains(voters, report.from) && state.floor.IsOlderThan(report.last) {
 			state.floor = report.last
 		}
 	}

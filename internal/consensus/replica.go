@@ -142,13 +142,11 @@ func (r *Replica) HandleMessage(m *Message) {
 		r.handleDistrust(m)
 		return
 	}
-	isFromLeader := m.Kind == MessageAppend || m.Kind == MessageHeartbeat || m.Kind == MessageSegmentOffer || m.Kind == MessageTimeoutNow
 	if r.IsPolling() {
-		if isFromLeader {
-			r.addPollTarget(m.From)
-		}
+		r.addPollTarget(m.From)
 		return
 	}
+	isFromLeader := m.Kind == MessageAppend || m.Kind == MessageHeartbeat || m.Kind == MessageSegmentOffer || m.Kind == MessageTimeoutNow
 	// A member of an earlier epoch gets no reply, so it never learns a term that could outrank ours.
 	if EpochOf(m.Term) < EpochOf(r.hard.Term) || !isFromLeader && !r.checkLineage(m) {
 		return
