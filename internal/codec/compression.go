@@ -48,6 +48,8 @@ func (in *input) readCompressed(dst []byte) []byte {
 const (
 	// minRepeatingCount is the number of values below which a frame's overhead exceeds the gain.
 	minRepeatingCount = 128
+	// minRepeatingBits is the size per value below which sequences repeat by chance.
+	minRepeatingBits = 3
 	// repetitionSampleCount is the length of the prefix that hasRepeatingSequences examines.
 	repetitionSampleCount = 256
 )
@@ -56,7 +58,7 @@ const (
 // compressed varints, if that is shorter. It is for event logs, whose codes and
 // messages recur in the same order.
 func (e *Encoder) replaceWithCompressed(dst []byte, start int, values []uint64) []byte {
-	if len(values) < minRepeatingCount || 8*(len(dst)-start) < len(values) || !hasRepeatingSequences(values) {
+	if len(values) < minRepeatingCount || 8*(len(dst)-start) < minRepeatingBits*len(values) || !hasRepeatingSequences(values) {
 		return dst
 	}
 	varints := e.arena.bytes.allocate(binary.MaxVarintLen64 * len(values))[:0]

@@ -28,17 +28,17 @@ func init() {
 }
 
 // kindFloat64 makes the constant visible to the assembler.
-const kindFloat64 = row.KindFloat64
+const kindFloat64 = row.KindFloat64 //nolint:unused // Used by the assembly kernels.
 
 // decimalPowers is row.PowersOfTen, padded to three vectors.
-var decimalPowers = func() (powers [3 * vectorLanes]float64) {
+var decimalPowers = func() (powers [3 * vectorLanes]float64) { //nolint:unused // Used by the assembly kernels.
 	copy(powers[:], row.PowersOfTen[:])
 	powers[kindFloat64] = 1
 	return powers
 }()
 
 // ascendingBytes holds each byte's own index.
-var ascendingBytes = func() (indexes [64]byte) {
+var ascendingBytes = func() (indexes [64]byte) { //nolint:unused // Used by the assembly kernels.
 	for index := range indexes {
 		indexes[index] = byte(index)
 	}

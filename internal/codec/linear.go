@@ -72,8 +72,19 @@ func (m *linearModel) addPredictions(values []uint64) {
 	for index := 1; index < min(historyLength, len(values)); index++ {
 		values[index] += filter.predictPrefix(values, index)
 	}
-	for ; len(values) > historyLength; values = values[1:] {
-		values[historyLength] += filter.predictValue((*[historyLength]uint64)(values))
+	if len(values) <= historyLength {
+		return
+	}
+	// This is predictValue, arranged so that each value waits for only one
+	// multiplication by the previous one, which stays in a register.
+	previous, olderSum := values[7], values[0]+values[1]+values[2]+values[3]
+	for index := 0; index < len(values)-historyLength; index++ {
+		window := (*[historyLength + 1]uint64)(values[index : index+historyLength+1])
+		sum := filter.constant + filter.olderTap*olderSum +
+			filter.recentTaps[0]*window[4] + filter.recentTaps[1]*window[5] + filter.recentTaps[2]*window[6]
+		olderSum += window[4] - window[0]
+		previous = previous + window[8] + uint64(int64(sum+filter.recentTaps[3]*previous)>>coefficientFractionBits)
+		window[8] = previous
 	}
 }
 

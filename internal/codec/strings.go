@@ -122,10 +122,11 @@ func (d *Decoder) readCompressedText(column *Column, length uint64) {
 		d.recordError("compressed text of %d bytes exceeds %d", length, maxCompressedBytes)
 		return
 	}
-	buffer, start := slices.Grow(column.Text, int(length)), len(column.Text)
-	text := d.readCompressed(buffer[start : start : start+int(length)])
+	column.Text = slices.Grow(column.Text, int(length))
+	start := len(column.Text)
+	text := d.readCompressed(column.Text[start : start : start+int(length)])
 	if len(text) != int(length) {
 		d.recordError("compressed text has %d bytes, expected %d", len(text), length)
 	}
-	column.Text = append(buffer, text...)
+	column.Text = append(column.Text, text...)
 }
