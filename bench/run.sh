@@ -35,6 +35,7 @@ data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
 witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
 client_pid=
 clean_up() {
+	trap '' INT TERM HUP PIPE # A second signal must not leave servers or data behind.
 	[[ -z $client_pid ]] || kill "$client_pid" 2>/dev/null || true
 	stop_servers
 	rm -rf "$data_directory" "$witness_directory"

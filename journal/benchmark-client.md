@@ -11,7 +11,8 @@ after the warm-up, and the report had no latency at all. Batches that are never 
 Buffers grew by `append`, and up to 31 generators each held a batch's memory. At 30 million `tidy` readings/s against a server that
 discards its input, the client spent 27 s in the kernel in a 9 s run, and touching a new page cost about 4 µs. With one allocation
 per buffer and at most 12 generators it spent 19 s. That is one run each, with both changes together, on a machine with up to 50%
-steal time, so the gain is not established.
+steal time, so the gain is not established. That run sustained 29.4 million readings/s. Later runs, with the machine saturated by
+other work, reached only 17 to 24 million for `tidy` and `fleet`.
 
 ## The order of corrections
 
@@ -34,6 +35,10 @@ summations. Exact comparison of a sample adds what totals cannot see: a wrong ty
 
 The client keeps one byte per batch. Against a mock server, the tests show that the totals alone find one lost, doubled, changed
 (by 0.001) or foreign reading among 40,000, an undone correction, and a rejected batch that was stored.
+
+Its first runs against a real cluster found a bug. The `history` and `reconnect` profiles failed the check, while short live runs,
+which flushed nothing, passed. For one series, reads returned 1,008 of 2,880 readings. Both profiles passed from commit d4f661f on,
+which fixed the resolution of duplicates in reads.
 
 ## First figures of the peers
 
