@@ -78,7 +78,7 @@ func (m *linearModel) addPredictions(values []uint64) {
 	// This is predictValue, arranged so that each value waits for only one
 	// multiplication by the previous one, which stays in a register.
 	previous, olderSum := values[7], values[0]+values[1]+values[2]+values[3]
-	for index := 0; index < len(values)-historyLength; index++ {
+	for index := range len(values) - historyLength {
 		window := (*[historyLength + 1]uint64)(values[index : index+historyLength+1])
 		sum := filter.constant + filter.olderTap*olderSum +
 			filter.recentTaps[0]*window[4] + filter.recentTaps[1]*window[5] + filter.recentTaps[2]*window[6]
