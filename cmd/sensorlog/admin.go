@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -16,47 +14,14 @@ import (
 // statusTimeout bounds a request for the cluster's status on one node.
 const statusTimeout = 10 * time.Second
 
-// callAdmin sends a request without a body to the first node that serves it, and
-// decodes the JSON reply into result. timeout applies to each node; zero means none.
+// callAdmin sends a request without a body, and decodes the JSON reply into result.
 func (f clientFlags) callAdmin(ctx context.Context, method, path string, timeout time.Duration, result any) error {
-	tlsConfig, err := f.loadTLSConfig()
+	body, err := f.sendRequest(ctx, method, path, nil, timeout)
 	if err != nil {
 		return err
 	}
-	client := &http.Client{Timeout: timeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	var failures error
-	for _, baseURL := range f.URL {
-		statusCode, err := f.callNode(ctx, client, method, strings.TrimSuffix(baseURL, "/")+path, result)
-		if err == nil || statusCode != 0 && statusCode < http.StatusInternalServerError {
-			return err
-		}
-		failures = errors.Join(failures, err)
-	}
-	if failures == nil {
-		return errors.New("--url is empty")
-	}
-	return failures
-}
-
-func (f clientFlags) callNode(ctx context.Context, client *http.Client, method, url string, result any) (statusCode int, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
-	if err != nil {
-		return 0, err
-	}
-	if f.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+f.Token)
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return response.StatusCode, json.NewDecoder(response.Body).Decode(result)
-	}
-	failure := struct{ Message string }{response.Status}
-	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&failure) // Otherwise the status line is the message.
-	return response.StatusCode, fmt.Errorf("%s: %s", request.URL.Host, failure.Message)
+	defer body.Close()
+	return json.NewDecoder(body).Decode(result)
 }
 
 func (f clientFlags) fetchStatus(ctx context.Context) (metadata.Status, error) {

@@ -45,8 +45,8 @@ type controller struct {
 
 	// mutex guards the two fields below.
 	mutex sync.Mutex
-	// busyShards holds the shards that have a worker.
-	busyShards map[topology.ShardID]bool
+	// busyShards holds the shards that have a worker, each with the worker's planned move.
+	busyShards map[topology.ShardID]*plannedMove
 	// downSince holds, for each unreachable node, when it first missed a survey.
 	downSince map[topology.NodeID]time.Time
 
@@ -84,7 +84,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 		c := &controller{
 			agent: a, term: term, logger: a.config.Logger.With("controller_term", term),
 			surveyDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
-			busyShards: map[topology.ShardID]bool{}, downSince: map[topology.NodeID]time.Time{}, shardLoads: map[topology.ShardID]shardLoad{},
+			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{}, shardLoads: map[topology.ShardID]shardLoad{},
 		}
 		if err := c.run(termCtx); err != nil && termCtx.Err() == nil {
 			c.logger.Warn("cannot read the cluster map from the metadata group", "error", err)
@@ -178,7 +178,7 @@ func (c *controller) runRound(ctx context.Context) {
 	for index := range clusterMap.Groups {
 		group := &clusterMap.Groups[index]
 		leader, orphans := observed.findLeader(group.Shard), observed.findOrphans(group)
-		if leader == nil || busyShards[group.Shard] {
+		if _, isBusy := busyShards[group.Shard]; isBusy || leader == nil {
 			continue
 		}
 		isSettled := group.Move == (Move{}) && len(leader.Learners) == 0 && haveSameElements(leader.Voters, group.Replicas)
@@ -193,7 +193,7 @@ func (c *controller) runRound(ctx context.Context) {
 func (c *controller) startWorker(ctx context.Context, worker *groupWorker) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.busyShards[worker.shard] = true
+	c.busyShards[worker.shard] = worker.planned
 	c.workers.Go(func() {
 		err := worker.run(ctx)
 		c.mutex.Lock()

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -22,6 +21,8 @@ type plannedMove struct {
 	shard  topology.ShardID
 	target topology.NodeID    // Zero: only remove.
 	remove topology.ReplicaID // Zero: only add.
+	// groupVersion is the version of the group that the move was planned for.
+	groupVersion uint64
 }
 
 // plan is the planner's decision for one survey.
@@ -51,10 +52,17 @@ func isMassFailure(downCount, activeCount int) bool { return downCount > max(1, 
 
 // computePlan returns the next moves: repairs first, least redundant shard first,
 // and balancing only while no repair is due. weights gives each data shard's load
-// relative to the mean. busyShards get no new move.
-func computePlan(clusterMap *Map, observed *survey, weights map[topology.ShardID]float64, busyShards map[topology.ShardID]bool) plan {
+// relative to the mean. busyShards holds the shards that have a worker, each with
+// the move that the worker was started for, if any.
+func computePlan(clusterMap *Map, observed *survey, weights map[topology.ShardID]float64, busyShards map[topology.ShardID]*plannedMove) plan {
 	p := newPlanner(clusterMap, observed, weights)
-	maps.Copy(p.moving, busyShards)
+	for shard, move := range busyShards {
+		p.moving[shard] = true
+		// A move that the map does not show yet would otherwise be planned a second time, on another shard.
+		if move != nil && move.groupVersion == clusterMap.Group(shard).Version {
+			p.accountForMove(*move)
+		}
+	}
 	var groups []*Group
 	for index := range clusterMap.Groups {
 		if group := &clusterMap.Groups[index]; !p.moving[group.Shard] && observed.findLeader(group.Shard) != nil {
@@ -102,7 +110,7 @@ func newPlanner(clusterMap *Map, observed *survey, weights map[topology.ShardID]
 		}
 		p.nodesByID[group.Replicas[0].Node()].leaderLoad += weights[group.Shard]
 		if group.Move != (Move{}) {
-			p.accountForMove(plannedMove{group.Shard, group.Move.Add.Node(), group.Move.Remove})
+			p.accountForMove(plannedMove{group.Shard, group.Move.Add.Node(), group.Move.Remove, group.Version})
 		}
 	}
 	return p
@@ -125,7 +133,8 @@ func (p *planner) accountForMove(move plannedMove) {
 
 // startMove plans a move unless its source or its target is at its limit. The
 // move then waits: a worse target would only have to be corrected later.
-func (p *planner) startMove(move plannedMove) {
+func (p *planner) startMove(group *Group, target topology.NodeID, remove topology.ReplicaID) {
+	move := plannedMove{group.Shard, target, remove, group.Version}
 	source := p.survey.findLeader(move.shard).ID.Node()
 	if move.target == 0 || p.incoming[move.target] < maxMovesPerTarget && p.outgoing[source] < maxMovesPerSource {
 		p.accountForMove(move)
@@ -155,7 +164,7 @@ func (p *planner) planRepair(group *Group) bool {
 	}
 	switch size := p.expectedSize(group.Shard); {
 	case len(group.Replicas) > size:
-		p.startMove(plannedMove{shard: group.Shard, remove: cmp.Or(evicted, p.chooseSurplus(group))})
+		p.startMove(group, 0, cmp.Or(evicted, p.chooseSurplus(group)))
 		return true
 	case len(group.Replicas) < size:
 		evicted = 0
@@ -164,7 +173,7 @@ func (p *planner) planRepair(group *Group) bool {
 	}
 	target := p.chooseTarget(group, evicted)
 	if target != nil {
-		p.startMove(plannedMove{group.Shard, target.ID, evicted})
+		p.startMove(group, target.ID, evicted)
 	}
 	return target != nil
 }
@@ -227,7 +236,7 @@ func (p *planner) balanceGroup(group *Group) {
 		removedConflicts := countConflicts(source, others) - countConflicts(target, others)
 		isOverloaded := weight > 0 && source.replicaLoad-target.replicaLoad > balanceThreshold*weight
 		if removedConflicts > 0 || removedConflicts == 0 && isOverloaded {
-			p.startMove(plannedMove{group.Shard, target.ID, id})
+			p.startMove(group, target.ID, id)
 			return
 		}
 	}

@@ -141,6 +141,20 @@ func TestGrowAndShrinkWithFewMoves(t *testing.T) {
 	}
 }
 
+func TestMoveIsNotPlannedTwiceBeforeItIsRecorded(t *testing.T) {
+	model := newPlanModel(t, newTestMap(3, 1, 1, 120))
+	model.clusterMap.addNode(newTestNode(3, 1, 1))
+	busyShards := map[topology.ShardID]*plannedMove{}
+	for range 10 {
+		for _, move := range computePlan(model.clusterMap, model.buildSurvey(), model.weights, busyShards).moves {
+			busyShards[move.shard] = &move
+		}
+	}
+	if len(busyShards) != maxMovesPerTarget {
+		t.Fatalf("%d moves to one node are in progress, expected %d", len(busyShards), maxMovesPerTarget)
+	}
+}
+
 func TestOnlyDeadNodesAreHealed(t *testing.T) {
 	model := newPlanModel(t, newTestMap(12, 3, 1, 120))
 	model.down[5] = true

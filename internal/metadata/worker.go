@@ -54,6 +54,9 @@ func (w *groupWorker) run(ctx context.Context) error {
 // beginMove creates the new replica, and then records the move. A failure in between leaves an orphan.
 func (w *groupWorker) beginMove(ctx context.Context) error {
 	group := w.agent.Map().Group(w.shard)
+	if group.Version != w.planned.groupVersion {
+		return fmt.Errorf("group has version %d, and the move was planned for %d", group.Version, w.planned.groupVersion)
+	}
 	move := Move{Remove: w.planned.remove}
 	if w.planned.target != 0 {
 		reply, err := w.agent.callReplica(ctx, w.planned.target, group, operationCreate, 0)
