@@ -12,7 +12,8 @@ import (
 // MaxBlockRows is the greatest number of timestamps in a block.
 const MaxBlockRows = codec.MaxBlockValues
 
-var allPositions = func() (positions [MaxBlockRows]uint16) {
+// AllPositions holds each index at that index. It must not be modified.
+var AllPositions = func() (positions [MaxBlockRows]uint16) {
 	for i := range positions {
 		positions[i] = uint16(i)
 	}
@@ -39,13 +40,13 @@ func (c *Column) Positions() []uint16 {
 	if len(c.Sparse) > 0 {
 		return c.Sparse
 	}
-	return allPositions[:c.Values.Len()]
+	return AllPositions[:c.Values.Len()]
 }
 
 // MakeSparse fills Sparse, so that the caller can extend or modify it.
 func (c *Column) MakeSparse() {
 	if len(c.Sparse) == 0 {
-		c.Sparse = append(c.Sparse, allPositions[:c.Values.Len()]...)
+		c.Sparse = append(c.Sparse, AllPositions[:c.Values.Len()]...)
 	}
 }
 
@@ -153,4 +154,12 @@ func (b *Block) CountValues() (count int) {
 		count += b.Columns[i].Values.Len()
 	}
 	return count
+}
+
+// SumCapacity returns the bytes of memory that the block's buffers hold.
+func (b *Block) SumCapacity() (total int) {
+	for _, column := range b.Columns[:cap(b.Columns)] {
+		total += cap(column.Values.Kinds) + 8*cap(column.Values.Bits) + cap(column.Values.Text) + 2*cap(column.Sparse)
+	}
+	return total + 8*cap(b.Timestamps)
 }

@@ -5,9 +5,12 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
-	"syscall"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -25,11 +28,11 @@ var (
 
 // readProcessTime returns the CPU time of the process, which other load disturbs less than wall time.
 func readProcessTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now); err != nil {
 		panic(err)
 	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(now.Nano())
 }
 
 // shardLoader feeds one shard's share of a generator profile to a store, as one command per turbine and batch.
@@ -111,7 +114,10 @@ func (l *shardLoader) generateCommands(maxBytes int64) (commands [][]byte) {
 	return commands
 }
 
+// measureTime adds the CPU time of work to total. It excludes the collection of the generator's garbage.
 func measureTime(total *time.Duration, work func()) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	runtime.GC()
 	start := readProcessTime()
 	work()
 	*total += readProcessTime() - start
@@ -240,7 +246,7 @@ func BenchmarkYearQueries(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			config := makeShardConfig("history")
 			if config.Turbines, config.FullRateTurbines = turbineCount, 1; turbineCount > 1 {
-				config.FullRateTurbines = -1
+				config.Turbines, config.Partition, config.PartitionCount = 600, 1, 2 // Without the 2 Hz sensors.
 			}
 			loader := newShardLoader(b, config)
 			loader.load(b, math.MaxInt)

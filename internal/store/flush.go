@@ -14,6 +14,7 @@ import (
 
 type flushWorkspace struct {
 	writer     segment.Writer
+	partitions rowPartitions
 	transposer transposer
 	block      segment.Block
 	batches    []segment.Batch
@@ -79,18 +80,29 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 }
 
 func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segment.Tombstone) (segment.Result, error) {
-	workspace := flushWorkspaces.Get().(*flushWorkspace)
-	defer flushWorkspaces.Put(workspace)
-	writer, view := &workspace.writer, table.view()
+	workspace := s.shared.flushWorkspaces.get()
+	defer func() {
+		s.shared.flushWorkspaces.put(workspace, workspace.block.SumCapacity()+cap(workspace.partitions.data)+cap(workspace.transposer.rows.buffer))
+	}()
+	writer, transposer, view := &workspace.writer, &workspace.transposer, table.view()
 	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
 	writer.Reset(file, header, codec.Fast, s.shared.options.RollupPolicy)
 
+	if len(tombstones) == 0 {
+		workspace.partitions.build(&view)
+	}
 	for source := range row.SourceID(table.chains.capacity()) {
 		if view.findNewestRow(source) == 0 {
 			continue
 		}
-		writer.BeginSource(source, workspace.transposer.begin(&view, source, nil, row.AllTime))
-		for workspace.transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
+		if len(tombstones) == 0 {
+			transposer.rows.takePartition(&workspace.partitions, source)
+		} else {
+			transposer.rows.collect(&view, source, row.AllTime)
+		}
+		writer.BeginSource(source, len(transposer.rows.entries))
+		transposer.begin(view, source, nil, s.catalog.FieldCount(source))
+		for transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
 			if len(workspace.block.Timestamps) > 0 {
 				writer.WriteBlock(&workspace.block)
 			}

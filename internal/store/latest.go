@@ -124,7 +124,7 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 		}
 		if len(r.tombstones) > 0 || len(view.tombstones) > 0 {
 			search.deleted = r.appendDeleted(search.deleted[:0], values.Field, view.lastIndex)
-			if view.isDeleted(number, r.source, values.Field, timestamp) ||
+			if isDeleted(view.tombstones, number, r.source, values.Field, timestamp) ||
 				slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps) {
 				continue
 			}

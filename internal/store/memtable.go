@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
@@ -48,8 +46,10 @@ type rowLink struct {
 }
 
 type chain struct {
-	newest       atomic.Uint32
-	maxTimestamp int64 // For the writer only.
+	newest atomic.Uint32
+	// Only the writer uses these fields until the seal.
+	sizeBytes    uint32
+	maxTimestamp int64
 }
 
 // memtableTombstone hides the rows numbered up to rowCount, besides older layers.
@@ -82,7 +82,7 @@ func (m *memtable) addRows(rows []byte, sourceCount int, floor int64) {
 		if previous == 0 || timestamp > head.maxTimestamp {
 			head.maxTimestamp = timestamp
 		}
-		m.rowCount++
+		m.rowCount, head.sizeBytes = m.rowCount+1, head.sizeBytes+uint32(len(encoded))
 		*m.links.extend(m.rowCount) = rowLink{m.commandCount, offset, previous, head.maxTimestamp}
 		head.newest.Store(m.rowCount)
 		m.times = row.TimeRange{Min: min(m.times.Min, timestamp), Max: max(m.times.Max, timestamp)}
@@ -122,58 +122,12 @@ func (v *memtableView) readRow(link *rowLink) row.Row {
 	return encoded
 }
 
-// isDeleted reports whether a tombstone of this memtable hides a value of the row with the given number.
-func (v *memtableView) isDeleted(number uint32, source row.SourceID, field row.FieldIndex, timestamp int64) bool {
-	for _, tombstone := range v.tombstones {
+// isDeleted reports whether one of a memtable's tombstones hides a value of the row with the given number.
+func isDeleted(tombstones []memtableTombstone, number uint32, source row.SourceID, field row.FieldIndex, timestamp int64) bool {
+	for _, tombstone := range tombstones {
 		if number <= tombstone.rowCount && tombstone.Times.Contains(timestamp) && tombstone.HasSeries(source, field) {
 			return true
 		}
 	}
 	return false
-}
-
-type memtableRow struct {
-	encoded   row.Row
-	timestamp int64
-	number    uint32
-}
-
-// collectRows stores the source's rows within times in dst's memory, ordered by timestamp and then by number.
-func (v *memtableView) collectRows(dst []memtableRow, source row.SourceID, times row.TimeRange) []memtableRow {
-	dst = dst[:0]
-	for number := v.findNewestRow(source); number != 0; {
-		link := v.table.links.at(number)
-		if link.maxTimestamp < times.Min {
-			break
-		}
-		if encoded := v.readRow(link); times.Contains(encoded.Timestamp()) {
-			dst = append(dst, memtableRow{encoded: encoded, timestamp: encoded.Timestamp(), number: number})
-		}
-		number = link.previous
-	}
-	slices.Reverse(dst)
-	sortRows(dst)
-	return dst
-}
-
-// sortRows sorts rows that ascend by number. Few are late, which suits insertion until it has moved too many.
-func sortRows(rows []memtableRow) {
-	moveBudget := 16 * len(rows)
-	for i := 1; i < len(rows); i++ {
-		if rows[i-1].timestamp <= rows[i].timestamp {
-			continue
-		}
-		late, index := rows[i], i
-		for index > 0 && rows[index-1].timestamp > late.timestamp {
-			index--
-		}
-		if moveBudget -= i - index; moveBudget < 0 {
-			slices.SortFunc(rows, func(left, right memtableRow) int {
-				return cmp.Or(cmp.Compare(left.timestamp, right.timestamp), cmp.Compare(left.number, right.number))
-			})
-			return
-		}
-		copy(rows[index+1:i+1], rows[index:i])
-		rows[index] = late
-	}
 }

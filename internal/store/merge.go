@@ -146,7 +146,7 @@ func (j *mergeJob) checkNeeded() (bool, error) {
 
 func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Header, tombstones []*segment.Tombstone,
 ) (segment.Result, error) {
-	workspace := mergeWorkspaces.Get().(*mergeWorkspace)
+	workspace := j.store.shared.mergeWorkspaces.get()
 	for len(workspace.streams) < len(j.inputs) {
 		workspace.streams = append(workspace.streams, new(segmentStream))
 	}
@@ -178,10 +178,14 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	if err := mergeBatches(writer, batchStreams, j.floors.Readings); err != nil {
 		return segment.Result{}, err
 	}
-	for _, stream := range streams {
-		stream.job, stream.tombstones = nil, nil
+	bufferBytes := workspace.merger.output.SumCapacity()
+	for _, stream := range workspace.streams {
+		stream.job, stream.tombstones, bufferBytes = nil, nil, bufferBytes+stream.input.block.SumCapacity()
 	}
-	defer mergeWorkspaces.Put(workspace)
+	clear(workspace.merger.inputs[:cap(workspace.merger.inputs)]) // They can refer to the job.
+	clear(workspace.merger.round[:cap(workspace.merger.round)])
+	clear(workspace.merger.pieces[:cap(workspace.merger.pieces)])
+	defer j.store.shared.mergeWorkspaces.put(workspace, bufferBytes)
 	failpoint.Reach(failpoint.MergeWritten)
 	return writer.Finish(mergedDefinitions, tombstones)
 }

@@ -25,6 +25,7 @@ type mergeInput struct {
 	// The rows [startRow, nextRow) of block belong to the current round.
 	startRow, nextRow int
 	outputRows        []uint16 // By row of block: its row in the output block.
+	runLengths        []uint16 // If not empty, it divides the round's rows into runs of consecutive output rows.
 	nextValues        []int    // By column of block: the first value that no round has taken.
 	nextColumn        int
 }
@@ -58,8 +59,27 @@ func countCells(values *codec.Column) int {
 	return values.Len() + textBytes/textBytesPerCell
 }
 
-// kindAbsent marks an output row for which no input has a value.
-const kindAbsent row.Kind = math.MaxUint8
+// findRuns sets runLengths for the round, if that pays.
+func (in *mergeInput) findRuns() {
+	lengths, rows := in.runLengths[:0], in.outputRows[in.startRow:in.nextRow]
+	for start := 0; start < len(rows) && len(in.block.Columns) > 2; {
+		end := start + 1
+		for end < len(rows) && rows[end] == rows[end-1]+1 {
+			end++
+		}
+		lengths, start = append(lengths, uint16(end-start)), end
+	}
+	if in.runLengths = lengths; len(lengths)*minMeanRunLength > len(rows) {
+		in.runLengths = lengths[:0]
+	}
+}
+
+const (
+	// From this mean length on, copying runs of rows beats moving each value.
+	minMeanRunLength = 10
+	// With more rows per value, sorting the values' positions beats scanning the rows.
+	sparseRowsPerValue = 128
+)
 
 // rowMerger merges one source's blocks. It works in rounds: a round assigns output rows to the timestamps
 // up to the end of an input block or of the output block, and then moves the values field by field.
@@ -179,6 +199,7 @@ func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 	m.output.Timestamps, m.round = output, m.round[:0]
 	for _, input := range m.inputs {
 		if input.nextColumn = 0; input.nextRow > input.startRow {
+			input.findRuns()
 			m.round = append(m.round, input)
 		}
 	}
@@ -221,57 +242,50 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 // mergePieces scatters the pieces by output row, so that newer values overwrite older ones, and appends the result.
 func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int) {
 	endRow := len(m.output.Timestamps)
-	// Few values are cheaper to sort than all rows are to scan.
-	sortPositions := valueCount*16 < endRow-firstRow
-	kinds, positions := m.kinds[firstRow:endRow], m.positions[:0]
-	if !sortPositions {
-		copy(kinds, allAbsent[:])
+	if valueCount*sparseRowsPerValue >= endRow-firstRow {
+		fillAbsent(m.kinds[firstRow:endRow])
+		for _, piece := range m.pieces {
+			m.scatterPiece(piece, &output.Values)
+		}
+		appendPresent(output, m.kinds[firstRow:endRow], m.bits[firstRow:endRow], firstRow)
+		return
 	}
+	positions := m.positions[:0]
 	for _, piece := range m.pieces {
 		m.scatterPiece(piece, &output.Values)
-		if sortPositions {
-			for _, position := range piece.column.Positions()[piece.start:piece.end] {
-				positions = append(positions, piece.input.outputRows[position])
-			}
+		for _, position := range piece.column.Positions()[piece.start:piece.end] {
+			positions = append(positions, piece.input.outputRows[position])
 		}
 	}
-	values := &output.Values
-	switch {
-	case sortPositions:
-		slices.Sort(positions)
-		positions = slices.Compact(positions)
-	case len(output.Sparse) == 0 && values.Len() == firstRow && !slices.Contains(kinds, kindAbsent):
-		values.Kinds, values.Bits = append(values.Kinds, kinds...), append(values.Bits, m.bits[firstRow:endRow]...)
-		return
-	default:
-		for i, kind := range kinds {
-			if kind != kindAbsent {
-				positions = append(positions, uint16(firstRow+i))
-			}
-		}
-	}
+	slices.Sort(positions)
+	positions = slices.Compact(positions)
 	output.MakeSparse()
 	output.Sparse, m.positions = append(output.Sparse, positions...), positions
+	kinds, bits := output.Values.Kinds, output.Values.Bits
 	for _, position := range positions {
-		values.Kinds, values.Bits = append(values.Kinds, m.kinds[position]), append(values.Bits, m.bits[position])
+		kinds, bits = append(kinds, m.kinds[position]), append(bits, m.bits[position])
 	}
+	output.Values.Kinds, output.Values.Bits = kinds, bits
 }
-
-var allAbsent = func() (kinds [segment.MaxBlockRows]row.Kind) {
-	for i := range kinds {
-		kinds[i] = kindAbsent
-	}
-	return kinds
-}()
 
 // scatterPiece stores the piece's values in m.kinds and m.bits, and appends their text to that of output.
 func (m *rowMerger) scatterPiece(piece columnPiece, output *codec.Column) {
 	values, outputRows := &piece.column.Values, piece.input.outputRows
 	positions := piece.column.Positions()[piece.start:piece.end]
 	kinds, bits := values.Kinds[piece.start:piece.end], values.Bits[piece.start:piece.end]
-	for i, position := range positions {
-		target := outputRows[position] % segment.MaxBlockRows
-		m.kinds[target], m.bits[target] = kinds[i], bits[i]
+	if input := piece.input; len(kinds) == input.nextRow-input.startRow && len(input.runLengths) > 0 {
+		start := 0
+		for _, length := range input.runLengths {
+			target, end := outputRows[input.startRow+start], start+int(length)
+			copy(m.kinds[target:], kinds[start:end])
+			copy(m.bits[target:], bits[start:end])
+			start = end
+		}
+	} else {
+		for i, position := range positions {
+			target := outputRows[position] % segment.MaxBlockRows
+			m.kinds[target], m.bits[target] = kinds[i], bits[i]
+		}
 	}
 	if len(values.Text) == 0 {
 		return

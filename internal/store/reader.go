@@ -134,10 +134,15 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange) err
 	}
 	for i := range r.snapshot.memtables {
 		view := &r.snapshot.memtables[i]
-		if !view.times.Overlaps(times) || r.transposer.begin(view, r.source, selection.Fields, times) == 0 {
+		if !view.times.Overlaps(times) {
 			continue
 		}
-		added := r.addPart(segmentCount+i, r.transposer.pending[0].timestamp, view.lastIndex)
+		rows := &r.transposer.rows
+		if rows.collect(view, r.source, times); len(rows.entries) == 0 {
+			continue
+		}
+		r.transposer.begin(*view, r.source, selection.Fields, r.snapshot.Catalog().FieldCount(r.source))
+		added := r.addPart(segmentCount+i, rows.entries[0].timestamp, view.lastIndex)
 		for {
 			count := len(added.blocks)
 			added.blocks = slices.Grow(added.blocks, 1)
@@ -147,7 +152,6 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange) err
 			added.blocks = added.blocks[:count+1]
 		}
 	}
-	r.transposer.view = nil
 	slices.SortFunc(r.parts, func(left, right *part) int { return cmp.Compare(left.minTimestamp, right.minTimestamp) })
 	return nil
 }

@@ -32,15 +32,46 @@ type Shared struct {
 	cache   *segment.Cache
 	recent  recentBatches
 
+	flushWorkspaces workspacePool[flushWorkspace]
+	mergeWorkspaces workspacePool[mergeWorkspace]
+
 	flushBytes, compactionBytes, transferBytes atomic.Int64
 }
 
-// The pools hold scratch memory only, so that results never depend on them.
-var (
-	flushWorkspaces = sync.Pool{New: func() any { return new(flushWorkspace) }}
-	mergeWorkspaces = sync.Pool{New: func() any { return new(mergeWorkspace) }}
-	readers         = sync.Pool{New: func() any { return new(Reader) }}
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+// workspacePool keeps the scratch memory of flushes or merges. Unlike a sync.Pool it survives garbage
+// collections, which are more frequent than merges.
+type workspacePool[Workspace any] struct {
+	mutex sync.Mutex
+	idle  []*Workspace
+}
+
+const (
+	maxIdleWorkspaces = 4 // About the number of flushes or merges that a node runs at once.
+	maxIdleBytes      = 32 << 20
 )
+
+func (p *workspacePool[Workspace]) get() *Workspace {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) == 0 {
+		return new(Workspace)
+	}
+	workspace := p.idle[len(p.idle)-1]
+	p.idle[len(p.idle)-1] = nil
+	p.idle = p.idle[:len(p.idle)-1]
+	return workspace
+}
+
+// put keeps a workspace for reuse, unless irregular data has made its buffers larger than maxIdleBytes.
+func (p *workspacePool[Workspace]) put(workspace *Workspace, bufferBytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) < maxIdleWorkspaces && bufferBytes <= maxIdleBytes {
+		p.idle = append(p.idle, workspace)
+	}
+}
 
 // NewShared returns the shared state of a node.
 func NewShared(options SharedOptions) *Shared {

@@ -1,15 +1,15 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 const (
-	// maxBlockCells ends a block. It bounds a merge's memory, which is one decoded block per input.
-	maxBlockCells = 256 << 10
+	// maxBlockCells ends a merged block, and maxBlockValueBytes of encoded values end a flushed one.
+	// They bound a merge's memory, which is one decoded block per input.
+	maxBlockCells      = 256 << 10
+	maxBlockValueBytes = 768 << 10
 	// textBytesPerCell converts the length of strings to cells.
 	textBytesPerCell = 8
 	// maxLookupFields is the number of fields up to which searching each row beats decoding it.
@@ -44,78 +44,99 @@ func (m *columnMap) finishBlock(block *segment.Block) {
 	block.SortColumns()
 }
 
-// transposer turns one source's memtable rows into blocks.
+// transposer turns one source's memtable rows into blocks. The caller fills rows, and then calls begin.
 type transposer struct {
+	rows    sourceRows
+	nextRow int
+
+	source     row.SourceID
+	fields     []row.FieldIndex // If not empty, other fields are left out.
+	fieldCount int
+	tombstones []memtableTombstone // Those that name the source.
+
+	matrix  matrix
 	columns columnMap
-	view    *memtableView
-	source  row.SourceID
-	fields  []row.FieldIndex // If not empty, other fields may be left out.
-	rows    []memtableRow
-	pending []memtableRow
 }
 
-// begin collects the rows of source within times, and returns their number.
-func (t *transposer) begin(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) int {
-	if len(fields) > maxLookupFields {
+// begin starts the blocks of source. If fields is not empty, the blocks need to have only those.
+func (t *transposer) begin(view memtableView, source row.SourceID, fields []row.FieldIndex, fieldCount int) {
+	if len(fields) > maxLookupFields || 4*len(fields) > fieldCount {
 		fields = nil
 	}
-	t.view, t.source, t.fields = view, source, fields
-	t.rows = view.collectRows(t.rows, source, times)
-	t.pending = t.rows
-	return len(t.rows)
+	t.nextRow, t.source, t.fields, t.fieldCount, t.tombstones = 0, source, fields, fieldCount, t.tombstones[:0]
+	for _, tombstone := range view.tombstones {
+		if tombstone.HasSource(source) {
+			t.tombstones = append(t.tombstones, tombstone)
+		}
+	}
 }
 
 // fillBlock replaces the contents of block with the next rows, and reports whether any were left.
 func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	block.Reset()
-	if len(t.pending) == 0 {
-		clear(t.rows) // The pooled memory must not keep the commands alive.
-		t.view = nil
-		return false
-	}
-	hasTombstones := slices.ContainsFunc(t.view.tombstones, func(tombstone memtableTombstone) bool {
-		return tombstone.HasSource(t.source)
-	})
-	for cellCount := 0; len(t.pending) > 0; t.pending = t.pending[1:] {
-		next := &t.pending[0]
-		if count := len(block.Timestamps); count == 0 || block.Timestamps[count-1] != next.timestamp {
-			if count == maxRows || cellCount >= maxBlockCells {
+	entries, timestamps, valueBytes := t.rows.entries[t.nextRow:], block.Timestamps, 0
+	for i, entry := range entries {
+		if i == 0 || entries[i-1].timestamp != entry.timestamp {
+			if len(timestamps) == maxRows || valueBytes >= maxBlockValueBytes {
+				entries = entries[:i]
 				break
 			}
-			block.Timestamps = append(block.Timestamps, next.timestamp)
+			timestamps = append(timestamps, entry.timestamp)
 		}
-		cellCount += t.addRow(block, next, hasTombstones)
+		valueBytes += len(t.rows.readRow(entry)) - row.HeaderBytes
 	}
-	t.columns.finishBlock(block)
-	if hasTombstones {
+	if block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries); len(entries) == 0 {
+		return false
+	}
+	if len(t.fields) == 0 && len(t.tombstones) == 0 && t.matrix.reset(t.fieldCount, len(timestamps), valueBytes) && t.fillMatrix(entries) {
+		t.matrix.moveColumns(block, t.rows.data)
+		return true
+	}
+
+	position := 0
+	for _, entry := range entries {
+		if timestamps[position] != entry.timestamp {
+			position++
+		}
+		t.appendRow(block, entry, position)
+	}
+	if t.columns.finishBlock(block); len(t.tombstones) > 0 {
 		block.RemoveEmpty()
 	}
 	return true
 }
 
-// addRow sets the values at the block's last timestamp, and returns the number of cells that they take.
-func (t *transposer) addRow(block *segment.Block, next *memtableRow, hasTombstones bool) (cellCount int) {
-	position := len(block.Timestamps) - 1
-	for _, field := range t.fields {
-		value, found := next.encoded.Find(field)
-		if found && (!hasTombstones || !t.view.isDeleted(next.number, t.source, field, next.timestamp)) {
-			cellCount += setValue(t.columns.findColumn(block, field), position, &value)
+func (t *transposer) fillMatrix(entries []rowEntry) bool {
+	position := 0
+	for i, entry := range entries {
+		if i > 0 && entries[i-1].timestamp != entry.timestamp {
+			position++
+		}
+		offset := int(entry.offset)
+		if !t.matrix.addRow(t.rows.data, offset+row.HeaderBytes, offset+len(t.rows.readRow(entry)), position) {
+			return false
 		}
 	}
-	if len(t.fields) > 0 {
-		return cellCount
-	}
-	for cursor := next.encoded.Values(); cursor.Next(); {
-		if cursor.Field > row.MaxFieldIndex || hasTombstones && t.view.isDeleted(next.number, t.source, cursor.Field, next.timestamp) {
-			continue
-		}
-		cellCount += setValue(t.columns.findColumn(block, cursor.Field), position, &cursor.Value)
-	}
-	return cellCount
+	return true
 }
 
-// setValue sets the value at position, which no existing value follows, and returns the cells that it takes.
-func setValue(column *segment.Column, position int, value *row.Value) int {
+// appendRow is the general path, whose cost does not depend on the number of absent fields.
+func (t *transposer) appendRow(block *segment.Block, entry rowEntry, position int) {
+	encoded := t.rows.readRow(entry)
+	for _, field := range t.fields {
+		if value, found := encoded.Find(field); found && !isDeleted(t.tombstones, entry.number, t.source, field, entry.timestamp) {
+			setValue(t.columns.findColumn(block, field), position, &value)
+		}
+	}
+	for cursor := encoded.Values(); len(t.fields) == 0 && cursor.Next(); {
+		if cursor.Field <= row.MaxFieldIndex && !isDeleted(t.tombstones, entry.number, t.source, cursor.Field, entry.timestamp) {
+			setValue(t.columns.findColumn(block, cursor.Field), position, &cursor.Value)
+		}
+	}
+}
+
+// setValue sets the value at position, which no existing value follows.
+func setValue(column *segment.Column, position int, value *row.Value) {
 	values := &column.Values
 	if count := values.Len(); count != position || len(column.Sparse) > 0 {
 		if count > 0 && int(column.Positions()[count-1]) == position {
@@ -126,5 +147,4 @@ func setValue(column *segment.Column, position int, value *row.Value) int {
 		}
 	}
 	values.Append(*value)
-	return 1 + len(value.Text)/textBytesPerCell
 }
