@@ -42,6 +42,10 @@ func encodeManifest(segments []*storedSegment) []byte {
 		encoded = binary.AppendVarint(append(encoded, stored.hash[:]...), stored.flushSeconds)
 		encoded = stored.Append(binary.AppendUvarint(encoded, stored.cleanedIndex.Load()))
 	}
+	return appendManifestChecksum(encoded)
+}
+
+func appendManifestChecksum(encoded []byte) []byte {
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
 }
 

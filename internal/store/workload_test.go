@@ -86,16 +86,20 @@ func (w *workload) appendEntry() {
 	case w.maintenance && choice < 4:
 		entry = w.makeDeletion()
 	case w.maintenance && choice < 8:
-		floors := Floors{Readings: segment.LocateBucket(min(w.now, w.drawTimestamp(w.random)), segment.Day).Min, Rollups: math.MinInt64}
-		if floors.Readings > math.MinInt64 && w.random.IntN(2) == 0 {
-			floors.Rollups = floors.Readings - w.random.Int64N(3)*segment.Day
-		}
-		w.floors = Floors(segment.Floors(w.floors).Raise(segment.Floors(floors)))
-		entry = testEntry{command: EncodeRetention(floors.Readings, floors.Rollups), floors: &floors}
+		entry = w.makeRetention(min(w.now, w.drawTimestamp(w.random)))
 	case choice < 95: // Otherwise the entry belongs to the consensus layer.
 		entry = w.makeBatch()
 	}
 	w.entries = append(w.entries, entry)
+}
+
+func (w *workload) makeRetention(timestamp int64) testEntry {
+	floors := Floors{Readings: segment.LocateBucket(timestamp, segment.Day).Min, Rollups: math.MinInt64}
+	if floors.Readings > math.MinInt64 && w.random.IntN(2) == 0 {
+		floors.Rollups = floors.Readings - w.random.Int64N(3)*segment.Day
+	}
+	w.floors = Floors(segment.Floors(w.floors).Raise(segment.Floors(floors)))
+	return testEntry{command: EncodeRetention(floors.Readings, floors.Rollups), floors: &floors}
 }
 
 func (w *workload) makeDeletion() testEntry {

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+func makeFuzzStore(t testing.TB) (*testReplica, *memfs.FS) {
+	workload := newWorkload(rand.New(rand.NewPCG(1, 1)))
+	workload.sourceCount, workload.fieldCount = 2, 4
+	workload.entries = append(workload.entries, workload.makeBatch(), workload.makeBatch())
+	fileSystem := memfs.New()
+	replica := openReplica(t, fileSystem, makeSmallOptions())
+	for index := range workload.entries {
+		replica.applyThrough(workload.entries, index+1)
+		requireNoError(t, replica.flushAll())
+	}
+	return replica, fileSystem
+}
+
+// FuzzManifest opens a store with any manifest that passes its checksum.
+func FuzzManifest(f *testing.F) {
+	replica, original := makeFuzzStore(f)
+	encoded := encodeManifest(replica.version.segments)
+	f.Add(encoded[:len(encoded)-4])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		fileSystem := original.Clone()
+		requireNoError(t, vfs.WriteFileAtomically(fileSystem, replica.locateManifest(), appendManifestChecksum(encoded)))
+		store, _, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions()))
+		if err != nil {
+			return
+		}
+		snapshot := store.Snapshot()
+		defer snapshot.Release()
+		if _, err := snapshot.Digest(t.Context()); err != nil && len(store.DamagedRanges()) == 0 {
+			t.Fatalf("a read failed with %v, but no segment is marked as damaged", err)
+		}
+	})
+}
+
+func FuzzDescriptor(f *testing.F) {
+	f.Add(Descriptor{First: 3, Last: makePosition(9), Files: []FileInfo{{Size: 77}}}.Encode(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		expected, err := DecodeDescriptor(encoded)
+		if err != nil {
+			return
+		}
+		if actual, err := DecodeDescriptor(expected.Encode(nil)); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the round trip gave %+v and %v, expected %+v", actual, err, expected)
+		}
+	})
+}
+
+// FuzzCommand applies any command that a leader accepts. Flushing and merging must not change the readings.
+func FuzzCommand(f *testing.F) {
+	deletion, err := EncodeDeletion([]string{`f1{turbine=~"t.*"}`}, row.AllTime)
+	requireNoError(f, err)
+	f.Add(deletion)
+	f.Add(EncodeRetention(1e18, math.MinInt64))
+	f.Add(newWorkload(rand.New(rand.NewPCG(2, 2))).makeBatch().command)
+	f.Add(row.AppendRow(row.AppendBatchHeader(nil, row.BatchHeader{}), 0, 5, row.Field{Index: 2}, row.Field{Value: row.StringValue([]byte("a"))}))
+	_, original := makeFuzzStore(f)
+	f.Fuzz(func(t *testing.T, command []byte) {
+		replica := openReplica(t, original.Clone(), makeSmallOptions())
+		if header, rows, err := row.ParseBatch(command); err == nil {
+			if _, err := row.Validate(rows); err != nil {
+				return
+			}
+			command = append(row.AppendBatchHeader(nil, row.BatchHeader{Key: header.Key, HasID: header.HasID, HasNamedRows: true, Untrusted: true}), rows...)
+			if _, err := replica.CheckBatch(command, 100); err != nil {
+				return
+			}
+		}
+		replica.applied++
+		replica.Apply(replica.applied, command)
+		before := replica.Snapshot()
+		defer before.Release()
+		requireNoError(t, replica.flushAll())
+		requireNoError(t, replica.Compact(t.Context()))
+		after := replica.Snapshot()
+		defer after.Release()
+		expected, err := before.Digest(t.Context())
+		requireNoError(t, err)
+		if actual, err := after.Digest(t.Context()); err != nil || actual != expected {
+			t.Fatalf("digest is %v with error %v after merging, expected %v", actual, err, expected)
+		}
+	})
+}
