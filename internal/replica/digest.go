@@ -34,7 +34,9 @@ type ShardDigests struct {
 
 func (h *Host) keepDigestSnapshot(g *group) {
 	g.releaseDigestSnapshot()
-	g.digest = digestSnapshot{snapshot: g.store.Snapshot(), index: g.core.Applied(), expiry: h.now + digestTicks}
+	if result := g.takeSnapshot(); result.Err == nil {
+		g.digest = digestSnapshot{snapshot: result.Snapshot, index: g.core.Applied(), expiry: h.now + digestTicks}
+	}
 }
 
 func (h *Host) expireDigestSnapshot(g *group) {

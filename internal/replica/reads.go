@@ -75,5 +75,10 @@ func (g *group) failReads(err error) {
 func (g *group) takeSnapshot() ReadResult {
 	snapshot := g.store.Snapshot()
 	// An install shows in the store a moment before the log learns of it.
-	return ReadResult{Snapshot: snapshot, Index: max(g.core.Applied(), g.store.Durable().Index)}
+	index := max(g.core.Applied(), snapshot.DurableIndex())
+	if index < snapshot.MinReadableIndex() {
+		snapshot.Release()
+		return ReadResult{Err: ErrRecovering}
+	}
+	return ReadResult{Snapshot: snapshot, Index: index}
 }

@@ -51,6 +51,8 @@ type Header struct {
 	Floors Floors
 	// PurgedFloors are those below which data may have been left out. They can stem from an entry after Last.
 	PurgedFloors Floors
+	// PurgedIndex is 0, or at least the index of every deletion or floor after Last for which data was left out.
+	PurgedIndex uint64
 }
 
 // Info describes a segment. It is the file's footer, and the manifest holds a copy.
@@ -80,6 +82,7 @@ func (info *Info) Append(dst []byte) []byte {
 	for _, floors := range [...]Floors{info.Floors, info.PurgedFloors} {
 		dst = AppendTimeRange(dst, row.TimeRange{Min: floors.Rollups, Max: floors.Readings})
 	}
+	dst = binary.AppendUvarint(dst, info.PurgedIndex)
 	dst = AppendTimeRange(AppendTimeRange(dst, info.Times), info.ArchiveTimes)
 	dst = binary.AppendUvarint(dst, uint64(info.ReadingCount))
 	dst = binary.AppendUvarint(dst, uint64(len(info.Quantiles)))
@@ -111,7 +114,7 @@ func (p *Parser) Info() Info {
 		bounds := p.TimeRange()
 		*floors = Floors{Rollups: bounds.Min, Readings: bounds.Max}
 	}
-	info.Times, info.ArchiveTimes = p.TimeRange(), p.TimeRange()
+	info.PurgedIndex, info.Times, info.ArchiveTimes = p.Uvarint(), p.TimeRange(), p.TimeRange()
 	info.ReadingCount = p.Bounded(math.MaxInt64)
 	var base int64
 	for range p.Bounded(QuantileCount) {

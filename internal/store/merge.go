@@ -67,9 +67,16 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	for _, input := range inputs {
 		header.First, header.Last = min(header.First, input.First), input.Last
 		header.Floors, header.PurgedFloors = header.Floors.Raise(input.Floors), header.PurgedFloors.Raise(input.PurgedFloors)
+		header.PurgedIndex = max(header.PurgedIndex, input.PurgedIndex)
+		for _, tombstone := range findPendingTombstones(snapshot.version, input) {
+			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
+		}
 		if flushSeconds = max(flushSeconds, input.flushSeconds); len(input.BatchTimes) > 0 {
 			span = span.join(input.recentSpan)
 		}
+	}
+	if header.Floors.Raise(job.floors) != header.Floors {
+		header.PurgedIndex = max(header.PurgedIndex, snapshot.version.durable.Index)
 	}
 	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
 	tombstones := slices.DeleteFunc(collectTombstones(inputs), func(tombstone *segment.Tombstone) bool {

@@ -33,8 +33,6 @@ type scenario struct {
 type member struct {
 	*testReplica
 	fileSystem *memfs.FS
-	// purgedThrough bounds the deletions and floors that may already show in the member's segments.
-	purgedThrough uint64
 	// An open snapshot must keep its state, whatever happens to the store.
 	snapshot      *Snapshot
 	snapshotIndex uint64
@@ -48,7 +46,7 @@ func TestAnyHistoryEqualsReplay(t *testing.T) {
 		}
 	}
 	t.Log(coverage)
-	for _, name := range []string{"catch-up", "overlapping install", "repair", "archive", "rollups", "purged tombstone", "comparison"} {
+	for _, name := range []string{"catch-up", "overlapping install", "repair", "archive", "rollups", "purged tombstone", "unreadable", "comparison"} {
 		if coverage[name] == 0 && *seedCount >= 100 {
 			t.Errorf("no seed reached the path %q", name)
 		}
@@ -122,7 +120,6 @@ func (s *scenario) install(m *member, index uint64) bool {
 				s.coverage["catch-up"]++
 			}
 			requireNoError(s.t, m.installFrom(sender.Store, index))
-			m.purgedThrough = max(m.purgedThrough, sender.purgedThrough, sender.Durable().Index)
 			for rank, stored := range m.version.segments {
 				if rank > 0 && stored.First <= m.version.segments[rank-1].Last.Index {
 					s.coverage["overlapping install"]++
@@ -160,13 +157,14 @@ func (s *scenario) damageAndRepair(m *member) {
 
 func (s *scenario) compare(m *member) {
 	entries := s.workload.entries
-	if slices.ContainsFunc(entries[m.applied:max(m.applied, m.purgedThrough)], func(entry testEntry) bool {
-		return entry.deletion != nil || entry.floors != nil
-	}) {
-		return // A received segment shows a committed deletion early.
+	m.snapshot, m.snapshotIndex = m.Snapshot(), m.applied
+	if m.applied < m.snapshot.MinReadableIndex() {
+		s.coverage["unreadable"]++
+		m.snapshot.Release()
+		m.snapshot = nil
+		return
 	}
 	expected := replayIntoModel(entries[:m.applied])
-	m.snapshot, m.snapshotIndex = m.Snapshot(), m.applied
 	requireNoError(s.t, expected.checkAll(m.snapshot))
 	requireNoError(s.t, expected.checkRandomQueries(m.snapshot, s.workload, s.random))
 	requireNoError(s.t, m.checkBatchIDs(entries, expected.floors.Readings))

@@ -68,6 +68,14 @@ func (s *Snapshot) Catalog() *catalog.Catalog { return s.store.catalog }
 // Floors returns the retention floors. Reads hide everything below them.
 func (s *Snapshot) Floors() Floors { return s.floors }
 
+// DurableIndex returns the index through which the snapshot's segments cover the log.
+func (s *Snapshot) DurableIndex() uint64 { return s.version.durable.Index }
+
+// MinReadableIndex returns the least log index at which the snapshot can be read. A received segment may
+// already lack what a later deletion or retention floor hides. Until the replica has reached that entry, its
+// state is that of no prefix of the log.
+func (s *Snapshot) MinReadableIndex() uint64 { return s.version.purgedIndex }
+
 // PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
 // the state at the last one's last index. The caller must release each.
 func (s *Snapshot) PinSegments() []*PinnedSegment {

@@ -52,6 +52,7 @@ type version struct {
 	batchBounds             []int64
 	durable                 Position
 	floors, purgedFloors    segment.Floors
+	purgedIndex             uint64
 	sizeBytes, readingCount int64
 
 	needsMerge atomic.Bool
@@ -67,7 +68,7 @@ func (s *Store) newVersion(segments []*storedSegment) *version {
 		}
 		next.batchBounds = append(next.batchBounds, batchBound)
 		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
-		next.purgedFloors = next.purgedFloors.Raise(stored.PurgedFloors)
+		next.purgedFloors, next.purgedIndex = next.purgedFloors.Raise(stored.PurgedFloors), max(next.purgedIndex, stored.PurgedIndex)
 		next.sizeBytes, next.readingCount = next.sizeBytes+stored.Size, next.readingCount+stored.ReadingCount
 	}
 	next.tombstones = collectTombstones(segments)
