@@ -7,10 +7,10 @@
 #   CLIENT            sensorlog binary that generates the load (default: built from this tree)
 #   SERVER_CPUS       one CPU list per server process, such as "0-3 4-7 8-11"
 #   CLIENT_CPUS       CPU list of the load generator
-#   NODE_COUNT        sensorlog nodes (default: 3)
-#   WRITE_NODE_COUNT  nodes that receive requests, from the first (default: all)
+#   NODES             sensorlog nodes (default: 3)
+#   WRITE_NODES  nodes that receive requests, from the first (default: all)
 #   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node
-#   PORT_BASE         first of 2 * NODE_COUNT ports (default: 18086)
+#   PORT_BASE         first of 2 * NODES ports (default: 18086)
 #   DATA_ROOT         parent of the temporary data directory, on a real disk (default: /var/tmp)
 #   OUTPUT_DIRECTORY  keeps summary.json, series.csv, stored_bytes and the server logs
 set -euo pipefail
@@ -89,7 +89,7 @@ join_with_commas() {
 pinning=()
 [[ -z ${CLIENT_CPUS:-} ]] || pinning=(taskset -c "$CLIENT_CPUS")
 "${pinning[@]}" "$client" bench --metrics-url "$(join_with_commas "${server_urls[@]}")" \
-	--url "$(join_with_commas "${server_urls[@]:0:${WRITE_NODE_COUNT:-${#server_urls[@]}}}")" \
+	--url "$(join_with_commas "${server_urls[@]:0:${WRITE_NODES:-${#server_urls[@]}}}")" \
 	--json "$output_directory/summary.json" --time-series "$output_directory/series.csv" "${server_bench_flags[@]}" "$@" &
 client_pid=$!
 [[ -z ${FAULT:-} ]] || inject_fault

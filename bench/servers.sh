@@ -60,7 +60,7 @@ start_sensorlog_node() {
 
 start_sensorlog() {
 	local node
-	node_count=${NODE_COUNT:-3}
+	node_count=${NODES:-3}
 	for ((node = 0; node < node_count; node++)); do
 		require_free_ports $((port_base + node)) $((port_base + node_count + node))
 		start_sensorlog_node "$node"
