@@ -51,7 +51,9 @@ inline start_process(r) {
 	if /* Lineages only discard messages, so runs without stale witnesses omit them. */
 	:: ((FAULT_KINDS) & STALE_WITNESS) && disk[r].recovering ->
 		last_lineage++; disk[r].lineage = last_lineage;
+#ifdef FORGET_PEER_LINEAGES
 		for (j : 0 .. REPLICA_COUNT - 1) { disk[r].peer_lineage[j] = UNKNOWN }
+#endif
 	:: else
 	fi;
 	if
@@ -226,12 +228,7 @@ inline handle_report() {
 		:: message.term <= disk[RECEIVER].term && memory[RECEIVER].awaited != 0 -> disk[RECEIVER].vote = SPENT
 		:: else
 		fi;
-		if
-#ifndef FORGET_PEER_LINEAGES
-		:: disk[RECEIVER].peer_lineage[message.from] == UNKNOWN -> disk[RECEIVER].peer_lineage[message.from] = message.lineage
-#endif
-		:: else
-		fi;
+		disk[RECEIVER].peer_lineage[message.from] = message.lineage;
 		memory[RECEIVER].report[message.from] = message.position;
 		memory[RECEIVER].awaited = memory[RECEIVER].awaited & (7 - (1 << message.from));
 		finish_recovery_if_current(RECEIVER)
@@ -245,7 +242,7 @@ inline deliver() {
 	if
 	:: IS_REPLY(message) && message.outdated -> clear_message(message)
 #ifndef TRUST_STALE_WITNESS
-	:: (message.kind == REQUEST_VOTE || message.kind == GRANT || message.kind == ACKNOWLEDGE) &&
+	:: (message.kind == REQUEST_VOTE || IS_REPLY(message)) &&
 	   disk[RECEIVER].peer_lineage[message.from] != UNKNOWN && disk[RECEIVER].peer_lineage[message.from] != message.lineage ->
 		clear_message(message)
 #endif

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -10,22 +12,51 @@ import (
 // searchTimeout bounds Porcupine's search in one group. A timeout is reported as a violation.
 const searchTimeout = time.Minute
 
-// cellModel is the sequential specification of a group. An input is an *effect or a *Read.
-var cellModel = porcupine.Model{
-	Init: func() any { return cells{} },
-	Step: func(state, input, _ any) (bool, any) {
-		current := state.(cells)
-		write, isWrite := input.(*effect)
-		if !isWrite {
-			return current == input.(*Read).Cells, current
-		}
-		for cell := range current {
-			if write.cellMask&(1<<cell) != 0 {
-				current[cell] = write.batch
+// modelState is the content of a group, and for each cell the number of reads
+// of that content that are not linearized yet.
+type modelState struct {
+	cells        cells
+	pendingReads [cellCount]int32
+}
+
+// newCellModel returns the sequential specification of a group, whose inputs are
+// of type *effect and *Read. A cell never returns to an earlier batch, so the
+// model refuses to overwrite one that a remaining read shows. That accepts the
+// same histories, and ends a wrong branch of the search at its first step.
+func newCellModel(operations []porcupine.Operation) porcupine.Model {
+	readCounts := map[int32][cellCount]int32{}
+	for _, operation := range operations {
+		if read, isRead := operation.Input.(*Read); isRead {
+			for cell, batch := range read.Cells {
+				counts := readCounts[batch]
+				counts[cell]++
+				readCounts[batch] = counts
 			}
 		}
-		return true, current
-	},
+	}
+	return porcupine.Model{
+		Init: func() any { return modelState{pendingReads: readCounts[0]} },
+		Step: func(state, input, _ any) (bool, any) {
+			next := state.(modelState)
+			if read, isRead := input.(*Read); isRead {
+				for cell := range cellCount {
+					next.pendingReads[cell]--
+				}
+				return next.cells == read.Cells, next
+			}
+			write := input.(*effect)
+			for cell := range cellCount {
+				if write.cellMask&(1<<cell) == 0 {
+					continue
+				}
+				if next.pendingReads[cell] > 0 {
+					return false, state
+				}
+				next.cells[cell], next.pendingReads[cell] = write.batch, readCounts[write.batch][cell]
+			}
+			return true, next
+		},
+	}
 }
 
 func (c *checker) checkLinearizability(group int, reads []*Read) {
@@ -52,6 +83,7 @@ func (c *checker) checkLinearizability(group int, reads []*Read) {
 			addOperation(read, c.boundFollowerRead(read))
 		}
 	}
+	cellModel := newCellModel(operations)
 	result, info := porcupine.CheckOperationsVerbose(cellModel, operations, searchTimeout)
 	if result == porcupine.Ok {
 		return
@@ -68,14 +100,22 @@ func (c *checker) checkLinearizability(group int, reads []*Read) {
 		_, state = cellModel.Step(state, operations[index].Input, nil)
 		isLinearized[index] = true
 	}
-	blockedRead, blockedAt := &Read{}, int64(never)
+	// The evidence is the first remaining read, and those that keep a write from overwriting that state.
+	content := state.(modelState).cells
+	var remaining []string
 	for index, operation := range operations {
-		if read, isRead := operation.Input.(*Read); isRead && !isLinearized[index] && operation.Return < blockedAt {
-			blockedRead, blockedAt = read, operation.Return
+		if read, isRead := operation.Input.(*Read); isRead && !isLinearized[index] && len(remaining) < 4 {
+			showsContent := false
+			for cell, batch := range read.Cells {
+				showsContent = showsContent || batch == content[cell]
+			}
+			if showsContent || len(remaining) == 0 {
+				remaining = append(remaining, fmt.Sprintf("\n\t%v with cells %v", read, read.Cells))
+			}
 		}
 	}
-	c.report(PromiseLinearizable, "group %d: search result %s after %d of %d operations, in state %v; next is the %v, with cells %v",
-		group, result, len(longest), len(operations), state, blockedRead, blockedRead.Cells)
+	c.report(PromiseLinearizable, "group %d: search result %s after %d of %d operations, in state %v; remaining reads:%s",
+		group, result, len(longest), len(operations), content, strings.Join(remaining, ""))
 }
 
 // boundFollowerRead returns the interval in which the state that a follower read

@@ -15,8 +15,8 @@ import (
 
 const (
 	requestTimeout = 8 * time.Second
-	// maxRequestsPerNode keeps a paused node from absorbing all of the workload.
-	maxRequestsPerNode = 24
+	// maxLaneRequests bounds the concurrency in a group, with which the search for a linearization grows exponentially.
+	maxLaneRequests = 2
 	// operationsPerBurst operations start together on one group, so that they overlap.
 	operationsPerBurst = 3
 	// reuseWindow is well within the 10 minutes for which a reused batch ID must be refused.
@@ -32,6 +32,13 @@ type Options struct {
 	ChecksLatency       bool   // See History.
 }
 
+// lane is the reads or the writes of one group through one node.
+type lane struct {
+	url     string
+	group   int
+	isWrite bool
+}
+
 // Recorder runs the workload and records it.
 type Recorder struct {
 	client     *apiclient.Client
@@ -42,7 +49,7 @@ type Recorder struct {
 	mutex         sync.Mutex
 	history       History
 	urls          []string
-	requestCounts map[string]int
+	requestCounts map[lane]int
 	// retryable holds the first write of each batch with an ID.
 	retryable []Write
 }
@@ -56,7 +63,7 @@ func Start(options Options) *Recorder {
 		stop:          sync.OnceFunc(func() { close(stopped) }),
 		history:       History{Seed: options.Seed, GroupCount: cmp.Or(options.GroupCount, 16), ChecksLatency: options.ChecksLatency},
 		urls:          slices.Clone(options.URLs),
-		requestCounts: map[string]int{},
+		requestCounts: map[lane]int{},
 	}
 	r.operations.Go(func() {
 		random := rand.New(rand.NewPCG(options.Seed, 0))
@@ -115,7 +122,7 @@ func (r *Recorder) runOperation(random *rand.Rand, group int) {
 			read.FirstBatch = max(0, len(r.history.Batches)-1000)
 			r.mutex.Unlock()
 		}
-		r.callNode(random, func(url string) { read.URL = url; r.recordRead(read) })
+		r.callNode(random, []Part{{Group: group}}, false, func(url string) { read.URL = url; r.recordRead(read) })
 	}
 }
 
@@ -142,8 +149,8 @@ func (r *Recorder) writeNewBatch(random *rand.Rand, group int) {
 		r.mutex.Lock()
 		r.retryable = append(r.retryable, write)
 		r.mutex.Unlock()
-		for !isAcknowledgment(write.Result) && random.IntN(3) > 0 {
-			write, _ = r.sendBatch(random, batch)
+		for isSent && !isAcknowledgment(write.Result) && random.IntN(3) > 0 {
+			write, isSent = r.sendBatch(random, batch)
 		}
 	}
 	if random.IntN(2) == 0 {
@@ -184,27 +191,34 @@ func (r *Recorder) addBatch(batch *Batch, needsID bool) {
 	}
 }
 
-// callNode passes a random node to call, unless every node has too many requests in progress.
-func (r *Recorder) callNode(random *rand.Rand, call func(url string)) bool {
+// callNode passes a random node to call, unless each has a full lane for one of the parts' groups.
+func (r *Recorder) callNode(random *rand.Rand, parts []Part, isWrite bool, call func(url string)) bool {
+	addRequests := func(url string, count int) {
+		for _, part := range parts {
+			r.requestCounts[lane{url, part.Group, isWrite}] += count
+		}
+	}
 	r.mutex.Lock()
-	candidates := slices.DeleteFunc(slices.Clone(r.urls), func(url string) bool { return r.requestCounts[url] >= maxRequestsPerNode })
+	candidates := slices.DeleteFunc(slices.Clone(r.urls), func(url string) bool {
+		return slices.ContainsFunc(parts, func(part Part) bool { return r.requestCounts[lane{url, part.Group, isWrite}] >= maxLaneRequests })
+	})
 	if len(candidates) == 0 {
 		r.mutex.Unlock()
 		return false
 	}
 	url := candidates[random.IntN(len(candidates))]
-	r.requestCounts[url]++
+	addRequests(url, 1)
 	r.mutex.Unlock()
 	call(url)
 	r.mutex.Lock()
-	r.requestCounts[url]--
+	addRequests(url, -1)
 	r.mutex.Unlock()
 	return true
 }
 
 func (r *Recorder) sendBatch(random *rand.Rand, batch *Batch) (write Write, isSent bool) {
 	request := apiclient.WriteRequest{Body: encodeBatch(r.history.Seed, batch), BatchID: batch.ID, UseGzip: random.IntN(8) == 0}
-	isSent = r.callNode(random, func(url string) {
+	isSent = r.callNode(random, batch.Parts, true, func(url string) {
 		write = Write{Interval: Interval{Call: r.Now()}, URL: url, Batch: batch.Number}
 		write.Result = r.client.Write(url, request)
 		write.Return = r.Now()
@@ -216,7 +230,7 @@ func (r *Recorder) sendBatch(random *rand.Rand, batch *Batch) (write Write, isSe
 }
 
 func (r *Recorder) readCells(random *rand.Rand, group int) {
-	r.callNode(random, func(url string) { r.recordRead(Read{URL: url, Kind: ReadCells, Group: group}) })
+	r.callNode(random, []Part{{Group: group}}, false, func(url string) { r.recordRead(Read{URL: url, Kind: ReadCells, Group: group}) })
 }
 
 func (r *Recorder) recordRead(read Read) {
