@@ -112,9 +112,10 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 				for index := range buckets {
 					value, ok := aggregation.Evaluate(function, &buckets[index])
 					if !ok {
-						value = row.Value{Kind: format.KindMissing}
+						value.Kind = format.KindMissing
 					}
-					columns[column].Append(value)
+					columns[column].Kinds = append(columns[column].Kinds, value.Kind)
+					columns[column].Bits = append(columns[column].Bits, value.Bits)
 				}
 			}
 			return writer.WriteRows(series, timestamps, columns)

@@ -129,43 +129,43 @@ func (a *Aggregation) validate() error {
 
 // Evaluate returns the value of function for bucket. ok is false if there is
 // none: the bucket has no reading or no coverage, or its directions cancel out.
-func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value row.Value, ok bool) {
+func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value rollup.Number, ok bool) {
 	hasReadings := bucket.Count > 0
 	switch function {
 	case FunctionCount:
-		return row.IntValue(int64(bucket.Count)), true
+		return rollup.Number{Kind: row.KindInt, Bits: bucket.Count}, true
 	case FunctionSum:
 		return makeFloat(bucket.Sum), hasReadings
 	case FunctionMin:
-		return bucket.Min.Value(), hasReadings
+		return bucket.Min, hasReadings
 	case FunctionMax:
-		return bucket.Max.Value(), hasReadings
+		return bucket.Max, hasReadings
 	case FunctionMean:
 		return makeFloat(bucket.Mean()), hasReadings
 	case FunctionStddev:
 		return makeFloat(bucket.StandardDeviation()), hasReadings
 	case FunctionFirst:
-		return bucket.First.Value(), hasReadings
+		return bucket.First, hasReadings
 	case FunctionLast:
-		return bucket.Last.Value(), hasReadings
+		return bucket.Last, hasReadings
 	case FunctionCircularMean:
 		degrees, defined := bucket.computeDirection()
 		return makeFloat(degrees), defined
 	case FunctionTimeWeightedMean:
-		return makeFloat(bucket.Integral / bucket.CoveredSeconds), bucket.CoveredSeconds > 0
+		return makeFloat(bucket.Integral / (bucket.CoveredNanoseconds / 1e9)), bucket.CoveredNanoseconds > 0
 	case FunctionIntegral:
 		unit := a.IntegralUnit
 		if unit == 0 {
 			unit = time.Hour
 		}
-		return makeFloat(bucket.Integral / unit.Seconds()), bucket.CoveredSeconds > 0
+		return makeFloat(bucket.Integral / unit.Seconds()), bucket.CoveredNanoseconds > 0
 	default:
-		return makeFloat(bucket.CoveredSeconds), true
+		return makeFloat(bucket.CoveredNanoseconds / 1e9), true
 	}
 }
 
-func makeFloat(number float64) row.Value {
-	return row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(number)}
+func makeFloat(number float64) rollup.Number {
+	return rollup.Number{Kind: row.KindFloat64, Bits: math.Float64bits(number)}
 }
 
 // Bucket holds the aggregates of one time bucket of a series or a group.
@@ -174,8 +174,8 @@ type Bucket struct {
 	rollup.Summary
 	// SineSum and CosineSum treat the readings as angles in degrees.
 	SineSum, CosineSum float64
-	// Integral is in value-seconds, over the CoveredSeconds that lie between close readings.
-	Integral, CoveredSeconds float64
+	// Integral is in value-seconds, over the CoveredNanoseconds that lie between close readings.
+	Integral, CoveredNanoseconds float64
 }
 
 func (b *Bucket) mergeSummary(other *rollup.Summary, needed parts) {
@@ -192,7 +192,7 @@ func (b *Bucket) mergeBucket(other *Bucket, needed parts) {
 	b.SineSum += other.SineSum
 	b.CosineSum += other.CosineSum
 	b.Integral += other.Integral
-	b.CoveredSeconds += other.CoveredSeconds
+	b.CoveredNanoseconds += other.CoveredNanoseconds
 }
 
 func (b *Bucket) addDirection(degrees float64) {

@@ -32,6 +32,7 @@ type aggregator struct {
 	hasPrevious       bool
 	previousTimestamp int64
 	previousValue     float64
+	floats            []float64 // The values of the current chunk.
 
 	groups              groupTable
 	groupKey, groupName []byte
@@ -206,12 +207,18 @@ func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, value
 	if err := a.switchField(field); err != nil {
 		return err
 	}
+	needsIntegral, needsDirection := a.plan.parts&partIntegral != 0, a.plan.parts&partDirection != 0
+	if needsIntegral || needsDirection {
+		a.floats = values.AppendFloats(a.floats[:0])
+	}
 	for start := 0; start < len(timestamps); start++ {
 		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
 			continue
 		}
-		if err := a.advanceIntegral(timestamps[start], values, start); err != nil {
-			return err
+		if needsIntegral {
+			if err := a.integrateAcrossBuckets(timestamps[start], a.floats[start]); err != nil {
+				return err
+			}
 		}
 		if !a.plan.Range.Contains(timestamps[start]) {
 			continue
@@ -225,31 +232,47 @@ func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, value
 			end++
 		}
 		bucket.AddColumn(timestamps, values, start, end)
-		for index := start; index < end && a.plan.parts&(partDirection|partIntegral) != 0; index++ {
-			if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
-				continue
+		for index := start; index < end && needsDirection; index++ {
+			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
+				bucket.addDirection(a.floats[index])
 			}
-			if a.plan.parts&partDirection != 0 {
-				bucket.addDirection(values.Value(index).Float64())
-			}
-			if index > start { // The interval lies within bucket, so bucket stays open.
-				if err := a.advanceIntegral(timestamps[index], values, index); err != nil {
-					return err
-				}
-			}
+		}
+		if needsIntegral {
+			a.integrateWithinBucket(bucket, timestamps, values, start+1, end)
 		}
 		start = end - 1
 	}
 	return a.charge(len(timestamps))
 }
 
-// advanceIntegral spreads the interval from the previous reading to values[index] over its buckets.
-func (a *aggregator) advanceIntegral(timestamp int64, values *codec.Column, index int) error {
-	if a.plan.parts&partIntegral == 0 {
-		return nil
+// integrateWithinBucket adds the intervals that end at the readings [start, end), all of which lie in bucket.
+func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
+	origin, originValue := a.previousTimestamp, a.previousValue
+	maxGap, isLinear := uint64(a.plan.aggregation.MaxGap), a.plan.aggregation.Linear
+	var integral float64
+	var covered uint64
+	for index := start; index < end; index++ {
+		if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
+			continue
+		}
+		if duration := uint64(timestamps[index] - origin); duration <= maxGap {
+			if isLinear {
+				originValue = (originValue + a.floats[index]) / 2
+			}
+			integral += originValue * float64(int64(duration))
+			covered += duration
+		}
+		origin, originValue = timestamps[index], a.floats[index]
 	}
+	a.previousTimestamp, a.previousValue = origin, originValue
+	bucket.Integral += integral / 1e9
+	bucket.CoveredNanoseconds += float64(covered)
+}
+
+// integrateAcrossBuckets spreads the interval from the previous reading to this one over its buckets.
+func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) error {
 	origin, originValue, hasOrigin := a.previousTimestamp, a.previousValue, a.hasPrevious
-	a.previousTimestamp, a.previousValue, a.hasPrevious = timestamp, values.Value(index).Float64(), true
+	a.previousTimestamp, a.previousValue, a.hasPrevious = timestamp, value, true
 	if !hasOrigin || uint64(timestamp-origin) > uint64(a.plan.aggregation.MaxGap) {
 		return nil
 	}
@@ -261,11 +284,10 @@ func (a *aggregator) advanceIntegral(timestamp int64, values *codec.Column, inde
 		}
 		duration, mean := min(last, a.bounds.Max)-first+1, originValue
 		if a.plan.aggregation.Linear {
-			mean += (a.previousValue - originValue) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
+			mean += (value - originValue) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
 		}
-		seconds := float64(duration) / 1e9
-		bucket.Integral += mean * seconds
-		bucket.CoveredSeconds += seconds
+		bucket.Integral += mean * float64(duration) / 1e9
+		bucket.CoveredNanoseconds += float64(duration)
 		first += duration
 	}
 	return nil

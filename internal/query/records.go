@@ -106,7 +106,12 @@ func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) e
 		page := binary.AppendUvarint(append(e.page, recordReadings), uint64(end-start))
 		var deltas timestampDeltas
 		for index := start; index < end; index++ {
-			page = appendValue(binary.AppendVarint(page, deltas.encode(timestamps[index])), values.Value(index))
+			page = binary.AppendVarint(page, deltas.encode(timestamps[index]))
+			if kind := values.Kinds[index]; kind != row.KindString {
+				page = appendNumber(page, rollup.Number{Kind: kind, Bits: values.Bits[index]})
+			} else {
+				page = appendValue(page, values.Value(index))
+			}
 		}
 		e.page, start = page, end
 	}
@@ -130,22 +135,22 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 			page = appendFloats(page, bucket.M2)
 		}
 		if needed&partMin != 0 {
-			page = appendValue(page, bucket.Min.Value())
+			page = appendNumber(page, bucket.Min)
 		}
 		if needed&partMax != 0 {
-			page = appendValue(page, bucket.Max.Value())
+			page = appendNumber(page, bucket.Max)
 		}
 		if needed&partFirst != 0 {
-			page = binary.AppendVarint(appendValue(page, bucket.First.Value()), bucket.FirstTimestamp-bucket.Start)
+			page = binary.AppendVarint(appendNumber(page, bucket.First), bucket.FirstTimestamp-bucket.Start)
 		}
 		if needed&partLast != 0 {
-			page = binary.AppendVarint(appendValue(page, bucket.Last.Value()), bucket.LastTimestamp-bucket.Start)
+			page = binary.AppendVarint(appendNumber(page, bucket.Last), bucket.LastTimestamp-bucket.Start)
 		}
 		if needed&partDirection != 0 {
 			page = appendFloats(page, bucket.SineSum, bucket.CosineSum)
 		}
 		if needed&partIntegral != 0 {
-			page = appendFloats(page, bucket.Integral, bucket.CoveredSeconds)
+			page = appendFloats(page, bucket.Integral, bucket.CoveredNanoseconds)
 		}
 	}
 	e.page = page
@@ -153,11 +158,14 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 }
 
 func appendValue(dst []byte, value row.Value) []byte {
-	dst = append(dst, byte(value.Kind))
 	if value.Kind == row.KindString {
-		return wire.AppendBytes(dst, value.Text)
+		return wire.AppendBytes(append(dst, byte(value.Kind)), value.Text)
 	}
-	return binary.AppendVarint(dst, int64(value.Bits))
+	return appendNumber(dst, rollup.Number{Kind: value.Kind, Bits: value.Bits})
+}
+
+func appendNumber(dst []byte, number rollup.Number) []byte {
+	return binary.AppendVarint(append(dst, byte(number.Kind)), int64(number.Bits))
 }
 
 func appendFloats(dst []byte, numbers ...float64) []byte {
@@ -236,7 +244,12 @@ func (d *pageDecoder) decodeReadings(decoder *wire.Decoder) {
 	var deltas timestampDeltas
 	for range decodeChunkLength(decoder, codec.MaxBlockValues) {
 		d.timestamps = append(d.timestamps, deltas.decode(decodeVarint(decoder)))
-		d.values.Append(decodeValue(decoder))
+		if kind := row.Kind(decoder.Byte()); kind == row.KindString {
+			d.values.Append(row.StringValue(decoder.Bytes()))
+		} else {
+			d.values.Kinds = append(d.values.Kinds, kind)
+			d.values.Bits = append(d.values.Bits, decodeBits(decoder, kind))
+		}
 	}
 }
 
@@ -270,7 +283,7 @@ func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder) {
 			bucket.SineSum, bucket.CosineSum = decodeFloat(decoder), decodeFloat(decoder)
 		}
 		if needed&partIntegral != 0 {
-			bucket.Integral, bucket.CoveredSeconds = decodeFloat(decoder), decodeFloat(decoder)
+			bucket.Integral, bucket.CoveredNanoseconds = decodeFloat(decoder), decodeFloat(decoder)
 		}
 	}
 }
@@ -291,19 +304,14 @@ func decodeVarint(decoder *wire.Decoder) int64 {
 
 func decodeFloat(decoder *wire.Decoder) float64 { return math.Float64frombits(decoder.Uint64()) }
 
-func decodeValue(decoder *wire.Decoder) row.Value {
-	switch kind := row.Kind(decoder.Byte()); {
-	case kind < row.KindString:
-		return row.Value{Kind: kind, Bits: uint64(decodeVarint(decoder))}
-	case kind == row.KindString:
-		return row.StringValue(decoder.Bytes())
-	default:
+func decodeBits(decoder *wire.Decoder, kind row.Kind) uint64 {
+	if kind >= row.KindString {
 		decoder.Fail()
-		return row.Value{}
 	}
+	return uint64(decodeVarint(decoder))
 }
 
 func decodeNumber(decoder *wire.Decoder) rollup.Number {
-	value := decodeValue(decoder)
-	return rollup.Number{Kind: value.Kind, Bits: value.Bits}
+	kind := row.Kind(decoder.Byte())
+	return rollup.Number{Kind: kind, Bits: decodeBits(decoder, kind)}
 }

@@ -2,7 +2,6 @@ package format
 
 import (
 	"bytes"
-	"strconv"
 	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -49,9 +48,18 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		}
 	}
 	for index, timestamp := range timestamps {
-		line := strconv.AppendInt(append(w.buffer, w.prefix...), w.table.scaleTimestamp(timestamp), 10)
+		line := appendTimestamp(append(w.buffer, w.prefix...), w.table.scaleTimestamp(timestamp))
 		for column := range columns {
-			line = appendCSVValue(append(line, ','), w.table.readCell(columns, column, index))
+			line = append(line, ',')
+			switch kind, bits := w.table.readCell(columns, column, index); {
+			case kind == KindMissing:
+			case kind == row.KindString:
+				line = appendCSVText(line, columns[column].Value(index).Text)
+			case isNonFinite(kind, bits):
+				line = appendCSVText(line, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
+			default:
+				line = appendNumber(line, kind, bits)
+			}
 		}
 		if len(w.table.Columns) == 0 {
 			line = append(append(line, ','), typeNames[columns[0].Kinds[index].Type()]...)
@@ -63,19 +71,6 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		}
 	}
 	return nil
-}
-
-func appendCSVValue(dst []byte, value row.Value) []byte {
-	switch {
-	case value.Kind == KindMissing:
-		return dst
-	case value.Kind == row.KindString:
-		return appendCSVText(dst, value.Text)
-	case isNonFinite(value):
-		return appendCSVText(dst, appendNumber(nil, value)) // "+Inf" and "-Inf" would be formulas.
-	default:
-		return appendNumber(dst, value)
-	}
 }
 
 // appendCSVText appends a text cell. Text that a spreadsheet might evaluate gets

@@ -133,13 +133,13 @@ func (t *Table) scaleTimestamp(timestamp int64) int64 {
 	return scaled
 }
 
-// readCell returns the value to write for one cell.
-func (t *Table) readCell(columns []codec.Column, column, index int) row.Value {
-	value := columns[column].Value(index)
+// readCell returns the kind and bits to write for one cell. It is not a row.Value, whose copies cost more than its digits.
+func (t *Table) readCell(columns []codec.Column, column, index int) (row.Kind, uint64) {
+	bits := columns[column].Bits[index]
 	if column < len(t.Columns) && t.Columns[column].Type == ColumnTimestamp {
-		value.Bits = uint64(t.scaleTimestamp(int64(value.Bits)))
+		bits = uint64(t.scaleTimestamp(int64(bits)))
 	}
-	return value
+	return columns[column].Kinds[index], bits
 }
 
 // LabelPrefix precedes the column name of a label that would otherwise be mistaken for another column.

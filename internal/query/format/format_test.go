@@ -235,6 +235,18 @@ func TestReadingsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAppendTimestampMatchesStrconv(t *testing.T) {
+	timestamps := []int64{math.MinInt64, 0, 1e18 - 1, 1e18, math.MaxInt64}
+	for digits := range int64(10000) { // Every value of each group of four digits.
+		timestamps = append(timestamps, (100+digits%822)*1e16+digits*(1e12+1e4)+(9999-digits)*(1e8+1))
+	}
+	for _, timestamp := range timestamps {
+		if actual := string(appendTimestamp(nil, timestamp)); actual != strconv.FormatInt(timestamp, 10) {
+			t.Fatalf("appendTimestamp(%d) = %s", timestamp, actual)
+		}
+	}
+}
+
 func TestRenderTable(t *testing.T) {
 	var actual strings.Builder
 	rowCount, err := RenderTable(&actual, strings.NewReader("turbine,timestamp,mean\nt2,1000000000,\n'=\x1b[0m,0,1.5\n"), time.FixedZone("", 3600))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -57,7 +56,7 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		if index > 0 || !isNewSeries {
 			buffer = append(buffer, ',')
 		}
-		buffer = strconv.AppendInt(buffer, w.table.scaleTimestamp(timestamp), 10)
+		buffer = appendTimestamp(buffer, w.table.scaleTimestamp(timestamp))
 	}
 	w.buffer = buffer
 	for columnIndex := range w.columns {
@@ -67,7 +66,16 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 			if index > 0 || !isNewSeries {
 				text = append(text, ',')
 			}
-			text = appendJSONValue(text, w.table.readCell(columns, columnIndex, index))
+			switch kind, bits := w.table.readCell(columns, columnIndex, index); {
+			case kind == KindMissing:
+				text = append(text, "null"...)
+			case kind == row.KindString:
+				text = appendJSONString(text, columns[columnIndex].Value(index).Text)
+			case isNonFinite(kind, bits):
+				text = append(appendNumber(append(text, '"'), kind, bits), '"')
+			default:
+				text = appendNumber(text, kind, bits)
+			}
 		}
 		if pending.text = text; len(text) > maxPendingBytes {
 			if err := pending.spillText(); err != nil {
@@ -153,19 +161,6 @@ func (c *pendingColumn) closeSpill() {
 	if c.spill != nil {
 		c.spill.Close()
 		c.spill = nil
-	}
-}
-
-func appendJSONValue(dst []byte, value row.Value) []byte {
-	switch {
-	case value.Kind == KindMissing:
-		return append(dst, "null"...)
-	case value.Kind == row.KindString:
-		return appendJSONString(dst, value.Text)
-	case isNonFinite(value):
-		return append(appendNumber(append(dst, '"'), value), '"')
-	default:
-		return appendNumber(dst, value)
 	}
 }
 

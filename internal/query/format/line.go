@@ -2,7 +2,6 @@ package format
 
 import (
 	"bytes"
-	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -43,18 +42,29 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		line, separator := w.buffer, byte(' ')
 		line = append(line, w.prefix...)
 		for column := range columns {
-			if value := w.table.readCell(columns, column, index); value.Kind != KindMissing {
-				line, separator = append(append(line, separator), w.fieldPrefix...), ','
-				if len(w.table.Columns) > 0 {
-					line = append(line, w.table.Columns[column].Name...)
-				}
-				line = appendLineValue(append(line, '='), value)
+			kind, bits := w.table.readCell(columns, column, index)
+			if kind == KindMissing {
+				continue
+			}
+			line, separator = append(append(line, separator), w.fieldPrefix...), ','
+			if len(w.table.Columns) > 0 {
+				line = append(line, w.table.Columns[column].Name...)
+			}
+			switch line = append(line, '='); kind {
+			case row.KindString:
+				line = append(appendEscaped(append(line, '"'), columns[column].Value(index).Text, &stringEscapes), '"')
+			case row.KindInt:
+				line = append(appendNumber(line, kind, bits), 'i')
+			case row.KindUint:
+				line = append(appendNumber(line, kind, bits), 'u')
+			default:
+				line = appendNumber(line, kind, bits)
 			}
 		}
 		if separator == ' ' { // A line needs a field.
 			continue
 		}
-		w.buffer = strconv.AppendInt(append(line, ' '), w.table.scaleTimestamp(timestamp), 10)
+		w.buffer = appendTimestamp(append(line, ' '), w.table.scaleTimestamp(timestamp))
 		w.buffer = append(w.buffer, '\n')
 		if err := w.flushIfFull(); err != nil {
 			return err
@@ -79,19 +89,6 @@ func (w *lineWriter) beginSeries(series *query.Series) {
 		if string(name) != row.MeasurementLabel {
 			w.prefix = appendEscaped(append(appendEscaped(append(w.prefix, ','), name, &nameEscapes), '='), value, &nameEscapes)
 		}
-	}
-}
-
-func appendLineValue(dst []byte, value row.Value) []byte {
-	switch value.Kind {
-	case row.KindString:
-		return append(appendEscaped(append(dst, '"'), value.Text, &stringEscapes), '"')
-	case row.KindInt:
-		return append(appendNumber(dst, value), 'i')
-	case row.KindUint:
-		return append(appendNumber(dst, value), 'u')
-	default:
-		return appendNumber(dst, value)
 	}
 }
 

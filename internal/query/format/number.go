@@ -1,6 +1,7 @@
 package format
 
 import (
+	"encoding/binary"
 	"math"
 	"strconv"
 
@@ -12,19 +13,19 @@ const maxExactMantissa = 1e15
 
 // appendNumber appends a value that is not a string, without a type suffix: an
 // integer in full, a float in its shortest round-trip form, or NaN, +Inf or -Inf.
-func appendNumber(dst []byte, value row.Value) []byte {
-	mantissa := int64(value.Bits)
+func appendNumber(dst []byte, kind row.Kind, bits uint64) []byte {
+	mantissa := int64(bits)
 	switch {
-	case value.Kind <= 6 && -maxExactMantissa < mantissa && mantissa < maxExactMantissa:
-		return appendDecimal(dst, mantissa, int(value.Kind))
-	case value.Kind == row.KindInt:
+	case kind <= 6 && -maxExactMantissa < mantissa && mantissa < maxExactMantissa:
+		return appendDecimal(dst, mantissa, int(kind))
+	case kind == row.KindInt:
 		return strconv.AppendInt(dst, mantissa, 10)
-	case value.Kind == row.KindUint:
-		return strconv.AppendUint(dst, value.Bits, 10)
-	case value.Kind == row.KindBool:
-		return strconv.AppendBool(dst, value.Bits != 0)
+	case kind == row.KindUint:
+		return strconv.AppendUint(dst, bits, 10)
+	case kind == row.KindBool:
+		return strconv.AppendBool(dst, bits != 0)
 	}
-	number := value.Float64()
+	number := row.ToFloat64(kind, bits)
 	if magnitude := math.Abs(number); magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
 		return strconv.AppendFloat(dst, number, 'e', -1, 64)
 	}
@@ -53,10 +54,26 @@ func appendDecimal(dst []byte, mantissa int64, scale int) []byte {
 	return append(dst, text[start:]...)
 }
 
-func isNonFinite(value row.Value) bool {
-	if value.Kind != row.KindFloat64 && value.Kind != row.KindFloat32 {
-		return false
+// appendTimestamp appends a decimal integer. It is fast for the 19 digits of a nanosecond timestamp since 2001.
+func appendTimestamp(dst []byte, timestamp int64) []byte {
+	if timestamp < 1e18 {
+		return strconv.AppendInt(dst, timestamp, 10)
 	}
-	number := value.Float64()
-	return math.IsNaN(number) || math.IsInf(number, 0)
+	high, low := uint64(timestamp)/1e16, uint64(timestamp)%1e16
+	dst = append(dst, '0'+byte(high/100), '0'+byte(high/10%10), '0'+byte(high%10))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, spreadDigits(low/1e8)), spreadDigits(low%1e8))
+}
+
+// spreadDigits returns the eight ASCII digits of a number below 1e8, the first in the lowest byte.
+// Each step divides all lanes of a word at once, by a multiplication, and halves their width.
+func spreadDigits(number uint64) uint64 {
+	lanes := number/1e4 | number%1e4<<32
+	hundreds := lanes * 10486 >> 20 & 0x0000007f_0000007f
+	lanes = hundreds | (lanes-100*hundreds)<<16
+	tens := lanes * 103 >> 10 & 0x000f000f_000f000f
+	return tens | (lanes-10*tens)<<8 | 0x30303030_30303030
+}
+
+func isNonFinite(kind row.Kind, bits uint64) bool {
+	return (kind == row.KindFloat64 || kind == row.KindFloat32) && !(math.Abs(row.ToFloat64(kind, bits)) <= math.MaxFloat64)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -17,6 +18,8 @@ const (
 	// minBatchRows is the number of rows collected before they go to the library, whose calls are costly.
 	minBatchRows = 1024
 )
+
+var parquetCompression = &zstd.Codec{Level: zstd.SpeedFastest}
 
 // ParquetLayoutKey is the file metadata key whose value is the version of the layout.
 const ParquetLayoutKey = "sensorlog.layout"
@@ -67,7 +70,7 @@ func newParquetWriter(destination *output, table Table) Writer {
 	schema := parquet.NewSchema("sensorlog", group)
 	w := &parquetWriter{
 		output: destination, table: table, batch: make([][]parquet.Value, len(names)), labelValues: make([][]byte, len(table.LabelNames)),
-		writer: parquet.NewGenericWriter[any](destination, schema, parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata(ParquetLayoutKey, "1")),
+		writer: parquet.NewGenericWriter[any](destination, schema, parquet.Compression(parquetCompression), parquet.KeyValueMetadata(ParquetLayoutKey, "1")),
 	}
 	for _, name := range names {
 		leaf, _ := schema.Lookup(name)
@@ -87,17 +90,25 @@ func (w *parquetWriter) WriteRows(series *query.Series, timestamps []int64, colu
 		w.textBytes += len(series.Key)
 	}
 	for column, value := range w.labelValues {
-		cell := w.makeCell(column, parquet.ByteArrayValue(value), value != nil)
-		for range timestamps {
-			w.batch[column] = append(w.batch[column], cell)
+		if value == nil {
+			w.repeatCell(column, parquet.NullValue(), 0, len(timestamps))
+		} else {
+			w.repeatCell(column, parquet.ByteArrayValue(value), 1, len(timestamps))
 		}
 	}
 	timeColumn := len(w.labelValues)
-	for index, timestamp := range timestamps {
+	for _, timestamp := range timestamps {
 		w.batch[timeColumn] = append(w.batch[timeColumn], w.convertTimestamp(timestamp).Level(0, 0, w.leafIndexes[timeColumn]))
-		for column := timeColumn + 1; column < len(w.batch); column++ {
-			cell, isPresent := w.convertCell(columns, column-timeColumn-1, index)
-			w.batch[column] = append(w.batch[column], w.makeCell(column, cell, isPresent))
+	}
+	for column := timeColumn + 1; column < len(w.batch); column++ {
+		cells, ordinal := w.repeatCell(column, parquet.NullValue(), 0, len(timestamps)), column-timeColumn-1
+		source := &columns[min(ordinal, len(columns)-1)]
+		for index, kind := range source.Kinds {
+			if len(w.table.Columns) == 0 && kind.Type() == row.Type(ordinal) {
+				cells[index] = w.convertReading(source, index).Level(0, 1, w.leafIndexes[column])
+			} else if len(w.table.Columns) > 0 && kind != KindMissing {
+				cells[index] = w.convertNumber(w.table.Columns[ordinal].Type, kind, source.Bits[index]).Level(0, 1, w.leafIndexes[column])
+			}
 		}
 	}
 	if len(w.batch[timeColumn]) < minBatchRows && w.textBytes < maxRowGroupTextBytes {
@@ -106,11 +117,15 @@ func (w *parquetWriter) WriteRows(series *query.Series, timestamps []int64, colu
 	return w.writeBatch()
 }
 
-func (w *parquetWriter) makeCell(column int, value parquet.Value, isPresent bool) parquet.Value {
-	if !isPresent {
-		return parquet.NullValue().Level(0, 0, w.leafIndexes[column])
+// repeatCell appends count copies of a cell to a column, and returns them. definitionLevel is 0 for a null.
+func (w *parquetWriter) repeatCell(column int, value parquet.Value, definitionLevel, count int) []parquet.Value {
+	length := len(w.batch[column])
+	w.batch[column] = slices.Grow(w.batch[column], count)[:length+count]
+	cells, cell := w.batch[column][length:], value.Level(0, definitionLevel, w.leafIndexes[column])
+	for index := range cells {
+		cells[index] = cell
 	}
-	return value.Level(0, 1, w.leafIndexes[column])
+	return cells
 }
 
 func (w *parquetWriter) convertTimestamp(timestamp int64) parquet.Value {
@@ -121,33 +136,29 @@ func (w *parquetWriter) convertTimestamp(timestamp int64) parquet.Value {
 	return parquet.Int64Value(scaled)
 }
 
-// convertCell returns row index of the value column with the given ordinal.
-func (w *parquetWriter) convertCell(columns []codec.Column, ordinal, index int) (cell parquet.Value, isPresent bool) {
-	if len(w.table.Columns) > 0 {
-		switch value := columns[ordinal].Value(index); {
-		case value.Kind == KindMissing:
-			return cell, false
-		case w.table.Columns[ordinal].Type == ColumnTimestamp:
-			return w.convertTimestamp(int64(value.Bits)), true
-		case w.table.Columns[ordinal].Type == ColumnInt:
-			return parquet.Int64Value(int64(value.Bits)), true
-		default:
-			return parquet.DoubleValue(value.Float64()), true
-		}
-	}
-	if columns[0].Kinds[index].Type() != row.Type(ordinal) {
-		return cell, false
-	}
-	switch value := columns[0].Value(index); row.Type(ordinal) {
-	case row.TypeFloat:
-		return parquet.DoubleValue(value.Float64()), true
-	case row.TypeBool:
-		return parquet.BooleanValue(value.Bits != 0), true
-	case row.TypeString:
-		w.textBytes += len(value.Text)
-		return parquet.ByteArrayValue(slices.Clone(value.Text)), true
+func (w *parquetWriter) convertNumber(columnType ColumnType, kind row.Kind, bits uint64) parquet.Value {
+	switch columnType {
+	case ColumnTimestamp:
+		return w.convertTimestamp(int64(bits))
+	case ColumnInt:
+		return parquet.Int64Value(int64(bits))
 	default:
-		return parquet.Int64Value(int64(value.Bits)), true
+		return parquet.DoubleValue(row.ToFloat64(kind, bits))
+	}
+}
+
+func (w *parquetWriter) convertReading(source *codec.Column, index int) parquet.Value {
+	switch kind, bits := source.Kinds[index], source.Bits[index]; kind.Type() {
+	case row.TypeFloat:
+		return parquet.DoubleValue(row.ToFloat64(kind, bits))
+	case row.TypeBool:
+		return parquet.BooleanValue(bits != 0)
+	case row.TypeString:
+		text := slices.Clone(source.Value(index).Text)
+		w.textBytes += len(text)
+		return parquet.ByteArrayValue(text)
+	default:
+		return parquet.Int64Value(int64(bits))
 	}
 }
 
