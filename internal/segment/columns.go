@@ -14,11 +14,13 @@ import (
 // header_length covers row_count to entries. An entry is column_length<<2 | sparse<<1 | has_gap, followed,
 // if has_gap, by the number of field indexes skipped.
 const (
-	entryHasGap     = 1
-	entrySparse     = 2
-	entryFlagBits   = 2
-	maxPrefixBytes  = binary.MaxVarintLen64
-	wholeBlockBytes = 12 << 10 // Up to this size, one read fetches a column set.
+	entryHasGap      = 1
+	entrySparse      = 2
+	entryFlagBits    = 2
+	maxPrefixBytes   = binary.MaxVarintLen64
+	headerGuessBytes = 512
+	columnGuessBytes = 256
+	wholeBlockBytes  = 12 << 10 // Up to this size, one read fetches a column set.
 )
 
 // columnSetBuilder assembles a column set. The caller appends timestamps and columns to body.
@@ -84,11 +86,12 @@ func (s *ColumnSet) locateColumn(index int) Extent {
 	return Extent{Offset: start, Length: s.entries[index].end - start}
 }
 
-// ReadColumnSet decodes the header of the block or rollup table at extent.
-func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent) error {
-	prefix := extent
+// ReadColumnSet decodes the header of the block or rollup table at extent. It may omit the columns after lastField.
+func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.FieldIndex) error {
+	// One read should fetch a small block up to the last column needed, if columns have a typical size.
+	prefix := Extent{Offset: extent.Offset, Length: min(extent.Length, headerGuessBytes+(int64(lastField)+1)*columnGuessBytes)}
 	if extent.Length > wholeBlockBytes {
-		prefix.Length = pagePayloadBytes / 4
+		prefix.Length = headerGuessBytes
 	}
 	encoded, err := r.data.read(r.file, prefix)
 	if err != nil {
@@ -106,6 +109,10 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent) error {
 	dst.timestamps = Extent{Offset: header.end(), Length: parser.Bounded(extent.Length)}
 	entries, end := dst.entries[:0], dst.timestamps.end()
 	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {
+		if field > int64(lastField) {
+			dst.entries = entries
+			return nil
+		}
 		entry := parser.Uvarint()
 		if entry&entryHasGap != 0 {
 			field += parser.Bounded(row.MaxFieldIndex - field)

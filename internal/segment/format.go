@@ -80,6 +80,12 @@ func (p *Parser) remaining() int { return len(p.data) - p.offset }
 
 // Uvarint reads an unsigned varint.
 func (p *Parser) Uvarint() uint64 {
+	if rest := p.data[p.offset:]; len(rest) >= 2 && rest[0]&rest[1] < 0x80 {
+		// One or two bytes, without a branch: lengths near 128 alternate unpredictably.
+		extended := uint64(rest[0] >> 7)
+		p.offset += 1 + int(extended)
+		return uint64(rest[0]&0x7f) | uint64(rest[1])<<7&-extended
+	}
 	value, size := binary.Uvarint(p.data[p.offset:])
 	if size <= 0 {
 		p.fail()

@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
@@ -77,10 +78,12 @@ func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) 
 	if dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, block.rowCount); err != nil {
 		return dst[:0], r.file.ReportCorruption(err)
 	}
-	for i := 1; i < len(dst); i++ {
-		if dst[i-1] >= dst[i] {
-			return dst[:0], r.file.ReportCorruption(fmt.Errorf("timestamp %d follows %d in a block", dst[i], dst[i-1]))
+	previous := dst[0]
+	for _, timestamp := range dst[1:] {
+		if timestamp <= previous {
+			return dst[:0], r.file.ReportCorruption(fmt.Errorf("timestamp %d follows %d in a block", timestamp, previous))
 		}
+		previous = timestamp
 	}
 	return dst, nil
 }
@@ -114,7 +117,7 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 		return err
 	}
 	block := &r.decoder.columnSet
-	if err = r.ReadColumnSet(block, extent); err != nil {
+	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
 		return err
 	}
 	if dst.Timestamps, err = r.ReadTimestamps(dst.Timestamps, block); err != nil {
@@ -134,7 +137,7 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 }
 
 // ReadSummaries stores the ascending summaries of one column of a rollup table in dst's memory, and returns
-// them. There are none if the field has a reading that aggregates skip, such as a string.
+// them. There are none if the field has readings but lacks this level.
 func (r *Reader) ReadSummaries(dst []rollup.Summary, table *ColumnSet, index int) ([]rollup.Summary, error) {
 	encoded, err := r.data.read(r.file, table.locateColumn(index))
 	if len(encoded) == 0 {

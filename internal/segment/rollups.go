@@ -2,136 +2,91 @@ package segment
 
 import (
 	"encoding/binary"
-	"fmt"
-	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// RollupPolicy decides where rollups are worth their size. A block gets the finest level that has at least
-// MinReadings per summary and that is small beside the block.
+// RollupPolicy decides, for each field and level, whether rollups are worth their size.
 type RollupPolicy struct {
-	// MinSourceRows and MinBlockSpan exclude a source that has fewer rows, in blocks of a shorter span.
+	// A source with fewer than MinSourceRows has no rollups for blocks that span less than MinBlockSpan.
 	MinSourceRows int
 	MinBlockSpan  int64
-	MinReadings   float64
-	// MinBlockBytes is the least size of the readings that one summary of each level stands for.
-	MinBlockBytes [LevelCount]float64
-	// From AmpleReadings per summary on, MinBlockBytes does not apply: constant data is small but slow to scan.
+	// A summary stands for at least MinReadings on average, which take at least MinColumnBytes of its level.
+	MinReadings    float64
+	MinColumnBytes [LevelCount]float64
+	// From AmpleReadings per summary on, MinColumnBytes does not apply: constant data is small but slow to scan.
 	AmpleReadings float64
-	// MaxGroupSummaries bounds the memory of the writer, and what a query decodes to find one bucket.
+	// MaxGroupSummaries bounds the memory of the writer.
 	MaxGroupSummaries int
 }
 
-// DefaultRollupPolicy spends at most about 5% of the bytes on the finer levels, at 32 bytes per summary.
+// DefaultRollupPolicy spends at most about 5% of the bytes on each finer level, at 32 bytes per summary.
 var DefaultRollupPolicy = RollupPolicy{
 	MinSourceRows:     4096,
 	MinBlockSpan:      3 * Day,
-	MinReadings:       64,
-	MinBlockBytes:     [LevelCount]float64{64, 640, 640},
+	MinReadings:       48,
+	MinColumnBytes:    [LevelCount]float64{32, 640, 640},
 	AmpleReadings:     4096,
 	MaxGroupSummaries: 32 << 10,
 }
 
-// maxColumnSummaries ends a group. One more block adds at most MaxBlockRows/2, which the codec admits.
+// maxColumnSummaries ends a group. It bounds what a query decodes to find one bucket.
 const maxColumnSummaries = 1024
 
-// AppendSummaryList appends the number of summaries and their encoding.
-func AppendSummaryList(encoder *rollup.Encoder, dst []byte, starts []int64, summaries []rollup.Summary) []byte {
-	return encoder.AppendSummaries(binary.AppendUvarint(dst, uint64(len(summaries))), starts, summaries)
+func measureSpan(timestamps []int64) float64 {
+	return float64(timestamps[len(timestamps)-1]) - float64(timestamps[0])
 }
 
-// DecodeSummaryList appends the buckets that AppendSummaryList encoded.
-func DecodeSummaryList(decoder *rollup.Decoder, starts []int64, summaries []rollup.Summary, encoded []byte,
-) ([]int64, []rollup.Summary, error) {
-	parser := NewParser(encoded)
-	count, first := int(parser.Bounded(MaxBlockRows)), len(summaries)
-	if count == 0 {
-		return starts, summaries, fmt.Errorf("%w: malformed summary list of %d bytes", ErrCorruption, len(encoded))
-	}
-	starts, summaries, err := decoder.DecodeSummaries(starts, summaries, encoded[parser.offset:], count)
-	if err != nil {
-		return starts, summaries, fmt.Errorf("%w: %w", ErrCorruption, err)
-	}
-	for i := first; i < len(summaries); i++ {
-		if summary := &summaries[i]; summary.FirstTimestamp > summary.LastTimestamp ||
-			i > first && summaries[i-1].LastTimestamp >= summary.FirstTimestamp {
-			return starts, summaries, fmt.Errorf("%w: summary %d of %d is out of order", ErrCorruption, i-first, count)
-		}
-	}
-	return starts, summaries, nil
+func (p *RollupPolicy) admitsBlock(block *Block, sourceRows int) bool {
+	return sourceRows >= p.MinSourceRows || measureSpan(block.Timestamps) >= float64(p.MinBlockSpan)
 }
 
-// LocateBucket returns the epoch-aligned bucket of the given width that contains timestamp.
-func LocateBucket(timestamp, width int64) row.TimeRange {
-	remainder := timestamp % width
-	if remainder < 0 {
-		remainder += width
-	}
-	bucket := row.TimeRange{Min: timestamp - remainder, Max: timestamp + (width - 1 - remainder)}
-	if bucket.Min > timestamp {
-		bucket.Min = math.MinInt64
-	}
-	if bucket.Max < timestamp {
-		bucket.Max = math.MaxInt64
-	}
-	return bucket
+func (p *RollupPolicy) admitsLevel(column *rollupColumn, level int) bool {
+	summaryCount, readings := float64(len(column.levels[level].starts)), float64(column.readingCount)
+	return !column.incomplete && summaryCount <= MaxBlockRows && readings >= p.MinReadings*summaryCount &&
+		(readings >= p.AmpleReadings*summaryCount || float64(column.sizeBytes) >= p.MinColumnBytes[level]*summaryCount)
 }
 
-// CountBuckets returns the number of buckets of the given width that hold one of the ascending timestamps.
-func CountBuckets(timestamps []int64, width int64) (count int) {
-	for ; len(timestamps) > 0; count++ {
-		last, end := LocateBucket(timestamps[0], width).Max, 1
-		for end < len(timestamps) && timestamps[end] <= last {
-			end++
-		}
-		timestamps = timestamps[end:]
-	}
-	return count
+// summaryList holds summaries of consecutive, disjoint spans. Readers rely on each summary's first and last
+// timestamp, not on its bucket, so a list may hold a summary that is wider than its level.
+type summaryList struct {
+	starts    []int64
+	summaries []rollup.Summary
 }
 
-// chooseLevel returns the finest rollup level for a block, or -1 for none.
-func (p *RollupPolicy) chooseLevel(block *Block, valueCount int, blockBytes int64, sourceRows int) int {
-	timestamps := block.Timestamps
-	span := float64(timestamps[len(timestamps)-1]) - float64(timestamps[0])
-	if sourceRows < p.MinSourceRows && span < float64(p.MinBlockSpan) {
-		return -1
+// extend returns the summary that takes the next readings, whose bucket begins at start.
+func (l *summaryList) extend(start int64) *rollup.Summary {
+	if len(l.starts) == 0 || l.starts[len(l.starts)-1] < start {
+		l.starts, l.summaries = append(l.starts, start), append(l.summaries, rollup.Summary{})
 	}
-	for level, width := range LevelWidths {
-		bucketCount := CountBuckets(timestamps, width)
-		// A block that is shorter than a bucket shares the summary with its neighbors.
-		summaryCount := min(float64(bucketCount), span/float64(width)) * float64(len(block.Columns))
-		readings := float64(valueCount)
-		if bucketCount > MaxBlockRows/2 || readings < p.MinReadings*summaryCount ||
-			readings < p.AmpleReadings*summaryCount && float64(blockBytes) < p.MinBlockBytes[level]*summaryCount {
-			return level - 1
-		}
-	}
-	return LevelCount - 1
+	return &l.summaries[len(l.summaries)-1]
 }
 
 type rollupColumn struct {
-	field     row.FieldIndex
-	starts    []int64
-	summaries []rollup.Summary
+	field                   row.FieldIndex
+	readingCount, sizeBytes int
+	levels                  [LevelCount]summaryList
 	// incomplete marks a field with a reading that summaries skip. That reading could overwrite a number
 	// in an older segment unnoticed, so the field gets no summaries.
 	incomplete bool
+	// writtenCount is the length of the finest list that was written.
+	writtenCount int
 }
 
-// extend returns the summary of the bucket that begins at start, which is not below any existing one.
-func (c *rollupColumn) extend(start int64) *rollup.Summary {
-	if len(c.starts) == 0 || c.starts[len(c.starts)-1] != start {
-		c.starts, c.summaries = append(c.starts, start), append(c.summaries, rollup.Summary{})
+// coarsen derives the other levels from the finest.
+func (c *rollupColumn) coarsen() {
+	for level := LevelCount - 2; level >= 0 && !c.incomplete; level-- {
+		finer := c.levels[level+1].summaries
+		for i := range finer {
+			c.levels[level].extend(rollup.BucketStart(finer[i].FirstTimestamp, LevelWidths[level])).Merge(&finer[i])
+		}
 	}
-	return &c.summaries[len(c.summaries)-1]
 }
 
-// rollupGroup accumulates the summaries of consecutive blocks at one level.
+// rollupGroup accumulates the summaries of consecutive blocks.
 type rollupGroup struct {
-	level        int
 	blockCount   int
 	summaryCount int
 	longestCount int
@@ -154,74 +109,79 @@ func (g *rollupGroup) findColumn(field row.FieldIndex) *rollupColumn {
 		index = len(g.columns)
 		g.indexes[field], g.columns = index, slices.Grow(g.columns, 1)[:index+1]
 		column := &g.columns[index]
-		*column = rollupColumn{field: field, starts: column.starts[:0], summaries: column.summaries[:0]}
+		*column = rollupColumn{field: field, levels: column.levels}
+		for level, list := range column.levels {
+			column.levels[level] = summaryList{starts: list.starts[:0], summaries: list.summaries[:0]}
+		}
 	}
 	return &g.columns[index]
 }
 
-func (g *rollupGroup) addBlock(block *Block) {
+// addBlock summarizes each column at the finest width for which it is dense enough. columnBytes holds their sizes.
+func (g *rollupGroup) addBlock(block *Block, columnBytes []int, policy *RollupPolicy) {
+	var minReadings [LevelCount]float64
+	for level, width := range LevelWidths {
+		// A block that is shorter than a bucket shares the summary with its neighbors.
+		bucketCount := min(float64(CountBuckets(block.Timestamps, width)), measureSpan(block.Timestamps)/float64(width))
+		if minReadings[level] = policy.MinReadings * bucketCount; minReadings[level] > float64(len(block.Timestamps)) {
+			for finer := level + 1; finer < LevelCount; finer++ {
+				minReadings[finer] = minReadings[level]
+			}
+			break
+		}
+	}
 	g.blockCount++
 	for i := range block.Columns {
 		source := &block.Columns[i]
 		column, timestamps := g.findColumn(source.Field), source.SelectTimestamps(block.Timestamps, &g.timestamps)
-		g.summaryCount -= len(column.summaries)
+		column.readingCount, column.sizeBytes = column.readingCount+len(timestamps), column.sizeBytes+columnBytes[i]
+		level, list := LevelCount-1, &column.levels[LevelCount-1]
+		for level > 0 && float64(len(timestamps)) < minReadings[level] {
+			level--
+		}
+		g.summaryCount -= len(list.starts)
 		for start := 0; start < len(timestamps) && !column.incomplete; {
-			bucket := LocateBucket(timestamps[start], LevelWidths[g.level])
+			bucket := LocateBucket(timestamps[start], LevelWidths[level])
 			_, count := FindRows(timestamps[start:], bucket)
-			summary := column.extend(bucket.Min)
+			summary := list.extend(bucket.Min)
 			expectedCount := summary.Count + uint64(count)
 			summary.AddColumn(timestamps, &source.Values, start, start+count)
 			column.incomplete, start = summary.Count != expectedCount, start+count
 		}
-		g.summaryCount += len(column.summaries)
-		g.longestCount = max(g.longestCount, len(column.summaries))
+		g.summaryCount, g.longestCount = g.summaryCount+len(list.starts), max(g.longestCount, len(list.starts))
 	}
 }
 
-// coarsen merges the summaries into those of the next coarser level.
-func (g *rollupGroup) coarsen() {
-	g.level, g.summaryCount = g.level-1, 0
-	for i := range g.columns {
-		column := &g.columns[i]
-		finer := column.summaries
-		column.starts, column.summaries = column.starts[:0], column.summaries[:0]
-		for j := 0; j < len(finer) && !column.incomplete; j++ {
-			summary := finer[j] // A copy, because extend overwrites the same memory.
-			column.extend(rollup.BucketStart(summary.FirstTimestamp, LevelWidths[g.level])).Merge(&summary)
-		}
-		g.summaryCount += len(column.summaries)
-	}
-}
-
-// writeRollups ends the current group. A coarser level is written if it has at most half as many summaries.
+// writeRollups ends the current group. It writes a table for each level that some field has.
 func (w *Writer) writeRollups() {
-	group := &w.rollups
+	group, set := &w.rollups, &w.rollupTable
 	if group.blockCount == 0 {
 		return
 	}
 	slices.SortFunc(group.columns, func(left, right rollupColumn) int { return int(left.field) - int(right.field) })
-	w.writeRollupTable()
-	w.index = binary.AppendUvarint(w.index, uint64(group.blockCount-1))
-	for writtenCount := group.summaryCount; group.level > 0; {
-		if group.coarsen(); group.summaryCount*2 <= writtenCount {
-			w.writeRollupTable()
-			writtenCount = group.summaryCount
+	for i := range group.columns {
+		group.columns[i].coarsen()
+	}
+	tableCount := 0
+	for level := range LevelCount {
+		set.body = set.body[:0]
+		set.endTimestamps(0)
+		for i := range group.columns {
+			column := &group.columns[i]
+			if list := &column.levels[level]; len(list.starts) > column.writtenCount && w.policy.admitsLevel(column, level) {
+				set.body = AppendSummaryList(&w.summaryEncoder, set.body, list.starts, list.summaries)
+				column.writtenCount = len(list.starts)
+			}
+			set.endColumn(column.field, false)
+		}
+		if len(set.body) == 0 {
+			continue
+		}
+		w.index = binary.AppendUvarint(w.index, uint64(set.writeTo(&w.pages))<<elementKindBits|uint64(level+1))
+		if tableCount++; tableCount == 1 {
+			w.index = binary.AppendUvarint(w.index, uint64(group.blockCount-1))
 		}
 	}
+	w.elementCount += tableCount
 	group.reset()
-}
-
-func (w *Writer) writeRollupTable() {
-	set := &w.columnSet
-	set.body = set.body[:0]
-	set.endTimestamps(0)
-	for i := range w.rollups.columns {
-		column := &w.rollups.columns[i]
-		if !column.incomplete {
-			set.body = AppendSummaryList(&w.summaryEncoder, set.body, column.starts, column.summaries)
-		}
-		set.endColumn(column.field, false)
-	}
-	w.index = binary.AppendUvarint(w.index, uint64(set.writeTo(&w.pages))<<elementKindBits|uint64(w.rollups.level+1))
-	w.elementCount++
 }

@@ -151,7 +151,7 @@ func (c *contents) readSource(reader *Reader, entry SourceEntry) error {
 		}
 		for _, extent := range slices.DeleteFunc(group.Tables[:], func(extent Extent) bool { return extent.Length == 0 }) {
 			var table ColumnSet
-			if err := reader.ReadColumnSet(&table, extent); err != nil {
+			if err := reader.ReadColumnSet(&table, extent, row.MaxFieldIndex); err != nil {
 				return err
 			}
 			for column := range table.entries {

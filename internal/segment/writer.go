@@ -14,16 +14,17 @@ import (
 // Reset; BeginSource, WriteBlock and EndSource for ascending sources; AddBatch; Finish.
 // Equal calls give equal bytes.
 type Writer struct {
-	info                 Info
-	policy               *RollupPolicy
-	pages                pageWriter
-	encoder              codec.Encoder
-	summaryEncoder       rollup.Encoder
-	columnSet            columnSetBuilder
-	directory            directoryWriter
-	batches              batchWriter
-	sampler              timeSampler
-	scratch, blockHeader []byte
+	info               Info
+	policy             *RollupPolicy
+	pages              pageWriter
+	encoder            codec.Encoder
+	summaryEncoder     rollup.Encoder
+	block, rollupTable columnSetBuilder
+	columnBytes        []int
+	directory          directoryWriter
+	batches            batchWriter
+	sampler            timeSampler
+	scratch            []byte
 
 	// The current source.
 	entry                    SourceEntry
@@ -66,35 +67,33 @@ func (w *Writer) BeginSource(source row.SourceID, expectedRows int) {
 // WriteBlock writes a block that has 1 to MaxBlockRows timestamps, all greater than those of the source's
 // previous block, and no empty column.
 func (w *Writer) WriteBlock(block *Block) {
-	// Rollup tables use the other builder, because they may have to precede this block.
-	set := columnSetBuilder{header: w.blockHeader, body: w.encoder.AppendTimestamps(w.scratch[:0], block.Timestamps)}
+	set := &w.block
+	set.body, w.columnBytes = w.encoder.AppendTimestamps(set.body[:0], block.Timestamps), w.columnBytes[:0]
 	set.endTimestamps(len(block.Timestamps))
 	for i := range block.Columns {
-		column := &block.Columns[i]
+		column, start := &block.Columns[i], len(set.body)
 		sparse := column.Values.Len() != len(block.Timestamps)
 		if sparse {
 			set.body = w.encoder.AppendPresence(set.body, column.Positions(), len(block.Timestamps))
 		}
 		set.body = w.encoder.AppendValues(set.body, &column.Values)
 		set.endColumn(column.Field, sparse)
+		w.columnBytes = append(w.columnBytes, len(set.body)-start)
 	}
-	w.blockHeader, w.scratch = set.header, set.body
 
 	times := row.TimeRange{Min: block.Timestamps[0], Max: block.Timestamps[len(block.Timestamps)-1]}
-	level := -1
+	summarize := false
 	if w.entry.Source&ArchiveSource == 0 {
-		valueCount := block.CountValues()
-		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(valueCount)
-		level = w.policy.chooseLevel(block, valueCount, int64(len(set.body)), w.expectedRows)
+		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(block.CountValues())
+		summarize = w.policy.admitsBlock(block, w.expectedRows)
 	} else {
 		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
 	}
-	if group := &w.rollups; level != group.level || group.summaryCount >= w.policy.MaxGroupSummaries ||
-		group.longestCount >= maxColumnSummaries {
+	if !summarize || w.rollups.summaryCount >= w.policy.MaxGroupSummaries || w.rollups.longestCount >= maxColumnSummaries {
 		w.writeRollups()
 	}
-	if w.rollups.level = level; level >= 0 {
-		w.rollups.addBlock(block)
+	if summarize {
+		w.rollups.addBlock(block, w.columnBytes, w.policy)
 	}
 
 	length := set.writeTo(&w.pages)

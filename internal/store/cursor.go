@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -25,13 +26,18 @@ type headerKey struct {
 // headerCache shares headers between the fields of one source, which are read one after the other.
 type headerCache struct {
 	enabled   bool
+	lastField row.FieldIndex
 	sizeBytes int
 	byKey     map[headerKey]*blockHeader
 	storage   []*blockHeader // The first len(byKey) are in use.
 }
 
-func (h *headerCache) reset(enabled bool) {
-	if h.enabled, h.sizeBytes = enabled, 0; h.byKey == nil {
+func (h *headerCache) reset(fields []row.FieldIndex) {
+	h.lastField = 0
+	for _, field := range fields {
+		h.lastField = max(h.lastField, field)
+	}
+	if h.enabled, h.sizeBytes = len(fields) > 1, 0; h.byKey == nil {
 		h.byKey = map[headerKey]*blockHeader{}
 	}
 	clear(h.byKey)
@@ -52,7 +58,7 @@ func (h *headerCache) load(source *part, extent segment.Extent, fallback *blockH
 		}
 	}
 	header.timestamps = header.timestamps[:0]
-	if err := source.reader.ReadColumnSet(&header.columns, extent); err != nil {
+	if err := source.reader.ReadColumnSet(&header.columns, extent, h.lastField); err != nil {
 		return nil, err
 	}
 	if header != fallback {
@@ -92,7 +98,7 @@ type cursor struct {
 type rollupLevel struct {
 	enabled bool
 	group   int              // The group that is loaded, or -1.
-	usable  bool             // False if the group has readings that the summaries lack.
+	usable  bool             // False if the field lacks this level in the group.
 	pending []rollup.Summary // Those that the cursor has not passed.
 	buffer  []rollup.Summary
 }
@@ -253,6 +259,25 @@ func (c *cursor) seekAfter(timestamp int64) error {
 		return nil
 	}
 	return c.seek(timestamp + 1)
+}
+
+// skipOverwritten skips the readings that newer, which has the same head, overwrites without interruption.
+func (c *cursor) skipOverwritten(newer *cursor) error {
+	last := c.head
+	for _, tied := range [...]*cursor{c, newer} {
+		if tied.useRollups { // head may stem from a summary.
+			if found, err := tied.seekReading(last, tied.blockCount); err != nil {
+				return err
+			} else if !found || tied.head != last {
+				return tied.part.reader.File().ReportCorruption(fmt.Errorf("a rollup starts at %d, where no reading is", last))
+			}
+		}
+	}
+	own, other := c.timestamps[c.position:], newer.timestamps[newer.position:]
+	for i := 1; i < min(len(own), len(other)) && own[i] == other[i]; i++ {
+		last = own[i]
+	}
+	return c.seekAfter(last)
 }
 
 // findSummary returns the coarsest summary that starts at head and can be sent. Otherwise it returns the

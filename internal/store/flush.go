@@ -98,10 +98,10 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		if len(tombstones) == 0 {
 			transposer.rows.takePartition(&workspace.partitions, source)
 		} else {
-			transposer.rows.collect(&view, source, row.AllTime)
+			transposer.rows.collect(&view, source, nil, row.AllTime)
 		}
 		writer.BeginSource(source, len(transposer.rows.entries))
-		transposer.begin(view, source, nil, s.catalog.FieldCount(source))
+		transposer.begin(view.tombstones, source, s.catalog.FieldCount(source), nil)
 		for transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
 			if len(workspace.block.Timestamps) > 0 {
 				writer.WriteBlock(&workspace.block)

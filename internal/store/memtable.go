@@ -42,7 +42,9 @@ type memtable struct {
 type rowLink struct {
 	command, offset uint32
 	previous        uint32 // The number of the source's previous row, or 0.
-	maxTimestamp    int64  // Of this row and all previous ones, so that a search can stop early.
+	// lookup caches what the last search of the row found. Readers write it; see findValue.
+	lookup       atomic.Uint32
+	maxTimestamp int64 // Of this row and all previous ones, so that a search can stop early.
 }
 
 type chain struct {
@@ -83,7 +85,8 @@ func (m *memtable) addRows(rows []byte, sourceCount int, floor int64) {
 			head.maxTimestamp = timestamp
 		}
 		m.rowCount, head.sizeBytes = m.rowCount+1, head.sizeBytes+uint32(len(encoded))
-		*m.links.extend(m.rowCount) = rowLink{m.commandCount, offset, previous, head.maxTimestamp}
+		link := m.links.extend(m.rowCount)
+		link.command, link.offset, link.previous, link.maxTimestamp = m.commandCount, offset, previous, head.maxTimestamp
 		head.newest.Store(m.rowCount)
 		m.times = row.TimeRange{Min: min(m.times.Min, timestamp), Max: max(m.times.Max, timestamp)}
 		m.sizeBytes += rowOverheadBytes

@@ -121,7 +121,7 @@ func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, sou
 			return err
 		}
 		rowCount := len(m.output.Timestamps)
-		if rowCount > 0 && (len(m.inputs) == 0 || rowCount == maxRows || m.cellCount >= maxBlockCells) {
+		if rowCount > 0 && (len(m.inputs) == 0 || rowCount == maxRows || m.cellCount >= maxBlockCells || isLongBlock(m.output.Timestamps)) {
 			m.columns.finishBlock(&m.output)
 			writer.WriteBlock(&m.output)
 			m.output.Reset()
@@ -133,9 +133,26 @@ func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, sou
 			writer.EndSource()
 			return nil
 		}
-		m.mergeTimestamps(horizon, maxRows)
+		if rowCount < longBlockRows && m.maySpanLongBlock() {
+			m.mergeTimestamps(horizon, min(maxRows, longBlockRows))
+		} else {
+			m.mergeTimestamps(horizon, maxRows)
+		}
 		m.mergeColumns(rowCount)
 	}
+}
+
+// maySpanLongBlock reports whether the loaded rows reach far enough for isLongBlock.
+func (m *rowMerger) maySpanLongBlock() bool {
+	times := segment.NoTime
+	if len(m.output.Timestamps) > 0 {
+		times.Min = m.output.Timestamps[0]
+	}
+	for _, input := range m.inputs {
+		timestamps := input.block.Timestamps
+		times = segment.Union(times, row.TimeRange{Min: timestamps[input.nextRow], Max: timestamps[len(timestamps)-1]})
+	}
+	return uint64(times.Max-times.Min) >= uint64(longBlockSpan)
 }
 
 // advanceInputs drops the exhausted inputs, and returns the timestamp up to which the loaded blocks are complete.

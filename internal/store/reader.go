@@ -78,7 +78,7 @@ func (r *Reader) openSegment(rank int) *segment.Reader {
 
 func (r *Reader) beginSource(selection catalog.Selection) {
 	r.source, r.parts, r.tombstones = selection.Source, r.parts[:0], r.tombstones[:0]
-	r.headers.reset(len(selection.Fields) > 1)
+	r.headers.reset(selection.Fields)
 	for _, tombstone := range r.snapshot.tombstones {
 		if tombstone.HasSource(selection.Source) {
 			r.tombstones = append(r.tombstones, tombstone)
@@ -134,14 +134,18 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange) err
 	}
 	for i := range r.snapshot.memtables {
 		view := &r.snapshot.memtables[i]
-		if !view.times.Overlaps(times) {
+		if !view.times.Overlaps(times) || view.findNewestRow(r.source) == 0 {
 			continue
+		}
+		fieldCount, fields := r.snapshot.Catalog().FieldCount(r.source), selection.Fields
+		if len(fields) > maxLookupFields || 2*len(fields) > fieldCount {
+			fields = nil
 		}
 		rows := &r.transposer.rows
-		if rows.collect(view, r.source, times); len(rows.entries) == 0 {
+		if rows.collect(view, r.source, fields, times); len(rows.entries) == 0 {
 			continue
 		}
-		r.transposer.begin(*view, r.source, selection.Fields, r.snapshot.Catalog().FieldCount(r.source))
+		r.transposer.begin(view.tombstones, r.source, fieldCount, fields)
 		added := r.addPart(segmentCount+i, rows.entries[0].timestamp, view.lastIndex)
 		for {
 			count := len(added.blocks)
@@ -197,7 +201,7 @@ func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output si
 		default: // The reading is overwritten.
 			next, r.active[count-2] = r.active[count-2], r.active[count-1]
 			r.active = r.active[:count-1]
-			err = next.seekAfter(limit)
+			err = next.skipOverwritten(r.active[count-2])
 		}
 		if r.requeue(next); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -13,14 +12,15 @@ const rowPaddingBytes = 8
 // sourceRows holds copies of one source's memtable rows, close together and without pointers.
 type sourceRows struct {
 	data    []byte     // Ends with rowPaddingBytes that belong to no entry.
-	entries []rowEntry // Ordered by timestamp, and then by number.
+	entries []rowEntry // Ordered by timestamp, and then by log position.
 	buffer  []byte
+	merged  []rowEntry
 }
 
 type rowEntry struct {
 	timestamp int64
 	offset    uint32 // Into sourceRows.data.
-	number    uint32 // Ascends in log order. Only collect uses the memtable's row numbers.
+	number    uint32 // The memtable's row number, for tombstones. Only collect sets it.
 }
 
 func (s *sourceRows) readRow(entry rowEntry) row.Row {
@@ -28,8 +28,9 @@ func (s *sourceRows) readRow(entry rowEntry) row.Row {
 	return encoded
 }
 
-// collect copies the source's rows within times by following its chain.
-func (s *sourceRows) collect(view *memtableView, source row.SourceID, times row.TimeRange) {
+// collect copies the source's rows within times by following its chain. If fields is not empty, each copy has
+// only those fields, renumbered from 0 in their order.
+func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) {
 	data, entries := s.buffer[:0], s.entries[:0]
 	for number := view.findNewestRow(source); number != 0; {
 		link := view.table.links.at(number)
@@ -37,13 +38,20 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, times row.
 			break
 		}
 		if encoded := view.readRow(link); times.Contains(encoded.Timestamp()) {
-			entries = append(entries, rowEntry{timestamp: encoded.Timestamp(), offset: uint32(len(data)), number: number})
-			data = append(data, encoded...)
+			start := len(data)
+			if len(fields) == 0 {
+				data = append(data, encoded...)
+			} else {
+				data = appendProjection(data, link, encoded, fields)
+			}
+			if len(data) > start {
+				entries = append(entries, rowEntry{timestamp: encoded.Timestamp(), offset: uint32(start), number: number})
+			}
 		}
 		number = link.previous
 	}
 	slices.Reverse(entries)
-	sortRows(entries)
+	entries = s.sortRows(entries)
 	s.buffer = append(data, make([]byte, rowPaddingBytes)...)
 	s.data, s.entries = s.buffer, entries
 }
@@ -81,15 +89,15 @@ func (s *sourceRows) takePartition(partitions *rowPartitions, source row.SourceI
 		offset := end - start - len(rest)
 		var encoded row.Row
 		encoded, rest = row.NextRow(rest)
-		entries = append(entries, rowEntry{timestamp: encoded.Timestamp(), offset: uint32(offset), number: uint32(len(entries))})
+		entries = append(entries, rowEntry{timestamp: encoded.Timestamp(), offset: uint32(offset)})
 	}
-	sortRows(entries)
+	entries = s.sortRows(entries)
 	s.data, s.entries = partitions.data[start:end+rowPaddingBytes], entries
 }
 
-// sortRows sorts rows that ascend by number. Few are late, which suits insertion until it has moved too many.
-func sortRows(rows []rowEntry) {
-	moveBudget := 64 * len(rows)
+// sortRows sorts rows stably by timestamp. Few are late, which suits insertion until it has moved too many.
+func (s *sourceRows) sortRows(rows []rowEntry) []rowEntry {
+	moveBudget := 1024
 	for i := 1; i < len(rows); i++ {
 		if rows[i-1].timestamp <= rows[i].timestamp {
 			continue
@@ -99,16 +107,39 @@ func sortRows(rows []rowEntry) {
 			rows[index] = rows[index-1]
 		}
 		rows[index] = late
-		if moveBudget -= i - index; moveBudget < 0 {
-			slices.SortFunc(rows, compareRows)
-			return
+		if moveBudget -= i - index; moveBudget+8*i < 0 {
+			return s.mergeRuns(rows)
 		}
 	}
+	return rows
 }
 
-func compareRows(left, right rowEntry) int {
-	if left.timestamp != right.timestamp {
-		return cmp.Compare(left.timestamp, right.timestamp)
+func measureRun(rows []rowEntry) int {
+	length := min(1, len(rows))
+	for length < len(rows) && rows[length-1].timestamp <= rows[length].timestamp {
+		length++
 	}
-	return cmp.Compare(left.number, right.number)
+	return length
+}
+
+// mergeRuns is a natural merge sort, for batches that arrive out of order.
+func (s *sourceRows) mergeRuns(rows []rowEntry) []rowEntry {
+	for measureRun(rows) < len(rows) {
+		merged := slices.Grow(s.merged[:0], len(rows))
+		for rest := rows; len(rest) > 0; {
+			left := rest[:measureRun(rest)]
+			right := rest[len(left):][:measureRun(rest[len(left):])]
+			rest = rest[len(left)+len(right):]
+			for len(left) > 0 && len(right) > 0 {
+				if left[0].timestamp <= right[0].timestamp {
+					merged, left = append(merged, left[0]), left[1:]
+				} else {
+					merged, right = append(merged, right[0]), right[1:]
+				}
+			}
+			merged = append(append(merged, left...), right...)
+		}
+		rows, s.merged = merged, rows
+	}
+	return rows
 }

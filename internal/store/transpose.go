@@ -16,6 +16,17 @@ const (
 	maxLookupFields = 3
 )
 
+// A block of longBlockRows that spans longBlockSpan ends there. At such a low rate, a query that must recompute
+// one day from readings would otherwise decode months.
+const (
+	longBlockRows = 1024
+	longBlockSpan = 4 * segment.Day
+)
+
+func isLongBlock(timestamps []int64) bool {
+	return len(timestamps) == longBlockRows && uint64(timestamps[longBlockRows-1]-timestamps[0]) >= uint64(longBlockSpan)
+}
+
 // columnMap finds a field's column in a block under construction.
 type columnMap struct {
 	numbers []int32 // By field: one more than the index into Block.Columns, or 0.
@@ -50,7 +61,7 @@ type transposer struct {
 	nextRow int
 
 	source     row.SourceID
-	fields     []row.FieldIndex // If not empty, other fields are left out.
+	fields     []row.FieldIndex // If not empty, the rows have indexes into it instead of fields.
 	fieldCount int
 	tombstones []memtableTombstone // Those that name the source.
 
@@ -58,13 +69,13 @@ type transposer struct {
 	columns columnMap
 }
 
-// begin starts the blocks of source. If fields is not empty, the blocks need to have only those.
-func (t *transposer) begin(view memtableView, source row.SourceID, fields []row.FieldIndex, fieldCount int) {
-	if len(fields) > maxLookupFields || 4*len(fields) > fieldCount {
-		fields = nil
+// begin starts the blocks of source, which has fieldCount fields. fields is what the rows were collected with.
+func (t *transposer) begin(tombstones []memtableTombstone, source row.SourceID, fieldCount int, fields []row.FieldIndex) {
+	if len(fields) > 0 {
+		fieldCount = len(fields)
 	}
 	t.nextRow, t.source, t.fields, t.fieldCount, t.tombstones = 0, source, fields, fieldCount, t.tombstones[:0]
-	for _, tombstone := range view.tombstones {
+	for _, tombstone := range tombstones {
 		if tombstone.HasSource(source) {
 			t.tombstones = append(t.tombstones, tombstone)
 		}
@@ -77,7 +88,7 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	entries, timestamps, valueBytes := t.rows.entries[t.nextRow:], block.Timestamps, 0
 	for i, entry := range entries {
 		if i == 0 || entries[i-1].timestamp != entry.timestamp {
-			if len(timestamps) == maxRows || valueBytes >= maxBlockValueBytes {
+			if len(timestamps) == maxRows || valueBytes >= maxBlockValueBytes || isLongBlock(timestamps) {
 				entries = entries[:i]
 				break
 			}
@@ -88,8 +99,11 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	if block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries); len(entries) == 0 {
 		return false
 	}
-	if len(t.fields) == 0 && len(t.tombstones) == 0 && t.matrix.reset(t.fieldCount, len(timestamps), valueBytes) && t.fillMatrix(entries) {
+	if len(t.tombstones) == 0 && t.matrix.reset(t.fieldCount, len(timestamps), valueBytes) && t.fillMatrix(entries) {
 		t.matrix.moveColumns(block, t.rows.data)
+		for i := range block.Columns {
+			block.Columns[i].Field = t.resolveField(block.Columns[i].Field)
+		}
 		return true
 	}
 
@@ -122,17 +136,19 @@ func (t *transposer) fillMatrix(entries []rowEntry) bool {
 
 // appendRow is the general path, whose cost does not depend on the number of absent fields.
 func (t *transposer) appendRow(block *segment.Block, entry rowEntry, position int) {
-	encoded := t.rows.readRow(entry)
-	for _, field := range t.fields {
-		if value, found := encoded.Find(field); found && !isDeleted(t.tombstones, entry.number, t.source, field, entry.timestamp) {
-			setValue(t.columns.findColumn(block, field), position, &value)
+	for cursor := t.rows.readRow(entry).Values(); cursor.Next(); {
+		field := t.resolveField(cursor.Field)
+		if field <= row.MaxFieldIndex && !isDeleted(t.tombstones, entry.number, t.source, field, entry.timestamp) {
+			setValue(t.columns.findColumn(block, field), position, &cursor.Value)
 		}
 	}
-	for cursor := encoded.Values(); len(t.fields) == 0 && cursor.Next(); {
-		if cursor.Field <= row.MaxFieldIndex && !isDeleted(t.tombstones, entry.number, t.source, cursor.Field, entry.timestamp) {
-			setValue(t.columns.findColumn(block, cursor.Field), position, &cursor.Value)
-		}
+}
+
+func (t *transposer) resolveField(field row.FieldIndex) row.FieldIndex {
+	if len(t.fields) > 0 {
+		return t.fields[field]
 	}
+	return field
 }
 
 // setValue sets the value at position, which no existing value follows.

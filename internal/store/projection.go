@@ -1,0 +1,93 @@
+package store
+
+import (
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// A rowLink's lookup word caches a search of its row, because dashboards repeat their queries:
+//
+//	| ordered u1 | field+1 u15 | offset u16 |
+//
+// offset is that of the field's value, or 0 if the row has none. ordered means that the row's field indexes
+// ascend, so that any search can stop at its field. The zero word says nothing.
+const (
+	lookupOrdered    = 1 << 31
+	lookupFieldShift = 16
+	lookupOffsetMask = 1<<lookupFieldShift - 1
+	maxLookupField   = 1<<15 - 2
+)
+
+// appendProjection appends a row with the values of fields, renumbered from 0, unless encoded has none of them.
+func appendProjection(dst []byte, link *rowLink, encoded row.Row, fields []row.FieldIndex) []byte {
+	start, nextIndex := len(dst), 0
+	dst = append(dst, encoded[:row.HeaderBytes]...)
+	for index, field := range fields {
+		offset := findValue(link, encoded, field)
+		if offset == 0 {
+			continue
+		}
+		if index != nextIndex {
+			dst = append(dst, byte(row.KindJump)<<tagKindShift|1, byte(index))
+		}
+		_, end := skipValue(encoded, offset)
+		dst, nextIndex = append(dst, encoded[offset:end]...), index+1
+	}
+	if nextIndex == 0 {
+		return dst[:start]
+	}
+	row.PutHeader(dst[start:], encoded.Source(), encoded.Timestamp())
+	return dst
+}
+
+// skipValue returns the end of the value or jump at offset, and the payload of a string or a jump.
+func skipValue(encoded row.Row, offset int) (payload uint64, end int) {
+	tag := encoded[offset]
+	size := int(tag & tagSizeMask)
+	end = offset + 1 + size + (size+1)>>3
+	if kind := row.Kind(tag >> tagKindShift); kind >= row.KindString {
+		for i := end - 1; i > offset; i-- {
+			payload = payload<<8 | uint64(encoded[i])
+		}
+		if kind == row.KindString {
+			end += int(payload)
+		}
+	}
+	return payload, end
+}
+
+// findValue returns the offset of the row's last value of field, or 0.
+func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int) {
+	cached := link.lookup.Load()
+	if cached&^lookupOrdered>>lookupFieldShift == uint32(field)+1 {
+		return int(cached & lookupOffsetMask)
+	}
+	ordered, lastField := true, ^row.FieldIndex(0)
+	if cached&lookupOrdered != 0 {
+		lastField = field
+	}
+	for offset, current := row.HeaderBytes, row.FieldIndex(0); offset < len(encoded) && current <= lastField; {
+		start, tag := offset, encoded[offset]
+		if tag < byte(row.KindString)<<tagKindShift {
+			size := int(tag & tagSizeMask)
+			offset += 1 + size + (size+1)>>3
+		} else {
+			var payload uint64
+			if payload, offset = skipValue(encoded, offset); row.Kind(tag>>tagKindShift) != row.KindString {
+				ordered, current = ordered && row.FieldIndex(payload) >= current, row.FieldIndex(payload)
+				continue
+			}
+		}
+		if current == field {
+			found = start
+		}
+		current++
+	}
+	if cached = 0; ordered {
+		cached = lookupOrdered
+	}
+	if field <= maxLookupField && found <= lookupOffsetMask {
+		cached |= (uint32(field)+1)<<lookupFieldShift | uint32(found)
+	}
+	link.lookup.Store(cached)
+	return found
+}
