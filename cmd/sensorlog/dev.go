@@ -122,7 +122,9 @@ func (c *devCommand) supervise(ctx context.Context, cluster *localcluster.Cluste
 	if term.IsTerminal(int(os.Stdout.Fd())) {
 		lineFormat = "\r%s%s\x1b[K"
 	}
-	for lastLine := ""; sleep(ctx, time.Second) == nil; {
+	// Each status request reaches every node.
+	interval := max(time.Second, 50*time.Millisecond*time.Duration(c.Nodes))
+	for lastLine := ""; sleep(ctx, interval) == nil; {
 		summary := "no node answers"
 		if status, err := client.fetchStatus(ctx); err == nil {
 			summary = status.Summarize()

@@ -56,7 +56,7 @@ type surveyCache struct {
 // loadRecentSurvey returns a survey of all nodes. In a small cluster it started after
 // this call did; in a large one it may be a few seconds older.
 func (a *Agent) loadRecentSurvey(ctx context.Context) *survey {
-	oldestStart := time.Now().Add(-2 * time.Millisecond * time.Duration(max(0, len(a.Map().Nodes)-50)))
+	oldestStart := time.Now().Add(-5 * time.Millisecond * time.Duration(max(0, len(a.Map().Nodes)-50)))
 	cache := &a.surveyCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
