@@ -80,7 +80,7 @@ type Agent struct {
 	joinProcedure    *procedure[joinRequest, []byte]
 	pushProcedure    *procedure[pushRequest, struct{}]
 	reportProcedure  *procedure[struct{}, *nodeReport]
-	updateProcedure  *procedure[updateRequest, []byte]
+	updateProcedure  *procedure[updateRequest, updateReply]
 	replicaProcedure *procedure[replicaRequest, replicaReply]
 }
 

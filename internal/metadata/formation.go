@@ -39,6 +39,8 @@ func (a *Agent) Bootstrap(ctx context.Context) error {
 		if !sleep(ctx, interval/2+mathrand.N(interval)) {
 			return ctx.Err()
 		}
+		// Any number of nodes may be waiting to join through a few seeds.
+		interval = max(interval, min(interval*11/10, time.Second))
 	}
 }
 

@@ -191,14 +191,16 @@ func (a *Agent) runGossip(ctx context.Context) error {
 	return nil
 }
 
-// registerLocation returns once the map has this node's addresses, zone and host.
+// registerLocation keeps this node's addresses, zone and host in the map. It never
+// finishes, because a match may come from the outdated map of an old disk.
 func (a *Agent) registerLocation(ctx context.Context) {
-	for {
+	for ctx.Err() == nil {
 		current := a.Map()
 		known := *current.Node(a.NodeID())
 		expected := known.withLocation(a.config.Self)
 		if known == expected {
-			return
+			sleep(ctx, gossipInterval)
+			continue
 		}
 		if known.PeerAddress != expected.PeerAddress {
 			a.exchangeHellos(ctx, append(a.findAddresses(current.listNodeIDs()...), a.config.Seeds...))
@@ -206,8 +208,8 @@ func (a *Agent) registerLocation(ctx context.Context) {
 		attemptCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		err := a.requestUpdate(attemptCtx, updateRequest{Relocate: &expected})
 		cancel()
-		if err != nil && !sleep(ctx, current.scaleInterval(100*time.Millisecond, 20*time.Millisecond)) {
-			return
+		if err != nil {
+			sleep(ctx, current.scaleInterval(100*time.Millisecond, 20*time.Millisecond))
 		}
 	}
 }

@@ -75,6 +75,8 @@ type Group struct {
 	// Founders is the membership at log index 0.
 	Founders []topology.NodeID `json:"founders"`
 	Move     Move              `json:"move,omitzero"`
+	// Epoch counts forced recoveries. A leader of an older epoch is ignored.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 // members returns the voters and the replica that is being added.

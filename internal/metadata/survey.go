@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -81,7 +82,7 @@ func (s *survey) findReplica(shard topology.ShardID, id topology.ReplicaID) *rep
 func (s *survey) findLeader(shard topology.ShardID) *replicaReport {
 	var leader *replicaReport
 	for _, report := range s.replicas[shard] {
-		if report.IsLeader && (leader == nil || report.Term > leader.Term) {
+		if report.IsLeader && consensus.EpochOf(report.Term) >= s.clusterMap.Group(shard).Epoch && (leader == nil || report.Term > leader.Term) {
 			leader = report
 		}
 	}

@@ -13,14 +13,22 @@ import (
 // maxRecordsBytes bounds the keys and values of Map.Records, which every node receives with every map.
 const maxRecordsBytes = 1 << 20
 
-var errNotController = errors.New("the leader of the metadata group is not running the controller yet")
+var (
+	errNotController  = errors.New("the leader of the metadata group is not running the controller yet")
+	errRecordConflict = errors.New("the record has changed")
+)
 
-// updateRequest asks the controller for one change. Each is idempotent.
+// updateRequest asks the controller for one change.
 type updateRequest struct {
 	Join       *Node       `json:"join,omitempty"`
 	Relocate   *Node       `json:"relocate,omitempty"`
 	SetState   *Node       `json:"set_state,omitempty"`
 	SwapRecord *recordSwap `json:"swap_record,omitempty"`
+}
+
+type updateReply struct {
+	Map              []byte `json:"map"`
+	IsRecordConflict bool   `json:"is_record_conflict,omitempty"`
 }
 
 // recordSwap sets a record to Next if its value is Previous. An empty value is an absent record.
@@ -33,7 +41,8 @@ type recordSwap struct {
 // UpdateRecord replaces the record at key with the result of change, and returns
 // once that is committed and in the local map. An empty value is an absent record;
 // values must be valid UTF-8. change runs again if another node changed the record
-// first. Read records from Map().Records, or through Subscribe.
+// first, and after a controller failure it may run on its own earlier result.
+// Read records from Map().Records, or through Subscribe.
 func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error {
 	// An empty request fetches the committed map.
 	if err := a.requestUpdate(ctx, updateRequest{}); err != nil {
@@ -48,11 +57,8 @@ func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previo
 		if !utf8.ValidString(key) || !utf8.ValidString(next) {
 			return refusef("record %q has a key or value that is not valid UTF-8", key)
 		}
-		if err := a.requestUpdate(ctx, updateRequest{SwapRecord: &recordSwap{key, previous, next}}); err != nil {
+		if err := a.requestUpdate(ctx, updateRequest{SwapRecord: &recordSwap{key, previous, next}}); !errors.Is(err, errRecordConflict) {
 			return err
-		}
-		if a.Map().Records[key] == next {
-			return nil
 		}
 	}
 }
@@ -70,9 +76,12 @@ func (a *Agent) requestUpdate(ctx context.Context, request updateRequest) error 
 	lastErr := errors.New("the metadata group has no leader")
 	for isRetry := false; ; isRetry = true {
 		if leader := a.engine.Load().FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]; leader != 0 {
-			encoded, err := a.updateProcedure.call(ctx, leader, operationTimeout, request)
+			reply, err := a.updateProcedure.call(ctx, leader, operationTimeout, request)
 			if err == nil {
-				return a.installEncoded(encoded)
+				if err = a.installEncoded(reply.Map); err == nil && reply.IsRecordConflict {
+					return errRecordConflict
+				}
+				return err
 			} else if isRefusal(err) {
 				return err
 			}
@@ -85,10 +94,10 @@ func (a *Agent) requestUpdate(ctx context.Context, request updateRequest) error 
 }
 
 // handleUpdate applies a request, and returns the encoded map that results.
-func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) ([]byte, error) {
+func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) (updateReply, error) {
 	c := a.controller.Load()
 	if c == nil {
-		return nil, errNotController
+		return updateReply{}, errNotController
 	}
 	var observed *survey
 	if request.SetState != nil {
@@ -110,16 +119,17 @@ func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) ([]byte
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	isConflict := errors.Is(err, errRecordConflict)
+	if err != nil && !isConflict {
+		return updateReply{}, err
 	}
 	notify(c.surveyDue)
-	return a.Map().encoded, nil
+	return updateReply{a.Map().encoded, isConflict}, nil
 }
 
 func swapRecord(next *Map, swap recordSwap) error {
 	if next.Records[swap.Key] != swap.Previous {
-		return nil
+		return errRecordConflict
 	}
 	if swap.Next == "" {
 		delete(next.Records, swap.Key)

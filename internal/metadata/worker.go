@@ -36,11 +36,11 @@ func (w *groupWorker) run(ctx context.Context) error {
 	delay := 10 * time.Millisecond
 	for ctx.Err() == nil {
 		group := w.agent.Map().Group(w.shard)
-		reply, err := w.agent.callReplica(ctx, w.leader, group, operationDescribe, 0)
+		leader, err := w.describeGroup(ctx, group)
 		if err != nil {
 			return err
 		}
-		isSettled, err := w.step(ctx, group, reply.Report)
+		isSettled, err := w.step(ctx, group, leader)
 		if errors.Is(err, consensus.ErrLearnerBehind) {
 			sleep(ctx, delay)
 			delay = min(2*delay, time.Second)
@@ -49,6 +49,28 @@ func (w *groupWorker) run(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// describeGroup returns the leader's report. It follows a change of leader, because
+// the next survey of a large cluster is many seconds away.
+func (w *groupWorker) describeGroup(ctx context.Context, group *Group) (*replicaReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	for {
+		reply, err := w.agent.callReplica(ctx, w.leader, group, operationDescribe, 0)
+		if err == nil {
+			if epoch := consensus.EpochOf(reply.Report.Term); epoch < group.Epoch {
+				return nil, fmt.Errorf("leader %v is in epoch %d, which a forced recovery replaced with %d", reply.Report.ID, epoch, group.Epoch)
+			}
+			return reply.Report, nil
+		}
+		if !sleep(ctx, 25*time.Millisecond) {
+			return nil, err
+		}
+		if w.leader = w.agent.engine.Load().FindLeaders(ctx, []topology.ShardID{w.shard}, true)[0]; w.leader == 0 {
+			return nil, err
+		}
+	}
 }
 
 // beginMove creates the new replica, and then records the move. A failure in between leaves an orphan.
@@ -88,7 +110,9 @@ func (w *groupWorker) step(ctx context.Context, group *Group, leader *replicaRep
 	case group.Move != (Move{}) || !haveSameElements(leader.Voters, group.Replicas):
 		w.orphans = append(w.orphans, remove)
 		w.logger.Info("group changed", "shard", FormatShard(w.shard), "from", group.Replicas, "to", leader.Voters)
-		return false, w.updateGroup(group, func(next *Group) { next.Replicas, next.Move = orderVoters(group, leader.Voters), Move{} })
+		return false, w.updateGroup(group, func(next *Group) {
+			next.Replicas, next.Move, next.Epoch = orderVoters(group, leader.Voters), Move{}, consensus.EpochOf(leader.Term)
+		})
 	}
 	for _, orphan := range w.orphans {
 		if orphan != 0 && !slices.Contains(leader.Voters, orphan) && w.measureDowntime(orphan.Node()) == 0 {
@@ -122,7 +146,7 @@ func (w *groupWorker) addVoter(ctx context.Context, group *Group, isLearner bool
 	return w.callLeader(ctx, group, operationAddLearner, add)
 }
 
-// transferLeadership hands the shard to a voter that stays, and waits until that voter leads.
+// transferLeadership starts to hand the shard to a voter that stays.
 func (w *groupWorker) transferLeadership(ctx context.Context, group *Group, leader *replicaReport) error {
 	remaining := slices.DeleteFunc(orderVoters(group, leader.Voters), func(id topology.ReplicaID) bool {
 		return id == leader.ID || w.measureDowntime(id.Node()) > 0
@@ -130,13 +154,10 @@ func (w *groupWorker) transferLeadership(ctx context.Context, group *Group, lead
 	if len(remaining) == 0 {
 		return fmt.Errorf("no voter of %v can take over from %v", leader.Voters, leader.ID)
 	}
-	if err := w.callLeader(ctx, group, operationTransfer, remaining[0]); err != nil {
-		return err
-	}
-	w.leader = remaining[0].Node()
 	var err error
-	for range 50 {
-		if _, err = w.agent.callReplica(ctx, w.leader, group, operationDescribe, 0); err == nil || !sleep(ctx, 20*time.Millisecond) {
+	for _, id := range remaining {
+		if err = w.callLeader(ctx, group, operationTransfer, id); err == nil {
+			w.leader = id.Node()
 			break
 		}
 	}

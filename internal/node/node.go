@@ -67,8 +67,7 @@ type Node struct {
 	witness   *wal.FileWitness
 	closers   []io.Closer
 	isStarted atomic.Bool
-	// leadersConfirmedUntil is the Unix time in nanoseconds up to which CheckReady trusts its cached leaders.
-	leadersConfirmedUntil atomic.Int64
+	lastProbe atomic.Pointer[leaderProbe]
 }
 
 // Open locks the data directory, checks its identity, and listens on the peer address.

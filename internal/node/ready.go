@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
@@ -20,6 +19,13 @@ const (
 	probeValidityPerNode = 50 * time.Millisecond
 )
 
+// leaderProbe is the immutable result of asking the shards' leaders to answer.
+type leaderProbe struct {
+	// Until expiry, only unconfirmedShards are probed again.
+	expiry            time.Time
+	unconfirmedShards []topology.ShardID
+}
+
 // CheckReady returns nil if the node can route a write to a leader of every shard
 // and none of its replicas is recovering, and otherwise the reason.
 func (n *Node) CheckReady(ctx context.Context) error {
@@ -31,20 +37,24 @@ func (n *Node) CheckReady(ctx context.Context) error {
 			return fmt.Errorf("the replica of shard %s is recovering; see sensorlog status", metadata.FormatShard(status.Shard))
 		}
 	}
-	clusterMap := n.Agent.Map()
-	shards := make([]topology.ShardID, clusterMap.ShardCount)
-	for index := range shards {
-		shards[index] = topology.ShardID(index)
+	probe := n.lastProbe.Load()
+	if clusterMap, now := n.Agent.Map(), time.Now(); probe == nil || !now.Before(probe.expiry) {
+		probe = &leaderProbe{expiry: now.Add(probeValidityPerNode * time.Duration(len(clusterMap.Nodes)-smallClusterSize))}
+		for shard := range topology.ShardID(clusterMap.ShardCount) {
+			probe.unconfirmedShards = append(probe.unconfirmedShards, shard)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
 	defer cancel()
-	now := time.Now()
-	isProbeDue := now.UnixNano() >= n.leadersConfirmedUntil.Load()
-	if isProbeDue {
-		n.leadersConfirmedUntil.Store(now.Add(probeValidityPerNode * time.Duration(len(clusterMap.Nodes)-smallClusterSize)).UnixNano())
+	result := &leaderProbe{expiry: probe.expiry}
+	for index, leader := range n.Engine.FindLeaders(ctx, probe.unconfirmedShards, true) {
+		if leader == 0 {
+			result.unconfirmedShards = append(result.unconfirmedShards, probe.unconfirmedShards[index])
+		}
 	}
-	if shard := slices.Index(n.Engine.FindLeaders(ctx, shards, isProbeDue), 0); shard >= 0 {
-		return fmt.Errorf("shard %d has no reachable leader", shard)
+	n.lastProbe.Store(result)
+	if count := len(result.unconfirmedShards); count > 0 {
+		return fmt.Errorf("%d shards have no reachable leader, among them shard %d", count, result.unconfirmedShards[0])
 	}
 	return nil
 }

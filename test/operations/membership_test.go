@@ -29,6 +29,14 @@ func TestGrowAndShrinkWithoutFailedWrite(t *testing.T) {
 	cluster.AddNode()
 	cluster.AddNode()
 	waitUntilBalanced(cluster, survivor, 6)
+	moveCount := 0
+	for _, node := range cluster.Nodes {
+		moveCount += strings.Count(node.ReadLog(), "group changed")
+	}
+	// Filling n4, and then n5 and n6, takes at most 9 + 12 moves.
+	if moveCount < 12 || moveCount > 30 {
+		t.Errorf("growing took %d moves, expected about 21", moveCount)
+	}
 
 	// Removing every founder also moves the whole metadata group.
 	requireSuccess(t, survivor, "node", "drain", "n1")
@@ -205,8 +213,8 @@ func TestForcedRecoveryAfterLostMajority(t *testing.T) {
 	if output := requireSuccess(t, survivor, "node", "force-recovery", "--confirm"); !strings.Contains(output, "No shard") {
 		t.Fatalf("output on a healthy cluster: %s", output)
 	}
-	cluster.Nodes[0].WipeDisk()
-	cluster.Nodes[1].WipeDisk()
+	cluster.Nodes[0].Kill()
+	cluster.Nodes[1].Kill()
 	waitForStatus(cluster, survivor, "no group has a leader", func(status metadata.Status) error {
 		if status.CountLeaders() > 0 || status.Metadata.Leader != "" {
 			return errors.New(status.Summarize())
@@ -216,8 +224,15 @@ func TestForcedRecoveryAfterLostMajority(t *testing.T) {
 	requireFailure(t, survivor, "is lost, even if it was acknowledged", "node", "force-recovery")
 	requireSuccess(t, survivor, "node", "force-recovery", "--confirm")
 	writeBatch(t, cluster, survivor, 1)
+	waitForStatus(cluster, survivor, "the map shows the recovery", func(status metadata.Status) error {
+		if expected := uint64(1 + len(status.ListGroups())); status.MapVersion < expected {
+			return fmt.Errorf("map version is %d, expected %d", status.MapVersion, expected)
+		}
+		return nil
+	})
+	// Against the advice, both given-up nodes return with their disks, and elect leaders of the old epoch.
 	cluster.StartStoppedNodes()
-	waitUntilBalanced(cluster, survivor, 3)
+	waitForStatus(cluster, survivor, "the replicas are rebuilt", func(status metadata.Status) error { return checkRebuilt(status, "") })
 	cluster.WaitUntilReady()
 	survivor.Kill()
 	writeBatch(t, cluster, cluster.Nodes[0], 2)
