@@ -66,11 +66,10 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	}).Stop()
 	shards := p.listShards(s.config.ShardKey, s.config.ShardCount)
 	c := &coordinator{
-		service: s, plan: p, ctx: ctx, cancel: cancel, account: account{lane: s.lane}, decoder: decoder,
+		service: s, plan: p, ctx: ctx, cancel: cancel, account: account{scheduler: s.scheduler}, decoder: decoder,
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
 	}
-	defer c.account.close()
-	c.pacer.account = &c.account
+	c.pacer.account, c.pacer.isVisitor = &c.account, true
 	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
 	c.dispatch(attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}})
 	c.tasks.Wait()
@@ -133,12 +132,7 @@ func (c *coordinator) acquireStream() bool {
 	default:
 		c.openBarrier()
 	}
-	select {
-	case c.streams <- struct{}{}:
-		return true
-	case <-c.ctx.Done():
-		return false
-	}
+	return acquireSlot(c.ctx, c.streams)
 }
 
 // retry dispatches the shards of failed again, or fails the query once their time is up.
@@ -281,7 +275,7 @@ func (s *stream) deliverPage(page []byte, unfinished bool) error {
 	}
 	s.hasDelivered = true
 	s.output.lock()
-	if err := s.pacer.runLeased(s.ctx, func() error { return s.decoder.decodePage(page) }); err != nil {
+	if err := s.pacer.runPaced(s.ctx, func() error { return s.decoder.decodePage(page) }); err != nil {
 		s.cancel(err)
 		return err
 	}

@@ -96,10 +96,17 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	}
 	first := newWorker(ctx, e)
 	var err error
-	if answer.seriesCount, err = e.countSeries(first); err == nil {
-		err = sink.writeHeader(answer)
+	if answer.seriesCount, err = e.countSeries(first); err != nil {
+		return err
 	}
-	if err != nil {
+	// A limit refuses a query before the header, never in mid-stream.
+	if len(e.snapshots) > 0 && p.isLarge(answer.seriesCount) {
+		defer s.largeQueryCount.Add(-1)
+		if err = admitQuery(&s.largeQueryCount, maxLargeQueries, "large"); err != nil {
+			return err
+		}
+	}
+	if err = sink.writeHeader(answer); err != nil {
 		return err
 	}
 	_ = first.run() // A worker's error is the cause of ctx.
@@ -161,7 +168,7 @@ func (e *execution) startHelpers(ctx context.Context) {
 	if e.hasHelpers.Swap(true) {
 		return
 	}
-	for range min(len(e.snapshots)-int(e.nextSnapshot.Load()), cap(e.service.lane.slots)-1, maxWorkers-1) {
+	for range min(len(e.snapshots)-int(e.nextSnapshot.Load()), cap(e.service.scheduler.heavySlots)-1, maxWorkers-1) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

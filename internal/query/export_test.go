@@ -6,5 +6,5 @@ func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = time
 
 // CountResources returns zeros while no query runs.
 func (s *Service) CountResources() [4]int64 {
-	return [4]int64{s.queryCount.Load(), s.lane.queryCount.Load(), int64(len(s.lane.slots)), s.memory.usedBytes.Load()}
+	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), int64(len(s.scheduler.slots) + len(s.scheduler.heavySlots)), s.memory.usedBytes.Load()}
 }

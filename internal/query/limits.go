@@ -1,9 +1,7 @@
 package query
 
 import (
-	"context"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -11,98 +9,23 @@ import (
 const (
 	// maxQueries bounds the queries that a node coordinates, plus those that it executes for its peers.
 	maxQueries = 4096
-	// maxHeavyQueries bounds the queries of a node that have outrun lightBudget.
-	maxHeavyQueries = 128
-	// lightBudget is how long a query computes before it moves to the heavy lane.
-	lightBudget = 10 * time.Millisecond
-	// sliceDuration is how long a heavy query computes before the next one takes its slot.
-	sliceDuration = 2 * time.Millisecond
-	// leaseDuration is how long a visitor, which may block on its client, keeps a slot.
-	leaseDuration = 10 * time.Millisecond
+	// maxLargeQueries bounds those of them that read more than largeSeriesCount series or largeSpan of time on the node.
+	maxLargeQueries  = 256
+	largeSeriesCount = 1000
+	largeSpan        = 24 * time.Hour
 )
 
-// heavyLane limits long queries to half of the cores, in round-robin slices.
-// No cost is estimated: a query is heavy once it has computed for lightBudget.
-type heavyLane struct {
-	slots      chan struct{}
-	queryCount atomic.Int64
+// isLarge reports whether p, on seriesCount series, may hold its buffers for long.
+func (p *plan) isLarge(seriesCount int) bool {
+	return seriesCount > largeSeriesCount || p.operation != operationLatest && uint64(p.Range.Max-p.Range.Min) > uint64(largeSpan)
 }
 
-func newHeavyLane() *heavyLane {
-	return &heavyLane{slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
-}
-
-// account is the computing time of one query on one node.
-type account struct {
-	lane    *heavyLane
-	elapsed atomic.Int64
-	isHeavy atomic.Bool
-}
-
-func (a *account) close() {
-	if a.isHeavy.Load() {
-		a.lane.queryCount.Add(-1)
+// admitQuery increments count, also if it fails.
+func admitQuery(count *atomic.Int64, limit int64, description string) error {
+	if count.Add(1) > limit {
+		return fmt.Errorf("%w: the limit of %d %s queries per node is reached", ErrOverloaded, limit, description)
 	}
-}
-
-// pacer charges the time of one goroutine to an account. The goroutine computes
-// between resume and pause, and never waits for another query or node there:
-// waiting with a slot could deadlock two queries across two nodes.
-type pacer struct {
-	account    *account
-	sliceStart time.Time // Zero while paused.
-	hasSlot    atomic.Bool
-}
-
-func (p *pacer) resume(ctx context.Context) error {
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	if lane := p.account.lane; time.Duration(p.account.elapsed.Load()) > lightBudget {
-		if !p.account.isHeavy.Swap(true) && lane.queryCount.Add(1) > maxHeavyQueries {
-			return fmt.Errorf("%w: the limit of %d heavy queries per node is reached", ErrOverloaded, maxHeavyQueries)
-		}
-		select {
-		case lane.slots <- struct{}{}:
-			p.hasSlot.Store(true)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	p.sliceStart = time.Now()
 	return nil
-}
-
-func (p *pacer) pause() {
-	if p.sliceStart.IsZero() {
-		return
-	}
-	elapsed := time.Since(p.sliceStart)
-	p.account.elapsed.Add(int64(elapsed))
-	p.sliceStart = time.Time{}
-	if p.hasSlot.Load() && runtime.GOMAXPROCS(0) == 1 {
-		// Half of one core: the scheduler polls the network promptly only when it is idle.
-		time.Sleep(min(elapsed, sliceDuration) / 2)
-	}
-	p.releaseSlot()
-}
-
-func (p *pacer) releaseSlot() {
-	if p.hasSlot.Swap(false) {
-		<-p.account.lane.slots
-	}
-}
-
-// runLeased paces work that may block. Its slot is taken away after leaseDuration.
-func (p *pacer) runLeased(ctx context.Context, work func() error) error {
-	if err := p.resume(ctx); err != nil {
-		return err
-	}
-	defer p.pause()
-	if p.hasSlot.Load() {
-		defer time.AfterFunc(leaseDuration, p.releaseSlot).Stop()
-	}
-	return work()
 }
 
 // memoryBudget bounds what a node's queries retain: groups and label sets. Streaming buffers have fixed sizes.

@@ -76,16 +76,14 @@ func (s *Service) executeForPeer(request *http.Request, writer *frameWriter) err
 		return err
 	}
 	defer s.queryCount.Add(-1)
-	if err := s.admitQuery(); err != nil {
+	if err := admitQuery(&s.queryCount, maxQueries, "concurrent"); err != nil {
 		return err
 	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	ctx, cancel := context.WithTimeout(request.Context(), p.Timeout+time.Second)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = http.NewResponseController(writer.response).SetWriteDeadline(time.Now()) })()
-	usage := account{lane: s.lane}
-	defer usage.close()
-	return s.execute(ctx, p, assigned, &usage, writer)
+	return s.execute(ctx, p, assigned, &account{scheduler: s.scheduler}, writer)
 }
 
 // frameWriter is the resultSink of a query that another node coordinates.

@@ -10,7 +10,6 @@ package query
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -54,12 +53,12 @@ type Config struct {
 
 // Service runs queries. It is safe for concurrent use.
 type Service struct {
-	config       Config
-	retryTimeout time.Duration
-	lane         *heavyLane
-	memory       memoryBudget
-	queryCount   atomic.Int64
-	metrics      struct {
+	config                      Config
+	retryTimeout                time.Duration
+	scheduler                   *scheduler
+	memory                      memoryBudget
+	queryCount, largeQueryCount atomic.Int64
+	metrics                     struct {
 		durations *prometheus.HistogramVec
 		failures  *prometheus.CounterVec
 		retries   prometheus.Counter
@@ -68,7 +67,7 @@ type Service struct {
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
-	s := &Service{config: config, retryTimeout: defaultRetryTimeout, lane: newHeavyLane(), memory: memoryBudget{limitBytes: config.MemoryBytes}}
+	s := &Service{config: config, retryTimeout: defaultRetryTimeout, scheduler: newScheduler(), memory: memoryBudget{limitBytes: config.MemoryBytes}}
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",
@@ -80,8 +79,8 @@ func NewService(config Config) *Service {
 	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_heavy", Help: "Queries in the heavy lane."},
-		func() float64 { return float64(s.lane.queryCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
+		func() float64 { return float64(s.queryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups and label sets."},
 		func() float64 { return float64(s.memory.usedBytes.Load()) })
 	config.Transport.Handle(peerPath, http.HandlerFunc(s.servePeer))
@@ -124,7 +123,7 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation Ag
 	}
 	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
 		return groups.drain(func(series *Series, buckets []Bucket) error {
-			return c.pacer.runLeased(c.ctx, func() error { return visit(series, buckets) })
+			return c.pacer.runPaced(c.ctx, func() error { return visit(series, buckets) })
 		})
 	})
 }
@@ -169,7 +168,7 @@ var failureReasons = map[error]string{
 func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) (err error) {
 	start := time.Now()
 	defer s.queryCount.Add(-1)
-	if err = s.admitQuery(); err == nil {
+	if err = admitQuery(&s.queryCount, maxQueries, "concurrent"); err == nil {
 		err = p.prepare()
 	}
 	if err == nil {
@@ -184,12 +183,4 @@ func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish
 		}
 	}
 	return err
-}
-
-// admitQuery increments queryCount, also if it fails.
-func (s *Service) admitQuery() error {
-	if s.queryCount.Add(1) > maxQueries {
-		return fmt.Errorf("%w: the limit of %d concurrent queries per node is reached", ErrOverloaded, maxQueries)
-	}
-	return nil
 }

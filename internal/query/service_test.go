@@ -91,7 +91,7 @@ func waitUntilIdle(t *testing.T, cluster *querytest.Cluster) {
 	for index, service := range cluster.Services {
 		for service.CountResources() != [4]int64{} {
 			if time.Now().After(deadline) {
-				t.Fatalf("node %d still holds queries, heavy queries, slots and bytes %v", index+1, service.CountResources())
+				t.Fatalf("node %d still holds queries, large queries, slots and bytes %v", index+1, service.CountResources())
 			}
 			time.Sleep(time.Millisecond)
 		}
@@ -243,7 +243,7 @@ func TestLimitsAreNamed(t *testing.T) {
 }
 
 func TestStalledClientsDoNotBlockOtherQueries(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // One slot in the heavy lane.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // One slot for all queries.
 	cluster := querytest.NewCluster(t, threeNodes)
 	written := writeLongSeries(cluster)
 	var stalled, queries sync.WaitGroup
