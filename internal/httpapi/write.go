@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
@@ -146,9 +147,16 @@ type writeErrorBody struct {
 	InvalidLines []ingest.InvalidLine `json:"invalid_lines,omitempty"`
 }
 
+// discardBufferBytes makes a refusal take a few system calls; io.Discard alone reads 8 KiB at a time.
+const discardBufferBytes = 64 << 10
+
+var discardBuffers = sync.Pool{New: func() any { return new([discardBufferBytes]byte) }}
+
 func sendWriteError(response http.ResponseWriter, request *http.Request, err error) {
 	// Closing the connection on unread data would reset it, and the client would not see the status.
-	_, _ = io.CopyN(io.Discard, request.Body, 2*ingest.MaxBodyBytes)
+	buffer := discardBuffers.Get().(*[discardBufferBytes]byte)
+	_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(request.Body, 2*ingest.MaxBodyBytes), buffer[:])
+	discardBuffers.Put(buffer)
 	failure, ok := errors.AsType[*ingest.Error](err)
 	if !ok {
 		failure = &ingest.Error{Class: ingest.Unknown, Message: err.Error()}

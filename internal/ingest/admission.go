@@ -23,6 +23,7 @@ type admission struct {
 	limitBytes    int64
 	usedBytes     atomic.Int64
 	backfillBytes atomic.Int64
+	commits       *commitLimiter
 	parseSlots    chan struct{}
 	backfillSlots chan struct{}
 }
@@ -31,6 +32,7 @@ func newAdmission(limitBytes int64) *admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return &admission{
 		limitBytes:    limitBytes,
+		commits:       newCommitLimiter(processorCount),
 		parseSlots:    make(chan struct{}, processorCount),
 		backfillSlots: make(chan struct{}, max(1, processorCount/2)),
 	}
@@ -74,10 +76,13 @@ func (r *reservation) setBackfill(isBackfill bool) error {
 	}
 	r.backfillBytes = size
 	total, limit := r.admission.backfillBytes.Add(growth), r.admission.limitBytes/2
-	if growth > 0 && total > limit && total > size {
+	if growth < 0 || total == size { // One backfill request at a time is never refused here.
+		return nil
+	}
+	if total > limit {
 		return newError(Rejected, "overloaded: writes of readings older than %v have reached their memory limit of %d bytes", backfillAge, limit)
 	}
-	return nil
+	return r.admission.commits.admitRequest(true)
 }
 
 // bufferPools holds idle buffers by the binary logarithm of their capacity.

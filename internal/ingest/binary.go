@@ -36,7 +36,9 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 		if err := b.setBackfill(isBackfill); err != nil {
 			return err
 		}
-		w.config.Engine.Write(b.parts, b.deadline, isBackfill)
+		if len(b.parts) > 0 {
+			b.writeParts(b.parts, isBackfill)
+		}
 		results = b.encodeBinaryResults()
 		return nil
 	})

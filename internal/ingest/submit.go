@@ -63,7 +63,7 @@ func (b *batch) submitParts() error {
 	}
 	var tally outcomeTally
 	for pending := b.parts; len(pending) > 0; {
-		b.writer.config.Engine.Write(pending, b.deadline, isBackfill)
+		b.writeParts(pending, isBackfill)
 		b.learnResolutions(pending)
 		retries := pending[:0]
 		for index := range pending {
@@ -81,6 +81,25 @@ func (b *batch) submitParts() error {
 		pending = retries
 	}
 	return tally.toError()
+}
+
+// writeParts makes one call of the engine, and reports it to the commit limiter.
+func (b *batch) writeParts(parts []replica.Part, isBackfill bool) {
+	var sizeBytes int64
+	for index := range parts {
+		sizeBytes += int64(len(parts[index].Command))
+	}
+	limiter, start := b.admission.commits, time.Now()
+	limiter.pendingBytes.Add(sizeBytes)
+	b.writer.config.Engine.Write(parts, b.deadline, isBackfill)
+	limiter.pendingBytes.Add(-sizeBytes)
+	for index := range parts {
+		if parts[index].Outcome != replica.Committed {
+			return
+		}
+	}
+	now := time.Now()
+	limiter.recordCommit(now, now.Sub(start))
 }
 
 // revisePart removes the reason for which part was not appended, if it can.

@@ -133,6 +133,16 @@ func (w *Writer) WriteLines(request *Request) error {
 // handleRequest receives the body of request and passes it to write, with a parse slot held.
 func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
 	start := time.Now()
+	err := w.runRequest(protocol, request, write)
+	failure, _ := errors.AsType[*Error](err)
+	if failure != nil && failure.Class == Rejected {
+		w.admission.commits.paceRefusal(start)
+	}
+	w.metrics.countRequest(protocol, failure, time.Since(start))
+	return err
+}
+
+func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
 	b := w.batches.Get().(*batch)
 	defer b.release()
 	err := b.beginRequest(request)
@@ -148,8 +158,6 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 			err = invalid
 		}
 	}
-	failure, _ := errors.AsType[*Error](err)
-	w.metrics.countRequest(protocol, failure, time.Since(start))
 	return err
 }
 
