@@ -18,6 +18,9 @@ type RollupPolicy struct {
 	MinColumnBytes [LevelCount]float64
 	// From AmpleReadings per summary on, MinColumnBytes does not apply: constant data is small but slow to scan.
 	AmpleReadings float64
+	// From AmpleRows per summary on, any field has the coarsest level, or else a slow field of a fast source
+	// would cost a scan of all the source's timestamps. Zero disables this.
+	AmpleRows float64
 	// MaxGroupSummaries bounds the memory of the writer.
 	MaxGroupSummaries int
 }
@@ -29,6 +32,7 @@ var DefaultRollupPolicy = RollupPolicy{
 	MinReadings:       48,
 	MinColumnBytes:    [LevelCount]float64{32, 640, 640},
 	AmpleReadings:     4096,
+	AmpleRows:         32 << 10,
 	MaxGroupSummaries: 32 << 10,
 }
 
@@ -43,9 +47,15 @@ func (p *RollupPolicy) admitsBlock(block *Block, sourceRows int) bool {
 	return sourceRows >= p.MinSourceRows || measureSpan(block.Timestamps) >= float64(p.MinBlockSpan)
 }
 
-func (p *RollupPolicy) admitsLevel(column *rollupColumn, level int) bool {
+func (p *RollupPolicy) admitsLevel(column *rollupColumn, level, groupRows int) bool {
 	summaryCount, readings := float64(len(column.levels[level].starts)), float64(column.readingCount)
-	return !column.incomplete && summaryCount <= MaxBlockRows && readings >= p.MinReadings*summaryCount &&
+	if column.incomplete || summaryCount > MaxBlockRows {
+		return false
+	}
+	if level == 0 && p.AmpleRows > 0 && float64(groupRows) >= p.AmpleRows*summaryCount {
+		return true
+	}
+	return readings >= p.MinReadings*summaryCount &&
 		(readings >= p.AmpleReadings*summaryCount || float64(column.sizeBytes) >= p.MinColumnBytes[level]*summaryCount)
 }
 
@@ -88,6 +98,7 @@ func (c *rollupColumn) coarsen() {
 // rollupGroup accumulates the summaries of consecutive blocks.
 type rollupGroup struct {
 	blockCount   int
+	rowCount     int
 	summaryCount int
 	longestCount int
 	columns      []rollupColumn
@@ -100,7 +111,7 @@ func (g *rollupGroup) reset() {
 		g.indexes = map[row.FieldIndex]int{}
 	}
 	clear(g.indexes)
-	g.blockCount, g.summaryCount, g.longestCount, g.columns = 0, 0, 0, g.columns[:0]
+	g.blockCount, g.rowCount, g.summaryCount, g.longestCount, g.columns = 0, 0, 0, 0, g.columns[:0]
 }
 
 func (g *rollupGroup) findColumn(field row.FieldIndex) *rollupColumn {
@@ -130,7 +141,7 @@ func (g *rollupGroup) addBlock(block *Block, columnBytes []int, policy *RollupPo
 			break
 		}
 	}
-	g.blockCount++
+	g.blockCount, g.rowCount = g.blockCount+1, g.rowCount+len(block.Timestamps)
 	for i := range block.Columns {
 		source := &block.Columns[i]
 		column, timestamps := g.findColumn(source.Field), source.SelectTimestamps(block.Timestamps, &g.timestamps)
@@ -168,7 +179,7 @@ func (w *Writer) writeRollups() {
 		set.endTimestamps(0)
 		for i := range group.columns {
 			column := &group.columns[i]
-			if list := &column.levels[level]; len(list.starts) > column.writtenCount && w.policy.admitsLevel(column, level) {
+			if list := &column.levels[level]; len(list.starts) > column.writtenCount && w.policy.admitsLevel(column, level, group.rowCount) {
 				set.body = AppendSummaryList(&w.summaryEncoder, set.body, list.starts, list.summaries)
 				column.writtenCount = len(list.starts)
 			}

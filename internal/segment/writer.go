@@ -119,7 +119,8 @@ func (w *Writer) recordLastBlocks(block *Block) {
 		}
 		merged = append(merged, lastBlock{field: field, block: w.blockCount})
 	}
-	w.mergedBlocks, w.lastBlocks = w.lastBlocks, append(merged, previous...)
+	merged = append(merged, previous...)
+	w.mergedBlocks, w.lastBlocks = w.lastBlocks, merged
 }
 
 // EndSource completes the current source. A source without blocks leaves no trace.

@@ -51,10 +51,12 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 
 func hashReading(seriesHash uint64, timestamp int64, value row.Value) uint64 {
 	valueType, bits := value.Type(), value.Bits
-	if valueType == row.TypeFloat {
+	switch valueType {
+	case row.TypeFloat:
 		bits = math.Float64bits(value.Float64())
-	} else if valueType == row.TypeString {
+	case row.TypeString:
 		bits = xxh3.Hash(value.Text)
+	default:
 	}
 	return mixBits(mixBits(mixBits(seriesHash+uint64(valueType))^uint64(timestamp)) ^ bits)
 }

@@ -110,12 +110,11 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		writer.EndSource()
 	}
 
-	batches := append(workspace.batches[:0], table.batches.records...)
-	slices.SortFunc(batches, segment.CompareBatches)
-	for _, batch := range slices.Compact(batches) {
+	workspace.batches = append(workspace.batches[:0], table.batches.records...)
+	slices.SortFunc(workspace.batches, segment.CompareBatches)
+	for _, batch := range slices.Compact(workspace.batches) {
 		writer.AddBatch(batch)
 	}
-	workspace.batches = batches
 
 	var definitions []byte
 	if table.startMark != table.endMark {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	mathbits "math/bits"
 	"slices"
 	"unsafe"
 
@@ -36,30 +37,37 @@ func appendPresent(column *segment.Column, kinds []row.Kind, bits []uint64, firs
 		return
 	}
 	column.MakeSparse()
-	// The loop stores every cell and advances only past those with a value, so it needs room for one more.
-	next, room := values.Len(), len(kinds)-absentCount+1
-	outputKinds, outputBits := slices.Grow(values.Kinds, room)[:next+room], slices.Grow(values.Bits, room)[:next+room]
-	positions := slices.Grow(column.Sparse, room)[:next+room]
-	for start := 0; start < len(kinds); start += 8 {
-		end := min(start+8, len(kinds))
-		if end-start == 8 {
-			const highBits = 0x8080808080808080
-			switch binary.LittleEndian.Uint64(kindBytes[start:]) & highBits {
-			case highBits:
-				continue
-			case 0:
-				*(*[8]row.Kind)(outputKinds[next:]), *(*[8]uint64)(outputBits[next:]) = [8]row.Kind(kinds[start:]), [8]uint64(bits[start:])
-				*(*[8]uint16)(positions[next:]) = [8]uint16(segment.AllPositions[firstRow+start:])
-				next += 8
-				continue
-			}
+	next, length := values.Len(), values.Len()+len(kinds)-absentCount
+	outputKinds, outputBits := slices.Grow(values.Kinds, length-next)[:length], slices.Grow(values.Bits, length-next)[:length]
+	positions := slices.Grow(column.Sparse, length-next)[:length]
+	for start := 0; start < len(kinds); start += 64 {
+		present := maskPresent(kindBytes[start:min(start+64, len(kinds))])
+		if present == math.MaxUint64 {
+			copy(outputKinds[next:], kinds[start:start+64])
+			copy(outputBits[next:], bits[start:start+64])
+			next += copy(positions[next:], segment.AllPositions[firstRow+start:][:64])
+			continue
 		}
-		for i := start; i < end; i++ {
+		for ; present != 0; present &= present - 1 {
+			i := start + mathbits.TrailingZeros64(present)
 			outputKinds[next], outputBits[next], positions[next] = kinds[i], bits[i], uint16(firstRow+i)
-			next += int(^kinds[i] >> 7)
+			next++
 		}
 	}
-	values.Kinds, values.Bits, column.Sparse = outputKinds[:next], outputBits[:next], positions[:next]
+	values.Kinds, values.Bits, column.Sparse = outputKinds, outputBits, positions
+}
+
+// maskPresent returns a bit for each of up to 64 kinds, which is set unless the kind is absent.
+func maskPresent(kinds []byte) (mask uint64) {
+	const highBits, gatherHighBits = 0x8080808080808080, 0x0002040810204081
+	index := 0
+	for ; index+8 <= len(kinds); index += 8 {
+		mask |= ^binary.LittleEndian.Uint64(kinds[index:]) & highBits * gatherHighBits >> 56 << (index & 63)
+	}
+	for ; index < len(kinds); index++ {
+		mask |= uint64(^kinds[index]>>7) << (index & 63)
+	}
+	return mask
 }
 
 // maxMatrixCells bounds the memory of a matrix, at 9 bytes per cell.
@@ -107,10 +115,54 @@ var tagLayouts = func() (layouts [256]tagLayout) {
 	return layouts
 }()
 
-// addRow stores the values in data[offset:end] at position. It reports false if a field is out of range.
-// It does what row.Cursor does, without a call per value.
-func (m *matrix) addRow(data []byte, offset, end, position int) bool {
-	for cell := position; ; {
+const (
+	laneCount = 16
+	// With fewer fields, setting up the lanes costs more than it saves.
+	minLaneFields = 4
+)
+
+// addRows stores the rows at one position per timestamp. It reports false if a field is out of range.
+func (m *matrix) addRows(rows *sourceRows, entries []rowEntry) bool {
+	fieldCount := len(m.kinds) / m.stride
+	for position := 0; len(entries) > 0; position += laneCount {
+		// A lane takes the first row of a timestamp. Later ones overwrite it afterward.
+		var offsets, ends [laneCount]int
+		filledLanes, entryCount := 0, 0
+		for ; entryCount < len(entries); entryCount++ {
+			if entry := entries[entryCount]; entryCount == 0 || entries[entryCount-1].timestamp != entry.timestamp {
+				if filledLanes == laneCount {
+					break
+				}
+				offsets[filledLanes], ends[filledLanes] = rows.locateValues(entry)
+				filledLanes++
+			}
+		}
+		decodedFields := 0
+		if hasLaneKernel && filledLanes == laneCount && fieldCount >= minLaneFields {
+			decodedFields = scatterLanes(&rows.data[0], &offsets, &ends, &m.kinds[position], &m.bits[position], m.stride, fieldCount)
+		}
+		lane := -1
+		for i, entry := range entries[:entryCount] {
+			var offset, end, field int
+			if i == 0 || entries[i-1].timestamp != entry.timestamp {
+				lane++
+				offset, end, field = offsets[lane], ends[lane], decodedFields
+			} else {
+				offset, end = rows.locateValues(entry)
+			}
+			if offset < end && !m.addValues(rows.data, offset, end, field, position+lane) {
+				return false
+			}
+		}
+		entries = entries[entryCount:]
+	}
+	return true
+}
+
+// addValues stores the values in data[offset:end], which begin at field, at position. It does what row.Cursor
+// does, without a call per value.
+func (m *matrix) addValues(data []byte, offset, end, field, position int) bool {
+	for cell := field*m.stride + position; ; {
 		if offset, cell = scatterNumbers(m.kinds, m.bits, data[:end], offset, cell, m.stride); offset >= end {
 			return true
 		}
@@ -143,8 +195,12 @@ func scatterNumbers(kinds []row.Kind, bits []uint64, data []byte, offset, cell, 
 		layout := &tagLayouts[tag]
 		payload := binary.LittleEndian.Uint64((*[9]byte)(unsafe.Pointer(&data[offset]))[1:]) & layout.mask
 		kinds[cell], bits[cell] = row.Kind(tag>>tagKindShift), payload>>(layout.signBit&1)^-(payload&layout.signBit)
-		size := int(tag & tagSizeMask)
-		offset += 1 + size + (size+1)>>3
+		// A branch, not arithmetic: each value's offset waits for this result, and long payloads follow a pattern.
+		if tag&tagSizeMask == tagSizeMask {
+			offset += row.MaxNumberBytes
+			continue
+		}
+		offset += 1 + int(tag&tagSizeMask)
 	}
 	return offset, cell
 }

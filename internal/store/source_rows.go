@@ -28,32 +28,45 @@ func (s *sourceRows) readRow(entry rowEntry) row.Row {
 	return encoded
 }
 
+// locateValues returns the range of data that holds the row's values.
+func (s *sourceRows) locateValues(entry rowEntry) (offset, end int) {
+	return int(entry.offset) + row.HeaderBytes, int(entry.offset) + len(s.readRow(entry))
+}
+
 // collect copies the source's rows within times by following its chain. If fields is not empty, each copy has
 // only those fields, renumbered from 0 in their order.
 func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) {
-	data, entries := s.buffer[:0], s.entries[:0]
+	entries := s.entries[:0]
 	for number := view.findNewestRow(source); number != 0; {
 		link := view.table.links.at(number)
 		if link.maxTimestamp < times.Min {
 			break
 		}
-		if encoded := view.readRow(link); times.Contains(encoded.Timestamp()) {
-			start := len(data)
-			if len(fields) == 0 {
-				data = append(data, encoded...)
-			} else {
-				data = appendProjection(data, link, encoded, fields)
-			}
-			if len(data) > start {
-				entries = append(entries, rowEntry{timestamp: encoded.Timestamp(), offset: uint32(start), number: number})
-			}
-		}
-		number = link.previous
+		entries, number = append(entries, rowEntry{number: number}), link.previous
 	}
 	slices.Reverse(entries)
-	entries = s.sortRows(entries)
-	s.buffer = append(data, make([]byte, rowPaddingBytes)...)
-	s.data, s.entries = s.buffer, entries
+	// Each row misses the processor's cache. In a loop of their own, the misses overlap.
+	for i := range entries {
+		entries[i].timestamp = view.readRow(view.table.links.at(entries[i].number)).Timestamp()
+	}
+	data, candidates := s.buffer[:0], entries
+	entries = entries[:0]
+	for _, entry := range candidates {
+		if !times.Contains(entry.timestamp) {
+			continue
+		}
+		link := view.table.links.at(entry.number)
+		if entry.offset = uint32(len(data)); len(fields) == 0 {
+			data = append(data, view.readRow(link)...)
+		} else {
+			data = appendProjection(data, link, view.readRow(link), fields)
+		}
+		if len(data) > int(entry.offset) {
+			entries = append(entries, entry)
+		}
+	}
+	data = append(data, make([]byte, rowPaddingBytes)...)
+	s.buffer, s.data, s.entries = data, data, s.sortRows(entries)
 }
 
 // rowPartitions holds all rows of a sealed memtable, grouped by source. Building it reads the commands once,

@@ -99,7 +99,7 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	if block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries); len(entries) == 0 {
 		return false
 	}
-	if len(t.tombstones) == 0 && t.matrix.reset(t.fieldCount, len(timestamps), valueBytes) && t.fillMatrix(entries) {
+	if len(t.tombstones) == 0 && t.matrix.reset(t.fieldCount, len(timestamps), valueBytes) && t.matrix.addRows(&t.rows, entries) {
 		t.matrix.moveColumns(block, t.rows.data)
 		for i := range block.Columns {
 			block.Columns[i].Field = t.resolveField(block.Columns[i].Field)
@@ -116,20 +116,6 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	}
 	if t.columns.finishBlock(block); len(t.tombstones) > 0 {
 		block.RemoveEmpty()
-	}
-	return true
-}
-
-func (t *transposer) fillMatrix(entries []rowEntry) bool {
-	position := 0
-	for i, entry := range entries {
-		if i > 0 && entries[i-1].timestamp != entry.timestamp {
-			position++
-		}
-		offset := int(entry.offset)
-		if !t.matrix.addRow(t.rows.data, offset+row.HeaderBytes, offset+len(t.rows.readRow(entry)), position) {
-			return false
-		}
 	}
 	return true
 }
