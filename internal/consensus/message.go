@@ -33,10 +33,10 @@ const (
 	MessageVote
 	MessageVoteResponse
 	// MessagePoll asks for a MessageReport: the term, the durable log end in Position,
-	// and Memberships (the last known to be committed, then the latest). It echoes Nonce.
+	// Commit, and Memberships (the last known to be committed, then the latest). It echoes Nonce.
 	MessagePoll
 	MessageReport
-	// MessageDistrust says that the lineage in Nonce is not the recorded one.
+	// MessageDistrust says that the lineage in Nonce is lower than the recorded one, in Epoch.
 	MessageDistrust
 	messageKindCount
 )

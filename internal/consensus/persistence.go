@@ -94,8 +94,9 @@ func (r *Replica) Compact(index uint64, keepBytes int64) {
 // CanInstall reports whether a segment that starts at first, obtained from a
 // replica in senderTerm, may be laid over the applied state. The sender's term
 // must be durable here first, or an earlier leader could be acknowledged for it.
+// A segment of an earlier epoch may hold entries that a forced recovery discarded.
 func (r *Replica) CanInstall(first, senderTerm uint64) bool {
-	return first-1 <= r.applied && senderTerm <= r.syncedTerm
+	return first-1 <= r.applied && senderTerm <= r.syncedTerm && EpochOf(senderTerm) == EpochOf(r.hard.Term)
 }
 
 // Install records that a durable segment ending at last is now part of the
@@ -108,6 +109,9 @@ func (r *Replica) Install(last Position, membership Membership) {
 		r.log.compact(last.Index)
 	} else {
 		r.log.reset(last, membership)
+		if r.role != Follower { // Its grants were counted under another membership.
+			r.becomeFollower(r.hard.Term, 0)
+		}
 	}
 	r.applied, r.commit = last.Index, max(r.commit, last.Index)
 	r.RewriteAfter(last.Index)

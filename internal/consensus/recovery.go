@@ -9,7 +9,7 @@ import (
 // recovery is the state of a replica whose disk may lack something that it promised.
 //
 // While polling, the replica takes no part in the protocol except to report.
-// Once every other voter has reported, it follows a leader, but votes only for a
+// Once every other member has reported, it follows a leader, but votes only for a
 // log at least as new as floor. It has recovered when its synced log is that new.
 type recovery struct {
 	isPolling bool
@@ -25,7 +25,7 @@ type recovery struct {
 type report struct {
 	from              topology.ReplicaID
 	term              uint64
-	last              Position
+	last, commit      Position
 	committed, latest Membership
 }
 
@@ -38,9 +38,8 @@ func (r *Replica) IsPolling() bool { return r.recovery != nil && r.recovery.isPo
 func (r *Replica) startRecovery() {
 	r.becomeFollower(r.hard.Term, 0)
 	r.acknowledgment, r.messagesAfterSync = acknowledgment{}, nil
-	// Recorded lineages may be as old as the disk. Polls and reports restore them.
-	r.hard.Recovering, r.hard.Lineage, r.hard.PeerLineages = true, uint64(r.config.Random.Uint32())+1, nil
-	r.hardChanged = true
+	r.hard.Lineage += uint64(r.config.Random.Uint32()) + 1
+	r.hard.Recovering, r.hardChanged = true, true
 	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64()}
 	r.pollAwaited()
 	r.evaluateReports()
@@ -92,8 +91,10 @@ func (r *Replica) sendPoll(to topology.ReplicaID) {
 	r.sendAfterSync(Message{Kind: MessagePoll, To: to, Nonce: r.recovery.nonce})
 }
 
-func (r *Replica) addPollTarget(id topology.ReplicaID) {
-	if !slices.Contains(r.recovery.contacts, id) && !slices.Contains(r.AwaitedPeers(), id) {
+// AddPollTarget makes a polling replica poll id again. A peer that addresses this
+// replica, or another one on its node, may know a newer membership than it reported.
+func (r *Replica) AddPollTarget(id topology.ReplicaID) {
+	if r.IsPolling() && !slices.Contains(r.recovery.contacts, id) && !slices.Contains(r.AwaitedPeers(), id) {
 		r.recovery.contacts = append(r.recovery.contacts, id)
 	}
 }
@@ -119,9 +120,9 @@ func (r *Replica) reportedMembership() Membership {
 
 // FindSuccessor returns the member that has replaced this replica on its node, or zero.
 // A membership from before this replica joined may name its predecessor, so the
-// result is trusted only when all of that membership's voters have reported.
+// result is trusted only when all of that membership's members have reported.
 func (r *Replica) FindSuccessor() topology.ReplicaID {
-	if !r.IsPolling() || r.isReportedMember() {
+	if r.recovery == nil || r.isReportedMember() {
 		return 0
 	}
 	other := r.reportedMembership().FindOnNode(r.id.Node())
@@ -131,38 +132,47 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	return other
 }
 
-// AwaitedPeers returns the voters whose report a recovering replica still needs.
+// AwaitedPeers returns the members whose report a recovering replica still needs. Learners are among
+// them, because one may hold its own promotion, and so collect votes, before any voter has synced it.
 func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 	if r.recovery == nil {
 		return nil
 	}
-	return slices.DeleteFunc(r.listRequiredVoters(), func(id topology.ReplicaID) bool {
+	var members []topology.ReplicaID
+	for _, membership := range r.listReportedMemberships() {
+		members = append(members, membership.Members()...)
+	}
+	slices.Sort(members)
+	return slices.DeleteFunc(slices.Compact(members), func(id topology.ReplicaID) bool {
 		return id == r.id || slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from == id })
 	})
 }
 
-// listRequiredVoters returns the voters of the newest committed membership and of any later one.
-func (r *Replica) listRequiredVoters() []topology.ReplicaID {
-	committed := r.reportedMembership()
-	awaited := slices.Clone(committed.Voters)
-	addIfLater := func(latest Membership) {
-		if committed.Position.IsOlderThan(latest.Position) {
-			awaited = append(awaited, latest.Voters...)
+// listReportedMemberships returns the newest committed membership and each later one that may still commit.
+func (r *Replica) listReportedMemberships() []Membership {
+	memberships := []Membership{r.reportedMembership()}
+	committed := memberships[0].Position
+	for _, report := range r.recovery.reports {
+		if committed.IsOlderThan(report.commit) {
+			committed = report.commit
 		}
 	}
-	addIfLater(r.Membership())
-	for _, report := range r.recovery.reports {
-		addIfLater(report.latest)
+	if committed.IsOlderThan(r.Membership().Position) {
+		memberships = append(memberships, r.Membership())
 	}
-	slices.Sort(awaited)
-	return slices.Compact(awaited)
+	for _, report := range r.recovery.reports {
+		if committed.IsOlderThan(report.latest.Position) {
+			memberships = append(memberships, report.latest)
+		}
+	}
+	return memberships
 }
 
 func (r *Replica) handlePoll(m *Message) {
-	r.recordLineage(m.From, m.Lineage)
-	if r.IsPolling() {
-		r.addPollTarget(m.From)
+	if !r.checkLineage(m) {
+		return
 	}
+	r.AddPollTarget(m.From)
 	if p := r.findFollower(m.From); p != nil {
 		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
 		r.restartReplication(p, stateProbing)
@@ -173,21 +183,18 @@ func (r *Replica) handlePoll(m *Message) {
 
 func (r *Replica) buildReport(to topology.ReplicaID, nonce uint64) Message {
 	return r.address(Message{
-		Kind: MessageReport, To: to, Nonce: nonce, Position: r.log.last(),
+		Kind: MessageReport, To: to, Nonce: nonce, Position: r.log.last(), Commit: r.log.position(r.commit),
 		Memberships: []Membership{r.committedMembership(), r.Membership()},
 	})
 }
 
 func (r *Replica) handleReport(m *Message) {
 	state := r.recovery
-	if state == nil || m.Nonce != state.nonce {
+	if state == nil || m.Nonce != state.nonce || !r.checkLineage(m) {
 		return
 	}
-	if _, ok := r.findLineage(m.From); !ok {
-		r.recordLineage(m.From, m.Lineage)
-	}
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
-	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Memberships[0], m.Memberships[1]})
+	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Commit, m.Memberships[0], m.Memberships[1]})
 	r.evaluateReports()
 }
 
@@ -198,11 +205,12 @@ func (r *Replica) evaluateReports() {
 	}
 	term := r.hard.Term
 	state.floor = Position{}
-	voters := r.listRequiredVoters()
+	memberships := r.listReportedMemberships()
 	for _, report := range state.reports {
 		term = max(term, report.term)
 		// A non-voter may hold an uncommitted entry that no electable log has.
-		if slices.Contains(voters, report.from) && state.floor.IsOlderThan(report.last) {
+		isVoter := slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(report.from) })
+		if isVoter && state.floor.IsOlderThan(report.last) {
 			state.floor = report.last
 		}
 	}
@@ -216,51 +224,11 @@ func (r *Replica) evaluateReports() {
 
 // isReportedMember is false for a replica that its group has removed, or that knows no group yet.
 func (r *Replica) isReportedMember() bool {
-	committed := r.reportedMembership()
-	return committed.Contains(r.id) || slices.ContainsFunc(r.recovery.reports, func(other report) bool {
-		return committed.Position.IsOlderThan(other.latest.Position) && other.latest.Contains(r.id)
-	})
+	return slices.ContainsFunc(r.listReportedMemberships(), func(m Membership) bool { return m.Contains(r.id) })
 }
 
 func (r *Replica) checkCaughtUp() {
 	if r.recovery != nil && !r.recovery.isPolling && !r.log.position(r.log.synced).IsOlderThan(r.recovery.floor) {
 		r.endRecovery()
 	}
-}
-
-func (r *Replica) findLineage(id topology.ReplicaID) (uint64, bool) {
-	for _, peer := range r.hard.PeerLineages {
-		if peer.Replica == id {
-			return peer.Nonce, true
-		}
-	}
-	return 0, false
-}
-
-// recordLineage keeps one record per node, since a node hosts one replica of a group at a time.
-func (r *Replica) recordLineage(id topology.ReplicaID, nonce uint64) {
-	if recorded, ok := r.findLineage(id); ok && recorded == nonce {
-		return
-	}
-	others := slices.DeleteFunc(r.hard.PeerLineages, func(peer Lineage) bool { return peer.Replica.Node() == id.Node() })
-	r.hard.PeerLineages, r.hardChanged = append(others, Lineage{Replica: id, Nonce: nonce}), true
-}
-
-// checkLineage reports whether the sender's disk holds the lineage of its last poll.
-func (r *Replica) checkLineage(m *Message) bool {
-	if recorded, ok := r.findLineage(m.From); ok && recorded != m.Lineage {
-		r.send(Message{Kind: MessageDistrust, To: m.From, Nonce: m.Lineage})
-		return false
-	}
-	return true
-}
-
-func (r *Replica) handleDistrust(m *Message) {
-	if m.Nonce != r.hard.Lineage {
-		return
-	}
-	if !r.IsPolling() {
-		r.startRecovery()
-	}
-	r.sendPoll(m.From)
 }

@@ -143,7 +143,7 @@ func (r *Replica) HandleMessage(m *Message) {
 		return
 	}
 	if r.IsPolling() {
-		r.addPollTarget(m.From)
+		r.AddPollTarget(m.From)
 		return
 	}
 	isFromLeader := m.Kind == MessageAppend || m.Kind == MessageHeartbeat || m.Kind == MessageSegmentOffer || m.Kind == MessageTimeoutNow

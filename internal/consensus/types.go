@@ -69,13 +69,6 @@ func (r Role) String() string {
 // spentVote is the vote of a replica that may have voted in its term and forgotten for whom.
 const spentVote topology.ReplicaID = math.MaxUint64
 
-// Lineage is the random number under which a replica last polled its group. A
-// disk that does not hold the lineage that its peers recorded is an old copy.
-type Lineage struct {
-	Replica topology.ReplicaID
-	Nonce   uint64
-}
-
 // HardState is what a replica persists besides its log.
 type HardState struct {
 	Term uint64

@@ -73,7 +73,7 @@ func (g *group) prepareDigest(index uint64) (Reply, error) {
 	if g.core.Applied() < index {
 		return func(context.Context) ([]byte, error) { return nil, nil }, nil
 	}
-	if g.digest.index != index {
+	if g.digest.snapshot == nil || g.digest.index != index {
 		return nil, fmt.Errorf("the replica has no snapshot of index %d, because it caught up by segments or another check ran", index)
 	}
 	snapshot := g.digest.snapshot

@@ -177,7 +177,11 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 	if g == nil {
 		g = h.recreateGroup(shard, message.To)
 	}
-	if g == nil || g.core.ID() != message.To {
+	if g == nil {
+		return
+	}
+	if g.core.ID() != message.To {
+		g.core.AddPollTarget(message.From)
 		return
 	}
 	for i := range message.Entries {

@@ -174,6 +174,14 @@ func (h *Host) Vouch(shard topology.ShardID) error {
 // ForceRecovery makes the local replica the shard's only voter. Writes that only other replicas hold are lost.
 func (h *Host) ForceRecovery(shard topology.ShardID) error {
 	return h.withGroup(shard, func(g *group) error {
+		// Either segment could end after the local log, and would replace the new epoch's entries.
+		if g.transfer.isInstalling {
+			return errors.New("a segment is being installed; repeat the command")
+		}
+		if g.transfer.uncertainIndex > g.durableIndex {
+			return errors.New("a segment install has failed, and may still take effect; restart the node and repeat the command")
+		}
+		h.cancelTransfer(g)
 		g.core.ForceRecovery()
 		h.options.Logger.Warn("forced recovery", "shard", shard, "epoch", consensus.EpochOf(g.core.Term()), "last_index", g.core.LastIndex())
 		return nil

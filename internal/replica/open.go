@@ -28,9 +28,11 @@ type replayedGroup struct {
 	state    consensus.DurableState
 	hasState bool
 	// hasGap means that the last entries record did not continue the segments and earlier records.
-	hasGap    bool
-	isDamaged bool
-	arena     consensus.Arena
+	hasGap bool
+	// isReplaced means that state.Entries follow another entry than the segments' last, so an install has discarded them.
+	isReplaced bool
+	isDamaged  bool
+	arena      consensus.Arena
 }
 
 // replay collects the groups of a data directory.
@@ -201,7 +203,8 @@ func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Pos
 		if covered > 0 {
 			previous = consensus.Position{Index: previous.Index + covered, Term: entries[covered-1].Term}
 		}
-		if entries = entries[covered:]; previous != base { // An installed segment replaced these entries.
+		replayed.isReplaced = previous != base
+		if entries = entries[covered:]; previous.Index < base.Index {
 			return
 		}
 	} else {
@@ -248,6 +251,9 @@ func (r *replay) startGroups(isCurrent bool) error {
 func (h *Host) startGroup(replayed *replayedGroup, isRecovering bool) {
 	g, state := replayed.group, replayed.state
 	state.HardState.Recovering = state.HardState.Recovering || isRecovering
+	if replayed.isReplaced {
+		state.Entries = nil
+	}
 	if state.Base.Index == 0 {
 		state.Membership = g.founding
 	}

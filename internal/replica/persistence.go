@@ -183,7 +183,7 @@ func (h *Host) completeSync() {
 		if write.hasState {
 			g.walUse.stateFile = p.file
 		}
-		if write.hasEntries {
+		if write.hasEntries || write.hasState && write.isComplete {
 			g.walUse.recordEntries(p.file, write.receipt.Last.Index, write.isComplete)
 		}
 		g.core.HandleSynced(write.receipt)

@@ -34,6 +34,8 @@ type groupTransfer struct {
 	download    *download
 	// isInstalling suspends apply and seal while the store switches its manifest.
 	isInstalling bool
+	// uncertainIndex is the greatest last index of a failed install, whose manifest a restart may bring up.
+	uncertainIndex uint64
 	// repairIndex is the next index of a damaged range to fetch; repairCount rotates the peers.
 	repairIndex uint64
 	repairCount int
@@ -230,6 +232,8 @@ func (h *Host) install(d *download) {
 			} else {
 				h.counters.Installs++
 			}
+		} else {
+			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, d.descriptor.Last.Index)
 		}
 		h.updateDurableIndex(g) // Even a failed install may have flushed the memtable.
 		g.sealedIndex = max(g.sealedIndex, g.durableIndex)

@@ -134,6 +134,9 @@ func (h *Host) sendAttempt(a *attempt, r *route) {
 	a.isUncertain = a.isUncertain || a.isInFlight
 	if a.isUncertain {
 		h.counters.Resends++
+		if consensus.EpochOf(r.term) != consensus.EpochOf(a.term) { // A forced recovery reuses indexes.
+			a.searchAfter = 0
+		}
 	} else {
 		a.searchAfter = r.commit
 		if g := h.groups[a.part.Shard]; g != nil && consensus.EpochOf(g.core.Term()) == consensus.EpochOf(r.term) {
