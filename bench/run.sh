@@ -9,7 +9,8 @@
 #   CLIENT_CPUS       CPU list of the load generator
 #   NODES             sensorlog nodes (default: 3)
 #   WRITE_NODES  nodes that receive requests, from the first (default: all)
-#   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node
+#   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node.
+#                     Further ones, after commas, hit the nodes before it; AT counts from the previous one's end
 #   PORT_BASE         first of 2 * NODES ports (default: 18086)
 #   DATA_ROOT         parent of the temporary data directory, on a real disk (default: /var/tmp)
 #   OUTPUT_DIRECTORY  keeps summary.json, series.csv, stored_bytes and the server logs
@@ -28,7 +29,7 @@ server=${server_flags[0]}
 server_flags=("${server_flags[@]:1}")
 kind=${server%%=*}
 [[ $kind =~ ^(sensorlog|victoria-metrics|influxdb)$ ]] || fail "server kind is '$kind', expected sensorlog, victoria-metrics or influxdb"
-[[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:(pause|kill|erase):[0-9]+:[0-9]+$ ]] ||
+[[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:((pause|kill|erase):[0-9]+:[0-9]+,?)+$ ]] ||
 	fail "FAULT is '$FAULT', expected pause, kill or erase, then :AT:SECONDS, with a sensorlog server"
 
 data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
@@ -63,10 +64,10 @@ wait_for_seconds() {
 }
 
 inject_fault() {
-	local action start length index=$((${#server_pids[@]} - 1))
-	IFS=: read -r action start length <<<"$FAULT"
+	local action start length index=$2
+	IFS=: read -r action start length <<<"$1"
 	wait_for_seconds "$start"
-	echo "fault_start $EPOCHREALTIME" | tee "$output_directory/fault_times"
+	echo "fault_start $EPOCHREALTIME" | tee -a "$output_directory/fault_times"
 	if [[ $action == pause ]]; then
 		kill -STOP "${server_pids[index]}"
 		wait_for_seconds "$length"
@@ -92,7 +93,12 @@ pinning=()
 	--url "$(join_with_commas "${server_urls[@]:0:${WRITE_NODES:-${#server_urls[@]}}}")" \
 	--json "$output_directory/summary.json" --time-series "$output_directory/series.csv" "${server_bench_flags[@]}" "$@" &
 client_pid=$!
-[[ -z ${FAULT:-} ]] || inject_fault
+fault_index=${#server_pids[@]}
+IFS=, read -r -a faults <<<"${FAULT:-}"
+for fault in "${faults[@]}"; do
+	fault_index=$((fault_index - 1))
+	inject_fault "$fault" "$fault_index"
+done
 status=0
 wait "$client_pid" || status=$?
 client_pid=
