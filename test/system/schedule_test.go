@@ -51,10 +51,19 @@ var faults = []fault{
 		}
 	}},
 	{name: "isolate", inject: func(s *schedule, node *harness.Node) { s.cluster.Isolate(node) }},
-	{name: "block-inbound", inject: func(s *schedule, node *harness.Node) {
-		for _, other := range s.cluster.Others(node) {
-			s.cluster.Block(other, node)
-		}
+	// The node resumes as a deposed leader that has noticed nothing.
+	{name: "pause-while-isolated", pauses: true, inject: func(s *schedule, node *harness.Node) {
+		node.Pause()
+		s.cluster.Isolate(node)
+		time.Sleep(2500 * time.Millisecond)
+		node.Resume()
+		time.Sleep(time.Second)
+	}},
+	{name: "block-inbound", inject: (*schedule).blockInbound},
+	// The writes that the node forwards commit, and time out on the node.
+	{name: "block-inbound-past-timeout", inject: func(s *schedule, node *harness.Node) {
+		s.blockInbound(node)
+		time.Sleep(4 * time.Second)
 	}},
 	{name: "block-outbound", inject: func(s *schedule, node *harness.Node) {
 		for _, other := range s.cluster.Others(node) {
@@ -117,6 +126,12 @@ func (s *schedule) runUntilSuccess(arguments ...string) {
 	})
 }
 
+func (s *schedule) blockInbound(node *harness.Node) {
+	for _, other := range s.cluster.Others(node) {
+		s.cluster.Block(other, node)
+	}
+}
+
 func (s *schedule) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(s.random.Int64N(int64(limit))))
 }
@@ -169,7 +184,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 		random:     rand.New(rand.NewPCG(seed, 2)),
 		diskCopies: map[*harness.Node]harness.DiskCopy{},
 	}
-	const episodesPerPlacementChange = 4
+	const episodesPerPlacementChange = 5
 	for episode, index := range s.random.Perm(len(faults)) {
 		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 {
 			placementChanges[episode/episodesPerPlacementChange](s)
