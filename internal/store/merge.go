@@ -26,20 +26,23 @@ func (s *Store) NeedsMerge() bool {
 // Merge performs one merge, or rewrites one segment without its deleted and expired data. It also deletes
 // the files that are no longer in use.
 func (s *Store) Merge(ctx context.Context) error {
-	_, err := s.mergeOnce(ctx, s.planMerge)
+	_, err := s.mergeOnce(ctx, s.planMerge, s.chooseEffort)
 	return err
 }
 
 // Compact merges until the segments are as few as their size limit allows.
 func (s *Store) Compact(ctx context.Context) error {
+	chooseEffort := func([]*storedSegment) codec.Effort { return codec.Compact }
 	for {
-		if merged, err := s.mergeOnce(ctx, s.planCompaction); !merged || err != nil {
+		if merged, err := s.mergeOnce(ctx, s.planCompaction, chooseEffort); !merged || err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegment) (merged bool, err error) {
+func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegment,
+	chooseEffort func([]*storedSegment) codec.Effort,
+) (merged bool, err error) {
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
 	if err := s.removeObsolete(); err != nil {
@@ -48,7 +51,7 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 	snapshot := s.pinDurable()
 	inputs := plan(snapshot.version)
 	if inputs != nil {
-		if err = s.mergeSegments(ctx, snapshot, inputs); err != nil {
+		if err = s.mergeSegments(ctx, snapshot, inputs, chooseEffort(inputs)); err != nil {
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
 	}
@@ -57,8 +60,8 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 	return inputs != nil, errors.Join(err, s.removeObsolete())
 }
 
-func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*storedSegment) error {
-	job := &mergeJob{store: s, snapshot: snapshot, inputs: inputs, floors: choosePurgeFloors(snapshot.version)}
+func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*storedSegment, effort codec.Effort) error {
+	job := &mergeJob{store: s, effort: effort, snapshot: snapshot, inputs: inputs, floors: choosePurgeFloors(snapshot.version)}
 	if needed, err := job.checkNeeded(); !needed || err != nil {
 		return err
 	}
@@ -111,16 +114,14 @@ type mergeJob struct {
 	snapshot *Snapshot
 	inputs   []*storedSegment
 	floors   segment.Floors
+	effort   codec.Effort
 	archiver archiver
 }
 
 // checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
 func (j *mergeJob) checkNeeded() (bool, error) {
 	if len(j.inputs) > 1 {
-		var totalBytes int64
-		for _, input := range j.inputs {
-			totalBytes += input.Size
-		}
+		totalBytes := sumSizes(j.inputs)
 		freeBytes, err := j.store.fileSystem.FreeBytes(j.store.directory)
 		if err == nil && freeBytes < totalBytes {
 			err = fmt.Errorf("%w: %d bytes are free, and the inputs have %d", syscall.ENOSPC, freeBytes, totalBytes)
@@ -178,7 +179,7 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	}
 
 	writer := &workspace.writer
-	writer.Reset(file, header, codec.Compact, j.store.shared.options.RollupPolicy)
+	writer.Reset(file, header, j.effort, j.store.shared.options.RollupPolicy)
 	if err := j.writeSources(ctx, workspace, streams); err != nil {
 		return segment.Result{}, err // The workspace is in an intermediate state, and is not reused.
 	}

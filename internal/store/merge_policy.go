@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
@@ -56,6 +57,21 @@ func (s *Store) planCompaction(current *version) []*storedSegment {
 		return inputs
 	}
 	return planCleanup(current)
+}
+
+func sumSizes(segments []*storedSegment) (total int64) {
+	for _, stored := range segments {
+		total += stored.Size
+	}
+	return total
+}
+
+// chooseEffort saves the slow encoding for outputs that are unlikely to be merged again. See journal/merges.md.
+func (s *Store) chooseEffort(inputs []*storedSegment) codec.Effort {
+	if len(inputs) > 1 && sumSizes(inputs) < s.shared.options.MaxSegmentBytes/fullSegmentDivisor/2 {
+		return codec.Fast
+	}
+	return codec.Compact
 }
 
 // visitRuns visits the maximal runs of neighbors that can merge, oldest first. A run is closed if a full
