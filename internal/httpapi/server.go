@@ -56,6 +56,7 @@ func (s *Server) Activate() {
 	registerClusterRoutes(routes, s.node.Agent)
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries)
+	registerPrometheusRoutes(routes, s.node.Queries)
 	s.setRoutes(routes)
 }
 

@@ -76,10 +76,21 @@ func (a *aggregator) chooseSummaryStep() int64 {
 	return -1
 }
 
-func (a *aggregator) aggregateSource(selection catalog.Selection) (err error) {
+func (a *aggregator) selectGroup(source row.SourceID) {
 	if grouping := a.plan.aggregation.Grouping; grouping != nil {
-		a.groupKey = appendGroupKey(a.groupKey[:0], a.catalog.SourceKey(selection.Source), grouping)
+		a.groupKey = appendGroupKey(a.groupKey[:0], a.catalog.SourceKey(source), grouping)
 	}
+}
+
+func (a *aggregator) openPieceReader() *store.Reader {
+	if a.pieceReader == nil {
+		a.pieceReader = a.snapshot.NewReader()
+	}
+	return a.pieceReader
+}
+
+func (a *aggregator) aggregateSource(selection catalog.Selection) (err error) {
+	a.selectGroup(selection.Source)
 	if a.summaryStep >= 0 {
 		err = a.reader.Summarize(selection, a.plan.Range, a.summaryStep, a.addSummary)
 	} else if err = a.checkReadingsRetained(); err == nil {
@@ -187,14 +198,11 @@ func (a *aggregator) addSummary(field row.FieldIndex, _ int64, summary *rollup.S
 
 // splitSummary summarizes again, on each side of the open bucket's end, the store's bucket that contains timestamp.
 func (a *aggregator) splitSummary(field row.FieldIndex, timestamp int64) error {
-	if a.pieceReader == nil {
-		a.pieceReader = a.snapshot.NewReader()
-	}
 	storeBuckets := bucketLocator{Bucketing: Bucketing{Step: a.summaryStep}}
 	whole := intersectRanges(storeBuckets.locate(timestamp), a.plan.Range)
 	selection := catalog.Selection{Source: a.source, Fields: []row.FieldIndex{field}}
 	for piece := intersectRanges(a.bounds, whole); ; piece = intersectRanges(a.locator.locate(piece.Max+1), whole) {
-		if err := a.pieceReader.Summarize(selection, piece, 0, a.addSummary); err != nil {
+		if err := a.openPieceReader().Summarize(selection, piece, 0, a.addSummary); err != nil {
 			return err
 		}
 		if piece.Max == whole.Max {

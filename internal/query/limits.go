@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -64,4 +65,32 @@ func (r *reservation) grow(bytes int) error {
 func (r *reservation) release() {
 	r.budget.usedBytes.Add(-r.bytes)
 	r.bytes = 0
+}
+
+// Reservation accounts for a result that the caller of a Service retains. It is safe for concurrent use.
+type Reservation struct {
+	mutex       sync.Mutex
+	reservation reservation
+}
+
+// NewReservation returns an empty share of the memory for queries. The caller must release it.
+func (s *Service) NewReservation() *Reservation {
+	return &Reservation{reservation: reservation{budget: &s.memory}}
+}
+
+// QueryMemoryBytes returns the most memory that one query may retain.
+func (s *Service) QueryMemoryBytes() int64 { return s.memory.limitBytes / 2 }
+
+// Grow records an allocation, and returns ErrLimit or ErrOverloaded if it is past a limit.
+func (r *Reservation) Grow(bytes int) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.reservation.grow(bytes)
+}
+
+// Release returns all recorded bytes.
+func (r *Reservation) Release() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reservation.release()
 }

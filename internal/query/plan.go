@@ -24,12 +24,13 @@ const (
 	operationLatest
 	operationAggregate
 	operationGaps
+	operationWindows
 	operationSeries
 	operationLabelNames
 	operationLabelValues
 )
 
-var operationNames = []string{"readings", "latest", "aggregate", "gaps", "series", "label_names", "label_values"}
+var operationNames = []string{"readings", "latest", "aggregate", "gaps", "windows", "series", "label_names", "label_values"}
 
 // plan is a query in the form that every node executes. It is immutable once prepared.
 type plan struct {
@@ -38,6 +39,7 @@ type plan struct {
 	aggregation  Aggregation
 	latestBefore int64         // operationLatest omits series whose latest reading is after it.
 	minGap       time.Duration // operationGaps.
+	windows      Windows       // operationWindows.
 	labelName    string        // operationLabelValues.
 
 	// Set by prepare.
@@ -61,6 +63,11 @@ func (p *plan) prepare() (err error) {
 	}
 	if err = p.aggregation.validate(); err != nil {
 		return err
+	}
+	if p.operation == operationWindows {
+		if err = p.prepareWindows(); err != nil {
+			return err
+		}
 	}
 	p.Timeout, p.MaxSeries = cmp.Or(p.Timeout, DefaultTimeout), cmp.Or(p.MaxSeries, DefaultMaxSeries)
 	p.parts = p.aggregation.neededParts()
@@ -121,6 +128,8 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 			dst = appendStrings(append(dst, byte(matcher.Type)), matcher.Name, matcher.Value)
 		}
 	}
+	windows := &p.windows
+	dst = wire.AppendUvarints(append(dst, byte(windows.Function)), uint64(windows.FirstEnd), uint64(windows.Step), uint64(windows.Length), uint64(windows.Count))
 	aggregation := &p.aggregation
 	dst = appendStrings(dst, p.labelName, aggregation.Zone)
 	dst = wire.AppendUvarints(dst, uint64(aggregation.Step), uint64(aggregation.Offset), uint64(aggregation.MaxGap), uint64(len(aggregation.Functions)))
@@ -158,6 +167,7 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 		}
 		p.Selectors = append(p.Selectors, matchers)
 	}
+	p.windows = Windows{Function: WindowFunction(decoder.Byte()), FirstEnd: readInt64(), Step: readInt64(), Length: readInt64(), Count: int(readInt64())}
 	aggregation := &p.aggregation
 	p.labelName, aggregation.Zone = string(decoder.Bytes()), string(decoder.Bytes())
 	aggregation.Step, aggregation.Offset, aggregation.MaxGap = readInt64(), readInt64(), time.Duration(readInt64())

@@ -115,6 +115,11 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation Ag
 	if aggregation.Grouping == nil {
 		return s.run(ctx, p, &pageDecoder{visitBuckets: visit}, nil)
 	}
+	return s.runGrouped(ctx, p, visit)
+}
+
+// runGrouped merges the partial groups of all nodes, and then visits them.
+func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	merge := func(series *Series, buckets []Bucket) error {

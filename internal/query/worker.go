@@ -35,14 +35,19 @@ type worker struct {
 	source   row.SourceID
 
 	aggregator *aggregator
+	windower   *windower
 	sentTexts  map[string]struct{}
 }
 
 func newWorker(ctx context.Context, owner *execution) *worker {
 	w := &worker{execution: owner, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
 	w.encoder.emit = w.emitPage
-	if owner.plan.operation == operationAggregate {
+	switch owner.plan.operation {
+	case operationAggregate:
 		w.aggregator = newAggregator(w)
+	case operationWindows:
+		w.aggregator = newAggregator(w)
+		w.windower = newWindower(w.aggregator)
 	}
 	return w
 }
@@ -161,6 +166,8 @@ func (w *worker) processSource(selection catalog.Selection) (err error) {
 			w.selectField(field)
 			return w.encoder.beginRecord()
 		})
+	case operationWindows:
+		err = w.windower.evaluateSource(selection)
 	case operationGaps:
 		err = w.listGaps(selection)
 	default:

@@ -1,0 +1,152 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	jsoniter "github.com/json-iterator/go"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/jsonutil"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+)
+
+// prometheusChunkBytes is how much of an answer is buffered. Up to then, a failure still gets its status code.
+const prometheusChunkBytes = 256 << 10
+
+// prometheusWriter streams a success response of the Prometheus HTTP API. The caller writes the value of "data".
+type prometheusWriter struct {
+	*jsoniter.Stream
+	response   http.ResponseWriter
+	hasStarted bool
+}
+
+func newPrometheusWriter(response http.ResponseWriter) *prometheusWriter {
+	writer := &prometheusWriter{Stream: jsoniter.ConfigCompatibleWithStandardLibrary.BorrowStream(nil), response: response}
+	writer.WriteRaw(`{"status":"success","data":`)
+	return writer
+}
+
+func (w *prometheusWriter) release() {
+	jsoniter.ConfigCompatibleWithStandardLibrary.ReturnStream(w.Stream)
+}
+
+// beginItem precedes the item of a list with the given index.
+func (w *prometheusWriter) beginItem(index int) {
+	if w.Buffered() >= prometheusChunkBytes {
+		w.sendBuffer()
+	}
+	if index > 0 {
+		w.WriteRaw(",")
+	}
+}
+
+func (w *prometheusWriter) sendBuffer() {
+	if !w.hasStarted {
+		w.hasStarted = true
+		w.response.Header().Set("Content-Type", "application/json")
+		w.response.Header().Set("X-Content-Type-Options", "nosniff")
+	}
+	if w.Error == nil {
+		// Without deadline support, only a disconnect ends a stalled response.
+		_ = http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(clientStallTimeout))
+		_, w.Error = w.response.Write(w.Buffer())
+	}
+	w.SetBuffer(w.Buffer()[:0])
+}
+
+func (w *prometheusWriter) finish(warnings, infos []string) error {
+	if len(warnings) > 0 {
+		w.WriteRaw(`,"warnings":`)
+		w.WriteVal(warnings)
+	}
+	if len(infos) > 0 {
+		w.WriteRaw(`,"infos":`)
+		w.WriteVal(infos)
+	}
+	if w.WriteRaw("}"); !w.hasStarted {
+		w.response.Header().Set("Content-Length", strconv.Itoa(w.Buffered()))
+	}
+	w.sendBuffer()
+	return w.Error
+}
+
+// evaluationError is a failure of a valid PromQL expression.
+type evaluationError struct{ error }
+
+func (e *evaluationError) Unwrap() error { return e.error }
+
+var serviceErrors = []error{query.ErrInvalid, query.ErrLimit, query.ErrOverloaded, query.ErrUnavailable, query.ErrTimeout}
+
+// writeFailure sends an error status, or aborts the response once bytes have been sent.
+func (w *prometheusWriter) writeFailure(err error) {
+	if w.hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	_, isEvaluation := errors.AsType[*evaluationError](err)
+	if isEvaluation && !slices.ContainsFunc(serviceErrors, func(kind error) bool { return errors.Is(err, kind) }) {
+		writeError(w.response, http.StatusUnprocessableEntity, "execution", err.Error())
+	} else {
+		writeQueryError(w.response, err)
+	}
+}
+
+func (w *prometheusWriter) writeValue(value parser.Value) {
+	w.WriteRaw(`{"resultType":"` + string(value.Type()) + `","result":`)
+	switch value := value.(type) {
+	case promql.Vector:
+		w.WriteRaw("[")
+		for index := range value {
+			w.beginItem(index)
+			w.WriteRaw(`{"metric":`)
+			w.writeLabels(value[index].Metric)
+			w.WriteRaw(`,"value":`)
+			w.writePoint(value[index].T, value[index].F)
+			w.WriteRaw("}")
+		}
+		w.WriteRaw("]")
+	case promql.Matrix:
+		w.WriteRaw("[")
+		for index := range value {
+			w.beginItem(index)
+			w.WriteRaw(`{"metric":`)
+			w.writeLabels(value[index].Metric)
+			w.WriteRaw(`,"values":[`)
+			for pointIndex, point := range value[index].Floats {
+				w.beginItem(pointIndex)
+				w.writePoint(point.T, point.F)
+			}
+			w.WriteRaw("]}")
+		}
+		w.WriteRaw("]")
+	default:
+		w.WriteVal(value)
+	}
+	w.WriteRaw("}")
+}
+
+func (w *prometheusWriter) writeLabels(metric labels.Labels) {
+	w.WriteRaw("{")
+	separator := ""
+	metric.Range(func(label labels.Label) {
+		w.WriteRaw(separator)
+		w.WriteString(label.Name)
+		w.WriteRaw(":")
+		w.WriteString(label.Value)
+		separator = ","
+	})
+	w.WriteRaw("}")
+}
+
+func (w *prometheusWriter) writePoint(millisecond int64, number float64) {
+	w.WriteRaw("[")
+	jsonutil.MarshalTimestamp(millisecond, w.Stream)
+	w.WriteRaw(",")
+	jsonutil.MarshalFloat(number, w.Stream)
+	w.WriteRaw("]")
+}

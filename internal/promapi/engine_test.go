@@ -1,0 +1,81 @@
+package promapi
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+func TestLimitsNameThemselves(t *testing.T) {
+	// One query may hold 32,768 samples.
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 3, MemoryBytes: 2 << 20})
+	for turbine := range 10 {
+		for second := range int64(10_000) {
+			writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(turbine)), second*1e9, row.IntValue(second))
+		}
+	}
+	engine, start, end := NewEngine(cluster.Services[0]), time.Unix(0, 0), time.Unix(10_000, 0)
+	for _, test := range []struct {
+		request  Request
+		kind     error
+		expected string
+	}{
+		{Request{Expression: "power[1d]", Start: end}, query.ErrLimit, "memory limit of 1048576 bytes"},
+		{Request{Expression: "vector(1)[1d:1s]", Start: end}, query.ErrLimit, "limit of 32768 samples"},
+		{Request{Expression: "sum(power)", Start: end, MaxSeries: 9}, query.ErrLimit, "max_series = 9"},
+		{Request{Expression: "power", Start: end, Timeout: time.Nanosecond}, query.ErrTimeout, "timeout = 1ns"},
+		{Request{Expression: "power", Start: start, End: end, Step: time.Millisecond}, nil, "limit of 11000 points"},
+		{Request{Expression: strings.Repeat("-(", 100_000) + "1"}, nil, "limit of 10000 tokens"},
+		{Request{Expression: strings.Repeat("x", 2<<20)}, nil, "limit of 1048576"},
+	} {
+		t.Run(test.expected, func(t *testing.T) {
+			err := executeRequest(t, engine, test.request).Err
+			if err == nil || !strings.Contains(err.Error(), test.expected) || test.kind != nil && !errors.Is(err, test.kind) {
+				t.Errorf("error = %v, expected %v with %q", err, test.kind, test.expected)
+			}
+		})
+	}
+	// The readings exceed the memory limit, so this succeeds only if the shards aggregate and the failed queries released their memory.
+	result := executeRequest(t, engine, Request{Expression: "sum(count_over_time(power[1d]))", Start: end})
+	if expected := "{} => 100000 @[10000000]"; result.String() != expected {
+		t.Errorf("result = %v, expected %s", result, expected)
+	}
+}
+
+func TestValuesThatPromQLCannotShow(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	for name, readings := range map[string]map[int64]row.Value{
+		"dense":   {1_000_100: row.IntValue(1), 1_000_900: row.IntValue(5), 2_000_000: row.IntValue(3)},
+		"mixed":   {1e6: row.BoolValue(true), 2e6: row.StringValue([]byte("fault"))},
+		"counter": {1e6: row.UintValue(1<<53 + 1)},
+		"extreme": {math.MinInt64: row.IntValue(1), math.MaxInt64: row.IntValue(2)},
+	} {
+		for timestamp, reading := range readings {
+			writeReading(cluster, labels.FromStrings("__name__", name), timestamp, reading)
+		}
+	}
+	for expression, expected := range map[string]string{
+		"dense[1s]":                  "{__name__=\"dense\"} =>\n5 @[1]\n3 @[2]",
+		"count_over_time(dense[1s])": "{} => 3 @[10]",
+		"mixed":                      "",
+		"last_over_time(mixed[1s])":  `{__name__="mixed"} => 1 @[10]`,
+		"counter":                    `{__name__="counter"} => 9007199254740992 @[10]`,
+		"extreme @ 9223372037":       `{__name__="extreme"} => 2 @[10]`,
+		"extreme @ -9223372036":      `{__name__="extreme"} => 1 @[10]`,
+		"extreme @ 9999999999":       "",
+		"extreme @ -9999999999":      "",
+	} {
+		if actual := executeRequest(t, NewEngine(cluster.Services[0]), Request{Expression: expression, Start: time.UnixMilli(10)}); actual.String() != expected {
+			t.Errorf("%s = %q, expected %q", expression, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package promapi
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Estimates of heap use, with the engine's copies.
+const (
+	sampleBytes = 32
+	seriesBytes = 400
+)
+
+// loader brings the data of one query into memory. It is safe for concurrent use.
+type loader struct {
+	service  *query.Service
+	template query.Request
+	memory   *query.Reservation
+	// sampleCount estimates the samples that the engine will process.
+	sampleCount atomic.Int64
+}
+
+func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {
+	request := l.template
+	request.Selectors = [][]*labels.Matcher{matchers}
+	return request
+}
+
+// loadSeries returns the result of windows for each series.
+func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows query.Windows) ([]promql.Series, error) {
+	output := seriesCollector{loader: l, stepCount: windows.Count}
+	err := l.service.Windows(ctx, l.buildRequest(matchers), windows, func(series *query.Series, milliseconds []int64, values *codec.Column) error {
+		points, err := output.reservePoints(series, len(milliseconds))
+		if err != nil {
+			return err
+		}
+		for index, millisecond := range milliseconds {
+			point := promql.FPoint{T: millisecond, F: math.Float64frombits(value.StaleNaN)}
+			if kind := values.Kinds[index]; kind != row.KindString {
+				point.F = row.ToFloat64(kind, values.Bits[index])
+			}
+			if last := len(*points) - 1; last >= 0 && (*points)[last].T == millisecond {
+				(*points)[last] = point // The engine needs distinct timestamps.
+			} else {
+				*points = append(*points, point)
+			}
+		}
+		return nil
+	})
+	return output.series, err
+}
+
+// loadGroups returns the result of an aggregation over windows for each group.
+// isPrecise is false if the engine's compensated sum could differ substantially.
+func (l *loader) loadGroups(ctx context.Context, matchers []*labels.Matcher, windows query.Windows, operator *aggregator, grouping query.Grouping,
+) (groups []promql.Series, isPrecise bool, err error) {
+	output := seriesCollector{loader: l, stepCount: windows.Count}
+	isPrecise = true
+	err = l.service.AggregateWindows(ctx, l.buildRequest(matchers), windows, operator.functions, grouping,
+		func(series *query.Series, buckets []query.Bucket) error {
+			points, err := output.reservePoints(series, len(buckets))
+			for index := 0; index < len(buckets) && err == nil; index++ {
+				bucket := &buckets[index]
+				*points = append(*points, promql.FPoint{T: bucket.Start, F: operator.evaluate(&bucket.Summary)})
+				isPrecise = isPrecise && !(operator.usesSum && query.HasImpreciseSum(&bucket.Summary))
+			}
+			return err
+		})
+	return output.series, isPrecise, err
+}
+
+// aggregator is an aggregation operator of PromQL that the shards can compute.
+type aggregator struct {
+	functions []query.Function
+	usesSum   bool
+	evaluate  func(*rollup.Summary) float64
+}
+
+// seriesCollector gathers the chunks of one result.
+type seriesCollector struct {
+	*loader
+	stepCount int
+	series    []promql.Series
+	ordinal   int
+
+	// The labels of the latest source, sorted, with an entry for the name at nameIndex.
+	key       []byte
+	labels    []labels.Label
+	nameIndex int
+	builder   labels.ScratchBuilder
+}
+
+// reservePoints returns the points of series, with capacity for pointCount more.
+func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*[]promql.FPoint, error) {
+	addedBytes, addedSamples := pointCount*sampleBytes, pointCount
+	if series.Ordinal != c.ordinal {
+		c.ordinal = series.Ordinal
+		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
+		addedBytes, addedSamples = addedBytes+seriesBytes+2*(len(series.Key)+len(series.Name)), addedSamples+c.stepCount
+	}
+	c.sampleCount.Add(int64(addedSamples))
+	points := &c.series[len(c.series)-1].Floats
+	*points = slices.Grow(*points, pointCount)
+	return points, c.memory.Grow(addedBytes)
+}
+
+// buildLabels is like query.Series.Labels, but parses and sorts once for all series of a source.
+func (c *seriesCollector) buildLabels(series *query.Series) labels.Labels {
+	if c.labels == nil || !bytes.Equal(c.key, series.Key) {
+		c.key, c.labels = append(c.key[:0], series.Key...), c.labels[:0]
+		c.nameIndex = 0
+		for name, text, rest, ok := row.CutLabel(series.Key); ok; name, text, rest, ok = row.CutLabel(rest) {
+			if c.labels = append(c.labels, labels.Label{Name: string(name), Value: string(text)}); string(name) < row.FieldLabel {
+				c.nameIndex++
+			}
+		}
+		c.labels = slices.Insert(c.labels, c.nameIndex, labels.Label{Name: row.FieldLabel})
+	}
+	c.labels[c.nameIndex].Value = string(series.Name)
+	c.builder.Reset()
+	for _, label := range c.labels {
+		if label.Value != "" {
+			c.builder.Add(label.Name, label.Value)
+		}
+	}
+	return c.builder.Labels()
+}
+
+// convertSeries sorts series, so that ties and the order of results do not depend on which node answered first.
+func convertSeries(series []promql.Series, dropsName bool) []storage.Series {
+	converted := make([]storage.Series, len(series))
+	for index := range series {
+		series[index].DropName = dropsName
+		converted[index] = promql.NewStorageSeries(series[index])
+	}
+	slices.SortFunc(converted, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	return converted
+}
+
+// Querier implements storage.Queryable, for the selectors that the rewrite leaves to the engine.
+func (l *loader) Querier(_, _ int64) (storage.Querier, error) {
+	return querier{Querier: storage.NoopQuerier(), loader: l}, nil
+}
+
+type querier struct {
+	storage.Querier // The engine lists no labels.
+	loader          *loader
+}
+
+// Select loads nothing yet: the engine calls it also for rewritten selectors, and then ignores the result.
+func (q querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	windows := query.Windows{FirstEnd: hints.End, Step: 1, Length: max(0, hints.End-hints.Start+1), Count: 1, Function: query.WindowReadings}
+	return &lazySeriesSet{load: func() ([]promql.Series, error) { return q.loader.loadSeries(ctx, matchers, windows) }}
+}
+
+// lazySeriesSet implements storage.SeriesSet, and loads its series at the first call of Next.
+type lazySeriesSet struct {
+	load      func() ([]promql.Series, error)
+	remaining []storage.Series
+	current   storage.Series
+	err       error
+}
+
+func (s *lazySeriesSet) Next() bool {
+	if s.load != nil {
+		var series []promql.Series
+		if series, s.err = s.load(); s.err == nil {
+			s.remaining = convertSeries(series, false)
+		}
+		s.load = nil
+	}
+	if len(s.remaining) == 0 {
+		return false
+	}
+	s.current, s.remaining = s.remaining[0], s.remaining[1:]
+	return true
+}
+
+func (s *lazySeriesSet) At() storage.Series              { return s.current }
+func (s *lazySeriesSet) Err() error                      { return s.err }
+func (*lazySeriesSet) Warnings() annotations.Annotations { return nil }

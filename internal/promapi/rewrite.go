@@ -1,0 +1,210 @@
+package promapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+)
+
+// maxConcurrentLoads bounds the selectors of one query that load at a time.
+const maxConcurrentLoads = 16
+
+var windowFunctions = map[string]query.WindowFunction{
+	"count_over_time": query.WindowCount, "present_over_time": query.WindowPresent,
+	"sum_over_time": query.WindowSum, "avg_over_time": query.WindowMean,
+	"min_over_time": query.WindowMin, "max_over_time": query.WindowMax,
+	"stddev_over_time": query.WindowStddev, "stdvar_over_time": query.WindowVariance,
+	"last_over_time": query.WindowLast,
+}
+
+var (
+	sumFunctions      = []query.Function{query.FunctionSum, query.FunctionMin, query.FunctionMax} // The extremes show imprecision.
+	varianceFunctions = []query.Function{query.FunctionStddev}
+
+	aggregators = map[parser.ItemType]*aggregator{
+		parser.COUNT:  {nil, false, func(s *rollup.Summary) float64 { return float64(s.Count) }},
+		parser.GROUP:  {nil, false, func(*rollup.Summary) float64 { return 1 }},
+		parser.MIN:    {[]query.Function{query.FunctionMin}, false, func(s *rollup.Summary) float64 { return s.Min.Float64() }},
+		parser.MAX:    {[]query.Function{query.FunctionMax}, false, func(s *rollup.Summary) float64 { return s.Max.Float64() }},
+		parser.SUM:    {sumFunctions, true, func(s *rollup.Summary) float64 { return s.Sum }},
+		parser.AVG:    {sumFunctions, true, (*rollup.Summary).Mean},
+		parser.STDDEV: {varianceFunctions, true, (*rollup.Summary).StandardDeviation},
+		parser.STDVAR: {varianceFunctions, true, func(s *rollup.Summary) float64 { return s.M2 / float64(s.Count) }},
+	}
+)
+
+// schedule holds the times, in milliseconds, at which the engine evaluates an expression.
+type schedule struct {
+	start, step, count int64
+	isInSubquery       bool
+}
+
+// enterSubquery returns the schedule of subquery's expression: the multiples of its step within its ranges.
+func (s schedule) enterSubquery(subquery *parser.SubqueryExpr) schedule {
+	offset, step := subquery.OriginalOffset.Milliseconds(), cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
+	if step <= 0 || s.count == 0 {
+		return schedule{}
+	}
+	after, last := s.start-offset-subquery.Range.Milliseconds(), s.start+(s.count-1)*s.step-offset
+	inner := schedule{start: rollup.BucketStart(after, step) + step, step: step, isInSubquery: true}
+	if inner.start <= last {
+		inner.count = (last-inner.start)/step + 1
+	}
+	return inner
+}
+
+// leaf is a selector with the function that the shards apply to it.
+type leaf struct {
+	selector *parser.VectorSelector
+	windows  query.Windows
+}
+
+// rewriter finds the selectors of a statement, and plans a load for each.
+type rewriter struct {
+	loader   *loader
+	lookback time.Duration
+	// loads change disjoint parts of the statement, so they may run concurrently.
+	loads []func(context.Context) error
+	// hasUnknownCost is set if the engine must load some selectors by itself.
+	hasUnknownCost bool
+}
+
+// rewriteStatement attaches data to the selectors of statement, and replaces
+// the functions that the shards have applied. isHeavy reports a long evaluation.
+func rewriteStatement(ctx context.Context, statement *parser.EvalStmt, source *loader) (isHeavy bool, err error) {
+	times := schedule{start: statement.Start.UnixMilli(), step: 1, count: 1}
+	if statement.Interval > 0 {
+		times.step = statement.Interval.Milliseconds()
+		times.count = (statement.End.UnixMilli()-times.start)/times.step + 1
+	}
+	r := rewriter{loader: source, lookback: statement.LookbackDelta}
+	r.visitExpression(statement.Expr, times)
+	if len(r.loads) == 1 {
+		err = r.loads[0](ctx)
+	} else {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentLoads)
+		for _, load := range r.loads {
+			group.Go(func() error { return load(groupContext) })
+		}
+		err = group.Wait()
+	}
+	return r.hasUnknownCost || source.sampleCount.Load() > heavySampleCount, err
+}
+
+func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
+	r.loader.sampleCount.Add(times.count)
+	switch node := expression.(type) {
+	case *parser.VectorSelector, *parser.MatrixSelector:
+		if found, ok := r.matchLeaf(node, times); ok {
+			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadLeaf(ctx, found) })
+		} else {
+			r.hasUnknownCost = true
+		}
+		return
+	case *parser.Call:
+		if found, ok := r.matchLeaf(node, times); ok {
+			*node = *buildLookup(found.selector)
+			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadLeaf(ctx, found) })
+			return
+		}
+		if node.Func.Name == "info" { // Its second argument is not evaluated as a selector.
+			r.hasUnknownCost = true
+			return
+		}
+	case *parser.AggregateExpr:
+		if found, ok := r.matchLeaf(node.Expr, times); ok && aggregators[node.Op] != nil {
+			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadAggregation(ctx, node, found) })
+			return
+		}
+	case *parser.StepInvariantExpr:
+		times.count = min(times.count, 1)
+	case *parser.SubqueryExpr:
+		if times = times.enterSubquery(node); node.Timestamp != nil || times.count == 0 || times.count > query.MaxWindowCount {
+			r.hasUnknownCost = true
+			return
+		}
+	}
+	for child := range parser.ChildrenIter(expression) {
+		r.visitExpression(child, times)
+	}
+}
+
+// matchLeaf recognizes a selector, or a window function of one.
+func (r *rewriter) matchLeaf(expression parser.Node, times schedule) (found leaf, ok bool) {
+	windows := query.Windows{Step: times.step, Count: int(times.count)}
+	switch node := expression.(type) {
+	case *parser.Call:
+		function, isKnown := windowFunctions[node.Func.Name]
+		if !isKnown {
+			return found, false
+		}
+		found, ok = r.matchLeaf(node.Args[0], times)
+		found.windows.Function = function
+		return found, ok
+	case *parser.VectorSelector:
+		found.selector, windows.Length, windows.Function = node, r.lookback.Milliseconds(), query.WindowLatest
+	case *parser.MatrixSelector:
+		found.selector, windows.Length, windows.Function = node.VectorSelector.(*parser.VectorSelector), node.Range.Milliseconds(), query.WindowReadings
+	default:
+		return found, false
+	}
+	selector := found.selector
+	if windows.FirstEnd = times.start; selector.Timestamp != nil {
+		windows.FirstEnd, windows.Count = *selector.Timestamp, 1
+	}
+	windows.FirstEnd -= selector.OriginalOffset.Milliseconds()
+	found.windows = windows
+	// The engine reads past the windows of anchored and smoothed selectors, and adjusts @ within subqueries.
+	return found, !selector.Anchored && !selector.Smoothed && (selector.Timestamp == nil || !times.isInSubquery)
+}
+
+// buildLookup returns an expression whose value is the sample of selector at exactly the end of each window.
+func buildLookup(selector *parser.VectorSelector) *parser.Call {
+	return &parser.Call{
+		Func: parser.Functions["last_over_time"], PosRange: selector.PosRange,
+		Args: parser.Expressions{&parser.MatrixSelector{VectorSelector: selector, Range: time.Millisecond, EndPos: selector.PosRange.End}},
+	}
+}
+
+// attachSeries makes the engine use series for the selector instead of loading any.
+func (l leaf) attachSeries(series []promql.Series) {
+	function := l.windows.Function
+	l.selector.Series = convertSeries(series, function > query.WindowLatest && function != query.WindowLast)
+}
+
+func (r *rewriter) loadLeaf(ctx context.Context, found leaf) error {
+	series, err := r.loader.loadSeries(ctx, found.selector.LabelMatchers, found.windows)
+	if err == nil {
+		found.attachSeries(series)
+	}
+	return err
+}
+
+func (r *rewriter) loadAggregation(ctx context.Context, node *parser.AggregateExpr, found leaf) error {
+	grouping := query.Grouping{Labels: node.Grouping, Without: node.Without}
+	if node.Without {
+		grouping.Labels = append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, node.Grouping...)
+	}
+	groups, isPrecise, err := r.loader.loadGroups(ctx, found.selector.LabelMatchers, found.windows, aggregators[node.Op], grouping)
+	switch {
+	case err != nil:
+		return err
+	case isPrecise:
+		// Each group is now a single series, and the maximum of one value is that value.
+		node.Op, node.Expr = parser.MAX, buildLookup(found.selector)
+		found.attachSeries(groups)
+		return nil
+	case found.windows.Function != query.WindowLatest:
+		node.Expr = buildLookup(found.selector)
+	}
+	return r.loadLeaf(ctx, found)
+}

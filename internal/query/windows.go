@@ -1,0 +1,156 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// WindowFunction reduces the readings of one series in one window.
+type WindowFunction uint8
+
+// The first two functions select readings of any type. The others compute a
+// float64 from the numeric readings, with the end of the window as its timestamp.
+const (
+	WindowReadings WindowFunction = iota // Every reading that is in some window, once.
+	WindowLatest                         // The last reading of each window, once. A string becomes a staleness marker.
+	WindowCount
+	WindowPresent // Always 1.
+	WindowSum
+	WindowMean
+	WindowMin
+	WindowMax
+	WindowStddev
+	WindowVariance
+	WindowLast
+)
+
+const (
+	// MaxWindowCount bounds Windows.Count, and so the memory that one series needs.
+	MaxWindowCount = 100_000
+	// maxWindowMilliseconds keeps all arithmetic on the edges of windows within int64.
+	maxWindowMilliseconds = 1 << 60
+
+	nanosecondsPerMillisecond = 1_000_000
+)
+
+// Windows describes the ranges (end - Length, end] of a PromQL selector, for
+// Count ends that are Step apart. All times are in milliseconds, and a reading
+// belongs to the millisecond that its timestamp rounds down to.
+type Windows struct {
+	FirstEnd, Step, Length int64
+	Count                  int
+	Function               WindowFunction
+}
+
+// Windows visits the result of windows.Function for each series. Timestamps are
+// in milliseconds, so those of WindowReadings may repeat. request.Range is ignored.
+func (s *Service) Windows(ctx context.Context, request Request, windows Windows, visit ReadingsVisitor) error {
+	return s.run(ctx, &plan{Request: request, operation: operationWindows, windows: windows}, &pageDecoder{visitReadings: visit}, nil)
+}
+
+// AggregateWindows is like Windows, but combines the numeric results of the series in each group.
+// A bucket holds one result per series, and its Start is the end of the window in milliseconds.
+func (s *Service) AggregateWindows(ctx context.Context, request Request, windows Windows, functions []Function, grouping Grouping,
+	visit BucketsVisitor,
+) error {
+	aggregation := Aggregation{Functions: functions, Grouping: &grouping}
+	return s.runGrouped(ctx, &plan{Request: request, operation: operationWindows, windows: windows, aggregation: aggregation}, visit)
+}
+
+// prepareWindows validates p.windows and derives p.Range from it.
+func (p *plan) prepareWindows() error {
+	w := &p.windows
+	if w.Count < 1 || w.Count > MaxWindowCount || w.Step < 1 || w.Step > maxWindowMilliseconds/int64(w.Count) ||
+		w.Length < 0 || w.Length > maxWindowMilliseconds || w.FirstEnd < -maxWindowMilliseconds || w.FirstEnd > maxWindowMilliseconds ||
+		w.Function > WindowLast || w.Function == WindowReadings && p.aggregation.Grouping != nil {
+		return fmt.Errorf("%w: windows %+v are out of range", ErrInvalid, *w)
+	}
+	p.Range = convertWindow(w.FirstEnd-w.Length, w.computeEnd(w.Count-1))
+	return nil
+}
+
+func (w *Windows) computeEnd(index int) int64 { return w.FirstEnd + int64(index)*w.Step }
+
+// findWindow returns the index of the first window that ends at or after millisecond, or Count.
+func (w *Windows) findWindow(millisecond int64) int {
+	if millisecond <= w.FirstEnd {
+		return 0
+	}
+	return int(min(int64(w.Count), (millisecond-w.FirstEnd-1)/w.Step+1))
+}
+
+// findPaneEnd returns the first start or end of a window at or after millisecond.
+// These edges cut time into panes, and each window is a run of whole panes.
+func (w *Windows) findPaneEnd(millisecond int64) int64 {
+	end := int64(4 * maxWindowMilliseconds)
+	if index := w.findWindow(millisecond); index < w.Count {
+		end = w.computeEnd(index)
+	}
+	if index := w.findWindow(millisecond + w.Length); index < w.Count {
+		end = min(end, w.computeEnd(index)-w.Length)
+	}
+	return end
+}
+
+// containsMillisecond reports whether some window covers millisecond.
+func (w *Windows) containsMillisecond(millisecond int64) bool {
+	index := w.findWindow(millisecond)
+	return index < w.Count && millisecond > w.computeEnd(index)-w.Length
+}
+
+// computeAlignment returns the greatest common divisor of all edges.
+func (w *Windows) computeAlignment() int64 {
+	divisor := w.Length
+	others := []int64{max(w.FirstEnd, -w.FirstEnd), w.Step}
+	for _, other := range others[:min(w.Count, 2)] {
+		for other != 0 {
+			divisor, other = other, divisor%other
+		}
+	}
+	return divisor
+}
+
+func truncateTimestamp(timestamp int64) int64 {
+	millisecond := timestamp / nanosecondsPerMillisecond
+	if timestamp%nanosecondsPerMillisecond < 0 {
+		millisecond--
+	}
+	return millisecond
+}
+
+// findLastTimestamp returns the last nanosecond of millisecond, or the nearest int64.
+func findLastTimestamp(millisecond int64) int64 {
+	switch {
+	case millisecond >= math.MaxInt64/nanosecondsPerMillisecond:
+		return math.MaxInt64
+	case millisecond+1 < math.MinInt64/nanosecondsPerMillisecond:
+		return math.MinInt64
+	default:
+		return (millisecond+1)*nanosecondsPerMillisecond - 1
+	}
+}
+
+// convertWindow returns the timestamps of the milliseconds (start, end].
+func convertWindow(start, end int64) row.TimeRange {
+	times := row.TimeRange{Min: findLastTimestamp(start), Max: findLastTimestamp(end)}
+	if times.Min != math.MinInt64 {
+		times.Min = addClamped(times.Min, 1)
+	}
+	return times
+}
+
+// HasImpreciseSum reports whether the order of summation may have changed
+// summary.Sum substantially: huge readings cancel out, or it may have overflowed.
+func HasImpreciseSum(summary *rollup.Summary) bool {
+	var magnitude float64
+	for _, extreme := range [...]float64{math.Abs(summary.Min.Float64()), math.Abs(summary.Max.Float64())} {
+		if extreme <= math.MaxFloat64 {
+			magnitude = max(magnitude, extreme)
+		}
+	}
+	return magnitude > 1e290 || magnitude > 1e12 && math.Abs(summary.Sum) < magnitude*1e-6
+}
