@@ -103,6 +103,8 @@ func (r *Request) checkLimits() error {
 		return fmt.Errorf("query has %d bytes, more than the limit of %d", len(r.Expression), maxExpressionBytes)
 	case r.Timeout > query.MaxTimeout:
 		return fmt.Errorf("timeout %v is longer than the limit of %v", r.Timeout, query.MaxTimeout)
+	case !isRepresentable(r.Start) || r.Step != 0 && !isRepresentable(r.End):
+		return errors.New("the evaluation time is outside the limit of the years 1678 to 2261; a number means Unix seconds")
 	case r.Step == 0:
 	case r.Step < time.Millisecond:
 		return fmt.Errorf("step %v is shorter than the limit of 1ms", r.Step)
@@ -124,6 +126,9 @@ func (r *Request) checkLimits() error {
 	}
 	return fmt.Errorf("query has more than the limit of %d tokens", maxExpressionTokens)
 }
+
+// isRepresentable reports whether instant fits in the Unix nanoseconds that the engine converts it to.
+func isRepresentable(instant time.Time) bool { return time.Unix(0, instant.UnixNano()).Equal(instant) }
 
 // preparedQuery rewrites the statement of an engine's query before it executes it.
 type preparedQuery struct {

@@ -34,7 +34,8 @@ func TestLimitsNameThemselves(t *testing.T) {
 		{Request{Expression: "sum(power)", Start: end, MaxSeries: 9}, query.ErrLimit, "max_series = 9"},
 		{Request{Expression: "power", Start: end, Timeout: time.Nanosecond}, query.ErrTimeout, "timeout = 1ns"},
 		{Request{Expression: "power", Start: start, End: end, Step: time.Millisecond}, nil, "limit of 11000 points"},
-		{Request{Expression: strings.Repeat("-(", 100_000) + "1"}, nil, "limit of 10000 tokens"},
+		{Request{Expression: strings.Repeat("-(", 100_000) + "1", Start: end}, nil, "limit of 10000 tokens"},
+		{Request{Expression: "power", Start: time.Unix(1e12, 0)}, nil, "years 1678 to 2261"},
 		{Request{Expression: strings.Repeat("x", 2<<20)}, nil, "limit of 1048576"},
 	} {
 		t.Run(test.expected, func(t *testing.T) {
@@ -57,7 +58,6 @@ func TestValuesThatPromQLCannotShow(t *testing.T) {
 		"dense":   {1_000_100: row.IntValue(1), 1_000_900: row.IntValue(5), 2_000_000: row.IntValue(3)},
 		"mixed":   {1e6: row.BoolValue(true), 2e6: row.StringValue([]byte("fault"))},
 		"counter": {1e6: row.UintValue(1<<53 + 1)},
-		"extreme": {math.MinInt64: row.IntValue(1), math.MaxInt64: row.IntValue(2)},
 	} {
 		for timestamp, reading := range readings {
 			writeReading(cluster, labels.FromStrings("__name__", name), timestamp, reading)
@@ -69,13 +69,24 @@ func TestValuesThatPromQLCannotShow(t *testing.T) {
 		"mixed":                      "",
 		"last_over_time(mixed[1s])":  `{__name__="mixed"} => 1 @[10]`,
 		"counter":                    `{__name__="counter"} => 9007199254740992 @[10]`,
-		"extreme @ 9223372037":       `{__name__="extreme"} => 2 @[10]`,
-		"extreme @ -9223372036":      `{__name__="extreme"} => 1 @[10]`,
-		"extreme @ 9999999999":       "",
-		"extreme @ -9999999999":      "",
 	} {
 		if actual := executeRequest(t, NewEngine(cluster.Services[0]), Request{Expression: expression, Start: time.UnixMilli(10)}); actual.String() != expected {
 			t.Errorf("%s = %q, expected %q", expression, actual, expected)
+		}
+	}
+}
+
+func TestWindowsAtTheEndsOfTheTimestampRange(t *testing.T) {
+	cluster, metric := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1}), labels.FromStrings("__name__", "power")
+	writeReading(cluster, metric, math.MinInt64, row.IntValue(1))
+	writeReading(cluster, metric, math.MaxInt64, row.IntValue(1))
+	for seconds, expected := range map[int64]int{9223372037: 1, -9223372036: 1, 9223372200: 1, -9223371800: 1, 9999999600: 0, -9999999600: 0} {
+		for _, expression := range []string{"power offset %d", "sum_over_time(power[10m] offset %d)", "changes(power[10m] offset %d)"} {
+			expression = fmt.Sprintf(expression, seconds/2-seconds) // The evaluation time itself must be within the range.
+			result := executeRequest(t, NewEngine(cluster.Services[0]), Request{Expression: expression, Start: time.Unix(seconds/2, 0)})
+			if result.Err != nil || len(convertResult(result)) != expected {
+				t.Errorf("%s at %d = %v, expected %d series", expression, seconds, result, expected)
+			}
 		}
 	}
 }

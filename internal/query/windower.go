@@ -337,7 +337,7 @@ func (w *windower) emitWindow(end int64, summary *rollup.Summary) (err error) {
 			}
 		}
 	}
-	return w.emitValue(end, makeFloat(result))
+	return w.emitValue(end, makeFloat(result).Value())
 }
 
 // sumReadings returns the compensated sum of the current series' readings, each divided by divisor.
