@@ -19,13 +19,30 @@ type latestSearch struct {
 	text       []byte
 	deleted    []row.TimeRange
 	cursor     cursor
+	allFields  []row.FieldIndex // 0, 1, 2 and so on.
 }
 
 type latestCandidate struct {
 	found     bool
+	isCached  bool   // See latestEntry.loadCandidates.
 	rowNumber uint32 // If it is from the memtable being searched: within one row, the later value wins.
 	timestamp int64
 	value     row.Value
+}
+
+func (l *latestSearch) begin(fields []row.FieldIndex, times row.TimeRange) {
+	clear(l.candidates)
+	l.fields, l.times, l.text = fields, times, l.text[:0]
+	l.candidates = slices.Grow(l.candidates[:0], len(fields))[:len(fields)]
+}
+
+// copyText returns value with text that lasts until the next search.
+func (l *latestSearch) copyText(value row.Value) row.Value {
+	if textStart := len(l.text); value.Kind == row.KindString {
+		l.text = append(l.text, value.Text...)
+		value.Text = l.text[textStart:len(l.text):len(l.text)]
+	}
+	return value
 }
 
 // narrowRange returns the part of the searched range in which a reading would beat the candidate.
@@ -58,17 +75,50 @@ func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	r.beginSource(selection)
 	search := &r.latest
 	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	search.fields, search.times, search.text = selection.Fields, times, search.text[:0]
-	search.candidates = append(search.candidates[:0], make([]latestCandidate, len(selection.Fields))...)
-	defer clear(search.candidates) // The pooled memory must not keep a memtable's commands alive.
+	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
 
-	open := times
-	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
-		if view := &r.snapshot.memtables[i]; view.times.Overlaps(open) {
-			open = r.searchMemtable(view, open)
+	var isByField bool // The candidates are indexed by field, and not parallel to the selection.
+	var err error
+	if count := len(selection.Fields); count >= minCachedFields && r.snapshot.latestCache != nil {
+		if fieldCount := r.snapshot.Catalog().FieldCount(r.source); count*minCachedFields >= fieldCount {
+			isByField, err = r.searchThroughCache(max(fieldCount, int(selection.Fields[count-1])+1))
 		}
 	}
-	for rank := len(r.snapshot.version.segments) - 1; rank >= 0; rank-- {
+	isAfterRange := func(field row.FieldIndex) bool {
+		return search.candidates[field].found && search.candidates[field].timestamp > times.Max
+	}
+	if err == nil && (!isByField || slices.ContainsFunc(selection.Fields, isAfterRange)) {
+		search.begin(selection.Fields, times)
+		isByField, err = false, r.searchLayers(searchPosition{})
+	}
+	for i := 0; i < len(selection.Fields) && err == nil; i++ {
+		field, candidate := selection.Fields[i], &search.candidates[i]
+		if isByField {
+			candidate = &search.candidates[field]
+		}
+		if candidate.found && candidate.timestamp >= times.Min {
+			err = visit(field, candidate.timestamp, candidate.value)
+		}
+	}
+	return err
+}
+
+// searchLayers updates the candidates from the layers that hold anything after the given position.
+func (r *Reader) searchLayers(after searchPosition) error {
+	search := &r.latest
+	open := search.computeOpenRange()
+	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
+		view := &r.snapshot.memtables[i]
+		if view.table.first == after.first {
+			r.searchMemtable(view, open, after.rowCount)
+			return nil
+		}
+		if view.times.Overlaps(open) {
+			open = r.searchMemtable(view, open, 0)
+		}
+	}
+	segments := r.snapshot.version.segments
+	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first; rank-- {
 		r.parts = r.parts[:0]
 		source, err := r.addSegmentPart(rank, open)
 		if source != nil && err == nil {
@@ -79,23 +129,16 @@ func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 			return err
 		}
 	}
-	for i := range search.candidates {
-		if candidate := &search.candidates[i]; candidate.found {
-			if err := visit(selection.Fields[i], candidate.timestamp, candidate.value); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
 }
 
-// searchMemtable updates the candidates from the rows within open, and returns the new open range.
-func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange) row.TimeRange {
+// searchMemtable updates the candidates from the rows within open after the first skippedRows, and returns the new open range.
+func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedRows uint32) row.TimeRange {
 	search := &r.latest
 	for i := range search.candidates {
 		search.candidates[i].rowNumber = 0
 	}
-	for number := view.findNewestRow(r.source); number != 0; {
+	for number := view.findNewestRow(r.source); number > skippedRows; {
 		link := view.table.links.at(number)
 		if link.maxTimestamp < open.Min {
 			break
@@ -146,11 +189,7 @@ func (r *Reader) searchSegment(source *part) error {
 				return err
 			}
 			if start, end := segment.FindRows(walker.timestamps, times); start < end {
-				value := walker.values.Value(end - 1)
-				if textStart := len(search.text); value.Kind == row.KindString {
-					search.text = append(search.text, value.Text...)
-					value.Text = search.text[textStart:len(search.text):len(search.text)]
-				}
+				value := search.copyText(walker.values.Value(end - 1))
 				*candidate = latestCandidate{found: true, timestamp: walker.timestamps[end-1], value: value}
 				break
 			}

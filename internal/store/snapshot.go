@@ -13,11 +13,12 @@ import (
 // Its layers are the segments and then the memtables. A layer's rank is its index in that order, and for
 // equal series and timestamps the greater rank wins.
 type Snapshot struct {
-	store      *Store
-	version    *version
-	memtables  []memtableView
-	tombstones []*segment.Tombstone // Of all layers, in log order.
-	floors     Floors
+	store       *Store
+	version     *version
+	memtables   []memtableView
+	tombstones  []*segment.Tombstone // Of all layers, in log order.
+	floors      Floors
+	latestCache *latestCache // Nil if the snapshot has no memtables.
 
 	memtableArray [2]memtableView // Saves an allocation in the usual case.
 	mutex         sync.Mutex
@@ -30,7 +31,10 @@ func (s *Store) Snapshot() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshot := s.newSnapshot(s.floors)
-	snapshot.memtables = snapshot.memtableArray[:0]
+	if s.latestCache == nil {
+		s.latestCache = new(latestCache)
+	}
+	snapshot.latestCache, snapshot.memtables = s.latestCache, snapshot.memtableArray[:0]
 	for _, table := range s.frozen {
 		snapshot.addMemtable(table)
 	}

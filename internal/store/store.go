@@ -45,6 +45,7 @@ type Store struct {
 	frozen         []*memtable // Oldest first, and all newer than version.durable. Never modified in place.
 	version        *version
 	floors         segment.Floors // In force at the last applied entry.
+	latestCache    *latestCache   // Nil until the next snapshot.
 	lastFileNumber uint64
 	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
 	obsolete       []*storedSegment         // Unreferenced, and still on disk.
