@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -167,4 +168,32 @@ func FuzzParseUnixSeconds(f *testing.F) {
 			t.Fatalf("%q = %d ns, expected %v", text, instant.UnixNano(), nanoseconds)
 		}
 	})
+}
+
+// discardResponse is an http.ResponseWriter that keeps nothing.
+type discardResponse struct{ *httptest.ResponseRecorder }
+
+func (discardResponse) Write(data []byte) (int, error) { return len(data), nil }
+
+func BenchmarkFarmLatest(b *testing.B) {
+	const turbineCount, fieldCount = 100, 67
+	cluster := querytest.NewCluster(b, querytest.Options{NodeCount: 1, ShardCount: 120})
+	for turbine := range turbineCount {
+		fields := make([]row.NamedField, fieldCount)
+		for index := range fields {
+			fields[index] = row.NamedField{Name: fmt.Sprint("gearbox_sensor_", index), Value: row.FloatValue(float64(turbine*index) / 10)}
+		}
+		cluster.Write(querytest.MakeKey("_measurement", "turbine", "farm", "f001", "turbine", fmt.Sprint("t00", turbine)), 1.7e18, fields...)
+	}
+	var table routeTable
+	registerReadRoutes(&table, cluster.Services[0])
+	handler := table.routes[slices.IndexFunc(table.routes, func(candidate route) bool { return candidate.pattern == "GET /api/v1/latest" })].handler
+	b.ReportAllocs()
+	for b.Loop() {
+		response := discardResponse{httptest.NewRecorder()}
+		if handler(response, httptest.NewRequest(http.MethodGet, `/api/v1/latest?match[]={farm="f001"}`, nil)); response.Code != http.StatusOK {
+			b.Fatalf("status %d", response.Code)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*turbineCount*fieldCount), "ns/series")
 }
