@@ -2,6 +2,8 @@ package format
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -55,6 +57,8 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 			case kind == KindMissing:
 			case kind == row.KindString:
 				line = appendCSVText(line, columns[column].Value(index).Text)
+			case len(w.table.Columns) == 0 && isUnusualNaN(kind, bits):
+				line = fmt.Appendf(line, "NaN(0x%016x)", bits)
 			case isNonFinite(kind, bits):
 				line = appendCSVText(line, appendNumber(nil, kind, bits)) // "+Inf" and "-Inf" would be formulas.
 			default:
@@ -71,6 +75,11 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		}
 	}
 	return nil
+}
+
+// isUnusualNaN reports a NaN, such as a staleness marker, that the text "NaN" would not restore.
+func isUnusualNaN(kind row.Kind, bits uint64) bool {
+	return kind == row.KindFloat64 && math.IsNaN(math.Float64frombits(bits)) && bits != math.Float64bits(math.NaN())
 }
 
 // appendCSVText appends a text cell. Text that a spreadsheet might evaluate gets

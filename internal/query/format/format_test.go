@@ -95,7 +95,11 @@ func parseTypedText(t *testing.T, text, typeName string) (value any) {
 	var err error
 	switch typeName {
 	case "float":
-		value, err = strconv.ParseFloat(text, 64)
+		var bits uint64
+		if value, err = strconv.ParseFloat(text, 64); err != nil {
+			_, err = fmt.Sscanf(text, "NaN(0x%x)", &bits)
+			value = math.Float64frombits(bits)
+		}
 	case "int":
 		value, err = strconv.ParseInt(text, 10, 64)
 	case "uint":
@@ -211,7 +215,7 @@ func TestReadingsRoundTrip(t *testing.T) {
 			if name != "line" { // Line protocol has no such numbers.
 				expected[0].value, expected[1].value = math.Inf(1), math.Inf(-1)
 			}
-			if name == "parquet" {
+			if name == "parquet" || name == "csv" {
 				expected[2].value = math.Float64frombits(0x7ff0000000000002)
 			}
 			actual := decode(t, encodeReadings(t, name, expected), expected)
