@@ -54,14 +54,15 @@ type serverCommand struct {
 	Host      string        `group:"Placement" help:"Physical machine (default: the host name)."`
 	HealDelay time.Duration `group:"Placement" default:"5m" help:"Time after which an unreachable node's replicas are rebuilt elsewhere."`
 
-	MemoryLimit    byteSize   `group:"Resources" placeholder:"SIZE" help:"Memory for the heap, which sizes all buffers and caches (default: 75% of the machine or cgroup, with buffers sized as for at most 4GiB)."`
-	SeriesLimit    int        `group:"Resources" default:"2000000" help:"Maximum number of series in one shard."`
-	CatchUp        string     `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
-	EntryRetention byteSize   `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas."`
-	SealSize       byteSize   `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
-	TransferRate   byteSize   `group:"Resources" default:"256MiB" help:"Bytes per second at which this node receives segments that no write waits for."`
-	WitnessDir     string     `group:"Resources" default:"/dev/shm" type:"path" help:"Directory on tmpfs for the evidence that the data directory is not an old copy."`
-	LogLevel       slog.Level `group:"Resources" default:"info" help:"debug, info, warn or error."`
+	MemoryLimit    byteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the heap, which sizes all buffers and caches (default: 75% of the machine or cgroup, with buffers sized as for at most 4GiB)."`
+	SeriesLimit    int           `group:"Resources" default:"2000000" help:"Maximum number of series in one shard."`
+	CatchUp        string        `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
+	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas."`
+	SealSize       byteSize      `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
+	BatchDelay     time.Duration `group:"Resources" default:"25ms" help:"Longest wait of a write for concurrent ones, to share messages and syncs with them. 0 gives the lowest latency, at about three times the CPU."`
+	TransferRate   byteSize      `group:"Resources" default:"256MiB" help:"Bytes per second at which this node receives segments that no write waits for."`
+	WitnessDir     string        `group:"Resources" default:"/dev/shm" type:"path" help:"Directory on tmpfs for the evidence that the data directory is not an old copy."`
+	LogLevel       slog.Level    `group:"Resources" default:"info" help:"debug, info, warn or error."`
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
@@ -128,7 +129,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress,
 		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay,
 		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, MemoryBytes: memoryBytes,
-		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate),
+		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Name),
 	}, errors.Join(memoryErr, hostErr)
 }

@@ -42,10 +42,14 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 		r.handleAppend(m)
 	case MessageHeartbeat:
 		r.handleCommitNotice(m.Commit)
-		r.send(Message{
+		response := Message{
 			Kind: MessageHeartbeatResponse, To: m.From, Nonce: m.Nonce, Epoch: m.Epoch,
 			Flag: r.recovery != nil, Commit: Position{Index: r.applied},
-		})
+		}
+		if r.config.DeclinesTransfers {
+			response.Position.Index = 1
+		}
+		r.send(response)
 	case MessageSegmentOffer:
 		r.acknowledgment.epoch = m.Epoch
 		if r.applied <= m.Position.Index { // Otherwise the offer predates an install.

@@ -73,6 +73,9 @@ func (l *entryLog) append(entry Entry) {
 
 func (l *entryLog) appendOwned(entry Entry) {
 	entry.endOffset = l.offset(l.lastIndex()) + int64(len(entry.Data)) + EntryOverheadBytes
+	if len(l.entries) == cap(l.entries) { // append grows a long slice by only a quarter, and copies it five times over.
+		l.entries = append(make([]Entry, 0, 2*len(l.entries)+16), l.entries...)
+	}
 	l.entries = append(l.entries, entry)
 	if entry.Kind == EntryMembership {
 		decoder := wire.NewDecoder(entry.Data)

@@ -19,7 +19,8 @@ const (
 	MessageAppendResponse
 	// MessageHeartbeat carries Commit, Epoch, and the read round in Nonce.
 	MessageHeartbeat
-	// MessageHeartbeatResponse echoes Nonce and Epoch. Flag means recovering.
+	// MessageHeartbeatResponse echoes Nonce and Epoch. Flag means recovering,
+	// and a Position.Index of 1 that the follower declines a leadership transfer.
 	MessageHeartbeatResponse
 	// MessageSegmentOffer asks the follower to fetch the segment that follows its
 	// applied index. Flag means that commits wait for this transfer.

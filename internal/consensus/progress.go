@@ -31,9 +31,9 @@ type progress struct {
 	match, next uint64
 	applied     uint64
 	// epoch changes whenever earlier responses become meaningless. Responses echo it.
-	epoch        uint64
-	readRound    uint64
-	isRecovering bool
+	epoch                          uint64
+	readRound                      uint64
+	isRecovering, declinesTransfer bool
 	// The remaining fields are tick numbers.
 	lastContact, lastAdvance, currentSince, sealDeadline uint64
 }
@@ -166,7 +166,7 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 	p.applied = max(p.applied, m.Commit.Index)
 	switch {
 	case m.Kind == MessageHeartbeatResponse:
-		p.isRecovering = m.Flag
+		p.isRecovering, p.declinesTransfer = m.Flag, m.Position.Index != 0
 		if isPeriodic {
 			r.chooseCatchUp(p)
 			r.resendLostAppends(p)

@@ -98,7 +98,9 @@ type Config struct {
 	SegmentGapBytes int64
 	// IsUnfitToLead prevents campaigns while the node's disk fails or the node shuts down.
 	IsUnfitToLead bool
-	Random        *rand.Rand
+	// DeclinesTransfers keeps leadership from being handed to a node whose disk has failed recently.
+	DeclinesTransfers bool
+	Random            *rand.Rand
 }
 
 // DurableState is the state of a replica on its disk.

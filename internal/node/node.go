@@ -48,6 +48,7 @@ type Config struct {
 	EntryRetentionBytes    int64
 	SealBytes              int64
 	TransferBytesPerSecond int64
+	MaxBatchDelay          time.Duration
 	SeriesLimitPerShard    int
 	MemoryBytes            int64
 	Logger                 *slog.Logger
@@ -136,7 +137,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
-		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond,
+		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
 		MemoryBytes: config.MemoryBytes * replicaMemoryPercent / 100, Logger: config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {

@@ -45,8 +45,10 @@ type Config struct {
 	// TransferBytesPerSecond defaults to 256 MiB.
 	TransferBytesPerSecond int64
 	SeriesLimitPerShard    int
-	Logger                 *slog.Logger
-	Registerer             prometheus.Registerer
+	// MaxBatchDelay limits how long a write waits for concurrent ones, to share frames and syncs with them. Zero never waits.
+	MaxBatchDelay time.Duration
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Engine runs a Host in real time. It is safe for concurrent use.
@@ -63,6 +65,7 @@ type Engine struct {
 	mutex     sync.Mutex
 	host      *Host
 	isStopped bool
+	pacer     pacer
 }
 
 // Start recovers the node's replicas and starts to serve them.
@@ -73,6 +76,7 @@ func Start(config Config) (*Engine, error) {
 		transport: config.Transport, logger: config.Logger, stopped: make(chan struct{}),
 		shared: store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now}),
 	}
+	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), timer: time.AfterFunc(time.Hour, e.handlePacerTimer)}
 	if config.TransferBytesPerSecond == 0 {
 		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
 	}
@@ -110,8 +114,7 @@ func (e *Engine) update(input func()) bool {
 	}
 	input()
 	e.host.Advance()
-	e.host.StartSync()
-	e.host.SendFrames()
+	e.emitOutputs()
 	return true
 }
 
@@ -136,6 +139,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 	// After a failed handover the other replicas hold an election.
 	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
 	isFirstCall := e.update(func() {
+		e.startHeldWrites()
 		e.host.Interrupt()
 		e.isStopped = true
 		close(e.stopped)
@@ -160,7 +164,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
 	done := make(chan struct{})
 	write := &Write{Parts: parts, IsBackfill: isBackfill, Done: func() { close(done) }}
-	if !e.update(func() { e.host.StartWrite(write) }) {
+	if !e.update(func() { e.holdWrite(write) }) {
 		for i := range parts {
 			parts[i].Outcome, parts[i].Reason = Rejected, ErrStopped.Error()
 		}
@@ -171,7 +175,10 @@ func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
 	select {
 	case <-done:
 	case <-timer.C:
-		e.update(func() { e.host.CancelWrite(write) })
+		e.update(func() {
+			e.startHeldWrites()
+			e.host.CancelWrite(write)
+		})
 		<-done
 	}
 }

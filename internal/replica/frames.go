@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -35,10 +36,18 @@ type peer struct {
 	// sent identifies the proposals in frame.
 	sent     []sender
 	isQueued bool
+	// writeCount is the number of writes in flight on the node when it built its last frame, which arrived at frameTick.
+	writeCount int
+	isWriter   bool
+	frameTick  uint64
 }
 
 type peerTable struct {
-	byNode map[topology.NodeID]*peer
+	byNode    map[topology.NodeID]*peer
+	lastFound *peer
+	// writers are the peers with a writeCount, and writeCount is their sum.
+	writers    []*peer
+	writeCount int
 	// queue holds the other nodes that have a frame; loopback is this node.
 	queue         []*peer
 	loopback      peer
@@ -50,14 +59,26 @@ type peerTable struct {
 	scratchMessage    consensus.Message
 }
 
+func (h *Host) findPeer(node topology.NodeID) *peer {
+	if node == h.options.Node {
+		return &h.peers.loopback
+	}
+	if p := h.peers.lastFound; p != nil && p.node == node {
+		return p
+	}
+	p := h.peers.byNode[node]
+	if p == nil {
+		p = &peer{node: node}
+		h.peers.byNode[node] = p
+	}
+	h.peers.lastFound = p
+	return p
+}
+
 // beginRecord returns the peer whose frame now ends in the record's header.
 func (h *Host) beginRecord(node topology.NodeID, kind byte, shard topology.ShardID) *peer {
-	p := &h.peers.loopback
+	p := h.findPeer(node)
 	if node != h.options.Node {
-		if p = h.peers.byNode[node]; p == nil {
-			p = &peer{node: node}
-			h.peers.byNode[node] = p
-		}
 		if !p.isQueued {
 			p.isQueued = true
 			h.peers.queue = append(h.peers.queue, p)
@@ -68,7 +89,7 @@ func (h *Host) beginRecord(node topology.NodeID, kind byte, shard topology.Shard
 	}
 	if len(p.frame) == 0 {
 		h.peers.lastSequence++
-		p.frame = binary.LittleEndian.AppendUint64(append(p.frame, frameVersion), h.options.WAL.Incarnation)
+		p.frame = binary.LittleEndian.AppendUint64(append(p.frame, frameVersion, 0), h.options.WAL.Incarnation)
 		p.frame = binary.AppendUvarint(p.frame, h.peers.lastSequence)
 	}
 	p.frame = binary.AppendUvarint(append(p.frame, kind), uint64(shard))
@@ -94,7 +115,12 @@ func (h *Host) SendFrames() {
 			}
 		}
 	}
-	h.sendQueue = h.sendQueue[:0]
+	h.sendQueue, h.unsentBytes = h.sendQueue[:0], 0
+	h.sendQueuedFrames()
+}
+
+// sendQueuedFrames sends the proposals, results and acknowledgments that are waiting, but starts no append.
+func (h *Host) sendQueuedFrames() {
 	for _, p := range h.peers.queue {
 		p.isQueued = false
 		h.sendFrame(p)
@@ -104,6 +130,7 @@ func (h *Host) SendFrames() {
 
 func (h *Host) sendFrame(p *peer) {
 	h.counters.SentFrames++
+	p.frame[1] = byte(min(len(h.router.writes), math.MaxUint8))
 	if !h.env.Send(p.node, p.frame) {
 		for _, sent := range p.sent {
 			h.handleUnsent(sent)
@@ -137,6 +164,7 @@ func (h *Host) HandleFrame(from topology.NodeID, frame []byte) error {
 	if version := decoder.Byte(); version != frameVersion {
 		return fmt.Errorf("frame has version %d, expected %d", version, frameVersion)
 	}
+	h.recordWriteCount(h.findPeer(from), int(decoder.Byte()))
 	incarnation, sequence := decoder.Uint64(), decoder.Uvarint()
 	isInOrder := sequence > h.peers.receivedSequences[incarnation]
 	if isInOrder {
@@ -153,6 +181,7 @@ func (h *Host) HandleFrame(from topology.NodeID, frame []byte) error {
 			clear(message.Entries)
 		case recordProposal:
 			if p := decodeProposal(&decoder, from, shard); decoder.Err() == nil && isInOrder {
+				h.hasPeerProposals = h.hasPeerProposals || from != h.options.Node
 				h.handleProposal(&p)
 			}
 		case recordResult:
@@ -190,6 +219,7 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 			return
 		}
 		h.counters.ReceivedEntryBytes += int64(len(entry.Data))
+		h.unsyncedBytes += len(entry.Data)
 	}
 	// Dropping the entries bounds memory while flushes fail or fall behind; the leader resends them.
 	if h.maintenance.isMemoryFull && len(message.Entries) > 0 && g.store.FrozenCount() > 0 {

@@ -41,6 +41,7 @@ type group struct {
 	retryTick uint64
 
 	appliedBytes int64
+	applyTick    uint64
 	walUse       walUse
 	transfer     groupTransfer
 	digest       digestSnapshot
@@ -116,7 +117,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 	switch entry.Kind {
 	case consensus.EntryCommand:
 		command := entry.Data[RequestIDBytes:]
-		g.appliedBytes += int64(len(command))
+		g.appliedBytes, g.applyTick = g.appliedBytes+int64(len(command)), h.now
 		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
 		g.isSealDue = g.isSealDue || !row.IsBatch(command)

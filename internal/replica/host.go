@@ -86,6 +86,10 @@ type Host struct {
 	transfers   transfers
 	removals    removals
 	lookupCount int
+	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
+	unsentBytes, unsyncedBytes int
+	// hasPeerProposals is set when a proposal arrives from another node.
+	hasPeerProposals bool
 }
 
 // Tick advances the logical clock.
@@ -100,6 +104,7 @@ func (h *Host) Tick() {
 	h.tickMaintenance()
 	h.tickTransfers()
 	h.tickRemovals()
+	h.expireWriteCounts()
 	h.router.needsScan = true
 }
 

@@ -17,7 +17,7 @@ const (
 
 // tickLeadership moves leadership to the preferred nodes, and away from this one if it cannot serve.
 func (h *Host) tickLeadership() {
-	isUnfit := h.config.IsUnfitToLead || h.maintenance.isMemoryFull && h.maintenance.hasFlushFailed
+	isUnfit := h.config.IsUnfitToLead || h.maintenance.hasFlushFailed && (h.maintenance.isMemoryFull || h.maintenance.isFlushBehind)
 	// A full disk is no reason to step down without a successor: the leader still serves reads.
 	isStalled := h.persistence.failure == nil && h.syncAge() > 2*stallTicks
 	for _, g := range h.sortedGroups {

@@ -10,9 +10,10 @@ import (
 
 const (
 	// maxSealBytes limits a memtable however much memory there is: it bounds restart time and the pause of a flush.
-	maxSealBytes = 12 << 20
+	maxSealBytes = 6 << 20
 	// peerWindowBytes is the unacknowledged entries that all of a node's leaders may have sent to one peer.
 	peerWindowBytes = 24 << 20
+	idleSealTicks   = 15 * ticksPerSecond
 	// scrubBytesPerSecond paces the background verification of segment files.
 	scrubBytesPerSecond = 4 << 20
 )
@@ -96,7 +97,9 @@ func (h *Host) sealIfDue(g *group, unsealedBytes int64) {
 		if g.sealedIndex == 0 { // Shards fill at the same rate, so different first seals keep them apart for good.
 			threshold = int64(float64(threshold) * (0.1 + 0.9*scatterShard(g.shard)))
 		}
-		if unsealedBytes >= threshold || g.isSealDue {
+		// Rows in a memtable have no rollups and hold back the WAL, so a shard that has gone quiet writes them out.
+		isIdle := h.now-g.applyTick >= idleSealTicks && unsealedBytes >= h.maintenance.sealBytes/32
+		if unsealedBytes >= threshold || g.isSealDue || isIdle {
 			g.core.ProposeSeal()
 		}
 	} else if unsealedBytes >= 2*threshold {

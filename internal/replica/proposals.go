@@ -263,6 +263,8 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 		return
 	}
 	h.counters.Proposals++
+	h.unsentBytes += len(p.data)
+	h.unsyncedBytes += len(p.data)
 	index := g.core.Propose(consensus.EntryCommand, p.data)
 	g.waiters = append(g.waiters, waiter{sender: p.sender, index: index, key: header.Key, hasKey: header.HasID, isOriginal: true})
 	h.touch(g)
@@ -273,6 +275,8 @@ func (h *Host) checkOverload(g *group, isBackfill bool) string {
 	switch {
 	case h.persistence.failure != nil:
 		return "the write-ahead log cannot be written: " + h.persistence.failure.Error()
+	case h.maintenance.hasFlushFailed && h.maintenance.isFlushBehind:
+		return "segments cannot be written; the disk may be full"
 	case h.syncAge() > stallTicks:
 		return "the disk is stalled"
 	case h.maintenance.isMemoryFull && g.shard != topology.MetadataShard, isBackfill && h.maintenance.isFlushBehind:

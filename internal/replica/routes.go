@@ -57,7 +57,7 @@ func (h *Host) updateRoute(shard topology.ShardID, info routeInfo, isFromLeader 
 		return
 	}
 	if info.leader != r.leader || info.term != r.term {
-		h.router.needsScan = true
+		h.router.needsScan, h.router.hasLeaderChanged = true, true
 	}
 	if consensus.EpochOf(info.term) == consensus.EpochOf(r.term) {
 		info.commit = max(info.commit, r.commit)
@@ -131,10 +131,10 @@ func (h *Host) forgetLeaderNode(node topology.NodeID) {
 	}
 	for _, write := range h.router.writes {
 		for i := range write.attempts {
-			if a := &write.attempts[i]; a.isInFlight && a.node == node {
-				a.isInFlight, a.isUncertain = false, true
+			if a := &write.attempts[i]; a.isInFlight && a.peer.node == node {
+				a.isUncertain = true
+				h.endSend(a, 1)
 			}
 		}
 	}
-	h.router.needsScan = true
 }

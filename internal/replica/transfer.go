@@ -245,7 +245,7 @@ func (h *Host) endDownload(d *download, err error) {
 	g := d.group
 	if err != nil && d.ctx.Err() == nil {
 		g.transfer.retryTick = h.now + transferRetryTicks
-		h.options.Logger.Warn("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
+		h.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
 	}
 	d.cancel()
 	h.env.Run(func() {

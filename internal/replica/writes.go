@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// An attempt without an answer starts leader queries after suspectTicks, and is resent after resendTicks.
+	// suspectTicks is how long a write waits for an answer before it asks whether its leaders have changed.
+	// Silence alone causes no resend: under overload that would only add load.
 	suspectTicks = 8
-	resendTicks  = 40
-	// overloadTicks is how long a write waits for an overloaded leader before it is rejected.
+	// overloadTicks is the delay before the one retry of a part that an overloaded leader has refused.
 	overloadTicks = 10
 )
 
@@ -27,6 +27,8 @@ type Write struct {
 	attempts     []attempt
 	pendingCount int
 	startTick    uint64
+	// scanTick is the next tick at which an attempt may be due, unless a leader changes.
+	scanTick uint64
 	// slot is the index in router.writes.
 	slot int
 }
@@ -36,14 +38,15 @@ type Write struct {
 type attempt struct {
 	write     *Write
 	part      *Part
+	route     *route
 	requestID uint64
 	number    uint64
-	node      topology.NodeID
+	peer      *peer
 	term      uint64
 	// searchAfter was committed before the first send that may have been appended.
 	searchAfter uint64
-	// tick is the time of the last send or refusal.
-	tick uint64
+	// retryTick is the earliest tick for another send in the same term.
+	retryTick uint64
 	// isInFlight means that the last send has no answer; isUncertain that an earlier one may have been appended.
 	isInFlight, isUncertain, isDone bool
 }
@@ -56,8 +59,8 @@ type router struct {
 	attempts          map[uint64]*attempt
 	// lastRequestID starts at a random value, so IDs of different processes do not meet.
 	lastRequestID uint64
-	// needsScan means that time has passed or a leader has changed.
-	needsScan bool
+	// needsScan means that time has passed or, with hasLeaderChanged, that any write may be due.
+	needsScan, hasLeaderChanged bool
 }
 
 // StartWrite sends each part to its leader, and keeps trying until it has an outcome or CancelWrite is called.
@@ -73,7 +76,7 @@ func (h *Host) StartWrite(write *Write) {
 		part := &write.Parts[i]
 		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term}
 		h.router.lastRequestID++
-		write.attempts[i] = attempt{write: write, part: part, requestID: h.router.lastRequestID}
+		write.attempts[i] = attempt{write: write, part: part, route: h.findRoute(part.Shard), requestID: h.router.lastRequestID}
 		h.router.attempts[h.router.lastRequestID] = &write.attempts[i]
 	}
 	h.dispatchWrite(write)
@@ -88,7 +91,7 @@ func (h *Host) CancelWrite(write *Write) {
 		}
 		reason := a.part.Reason
 		if a.isInFlight {
-			reason = fmt.Sprintf("its leader, node %d, did not confirm a majority in time", a.node)
+			reason = fmt.Sprintf("its leader, node %d, did not confirm a majority in time", a.peer.node)
 		} else if reason == "" {
 			reason = "no leader is reachable"
 		}
@@ -97,14 +100,18 @@ func (h *Host) CancelWrite(write *Write) {
 }
 
 func (h *Host) scanWrites() {
-	h.router.needsScan = false
+	hasLeaderChanged := h.router.hasLeaderChanged
+	h.router.needsScan, h.router.hasLeaderChanged = false, false
 	// Descending, because a finished write is replaced by the last one.
 	for i := len(h.router.writes) - 1; i >= 0; i-- {
-		h.dispatchWrite(h.router.writes[i])
+		if write := h.router.writes[i]; hasLeaderChanged || h.now >= write.scanTick {
+			h.dispatchWrite(write)
+		}
 	}
 }
 
 func (h *Host) dispatchWrite(write *Write) {
+	write.scanTick = max(write.startTick+suspectTicks, h.now+heartbeatTicks)
 	for i := 0; i < len(write.attempts) && write.pendingCount > 0; i++ {
 		if a := &write.attempts[i]; !a.isDone {
 			h.dispatch(a)
@@ -112,21 +119,29 @@ func (h *Host) dispatchWrite(write *Write) {
 	}
 }
 
-// dispatch sends a if it is new, was refused, or its leader has been replaced or is silent.
+// dispatch sends a if it is new, was refused, or its leader has been replaced.
 func (h *Host) dispatch(a *attempt) {
-	shard := a.part.Shard
-	r := h.findRoute(shard)
-	age := h.now - a.tick
-	if r.leader == 0 || r.term < a.part.Term || a.number > 1 || h.now-a.write.startTick >= suspectTicks {
-		h.queryLeader(shard, r)
+	r, write := a.route, a.write
+	isLeaderUnknown := r.leader == 0 || r.term < a.part.Term
+	if isLeaderUnknown || a.number > 1 || h.now-write.startTick >= suspectTicks {
+		h.queryLeader(a.part.Shard, r)
 	}
 	switch {
-	case r.leader == 0 || r.term < a.part.Term:
+	case isLeaderUnknown:
+		write.scanTick = min(write.scanTick, r.nextQueryTick)
 	case a.part.Term != 0 && r.term > a.part.Term:
 		h.refuse(a, Rejected, fmt.Sprintf("term %d has ended", a.part.Term))
-	case r.term > a.term, a.isInFlight && age >= resendTicks, !a.isInFlight && age > 0:
+	case r.term > a.term, !a.isInFlight && h.now >= a.retryTick:
 		h.sendAttempt(a, r)
+	case !a.isInFlight:
+		write.scanTick = min(write.scanTick, a.retryTick)
 	}
+}
+
+// endSend stops waiting for the answer to a's last send, and allows another after delayTicks.
+func (h *Host) endSend(a *attempt, delayTicks uint64) {
+	a.isInFlight, a.retryTick = false, h.now+delayTicks
+	a.write.scanTick = min(a.write.scanTick, a.retryTick)
 }
 
 func (h *Host) sendAttempt(a *attempt, r *route) {
@@ -144,7 +159,7 @@ func (h *Host) sendAttempt(a *attempt, r *route) {
 		}
 	}
 	a.number++
-	a.node, a.term, a.tick, a.isInFlight = r.leader, r.term, h.now, true
+	a.peer, a.term, a.isInFlight = p, r.term, true
 	p.frame = appendProposal(p.frame, &proposal{
 		sender: sender{requestID: a.requestID, attempt: a.number},
 		term:   a.term, isResend: a.isUncertain, isBackfill: a.write.IsBackfill, searchAfter: a.searchAfter,
@@ -157,7 +172,8 @@ func (h *Host) sendAttempt(a *attempt, r *route) {
 // handleUnsent notes that the frame with this attempt never left the node.
 func (h *Host) handleUnsent(sent sender) {
 	if a := h.router.attempts[sent.requestID]; a != nil && a.number == sent.attempt && a.isInFlight {
-		a.isInFlight, a.part.Reason = false, fmt.Sprintf("its leader, node %d, is unreachable", a.node)
+		h.endSend(a, heartbeatTicks)
+		a.part.Reason = fmt.Sprintf("its leader, node %d, is unreachable", a.peer.node)
 	}
 }
 
@@ -179,14 +195,15 @@ func (h *Host) handleResult(from topology.NodeID, shard topology.ShardID, r *res
 	if r.attempt != a.number {
 		return
 	}
-	a.isInFlight, a.tick, part.Reason = false, h.now, string(r.detail)
+	h.endSend(a, min(a.number, heartbeatTicks))
+	part.Reason = string(r.detail)
 	switch r.verdict {
 	case verdictDeposed:
 		a.isUncertain = true
 	case verdictUndecidable:
 		h.finish(a, Unknown, "the leader changed, and the write's entry may already be compacted")
 	case verdictOverloaded:
-		if h.now-a.write.startTick >= overloadTicks {
+		if h.endSend(a, overloadTicks); h.now-a.write.startTick >= overloadTicks {
 			h.refuse(a, Rejected, part.Reason)
 		}
 	case verdictConflict:

@@ -14,7 +14,9 @@ type network struct {
 	cuts map[[2]topology.NodeID]int
 }
 
-func (n *network) isOpen(from, to topology.NodeID) bool { return n.cuts[[2]topology.NodeID{from, to}] <= 0 }
+func (n *network) isOpen(from, to topology.NodeID) bool {
+	return n.cuts[[2]topology.NodeID{from, to}] <= 0
+}
 
 func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
 	target := s.nodes[to-1]

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"os"
+	"strconv"
+	"time"
+)
+
+// A sync, a frame, or a visit to a shard's state costs as much CPU time as thousands
+// of readings. So concurrent writes travel in waves: a node holds new writes for up
+// to pacer.maxDelay, and releases them together, when its peers release theirs. Each
+// later step then waits only briefly for the rest of the wave. A lone writer never
+// waits. journal/group-commit.md has the measurements.
+var (
+	// stepDelay is how long a frame waits for the rest of a wave. A sync waits twice as long.
+	stepDelay = time.Duration(tune("STEP", 1000)) * time.Microsecond
+	// minWaveWrites is the number of concurrent writes from which steps are delayed.
+	minWaveWrites = tune("MINW", 4)
+	// Commands of this size repay a wave, or a step, without further waiting.
+	waveBytes = tune("WAVEB", 512<<10)
+	stepBytes = tune("STEPB", 2<<20)
+)
+
+const (
+	// Clients that wait for each answer send nothing more while they are held. Holding is
+	// suspended when a sample shows that hardly any write arrives in the second half of a wave.
+	sampleWaves, sampleWrites = 4, 24
+	suspensionTime            = 3 * time.Second
+)
+
+func tune(name string, v int) int {
+	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return n
+	}
+	return v
+}
+
+// pacer decides when the Engine starts writes, sends frames and starts syncs. Times count from origin.
+type pacer struct {
+	maxDelay time.Duration
+	origin   time.Time
+	timer    *time.Timer
+	// The due times are zero while nothing waits.
+	timerDue, releaseDue, sendDue, syncDue time.Duration
+
+	held        []*Write
+	heldBytes   int
+	arrivals    []time.Duration
+	lastRelease time.Duration
+	// isFullHold means that releaseDue is maxDelay after lastRelease.
+	isFullHold     bool
+	sample         holdSample
+	suspendedUntil time.Duration
+	// busyUntil keeps waves going between two that overlap no other write.
+	busyUntil time.Duration
+	syncCount uint64
+}
+
+type holdSample struct{ waveCount, writeCount, lateCount int }
+
+func (p *pacer) now() time.Duration { return time.Since(p.origin) }
+
+// holdWrite adds write to the next wave.
+func (e *Engine) holdWrite(write *Write) {
+	p := &e.pacer
+	now := p.now()
+	concurrentCount := e.host.countConcurrentWrites() + len(p.held)
+	if concurrentCount > 0 {
+		p.busyUntil = now + 2*p.maxDelay
+	}
+	if len(p.held) == 0 {
+		p.releaseDue, p.isFullHold = now, now < p.busyUntil && now >= p.suspendedUntil
+		if p.isFullHold {
+			p.releaseDue = max(now, p.lastRelease+p.maxDelay)
+		} else if concurrentCount >= minWaveWrites {
+			p.releaseDue += min(stepDelay, p.maxDelay)
+		}
+	}
+	p.held, p.arrivals = append(p.held, write), append(p.arrivals, now)
+	for i := range write.Parts {
+		p.heldBytes += len(write.Parts[i].Command)
+	}
+}
+
+// releaseWrites starts the held writes if they are due, or if a peer's wave has arrived and they are half due.
+func (e *Engine) releaseWrites(now time.Duration) bool {
+	h, p := e.host, &e.pacer
+	isFollowing := h.hasPeerProposals && now >= p.releaseDue-p.maxDelay/2
+	h.hasPeerProposals = false
+	if len(p.held) == 0 || now < p.releaseDue && !isFollowing && p.heldBytes < waveBytes {
+		return false
+	}
+	if p.isFullHold && p.heldBytes < waveBytes {
+		p.judgeHolding(now)
+	}
+	e.startHeldWrites()
+	p.lastRelease = now
+	return true
+}
+
+func (p *pacer) judgeHolding(now time.Duration) {
+	p.sample.waveCount++
+	for _, arrival := range p.arrivals {
+		if p.sample.writeCount++; arrival > (p.lastRelease+now)/2 {
+			p.sample.lateCount++
+		}
+	}
+	if p.sample.waveCount >= sampleWaves && p.sample.writeCount >= sampleWrites {
+		if p.sample.lateCount*8 < p.sample.writeCount {
+			p.suspendedUntil = now + suspensionTime
+		}
+		p.sample = holdSample{}
+	}
+}
+
+func (e *Engine) startHeldWrites() {
+	h, p := e.host, &e.pacer
+	for _, write := range p.held {
+		h.StartWrite(write)
+	}
+	clear(p.held)
+	p.held, p.arrivals, p.heldBytes, p.releaseDue = p.held[:0], p.arrivals[:0], 0, 0
+	h.Advance()
+}
+
+// emitOutputs releases, sends and syncs what is due, and sets the timer for the rest.
+func (e *Engine) emitOutputs() {
+	h, p := e.host, &e.pacer
+	now := p.now()
+	hasReleased := e.releaseWrites(now)
+	var delay time.Duration
+	if h.countConcurrentWrites() >= minWaveWrites {
+		delay = min(stepDelay, p.maxDelay)
+	}
+	if h.CanSync() && isStepDue(&p.syncDue, now, 2*delay, h.unsyncedBytes) {
+		h.StartSync()
+	}
+	if p.syncCount != h.persistence.syncCount { // The acknowledgments of a sync are a whole wave already.
+		p.syncCount, delay = h.persistence.syncCount, 0
+	}
+	if h.HasFrames() && isStepDue(&p.sendDue, now, delay, h.unsentBytes) {
+		h.SendFrames()
+	} else if hasReleased {
+		h.sendQueuedFrames()
+	}
+	due := p.timerDue
+	for _, stepDue := range [...]time.Duration{p.releaseDue, p.sendDue, p.syncDue} {
+		if stepDue > now && (due == 0 || stepDue < due) {
+			due = stepDue
+		}
+	}
+	if due != p.timerDue {
+		p.timerDue = due
+		p.timer.Reset(due - now)
+	}
+}
+
+// isStepDue starts the wait of a step that has none, and ends it once delay has passed or enough bytes wait.
+func isStepDue(due *time.Duration, now, delay time.Duration, waitingBytes int) bool {
+	if *due == 0 {
+		*due = now + delay
+	}
+	if delay > 0 && now < *due && waitingBytes < stepBytes {
+		return false
+	}
+	*due = 0
+	return true
+}
+
+func (e *Engine) handlePacerTimer() {
+	e.update(func() { e.pacer.timerDue = 0 })
+}
