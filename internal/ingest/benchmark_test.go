@@ -2,9 +2,13 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/generator"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -15,9 +19,13 @@ import (
 type resolvingEngine struct {
 	catalogs [120]*catalog.Catalog
 	rowBytes int
+	observe  func([]replica.Part) // Optional.
 }
 
 func (e *resolvingEngine) Write(parts []replica.Part, _ time.Time, _ bool) {
+	if e.observe != nil {
+		e.observe(parts)
+	}
 	for index := range parts {
 		part := &parts[index]
 		part.Outcome = replica.Committed
@@ -103,6 +111,40 @@ func BenchmarkWriteLines(b *testing.B) {
 			b.ReportMetric(float64(engine.rowBytes)/float64(readingCount), "row-B/reading")
 		})
 	}
+}
+
+// BenchmarkWriteBinary is BenchmarkWriteLines for the numbered rows of the same requests.
+func BenchmarkWriteBinary(b *testing.B) {
+	for _, profile := range []string{"tidy", "fleet"} {
+		b.Run(profile, func(b *testing.B) {
+			bodies, readingCounts := generateBodies(b, profile, 4_500_000)
+			writer, engine := newResolvingWriter()
+			for index, body := range bodies {
+				requireWritten(b, writer, newRequest(string(body)))
+				engine.observe = func(parts []replica.Part) { bodies[index] = encodeBinaryParts(writer, parts) }
+				requireWritten(b, writer, newRequest(string(body)))
+				engine.observe = nil
+			}
+			readingCount := 0
+			for index := 0; b.Loop(); index = (index + 1) % len(bodies) {
+				request := Request{Body: bytes.NewReader(bodies[index]), ContentLength: int64(len(bodies[index])), BatchID: "id"}
+				if _, err := writer.WriteBinary(&request); err != nil && readingCounts[index] > 0 {
+					b.Fatal(err)
+				}
+				readingCount += readingCounts[index]
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(readingCount), "ns/reading")
+		})
+	}
+}
+
+func encodeBinaryParts(writer *Writer, parts []replica.Part) []byte {
+	request := binarywrite.Request{ClusterHash: writer.Cluster().Hash(), MaxTimestamp: math.MaxInt64}
+	for _, part := range parts {
+		request.Parts = append(request.Parts, binarywrite.Part{Shard: part.Shard, Rows: part.Command[row.BatchHeaderBytes:]})
+	}
+	slices.SortFunc(request.Parts, func(first, second binarywrite.Part) int { return cmp.Compare(first.Shard, second.Shard) })
+	return binarywrite.AppendRequest(nil, &request)
 }
 
 func TestCachedRequestsDoNotAllocate(t *testing.T) {
