@@ -33,6 +33,36 @@ func TestAgainstCluster(t *testing.T) {
 	defer cancel()
 	t.Run("values read back exactly", func(t *testing.T) { checkRoundTrip(ctx, t, connection) })
 	checkFailover(ctx, t, connection, cluster)
+	checkSpool(ctx, t, cluster)
+}
+
+// checkSpool spools a reading while every node is down, and has a later client deliver it.
+func checkSpool(ctx context.Context, t *testing.T, cluster *harness.Cluster) {
+	cluster.KillAll()
+	config := client.Config{URLs: cluster.URLs(), SpoolDirectory: t.TempDir()}
+	offline, err := client.New(config)
+	requireNoError(t, err)
+	source, err := client.NewSource("", "m", nil)
+	requireNoError(t, err)
+	var batch client.Batch
+	requireNoError(t, batch.Add(source, time.Unix(1, 0), client.Int("spooled", 7)))
+	_, err = offline.Send(ctx, &batch)
+	requireNoError(t, err)
+	requireNoError(t, offline.Close())
+
+	restarted, err := client.New(config)
+	requireNoError(t, err)
+	defer restarted.Close()
+	cluster.StartStoppedNodes()
+	requireNoError(t, restarted.Flush(ctx))
+	var values []any
+	for reading, err := range restarted.Readings(ctx, client.Query{Selectors: []string{"spooled"}}) {
+		requireNoError(t, err)
+		values = append(values, reading.Value)
+	}
+	if !slices.Equal(values, []any{int64(7)}) {
+		t.Fatalf("values = %v, expected [7]", values)
+	}
 }
 
 func checkRoundTrip(ctx context.Context, t *testing.T, connection *client.Client) {

@@ -1,0 +1,57 @@
+# Parsing line protocol
+
+## Problem
+
+Every reading is parsed once, and the budget for all work on three replicas is 140 to 250 ns. Plain Go without
+validation had been measured at 22 ns per reading for 67-field lines. Real lines miss fields, reorder them, carry one
+field each, or print float32 values with 17 digits, and none of that may be slow.
+
+## Design
+
+- **Two paths.** A line whose source and names are cached becomes a numbered row. Any other line becomes a named row,
+  and only that path reports errors. So the cached path may give up anywhere, and a miss is always safe.
+- **The cache keeps no text.** Its key is a 128-bit hash of the line's prefix; an entry is 32 bytes in a pointer-free table. Readers take no lock.
+- **Names are shared.** Field indexes follow the order in which a source's fields first appeared, so two turbines of one model differ as soon as one
+  first line misses a field. Names in line order (a dictionary) and indexes (a layout) are therefore interned separately.
+- **Long floats need no tables.** One 128-bit division by 5^scale, with the remainder as a sticky bit, rounds correctly.
+- **Rows are staged in line order and copied once** into one buffer of commands. The text is freed before the wait for the commit, since
+  it is 7 times the size of the rows. The price: after a restore or forced recovery a request with cached IDs cannot be rebuilt, and gets one 503.
+
+## Measurements
+
+`go test ./internal/ingest -run '^$' -bench . -cpu 1`: from the request body to the engine call, with the body copy (from DRAM), the
+batch fingerprint and the split by shard; 30,000 turbines, warm cache. AMD EPYC at about 2.45 GHz, shared with other jobs (load average 40
+on 32 vCPUs), so runs vary by half. Nanoseconds per reading, three runs each; the first and third rows alternated, except for `narrow`.
+
+| Version | tidy | fleet | vibration | narrow |
+|---|---|---|---|---|
+| Go with SWAR numbers and word-wise names; one lookup at a time | 29, 38, 43 | 54, 66, 72 | 23, 24, 32 | 415, 464, 558 |
+| Batched lookups, simple Go for each field (what arm64 runs) | 43, 50, 50 | 74, 75, 82 | | |
+| Batched lookups and the AVX2 field loop (current) | 17, 19, 22 | 29, 34, 45 | 12, 13, 17 | 248, 300, 302 |
+
+`narrow` with gzip: 406, 480, 564. `history` (two fields a line): 100, 114, 128. A cached request allocates nothing.
+Rows take 3.0 bytes per reading on `tidy`, 4.1 on `fleet` and 29 on `narrow`.
+
+Each change by itself:
+
+- **The AVX2 loop** (`scan_amd64.s`) gains 2.5 times on `tidy` and 2.2 times on `fleet` (second against third row). It compares a name in one instruction,
+  tries the next 24 names before hashing, and converts up to 22 digits without a branch on the length or on the point.
+- **Batched lookups.** With 2 million sources, the table probe alone took 400 to 700 ns a line in the profile (which includes the warm-up): a cache miss and a nested page walk. Hashing 64 lines,
+  touching their entries, and only then reading them overlaps the misses. In the next profile the touch and the probe together took about 120 ns.
+
+## What failed, and wrong guesses
+
+- I expected the branch-free SWAR version to take 6 ns a field. It took about 37 in the profile. Its short-number routine was not inlined, and
+  the machine is slower than I assumed. It was removed with the arrival of the assembly, which costs other architectures about a quarter.
+- I expected 7 ns from the assembly, and got about 15 on the loaded machine. The profile is spread along each value's dependency chain. Not pursued: on a running cluster at 2 million
+  readings/s, parsing was 2.5% of server CPU and system calls were 60%.
+- Huge pages for the cache (16 tables, `madvise`): 238, 250, 298 against 248, 300, 302 on `narrow`. Within the noise, so left out.
+- zstd's `DecodeAll` with a capacity limit would have avoided the decoder's window, but it reports a small buffer as a corrupt block. The streaming reader is used.
+
+## Left
+
+A new source costs about 2.7 µs on the receiving node (profile of 2 million `narrow` sources), half of it in learning its IDs under one mutex.
+Inflating takes about 200 ns of a gzip `narrow` line.
+
+Names are learned only from a commit, so every line of a source's first request is named. A 60 MB request of 5,000-field lines for two new sources
+took 2.0 s on three nodes, and 0.21 and 0.12 s when repeated. Letting later rows refer to an earlier named row of the same batch would remove most of that.

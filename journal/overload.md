@@ -1,0 +1,47 @@
+# Overload
+
+## Problem
+
+The first version bounded the memory of requests in flight and the number of parsers, and I assumed that was enough.
+Three one-core nodes offered 18 million `tidy` readings/s showed otherwise: goodput fell to zero within 7 s, without a single 503.
+
+The memory limit admitted several seconds of work, because rows are small. With one processor the parser limit never has a waiter: the queue
+was in the kernel and the Go scheduler. Every request timed out, and the nodes still did all of its work.
+
+## Options
+
+A fixed limit on pending requests would refuse writes during an election, when 1.5 s of traffic must wait. So the limit adapts (`internal/ingest/limiter.go`).
+
+1. **Commit latency.** If even the fastest commit of 100 ms took over 200 ms and the queue is not draining, limit the pending bytes by Little's law.
+   Alone it failed in both runs (0 to 3 M/s): on one node the HTTP handlers took 74% of the CPU and starved the replication goroutines,
+   so that node stopped reading its peers' frames and answering. Without commits there is no signal.
+2. **Scheduler delay** as a second signal: every 20 ms one request times a `Gosched`, and over 50 ms halves the limit. This ended the collapse.
+3. **Paced refusals.** Clients that retry after 10 ms sent up to 12,000 requests a second, which at an estimated 0.15 ms each is most of the CPU. Beyond 1,000 refusals per
+   second and processor, a refusal now waits up to 1 s.
+
+## Measurements
+
+```sh
+SERVER_CPUS="29 30 31" bench/run.sh 'sensorlog --memory-limit 2GiB' --profile tidy --turbines 6000 --rate 1e6 --burst-rate 20e6 \
+  --burst-period 17s --burst-length 12s --retry-timeout 3s --duration 18s --warm-up 2s --no-check --no-replica-lag
+```
+
+The three cores were shared with other jobs (load average 40 to 100), and the nodes got about two cores in all. Each pair alternated three times.
+Goodput is million readings/s acknowledged within 3 s of their due time, as the mean of seconds 9 to 17.
+
+| | Goodput | Last 4 s | Largest node |
+|---|---|---|---|
+| No limiter | 1.7, 1.0, 2.9 | 0, 0, 0 | 1,449 to 1,768 MiB |
+| 1 and 2 | 1.7, 3.6, 1.9 | 1.4, 3.5, 1.5 | 395 to 486 MiB |
+
+| | Goodput | Failed attempts with 503 |
+|---|---|---|
+| 1 and 2 | 0.6, 0.5, 3.2 | 60,000 to 114,000 |
+| 1, 2 and 3 (current) | 3.8, 3.1, 2.9 | 26,000 |
+
+## Left
+
+The same nodes briefly reach 11 to 12 M/s without a limiter, so a storm of retries still costs more than half of the goodput, and pacing makes
+some refusals slow. Go has no goroutine priorities, so replication cannot simply outrank the HTTP handlers. Not measured on quiet, dedicated cores.
+
+Backfill: with `reconnect` on 5,000 turbines (`GOMAXPROCS=4`, one run), the backlog uploaded at 21.8 M/s while live writes had a p99 of 90 ms, with no refusals.
