@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -144,9 +145,31 @@ func (w *prometheusWriter) writeLabels(metric labels.Labels) {
 }
 
 func (w *prometheusWriter) writePoint(millisecond int64, number float64) {
-	w.WriteRaw("[")
-	jsonutil.MarshalTimestamp(millisecond, w.Stream)
-	w.WriteRaw(",")
+	buffer := append(appendThousandths(append(w.Buffer(), '['), millisecond), ',')
+	// Most readings are short decimals, whose digits need no search.
+	if scaled := math.RoundToEven(number * 1000); scaled/1000 == number && math.Abs(scaled) < 1e15 && (number != 0 || !math.Signbit(number)) {
+		w.SetBuffer(append(appendThousandths(append(buffer, '"'), int64(scaled)), '"', ']'))
+		return
+	}
+	w.SetBuffer(buffer)
 	jsonutil.MarshalFloat(number, w.Stream)
-	w.WriteRaw("]")
+	w.SetBuffer(append(w.Buffer(), ']'))
+}
+
+// appendThousandths appends count / 1000 without trailing zeros.
+func appendThousandths(dst []byte, count int64) []byte {
+	magnitude := uint64(count)
+	if count < 0 {
+		dst, magnitude = append(dst, '-'), -magnitude
+	}
+	dst = strconv.AppendUint(dst, magnitude/1000, 10)
+	fraction := magnitude % 1000
+	if fraction == 0 {
+		return dst
+	}
+	dst = append(dst, '.', '0'+byte(fraction/100), '0'+byte(fraction/10%10), '0'+byte(fraction%10))
+	for dst[len(dst)-1] == '0' {
+		dst = dst[:len(dst)-1]
+	}
+	return dst
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/console"
 	"github.com/juniper-grid/sensorlog/internal/node"
 )
 
@@ -57,6 +58,8 @@ func (s *Server) Activate() {
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries)
 	registerPrometheusRoutes(routes, s.node.Queries)
+	routes.add("GET /{$}", rolePublic, console.ServeFile)
+	routes.add("GET /static/", rolePublic, console.ServeFile)
 	s.setRoutes(routes)
 }
 

@@ -1,0 +1,59 @@
+// Calls to the node that served the page.
+
+/** @typedef {Record<string, string>} Labels */
+
+const TOKEN_KEY = "sensorlog-token";
+
+export class RequestError extends Error {
+  /** @param {number} status @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @type {Promise<void> | undefined} Shared by all requests that wait for a token. */
+let pendingPrompt;
+
+function promptForToken() {
+  pendingPrompt ??= new Promise((resolve) => {
+    const dialog = /** @type {HTMLDialogElement} */ (document.querySelector("dialog"));
+    const input = /** @type {HTMLInputElement} */ (dialog.querySelector("input"));
+    dialog.onclose = () => {
+      sessionStorage.setItem(TOKEN_KEY, input.validity.valid ? input.value.trim() : "");
+      input.value = "";
+      pendingPrompt = undefined;
+      resolve();
+    };
+    dialog.showModal();
+  });
+  return pendingPrompt;
+}
+
+/**
+ * Returns the body of a successful answer. After a 401 or 403 it asks for a token and tries again.
+ * @param {string} path Below /api/v1/.
+ * @param {Record<string, string>} parameters
+ * @param {AbortSignal} signal
+ */
+export async function fetchText(path, parameters, signal) {
+  for (;;) {
+    const token = sessionStorage.getItem(TOKEN_KEY);
+    const response = await fetch(`api/v1/${path}?${new URLSearchParams(parameters)}`, {
+      signal,
+      credentials: "omit", // Keeps the browser's own password prompt away.
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+    });
+    if (response.ok) return response.text();
+    if (response.status !== 401 && response.status !== 403) {
+      const body = await response.json().catch(() => ({}));
+      throw new RequestError(response.status, body.message ?? `HTTP status ${response.status}`);
+    }
+    if (token === sessionStorage.getItem(TOKEN_KEY)) await promptForToken();
+  }
+}
+
+/** @param {string} path @param {Record<string, string>} parameters @param {AbortSignal} signal @returns {Promise<any>} */
+export async function fetchJSON(path, parameters, signal) {
+  return JSON.parse(await fetchText(path, parameters, signal));
+}

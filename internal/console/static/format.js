@@ -1,0 +1,54 @@
+// Numbers, durations and selectors as text.
+
+/** @import {Labels} from "./api.js" */
+
+/** @type {Record<string, number>} */
+const UNIT_MILLISECONDS = { y: 365 * 86_400_000, d: 86_400_000, h: 3_600_000, m: 60_000, s: 1000, ms: 1 };
+
+export const compareTexts = new Intl.Collator("en", { numeric: true }).compare;
+
+/** Returns the milliseconds of a duration with one unit, such as 10m, or NaN. @param {string} text */
+export function parseDuration(text) {
+  const [, count, unit] = /^(\d+)([a-z]+)$/.exec(text) ?? [];
+  return Number(count) * UNIT_MILLISECONDS[unit];
+}
+
+/** Rounds down to the largest unit. @param {number} milliseconds */
+export function formatDuration(milliseconds) {
+  const [unit, length] = Object.entries(UNIT_MILLISECONDS).find(([, length]) => length <= milliseconds) ?? ["ms", 1];
+  return `${Math.floor(milliseconds / length)} ${unit}`;
+}
+
+/** @param {number} number */
+export function formatNumber(number) {
+  return number.toLocaleString("en", Math.abs(number) < 1000 ? { maximumSignificantDigits: 4 } : { maximumFractionDigits: 0 });
+}
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const exponent = Math.min(5, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  return `${(bytes / 1024 ** exponent).toFixed(exponent && 1)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
+}
+
+/** @param {string} name */
+export function quoteName(name) {
+  return /^[a-zA-Z_]\w*$/.test(name) ? name : JSON.stringify(name);
+}
+
+/** The name stays inside the braces, where it cannot be taken for a keyword. @param {Labels} labels */
+export function formatSelector(labels) {
+  return `{${Object.entries(labels).map(([name, value]) => `${quoteName(name)}=${JSON.stringify(value)}`).join(", ")}}`;
+}
+
+/** Returns the label names of all series, the sensor's first. @param {{labels: Labels}[]} series */
+export function listLabelNames(series) {
+  const names = new Set(series.flatMap(({ labels }) => Object.keys(labels)));
+  return ["__name__", ...[...names].filter((name) => name !== "__name__").sort()];
+}
+
+/** @template {{labels: Labels}} Series @param {Series[]} series */
+export function sortSeries(series) {
+  const keyed = series.map((item) => ({ item, key: formatSelector({ ...item.labels, __name__: "" }) }));
+  keyed.sort((a, b) => compareTexts(a.key, b.key) || compareTexts(a.item.labels.__name__, b.item.labels.__name__));
+  return keyed.map(({ item }) => item);
+}

@@ -1,0 +1,126 @@
+// A plot of the mean of each series, inside a band from its minimum to its maximum.
+
+import { fetchJSON } from "./api.js";
+import { formatNumber, listLabelNames, parseDuration } from "./format.js";
+import { createElement } from "./page.js";
+
+/** @import {Labels} from "./api.js" */
+/** @typedef {{labels: Labels, timestamps: number[], mean: unknown[], min: unknown[], max: unknown[]}} Buckets */
+/** @typedef {{start: number, end: number}} TimeRange In Unix milliseconds. */
+
+const COLORS = ["#0d9488", "#6366f1", "#f59e0b", "#ec4899", "#0ea5e9", "#84cc16", "#a855f7", "#ef4444", "#64748b", "#b45309"];
+export const MAX_LINES = COLORS.length;
+
+/** From 10 minutes on, each step is a multiple of a rollup's. */
+const STEPS = "1ms 10ms 50ms 100ms 500ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 20m 1h 3h 6h 1d 7d 30d".split(" ");
+const MAX_BUCKETS = 400;
+
+/** @param {TimeRange} range */
+export function chooseStep({ start, end }) {
+  return STEPS.find((step) => (end - start) / parseDuration(step) <= MAX_BUCKETS) ?? "1y";
+}
+
+/** @param {Record<string, string>} parameters @param {TimeRange} range @param {AbortSignal} signal @returns {Promise<Buckets[]>} */
+export async function fetchBuckets(parameters, range, signal) {
+  const step = chooseStep(range);
+  const length = parseDuration(step);
+  const start = new Date(Math.floor(range.start / length) * length).toISOString();
+  const end = new Date(Math.ceil(range.end / length) * length).toISOString();
+  return (await fetchJSON("aggregate", { ...parameters, start, end, step, functions: "mean,min,max", precision: "ms" }, signal)).series;
+}
+
+/** Returns the columns of a series, with nulls that break the line where buckets are much further apart than usual. @param {Buckets} series */
+function buildColumns({ timestamps, mean, min, max }) {
+  const intervals = timestamps.slice(1).map((timestamp, index) => timestamp - timestamps[index]);
+  const maxInterval = 3 * intervals.toSorted((a, b) => a - b)[intervals.length >> 1];
+  /** @type {(number | null)[][]} */
+  const rows = timestamps.flatMap((timestamp, index) => {
+    // A value that is not finite arrives as a string.
+    const row = [timestamp, ...[mean, max, min].map((values) => typeof values[index] === "string" ? null : Number(values[index]))];
+    return intervals[index] > maxInterval ? [row, [timestamp + 1, null, null, null]] : [row];
+  });
+  return /** @type {uPlot.AlignedData} */ ([0, 1, 2, 3].map((column) => rows.map((row) => row[column])));
+}
+
+/** Names each series by its sensor and the labels that tell it from the others. @param {Buckets[]} series */
+function buildTitles(series) {
+  const names = listLabelNames(series).filter((name, index) => index === 0 || series.some(({ labels }) => labels[name] !== series[0].labels[name]));
+  return series.map(({ labels }) => names.map((name) => labels[name] ?? "").join(" ").trim());
+}
+
+export class Plot {
+  element = createElement("div", { className: "plot" });
+  /** @type {uPlot | undefined} */
+  #plot;
+  #titles = "";
+  /** @type {TimeRange} */
+  #range = { start: 0, end: 1 };
+  #height;
+  #onZoom;
+
+  /** @param {number} height @param {(range: TimeRange) => void} onZoom Receives the range that the user dragged over. */
+  constructor(height, onZoom) {
+    this.#height = height;
+    this.#onZoom = onZoom;
+    const observer = new ResizeObserver(() => {
+      if (this.element.isConnected) return this.#plot?.setSize({ width: this.element.clientWidth, height });
+      observer.disconnect();
+      this.#plot?.destroy();
+    });
+    observer.observe(this.element);
+  }
+
+  /** @param {Buckets[]} series At most MAX_LINES. @param {TimeRange} range */
+  show(series, range) {
+    const titles = buildTitles(series);
+    const data = series.length > 0 ? uPlot.join(series.map(buildColumns)) : /** @type {uPlot.AlignedData} */ ([[]]);
+    this.#range = range;
+    if (this.#plot && this.#titles === JSON.stringify(titles)) return this.#plot.setData(data);
+    this.#plot?.destroy();
+    this.#titles = JSON.stringify(titles);
+    this.#plot = new uPlot(this.#buildOptions(titles), data, this.element);
+  }
+
+  /** @param {string[]} titles @returns {uPlot.Options} */
+  #buildOptions(titles) {
+    const lines = { stroke: "#8080802a", width: 1 };
+    const axis = { stroke: getComputedStyle(this.element).color, font: "12px system-ui, sans-serif", grid: lines, ticks: lines };
+    const edge = { stroke: "transparent", points: { show: false }, class: "band-edge" };
+    return {
+      width: this.element.clientWidth,
+      height: this.#height,
+      ms: 1,
+      scales: { x: { range: () => [this.#range.start, this.#range.end] } },
+      axes: [{ ...axis, space: 90 }, { ...axis, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
+      // Each series has three columns: mean, maximum and minimum.
+      series: [{ value: "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}.{fff}" }, ...titles.flatMap((label, index) => [
+        { label, stroke: COLORS[index], width: 1.6, value: formatLegendValue }, edge, edge,
+      ])],
+      bands: titles.map((_, index) => ({ series: [3 * index + 2, 3 * index + 3], fill: `${COLORS[index]}2a` })),
+      cursor: { y: false, drag: { setScale: false } },
+      hooks: {
+        setSelect: [(plot) => {
+          const { left, width } = plot.select;
+          if (width > 4) this.#onZoom({ start: plot.posToVal(left, "x"), end: plot.posToVal(left + width, "x") });
+        }],
+        setSeries: [(plot, column, { show }) => {
+          if (column === null || column % 3 !== 1 || show === undefined) return;
+          plot.setSeries(column + 1, { show });
+          plot.setSeries(column + 2, { show });
+        }],
+      },
+    };
+  }
+}
+
+/** @param {uPlot} plot @param {number | null} mean @param {number} column @param {number | null} index */
+function formatLegendValue(plot, mean, column, index) {
+  if (index === null || mean == null) return "";
+  const [max, min] = [1, 2].map((offset) => formatNumber(plot.data[column + offset][index] ?? NaN));
+  return `${formatNumber(mean)} (${min} to ${max})`;
+}
+
+/** @param {TimeRange} range */
+export function formatRange({ start, end }) {
+  return { range: "", start: new Date(start).toISOString(), end: new Date(Math.max(end, start + 100)).toISOString() };
+}

@@ -1,0 +1,89 @@
+//go:build linux
+
+// Package console tests the web console in a browser.
+package console
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+const (
+	token  = "console-test-token"
+	markup = "<img/src=x/onerror=alert(1)>"
+)
+
+// buildLines returns the readings that browser.js expects.
+func buildLines(now time.Time) string {
+	var lines strings.Builder
+	for turbine := range 12 {
+		for age := range int64(60) {
+			fmt.Fprintf(&lines, "m,farm=north,turbine=t%d power=%d %d\n", turbine, 1000+10*int64(turbine)+age, now.Unix()-5*age)
+		}
+	}
+	fmt.Fprintf(&lines, "m,farm=north,turbine=silent power=0 %d\n", now.Unix()-3600)
+	for hour := now.Unix()/3600 - 366*24; hour < now.Unix()/3600; hour++ {
+		fmt.Fprintf(&lines, "m,farm=south,turbine=yearly power=%d %d\n", hour%24, hour*3600)
+	}
+	escaped := strings.ReplaceAll(markup, "=", `\=`)
+	fmt.Fprintf(&lines, `m,farm=%s,turbine=markup power=1,state="%s",%[1]s\ "quoted"=1 %[3]d`+"\n", escaped, markup, now.Unix())
+	fmt.Fprintf(&lines, "m,turbine=markup counter=9223372036854775807i %d\n", now.Unix()-2*3600)
+	return lines.String()
+}
+
+func TestConsoleInChromium(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if _, modulesErr := os.Stat("node_modules"); err != nil || modulesErr != nil || testing.Short() {
+		t.Skip("needs the chromium command and `npm ci` in this directory, and starts server processes")
+	}
+	cluster := harness.Start(t, harness.Options{})
+	response, err := http.Post(cluster.Nodes[0].URL+"/write?precision=s", "", strings.NewReader(buildLines(time.Now())))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
+		t.Fatalf("write status = %d, expected 204", response.StatusCode)
+	}
+	nodeURL, err := url.Parse(cluster.Nodes[0].URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The proxy demands a token for the API, and lets the script stop a node.
+	proxy, stopRequests := httputil.NewSingleHostReverseProxy(nodeURL), make(chan struct{}, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path == "/stop-node":
+			stopRequests <- struct{}{}
+		case strings.HasPrefix(request.URL.Path, "/api/") && request.Header.Get("Authorization") != "Bearer "+token:
+			response.WriteHeader(http.StatusUnauthorized)
+		default:
+			proxy.ServeHTTP(response, request)
+		}
+	}))
+	defer server.Close()
+
+	script := exec.CommandContext(t.Context(), "node", "browser.js", chromium, server.URL, token, os.Getenv("SENSORLOG_TEST_SCREENSHOTS"))
+	script.Stdout, script.Stderr, script.SysProcAttr = t.Output(), t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	exit := make(chan error, 1)
+	go func() { exit <- script.Run() }()
+	select {
+	case <-stopRequests:
+		cluster.Nodes[2].Kill()
+		err = <-exit
+	case err = <-exit:
+	}
+	if err != nil {
+		t.Fatalf("browser.js: %v", err)
+	}
+}

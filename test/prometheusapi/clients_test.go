@@ -1,0 +1,186 @@
+//go:build linux
+
+// Package prometheusapi tests a cluster with Prometheus's own clients, and the sample files under deploy.
+package prometheusapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/api"
+	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/common/model"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// The readings cover the hour before end, one per minute. The value is 100 times the turbine's number, plus the minute.
+var end = time.Date(2026, 3, 1, 1, 0, 0, 0, time.UTC)
+
+type fixture struct {
+	cluster *harness.Cluster
+	client  v1.API
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireEqual(t *testing.T, actual any, err error, expected string) {
+	t.Helper()
+	if err != nil || fmt.Sprint(actual) != expected {
+		t.Errorf("answer = %v (%v), expected %s", actual, err, expected)
+	}
+}
+
+func requireCommand(t *testing.T, name string) {
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skip("needs the command ", name)
+	}
+}
+
+func TestClients(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts server processes")
+	}
+	cluster := harness.Start(t, harness.Options{})
+	var lines strings.Builder
+	for turbine := range 3 {
+		for minute := 1; minute <= 60; minute++ {
+			fmt.Fprintf(&lines, "m,farm=north,turbine=t%d power=%d %d\n", turbine, 100*turbine+minute, end.Unix()+int64(minute-60)*60)
+		}
+	}
+	response, err := http.Post(cluster.Nodes[1].URL+"/write?precision=s", "", strings.NewReader(lines.String()))
+	requireNoError(t, err)
+	requireEqual(t, response.StatusCode, response.Body.Close(), "204")
+	client, err := api.NewClient(api.Config{Address: cluster.Nodes[0].URL})
+	requireNoError(t, err)
+	f := fixture{cluster, v1.NewAPI(client)}
+	t.Run("Go client", f.checkGoClient)
+	t.Run("promtool", f.checkPromtool)
+	t.Run("Grafana dashboard", f.checkDashboard)
+	t.Run("Prometheus configuration", f.checkPrometheusConfiguration)
+}
+
+func (f fixture) checkGoClient(t *testing.T) {
+	ctx, start := t.Context(), end.Add(-time.Hour)
+	value, _, err := f.client.Query(ctx, "avg(avg_over_time(power[1h]))", end, v1.WithTimeout(time.Minute))
+	requireEqual(t, value, err, "{} => 130.5 @[1772326800]")
+	value, _, err = f.client.QueryRange(ctx, `max_over_time(power{turbine="t1"}[30m])`, v1.Range{Start: start, End: end, Step: 30 * time.Minute})
+	requireEqual(t, value, err, "{_measurement=\"m\", farm=\"north\", turbine=\"t1\"} =>\n130 @[1772325000]\n160 @[1772326800]")
+	series, _, err := f.client.Series(ctx, []string{`{turbine="t2"}`}, start, end)
+	requireEqual(t, series, err, `[{__name__="power", _measurement="m", farm="north", turbine="t2"}]`)
+	names, _, err := f.client.LabelNames(ctx, nil, time.Time{}, time.Time{})
+	requireEqual(t, names, err, "__name__, _measurement, farm, turbine")
+	values, warnings, err := f.client.LabelValues(ctx, "turbine", []string{"power"}, start, end, v1.WithLimit(2))
+	requireEqual(t, fmt.Sprint(values, warnings), err, "[t0 t1] [results truncated due to limit]")
+	build, err := f.client.Buildinfo(ctx)
+	requireEqual(t, build.Version, err, "3.16.0")
+	rules, err := f.client.Rules(ctx, nil)
+	requireEqual(t, rules.Groups, err, "[]")
+	metadata, err := f.client.Metadata(ctx, "", "")
+	requireEqual(t, metadata, err, "map[]")
+	exemplars, err := f.client.QueryExemplars(ctx, "power", start, end)
+	requireEqual(t, exemplars, err, "[]")
+	_, _, err = f.client.Query(ctx, "sum(", end)
+	requireEqual(t, err, nil, "bad_data: invalid query: 1:5: parse error: unclosed left parenthesis")
+}
+
+func (f fixture) checkPromtool(t *testing.T) {
+	requireCommand(t, "promtool")
+	for arguments, expected := range map[string]string{
+		"instant --time=1772326800 URL sum(power)":                              "{} => 480 @[1772326800]",
+		"range --start=1772326740 --end=1772326800 --step=1m URL min(power)":    "{} =>\n59 @[1772326740]\n60 @[1772326800]",
+		`series --start=1772326740 --end=1772326800 --match={turbine="t0"} URL`: `{__name__="power", _measurement="m", farm="north", turbine="t0"}`,
+		"labels --start=1772326740 --end=1772326800 --match=power URL turbine":  "t0\nt1\nt2",
+	} {
+		output, err := exec.Command("promtool", strings.Fields("query "+strings.Replace(arguments, "URL", f.cluster.Nodes[2].URL, 1))...).CombinedOutput()
+		requireEqual(t, strings.TrimSpace(string(output)), err, expected)
+	}
+}
+
+var labelValuesPattern = regexp.MustCompile(`^label_values\((?:(.*), )?(\w+)\)$`)
+
+// checkDashboard resolves the variables and runs the panels' queries, as Grafana does.
+func (f fixture) checkDashboard(t *testing.T) {
+	type dataSource struct{ UID string }
+	var dashboard struct {
+		Templating struct {
+			List []struct{ Name, Query string }
+		}
+		Panels []struct {
+			DataSource dataSource
+			Targets    []struct {
+				Expr    string
+				Instant bool
+			}
+		}
+	}
+	content, err := os.ReadFile("../../deploy/grafana/fleet.json")
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(content, &dashboard))
+	provisioning, err := os.ReadFile("../../deploy/grafana/datasource.yml")
+	requireNoError(t, err)
+
+	variables := map[string]string{"__interval": "30m", "__range": "3600s"}
+	expand := func(text string) string { return os.Expand(text, func(name string) string { return variables[name] }) }
+	for _, variable := range dashboard.Templating.List {
+		parts := labelValuesPattern.FindStringSubmatch(expand(variable.Query))
+		values, _, err := f.client.LabelValues(t.Context(), parts[2], strings.Fields(parts[1]), end.Add(-time.Hour), end)
+		requireNoError(t, err)
+		variables[variable.Name] = string(values[0])
+	}
+	var lastValues []model.SampleValue
+	for _, panel := range dashboard.Panels {
+		requireEqual(t, strings.Contains(string(provisioning), "uid: "+panel.DataSource.UID+"\n"), nil, "true")
+		for _, target := range panel.Targets {
+			if target.Instant {
+				value, _, err := f.client.Query(t.Context(), expand(target.Expr), end)
+				requireNoError(t, err)
+				lastValues = append(lastValues, value.(model.Vector)[0].Value)
+			} else {
+				value, _, err := f.client.QueryRange(t.Context(), expand(target.Expr), v1.Range{Start: end.Add(-time.Hour), End: end, Step: 30 * time.Minute})
+				requireNoError(t, err)
+				lastValues = append(lastValues, value.(model.Matrix)[0].Values[1].Value)
+			}
+		}
+	}
+	requireEqual(t, lastValues, nil, "[3 153 260 45.5 31 60 145.5 60]")
+}
+
+func (f fixture) checkPrometheusConfiguration(t *testing.T) {
+	requireCommand(t, "prometheus")
+	sample, err := os.ReadFile("../../deploy/prometheus/prometheus.yml")
+	requireNoError(t, err)
+	directory, address := t.TempDir(), strings.TrimPrefix(f.cluster.Nodes[1].URL, "http://")
+	path := filepath.Join(directory, "prometheus.yml")
+	configuration := regexp.MustCompile(`[\d.]+:\d+`).ReplaceAllString(string(sample), address)
+	requireNoError(t, os.WriteFile(path, []byte(configuration), 0o600))
+	server := exec.CommandContext(t.Context(), "prometheus", "--config.file", path, "--log.level", "warn",
+		"--storage.tsdb.path", filepath.Join(directory, "data"), "--web.listen-address", "127.0.0.1:0")
+	server.Stderr, server.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	requireNoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
+	for deadline := time.Now().Add(harness.Timeout); ; time.Sleep(200 * time.Millisecond) {
+		value, _, err := f.client.Query(t.Context(), `up{job="sensorlog"} == 1`, time.Time{})
+		requireNoError(t, err)
+		if len(value.(model.Vector)) == 1 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("no successful scrape arrived within %v", harness.Timeout)
+		}
+	}
+}
