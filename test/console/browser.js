@@ -9,13 +9,13 @@ const MARKUP = "<img/src=x/onerror=alert(1)>";
 
 const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
 const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
-page.setDefaultTimeout(60_000);
+page.setDefaultTimeout(30_000);
 const problems = [];
 page.on("pageerror", (error) => problems.push(error.message));
 page.on("console", (message) => message.type() === "error" && !/status of 4(00|01|22)/.test(message.text()) && problems.push(message.text()));
 page.on("request", (request) => request.url().startsWith(url) || problems.push(`outside request to ${request.url()}`));
 
-const waitForText = (text) => page.getByText(text).first().waitFor();
+const waitForText = (text) => page.getByText(text).filter({ visible: true }).first().waitFor();
 const clickLink = (name) => page.getByRole("link", { name, exact: true }).click();
 const readState = () => new URLSearchParams(new URL(page.url()).hash.slice(1));
 

@@ -76,15 +76,15 @@ func TestClients(t *testing.T) {
 
 func (f fixture) checkGoClient(t *testing.T) {
 	ctx, start := t.Context(), end.Add(-time.Hour)
-	value, _, err := f.client.Query(ctx, "avg(avg_over_time(power[1h]))", end, v1.WithTimeout(time.Minute))
+	value, _, _, err := f.client.Query(ctx, "avg(avg_over_time(power[1h]))", end, v1.WithTimeout(time.Minute))
 	requireEqual(t, value, err, "{} => 130.5 @[1772326800]")
-	value, _, err = f.client.QueryRange(ctx, `max_over_time(power{turbine="t1"}[30m])`, v1.Range{Start: start, End: end, Step: 30 * time.Minute})
+	value, _, _, err = f.client.QueryRange(ctx, `max_over_time(power{turbine="t1"}[30m])`, v1.Range{Start: start, End: end, Step: 30 * time.Minute})
 	requireEqual(t, value, err, "{_measurement=\"m\", farm=\"north\", turbine=\"t1\"} =>\n130 @[1772325000]\n160 @[1772326800]")
-	series, _, err := f.client.Series(ctx, []string{`{turbine="t2"}`}, start, end)
+	series, _, _, err := f.client.Series(ctx, []string{`{turbine="t2"}`}, start, end)
 	requireEqual(t, series, err, `[{__name__="power", _measurement="m", farm="north", turbine="t2"}]`)
-	names, _, err := f.client.LabelNames(ctx, nil, time.Time{}, time.Time{})
+	names, _, _, err := f.client.LabelNames(ctx, nil, time.Time{}, time.Time{})
 	requireEqual(t, names, err, "__name__, _measurement, farm, turbine")
-	values, warnings, err := f.client.LabelValues(ctx, "turbine", []string{"power"}, start, end, v1.WithLimit(2))
+	values, warnings, _, err := f.client.LabelValues(ctx, "turbine", []string{"power"}, start, end, v1.WithLimit(2))
 	requireEqual(t, fmt.Sprint(values, warnings), err, "[t0 t1] [results truncated due to limit]")
 	build, err := f.client.Buildinfo(ctx)
 	requireEqual(t, build.Version, err, "3.16.0")
@@ -94,7 +94,7 @@ func (f fixture) checkGoClient(t *testing.T) {
 	requireEqual(t, metadata, err, "map[]")
 	exemplars, err := f.client.QueryExemplars(ctx, "power", start, end)
 	requireEqual(t, exemplars, err, "[]")
-	_, _, err = f.client.Query(ctx, "sum(", end)
+	_, _, _, err = f.client.Query(ctx, "sum(", end)
 	requireEqual(t, err, nil, "bad_data: invalid query: 1:5: parse error: unclosed left parenthesis")
 }
 
@@ -138,7 +138,7 @@ func (f fixture) checkDashboard(t *testing.T) {
 	expand := func(text string) string { return os.Expand(text, func(name string) string { return variables[name] }) }
 	for _, variable := range dashboard.Templating.List {
 		parts := labelValuesPattern.FindStringSubmatch(expand(variable.Query))
-		values, _, err := f.client.LabelValues(t.Context(), parts[2], strings.Fields(parts[1]), end.Add(-time.Hour), end)
+		values, _, _, err := f.client.LabelValues(t.Context(), parts[2], strings.Fields(parts[1]), end.Add(-time.Hour), end)
 		requireNoError(t, err)
 		variables[variable.Name] = string(values[0])
 	}
@@ -147,11 +147,11 @@ func (f fixture) checkDashboard(t *testing.T) {
 		requireEqual(t, strings.Contains(string(provisioning), "uid: "+panel.DataSource.UID+"\n"), nil, "true")
 		for _, target := range panel.Targets {
 			if target.Instant {
-				value, _, err := f.client.Query(t.Context(), expand(target.Expr), end)
+				value, _, _, err := f.client.Query(t.Context(), expand(target.Expr), end)
 				requireNoError(t, err)
 				lastValues = append(lastValues, value.(model.Vector)[0].Value)
 			} else {
-				value, _, err := f.client.QueryRange(t.Context(), expand(target.Expr), v1.Range{Start: end.Add(-time.Hour), End: end, Step: 30 * time.Minute})
+				value, _, _, err := f.client.QueryRange(t.Context(), expand(target.Expr), v1.Range{Start: end.Add(-time.Hour), End: end, Step: 30 * time.Minute})
 				requireNoError(t, err)
 				lastValues = append(lastValues, value.(model.Matrix)[0].Values[1].Value)
 			}
@@ -174,7 +174,7 @@ func (f fixture) checkPrometheusConfiguration(t *testing.T) {
 	requireNoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
 	for deadline := time.Now().Add(harness.Timeout); ; time.Sleep(200 * time.Millisecond) {
-		value, _, err := f.client.Query(t.Context(), `up{job="sensorlog"} == 1`, time.Time{})
+		value, _, _, err := f.client.Query(t.Context(), `up{job="sensorlog"} == 1`, time.Time{})
 		requireNoError(t, err)
 		if len(value.(model.Vector)) == 1 {
 			return
