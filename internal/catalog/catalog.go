@@ -34,10 +34,11 @@ type Catalog struct {
 	wideFields       dictionary // Source ID and name ID.
 	wideFieldIndexes vector[row.FieldIndex]
 
-	labelNames    dictionary
-	labelPairs    dictionary // Label name ID and value.
-	pairsByLabel  postings
-	sourcesByPair postings
+	labelNames         dictionary
+	labelPairs         dictionary // Label name ID and value.
+	pairsByLabel       postings
+	sourcesByPair      postings
+	indexedSourceCount atomic.Uint32
 }
 
 // New returns an empty catalog.
@@ -62,6 +63,30 @@ func (c *Catalog) FieldCount(source row.SourceID) int {
 // FieldName returns the name of a defined field. It does not allocate.
 func (c *Catalog) FieldName(source row.SourceID, field row.FieldIndex) string {
 	return c.fieldNames.stringOf(c.nameIDsOf(source)[field])
+}
+
+// FieldNames is a view of the field names of one source, for many lookups.
+type FieldNames struct {
+	nameIDs []uint32
+	ends    []int
+	text    []byte
+}
+
+// FieldNames returns the names of the fields that a source has now.
+func (c *Catalog) FieldNames(source row.SourceID) FieldNames {
+	names := FieldNames{nameIDs: c.nameIDsOf(source)}
+	names.ends = c.fieldNames.ends.slice(0, c.fieldNames.ends.len())
+	names.text = c.fieldNames.text.slice(0, c.fieldNames.text.len())
+	return names
+}
+
+// At returns the name of a field. It must not be modified.
+func (n *FieldNames) At(field row.FieldIndex) []byte {
+	id, start := n.nameIDs[field], 0
+	if id > 0 {
+		start = n.ends[id-1]
+	}
+	return n.text[start:n.ends[id]]
 }
 
 // LookupSource returns the ID of the source with the given key.
@@ -91,6 +116,7 @@ func (c *Catalog) DefineSource(key []byte) row.SourceID {
 	_ = row.VisitLabels(key, func(name, value []byte) {
 		c.sourcesByPair.add(c.defineLabelPair(name, value), id)
 	})
+	c.indexedSourceCount.Store(id + 1)
 	return row.SourceID(id)
 }
 

@@ -74,6 +74,8 @@ func (c *Catalog) VisitLabelValues(name string, visit func(value string)) {
 // selectSeries reads the postings of the most selective matcher, and tests the
 // other matchers against each of those sources.
 func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection) bool) {
+	// A source that is being defined may lack index entries, and one defined later is not needed.
+	sourceLimit := row.SourceID(c.indexedSourceCount.Load())
 	best := c.chooseCandidates(matchers)
 	if best.count == 0 {
 		return
@@ -82,12 +84,15 @@ func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection)
 	for _, matcher := range matchers {
 		if matcher.Name == row.FieldLabel {
 			filter.nameMatchers = append(filter.nameMatchers, matcher)
-		} else if matcher != best.matcher {
+		} else if matcher != best.matcher && !c.acceptsEverySource(matcher) {
 			filter.labelMatchers = append(filter.labelMatchers, matcher)
 		}
 	}
 	filter.prepare()
 	visitSource := func(source row.SourceID) bool {
+		if source >= sourceLimit {
+			return false
+		}
 		fields := filter.matchFields(source)
 		return len(fields) == 0 || visit(Selection{source, fields})
 	}
@@ -108,6 +113,12 @@ func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection)
 			return
 		}
 	}
+}
+
+// acceptsEverySource recognizes the common test that a label is absent, such as _bucket="", where no source has it.
+func (c *Catalog) acceptsEverySource(matcher *labels.Matcher) bool {
+	_, isInUse := c.labelNames.lookup(viewBytes(matcher.Name))
+	return !isInUse && matcher.Matches("")
 }
 
 // candidates is the set of sources that satisfy one matcher, or all sources if matcher is nil.

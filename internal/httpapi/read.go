@@ -52,7 +52,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 
 func prepareReadings(service *query.Service, _ *readParameters, call *readCall) {
 	call.run = func(ctx context.Context, writer format.Writer) error {
-		return service.Readings(ctx, call.request, forwardReadings(writer))
+		return service.Readings(ctx, call.request, format.NewReadingsVisitor(writer))
 	}
 }
 
@@ -64,9 +64,9 @@ func prepareLatest(service *query.Service, parameters *readParameters, call *rea
 	silence := parameters.parseDuration("silent_for")
 	call.run = func(ctx context.Context, writer format.Writer) error {
 		if silence > 0 {
-			return service.Silent(ctx, call.request, query.ClampTime(time.Unix(0, reference).Add(-silence)), forwardReadings(writer))
+			return service.Silent(ctx, call.request, query.ClampTime(time.Unix(0, reference).Add(-silence)), format.NewLatestVisitor(writer))
 		}
-		return service.Latest(ctx, call.request, forwardReadings(writer))
+		return service.Latest(ctx, call.request, format.NewLatestVisitor(writer))
 	}
 }
 
@@ -77,15 +77,7 @@ func prepareGaps(service *query.Service, parameters *readParameters, call *readC
 	maxGap := parameters.parseDuration("max_gap")
 	call.table.Columns = []format.Column{{Name: "end", Type: format.ColumnTimestamp}}
 	call.run = func(ctx context.Context, writer format.Writer) error {
-		return service.Gaps(ctx, call.request, maxGap, forwardReadings(writer))
-	}
-}
-
-func forwardReadings(writer format.Writer) query.ReadingsVisitor {
-	columns := make([]codec.Column, 1)
-	return func(series *query.Series, timestamps []int64, values *codec.Column) error {
-		columns[0] = *values
-		return writer.WriteRows(series, timestamps, columns)
+		return service.Gaps(ctx, call.request, maxGap, format.NewReadingsVisitor(writer))
 	}
 }
 

@@ -58,6 +58,9 @@ func writeReadFixture(cluster *querytest.Cluster) {
 	for seconds, power := range map[int64]float64{0: 600, 600: 1200, 1200: 300.5, 7200: 60} {
 		write("t1", "power", seconds, row.FloatValue(power))
 	}
+	other := querytest.MakeKey("turbine", "t3")
+	cluster.Write(other, 5, row.NamedField{Name: "a", Value: row.BoolValue(true)}, row.NamedField{Name: "b", Value: row.StringValue([]byte(`"x`))})
+	cluster.Write(other, 6, row.NamedField{Name: "c", Value: row.FloatValue(-0.05)})
 	write("t2", "power", 0, row.IntValue(math.MaxInt64))
 	write("t1", "yaw", -1, row.IntValue(359))
 	write("t1", "yaw", 1, row.IntValue(1))
@@ -74,10 +77,13 @@ func TestReadEndpoints(t *testing.T) {
 		`readings?match[]=power&start=5&end=5`:                                         `{"series":[]}`,
 		`readings?match[]=yaw&end=0&format=csv&precision=ms`:                           "__name__,_measurement,turbine,timestamp,value,type\nyaw,m,t1,-1000,359,int",
 		`latest?match[]=yaw&precision=s&consistency=follower`:                          yaw + `"timestamps":[1],"values":[1]}]}`,
-		`latest?match[]=power&end=7300&silent_for=1h&format=line`:                      `m,turbine=t2 power=9223372036854775807i 0`,
-		`aggregate?match[]=yaw&start=-5&end=5&functions=circular_mean,stddev`:          yaw + `"timestamps":[-5000000000],"circular_mean":[0],"stddev":[179]}]}`,
-		`aggregate?match[]=yaw&functions=count,sum`:                                    yaw + `"timestamps":[0],"count":[3],"sum":["NaN"]}]}`,
-		`aggregate?match[]=power&step=1h&functions=count,max&group_by=&precision=s`:    `{"series":[{"labels":{},"timestamps":[0,7200],"count":[4,1],"max":[9223372036854775807,60]}]}`,
+		`latest?match[]={turbine="t3"}`: `{"series":[{"labels":{"__name__":"a","turbine":"t3"},"timestamps":[5],"values":[true]},` + "\n" +
+			`{"labels":{"__name__":"b","turbine":"t3"},"timestamps":[5],"values":["\"x"]},` + "\n" + `{"labels":{"__name__":"c","turbine":"t3"},"timestamps":[6],"values":[-0.05]}]}`,
+
+		`latest?match[]=power&end=7300&silent_for=1h&format=line`:                   `m,turbine=t2 power=9223372036854775807i 0`,
+		`aggregate?match[]=yaw&start=-5&end=5&functions=circular_mean,stddev`:       yaw + `"timestamps":[-5000000000],"circular_mean":[0],"stddev":[179]}]}`,
+		`aggregate?match[]=yaw&functions=count,sum`:                                 yaw + `"timestamps":[0],"count":[3],"sum":["NaN"]}]}`,
+		`aggregate?match[]=power&step=1h&functions=count,max&group_by=&precision=s`: `{"series":[{"labels":{},"timestamps":[0,7200],"count":[4,1],"max":[9223372036854775807,60]}]}`,
 
 		`aggregate?match[]=power{turbine="t1"}&step=1h&functions=integral,coverage&max_gap=10m&precision=s`:            power + `"timestamps":[0,7200],"integral":[300,null],"coverage":[1200,0]}]}`,
 		`aggregate?match[]=power&step=month&time_zone=Europe/Paris&group_by=turbine&functions=count&format=csv`:        "turbine,timestamp,count\nt1,-3600000000000,4\nt2,-3600000000000,1",

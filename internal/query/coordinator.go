@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -132,7 +131,12 @@ func (c *coordinator) acquireStream() bool {
 	default:
 		c.openBarrier()
 	}
-	return acquireSlot(c.ctx, c.streams)
+	select {
+	case c.streams <- struct{}{}:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
 }
 
 // retry dispatches the shards of failed again, or fails the query once their time is up.
@@ -248,7 +252,7 @@ func (s *stream) writeHeader(answer header) error {
 
 func (s *stream) writePage(page []byte, unfinished bool) error {
 	if s.heldBytes += len(page); s.heldBytes <= maxHeldBytes {
-		s.heldPages = append(s.heldPages, heldPage{bytes.Clone(page), unfinished})
+		s.heldPages = append(s.heldPages, heldPage{append(acquireBuffer(), page...), unfinished})
 		return nil
 	}
 	if err := s.deliverHeldPages(); err != nil {
@@ -262,6 +266,7 @@ func (s *stream) deliverHeldPages() error {
 		if err := s.deliverPage(held.page, held.unfinished); err != nil {
 			return err
 		}
+		releaseBuffer(held.page)
 	}
 	s.heldPages = nil
 	return nil

@@ -168,7 +168,7 @@ func (e *execution) startHelpers(ctx context.Context) {
 	if e.hasHelpers.Swap(true) {
 		return
 	}
-	for range min(len(e.snapshots)-int(e.nextSnapshot.Load()), cap(e.service.scheduler.heavySlots)-1, maxWorkers-1) {
+	for range min(len(e.snapshots)-int(e.nextSnapshot.Load()), cap(e.service.scheduler.heavySlots.free)-1, maxWorkers-1) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

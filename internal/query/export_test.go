@@ -4,7 +4,9 @@ import "time"
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
+func (p *slotPool) countHeld() int64 { return int64(cap(p.free) - len(p.free)) }
+
 // CountResources returns zeros while no query runs.
 func (s *Service) CountResources() [4]int64 {
-	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), int64(len(s.scheduler.slots) + len(s.scheduler.heavySlots)), s.memory.usedBytes.Load()}
+	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), s.scheduler.slots.countHeld() + s.scheduler.heavySlots.countHeld(), s.memory.usedBytes.Load()}
 }

@@ -107,6 +107,7 @@ func FuzzReadAnswer(f *testing.F) {
 	encoder := pageEncoder{emit: func(page []byte, _ bool) error { return writeFrame(&answer, framePage, page) }}
 	_ = encoder.appendReading(1, row.StringValue([]byte("text")))
 	_ = encoder.appendBuckets(make([]Bucket, 2), math.MaxUint8)
+	encoder.page = append(encoder.page, recordLatest, 1, 1, 'f', 2, 0, 2, 0)
 	_ = encoder.emitPage(false)
 	_ = writeFrame(&answer, frameEnd, nil)
 	f.Add(answer.Bytes())
@@ -117,6 +118,9 @@ func FuzzReadAnswer(f *testing.F) {
 					t.Errorf("%d timestamps for %d values", len(timestamps), values.Len())
 				}
 				return nil
+			},
+			visitLatest: func(readings *LatestReadings) error {
+				return readings.VisitSeries(func(*Series, []int64, *codec.Column) error { return nil })
 			},
 			visitBuckets: func(*Series, []Bucket) error { return nil },
 		}}, func() {})

@@ -112,6 +112,11 @@ func collectReadings(t testing.TB, result map[string][]string) query.ReadingsVis
 	}
 }
 
+func collectLatest(t testing.TB, result map[string][]string) query.LatestVisitor {
+	visit := collectReadings(t, result)
+	return func(readings *query.LatestReadings) error { return readings.VisitSeries(visit) }
+}
+
 func (m model) listReadings(request query.Request) map[string][]string {
 	expected := map[string][]string{}
 	for _, series := range m.selectSeries(request) {
@@ -155,7 +160,7 @@ func TestReadsMatchModel(t *testing.T) {
 			expected[name] = readings[len(readings)-1:]
 		}
 		clear(actual)
-		requireEqualResults(t, fmt.Sprint("Latest", request), service.Latest(t.Context(), request, collectReadings(t, actual)), actual, expected)
+		requireEqualResults(t, fmt.Sprint("Latest", request), service.Latest(t.Context(), request, collectLatest(t, actual)), actual, expected)
 
 		var names []string
 		err := service.Series(t.Context(), request, func(series *query.Series) error {

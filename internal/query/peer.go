@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -153,7 +152,7 @@ func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, a
 	if err == nil {
 		defer body.Close()
 		source.reader = body
-		err = readAnswer(bufio.NewReaderSize(source, 2048), sink, func() { source.timeout = streamIdleTimeout })
+		err = readAnswer(source, sink, func() { source.timeout = streamIdleTimeout })
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -177,7 +176,8 @@ func (r *idleReader) Read(dst []byte) (int, error) {
 // readAnswer returns nil only after a complete answer.
 func readAnswer(source io.Reader, sink resultSink, onHeader func()) error {
 	var prefix [frameHeaderBytes]byte
-	var payload []byte
+	payload := acquireBuffer()
+	defer func() { releaseBuffer(payload) }()
 	for hasHeader := false; ; {
 		if _, err := io.ReadFull(source, prefix[:]); err != nil {
 			return fmt.Errorf("reading a frame: %w", err)

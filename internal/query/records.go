@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"math"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
@@ -19,6 +20,7 @@ const (
 	recordReadings        // A chunk of the current series.
 	recordBuckets         // A chunk of the current series.
 	recordText            // A label name or value.
+	recordLatest          // One reading for each of some series of the current source.
 )
 
 const (
@@ -27,6 +29,17 @@ const (
 	// maxChunkBuckets is the greatest number of buckets in a record.
 	maxChunkBuckets = 1024
 )
+
+// bufferPool recycles pages, since growing and clearing a fresh one costs as much as filling it.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireBuffer() []byte { return *bufferPool.Get().(*[]byte) }
+
+func releaseBuffer(buffer []byte) {
+	if buffer = buffer[:0]; cap(buffer) > 0 && cap(buffer) <= 16*pageBytes {
+		bufferPool.Put(&buffer)
+	}
+}
 
 // pageEncoder builds pages. If unfinished is set, the next page resumes the last series of this one.
 type pageEncoder struct {
@@ -196,11 +209,13 @@ type pageDecoder struct {
 	visitBuckets  BucketsVisitor
 	visitSeries   func(*Series) error
 	visitText     func([]byte) error
+	visitLatest   LatestVisitor
 
 	series     Series
 	timestamps []int64
 	values     codec.Column
 	buckets    []Bucket
+	latest     LatestReadings
 }
 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
@@ -224,6 +239,10 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			if d.decodeBuckets(&decoder); decoder.Err() == nil {
 				err = d.visitBuckets(&d.series, d.buckets)
 			}
+		case record == recordLatest && d.visitLatest != nil:
+			if d.decodeLatest(&decoder); decoder.Err() == nil {
+				err = d.visitLatest(&d.latest)
+			}
 		case record == recordText && d.visitText != nil:
 			if text := decoder.Bytes(); decoder.Err() == nil {
 				err = d.visitText(text)
@@ -244,12 +263,16 @@ func (d *pageDecoder) decodeReadings(decoder *wire.Decoder) {
 	var deltas timestampDeltas
 	for range decodeChunkLength(decoder, codec.MaxBlockValues) {
 		d.timestamps = append(d.timestamps, deltas.decode(decodeVarint(decoder)))
-		if kind := row.Kind(decoder.Byte()); kind == row.KindString {
-			d.values.Append(row.StringValue(decoder.Bytes()))
-		} else {
-			d.values.Kinds = append(d.values.Kinds, kind)
-			d.values.Bits = append(d.values.Bits, decodeBits(decoder, kind))
-		}
+		decodeValue(&d.values, decoder)
+	}
+}
+
+func decodeValue(dst *codec.Column, decoder *wire.Decoder) {
+	if kind := row.Kind(decoder.Byte()); kind == row.KindString {
+		dst.Append(row.StringValue(decoder.Bytes()))
+	} else {
+		dst.Kinds = append(dst.Kinds, kind)
+		dst.Bits = append(dst.Bits, decodeBits(decoder, kind))
 	}
 }
 

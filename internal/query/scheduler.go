@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -20,17 +21,79 @@ const (
 // writes never queue behind many runnable queries. No cost is estimated: a query
 // is heavy once it has computed for lightBudget.
 type scheduler struct {
-	slots      chan struct{} // Every query needs one: three quarters of the cores.
-	heavySlots chan struct{} // A heavy query needs one of these first: half of the cores.
+	slots      *slotPool // Every query needs one: three quarters of the cores.
+	heavySlots *slotPool // A heavy query needs one of these first: half of the cores.
 	// isSingleCore makes heavy queries idle between slices, since no core is left over.
 	isSingleCore bool
 }
 
 func newScheduler() *scheduler {
 	coreCount := runtime.GOMAXPROCS(0)
-	return &scheduler{
-		slots: make(chan struct{}, max(1, coreCount*3/4)), heavySlots: make(chan struct{}, max(1, coreCount/2)),
-		isSingleCore: coreCount == 1,
+	return &scheduler{slots: newSlotPool(max(1, coreCount*3/4)), heavySlots: newSlotPool(max(1, coreCount/2)), isSingleCore: coreCount == 1}
+}
+
+// slotPool is a fair semaphore whose slots are leased. Expired leases are revoked
+// only while a goroutine waits, because arming a timer can wake an idle thread.
+type slotPool struct {
+	free        chan int       // Indexes of expiries.
+	expiries    []atomic.Int64 // Nanoseconds since poolEpoch; 0 while the slot is free.
+	waiterCount atomic.Int64
+	revoker     *time.Timer
+}
+
+// lease is a hold on a slot. The zero value holds none.
+type lease struct {
+	index  int
+	expiry int64
+}
+
+var poolEpoch = time.Now()
+
+func newSlotPool(count int) *slotPool {
+	pool := &slotPool{free: make(chan int, count), expiries: make([]atomic.Int64, count)}
+	for index := range count {
+		pool.free <- index
+	}
+	pool.revoker = time.AfterFunc(math.MaxInt64, pool.revokeExpired)
+	pool.revoker.Stop()
+	return pool
+}
+
+// acquire returns the zero lease if ctx ends first.
+func (p *slotPool) acquire(ctx context.Context, duration time.Duration) (acquired lease) {
+	select {
+	case acquired.index = <-p.free:
+	default:
+		if p.waiterCount.Add(1) == 1 {
+			p.revoker.Reset(leaseDuration / 2)
+		}
+		defer p.waiterCount.Add(-1)
+		select {
+		case acquired.index = <-p.free:
+		case <-ctx.Done():
+			return lease{}
+		}
+	}
+	// A revoked holder's expiry has passed, so it differs from that of any later holder.
+	acquired.expiry = int64(time.Since(poolEpoch) + duration)
+	p.expiries[acquired.index].Store(acquired.expiry)
+	return acquired
+}
+
+func (p *slotPool) release(held lease) {
+	if held.expiry != 0 && p.expiries[held.index].CompareAndSwap(held.expiry, 0) {
+		p.free <- held.index
+	}
+}
+
+func (p *slotPool) revokeExpired() {
+	for index := range p.expiries {
+		if expiry := p.expiries[index].Load(); expiry < int64(time.Since(poolEpoch)) {
+			p.release(lease{index, expiry})
+		}
+	}
+	if p.waiterCount.Load() > 0 {
+		p.revoker.Reset(leaseDuration / 2)
 	}
 }
 
@@ -47,65 +110,39 @@ type pacer struct {
 	account    *account
 	sliceStart time.Time // Zero while paused.
 	// isVisitor marks a goroutine that may block on a client. Its lease also covers the heavy slot.
-	isVisitor             bool
-	lease                 *time.Timer
-	hasSlot, hasHeavySlot atomic.Bool
+	isVisitor       bool
+	slot, heavySlot lease
 }
 
 func (p *pacer) resume(ctx context.Context) error {
+	shared := p.account.scheduler
+	if time.Duration(p.account.elapsed.Load()) > lightBudget {
+		duration := MaxTimeout
+		if p.isVisitor {
+			duration = leaseDuration
+		}
+		p.heavySlot = shared.heavySlots.acquire(ctx, duration)
+	}
+	p.slot, p.sliceStart = shared.slots.acquire(ctx, leaseDuration), time.Now()
 	if ctx.Err() != nil {
+		p.pause()
 		return context.Cause(ctx)
-	}
-	shared, isHeavy := p.account.scheduler, time.Duration(p.account.elapsed.Load()) > lightBudget
-	if isHeavy && !acquireSlot(ctx, shared.heavySlots) {
-		return context.Cause(ctx)
-	}
-	hasSlot := acquireSlot(ctx, shared.slots)
-	p.hasHeavySlot.Store(isHeavy)
-	p.hasSlot.Store(hasSlot)
-	if !hasSlot {
-		p.releaseSlots(true)
-		return context.Cause(ctx)
-	}
-	if p.sliceStart = time.Now(); p.lease == nil {
-		p.lease = time.AfterFunc(leaseDuration, func() { p.releaseSlots(p.isVisitor) })
-	} else {
-		p.lease.Reset(leaseDuration)
 	}
 	return nil
-}
-
-func acquireSlot(ctx context.Context, slots chan<- struct{}) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func (p *pacer) pause() {
 	if p.sliceStart.IsZero() {
 		return
 	}
-	elapsed := time.Since(p.sliceStart)
+	shared, elapsed := p.account.scheduler, time.Since(p.sliceStart)
 	p.account.elapsed.Add(int64(elapsed))
-	p.sliceStart = time.Time{}
-	p.lease.Stop()
-	p.releaseSlots(false)
-	if p.account.scheduler.isSingleCore && p.hasHeavySlot.Load() && elapsed >= sliceDuration {
+	shared.slots.release(p.slot)
+	if shared.isSingleCore && p.heavySlot.expiry != 0 && elapsed >= sliceDuration {
 		time.Sleep(sliceDuration / 2) // The runtime polls the network promptly only when it is idle.
 	}
-	p.releaseSlots(true)
-}
-
-func (p *pacer) releaseSlots(includesHeavy bool) {
-	if p.hasSlot.Swap(false) {
-		<-p.account.scheduler.slots
-	}
-	if includesHeavy && p.hasHeavySlot.Swap(false) {
-		<-p.account.scheduler.heavySlots
-	}
+	shared.heavySlots.release(p.heavySlot)
+	p.sliceStart, p.slot, p.heavySlot = time.Time{}, lease{}, lease{}
 }
 
 // runPaced runs work as one slice.

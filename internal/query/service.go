@@ -93,13 +93,13 @@ func (s *Service) Readings(ctx context.Context, request Request, visit ReadingsV
 }
 
 // Latest visits the last reading in the range of each series.
-func (s *Service) Latest(ctx context.Context, request Request, visit ReadingsVisitor) error {
+func (s *Service) Latest(ctx context.Context, request Request, visit LatestVisitor) error {
 	return s.Silent(ctx, request, math.MaxInt64, visit)
 }
 
 // Silent is like Latest, but omits the series whose last reading in the range is after the timestamp since.
-func (s *Service) Silent(ctx context.Context, request Request, since int64, visit ReadingsVisitor) error {
-	return s.run(ctx, &plan{Request: request, operation: operationLatest, latestBefore: since}, &pageDecoder{visitReadings: visit}, nil)
+func (s *Service) Silent(ctx context.Context, request Request, since int64, visit LatestVisitor) error {
+	return s.run(ctx, &plan{Request: request, operation: operationLatest, latestBefore: since}, &pageDecoder{visitLatest: visit}, nil)
 }
 
 // Gaps visits the intervals longer than maxGap between neighboring readings, or

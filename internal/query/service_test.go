@@ -120,6 +120,15 @@ func TestShardKeyLimitsFanOut(t *testing.T) {
 	}
 }
 
+func TestLatestOfSourceLargerThanPage(t *testing.T) {
+	cluster, written, actual := querytest.NewCluster(t, threeNodes), model{}, map[string][]string{}
+	for field := range int64(3000) {
+		written.write(cluster, querytest.MakeKey("turbine", fmt.Sprint(field%2)), fmt.Sprint("f", field), field%7, row.StringValue(fmt.Appendf(nil, "%0200d", field)))
+	}
+	request := makeRequest(t, `{__name__!=""}`)
+	requireEqualResults(t, "Latest", cluster.Services[0].Latest(t.Context(), request, collectLatest(t, actual)), actual, written.listReadings(request))
+}
+
 func TestMoreNodesThanStreams(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 80, ShardCount: 80})
 	requireCompleteReadings(t, cluster.Services[0], writeSmallFleet(cluster), makeRequest(t, `power`))
@@ -223,9 +232,9 @@ func TestLimitsAreNamed(t *testing.T) {
 	aggregation.Grouping = nil
 	requireError(service.Aggregate(t.Context(), request, aggregation, discardBuckets), nil, "")
 	request.MaxSeries = 12
-	requireError(service.Latest(t.Context(), request, discardReadings), nil, "")
+	requireError(service.Readings(t.Context(), request, discardReadings), nil, "")
 	request.MaxSeries = 11
-	requireError(service.Latest(t.Context(), request, discardReadings), query.ErrLimit, "max_series = 11")
+	requireError(service.Readings(t.Context(), request, discardReadings), query.ErrLimit, "max_series = 11")
 
 	request = makeRequest(t, `log`)
 	request.Timeout = 20 * time.Millisecond

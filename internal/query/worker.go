@@ -55,6 +55,8 @@ func newWorker(ctx context.Context, owner *execution) *worker {
 // run processes shards until none is left.
 func (w *worker) run() (err error) {
 	defer w.close(&err)
+	w.encoder.page = acquireBuffer()
+	defer func() { releaseBuffer(w.encoder.page) }()
 	if err = w.pacer.resume(w.ctx); err != nil {
 		return err
 	}
@@ -154,13 +156,7 @@ func (w *worker) processSource(selection catalog.Selection) (err error) {
 	case operationReadings:
 		err = w.copyReadings(selection)
 	case operationLatest:
-		err = w.reader.Latest(selection, w.plan.Range, func(field row.FieldIndex, timestamp int64, value row.Value) error {
-			if timestamp > w.plan.latestBefore {
-				return nil
-			}
-			w.selectField(field)
-			return w.encoder.appendReading(timestamp, value)
-		})
+		err = w.copyLatest(selection)
 	case operationSeries:
 		err = w.reader.Latest(selection, w.plan.Range, func(field row.FieldIndex, _ int64, _ row.Value) error {
 			w.selectField(field)

@@ -56,6 +56,24 @@ type Writer interface {
 	Close()
 }
 
+// NewReadingsVisitor returns a visitor that writes to writer.
+func NewReadingsVisitor(writer Writer) query.ReadingsVisitor {
+	columns := make([]codec.Column, 1)
+	return func(series *query.Series, timestamps []int64, values *codec.Column) error {
+		columns[0] = *values
+		return writer.WriteRows(series, timestamps, columns)
+	}
+}
+
+// NewLatestVisitor returns a visitor that writes to writer, which must get no other rows.
+func NewLatestVisitor(writer Writer) query.LatestVisitor {
+	if direct, ok := writer.(*jsonWriter); ok {
+		return direct.writeLatest
+	}
+	visit := NewReadingsVisitor(writer)
+	return func(readings *query.LatestReadings) error { return readings.VisitSeries(visit) }
+}
+
 // A Sink receives the bytes of a result, in pieces of at least 256 KiB but for the last.
 type Sink func(data []byte, isLast bool) error
 

@@ -66,16 +66,8 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 			if index > 0 || !isNewSeries {
 				text = append(text, ',')
 			}
-			switch kind, bits := w.table.readCell(columns, columnIndex, index); {
-			case kind == KindMissing:
-				text = append(text, "null"...)
-			case kind == row.KindString:
-				text = appendJSONString(text, columns[columnIndex].Value(index).Text)
-			case isNonFinite(kind, bits):
-				text = append(appendNumber(append(text, '"'), kind, bits), '"')
-			default:
-				text = appendNumber(text, kind, bits)
-			}
+			kind, bits := w.table.readCell(columns, columnIndex, index)
+			text = appendJSONCell(text, kind, bits, &columns[columnIndex], index)
 		}
 		if pending.text = text; len(text) > maxPendingBytes {
 			if err := pending.spillText(); err != nil {
@@ -93,12 +85,8 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 		}
 		w.buffer = append(w.buffer, ",\n"...)
 	}
-	if w.ordinal = series.Ordinal; !bytes.Equal(w.key, series.Key) {
-		w.key, w.keyText = append(w.key[:0], series.Key...), w.keyText[:0]
-		for name, value, rest, ok := row.CutLabel(w.key); ok; name, value, rest, ok = row.CutLabel(rest) {
-			w.keyText = appendJSONString(append(appendJSONString(append(w.keyText, ','), name), ':'), value)
-		}
-	}
+	w.ordinal = series.Ordinal
+	w.setKey(series.Key)
 	buffer := append(w.buffer, `{"labels":{`...) //nolint:gocritic // Assigned back below.
 	if len(series.Name) > 0 {
 		buffer = append(appendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), w.keyText...)
@@ -107,6 +95,43 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 	}
 	w.buffer = append(buffer, `},"timestamps":[`...) //nolint:gocritic // buffer extends w.buffer.
 	return nil
+}
+
+func (w *jsonWriter) setKey(key []byte) {
+	if bytes.Equal(w.key, key) {
+		return
+	}
+	w.key, w.keyText = append(w.key[:0], key...), w.keyText[:0]
+	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
+		w.keyText = appendJSONString(append(appendJSONString(append(w.keyText, ','), name), ':'), value)
+	}
+}
+
+// writeLatest writes complete series. The text between a name and its value changes only with the timestamp.
+func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
+	const opening = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
+	w.setKey(readings.Key)
+	buffer := w.buffer
+	var shared []byte // Part of buffer.
+	for index, name := range readings.Names {
+		if readings.FirstOrdinal+index == 1 {
+			buffer = append(buffer, opening[2:]...)
+		} else {
+			buffer = append(buffer, opening...)
+		}
+		buffer = appendJSONString(buffer, name)
+		if timestamp := readings.Timestamps[index]; index > 0 && timestamp == readings.Timestamps[index-1] {
+			buffer = append(buffer, shared...)
+		} else {
+			start := len(buffer)
+			buffer = append(append(buffer, w.keyText...), `},"timestamps":[`...)
+			buffer = append(appendTimestamp(buffer, w.table.scaleTimestamp(timestamp)), `],"values":[`...)
+			shared = buffer[start:]
+		}
+		buffer = append(appendJSONCell(buffer, readings.Values.Kinds[index], readings.Values.Bits[index], &readings.Values, index), "]}"...)
+	}
+	w.buffer = buffer
+	return w.flushIfFull()
 }
 
 func (w *jsonWriter) endSeries() error {
@@ -164,9 +189,30 @@ func (c *pendingColumn) closeSpill() {
 	}
 }
 
+// appendJSONCell appends the value at index of column, whose kind and bits are given.
+func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column, index int) []byte {
+	switch {
+	case kind == KindMissing:
+		return append(dst, "null"...)
+	case kind == row.KindString:
+		return appendJSONString(dst, column.Value(index).Text)
+	case isNonFinite(kind, bits):
+		return append(appendNumber(append(dst, '"'), kind, bits), '"')
+	default:
+		return appendNumber(dst, kind, bits)
+	}
+}
+
+var needsJSONEscape = func() (table [256]bool) {
+	for character := range table {
+		table[character] = character < ' ' || character > '~' || character == '"' || character == '\\'
+	}
+	return table
+}()
+
 func appendJSONString(dst, text []byte) []byte {
 	for _, character := range text {
-		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+		if needsJSONEscape[character] {
 			encoded, _ := json.Marshal(string(text)) // A string always marshals.
 			return append(dst, encoded...)
 		}
