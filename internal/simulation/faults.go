@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 	"github.com/juniper-grid/sensorlog/internal/wal"
@@ -28,43 +29,59 @@ func (s *simulation) findLeader(shard topology.ShardID) *node {
 	return leader
 }
 
+// faults lists what can happen to a node, some of it for a duration.
+var faults = []struct {
+	weight int
+	inject func(n *node, duration time.Duration)
+}{
+	{4, func(n *node, _ time.Duration) {
+		n.s.record("kill", n.id)
+		n.stop(false)
+	}},
+	{2, func(n *node, _ time.Duration) {
+		n.s.record("power loss", n.id)
+		n.stop(true)
+	}},
+	{1, func(n *node, _ time.Duration) {
+		n.s.record("power loss of all nodes")
+		for _, other := range n.s.nodes {
+			other.stop(true)
+		}
+	}},
+	{4, func(n *node, _ time.Duration) { n.crashCountdown = 1 + n.s.random.IntN(40) }},
+	{4, func(n *node, duration time.Duration) {
+		n.s.record("pause", n.id, duration)
+		n.pausedUntil = n.s.now + duration
+	}},
+	{6, func(n *node, duration time.Duration) { n.s.partition(n, duration) }},
+	{3, func(n *node, duration time.Duration) { n.s.degradeDisk(n, duration) }},
+	{2, func(n *node, _ time.Duration) {
+		if other := pick(n.s, n.s.nodes...); other != n {
+			n.s.record("spurious disconnect", n.id, other.id)
+			n.withProcess(func(host *replica.Host) { host.HandleDisconnect(other.id) })
+		}
+	}},
+	{2, func(n *node, _ time.Duration) { n.changeMachine() }},
+	{6, func(n *node, _ time.Duration) { n.s.loseData(n) }},
+	{4, func(n *node, _ time.Duration) { n.s.runOperatorCommand(n) }},
+}
+
 func (s *simulation) injectFault() {
 	n := s.pickVictim()
 	duration := s.delay(pick(s, 300*time.Millisecond, 2*time.Second, 6*time.Second))
 	if s.chance(0.3) {
-		n.copyDisk()
+		n.copyDisk(nil)
 	}
-	switch s.random.IntN(16) {
-	case 0, 1:
-		s.record("kill", n.id)
-		n.stop(false)
-	case 2:
-		s.record("power loss", n.id)
-		n.stop(true)
-	case 3:
-		if s.chance(0.4) {
-			s.record("power loss of all nodes")
-			for _, other := range s.nodes {
-				other.stop(true)
-			}
+	total := 0
+	for _, weight := range s.settings.faultWeights {
+		total += weight
+	}
+	draw := s.random.IntN(max(total, 1))
+	for i, weight := range s.settings.faultWeights {
+		if draw -= weight; draw < 0 {
+			faults[i].inject(n, duration)
+			return
 		}
-	case 4, 5:
-		n.crashCountdown = 1 + s.random.IntN(40)
-	case 6, 7:
-		s.record("pause", n.id, duration)
-		n.pausedUntil = s.now + duration
-	case 8, 9, 10:
-		s.partition(n, duration)
-	case 11:
-		s.degradeDisk(n, duration)
-	case 12:
-		if other := pick(s, s.nodes...); n.process != nil && other != n {
-			s.record("spurious disconnect", n.id, other.id)
-			p := n.process
-			p.deliver(0, func() { p.host.HandleDisconnect(other.id) })
-		}
-	default:
-		s.loseData(n)
 	}
 }
 
@@ -103,17 +120,48 @@ func (s *simulation) degradeDisk(n *node, duration time.Duration) {
 	}
 }
 
-func (n *node) copyDisk() {
-	disk, witness := n.disk.Clone(), &wal.MemoryWitness{}
-	disk.SetCapacity(-1)
-	if incarnation, sequence, ok := n.witness.Load(); ok {
-		witness.Store(incarnation, sequence)
+func (n *node) copyDisk(witness *wal.MemoryWitness) diskCopy {
+	old := diskCopy{n.disk.Clone(), n.view, witness}
+	old.disk.SetCapacity(-1)
+	n.copies = append(n.copies, old)
+	return old
+}
+
+// changeMachine restarts the node elsewhere with the same disk. Its witness stays behind.
+func (n *node) changeMachine() diskCopy {
+	n.s.record("witness lost without power loss", n.id)
+	n.stop(false)
+	old := n.copyDisk(n.witness)
+	n.witness = &wal.MemoryWitness{}
+	return old
+}
+
+// restoreDisk restarts the node on an old disk, and on the machine that it had then if isWitnessStale.
+func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
+	n.stop(false)
+	n.disk, n.view, n.hasLostData = old.disk.Clone(), old.view, true
+	if !isWitnessStale {
+		n.s.record("old disk", n.id)
+		return
 	}
-	n.copies = append(n.copies, diskCopy{disk, n.view, witness})
+	n.s.record("stale witness", n.id)
+	n.witness, n.hasHadStaleWitness = &wal.MemoryWitness{}, true
+	if incarnation, sequence, ok := old.witness.Load(); ok {
+		n.witness.Store(incarnation, sequence)
+	}
+}
+
+func (n *node) wipeDisk() {
+	n.s.record("empty disk", n.id)
+	n.stop(false)
+	n.disk, n.view, n.hasLostData = memfs.New(), n.s.view, true
 }
 
 // loseData damages one disk. Only one node at a time may lack data: more is beyond the promises.
 func (s *simulation) loseData(n *node) {
+	if s.forced != nil { // The group may have no second copy yet.
+		return
+	}
 	if s.impaired != nil && s.impaired.hasRecovered() {
 		s.impaired = nil
 	}
@@ -122,19 +170,24 @@ func (s *simulation) loseData(n *node) {
 	} else if s.impaired != nil {
 		n = s.impaired
 	}
-	s.impaired = n
-	switch {
-	case s.settings.hasCorruption && s.chance(0.7):
+	s.impaired, n.hasLostData = n, true
+	if s.settings.hasCorruption && s.chance(0.7) {
 		s.corruptFile(n)
+		return
+	}
+	if s.chance(0.3) {
+		n.stop(true)
+	}
+	witnessed := slices.DeleteFunc(slices.Clone(n.copies), func(old diskCopy) bool { return old.witness == nil })
+	switch {
+	case s.settings.hasStaleWitnesses && len(witnessed) > 0 && s.chance(0.7):
+		n.restoreDisk(pick(s, witnessed...), true)
+	case s.settings.hasStaleWitnesses && s.chance(0.7):
+		n.changeMachine()
 	case len(n.copies) > 0 && s.chance(0.6):
-		old := pick(s, n.copies...)
-		s.record("old disk", n.id)
-		n.stop(s.chance(0.3))
-		n.disk, n.view = old.disk.Clone(), old.view
+		n.restoreDisk(pick(s, n.copies...), false)
 	default:
-		s.record("empty disk", n.id)
-		n.stop(s.chance(0.3))
-		n.disk, n.view = memfs.New(), s.view
+		n.wipeDisk()
 	}
 }
 
@@ -175,15 +228,15 @@ func (n *node) hasRecovered() bool {
 			return false
 		}
 	}
-	return n.process != nil
+	return n.process != nil && !n.hasHadStaleWitness
 }
 
 // heal ends every fault.
 func (s *simulation) heal() {
 	s.log("healing")
 	s.isHealed = true
-	s.network = network{maxDelay: time.Millisecond, cuts: map[[2]topology.NodeID]int{}}
-	s.settings.maxDiskDelay = time.Millisecond
+	s.network = network{maxDelay: time.Millisecond}
+	s.settings.maxDiskDelay, s.settings.suspendRate = time.Millisecond, 0
 	for _, n := range s.nodes {
 		n.pausedUntil, n.stalledUntil, n.errorRate, n.crashCountdown = 0, 0, 0, 0
 		n.disk.SetCapacity(-1)

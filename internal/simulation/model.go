@@ -2,16 +2,11 @@ package simulation
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
-	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -22,12 +17,7 @@ type committedEntry struct {
 	request *request
 }
 
-type readingKey struct {
-	turbine, field string
-	timestamp      int64
-}
-
-// shardModel is the reference for one shard: the committed log, replayed into a plain map.
+// shardModel is the reference for one shard: the committed log, replayed into plain arrays.
 type shardModel struct {
 	s       *simulation
 	shard   topology.ShardID
@@ -36,21 +26,21 @@ type shardModel struct {
 	membership consensus.Membership
 	requests   map[string]*request
 	// visibleIndex is the greatest index that an acknowledgment or a leader read has shown to a client.
-	visibleIndex uint64
-	floor        int64
+	visibleIndex   uint64
+	floor          int64
+	leaders        map[uint64]topology.ReplicaID
+	lastLeaderTerm uint64
+	// scratch is the expected state of the read that is being checked.
+	scratch shardState
 }
 
-var everySeries = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, "")}}
-
 func newShardModel(s *simulation, shard topology.ShardID, founders []topology.NodeID) *shardModel {
-	model := &shardModel{s: s, shard: shard, requests: map[string]*request{}}
+	model := &shardModel{s: s, shard: shard, requests: map[string]*request{}, leaders: map[uint64]topology.ReplicaID{}}
 	for _, node := range founders {
 		model.membership.Voters = append(model.membership.Voters, topology.NewReplicaID(node, 0))
 	}
 	return model
 }
-
-func (model *shardModel) register(r *request, command []byte) { model.requests[string(command)] = r }
 
 // observeEntry checks that all replicas apply the same entry at each index, and each request at most once.
 func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry *consensus.Entry) {
@@ -71,109 +61,115 @@ func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry 
 		model.membership = consensus.DecodeMembership(&decoder)
 	case consensus.EntryCommand:
 		committed.request = model.requests[string(entry.Data[replica.RequestIDBytes:])]
-		model.recordApplied(committed.request, index)
+		model.recordApplied(committed.request, index, entry.Term)
 	}
 	s.log("shard %d: node %d applied index %d, term %d, kind %d", model.shard, node, index, entry.Term, entry.Kind)
 	model.entries = append(model.entries, committed)
 }
 
-func (model *shardModel) recordApplied(r *request, index uint64) {
+func (model *shardModel) recordApplied(r *request, index, term uint64) {
 	s := model.s
-	switch {
-	case r == nil:
+	if r == nil {
 		s.fail("index %d of shard %d holds a command that no client sent", index, model.shard)
-	case r.floor != 0: // Equal floors are equal commands, and applying one twice changes nothing.
+	}
+	switch b := r.batch; {
+	case r.floors.Readings != 0: // Equal floors are equal commands, and applying one twice changes nothing.
 		s.counts["retention applied"]++
-		model.floor = max(model.floor, r.floor)
+		model.floor = max(model.floor, r.floors.Readings)
 	case r.rejectedCount == r.sendCount:
-		s.fail("request %d was rejected, but took effect at index %d", r.number, index)
-	case r.appliedIndex != 0 && !model.isExpired(r):
-		s.fail("request %d took effect at both index %d and index %d", r.number, r.appliedIndex, index)
-	case r.deletedTurbine != "":
+		s.fail("batch %d was rejected, but took effect at index %d", b.number, index)
+	case r.appliedIndex != 0 && !model.isExpired(b):
+		s.fail("batch %d took effect at both index %d and index %d", b.number, r.appliedIndex, index)
+	case b.term != 0 && b.term != term:
+		s.fail("batch %d is fenced to term %d, but took effect in term %d", b.number, b.term, term)
+	case b.rival != nil && b.rival.requests[0].appliedIndex != 0 && !model.isExpired(b.rival) && s.settings.clockRate == 1:
+		s.fail("batch %d took effect at index %d under the ID of batch %d", b.number, index, b.rival.number)
+	case r.deletion != nil:
 		s.counts["deletion applied"]++
 	}
 	r.appliedIndex = index
 }
 
 // isExpired reports whether all of a batch's readings are past retention, so that its ID may be forgotten.
-func (model *shardModel) isExpired(r *request) bool {
-	return r.hasID && !slices.ContainsFunc(r.lines, func(l line) bool { return l.timestamp >= model.floor })
-}
+func (model *shardModel) isExpired(b *batch) bool { return b.hasID && b.key.MaxTimestamp < model.floor }
 
-func (model *shardModel) checkOutcome(r *request, outcome replica.Outcome) {
-	s := model.s
-	switch {
+func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
+	s, b := model.s, r.batch
+	isRetention := r.floors.Readings != 0
+	switch outcome := part.Outcome; {
 	case outcome == replica.Unknown:
 		s.counts["write outcome unknown"]++
-	case r.floor != 0 && outcome == replica.Committed:
-		if model.floor < r.floor {
-			s.fail("retention floor %d was acknowledged, but the committed floor is %d", r.floor, model.floor)
+		return
+	case outcome == replica.Committed && isRetention:
+		if model.floor < r.floors.Readings && s.forced == nil {
+			s.fail("retention floor %d was acknowledged, but the committed floor is %d", r.floors.Readings, model.floor)
 		}
+		return
 	case outcome == replica.Committed:
 		s.counts["write acknowledged"]++
-		if r.appliedIndex == 0 {
-			s.fail("request %d was acknowledged before it committed", r.number)
+		if r.appliedIndex == 0 && !r.mayBeLost {
+			s.fail("batch %d was acknowledged before it committed", b.number)
 		}
 		model.visibleIndex = max(model.visibleIndex, r.appliedIndex)
+		return
 	case outcome == replica.Rejected:
 		s.counts["write rejected"]++
-		if r.rejectedCount++; r.rejectedCount == r.sendCount && r.appliedIndex != 0 && r.floor == 0 {
-			s.fail("request %d was rejected, but took effect at index %d", r.number, r.appliedIndex)
-		}
+	case outcome == replica.Conflict && b.rival != nil && (b.rival.requests[0].appliedIndex != 0 || b.rival.requests[0].mayBeLost):
+		s.counts["reused batch ID refused"]++
+	case outcome == replica.StaleEpoch && s.forced != nil:
+		s.counts["stale epoch refused"]++
+	case outcome == replica.SeriesLimit && s.settings.seriesLimit > 0 && len(part.RefusedRows) > 0:
+		s.counts["series over the limit refused"]++
 	default:
-		s.fail("request %d is valid, but has outcome %d", r.number, outcome)
+		s.fail("batch %d is valid, but has outcome %d: %s", b.number, outcome, part.Reason)
+	}
+	if r.rejectedCount++; r.rejectedCount == r.sendCount && r.appliedIndex != 0 && !isRetention {
+		s.fail("batch %d was rejected, but took effect at index %d", b.number, r.appliedIndex)
 	}
 }
 
-// replay returns the readings after the first count entries.
-func (model *shardModel) replay(count uint64) map[readingKey]row.Value {
-	readings := map[readingKey]row.Value{}
-	var floor int64
+// checkLeader checks that a term has one leader, and that the newest leader holds every committed entry.
+func (model *shardModel) checkLeader(status replica.Status) {
+	if other, ok := model.leaders[status.Term]; ok && other != status.ID {
+		model.s.fail("replicas %v and %v both lead term %d of shard %d", other, status.ID, status.Term, model.shard)
+	}
+	if status.Term > model.lastLeaderTerm && status.LastIndex <= uint64(len(model.entries)) {
+		model.s.fail("replica %v leads term %d of shard %d with %d of the %d committed entries",
+			status.ID, status.Term, model.shard, status.LastIndex-1, len(model.entries))
+	}
+	model.leaders[status.Term], model.lastLeaderTerm = status.ID, max(model.lastLeaderTerm, status.Term)
+}
+
+// seriesState holds a series' value at each slot, or nil.
+type seriesState [slotCount]*row.Value
+
+// shardState is the result of a prefix of the log. It keeps the readings that only rollups still show.
+type shardState struct {
+	series [turbineCount][fieldCount]seriesState
+	floors store.Floors
+}
+
+// replay sets state to the result of the first count entries.
+func (model *shardModel) replay(state *shardState, count uint64) {
+	*state = shardState{}
 	for _, entry := range model.entries[:count] {
 		r := entry.request
 		if r == nil {
 			continue
 		}
-		floor = max(floor, r.floor)
-		if r.deletedTurbine != "" {
-			maps.DeleteFunc(readings, func(key readingKey, _ row.Value) bool {
-				return key.turbine == r.deletedTurbine && r.deletedTimes.Contains(key.timestamp)
-			})
+		state.floors = store.Floors{Readings: max(state.floors.Readings, r.floors.Readings), Rollups: max(state.floors.Rollups, r.floors.Rollups)}
+		if d := r.deletion; d != nil {
+			for field := range fieldCount {
+				clear(state.series[d.turbine][field][d.firstDay*slotsPerDay : d.endDay*slotsPerDay])
+			}
 		}
 		for _, l := range r.lines {
-			for _, field := range l.fields {
-				readings[readingKey{l.turbine, field.Name, l.timestamp}] = field.Value
+			for i := 0; i < len(l.fields) && convertSlot(l.slot) >= state.floors.Readings; i++ {
+				state.series[l.turbine][parseOrdinal(l.fields[i].Name)][l.slot] = &l.fields[i].Value
 			}
 		}
 	}
-	maps.DeleteFunc(readings, func(key readingKey, _ row.Value) bool { return key.timestamp < floor })
-	return readings
 }
 
-// checkSnapshot requires a read to show exactly a committed prefix that reaches minIndex. It returns the read's own error.
-func (model *shardModel) checkSnapshot(node topology.NodeID, result replica.ReadResult, minIndex uint64) (err error) {
-	s := model.s
-	if result.Index < minIndex || result.Index > uint64(len(model.entries)) {
-		s.fail("node %d read shard %d at index %d, expected %d to %d", node, model.shard, result.Index, minIndex, len(model.entries))
-	}
-	expected := model.replay(result.Index)
-	names, reader := result.Snapshot.Catalog(), result.Snapshot.NewReader()
-	names.Select(everySeries, func(selection catalog.Selection) bool {
-		turbine := string(row.FindLabel(names.SourceKey(selection.Source), "turbine"))
-		err = reader.Read(selection, row.AllTime, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
-			for i, timestamp := range timestamps {
-				key := readingKey{turbine, names.FieldName(selection.Source, field), timestamp}
-				if value, ok := expected[key]; !ok || !value.Equal(values.Value(i)) {
-					s.fail("node %d read %v = %v in shard %d at index %d, expected %v (present: %t)", node, key, values.Value(i), model.shard, result.Index, value, ok)
-				}
-				delete(expected, key)
-			}
-			return nil
-		})
-		return err == nil
-	})
-	if err == nil && len(expected) > 0 {
-		s.fail("node %d lacks %d readings of shard %d at index %d: %v", node, len(expected), model.shard, result.Index, expected)
-	}
-	return err
-}
+// parseOrdinal returns the digit in the name of a turbine or a field.
+func parseOrdinal(name string) int { return int(name[1] - '0') }

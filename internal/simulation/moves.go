@@ -12,10 +12,11 @@ import (
 
 const moveInterval = 100 * time.Millisecond
 
-// move replaces one voter by a replica on another node, through the steps that the controller takes.
+// move adds a voter on another node and then removes one, through the steps that the controller takes.
 type move struct {
-	model   *shardModel
-	target  *node
+	model  *shardModel
+	target *node
+	// removed is zero while the group has fewer than three voters.
 	removed topology.ReplicaID
 	added   topology.ReplicaID
 	// isSynced reports whether the target has persisted added.
@@ -34,12 +35,12 @@ func (n *node) withProcess(action func(*replica.Host)) {
 
 func (s *simulation) stepMove() {
 	s.schedule(moveInterval, s.stepMove)
+	if s.forced != nil && !s.forced.isDone {
+		s.stepForcedRecovery()
+		return
+	}
 	if s.move == nil {
-		model, target := pick(s, s.shards...), pick(s, s.nodes...)
-		if s.settings.hasMoves && !s.isHealed && s.chance(0.1) && model.membership.FindOnNode(target.id) == 0 {
-			s.move = &move{model: model, target: target, removed: pick(s, model.membership.Voters...)}
-			s.log("move of shard %d from %v to node %d", model.shard, s.move.removed, target.id)
-		}
+		s.startMove()
 		return
 	}
 	m := s.move
@@ -65,6 +66,9 @@ func (s *simulation) stepMove() {
 			return nodes
 		}, 0)
 		change(replica.Change{Kind: replica.Remove, Replica: m.removed})
+	case m.removed == 0:
+		s.record("replica added", shard, m.added)
+		s.move = nil
 	default:
 		s.updatePlacement(shard, nil, m.removed.Node())
 		if s.chance(0.7) { // Otherwise the removed replica stays, as on a node that the controller cannot reach.
@@ -75,11 +79,24 @@ func (s *simulation) stepMove() {
 	}
 }
 
+func (s *simulation) startMove() {
+	model, target := pick(s, s.shards...), pick(s, s.nodes...)
+	switch {
+	case model.membership.FindOnNode(target.id) != 0:
+	case len(model.membership.Voters) < 3:
+		s.move = &move{model: model, target: target}
+	case s.settings.hasMoves && !s.isHealed && s.chance(0.1):
+		s.move = &move{model: model, target: target, removed: pick(s, model.membership.Voters...)}
+		s.log("move of shard %d from %v to node %d", model.shard, s.move.removed, target.id)
+	}
+}
+
 func (s *simulation) createLearner(m *move) {
 	shard := m.model.shard
 	m.target.withProcess(func(host *replica.Host) {
 		if m.creator == m.target.process {
 			if m.isCreated, _ = m.isSynced(); m.isCreated {
+				m.target.isAbandoned = false
 				s.updatePlacement(shard, func(nodes []topology.NodeID) []topology.NodeID { return append(nodes, m.target.id) }, 0)
 			}
 			return

@@ -6,17 +6,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
+const maxNodeCount = 5
+
 // network loses, duplicates, delays and so reorders frames, and has one-way cuts.
 type network struct {
 	lossRate, duplicateRate, lateRate float64
 	maxDelay                          time.Duration
 	// cuts counts the partitions that block each direction.
-	cuts map[[2]topology.NodeID]int
+	cuts [maxNodeCount + 1][maxNodeCount + 1]int
 }
 
-func (n *network) isOpen(from, to topology.NodeID) bool {
-	return n.cuts[[2]topology.NodeID{from, to}] <= 0
-}
+func (n *network) isOpen(from, to topology.NodeID) bool { return n.cuts[from][to] <= 0 }
 
 func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
 	target := s.nodes[to-1]
@@ -55,11 +55,11 @@ func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
 // cutLinks blocks the given directions for duration.
 func (s *simulation) cutLinks(duration time.Duration, links [][2]topology.NodeID) {
 	for _, link := range links {
-		s.network.cuts[link]++
+		s.network.cuts[link[0]][link[1]]++
 	}
 	s.schedule(duration, func() {
 		for _, link := range links {
-			s.network.cuts[link]--
+			s.network.cuts[link[0]][link[1]]--
 		}
 	})
 }

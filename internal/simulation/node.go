@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -26,7 +26,7 @@ type clusterView struct {
 type diskCopy struct {
 	disk *memfs.FS
 	view clusterView
-	// witness is the one left on the machine that the node ran on then.
+	// witness is set if the node moved to another machine then, and left it on the former one.
 	witness *wal.MemoryWitness
 }
 
@@ -40,24 +40,24 @@ type node struct {
 	copies  []diskCopy
 	process *process
 
-	pausedUntil, stalledUntil time.Duration
-	errorRate                 float64
+	// hasLostData means that the disk was replaced or corrupted at some time.
+	hasLostData bool
+	// hasHadStaleWitness means that the node may lack data without knowing it.
+	hasHadStaleWitness bool
+	// isAbandoned means that the node's replica belongs to the epoch before a forced recovery.
+	isAbandoned bool
+
+	downUntil, pausedUntil, stalledUntil time.Duration
+	errorRate                            float64
 	// crashCountdown is the number of disk operations until the process dies; 0 means never.
 	crashCountdown int
 	isCrashing     bool
 }
 
-// process is one run of a node. It is the Host's Environment.
-type process struct {
-	node *node
-	host *replica.Host
-	// isOutputDue means that an event to send frames and start a sync is scheduled.
-	isOutputDue bool
-	// resolved caches the IDs of sources, as the ingest path does.
-	resolved map[sourceName]resolvedSource
-}
-
 var errInjected = errors.New("injected failure")
+
+// eagerRollups gives the simulation's few readings rollups.
+var eagerRollups = segment.RollupPolicy{MinSourceRows: 1, MinReadings: 1, AmpleReadings: 1, MaxGroupSummaries: 16}
 
 func newNode(s *simulation, id topology.NodeID) *node {
 	return &node{s: s, id: id, disk: memfs.New(), witness: &wal.MemoryWitness{}, view: s.view}
@@ -68,30 +68,13 @@ func (n *node) start() {
 	if n.process != nil {
 		return
 	}
-	founding := map[topology.ShardID][]topology.NodeID{}
-	for shard, nodes := range n.view.founding {
-		if slices.Contains(nodes, n.id) {
-			founding[shard] = n.view.founders[shard]
-		}
+	if s.now < n.downUntil {
+		s.schedule(100*time.Millisecond, n.start)
+		return
 	}
-	n.disk.SetHook(n.checkDiskOperation)
-	p := &process{node: n, resolved: map[sourceName]resolvedSource{}}
-	host, err := replica.OpenHost(replica.HostOptions{
-		Node: n.id, FS: n.disk, Directory: "/data", Witness: n.witness, Placement: n.view.placement, FoundingReplicas: founding,
-		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes,
-		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2,
-		TransferBytesPerSecond: pick[int64](s, 0, 64<<10),
-		ObserveEntry: func(shard topology.ShardID, index uint64, entry *consensus.Entry) {
-			s.shards[shard].observeEntry(n.id, index, entry)
-		},
-		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64},
-		// Replicas merge differently, so the same indexes have different shapes.
-		Shared: store.NewShared(store.SharedOptions{
-			CacheBytes: pick[int64](s, 1, 1<<20), MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: pick(s, 1, 2), BlockRows: pick(s, 4, 64),
-			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now) },
-		}),
-		Random: rand.New(rand.NewPCG(s.random.Uint64(), 2)), Logger: s.newLogger(n.id),
-	}, p)
+	p := newProcess(n)
+	n.disk.SetHook(p.checkDiskOperation)
+	host, err := replica.OpenHost(n.drawOptions(p), p)
 	if err != nil || n.isCrashing {
 		s.record("start failed", n.id, err)
 		n.isCrashing, n.disk = false, n.disk.Clone()
@@ -104,19 +87,33 @@ func (n *node) start() {
 	p.deliver(s.delay(3*time.Second), p.refreshView)
 }
 
-func (n *node) checkDiskOperation(operation memfs.Operation, path string) error {
-	if n.crashCountdown > 0 && operation != memfs.OperationRead {
-		n.crashCountdown--
-		n.isCrashing = n.crashCountdown == 0
+func (n *node) drawOptions(p *process) replica.HostOptions {
+	s := n.s
+	founding := map[topology.ShardID][]topology.NodeID{}
+	for shard, nodes := range n.view.founding {
+		if slices.Contains(nodes, n.id) {
+			founding[shard] = n.view.founders[shard]
+		}
 	}
-	if n.isCrashing {
-		return errInjected
+	return replica.HostOptions{
+		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Placement: n.view.placement, FoundingReplicas: founding,
+		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
+		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2,
+		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),
+		ObserveEntry: func(shard topology.ShardID, index uint64, entry *consensus.Entry) {
+			if !n.isAbandoned {
+				s.shards[shard].observeEntry(n.id, index, entry)
+			}
+		},
+		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64, MaxSpareFiles: pick(s, 1, 8)},
+		// Replicas merge differently, so the same indexes have different shapes.
+		Shared: store.NewShared(store.SharedOptions{
+			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), RollupPolicy: pick(s, nil, &eagerRollups),
+			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: pick(s, -1, 1, 2), BlockRows: pick(s, 4, 64),
+			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * s.settings.clockRate) },
+		}),
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), 2)), Logger: s.newLogger(n.id),
 	}
-	if n.errorRate > 0 && operation != memfs.OperationRead && operation != memfs.OperationOpen && n.s.chance(n.errorRate) {
-		n.s.record("failed "+string(operation), n.id, path)
-		return errInjected
-	}
-	return nil
 }
 
 // stop ends the process. A power loss also drops unsynced writes and the witness.
@@ -147,79 +144,6 @@ func (n *node) addCounters() {
 		"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs,
 		"leader elected": counters.LeaderStarts, "WAL append failed": counters.FailedSyncs,
 	})
-}
-
-func (p *process) isRunning() bool { return p.node.process == p }
-
-// deliver runs input on the process after delay, or after a pause has ended.
-func (p *process) deliver(delay time.Duration, input func()) {
-	n, s := p.node, p.node.s
-	s.schedule(delay, func() {
-		switch {
-		case !p.isRunning():
-		case s.now < n.pausedUntil:
-			p.deliver(n.pausedUntil-s.now+s.delay(time.Millisecond), input)
-		default:
-			p.apply(input)
-		}
-	})
-}
-
-// apply runs an input, and emits the outputs at once or a little later, as the Engine does.
-func (p *process) apply(input func()) {
-	n, s := p.node, p.node.s
-	input()
-	if !n.isCrashing {
-		p.host.Advance()
-	}
-	switch {
-	case n.isCrashing:
-		s.record("crash inside a disk operation", n.id)
-		n.stop(s.chance(0.5))
-	case !p.isOutputDue && s.chance(0.2):
-		p.isOutputDue = true
-		p.deliver(s.delay(3*time.Millisecond), func() { p.isOutputDue = false })
-	case !p.isOutputDue:
-		p.host.StartSync()
-		p.host.SendFrames()
-	}
-}
-
-func (p *process) tick() {
-	p.host.Tick()
-	p.deliver(replica.TickInterval, p.tick)
-}
-
-func (p *process) refreshView() {
-	p.node.view = p.node.s.view
-	p.host.SetPlacement(p.node.view.placement)
-	p.deliver(p.node.s.delay(3*time.Second), p.refreshView)
-}
-
-func (p *process) Run(work, done func()) {
-	n, s := p.node, p.node.s
-	p.deliver(max(n.stalledUntil-s.now, 0)+s.delay(s.settings.maxDiskDelay), func() {
-		work()
-		p.deliver(s.delay(s.settings.maxDiskDelay), done)
-	})
-}
-
-func (p *process) Send(to topology.NodeID, frame []byte) bool {
-	return p.node.s.sendFrame(p.node.id, to, slices.Clone(frame))
-}
-
-func (p *process) Call(ctx context.Context, to topology.NodeID, request []byte) ([]byte, error) {
-	s, from := p.node.s, p.node.id
-	target := s.nodes[to-1]
-	if target.process == nil || s.now < target.pausedUntil || !s.network.isOpen(from, to) || !s.network.isOpen(to, from) || s.chance(s.network.lossRate/4) {
-		s.counts["call failed"]++
-		return nil, errInjected
-	}
-	reply, err := target.process.host.PrepareCall(request)
-	if err != nil {
-		return nil, err
-	}
-	return reply(ctx)
 }
 
 // findStatus returns the state of the node's replica of shard, if the node is running and has one.

@@ -5,7 +5,6 @@
 package simulation
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"log/slog"
@@ -36,26 +35,6 @@ func (counts Counts) Add(other Counts) {
 // violation is the panic value that ends a run in which a promise is broken.
 type violation string
 
-type event struct {
-	time     time.Duration
-	sequence uint64
-	action   func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int { return len(q) }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
-}
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
 // simulation is the state of one run.
 type simulation struct {
 	random   *rand.Rand
@@ -73,37 +52,59 @@ type simulation struct {
 	isHealed bool
 	// impaired is the node whose disk has lost data that it has not yet recovered.
 	impaired *node
-	move     *move
-	requests []*request
+	// suspended is the job inside whose disk operation or call the current events run.
+	suspended *job
+	move      *move
+	forced    *forcedRecovery
+	batches   []*batch
 }
 
 // settings vary between seeds, so that each run stresses a different mix.
 type settings struct {
+	nodeCount, shardCount        int
 	catchUp                      replica.CatchUp
 	sealBytes                    int64
+	seriesLimit                  int
 	writeInterval, faultInterval time.Duration
 	maxDiskDelay                 time.Duration
+	// suspendRate is the probability that other events run inside a job's disk operation or call.
+	suspendRate float64
+	// clockRate is the speed of the wall clock. Above 1, the table of recent batch IDs expires during a run.
+	clockRate time.Duration
+	// faultWeights is the relative frequency of each element of faults.
+	faultWeights []int
 	// hasCorruption confines all data loss to the first node, since corruption can stay unnoticed for long.
-	hasCorruption, hasMoves bool
+	hasCorruption bool
+	// hasStaleWitnesses excludes hasMoves: a voter that joins later cannot detect a stale witness.
+	hasMoves, hasStaleWitnesses bool
+	hasForcedRecovery           bool
+}
+
+func newSimulation(seed uint64, trace io.Writer) *simulation {
+	return &simulation{random: rand.New(rand.NewPCG(seed, 1)), counts: Counts{}, trace: trace}
 }
 
 // Run simulates one seed, and writes its events to trace unless that is nil.
-func Run(seed uint64, trace io.Writer) (counts Counts, err error) {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), counts: Counts{}, trace: trace}
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case violation:
-			err = fmt.Errorf("seed %d at %v: %s", seed, s.now, cause)
-		default:
-			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, s.now, cause, debug.Stack())
+func Run(seed uint64, trace io.Writer) (Counts, error) {
+	s := newSimulation(seed, trace)
+	err := s.catchViolation(func() {
+		s.drawSettings()
+		s.startCluster()
+		s.repeat(s.settings.writeInterval, s.startWrite)
+		s.repeat(200*time.Millisecond, s.startRead)
+		s.repeat(s.settings.faultInterval, s.injectFault)
+		s.schedule(moveInterval, s.stepMove)
+		if s.settings.hasForcedRecovery {
+			s.schedule(s.delay(faultDuration), s.loseMajority)
 		}
-		counts = s.counts
-	}()
-	s.setUp()
-	s.runUntil(faultDuration, func() bool { return false })
-	s.heal()
-	s.checkProgress()
+		s.runFor(faultDuration)
+		s.heal()
+		s.checkProgress()
+		s.checkProgressWithMajority()
+	})
+	if err != nil {
+		return s.counts, fmt.Errorf("seed %d %w", seed, err)
+	}
 	for _, n := range s.nodes {
 		if n.process != nil {
 			n.addCounters()
@@ -113,71 +114,69 @@ func Run(seed uint64, trace io.Writer) (counts Counts, err error) {
 	return s.counts, nil
 }
 
-func (s *simulation) setUp() {
+// catchViolation returns the broken promise or the panic that ends run.
+func (s *simulation) catchViolation(run func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %v: %s", s.now, cause)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}
+
+func (s *simulation) drawSettings() {
 	s.settings = settings{
+		nodeCount:     pick(s, 3, 3, 4, 5),
+		shardCount:    pick(s, 1, 1, 2),
 		catchUp:       pick(s, replica.CatchUpAuto, replica.CatchUpAuto, replica.CatchUpAuto, replica.CatchUpEntries),
 		sealBytes:     pick[int64](s, 1<<10, 4<<10, 16<<10),
+		seriesLimit:   pick(s, 0, 0, 0, 14),
 		writeInterval: pick(s, 30*time.Millisecond, 80*time.Millisecond, 400*time.Millisecond),
 		faultInterval: pick(s, 300*time.Millisecond, time.Second, 3*time.Second),
 		maxDiskDelay:  pick(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
+		suspendRate:   pick(s, 0, 0.05, 0.5),
+		clockRate:     pick[time.Duration](s, 1, 1, 1, 200),
 		hasCorruption: s.chance(0.25),
+	}
+	s.settings.hasMoves = s.settings.nodeCount > 3
+	s.settings.hasStaleWitnesses = !s.settings.hasMoves && s.chance(0.5)
+	s.settings.hasForcedRecovery = s.settings.shardCount == 1 && !s.settings.hasCorruption && !s.settings.hasStaleWitnesses && s.chance(0.2)
+	// Half of the seeds leave out some faults and stress others, which reaches deeper than an even mix.
+	isUneven := s.chance(0.5)
+	for _, fault := range faults {
+		weight := fault.weight
+		if isUneven {
+			weight *= pick(s, 0, 1, 5)
+		}
+		s.settings.faultWeights = append(s.settings.faultWeights, weight)
 	}
 	s.network = network{
 		lossRate: pick(s, 0, 0, 0.02, 0.15), duplicateRate: pick(s, 0, 0.05), lateRate: pick(s, 0, 0.01, 0.05),
-		maxDelay: pick(s, time.Millisecond, 20*time.Millisecond), cuts: map[[2]topology.NodeID]int{},
+		maxDelay: pick(s, time.Millisecond, 20*time.Millisecond),
 	}
-	nodeCount := pick(s, 3, 3, 4, 5)
-	s.settings.hasMoves = nodeCount > 3
+}
+
+func (s *simulation) startCluster() {
 	s.view = clusterView{placement: map[topology.ShardID][]topology.NodeID{}}
-	for shard := range topology.ShardID(pick(s, 1, 1, 2)) {
-		for _, index := range s.random.Perm(nodeCount)[:3] {
+	for shard := range topology.ShardID(s.settings.shardCount) {
+		for _, index := range s.random.Perm(s.settings.nodeCount)[:3] {
 			s.view.placement[shard] = append(s.view.placement[shard], topology.NodeID(index+1))
 		}
 		s.shards = append(s.shards, newShardModel(s, shard, s.view.placement[shard]))
 	}
 	s.view.founders, s.view.founding = s.view.placement, s.view.placement
 	s.log("settings %+v, network %+v, placement %v", s.settings, s.network, s.view.placement)
-	for i := range nodeCount {
+	for i := range s.settings.nodeCount {
 		s.nodes = append(s.nodes, newNode(s, topology.NodeID(i+1)))
 	}
 	for _, n := range s.nodes {
 		n.start()
 	}
-	s.repeat(s.settings.writeInterval, s.startWrite)
-	s.repeat(200*time.Millisecond, s.startRead)
-	s.repeat(s.settings.faultInterval, s.injectFault)
-	s.schedule(moveInterval, s.stepMove)
-}
-
-// repeat runs action at random intervals of the given mean until the faults stop.
-func (s *simulation) repeat(mean time.Duration, action func()) {
-	s.schedule(s.delay(2*mean), func() {
-		if !s.isHealed {
-			action()
-			s.repeat(mean, action)
-		}
-	})
-}
-
-func (s *simulation) schedule(delay time.Duration, action func()) {
-	s.sequence++
-	heap.Push(&s.events, event{s.now + delay, s.sequence, action})
-}
-
-// runUntil runs events until isDone, which it checks every 100 ms, or until deadline.
-func (s *simulation) runUntil(deadline time.Duration, isDone func() bool) bool {
-	for nextCheck := s.now; s.events[0].time <= deadline; {
-		if s.now >= nextCheck {
-			if isDone() {
-				return true
-			}
-			nextCheck = s.now + 100*time.Millisecond
-		}
-		next := heap.Pop(&s.events).(event)
-		s.now = next.time
-		next.action()
-	}
-	return false
 }
 
 func (s *simulation) chance(probability float64) bool { return s.random.Float64() < probability }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,9 +14,10 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed to simulate")
-	seedCount = flag.Uint64("seeds", 600, "number of seeds to simulate")
-	traceSeed = flag.Uint64("trace-seed", 0, "simulate only this seed, and print its events")
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed to simulate")
+	seedCount   = flag.Uint64("seeds", 600, "number of seeds to simulate")
+	maxFailures = flag.Uint64("max-failures", 20, "stop after this many failed seeds")
+	traceSeed   = flag.Uint64("trace-seed", 0, "simulate only this seed, and print its events")
 )
 
 // rarePaths must each occur in the default set of seeds.
@@ -24,6 +26,10 @@ var rarePaths = []string{
 	"WAL append failed", "crash inside a disk operation", "old disk", "empty disk", "power loss of all nodes",
 	"write rejected", "write outcome unknown", "read refused while recovering", "read refused for corruption",
 	"deletion applied", "retention applied", "leader read", "follower read",
+	"stale witness", "witness lost without power loss", "vouch", "forced recovery", "write exposed to a forced recovery",
+	"replica added", "stale epoch refused", "reused batch ID refused", "series over the limit refused", "write to several shards",
+	"readings query", "latest query", "aggregate query", "read of an old snapshot", "job suspended", "job overlapped a merge",
+	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority",
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
@@ -33,14 +39,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 		return
 	}
-	const maxReportedFailures = 20
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is a few megabytes.
 	var nextSeed, failureCount atomic.Uint64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
 	total := Counts{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := nextSeed.Add(1) - 1; i < *seedCount && failureCount.Load() < maxReportedFailures; i = nextSeed.Add(1) - 1 {
+			for i := nextSeed.Add(1) - 1; i < *seedCount && failureCount.Load() < *maxFailures; i = nextSeed.Add(1) - 1 {
 				counts, err := Run(*firstSeed+i, nil)
 				if err != nil {
 					failureCount.Add(1)

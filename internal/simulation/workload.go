@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,17 +8,67 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
 	day          = int64(24 * time.Hour)
 	writeTimeout = 4 * time.Second
+
+	// Few distinct series and timestamps make overwrites common. A slot is one of the timestamps.
+	turbineCount, fieldCount = 8, 4
+	dayCount, slotsPerDay    = 18, 3
+	slotCount                = dayCount * slotsPerDay
 )
 
-type sourceName struct {
-	shard   topology.ShardID
-	turbine string
+// slotOffsets puts a day's timestamps on both of its edges.
+var slotOffsets = [slotsPerDay]int64{0, 1, day - 1}
+
+func convertSlot(slot int) int64 { return int64(slot/slotsPerDay)*day + slotOffsets[slot%slotsPerDay] }
+
+// line is one source's values at one timestamp. Turbine 3 is named "t3", and field 2 "f2".
+type line struct {
+	turbine, slot int
+	fields        []row.NamedField
+}
+
+func (l line) day() int { return l.slot / slotsPerDay }
+
+// batch is what a client sends: one request to each of some shards.
+type batch struct {
+	number   uint64
+	hasID    bool
+	key      row.BatchKey
+	requests []*request
+	// rival has the same ID and shard, and other content.
+	rival *batch
+	// term, if not zero, is the only one that may append the batch.
+	term uint64
+}
+
+// request is a batch's part for one shard. Exactly one of lines, deletion and floors is set.
+type request struct {
+	batch    *batch
+	model    *shardModel
+	lines    []line
+	deletion *deletion
+	floors   store.Floors
+
+	// appliedIndex is the committed entry that holds the request, or 0.
+	appliedIndex uint64
+	// mayBeLost means that the request was committed, but a forced recovery's survivor had not applied it.
+	mayBeLost bool
+	sendCount int
+	// rejectedCount is the number of sends that were reported never to take effect.
+	rejectedCount int
+}
+
+// deletion covers the days from firstDay to before endDay.
+type deletion struct{ turbine, firstDay, endDay int }
+
+// sourceCache holds the IDs that one epoch of a shard has assigned.
+type sourceCache struct {
+	epoch   uint32
+	sources [turbineCount]resolvedSource
 }
 
 type resolvedSource struct {
@@ -27,79 +76,134 @@ type resolvedSource struct {
 	fields map[string]row.FieldIndex
 }
 
-// line is one source's values at one timestamp.
-type line struct {
-	turbine   string
-	timestamp int64
-	fields    []row.NamedField
+// findToday returns the day of live readings, which advances once per simulated second.
+func (s *simulation) findToday() int { return min(int(s.now/time.Second)+1, dayCount-2) }
+
+func (s *simulation) drawTurbine() int { return s.random.IntN(2 + s.findToday()/3) }
+
+func (s *simulation) drawLines(number int) (lines []line) {
+	today := s.findToday()
+	for range 1 + s.random.IntN(3) {
+		l := line{turbine: s.drawTurbine(), slot: (today-s.random.IntN(pick(s, 1, 1, today)))*slotsPerDay + s.random.IntN(slotsPerDay)}
+		for _, field := range s.random.Perm(fieldCount)[:1+s.random.IntN(3)] {
+			value := pick(s, row.IntValue(int64(number)), row.FloatValue(float64(number)/8), row.StringValue(fmt.Append(nil, number)))
+			l.fields = append(l.fields, row.NamedField{Name: fmt.Sprint("f", field), Value: value})
+		}
+		lines = append(lines, l)
+	}
+	return lines
 }
 
-// request is what a client sends to one shard. Exactly one of lines, deletion and floor is set.
-type request struct {
-	model  *shardModel
-	number uint64
-	hasID  bool
-	lines  []line
-
-	deletedTurbine string
-	deletedTimes   row.TimeRange
-	floor          int64
-
-	// appliedIndex is the committed entry that holds the request, or 0.
-	appliedIndex uint64
-	sendCount    int
-	// rejectedCount is the number of sends that were reported never to take effect.
-	rejectedCount int
-}
-
-func (s *simulation) newRequest(model *shardModel) *request {
-	r := &request{model: model, number: uint64(len(s.requests) + 1), hasID: s.chance(0.5)}
-	s.requests = append(s.requests, r)
-	// Time advances by a day per simulated second. Few distinct timestamps make overwrites common.
-	today := int64(s.now/time.Second) + 1
-	pickTurbine := func() string { return fmt.Sprint("t", s.random.Int64N(2+today/3)) }
-	switch {
-	case s.chance(0.03):
-		r.hasID, r.deletedTurbine = false, pickTurbine()
-		first := s.random.Int64N(today + 1)
-		r.deletedTimes = row.TimeRange{Min: first * day, Max: (first+1+s.random.Int64N(3))*day - 1}
-	case s.chance(0.01):
-		r.hasID, r.floor = false, (1+s.random.Int64N(today/2+1))*day
-	default:
-		for range 1 + s.random.IntN(3) {
-			l := line{turbine: pickTurbine(), timestamp: (today-s.random.Int64N(pick(s, 1, 1, today)))*day + s.random.Int64N(3)}
-			for _, field := range s.random.Perm(4)[:1+s.random.IntN(3)] {
-				value := pick(s, row.IntValue(int64(r.number)), row.FloatValue(float64(r.number)/8), row.StringValue(fmt.Append(nil, r.number)))
-				l.fields = append(l.fields, row.NamedField{Name: fmt.Sprint("f", field), Value: value})
-			}
-			r.lines = append(r.lines, l)
+// newBatch makes a batch of one request for each model.
+func (s *simulation) newBatch(hasID bool, models []*shardModel, requests ...*request) *batch {
+	b := &batch{number: uint64(len(s.batches) + 1), hasID: hasID, requests: requests}
+	b.key = row.BatchKey{ID: b.number * 0x9e3779b97f4a7c15, Content: b.number * 0xc2b2ae3d27d4eb4f}
+	for i, r := range requests {
+		r.batch, r.model = b, models[i]
+		for _, l := range r.lines {
+			b.key.MaxTimestamp = max(b.key.MaxTimestamp, convertSlot(l.slot))
 		}
 	}
-	return r
+	s.batches = append(s.batches, b)
+	return b
 }
 
-func sourceKey(turbine string) []byte {
-	return row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: turbine}})
-}
-
-// encode returns the request's command as process would send it, and the lines that it sends by name.
-func (r *request) encode(p *process) (command []byte, named []line) {
+func (s *simulation) drawBatch() *batch {
+	today, models := s.findToday(), []*shardModel{pick(s, s.shards...)}
 	switch {
-	case r.floor != 0:
-		return store.EncodeRetention(r.floor, r.floor), nil
-	case r.deletedTurbine != "":
+	case s.chance(0.03):
+		first := s.random.IntN(today + 1)
+		return s.newBatch(false, models, &request{deletion: &deletion{s.drawTurbine(), first, min(first+1+s.random.IntN(3), dayCount)}})
+	case s.chance(0.01):
+		days := 1 + s.random.Int64N(int64(today/2+1))
+		return s.newBatch(false, models, &request{floors: store.Floors{Readings: days * day, Rollups: s.random.Int64N(days+1) * day}})
+	case s.chance(0.3):
+		models = s.shards
+	}
+	var requests []*request
+	for range models {
+		requests = append(requests, &request{lines: s.drawLines(len(s.batches) + 1)})
+	}
+	b := s.newBatch(s.chance(0.5), models, requests...)
+	if !b.hasID && s.chance(0.05) {
+		b.term = models[0].lastLeaderTerm
+	}
+	return b
+}
+
+// startWrite sends a new batch, or uses an ID again: a recent one, or one from long ago.
+func (s *simulation) startWrite() {
+	var earlier *batch
+	if count := len(s.batches); count > 0 && s.chance(0.3) {
+		earlier = s.batches[count-1-s.random.IntN(pick(s, 1, min(count, 10), count))]
+	}
+	switch n := pick(s, s.nodes...); {
+	case earlier == nil || !earlier.hasID:
+		s.send(s.drawBatch(), n)
+	case earlier.rival == nil && len(earlier.requests) == 1 && s.chance(0.2):
+		b := s.newBatch(true, []*shardModel{earlier.requests[0].model}, &request{lines: s.drawLines(len(s.batches) + 1)})
+		b.key.ID, b.rival, earlier.rival = earlier.key.ID, earlier, b
+		s.send(b, n)
+	default:
+		s.counts["client retry"]++
+		s.send(earlier, n)
+	}
+}
+
+func (s *simulation) send(b *batch, n *node) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	p.deliver(0, func() {
+		write := &replica.Write{IsBackfill: s.chance(0.1)}
+		named, epochs := make([][]line, len(b.requests)), make([]uint32, len(b.requests))
+		for i, r := range b.requests {
+			cache := &p.caches[r.model.shard]
+			part := replica.Part{Shard: r.model.shard, Term: b.term}
+			part.Command, named[i] = r.encode(cache)
+			r.model.requests[string(part.Command)] = r
+			r.sendCount++
+			write.Parts, epochs[i] = append(write.Parts, part), cache.epoch
+		}
+		if len(write.Parts) > 1 {
+			s.counts["write to several shards"]++
+		}
+		write.Done = func() {
+			for i, r := range b.requests {
+				part, cache := &write.Parts[i], &p.caches[r.model.shard]
+				s.log("batch %d to shard %d through node %d: outcome %d %s", b.number, part.Shard, n.id, part.Outcome, part.Reason)
+				r.model.checkOutcome(r, part)
+				if part.Outcome == replica.StaleEpoch && part.Epoch != cache.epoch {
+					*cache = sourceCache{epoch: part.Epoch}
+				} else if epochs[i] == cache.epoch {
+					s.cacheResolution(cache, named[i], part.Resolution)
+				}
+			}
+		}
+		p.host.StartWrite(write)
+		p.deliver(pick(s, writeTimeout, writeTimeout, s.delay(writeTimeout)), func() { p.host.CancelWrite(write) })
+	})
+}
+
+// encode returns the request's command, and the lines that it sends by name because cache lacks their IDs.
+func (r *request) encode(cache *sourceCache) (command []byte, named []line) {
+	switch d := r.deletion; {
+	case r.floors.Readings != 0:
+		return store.EncodeRetention(r.floors.Readings, r.floors.Rollups), nil
+	case d != nil:
 		// The second selector matches nothing; it makes the command unique.
-		command, err := store.EncodeDeletion([]string{fmt.Sprintf("{turbine=%q}", r.deletedTurbine), fmt.Sprintf(`{request="%d"}`, r.number)}, r.deletedTimes)
+		selectors := []string{fmt.Sprintf(`{turbine="t%d"}`, d.turbine), fmt.Sprintf(`{batch="%d"}`, r.batch.number)}
+		command, err := store.EncodeDeletion(selectors, row.TimeRange{Min: int64(d.firstDay) * day, Max: int64(d.endDay)*day - 1})
 		if err != nil {
 			panic(err)
 		}
 		return command, nil
 	}
-	header := row.BatchHeader{HasID: r.hasID, Key: row.BatchKey{ID: r.number * 0x9e3779b97f4a7c15, Content: r.number * 0xc2b2ae3d27d4eb4f}}
+	header := row.BatchHeader{HasID: r.batch.hasID, Key: r.batch.key, Epoch: cache.epoch}
 	command = row.AppendBatchHeader(nil, header)
 	for _, l := range r.lines {
-		header.Key.MaxTimestamp = max(header.Key.MaxTimestamp, l.timestamp)
-		source := p.resolved[sourceName{r.model.shard, l.turbine}]
+		source := cache.sources[l.turbine]
 		var fields []row.Field
 		for _, field := range l.fields {
 			if index, ok := source.fields[field.Name]; ok {
@@ -107,142 +211,30 @@ func (r *request) encode(p *process) (command []byte, named []line) {
 			}
 		}
 		if len(fields) == len(l.fields) {
-			command = row.AppendRow(command, source.id, l.timestamp, fields...)
-		} else {
-			command, named = row.AppendNamedRow(command, sourceKey(l.turbine), l.timestamp, l.fields...), append(named, l)
+			command = row.AppendRow(command, source.id, convertSlot(l.slot), fields...)
+			continue
 		}
+		key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: fmt.Sprint("t", l.turbine)}})
+		command, named = row.AppendNamedRow(command, key, convertSlot(l.slot), l.fields...), append(named, l)
 	}
 	header.HasNamedRows = len(named) > 0
 	row.PutBatchHeader(command, header)
 	return command, named
 }
 
-func (p *process) cacheResolution(shard topology.ShardID, named []line, resolution []byte) {
-	for i := 0; len(resolution) > 0; i++ {
+func (s *simulation) cacheResolution(cache *sourceCache, named []line, resolution []byte) {
+	for ; len(resolution) > 0; named = slices.Delete(named, 0, 1) {
 		id, indexes, rest, err := row.NextResolution(resolution, nil)
-		if err != nil || i >= len(named) || len(indexes) != len(named[i].fields) {
-			p.node.s.fail("resolution record %d does not fit the %d named rows: %v", i, len(named), err)
+		if err != nil || len(named) == 0 || len(indexes) != len(named[0].fields) {
+			s.fail("a resolution record with %d fields does not fit the named rows %v: %v", len(indexes), named, err)
 		}
-		name := sourceName{shard, named[i].turbine}
-		if p.resolved[name].fields == nil {
-			p.resolved[name] = resolvedSource{id, map[string]row.FieldIndex{}}
+		source := &cache.sources[named[0].turbine]
+		if source.fields == nil {
+			*source = resolvedSource{id, map[string]row.FieldIndex{}}
 		}
-		for j, index := range indexes {
-			p.resolved[name].fields[named[i].fields[j].Name] = index
+		for i, index := range indexes {
+			source.fields[named[0].fields[i].Name] = index
 		}
 		resolution = rest
 	}
-}
-
-// startWrite sends a new request, or retries one with a batch ID: a recent one, or one from long ago.
-func (s *simulation) startWrite() {
-	if count := len(s.requests); count > 0 && s.chance(0.25) {
-		if r := s.requests[count-1-s.random.IntN(pick(s, 1, min(count, 10), count))]; r.hasID {
-			s.counts["client retry"]++
-			s.send(r, pick(s, s.nodes...))
-			return
-		}
-	}
-	s.send(s.newRequest(pick(s, s.shards...)), pick(s, s.nodes...))
-}
-
-func (s *simulation) send(r *request, n *node) {
-	p := n.process
-	if p == nil {
-		return
-	}
-	p.deliver(0, func() {
-		command, named := r.encode(p)
-		r.model.register(r, command)
-		r.sendCount++
-		write := &replica.Write{Parts: []replica.Part{{Shard: r.model.shard, Command: command}}, IsBackfill: s.chance(0.1)}
-		write.Done = func() {
-			part := &write.Parts[0]
-			s.log("request %d through node %d: outcome %d %s", r.number, n.id, part.Outcome, part.Reason)
-			r.model.checkOutcome(r, part.Outcome)
-			p.cacheResolution(part.Shard, named, part.Resolution)
-		}
-		p.host.StartWrite(write)
-		p.deliver(pick(s, writeTimeout, writeTimeout, s.delay(writeTimeout)), func() { p.host.CancelWrite(write) })
-	})
-}
-
-// startRead reads one shard on one node. It often picks a node that believes that it leads, rightly or not.
-func (s *simulation) startRead() {
-	model, n := pick(s, s.shards...), pick(s, s.nodes...)
-	isLinearizable := s.chance(0.6)
-	leaders := slices.DeleteFunc(slices.Clone(s.nodes), func(other *node) bool {
-		status, _ := other.findStatus(model.shard)
-		return !status.IsLeader
-	})
-	if isLinearizable && len(leaders) > 0 {
-		n = pick(s, leaders...)
-	}
-	if p := n.process; p != nil {
-		p.deliver(0, func() { s.read(p, model, isLinearizable, func(error) {}) })
-	}
-}
-
-func (s *simulation) read(p *process, model *shardModel, isLinearizable bool, done func(error)) {
-	var minIndex uint64
-	if isLinearizable {
-		minIndex = model.visibleIndex
-	}
-	p.host.StartRead(&replica.Read{Shards: []topology.ShardID{model.shard}, IsLinearizable: isLinearizable, Done: func(results []replica.ReadResult) {
-		result := results[0]
-		err := result.Err
-		if err == nil {
-			err = model.checkSnapshot(p.node.id, result, minIndex)
-			result.Snapshot.Release()
-		}
-		switch {
-		case err == nil && isLinearizable:
-			s.counts["leader read"]++
-			model.visibleIndex = max(model.visibleIndex, result.Index)
-		case err == nil:
-			s.counts["follower read"]++
-		case errors.Is(err, replica.ErrRecovering):
-			s.counts["read refused while recovering"]++
-		case errors.Is(err, store.ErrCorruption):
-			s.counts["read refused for corruption"]++
-		}
-		done(err)
-	}})
-}
-
-// checkProgress requires every shard to commit a new write, and every member to hold exactly the committed log.
-func (s *simulation) checkProgress() {
-	deadline := s.now + healTimeout
-	for _, model := range s.shards {
-		r := s.newRequest(model)
-		for len(r.lines) == 0 {
-			r = s.newRequest(model)
-		}
-		r.hasID, r.lines[0].timestamp = true, 1000*day
-		if !s.runUntil(deadline, func() bool {
-			s.send(r, pick(s, s.nodes...))
-			return r.appliedIndex != 0 && model.visibleIndex >= r.appliedIndex && s.move == nil
-		}) {
-			s.fail("shard %d made no progress within %v after the faults stopped; move: %+v", model.shard, healTimeout, s.move)
-		}
-		if !s.runUntil(deadline, func() bool { return s.hasConverged(model) }) {
-			s.fail("the replicas of shard %d did not converge within %v after the faults stopped", model.shard, healTimeout)
-		}
-	}
-}
-
-func (s *simulation) hasConverged(model *shardModel) bool {
-	for _, id := range model.membership.Voters {
-		n := s.nodes[id.Node()-1]
-		status, _ := n.findStatus(model.shard)
-		if status.ID != id || status.AppliedIndex < uint64(len(model.entries)) {
-			return false
-		}
-		var readError error
-		if s.read(n.process, model, false, func(err error) { readError = err }); readError != nil {
-			s.log("node %d cannot be read yet: %v", n.id, readError)
-			return false
-		}
-	}
-	return true
 }

@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const forever = 24 * time.Hour
+
+// runOperatorCommand runs one of the commands that must never break a promise.
+func (s *simulation) runOperatorCommand(n *node) {
+	model, p := pick(s, s.shards...), n.process
+	switch s.random.IntN(5) {
+	case 0:
+		n.withProcess(func(host *replica.Host) {
+			if host.TransferLeadership(model.shard, pick(s, s.nodes...).id) == nil {
+				s.record("leadership transfer", n.id)
+			}
+		})
+	case 1:
+		n.withProcess(func(host *replica.Host) {
+			if isFlushed, err := host.Flush(model.shard); err == nil {
+				s.record("seal outside the log", n.id)
+				_, _ = isFlushed() // The first poll seals.
+			}
+		})
+	case 2:
+		n.withProcess(func(host *replica.Host) {
+			host.HandOverLeadership()
+			p.deliver(s.delay(time.Second), func() {
+				s.record("graceful stop", n.id)
+				host.Interrupt()
+				n.stop(false)
+			})
+		})
+	default:
+		for _, other := range s.nodes {
+			if status, _ := other.findStatus(model.shard); status.IsRecovering && !other.hasLostData && !other.isAbandoned {
+				other.withProcess(func(host *replica.Host) {
+					if host.Vouch(model.shard) == nil {
+						s.record("vouch", other.id)
+					}
+				})
+			}
+		}
+	}
+}
+
+// forcedRecovery is the operator's response to the loss of a majority of shard 0.
+type forcedRecovery struct {
+	survivor *node
+	// process is the one that accepted the command; isSynced holds once its result is durable.
+	process  *process
+	isSynced replica.Condition
+	isDone   bool
+}
+
+// loseMajority takes every node but one voter away. One of them may return with its disk after the forced recovery.
+func (s *simulation) loseMajority() {
+	model := s.shards[0]
+	survivor := s.nodes[pick(s, model.membership.Voters...).Node()-1]
+	// A replica whose segments are ahead of its log shows no prefix of the log, so the model could not follow it.
+	var status replica.Status
+	survivor.withProcess(func(host *replica.Host) {
+		host.StartRead(&replica.Read{Shards: []topology.ShardID{model.shard}, Done: func(results []replica.ReadResult) {
+			if results[0].Err == nil {
+				results[0].Snapshot.Release()
+				status, _ = survivor.findStatus(model.shard)
+			}
+		}})
+	})
+	if s.isHealed {
+		return
+	}
+	if !model.membership.IsVoter(status.ID) || !s.forceRecovery(survivor) {
+		s.schedule(100*time.Millisecond, s.loseMajority)
+		return
+	}
+	s.move = nil
+	for _, id := range s.view.placement[model.shard] {
+		if id != survivor.id {
+			s.updatePlacement(model.shard, nil, id)
+		}
+	}
+	returning := pick(s, s.nodes...)
+	for _, n := range s.nodes {
+		switch n {
+		case survivor:
+			continue
+		case returning:
+			n.stop(false)
+		default:
+			n.wipeDisk()
+		}
+		n.isAbandoned, n.downUntil = true, forever
+	}
+}
+
+// forceRecovery reports whether the survivor accepted the command.
+func (s *simulation) forceRecovery(survivor *node) (isAccepted bool) {
+	model := s.shards[0]
+	survivor.withProcess(func(host *replica.Host) {
+		status, _ := survivor.findStatus(model.shard)
+		if err := host.ForceRecovery(model.shard); err != nil {
+			s.record("forced recovery refused", survivor.id, err)
+			return
+		}
+		s.record("forced recovery", survivor.id)
+		if s.forced == nil {
+			model.truncate(status.AppliedIndex)
+		}
+		isAccepted, s.forced = true, &forcedRecovery{survivor: survivor, process: survivor.process}
+	})
+	return isAccepted
+}
+
+// stepForcedRecovery repeats the command after a restart, until the new membership is committed and durable.
+func (s *simulation) stepForcedRecovery() {
+	f := s.forced
+	if f.process != f.survivor.process {
+		s.forceRecovery(f.survivor)
+		return
+	}
+	f.survivor.withProcess(func(host *replica.Host) {
+		status, _ := f.survivor.findStatus(0)
+		switch {
+		case f.isSynced != nil:
+			f.isDone, _ = f.isSynced()
+		case consensus.EpochOf(status.LastTerm) > 0 && status.AppliedIndex >= status.Membership.Position.Index:
+			f.isSynced = host.AwaitSync()
+		}
+	})
+	if f.isDone {
+		for _, n := range s.nodes {
+			n.downUntil = 0
+		}
+	}
+}
+
+// truncate forgets the entries after index, which a forced recovery may lose.
+func (model *shardModel) truncate(index uint64) {
+	for _, entry := range model.entries[index:] {
+		if entry.request != nil {
+			model.s.counts["write exposed to a forced recovery"]++
+			entry.request.appliedIndex, entry.request.mayBeLost = 0, true
+		}
+	}
+	model.entries, model.visibleIndex = slices.Clip(model.entries[:index]), min(model.visibleIndex, index)
+	model.floor = 0
+	for _, entry := range model.entries {
+		if entry.request != nil {
+			model.floor = max(model.floor, entry.request.floors.Readings)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package simulation
+
+import (
+	"context"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+// process is one run of a node. It is the Host's Environment.
+type process struct {
+	node *node
+	disk *memfs.FS
+	host *replica.Host
+	// tick is the input that advances the Host's clock, at a rate that differs between processes.
+	tick func()
+	// isSendDelayed and isSyncDelayed hold back those outputs until an event that is already scheduled.
+	isSendDelayed, isSyncDelayed bool
+	leaderStarts                 int64
+	job                          *job
+	// caches holds the IDs of each shard's sources, as the ingest path does.
+	caches []sourceCache
+}
+
+// job is background work that is running.
+type job struct {
+	process *process
+	work    func()
+	// mayHoldManifestLock is set while the job is suspended outside a segment's file or a call.
+	mayHoldManifestLock bool
+}
+
+func newProcess(n *node) *process {
+	p := &process{node: n, disk: n.disk, caches: make([]sourceCache, len(n.s.shards))}
+	interval := replica.TickInterval * pick[time.Duration](n.s, 8, 10, 10, 10, 13) / 10
+	p.tick = func() {
+		p.host.Tick()
+		p.deliver(interval, p.tick)
+	}
+	return p
+}
+
+func (p *process) isRunning() bool { return p.node.process == p }
+
+// deliver runs input on the process after delay, or after a pause has ended.
+func (p *process) deliver(delay time.Duration, input func()) { p.node.s.scheduleOn(p, delay, input) }
+
+// apply runs an input, and emits each kind of output at once or a little later.
+func (p *process) apply(input func()) {
+	n, s := p.node, p.node.s
+	input()
+	if !p.isRunning() {
+		return
+	}
+	if !n.isCrashing {
+		p.host.Advance()
+	}
+	if n.isCrashing {
+		s.record("crash inside a disk operation", n.id)
+		n.stop(s.chance(0.5))
+		return
+	}
+	if count := p.host.Counters().LeaderStarts; count != p.leaderStarts {
+		p.leaderStarts = count
+		for _, status := range p.host.Status() {
+			if status.IsLeader {
+				s.shards[status.Shard].checkLeader(status)
+			}
+		}
+	}
+	if p.host.CanSync() && !p.delayOutput(&p.isSyncDelayed) {
+		p.host.StartSync()
+	}
+	if p.host.HasFrames() && !p.delayOutput(&p.isSendDelayed) {
+		p.host.SendFrames()
+	}
+}
+
+// delayOutput reports whether the output that isDelayed guards must wait.
+func (p *process) delayOutput(isDelayed *bool) bool {
+	if s := p.node.s; !*isDelayed && s.chance(0.2) {
+		*isDelayed = true
+		p.deliver(s.delay(5*time.Millisecond), func() { *isDelayed = false })
+	}
+	return *isDelayed
+}
+
+func (p *process) refreshView() {
+	p.node.view = p.node.s.view
+	p.host.SetPlacement(p.node.view.placement)
+	p.deliver(p.node.s.delay(3*time.Second), p.refreshView)
+}
+
+// countDownToCrash reports whether the process dies at this disk operation, or already has.
+func (p *process) countDownToCrash() bool {
+	n := p.node
+	if n.disk != p.disk {
+		return true
+	}
+	if n.crashCountdown > 0 {
+		n.crashCountdown--
+		n.isCrashing = n.crashCountdown == 0
+	}
+	return n.isCrashing
+}
+
+func (p *process) checkDiskOperation(operation memfs.Operation, path string) error {
+	n := p.node
+	if operation == memfs.OperationRead {
+		return nil
+	}
+	if operation != memfs.OperationOpen {
+		isSegmentData := operation == memfs.OperationWrite || operation == memfs.OperationSync
+		p.suspendJob(!isSegmentData || strings.Contains(path, "MANIFEST"))
+	}
+	if p.countDownToCrash() {
+		return errInjected
+	}
+	if n.errorRate > 0 && operation != memfs.OperationOpen && n.s.chance(n.errorRate) {
+		n.s.record("failed "+string(operation), n.id, path)
+		return errInjected
+	}
+	return nil
+}
+
+// suspendJob may run other events in the middle of the current job, as other goroutines would.
+func (p *process) suspendJob(mayHoldManifestLock bool) {
+	s := p.node.s
+	if p.job == nil || s.suspended != nil || p.node.isCrashing || !p.isRunning() || !s.chance(s.settings.suspendRate) {
+		return
+	}
+	s.counts["job suspended"]++
+	s.suspended, p.job.mayHoldManifestLock = p.job, mayHoldManifestLock
+	limit := s.settings.maxDiskDelay
+	if s.chance(0.05) {
+		limit = time.Second
+	}
+	s.runFor(s.delay(limit))
+	s.suspended = nil
+}
+
+// isStartedBy reports whether the job's work is a closure of the named method of the Host.
+func (j *job) isStartedBy(method string) bool {
+	return strings.Contains(runtime.FuncForPC(reflect.ValueOf(j.work).Pointer()).Name(), "."+method+".")
+}
+
+// mayBlock reports whether other could need a lock of the suspended job. With one thread, that would be a deadlock.
+func (j *job) mayBlock(other *job) bool {
+	if j.process != other.process || j.isStartedBy("writeFrame") || other.isStartedBy("writeFrame") {
+		return false
+	}
+	if j.mayHoldManifestLock || !j.isStartedBy("startMerges") && !other.isStartedBy("startMerges") {
+		return true
+	}
+	j.process.node.s.counts["job overlapped a merge"]++
+	return false
+}
+
+// Run implements replica.Environment.
+func (p *process) Run(work, done func()) {
+	n, s, j := p.node, p.node.s, &job{process: p, work: work}
+	var start func()
+	start = func() {
+		if s.suspended != nil && s.suspended.mayBlock(j) {
+			p.deliver(s.delay(50*time.Millisecond), start)
+			return
+		}
+		outer := p.job
+		p.job = j
+		work()
+		p.job = outer
+		p.deliver(s.delay(s.settings.maxDiskDelay), done)
+	}
+	p.deliver(max(n.stalledUntil-s.now, 0)+s.delay(s.settings.maxDiskDelay), start)
+}
+
+// Send implements replica.Environment.
+func (p *process) Send(to topology.NodeID, frame []byte) bool {
+	return p.node.s.sendFrame(p.node.id, to, slices.Clone(frame))
+}
+
+// Call implements replica.Environment.
+func (p *process) Call(ctx context.Context, to topology.NodeID, request []byte) ([]byte, error) {
+	s, from := p.node.s, p.node.id
+	target := s.nodes[to-1]
+	if target.process == nil || s.now < target.pausedUntil || !s.network.isOpen(from, to) || !s.network.isOpen(to, from) || s.chance(s.network.lossRate/4) {
+		s.counts["call failed"]++
+		return nil, errInjected
+	}
+	reply, err := target.process.host.PrepareCall(request)
+	if err != nil {
+		return nil, err
+	}
+	p.suspendJob(false)
+	return reply(ctx)
+}
+
+// processWitness is the node's witness as a process uses it. The process can die between a sync and Store.
+type processWitness process
+
+func (w *processWitness) Load() (incarnation, sequence uint64, ok bool) { return w.node.witness.Load() }
+
+func (w *processWitness) Store(incarnation, sequence uint64) {
+	if !(*process)(w).countDownToCrash() {
+		w.node.witness.Store(incarnation, sequence)
+	}
+}

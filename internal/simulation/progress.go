@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// majorityTimeout is how long two healthy replicas may take to commit after the third has died.
+const majorityTimeout = 10 * time.Second
+
+// checkProgress requires every shard to commit a new write, and every voter to hold exactly the committed log.
+func (s *simulation) checkProgress() {
+	if !s.runUntil(healTimeout, func() bool {
+		return s.move == nil && (s.forced == nil || s.forced.isDone && len(s.shards[0].membership.Voters) == 3)
+	}) {
+		s.fail("a membership change did not end within %v after the faults stopped: %+v", healTimeout, s.move)
+	}
+	for _, model := range s.shards {
+		if !s.commitProbe(model, healTimeout) {
+			s.fail("shard %d made no progress within %v after the faults stopped", model.shard, healTimeout)
+		}
+		s.awaitConvergence(model)
+	}
+}
+
+// checkProgressWithMajority kills one voter for good and restarts another, which must rejoin without it.
+func (s *simulation) checkProgressWithMajority() {
+	model := pick(s, s.shards...)
+	s.runFor(500 * time.Millisecond) // The end of each recovery becomes durable.
+	s.awaitConvergence(model)
+	var voters []*node
+	for _, index := range s.random.Perm(3) {
+		voters = append(voters, s.nodes[model.membership.Voters[index].Node()-1])
+	}
+	if slices.ContainsFunc(voters, func(n *node) bool { return n.process == nil }) {
+		return // A graceful stop has only just ended.
+	}
+	s.log("node %d dies", voters[0].id)
+	voters[0].downUntil = forever
+	voters[0].stop(false)
+	if !voters[1].hasLostData { // A restart could uncover corruption.
+		voters[1].stop(false)
+	}
+	if s.commitProbe(model, majorityTimeout) {
+		s.counts["commit by a bare majority"]++
+		return
+	}
+	// A peer may have recorded a lineage that this node drew and then lost, or may only now meet its stale witness.
+	if slices.ContainsFunc(voters[1:], func(n *node) bool {
+		status, _ := n.findStatus(model.shard)
+		return n.hasLostData && status.IsRecovering
+	}) {
+		s.counts["late recovery of a disk that lost data"]++
+		return
+	}
+	s.fail("shard %d made no progress within %v after node %d died", model.shard, majorityTimeout, voters[0].id)
+}
+
+// commitProbe sends new writes until one is acknowledged.
+func (s *simulation) commitProbe(model *shardModel, timeout time.Duration) bool {
+	startIndex := uint64(len(model.entries))
+	return s.runUntil(timeout, func() bool {
+		if model.visibleIndex > startIndex {
+			return true
+		}
+		r := &request{lines: s.drawLines(0)[:1]}
+		r.lines[0].slot, r.lines[0].fields = slotCount-1, r.lines[0].fields[:1]
+		s.send(s.newBatch(true, []*shardModel{model}, r), pick(s, s.nodes...))
+		return false
+	})
+}
+
+func (s *simulation) awaitConvergence(model *shardModel) {
+	if !s.runUntil(healTimeout, func() bool { return s.hasConverged(model) }) {
+		s.fail("the replicas of shard %d did not converge within %v after the faults stopped", model.shard, healTimeout)
+	}
+}
+
+func (s *simulation) hasConverged(model *shardModel) bool {
+	for _, id := range model.membership.Voters {
+		if status, _ := s.nodes[id.Node()-1].findStatus(model.shard); status.ID != id || status.AppliedIndex < uint64(len(model.entries)) {
+			return false
+		}
+	}
+	for _, id := range model.membership.Voters {
+		var readError error
+		s.read(s.nodes[id.Node()-1].process, readPlan{model: model, isThorough: true}, func(err error) { readError = err })
+		if readError != nil {
+			s.log("node %d cannot be read yet: %v", id.Node(), readError)
+			return false
+		}
+	}
+	return true
+}
