@@ -18,6 +18,8 @@ type leadership struct {
 	isHeartbeatDue bool
 	// sealIndex is the last seal entry of this term.
 	sealIndex uint64
+	// barrierIndex is the entry whose append told the followers that the last membership entry has committed.
+	barrierIndex uint64
 
 	transferTarget   topology.ReplicaID
 	transferDeadline uint64

@@ -118,6 +118,12 @@ func (r *Replica) ProposeChange(change Change) (uint64, error) {
 	return r.appendMembership(next), nil
 }
 
+// IsMembershipSettled reports whether this replica leads and a majority has persisted that the
+// latest membership is committed. Only then may a replica that it excludes be deleted.
+func (r *Replica) IsMembershipSettled() bool {
+	return r.role == Leader && r.applied >= max(r.Membership().Position.Index, r.leadership.firstIndex, r.leadership.barrierIndex)
+}
+
 func (r *Replica) appendMembership(next Membership) uint64 {
 	next.Position = Position{Index: r.log.lastIndex() + 1, Term: r.hard.Term}
 	r.log.append(Entry{Term: r.hard.Term, Kind: EntryMembership, Data: next.Append(nil)})

@@ -110,8 +110,13 @@ func (r *Replica) NextCommitted() *Entry {
 	}
 	r.applied++
 	entry := r.log.entry(r.applied)
-	// Persist the commit index: a later poll need not wait for a replica that this entry removed.
-	r.hardChanged = r.hardChanged || entry.Kind == EntryMembership
+	if entry.Kind == EntryMembership {
+		// Persist the commit index, and make a majority do so: a later poll must not wait for a replica that this entry removed.
+		r.hardChanged = true
+		if r.role == Leader {
+			r.leadership.barrierIndex = r.Propose(EntryNoop, nil)
+		}
+	}
 	return entry
 }
 

@@ -34,7 +34,7 @@ type EntryKind uint8
 
 // Entry kinds. The values are part of the wire and WAL formats.
 const (
-	EntryNoop       EntryKind = iota // The first entry of a term.
+	EntryNoop       EntryKind = iota // The first entry of a term, and the one after a membership change.
 	EntryCommand                     // Data belongs to the state machine.
 	EntrySeal                        // Every replica ends a segment at this index.
 	EntryMembership                  // Data is an encoded Membership, effective once appended.

@@ -128,7 +128,7 @@ func (a *Agent) describeGroup(ctx context.Context, shard topology.ShardID) (*rep
 	switch {
 	case !found || !status.IsLeader:
 		return nil, consensus.ErrNotLeader
-	case status.Membership.Position.Index > status.CommitIndex:
+	case !status.IsMembershipSettled:
 		return nil, consensus.ErrChangePending
 	}
 	return new(newReplicaReport(status)), nil

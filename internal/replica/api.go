@@ -114,6 +114,8 @@ type Status struct {
 	IsDamaged bool
 	// Membership is the latest one; it is committed if its index is at most CommitIndex.
 	Membership consensus.Membership
+	// IsMembershipSettled is set on a leader once a replica that Membership excludes may be dropped.
+	IsMembershipSettled bool
 	// Followers is set on a leader.
 	Followers []consensus.FollowerStatus
 	Store     store.Stats

@@ -144,6 +144,7 @@ func (g *group) status() Status {
 		CommitIndex: core.Commit(), AppliedIndex: core.Applied(), LastIndex: core.LastIndex(), DurableIndex: g.durableIndex,
 		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
 		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsDamaged: len(g.store.DamagedRanges()) > 0,
-		Membership: core.Membership(), Followers: core.Followers(), Store: g.store.Stats(),
+		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),
+		Followers: core.Followers(), Store: g.store.Stats(),
 	}
 }

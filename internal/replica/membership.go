@@ -93,13 +93,17 @@ func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, error)
 func (h *Host) ChangeMembership(shard topology.ShardID, change Change) (condition Condition, err error) {
 	err = h.withGroup(shard, func(g *group) error {
 		index, err := g.core.ProposeChange(change)
-		condition = g.awaitEntry(index)
+		isApplied := g.awaitEntry(index)
+		condition = func() (bool, error) {
+			isDone, err := isApplied()
+			return isDone && g.core.IsMembershipSettled(), err
+		}
 		return err
 	})
 	return condition, err
 }
 
-// DropReplica deletes replica id, which a committed membership must exclude. It does nothing if id is not here.
+// DropReplica deletes replica id, which a settled membership must exclude. It does nothing if id is not here.
 func (h *Host) DropReplica(shard topology.ShardID, id topology.ReplicaID) error {
 	g := h.groups[shard]
 	if g == nil || g.core.ID() != id {

@@ -145,10 +145,7 @@ func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
 		return
 	}
 	n.s.record("stale witness", n.id)
-	n.witness, n.hasHadStaleWitness = &wal.MemoryWitness{}, true
-	if incarnation, sequence, ok := old.witness.Load(); ok {
-		n.witness.Store(incarnation, sequence)
-	}
+	n.witness, n.hasHadStaleWitness = old.witness, true
 }
 
 func (n *node) wipeDisk() {

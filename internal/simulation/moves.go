@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -16,7 +17,7 @@ const moveInterval = 100 * time.Millisecond
 type move struct {
 	model  *shardModel
 	target *node
-	// removed is zero while the group has fewer than three voters.
+	// removed is zero while the group has fewer than three voters, and equals added once the move is canceled.
 	removed topology.ReplicaID
 	added   topology.ReplicaID
 	// isSynced reports whether the target has persisted added.
@@ -52,12 +53,15 @@ func (s *simulation) stepMove() {
 	switch {
 	case !m.isCreated:
 		s.createLearner(m)
-	case !committed.Contains(m.added):
+	case m.removed != m.added && committed.Contains(m.added) && !committed.IsVoter(m.added) && !s.isHealed && s.chance(0.1):
+		s.record("move canceled", shard, m.added)
+		m.removed = m.added
+	case m.removed != m.added && !committed.Contains(m.added):
 		change(replica.Change{Kind: replica.AddLearner, Replica: m.added})
-	case !committed.IsVoter(m.added):
+	case m.removed != m.added && !committed.IsVoter(m.added):
 		change(replica.Change{Kind: replica.Promote, Replica: m.added})
 	case committed.Contains(m.removed) && leader != nil && leader.id == m.removed.Node():
-		leader.withProcess(func(host *replica.Host) { _ = host.TransferLeadership(shard, m.target.id) })
+		leader.withProcess(func(host *replica.Host) { _ = host.TransferLeadership(shard, pick(s, committed.Voters...).Node()) })
 	case committed.Contains(m.removed):
 		s.updatePlacement(shard, func(nodes []topology.NodeID) []topology.NodeID { // The removed node must not be preferred.
 			if nodes[0] == m.removed.Node() {
@@ -66,6 +70,7 @@ func (s *simulation) stepMove() {
 			return nodes
 		}, 0)
 		change(replica.Change{Kind: replica.Remove, Replica: m.removed})
+	case leader == nil || !leader.hasSettledMembership(shard, committed):
 	case m.removed == 0:
 		s.record("replica added", shard, m.added)
 		s.move = nil
@@ -77,6 +82,11 @@ func (s *simulation) stepMove() {
 		s.record("replica moved", shard, m.removed, m.added)
 		s.move = nil
 	}
+}
+
+func (n *node) hasSettledMembership(shard topology.ShardID, expected consensus.Membership) bool {
+	status, _ := n.findStatus(shard)
+	return status.IsMembershipSettled && status.Membership.Position == expected.Position
 }
 
 func (s *simulation) startMove() {

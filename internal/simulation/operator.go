@@ -43,6 +43,8 @@ func (s *simulation) runOperatorCommand(n *node) {
 				other.withProcess(func(host *replica.Host) {
 					if host.Vouch(model.shard) == nil {
 						s.record("vouch", other.id)
+						// Peers that the vouched replica did not poll cannot detect these witnesses.
+						other.copies = slices.DeleteFunc(other.copies, func(old diskCopy) bool { return old.witness != nil })
 					}
 				})
 			}

@@ -1,0 +1,213 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// requireNoLeader lets ids run alone for several election timeouts.
+func (c *testCluster) requireNoLeader(ids ...topology.ReplicaID) {
+	c.t.Helper()
+	term := c.lastLeaderTerm
+	if c.tick(10*electionTicks, ids...); c.lastLeaderTerm != term {
+		c.t.Fatalf("%v elected replica %v", ids, c.leaders[c.lastLeaderTerm])
+	}
+}
+
+func TestOldDiskFormsNoMajority(t *testing.T) {
+	c := newCluster(t)
+	old := c.copyDisk(B)
+	c.commit(A, B)
+	c.restore(B, old)
+	c.requireNoLeader(B, C)
+	c.requireProgress(A, B, C)
+}
+
+func TestReplicaWithAllReportsElectsNoOlderLog(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, C)
+	c.wipe(C)
+	c.run(A, B, C)
+	if c.nodes[C].IsPolling() {
+		t.Fatal("C lacks a report")
+	}
+	c.requireNoLeader(B, C)
+	c.requireProgress(A, B, C)
+}
+
+// Two rules prevent this: the lineage in the request, and the nonce in the grant.
+func TestGrantForAnEarlierProcessIsNotCounted(t *testing.T) {
+	c := newCluster(t)
+	recoverEmpty := func(id topology.ReplicaID) {
+		c.wipe(id)
+		c.tick(6, A, B, C)
+	}
+	c.nodes[B].campaign(true)
+	c.run(B)
+	requests := c.takeMessages(MessageVote)
+	recoverEmpty(B)
+	c.inFlight = requests
+	c.runHolding(MessageVoteResponse, B, C)
+	grants := c.takeMessages(MessageVoteResponse)
+	recoverEmpty(C)
+	c.nodes[B].campaign(true)
+	c.run(B)
+	c.dropMessages()
+	if c.elect(C, A); requests[0].Term != c.nodes[C].Term() || requests[0].Term != c.nodes[B].Term() {
+		t.Fatalf("B and C are in terms %d and %d, expected term %d of the old request", c.nodes[B].Term(), c.nodes[C].Term(), requests[0].Term)
+	}
+	c.inFlight = grants
+	c.run(B, C)
+	c.requireProgress(A, B, C)
+}
+
+func TestReportWaitsForTheSync(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[A].isSyncHeld = true
+	c.propose(A)
+	c.reboot(B, C)
+	c.run(A, B, C)
+	if !c.nodes[B].IsPolling() {
+		t.Fatal("A has reported a log that it has not synced")
+	}
+	c.reboot(A)
+	c.requireProgress(A, B, C)
+}
+
+func TestPollRepeatsWhenAReportedLogIsLost(t *testing.T) {
+	c := newCluster(t)
+	c.propose(A)
+	c.run(A)
+	c.dropMessages()
+	c.reboot(B, C)
+	c.run(A, B, C)
+	c.wipe(A)
+	c.requireProgress(A, B, C)
+}
+
+func TestOldDiskAndRemovedPeersFormNoSecondGroup(t *testing.T) {
+	c := newCluster(t)
+	old := c.copyDisk(A)
+	members := []topology.ReplicaID{A, B, C}
+	for _, replacement := range [][2]topology.ReplicaID{{B, D}, {C, E}} {
+		members = append(members, replacement[1])
+		for _, change := range []Change{{AddLearner, replacement[1]}, {Promote, replacement[1]}, {Remove, replacement[0]}} {
+			c.proposeChange(A, change.Kind, change.Replica)
+			c.tick(4, members...)
+		}
+	}
+	c.restore(A, old)
+	c.requireNoLeader(A, B, C)
+	if awaited := c.nodes[A].AwaitedPeers(); !slices.Equal(awaited, []topology.ReplicaID{D, E}) {
+		t.Fatalf("A awaits %v, expected D and E", awaited)
+	}
+	c.requireProgress(A, D, E)
+}
+
+func TestWipedFounderIgnoresReportsFromTheCreation(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, C)
+	c.wipe(C)
+	c.inFlight = slices.DeleteFunc(slices.Clone(c.delivered), func(m Message) bool { return m.Kind != MessageReport })
+	c.runHolding(MessagePoll, A, B, C)
+	c.requireNoLeader(B, C)
+	c.requireProgress(A, B, C)
+}
+
+func TestUncommittedRemovalDoesNotShortenThePoll(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, Remove, C)
+	c.run(A)
+	c.dropMessages()
+	c.elect(C, B)
+	c.commit(C, B)
+	c.wipe(B)
+	c.tick(10*electionTicks, A, B)
+	if !c.nodes[B].IsPolling() {
+		t.Fatal("B has ended its poll without C, which holds a committed entry alone")
+	}
+	c.requireProgress(A, B, C)
+}
+
+// The voters do not know that D is one, so only its own report shows the vote that B has forgotten.
+func TestPollAwaitsALearnerThatHoldsItsPromotionAlone(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.tick(4, A, B, C, D)
+	c.nodes[A].isSyncHeld = true
+	c.proposeChange(A, Promote, D)
+	c.run(A, D)
+	c.dropMessages()
+	c.start(A, c.copyDisk(A))
+	c.nodes[D].campaign(true)
+	c.run(B, D)
+	requests := c.takeMessages(MessageVote)
+	c.wipe(B)
+	c.run(A, B, C)
+	c.campaign(A, B)
+	c.inFlight = requests
+	c.run(C, D) // D wins with the votes of B and C.
+	c.requireProgress(A, B, C, D)
+}
+
+func TestColdStartDoesNotAwaitADeletedReplica(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.tick(4, A, B, C, D)
+	c.proposeChange(A, Remove, D)
+	if c.run(A, B, C); !c.nodes[A].IsMembershipSettled() {
+		t.Fatal("the removal has not settled")
+	}
+	c.reboot(B, C)
+	c.wipe(A)
+	c.requireProgress(A, B, C)
+}
+
+func TestPollDoesNotAwaitTheLearnerOfATruncatedEntry(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.run(A)
+	c.dropMessages()
+	c.elect(B, C)
+	c.reboot(A)
+	c.requireProgress(A, B, C)
+}
+
+func TestRebootedPeerStillDetectsAStaleWitness(t *testing.T) {
+	c := newCluster(t)
+	old := c.copyDisk(C)
+	c.reboot(C) // C moves to another machine.
+	c.tick(6, A, B, C)
+	c.reboot(B)
+	c.run(A, B)
+	c.commit(A, C)
+	c.start(C, old)
+	c.requireNoLeader(B, C)
+	c.requireProgress(A, B, C)
+}
+
+func TestLatePollDoesNotRevalidateAStaleWitness(t *testing.T) {
+	c := newCluster(t)
+	old, early := c.copyDisk(C), slices.Clone(c.delivered)
+	c.reboot(C)
+	c.tick(6, A, B, C)
+	c.commit(A, C)
+	c.inFlight = slices.DeleteFunc(early, func(m Message) bool { return m.Kind != MessagePoll || m.From != C })
+	c.run(B, C)
+	c.start(C, old)
+	c.requireNoLeader(B, C)
+	c.requireProgress(A, B, C)
+}
+
+func TestVouchedReplicaStaysTrustedWhenItsPeerReturns(t *testing.T) {
+	c := newCluster(t)
+	c.reboot(B)
+	c.run(A, B)
+	c.dropMessages()
+	c.nodes[B].Vouch()
+	c.requireProgress(A, B)
+	c.tick(6, A, B, C)
+	c.requireProgress(B, C)
+}
