@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -125,7 +126,10 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	if r.recovery == nil || r.isReportedMember() {
 		return 0
 	}
-	other := r.reportedMembership().FindOnNode(r.id.Node())
+	var other topology.ReplicaID
+	for _, membership := range r.listReportedMemberships() {
+		other = cmp.Or(other, membership.FindOnNode(r.id.Node()))
+	}
 	if slices.ContainsFunc(r.AwaitedPeers(), func(id topology.ReplicaID) bool { return id != other }) {
 		return 0
 	}

@@ -47,6 +47,7 @@ func TestGrantForAnEarlierProcessIsNotCounted(t *testing.T) {
 	c.nodes[B].campaign(true)
 	c.run(B)
 	requests := c.takeMessages(MessageVote)
+	term := requests[0].Term
 	recoverEmpty(B)
 	c.inFlight = requests
 	c.runHolding(MessageVoteResponse, B, C)
@@ -55,8 +56,8 @@ func TestGrantForAnEarlierProcessIsNotCounted(t *testing.T) {
 	c.nodes[B].campaign(true)
 	c.run(B)
 	c.dropMessages()
-	if c.elect(C, A); requests[0].Term != c.nodes[C].Term() || requests[0].Term != c.nodes[B].Term() {
-		t.Fatalf("B and C are in terms %d and %d, expected term %d of the old request", c.nodes[B].Term(), c.nodes[C].Term(), requests[0].Term)
+	if c.elect(C, A); term != c.nodes[C].Term() || term != c.nodes[B].Term() {
+		t.Fatalf("B and C are in terms %d and %d, expected term %d of the old request", c.nodes[B].Term(), c.nodes[C].Term(), term)
 	}
 	c.inFlight = grants
 	c.run(B, C)

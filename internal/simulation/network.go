@@ -11,7 +11,9 @@ const maxNodeCount = 5
 // network loses, duplicates, delays and so reorders frames, and has one-way cuts.
 type network struct {
 	lossRate, duplicateRate, lateRate float64
-	maxDelay                          time.Duration
+	// resetRate is the probability that a lost frame is reported to its sender or receiver as a disconnect.
+	resetRate float64
+	maxDelay  time.Duration
 	// cuts counts the partitions that block each direction.
 	cuts [maxNodeCount + 1][maxNodeCount + 1]int
 }
@@ -25,6 +27,12 @@ func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
 	}
 	if !s.network.isOpen(from, to) || s.chance(s.network.lossRate) {
 		s.counts["frame lost"]++
+		if s.chance(s.network.resetRate) {
+			ends := pick(s, [2]topology.NodeID{from, to}, [2]topology.NodeID{to, from})
+			if p := s.nodes[ends[0]-1].process; p != nil {
+				p.deliver(s.delay(s.network.maxDelay), func() { p.host.HandleDisconnect(ends[1]) })
+			}
+		}
 		return true
 	}
 	copyCount := 1

@@ -157,7 +157,7 @@ func (s *simulation) drawSettings() {
 	}
 	s.network = network{
 		lossRate: pick(s, 0, 0, 0.02, 0.15), duplicateRate: pick(s, 0, 0.05), lateRate: pick(s, 0, 0.01, 0.05),
-		maxDelay: pick(s, time.Millisecond, 20*time.Millisecond),
+		resetRate: pick(s, 0, 0.1, 1), maxDelay: pick(s, time.Millisecond, 20*time.Millisecond),
 	}
 }
 
