@@ -240,6 +240,33 @@ func TestDrainIsRefusedWithoutMajorityOrSpareNode(t *testing.T) {
 	}
 }
 
+func TestForcedRecoveryKeepsTheNewestLog(t *testing.T) {
+	clusterMap := newTestMap(3, 1, 1, 1)
+	for name, test := range map[string]struct {
+		replicas     []replicaReport // Of n1, n2 and so on.
+		expectedNode string
+		expectedLost []string
+	}{
+		"term before index": {[]replicaReport{{LastTerm: 1, LastIndex: 9, IsRecovering: true}, {LastTerm: 2, LastIndex: 5}}, "n2", []string{"n3"}},
+		"two empty disks":   {[]replicaReport{{IsRecovering: true}, {LastTerm: 1, LastIndex: 5}, {IsRecovering: true}}, "n2", []string{"n1", "n3"}},
+		"election":          {[]replicaReport{{LastTerm: 1, LastIndex: 5}, {LastTerm: 1, LastIndex: 5}}, "", nil},
+		"new cluster":       {[]replicaReport{{IsRecovering: true}, {IsRecovering: true}, {IsRecovering: true}}, "", nil},
+	} {
+		reports := map[topology.NodeID]*nodeReport{}
+		for index, report := range test.replicas {
+			report.ID = topology.NewReplicaID(topology.NodeID(index+1), 0)
+			reports[report.ID.Node()] = &nodeReport{Replicas: []replicaReport{report}}
+		}
+		var actual ForcedRecovery
+		if first := planForcedRecovery(newSurvey(clusterMap, reports))[0]; first.Shard == "0" {
+			actual = first
+		}
+		if actual.Node != test.expectedNode || !slices.Equal(actual.LostNodes, test.expectedLost) {
+			t.Errorf("%s: keeps %q and gives up %v, expected %q and %v", name, actual.Node, actual.LostNodes, test.expectedNode, test.expectedLost)
+		}
+	}
+}
+
 func BenchmarkPlanForThousandNodes(b *testing.B) {
 	model := newPlanModel(nil, newTestMap(1000, 3, 1, 1000))
 	observed := model.buildSurvey()

@@ -90,8 +90,8 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 	return result, errors.Join(failures...)
 }
 
-// planForcedRecovery selects the groups without a leader that cannot elect one
-// until an absent member returns.
+// planForcedRecovery selects the groups without a leader or a healthy majority
+// that have an absent or emptied member.
 func planForcedRecovery(observed *survey) []ForcedRecovery {
 	m := observed.clusterMap
 	recoveries := []ForcedRecovery{}
@@ -103,10 +103,13 @@ func planForcedRecovery(observed *survey) []ForcedRecovery {
 		recovery := ForcedRecovery{Shard: FormatShard(group.Shard), group: group}
 		var newest *replicaReport
 		for _, id := range group.members() {
-			if report := observed.findReplica(group.Shard, id); report == nil {
-				recovery.LostNodes = append(recovery.LostNodes, m.nodeName(id.Node()))
-			} else if newest == nil || newest.LastTerm < report.LastTerm || newest.LastTerm == report.LastTerm && newest.LastIndex < report.LastIndex {
+			if report := observed.findReplica(group.Shard, id); report != nil && (newest == nil || newest.logEnd().IsOlderThan(report.logEnd())) {
 				newest = report
+			}
+		}
+		for _, id := range group.members() {
+			if report := observed.findReplica(group.Shard, id); report == nil || report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0 {
+				recovery.LostNodes = append(recovery.LostNodes, m.nodeName(id.Node()))
 			}
 		}
 		if len(recovery.LostNodes) == 0 || observed.countHealthy(group) > len(group.members())/2 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -42,6 +43,10 @@ type memberProgress struct {
 	ID         topology.ReplicaID `json:"id"`
 	MatchIndex uint64             `json:"match_index"`
 	IsBehind   bool               `json:"is_behind,omitempty"`
+}
+
+func (r *replicaReport) logEnd() consensus.Position {
+	return consensus.Position{Index: r.LastIndex, Term: r.LastTerm}
 }
 
 func (r *replicaReport) findProgress(id topology.ReplicaID) memberProgress {
