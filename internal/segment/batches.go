@@ -26,6 +26,9 @@ func NewBatch(key row.BatchKey) Batch {
 	return Batch{tick: toTick(key.MaxTimestamp), Content: key.Content, ID: key.ID, HasID: true}
 }
 
+// Tick returns the coarse time under which the record is filed.
+func (b Batch) Tick() int64 { return b.tick }
+
 // IsBelow reports whether every timestamp of the batch is certainly less than floor.
 func (b Batch) IsBelow(floor int64) bool { return b.tick < toTick(floor) }
 

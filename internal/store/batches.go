@@ -112,13 +112,7 @@ func (s *Store) loadRecentBatches(stored *storedSegment) error {
 		if batches, err = reader.ReadBatches(batches[:0], chunk); err != nil {
 			return err
 		}
-		for _, batch := range batches {
-			if batch.HasID {
-				span = span.join(s.shared.recent.add(batch.ID, batch.Content))
-			} else {
-				span.firstGeneration = 0
-			}
-		}
+		span = span.join(s.shared.recent.load(batches))
 	}
 	stored.recentSpan = span
 	return nil

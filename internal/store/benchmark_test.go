@@ -5,8 +5,10 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"testing"
 	"time"
 
@@ -257,4 +259,37 @@ func BenchmarkYearQueries(b *testing.B) {
 			runQuery(b, "latest", loader.store, turbineCount, "", queryLatest)
 		})
 	}
+}
+
+// BenchmarkOpenWithRecentBatches opens shards that each hold 60% of the last 10 minutes of 600 batches per second.
+func BenchmarkOpenWithRecentBatches(b *testing.B) {
+	const shardCount, batchCount = 20, 600 * 600
+	options := SharedOptions{Now: func() time.Time { return testStartTime }}
+	directory, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))
+	openShard := func(shard int, shared *Shared) *Store {
+		store, _, err := Open(vfs.OS, filepath.Join(directory, strconv.Itoa(shard)), shared)
+		requireNoError(b, err)
+		return store
+	}
+	for shard := range shardCount {
+		store := openShard(shard, NewShared(options))
+		for index := uint64(1); index <= batchCount; index++ {
+			if key := (row.BatchKey{ID: mixBits(index), Content: mixBits(^index), MaxTimestamp: int64(index) * 1e9 / 600}); random.IntN(10) < 6 {
+				store.Apply(index, row.AppendBatchHeader(nil, row.BatchHeader{Key: key, HasID: true}))
+			}
+			if index%(batchCount/10) == 0 {
+				store.Seal(Position{Index: index})
+				requireNoError(b, store.Flush())
+			}
+		}
+		store.Close()
+	}
+	start := readProcessTime()
+	for b.Loop() {
+		shared := NewShared(options)
+		for shard := range shardCount {
+			openShard(shard, shared).Close()
+		}
+	}
+	b.ReportMetric(float64(readProcessTime()-start)/float64(b.N*shardCount)/1e6, "cpu-ms/shard")
 }

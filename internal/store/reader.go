@@ -16,7 +16,9 @@ const (
 	chunkReadings  = 4096
 	chunkTextBytes = 1 << 20
 	// maxCachedHeaderBytes bounds the decoded block headers that the fields of one source share.
-	maxCachedHeaderBytes = 8 << 20
+	maxCachedHeaderBytes = 32 << 20
+	// maxIdleHeaders bounds those that a recycled reader keeps.
+	maxIdleHeaders = 64
 )
 
 // Reader reads a snapshot on one goroutine. The arguments of a visitor are valid only during the call, and
@@ -58,6 +60,9 @@ func (r *Reader) detach() {
 		if reader != nil {
 			reader.Reset(nil, nil, segment.RandomAccess)
 		}
+	}
+	if len(r.headers.storage) > maxIdleHeaders {
+		r.headers = headerCache{}
 	}
 	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
 }

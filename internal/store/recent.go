@@ -1,10 +1,12 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 // recentPeriod is the least time for which the reuse of a batch ID with other content is detected.
@@ -19,6 +21,9 @@ type recentBatches struct {
 	generationStart   time.Time
 	lastSequence      uint64
 	current, previous map[uint64]recentBatch
+	// loaded holds, by tick, the sorted content hashes that load has put into current. Most shards have the
+	// same batches, and walking these lists is much faster than probing current for each.
+	loaded map[int64][]uint64
 }
 
 type recentBatch struct {
@@ -53,7 +58,7 @@ func (r *recentBatches) expire() {
 	default:
 		return
 	}
-	r.generationStart, r.current = now, map[uint64]recentBatch{}
+	r.generationStart, r.current, r.loaded = now, map[uint64]recentBatch{}, nil
 }
 
 // add records an applied batch, and returns the span of the set that holds only it.
@@ -63,14 +68,53 @@ func (r *recentBatches) add(id, content uint64) recentSpan {
 	batch, found := r.current[id]
 	if !found || batch.content != content {
 		r.expire()
-		if batch, found = r.find(id); !found {
-			r.lastSequence++
-			batch.sequence = r.lastSequence
-		}
-		batch.content = content
-		r.current[id] = batch
+		batch = r.insert(id, content)
 	}
 	return recentSpan{firstGeneration: r.generation, lastSequence: batch.sequence}
+}
+
+func (r *recentBatches) insert(id, content uint64) recentBatch {
+	batch, found := r.find(id)
+	if !found {
+		r.lastSequence++
+		batch.sequence = r.lastSequence
+	}
+	batch.content = content
+	r.current[id] = batch
+	return batch
+}
+
+// load records ascending batch records of a segment, and returns their span.
+func (r *recentBatches) load(batches []segment.Batch) recentSpan {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.expire(); r.loaded == nil {
+		r.loaded = map[int64][]uint64{}
+	}
+	firstGeneration := r.generation
+	for len(batches) > 0 {
+		tick := batches[0].Tick()
+		contents := r.loaded[tick]
+		knownCount := len(contents)
+		index, _ := slices.BinarySearch(contents, batches[0].Content)
+		for ; len(batches) > 0 && batches[0].Tick() == tick; batches = batches[1:] {
+			batch := &batches[0]
+			for index < knownCount && contents[index] < batch.Content {
+				index++
+			}
+			if !batch.HasID {
+				firstGeneration = 0
+			} else if index == knownCount || contents[index] != batch.Content {
+				r.insert(batch.ID, batch.Content)
+				contents = append(contents, batch.Content)
+			}
+		}
+		if len(contents) > knownCount {
+			slices.Sort(contents)
+			r.loaded[tick] = contents
+		}
+	}
+	return recentSpan{firstGeneration: firstGeneration, lastSequence: r.lastSequence}
 }
 
 func (r *recentBatches) find(id uint64) (recentBatch, bool) {
