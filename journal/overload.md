@@ -45,3 +45,15 @@ The same nodes briefly reach 11 to 12 M/s without a limiter, so a storm of retri
 some refusals slow. Go has no goroutine priorities, so replication cannot simply outrank the HTTP handlers. Not measured on quiet, dedicated cores.
 
 Backfill: with `reconnect` on 5,000 turbines (`GOMAXPROCS=4`, one run), the backlog uploaded at 21.8 M/s while live writes had a p99 of 90 ms, with no refusals.
+
+## The router's share of the collapse
+
+A cold start of the full fleet on six nodes sharing 8 vCPUs never recovered: goodput 0, with 45% of the CPU in the router's tick, under the node's lock.
+Three causes, removed together, so their separate gains are not known:
+
+- A part without an answer was resent after 1 s, payload included, and the leader searched its log for each resend. Silence now causes no resend; a lost connection or a new leader does.
+- Each tick visited every pending part, with a map lookup. A write now has its own next scan time.
+- A part that an overloaded leader refused was sent again at every tick. It now gets one retry after 250 ms.
+
+A limit per destination node in the router (shed when commits take 400 ms and more than that much work is in flight) was built at the same time as the limiter above.
+It ended the collapse on `tidy` and `fleet` but not on `narrow`, where stalls left no commits to measure, and it acted only after parsing. It was dropped before it was committed.

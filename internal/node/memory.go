@@ -35,9 +35,7 @@ func ConfigureMemory(limitBytes int64) (int64, error) {
 		}
 		limitBytes, budgetBytes = defaultBytes, min(defaultBytes, MaxDefaultBudgetBytes)
 	}
-	if os.Getenv("THP") != "0" {
-		adviseHugePages(budgetBytes)
-	}
+	adviseHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes)
 	}

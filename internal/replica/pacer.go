@@ -1,39 +1,25 @@
 package replica
 
-import (
-	"os"
-	"strconv"
-	"time"
-)
+import "time"
 
 // A sync, a frame, or a visit to a shard's state costs as much CPU time as thousands
 // of readings. So concurrent writes travel in waves: a node holds new writes for up
 // to pacer.maxDelay, and releases them together, when its peers release theirs. Each
 // later step then waits only briefly for the rest of the wave. A lone writer never
 // waits. journal/group-commit.md has the measurements.
-var (
-	// stepDelay is how long a frame waits for the rest of a wave. A sync waits twice as long.
-	stepDelay = time.Duration(tune("STEP", 1000)) * time.Microsecond
-	// minWaveWrites is the number of concurrent writes from which steps are delayed.
-	minWaveWrites = tune("MINW", 4)
-	// Commands of this size repay a wave, or a step, without further waiting.
-	waveBytes = tune("WAVEB", 512<<10)
-	stepBytes = tune("STEPB", 2<<20)
-)
-
 const (
+	// stepDelay is how long a frame waits for the rest of a wave. A sync waits twice as long.
+	stepDelay = time.Millisecond
+	// minWaveWrites is the number of concurrent writes from which steps are delayed.
+	minWaveWrites = 4
+	// Commands of this size repay a wave, or a step, without further waiting.
+	waveBytes = 512 << 10
+	stepBytes = 2 << 20
 	// Clients that wait for each answer send nothing more while they are held. Holding is
 	// suspended when a sample shows that hardly any write arrives in the second half of a wave.
 	sampleWaves, sampleWrites = 4, 24
 	suspensionTime            = 3 * time.Second
 )
-
-func tune(name string, v int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return v
-}
 
 // pacer decides when the Engine starts writes, sends frames and starts syncs. Times count from origin.
 type pacer struct {
