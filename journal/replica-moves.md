@@ -22,7 +22,7 @@ otherwise busy (load average 35 to 70). One run per row. The minimum is 270 move
 | Version | Rate | Growing | Shrinking | Group changes | Writes |
 |---|---|---|---|---|---|
 | First | 2 M/s | 11 s | 29 s | Not counted | No 503. The data check failed, and passed after a fix to duplicate resolution in the store's reads |
-| The same controller, busier machine | 2 M/s | 147 s | 34 s, after the load had ended | About 1,860 | No 503; check passed |
+| The same controller, busier machine | 2 M/s | 147 s | 34 s, after the load had ended | 2,001 | No 503; check passed |
 | Counting unrecorded moves | 4 M/s | 67 s | 20 s | 569 | Collapse during series creation, before any move; check passed |
 | With admission control for writes | 4 M/s | 13 s | 19 s | 572 | No 503 after the first 6 s (series creation); 6 connection errors; check and `verify` passed |
 
