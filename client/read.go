@@ -105,7 +105,7 @@ func decodeReading(line record) (reading Reading, err error) {
 	reading = Reading{Labels: line.labels, Time: line.time}
 	switch text := decodeCell(line.cells[0]); line.cells[1] {
 	case "float":
-		reading.Value, err = strconv.ParseFloat(text, 64)
+		reading.Value, err = parseFloat(text)
 	case "int":
 		reading.Value, err = strconv.ParseInt(text, 10, 64)
 	case "uint":
@@ -118,6 +118,15 @@ func decodeReading(line record) (reading Reading, err error) {
 		err = fmt.Errorf("received a value of the unknown type %q", line.cells[1])
 	}
 	return reading, err
+}
+
+// parseFloat also accepts a NaN with a payload, such as a staleness marker.
+func parseFloat(text string) (float64, error) {
+	if payload, found := strings.CutPrefix(text, "NaN(0x"); found {
+		bits, err := strconv.ParseUint(strings.TrimSuffix(payload, ")"), 16, 64)
+		return math.Float64frombits(bits), err
+	}
+	return strconv.ParseFloat(text, 64)
 }
 
 func decodeBucket(line record) (bucket Bucket, err error) {
