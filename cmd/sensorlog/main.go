@@ -23,6 +23,8 @@ type commandLine struct {
 	Generate generateCommand `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
 	Bench    benchCommand    `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
 	Query    queryCommand    `cmd:"" help:"Read latest values, readings, aggregates or gaps."`
+	Import   importCommand   `cmd:"" help:"Load CSV, line protocol or Parquet files."`
+	Export   exportCommand   `cmd:"" help:"Write readings or aggregates to a CSV, line protocol or Parquet file."`
 }
 
 // clientFlags are the flags of every command that calls a cluster.

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/importer"
+)
+
+type importCommand struct {
+	clientFlags
+	Files          []string      `arg:"" name:"file" help:"CSV, line protocol or Parquet files, plain or compressed; - is standard input."`
+	DryRun         bool          `help:"Show the layout and the summary, and write nothing."`
+	Rejected       string        `type:"path" placeholder:"FILE" help:"New file that lists every rejected row; the summary shows the first 20."`
+	Restart        bool          `help:"Start anew instead of resuming an interrupted import."`
+	StateDirectory string        `type:"path" placeholder:"DIR" help:"Directory for the state of unfinished imports (default: in the user's cache directory)."`
+	Timeout        time.Duration `default:"5m" help:"Time to retry one batch before giving up."`
+	importer.Options
+}
+
+func (*importCommand) Help() string {
+	return `Examples:
+
+  sensorlog import --dry-run scada.csv
+  sensorlog import --time-zone Europe/Paris --rename Wind_turbine_name=turbine scada.csv.gz
+  sensorlog import --tags Code --add-tag turbine=k1 events.csv`
+}
+
+// newProgressBar returns a bar of bytes on stderr, which is hidden unless that is a terminal.
+func newProgressBar(description string, totalBytes int64) *progressbar.ProgressBar {
+	if !term.IsTerminal(int(os.Stderr.Fd())) {
+		return progressbar.DefaultBytesSilent(totalBytes)
+	}
+	return progressbar.DefaultBytes(totalBytes, description)
+}
+
+func (c *importCommand) Run(ctx context.Context) (err error) {
+	config := importer.Config{Paths: c.Files, Options: c.Options, Restart: c.Restart, Timeout: c.Timeout, Log: os.Stderr}
+	if !c.DryRun {
+		if err := c.connectCluster(ctx, &config); err != nil {
+			return err
+		}
+		defer config.Client.Close()
+	}
+	if c.Rejected != "" {
+		file, createErr := os.OpenFile(c.Rejected, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if createErr != nil {
+			return fmt.Errorf("--rejected: %w", createErr)
+		}
+		output := bufio.NewWriter(file)
+		defer func() { err = errors.Join(err, output.Flush(), file.Close()) }()
+		config.OnRejected = func(finding importer.Finding) { fmt.Fprintln(output, finding) }
+	}
+	var bar *progressbar.ProgressBar
+	config.OnProgress = func(doneBytes, totalBytes int64) {
+		if bar == nil {
+			bar = newProgressBar("importing", totalBytes)
+		}
+		_ = bar.Set64(min(doneBytes, totalBytes-1)) // Progress is optional.
+	}
+	summary, err := importer.Run(ctx, config)
+	if err != nil {
+		return err
+	}
+	if bar != nil {
+		_ = bar.Finish()
+	}
+	if summary.Print(os.Stdout); summary.Rejected.Count > 0 {
+		return fmt.Errorf("%d rows were rejected; the first is %s", summary.Rejected.Count, summary.Rejected.Examples[0])
+	}
+	return nil
+}
+
+func (c *importCommand) connectCluster(ctx context.Context, config *importer.Config) error {
+	body, err := c.sendRequest(ctx, http.MethodGet, binarywrite.Path, nil, 10*time.Second)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var cluster binarywrite.Cluster
+	if err := json.NewDecoder(body).Decode(&cluster); err != nil {
+		return fmt.Errorf("--url is not a sensorlog node: %w", err)
+	}
+	if config.ClusterID, config.StateDirectory = fmt.Sprint(cluster.Hash()), c.StateDirectory; c.StateDirectory == "" {
+		cacheDirectory, err := os.UserCacheDir()
+		if err != nil {
+			return fmt.Errorf("%w; give --state-directory", err)
+		}
+		config.StateDirectory = filepath.Join(cacheDirectory, "sensorlog", "imports")
+	}
+	tlsConfig, err := c.loadTLSConfig()
+	if err != nil {
+		return err
+	}
+	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig})
+	return err
+}

@@ -1,0 +1,162 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+var errQuote = errors.New("a quoted cell has no closing quote before a separator or the end of the line")
+
+// csvScanner splits CSV records. Unlike encoding/csv it keeps CRLF inside quotes, which an
+// exact round trip needs, accepts CR line ends and spaces around quotes, and resumes at
+// the next line after an unclosed quote.
+type csvScanner struct {
+	separator byte
+	cells     []row.Value // The strings of the last record.
+	hasQuotes bool        // If false, the last record is one line.
+}
+
+// scanRecord reads the first record of the non-empty text, and returns its size with the terminator.
+func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
+	s.cells, s.hasQuotes = s.cells[:0], false
+	for position, separator := 0, s.separator; ; position++ {
+		start := position
+		for position < len(text) && text[position] == ' ' && separator != ' ' {
+			position++
+		}
+		var cell []byte
+		if position < len(text) && text[position] == '"' {
+			s.hasQuotes = true
+			if cell, position = s.cutQuotedCell(text, position+1); position < 0 {
+				return splitAtLine(text, start), errQuote
+			}
+		} else {
+			for position < len(text) && !isCellEnd(text[position], separator) {
+				position++
+			}
+			cell = text[start:position]
+		}
+		s.cells = append(s.cells, row.StringValue(cell))
+		if position == len(text) || text[position] != separator {
+			return skipTerminator(text, position), nil
+		}
+	}
+}
+
+func isCellEnd(character, separator byte) bool {
+	return character == separator || character == '\n' || character == '\r'
+}
+
+// cutQuotedCell returns the content from start on, and the position of the cell's end, or -1.
+func (s *csvScanner) cutQuotedCell(text []byte, start int) (cell []byte, end int) {
+	limit := min(len(text), start+2*row.MaxStringBytes+2) // Doubled quotes, a guard and the closing quote.
+	hasDoubledQuotes := false
+	for end = start; ; end++ {
+		index := bytes.IndexByte(text[min(end, limit):limit], '"')
+		if index < 0 {
+			return nil, -1
+		}
+		if end += index + 1; end == len(text) || text[end] != '"' {
+			break
+		}
+		hasDoubledQuotes = true
+	}
+	if cell = text[start : end-1]; hasDoubledQuotes {
+		cell = bytes.ReplaceAll(cell, []byte(`""`), []byte(`"`))
+	}
+	for end < len(text) && text[end] == ' ' && s.separator != ' ' {
+		end++
+	}
+	if end < len(text) && !isCellEnd(text[end], s.separator) {
+		return nil, -1
+	}
+	return cell, end
+}
+
+// visitRecords calls visit with the scanner positioned on each record of part, until it returns false.
+func (s *csvScanner) visitRecords(part chunk, visit func(line int64, err error) bool) {
+	for line, text := part.firstLine, part.text; len(text) > 0; {
+		sizeBytes, err := s.scanRecord(text)
+		if !visit(line, err) {
+			return
+		}
+		if s.hasQuotes {
+			line += countLines(text[:sizeBytes])
+		} else {
+			line++
+		}
+		text = text[sizeBytes:]
+	}
+}
+
+// csvSource reads a CSV file.
+type csvSource struct {
+	input         *input
+	encoding      string
+	separator     byte
+	firstDataLine int64
+	table         *table
+}
+
+func (s *csvSource) visitTasks(yield func(task) bool) error {
+	splitter := csvScanner{separator: s.separator}
+	split := splitAtRecord(func(text []byte) int {
+		sizeBytes, _ := splitter.scanRecord(text) // The task reports the error.
+		return sizeBytes
+	})
+	for part, err := range s.input.readChunks(s.encoding, split) {
+		if err != nil {
+			return err
+		}
+		if !yield(task{endOffset: part.endOffset, run: func(sink *rowSink) error { return s.parseChunk(part, sink) }}) {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
+	scanner, converter := csvScanner{separator: s.separator}, s.table.newConverter(sink)
+	scanner.visitRecords(part, func(line int64, err error) bool {
+		switch {
+		case line < s.firstDataLine:
+		case err != nil:
+			sink.rejectRow(line, err)
+		default:
+			fatal = converter.convertRecord(line, scanner.cells)
+		}
+		return fatal == nil
+	})
+	return fatal
+}
+
+// openCSV detects the layout of a CSV file from its first chunk.
+func openCSV(in *input, options *Options, text []byte) (*file, error) {
+	start, err := findHeader(text, options)
+	if err != nil {
+		return nil, err
+	}
+	source := &csvSource{input: in, encoding: options.Encoding, separator: start.separator, firstDataLine: start.firstDataLine}
+	scanner := csvScanner{separator: start.separator}
+	start.visitColumn = func(index int, visit func(line int64, text []byte) bool) error {
+		for part, err := range in.readChunks(options.Encoding, splitAtLine) {
+			shouldContinue := err == nil
+			scanner.visitRecords(part, func(line int64, err error) bool {
+				if line >= start.firstDataLine && err == nil && index < len(scanner.cells) {
+					shouldContinue = visit(line, scanner.cells[index].Text)
+				}
+				return shouldContinue
+			})
+			if !shouldContinue {
+				return err
+			}
+		}
+		return nil
+	}
+	if source.table, err = planTable(&start.sample, options, in.stem()); err != nil {
+		return nil, err
+	}
+	return &file{input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil
+}

@@ -1,0 +1,213 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const (
+	maxSampleRecords = 2000
+	// maxUnitRows bounds the rows between the header and the data.
+	maxUnitRows  = 4
+	encodingHint = "the text is not UTF-8; name its encoding with --encoding, such as --encoding windows-1252"
+)
+
+// record is a non-blank record of the first chunk. Its cells are trimmed.
+type record struct {
+	line                   int64
+	cells                  []string
+	dateColumns            []int
+	numberCount, textCount int
+}
+
+func (r *record) isData() bool {
+	return len(r.cells) > 1 && (len(r.dateColumns) > 0 || r.numberCount > 0)
+}
+
+// csvStart is what precedes the data of a CSV file, and a sample of the data.
+type csvStart struct {
+	sample
+	separator                 byte
+	headerLine, firstDataLine int64
+}
+
+func (s *csvStart) describe() string {
+	return fmt.Sprintf("format: CSV, separator %q, header on line %d, data from line %d", s.separator, s.headerLine, s.firstDataLine)
+}
+
+func readRecords(text []byte, separator byte, options *Options) (records []record) {
+	scanner, times := csvScanner{separator: separator}, timeFormat{layout: options.TimeLayout}
+	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, err error) bool {
+		current := record{line: line}
+		for index, cell := range scanner.cells {
+			trimmed := trimCell(cell.Text)
+			current.cells = append(current.cells, string(trimmed))
+			switch {
+			case len(trimmed) == 0:
+			case times.isDate(trimmed):
+				current.dateColumns = append(current.dateColumns, index)
+			case isNumberLike(trimmed):
+				current.numberCount++
+			default:
+				current.textCount++
+			}
+		}
+		if err == nil && (current.textCount > 0 || current.isData()) {
+			records = append(records, current)
+		}
+		return len(records) < maxSampleRecords+options.HeaderLine
+	})
+	return records
+}
+
+// selectSeparator returns the separator that gives the most records with a date, then with a number.
+// The comma loses a tie, because it is also a decimal separator.
+func selectSeparator(text []byte, options *Options) (separator byte, records []record) {
+	bestScore := -1
+	for _, candidate := range []byte(cmp.Or(options.Separator, "\t;|,")) {
+		if bytes.IndexByte(text, candidate) < 0 {
+			continue
+		}
+		parsed, score := readRecords(text, candidate, options), 0
+		for _, current := range parsed {
+			if current.isData() {
+				score += 1 + min(len(current.dateColumns), 1)*maxSampleRecords
+			}
+		}
+		if score > bestScore {
+			separator, records, bestScore = candidate, parsed, score
+		}
+	}
+	return separator, records
+}
+
+// findHeader locates the column names among titles, comments and unit rows.
+func findHeader(text []byte, options *Options) (*csvStart, error) {
+	if bytes.Count(text, []byte{0}) > len(text)/8 {
+		return nil, errors.New("the file has many NUL bytes; if it is text, name its encoding with --encoding, such as --encoding utf-16le")
+	}
+	firstLine := text[:splitAtLine(text, 0)]
+	if first := readRecords(firstLine, ',', options); len(first) == 1 && slices.Contains(first[0].cells, row.FieldLabel) && slices.Contains(first[0].cells, "timestamp") {
+		return readExportStart(text), nil
+	}
+	separator, records := selectSeparator(text, options)
+	dataIndex := findFirstDataRecord(records)
+	if dataIndex < 0 {
+		return nil, errors.New("found no row with a timestamp and a value; if there are some, see --format, --separator and --time-layout")
+	}
+	headerIndex := slices.IndexFunc(records, func(current record) bool { return current.line == int64(options.HeaderLine) })
+	if options.HeaderLine == 0 {
+		headerIndex = selectHeader(records, dataIndex)
+	}
+	if headerIndex < 0 {
+		return nil, fmt.Errorf("found no column names above the data on line %d; add them, or give their line with --header-line", records[dataIndex].line)
+	}
+	header := records[headerIndex]
+	start := &csvStart{separator: separator, headerLine: header.line, firstDataLine: header.line + 1}
+	start.names, start.isSeparatedByCommas = header.cells, separator == ','
+	start.names[0] = strings.TrimSpace(strings.TrimLeft(start.names[0], "#"))
+	for _, above := range records[:headerIndex] {
+		start.preamble = append(start.preamble, strings.Join(above.cells, " "))
+	}
+	records = records[headerIndex+1:]
+	for unitRowCount := 0; len(records) > 0 && unitRowCount < maxUnitRows && isUnitRow(records[0]); unitRowCount++ {
+		start.firstDataLine, records = records[0].line+1, records[1:]
+	}
+	for _, current := range append(records, header) {
+		if slices.ContainsFunc(current.cells, func(cell string) bool { return !utf8.ValidString(cell) }) {
+			return nil, fmt.Errorf("line %d: %s", current.line, encodingHint)
+		}
+		if current.line != header.line && current.isData() && len(current.cells) >= len(header.cells)-1 {
+			start.addRow(current.line, current.cells)
+		}
+	}
+	if len(start.rows) == 0 {
+		return nil, fmt.Errorf("found no data row with the %d cells of the header on line %d; see --header-line", len(header.cells), header.line)
+	}
+	return start, nil
+}
+
+// isUnitRow accepts a few cells like "1" or "(%)" among the units.
+func isUnitRow(r record) bool { return len(r.dateColumns) == 0 && 4*r.numberCount < r.textCount }
+
+// readExportStart returns the start of a file of `sensorlog export`, whose cells are exact.
+func readExportStart(text []byte) *csvStart {
+	start, scanner := &csvStart{separator: ',', headerLine: 1}, csvScanner{separator: ','}
+	start.isExport, start.isSeparatedByCommas, start.firstDataLine = true, true, 2
+	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, _ error) bool {
+		var cells []string
+		for _, cell := range scanner.cells {
+			cells = append(cells, string(unguardText(cell.Text)))
+		}
+		if start.names == nil {
+			start.names, start.firstDataLine = cells, 2+countLines([]byte(strings.Join(cells, ",")))
+		} else {
+			start.addRow(line, cells)
+		}
+		return len(start.rows) < maxSampleRecords
+	})
+	return start
+}
+
+// findFirstDataRecord returns the index of the first record that resembles most records
+// with data, or -1. A line such as "Exported,2024-01-31" above the header does not.
+func findFirstDataRecord(records []record) int {
+	var numberCounts []int
+	dateCounts, dateColumn := map[int]int{}, -1
+	for _, current := range records {
+		if current.isData() {
+			numberCounts = append(numberCounts, current.numberCount)
+			for _, column := range current.dateColumns {
+				if dateCounts[column]++; dateCounts[column] > dateCounts[dateColumn] {
+					dateColumn = column
+				}
+			}
+		}
+	}
+	if len(numberCounts) == 0 {
+		return -1
+	}
+	slices.Sort(numberCounts)
+	hasDates, minNumberCount := 2*dateCounts[dateColumn] >= len(numberCounts), min(2, numberCounts[len(numberCounts)/2])
+	return slices.IndexFunc(records, func(current record) bool {
+		if hasDates {
+			return slices.Contains(current.dateColumns, dateColumn) && current.numberCount >= min(1, minNumberCount)
+		}
+		return current.isData() && current.numberCount >= minNumberCount && !slices.ContainsFunc(current.cells, isTimeName)
+	})
+}
+
+// selectHeader returns the index of the record above dataIndex that names the most
+// columns, preferring one that names the time column, or -1. Of adjacent equals the
+// first wins, because units follow names.
+func selectHeader(records []record, dataIndex int) int {
+	data := records[dataIndex]
+	bestIndex, bestScore := -1, 0
+	for index, candidate := range records[:dataIndex] {
+		if len(candidate.dateColumns) > 0 || candidate.textCount == 0 || 2*len(candidate.cells) <= len(data.cells) {
+			continue
+		}
+		names, bonus := map[string]bool{}, 0
+		for column, cell := range candidate.cells[:min(len(candidate.cells), len(data.cells))] {
+			if cell == "" {
+				continue
+			}
+			names[cell] = true
+			if isTimeName(cell) && (slices.Contains(data.dateColumns, column) || isNumberLike([]byte(data.cells[column]))) {
+				bonus = 1 + len(data.cells)/2
+			}
+		}
+		score := len(names) + bonus
+		if score > bestScore || score == bestScore && bestIndex >= 0 && candidate.line-records[bestIndex].line > int64(index-bestIndex) {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
+}

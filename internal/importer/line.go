@@ -1,0 +1,280 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// absentMeasurement is what package format writes for a source without a measurement.
+const absentMeasurement = "_"
+
+var (
+	// linePattern matches the start of a line of line protocol.
+	linePattern = regexp.MustCompile(`^\s*(\\.|[^\s,;"])+(,(\\.|[^\s,=])+=(\\.|[^\s,=])+)* +(\\.|[^\s,=])+=[^\s,]`)
+	// An export of influx_inspect has these lines.
+	createDatabasePrefix = []byte("CREATE DATABASE ")
+	databasePattern      = regexp.MustCompile(`(?m)^# CONTEXT-DATABASE:\s*(\S+)`)
+)
+
+// measureLine returns the size of the first line of text, including the newlines in its strings.
+func measureLine(text []byte) int {
+	end := len(text)
+	if index := bytes.IndexByte(text, '\n'); index >= 0 {
+		end = index + 1
+	}
+	if bytes.IndexByte(text[:end], '"') < 0 || bytes.HasPrefix(bytes.TrimLeft(text[:end], " "), []byte{'#'}) {
+		return end
+	}
+	isInFields := false
+	for position := len(text) - len(bytes.TrimLeft(text, " ")); position < len(text); position++ {
+		switch text[position] {
+		case '\n':
+			return position + 1
+		case '\\':
+			if position+1 < len(text) && text[position+1] != '\n' && text[position+1] != '\\' {
+				position++
+			}
+		case ' ':
+			isInFields = true
+		case '=':
+			if isInFields && position+1 < len(text) && text[position+1] == '"' {
+				position = max(position, findClosingQuote(text, position+2))
+			}
+		}
+	}
+	return len(text)
+}
+
+// findClosingQuote returns the end of the well-formed string whose content is at start, or -1.
+func findClosingQuote(text []byte, start int) int {
+	for position := start; position < min(len(text), start+2*row.MaxStringBytes+1); position++ {
+		if text[position] == '\\' {
+			position++
+		} else if text[position] == '"' {
+			if position+1 == len(text) || bytes.IndexByte([]byte(", \r\n"), text[position+1]) >= 0 {
+				return position
+			}
+			break
+		}
+	}
+	return -1
+}
+
+// visitLines calls visit for each line of part that is not blank, until it returns false.
+func visitLines(part chunk, visit func(line int64, text []byte) bool) {
+	for line, rest := part.firstLine, part.text; len(rest) > 0; {
+		size := measureLine(rest)
+		if text := bytes.TrimSpace(rest[:size]); len(text) > 0 && !bytes.HasPrefix(text, createDatabasePrefix) && !visit(line, text) {
+			return
+		}
+		line, rest = line+countLines(rest[:size]), rest[size:]
+	}
+}
+
+// sampleLineProtocol returns the timestamps of the first lines, and whether most lines are line protocol.
+func sampleLineProtocol(text []byte) (timestamps []string, isLineProtocol bool) {
+	lineCount, matchCount := 0, 0
+	visitLines(chunk{text: text}, func(_ int64, text []byte) bool {
+		if text[0] == '#' {
+			return true
+		}
+		if lineCount++; linePattern.Match(text) {
+			matchCount++
+			last := string(text[bytes.LastIndexByte(text, ' ')+1:])
+			if _, err := strconv.ParseInt(last, 10, 64); err == nil {
+				timestamps = append(timestamps, last)
+			}
+		}
+		return lineCount < 200
+	})
+	return timestamps, matchCount > 0 && 2*matchCount >= lineCount
+}
+
+// lineSource reads InfluxDB line protocol.
+type lineSource struct {
+	input    *input
+	encoding string
+	times    timeFormat
+	defaults []row.Label
+	database string // The first that a comment names.
+}
+
+func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
+	if options.Tags != nil || options.Ignore != nil || options.Strings != nil || options.Missing != nil || len(options.Rename) > 0 ||
+		options.Measurement != "" || options.Precision == spreadsheetUnit {
+		return nil, errors.New("this is line protocol, to which only --encoding, --precision, --bucket and --add-tag apply")
+	}
+	timestamps, _ := sampleLineProtocol(text)
+	unitName, err := selectUnit(timestamps, options.Precision, true)
+	if err != nil {
+		return nil, err
+	}
+	source := &lineSource{input: in, encoding: options.Encoding, times: timeFormat{unit: timeUnits[unitName]}, defaults: options.listDefaultLabels("")}
+	if match := databasePattern.FindSubmatch(text); match != nil {
+		source.database = string(match[1])
+	}
+	return &file{input: in, source: source, layout: []string{"format: line protocol, unit " + unitName}}, nil
+}
+
+func (s *lineSource) visitTasks(yield func(task) bool) error {
+	for part, err := range s.input.readChunks(s.encoding, splitAtRecord(measureLine)) {
+		if err != nil {
+			return err
+		}
+		if !yield(task{endOffset: part.endOffset, run: func(sink *rowSink) error { return s.parseChunk(part, sink) }}) {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *lineSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
+	parser := lineParser{lineSource: s, sink: sink}
+	visitLines(part, func(line int64, text []byte) bool {
+		if text[0] == '#' {
+			if match := databasePattern.FindSubmatch(text); match != nil && string(match[1]) != s.database {
+				fatal = fmt.Errorf("line %d starts the database %.64q after %.64q; export and import each with its own --bucket", line, match[1], s.database)
+			}
+		} else if err := parser.parseLine(line, text); err == nil {
+			fatal = sink.flushIfFull()
+		} else if syntaxErr, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
+			sink.rejectRow(line, fmt.Errorf("at byte %d: %w", syntaxErr.Column, syntaxErr.Err))
+		} else {
+			sink.rejectRow(line, err)
+		}
+		return fatal == nil
+	})
+	return fatal
+}
+
+// lineParser holds the buffers of one task.
+type lineParser struct {
+	*lineSource
+	sink     *rowSink
+	unsorted []byte   // The labels of the current line, encoded as in a key.
+	labels   [][]byte // One slice of unsorted per label.
+	key      []byte
+}
+
+func (p *lineParser) parseLine(line int64, text []byte) error {
+	if !utf8.Valid(text) {
+		return errors.New(encodingHint)
+	}
+	decoder := lineprotocol.NewDecoderWithBytes(text)
+	decoder.Next()
+	if err := p.buildKey(decoder); err != nil {
+		return err
+	}
+	p.sink.beginRow(p.key)
+	for {
+		name, kind, valueText, err := decoder.NextFieldBytes()
+		if err != nil {
+			return err
+		}
+		if name == nil {
+			break
+		}
+		value, err := convertLineValue(kind, valueText)
+		if err == nil {
+			err = row.ValidateFieldName(name)
+		}
+		if err == nil {
+			err = p.sink.addField(name, value)
+		}
+		if err != nil {
+			return fmt.Errorf("field %.64q: %w", name, err)
+		}
+	}
+	timeText, err := decoder.TimeBytes()
+	if err != nil {
+		return err
+	}
+	if timeText == nil {
+		return errors.New("the line has no timestamp")
+	}
+	parsed, err := p.times.parseText(timeText)
+	if err != nil {
+		return fmt.Errorf("timestamp %.32q: %w", timeText, err)
+	}
+	if decoder.Next() {
+		return errors.New("a string is malformed")
+	}
+	return p.sink.finishRow(line, parsed.earlier)
+}
+
+func convertLineValue(kind lineprotocol.ValueKind, text []byte) (row.Value, error) {
+	switch kind {
+	case lineprotocol.String:
+		return row.StringValue(text), nil
+	case lineprotocol.Float:
+		if shortKind, bits, ok := parseShortDecimal(text, '.'); ok {
+			return row.Value{Kind: shortKind, Bits: bits}, nil
+		}
+	}
+	switch value, err := lineprotocol.NewValueFromBytes(kind, text); {
+	case err != nil:
+		return row.Value{}, err
+	case kind == lineprotocol.Int:
+		return row.IntValue(value.IntV()), nil
+	case kind == lineprotocol.Uint:
+		return row.UintValue(value.UintV()), nil
+	case kind == lineprotocol.Bool:
+		return row.BoolValue(value.BoolV()), nil
+	default:
+		return row.FloatValue(value.FloatV()), nil
+	}
+}
+
+// buildKey accepts the tag _bucket, which the server refuses, because exports have it.
+func (p *lineParser) buildKey(decoder *lineprotocol.Decoder) error {
+	measurement, err := decoder.Measurement()
+	if err != nil {
+		return err
+	}
+	p.unsorted, p.labels = p.unsorted[:0], p.labels[:0]
+	if string(measurement) != absentMeasurement {
+		p.addLabel([]byte(row.MeasurementLabel), measurement)
+	}
+	for {
+		name, value, err := decoder.NextTag()
+		if err != nil {
+			return err
+		}
+		if name == nil {
+			break
+		}
+		p.addLabel(name, value)
+	}
+	for _, label := range p.defaults {
+		if row.FindLabel(p.unsorted, label.Name) == nil {
+			p.addLabel([]byte(label.Name), []byte(label.Value))
+		}
+	}
+	slices.SortFunc(p.labels, func(first, second []byte) int {
+		firstName, _ := row.NextName(first)
+		secondName, _ := row.NextName(second)
+		return bytes.Compare(firstName, secondName)
+	})
+	p.key = p.key[:0]
+	for _, label := range p.labels {
+		if string(row.FindLabel(label, row.BucketLabel)) != row.DefaultBucket {
+			p.key = append(p.key, label...)
+		}
+	}
+	return row.ValidateSourceKey(p.key)
+}
+
+func (p *lineParser) addLabel(name, value []byte) {
+	start := len(p.unsorted)
+	p.unsorted = row.AppendLabel(p.unsorted, name, value)
+	p.labels = append(p.labels, p.unsorted[start:])
+}

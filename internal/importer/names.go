@@ -1,0 +1,55 @@
+package importer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The vocabularies of column names, in lower case.
+var (
+	timeWords = strings.Fields("time timestamp date datetime stamp ts epoch unixtime day hour zeit zeitstempel zeitpunkt uhrzeit datum heure horodatage fecha hora tid tijd")
+	// timeQualifiers may accompany a time word. Any other word makes a name like "run time".
+	timeQualifiers = strings.Fields("and of utc gmt local unix iso s ms us ns sec seconds millis start begin end from to pc tm t")
+	startWords     = strings.Fields("start begin from")
+	sourceWords    = strings.Fields("turbine wtg wec farm park site plant device sensor station asset host location machine logger mast inverter gateway")
+	identityWords  = strings.Fields("id name number no nr serial")
+	stateWords     = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message description alarm error fault category unit units")
+	fieldNames     = strings.Fields("field fieldname signal signalname metric metricname variable parameter channel tag tagname measurand quantity sensor sensorname name measurement")
+	valueNames     = strings.Fields("value val reading wert valeur valor")
+)
+
+var wordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
+
+// splitWords returns the lower-case words of a name such as "LoggerID" or "Date_time (UTC)".
+func splitWords(name string) []string {
+	words := wordPattern.FindAllString(name, -1)
+	for index := range words {
+		words[index] = strings.ToLower(words[index])
+	}
+	return words
+}
+
+func joinWords(name string) string { return strings.Join(splitWords(name), "") }
+
+func hasWord(name string, vocabulary []string) bool {
+	return slices.ContainsFunc(splitWords(name), func(word string) bool { return slices.Contains(vocabulary, word) })
+}
+
+func isTimeName(name string) bool {
+	return slices.Contains(timeWords, joinWords(name)) || hasWord(name, timeWords) && !slices.ContainsFunc(splitWords(name), func(word string) bool {
+		return !slices.Contains(timeWords, word) && !slices.Contains(timeQualifiers, word)
+	})
+}
+
+// isSourceName reports whether name is like "site", "LoggerID" or "Wind_turbine_name".
+func isSourceName(name string) bool {
+	joined := joinWords(name)
+	for _, suffix := range identityWords {
+		if trimmed, found := strings.CutSuffix(joined, suffix); found {
+			return slices.ContainsFunc(sourceWords, func(word string) bool { return strings.HasSuffix(trimmed, word) })
+		}
+	}
+	// "sensor1" and "power_turbine" name values.
+	return slices.Contains(sourceWords, strings.TrimPrefix(joined, "wind")) && !strings.ContainsAny(name, "0123456789")
+}

@@ -1,0 +1,92 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+)
+
+// maxExamples bounds the findings of one kind that are kept.
+const maxExamples = 20
+
+// Finding is a message about one row.
+type Finding struct {
+	Path    string
+	Line    int64
+	Message string
+}
+
+// Findings is a count of rows, and the first of them.
+type Findings struct {
+	Count    int64
+	Examples []Finding
+}
+
+// add keeps every example, so that a block's rejections can all be logged.
+func (f *Findings) add(line int64, message string) {
+	f.Count, f.Examples = f.Count+1, append(f.Examples, Finding{Line: line, Message: message})
+}
+
+func (f *Findings) addFrom(path string, other Findings) {
+	f.Count += other.Count
+	for _, example := range other.Examples[:min(len(other.Examples), maxExamples-len(f.Examples))] {
+		example.Path = path
+		f.Examples = append(f.Examples, example)
+	}
+}
+
+func (f Finding) String() string { return fmt.Sprintf("%s:%d: %s", f.Path, f.Line, f.Message) }
+
+// Summary is the result of an import. After a resumed import it covers all attempts.
+type Summary struct {
+	IsDryRun     bool
+	RowCount     int64 // Accepted rows.
+	ReadingCount int64 // Their values, duplicates included.
+	SeriesCount  int
+	MissingCount int64 // Their empty cells.
+	Rejected     Findings
+
+	// ChangedCount and RepeatedCount are the readings whose series and timestamp occur earlier in
+	// the import, with another or the same value. Overwriting has the rows of the former.
+	ChangedCount, RepeatedCount int64
+	Overwriting                 Findings
+	// UncheckedCount is the number of readings out of time order that were not compared.
+	UncheckedCount int64
+}
+
+// Print writes the summary for a terminal.
+func (s *Summary) Print(output io.Writer) {
+	verb := "Wrote"
+	if s.IsDryRun {
+		verb = "Would write"
+	}
+	fmt.Fprintf(output, "%s %s readings in %s series from %s rows; %s cells had no value.\n", verb,
+		humanize.Comma(s.ReadingCount), humanize.Comma(int64(s.SeriesCount)), humanize.Comma(s.RowCount), humanize.Comma(s.MissingCount))
+	if duplicateCount := s.ChangedCount + s.RepeatedCount; duplicateCount > 0 {
+		fmt.Fprintf(output, "Duplicates: %s changed a value and %s repeated one", humanize.Comma(s.ChangedCount), humanize.Comma(s.RepeatedCount))
+		if s.UncheckedCount == 0 && s.Rejected.Count == 0 {
+			fmt.Fprintf(output, ", which leaves %s readings", humanize.Comma(s.ReadingCount-duplicateCount))
+		}
+		fmt.Fprintln(output, ".")
+	}
+	if s.UncheckedCount > 0 {
+		fmt.Fprintf(output, "Another %s readings were out of time order, too many to check for duplicates.\n", humanize.Comma(s.UncheckedCount))
+	}
+	s.Overwriting.print(output, "overwrote an earlier row's values. If they are distinct events, name a column that tells them apart with --tags", 5)
+	s.Rejected.print(output, "were rejected", maxExamples)
+}
+
+func (f *Findings) print(output io.Writer, predicate string, maxListed int) {
+	if f.Count == 0 {
+		return
+	}
+	fmt.Fprintf(output, "%s rows %s:\n", humanize.Comma(f.Count), predicate)
+	listed := f.Examples[:min(len(f.Examples), maxListed)]
+	for _, example := range listed {
+		fmt.Fprintln(output, " ", example)
+	}
+	if rest := f.Count - int64(len(listed)); rest > 0 {
+		fmt.Fprintf(output, "  and %s more\n", humanize.Comma(rest))
+	}
+}

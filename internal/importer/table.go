@@ -1,0 +1,331 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// table is the conversion of a CSV or Parquet file's records to rows.
+type table struct {
+	columns []column
+	labels  []labelPlan // Ascending by name.
+	// The indexes of columns; all but timeColumn are -1 if absent.
+	timeColumn, clockColumn, fieldColumn, typeColumn int
+
+	times           timeFormat
+	numbers         numberFormat
+	missing         []string
+	isExport        bool
+	isTyped         bool
+	hasEmptyColumns bool
+	description     []string
+	// history is mutable. With --ambiguous-time sequence, tasks run one at a time.
+	history repeatedHours
+}
+
+type labelPlan struct {
+	name          string
+	column        int // -1 for a constant.
+	defaultValue  []byte
+	trimmedSuffix []byte
+}
+
+// missingSpellings is in lower case. The value tells whether it also applies to a column of strings.
+var missingSpellings = map[string]bool{
+	"-": true, "--": true, "---": true, "–": true, "—": true, "nan": true, "n/a": true, "null": true, `\n`: true, "#n/a": true, "<na>": true,
+	"na": false, "n.a.": false, "none": false, "nil": false, "?": false, "-nan": false, "missing": false, "no data": false, "nodata": false,
+	"#div/0!": false, "#value!": false, "#ref!": false, "#num!": false, "#name?": false, "#null!": false, "#nv": false,
+}
+
+func lookUpMissing(text []byte) (appliesToStrings, found bool) {
+	if len(text) > len("#value!") {
+		return false, false
+	}
+	appliesToStrings, found = missingSpellings[strings.ToLower(string(text))]
+	return appliesToStrings, found || len(text) == 0
+}
+
+func (t *table) isMissing(text []byte) bool {
+	_, found := lookUpMissing(text)
+	return found || t.isDeclaredMissing(text)
+}
+
+func (t *table) isDeclaredMissing(text []byte) bool {
+	return slices.ContainsFunc(t.missing, func(spelling string) bool {
+		// -9999 also stands for -9999.0.
+		rest, found := strings.CutPrefix(string(text), spelling)
+		return found && (rest == "" || strings.TrimRight(rest, "0") == "." || strings.TrimRight(rest, "0") == "," ||
+			strings.ContainsAny(spelling, ".,") && strings.TrimRight(rest, "0") == "")
+	})
+}
+
+// trimCell removes surrounding white space, and the NUL padding of fixed-width exports.
+func trimCell(text []byte) []byte {
+	if len(text) == 0 || text[0]-'!' < 0x7f-'!' && text[len(text)-1]-'!' < 0x7f-'!' {
+		return text
+	}
+	return bytes.TrimFunc(text, func(character rune) bool {
+		return unicode.IsSpace(character) || character == 0 || character == '\ufeff'
+	})
+}
+
+// converter holds the buffers of one task.
+type converter struct {
+	*table
+	sink          *rowSink
+	key, validKey []byte
+	name          []byte
+	timeText      []byte // The text of lastTime.
+	lastTime      instant
+}
+
+func (t *table) newConverter(sink *rowSink) *converter { return &converter{table: t, sink: sink} }
+
+// convertRecord adds a row or a rejection to the sink. Its error ends the import.
+func (c *converter) convertRecord(line int64, cells []row.Value) error {
+	err := c.appendRow(line, cells)
+	if err == nil {
+		return c.sink.flushIfFull()
+	}
+	if !c.isTyped {
+		if isSkipped, fatal := c.classifyInvalidRecord(line, cells); isSkipped || fatal != nil {
+			return fatal
+		}
+	}
+	c.sink.rejectRow(line, err)
+	return nil
+}
+
+// classifyInvalidRecord recognizes blank rows, comments, and the headers of concatenated files.
+func (c *converter) classifyInvalidRecord(line int64, cells []row.Value) (isSkipped bool, fatal error) {
+	var texts, headers []string
+	for index, cell := range cells {
+		text := string(trimCell(cell.Text))
+		if index == 0 {
+			text = strings.TrimLeft(text, "# ")
+		}
+		if text != "" {
+			texts = append(texts, text)
+		}
+	}
+	for _, current := range c.columns {
+		if current.header != "" {
+			headers = append(headers, current.header)
+		}
+	}
+	if len(texts) == 0 || slices.Equal(texts, headers) {
+		return true, nil
+	}
+	if slices.Contains(texts, c.columns[c.timeColumn].header) && len(texts) > 1 {
+		return false, fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
+	}
+	isComment := bytes.HasPrefix(cells[0].Text, []byte("#")) && (c.timeColumn == 0 || len(cells) < len(c.columns))
+	return isComment && !c.isMissing(cells[0].Text), nil
+}
+
+func (c *converter) appendRow(line int64, cells []row.Value) error {
+	if err := c.checkCellCount(cells); err != nil {
+		return err
+	}
+	candidates, err := c.parseTime(cells)
+	if err != nil {
+		return err
+	}
+	if err := c.buildKey(cells); err != nil {
+		return err
+	}
+	var fieldName []byte
+	if c.fieldColumn >= 0 {
+		if fieldName = c.readLabel(&cells[c.fieldColumn]); len(fieldName) == 0 {
+			return fmt.Errorf("column %q has no field name", c.columns[c.fieldColumn].header)
+		}
+	}
+	timestamp := candidates.earlier
+	if candidates.later != timestamp {
+		if timestamp, err = c.times.selectTimestamp(candidates, c.history, string(row.AppendName(slices.Clip(c.key), fieldName))); err != nil {
+			return fmt.Errorf("time %.64q: %w", c.timeText, err)
+		}
+	}
+	c.sink.beginRow(c.key)
+	missingCount := int64(0)
+	for index := range min(len(cells), len(c.columns)) {
+		current := &c.columns[index]
+		if current.role < roleNumber {
+			continue
+		}
+		value, err := c.parseValue(current.role, cells, index)
+		if err != nil {
+			return fmt.Errorf("column %q has %.64q: %w", current.header, cells[index].Text, err)
+		}
+		if value.Kind == format.KindMissing {
+			missingCount++
+			continue
+		}
+		if c.name = append(append(c.name[:0], fieldName...), current.name...); c.fieldColumn >= 0 {
+			if err := checkName(c.name); err != nil {
+				return err
+			}
+		}
+		if err := c.sink.addField(c.name, value); err != nil {
+			return fmt.Errorf("column %q: %w", current.header, err)
+		}
+	}
+	if !c.isExport {
+		c.sink.block.missingCount += missingCount
+	}
+	return c.sink.finishRow(line, timestamp)
+}
+
+func checkName(name []byte) error {
+	if !utf8.Valid(name) {
+		return errors.New(encodingHint)
+	}
+	return row.ValidateFieldName(name)
+}
+
+// checkCellCount accepts absent or surplus cells only where there is neither a name nor a value.
+func (c *converter) checkCellCount(cells []row.Value) error {
+	if len(cells) == len(c.columns) && !c.hasEmptyColumns {
+		return nil
+	}
+	for index := range max(len(cells), len(c.columns)) {
+		isExpected := index < len(c.columns) && c.columns[index].role != roleEmpty
+		if isExpected && index >= len(cells) {
+			return fmt.Errorf("the row has %d cells, expected %d", len(cells), len(c.columns))
+		}
+		if !isExpected && index < len(cells) && len(trimCell(cells[index].Text)) > 0 {
+			return fmt.Errorf("cell %d has %.64q, but the header has no name for it", index+1, cells[index].Text)
+		}
+	}
+	return nil
+}
+
+func (c *converter) parseTime(cells []row.Value) (parsed instant, err error) {
+	cell := &cells[c.timeColumn]
+	if cell.Kind == row.KindInt && c.times.unit != 0 && !c.times.isSerial && c.clockColumn < 0 {
+		return c.times.convertCount(int64(cell.Bits))
+	}
+	text := trimCell(formatValue(cell))
+	if c.clockColumn >= 0 {
+		c.name = append(append(append(c.name[:0], text...), ' '), trimCell(formatValue(&cells[c.clockColumn]))...)
+		text = c.name
+	}
+	if len(text) > 0 && bytes.Equal(text, c.timeText) {
+		return c.lastTime, nil
+	}
+	if parsed, err = c.times.parseText(text); err != nil {
+		return parsed, fmt.Errorf("time %.64q: %w", text, err)
+	}
+	c.timeText, c.lastTime = append(c.timeText[:0], text...), parsed
+	return parsed, nil
+}
+
+// formatValue returns the text of a cell of any type.
+func formatValue(cell *row.Value) []byte {
+	switch {
+	case cell.Kind == row.KindString:
+		return cell.Text
+	case cell.Kind == format.KindMissing:
+		return nil
+	case cell.Type() == row.TypeFloat:
+		return strconv.AppendFloat(nil, cell.Float64(), 'f', -1, 64)
+	}
+	return []byte(strings.TrimRight(cell.String(), "iu"))
+}
+
+// readLabel returns a tag value or a field name. One name must not become two through its Unicode spelling.
+func (c *converter) readLabel(cell *row.Value) []byte {
+	switch text := formatValue(cell); {
+	case c.isExport && c.isTyped:
+		return text
+	case c.isExport:
+		return unguardText(text)
+	default:
+		return norm.NFC.Bytes(trimCell(text))
+	}
+}
+
+func (c *converter) buildKey(cells []row.Value) error {
+	c.key = c.key[:0]
+	for index := range c.labels {
+		label := &c.labels[index]
+		value := label.defaultValue
+		if label.column >= 0 {
+			if text := c.readLabel(&cells[label.column]); len(text) > 0 {
+				value = bytes.TrimSuffix(text, label.trimmedSuffix)
+			}
+		}
+		if len(value) > 0 && (label.name != row.BucketLabel || string(value) != row.DefaultBucket) {
+			c.key = row.AppendName(row.AppendName(c.key, label.name), value)
+		}
+	}
+	if bytes.Equal(c.key, c.validKey) {
+		return nil
+	}
+	if err := row.ValidateSourceKey(c.key); err != nil {
+		if len(c.key) <= row.MaxKeyBytes {
+			return errors.New(encodingHint)
+		}
+		return err
+	}
+	c.validKey = append(c.validKey[:0], c.key...)
+	return nil
+}
+
+var missingValue = row.Value{Kind: format.KindMissing}
+
+// parseValue returns a value of the kind format.KindMissing for a missing one.
+func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Value, error) {
+	cell := &cells[index]
+	switch {
+	case cell.Kind == format.KindMissing:
+		return missingValue, nil
+	case use == roleTyped:
+		// Pandas writes a missing number as NaN.
+		if !c.isExport && (cell.Kind != row.KindString && math.IsNaN(cell.Float64()) || len(c.missing) > 0 && c.isDeclaredMissing(formatValue(cell))) {
+			return missingValue, nil
+		}
+		return *cell, nil
+	case use == roleExportValue && c.typeColumn >= 0:
+		return parseExportValue(cell.Text, cells[c.typeColumn].Text)
+	case use == roleExportValue && len(cell.Text) > 0:
+		return parseExportValue(cell.Text, []byte("float"))
+	}
+	text := trimCell(formatValue(cell))
+	if len(text) == 0 || len(c.missing) > 0 && c.isDeclaredMissing(text) {
+		return missingValue, nil
+	}
+	numberErr := errors.ErrUnsupported
+	if use != roleString && use != roleBoolean {
+		value, err := c.numbers.parse(text)
+		if numberErr = err; err == nil {
+			return value, nil
+		}
+	}
+	if appliesToStrings, found := lookUpMissing(text); found && (appliesToStrings || use != roleString) {
+		return missingValue, nil
+	}
+	truth, isBoolean := parseBoolean(text)
+	switch {
+	case isBoolean && use != roleString && use != roleNumber:
+		return row.BoolValue(truth), nil
+	case use == roleBoolean:
+		return missingValue, errors.New("expected true or false; see --missing and --strings")
+	case use == roleNumber, errors.Is(numberErr, errAmbiguousDecimal), use == roleMixed && isNumberLike(text),
+		use == roleLongValue && bytes.ContainsFunc(text, unicode.IsDigit):
+		return missingValue, numberErr
+	}
+	return row.StringValue(text), nil
+}

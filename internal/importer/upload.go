@@ -1,0 +1,99 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/client"
+)
+
+const (
+	maxPendingBlocks   = 8
+	checkpointInterval = time.Second
+)
+
+// uploader sends blocks. The client keeps the order of those that overlap.
+type uploader struct {
+	config     *Config
+	checkpoint *checkpoint
+	savedAt    time.Time
+	// reportRefusal receives the rows that the cluster refused.
+	reportRefusal func(path string, refused Findings, readingCount int64)
+
+	blockCount int
+	pending    []*pendingBlock
+	batch      client.Batch
+}
+
+type pendingBlock struct {
+	index       int
+	path        string
+	receipt     *client.Receipt
+	lines       []int64
+	fieldCounts []int32
+}
+
+func (u *uploader) sendBlock(ctx context.Context, path string, b *block) error {
+	index := u.blockCount
+	if u.blockCount++; index < u.checkpoint.AcknowledgedCount {
+		return nil
+	}
+	if len(u.pending) == maxPendingBlocks {
+		if err := u.awaitOldest(ctx); err != nil {
+			return err
+		}
+	}
+	u.batch.Reset()
+	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, index, xxh3.Hash(b.rows))
+	if err := u.batch.AddEncodedRows(b.rows); err != nil {
+		return err
+	}
+	receipt, err := u.config.Client.Send(ctx, &u.batch)
+	if err != nil {
+		return err
+	}
+	u.pending = append(u.pending, &pendingBlock{index: index, path: path, receipt: receipt, lines: slices.Clone(b.lines), fieldCounts: slices.Clone(b.fieldCounts)})
+	return nil
+}
+
+func (u *uploader) awaitOldest(ctx context.Context) error {
+	oldest := u.pending[0]
+	ctx, cancel := context.WithTimeout(ctx, u.config.Timeout)
+	defer cancel()
+	err := oldest.receipt.Wait(ctx)
+	refusal, isRefused := errors.AsType[*client.RefusedRowsError](err)
+	switch {
+	case isRefused:
+		// The checkpoint stays before this block, so a resumed import reports these rows too.
+		var refused Findings
+		var readingCount int64
+		for _, refusedRow := range refusal.Rows {
+			refused.add(oldest.lines[refusedRow.Index], refusedRow.Reason)
+			readingCount += int64(oldest.fieldCounts[refusedRow.Index])
+		}
+		u.reportRefusal(oldest.path, refused, readingCount)
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("no acknowledgment within --timeout %v: %w", u.config.Timeout, err)
+	case err != nil:
+		return err
+	case oldest.index == u.checkpoint.AcknowledgedCount:
+		u.checkpoint.AcknowledgedCount++
+	}
+	if u.pending = u.pending[1:]; time.Since(u.savedAt) < checkpointInterval {
+		return nil
+	}
+	u.savedAt = time.Now()
+	return u.checkpoint.save()
+}
+
+func (u *uploader) awaitAll(ctx context.Context) (err error) {
+	for err == nil && len(u.pending) > 0 {
+		err = u.awaitOldest(ctx)
+	}
+	return err
+}

@@ -1,0 +1,285 @@
+//go:build linux
+
+// Package importexport tests the import and export commands against a cluster.
+package importexport
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+type fixture struct {
+	*testing.T
+	cluster   *harness.Cluster
+	directory string
+	api       *apiclient.Client
+}
+
+func startFixture(t *testing.T) *fixture {
+	if testing.Short() {
+		t.Skip("starts server processes")
+	}
+	return &fixture{T: t, cluster: harness.Start(t, harness.Options{}), directory: t.TempDir(), api: apiclient.New(harness.Timeout)}
+}
+
+func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(f.Context(), harness.Binary(f), arguments...)
+	command.Dir = f.directory
+	command.Env = append(os.Environ(), "SENSORLOG_URL="+strings.Join(f.cluster.URLs(), ","), "SENSORLOG_STATE_DIRECTORY="+filepath.Join(f.directory, "state"))
+	return command
+}
+
+// runCommand returns stdout and stderr.
+func (f *fixture) runCommand(arguments ...string) string {
+	f.Helper()
+	output, err := f.newCommand(arguments...).CombinedOutput()
+	if err != nil {
+		f.Fatalf("%v: %v\n%s", arguments, err, output)
+	}
+	return string(output)
+}
+
+func (f *fixture) requireFailure(expectedMessage string, arguments ...string) {
+	f.Helper()
+	if output, err := f.newCommand(arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expectedMessage) {
+		f.Fatalf("%v returned %v, expected a failure with %q:\n%s", arguments, err, expectedMessage, output)
+	}
+}
+
+func (f *fixture) requireOutput(expected string, arguments ...string) {
+	f.Helper()
+	if output := f.runCommand(arguments...); !strings.Contains(output, expected) {
+		f.Fatalf("the output of %v lacks %q:\n%s", arguments, expected, output)
+	}
+}
+
+func (f *fixture) writeFile(name, content string) {
+	if err := os.WriteFile(filepath.Join(f.directory, name), []byte(content), 0o600); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) readReadings(selector string) []apiclient.Reading {
+	f.Helper()
+	readings, err := f.api.ReadReadings(f.cluster.Nodes[0].URL, apiclient.Query{Selector: selector})
+	if err != nil {
+		f.Fatal(err)
+	}
+	return readings
+}
+
+func (f *fixture) requireCount(selector string, expected int) {
+	f.Helper()
+	if actual := len(f.readReadings(selector)); actual != expected {
+		f.Fatalf("%s has %d readings, expected %d", selector, actual, expected)
+	}
+}
+
+func TestRealFiles(t *testing.T) {
+	dataDirectory := os.Getenv("SENSORLOG_TEST_DATA")
+	if dataDirectory == "" {
+		t.Skip("SENSORLOG_TEST_DATA does not name the directory of the real sensor files")
+	}
+	f := startFixture(t)
+
+	f.requireOutput("24 rows overwrote", "import", filepath.Join(dataDirectory, "lahauteborne_2014_spring.csv"))
+	f.requireCount(`{_measurement="lahauteborne_2014_spring"}`, 136773)
+	power := map[int64]float64{}
+	for _, reading := range f.readReadings(`P_avg{Wind_turbine_name="R80711"}`) {
+		power[reading.Timestamp] = reading.Value.(float64)
+	}
+	values := slices.Sorted(maps.Values(power))
+	actual := []float64{float64(len(values)), values[0], values[len(values)-1], power[time.Date(2014, 3, 30, 1, 0, 0, 0, time.UTC).UnixNano()]}
+	if expected := []float64{4881, -16.629998999999998, 1884.28, 172.61}; !slices.Equal(actual, expected) {
+		t.Errorf("the count, minimum, maximum and overwritten value are %v, expected %v", actual, expected)
+	}
+
+	events := filepath.Join(dataDirectory, "kelmarsh1_status_2020.csv")
+	f.requireOutput("2,184 rows overwrote", "import", "--dry-run", events)
+	f.requireCount("Status", 0)
+	f.runCommand("import", "--tags", "Code", events)
+	f.requireCount("Status", 8737)
+
+	campbell := filepath.Join(dataDirectory, "metmast_campbell_toa5.csv")
+	f.requireFailure("--time-zone", "import", campbell)
+	f.runCommand("import", "--time-zone", "UTC", campbell)
+	f.requireCount("Spd80mN", 9881)
+
+	windographer := filepath.Join(dataDirectory, "metmast_windographer.txt")
+	f.requireFailure("--date-order", "import", windographer)
+	f.runCommand("import", "--time-zone", "UTC", "--date-order", "dmy", windographer)
+	f.requireCount(`Spd80mN{_measurement="metmast_windographer"}`, 188)
+}
+
+// writeEdgeCases stores values and names that text formats easily change.
+func writeEdgeCases(f *fixture, writer *client.Client) {
+	texts := []string{"=1+1", "'", " a ", "a,\"b\"\r\nc\\", "NaN", "-", "007", "o\u0308", "#", "2024-01-01"}
+	fields := []client.Field{
+		client.Int("v", math.MinInt64), client.Int("v", 1), client.Uint("v", math.MaxUint64), client.Bool("v", true), client.String("v", ""),
+	}
+	for _, number := range []float64{
+		1, math.Copysign(0, -1), 7.119999900000001, 5e-324, math.MaxFloat64, 1e20, math.Inf(-1), math.NaN(), math.Float64frombits(0x7ff0000000000002),
+	} {
+		fields = append(fields, client.Float("v", number))
+	}
+	var batch client.Batch
+	for index, text := range texts {
+		source, err := client.NewSource([]string{"", "b"}[index%2], "m", map[string]string{[]string{"value", "timestamp", text}[index%3]: text})
+		if err != nil {
+			f.Fatal(err)
+		}
+		for offset, field := range append(fields, client.String("v", text), client.String(text, text)) {
+			if err := batch.Add(source, time.Unix(1700000000*int64(index-1)/8, int64(offset)), field); err != nil {
+				f.Fatal(err)
+			}
+		}
+	}
+	if err := writer.Write(f.Context(), &batch); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func TestExportImportsBackExactly(t *testing.T) {
+	f := startFixture(t)
+	reader, err := client.New(client.Config{URLs: f.cluster.URLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	writeEdgeCases(f, reader)
+	f.writeFile("prometheus.csv", "__name__,job,timestamp,value,type\nup,j,1700000000000000000,1,float\n")
+	f.runCommand("import", "prometheus.csv")
+	const originals = `{__name__!="",copy=""}`
+	// Only the CSV shows the payload of a NaN.
+	describe := func(selector string) (lines []string) {
+		for reading, err := range reader.Readings(t.Context(), client.Query{Selectors: []string{selector}}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			labels := maps.Clone(reading.Labels)
+			delete(labels, "copy")
+			lines = append(lines, fmt.Sprintf("%q %d %T %#[3]v", labels, reading.Time.UnixNano(), reading.Value))
+		}
+		lines = append(lines, fmt.Sprint(strings.Count(f.runCommand("export", selector), "NaN(0x7ff0000000000002)"), " staleness markers"))
+		slices.Sort(lines)
+		return lines
+	}
+	expected := describe(originals)
+	if len(expected) != 162 || !slices.Contains(expected, "10 staleness markers") {
+		t.Fatalf("the originals have %d lines, expected 162 with 10 staleness markers:\n%s", len(expected), strings.Join(expected, "\n"))
+	}
+	for _, name := range []string{"all.csv", "all.csv.gz", "all.csv.zst", "all.parquet"} {
+		f.runCommand("export", originals, "-o", name)
+		f.runCommand("import", "--add-tag", "copy="+name, name)
+		if actual := describe(fmt.Sprintf("{copy=%q}", name)); !slices.Equal(actual, expected) {
+			t.Errorf("%s: got\n%s\nexpected\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+		}
+	}
+	if output := f.runCommand("export", originals); strings.Contains(output, ",=") || strings.Contains(output, "\n=") {
+		t.Errorf("a cell is a formula:\n%s", output)
+	}
+	f.requireFailure("--force", "export", originals, "-o", "all.csv")
+
+	for _, name := range []string{"hourly.csv", "hourly.parquet", "hourly.lp"} {
+		f.runCommand("export", `up{copy=""}`, "--step", "1h", "--functions", "mean", "-o", name)
+		f.runCommand("import", "--add-tag", "copy="+name, name)
+		f.requireCount(fmt.Sprintf(`up_mean{copy=%q,job="j",_measurement=""}`, name), 1)
+	}
+}
+
+// startFailingProxy forwards all batches but the one with the given index, for which it answers 503.
+func startFailingProxy(f *fixture, batchIndex string) (proxyURL string) {
+	target, err := url.Parse(f.cluster.Nodes[0].URL)
+	if err != nil {
+		f.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// The cluster status would show the importer the nodes' own addresses.
+		if request.URL.Path == "/api/v1/cluster" || strings.Contains(request.Header.Get("Idempotency-Key"), "-"+batchIndex+"-") {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			proxy.ServeHTTP(response, request)
+		}
+	}))
+	f.Cleanup(server.Close)
+	return server.URL
+}
+
+// A reading that is corrected between two attempts shows whether its batch was applied twice.
+func TestInterruptedImportResumes(t *testing.T) {
+	const rowCount, start = 200000, 1700000000
+	f := startFixture(t)
+	var content strings.Builder
+	content.WriteString("time,turbine,power\n")
+	for index := range rowCount {
+		fmt.Fprintf(&content, "%d,t%d,1\n", start+10*index, index%5)
+	}
+	f.writeFile("m.csv", content.String())
+	countValues := func() map[any]int {
+		counts := map[any]int{}
+		for _, reading := range f.readReadings("power") {
+			counts[reading.Value]++
+		}
+		return counts
+	}
+
+	interrupted := f.newCommand("import", "--url", startFailingProxy(f, "1"), "m.csv")
+	if err := interrupted.Start(); err != nil {
+		t.Fatal(err)
+	}
+	f.cluster.WaitUntil("the batches before and after the failing one are stored", func() error {
+		readings := f.readReadings(`power{turbine="t0"}`)
+		if len(readings) == 0 || readings[0].Timestamp != start*1e9 || readings[len(readings)-1].Timestamp != (start+10*(rowCount-5))*1e9 {
+			return fmt.Errorf("%d readings", len(readings))
+		}
+		return nil
+	})
+	if err := interrupted.Process.Kill(); err != nil || interrupted.Wait() == nil {
+		t.Fatalf("the import was not interrupted: %v", err)
+	}
+	corrections := fmt.Sprintf("m,turbine=t0 power=2 %d000000000\nm,turbine=t0 power=2 %d000000000\n", start, start+10*(rowCount-5))
+	if result := f.api.Write(f.cluster.Nodes[0].URL, apiclient.WriteRequest{Body: []byte(corrections)}); result.Status != http.StatusNoContent {
+		t.Fatalf("writing the corrections: %+v", result)
+	}
+
+	f.cluster.Nodes[2].Kill()
+	f.requireFailure("same command resumes", "import", "--url", startFailingProxy(f, "1"), "--timeout", "3s", "m.csv")
+	f.requireOutput("Resuming", "import", "m.csv")
+	if actual, expected := countValues(), map[any]int{1.0: rowCount - 2, 2.0: 2}; !maps.Equal(actual, expected) {
+		t.Errorf("after resuming, the counts by value are %v, expected %v", actual, expected)
+	}
+	f.runCommand("import", "m.csv")
+	if actual, expected := countValues(), map[any]int{1.0: rowCount}; !maps.Equal(actual, expected) {
+		t.Errorf("after a second import, the counts by value are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRejectedRowsFailThePipeline(t *testing.T) {
+	f := startFixture(t)
+	command := f.newCommand("import", "--rejected", "rejected.txt", "-")
+	command.Stdin = strings.NewReader("m v=1 1\nm v=x 2\nm v=3 3\n")
+	if output, err := command.CombinedOutput(); err == nil {
+		t.Errorf("the exit status is 0:\n%s", output)
+	}
+	if listed, err := os.ReadFile(filepath.Join(f.directory, "rejected.txt")); !strings.HasPrefix(string(listed), "-:2: ") {
+		t.Errorf("the rejected rows are %q, %v; expected line 2", listed, err)
+	}
+	f.requireCount("v", 2)
+}
