@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -40,8 +39,8 @@ const (
 
 var (
 	client = apiclient.New(10 * time.Second)
-	// clusterSemaphore limits how many clusters run at once.
-	clusterSemaphore = make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/2)))
+	// clusterSemaphore limits how many clusters run at once on a machine with many cores.
+	clusterSemaphore = make(chan struct{}, 4)
 )
 
 // runInParallel is t.Parallel within clusterSemaphore.
