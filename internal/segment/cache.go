@@ -2,14 +2,19 @@ package segment
 
 import (
 	"container/list"
+	"math"
 	"sync"
 	"sync/atomic"
 )
 
-const cachePartitionCount = 16
+const (
+	cachePartitionCount = 16
+	cacheChunkBytes     = 64 << 10
+	cacheSlotBytes      = 64 // The memory of a map entry.
+)
 
-// Cache bounds the open descriptors of a node's segment files, and keeps their verified index pages.
-// Blocks of readings rely on the operating system's cache. It is safe for concurrent use.
+// Cache bounds the open descriptors of a node's segment files, and keeps their verified index pages and the
+// columns that ReadSeries extracts. Whole blocks rely on the operating system's cache. It is safe for concurrent use.
 type Cache struct {
 	partitions [cachePartitionCount]cachePartition
 	lastFileID atomic.Uint64
@@ -19,73 +24,83 @@ type Cache struct {
 	openFiles    list.List // Of *File, in the order of opening.
 }
 
-type pageKey struct {
+// cacheKey names an index page, or one field of a block.
+type cacheKey struct {
 	fileID uint64
-	page   int64
+	offset int64
+	field  uint64 // pageField for a page. It is 64 bits wide so that the key hashes as plain memory.
 }
 
-type cachedPage struct {
-	key        pageKey
-	referenced bool
-	payload    []byte
+const pageField = math.MaxUint64
+
+func makePageKey(file *File, page int64) cacheKey { return cacheKey{file.id, page, pageField} }
+
+type cacheSlot struct{ chunk, offset, length uint32 }
+
+// cacheGeneration stores values in chunks that it never overwrites, so readers need neither a copy nor a lock.
+type cacheGeneration struct {
+	slots     map[cacheKey]cacheSlot
+	chunks    [][]byte
+	sizeBytes int64
 }
 
-// cachePartition evicts with the clock algorithm, and reuses the evicted page's memory.
+func (g *cacheGeneration) find(key cacheKey) ([]byte, bool) {
+	slot, found := g.slots[key]
+	if !found {
+		return nil, false
+	}
+	return g.chunks[slot.chunk][slot.offset : slot.offset+slot.length : slot.offset+slot.length], true
+}
+
+// cachePartition evicts its older generation as a whole. A hit there moves the value to the newer one.
 type cachePartition struct {
-	mutex    sync.Mutex
-	capacity int
-	indexes  map[pageKey]int
-	pages    []cachedPage
-	hand     int
+	mutex             sync.Mutex
+	generationBytes   int64
+	current, previous cacheGeneration
+}
+
+func (p *cachePartition) insert(key cacheKey, value []byte) {
+	if p.current.slots == nil || p.current.sizeBytes >= p.generationBytes {
+		p.previous, p.current = p.current, cacheGeneration{slots: map[cacheKey]cacheSlot{}}
+	}
+	current, last := &p.current, len(p.current.chunks)-1
+	if last < 0 || len(current.chunks[last])+len(value) > cap(current.chunks[last]) {
+		size := max(len(value), min(cacheChunkBytes, int(current.sizeBytes)))
+		current.chunks, last = append(current.chunks, make([]byte, 0, size)), last+1
+	}
+	current.slots[key] = cacheSlot{uint32(last), uint32(len(current.chunks[last])), uint32(len(value))}
+	current.chunks[last] = append(current.chunks[last], value...)
+	current.sizeBytes += int64(len(value)) + cacheSlotBytes
 }
 
 // NewCache returns a cache that grows to about capacityBytes and maxOpenFiles descriptors.
 func NewCache(capacityBytes int64, maxOpenFiles int) *Cache {
 	cache := &Cache{maxOpenFiles: max(1, maxOpenFiles)}
 	for i := range cache.partitions {
-		cache.partitions[i].capacity = int(max(1, capacityBytes/pageBytes/cachePartitionCount))
-		cache.partitions[i].indexes = map[pageKey]int{}
+		cache.partitions[i].generationBytes = capacityBytes / cachePartitionCount / 2
 	}
 	return cache
 }
 
-func (c *Cache) findPartition(key pageKey) *cachePartition {
-	return &c.partitions[(key.fileID+uint64(key.page))%cachePartitionCount]
-}
-
-// appendPage appends the payload of a page to dst if it is cached.
-func (c *Cache) appendPage(dst []byte, key pageKey) (extended []byte, found bool) {
-	partition := c.findPartition(key)
+// find returns a cached value, which must not be modified.
+func (c *Cache) find(key cacheKey) (value []byte, found bool) {
+	partition := &c.partitions[key.fileID%cachePartitionCount]
 	partition.mutex.Lock()
 	defer partition.mutex.Unlock()
-	index, found := partition.indexes[key]
-	if !found {
-		return dst, false
-	}
-	partition.pages[index].referenced = true
-	return append(dst, partition.pages[index].payload...), true
-}
-
-func (c *Cache) insertPage(key pageKey, payload []byte) {
-	partition := c.findPartition(key)
-	partition.mutex.Lock()
-	defer partition.mutex.Unlock()
-	if _, found := partition.indexes[key]; found {
-		return
-	}
-	index := len(partition.pages)
-	if index < partition.capacity {
-		partition.pages = append(partition.pages, cachedPage{payload: make([]byte, 0, pagePayloadBytes)})
-	} else {
-		for ; partition.pages[partition.hand].referenced; partition.hand = (partition.hand + 1) % partition.capacity {
-			partition.pages[partition.hand].referenced = false
+	if value, found = partition.current.find(key); !found {
+		if value, found = partition.previous.find(key); found {
+			partition.insert(key, value)
 		}
-		index, partition.hand = partition.hand, (partition.hand+1)%partition.capacity
-		delete(partition.indexes, partition.pages[index].key)
 	}
-	page := &partition.pages[index]
-	page.key, page.payload = key, append(page.payload[:0], payload...)
-	partition.indexes[key] = index
+	return value, found
+}
+
+// insert caches a copy of value.
+func (c *Cache) insert(key cacheKey, value []byte) {
+	partition := &c.partitions[key.fileID%cachePartitionCount]
+	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	partition.insert(key, value)
 }
 
 // addOpenFile records that file holds a descriptor.

@@ -216,10 +216,11 @@ func (w *window) load(file *File, extent Extent) (err error) {
 	page, endPage := extent.Offset/pagePayloadBytes, (end+pagePayloadBytes-1)/pagePayloadBytes
 	w.offset, w.payload = page*pagePayloadBytes, w.payload[:0]
 	for ; w.useCache && page < endPage; page++ {
-		var found bool
-		if w.payload, found = file.cache.appendPage(w.payload, pageKey{file.id, page}); !found {
+		payload, found := file.cache.find(makePageKey(file, page))
+		if !found {
 			break
 		}
+		w.payload = append(w.payload, payload...)
 	}
 	if page == endPage {
 		return nil
@@ -230,7 +231,7 @@ func (w *window) load(file *File, extent Extent) (err error) {
 	}
 	w.payload = w.payload[:start+len(stripChecksums(w.payload[start:]))]
 	for ; w.useCache && page < endPage; page, start = page+1, start+pagePayloadBytes {
-		file.cache.insertPage(pageKey{file.id, page}, w.payload[start:min(start+pagePayloadBytes, len(w.payload))])
+		file.cache.insert(makePageKey(file, page), w.payload[start:min(start+pagePayloadBytes, len(w.payload))])
 	}
 	return nil
 }

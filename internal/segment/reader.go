@@ -1,12 +1,14 @@
 package segment
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 const (
@@ -21,6 +23,7 @@ type Decoder struct {
 	summaries rollup.Decoder
 	starts    []int64
 	columnSet ColumnSet
+	series    []byte
 }
 
 // Access is the pattern in which a Reader is used.
@@ -68,14 +71,18 @@ func (r *Reader) checkDecoding(err error) error {
 
 // ReadTimestamps stores the timestamps of a block in dst's memory, and returns them.
 func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) {
-	if block.rowCount == 0 {
-		return dst[:0], r.file.ReportCorruption(errors.New("block has no rows"))
-	}
 	encoded, err := r.data.read(r.file, block.timestamps)
 	if err != nil {
 		return dst[:0], err
 	}
-	if dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, block.rowCount); err != nil {
+	return r.decodeTimestamps(dst, encoded, block.rowCount)
+}
+
+func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ []int64, err error) {
+	if rowCount == 0 {
+		return dst[:0], r.file.ReportCorruption(errors.New("block has no rows"))
+	}
+	if dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, rowCount); err != nil {
 		return dst[:0], r.file.ReportCorruption(err)
 	}
 	previous := dst[0]
@@ -94,12 +101,16 @@ func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
 	if err != nil {
 		return err
 	}
-	dst.Field, dst.Sparse = block.entries[index].field, dst.Sparse[:0]
+	return r.decodeColumn(dst, encoded, block.entries[index], block.rowCount)
+}
+
+func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) (err error) {
+	dst.Field, dst.Sparse = entry.field, dst.Sparse[:0]
 	dst.Values.Reset()
-	count := block.rowCount
-	if block.entries[index].sparse {
+	count := rowCount
+	if entry.sparse {
 		var consumed int
-		if dst.Sparse, consumed, err = r.decoder.values.DecodePresence(dst.Sparse, encoded, block.rowCount); err != nil {
+		if dst.Sparse, consumed, err = r.decoder.values.DecodePresence(dst.Sparse, encoded, rowCount); err != nil {
 			return r.file.ReportCorruption(err)
 		}
 		count, encoded = len(dst.Sparse), encoded[consumed:]
@@ -108,6 +119,51 @@ func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
 		return r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
 	}
 	return r.checkDecoding(r.decoder.values.DecodeValues(&dst.Values, encoded, count))
+}
+
+// ReadSeries decodes one field of the block at extent into column, and stores the block's timestamps in dst's
+// memory. It returns no timestamps if the block lacks the field. It caches the encoded timestamps and column,
+// so that a repeated query of one field across many sources does not make a system call for each.
+func (r *Reader) ReadSeries(dst []int64, column *Column, extent Extent, field row.FieldIndex) (_ []int64, err error) {
+	key := cacheKey{r.file.id, extent.Offset, uint64(field)}
+	encoded, found := r.file.cache.find(key)
+	if !found {
+		if encoded, err = r.extractSeries(extent, field); err != nil {
+			return dst[:0], err
+		}
+		r.file.cache.insert(key, encoded)
+	}
+	if len(encoded) == 0 {
+		return dst[:0], nil
+	}
+	parser := NewParser(encoded)
+	rowCount, entry := int(parser.Uvarint()), columnEntry{field: field, sparse: parser.Uvarint() != 0}
+	if dst, err = r.decodeTimestamps(dst, parser.Bytes(), rowCount); err != nil {
+		return dst, err
+	}
+	return dst, r.decodeColumn(column, encoded[parser.offset:], entry, rowCount)
+}
+
+// extractSeries returns the row count, the sparse flag, the timestamps and the column, or nothing.
+func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, error) {
+	block := &r.decoder.columnSet
+	if err := r.ReadColumnSet(block, extent, field); err != nil {
+		return nil, err
+	}
+	index, found := block.FindField(field)
+	if !found {
+		return nil, nil
+	}
+	timestamps, err := r.data.read(r.file, block.timestamps)
+	if err != nil {
+		return nil, err
+	}
+	series := binary.AppendUvarint(r.decoder.series[:0], uint64(block.rowCount))
+	series = AppendBytes(binary.AppendUvarint(series, toFlag(block.entries[index].sparse)), timestamps)
+	values, err := r.data.read(r.file, block.locateColumn(index))
+	series = append(series, values...)
+	r.decoder.series = series
+	return series, err
 }
 
 // ReadBlock replaces the contents of dst with the whole block at extent.

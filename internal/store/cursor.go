@@ -121,36 +121,50 @@ func (c *cursor) reset(reader *Reader, source *part, field row.FieldIndex, times
 	}
 }
 
+// maxCachedBlockBytes limits the blocks whose columns are cached. Only a source's sole block qualifies, as in
+// recent segments, so that a scan of history does not evict them.
+const maxCachedBlockBytes = 256 << 10
+
+// readColumn returns the field's column and the timestamps of a block, or nil if it has nothing of use.
+func (c *cursor) readColumn(extent segment.Extent) (*segment.Column, []int64, error) {
+	header, err := c.reader.headers.load(c.part, extent, &c.header)
+	if err != nil {
+		return nil, nil, err
+	}
+	index, found := header.columns.FindField(c.field)
+	if !found {
+		return nil, nil, nil
+	}
+	if len(header.timestamps) == 0 {
+		if header.timestamps, err = c.part.reader.ReadTimestamps(header.timestamps, &header.columns); err != nil {
+			return nil, nil, err
+		}
+	}
+	if start, end := segment.FindRows(header.timestamps, c.times); start == end {
+		return nil, nil, nil
+	}
+	return &c.column, header.timestamps, c.part.reader.ReadColumn(&c.column, &header.columns, index)
+}
+
 // loadBlock makes the field's readings in a block the current ones. There may be none.
 func (c *cursor) loadBlock(index int) error {
 	c.timestamps, c.position = nil, 0
 	var column *segment.Column
 	var timestamps []int64
-	if c.part.reader == nil {
-		if column, timestamps = c.part.blocks[index].FindColumn(c.field), c.part.blocks[index].Timestamps; column == nil {
-			return nil
+	var err error
+	switch {
+	case c.part.reader == nil:
+		column, timestamps = c.part.blocks[index].FindColumn(c.field), c.part.blocks[index].Timestamps
+	case !c.reader.headers.enabled && len(c.part.index.Blocks) == 1 && c.part.index.Blocks[0].Length <= maxCachedBlockBytes:
+		c.header.timestamps, err = c.part.reader.ReadSeries(c.header.timestamps, &c.column, c.part.index.Blocks[0].Extent, c.field)
+		if timestamps = c.header.timestamps; len(timestamps) > 0 {
+			column = &c.column
 		}
-	} else {
-		header, err := c.reader.headers.load(c.part, c.part.index.Blocks[index].Extent, &c.header)
-		if err != nil {
-			return err
-		}
-		columnIndex, found := header.columns.FindField(c.field)
-		if !found {
-			return nil
-		}
-		if len(header.timestamps) == 0 {
-			if header.timestamps, err = c.part.reader.ReadTimestamps(header.timestamps, &header.columns); err != nil {
-				return err
-			}
-		}
-		if start, end := segment.FindRows(header.timestamps, c.times); start == end {
-			return nil
-		}
-		column, timestamps = &c.column, header.timestamps
-		if err := c.part.reader.ReadColumn(column, &header.columns, columnIndex); err != nil {
-			return err
-		}
+	default:
+		column, timestamps, err = c.readColumn(c.part.index.Blocks[index].Extent)
+	}
+	if column == nil || err != nil {
+		return err
 	}
 	for _, deleted := range c.deleted { // Repeating this on a memtable's block changes nothing.
 		column.RemoveRows(segment.FindRows(timestamps, deleted))

@@ -26,6 +26,8 @@ type memtable struct {
 	links    chunkedList[rowLink] // By row number.
 	chains   chunkedList[chain]   // By source ID.
 
+	projections projectionCache
+
 	// Store.mutex guards these fields until the seal.
 	commandCount, rowCount uint32
 	sizeBytes              int64
@@ -42,8 +44,8 @@ type memtable struct {
 type rowLink struct {
 	command, offset uint32
 	previous        uint32 // The number of the source's previous row, or 0.
-	// lookup caches what the last search of the row found. Readers write it; see findValue.
-	lookup       atomic.Uint32
+	// A reader sets ordered once it has seen that the row's fields ascend. Later searches stop at their field.
+	ordered      atomic.Bool
 	maxTimestamp int64 // Of this row and all previous ones, so that a search can stop early.
 }
 

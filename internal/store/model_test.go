@@ -228,6 +228,9 @@ func (m *model) checkRandomQueries(snapshot *Snapshot, workload *workload, rando
 	for range min(6, 6*names.SourceCount()) {
 		selection := selectAllFields(names, row.SourceID(random.IntN(names.SourceCount())))
 		selection.Fields = slices.DeleteFunc(selection.Fields, func(row.FieldIndex) bool { return random.IntN(2) == 0 })
+		if len(selection.Fields) > 1 && random.IntN(2) == 0 { // One field takes its own, cached paths.
+			selection.Fields = selection.Fields[:1]
+		}
 		times := workload.drawRange(random)
 		steps := []int64{0, segment.TenMinutes, segment.Hour, 9 * segment.TenMinutes, segment.Day, 7 * segment.Day, 1 + random.Int64N(segment.Day)}
 		if archived := m.floors.clipArchived(times); archived.Min <= archived.Max {

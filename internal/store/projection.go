@@ -4,19 +4,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// A rowLink's lookup word caches a search of its row, because dashboards repeat their queries:
-//
-//	| ordered u1 | field+1 u15 | offset u16 |
-//
-// offset is that of the field's value, or 0 if the row has none. ordered means that the row's field indexes
-// ascend, so that any search can stop at its field. The zero word says nothing.
-const (
-	lookupOrdered    = 1 << 31
-	lookupFieldShift = 16
-	lookupOffsetMask = 1<<lookupFieldShift - 1
-	maxLookupField   = 1<<15 - 2
-)
-
 // appendProjection appends a row with the values of fields, renumbered from 0, unless encoded has none of them.
 func appendProjection(dst []byte, link *rowLink, encoded row.Row, fields []row.FieldIndex) []byte {
 	start, nextIndex := len(dst), 0
@@ -57,12 +44,8 @@ func skipValue(encoded row.Row, offset int) (payload uint64, end int) {
 
 // findValue returns the offset of the row's last value of field, or 0.
 func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int) {
-	cached := link.lookup.Load()
-	if cached&^lookupOrdered>>lookupFieldShift == uint32(field)+1 {
-		return int(cached & lookupOffsetMask)
-	}
-	ordered, lastField := true, ^row.FieldIndex(0)
-	if cached&lookupOrdered != 0 {
+	ordered, knownOrdered, lastField := true, link.ordered.Load(), ^row.FieldIndex(0)
+	if knownOrdered {
 		lastField = field
 	}
 	for offset, current := row.HeaderBytes, row.FieldIndex(0); offset < len(encoded) && current <= lastField; {
@@ -82,12 +65,8 @@ func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int)
 		}
 		current++
 	}
-	if cached = 0; ordered {
-		cached = lookupOrdered
+	if ordered && !knownOrdered {
+		link.ordered.Store(true)
 	}
-	if field <= maxLookupField && found <= lookupOffsetMask {
-		cached |= (uint32(field)+1)<<lookupFieldShift | uint32(found)
-	}
-	link.lookup.Store(cached)
 	return found
 }

@@ -61,6 +61,7 @@ func runScenario(t *testing.T, seed uint64, coverage map[string]int) {
 		options.Now = func() time.Time { return s.now }
 		options.MergeFanIn, options.UnmergedSegments = 2+random.IntN(3), []int{-1, 1}[random.IntN(2)]
 		options.BlockRows, options.MaxSegmentBytes = []int{1, 7, 50, 0}[random.IntN(4)], []int64{60_000, 0}[random.IntN(2)]
+		options.CacheBytes = []int64{1, 200_000}[random.IntN(2)]
 		if i == 0 { // Its answers come from readings, and must equal those from the others' rollups.
 			options.RollupPolicy = &segment.RollupPolicy{MinReadings: 1e30, MinSourceRows: 1 << 30, MinBlockSpan: 1 << 62}
 		}

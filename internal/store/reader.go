@@ -147,7 +147,10 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange) err
 			fields = nil
 		}
 		rows := &r.transposer.rows
-		if rows.collect(view, r.source, fields, times); len(rows.entries) == 0 {
+		if len(fields) != 1 || !rows.collectCached(view, r.source, fields, times) {
+			rows.collect(view, r.source, fields, times)
+		}
+		if len(rows.entries) == 0 {
 			continue
 		}
 		r.transposer.begin(view.tombstones, r.source, fieldCount, fields)

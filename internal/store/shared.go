@@ -11,7 +11,7 @@ import (
 
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
-	CacheBytes   int64            // For index pages. Default 64 MiB.
+	CacheBytes   int64            // For index pages and recent columns. Default 64 MiB.
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
 

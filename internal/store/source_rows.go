@@ -20,7 +20,7 @@ type sourceRows struct {
 type rowEntry struct {
 	timestamp int64
 	offset    uint32 // Into sourceRows.data.
-	number    uint32 // The memtable's row number, for tombstones. Only collect sets it.
+	number    uint32 // The memtable's row number, for tombstones. takePartition leaves it 0.
 }
 
 func (s *sourceRows) readRow(entry rowEntry) row.Row {
@@ -31,6 +31,14 @@ func (s *sourceRows) readRow(entry rowEntry) row.Row {
 // locateValues returns the range of data that holds the row's values.
 func (s *sourceRows) locateValues(entry rowEntry) (offset, end int) {
 	return int(entry.offset) + row.HeaderBytes, int(entry.offset) + len(s.readRow(entry))
+}
+
+// loadTimestamps fills in entries from their numbers. Each row misses the processor's cache, and in a loop of
+// their own the misses overlap.
+func (v *memtableView) loadTimestamps(entries []rowEntry) {
+	for i := range entries {
+		entries[i].timestamp = v.readRow(v.table.links.at(entries[i].number)).Timestamp()
+	}
 }
 
 // collect copies the source's rows within times by following its chain. If fields is not empty, each copy has
@@ -45,10 +53,7 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 		entries, number = append(entries, rowEntry{number: number}), link.previous
 	}
 	slices.Reverse(entries)
-	// Each row misses the processor's cache. In a loop of their own, the misses overlap.
-	for i := range entries {
-		entries[i].timestamp = view.readRow(view.table.links.at(entries[i].number)).Timestamp()
-	}
+	view.loadTimestamps(entries)
 	data, candidates := s.buffer[:0], entries
 	entries = entries[:0]
 	for _, entry := range candidates {

@@ -227,6 +227,9 @@ func TestIrregularShapesSurviveFlushAndMerge(t *testing.T) {
 		"thousands of fields per timestamp": func(index int64) testReading {
 			return testReading{testSeries{"t0", fmt.Sprint("f", index%3000)}, index / 3000, row.FloatValue(random.Float64())}
 		},
+		"few of several fields per row": func(index int64) testReading {
+			return testReading{testSeries{"t0", fmt.Sprint("f", random.IntN(1+random.IntN(12)))}, index / 2, row.IntValue(index)}
+		},
 		"descending timestamps": func(index int64) testReading { return testReading{powerSeries, -index / 2, row.IntValue(index)} },
 		"long strings": func(index int64) testReading {
 			return testReading{powerSeries, random.Int64N(20_000), row.StringValue(slices.Repeat([]byte{byte(index)}, int(index%600)))}
@@ -243,6 +246,9 @@ func TestIrregularShapesSurviveFlushAndMerge(t *testing.T) {
 				}
 			}
 			store.expected.requireEqual(t, store.Store)
+			snapshot := store.Snapshot()
+			defer snapshot.Release()
+			requireNoError(t, store.expected.checkReadings(snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}, row.AllTime))
 			store.flush()
 			requireNoError(t, store.Compact(t.Context()))
 			store.expected.requireEqual(t, store.Store)
@@ -332,7 +338,8 @@ func TestSnapshotsDuringConcurrentWork(t *testing.T) {
 			snapshot := replica.Snapshot()
 			workers.Go(func() {
 				defer snapshot.Release()
-				if err := replayIntoModel(workload.entries[:index+1]).checkAll(snapshot); err != nil {
+				expected, random := replayIntoModel(workload.entries[:index+1]), rand.New(rand.NewPCG(1, uint64(index)))
+				if err := errors.Join(expected.checkAll(snapshot), expected.checkRandomQueries(snapshot, workload, random)); err != nil {
 					t.Errorf("snapshot at index %d: %v", index+1, err)
 				}
 			})
