@@ -184,12 +184,7 @@ func (b *queryBuilder) buildPromQLQuery(kind string, matchers []string, now int6
 		expression = "avg(avg_over_time(" + expression + "[1d]))"
 	case "turbine-year":
 		// avg_over_time drops __name__, which alone tells a turbine's series apart.
-		var terms []string
-		for _, sensor := range b.archived[0].Sensors() {
-			selector := formatSelector(b.bucket, append([]string{"__name__", sensor.Name}, matchers...)...)
-			terms = append(terms, fmt.Sprintf(`label_replace(avg_over_time(%s[1d]),"sensor",%q,"","")`, selector, sensor.Name))
-		}
-		expression = strings.Join(terms, " or ")
+		expression = `label_replace(avg_over_time(` + expression + `[1d]),"sensor","$1","__name__","(.*)")`
 	}
 	if !strings.HasSuffix(kind, "-year") {
 		return query{kind, "/api/v1/query", url.Values{"query": {expression}, "time": {formatTime(now)}}}

@@ -25,6 +25,9 @@ type prometheusWriter struct {
 	*jsoniter.Stream
 	response   http.ResponseWriter
 	hasStarted bool
+	// secondsPrefix holds the digits of prefixValue, which neighboring timestamps share: all but the last four of the seconds.
+	secondsPrefix []byte
+	prefixValue   int64
 }
 
 func newPrometheusWriter(response http.ResponseWriter) *prometheusWriter {
@@ -145,7 +148,7 @@ func (w *prometheusWriter) writeLabels(metric labels.Labels) {
 }
 
 func (w *prometheusWriter) writePoint(millisecond int64, number float64) {
-	buffer := append(appendThousandths(append(w.Buffer(), '['), millisecond), ',')
+	buffer := append(w.appendTimestamp(append(w.Buffer(), '['), millisecond), ',')
 	// Most readings are short decimals, whose digits need no search.
 	if scaled := math.RoundToEven(number * 1000); scaled/1000 == number && math.Abs(scaled) < 1e15 && (number != 0 || !math.Signbit(number)) {
 		w.SetBuffer(append(appendThousandths(append(buffer, '"'), int64(scaled)), '"', ']'))
@@ -156,14 +159,30 @@ func (w *prometheusWriter) writePoint(millisecond int64, number float64) {
 	w.SetBuffer(append(w.Buffer(), ']'))
 }
 
+func (w *prometheusWriter) appendTimestamp(dst []byte, millisecond int64) []byte {
+	prefix := millisecond / 1e7
+	if prefix <= 0 {
+		return appendThousandths(dst, millisecond)
+	}
+	if prefix != w.prefixValue {
+		w.prefixValue, w.secondsPrefix = prefix, strconv.AppendInt(w.secondsPrefix[:0], prefix, 10)
+	}
+	rest := uint32(millisecond % 1e7)
+	dst = append(append(dst, w.secondsPrefix...), '0'+byte(rest/1e6), '0'+byte(rest/1e5%10), '0'+byte(rest/1e4%10), '0'+byte(rest/1e3%10))
+	return appendFraction(dst, rest%1000)
+}
+
 // appendThousandths appends count / 1000 without trailing zeros.
 func appendThousandths(dst []byte, count int64) []byte {
 	magnitude := uint64(count)
 	if count < 0 {
 		dst, magnitude = append(dst, '-'), -magnitude
 	}
-	dst = strconv.AppendUint(dst, magnitude/1000, 10)
-	fraction := magnitude % 1000
+	return appendFraction(strconv.AppendUint(dst, magnitude/1000, 10), uint32(magnitude%1000))
+}
+
+// appendFraction appends the decimals of fraction / 1000, if it has any.
+func appendFraction(dst []byte, fraction uint32) []byte {
 	if fraction == 0 {
 		return dst
 	}

@@ -154,6 +154,8 @@ func (f *fixture) drawRequest() Request {
 	if random.IntN(4) > 0 {
 		request.Step = pickItem(random, 15*time.Second, 7*time.Minute, 10*time.Minute, time.Hour, 2*time.Hour, 3601*time.Second, day, 2*day)
 		request.End = request.Start.Add(request.Step*time.Duration(random.IntN(12)) + pickItem(random, 0, time.Second))
+	} else if random.IntN(5) == 0 {
+		request.Expression = `{farm="f1"}[1h]` + pickItem(random, "", " offset 1ms", " @ end()")
 	}
 	return request
 }
@@ -215,6 +217,20 @@ func TestPushDownMatchesEngineOnRawReadings(t *testing.T) {
 				t.Errorf("the answers have %d points, too few to show anything", pointCount)
 			}
 		})
+	}
+}
+
+func TestBalancedUnionMatchesEngine(t *testing.T) {
+	f := newFixture(t, 2)
+	f.buildModel()
+	for range 60 {
+		request := f.drawRequest()
+		request.Expression = "absent(power)"
+		for range 7 + f.random.IntN(12) {
+			request.Expression += fmt.Sprintf(`%s max by (farm, turbine) (%s offset %dm) > %d`,
+				pickItem(f.random, " or", " or", " or", " or", " or", " or", " or", " or on (farm)"), pickItem(f.random, "power", "speed"), 1+f.random.IntN(90), f.random.IntN(50))
+		}
+		f.compareRequest(t, request)
 	}
 }
 

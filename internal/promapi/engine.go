@@ -153,7 +153,12 @@ func (q *preparedQuery) Exec(ctx context.Context) *promql.Result {
 }
 
 func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
-	isHeavy, err := rewriteStatement(ctx, q.Statement().(*parser.EvalStmt), &q.loader)
+	statement := q.Statement().(*parser.EvalStmt)
+	r, times := rewriter{loader: &q.loader, lookback: statement.LookbackDelta}, newSchedule(statement)
+	if found, ok := r.matchLeaf(statement.Expr, times); ok && found.windows.Function == query.WindowReadings {
+		return q.loader.loadMatrix(ctx, found)
+	}
+	isHeavy, err := r.rewriteExpression(ctx, statement.Expr, times)
 	if err != nil {
 		return &promql.Result{Err: err}
 	}

@@ -1,10 +1,12 @@
 package promapi
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"sort"
+	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -61,7 +63,23 @@ func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, win
 		}
 		return nil
 	})
-	return output.series, err
+	return output.sortSeries(), err
+}
+
+// loadMatrix returns the value of a range selector, which needs no evaluation.
+func (l *loader) loadMatrix(ctx context.Context, found leaf) *promql.Result {
+	series, err := l.loadSeries(ctx, found.selector.LabelMatchers, found.windows)
+	if err != nil {
+		return &promql.Result{Err: err}
+	}
+	matrix := promql.Matrix(series[:0])
+	for _, loaded := range series {
+		if loaded.Floats = slices.DeleteFunc(loaded.Floats, func(point promql.FPoint) bool { return value.IsStaleNaN(point.F) }); len(loaded.Floats) > 0 {
+			matrix = append(matrix, loaded)
+		}
+	}
+	sort.Sort(matrix)
+	return &promql.Result{Value: matrix}
 }
 
 // loadGroups returns the result of an aggregation over windows for each group.
@@ -97,11 +115,30 @@ type seriesCollector struct {
 	series    []promql.Series
 	ordinal   int
 
-	// The labels of the latest source, sorted, with an entry for the name at nameIndex.
-	key       []byte
+	runs []seriesRun
+	// The labels of the last run's source, sorted, with an entry for the name at nameIndex.
 	labels    []labels.Label
 	nameIndex int
 	builder   labels.ScratchBuilder
+}
+
+// seriesRun holds the indexes [start, end) of consecutive series that have the same source key.
+type seriesRun struct {
+	key        string
+	start, end int
+}
+
+// sortSeries orders the series by source, so that ties and the order of results do not depend on which node answered first.
+func (c *seriesCollector) sortSeries() []promql.Series {
+	if len(c.runs) < 2 {
+		return c.series
+	}
+	slices.SortFunc(c.runs, func(a, b seriesRun) int { return cmp.Or(strings.Compare(a.key, b.key), a.start-b.start) })
+	sorted := make([]promql.Series, 0, len(c.series))
+	for _, run := range c.runs {
+		sorted = append(sorted, c.series[run.start:run.end]...)
+	}
+	return sorted
 }
 
 // reservePoints returns the points of series, with capacity for pointCount more.
@@ -118,11 +155,11 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	return points, c.memory.Grow(addedBytes)
 }
 
-// buildLabels is like query.Series.Labels, but parses and sorts once for all series of a source.
+// buildLabels adds the next series to its run. Unlike query.Series.Labels, it parses and sorts once per run.
 func (c *seriesCollector) buildLabels(series *query.Series) labels.Labels {
-	if c.labels == nil || !bytes.Equal(c.key, series.Key) {
-		c.key, c.labels = append(c.key[:0], series.Key...), c.labels[:0]
-		c.nameIndex = 0
+	if len(c.runs) == 0 || c.runs[len(c.runs)-1].key != string(series.Key) {
+		c.runs = append(c.runs, seriesRun{key: string(series.Key), start: len(c.series)})
+		c.labels, c.nameIndex = c.labels[:0], 0
 		for name, text, rest, ok := row.CutLabel(series.Key); ok; name, text, rest, ok = row.CutLabel(rest) {
 			if c.labels = append(c.labels, labels.Label{Name: string(name), Value: string(text)}); string(name) < row.FieldLabel {
 				c.nameIndex++
@@ -130,6 +167,7 @@ func (c *seriesCollector) buildLabels(series *query.Series) labels.Labels {
 		}
 		c.labels = slices.Insert(c.labels, c.nameIndex, labels.Label{Name: row.FieldLabel})
 	}
+	c.runs[len(c.runs)-1].end = len(c.series) + 1
 	c.labels[c.nameIndex].Value = string(series.Name)
 	c.builder.Reset()
 	for _, label := range c.labels {
@@ -140,14 +178,12 @@ func (c *seriesCollector) buildLabels(series *query.Series) labels.Labels {
 	return c.builder.Labels()
 }
 
-// convertSeries sorts series, so that ties and the order of results do not depend on which node answered first.
 func convertSeries(series []promql.Series, dropsName bool) []storage.Series {
 	converted := make([]storage.Series, len(series))
 	for index := range series {
 		series[index].DropName = dropsName
 		converted[index] = promql.NewStorageSeries(series[index])
 	}
-	slices.SortFunc(converted, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	return converted
 }
 

@@ -77,16 +77,19 @@ type rewriter struct {
 	hasUnknownCost bool
 }
 
-// rewriteStatement attaches data to the selectors of statement, and replaces
-// the functions that the shards have applied. isHeavy reports a long evaluation.
-func rewriteStatement(ctx context.Context, statement *parser.EvalStmt, source *loader) (isHeavy bool, err error) {
+func newSchedule(statement *parser.EvalStmt) schedule {
 	times := schedule{start: statement.Start.UnixMilli(), step: 1, count: 1}
 	if statement.Interval > 0 {
 		times.step = statement.Interval.Milliseconds()
 		times.count = (statement.End.UnixMilli()-times.start)/times.step + 1
 	}
-	r := rewriter{loader: source, lookback: statement.LookbackDelta}
-	r.visitExpression(statement.Expr, times)
+	return times
+}
+
+// rewriteExpression attaches data to the selectors of expression, and replaces
+// the functions that the shards have applied. isHeavy reports a long evaluation.
+func (r *rewriter) rewriteExpression(ctx context.Context, expression parser.Expr, times schedule) (isHeavy bool, err error) {
+	r.visitExpression(expression, times)
 	if len(r.loads) == 1 {
 		err = r.loads[0](ctx)
 	} else {
@@ -97,7 +100,7 @@ func rewriteStatement(ctx context.Context, statement *parser.EvalStmt, source *l
 		}
 		err = group.Wait()
 	}
-	return r.hasUnknownCost || source.sampleCount.Load() > heavySampleCount, err
+	return r.hasUnknownCost || r.loader.sampleCount.Load() > heavySampleCount, err
 }
 
 func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
@@ -125,6 +128,8 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadAggregation(ctx, node, found) })
 			return
 		}
+	case *parser.BinaryExpr:
+		balanceUnion(node)
 	case *parser.StepInvariantExpr:
 		times.count = min(times.count, 1)
 	case *parser.SubqueryExpr:

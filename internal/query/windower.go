@@ -199,7 +199,7 @@ func (w *windower) distributeSummary(summary *rollup.Summary) error {
 	if w.alignment > 0 {
 		// The first reading is on the edge: it begins a bucket, but it ends a window.
 		if rest, isExact := removeFirstReading(summary, w.windows.Function); isExact || !w.windows.containsMillisecond(current.end+1) {
-			current.Add(summary.FirstTimestamp, summary.First.Value())
+			w.addEdgeReading(current, summary)
 			w.openPane(summary.LastTimestamp).Merge(&rest)
 			return nil
 		}
@@ -222,6 +222,16 @@ func (w *windower) distributeSummary(summary *rollup.Summary) error {
 		}
 	}
 	return w.charge(clockCheckCost)
+}
+
+// addEdgeReading adds the first reading of summary to target. A sum needs the extremes only for HasImpreciseSum.
+func (w *windower) addEdgeReading(target *pane, summary *rollup.Summary) {
+	first, function := summary.First.Float64(), w.windows.Function
+	if target.Count > 0 && (function == WindowSum || function == WindowMean) && math.Abs(first) <= maxOrdinaryMagnitude {
+		target.Count, target.Sum = target.Count+1, target.Sum+first
+		return
+	}
+	target.Add(summary.FirstTimestamp, summary.First.Value())
 }
 
 func (w *windower) selectCurrentSeries() catalog.Selection {

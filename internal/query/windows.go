@@ -34,6 +34,9 @@ const (
 	// maxWindowMilliseconds keeps all arithmetic on the edges of windows within int64.
 	maxWindowMilliseconds = 1 << 60
 
+	// maxOrdinaryMagnitude bounds the readings whose cancellation in a sum counts as rounding.
+	maxOrdinaryMagnitude = 1e12
+
 	nanosecondsPerMillisecond = 1_000_000
 )
 
@@ -152,5 +155,5 @@ func HasImpreciseSum(summary *rollup.Summary) bool {
 			magnitude = max(magnitude, extreme)
 		}
 	}
-	return magnitude > 1e290 || magnitude > 1e12 && math.Abs(summary.Sum) < magnitude*1e-6
+	return magnitude > 1e290 || magnitude > maxOrdinaryMagnitude && math.Abs(summary.Sum) < magnitude*1e-6
 }

@@ -90,6 +90,7 @@ export class Plot {
       width: this.element.clientWidth,
       height: this.#height,
       ms: 1,
+      fmtDate: (template) => uPlot.fmtDate(convertDateTemplate(template)),
       scales: { x: { range: () => [this.#range.start, this.#range.end] } },
       axes: [{ ...axis, space: 90 }, { ...axis, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
       // Each series has three columns: mean, maximum and minimum.
@@ -111,6 +112,12 @@ export class Plot {
       },
     };
   }
+}
+
+/** Replaces the US formats of uPlot's axis with ISO dates and a 24-hour clock. @param {string} template */
+function convertDateTemplate(template) {
+  return template.replace("{M}/{D}/{YY}", "{YYYY}-{MM}-{DD}").replace("{M}/{D}", "{MMM} {D}")
+    .replace("{h}{aa}", "{HH}:00").replace("{h}", "{HH}").replace("{aa}", "");
 }
 
 /** @param {uPlot} plot @param {number | null} mean @param {number} column @param {number | null} index */
