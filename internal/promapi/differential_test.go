@@ -220,6 +220,26 @@ func TestPushDownMatchesEngineOnRawReadings(t *testing.T) {
 	}
 }
 
+// A bucket's first reading belongs to the previous window, and is subtracted from the bucket only if that is exact.
+func TestOutliersOnTheEdgesOfBuckets(t *testing.T) {
+	f := newFixture(t, 3)
+	for index, outlier := range []float64{-1e18, 1e18, -5, 7, math.NaN(), math.Inf(1), math.Inf(-1), 1e9} {
+		for series := range f.metrics {
+			f.writeSample(series, f.origin.Add(time.Duration(3*index)*time.Hour).UnixMilli(), row.FloatValue(outlier))
+		}
+	}
+	f.cluster.Compact()
+	f.buildModel()
+	for _, function := range slices.Sorted(maps.Keys(windowFunctions)) {
+		for _, window := range []time.Duration{10 * time.Minute, time.Hour, day} {
+			for _, name := range []string{"power", "speed"} {
+				expression := fmt.Sprintf("%s(%s[%v])", function, name, window)
+				f.compareRequest(t, Request{Expression: expression, Start: f.origin, End: f.origin.Add(2 * day), Step: window})
+			}
+		}
+	}
+}
+
 func TestBalancedUnionMatchesEngine(t *testing.T) {
 	f := newFixture(t, 2)
 	f.buildModel()
