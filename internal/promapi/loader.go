@@ -94,7 +94,9 @@ func (l *loader) loadGroups(ctx context.Context, matchers []*labels.Matcher, win
 			for index := 0; index < len(buckets) && err == nil; index++ {
 				bucket := &buckets[index]
 				*points = append(*points, promql.FPoint{T: bucket.Start, F: operator.evaluate(&bucket.Summary)})
-				isPrecise = isPrecise && !(operator.usesSum && query.HasImpreciseSum(&bucket.Summary))
+				if operator.usesSum && query.HasImpreciseSum(&bucket.Summary) {
+					isPrecise = false
+				}
 			}
 			return err
 		})

@@ -152,7 +152,8 @@ func (w *windower) readWindows(selection catalog.Selection) error {
 
 func (w *windower) addChunk(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
 	err := w.beginSeries(field)
-	for start, end := 0, 0; start < len(timestamps) && err == nil; start = end {
+	var end int
+	for start := 0; start < len(timestamps) && err == nil; start = end {
 		millisecond := truncateTimestamp(timestamps[start])
 		_, count := segment.FindRows(timestamps[start:], row.TimeRange{Min: math.MinInt64, Max: findLastTimestamp(w.windows.findPaneEnd(millisecond))})
 		switch end = start + count; {
