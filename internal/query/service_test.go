@@ -251,6 +251,31 @@ func TestLimitsAreNamed(t *testing.T) {
 	}), context.Canceled, "")
 }
 
+func TestLargeQueryIsRefusedBeforeFirstSeries(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	written, request := writeLongSeries(cluster), makeRequest(t, `log`)
+	cluster.Services[1].ExhaustLargeQueries()
+	err := cluster.Services[0].Readings(t.Context(), request, func(*query.Series, []int64, *codec.Column) error { return errors.New("visited a series") })
+	if !errors.Is(err, query.ErrOverloaded) || !strings.Contains(err.Error(), "256 large queries") {
+		t.Errorf("Readings returned %v, expected ErrOverloaded for large queries", err)
+	}
+	request.Range = row.TimeRange{Min: origin, Max: origin + hour}
+	requireCompleteReadings(t, cluster.Services[0], written, request)
+}
+
+func TestFollowerReadPassesUnreachableReplicas(t *testing.T) {
+	options := querytest.Options{NodeCount: 6, ShardCount: 6}
+	cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, node topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		if node == 3 || node == 4 {
+			return nil, errors.New("connection refused")
+		}
+		return call()
+	}))
+	request := makeRequest(t, `power`)
+	request.Consistency = query.ConsistencyFollower
+	requireCompleteReadings(t, cluster.Services[0], writeSmallFleet(cluster), request)
+}
+
 func TestStalledClientsDoNotBlockOtherQueries(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // One slot for all queries.
 	cluster := querytest.NewCluster(t, threeNodes)
