@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxSealBytes limits a memtable however much memory there is: it bounds restart time and the pause of a flush.
-	maxSealBytes = 6 << 20
+	maxSealBytes = 8 << 20
 	// peerWindowBytes is the unacknowledged entries that all of a node's leaders may have sent to one peer.
 	peerWindowBytes = 24 << 20
 	idleSealTicks   = 15 * ticksPerSecond
