@@ -42,9 +42,12 @@ func findBusiestShard(t *testing.T, cluster *harness.Cluster) uint32 {
 	return slices.MaxFunc(status.Shards, func(a, b harness.ShardStatus) int { return int(a.CommitIndex) - int(b.CommitIndex) }).ID
 }
 
-func (c *crashTest) waitUntilVictimLeads() {
-	c.cluster.WaitUntilCaughtUp()
+// waitUntilVictimLeads calls start whenever the victim is not running, so a crash as a follower does not count.
+func (c *crashTest) waitUntilVictimLeads(start func()) {
 	c.cluster.WaitUntil(c.victim.Name+" leads again", func() error {
+		if !c.victim.IsRunning() {
+			start()
+		}
 		if leader := c.cluster.FindLeader(c.shardID); leader != c.victim {
 			return errors.New(leader.Name + " leads")
 		}
@@ -78,12 +81,11 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 			continue
 		}
 		c.recordFault("leader "+c.victim.Name+" crashes at "+step, func() {
-			// Without the background load nothing is sealed before the victim leads again.
+			// Without the background load little is sealed before the victim leads again.
 			c.background.Pause()
 			c.cluster.WaitUntilCaughtUp()
 			c.victim.Kill()
-			c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2")
-			c.waitUntilVictimLeads()
+			c.waitUntilVictimLeads(func() { c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2") })
 			lagging, acknowledging := c.peers[0], c.peers[1]
 			lagging.Kill()
 			c.background.Resume()
@@ -114,7 +116,7 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
 	c := startCrashTest(t)
 	for _, step := range append([]string{failpoint.BeforeManifestSwitch, failpoint.AfterManifestSwitch}, receiverOnlySteps...) {
-		c.waitUntilVictimLeads()
+		c.waitUntilVictimLeads(func() { c.victim.Start() })
 		c.recordFault("deposed leader "+c.victim.Name+" crashes at "+step, func() {
 			// The isolated leader appends entries that never commit, and its successor seals others at their indexes.
 			c.cluster.Isolate(c.victim)
@@ -126,6 +128,7 @@ func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
 			c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step)
 			c.waitForCrash(step, func() {})
 			c.victim.Start()
+			c.cluster.WaitUntilCaughtUp()
 		})
 	}
 	c.finishAndVerify()
