@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -131,7 +132,8 @@ func (h *Host) startFlushes() {
 	m := &h.maintenance
 	for m.flushCount < h.options.WorkerCount && h.ctx.Err() == nil {
 		g := h.findNextGroup(&m.flushCursor, func(g *group) bool {
-			return g.sealedIndex > g.durableIndex && !g.isFlushing && !g.transfer.isInstalling
+			return g.sealedIndex > g.durableIndex && !g.isFlushing && !g.transfer.isInstalling &&
+				(g.store.FrozenCount() > 1 || !h.fetchFromLeader(g, store.IndexRange{First: g.durableIndex + 1, Last: g.durableIndex}))
 		})
 		if g == nil {
 			return
@@ -152,7 +154,13 @@ func (h *Host) startFlushes() {
 func (h *Host) startMerges() {
 	m := &h.maintenance
 	for m.mergeCount < h.options.WorkerCount && h.ctx.Err() == nil {
-		g := h.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && g.store.NeedsMerge() })
+		g := h.findNextGroup(&m.mergeCursor, func(g *group) bool {
+			if g.isMerging || !g.store.NeedsMerge() {
+				return false
+			}
+			first, ok := g.store.FindMergeStart()
+			return !ok || !h.fetchFromLeader(g, first)
+		})
 		if g == nil {
 			return
 		}
