@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -132,8 +131,7 @@ func (h *Host) startFlushes() {
 	m := &h.maintenance
 	for m.flushCount < h.options.WorkerCount && h.ctx.Err() == nil {
 		g := h.findNextGroup(&m.flushCursor, func(g *group) bool {
-			return g.sealedIndex > g.durableIndex && !g.isFlushing && !g.transfer.isInstalling &&
-				(g.store.FrozenCount() > 1 || !h.fetchFromLeader(g, store.IndexRange{First: g.durableIndex + 1, Last: g.durableIndex}))
+			return g.sealedIndex > g.durableIndex && !g.isFlushing && !g.transfer.isInstalling
 		})
 		if g == nil {
 			return
@@ -154,13 +152,7 @@ func (h *Host) startFlushes() {
 func (h *Host) startMerges() {
 	m := &h.maintenance
 	for m.mergeCount < h.options.WorkerCount && h.ctx.Err() == nil {
-		g := h.findNextGroup(&m.mergeCursor, func(g *group) bool {
-			if g.isMerging || !g.store.NeedsMerge() {
-				return false
-			}
-			first, ok := g.store.FindMergeStart()
-			return !ok || !h.fetchFromLeader(g, first)
-		})
+		g := h.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && g.store.NeedsMerge() })
 		if g == nil {
 			return
 		}

@@ -46,7 +46,6 @@ type download struct {
 	group              *group
 	from               topology.NodeID
 	index              uint64
-	minLast            uint64
 	isRepair, isUrgent bool
 	ctx                context.Context
 	cancel             context.CancelFunc
@@ -150,9 +149,6 @@ func (h *Host) startDownload(d *download) {
 		decoder := wire.NewDecoder(reply)
 		d.senderTerm = decoder.Uvarint()
 		if d.descriptor, err = store.DecodeDescriptor(decoder.Bytes()); err == nil {
-			if d.descriptor.Last.Index < d.minLast {
-				return errors.New("the leader has not merged yet")
-			}
 			d.file, err = g.store.BeginDownload(d.descriptor)
 		}
 		return err

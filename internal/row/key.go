@@ -119,10 +119,6 @@ func ValidateSourceKey(key []byte) error {
 // ShardOf returns the shard of a source: a hash of the value of its shardKey
 // label, or of the whole key if it has no such label.
 func ShardOf(key []byte, shardKey string, shardCount int) topology.ShardID {
-	if shardKey == "farm+turbine" { // An experiment: each farm spreads over four shards.
-		spread := xxh3.Hash(FindLabel(key, "turbine")) % 4
-		return topology.ShardID(xxh3.HashSeed(FindLabel(key, "farm"), spread) % uint64(shardCount))
-	}
 	if value := FindLabel(key, shardKey); len(value) > 0 {
 		key = value
 	}

@@ -298,13 +298,3 @@ func (s *segmentStream) loadBlock(block *segment.Block) error {
 	}
 	return nil
 }
-
-// FindMergeStart returns the range of the first input of the next merge of several segments.
-func (s *Store) FindMergeStart() (IndexRange, bool) {
-	snapshot := s.pinDurable()
-	defer snapshot.Release()
-	if inputs := s.planMerge(snapshot.version); len(inputs) > 1 {
-		return IndexRange{First: inputs[0].First, Last: inputs[0].Last.Index}, true
-	}
-	return IndexRange{}, false
-}
