@@ -43,19 +43,31 @@ func allocateBlock() *block {
 	return b
 }
 
+// rowFilter selects the rows to parse; nil selects all. It is called concurrently.
+type rowFilter func(key []byte, timestamp int64) bool
+
 // rowSink collects the rows of one task into blocks.
 type rowSink struct {
+	filter     rowFilter
 	ctx        context.Context
 	output     chan *block
 	block      *block
 	current    []byte // block.rows, followed by the key and names of the unfinished row.
 	values     []byte
 	fieldCount int64
+	timestamp  int64
 }
 
-// beginRow starts a row, discarding an unfinished one.
-func (s *rowSink) beginRow(key []byte) {
-	s.current, s.values, s.fieldCount = row.BeginNamedRow(s.block.rows, key), s.values[:0], 0
+// beginRow starts a row, discarding an unfinished one. It reports whether the filter selects the row.
+func (s *rowSink) beginRow(key []byte, timestamp int64) bool {
+	s.current, s.values, s.fieldCount, s.timestamp = row.BeginNamedRow(s.block.rows, key), s.values[:0], 0, timestamp
+	return s.filter == nil || s.filter(key, timestamp)
+}
+
+// addNumber is addField without its checks, for a value that is no string and a name whose size the input bounds.
+func (s *rowSink) addNumber(name []byte, kind row.Kind, bits uint64) {
+	s.current, s.values = row.AppendName(s.current, name), row.AppendNumber(s.values, kind, row.Payload(kind, bits))
+	s.fieldCount++
 }
 
 func (s *rowSink) addField(name []byte, value row.Value) error {
@@ -75,7 +87,7 @@ func (s *rowSink) addField(name []byte, value row.Value) error {
 	return nil
 }
 
-func (s *rowSink) finishRow(line, timestamp int64) error {
+func (s *rowSink) finishRow(line int64) error {
 	b := s.block
 	if s.fieldCount == 0 {
 		b.emptyRowCount++
@@ -86,7 +98,7 @@ func (s *rowSink) finishRow(line, timestamp int64) error {
 	}
 	start := len(b.rows)
 	b.rows = append(s.current, s.values...) //nolint:gocritic // current extends rows.
-	row.PutNamedHeader(b.rows[start:], len(s.current)-start, timestamp)
+	row.PutNamedHeader(b.rows[start:], len(s.current)-start, s.timestamp)
 	b.lines, b.readingCount = append(b.lines, line), b.readingCount+s.fieldCount
 	b.fieldCounts = append(b.fieldCounts, int32(s.fieldCount))
 	return nil
@@ -124,7 +136,7 @@ type source interface {
 
 // visitBlocks parses the file in parallel, and calls visit for each block in the order of
 // the file. A block is valid only during the call. No block follows a task's error.
-func (f *file) visitBlocks(ctx context.Context, visit func(*block) error) error {
+func (f *file) visitBlocks(ctx context.Context, filter rowFilter, visit func(*block) error) error {
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkers)
 	if f.table != nil && f.table.times.ambiguity == "sequence" {
 		workerCount, f.table.history = 1, repeatedHours{}
@@ -145,7 +157,7 @@ func (f *file) visitBlocks(ctx context.Context, visit func(*block) error) error 
 			running <- state
 			workers.Go(func() error {
 				defer close(state.output)
-				sink := rowSink{ctx: ctx, output: state.output, block: allocateBlock()}
+				sink := rowSink{ctx: ctx, filter: filter, output: state.output, block: allocateBlock()}
 				if state.err = next.run(&sink); state.err == nil {
 					sink.block.endOffset = next.endOffset
 					state.err = sink.flush()

@@ -65,6 +65,8 @@ type column struct {
 	header string // The name in the file.
 	name   string // Of the tag or field. In a long table, what follows the field name.
 	role   role
+	// plainName is name if a cell of digits needs no further check, and otherwise nil.
+	plainName []byte
 	// The counts of the sample's cells. presentCount excludes missing values.
 	presentCount, numberCount, integerCount, pointZeroCount, booleanCount, dateCount, clockCount int
 }
@@ -379,6 +381,8 @@ func (p *planner) assignNames() error {
 		indexByName[current.name] = index
 		if current.role != roleTag && p.fieldColumn >= 0 {
 			current.name = "_" + current.name
+		} else if current.role == roleNumber && len(p.missing) == 0 {
+			current.plainName = []byte(current.name)
 		}
 	}
 	if !hasValues {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,12 +30,14 @@ type duplicateFinder struct {
 	cachedIndexCount int
 	seriesName       []byte
 
-	candidates          map[readingKey]occurrence
-	candidateTimestamps map[int64]struct{}
-	candidateLimit      int
-	uncheckedCount      int64
-	// The number of blocks so far, and through the last one with a candidate.
-	blockCount, relevantBlockCount int
+	candidates map[readingKey]occurrence
+	// candidateRows has hashRow of each candidate, so the second pass parses few values.
+	candidateRows  map[uint64]struct{}
+	candidateLimit int
+	uncheckedCount int64
+	// The position of the last candidate, where the second pass ends.
+	lastFile *file
+	lastLine int64
 }
 
 type readingKey struct {
@@ -51,7 +54,7 @@ type occurrence struct {
 func newDuplicateFinder() *duplicateFinder {
 	return &duplicateFinder{
 		indexBySeries: map[xxh3.Uint128]uint32{}, layouts: map[xxh3.Uint128][]uint32{},
-		candidates: map[readingKey]occurrence{}, candidateTimestamps: map[int64]struct{}{}, candidateLimit: maxCandidates,
+		candidates: map[readingKey]occurrence{}, candidateRows: map[uint64]struct{}{}, candidateLimit: maxCandidates,
 	}
 }
 
@@ -84,23 +87,28 @@ func (d *duplicateFinder) resolveSeries(current row.Row) []uint32 {
 	return indexes
 }
 
+func hashRow(key []byte, timestamp int64) uint64 { return xxh3.HashSeed(key, uint64(timestamp)) }
+
 // noteBlock is the first pass.
-func (d *duplicateFinder) noteBlock(b *block) {
-	d.blockCount++
-	for rows := b.rows; len(rows) > 0; {
+func (d *duplicateFinder) noteBlock(origin *file, b *block) {
+	rows := b.rows
+	for _, line := range b.lines {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		timestamp := current.Timestamp()
+		timestamp, isCandidate := current.Timestamp(), false
 		for _, series := range d.resolveSeries(current) {
 			times := &d.ranges[series]
 			if !times.Contains(timestamp) {
 				times.Min, times.Max = min(times.Min, timestamp), max(times.Max, timestamp)
 			} else if len(d.candidates) < d.candidateLimit {
-				d.candidates[readingKey{timestamp, series}], d.candidateTimestamps[timestamp] = occurrence{}, struct{}{}
-				d.relevantBlockCount = d.blockCount
+				d.candidates[readingKey{timestamp, series}], isCandidate = occurrence{}, true
 			} else {
 				d.uncheckedCount++
 			}
+		}
+		if isCandidate {
+			key, _ := current.Names()
+			d.candidateRows[hashRow(key, timestamp)], d.lastFile, d.lastLine = struct{}{}, origin, line
 		}
 	}
 }
@@ -110,14 +118,19 @@ var errSearchComplete = errors.New("no candidate follows")
 // compareCandidates is the second pass. It fills in the summary's duplicates.
 func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {
 	summary.SeriesCount, summary.UncheckedCount = len(d.ranges), d.uncheckedCount
-	remaining := d.relevantBlockCount
-	for _, current := range files {
-		if remaining == 0 {
-			break
-		}
-		err := current.visitBlocks(ctx, func(b *block) error {
-			d.compareBlock(b, current.input.path, len(files) == 1, summary)
-			if remaining--; remaining == 0 {
+	isCandidate := func(key []byte, timestamp int64) bool {
+		_, found := d.candidateRows[hashRow(key, timestamp)]
+		return found
+	}
+	for _, current := range files[:slices.Index(files, d.lastFile)+1] {
+		err := current.visitBlocks(ctx, isCandidate, func(b *block) error {
+			lines := b.lines
+			if current == d.lastFile {
+				count, _ := slices.BinarySearch(lines, d.lastLine+1)
+				lines = lines[:count]
+			}
+			d.compareRows(b.rows, lines, current.input.path, len(files) == 1, summary)
+			if current == d.lastFile && slices.Contains(lines, d.lastLine) {
 				return errSearchComplete
 			}
 			return nil
@@ -129,14 +142,10 @@ func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, 
 	return nil
 }
 
-func (d *duplicateFinder) compareBlock(b *block, path string, isOnlyFile bool, summary *Summary) {
-	rows := b.rows
-	for _, line := range b.lines {
+func (d *duplicateFinder) compareRows(rows []byte, lines []int64, path string, isOnlyFile bool, summary *Summary) {
+	for _, line := range lines {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		if _, found := d.candidateTimestamps[current.Timestamp()]; !found {
-			continue
-		}
 		indexes, isChanged := d.resolveSeries(current), false
 		_, names := current.Names()
 		for cursor := current.Values(); cursor.Next(); {

@@ -130,12 +130,12 @@ func (j *job) processFiles(ctx context.Context) error {
 	var doneBytes int64
 	for _, current := range j.files {
 		path := current.input.path
-		err := current.visitBlocks(ctx, func(b *block) error {
+		err := current.visitBlocks(ctx, nil, func(b *block) error {
 			j.summary.RowCount += int64(len(b.lines)) + b.emptyRowCount
 			j.summary.ReadingCount += b.readingCount
 			j.summary.MissingCount += b.missingCount
 			j.recordRejections(path, b.rejected)
-			j.duplicates.noteBlock(b)
+			j.duplicates.noteBlock(current, b)
 			if j.OnProgress != nil && b.endOffset > 0 {
 				j.OnProgress(doneBytes+b.endOffset, j.totalBytes)
 			}

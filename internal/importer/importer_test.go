@@ -45,7 +45,7 @@ func parseContent(t testing.TB, content string, options Options) string {
 	var lines, problems []string
 	detected, err := openContent(t, content, options)
 	if err == nil {
-		err = detected.visitBlocks(t.Context(), func(b *block) error {
+		err = detected.visitBlocks(t.Context(), nil, func(b *block) error {
 			if _, err := row.Validate(b.rows); err != nil {
 				t.Errorf("the rows are invalid: %v", err)
 				return err
@@ -324,5 +324,29 @@ func FuzzParquet(f *testing.F) {
 	f.Add(encodeParquet(f))
 	f.Fuzz(func(t *testing.T, content string) {
 		parseContent(t, content, Options{Format: "parquet", Ignore: []string{"samples"}})
+	})
+}
+
+func FuzzPlainLinesMatchDecoder(f *testing.F) {
+	for _, line := range []string{"m,a=b v=1.5,n=-2i,x=1e-3,y=.5,z=7.119999900000001 1", `m\ v=1 v=2 1`, "m v=-0,w=1.i 1", "m v=1  -1", "m v=-Inf 1", "m v=1 +1"} {
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, line string) {
+		var results [2]string
+		for index := range results {
+			sink := &rowSink{ctx: t.Context(), block: &block{}}
+			source := lineSource{times: timeFormat{unit: time.Nanosecond}, usesDecoderOnly: index == 1}
+			if err := source.parseChunk(chunk{text: []byte(line)}, sink); err != nil {
+				return
+			}
+			for rows := sink.block.rows; len(rows) > 0; {
+				var current row.Row
+				current, rows = row.NextRow(rows)
+				results[index] += formatRow(current)
+			}
+		}
+		if results[0] != results[1] {
+			t.Errorf("the fast path gives %s, and the decoder %s", results[0], results[1])
+		}
 	})
 }

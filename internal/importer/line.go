@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
@@ -106,6 +107,8 @@ type lineSource struct {
 	times    timeFormat
 	defaults []row.Label
 	database string // The first that a comment names.
+	// usesDecoderOnly lets a test compare addPlainFields with the decoder.
+	usesDecoderOnly bool
 }
 
 func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
@@ -174,14 +177,41 @@ func (p *lineParser) parseLine(line int64, text []byte) error {
 	if err := p.buildKey(decoder); err != nil {
 		return err
 	}
-	p.sink.beginRow(p.key)
+	// The timestamp comes first, because the sink's filter needs it.
+	timeStart := bytes.LastIndexByte(text, ' ') + 1
+	count, timeErr := strconv.ParseInt(string(text[timeStart:]), 10, 64)
+	var parsed instant
+	if timeErr == nil {
+		parsed, timeErr = p.times.convertCount(count)
+	}
+	if !p.sink.beginRow(p.key, parsed.earlier) {
+		return nil
+	}
+	if timeErr == nil && text[timeStart] != '+' && !p.usesDecoderOnly && p.addPlainFields(text[:timeStart]) {
+		return p.sink.finishRow(line)
+	}
+	p.sink.beginRow(p.key, parsed.earlier)
+	if err := p.addFields(decoder); err != nil {
+		return err
+	}
+	switch timeText, err := decoder.TimeBytes(); {
+	case err != nil:
+		return err
+	case timeText == nil:
+		return errors.New("the line has no timestamp")
+	case decoder.Next() || !bytes.Equal(timeText, text[timeStart:]):
+		return errors.New("a string is malformed")
+	case timeErr != nil:
+		return fmt.Errorf("timestamp %.32q: %w", timeText, timeErr)
+	}
+	return p.sink.finishRow(line)
+}
+
+func (p *lineParser) addFields(decoder *lineprotocol.Decoder) error {
 	for {
 		name, kind, valueText, err := decoder.NextFieldBytes()
-		if err != nil {
+		if err != nil || name == nil {
 			return err
-		}
-		if name == nil {
-			break
 		}
 		value, err := convertLineValue(kind, valueText)
 		if err == nil {
@@ -194,21 +224,56 @@ func (p *lineParser) parseLine(line int64, text []byte) error {
 			return fmt.Errorf("field %.64q: %w", name, err)
 		}
 	}
-	timeText, err := decoder.TimeBytes()
-	if err != nil {
-		return err
+}
+
+// addPlainFields adds the fields of a line, cut before its timestamp, if it has only numbers and
+// no escapes. It is several times faster than the decoder, which handles every other line.
+func (p *lineParser) addPlainFields(text []byte) bool {
+	prefix, fields, _ := bytes.Cut(text, []byte{' '})
+	if bytes.IndexByte(prefix, '\\') >= 0 {
+		return false
 	}
-	if timeText == nil {
-		return errors.New("the line has no timestamp")
+	for {
+		nameEnd := 0
+		for nameEnd < len(fields) && isPlainNameByte[fields[nameEnd]] {
+			nameEnd++
+		}
+		if nameEnd == 0 || nameEnd > row.MaxFieldNameBytes || nameEnd == len(fields) || fields[nameEnd] != '=' {
+			return false
+		}
+		end := nameEnd + 1
+		for end < len(fields) && fields[end] > ',' {
+			end++
+		}
+		kind, bits, ok := parsePlainLineValue(fields[nameEnd+1 : end])
+		if !ok || end == len(fields) {
+			return false
+		}
+		p.sink.addNumber(fields[:nameEnd], kind, bits)
+		if fields[end] != ',' {
+			return string(fields[end:]) == " "
+		}
+		fields = fields[end+1:]
 	}
-	parsed, err := p.times.parseText(timeText)
-	if err != nil {
-		return fmt.Errorf("timestamp %.32q: %w", timeText, err)
+}
+
+var isPlainNameByte = func() (table [256]bool) {
+	for character := range table {
+		table[character] = character > ' ' && character < 0x7f && !strings.ContainsRune(`,="\`, rune(character))
 	}
-	if decoder.Next() {
-		return errors.New("a string is malformed")
+	return table
+}()
+
+func parsePlainLineValue(text []byte) (kind row.Kind, bits uint64, ok bool) {
+	if digits, isInteger := bytes.CutSuffix(text, []byte{'i'}); isInteger {
+		kind, bits, ok = parseShortDecimal(digits, '.')
+		return row.KindInt, bits, ok && kind == 0
 	}
-	return p.sink.finishRow(line, parsed.earlier)
+	if kind, bits, ok = parseShortDecimal(text, '.'); ok || len(text) == 0 || text[0] > '9' || text[0] == '/' {
+		return kind, bits, ok
+	}
+	value, err := convertLineValue(lineprotocol.Float, text)
+	return value.Kind, value.Bits, err == nil
 }
 
 func convertLineValue(kind lineprotocol.ValueKind, text []byte) (row.Value, error) {

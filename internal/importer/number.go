@@ -62,7 +62,7 @@ var (
 
 // parse returns a float, or an integer that a float would round.
 func (f numberFormat) parse(text []byte) (row.Value, error) {
-	if f.isUnsettled && ambiguousPattern.Match(text) {
+	if f.isUnsettled && len(text) > 4 && text[len(text)-4] < '0' && ambiguousPattern.Match(text) {
 		return row.Value{}, errAmbiguousDecimal
 	}
 	if kind, bits, ok := parseShortDecimal(text, f.decimal); ok {

@@ -158,12 +158,20 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 			return fmt.Errorf("time %.64q: %w", c.timeText, err)
 		}
 	}
-	c.sink.beginRow(c.key)
+	if !c.sink.beginRow(c.key, timestamp) {
+		return nil
+	}
 	missingCount := int64(0)
 	for index := range min(len(cells), len(c.columns)) {
 		current := &c.columns[index]
 		if current.role < roleNumber {
 			continue
+		}
+		if current.plainName != nil {
+			if kind, bits, ok := parseShortDecimal(cells[index].Text, c.numbers.decimal); ok && (kind != 3 || !c.numbers.isUnsettled) {
+				c.sink.addNumber(current.plainName, kind, bits)
+				continue
+			}
 		}
 		value, err := c.parseValue(current.role, cells, index)
 		if err != nil {
@@ -185,7 +193,7 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 	if !c.isExport {
 		c.sink.block.missingCount += missingCount
 	}
-	return c.sink.finishRow(line, timestamp)
+	return c.sink.finishRow(line)
 }
 
 func checkName(name []byte) error {
