@@ -94,6 +94,10 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 	if err != nil {
 		return nil, err
 	}
+	if prepared.loader.labelBytes = estimateLabelBytes(prepared.Statement()); prepared.loader.labelBytes > maxLabelBytes {
+		prepared.Close()
+		return nil, fmt.Errorf("label_join or label_replace could build a value longer than the limit of %d bytes", maxLabelBytes)
+	}
 	return prepared, nil
 }
 

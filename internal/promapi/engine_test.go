@@ -36,6 +36,7 @@ func TestLimitsNameThemselves(t *testing.T) {
 		{Request{Expression: "power", Start: start, End: end, Step: time.Millisecond}, nil, "limit of 11000 points"},
 		{Request{Expression: strings.Repeat("-(", 100_000) + "1", Start: end}, nil, "limit of 10000 tokens"},
 		{Request{Expression: "power", Start: time.Unix(1e12, 0)}, nil, "years 1678 to 2261"},
+		{Request{Expression: strings.Repeat("label_join(", 12) + "power" + strings.Repeat(`, "turbine", "", "turbine", "turbine")`, 12), Start: end}, nil, "limit of 65536 bytes"},
 		{Request{Expression: strings.Repeat("x", 2<<20)}, nil, "limit of 1048576"},
 	} {
 		t.Run(test.expected, func(t *testing.T) {

@@ -32,6 +32,8 @@ type loader struct {
 	service  *query.Service
 	template query.Request
 	memory   *query.Reservation
+	// labelBytes is what the expression may add to the labels of each series.
+	labelBytes int
 	// sampleCount estimates the samples that the engine will process.
 	sampleCount atomic.Int64
 }
@@ -149,7 +151,7 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	if series.Ordinal != c.ordinal {
 		c.ordinal = series.Ordinal
 		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
-		addedBytes, addedSamples = addedBytes+seriesBytes+2*(len(series.Key)+len(series.Name)), addedSamples+c.stepCount
+		addedBytes, addedSamples = addedBytes+seriesBytes+c.labelBytes+2*(len(series.Key)+len(series.Name)), addedSamples+c.stepCount
 	}
 	c.sampleCount.Add(int64(addedSamples))
 	points := &c.series[len(c.series)-1].Floats
