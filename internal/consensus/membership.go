@@ -62,6 +62,11 @@ func DecodeMembership(decoder *wire.Decoder) Membership {
 	return m
 }
 
+func isValidMembership(data []byte) bool {
+	decoder := wire.NewDecoder(data)
+	return len(DecodeMembership(&decoder).Voters) > 0 && decoder.Err() == nil
+}
+
 // ChangeKind is one step of a membership change.
 type ChangeKind uint8
 

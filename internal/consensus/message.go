@@ -111,7 +111,7 @@ func AppendEntries(dst []byte, entries []Entry) []byte {
 func DecodeEntries(decoder *wire.Decoder, dst []Entry) []Entry {
 	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
 		entry := Entry{Kind: EntryKind(decoder.Byte()), Term: decoder.Uvarint(), Data: decoder.Bytes()}
-		if entry.Kind >= entryKindCount {
+		if entry.Kind >= entryKindCount || entry.Kind == EntryMembership && !isValidMembership(entry.Data) {
 			decoder.Fail()
 		}
 		dst = append(dst, entry)

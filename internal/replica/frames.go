@@ -175,7 +175,8 @@ func (h *Host) HandleFrame(from topology.NodeID, frame []byte) error {
 		switch kind {
 		case recordMessage:
 			message := &h.peers.scratchMessage
-			if message.Decode(&decoder, from, h.options.Node); decoder.Err() == nil {
+			message.Decode(&decoder, from, h.options.Node)
+			if validateCommands(&decoder, message.Entries); decoder.Err() == nil {
 				h.handleMessage(shard, message)
 			}
 			clear(message.Entries)
@@ -215,9 +216,6 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 	}
 	for i := range message.Entries {
 		entry := &message.Entries[i]
-		if entry.Kind == consensus.EntryCommand && len(entry.Data) <= RequestIDBytes {
-			return
-		}
 		h.counters.ReceivedEntryBytes += int64(len(entry.Data))
 		h.unsyncedBytes += len(entry.Data)
 	}

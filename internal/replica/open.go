@@ -186,7 +186,9 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 		previous := consensus.Position{Index: decoder.Uvarint(), Term: decoder.Uvarint()}
 		commit := decoder.Uvarint()
 		r.entries = consensus.DecodeEntries(&decoder, r.entries[:0])
-		replayed.replayEntries(file, previous, r.entries, commit)
+		if validateCommands(&decoder, r.entries); decoder.Err() == nil {
+			replayed.replayEntries(file, previous, r.entries, commit)
+		}
 	}
 	return decoder.Err()
 }

@@ -59,6 +59,15 @@ func decodeProposal(decoder *wire.Decoder, from topology.NodeID, shard topology.
 	return p
 }
 
+// validateCommands fails decoder if a command entry lacks its request ID or its command.
+func validateCommands(decoder *wire.Decoder, entries []consensus.Entry) {
+	for i := range entries {
+		if entries[i].Kind == consensus.EntryCommand && len(entries[i].Data) <= RequestIDBytes {
+			decoder.Fail()
+		}
+	}
+}
+
 // verdict is a leader's answer to one attempt. The values are part of the wire format.
 type verdict uint8
 

@@ -53,7 +53,9 @@ var faults = []struct {
 		n.s.record("pause", n.id, duration)
 		n.pausedUntil = n.s.now + duration
 	}},
-	{6, func(n *node, duration time.Duration) { n.s.partition(n, duration) }},
+	{6, func(n *node, duration time.Duration) {
+		n.s.partition(n, pick(n.s, "both ways", "both ways", "outbound", "inbound", "one link"), duration)
+	}},
 	{3, func(n *node, duration time.Duration) { n.s.degradeDisk(n, duration) }},
 	{2, func(n *node, _ time.Duration) {
 		if other := pick(n.s, n.s.nodes...); other != n {
@@ -63,6 +65,7 @@ var faults = []struct {
 	}},
 	{2, func(n *node, _ time.Duration) { n.changeMachine() }},
 	{6, func(n *node, _ time.Duration) { n.s.loseData(n) }},
+	{3, func(n *node, duration time.Duration) { n.s.failCommitMajority(duration) }},
 	{4, func(n *node, _ time.Duration) { n.s.runOperatorCommand(n) }},
 }
 
@@ -85,9 +88,29 @@ func (s *simulation) injectFault() {
 	}
 }
 
-func (s *simulation) partition(n *node, duration time.Duration) {
+// failCommitMajority isolates one voter for duration, so that the other two commit alone. As it returns, one
+// of them loses data and the other is isolated. Independent faults would rarely line up like this.
+func (s *simulation) failCommitMajority(duration time.Duration) {
+	voters := pick(s, s.shards...).membership.Voters
+	if len(voters) < 3 {
+		return
+	}
+	order := s.random.Perm(len(voters))
+	lagging, losing, holding := s.nodes[voters[order[0]].Node()-1], s.nodes[voters[order[1]].Node()-1], s.nodes[voters[order[2]].Node()-1]
+	losing.copyDisk(nil)
+	s.partition(lagging, "both ways", duration)
+	s.schedule(duration, func() {
+		if !s.isHealed {
+			s.record("commit majority failed")
+			s.loseData(losing)
+			s.schedule(s.delay(100*time.Millisecond), losing.start)
+			s.partition(holding, "both ways", s.delay(4*time.Second))
+		}
+	})
+}
+
+func (s *simulation) partition(n *node, kind string, duration time.Duration) {
 	var links [][2]topology.NodeID
-	kind := pick(s, "both ways", "both ways", "outbound", "inbound", "one link")
 	for _, index := range s.random.Perm(len(s.nodes)) {
 		other := s.nodes[index]
 		if other == n || kind == "one link" && len(links) > 0 {

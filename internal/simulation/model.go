@@ -60,7 +60,11 @@ func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry 
 		decoder := wire.NewDecoder(entry.Data)
 		model.membership = consensus.DecodeMembership(&decoder)
 	case consensus.EntryCommand:
-		committed.request = model.requests[string(entry.Data[replica.RequestIDBytes:])]
+		command := entry.Data[replica.RequestIDBytes:]
+		if header, _, err := row.ParseBatch(command); err == nil && header.Epoch != consensus.EpochOf(entry.Term) {
+			s.fail("index %d of shard %d holds source IDs of epoch %d in term %d", index, model.shard, header.Epoch, entry.Term)
+		}
+		committed.request = model.requests[string(command)]
 		model.recordApplied(committed.request, index, entry.Term)
 	}
 	s.log("shard %d: node %d applied index %d, term %d, kind %d", model.shard, node, index, entry.Term, entry.Kind)

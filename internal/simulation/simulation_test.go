@@ -27,7 +27,7 @@ var rarePaths = []string{
 	"write rejected", "write outcome unknown", "read refused while recovering", "read refused for corruption",
 	"deletion applied", "retention applied", "leader read", "follower read",
 	"stale witness", "witness lost without power loss", "vouch", "forced recovery", "write exposed to a forced recovery",
-	"replica added", "move canceled", "stale epoch refused", "reused batch ID refused", "series over the limit refused", "write to several shards",
+	"replica added", "move canceled", "commit majority failed", "stale epoch refused", "reused batch ID refused", "series over the limit refused", "write to several shards",
 	"readings query", "latest query", "aggregate query", "read of an old snapshot", "job suspended", "job overlapped a merge",
 	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority",
 }

@@ -1,0 +1,161 @@
+package simulation
+
+// mutants each remove one rule. docs/simulation.md says how to run them.
+var mutants = []mutant{
+	{"uncommitted entries are compacted", "consensus.TestCompactionStopsAtTheCommitIndex", true, []substitution{
+		{"consensus/replica.go", "r.applied >= min(r.commit, r.log.synced)", "r.applied >= r.log.synced"},
+	}},
+	{"one report ends the poll", "consensus.TestOldDiskFormsNoMajority", true, []substitution{
+		{"consensus/recovery.go", "len(r.AwaitedPeers()) > 0 ||", "len(r.AwaitedPeers()) > 1 ||"},
+	}},
+	{"commit passes the synced index of the leader", "consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
+		{"consensus/leader.go", "min(r.log.synced, r.findMajorityValue(", "min(r.log.lastIndex(), r.findMajorityValue("},
+	}},
+	{"recovering replica votes for any log", "consensus.TestReplicaWithAllReportsElectsNoOlderLog", true, []substitution{
+		{"consensus/election.go", "r.recovery == nil || !m.Position.IsOlderThan(r.recovery.floor)", "true"},
+	}},
+	{"witness clears the recovering flag", "simulation.TestMatchingWitnessDoesNotEndARecovery", true, []substitution{
+		{"replica/open.go", "state.HardState.Recovering || isRecovering", "isRecovering"},
+	}},
+	{"witness has no incarnation", "simulation.TestOldDiskDoesNotMatchTheWitnessOfAnEmptyOne", true, []substitution{
+		{"replica/open.go", "recovery.Incarnation == incarnation", "(incarnation != 0)"},
+	}},
+	{"witness has no sequence number", "simulation.TestDiskBehindItsWitnessRecovers", true, []substitution{
+		{"replica/open.go", "recovery.Sequence >= sequence", "true"},
+	}},
+	{"grant for an earlier process counts", "consensus.TestGrantForAnEarlierProcessIsNotCounted", false, []substitution{
+		{"consensus/election.go", "m.Nonce == r.ballot.nonce", "m.Kind == MessageVoteResponse == (r.role == Candidate)"},
+		{"consensus/replica.go", "!isFromLeader && !r.checkLineage(m)", "false"},
+	}},
+	{"install drops acknowledged entries", "consensus.TestInstallKeepsAcknowledgedEntriesAfterTheSegment", false, []substitution{
+		{"consensus/persistence.go", "if r.log.contains(last) {", "if false {"},
+	}},
+	{"install keeps a conflicting suffix", "consensus.TestInstallDiscardsAConflictingSuffix", true, []substitution{
+		{"consensus/persistence.go", "if r.log.contains(last) {", "if last.Index <= r.log.lastIndex() {"},
+	}},
+	{"segments are ranked by first index", "simulation.TestReceivedSegmentOutranksTheFollowersOwn", true, []substitution{
+		{"store/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].First > added.First"},
+		{"store/version.go", "if affected && findUncoveredIndex(result, stored) > stored.Last.Index {", "if affected && stored.First == added.First && findUncoveredIndex(result, stored) > stored.Last.Index {"},
+	}},
+	{"commit notice has no term", "consensus.TestCommitNoticeNamesItsTerm", true, []substitution{
+		{"consensus/follower.go", "r.log.contains(notice)", "notice.Index <= r.log.lastIndex()"},
+	}},
+	{"report precedes the sync", "consensus.TestReportWaitsForTheSync", false, []substitution{
+		{"consensus/recovery.go", "r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Nonce: m.Nonce})", "r.send(r.buildReport(m.From, m.Nonce))"},
+	}},
+	{"poll is not repeated", "consensus.TestPollRepeatsWhenAReportedLogIsLost", true, []substitution{
+		{"consensus/recovery.go", "case !r.hasRecentLeader():", "case false:"},
+	}},
+	{"retry is answered before the commit", "simulation.TestRetryOfAnUncommittedBatchIsNotAcknowledged", true, []substitution{
+		{"replica/proposals.go", "case index <= g.core.Applied():", "case true:"},
+	}},
+	{"new leader filters before it has applied its log", "simulation.TestNewLeaderFindsABatchInItsUnappliedEntries", true, []substitution{
+		{"consensus/leader.go", "r.role == Leader && r.applied >= r.leadership.firstIndex &&", "r.role == Leader &&"},
+	}},
+	{"follower acknowledges across a gap", "consensus.TestFollowerAcknowledgesNothingAcrossAGap", true, []substitution{
+		{"consensus/follower.go", "if index >= r.commit && !r.log.contains(m.Position) {", "if index <= r.log.lastIndex() && index >= r.commit && !r.log.contains(m.Position) {"},
+	}},
+	{"reads ignore the retention floor", "simulation.TestRetentionBringsNoOverwrittenValueBack", true, []substitution{
+		{"store/reader.go", "times.Min = max(times.Min, r.snapshot.floors.Readings)", ""},
+	}},
+	{"reported memberships are ignored", "consensus.TestOldDiskAndRemovedPeersFormNoSecondGroup", false, []substitution{
+		{"consensus/recovery.go", "\tcommitted := memberships[0].Position\n", "\tif len(r.committedMembership().Voters) > 0 {\n\t\treturn []Membership{r.committedMembership()}\n\t}\n\tcommitted := memberships[0].Position\n"},
+	}},
+	{"report has no nonce", "consensus.TestWipedFounderIgnoresReportsFromTheCreation", true, []substitution{
+		{"consensus/recovery.go", "m.Nonce != state.nonce ||", ""},
+	}},
+	{"empty append skips the prefix check", "consensus.TestEmptyAppendChecksThePrefix", true, []substitution{
+		{"consensus/follower.go", "if index >= r.commit && !r.log.contains(m.Position) {", "if len(m.Entries) > 0 && index >= r.commit && !r.log.contains(m.Position) {"},
+	}},
+	{"any heartbeat response confirms a read", "consensus.TestDelayedHeartbeatResponseConfirmsNoLaterRead", false, []substitution{
+		{"consensus/progress.go", "max(p.readRound, m.Nonce)", "r.leadership.readRound"},
+	}},
+	{"leader reads need no majority", "", true, []substitution{
+		{"consensus/leader.go", "return r.findMajorityValue(r.leadership.readRound, func(p *progress) uint64 { return p.readRound })", "return r.leadership.readRound"},
+	}},
+	{"leader removes itself", "consensus.TestLeaderCannotRemoveItself", false, []substitution{
+		{"consensus/membership.go", "case id == r.id:", "case false:"},
+	}},
+	{"heartbeat carries no commit", "consensus.TestFollowersApplyTheLastEntryWithoutAnother", true, []substitution{
+		{"consensus/follower.go", "case MessageHeartbeat:\n\t\tr.handleCommitNotice(m.Commit)", "case MessageHeartbeat:"},
+	}},
+	{"segment in transfer is not pinned", "simulation.TestSegmentInTransferOutlivesMergesUntilItsLeaseEnds", false, []substitution{
+		{"replica/calls.go", "\tdescriptor := pinned.Descriptor()\n", "\tdescriptor := pinned.Descriptor()\n\tpinned.Release()\n"},
+	}},
+	{"failed download keeps its slot", "simulation.TestSenderRestartsLeakNoDownloadSlot", true, []substitution{
+		{"replica/transfer.go", "h.transfers.count--", "if err == nil {\n\t\t\th.transfers.count--\n\t\t}"},
+	}},
+	{"replay keeps the entries that an install replaced", "simulation.TestInstallSurvivesACrashAtEachOperation", false, []substitution{
+		{"replica/open.go", "if replayed.isReplaced {", "if false {"},
+	}},
+	{"replay takes replaced entries for a gap", "simulation.TestInstallSurvivesACrashAtEachOperation", false, []substitution{
+		{"replica/open.go", "previous.Index < base.Index {", "previous != base {"},
+	}},
+	{"newest file wins", "simulation.TestLaterWriteWinsWhenAFlushOverlapsAMerge", true, []substitution{
+		{"store/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].Last.Index > added.Last.Index && rank == len(segments)"},
+	}},
+	{"segments hold no batch IDs", "simulation.TestReplicaRebuiltFromSegmentsRecognizesRetries", true, []substitution{
+		{"store/flush.go", "writer.AddBatch(batch)", "_ = batch"},
+	}},
+	{"WAL is never released", "simulation.TestAbsentFollowerDoesNotLengthenWALReplay", false, []substitution{
+		{"replica/persistence.go", "p.log.Release(oldest)", ""},
+	}},
+	{"WAL is released before the flush", "", true, []substitution{
+		{"replica/persistence.go", "findOldestFile(g.durableIndex)", "findOldestFile(g.sealedIndex)"},
+	}},
+	{"failed sync is acknowledged", "simulation.TestFullDisksAcknowledgeNothingAndResumeWithoutARestart", true, []substitution{
+		{"replica/persistence.go", "\t\tif err != nil {\n\t\t\tif p.failure == nil {", "\t\tif false {\n\t\t\tif p.failure == nil {"},
+	}},
+	{"failed sync is not repeated", "simulation.TestFullDisksAcknowledgeNothingAndResumeWithoutARestart", true, []substitution{
+		{"replica/persistence.go", "err, h.now+syncRetryTicks", "err, 0"},
+	}},
+	{"election has no pre-vote", "consensus.TestBurstOfTicksDeposesNoLeader", false, []substitution{
+		{"consensus/election.go", "r.requestVotes(Message{Kind: MessagePreVote, Term: r.hard.Term + 1}, r.send)", "r.campaign(false)"},
+	}},
+	{"stalled disk goes unnoticed", "simulation.TestLeaderWithAStalledDiskIsReplaced", false, []substitution{
+		{"replica/persistence.go", "return h.now - h.persistence.startTick", "return 0"},
+	}},
+	{"entry of an earlier term commits by count", "consensus.TestEntryOfAnEarlierTermDoesNotCommitByCount", false, []substitution{
+		{"consensus/leader.go", "index > r.commit && index >= r.leadership.firstIndex", "index > r.commit"},
+	}},
+	{"vote ignores the log", "", true, []substitution{
+		{"consensus/election.go", "!m.Position.IsOlderThan(r.log.last()) && (", "("},
+	}},
+	{"replica votes twice in a term", "", true, []substitution{
+		{"consensus/election.go", "r.hard.Vote == 0 || r.hard.Vote == m.From", "true"},
+	}},
+	{"resend does not search the log", "", true, []substitution{
+		{"replica/proposals.go", "case p.isResend && h.answerResend(g, p):", "case false:"},
+	}},
+	{"proposal of an overtaken frame counts", "", true, []substitution{
+		{"replica/frames.go", "decoder.Err() == nil && isInOrder", "decoder.Err() == nil"},
+	}},
+	{"uncertain write is reported as rejected", "", true, []substitution{
+		{"replica/writes.go", "if a.isInFlight || a.isUncertain {", "if a.isInFlight {"},
+	}},
+	{"stale source IDs are accepted", "", true, []substitution{
+		{"replica/proposals.go", "header.Epoch != consensus.EpochOf(g.term)", "false"},
+	}},
+	{"lineage is not checked", "consensus.TestRebootedPeerStillDetectsAStaleWitness", true, []substitution{
+		{"consensus/lineage.go", "case m.Lineage < peers[i].Nonce:", "case false:"},
+	}},
+	{"reboot forgets the lineages of peers", "consensus.TestRebootedPeerStillDetectsAStaleWitness", false, []substitution{
+		{"consensus/recovery.go", "r.hard.Recovering, r.hardChanged = true, true", "r.hard.Recovering, r.hardChanged, r.hard.PeerLineages = true, true, nil"},
+	}},
+	{"late poll lowers a lineage", "consensus.TestLatePollDoesNotRevalidateAStaleWitness", false, []substitution{
+		{"consensus/lineage.go", "case m.Lineage > peers[i].Nonce:", "case m.Lineage > peers[i].Nonce || m.Kind == MessagePoll:"},
+	}},
+	{"poll trusts an uncommitted removal", "consensus.TestUncommittedRemovalDoesNotShortenThePoll", false, []substitution{
+		{"consensus/recovery.go", "memberships = append(memberships, report.latest)", "memberships = []Membership{report.latest}"},
+	}},
+	{"poll skips learners", "consensus.TestPollAwaitsALearnerThatHoldsItsPromotionAlone", false, []substitution{
+		{"consensus/recovery.go", "membership.Members()...", "membership.Voters..."},
+	}},
+	{"removal settles without a barrier", "consensus.TestColdStartDoesNotAwaitADeletedReplica", false, []substitution{
+		{"consensus/replica.go", "r.leadership.barrierIndex = r.Propose(EntryNoop, nil)", ""},
+	}},
+	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
+		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
+		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
+	}},
+}

@@ -1,0 +1,271 @@
+package simulation
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+func TestDiskBehindItsWitnessRecovers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		old := s.b.copyDisk(nil)
+		s.commitWithoutC()
+		s.b.restoreDisk(old, false)
+		s.requireNoElection()
+	})
+}
+
+func TestMatchingWitnessDoesNotEndARecovery(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.commitWithoutC()
+		s.setIsolated(s.c, false) // c accepts the new lineage.
+		s.syncEmptyDisk()
+		s.runFor(time.Second)
+		s.b.stop(false)
+		s.requireNoElection()
+	})
+}
+
+func TestOldDiskDoesNotMatchTheWitnessOfAnEmptyOne(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		old := s.b.copyDisk(nil)
+		s.commitWithoutC()
+		s.syncEmptyDisk()
+		s.b.restoreDisk(old, false)
+		s.requireNoElection()
+	})
+}
+
+func TestReceivedSegmentOutranksTheFollowersOwn(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		overwrite := func(count int) {
+			for range count {
+				s.commit(s.newReading(slotsPerDay))
+				s.runFor(5 * time.Millisecond)
+			}
+		}
+		for round := range 10 {
+			overwrite(20 + 10*round)
+			s.setIsolated(s.c, true)
+			overwrite(200) // The leader merges indexes that c holds with later ones.
+			s.setIsolated(s.c, false)
+			for range 500 {
+				s.runFor(time.Millisecond)
+				s.checkReads(s.c)
+			}
+		}
+	})
+}
+
+func TestRetryOfAnUncommittedBatchIsNotAcknowledged(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.setIsolated(s.a, true)
+		b := s.newReading(0)
+		s.send(b, s.a)
+		s.send(b, s.a)
+		if s.runFor(100 * time.Millisecond); s.a.process.host.Counters().Duplicates != 1 {
+			s.fail("the retry did not meet its original")
+		}
+	})
+}
+
+func TestNewLeaderFindsABatchInItsUnappliedEntries(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		b := s.commit(s.newReading(0))
+		s.a.stop(false)
+		if s.findStatus(s.b).AppliedIndex >= b.requests[0].appliedIndex {
+			s.fail("the follower has already applied the batch")
+		}
+		s.send(b, s.b)
+		s.send(b, s.c)
+		s.waitUntil("the retry is acknowledged", func() bool { return s.model.visibleIndex >= b.requests[0].appliedIndex })
+	})
+}
+
+func TestRetentionBringsNoOverwrittenValueBack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, days := range [][]int{{0, 5, 16}, {5}} { // A wide segment, then one that holds only a correction.
+			for _, day := range days {
+				s.commit(s.newReading(day * slotsPerDay))
+			}
+			isFlushed, _ := s.a.process.host.Flush(0)
+			s.waitUntil("the segment is written", func() bool { isDone, _ := isFlushed(); return isDone })
+		}
+		s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: 10 * day, Rollups: 10 * day}}))
+		for range 500 {
+			s.checkReads(s.a)
+			s.runFor(time.Millisecond)
+		}
+	})
+}
+
+func TestSegmentInTransferOutlivesMergesUntilItsLeaseEnds(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		call := func(kind byte, arguments ...uint64) ([]byte, error) {
+			return s.c.process.Call(context.Background(), s.a.id, wire.AppendUvarints([]byte{1, kind, 0}, arguments...))
+		}
+		s.writeLines(10)
+		reply, err := call(0, 1)
+		decoder := wire.NewDecoder(reply)
+		decoder.Uvarint()
+		descriptor, _ := store.DecodeDescriptor(decoder.Bytes())
+		if s.writeLines(200); err != nil || s.a.process.host.Counters().Merges == 0 {
+			s.fail("the script needs a described segment and a merge; error: %v", err)
+		}
+		arguments := []uint64{descriptor.First, descriptor.Last.Index, 0, 0, uint64(descriptor.Bytes())}
+		if chunk, err := call(1, arguments...); int64(len(chunk)) != descriptor.Bytes() || err != nil {
+			s.fail("read %d of %d bytes of the merged segment: %v", len(chunk), descriptor.Bytes(), err)
+		}
+		s.runFor(40 * time.Second)
+		if _, err := call(1, arguments...); err == nil {
+			s.fail("an absent follower still pins the segment")
+		}
+	})
+}
+
+func TestSenderRestartsLeakNoDownloadSlot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for range 20 {
+			s.setIsolated(s.c, true)
+			s.waitUntil("both other nodes run", func() bool { return s.a.process != nil && s.b.process != nil })
+			s.runFor(2 * time.Second)
+			s.writeLines(40)
+			receivedBytes := s.c.process.host.Counters().ReceivedSegmentBytes
+			s.setIsolated(s.c, false)
+			s.waitUntil("a chunk arrives", func() bool { return s.c.process.host.Counters().ReceivedSegmentBytes > receivedBytes })
+			s.findLeader(0).stop(false)
+		}
+	})
+}
+
+// The former leader holds uncommitted entries past the end of the first segment that replaces them.
+func TestInstallSurvivesACrashAtEachOperation(t *testing.T) {
+	for crashIndex := 1; crashIndex <= 60; crashIndex++ {
+		runScenario(t, func(s *scenario) {
+			s.setIsolated(s.a, true)
+			for range 12 {
+				s.send(s.newReading(0), s.a)
+				s.runFor(10 * time.Millisecond)
+			}
+			s.waitUntil("another node leads", func() bool { return s.findLeader(0) != s.a && s.findLeader(0) != nil })
+			s.runFor(writeTimeout)
+			s.writeLines(2)
+			isFlushed, _ := s.findLeader(0).process.host.Flush(0)
+			s.waitUntil("the segment is written", func() bool { isDone, _ := isFlushed(); return isDone })
+			s.writeLines(1)
+			witness, p := s.a.witness, s.a.process
+			s.a.crashCountdown = crashIndex
+			s.setIsolated(s.a, false)
+			s.waitUntil("the node crashes", func() bool {
+				if s.findStatus(s.a).AppliedIndex == uint64(len(s.model.entries)) {
+					s.writeLines(1)
+				}
+				return !p.isRunning()
+			})
+			if s.a.start(); s.a.witness == witness && s.findStatus(s.a).IsRecovering {
+				s.fail("the replica is recovering after a crash at operation %d that lost nothing", crashIndex)
+			}
+			if status := s.findStatus(s.a); status.DurableIndex > 2 && status.LastTerm < s.model.entries[status.DurableIndex-1].Term {
+				s.fail("entries of term %d follow the installed segment", status.LastTerm)
+			}
+		})
+	}
+}
+
+func TestLaterWriteWinsWhenAFlushOverlapsAMerge(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.settings.suspendRate, s.settings.maxDiskDelay = 0.5, 10*time.Millisecond
+		s.repeat(20*time.Millisecond, func() { s.send(s.newReading(s.random.IntN(3)), s.a) })
+		s.repeat(20*time.Millisecond, s.startRead)
+		if s.runFor(20 * time.Second); s.counts["job overlapped a merge"] == 0 {
+			s.fail("no job ran during a merge")
+		}
+	})
+}
+
+func TestReplicaRebuiltFromSegmentsRecognizesRetries(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.writeLines(100)
+		s.a.wipeDisk()
+		s.runFor(time.Second)
+		s.waitUntil("the rebuilt replica leads", func() bool { return s.findLeader(0) == s.a })
+		for _, b := range s.batches {
+			s.send(b, s.a)
+		}
+		if s.runFor(time.Second); s.a.process.host.Counters().Duplicates != int64(len(s.batches)) {
+			s.fail("%d of %d retries were recognized", s.a.process.host.Counters().Duplicates, len(s.batches))
+		}
+	})
+}
+
+func TestAbsentFollowerDoesNotLengthenWALReplay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.setIsolated(s.c, true)
+		s.writeLines(1000)
+		var walBytes int64
+		for _, file := range s.a.disk.ListFiles("/data/wal") {
+			walBytes += file.Size
+		}
+		s.a.stop(false)
+		s.a.start()
+		if status := s.findStatus(s.a); walBytes > 32*s.settings.sealBytes || status.LastIndex-status.DurableIndex > 50 {
+			s.fail("the WAL has %d bytes, and replay kept %d entries", walBytes, status.LastIndex-status.DurableIndex)
+		}
+	})
+}
+
+func TestFullDisksAcknowledgeNothingAndResumeWithoutARestart(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.disk.SetCapacity(n.disk.UsedBytes())
+		}
+		var index uint64
+		for i := range 50 {
+			if i == 25 { // Until now, writes could fit in the space that the WAL files already had.
+				index = uint64(len(s.model.entries))
+			}
+			s.send(s.newReading(0), s.a)
+			s.runFor(100 * time.Millisecond)
+			s.checkReads(s.a)
+		}
+		if s.counts["write rejected"] == 0 || uint64(len(s.model.entries)) > index {
+			s.fail("%d writes were rejected, and %d entries applied after index %d", s.counts["write rejected"], len(s.model.entries), index)
+		}
+		for _, n := range s.nodes { // The model notices if this loses anything that was acknowledged or read.
+			n.stop(true)
+		}
+	})
+}
+
+func TestLeaderWithAStalledDiskIsReplaced(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.a.stalledUntil = s.now + 20*time.Second
+		s.send(s.newReading(0), s.a)
+		s.waitUntil("another node leads", func() bool { return s.findLeader(0) != s.a && s.findLeader(0) != nil })
+		s.writeLines(1)
+	})
+}
+
+func TestForcedRecoveryDiscardsADownloadOfTheOldEpoch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.setIsolated(s.c, true)
+		s.writeLines(60)
+		s.setIsolated(s.c, false)
+		s.waitUntil("a chunk arrives", func() bool { return s.c.process.host.Counters().ReceivedSegmentBytes > 0 })
+		s.a.isAbandoned, s.b.isAbandoned = true, true
+		s.b.stop(false)
+		s.b.downUntil = forever
+		s.forceRecovery(s.c)
+		s.runFor(time.Second)
+		s.checkReads(s.c)
+		if status := s.findStatus(s.c); !status.IsMembershipSettled || len(status.Membership.Voters) != 1 {
+			s.fail("the survivor has membership %+v, expected itself alone", status.Membership)
+		}
+		s.a.withProcess(func(host *replica.Host) { _ = host.DropReplica(0, s.findStatus(s.a).ID) })
+		s.schedule(moveInterval, s.stepMove)
+	})
+}
