@@ -105,9 +105,18 @@ func (r *Replica) handleVoteResponse(m *Message) {
 	}
 }
 
+// countRequiredVotes returns a majority, or every voter for the group's first leader.
+// Once any log exists, a voter that is in term 0 has therefore lost its disk.
+func (r *Replica) countRequiredVotes() int {
+	if r.log.lastIndex() == 0 {
+		return len(r.Membership().Voters)
+	}
+	return r.Membership().majority()
+}
+
 func (r *Replica) countVotes() {
 	switch {
-	case r.role != PreCandidate && r.role != Candidate, len(r.ballot.grants) < r.Membership().majority():
+	case r.role != PreCandidate && r.role != Candidate, len(r.ballot.grants) < r.countRequiredVotes():
 	case r.role == PreCandidate:
 		r.campaign(false)
 	case r.syncedTerm == r.hard.Term: // The candidate's own vote is durable.

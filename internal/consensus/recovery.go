@@ -61,7 +61,7 @@ func (r *Replica) tickRecovery() {
 	state := r.recovery
 	switch {
 	case r.now < state.nextPoll:
-	case state.isPolling:
+	case state.isPolling && !r.IsMajorityLost():
 		r.pollAwaited()
 	case !r.hasRecentLeader():
 		// A reporter may have lost the log that it reported, so that none can reach floor.
@@ -204,7 +204,7 @@ func (r *Replica) handleReport(m *Message) {
 
 func (r *Replica) evaluateReports() {
 	state := r.recovery
-	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() {
+	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() || r.IsMajorityLost() {
 		return
 	}
 	term := r.hard.Term
@@ -224,6 +224,22 @@ func (r *Replica) evaluateReports() {
 		state.isPolling, state.nextPoll = false, r.now+r.config.ElectionTicks
 	}
 	r.checkCaughtUp()
+}
+
+// IsMajorityLost reports whether this replica's poll shows that the group once had a log, and that most voters now
+// have empty disks. Acknowledged entries may be gone, so only a forced recovery or the right disks end the poll.
+func (r *Replica) IsMajorityLost() bool {
+	if !r.IsPolling() {
+		return false
+	}
+	membership, emptyCount, hasLog := r.reportedMembership(), 0, false
+	for _, report := range append(slices.Clip(r.recovery.reports), report{from: r.id, term: r.hard.Term, last: r.log.last()}) {
+		if report.term == 0 && membership.IsVoter(report.from) {
+			emptyCount++
+		}
+		hasLog = hasLog || report.last.Index > 0
+	}
+	return hasLog && emptyCount >= membership.majority()
 }
 
 // isReportedMember is false for a replica that its group has removed, or that knows no group yet.

@@ -212,3 +212,28 @@ func TestVouchedReplicaStaysTrustedWhenItsPeerReturns(t *testing.T) {
 	c.tick(6, A, B, C)
 	c.requireProgress(B, C)
 }
+
+func TestMajorityOfEmptyDisksWaitsForTheOperator(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B)
+	current := c.copyDisk(B)
+	c.wipe(A)
+	c.wipe(B)
+	if c.requireNoLeader(A, B, C); !c.nodes[A].IsMajorityLost() {
+		t.Fatal("A does not report the lost majority")
+	}
+	c.restore(B, current)
+	c.requireProgress(A, B, C)
+}
+
+func TestFirstElectionNeedsEveryFounder(t *testing.T) {
+	c := newCluster(t)
+	c.committedTerms, c.lastLeaderTerm = nil, 0
+	clear(c.leaders)
+	for _, id := range []topology.ReplicaID{A, B, C} {
+		c.wipe(id)
+	}
+	c.run(A, B, C)
+	c.requireNoLeader(A, B)
+	c.requireProgress(A, B, C)
+}

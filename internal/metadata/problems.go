@@ -90,6 +90,9 @@ func (list *problemList) addShardProblems(shard ShardStatus) {
 	}
 	for _, replica := range shard.Replicas {
 		switch {
+		case replica.IsMajorityLost:
+			list.add("Shards whose majority has empty disks", name,
+				"Acknowledged writes may be lost. Restore one of those disks, or run `sensorlog node force-recovery`.")
 		case replica.State == ReplicaRecovering && len(replica.AwaitedNodes) > 0:
 			peers := strings.Join(replica.AwaitedNodes, " and ")
 			list.add(fmt.Sprintf("Shards that are recovering on %s and wait for %s", replica.Node, peers), name,

@@ -18,18 +18,19 @@ type nodeReport struct {
 
 // replicaReport is the wire form of a replica's status.
 type replicaReport struct {
-	Shard        topology.ShardID     `json:"shard"`
-	ID           topology.ReplicaID   `json:"id"`
-	IsLeader     bool                 `json:"is_leader,omitempty"`
-	IsRecovering bool                 `json:"is_recovering,omitempty"`
-	IsDamaged    bool                 `json:"is_damaged,omitempty"`
-	AwaitedPeers []topology.ReplicaID `json:"awaited_peers,omitempty"`
-	Term         uint64               `json:"term"`
-	CommitIndex  uint64               `json:"commit_index"`
-	AppliedIndex uint64               `json:"applied_index"`
-	LastIndex    uint64               `json:"last_index"`
-	LastTerm     uint64               `json:"last_term"`
-	DiskBytes    int64                `json:"disk_bytes"`
+	Shard          topology.ShardID     `json:"shard"`
+	ID             topology.ReplicaID   `json:"id"`
+	IsLeader       bool                 `json:"is_leader,omitempty"`
+	IsRecovering   bool                 `json:"is_recovering,omitempty"`
+	IsDamaged      bool                 `json:"is_damaged,omitempty"`
+	IsMajorityLost bool                 `json:"is_majority_lost,omitempty"`
+	AwaitedPeers   []topology.ReplicaID `json:"awaited_peers,omitempty"`
+	Term           uint64               `json:"term"`
+	CommitIndex    uint64               `json:"commit_index"`
+	AppliedIndex   uint64               `json:"applied_index"`
+	LastIndex      uint64               `json:"last_index"`
+	LastTerm       uint64               `json:"last_term"`
+	DiskBytes      int64                `json:"disk_bytes"`
 	// Only a leader reports the remaining fields.
 	AppliedBytes int64                `json:"applied_bytes,omitempty"`
 	SeriesCount  int64                `json:"series_count,omitempty"`
@@ -74,7 +75,8 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 func newReplicaReport(status replica.Status) replicaReport {
 	report := replicaReport{
 		Shard: status.Shard, ID: status.ID, IsLeader: status.IsLeader, IsRecovering: status.IsRecovering, IsDamaged: status.IsDamaged,
-		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+		IsMajorityLost: status.IsMajorityLost,
+		AwaitedPeers:   status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes,
 	}
 	if status.IsLeader {

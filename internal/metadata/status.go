@@ -80,6 +80,8 @@ type ReplicaStatus struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// AwaitedNodes names the nodes whose report a recovering replica still needs.
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+	// IsMajorityLost means that the replica's recovery waits for the operator, because most voters have empty disks.
+	IsMajorityLost bool `json:"is_majority_lost,omitempty"`
 }
 
 // CollectStatus asks every node for its replicas. It works without the metadata group.
@@ -155,7 +157,7 @@ func (s *survey) buildShardStatus(group *Group) ShardStatus {
 	for _, id := range members {
 		replica := ReplicaStatus{Node: m.nodeName(id.Node()), State: s.classifyReplica(group.Shard, id, leader)}
 		if report := s.findReplica(group.Shard, id); report != nil {
-			replica.AppliedIndex = report.AppliedIndex
+			replica.AppliedIndex, replica.IsMajorityLost = report.AppliedIndex, report.IsMajorityLost
 			for _, awaited := range report.AwaitedPeers {
 				replica.AwaitedNodes = append(replica.AwaitedNodes, m.nodeName(awaited.Node()))
 			}

@@ -110,6 +110,8 @@ type Status struct {
 	IsRecovering bool
 	// AwaitedPeers must report before a recovering replica can rejoin.
 	AwaitedPeers []topology.ReplicaID
+	// IsMajorityLost means that most voters have empty disks, so the recovery waits for the operator.
+	IsMajorityLost bool
 	// IsDamaged means that a segment awaits repair from a peer.
 	IsDamaged bool
 	// Membership is the latest one; it is committed if its index is at most CommitIndex.

@@ -143,7 +143,8 @@ func (g *group) status() Status {
 		Shard: g.shard, ID: core.ID(), IsLeader: g.isLeader(), Leader: core.Leader(), Term: core.Term(),
 		CommitIndex: core.Commit(), AppliedIndex: core.Applied(), LastIndex: core.LastIndex(), DurableIndex: g.durableIndex,
 		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
-		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsDamaged: len(g.store.DamagedRanges()) > 0,
+		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsMajorityLost: core.IsMajorityLost(),
+		IsDamaged:  len(g.store.DamagedRanges()) > 0,
 		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),
 		Followers: core.Followers(), Store: g.store.Stats(),
 	}

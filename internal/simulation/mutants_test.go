@@ -154,6 +154,12 @@ var mutants = []mutant{
 	{"removal settles without a barrier", "consensus.TestColdStartDoesNotAwaitADeletedReplica", false, []substitution{
 		{"consensus/replica.go", "r.leadership.barrierIndex = r.Propose(EntryNoop, nil)", ""},
 	}},
+	{"majority of empty disks rejoins", "consensus.TestMajorityOfEmptyDisksWaitsForTheOperator", false, []substitution{
+		{"consensus/recovery.go", " || r.IsMajorityLost() {", " {"},
+	}},
+	{"first election needs only a majority", "consensus.TestFirstElectionNeedsEveryFounder", true, []substitution{
+		{"consensus/election.go", "if r.log.lastIndex() == 0 {", "if false {"},
+	}},
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
 		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
