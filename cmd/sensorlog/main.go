@@ -3,9 +3,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -15,16 +12,18 @@ import (
 
 // commandLine lists the subcommands. Each has a method Run(context.Context) error.
 type commandLine struct {
-	Server   serverCommand   `cmd:"" help:"Run one node."`
-	Dev      devCommand      `cmd:"" help:"Run a local cluster, one process per node, with optional generated load."`
-	Status   statusCommand   `cmd:"" help:"Show the nodes, the shards, and the remedy for each problem."`
-	Node     nodeCommand     `cmd:"" help:"List, drain, remove and recover nodes."`
-	Verify   verifyCommand   `cmd:"" help:"Compare the data of each shard's replicas at one log index."`
-	Generate generateCommand `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
-	Bench    benchCommand    `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
-	Query    queryCommand    `cmd:"" help:"Read latest values, readings, aggregates or gaps."`
-	Import   importCommand   `cmd:"" help:"Load CSV, line protocol or Parquet files."`
-	Export   exportCommand   `cmd:"" help:"Write readings or aggregates to a CSV, line protocol or Parquet file."`
+	Server       serverCommand       `cmd:"" help:"Run one node."`
+	Dev          devCommand          `cmd:"" help:"Run a local cluster, one process per node, with optional generated load."`
+	Status       statusCommand       `cmd:"" help:"Show the nodes, the shards, and the remedy for each problem."`
+	Node         nodeCommand         `cmd:"" help:"List, drain, remove and recover nodes."`
+	Token        tokenCommand        `cmd:"" help:"Create, list, rotate and revoke access tokens."`
+	Certificates certificatesCommand `cmd:"" help:"Create the TLS certificates of a cluster's nodes."`
+	Verify       verifyCommand       `cmd:"" help:"Compare the data of each shard's replicas at one log index."`
+	Generate     generateCommand     `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
+	Bench        benchCommand        `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
+	Query        queryCommand        `cmd:"" help:"Read latest values, readings, aggregates or gaps."`
+	Import       importCommand       `cmd:"" help:"Load CSV, line protocol or Parquet files."`
+	Export       exportCommand       `cmd:"" help:"Write readings or aggregates to a CSV, line protocol or Parquet file."`
 }
 
 // clientFlags are the flags of every command that calls a cluster.
@@ -32,22 +31,7 @@ type clientFlags struct {
 	URL    []string `default:"http://127.0.0.1:8086" help:"Node URLs, comma-separated."`
 	Token  string   `help:"Access token."`
 	CAFile string   `name:"ca-file" type:"existingfile" help:"PEM file of the certificate authorities to trust (default: the system's)."`
-}
-
-// loadTLSConfig returns the configuration for https URLs: nil, the default, without --ca-file.
-func (f clientFlags) loadTLSConfig() (*tls.Config, error) {
-	if f.CAFile == "" {
-		return nil, nil
-	}
-	certificates, err := os.ReadFile(f.CAFile)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("--ca-file %s holds no PEM certificate", f.CAFile)
-	}
-	return &tls.Config{RootCAs: pool}, nil
+	TLSDir string   `name:"tls-dir" type:"existingdir" placeholder:"DIR" help:"A node's certificate directory. Replaces --ca-file, and an admin token."`
 }
 
 func main() {

@@ -54,7 +54,10 @@ func (f clientFlags) sendRequest(ctx context.Context, method, path string, form 
 
 func readFailure(response *http.Response) error {
 	defer response.Body.Close()
-	failure := struct{ Message string }{response.Status}
-	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&failure) // Otherwise the status line is the message.
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20)) // The status alone is an answer.
+	var failure struct{ Message string }
+	if json.Unmarshal(body, &failure) != nil || failure.Message == "" {
+		failure.Message = fmt.Sprintf("%s: %.100q", response.Status, strings.TrimSpace(string(body)))
+	}
 	return fmt.Errorf("%s: %s", response.Request.URL.Host, failure.Message)
 }

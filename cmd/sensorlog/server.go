@@ -46,7 +46,8 @@ type serverCommand struct {
 	PeerAddress          string `group:"Network" default:"127.0.0.1:7086" help:"Listen address for other nodes."`
 	AdvertiseHTTPAddress string `group:"Network" placeholder:"ADDRESS" help:"Client address shown in the cluster status (default: --http-address)."`
 	AdvertisePeerAddress string `group:"Network" placeholder:"ADDRESS" help:"Address that other nodes dial (default: --peer-address)."`
-	Insecure             bool   `group:"Network" help:"Allow non-loopback addresses without TLS and tokens."`
+
+	serverTLSFlags
 
 	Shards    int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
 	ShardKey  string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
@@ -79,7 +80,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := httpapi.Serve(listener, n, config.Logger)
+	server := httpapi.Serve(listener, n, config)
 	if err := n.Start(ctx); err != nil {
 		if errors.Is(err, context.Canceled) {
 			return nil
@@ -87,7 +88,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	server.Activate()
-	config.Logger.Info("serving", "http_address", c.HTTPAddress, "peer_address", c.PeerAddress, "cluster", n.Agent.Map().ClusterID)
+	config.Logger.Info("serving", "http_address", c.HTTPAddress, "peer_address", c.PeerAddress, "tls", c.TLSDir != "", "cluster", n.Agent.Map().ClusterID)
 
 	// The node keeps running while requests finish, so it outlives ctx.
 	runCtx, stopRun := context.WithCancel(context.WithoutCancel(ctx))
@@ -117,6 +118,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 	if err := c.checkFlags(ctx); err != nil {
 		return node.Config{}, err
 	}
+	peerTLS, httpTLS, tlsErr := c.loadTLSConfigs()
 	memoryBytes, memoryErr := node.ConfigureMemory(int64(c.MemoryLimit))
 	hostName, hostErr := os.Hostname()
 	catchUp := replica.CatchUpAuto
@@ -126,12 +128,12 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 	return node.Config{
 		Name: c.Name, Zone: c.Zone, Host: cmp.Or(c.Host, hostName), DataDirectory: c.DataDir, WitnessDirectory: c.WitnessDir,
 		PeerAddress: c.PeerAddress, AdvertisedPeerAddress: c.AdvertisePeerAddress, Seeds: c.Seeds,
-		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress,
+		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress, PeerTLS: peerTLS, HTTPTLS: httpTLS,
 		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay,
 		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, MemoryBytes: memoryBytes,
 		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Name),
-	}, errors.Join(memoryErr, hostErr)
+	}, errors.Join(tlsErr, memoryErr, hostErr)
 }
 
 func (c *serverCommand) checkFlags(ctx context.Context) error {
@@ -157,8 +159,8 @@ func (c *serverCommand) checkFlags(ctx context.Context) error {
 	for _, address := range []string{c.HTTPAddress, c.PeerAddress} {
 		if isLoopback, err := node.IsLoopback(ctx, address); err != nil {
 			return err
-		} else if !isLoopback && !c.Insecure {
-			return fmt.Errorf("%s is not a loopback address: anyone who reaches it could read, write and administer; pass --insecure to allow that", address)
+		} else if !isLoopback && !c.Insecure && c.TLSDir == "" {
+			return fmt.Errorf("%s is not a loopback address: anyone who reaches it could read, write and administer; pass --tls-dir (see sensorlog certificates --help), or --insecure to allow that", address)
 		}
 	}
 	return nil

@@ -27,7 +27,8 @@ func registerHealthRoutes(routes *routeTable, n *node.Node) {
 
 // registerClusterRoutes adds the routes that show and change the cluster.
 func registerClusterRoutes(routes *routeTable, agent *metadata.Agent) {
-	routes.add("GET /api/v1/cluster", roleRead, func(response http.ResponseWriter, request *http.Request) {
+	// Writers use the status to send each batch to its leader.
+	routes.add("GET /api/v1/cluster", roleRead|roleWrite, func(response http.ResponseWriter, request *http.Request) {
 		writeJSON(response, http.StatusOK, agent.CollectStatus(request.Context()))
 	})
 	for action, state := range map[string]metadata.NodeState{

@@ -4,16 +4,18 @@ package httpapi
 import (
 	"encoding/json"
 	"net/http"
+
+	"github.com/juniper-grid/sensorlog/internal/security"
 )
 
-// role is the permission that a route requires.
-type role uint8
+// role is the set of roles that may use a route, besides the admin role.
+type role = security.Roles
 
 const (
-	rolePublic role = iota
-	roleRead
-	roleWrite
-	roleAdmin
+	rolePublic role = 0
+	roleRead        = security.Read
+	roleWrite       = security.Write
+	roleAdmin       = security.Admin
 )
 
 // route is one endpoint. pattern uses the syntax of http.ServeMux and names a method.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -17,29 +18,33 @@ import (
 // routes and answers 503 to all else, so that clients keep their batches.
 type Server struct {
 	node    *node.Node
+	access  *accessControl
 	server  *http.Server
 	handler atomic.Pointer[http.Handler]
 	failure chan error
 }
 
-// Serve starts serving n, which need not be started, on listener.
-func Serve(listener net.Listener, n *node.Node, logger *slog.Logger) *Server {
-	s := &Server{node: n, failure: make(chan error, 1)}
+// Serve starts serving n, which need not be started, on a TCP listener.
+func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
+	s := &Server{node: n, failure: make(chan error, 1), access: &accessControl{
+		tokens: n.Tokens, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		hostNames: []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
+	}}
+	if config.HTTPTLS != nil {
+		listener = tls.NewListener(listener, config.HTTPTLS)
+	}
 	s.server = &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			(*s.handler.Load()).ServeHTTP(response, request)
 		}),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	routes := &routeTable{}
 	registerHealthRoutes(routes, n)
 	routes.add("/", rolePublic, func(response http.ResponseWriter, _ *http.Request) {
-		message := n.Agent.WaitReason()
-		writeJSON(response, http.StatusServiceUnavailable, map[string]string{
-			"status": "error", "errorType": "unavailable", "error": message, "code": "unavailable", "message": message, "outcome": "rejected",
-		})
+		writeRejection(response, n.Agent.WaitReason())
 	})
 	s.setRoutes(routes)
 	go func() {
@@ -51,29 +56,23 @@ func Serve(listener net.Listener, n *node.Node, logger *slog.Logger) *Server {
 }
 
 // Activate serves all routes. The node must be started.
-func (s *Server) Activate() {
+func (s *Server) Activate() { s.setRoutes(s.buildRoutes()) }
+
+func (s *Server) buildRoutes() *routeTable {
 	routes := &routeTable{}
 	registerHealthRoutes(routes, s.node)
 	registerClusterRoutes(routes, s.node.Agent)
+	registerTokenRoutes(routes, s.node.Tokens)
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries)
 	registerPrometheusRoutes(routes, s.node.Queries)
 	routes.add("GET /{$}", rolePublic, console.ServeFile)
 	routes.add("GET /static/", rolePublic, console.ServeFile)
-	s.setRoutes(routes)
+	return routes
 }
 
 func (s *Server) setRoutes(routes *routeTable) {
-	mux := http.NewServeMux()
-	crossOrigin := http.NewCrossOriginProtection()
-	for _, route := range routes.routes {
-		var handler http.Handler = route.handler
-		if route.role == roleWrite || route.role == roleAdmin {
-			handler = crossOrigin.Handler(handler)
-		}
-		mux.Handle(route.pattern, handler)
-	}
-	s.handler.Store(new(http.Handler(mux)))
+	s.handler.Store(new(s.access.buildHandler(routes)))
 }
 
 // Shutdown stops accepting connections, and lets running requests finish until ctx ends.

@@ -152,11 +152,16 @@ const discardBufferBytes = 64 << 10
 
 var discardBuffers = sync.Pool{New: func() any { return new([discardBufferBytes]byte) }}
 
-func sendWriteError(response http.ResponseWriter, request *http.Request, err error) {
-	// Closing the connection on unread data would reset it, and the client would not see the status.
+// discardBody precedes an error response. Closing the connection on unread data
+// would reset it, and the client would not see the status.
+func discardBody(request *http.Request) {
 	buffer := discardBuffers.Get().(*[discardBufferBytes]byte)
 	_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(request.Body, 2*ingest.MaxBodyBytes), buffer[:])
 	discardBuffers.Put(buffer)
+}
+
+func sendWriteError(response http.ResponseWriter, request *http.Request, err error) {
+	discardBody(request)
 	failure, ok := errors.AsType[*ingest.Error](err)
 	if !ok {
 		failure = &ingest.Error{Class: ingest.Unknown, Message: err.Error()}

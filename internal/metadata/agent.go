@@ -81,6 +81,7 @@ type Agent struct {
 	pushProcedure    *procedure[pushRequest, struct{}]
 	reportProcedure  *procedure[struct{}, *nodeReport]
 	updateProcedure  *procedure[updateRequest, updateReply]
+	refreshProcedure *procedure[uint64, []byte]
 	replicaProcedure *procedure[replicaRequest, replicaReply]
 }
 
@@ -109,6 +110,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.pushProcedure = newProcedure(a, member, "/cluster/v1/push", a.handlePush)
 	a.reportProcedure = newProcedure(a, member, "/cluster/v1/report", a.handleReport)
 	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
+	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
 	for _, register := range a.registrations {
 		register()

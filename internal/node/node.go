@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/security"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -40,6 +42,8 @@ type Config struct {
 	PeerAddress, AdvertisedPeerAddress string
 	HTTPAddress, AdvertisedHTTPAddress string
 	Seeds                              []string
+	// PeerTLS and HTTPTLS are both nil on a node without certificates.
+	PeerTLS, HTTPTLS *tls.Config
 	// ShardCount and ShardKey are zero for the cluster's values, or the defaults in a new cluster.
 	ShardCount             int
 	ShardKey               string
@@ -58,6 +62,7 @@ type Config struct {
 type Node struct {
 	Registry *prometheus.Registry
 	Agent    *metadata.Agent
+	Tokens   *security.TokenStore
 	// Start sets the remaining exported fields.
 	Engine  *replica.Engine
 	Writer  *ingest.Writer
@@ -91,7 +96,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, lock)
-	if n.transport, err = transport.Listen(transport.Config{Address: config.PeerAddress, Logger: config.Logger}); err != nil {
+	if n.transport, err = transport.Listen(transport.Config{Address: config.PeerAddress, TLS: config.PeerTLS, Logger: config.Logger}); err != nil {
 		return nil, err
 	}
 	n.closers = append(n.closers, n.transport)
@@ -105,6 +110,8 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.Tokens = security.NewTokenStore(n.Agent, config.PeerTLS != nil)
+	n.registerCertificateMetrics()
 	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil
 }

@@ -32,7 +32,7 @@ func (transport *Transport) Handle(path string, handler http.Handler) {
 // HandleOpen is Handle for callers of any cluster or none, which forming and
 // joining a cluster need. TLS and the protocol version are still checked.
 func (transport *Transport) HandleOpen(path string, handler http.Handler) {
-	transport.registerHandler(path, handler, checkVersion)
+	transport.registerHandler(path, handler, checkProtocol)
 }
 
 func (transport *Transport) registerHandler(path string, handler http.Handler, checkRequest func(*http.Request) error) {

@@ -43,7 +43,12 @@ func (local identity) buildHeader(to topology.NodeID) http.Header {
 	}
 }
 
-func checkVersion(request *http.Request) error {
+// checkProtocol verifies that request comes from a node that speaks this protocol version.
+func checkProtocol(request *http.Request) error {
+	// After DNS rebinding, a web page can set the other headers but cannot remove this one.
+	if request.Header["Origin"] != nil {
+		return errors.New("request has an Origin header: a web page may not call the peer address")
+	}
 	if version := request.Header.Get(versionHeader); version != protocolVersion {
 		return fmt.Errorf("request has peer protocol version %q, expected %q", version, protocolVersion)
 	}
@@ -53,7 +58,7 @@ func checkVersion(request *http.Request) error {
 // checkRequest verifies that request comes from this cluster and is meant for
 // this node.
 func (local identity) checkRequest(request *http.Request) error {
-	if err := checkVersion(request); err != nil {
+	if err := checkProtocol(request); err != nil {
 		return err
 	}
 	if local.node == 0 {

@@ -1,0 +1,139 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/security"
+)
+
+// refusedUploadTimeout bounds how long the body of a refused request is read.
+const refusedUploadTimeout = 2 * time.Second
+
+// accessControl decides whether a request may reach its route.
+type accessControl struct {
+	tokens *security.TokenStore
+	// isLoopback says that the listener accepts local connections only.
+	isLoopback bool
+	// hostNames holds the lowercase names under which the node is known to be reached.
+	hostNames   []string
+	crossOrigin http.CrossOriginProtection
+}
+
+// accessRefusal is the response to a request that may not reach its route.
+type accessRefusal struct {
+	status        int
+	code, message string
+}
+
+// buildHandler serves routes, each behind the check of its role.
+func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
+	mux := http.NewServeMux()
+	for _, route := range routes.routes {
+		mux.HandleFunc(route.pattern, func(response http.ResponseWriter, request *http.Request) {
+			if refusal := a.checkRequest(request, route.role); refusal != nil {
+				sendRefusal(response, request, refusal)
+				return
+			}
+			route.handler(response, request)
+		})
+	}
+	return mux
+}
+
+func (a *accessControl) checkRequest(request *http.Request, accepted role) *accessRefusal {
+	if accepted == rolePublic {
+		return nil
+	}
+	if accepted&roleRead == 0 && a.isCrossOrigin(request) {
+		return &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
+	}
+	if !a.tokens.IsRequired() {
+		return a.checkHost(request)
+	}
+	secret := findSecret(request)
+	if secret == "" {
+		if security.IsMember(request.TLS) {
+			return nil
+		}
+		return &accessRefusal{http.StatusUnauthorized, "unauthorized", "the request has no token; pass --token, or the header Authorization: Bearer TOKEN"}
+	}
+	roles, err := a.tokens.Authenticate(request.Context(), secret)
+	switch {
+	case errors.Is(err, security.ErrInvalidToken):
+		return &accessRefusal{http.StatusUnauthorized, "unauthorized", err.Error()}
+	case err != nil:
+		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
+	case !roles.Grants(accepted):
+		return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf("the token has the role %s, expected %s", roles, accepted)}
+	}
+	return nil
+}
+
+// isCrossOrigin applies to every method, because a GET can start a profile or a backup.
+func (a *accessControl) isCrossOrigin(request *http.Request) bool {
+	return a.crossOrigin.Check(&http.Request{Method: http.MethodPost, Host: request.Host, Header: request.Header, URL: request.URL}) != nil
+}
+
+// checkHost stops DNS rebinding, where a page's own host name comes to resolve to
+// this node. A listener on another address has names that the node does not know,
+// so there the check covers only what browsers mark with Origin: all but GET and HEAD.
+func (a *accessControl) checkHost(request *http.Request) *accessRefusal {
+	if !a.isLoopback && request.Header["Origin"] == nil {
+		return nil
+	}
+	host := extractHostName(request.Host)
+	if _, err := netip.ParseAddr(host); err == nil || host == "" || host == "localhost" || slices.Contains(a.hostNames, host) {
+		return nil
+	}
+	return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf(
+		"the Host header is %.64q; a node without tokens expects an IP address, localhost, or the host of --advertise-http-address", host)}
+}
+
+func extractHostName(address string) string {
+	return strings.ToLower((&url.URL{Host: address}).Hostname())
+}
+
+// findSecret returns the token of a request, in any form that InfluxDB and Prometheus clients send.
+func findSecret(request *http.Request) string {
+	scheme, credentials, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	switch {
+	case strings.EqualFold(scheme, "Bearer"), strings.EqualFold(scheme, "Token"):
+		// InfluxDB 1.8 defines the form "Token user:password".
+		return strings.TrimSpace(credentials[strings.LastIndexByte(credentials, ':')+1:])
+	case strings.EqualFold(scheme, "Basic"):
+		user, password, _ := request.BasicAuth()
+		return cmp.Or(password, user)
+	}
+	return request.URL.Query().Get("p")
+}
+
+func sendRefusal(response http.ResponseWriter, request *http.Request, refusal *accessRefusal) {
+	// A client that waits for 100 Continue sends no body. Only a test recorder or a closed connection refuses a deadline.
+	if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(refusedUploadTimeout))
+		discardBody(request)
+	}
+	switch refusal.status {
+	case http.StatusServiceUnavailable:
+		writeRejection(response, refusal.message)
+		return
+	case http.StatusUnauthorized:
+		response.Header().Set("WWW-Authenticate", `Bearer realm="sensorlog"`)
+	}
+	writeError(response, refusal.status, refusal.code, refusal.message)
+}
+
+// writeRejection sends a 503 for a request that had no effect.
+func writeRejection(response http.ResponseWriter, message string) {
+	writeJSON(response, http.StatusServiceUnavailable, map[string]string{
+		"status": "error", "errorType": "unavailable", "error": message, "code": "unavailable", "message": message, "outcome": "rejected",
+	})
+}

@@ -1,0 +1,51 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/juniper-grid/sensorlog/internal/security"
+)
+
+const defaultOverlap = "1d"
+
+func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
+	routes.add("GET /api/v1/tokens", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		list, err := tokens.List(request.Context())
+		writeResult(response, map[string]any{"tokens": list}, err)
+	})
+	routes.add("POST /api/v1/tokens", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		var roles security.Roles
+		if err := roles.UnmarshalText([]byte(request.FormValue("roles"))); err != nil {
+			writeError(response, http.StatusBadRequest, "invalid", err.Error())
+			return
+		}
+		description := request.FormValue("description")
+		if len(description) > security.MaxDescriptionBytes || !utf8.ValidString(description) || strings.ContainsFunc(description, unicode.IsControl) {
+			writeError(response, http.StatusBadRequest, "invalid",
+				fmt.Sprintf("expected a description of at most %d bytes of UTF-8, without control characters", security.MaxDescriptionBytes))
+			return
+		}
+		issued, err := tokens.Create(request.Context(), roles, description)
+		writeResult(response, issued, err)
+	})
+	routes.add("POST /api/v1/tokens/{id}/rotate", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		overlap, err := model.ParseDuration(cmp.Or(request.FormValue("overlap"), defaultOverlap))
+		if err != nil {
+			writeError(response, http.StatusBadRequest, "invalid", fmt.Sprintf("overlap is %.32q, expected a duration such as 30m or 7d", request.FormValue("overlap")))
+			return
+		}
+		issued, err := tokens.Rotate(request.Context(), request.PathValue("id"), time.Duration(overlap))
+		writeResult(response, issued, err)
+	})
+	routes.add("DELETE /api/v1/tokens/{id}", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		writeResult(response, struct{}{}, tokens.Revoke(request.Context(), request.PathValue("id")))
+	})
+}

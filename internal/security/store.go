@@ -1,0 +1,131 @@
+package security
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+)
+
+const (
+	// refreshInterval bounds the rate at which unknown tokens reach the metadata group.
+	refreshInterval = 250 * time.Millisecond
+	refreshTimeout  = 2 * time.Second
+)
+
+// ErrInvalidToken reports a token that is certainly not valid.
+var ErrInvalidToken = errors.New("the token is unknown, revoked or expired")
+
+// Cluster is the part of metadata.Agent that replicates the tokens.
+type Cluster interface {
+	Subscribe(observe func(*metadata.Map))
+	RefreshMap(ctx context.Context) error
+	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
+}
+
+// TokenStore is one node's view of the cluster's tokens. It is safe for concurrent use.
+type TokenStore struct {
+	cluster         Cluster
+	hasCertificates bool
+	index           atomic.Pointer[tokenIndex]
+
+	// mutex guards the two fields below.
+	mutex sync.Mutex
+	// pendingRefresh has not started yet, so a request that arrives now may join it.
+	pendingRefresh  *refresh
+	lastRefreshTime time.Time
+}
+
+// tokenIndex is the immutable, decoded form of one version of the token record.
+type tokenIndex struct {
+	encoded string
+	// byHash has hexadecimal keys. The time of a lookup depends on the hash only, so it reveals no secret.
+	byHash map[string]*Token
+	err    error
+}
+
+// refresh is one request for the committed cluster map. err is valid once done is closed.
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+// NewTokenStore follows the tokens of cluster. hasCertificates says that the node runs with TLS.
+func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
+	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates}
+	s.index.Store(&tokenIndex{})
+	cluster.Subscribe(func(clusterMap *metadata.Map) {
+		if encoded := clusterMap.Records[recordKey]; encoded != s.index.Load().encoded {
+			record, err := decodeRecord(encoded)
+			index := &tokenIndex{encoded, make(map[string]*Token, len(record.Tokens)), err}
+			for _, token := range record.Tokens {
+				index.byHash[token.Hash] = &token.Token
+			}
+			s.index.Store(index)
+		}
+	})
+	return s
+}
+
+// IsRequired reports whether clients must authenticate: always with TLS, and otherwise from the first token on.
+func (s *TokenStore) IsRequired() bool { return s.hasCertificates || s.index.Load().encoded != "" }
+
+// Authenticate returns the roles of a secret. An error other than ErrInvalidToken
+// means that the node cannot check it now. A known secret needs no other node.
+func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, error) {
+	if !strings.HasPrefix(secret, secretPrefix) || len(secret) > maxSecretBytes {
+		return 0, ErrInvalidToken
+	}
+	var input [maxSecretBytes]byte
+	var key [2 * sha256.Size]byte
+	hash := sha256.Sum256(append(input[:0], secret...))
+	hex.Encode(key[:], hash[:])
+	token := s.index.Load().byHash[string(key[:])]
+	if token == nil {
+		// The token may be newer than this node's map, and clients discard their data on 401.
+		err := s.awaitRefresh(ctx)
+		index := s.index.Load()
+		if token, err = index.byHash[string(key[:])], errors.Join(err, index.err); token == nil && err != nil {
+			return 0, fmt.Errorf("this node cannot check the token yet: %w", err)
+		}
+	}
+	if token == nil || token.isExpired() {
+		return 0, ErrInvalidToken
+	}
+	return token.Roles, nil
+}
+
+// awaitRefresh returns nil once the index has every change that was committed before the call.
+func (s *TokenStore) awaitRefresh(ctx context.Context) error {
+	s.mutex.Lock()
+	if s.pendingRefresh == nil {
+		s.pendingRefresh = &refresh{done: make(chan struct{})}
+		time.AfterFunc(time.Until(s.lastRefreshTime.Add(refreshInterval)), s.runRefresh)
+	}
+	joined := s.pendingRefresh
+	s.mutex.Unlock()
+	select {
+	case <-joined.done:
+		return joined.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *TokenStore) runRefresh() {
+	s.mutex.Lock()
+	started := s.pendingRefresh
+	s.pendingRefresh, s.lastRefreshTime = nil, time.Now()
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
+	defer cancel()
+	started.err = s.cluster.RefreshMap(ctx)
+	close(started.done)
+}
