@@ -11,6 +11,7 @@
 #   WRITE_NODES  nodes that receive requests, from the first (default: all)
 #   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node.
 #                     Further ones, after commas, hit the nodes before it; AT counts from the previous one's end
+#   TLS               1 runs sensorlog with TLS on both listeners, and with a token
 #   PORT_BASE         first of 2 * NODES ports (default: 18086)
 #   DATA_ROOT         parent of the temporary data directory, on a real disk (default: /var/tmp)
 #   OUTPUT_DIRECTORY  keeps summary.json, series.csv, stored_bytes and the server logs

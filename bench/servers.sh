@@ -7,6 +7,8 @@ read -r -a server_cpus <<<"${SERVER_CPUS:-}"
 server_pids=()
 server_urls=()
 server_bench_flags=()
+scheme=http
+curl_flags=()
 
 fail() {
 	echo "${0##*/}: $*" >&2
@@ -30,14 +32,14 @@ start_process() {
 	[[ -z ${server_cpus[index]:-} ]] || pinning=(taskset -c "${server_cpus[index]}")
 	"${pinning[@]}" "$server_binary" "$@" "${server_flags[@]}" >>"$output_directory/server$((index + 1)).log" 2>&1 &
 	server_pids[index]=$!
-	server_urls[index]=http://127.0.0.1:$((port_base + index))
+	server_urls[index]=$scheme://127.0.0.1:$((port_base + index))
 }
 
 # wait_until_ready PATH waits up to 60 s for a 2xx answer from every server.
 wait_until_ready() {
 	local index deadline=$((SECONDS + 60))
 	for index in "${!server_pids[@]}"; do
-		until curl -fs --max-time 2 -o /dev/null "${server_urls[index]}$1"; do
+		until curl "${curl_flags[@]}" -fs --max-time 2 -o /dev/null "${server_urls[index]}$1"; do
 			if ! kill -0 "${server_pids[index]}" 2>/dev/null || ((SECONDS > deadline)); then
 				tail "$output_directory/server$((index + 1)).log" >&2
 				fail "server $((index + 1)) did not become ready"
@@ -61,11 +63,22 @@ start_sensorlog_node() {
 start_sensorlog() {
 	local node
 	node_count=${NODES:-3}
+	local tls_directory=$data_directory/certificates/localhost
+	if [[ ${TLS:-} == 1 ]]; then
+		"$server_binary" certificates --output-dir "${tls_directory%/*}" localhost >/dev/null
+		scheme=https
+		server_flags+=(--tls-dir "$tls_directory")
+		curl_flags=(--cacert "$tls_directory/ca.pem")
+	fi
 	for ((node = 0; node < node_count; node++)); do
 		require_free_ports $((port_base + node)) $((port_base + node_count + node))
 		start_sensorlog_node "$node"
 	done
 	wait_until_ready /ready
+	if [[ $scheme == https ]]; then
+		SENSORLOG_TOKEN=$("$server_binary" token create --role read,write --url "${server_urls[0]}" --tls-dir "$tls_directory")
+		export SENSORLOG_TOKEN SENSORLOG_CA_FILE=$tls_directory/ca.pem
+	fi
 }
 
 start_victoria_metrics() {

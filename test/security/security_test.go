@@ -51,7 +51,7 @@ func TestClientCommandsWithTokenAndCAFile(t *testing.T) {
 		_, err := node.Run(arguments...)
 		requireError(t, err, "the request has no token")
 	}
-	_, err := node.Run("verify", "--ca-file", f.caFile, "--token", tokens["read,write"])
+	_, err := node.Run("node", "drain", "n2", "--ca-file", f.caFile, "--token", tokens["read,write"])
 	requireError(t, err, "expected admin")
 	_, err = node.Run("status", "--token", tokens["admin"])
 	requireError(t, err, "unknown authority")
