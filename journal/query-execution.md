@@ -35,6 +35,19 @@ The second row changes two things at once; their separate gains were not measure
 
 A slot is never held while waiting for another node, or two queries could deadlock across two nodes. A visitor can block on its client, so slots are leases.
 
+### When a query becomes heavy
+
+p99 in ms with 1,000 dashboards during 4 M readings/s of `fleet`. One run each, and the runs differ in more than the threshold, so the choice rests on reasoning as much as on them.
+
+| Threshold | Run | One turbine | One farm | Fleet mean | Writes |
+|---|---|---|---|---|---|
+| 10 ms | 330 s, on a year of history, with year queries, before the store's column cache | 60 | 5,575 | 24,756 | 87 |
+| 50 ms | 110 s, the same data after a restart, with that cache | 225 | 1,058 | 9,765 | 127 |
+| **10 ms, and 50 ms for `latest`** | 70 s, empty cluster, no year queries | 13 | 37 | 101 | 172 |
+
+In the first run, two fleet means per second saturated the heavy slots, and large farms queued behind them. A higher threshold for all lets scans into the short queries' queue.
+The fleet mean remains the worst gap: with most of its 5 minutes present it took 165 ms and 0.9 s of CPU on an otherwise idle cluster, nearly all in decoding segments.
+
 ## Latest values
 
 `Reader.Latest` was 47% of all server CPU in the first run above. One slow or silent field made it decode every row of the source back to that field's last reading.
@@ -64,6 +77,18 @@ Profiles showed more time in copying `row.Value` (40 bytes) than in printing dig
 
 JSON puts all timestamps of a series before its values, so one array must wait. Reading each series twice would complicate the protocol, and a memory limit would
 make long exports fail, so the waiting array goes to a temporary file beyond 1 MiB.
+
+## A year by day
+
+`history` with 3,000 turbines, no ingest, page cache warm; p50. The first column is right after the load. The second is after the store learned to skip overwritten readings in runs
+and to choose rollups per field, and idle shards began to seal.
+
+| Query | At first | Later |
+|---|---|---|
+| One 2 Hz sensor | 138 ms | 5.4 ms |
+| The same by day in Europe/Paris | 608 ms | 6.7 ms |
+| One turbine, all sensors | 49 ms | 17 ms; 383 ms for a turbine that mixes 2 Hz and 10-minute sensors |
+| One sensor's mean over 3,000 turbines | 1,986 ms | 92 ms |
 
 ## What is left
 

@@ -32,7 +32,7 @@ type coordinator struct {
 	plan    *plan
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	account account
+	account *account
 	tasks   sync.WaitGroup
 	streams chan struct{} // Semaphore of maxStreams.
 
@@ -65,10 +65,10 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	}).Stop()
 	shards := p.listShards(s.config.ShardKey, s.config.ShardCount)
 	c := &coordinator{
-		service: s, plan: p, ctx: ctx, cancel: cancel, account: account{scheduler: s.scheduler}, decoder: decoder,
+		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.scheduler.openAccount(p), decoder: decoder,
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
 	}
-	c.pacer.account, c.pacer.isVisitor = &c.account, true
+	c.pacer.account, c.pacer.isVisitor = c.account, true
 	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
 	c.dispatch(attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}})
 	c.tasks.Wait()
@@ -204,7 +204,7 @@ func (s *stream) run() {
 	var err error
 	isLocal := s.node == s.service.config.Node
 	if isLocal {
-		err = s.service.execute(s.ctx, s.plan, s.assignment, &s.account, s)
+		err = s.service.execute(s.ctx, s.plan, s.assignment, s.account, s)
 	} else {
 		err = s.service.callPeer(s.ctx, s.node, s.plan, s.assignment, s)
 	}

@@ -82,7 +82,7 @@ func (s *Service) executeForPeer(request *http.Request, writer *frameWriter) err
 	ctx, cancel := context.WithTimeout(request.Context(), p.Timeout+time.Second)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = http.NewResponseController(writer.response).SetWriteDeadline(time.Now()) })()
-	return s.execute(ctx, p, assigned, &account{scheduler: s.scheduler}, writer)
+	return s.execute(ctx, p, assigned, s.scheduler.openAccount(p), writer)
 }
 
 // frameWriter is the resultSink of a query that another node coordinates.

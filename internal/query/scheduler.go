@@ -11,6 +11,8 @@ import (
 const (
 	// lightBudget is how long a query computes on a node before it is heavy.
 	lightBudget = 10 * time.Millisecond
+	// latestLightBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
+	latestLightBudget = 50 * time.Millisecond
 	// sliceDuration is how long a goroutine computes before the next one takes its slot.
 	sliceDuration = 2 * time.Millisecond
 	// leaseDuration is how long a goroutine that blocks, on a disk or a client, keeps its slot.
@@ -100,7 +102,15 @@ func (p *slotPool) revokeExpired() {
 // account is the computing time of one query on one node.
 type account struct {
 	scheduler *scheduler
+	budget    time.Duration
 	elapsed   atomic.Int64
+}
+
+func (s *scheduler) openAccount(p *plan) *account {
+	if p.operation == operationLatest {
+		return &account{scheduler: s, budget: latestLightBudget}
+	}
+	return &account{scheduler: s, budget: lightBudget}
 }
 
 // pacer charges the time of one goroutine to an account. The goroutine computes
@@ -116,7 +126,7 @@ type pacer struct {
 
 func (p *pacer) resume(ctx context.Context) error {
 	shared := p.account.scheduler
-	if time.Duration(p.account.elapsed.Load()) > lightBudget {
+	if time.Duration(p.account.elapsed.Load()) > p.account.budget {
 		duration := MaxTimeout
 		if p.isVisitor {
 			duration = leaseDuration
