@@ -128,16 +128,21 @@ func (s *simulation) partition(n *node, kind string, duration time.Duration) {
 }
 
 func (s *simulation) degradeDisk(n *node, duration time.Duration) {
-	switch s.random.IntN(3) {
+	switch s.random.IntN(4) {
 	case 0:
 		s.record("full disk", n.id, duration)
 		n.disk.SetCapacity(n.disk.UsedBytes() + s.random.Int64N(s.settings.sealBytes))
 		s.schedule(duration, func() { n.disk.SetCapacity(-1) })
-	case 1:
-		s.record("failing disk", n.id, duration)
-		n.errorRate = pick(s, 0.02, 0.2, 1)
+	case 1, 2:
+		// Errors in few kinds of operation let a job get far before it fails.
+		n.errorRate, n.errorFilter = pick(s, 0.02, 0.2, 0.5, 1), pick(s, "", "", "MANIFEST", "sync directory /data/shards", "remove", "/wal")
+		s.record("failing disk", n.id, duration, n.errorRate, n.errorFilter)
+		if n.errorFilter != "" {
+			duration *= 3
+		}
 		s.schedule(duration, func() { n.errorRate = 0 })
 	default:
+		duration *= 2
 		s.record("stalled disk", n.id, duration)
 		n.stalledUntil = s.now + duration
 	}

@@ -30,10 +30,10 @@ var mutants = []mutant{
 	{"install drops acknowledged entries", "consensus.TestInstallKeepsAcknowledgedEntriesAfterTheSegment", false, []substitution{
 		{"consensus/persistence.go", "if r.log.contains(last) {", "if false {"},
 	}},
-	{"install keeps a conflicting suffix", "consensus.TestInstallDiscardsAConflictingSuffix", true, []substitution{
+	{"install keeps a conflicting suffix", "consensus.TestInstallDiscardsAConflictingSuffix", false, []substitution{
 		{"consensus/persistence.go", "if r.log.contains(last) {", "if last.Index <= r.log.lastIndex() {"},
 	}},
-	{"segments are ranked by first index", "simulation.TestReceivedSegmentOutranksTheFollowersOwn", true, []substitution{
+	{"segments are ranked by first index", "simulation.TestReceivedSegmentOutranksTheFollowersOwn", false, []substitution{
 		{"store/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].First > added.First"},
 		{"store/version.go", "if affected && findUncoveredIndex(result, stored) > stored.Last.Index {", "if affected && stored.First == added.First && findUncoveredIndex(result, stored) > stored.Last.Index {"},
 	}},
@@ -61,7 +61,7 @@ var mutants = []mutant{
 	{"reported memberships are ignored", "consensus.TestOldDiskAndRemovedPeersFormNoSecondGroup", false, []substitution{
 		{"consensus/recovery.go", "\tcommitted := memberships[0].Position\n", "\tif len(r.committedMembership().Voters) > 0 {\n\t\treturn []Membership{r.committedMembership()}\n\t}\n\tcommitted := memberships[0].Position\n"},
 	}},
-	{"report has no nonce", "consensus.TestWipedFounderIgnoresReportsFromTheCreation", true, []substitution{
+	{"report has no nonce", "consensus.TestWipedFounderIgnoresReportsFromTheCreation", false, []substitution{
 		{"consensus/recovery.go", "m.Nonce != state.nonce ||", ""},
 	}},
 	{"empty append skips the prefix check", "consensus.TestEmptyAppendChecksThePrefix", true, []substitution{

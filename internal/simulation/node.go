@@ -48,7 +48,9 @@ type node struct {
 	isAbandoned bool
 
 	downUntil, pausedUntil, stalledUntil time.Duration
-	errorRate                            float64
+	// errorRate applies to the disk operations whose name and path contain errorFilter.
+	errorRate   float64
+	errorFilter string
 	// crashCountdown is the number of disk operations until the process dies; 0 means never.
 	crashCountdown int
 	isCrashing     bool

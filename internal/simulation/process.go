@@ -122,7 +122,7 @@ func (p *process) checkDiskOperation(operation memfs.Operation, path string) err
 	if p.countDownToCrash() {
 		return errInjected
 	}
-	if n.errorRate > 0 && operation != memfs.OperationOpen && n.s.chance(n.errorRate) {
+	if n.errorRate > 0 && operation != memfs.OperationOpen && strings.Contains(string(operation)+" "+path, n.errorFilter) && n.s.chance(n.errorRate) {
 		n.s.record("failed "+string(operation), n.id, path)
 		return errInjected
 	}
