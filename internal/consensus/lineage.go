@@ -29,7 +29,8 @@ func (r *Replica) checkLineage(m *Message) bool {
 				return !membership.Contains(peer.Replica) && !r.Membership().Contains(peer.Replica)
 			})
 		}
-		r.hard.PeerLineages, r.hardChanged = append(peers, Lineage{Replica: m.From, Nonce: m.Lineage}), true
+		peers = append(peers, Lineage{Replica: m.From, Nonce: m.Lineage})
+		r.hard.PeerLineages, r.hardChanged = peers, true
 	case m.Lineage > peers[i].Nonce:
 		peers[i].Nonce, r.hardChanged = m.Lineage, true
 	case m.Lineage < peers[i].Nonce:

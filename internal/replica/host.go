@@ -120,7 +120,7 @@ func (h *Host) touch(g *group) {
 func (h *Host) Advance() {
 	for len(h.advanceQueue) > 0 || h.router.needsScan || h.hasLoopbackFrame() {
 		h.deliverLoopbackFrame()
-		for i := 0; i < len(h.advanceQueue); i++ {
+		for i := 0; i < len(h.advanceQueue); i++ { //nolint:intrange // The queue may grow meanwhile.
 			g := h.advanceQueue[i]
 			g.isQueuedForAdvance = false
 			if !g.isDropped {

@@ -112,7 +112,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		Shared: store.NewShared(store.SharedOptions{
 			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), RollupPolicy: pick(s, nil, &eagerRollups),
 			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: pick(s, -1, 1, 2), BlockRows: pick(s, 4, 64),
-			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * s.settings.clockRate) },
+			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },
 		}),
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 2)), Logger: s.newLogger(n.id),
 	}

@@ -38,7 +38,7 @@ type job struct {
 
 func newProcess(n *node) *process {
 	p := &process{node: n, disk: n.disk, caches: make([]sourceCache, len(n.s.shards))}
-	interval := replica.TickInterval * pick[time.Duration](n.s, 8, 10, 10, 10, 13) / 10
+	interval := replica.TickInterval * time.Duration(pick(n.s, 8, 10, 10, 10, 13)) / 10
 	p.tick = func() {
 		p.host.Tick()
 		p.deliver(interval, p.tick)

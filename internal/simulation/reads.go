@@ -18,7 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-var everySeries = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, "")}}
+var everySeries = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, row.FieldLabel, "")}}
 
 // readPlan describes a read of one shard.
 type readPlan struct {

@@ -250,6 +250,16 @@ func TestLeaderWithAStalledDiskIsReplaced(t *testing.T) {
 	})
 }
 
+func TestLeaderWithAStalledDiskStepsDownWithoutASuccessor(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.stalledUntil = s.now + 20*time.Second
+		}
+		s.send(s.newReading(0), s.a)
+		s.waitUntil("no node leads", func() bool { return s.findLeader(0) == nil })
+	})
+}
+
 func TestForcedRecoveryDiscardsADownloadOfTheOldEpoch(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.setIsolated(s.c, true)

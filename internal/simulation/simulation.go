@@ -70,7 +70,7 @@ type settings struct {
 	// suspendRate is the probability that other events run inside a job's disk operation or call.
 	suspendRate float64
 	// clockRate is the speed of the wall clock. Above 1, the table of recent batch IDs expires during a run.
-	clockRate time.Duration
+	clockRate int
 	// faultWeights is the relative frequency of each element of faults.
 	faultWeights []int
 	// hasCorruption confines all data loss to the first node, since corruption can stay unnoticed for long.
@@ -140,7 +140,7 @@ func (s *simulation) drawSettings() {
 		faultInterval: pick(s, 300*time.Millisecond, time.Second, 3*time.Second),
 		maxDiskDelay:  pick(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
 		suspendRate:   pick(s, 0, 0.05, 0.5),
-		clockRate:     pick[time.Duration](s, 1, 1, 1, 200),
+		clockRate:     pick(s, 1, 1, 1, 200),
 		hasCorruption: s.chance(0.25),
 	}
 	s.settings.hasMoves = s.settings.nodeCount > 3

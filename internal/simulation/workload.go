@@ -31,8 +31,6 @@ type line struct {
 	fields        []row.NamedField
 }
 
-func (l line) day() int { return l.slot / slotsPerDay }
-
 // batch is what a client sends: one request to each of some shards.
 type batch struct {
 	number   uint64
