@@ -159,7 +159,7 @@ func (r *Replica) StepDown() {
 // TransferLeadership stops proposals and asks target to campaign once it holds
 // the whole log. It reports whether target is a voter that is fit to lead.
 func (r *Replica) TransferLeadership(target topology.ReplicaID) bool {
-	if r.role != Leader || !r.Membership().IsVoter(target) || !r.IsFollowerCurrent(target) || r.findFollower(target).declinesTransfer {
+	if r.role != Leader || !r.Membership().IsVoter(target) || !r.IsFollowerCurrent(target) {
 		return false
 	}
 	if l := &r.leadership; l.transferTarget == 0 {

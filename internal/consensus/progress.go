@@ -46,13 +46,15 @@ type FollowerStatus struct {
 	State string
 	// CurrentTicks is how long the follower has been current without interruption.
 	CurrentTicks uint64
+	// DeclinesTransfers is the follower's Config.DeclinesTransfers.
+	DeclinesTransfers bool
 }
 
 // Followers returns the state of each other member. It is empty unless this replica leads.
 func (r *Replica) Followers() []FollowerStatus {
 	statuses := make([]FollowerStatus, len(r.leadership.followers))
 	for i, follower := range r.leadership.followers {
-		status := FollowerStatus{ID: follower.id, MatchIndex: follower.match, State: "lagging"}
+		status := FollowerStatus{ID: follower.id, MatchIndex: follower.match, State: "lagging", DeclinesTransfers: follower.declinesTransfer}
 		switch {
 		case follower.isRecovering && r.isActive(follower):
 			status.State = "recovering"

@@ -98,7 +98,7 @@ type Config struct {
 	SegmentGapBytes int64
 	// IsUnfitToLead prevents campaigns while the node's disk fails or the node shuts down.
 	IsUnfitToLead bool
-	// DeclinesTransfers keeps leadership from being handed to a node whose disk has failed recently.
+	// DeclinesTransfers tells leaders that this node has been failing or slow recently.
 	DeclinesTransfers bool
 	Random            *rand.Rand
 }

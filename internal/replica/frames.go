@@ -38,8 +38,10 @@ type peer struct {
 	isQueued bool
 	// writeCount is the number of writes in flight on the node when it built its last frame, which arrived at frameTick.
 	writeCount int
-	isWriter   bool
-	frameTick  uint64
+	// lagTick is the last tick at which a voter on the node was behind a local leader.
+	lagTick   uint64
+	isWriter  bool
+	frameTick uint64
 }
 
 type peerTable struct {

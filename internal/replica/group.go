@@ -30,8 +30,10 @@ type group struct {
 	term   uint64
 	// startTick is the last tick before the replica could first campaign.
 	startTick uint64
-	waiters   []waiter
-	reads     []pendingRead
+	// earlierCommit is the commit index at the last check of the followers' lag.
+	earlierCommit uint64
+	waiters       []waiter
+	reads         []pendingRead
 
 	// sealedIndex ends the last frozen memtable or segment; durableIndex ends the last segment.
 	sealedIndex, durableIndex uint64

@@ -85,6 +85,7 @@ type Host struct {
 	maintenance maintenance
 	transfers   transfers
 	removals    removals
+	fitness     fitness
 	lookupCount int
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
@@ -100,6 +101,7 @@ func (h *Host) Tick() {
 		g.core.Tick()
 		h.touch(g)
 	}
+	h.tickFitness()
 	h.tickLeadership()
 	h.tickMaintenance()
 	h.tickTransfers()

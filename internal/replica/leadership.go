@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// settleTicks is how long the preferred leader must have been current before it leads again.
+	// settleTicks is how long the preferred leader must have kept up, in all shards, before it leads again.
 	settleTicks = 3 * ticksPerSecond
 	// earlyCampaignTicks is how long after its start the preferred leader campaigns without waiting for a timeout.
 	earlyCampaignTicks = electionTicks
@@ -17,7 +17,7 @@ const (
 
 // tickLeadership moves leadership to the preferred nodes, and away from this one if it cannot serve.
 func (h *Host) tickLeadership() {
-	isUnfit := h.config.IsUnfitToLead || h.maintenance.hasFlushFailed && (h.maintenance.isMemoryFull || h.maintenance.isFlushBehind)
+	isUnfit := h.isUnfitToLead()
 	// A full disk is no reason to step down without a successor: the leader still serves reads.
 	isStalled := h.persistence.failure == nil && h.syncAge() > 2*stallTicks
 	for _, g := range h.sortedGroups {
@@ -32,9 +32,10 @@ func (h *Host) tickLeadership() {
 			g.core.StepDown()
 		case isUnfit:
 			h.handOver(g)
-		case h.now%ticksPerSecond == 0 && h.preferredLeader(g) != h.options.Node:
+		case h.now%ticksPerSecond == 0 && h.preferredLeader(g) != h.options.Node && !h.fitness.hasDiskFailed(h.now):
 			for _, follower := range g.core.Followers() {
-				if follower.ID.Node() == h.preferredLeader(g) && follower.CurrentTicks >= settleTicks {
+				if follower.ID.Node() == h.preferredLeader(g) && follower.CurrentTicks >= settleTicks &&
+					!follower.DeclinesTransfers && h.now >= h.findPeer(follower.ID.Node()).lagTick+settleTicks {
 					g.core.TransferLeadership(follower.ID)
 				}
 			}
@@ -54,6 +55,15 @@ func (h *Host) handOver(g *group) bool {
 	followers := g.core.Followers()
 	if scatterShard(g.shard) < 0.5 { // Spread the shards over the other nodes.
 		slices.Reverse(followers)
+	}
+	if !h.isStopping {
+		followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
+			return follower.DeclinesTransfers || follower.State != "current" || !g.core.Membership().IsVoter(follower.ID)
+		})
+		// The successor needs votes, and a vote needs WAL space. A leader that stays still serves reads.
+		if h.fitness.hasDiskFailed(h.now) && len(followers) <= len(g.core.Membership().Voters)/2 {
+			return false
+		}
 	}
 	h.touch(g)
 	return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return g.core.TransferLeadership(follower.ID) })

@@ -24,8 +24,6 @@ const (
 const (
 	// stallTicks is how long a sync may take before this node hands over its leadership.
 	stallTicks = 2 * ticksPerSecond
-	// probationTicks is how long after a disk failure this node declines leadership transfers.
-	probationTicks = 10 * ticksPerSecond
 	// syncRetryTicks is the delay before a failed frame is written again.
 	syncRetryTicks = 8
 	// smallTailBytes is the size up to which entries are copied to each new WAL file, so that an idle shard pins none.
@@ -85,8 +83,6 @@ type persistence struct {
 	// failure is the error of the frame in flight, which is written again at retryTick.
 	failure   error
 	retryTick uint64
-	// healthyTick ends the probation after the last disk failure.
-	healthyTick uint64
 	// file holds the last frame; the files before releasedFile are recycled.
 	file, releasedFile uint64
 	// startCount and syncCount number the frames that were started and completed.
@@ -228,11 +224,6 @@ func (h *Host) tickPersistence() {
 		h.writeFrame()
 	}
 	h.config.IsUnfitToLead = h.isStopping || p.failure != nil || h.syncAge() > stallTicks
-	if h.config.IsUnfitToLead || h.maintenance.hasFlushFailed {
-		p.healthyTick = h.now + probationTicks
-	}
-	// A new term needs WAL space. If every disk is full, the present leader must stay, since it still serves reads.
-	h.config.DeclinesTransfers = h.now < p.healthyTick
 	if h.now%heartbeatTicks == 0 {
 		h.releaseWALFiles()
 	}

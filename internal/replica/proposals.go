@@ -110,7 +110,7 @@ func (h *Host) sendResult(to sender, shard topology.ShardID, info routeInfo, v v
 // waiter is an attempt that is answered once index has been applied.
 type waiter struct {
 	sender
-	index uint64
+	index, tick uint64
 	// key is set if the entry at index has a batch ID.
 	key    row.BatchKey
 	hasKey bool
@@ -176,7 +176,7 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
 	case len(g.waiters) >= maxWaiters:
 		h.answer(g, p, verdictNotReady, nil)
 	default:
-		g.waiters = append(g.waiters, waiter{sender: p.sender, index: g.core.LastIndex()})
+		g.waiters = append(g.waiters, waiter{sender: p.sender, index: g.core.LastIndex(), tick: h.now})
 	}
 }
 
@@ -275,7 +275,7 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.unsentBytes += len(p.data)
 	h.unsyncedBytes += len(p.data)
 	index := g.core.Propose(consensus.EntryCommand, p.data)
-	g.waiters = append(g.waiters, waiter{sender: p.sender, index: index, key: header.Key, hasKey: header.HasID, isOriginal: true})
+	g.waiters = append(g.waiters, waiter{sender: p.sender, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true})
 	h.touch(g)
 }
 
