@@ -30,6 +30,7 @@ type latestCache struct {
 type latestEntry struct {
 	mutex      sync.Mutex
 	position   searchPosition
+	floor      int64   // A retention entry raises it without changing position.
 	timestamps []int64 // By field, like values.
 	values     codec.Column
 }
@@ -77,7 +78,7 @@ func (r *Reader) searchThroughCache(fieldCount int) (bool, error) {
 	entry := cache.findEntry(r.source)
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
-	if entry.position.isAfter(position) {
+	if entry.position.isAfter(position) || len(entry.timestamps) > 0 && entry.floor > r.snapshot.floors.Readings {
 		return false, nil
 	}
 	fieldCount = max(fieldCount, len(entry.timestamps))
@@ -91,6 +92,7 @@ func (r *Reader) searchThroughCache(fieldCount int) (bool, error) {
 	}
 	previousBytes := entry.estimateBytes()
 	entry.storeCandidates(search)
+	entry.floor = r.snapshot.floors.Readings
 	if entry.position = position; entry.estimateBytes() != previousBytes {
 		cache.addBytes(entry.estimateBytes() - previousBytes)
 	}
