@@ -290,6 +290,8 @@ func (h *Host) checkOverload(g *group, isBackfill bool) string {
 		return "the disk is stalled"
 	case h.maintenance.isMemoryFull && g.shard != topology.MetadataShard, isBackfill && h.maintenance.isFlushBehind:
 		return "memtables are waiting to be written to disk"
+	case len(g.waiters) > 0 && h.now-g.waiters[0].tick > stallTicks:
+		return "a majority of the replicas is not persisting writes; their disks may be full or stalled"
 	case len(g.waiters) >= maxWaiters || g.core.BytesAfter(g.core.Applied()) > h.maintenance.maxUncommittedBytes:
 		return "too many writes are waiting for a majority"
 	}
