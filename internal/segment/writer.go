@@ -151,10 +151,7 @@ func (w *Writer) Finish(definitions []byte, tombstones []*Tombstone) (Result, er
 	w.info.sourceTable = w.pages.writeTable(w.directory.table, chunks.Offset)
 	w.info.Quantiles = w.sampler.computeQuantiles()
 
-	footer := w.info.Append(w.scratch[:0])
-	footer = binary.LittleEndian.AppendUint32(footer, uint32(len(footer)))
-	footer = binary.LittleEndian.AppendUint32(footer, formatVersion)
-	w.pages.write(append(footer, trailerMagic...))
+	w.pages.write(appendFooter(w.scratch[:0], &w.info))
 	err := w.pages.finish()
 	return Result{Info: w.info, Size: w.pages.fileBytes, Hash: w.pages.hasher.Sum128().Bytes()}, err
 }

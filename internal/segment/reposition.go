@@ -1,0 +1,38 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// ReplacePosition computes the file whose footer has another term and membership at the same last index.
+// That file is the first keptBytes of f, followed by tail. Of f.Info it relies only on the log range.
+func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err error) {
+	if last.Index != f.Last.Index {
+		return 0, nil, fmt.Errorf("segment %s ends at index %d, not %d", f.path, f.Last.Index, last.Index)
+	}
+	info, err := f.ReadInfo()
+	if err != nil {
+		return 0, nil, err
+	}
+	footerOffset := computePayloadSize(f.Size) - int64(len(appendFooter(nil, &info)))
+	page := footerOffset / pagePayloadBytes
+	payload, err := f.ReadExtent(Extent{Offset: page * pagePayloadBytes, Length: footerOffset % pagePayloadBytes})
+	if err != nil {
+		return 0, nil, err
+	}
+	info.Last, keptBytes = last, page*pageBytes
+	for chunk := range slices.Chunk(appendFooter(payload, &info), pagePayloadBytes) {
+		tail = binary.LittleEndian.AppendUint32(append(tail, chunk...), computeChecksum(chunk, computeSalt(f.First, last.Index), page))
+		page++
+	}
+	return keptBytes, tail, nil
+}
+
+// appendFooter appends info and the trailer.
+func appendFooter(dst []byte, info *Info) []byte {
+	footer := info.Append(dst)
+	footer = binary.LittleEndian.AppendUint32(footer, uint32(len(footer)-len(dst)))
+	return append(binary.LittleEndian.AppendUint32(footer, formatVersion), trailerMagic...)
+}
