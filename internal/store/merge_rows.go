@@ -45,7 +45,7 @@ func (in *mergeInput) advance() (bool, error) {
 			cellCount += countCells(&in.block.Columns[i].Values)
 			in.nextValues = append(in.nextValues, 0)
 		}
-		in.nextRow, in.cellsPerRow = 0, float64(cellCount)/float64(max(1, rowCount))
+		in.nextRow, in.cellsPerRow = 0, float64(max(1, cellCount))/float64(max(1, rowCount))
 		in.outputRows = slices.Grow(in.outputRows[:0], rowCount)[:rowCount]
 	}
 	return true, nil

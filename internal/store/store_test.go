@@ -147,6 +147,30 @@ func TestRetentionAndDeletionFreeDisk(t *testing.T) {
 	requireShrink(testEntry{command: EncodeRetention(0, 4*segment.Day), floors: &Floors{4 * segment.Day, 4 * segment.Day}}, 0.3)
 }
 
+// A newer snapshot fills the caches that an older one then uses.
+func TestCachesKeepOlderSnapshotsExact(t *testing.T) {
+	store := newScriptedStore(t, SharedOptions{})
+	var entries []testEntry
+	var snapshots []*Snapshot
+	for timestamp := range int64(2) {
+		var readings []testReading
+		for field := range minCachedFields {
+			readings = append(readings, testReading{testSeries{"t0", fmt.Sprint("f", field)}, timestamp, row.IntValue(timestamp)})
+		}
+		store.write(row.BatchHeader{}, readings...)
+		entries, snapshots = append(entries, testEntry{readings: readings}), append(snapshots, store.Snapshot())
+	}
+	retention := testEntry{command: EncodeRetention(segment.Day, segment.Day), floors: &Floors{segment.Day, segment.Day}}
+	store.apply(retention)
+	entries, snapshots = append(entries, retention), append(snapshots, store.Snapshot())
+	for index, snapshot := range slices.Backward(snapshots) {
+		expected := replayIntoModel(entries[:index+1])
+		requireNoError(t, expected.checkAll(snapshot))
+		requireNoError(t, expected.checkReadings(snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{1}}, row.AllTime))
+		snapshot.Release()
+	}
+}
+
 func TestBatchIDsAcrossRestartMergeAndTime(t *testing.T) {
 	now := testStartTime
 	options := makeSmallOptions()
