@@ -20,9 +20,7 @@ inline inject_fault() {
 	:: d_step {
 		FAULT_ALLOWED(EMPTY_DISK) && MAY_LOSE_DATA(actor) ->
 		fault_count++; lossy_replica = actor;
-		clear_disk(actor); disk[actor].vote = NOBODY; disk[actor].recovering = 1;
-		for (j : 0 .. REPLICA_COUNT - 1) { disk[actor].peer_lineage[j] = ((FAULT_KINDS) & STALE_WITNESS -> UNKNOWN : 0) }
-		start_process(actor)
+		clear_disk(actor); disk[actor].vote = NOBODY; disk[actor].recovering = 1; start_process(actor)
 	}
 	/* A copy and the later return to it count as one fault. */
 	:: d_step {

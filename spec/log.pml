@@ -35,7 +35,6 @@
 #define REPLICA_COUNT 3
 #define KEY_COUNT 2
 #define NOBODY 3 /* As a replica ID. */
-#define UNKNOWN 255 /* As a lineage. */
 #define SPENT 4  /* As a vote: given to an unknown replica. */
 
 /* An entry is identified by its position, which orders by term, then index.
@@ -58,8 +57,8 @@ typedef Disk {
 	byte entry_term[MAX_INDEX];  /* The WAL; 0 for a dropped or absent entry. */
 	Segment segment[MAX_INDEX];  /* The manifest, by last index. */
 	bit recovering;
-	byte lineage;                /* The incarnation that last started a poll from this disk. */
-	byte peer_lineage[REPLICA_COUNT] /* From each peer's last poll or report, or UNKNOWN. */
+	byte lineage;                /* Rises with each recovery of this replica. */
+	byte peer_lineage[REPLICA_COUNT] /* The greatest that each peer has sent. */
 };
 
 typedef Memory {
@@ -88,7 +87,7 @@ Message delayed;
 byte fault_count;
 byte copy_owner = NOBODY;
 bit copy_has_witness;            /* The copy and a matching witness remain on a former host. */
-byte last_lineage;               /* Stands for a source of unique random numbers. */
+byte last_lineage;               /* A recovery ends only with a lineage above all that peers hold. */
 
 /* History variables, which no replica reads. */
 byte committed[MAX_INDEX];       /* The position of each committed entry. */
@@ -113,6 +112,7 @@ hidden byte expected[KEY_COUNT];
 #define COVERS_REPORTS(r, position) \
 	((position) >= memory[r].report[0] && (position) >= memory[r].report[1] && (position) >= memory[r].report[2])
 #define FAULT_ALLOWED(kind) (((FAULT_KINDS) & (kind)) && fault_count < MAX_FAULTS && terms_with_leader != 0)
+#define IS_FROM_LEADER(m) (m.kind == APPEND || m.kind == COMMIT || m.kind == SEGMENT)
 #define IS_REPLY(m) (m.kind == GRANT || m.kind == ACKNOWLEDGE || m.kind == REPORT)
 
 #include "storage.pml"

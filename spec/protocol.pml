@@ -52,7 +52,7 @@ inline start_process(r) {
 	:: ((FAULT_KINDS) & STALE_WITNESS) && disk[r].recovering ->
 		last_lineage++; disk[r].lineage = last_lineage;
 #ifdef FORGET_PEER_LINEAGES
-		for (j : 0 .. REPLICA_COUNT - 1) { disk[r].peer_lineage[j] = UNKNOWN }
+		for (j : 0 .. REPLICA_COUNT - 1) { disk[r].peer_lineage[j] = 0 }
 #endif
 	:: else
 	fi;
@@ -212,7 +212,6 @@ inline handle_poll() {
 	:: (delayed.kind == APPEND || delayed.kind == SEGMENT) && delayed.from == RECEIVER && delayed.to == message.from -> delayed.outdated = 1
 	:: else
 	fi;
-	disk[RECEIVER].peer_lineage[message.from] = message.lineage;
 	if
 	:: memory[RECEIVER].unsynced_count > 0 -> memory[RECEIVER].unsynced_count = 0; advance_commit(RECEIVER)
 	:: else
@@ -228,7 +227,6 @@ inline handle_report() {
 		:: message.term <= disk[RECEIVER].term && memory[RECEIVER].awaited != 0 -> disk[RECEIVER].vote = SPENT
 		:: else
 		fi;
-		disk[RECEIVER].peer_lineage[message.from] = message.lineage;
 		memory[RECEIVER].report[message.from] = message.position;
 		memory[RECEIVER].awaited = memory[RECEIVER].awaited & (7 - (1 << message.from));
 		finish_recovery_if_current(RECEIVER)
@@ -242,11 +240,13 @@ inline deliver() {
 	if
 	:: IS_REPLY(message) && message.outdated -> clear_message(message)
 #ifndef TRUST_STALE_WITNESS
-	:: (message.kind == REQUEST_VOTE || IS_REPLY(message)) &&
-	   disk[RECEIVER].peer_lineage[message.from] != UNKNOWN && disk[RECEIVER].peer_lineage[message.from] != message.lineage ->
-		clear_message(message)
+	:: !IS_FROM_LEADER(message) && message.lineage < disk[RECEIVER].peer_lineage[message.from] -> clear_message(message)
 #endif
 	:: else ->
+		if
+		:: !IS_FROM_LEADER(message) -> disk[RECEIVER].peer_lineage[message.from] = message.lineage
+		:: else
+		fi;
 		if
 		:: message.kind == POLL -> handle_poll()
 		:: message.kind == REPORT -> handle_report()
