@@ -1,0 +1,65 @@
+# Checking histories of real processes
+
+**Problem.** The promises concern what clients see while nodes fail. The check must use only the public API, run against any cluster,
+and be shown to fail when the system is wrong. A model that wrote none of the server wrote it.
+
+## Design
+
+- **All attempts of a batch are one operation,** from the first attempt that was not rejected to the first acknowledgment. A retry that
+  takes effect again is then a linearizability violation, and the model needs no set of IDs.
+- **Each batch also writes a reading that is never overwritten.** Registers alone hide a lost write behind the next one. This ledger also
+  settles every unknown outcome, so no operation stays open for ever.
+- **A follower read counts as an acknowledgment** of what it shows. That checks "committed only" at once, not just at the end.
+- **Partitions are TCP proxies** that find the dialing node through `sock_diag` and `/proc`. They need no root and no knowledge of the
+  peer protocol, and they deliver held bytes late.
+- **Merges within seconds:** 64 MiB divided among 60 shards, of which 1 or 16 receive data.
+
+## Porcupine did not finish
+
+Writes that wait out a stalled disk or an election all overlap. With the plain register model, three groups of about 100 operations each
+exceeded the 60 s limit, and one run spent 10 minutes in searches. The model now counts the remaining reads of each cell's value and
+refuses to overwrite it before them. It accepts the same histories, and checked the saved one in 0.05 s. Requests in flight were also
+limited per node and group; that gain was not measured by itself.
+
+## Does it find bugs?
+
+Six one-line bugs were put into the server, and each ran under one seed of the random schedule.
+
+| Inserted bug | First schedule | Now |
+|---|---|---|
+| Replicas apply uncommitted entries | found | |
+| Batch IDs on disk are not matched | found | |
+| An internal resend does not search the log | found | |
+| Leader reads skip the heartbeat round | **missed** | found by a new fault: resume a paused node while it is isolated |
+| Unknown outcomes are called rejected | **missed** | found by a new fault: block inbound traffic past the write timeout |
+| Every disk is trusted | **missed** | found by `TestUntrustedDiskFormsNoMajority`; the schedule was not changed for it |
+
+The wrong guess was that random durations and pairs of faults would reach these cases by themselves. Six more bugs are planted by an
+HTTP proxy in `TestCheckerFindsPlantedBugs`, and 16 in scripted histories.
+
+## Bugs found in the system
+
+| Bug | Found by | State when this was written |
+|---|---|---|
+| Reads lost most readings once duplicates lay in several files, without any fault | Every workload test, on the first run | Fixed; the store's property test found it at the same time |
+| Two leaders in one term after a reboot and a stale witness | The Spin model (`model-checking.md`) | Fixed |
+| With all disks full, nodes handed leadership to each other (60 terms in 2 minutes) until no vote could be synced, so leader reads failed | `TestFullDisksRefuseWritesServeReadsAndRecover` | Rarer after a probation period for failed disks: 1 of 4 runs |
+| With both followers full, each write waits for its timeout and gets `unknown`, not a quick `rejected` | The same test, on 2 cores | Open: 1 of 4 runs |
+
+One failure was the test's own: the crash test's victim reached its step before it led again. It is now restarted until it leads.
+
+## Counts
+
+24 new seeds of the random schedule (12 before the two new faults, 12 after) ran without a violation: 420 episodes and placement changes,
+181 of them with a second fault; 562,766 recorded requests, of which 66,817 repeated an acknowledged batch, 5,750 were rejected and 2,865
+had an unknown outcome or no response; and 366 million background readings. With the other process tests: 61 histories, 944,254 requests,
+649 fault episodes and 1.47 billion background readings. The damage tests passed with four seeds.
+
+A node with 120 replicas was paused for 60 s under 2 million series. Three nodes and the load shared 8 cores of a busy machine; one run each.
+
+| Readings/s during the pause | Held all that it missed after | Segments received | Entries that each other node received in the run |
+|---|---|---|---|
+| 4.1 million | 2.4 s | 460 MB | 506 MB |
+| 10.3 million | 7.3 s | 1,227 MB | 1,298 and 1,388 MB |
+
+Not run here: separate machines, and power loss that drops unsynced writes.
