@@ -18,8 +18,8 @@ the next reading of any other layer, as the coarsest summaries that fit. The sam
 | 32 MiB instead of 8 for the decoded timestamps that fields share | 2.5 ms | 3.0 ms | 119 ms | |
 | Last run | 2.5 ms | 2.7 ms | 107 ms | 81 µs |
 
-The three changes of the second row were measured together. The store changed nothing in the last two rows that affects a single
-field; the load and the codecs did.
+The three changes of the second row were measured together. The later rows target the query of all fields. Their gains for a
+single field probably come from lower load and faster codecs.
 
 - The first version chose one level per block from the average over its fields. Sixty-five slow fields then denied two fast ones
   their hourly rollups.
@@ -31,7 +31,7 @@ field; the load and the codecs did.
 | Change | `tidy` | `fleet` |
 |---|---|---|
 | First version, 36 seals of 8 MiB | 101 µs | 210 µs |
-| Stop at the field in rows and headers | 60 µs | 165 µs |
+| Stop at the field in rows and headers; each row remembers its last lookup (removed for the caches below) | 60 µs | 165 µs |
 | Touch all rows in a loop of their own, so that cache misses overlap | 44 µs | |
 | The same code, 12 seals of 6 MB | 25 to 30 µs | 59 to 78 µs |
 | Cache each memtable's queried series, and the encoded columns of recent segments | 10 to 15 µs | 39 to 41 µs |
