@@ -117,6 +117,7 @@ var binaryOutcomes = [...]binarywrite.Outcome{
 	replica.StaleEpoch:  binarywrite.StaleEpoch,
 	replica.SeriesLimit: binarywrite.RowsRefused,
 	replica.Invalid:     binarywrite.Invalid,
+	replica.Expired:     binarywrite.RowsRefused,
 }
 
 // encodeBinaryResults also leaves in readingCount only the committed readings.
@@ -134,7 +135,7 @@ func (b *batch) encodeBinaryResults() []byte {
 			result = binarywrite.Result{
 				Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution, RefusedRows: part.RefusedRows,
 			}
-			problem = lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}
+			problem = describeRefusal(part.Outcome)
 			if part.Outcome != replica.Committed {
 				b.readingCount -= checked.summary.ReadingCount
 			}

@@ -30,7 +30,7 @@ func (t *outcomeTally) addPart(part *replica.Part) {
 		keepFirst(&t.conflict, part)
 	case replica.Invalid:
 		keepFirst(&t.invalid, part)
-	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit:
+	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit, replica.Expired:
 		keepFirst(&t.temporary, part)
 	default:
 		t.mayTakeEffect = true
@@ -104,7 +104,7 @@ func (b *batch) writeParts(parts []replica.Part, isBackfill bool) {
 
 // revisePart removes the reason for which part was not appended, if it can.
 func (b *batch) revisePart(part *replica.Part) (revised bool) {
-	if part.Outcome != replica.StaleEpoch && part.Outcome != replica.SeriesLimit {
+	if part.Outcome != replica.StaleEpoch && part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired {
 		return false
 	}
 	state := &b.shards[part.Shard]
@@ -112,7 +112,7 @@ func (b *batch) revisePart(part *replica.Part) (revised bool) {
 	case time.Now().After(b.deadline):
 		part.Reason = "the request timed out"
 		return false
-	case part.Outcome == replica.SeriesLimit && len(part.RefusedRows) > 0:
+	case part.Outcome != replica.StaleEpoch && len(part.RefusedRows) > 0:
 		b.removeRefusedRows(part, state)
 	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount:
 		state.epoch = part.Epoch
@@ -129,6 +129,14 @@ func (b *batch) revisePart(part *replica.Part) (revised bool) {
 
 var errSeriesLimit = errors.New("a new series would exceed the shard's series limit")
 
+// describeRefusal returns the problem of the rows that a shard's leader has refused with outcome.
+func describeRefusal(outcome replica.Outcome) lineProblem {
+	if outcome == replica.Expired {
+		return lineProblem{cause: causeRetention, err: errRetention}
+	}
+	return lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}
+}
+
 // removeRefusedRows compacts the command of part, and reports the lines that it removes.
 func (b *batch) removeRefusedRows(part *replica.Part, state *shardState) {
 	slices.Sort(part.RefusedRows)
@@ -142,7 +150,7 @@ func (b *batch) removeRefusedRows(part *replica.Part, state *shardState) {
 			kept, link = append(kept, current...), &record.next
 			continue
 		}
-		b.rejectLine(int(record.line), lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}, nil)
+		b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
 		b.readingCount -= int(record.readingCount)
 		*link = record.next
 		state.rowCount--

@@ -49,6 +49,7 @@ const (
 	StaleEpoch                 // Its cached IDs are not of the shard's epoch, Part.Epoch.
 	SeriesLimit                // Part.RefusedRows would exceed the series limit.
 	Invalid                    // The command is malformed.
+	Expired                    // Part.RefusedRows are older than the retention floor.
 )
 
 // Part is one shard's share of a write.

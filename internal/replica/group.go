@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"path/filepath"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -34,6 +35,8 @@ type group struct {
 	earlierCommit uint64
 	waiters       []waiter
 	reads         []pendingRead
+	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
+	proposedFloor int64
 
 	// sealedIndex ends the last frozen memtable or segment; durableIndex ends the last segment.
 	sealedIndex, durableIndex uint64
@@ -100,6 +103,7 @@ func (h *Host) advanceGroup(g *group) {
 // handleLeaderChange runs before further entries are applied, because another
 // leader may have replaced the entries that the waiters refer to.
 func (h *Host) handleLeaderChange(g *group) {
+	g.proposedFloor = math.MinInt64
 	h.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	if g.leader != 0 {

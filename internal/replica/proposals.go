@@ -84,6 +84,7 @@ const (
 	verdictStaleEpoch
 	verdictSeriesLimit
 	verdictInvalid
+	verdictExpired
 )
 
 // result carries a verdict. detail is the resolution, the refused rows or a reason.
@@ -182,12 +183,16 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
 
 func (h *Host) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
-	header, _, err := row.ParseBatch(command)
+	header, rows, err := row.ParseBatch(command)
 	if err == nil && header.Epoch != consensus.EpochOf(g.term) {
 		h.answer(g, p, verdictStaleEpoch, nil)
 		return
 	}
-	// The series limit comes first, so that the retry of a trimmed batch is told of its refused rows again.
+	// Retention and the series limit come first, so that the retry of a trimmed batch is told of its refused rows again.
+	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
+		h.answer(g, p, verdictExpired, encodeOrdinals(expiredRows))
+		return
+	}
 	var refusedRows []int
 	if err == nil && (header.HasNamedRows || header.Untrusted) {
 		refusedRows, err = g.store.CheckBatch(command, h.seriesLimit(g))
@@ -196,14 +201,24 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 	case err != nil:
 		h.answer(g, p, verdictInvalid, []byte(err.Error()))
 	case len(refusedRows) > 0:
-		var detail []byte
-		for _, ordinal := range refusedRows {
-			detail = binary.AppendUvarint(detail, uint64(ordinal))
-		}
-		h.answer(g, p, verdictSeriesLimit, detail)
+		h.answer(g, p, verdictSeriesLimit, encodeOrdinals(refusedRows))
 	case !header.HasID || !h.filterBatchID(g, p, header.Key):
 		h.appendCommand(g, p, header)
 	}
+}
+
+func encodeOrdinals(ordinals []int) (detail []byte) {
+	for _, ordinal := range ordinals {
+		detail = binary.AppendUvarint(detail, uint64(ordinal))
+	}
+	return detail
+}
+
+func decodeOrdinals(detail []byte) (ordinals []int) {
+	for decoder := wire.NewDecoder(detail); decoder.Len() > 0; {
+		ordinals = append(ordinals, int(decoder.Uvarint()))
+	}
+	return ordinals
 }
 
 func (h *Host) seriesLimit(g *group) int {
@@ -274,6 +289,7 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.counters.Proposals++
 	h.unsentBytes += len(p.data)
 	h.unsyncedBytes += len(p.data)
+	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
 	g.waiters = append(g.waiters, waiter{sender: p.sender, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true})
 	h.touch(g)

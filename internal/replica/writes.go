@@ -6,7 +6,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
 const (
@@ -211,10 +210,11 @@ func (h *Host) handleResult(from topology.NodeID, shard topology.ShardID, r *res
 	case verdictStaleEpoch:
 		h.refuse(a, StaleEpoch, "the shard epoch has changed")
 	case verdictSeriesLimit:
-		for decoder := wire.NewDecoder(r.detail); decoder.Len() > 0; {
-			part.RefusedRows = append(part.RefusedRows, int(decoder.Uvarint()))
-		}
+		part.RefusedRows = decodeOrdinals(r.detail)
 		h.refuse(a, SeriesLimit, "the series limit is reached")
+	case verdictExpired:
+		part.RefusedRows = decodeOrdinals(r.detail)
+		h.refuse(a, Expired, "the retention floor has passed some readings")
 	case verdictInvalid:
 		h.refuse(a, Invalid, part.Reason)
 	}

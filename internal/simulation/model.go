@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -88,6 +89,8 @@ func (model *shardModel) recordApplied(r *request, index, term uint64) {
 		s.fail("batch %d is fenced to term %d, but took effect in term %d", b.number, b.term, term)
 	case b.rival != nil && b.rival.requests[0].appliedIndex != 0 && !model.isExpired(b.rival) && s.settings.clockRate == 1:
 		s.fail("batch %d took effect at index %d under the ID of batch %d", b.number, index, b.rival.number)
+	case slices.ContainsFunc(r.lines, func(l line) bool { return model.floor != 0 && convertSlot(l.slot) < model.floor }):
+		s.fail("batch %d took effect at index %d with a line below the retention floor %d", b.number, index, model.floor)
 	case r.deletion != nil:
 		s.counts["deletion applied"]++
 	}
@@ -96,6 +99,15 @@ func (model *shardModel) recordApplied(r *request, index, term uint64) {
 
 // isExpired reports whether all of a batch's readings are past retention, so that its ID may be forgotten.
 func (model *shardModel) isExpired(b *batch) bool { return b.hasID && b.key.MaxTimestamp < model.floor }
+
+// mayBeExpired reports whether ordinals name lines of r that are below a retention floor which was sent.
+func (model *shardModel) mayBeExpired(r *request, ordinals []int) bool {
+	var floor int64
+	for _, sent := range model.requests {
+		floor = max(floor, sent.floors.Readings)
+	}
+	return len(ordinals) > 0 && !slices.ContainsFunc(ordinals, func(ordinal int) bool { return convertSlot(r.lines[ordinal].slot) >= floor })
+}
 
 func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
 	s, b := model.s, r.batch
@@ -124,6 +136,8 @@ func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
 		s.counts["stale epoch refused"]++
 	case outcome == replica.SeriesLimit && s.settings.seriesLimit > 0 && len(part.RefusedRows) > 0:
 		s.counts["series over the limit refused"]++
+	case outcome == replica.Expired && model.mayBeExpired(r, part.RefusedRows):
+		s.counts["expired readings refused"]++
 	default:
 		s.fail("batch %d is valid, but has outcome %d: %s", b.number, outcome, part.Reason)
 	}

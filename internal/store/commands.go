@@ -95,6 +95,30 @@ func EncodeRetention(readingsFloor, rollupsFloor int64) []byte {
 	return binary.AppendVarint(binary.AppendVarint([]byte{commandRetention, commandVersion}, readingsFloor), rollupsFloor)
 }
 
+// ParseReadingsFloor returns the readings floor of a retention command, and math.MinInt64 for any other command.
+func ParseReadingsFloor(command []byte) int64 {
+	if len(command) < 2 || command[0] != commandRetention || command[1] != commandVersion {
+		return math.MinInt64
+	}
+	arguments := segment.NewParser(command[2:])
+	return rollup.BucketStart(arguments.Varint(), segment.Day)
+}
+
+// FindExpiredRows returns the ordinals of the well-formed rows that Apply would drop, now or once
+// the readings floor has risen to pendingFloor.
+func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int) {
+	s.mutex.Lock()
+	floor := max(s.floors.Readings, pendingFloor)
+	s.mutex.Unlock()
+	for ordinal := 0; len(rows) > 0 && floor != math.MinInt64; ordinal++ {
+		var encoded row.Row
+		if encoded, rows = row.NextRow(rows); encoded.Timestamp() < floor {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
+}
+
 func (s *Store) applyMaintenance(index uint64, command []byte) {
 	if len(command) < 2 || command[1] != commandVersion {
 		return
