@@ -19,6 +19,10 @@ type commandLine struct {
 	Token        tokenCommand        `cmd:"" help:"Create, list, rotate and revoke access tokens."`
 	Certificates certificatesCommand `cmd:"" help:"Create the TLS certificates of a cluster's nodes."`
 	Verify       verifyCommand       `cmd:"" help:"Compare the data of each shard's replicas at one log index."`
+	Retention    retentionCommand    `cmd:"" help:"Show or change how long readings and rollups are kept."`
+	Delete       deleteCommand       `cmd:"" help:"Delete readings by selector and time range, after a preview."`
+	Backup       backupCommand       `cmd:"" help:"Copy a running cluster's data to a directory, incrementally."`
+	Restore      restoreCommand      `cmd:"" help:"Run one node of a new cluster that starts with a backup's data. It takes the flags of server."`
 	Generate     generateCommand     `cmd:"" help:"Print or send the telemetry of a synthetic fleet."`
 	Bench        benchCommand        `cmd:"" help:"Measure a server under a synthetic fleet's load, and check the stored data."`
 	Query        queryCommand        `cmd:"" help:"Read latest values, readings, aggregates or gaps."`

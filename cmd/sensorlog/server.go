@@ -64,6 +64,8 @@ type serverCommand struct {
 	TransferRate   byteSize      `group:"Resources" default:"256MiB" help:"Bytes per second at which this node receives segments that no write waits for."`
 	WitnessDir     string        `group:"Resources" default:"/dev/shm" type:"path" help:"Directory on tmpfs for the evidence that the data directory is not an old copy."`
 	LogLevel       slog.Level    `group:"Resources" default:"info" help:"debug, info, warn or error."`
+
+	restore *node.Restore
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
@@ -129,7 +131,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		Name: c.Name, Zone: c.Zone, Host: cmp.Or(c.Host, hostName), DataDirectory: c.DataDir, WitnessDirectory: c.WitnessDir,
 		PeerAddress: c.PeerAddress, AdvertisedPeerAddress: c.AdvertisePeerAddress, Seeds: c.Seeds,
 		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress, PeerTLS: peerTLS, HTTPTLS: httpTLS,
-		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay,
+		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay, Restore: c.restore,
 		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, MemoryBytes: memoryBytes,
 		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Name),

@@ -63,6 +63,8 @@ func (s *Server) buildRoutes() *routeTable {
 	registerHealthRoutes(routes, s.node)
 	registerClusterRoutes(routes, s.node.Agent)
 	registerTokenRoutes(routes, s.node.Tokens)
+	registerRetentionRoutes(routes, s.node.Retention)
+	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)
 	registerReadRoutes(routes, s.node.Queries)
 	registerPrometheusRoutes(routes, s.node.Queries)

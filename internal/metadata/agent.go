@@ -38,6 +38,8 @@ type Config struct {
 	// ShardCount and ShardKey must match the cluster's. Zero values accept any.
 	ShardCount int
 	ShardKey   string
+	// Origin must match the cluster's too. The zero value accepts any, except in a founding node.
+	Origin Origin
 	// HealDelay is how long a node is unreachable before its replicas are rebuilt.
 	HealDelay  time.Duration
 	FS         vfs.FS
@@ -45,6 +47,12 @@ type Config struct {
 	Transport  *transport.Transport
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+}
+
+// Origin describes the backup from which a cluster is created.
+type Origin struct {
+	Backup  string            // Identifies the backup.
+	Records map[string]string // The records of the first map.
 }
 
 // Agent is one node's part of the cluster's control plane. Its lifecycle is
@@ -133,6 +141,9 @@ func (a *Agent) WaitReason() string {
 	return errStarting.Error()
 }
 
+// SetWaitReason replaces the result of WaitReason, for work between Bootstrap and Attach.
+func (a *Agent) SetWaitReason(reason string) { a.waitReason.Store(&reason) }
+
 // Subscribe calls observe with the current map, if any, and then with each newer
 // one, in order. observe must not block or update the map.
 func (a *Agent) Subscribe(observe func(*Map)) {
@@ -175,6 +186,10 @@ func (a *Agent) checkSettings(clusterMap *Map) error {
 	}
 	if key := a.config.ShardKey; key != "" && key != clusterMap.ShardKey {
 		return refusef("--shard-key is %q, but cluster %s was created with %q", key, clusterMap.ClusterID, clusterMap.ShardKey)
+	}
+	if backup := a.config.Origin.Backup; backup != "" && backup != clusterMap.RestoredBackup {
+		return refusef("cluster %s exists and was not created from backup %s; a restore needs new nodes with empty data directories",
+			clusterMap.ClusterID, backup)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (a *Agent) Bootstrap(ctx context.Context) error {
 			return err
 		}
 		reason := "waiting to form or join a cluster: " + err.Error()
-		a.waitReason.Store(&reason)
+		a.SetWaitReason(reason)
 		if time.Now().After(nextLogTime) {
 			a.config.Logger.Info(reason)
 			nextLogTime = time.Now().Add(10 * time.Second)
@@ -152,6 +152,9 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 		switch {
 		case answer.SeedsHash != seedsHash:
 			return nil, fmt.Errorf("founding nodes %q and %q have different --seeds", a.config.Self.Name, name)
+		case answer.Backup != a.config.Origin.Backup:
+			return nil, fmt.Errorf("founding nodes %q and %q do not restore the same backup: %q and %q",
+				a.config.Self.Name, name, a.config.Origin.Backup, answer.Backup)
 		case answer.ShardCount != 0 && answer.ShardCount != shardCount:
 			return nil, fmt.Errorf("founding node %q has --shards %d, and another has %d", name, answer.ShardCount, shardCount)
 		case answer.ShardKey != "" && answer.ShardKey != shardKey:
@@ -162,7 +165,10 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 		founders = append(founders, answer.Node)
 	}
 	slices.SortFunc(founders, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) })
-	return newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey)), nil
+	first := newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey))
+	first.RestoredBackup, first.Records = a.config.Origin.Backup, a.config.Origin.Records
+	first.seal()
+	return first, nil
 }
 
 func (a *Agent) hashSeeds() uint64 { return xxh3.HashString(strings.Join(a.config.Seeds, ",")) }

@@ -39,6 +39,7 @@ type helloReply struct {
 	SeedsHash  uint64 `json:"seeds_hash,omitempty"`
 	ShardCount int    `json:"shard_count,omitempty"`
 	ShardKey   string `json:"shard_key,omitempty"`
+	Backup     string `json:"backup,omitempty"`
 	// A member reports its cluster.
 	ClusterID string `json:"cluster_id,omitempty"`
 	Map       []byte `json:"map,omitempty"`
@@ -54,6 +55,7 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 			a.pollCount++
 		}
 		reply.SeedsHash, reply.ShardCount, reply.ShardKey = a.hashSeeds(), a.config.ShardCount, a.config.ShardKey
+		reply.Backup = a.config.Origin.Backup
 		return reply, nil
 	}
 	reply.ClusterID, reply.Node.ID = current.ClusterID, a.NodeID()

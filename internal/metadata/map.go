@@ -109,6 +109,8 @@ type Map struct {
 	Groups []Group `json:"groups"`
 	// Records holds small named values that every node needs. See Agent.UpdateRecord.
 	Records map[string]string `json:"records,omitempty"`
+	// RestoredBackup is the Origin.Backup of the founding nodes.
+	RestoredBackup string `json:"restored_backup,omitempty"`
 
 	encoded []byte
 }

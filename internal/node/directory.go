@@ -21,10 +21,10 @@ const (
 	replicaDirectoryName = "replicas"
 )
 
-// lockDirectory creates the data directory and locks it until the returned file is closed.
-func lockDirectory(directory string) (*os.File, error) {
+// LockDirectory creates directory and locks it until the returned file is closed. Errors call it description.
+func LockDirectory(directory, description string) (*os.File, error) {
 	if err := vfs.OS.MkdirAll(directory); err != nil {
-		return nil, fmt.Errorf("creating data directory %s: %w", directory, err)
+		return nil, fmt.Errorf("creating %s %s: %w", description, directory, err)
 	}
 	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
@@ -34,9 +34,9 @@ func lockDirectory(directory string) (*os.File, error) {
 		defer file.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			owner, _ := os.ReadFile(file.Name())
-			return nil, fmt.Errorf("data directory %s is in use by process %s", directory, strings.TrimSpace(string(owner)))
+			return nil, fmt.Errorf("%s %s is in use by process %s", description, directory, strings.TrimSpace(string(owner)))
 		}
-		return nil, fmt.Errorf("locking data directory %s: %w", directory, err)
+		return nil, fmt.Errorf("locking %s %s: %w", description, directory, err)
 	}
 	// The process ID only improves the message above, so a full disk does not matter.
 	_ = file.Truncate(0)

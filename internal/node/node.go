@@ -16,10 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/retention"
 	"github.com/juniper-grid/sensorlog/internal/security"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -44,6 +46,8 @@ type Config struct {
 	Seeds                              []string
 	// PeerTLS and HTTPTLS are both nil on a node without certificates.
 	PeerTLS, HTTPTLS *tls.Config
+	// Restore is nil unless the cluster is created from a backup.
+	Restore *Restore
 	// ShardCount and ShardKey are zero for the cluster's values, or the defaults in a new cluster.
 	ShardCount             int
 	ShardKey               string
@@ -64,9 +68,11 @@ type Node struct {
 	Agent    *metadata.Agent
 	Tokens   *security.TokenStore
 	// Start sets the remaining exported fields.
-	Engine  *replica.Engine
-	Writer  *ingest.Writer
-	Queries *query.Service
+	Engine    *replica.Engine
+	Writer    *ingest.Writer
+	Queries   *query.Service
+	Retention *retention.Service
+	Backups   *backup.Source
 
 	config    Config
 	transport *transport.Transport
@@ -91,7 +97,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := checkWitnessDirectory(config.WitnessDirectory, config.DataDirectory); err != nil {
 		return nil, err
 	}
-	lock, err := lockDirectory(config.DataDirectory)
+	lock, err := LockDirectory(config.DataDirectory, "data directory")
 	if err != nil {
 		return nil, err
 	}
@@ -103,9 +109,13 @@ func Open(config Config) (_ *Node, err error) {
 	n.Agent, err = metadata.NewAgent(metadata.Config{
 		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, HealDelay: config.HealDelay,
 		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
+		Origin: config.Restore.describeOrigin(),
 	})
 	if err == nil && n.Agent.Map() == nil {
 		err = checkNoReplicaData(config.DataDirectory)
+	}
+	if err == nil {
+		err = n.prepareRestore()
 	}
 	if err != nil {
 		return nil, err
@@ -135,6 +145,9 @@ func (n *Node) Start(ctx context.Context) error {
 	if err := n.Agent.Bootstrap(ctx); err != nil {
 		return err
 	}
+	if err := n.completeRestore(ctx); err != nil {
+		return err
+	}
 	config, clusterMap, id := n.config, n.Agent.Map(), n.Agent.NodeID()
 	var err error
 	if n.witness, err = openWitness(config.WitnessDirectory, clusterMap.ClusterID, id); err != nil {
@@ -154,18 +167,28 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
 		MemoryBytes: config.MemoryBytes * ingestMemoryPercent / 100, Registerer: n.Registry,
+		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Node: id, Engine: n.Engine, Transport: n.transport,
 		Placement:   func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) },
 		MemoryBytes: config.MemoryBytes * queryMemoryPercent / 100, Registerer: n.Registry,
 	})
+	n.Retention = retention.NewService(retention.Config{
+		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
+	})
+	n.Backups = backup.NewSource(n.Engine, n.transport)
 	n.isStarted.Store(true)
 	return nil
 }
 
 // Run returns nil when ctx ends, and an error such as metadata.ErrRemoved if the node must stop earlier.
-func (n *Node) Run(ctx context.Context) error { return n.Agent.Run(ctx) }
+func (n *Node) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.Retention.Run(ctx)
+	return n.Agent.Run(ctx)
+}
 
 // Stop hands over the node's leaderships and closes its replicas.
 func (n *Node) Stop(ctx context.Context) error {

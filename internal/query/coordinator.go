@@ -63,7 +63,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	defer time.AfterFunc(p.Timeout, func() {
 		cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout))
 	}).Stop()
-	shards := p.listShards(s.config.ShardKey, s.config.ShardCount)
+	shards := p.ListShards(s.config.ShardKey, s.config.ShardCount)
 	c := &coordinator{
 		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.scheduler.openAccount(p), decoder: decoder,
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),

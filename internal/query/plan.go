@@ -75,10 +75,10 @@ func (p *plan) prepare() (err error) {
 	return err
 }
 
-// listShards returns the shards that may hold a matching series.
-func (p *plan) listShards(shardKey string, shardCount int) []topology.ShardID {
+// ListShards returns the shards that may hold a matching series.
+func (r Request) ListShards(shardKey string, shardCount int) []topology.ShardID {
 	var shards []topology.ShardID
-	for _, matchers := range p.Selectors {
+	for _, matchers := range r.Selectors {
 		values := findShardKeyValues(matchers, shardKey)
 		if values == nil {
 			shards = nil

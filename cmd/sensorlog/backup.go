@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+type backupCommand struct {
+	Create backupCreateCommand `cmd:"" default:"withargs" help:"Add a backup to a directory (the default), as in: sensorlog backup /mnt/backups --keep 7"`
+	List   backupListCommand   `cmd:"" help:"List the backups in a directory."`
+	Verify backupVerifyCommand `cmd:"" help:"Check every file of a backup against its checksum."`
+}
+
+// backupDirectoryFlags name a directory of backups.
+type backupDirectoryFlags struct {
+	Directory   string `arg:"" type:"path" help:"Directory of backups on this machine."`
+	Concurrency int    `default:"4" help:"Shards that are processed at once."`
+}
+
+func (f backupDirectoryFlags) openDirectory() (backup.Directory, error) {
+	if f.Concurrency < 1 {
+		return backup.Directory{}, fmt.Errorf("--concurrency is %d, expected at least 1", f.Concurrency)
+	}
+	return backup.Directory{FS: vfs.OS, Path: f.Directory, Concurrency: f.Concurrency}, nil
+}
+
+// backupSelectionFlags name one backup.
+type backupSelectionFlags struct {
+	backupDirectoryFlags
+	Backup string `placeholder:"NAME" help:"Name of the backup, as shown by sensorlog backup list (default: the newest)."`
+}
+
+func (f backupSelectionFlags) readManifest() (directory backup.Directory, manifest *backup.Manifest, err error) {
+	if directory, err = f.openDirectory(); err == nil {
+		manifest, err = directory.ReadManifest(f.Backup)
+	}
+	return directory, manifest, err
+}
+
+type backupCreateCommand struct {
+	backupDirectoryFlags
+	clientFlags
+	Keep    *int `placeholder:"COUNT" help:"After a successful backup, remove all but this many (default: keep all)."`
+	Recheck bool `default:"true" negatable:"" help:"Verify the files that earlier backups copied, and replace damaged ones."`
+}
+
+func (c *backupCreateCommand) Run(ctx context.Context) error {
+	directory, err := c.openDirectory()
+	if err != nil {
+		return err
+	}
+	if c.Keep != nil && *c.Keep < 1 {
+		return fmt.Errorf("--keep is %d, expected at least 1", *c.Keep)
+	}
+	status, err := c.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	lock, err := node.LockDirectory(c.Directory, "backup directory")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
+		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
+	result, err := directory.Create(ctx, backup.Options{
+		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey,
+		TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
+		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
+			// Rotating the URLs spreads the load, and passes over a node that has stalled.
+			flags, first := c.clientFlags, (int(shard)+attempt)%len(c.URL)
+			flags.URL = slices.Concat(c.URL[first:], c.URL[:first])
+			form := url.Values{"cluster_id": {status.ClusterID}, "present": {strings.Trim(fmt.Sprint(present), "[]")}}
+			return flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/backup", shard), form, 0)
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
+	}
+	fmt.Printf("%s; copied %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)))
+	if c.Keep == nil {
+		return nil
+	}
+	removedNames, err := directory.Prune(*c.Keep)
+	if len(removedNames) > 0 {
+		fmt.Println("Removed", formatList(removedNames))
+	}
+	return err
+}
+
+func describeBackup(manifest *backup.Manifest) string {
+	return fmt.Sprintf("%s: %s in %d shards of cluster %s",
+		manifest.Name, humanize.IBytes(uint64(manifest.SizeBytes())), len(manifest.Shards), manifest.ClusterID)
+}
+
+type backupListCommand struct{ backupDirectoryFlags }
+
+func (c *backupListCommand) Run(context.Context) error {
+	directory, err := c.openDirectory()
+	if err != nil {
+		return err
+	}
+	names, err := directory.ListNames()
+	for _, name := range names {
+		manifest, readErr := directory.ReadManifest(name)
+		if err = errors.Join(err, readErr); readErr == nil {
+			fmt.Println(describeBackup(manifest))
+		}
+	}
+	return err
+}
+
+type backupVerifyCommand struct{ backupSelectionFlags }
+
+func (c *backupVerifyCommand) Run(ctx context.Context) error {
+	directory, manifest, err := c.readManifest()
+	if err != nil {
+		return err
+	}
+	if err := directory.Verify(ctx, manifest); err != nil {
+		return fmt.Errorf("backup %s cannot be restored: %w", manifest.Name, err)
+	}
+	fmt.Printf("%s; every file is intact\n", describeBackup(manifest))
+	return nil
+}

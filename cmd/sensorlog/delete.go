@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/retention"
+)
+
+type deleteCommand struct {
+	clientFlags
+	Selectors []string `arg:"" name:"selector" sep:"none" help:"Series selectors, such as 'power{turbine=\"t00412\"}'."`
+	Start     *string  `help:"Start of the range: RFC 3339, Unix seconds, or now-1h (default: unbounded)."`
+	End       *string  `help:"End of the range, exclusive (default: unbounded)."`
+	Confirm   bool     `env:"-" help:"Delete. Without it, the command only shows what it would delete."`
+}
+
+func (c *deleteCommand) Run(ctx context.Context) error {
+	form := buildRemovalForm(c.Confirm, map[string]*string{"start": c.Start, "end": c.End})
+	form["match[]"] = c.Selectors
+	var preview retention.Preview
+	if err := c.postForm(ctx, "/api/v1/delete", form, 0, &preview); err != nil {
+		return err
+	}
+	if c.Confirm {
+		fmt.Println("Deleted. The disk space is freed in the background.")
+		return nil
+	}
+	fmt.Printf("This would permanently delete from %d series: %d numeric readings, and any strings in the range.\n",
+		preview.SeriesCount, preview.NumericReadingCount)
+	for _, example := range preview.Examples {
+		fmt.Println(" ", example)
+	}
+	if otherCount := preview.SeriesCount - len(preview.Examples); otherCount > 0 {
+		fmt.Printf("  and %d more\n", otherCount)
+	}
+	return errNotConfirmed
+}

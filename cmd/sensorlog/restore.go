@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/node"
+)
+
+type restoreCommand struct {
+	backupSelectionFlags
+	serverCommand
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	directory, manifest, err := c.readManifest()
+	if err != nil {
+		return err
+	}
+	if c.Shards != 0 && c.Shards != len(manifest.Shards) || c.ShardKey != "" && c.ShardKey != manifest.ShardKey {
+		return fmt.Errorf("backup %s has %d shards and shard key %q, which a restore cannot change; omit --shards and --shard-key",
+			manifest.Name, len(manifest.Shards), manifest.ShardKey)
+	}
+	c.Shards, c.ShardKey = len(manifest.Shards), manifest.ShardKey
+	c.restore = &node.Restore{Directory: directory, Manifest: manifest}
+	return c.serverCommand.Run(ctx)
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/retention"
+)
+
+type retentionCommand struct {
+	Show retentionShowCommand `cmd:"" default:"withargs" help:"Show how long readings and rollups are kept (the default)."`
+	Set  retentionSetCommand  `cmd:"" help:"Change the periods, as in: sensorlog retention set --readings 90d --rollups 10y"`
+}
+
+type retentionShowCommand struct{ clientFlags }
+
+func (c *retentionShowCommand) Run(ctx context.Context) error {
+	var status retention.Status
+	if err := c.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status); err != nil {
+		return err
+	}
+	printRetention(status)
+	return nil
+}
+
+type retentionSetCommand struct {
+	clientFlags
+	Readings *string `placeholder:"PERIOD" help:"How long readings are kept: forever, or a period such as 90d or 2y (default: unchanged)."`
+	Rollups  *string `placeholder:"PERIOD" help:"How long their 10-minute summaries are kept; at least as long as readings (default: unchanged)."`
+	Confirm  bool    `env:"-" help:"Proceed even if data expires at once. Without it, the command only shows such a change."`
+}
+
+func (c *retentionSetCommand) Run(ctx context.Context) error {
+	var status retention.Status
+	form := buildRemovalForm(c.Confirm, map[string]*string{"readings": c.Readings, "rollups": c.Rollups})
+	if err := c.postForm(ctx, "/api/v1/retention", form, operationTimeout, &status); err != nil {
+		return err
+	}
+	if !status.Applied {
+		fmt.Println("This change would permanently remove the data before these days:")
+		printRetention(status)
+		return errNotConfirmed
+	}
+	printRetention(status)
+	return nil
+}
+
+func printRetention(status retention.Status) {
+	printPolicy := func(name string, policy retention.Policy) {
+		oldest := "nothing has expired"
+		if !policy.Floor.IsZero() {
+			oldest = "from " + policy.Floor.Format(time.DateOnly) + " UTC on"
+		}
+		fmt.Printf("%-9s %v, %s\n", name, policy.Period, oldest)
+	}
+	printPolicy("readings:", status.Readings)
+	printPolicy("rollups:", status.Rollups)
+	if status.Warning != "" {
+		fmt.Println("warning: ", status.Warning)
+	}
+}
+
+// buildRemovalForm keeps an empty flag apart from an absent one, so that the server can refuse it.
+func buildRemovalForm(isConfirmed bool, flags map[string]*string) url.Values {
+	form := url.Values{"confirm": {strconv.FormatBool(isConfirmed)}}
+	for name, value := range flags {
+		if value != nil {
+			form.Set(name, *value)
+		}
+	}
+	return form
+}
+
+// postForm sends form, and decodes the JSON reply into result.
+func (f clientFlags) postForm(ctx context.Context, path string, form url.Values, timeout time.Duration, result any) error {
+	body, err := f.sendRequest(ctx, http.MethodPost, path, form, timeout)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(body).Decode(result)
+}

@@ -1,0 +1,205 @@
+package backup
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+const (
+	// maxAttemptCount bounds a shard's consecutive attempts that add no file.
+	maxAttemptCount = 5
+	// stallTimeout ends an attempt that receives nothing, as from a paused node.
+	stallTimeout = 90 * time.Second
+	// incomingName is the file of a shard that is being received.
+	incomingName = "incoming" + vfs.TemporarySuffix
+)
+
+// Options describe the cluster that Create copies.
+type Options struct {
+	ClusterID  string
+	ShardCount int
+	ShardKey   string
+	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
+	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
+	// TrustsPresentFiles skips reading the files of earlier backups that the new one shares.
+	TrustsPresentFiles bool
+	RetryDelay         time.Duration
+	// OnShardDone is called concurrently, once per shard.
+	OnShardDone func()
+}
+
+// Result describes a complete backup.
+type Result struct {
+	Manifest    *Manifest
+	CopiedBytes int64
+}
+
+// Create adds a backup. After an error or a crash there is no new backup, and the next call reuses the copied files.
+func (d Directory) Create(ctx context.Context, options Options) (Result, error) {
+	if err := d.FS.MkdirAll(d.Path); err != nil {
+		return Result{}, err
+	}
+	names, err := d.ListNames()
+	if err != nil {
+		return Result{}, err
+	}
+	sequence := 1
+	if len(names) > 0 {
+		sequence += parseSequence(names[len(names)-1])
+	}
+	manifest := &Manifest{
+		Version: formatVersion, ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
+		ShardKey: options.ShardKey, Shards: make([]Shard, options.ShardCount),
+	}
+	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
+	var copiedBytes atomic.Int64
+	err = d.forEachShard(ctx, options.ShardCount, func(ctx context.Context, shard topology.ShardID) (err error) {
+		receiver := &shardReceiver{Directory: d, options: options, shard: shard}
+		if manifest.Shards[shard], err = receiver.receiveShard(ctx); err == nil {
+			copiedBytes.Add(receiver.copiedBytes)
+			options.OnShardDone()
+		}
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	encoded, err := manifest.encode()
+	if err == nil {
+		err = vfs.WriteFileAtomically(d.FS, filepath.Join(d.Path, manifest.Name+manifestSuffix), encoded)
+	}
+	return Result{manifest, copiedBytes.Load()}, err
+}
+
+// shardReceiver copies one shard.
+type shardReceiver struct {
+	Directory
+	options Options
+	shard   topology.ShardID
+	// present holds the files on disk that are not known to be damaged; intact those whose hash was checked.
+	present, intact map[Hash]bool
+	copiedBytes     int64
+}
+
+func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
+	if err := r.FS.MkdirAll(r.locateShard(r.shard)); err != nil {
+		return Shard{}, err
+	}
+	if r.present, err = r.listSegments(r.shard); err != nil {
+		return Shard{}, err
+	}
+	r.intact = map[Hash]bool{}
+	for attempt, failureCount := 0, 0; ; attempt++ {
+		previousBytes := r.copiedBytes
+		listing, err := r.receiveStream(ctx, attempt)
+		if err == nil {
+			err = r.checkPresentFiles(ctx, listing)
+		}
+		if err == nil {
+			return listing, r.FS.SyncDirectory(r.locateShard(r.shard))
+		}
+		if r.copiedBytes > previousBytes {
+			failureCount = 0
+		}
+		if failureCount++; failureCount == maxAttemptCount {
+			return Shard{}, err
+		}
+		select {
+		case <-ctx.Done():
+			return Shard{}, ctx.Err()
+		case <-time.After(r.options.RetryDelay):
+		}
+	}
+}
+
+// receiveStream returns the shard's listing once all of its files are present.
+func (r *shardReceiver) receiveStream(ctx context.Context, attempt int) (listing Shard, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("received nothing for %v", stallTimeout)) })
+	defer watchdog.Stop()
+	stream, err := r.options.OpenStream(ctx, r.shard, slices.Collect(maps.Keys(r.present)), attempt)
+	if err != nil {
+		return Shard{}, err
+	}
+	defer stream.Close()
+	archive := tar.NewReader(io.TeeReader(stream, writerFunc(func([]byte) error {
+		watchdog.Reset(stallTimeout)
+		return nil
+	})))
+	if err := advanceToEntry(archive, listingName); err != nil {
+		return Shard{}, err
+	}
+	if err := errors.Join(json.NewDecoder(io.LimitReader(archive, maxListingBytes)).Decode(&listing), listing.validate()); err != nil {
+		return Shard{}, fmt.Errorf("reading the list of segments: %w", err)
+	}
+	for _, listed := range listing.Segments {
+		if r.present[listed.Hash] {
+			continue
+		}
+		if err := advanceToEntry(archive, listed.Hash.String()+segmentSuffix); err != nil {
+			return Shard{}, err
+		}
+		if err := r.writeSegment(ctx, archive, listed); err != nil {
+			return Shard{}, fmt.Errorf("copying segment [%d, %d]: %w", listed.First, listed.Last, err)
+		}
+		r.present[listed.Hash], r.intact[listed.Hash] = true, true
+		r.copiedBytes += listed.SizeBytes
+	}
+	return listing, nil
+}
+
+func advanceToEntry(archive *tar.Reader, expectedName string) error {
+	header, err := archive.Next()
+	if err != nil {
+		return fmt.Errorf("reading %s from the stream: %w", expectedName, err)
+	}
+	if header.Name != expectedName {
+		return fmt.Errorf("the stream has entry %.80q, expected %s", header.Name, expectedName)
+	}
+	return nil
+}
+
+// writeSegment gives a file its name only once it is verified and synced.
+func (r *shardReceiver) writeSegment(ctx context.Context, src io.Reader, listed Segment) error {
+	path := filepath.Join(r.locateShard(r.shard), incomingName)
+	file, err := r.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	if err = copyVerified(ctx, io.NewOffsetWriter(file, 0), src, listed); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, r.FS.Remove(path))
+	}
+	return r.FS.Rename(path, r.locateSegment(r.shard, listed.Hash))
+}
+
+// checkPresentFiles verifies the files that earlier backups copied. The next attempt replaces the damaged ones.
+func (r *shardReceiver) checkPresentFiles(ctx context.Context, listing Shard) (damage error) {
+	for _, listed := range listing.Segments {
+		if r.intact[listed.Hash] || r.options.TrustsPresentFiles {
+			continue
+		}
+		if err := r.readSegment(ctx, r.shard, listed, io.Discard); err != nil {
+			damage = errors.Join(damage, err)
+			delete(r.present, listed.Hash)
+		} else {
+			r.intact[listed.Hash] = true
+		}
+	}
+	return damage
+}

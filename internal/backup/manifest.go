@@ -1,0 +1,122 @@
+// Package backup copies the segments of a running cluster to a directory, and builds the
+// replicas of a new cluster from them. docs/formats/backup.md has the layouts.
+package backup
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+const formatVersion = 1
+
+// Hash is the XXH3-128 of a file. Its text is hexadecimal.
+type Hash [16]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return fmt.Errorf("hash %.50q has %d digits, expected %d", text, len(text), hex.EncodedLen(len(h)))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// Segment describes the file that covers the log indexes [First, Last].
+type Segment struct {
+	First        uint64 `json:"first"`
+	Last         uint64 `json:"last"`
+	SizeBytes    int64  `json:"size_bytes"`
+	Hash         Hash   `json:"hash"`
+	FlushSeconds int64  `json:"flush_seconds"`
+}
+
+// Shard is the state of one shard after a prefix of its log.
+// Invariant: Segments ascend by First, and cover the log from index 1 without a gap.
+type Shard struct {
+	Floors   store.Floors `json:"floors"`
+	Segments []Segment    `json:"segments"`
+}
+
+func (s Shard) validate() error {
+	var coveredIndex uint64
+	for _, listed := range s.Segments {
+		if listed.First == 0 || listed.First > min(listed.Last, coveredIndex+1) || listed.SizeBytes <= 0 {
+			return fmt.Errorf("segment [%d, %d] of %d bytes cannot follow index %d", listed.First, listed.Last, listed.SizeBytes, coveredIndex)
+		}
+		coveredIndex = max(coveredIndex, listed.Last)
+	}
+	return nil
+}
+
+// Manifest describes one backup.
+type Manifest struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	// StartTime precedes the state of every shard.
+	StartTime time.Time `json:"start_time"`
+	ShardKey  string    `json:"shard_key"`
+	Shards    []Shard   `json:"shards"`
+
+	// Name is unique in the directory. Checksum identifies the contents.
+	Name     string `json:"-"`
+	Checksum Hash   `json:"-"`
+}
+
+// SizeBytes returns the total size of the segments.
+func (m *Manifest) SizeBytes() (total int64) {
+	for _, shard := range m.Shards {
+		for _, listed := range shard.Segments {
+			total += listed.SizeBytes
+		}
+	}
+	return total
+}
+
+// Floors returns the greatest retention floors of any shard.
+func (m *Manifest) Floors() store.Floors {
+	floors := segment.NoFloors
+	for _, shard := range m.Shards {
+		floors = floors.Raise(segment.Floors(shard.Floors))
+	}
+	return store.Floors(floors)
+}
+
+// encode returns a line with the checksum, and then the JSON document. It sets m.Checksum.
+func (m *Manifest) encode() ([]byte, error) {
+	document, err := json.Marshal(m)
+	m.Checksum = xxh3.Hash128(document).Bytes()
+	return fmt.Appendf(nil, "%v\n%s", m.Checksum, document), err
+}
+
+func decodeManifest(encoded []byte) (*Manifest, error) {
+	expected, document, _ := bytes.Cut(encoded, []byte("\n"))
+	m := &Manifest{Checksum: xxh3.Hash128(document).Bytes()}
+	if m.Checksum.String() != string(expected) {
+		return nil, fmt.Errorf("%w: the manifest has checksum %v, expected %.32q", store.ErrCorruption, m.Checksum, expected)
+	}
+	if err := json.Unmarshal(document, m); err != nil {
+		return nil, err
+	}
+	if m.Version != formatVersion || len(m.Shards) == 0 {
+		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d", m.Version, len(m.Shards), formatVersion)
+	}
+	for id, shard := range m.Shards {
+		if err := shard.validate(); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", id, err)
+		}
+	}
+	return m, nil
+}

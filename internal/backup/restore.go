@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// restoredTerm is the term of every restored entry, so the new cluster starts in epoch 0.
+const restoredTerm = 1
+
+// Target is the store of a founding replica that has never run.
+type Target struct {
+	FS        vfs.FS
+	Directory string
+	Founders  []topology.NodeID
+}
+
+// Restore fills the store of each target. Every founder gets the same files: the backup's segments with the
+// new cluster's membership. After an error or a crash, another call continues at the first missing segment.
+func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[topology.ShardID]Target) error {
+	return d.forEachShard(ctx, len(manifest.Shards), func(ctx context.Context, shard topology.ShardID) error {
+		target, found := targets[shard]
+		if !found {
+			return nil
+		}
+		var membership consensus.Membership
+		for _, node := range target.Founders {
+			membership.Voters = append(membership.Voters, topology.NewReplicaID(node, 0))
+		}
+		restored, _, err := store.Open(target.FS, target.Directory, store.NewShared(store.SharedOptions{CacheBytes: chunkBytes}))
+		if err != nil {
+			return err
+		}
+		defer restored.Close()
+		for _, listed := range manifest.Shards[shard].Segments {
+			if listed.Last <= restored.Durable().Index {
+				continue
+			}
+			last := store.Position{Index: listed.Last, Term: restoredTerm, Membership: membership.Append(nil)}
+			if err := d.installSegment(ctx, restored, shard, listed, last); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// installSegment reads the file twice, because a download needs the hash of the changed file in advance.
+func (d Directory) installSegment(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment, last store.Position) error {
+	info := segment.Info{Header: segment.Header{First: listed.First, Last: last}}
+	original := segment.NewFile(segment.NewCache(chunkBytes, 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
+	keptBytes, tail, err := original.ReplacePosition(last)
+	if original.Close(); err != nil {
+		return err
+	}
+	writeChanged := func(dst io.Writer) error {
+		remainingBytes := keptBytes
+		err := d.readSegment(ctx, shard, listed, writerFunc(func(data []byte) error {
+			count, err := dst.Write(data[:min(int64(len(data)), remainingBytes)])
+			remainingBytes -= int64(count)
+			return err
+		}))
+		if err == nil {
+			_, err = dst.Write(tail)
+		}
+		return err
+	}
+	hasher := xxh3.New()
+	if err := writeChanged(hasher); err != nil {
+		return err
+	}
+	download, err := restored.BeginDownload(store.Descriptor{
+		First: listed.First, Last: last, FlushSeconds: listed.FlushSeconds,
+		Files: []store.FileInfo{{Size: keptBytes + int64(len(tail)), Hash: hasher.Sum128().Bytes()}},
+	})
+	if err != nil {
+		return err
+	}
+	defer download.Close()
+	if err = writeChanged(writerFunc(download.Write)); err == nil {
+		err = download.Finish()
+	}
+	if err == nil {
+		err = restored.Install(download, restored.Durable())
+	}
+	if err != nil {
+		return fmt.Errorf("installing segment [%d, %d]: %w", listed.First, listed.Last, err)
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
+)
+
+const (
+	peerPath        = "/backup/v1/shard"
+	listingName     = "shard-v1.json"
+	maxListingBytes = 64 << 20
+	leaderTimeout   = 5 * time.Second
+	flushTimeout    = time.Minute
+	// writeTimeout ends a stream whose receiver accepts no data, and so unpins its segments.
+	writeTimeout = time.Minute
+)
+
+// Engine runs the node's replicas; see replica.Engine.
+type Engine interface {
+	FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID
+	Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult
+	Flush(ctx context.Context, shard topology.ShardID) error
+}
+
+// Source is the server side of a backup. It keeps no state between requests.
+type Source struct {
+	engine Engine
+	peers  *transport.Transport
+}
+
+type peerRequest struct {
+	Shard   topology.ShardID `json:"shard"`
+	Present []Hash           `json:"present"`
+}
+
+// NewSource returns a Source, and registers it with peers for the requests of other nodes.
+func NewSource(engine Engine, peers *transport.Transport) *Source {
+	peers.Handle(peerPath, http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
+		var request peerRequest
+		err := json.NewDecoder(httpRequest.Body).Decode(&request)
+		if err == nil {
+			err = StreamResponse(response, func(dst io.Writer) error { return writeLocalShard(httpRequest.Context(), dst, engine, request) })
+		}
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		}
+	}))
+	return &Source{engine, peers}
+}
+
+// StreamResponse returns the error of write if nothing was sent yet, and otherwise aborts the response.
+func StreamResponse(response http.ResponseWriter, write func(io.Writer) error) error {
+	controller, hasStarted := http.NewResponseController(response), false
+	err := write(writerFunc(func(data []byte) error {
+		hasStarted = true
+		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Without support, the end of the request still stops it.
+		_, err := response.Write(data)
+		return err
+	}))
+	if err != nil && hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// WriteShard writes a tar stream from the shard's leader: its listing, and the segments that are not present.
+// They hold every write that was acknowledged before the call.
+func (s *Source) WriteShard(ctx context.Context, dst io.Writer, shard topology.ShardID, present []Hash) error {
+	leaderCtx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	leader := s.engine.FindLeaders(leaderCtx, []topology.ShardID{shard}, true)[0]
+	if leader == 0 {
+		return fmt.Errorf("shard %d has no reachable leader", shard)
+	}
+	body, err := json.Marshal(peerRequest{shard, present})
+	if err != nil {
+		return err
+	}
+	reply, err := s.peers.Call(ctx, leader, peerPath, body)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	_, err = io.Copy(dst, reply)
+	return err
+}
+
+// takeDurableSnapshot returns a snapshot whose segments are a prefix of the log with every acknowledged write.
+func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (*store.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	for {
+		// The read proves that this replica has applied every acknowledged write.
+		confirmed := engine.Read(ctx, []topology.ShardID{shard}, true)[0]
+		if confirmed.Err != nil {
+			return nil, confirmed.Err
+		}
+		confirmed.Snapshot.Release()
+		if err := engine.Flush(ctx, shard); err != nil {
+			return nil, err
+		}
+		flushed := engine.Read(ctx, []topology.ShardID{shard}, false)[0]
+		if flushed.Err != nil {
+			return nil, flushed.Err
+		}
+		// A segment from a peer may reflect a deletion that the flush did not reach.
+		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) {
+			return flushed.Snapshot, nil
+		}
+		flushed.Snapshot.Release()
+	}
+}
+
+func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request peerRequest) error {
+	snapshot, err := takeDurableSnapshot(ctx, engine, request.Shard)
+	if err != nil {
+		return err
+	}
+	listing, pinned := Shard{Floors: snapshot.Floors()}, snapshot.PinSegments()
+	snapshot.Release()
+	isPresent := map[Hash]bool{}
+	for _, hash := range request.Present {
+		isPresent[hash] = true
+	}
+	for _, pin := range pinned {
+		defer pin.Release()
+		descriptor := pin.Descriptor()
+		listing.Segments = append(listing.Segments, Segment{
+			First: descriptor.First, Last: descriptor.Last.Index, SizeBytes: descriptor.Bytes(),
+			Hash: descriptor.Files[0].Hash, FlushSeconds: descriptor.FlushSeconds,
+		})
+	}
+	encoded, err := json.Marshal(listing)
+	if err != nil {
+		return err
+	}
+	archive := tar.NewWriter(dst)
+	if err := archive.WriteHeader(&tar.Header{Name: listingName, Size: int64(len(encoded)), Mode: 0o600}); err != nil {
+		return err
+	}
+	if _, err := archive.Write(encoded); err != nil {
+		return err
+	}
+	for index, listed := range listing.Segments {
+		if !isPresent[listed.Hash] {
+			if err := writeSegmentEntry(archive, pinned[index], listed); err != nil {
+				return err
+			}
+		}
+		pinned[index].Release()
+	}
+	return archive.Close()
+}
+
+func writeSegmentEntry(archive *tar.Writer, pinned *store.PinnedSegment, listed Segment) error {
+	err := archive.WriteHeader(&tar.Header{Name: listed.Hash.String() + segmentSuffix, Size: listed.SizeBytes, Mode: 0o600})
+	buffer := make([]byte, min(chunkBytes, listed.SizeBytes))
+	for offset := int64(0); offset < listed.SizeBytes && err == nil; offset += chunkBytes {
+		count, readErr := pinned.ReadFile(0, offset, buffer)
+		_, err = archive.Write(buffer[:count])
+		err = errors.Join(readErr, err)
+	}
+	return err
+}

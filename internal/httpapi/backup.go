@@ -1,0 +1,42 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+func registerBackupRoutes(routes *routeTable, n *node.Node) {
+	routes.add("POST /api/v1/shards/{id}/backup", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		parameters, shardCount := newReadParameters(request), n.Agent.Map().ShardCount
+		shard, err := strconv.Atoi(request.PathValue("id"))
+		if err != nil || shard < 0 || shard >= shardCount {
+			parameters.fail("shard ID is %.50q, expected 0 to %d", request.PathValue("id"), shardCount-1)
+		}
+		if expected, actual := parameters.get("cluster_id"), n.Agent.Map().ClusterID; expected != "" && expected != actual {
+			parameters.fail("this node belongs to cluster %s, not %.50q", actual, expected)
+		}
+		var present []backup.Hash
+		for digits := range strings.FieldsSeq(parameters.get("present")) {
+			var hash backup.Hash
+			if err := hash.UnmarshalText([]byte(digits)); err != nil {
+				parameters.fail("present: %v", err)
+			}
+			present = append(present, hash)
+		}
+		if err = parameters.err; err == nil {
+			response.Header().Set("Content-Type", "application/x-tar")
+			err = backup.StreamResponse(response, func(dst io.Writer) error {
+				return n.Backups.WriteShard(request.Context(), dst, topology.ShardID(shard), present)
+			})
+		}
+		if err != nil {
+			writeQueryError(response, err)
+		}
+	})
+}

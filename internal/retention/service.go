@@ -1,0 +1,234 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// advanceInterval is the time between checks whether the record's floors are due to rise.
+	advanceInterval = time.Minute
+	// logInterval is the time between checks whether a shard lacks the record's floors.
+	logInterval  = 2 * time.Second
+	writeTimeout = 10 * time.Second
+)
+
+// Cluster holds the replicated record; see metadata.Agent.
+type Cluster interface {
+	Map() *metadata.Map
+	Subscribe(observe func(*metadata.Map))
+	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
+}
+
+// Engine runs the node's replicas; see replica.Engine.
+type Engine interface {
+	Status() []replica.Status
+	Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult
+	Write(parts []replica.Part, deadline time.Time, isBackfill bool)
+}
+
+// Config configures a Service.
+type Config struct {
+	Cluster   Cluster
+	Engine    Engine
+	Queries   *query.Service
+	ReadClock ClockReader
+	Logger    *slog.Logger
+}
+
+// Service is one node's part of retention and deletion. It is safe for concurrent use.
+type Service struct {
+	config  Config
+	current atomic.Pointer[settings]
+}
+
+// NewService returns a Service for a node that is a member of a cluster.
+func NewService(config Config) *Service {
+	s := &Service{config: config}
+	config.Cluster.Subscribe(func(clusterMap *metadata.Map) {
+		decoded, err := decodeSettings(clusterMap.Records[RecordKey])
+		if err != nil {
+			config.Logger.Error("this node does not apply retention", "error", err)
+		}
+		s.current.Store(&decoded)
+	})
+	return s
+}
+
+// ReadingsFloor returns the oldest timestamp that may be written. It does not depend on this node's clock.
+func (s *Service) ReadingsFloor() int64 { return s.current.Load().Floors.Readings }
+
+// Describe returns the settings, with a warning if the floors cannot rise.
+func (s *Service) Describe(ctx context.Context) Status {
+	current := *s.current.Load()
+	status := current.describe()
+	if _, err := s.planAdvance(ctx, current); err != nil {
+		status.Warning = err.Error()
+	}
+	return status
+}
+
+var errNotConfirmed = errors.New("the change removes data and is not confirmed")
+
+// Update sets the periods that are not nil. Unless isConfirmed, it only describes a change that raises a floor.
+func (s *Service) Update(ctx context.Context, readings, rollups *Period, isConfirmed bool) (Status, error) {
+	var next settings
+	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
+		next = previous
+		next.Readings, next.Rollups = *cmp.Or(readings, &previous.Readings), *cmp.Or(rollups, &previous.Rollups)
+		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
+			return next, &metadata.RefusalError{Message: fmt.Sprintf(
+				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
+		}
+		var err error
+		if next, err = s.computeDueFloors(ctx, next); err == nil && next.Floors != previous.Floors && !isConfirmed {
+			err = errNotConfirmed
+		}
+		return next, err
+	})
+	status := next.describe()
+	if errors.Is(err, errNotConfirmed) {
+		status.Applied = false
+		return status, nil
+	} else if err != nil || next.Floors == defaultSettings.Floors {
+		return status, err
+	}
+	if err := s.writeCommand(s.listShards(), store.EncodeRetention(next.Floors.Readings, next.Floors.Rollups)); err != nil {
+		status.Warning = fmt.Sprintf("%v; they apply the floors once they have a leader", err)
+	}
+	return status, nil
+}
+
+func (s *Service) updateSettings(ctx context.Context, change func(previous settings) (settings, error)) error {
+	return s.config.Cluster.UpdateRecord(ctx, RecordKey, func(record string) (string, error) {
+		decoded, err := decodeSettings(record)
+		if err == nil {
+			decoded, err = change(decoded)
+		}
+		return decoded.encode(), err
+	})
+}
+
+func (s *Service) computeDueFloors(ctx context.Context, current settings) (settings, error) {
+	if current.Readings == Forever {
+		return current, nil
+	}
+	now, err := readAgreedTime(ctx, s.config.Cluster.Map().ShardNodes(topology.MetadataShard), s.config.ReadClock)
+	if err != nil {
+		return current, err
+	}
+	return current.raiseFloors(now), nil
+}
+
+func (s *Service) planAdvance(ctx context.Context, current settings) (settings, error) {
+	next, err := s.computeDueFloors(ctx, current)
+	return next, cmp.Or(err, current.checkAutomaticStep(next))
+}
+
+// Run raises the floors of the record and of the shards that this node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { s.repeatStep(ctx, advanceInterval, s.advanceFloors) })
+	s.repeatStep(ctx, logInterval, s.logFloors)
+	loops.Wait()
+}
+
+func (s *Service) repeatStep(ctx context.Context, interval time.Duration, step func(context.Context) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if *s.current.Load() == defaultSettings {
+			continue
+		}
+		if err := step(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot raise the retention floors", "error", err)
+		}
+	}
+}
+
+// listLedShards returns the data shards that this node leads, and whether it leads the metadata group.
+func (s *Service) listLedShards() (shards []topology.ShardID, leadsMetadata bool) {
+	for _, status := range s.config.Engine.Status() {
+		if status.Shard == topology.MetadataShard {
+			leadsMetadata = status.IsLeader
+		} else if status.IsLeader {
+			shards = append(shards, status.Shard)
+		}
+	}
+	return shards, leadsMetadata
+}
+
+// advanceFloors raises the record's floors as days pass.
+func (s *Service) advanceFloors(ctx context.Context) error {
+	if _, leadsMetadata := s.listLedShards(); !leadsMetadata {
+		return nil
+	}
+	current := *s.current.Load()
+	if next, err := s.planAdvance(ctx, current); err != nil || next == current {
+		return err
+	}
+	// The cached record may be outdated, so the step is planned again from the committed one.
+	return s.updateSettings(ctx, func(previous settings) (settings, error) { return s.planAdvance(ctx, previous) })
+}
+
+// logFloors writes the record's floors to the led shards that lack them.
+func (s *Service) logFloors(ctx context.Context) error {
+	floors := s.current.Load().Floors
+	shards, _ := s.listLedShards()
+	var lagging []topology.ShardID
+	for index, result := range s.config.Engine.Read(ctx, shards, false) {
+		if result.Err != nil {
+			continue
+		}
+		if logged := result.Snapshot.Floors(); logged.Readings < floors.Readings || logged.Rollups < floors.Rollups {
+			lagging = append(lagging, shards[index])
+		}
+		result.Snapshot.Release()
+	}
+	return s.writeCommand(lagging, store.EncodeRetention(floors.Readings, floors.Rollups))
+}
+
+func (s *Service) listShards() []topology.ShardID {
+	shards := make([]topology.ShardID, s.config.Cluster.Map().ShardCount)
+	for index := range shards {
+		shards[index] = topology.ShardID(index)
+	}
+	return shards
+}
+
+// writeCommand returns nil once every shard has committed command.
+func (s *Service) writeCommand(shards []topology.ShardID, command []byte) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	parts := make([]replica.Part, len(shards))
+	for index, shard := range shards {
+		parts[index] = replica.Part{Shard: shard, Command: command}
+	}
+	s.config.Engine.Write(parts, time.Now().Add(writeTimeout), false)
+	var failed []replica.Part
+	for _, part := range parts {
+		if part.Outcome != replica.Committed {
+			failed = append(failed, part)
+		}
+	}
+	if len(failed) > 0 {
+		return fmt.Errorf("%d of %d shards have not confirmed, among them shard %d (%s)", len(failed), len(parts), failed[0].Shard, failed[0].Reason)
+	}
+	return nil
+}

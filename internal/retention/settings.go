@@ -1,0 +1,146 @@
+// Package retention removes data through the shards' logs: by age, and by selector and time range.
+// docs/retention.md describes both.
+package retention
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+const (
+	// RecordKey names the cluster map's record that holds the settings.
+	RecordKey     = "retention"
+	recordVersion = 1
+
+	day       = 24 * time.Hour
+	minPeriod = Period(day)
+	maxPeriod = Period(200 * 365 * day)
+	// maxAutomaticStep is the furthest that a floor moves at once without an operator's confirmation.
+	maxAutomaticStep = 7 * day
+)
+
+// Period is how long data is kept. Its text is "forever" or a Prometheus duration such as 90d.
+type Period time.Duration
+
+// Forever keeps everything.
+const Forever Period = 0
+
+func (p Period) String() string {
+	if p == Forever {
+		return "forever"
+	}
+	return model.Duration(p).String()
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Period) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Period) UnmarshalText(text []byte) error {
+	if string(text) == Forever.String() {
+		*p = Forever
+		return nil
+	}
+	duration, err := model.ParseDuration(string(text))
+	if err != nil || Period(duration) < minPeriod || Period(duration) > maxPeriod {
+		return fmt.Errorf("retention period is %.50q, expected forever or %v to %v in days, weeks or years, such as 90d; m means minutes",
+			text, minPeriod, maxPeriod)
+	}
+	*p = Period(duration)
+	return nil
+}
+
+// computeFloor returns the start of the oldest UTC day that the period keeps at now.
+func (p Period) computeFloor(now time.Time) int64 {
+	if p == Forever {
+		return math.MinInt64
+	}
+	return rollup.BucketStart(now.Add(-time.Duration(p)).UnixNano(), segment.Day)
+}
+
+// settings is the replicated record.
+// Invariant: Floors never decrease, and no shard logs a floor before it is committed here.
+type settings struct {
+	Version  int          `json:"version"`
+	Readings Period       `json:"readings"`
+	Rollups  Period       `json:"rollups"`
+	Floors   store.Floors `json:"floors"`
+}
+
+var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}
+
+// EncodeFloors returns the record of a cluster that keeps everything from floors on.
+func EncodeFloors(floors store.Floors) string {
+	return settings{Version: recordVersion, Floors: floors}.encode()
+}
+
+func (s settings) encode() string {
+	encoded, _ := json.Marshal(s) // No field can fail to encode.
+	return string(encoded)
+}
+
+func decodeSettings(record string) (settings, error) {
+	decoded := defaultSettings
+	if record == "" {
+		return decoded, nil
+	}
+	if err := json.Unmarshal([]byte(record), &decoded); err != nil {
+		return defaultSettings, fmt.Errorf("parsing the retention record: %w", err)
+	}
+	if decoded.Version != recordVersion {
+		return defaultSettings, fmt.Errorf("the retention record has version %d, expected %d", decoded.Version, recordVersion)
+	}
+	return decoded, nil
+}
+
+// raiseFloors returns the settings with the floors that are due at now.
+func (s settings) raiseFloors(now time.Time) settings {
+	s.Floors.Readings = max(s.Floors.Readings, s.Readings.computeFloor(now))
+	s.Floors.Rollups = max(s.Floors.Rollups, s.Rollups.computeFloor(now))
+	return s
+}
+
+// checkAutomaticStep refuses a step that only a wrong clock or a long outage explains.
+func (s settings) checkAutomaticStep(next settings) error {
+	const limit = int64(maxAutomaticStep)
+	if next.Floors.Readings > s.Floors.Readings+limit || next.Floors.Rollups > s.Floors.Rollups+limit {
+		return fmt.Errorf("retention is suspended: a floor would move by more than %v at once; "+
+			"check the nodes' clocks, then run sensorlog retention set --confirm", model.Duration(maxAutomaticStep))
+	}
+	return nil
+}
+
+// Policy is the retention of one kind of data.
+type Policy struct {
+	Period Period `json:"period"`
+	// Floor is the oldest time that is kept, or zero if nothing has expired.
+	Floor time.Time `json:"floor,omitzero"`
+}
+
+// Status is the body of the replies of /api/v1/retention.
+type Status struct {
+	Readings Policy `json:"readings"`
+	Rollups  Policy `json:"rollups"`
+	// Applied is false for a change that removes data and was not confirmed.
+	Applied bool   `json:"applied"`
+	Warning string `json:"warning,omitempty"`
+}
+
+func (s settings) describe() Status {
+	return Status{Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups), Applied: true}
+}
+
+func describePolicy(period Period, floor int64) Policy {
+	if floor == math.MinInt64 {
+		return Policy{Period: period}
+	}
+	return Policy{Period: period, Floor: time.Unix(0, floor).UTC()}
+}
