@@ -43,8 +43,8 @@ HTTP proxy in `TestCheckerFindsPlantedBugs`, and 16 in scripted histories.
 |---|---|---|
 | Reads lost most readings once duplicates lay in several files, without any fault | Every workload test, on the first run | Fixed; the store's property test found it at the same time |
 | Two leaders in one term after a reboot and a stale witness | The Spin model (`model-checking.md`) | Fixed |
-| With all disks full, nodes handed leadership to each other (60 terms in 2 minutes) until no vote could be synced, so leader reads failed | `TestFullDisksRefuseWritesServeReadsAndRecover` | Rarer after a probation period for failed disks: 1 of 4 runs |
-| With both followers full, each write waits for its timeout and gets `unknown`, not a quick `rejected` | The same test, on 2 cores | Open: 1 of 4 runs |
+| With all disks full, nodes handed leadership to each other (60 terms in 2 minutes) until no vote could be synced, so leader reads failed | `TestFullDisksRefuseWritesServeReadsAndRecover` | A probation period for failed disks still failed 1 of 4 runs. With transfers that need a healthy majority, 6 of 6 passed |
+| With both followers full, each write waits for its timeout and gets `unknown`, not a quick `rejected` | The same test, on 2 cores | Seen in 1 of 4 runs, and in none of the 6 after that change |
 
 One failure was the test's own: the crash test's victim reached its step before it led again. It is now restarted until it leads.
 
@@ -53,7 +53,7 @@ One failure was the test's own: the crash test's victim reached its step before 
 24 new seeds of the random schedule (12 before the two new faults, 12 after) ran without a violation: 420 episodes and placement changes,
 181 of them with a second fault; 562,766 recorded requests, of which 66,817 repeated an acknowledged batch, 5,750 were rejected and 2,865
 had an unknown outcome or no response; and 366 million background readings. With the other process tests: 61 histories, 944,254 requests,
-649 fault episodes and 1.47 billion background readings. The damage tests passed with four seeds.
+649 fault episodes and 1.47 billion background readings. The damage tests passed with four seeds. Four more seeds of the schedule passed after the last fix above.
 
 A node with 120 replicas was paused for 60 s under 2 million series. Three nodes and the load shared 8 cores of a busy machine; one run each.
 

@@ -11,7 +11,7 @@ witnesses and crashes inside an install. Some known counterexamples appear once 
 | No timers or flow control: the leader sends anything at any time | It covers every policy, so tuning the code cannot invalidate the model |
 | The witness is not state; each fault sets the recovering flag | Its only effect is that flag |
 | Seals can be switched off | Fault searches then reach two and three faults |
-| No membership change | One fault at 2 indexes already takes 34 million states on three replicas |
+| No membership change | One fault of any kind at 2 indexes took 34 million states on three replicas |
 
 The search runs at 40,000 to 100,000 states a second on a loaded machine. `spec/README.md` has the bounds and counts.
 
