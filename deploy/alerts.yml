@@ -47,3 +47,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The p99 acknowledgment latency is above 500 ms."}
+      - alert: SensorlogCertificateExpires
+        expr: sensorlog_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.listener }} certificate of {{ $labels.instance }} expires within 21 days."}

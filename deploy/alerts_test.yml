@@ -37,3 +37,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n1}
             exp_annotations: {summary: "At the current rate, the disk of n1 is full within 7 days."}
+  - name: only the certificate that expires within 21 days alerts
+    interval: 1m
+    input_series:
+      - {series: 'sensorlog_certificate_expiry_timestamp_seconds{instance="n1",listener="peer"}', values: "1728000x5"}
+      - {series: 'sensorlog_certificate_expiry_timestamp_seconds{instance="n1",listener="http"}', values: "1900800x5"}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SensorlogCertificateExpires
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n1, listener: peer}
+            exp_annotations: {summary: "The peer certificate of n1 expires within 21 days."}

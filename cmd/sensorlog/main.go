@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 )
 
 // commandLine lists the subcommands. Each has a method Run(context.Context) error.
@@ -28,24 +29,39 @@ type commandLine struct {
 	Query        queryCommand        `cmd:"" help:"Read latest values, readings, aggregates or gaps."`
 	Import       importCommand       `cmd:"" help:"Load CSV, line protocol or Parquet files."`
 	Export       exportCommand       `cmd:"" help:"Write readings or aggregates to a CSV, line protocol or Parquet file."`
+	Completion   completionCommand   `cmd:"" help:"Print the script that sets up completion in a shell."`
+
+	Version kong.VersionFlag `env:"-" help:"Print the version."`
 }
 
 // clientFlags are the flags of every command that calls a cluster.
 type clientFlags struct {
 	URL    []string `default:"http://127.0.0.1:8086" help:"Node URLs, comma-separated."`
-	Token  string   `help:"Access token."`
+	Token  string   `help:"Access token. Prefer the variable, which the process list does not show."`
 	CAFile string   `name:"ca-file" type:"existingfile" help:"PEM file of the certificate authorities to trust (default: the system's)."`
 	TLSDir string   `name:"tls-dir" type:"existingdir" placeholder:"DIR" help:"A node's certificate directory. Replaces --ca-file, and an admin token."`
+}
+
+func newParser(options ...kong.Option) *kong.Kong {
+	return kong.Must(&commandLine{}, append(options,
+		kong.Name("sensorlog"),
+		kong.Description("A replicated time-series store. Try it with: sensorlog dev --turbines 100"),
+		kong.DefaultEnvars("SENSORLOG"),
+		kong.Vars{"version": formatVersion()},
+		kong.HelpOptions{Compact: true, NoExpandSubcommands: true},
+	)...)
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parsed := kong.Parse(&commandLine{},
-		kong.Name("sensorlog"),
-		kong.Description("A replicated time-series store."),
-		kong.DefaultEnvars("SENSORLOG"),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
-	parsed.FatalIfErrorf(parsed.Run())
+	parser := newParser(kong.BindTo(ctx, (*context.Context)(nil)))
+	kongplete.Complete(parser) // It exits if a shell asked for completions.
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := parser.Parse(arguments)
+	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(parsed.Run())
 }

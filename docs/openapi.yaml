@@ -1,0 +1,725 @@
+openapi: 3.0.3
+info:
+  title: sensorlog
+  version: "1"
+  description: |
+    The HTTP API of a node. Any node serves any request. `x-roles` lists the roles that may call an operation
+    once the cluster requires tokens; `admin` may call all. A POST that is not a write also takes its
+    query parameters as a form body. docs/writing.md, docs/queries.md and docs/promql.md have the details.
+  license: {name: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:8086
+security:
+  - bearer: []
+  - basic: []
+  - queryPassword: []
+
+paths:
+  /write:
+    parameters:
+      - {$ref: "#/components/parameters/bucket"}
+      - {$ref: "#/components/parameters/db"}
+      - {$ref: "#/components/parameters/writePrecision"}
+      - {$ref: "#/components/parameters/batchID"}
+      - {$ref: "#/components/parameters/encoding"}
+    post:
+      summary: Write line protocol, as to InfluxDB 1
+      x-roles: [write]
+      requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
+      responses:
+        "204": {description: Every reading is persisted on a majority}
+        "400": {$ref: "#/components/responses/InvalidLines"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/write:
+    parameters:
+      - {$ref: "#/components/parameters/bucket"}
+      - {$ref: "#/components/parameters/db"}
+      - {$ref: "#/components/parameters/writePrecision"}
+      - {$ref: "#/components/parameters/batchID"}
+      - {$ref: "#/components/parameters/encoding"}
+    post:
+      summary: Write line protocol, as to InfluxDB 2
+      x-roles: [write]
+      requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
+      responses:
+        "204": {description: Every reading is persisted on a majority}
+        "400": {$ref: "#/components/responses/InvalidLines"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v3/write_lp:
+    parameters:
+      - {$ref: "#/components/parameters/bucket"}
+      - {$ref: "#/components/parameters/db"}
+      - {$ref: "#/components/parameters/writePrecision"}
+      - {$ref: "#/components/parameters/batchID"}
+      - {$ref: "#/components/parameters/encoding"}
+    post:
+      summary: Write line protocol, as to InfluxDB 3
+      x-roles: [write]
+      requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
+      responses:
+        "204": {description: Every reading is persisted on a majority}
+        "400": {$ref: "#/components/responses/InvalidLines"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/write:
+    parameters:
+      - {$ref: "#/components/parameters/bucket"}
+      - {$ref: "#/components/parameters/batchID"}
+      - {$ref: "#/components/parameters/encoding"}
+    post:
+      summary: Prometheus remote write 1.0
+      x-roles: [write]
+      requestBody: {required: true, content: {application/x-protobuf: {}}}
+      responses:
+        "204": {description: Every reading is persisted on a majority}
+        "400": {$ref: "#/components/responses/InvalidLines"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/write_binary:
+    get:
+      summary: The values that a binary writer needs to split batches
+      x-roles: [write]
+      responses:
+        "200": {description: Fixed at creation, content: {application/json: {schema: {$ref: "#/components/schemas/Sharding"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Write the binary protocol of docs/formats/binary-write.md
+      x-roles: [write]
+      parameters:
+        - {$ref: "#/components/parameters/batchID"}
+        - {$ref: "#/components/parameters/encoding"}
+      requestBody: {required: true, content: {application/vnd.sensorlog.rows: {}}}
+      responses:
+        "200": {description: One result per shard, content: {application/vnd.sensorlog.rows: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /query:
+    parameters:
+      - {name: q, in: query, required: true, schema: {type: string}, description: "CREATE DATABASE name"}
+    post:
+      summary: Accept CREATE DATABASE, which has no effect
+      x-roles: [write]
+      responses:
+        "200": {description: An empty InfluxDB result, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/rejected_lines:
+    get:
+      summary: The last invalid lines that this node received
+      x-roles: [read]
+      responses:
+        "200": {description: At most 1000 lines, content: {application/json: {schema: {$ref: "#/components/schemas/RejectedLines"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/readings:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/readPrecision"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/maxSeries"}
+    get:
+      summary: Every reading in a range
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Every reading in a range
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/latest:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/readPrecision"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/maxSeries"}
+      - {name: silent_for, in: query, schema: {type: string}, description: "Only the series without a reading for this duration"}
+    get:
+      summary: The last reading of each series
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The last reading of each series
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/aggregate:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/readPrecision"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/maxSeries"}
+      - {name: step, in: query, schema: {type: string}, description: "A duration, or day, week, month or year. Default: one bucket"}
+      - {name: offset, in: query, schema: {type: string}, description: "Shift of the buckets from the Unix epoch"}
+      - {name: time_zone, in: query, schema: {type: string}, description: "IANA zone of a calendar step"}
+      - {name: functions, in: query, schema: {type: string}, description: "Comma-separated: count, sum, min, max, mean, stddev, first, last, circular_mean, coverage, integral, time_weighted_mean"}
+      - {name: group_by, in: query, schema: {type: string}, description: "Comma-separated labels to combine series by. Empty: combine all"}
+      - {name: max_gap, in: query, schema: {type: string}, description: "Longest interval that the time-weighted functions cover"}
+      - {name: interpolation, in: query, schema: {type: string, enum: [previous, linear]}, description: "The value between two readings"}
+      - {name: integral_unit, in: query, schema: {type: string}, description: "Time unit of integral. Default: 1h"}
+    get:
+      summary: Statistics by time bucket
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Statistics by time bucket
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/gaps:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/format"}
+      - {$ref: "#/components/parameters/readPrecision"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/maxSeries"}
+      - {name: max_gap, in: query, required: true, schema: {type: string}, description: "Longest interval that is not a gap"}
+    get:
+      summary: The intervals without readings. Requires start
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The intervals without readings. Requires start
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/query:
+    parameters:
+      - {$ref: "#/components/parameters/expression"}
+      - {$ref: "#/components/parameters/limit"}
+      - {$ref: "#/components/parameters/lookbackDelta"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/maxSeries"}
+      - {name: time, in: query, schema: {type: string}, description: "RFC 3339 or Unix seconds. Default: now"}
+    get:
+      summary: Evaluate PromQL at one instant
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Evaluate PromQL at one instant
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/query_range:
+    parameters:
+      - {$ref: "#/components/parameters/expression"}
+      - {$ref: "#/components/parameters/limit"}
+      - {$ref: "#/components/parameters/lookbackDelta"}
+      - {$ref: "#/components/parameters/timeout"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {$ref: "#/components/parameters/maxSeries"}
+      - {name: start, in: query, required: true, schema: {type: string}, description: "RFC 3339 or Unix seconds"}
+      - {name: end, in: query, required: true, schema: {type: string}, description: "Inclusive"}
+      - {name: step, in: query, required: true, schema: {type: string}, description: "A duration, or seconds"}
+    get:
+      summary: Evaluate PromQL at each step of a range
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Evaluate PromQL at each step of a range
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/series:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/limit"}
+      - {$ref: "#/components/parameters/consistency"}
+      - {name: start, in: query, schema: {type: string}, description: "RFC 3339 or Unix seconds"}
+      - {name: end, in: query, schema: {type: string}, description: "Inclusive"}
+    get:
+      summary: The series with a reading in a range
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The series with a reading in a range
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/labels:
+    parameters:
+      - {$ref: "#/components/parameters/optionalMatch"}
+      - {$ref: "#/components/parameters/limit"}
+      - {$ref: "#/components/parameters/consistency"}
+    get:
+      summary: Label names
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Label names
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/label/{name}/values:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}, description: "Label name"}
+      - {$ref: "#/components/parameters/optionalMatch"}
+      - {$ref: "#/components/parameters/limit"}
+      - {$ref: "#/components/parameters/consistency"}
+    get:
+      summary: The values of a label
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The values of a label
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/status/buildinfo:
+    get:
+      summary: The version of the PromQL engine
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: The version of the PromQL engine
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/metadata:
+    get:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/rules:
+    get:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/query_exemplars:
+    get:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Always empty
+      x-roles: [read]
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster:
+    get:
+      summary: The nodes, the shards and their replicas
+      x-roles: [read, write]
+      responses:
+        "200": {description: Also without a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{name}/drain:
+    parameters:
+      - {$ref: "#/components/parameters/node"}
+    post:
+      summary: Move all replicas off a node
+      x-roles: [admin]
+      responses:
+        "200": {description: The intent is committed; replicas move afterwards, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{name}/remove:
+    parameters:
+      - {$ref: "#/components/parameters/node"}
+    post:
+      summary: Drain a node and delete it from the cluster
+      x-roles: [admin]
+      responses:
+        "200": {description: The intent is committed; replicas move afterwards, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{name}/activate:
+    parameters:
+      - {$ref: "#/components/parameters/node"}
+    post:
+      summary: Cancel a drain
+      x-roles: [admin]
+      responses:
+        "200": {description: The intent is committed; replicas move afterwards, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{name}/vouch:
+    parameters:
+      - {$ref: "#/components/parameters/node"}
+      - {$ref: "#/components/parameters/confirm"}
+    post:
+      summary: Declare the disk of a rebooted node current
+      x-roles: [admin]
+      responses:
+        "200": {description: The recovering shards and whether the change was applied, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/force-recovery:
+    parameters:
+      - {$ref: "#/components/parameters/confirm"}
+    post:
+      summary: Restart the shards that lost their majority. Acknowledged writes may be lost
+      x-roles: [admin]
+      responses:
+        "200": {description: The affected shards and whether the change was applied, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/shards/{id}/verify:
+    parameters:
+      - {$ref: "#/components/parameters/shard"}
+    post:
+      summary: Compute the digest of each replica at one log index
+      x-roles: [admin]
+      responses:
+        "200": {description: The index and the digests, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens:
+    get:
+      summary: List the tokens
+      x-roles: [admin]
+      responses:
+        "200": {description: Oldest first, content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Create a token
+      x-roles: [admin]
+      parameters:
+        - {name: roles, in: query, required: true, schema: {type: string}, description: "Comma-separated: read, write, admin"}
+        - {name: description, in: query, schema: {type: string, maxLength: 128}, description: "Who uses the token"}
+      responses:
+        "200": {description: The only response that holds the secret, content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens/{id}:
+    parameters:
+      - {$ref: "#/components/parameters/token"}
+    delete:
+      summary: Revoke a token
+      x-roles: [admin]
+      responses:
+        "200": {description: The revocation is committed, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens/{id}/rotate:
+    parameters:
+      - {$ref: "#/components/parameters/token"}
+      - {name: overlap, in: query, schema: {type: string, default: 1d}, description: "Time for which the old token stays valid"}
+    post:
+      summary: Replace a token
+      x-roles: [admin]
+      responses:
+        "200": {description: The only response that holds the secret, content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /ready:
+    get:
+      summary: Whether the node reaches a leader of every shard and has no recovering replica
+      x-roles: [public]
+      security: []
+      responses:
+        "200": {description: Ready, content: {application/json: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /ping:
+    get:
+      summary: Whether the process runs, for InfluxDB clients
+      x-roles: [public]
+      security: []
+      responses:
+        "204": {description: Running}
+        default: {$ref: "#/components/responses/Error"}
+  /health:
+    get:
+      summary: Whether the process runs, for InfluxDB clients
+      x-roles: [public]
+      security: []
+      responses:
+        "200": {description: Running, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Prometheus metrics
+      x-roles: [read]
+      responses:
+        "200": {description: The metrics of this node, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /debug/pprof/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}, description: "A profile such as heap or goroutine. Empty: the list"}
+    get:
+      summary: A Go runtime profile
+      x-roles: [admin]
+      responses:
+        "200": {description: For go tool pprof, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /debug/pprof/profile:
+    parameters:
+      - {$ref: "#/components/parameters/seconds"}
+    get:
+      summary: A CPU profile
+      x-roles: [admin]
+      responses:
+        "200": {description: For go tool pprof, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /debug/pprof/trace:
+    parameters:
+      - {$ref: "#/components/parameters/seconds"}
+    get:
+      summary: An execution trace
+      x-roles: [admin]
+      responses:
+        "200": {description: For go tool trace, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /:
+    get:
+      summary: The web console
+      x-roles: [public]
+      security: []
+      responses:
+        "200": {description: The page, content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /static/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}, description: "File name"}
+    get:
+      summary: A file of the web console
+      x-roles: [public]
+      security: []
+      responses:
+        "200": {description: The file}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: The scheme Token is accepted as well}
+    basic: {type: http, scheme: basic, description: The password is the token}
+    queryPassword: {type: apiKey, in: query, name: p}
+
+  parameters:
+    bucket: {name: bucket, in: query, schema: {type: string}, description: "Becomes the label _bucket, unless it is default"}
+    db: {name: db, in: query, schema: {type: string}, description: "The same as bucket"}
+    writePrecision: {name: precision, in: query, schema: {type: string}, description: "Unit of the timestamps: ns, us, ms, s, m, h or auto. Default: ns, and auto for /api/v3/write_lp"}
+    batchID: {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 128}, description: "A retry with the same ID and body applies at most once"}
+    encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy]}, description: "Compression of the body"}
+    match: {name: "match[]", in: query, required: true, schema: {type: array, items: {type: string}}, description: "Prometheus selectors; their union applies"}
+    optionalMatch: {name: "match[]", in: query, schema: {type: array, items: {type: string}}, description: "Prometheus selectors. Default: all series"}
+    start: {name: start, in: query, schema: {type: string}, description: "RFC 3339, Unix seconds, now or now-1h. Default: unbounded"}
+    end: {name: end, in: query, schema: {type: string}, description: "Exclusive; the same forms as start"}
+    consistency: {name: consistency, in: query, schema: {type: string, enum: [leader, follower], default: leader}, description: "leader is linearizable on each shard; follower may be stale"}
+    format: {name: format, in: query, schema: {type: string, enum: [json, csv, line, parquet], default: json}, description: "Format of the response"}
+    readPrecision: {name: precision, in: query, schema: {type: string, enum: [ns, us, ms, s], default: ns}, description: "Unit of the returned timestamps"}
+    timeout: {name: timeout, in: query, schema: {type: string}, description: "Time limit, as a duration"}
+    maxSeries: {name: max_series, in: query, schema: {type: integer}, description: "Limit on the matching series"}
+    expression: {name: query, in: query, required: true, schema: {type: string}, description: "A PromQL expression"}
+    limit: {name: limit, in: query, schema: {type: integer}, description: "Maximum number of results"}
+    lookbackDelta: {name: lookback_delta, in: query, schema: {type: string}, description: "How far a plain selector looks back. Default: 5m"}
+    confirm: {name: confirm, in: query, schema: {type: boolean, default: false}, description: "Without it, the response only describes the effect"}
+    node: {name: name, in: path, required: true, schema: {type: string}, description: "Node name"}
+    shard: {name: id, in: path, required: true, schema: {type: integer}, description: "Shard ID"}
+    token: {name: id, in: path, required: true, schema: {type: string}, description: "Token ID"}
+    seconds: {name: seconds, in: query, schema: {type: integer}, description: "Duration of the recording"}
+
+  responses:
+    Error:
+      description: "400: invalid. 401: no valid token. 403: wrong role or origin. 413, 415, 422: see the message. 503: repeat the request"
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    InvalidLines:
+      description: With invalid_lines, all other lines are persisted. Without it, nothing was written
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unavailable:
+      description: A temporary failure. Repeat the request
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Refused:
+      description: The change is invalid or unsafe, and was not made
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Series:
+      description: Streamed. A failure in mid-stream aborts the connection
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/SeriesList"}}
+        text/csv: {}
+        text/plain: {}
+        application/vnd.apache.parquet: {}
+    Prometheus:
+      description: As in the Prometheus HTTP API
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status, data]
+            properties:
+              status: {type: string, enum: [success]}
+              data: {}
+              warnings: {type: array, items: {type: string}}
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        message: {type: string, description: The same text as error}
+        code: {type: string}
+        outcome: {type: string, enum: [rejected, unknown], description: For a write. rejected means that no part will ever take effect}
+        invalid_lines: {type: array, items: {$ref: "#/components/schemas/InvalidLine"}}
+    InvalidLine:
+      type: object
+      required: [line, cause, message]
+      properties:
+        line: {type: integer, minimum: 1}
+        cause: {type: string}
+        message: {type: string}
+        text: {type: string, description: The start of the line}
+    RejectedLines:
+      type: object
+      required: [rejected_lines]
+      properties:
+        rejected_lines:
+          type: array
+          items:
+            allOf:
+              - {$ref: "#/components/schemas/InvalidLine"}
+              - {type: object, properties: {time: {type: string, format: date-time}, client: {type: string}, bucket: {type: string}}}
+    Sharding:
+      type: object
+      required: [cluster_id, shard_count, shard_key]
+      properties:
+        cluster_id: {type: string}
+        shard_count: {type: integer}
+        shard_key: {type: string}
+    SeriesList:
+      type: object
+      required: [series]
+      properties:
+        series:
+          type: array
+          items:
+            type: object
+            description: The arrays are parallel. Aggregates have one per function instead of values, and gaps have end
+            required: [labels, timestamps]
+            properties:
+              labels: {type: object, additionalProperties: {type: string}}
+              timestamps: {type: array, items: {type: integer, format: int64}}
+              values: {type: array, items: {description: "A number, a boolean or a string. Non-finite numbers are strings"}}
+            additionalProperties: {type: array, items: {nullable: true}}
+    Cluster:
+      type: object
+      required: [cluster_id, nodes, shards, metadata]
+      properties:
+        cluster_id: {type: string}
+        map_version: {type: integer}
+        shard_key: {type: string}
+        healing_suspended: {type: boolean}
+        metadata: {$ref: "#/components/schemas/Shard"}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, http_address, state]
+            properties:
+              name: {type: string}
+              http_address: {type: string}
+              peer_address: {type: string}
+              zone: {type: string}
+              host: {type: string}
+              state: {type: string, enum: [up, down, dead, draining, drained, leaving]}
+              reachable: {type: boolean}
+              replica_count: {type: integer}
+              leader_count: {type: integer}
+              disk_bytes: {type: integer}
+              free_bytes: {type: integer}
+    Shard:
+      type: object
+      required: [id, leader, term, commit_index, replicas]
+      properties:
+        id: {type: integer}
+        leader: {type: string, description: Empty without a leader}
+        term: {type: integer}
+        commit_index: {type: integer}
+        series_count: {type: integer}
+        disk_bytes: {type: integer}
+        moving_from: {type: string}
+        moving_to: {type: string}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [node, state, match_index]
+            properties:
+              node: {type: string}
+              state: {type: string, enum: [leader, follower, catching-up, learner, recovering, damaged, down, missing]}
+              match_index: {type: integer}
+              applied_index: {type: integer}
+              awaited_nodes: {type: array, items: {type: string}}
+    Token:
+      type: object
+      required: [id, roles, description, created_at]
+      properties:
+        id: {type: string}
+        roles: {type: string, example: "read,write"}
+        description: {type: string}
+        created_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time, description: Set by a rotation}
+    IssuedToken:
+      allOf:
+        - {$ref: "#/components/schemas/Token"}
+        - {type: object, required: [token], properties: {token: {type: string}}}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
