@@ -106,15 +106,7 @@ func (s *csvSource) visitTasks(yield func(task) bool) error {
 		sizeBytes, _ := splitter.scanRecord(text) // The task reports the error.
 		return sizeBytes
 	})
-	for part, err := range s.input.readChunks(s.encoding, split) {
-		if err != nil {
-			return err
-		}
-		if !yield(task{endOffset: part.endOffset, run: func(sink *rowSink) error { return s.parseChunk(part, sink) }}) {
-			break
-		}
-	}
-	return nil
+	return s.input.visitChunkTasks(s.encoding, split, s.parseChunk, yield)
 }
 
 func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxCandidates bounds the memory of the search, at about 150 MB.
-	maxCandidates = 2 << 20
+	// maxCandidateWeight bounds the memory of the search. A reading weighs 1, about 50 bytes.
+	maxCandidateWeight = 4 << 20
+	candidateRowWeight = 4
 	// maxCachedIndexes bounds the cache of row layouts.
 	maxCachedIndexes = 8 << 20
 )
@@ -30,19 +31,14 @@ type duplicateFinder struct {
 	cachedIndexCount int
 	seriesName       []byte
 
-	candidates map[readingKey]occurrence
-	// candidateRows has hashRow of each candidate, so the second pass parses few values.
-	candidateRows  map[uint64]struct{}
-	candidateLimit int
-	uncheckedCount int64
+	// candidates is keyed by hashRow and then by series index, so a row costs one cache miss.
+	candidates      map[uint64]map[uint32]occurrence
+	candidateWeight int
+	candidateLimit  int
+	uncheckedCount  int64
 	// The position of the last candidate, where the second pass ends.
 	lastFile *file
 	lastLine int64
-}
-
-type readingKey struct {
-	timestamp int64
-	series    uint32
 }
 
 // occurrence is the latest value of a candidate in the second pass. Its line is 0 before the first.
@@ -54,7 +50,7 @@ type occurrence struct {
 func newDuplicateFinder() *duplicateFinder {
 	return &duplicateFinder{
 		indexBySeries: map[xxh3.Uint128]uint32{}, layouts: map[xxh3.Uint128][]uint32{},
-		candidates: map[readingKey]occurrence{}, candidateRows: map[uint64]struct{}{}, candidateLimit: maxCandidates,
+		candidates: map[uint64]map[uint32]occurrence{}, candidateLimit: maxCandidateWeight,
 	}
 }
 
@@ -95,22 +91,34 @@ func (d *duplicateFinder) noteBlock(origin *file, b *block) {
 	for _, line := range b.lines {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		timestamp, isCandidate := current.Timestamp(), false
-		for _, series := range d.resolveSeries(current) {
+		timestamp, indexes := current.Timestamp(), d.resolveSeries(current)
+		var candidates map[uint32]occurrence
+		for _, series := range indexes {
 			times := &d.ranges[series]
-			if !times.Contains(timestamp) {
+			switch {
+			case !times.Contains(timestamp):
 				times.Min, times.Max = min(times.Min, timestamp), max(times.Max, timestamp)
-			} else if len(d.candidates) < d.candidateLimit {
-				d.candidates[readingKey{timestamp, series}], isCandidate = occurrence{}, true
-			} else {
+			case d.candidateWeight >= d.candidateLimit:
 				d.uncheckedCount++
+			default:
+				if candidates == nil {
+					candidates, d.lastFile, d.lastLine = d.defineCandidateRow(current, len(indexes)), origin, line
+				}
+				d.candidateWeight -= len(candidates)
+				candidates[series] = occurrence{}
+				d.candidateWeight += len(candidates)
 			}
 		}
-		if isCandidate {
-			key, _ := current.Names()
-			d.candidateRows[hashRow(key, timestamp)], d.lastFile, d.lastLine = struct{}{}, origin, line
-		}
 	}
+}
+
+func (d *duplicateFinder) defineCandidateRow(current row.Row, fieldCount int) map[uint32]occurrence {
+	key, _ := current.Names()
+	hash := hashRow(key, current.Timestamp())
+	if d.candidates[hash] == nil {
+		d.candidates[hash], d.candidateWeight = make(map[uint32]occurrence, min(fieldCount, 128)), d.candidateWeight+candidateRowWeight
+	}
+	return d.candidates[hash]
 }
 
 var errSearchComplete = errors.New("no candidate follows")
@@ -119,8 +127,7 @@ var errSearchComplete = errors.New("no candidate follows")
 func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {
 	summary.SeriesCount, summary.UncheckedCount = len(d.ranges), d.uncheckedCount
 	isCandidate := func(key []byte, timestamp int64) bool {
-		_, found := d.candidateRows[hashRow(key, timestamp)]
-		return found
+		return d.candidates[hashRow(key, timestamp)] != nil
 	}
 	for _, current := range files[:slices.Index(files, d.lastFile)+1] {
 		err := current.visitBlocks(ctx, isCandidate, func(b *block) error {
@@ -147,17 +154,17 @@ func (d *duplicateFinder) compareRows(rows []byte, lines []int64, path string, i
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		indexes, isChanged := d.resolveSeries(current), false
-		_, names := current.Names()
+		key, names := current.Names()
+		candidates := d.candidates[hashRow(key, current.Timestamp())]
 		for cursor := current.Values(); cursor.Next(); {
 			var name []byte
 			name, names = row.NextName(names)
-			key := readingKey{current.Timestamp(), indexes[cursor.Field]}
-			previous, found := d.candidates[key]
+			previous, found := candidates[indexes[cursor.Field]]
 			if !found {
 				continue
 			}
 			latest := occurrence{hashValue(cursor.Value), line}
-			if d.candidates[key] = latest; previous.line == 0 {
+			if candidates[indexes[cursor.Field]] = latest; previous.line == 0 {
 				continue
 			}
 			if previous.valueHash == latest.valueHash {

@@ -287,7 +287,7 @@ func TestDuplicateSearchReportsItsLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	dryRun := job{Config: &Config{}, files: []*file{detected}, duplicates: newDuplicateFinder()}
-	dryRun.duplicates.candidateLimit = 2
+	dryRun.duplicates.candidateLimit = 2 * (candidateRowWeight + 1)
 	if err := dryRun.processFiles(t.Context()); err != nil || dryRun.summary.ChangedCount != 1 || dryRun.summary.UncheckedCount != 1 {
 		t.Errorf("got %+v, %v; expected 1 changed and 1 unchecked reading", dryRun.summary, err)
 	}

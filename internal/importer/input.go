@@ -11,8 +11,8 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -127,7 +127,8 @@ type chunk struct {
 // splitFunc returns the first record boundary from target on, or len(text).
 type splitFunc func(text []byte, target int) int
 
-// readChunks yields the input as UTF-8 text. The boundaries depend on the content alone.
+// readChunks yields the input as UTF-8 text. The boundaries depend on the content
+// alone. A chunk is valid until the iteration continues.
 func (in *input) readChunks(encodingName string, split splitFunc) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
 		content, err := in.openStream()
@@ -166,18 +167,21 @@ func (in *input) readChunks(encodingName string, split splitFunc) iter.Seq2[chun
 	}
 }
 
-// textWindow is a read buffer that never overwrites the bytes that it has returned.
+// textWindow is a read buffer that grows with the file, and seldom moves its content.
 type textWindow struct {
-	reader io.Reader
-	unread []byte
-	err    error
+	reader         io.Reader
+	buffer, unread []byte
+	err            error
 }
 
-// peek returns the next size bytes, or fewer and an error.
+// peek returns the next size bytes, or fewer and an error. They are valid until the next call.
 func (w *textWindow) peek(size int) ([]byte, error) {
 	for len(w.unread) < size && w.err == nil {
 		if len(w.unread) == cap(w.unread) {
-			w.unread = slices.Grow(w.unread, max(64<<10, 4*len(w.unread)))
+			if len(w.buffer) < 4*size {
+				w.buffer = make([]byte, min(4*size, max(64<<10, 8*len(w.buffer))))
+			}
+			w.unread = w.buffer[:copy(w.buffer, w.unread)]
 		}
 		var count int
 		count, w.err = w.reader.Read(w.unread[len(w.unread):cap(w.unread)])
@@ -187,6 +191,27 @@ func (w *textWindow) peek(size int) ([]byte, error) {
 		return w.unread[:size], nil
 	}
 	return w.unread, w.err
+}
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// visitChunkTasks yields one task for each chunk of the input.
+func (in *input) visitChunkTasks(encodingName string, split splitFunc, parse func(chunk, *rowSink) error, yield func(task) bool) error {
+	for part, err := range in.readChunks(encodingName, split) {
+		if err != nil {
+			return err
+		}
+		buffer := chunkBuffers.Get().(*[]byte)
+		*buffer = append((*buffer)[:0], part.text...)
+		part.text = *buffer
+		if !yield(task{endOffset: part.endOffset, run: func(sink *rowSink) error {
+			defer chunkBuffers.Put(buffer)
+			return parse(part, sink)
+		}}) {
+			break
+		}
+	}
+	return nil
 }
 
 // countLines counts the line terminators: LF, CRLF and CR.

@@ -129,15 +129,7 @@ func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
 }
 
 func (s *lineSource) visitTasks(yield func(task) bool) error {
-	for part, err := range s.input.readChunks(s.encoding, splitAtRecord(measureLine)) {
-		if err != nil {
-			return err
-		}
-		if !yield(task{endOffset: part.endOffset, run: func(sink *rowSink) error { return s.parseChunk(part, sink) }}) {
-			break
-		}
-	}
-	return nil
+	return s.input.visitChunkTasks(s.encoding, splitAtRecord(measureLine), s.parseChunk, yield)
 }
 
 func (s *lineSource) parseChunk(part chunk, sink *rowSink) (fatal error) {

@@ -31,11 +31,11 @@ type fixture struct {
 	api       *apiclient.Client
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, serverFlags ...string) *fixture {
 	if testing.Short() {
 		t.Skip("starts server processes")
 	}
-	return &fixture{T: t, cluster: harness.Start(t, harness.Options{}), directory: t.TempDir(), api: apiclient.New(harness.Timeout)}
+	return &fixture{T: t, cluster: harness.Start(t, harness.Options{Flags: serverFlags}), directory: t.TempDir(), api: apiclient.New(harness.Timeout)}
 }
 
 func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
@@ -282,4 +282,11 @@ func TestRejectedRowsFailThePipeline(t *testing.T) {
 		t.Errorf("the rejected rows are %q, %v; expected line 2", listed, err)
 	}
 	f.requireCount("v", 2)
+}
+
+func TestRowsThatTheClusterRefusesAreReported(t *testing.T) {
+	f := startFixture(t, "--series-limit", "2")
+	f.writeFile("m.lp", "m,turbine=t a=1,b=1 1\n\nm,turbine=t c=1 1\nm,turbine=t a=2 2\n")
+	f.requireFailure("1 rows were rejected; the first is m.lp:3: ", "import", "m.lp")
+	f.requireCount(`{turbine="t"}`, 3)
 }

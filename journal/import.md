@@ -1,0 +1,60 @@
+# Import
+
+The problem: load files as people save them, exactly, resumably, in bounded memory, and near the cluster's own ingest rate.
+
+All timings are single runs on a shared 32-core machine with a load average of 12 to 45, so CPU times are inflated and vary by tens of percent.
+The cluster had three nodes of one core each and 24 shards; the importer had two cores.
+
+## Decisions
+
+- **Binary batches, not line protocol.** Line protocol cannot carry NaN, infinities or a source without a measurement, all of which an export has.
+  Parsing on the client also gives a dry run and line numbers without a cluster.
+- **Resuming by batch ID.** An ID from the content alone would make a deliberate second import a no-op. So a random import ID lives in a
+  state file until the import completes. The file's count of acknowledged batches is only a shortcut. It is keyed by the cluster's ID, not its URL:
+  otherwise an import into a rebuilt cluster would skip rows.
+- **Own CSV scanner.** `encoding/csv` turns CRLF inside quotes into LF, which breaks an exact round trip, and does not end lines at CR.
+- **The file name is the default measurement.** With a fixed default, two masts' files without a tag column would overwrite each other unreported.
+  Monthly files need `--measurement`, but forgetting it loses nothing. For the same reason a constant text column becomes a tag: the file may be sorted by it.
+- **Text columns are not all tags.** The Kelmarsh events would get a source per end time and duration.
+
+## Counting duplicates
+
+Keeping a hash per reading is unbounded. Instead the first pass keeps a time range per series. Only a reading inside its range is a candidate, and a second pass
+compares candidates. A sorted file has no second pass. Wrong guess: that the second pass would be rare and cheap. With 5% late rows it was over half of all CPU.
+
+Dry run of 13.4 million `tidy` readings on one core, in ns per reading:
+
+| | CSV | Line protocol |
+|---|---|---|
+| Second pass filters by timestamp, then looks up each reading | 496 | 666 |
+| It filters by source and timestamp before parsing values; short decimals skip the general cell parser; plain lines skip the reference decoder | 133 | 217 |
+
+Those three changes were measured only together. In the first profile the lookups were 51% (CSV) and 42% (lines) of CPU, and the reference decoder's fields 21%.
+One map per candidate row instead of one entry per reading, with pooled chunk buffers, then took the 2.1 GB line import from 30.1 to 27.1 CPU seconds while checking about 1.9 times
+as many duplicates. That difference is within this machine's noise.
+
+## Rates
+
+| Job | Readings | Wall, s | Client CPU, s | Server CPU, s | Client memory |
+|---|---|---|---|---|---|
+| Import La Haute Borne, 1.9 MB | 137,000 | 0.35 | 0.47 | 0.30 | 49 MB |
+| Export it as CSV | 137,000 | 0.06 | 0.15 | 0.05 | 22 MB |
+| Import wide CSV, 2.1 GB, 1.9 million series | 375 million | 52.5 | 53.0 | 31.3 | 950 MB |
+| Import line protocol, 2.1 GB | 102 million | 31.2 | 27.1 | 17.6 | 516 MB |
+| The same file through `curl`, 4 MB at a time | 102 million | 18.6 | 14.0 | 10.5 | |
+| Import an exported CSV, 646 MB | 9.9 million | 16.4 | 16.0 | 19.0 | 132 MB |
+| The same as Parquet, 11 MB | 9.9 million | 13.2 | 17.8 | 17.9 | 293 MB |
+| The same as lines through `curl` | 9.9 million | 23.0 | 5.3 | 27.9 | |
+| Export CSV, 6.5 GB | 99 million | 10.7 | 10.8 | 12.6 | 22 MB |
+| The same through `curl` | 99 million | 11.5 | 8.4 | 12.4 | |
+| Export Parquet, 112 MB | 99 million | 44.5 | 0.7 | 37.2 | 23 MB |
+
+Client CPU includes the pipeline around the command (`split`, `wc`).
+
+Left open: an export has one reading per row, which costs the cluster about 20 times more per reading than a wide row. Merging the rows of one source and
+timestamp before sending would help short series, but not a series that fills a batch by itself. It was not tried.
+
+## File variants
+
+275 generated variants of five samples were imported and read back. They found one wrong guess, a constant `Remarks` column that became a tag, and led to
+reading an identifier written `12.0` as `12`. The remaining differences are names and strings that are stored as the file spells them, and added columns.
