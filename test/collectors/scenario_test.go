@@ -163,7 +163,7 @@ func fillWriteMemory(t *testing.T, node *harness.Node) (uploads []net.Conn) {
 			t.Cleanup(func() { connection.Close() })
 			uploads = append(uploads, connection)
 			// The first line of the answer follows the attempt to reserve the next power of two.
-			fmt.Fprintf(connection, "POST /write HTTP/1.1\r\nHost: node\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", sizeBytes*3/4)
+			fmt.Fprintf(connection, "POST /write HTTP/1.1\r\nHost: %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", connection.RemoteAddr(), sizeBytes*3/4)
 			if err = connection.SetReadDeadline(time.Now().Add(harness.Timeout)); err == nil {
 				_, err = bufio.NewReader(connection).ReadString('\n')
 			}
