@@ -359,6 +359,47 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/retention:
+    get:
+      summary: The retention periods and floors
+      x-roles: [read]
+      responses:
+        "200": {description: The policies of readings and rollups, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Change the retention periods
+      x-roles: [admin]
+      parameters:
+        - {name: readings, in: query, schema: {type: string}, description: "Retention period of readings"}
+        - {name: rollups, in: query, schema: {type: string}, description: "Retention period of rollups"}
+        - {$ref: "#/components/parameters/confirm"}
+      responses:
+        "200": {description: The policies and whether they were applied, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/delete:
+    parameters:
+      - {$ref: "#/components/parameters/match"}
+      - {$ref: "#/components/parameters/start"}
+      - {$ref: "#/components/parameters/end"}
+      - {$ref: "#/components/parameters/confirm"}
+    post:
+      summary: Delete readings, or preview that
+      x-roles: [admin]
+      responses:
+        "200": {description: The preview or that the deletion was applied, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/shards/{id}/backup:
+    parameters:
+      - {$ref: "#/components/parameters/shard"}
+      - {name: cluster_id, in: query, schema: {type: string}, description: "Refuse the request in any other cluster"}
+      - {name: present, in: query, schema: {type: string}, description: "Space-separated hashes of the files that the backup already has"}
+    post:
+      summary: Stream the segments of one shard
+      x-roles: [admin]
+      responses:
+        "200": {description: The files of the shard, content: {application/x-tar: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster:
     get:
       summary: The nodes, the shards and their replicas
