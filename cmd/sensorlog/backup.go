@@ -23,7 +23,7 @@ import (
 )
 
 type backupCommand struct {
-	Create backupCreateCommand `cmd:"" default:"withargs" help:"Add a backup to a directory (the default), as in: sensorlog backup /mnt/backups --keep 7"`
+	Create backupCreateCommand `cmd:"" default:"withargs" help:"Add a backup to a directory (the default)."`
 	List   backupListCommand   `cmd:"" help:"List the backups in a directory."`
 	Verify backupVerifyCommand `cmd:"" help:"Check every file of a backup against its checksum."`
 }

@@ -59,6 +59,21 @@ func (*queryCommand) Help() string {
 	)
 }
 
+func (*retentionCommand) Help() string {
+	return formatExamples("sensorlog retention", "sensorlog retention set --readings 90d --rollups 10y")
+}
+
+func (*deleteCommand) Help() string {
+	return formatExamples(
+		`sensorlog delete 'power{turbine="t00412"}' --start 2026-03-01T00:00:00Z --end 2026-03-02T00:00:00Z`,
+		`sensorlog delete '{farm="f003"}' --confirm`,
+	)
+}
+
+func (*backupCommand) Help() string {
+	return formatExamples("sensorlog backup /mnt/backups --keep 7", "sensorlog backup list /mnt/backups", "sensorlog backup verify /mnt/backups")
+}
+
 func (*completionCommand) Help() string {
 	return formatExamples(
 		"sensorlog completion bash >> ~/.bashrc",

@@ -14,7 +14,7 @@ import (
 
 type retentionCommand struct {
 	Show retentionShowCommand `cmd:"" default:"withargs" help:"Show how long readings and rollups are kept (the default)."`
-	Set  retentionSetCommand  `cmd:"" help:"Change the periods, as in: sensorlog retention set --readings 90d --rollups 10y"`
+	Set  retentionSetCommand  `cmd:"" help:"Change the periods."`
 }
 
 type retentionShowCommand struct{ clientFlags }

@@ -1,0 +1,150 @@
+package golden
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+)
+
+var archivePath = flag.String("golden-archive", "", "path of a new archive for TestGenerate to write")
+
+const (
+	firstSecond   = 1_700_000_000
+	rowsPerBatch  = 120
+	maxBatchCount = 200
+	writtenBytes  = `sensorlog_disk_written_bytes_total{kind="`
+)
+
+type readingKey struct {
+	turbine, field string
+	second         int64
+}
+
+// model holds the last value written for each reading.
+type model struct {
+	random *rand.Rand
+	values map[readingKey]any
+}
+
+// buildRows returns rowCount lines, one per second, with every value type, and records them.
+func (m model) buildRows(t *testing.T, turbine string, startSecond, rowCount int64) string {
+	var encoder lineprotocol.Encoder
+	for second := startSecond; second < startSecond+rowCount; second++ {
+		fields := map[string]any{
+			"decimal": float64(m.random.IntN(200)) / 10, "counter": second - firstSecond - 1000, "unsigned": uint64(math.MaxUint64 - m.random.Uint64N(4)),
+			"flag": m.random.IntN(8) == 0, "state": []string{"run", "stop", `fault "7", Süd`}[m.random.IntN(3)],
+			"mixed": []any{1.5, int64(-2), uint64(3), true, "text", math.Copysign(0, -1)}[m.random.IntN(6)],
+		}
+		if second%8 == 0 {
+			fields["float64"], fields["float32"] = m.random.NormFloat64(), float64(m.random.Float32())
+		}
+		encoder.StartLine("turbine")
+		encoder.AddTag("turbine", turbine)
+		for _, field := range slices.Sorted(maps.Keys(fields)) {
+			encoder.AddField(field, lineprotocol.MustNewValue(fields[field]))
+			m.values[readingKey{turbine, field, second}] = fields[field]
+		}
+		encoder.EndLine(time.Unix(second, 0))
+	}
+	requireNoError(t, encoder.Err())
+	return string(encoder.Bytes())
+}
+
+func (m model) listReadings() []apiclient.Reading {
+	var readings []apiclient.Reading
+	for key, value := range m.values {
+		readings = append(readings, apiclient.Reading{Tags: map[string]string{"turbine": key.turbine}, Field: key.field, Timestamp: key.second * 1e9, Value: value})
+	}
+	slices.SortFunc(readings, func(a, b apiclient.Reading) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	return readings
+}
+
+// TestGenerate writes a directory with merged and flushed segments, a tombstone, entries
+// that are only in the write-ahead log, a batch ID in each kind of file, and a token.
+func TestGenerate(t *testing.T) {
+	if *archivePath == "" {
+		t.Skip("-golden-archive is not set")
+	}
+	if _, err := os.Stat(*archivePath); err == nil {
+		t.Fatalf("%s exists; the archive of a released format must not change", *archivePath)
+	}
+	cluster, node := newCluster(t)
+	written := model{rand.New(rand.NewPCG(1, 1)), map[readingKey]any{}}
+	expected := expectation{Batches: map[string]string{}}
+	second := int64(firstSecond)
+	writeCorrectedBatch := func(batchID string) {
+		expected.Batches[batchID] = written.buildRows(t, "t2", second, 2)
+		writeLines(t, node.URL, batchID, expected.Batches[batchID])
+		writeLines(t, node.URL, "", written.buildRows(t, "t2", second, 2))
+	}
+	flushAfter := func(write func()) {
+		previous := node.ReadMetric(writtenBytes + "flush")
+		write()
+		cluster.WaitUntil("the memtable is flushed", func() error {
+			if node.ReadMetric(writtenBytes+"flush") == previous {
+				return fmt.Errorf("%.0f bytes are flushed, as before", previous)
+			}
+			return nil
+		})
+	}
+	writeBatch := func() {
+		writeLines(t, node.URL, "", written.buildRows(t, "t1", second, rowsPerBatch))
+		second += rowsPerBatch
+	}
+
+	node.Flags = []string{"--seal-size", "4KiB", "--host", "host1"}
+	node.Start()
+	cluster.WaitUntilReady()
+	writeCorrectedBatch("merged")
+	for batchCount := 0; node.ReadMetric(writtenBytes+"compaction") == 0; batchCount++ {
+		if batchCount == maxBatchCount {
+			t.Fatalf("no merge after %d batches", batchCount)
+		}
+		flushAfter(writeBatch)
+	}
+	writeCorrectedBatch("flushed")
+	flushAfter(writeBatch)
+
+	const deletionStart, deletionEnd = firstSecond + 100, firstSecond + 200
+	flushAfter(func() {
+		_, err := node.Run("delete", `decimal{turbine="t1"}`, "--start", fmt.Sprint(deletionStart), "--end", fmt.Sprint(deletionEnd), "--confirm")
+		requireNoError(t, err)
+	})
+	maps.DeleteFunc(written.values, func(key readingKey, _ any) bool {
+		return key.turbine == "t1" && key.field == "decimal" && key.second >= deletionStart && key.second < deletionEnd
+	})
+
+	node.Stop()
+	node.Flags = []string{"--host", "host1"}
+	node.Start()
+	cluster.WaitUntilReady()
+	writeBatch()
+	writeCorrectedBatch("logged")
+	writeLines(t, node.URL, "", written.buildRows(t, "t1", deletionStart+50, 1)+written.buildRows(t, "t3", second, 1))
+	if flushedBytes := node.ReadMetric(writtenBytes + "flush"); flushedBytes != 0 {
+		t.Fatalf("%.0f bytes were flushed, expected the last writes to be only in the write-ahead log", flushedBytes)
+	}
+	token, err := node.Run("token", "create", "--role", "admin")
+	requireNoError(t, err)
+	node.Kill()
+
+	expected.Token, expected.Series = strings.TrimSpace(token), summarize(written.listReadings())
+	encoded, err := json.MarshalIndent(expected, "", "  ")
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, expectationFile), encoded, 0o644))
+	runTar(t, "-czf", *archivePath, "--sparse", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", node.DataDirectory, ".")
+}

@@ -1,0 +1,140 @@
+// Package golden starts a node on data directories that earlier versions wrote.
+package golden
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// An archive holds the data directory of a one-node cluster, with this file added to it.
+const expectationFile = "expectation.json"
+
+const allSeries = `{__name__!=""}`
+
+var client = apiclient.New(harness.Timeout)
+
+// expectation is computed from what was written, not from what the node returned.
+type expectation struct {
+	Token string `json:"token"`
+	// Series maps "turbine/field" to the summary of its readings.
+	Series map[string]seriesSummary `json:"series"`
+	// Batches maps batch IDs to their bodies. A later write has corrected each batch.
+	Batches map[string]string `json:"batches"`
+}
+
+type seriesSummary struct {
+	ReadingCount int    `json:"reading_count"`
+	NumberCount  int    `json:"number_count"`
+	Digest       string `json:"digest"`
+}
+
+// summarize expects the readings of each series in ascending order.
+func summarize(readings []apiclient.Reading) map[string]seriesSummary {
+	summaries := map[string]seriesSummary{}
+	for _, reading := range readings {
+		name := reading.Tags["turbine"] + "/" + reading.Field
+		summary := summaries[name]
+		summary.ReadingCount++
+		if _, isString := reading.Value.(string); !isString {
+			summary.NumberCount++
+		}
+		summary.Digest = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %d %#v %[3]T", summary.Digest, reading.Timestamp, reading.Value)))
+		summaries[name] = summary
+	}
+	return summaries
+}
+
+func newCluster(t *testing.T) (*harness.Cluster, *harness.Node) {
+	cluster := harness.New(t, harness.Options{Nodes: 1, Shards: 1})
+	return cluster, cluster.Nodes[0]
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runTar(t *testing.T, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command("tar", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("tar: %v: %s", err, output)
+	}
+}
+
+func writeLines(t *testing.T, baseURL, batchID, lines string) {
+	t.Helper()
+	if result := client.Write(baseURL, apiclient.WriteRequest{Body: []byte(lines), BatchID: batchID}); result.Status != http.StatusNoContent {
+		t.Fatalf("write: %+v", result)
+	}
+}
+
+func (e expectation) requireReadings(t *testing.T, baseURL string) {
+	t.Helper()
+	readings, err := client.ReadReadings(baseURL, apiclient.Query{Selector: allSeries})
+	requireNoError(t, err)
+	if actual := summarize(readings); len(actual) == 0 || !reflect.DeepEqual(actual, e.Series) {
+		t.Fatalf("series = %v, expected %v", actual, e.Series)
+	}
+	// This query reads the rollups of the segments that have them.
+	aggregates, err := client.ReadAggregate(baseURL, apiclient.Query{Selector: allSeries, Parameters: url.Values{"step": {"1h"}, "functions": {"count"}}})
+	requireNoError(t, err)
+	counts := map[string]int{}
+	for _, series := range aggregates {
+		for _, count := range series.Count {
+			counts[series.Labels["turbine"]+"/"+series.Labels["__name__"]] += int(count)
+		}
+	}
+	for name, summary := range e.Series {
+		if counts[name] != summary.NumberCount {
+			t.Errorf("%s: count = %d, expected %d", name, counts[name], summary.NumberCount)
+		}
+	}
+}
+
+func TestEarlierDataDirectoriesOpen(t *testing.T) {
+	archives, err := filepath.Glob("testdata/format-*.tar.gz")
+	if len(archives) == 0 {
+		t.Fatalf("testdata holds no archive (error: %v)", err)
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			cluster, node := newCluster(t)
+			requireNoError(t, os.MkdirAll(node.DataDirectory, 0o755))
+			runTar(t, "-xzf", archive, "-C", node.DataDirectory)
+			var expected expectation
+			encoded, err := os.ReadFile(filepath.Join(node.DataDirectory, expectationFile))
+			requireNoError(t, err)
+			requireNoError(t, json.Unmarshal(encoded, &expected))
+			baseURL := strings.Replace(node.URL, "://", "://user:"+expected.Token+"@", 1)
+
+			// The second start reads what this version has added to the directory.
+			for range 2 {
+				node.Start()
+				cluster.WaitUntilReady()
+				if result := client.Write(node.URL, apiclient.WriteRequest{}); result.Status != http.StatusUnauthorized {
+					t.Fatalf("write without the token: %+v, expected status 401", result)
+				}
+				expected.requireReadings(t, baseURL)
+				for batchID, lines := range expected.Batches {
+					writeLines(t, baseURL, batchID, lines)
+				}
+				expected.requireReadings(t, baseURL)
+				node.Stop()
+			}
+		})
+	}
+}
