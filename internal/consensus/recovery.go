@@ -126,6 +126,10 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	if r.recovery == nil || r.isReportedMember() {
 		return 0
 	}
+	// An empty disk may be the one that held a newer membership.
+	if slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.term == 0 && r.reportedMembership().IsVoter(other.from) }) {
+		return 0
+	}
 	var other topology.ReplicaID
 	for _, membership := range r.listReportedMemberships() {
 		other = cmp.Or(other, membership.FindOnNode(r.id.Node()))
@@ -212,8 +216,9 @@ func (r *Replica) evaluateReports() {
 	memberships := r.listReportedMemberships()
 	for _, report := range state.reports {
 		term = max(term, report.term)
-		// A non-voter may hold an uncommitted entry that no electable log has.
-		isVoter := slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(report.from) })
+		// A non-voter may hold an uncommitted entry that no electable log has. So may a learner whose own log lacks its promotion.
+		isVoter := slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(report.from) }) &&
+			(memberships[0].IsVoter(report.from) || report.latest.IsVoter(report.from))
 		if isVoter && state.floor.IsOlderThan(report.last) {
 			state.floor = report.last
 		}

@@ -237,3 +237,19 @@ func TestFirstElectionNeedsEveryFounder(t *testing.T) {
 	c.requireNoLeader(A, B)
 	c.requireProgress(A, B, C)
 }
+
+func TestFloorIgnoresALearnerWhosePromotionWasReplaced(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.tick(4, A, B, C, D)
+	c.proposeChange(A, Promote, D)
+	c.run(A)
+	c.dropMessages()
+	c.startCampaign(B, C)
+	c.runHolding(MessageAppend, B, C)
+	c.run(B, D) // Only the learner receives the first entry of B's term.
+	c.dropMessages()
+	c.wipe(B)
+	c.reboot(C)
+	c.requireProgress(A, B, C, D)
+}

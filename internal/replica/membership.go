@@ -141,7 +141,9 @@ func (h *Host) tickRemovals() {
 		if !g.core.IsRecovering() {
 			continue
 		}
-		if successor := g.core.FindSuccessor(); successor != 0 && h.DropReplica(g.shard, g.core.ID()) == nil {
+		// A member that this node has already dropped is a predecessor, which lagging peers still report.
+		successor := g.core.FindSuccessor()
+		if successor != 0 && !h.isDropped(replicaKey{g.shard, successor}) && h.DropReplica(g.shard, g.core.ID()) == nil {
 			h.recreateGroup(g.shard, successor)
 		}
 	}

@@ -34,8 +34,7 @@ var mutants = []mutant{
 		{"consensus/persistence.go", "if r.log.contains(last) {", "if last.Index <= r.log.lastIndex() {"},
 	}},
 	{"segments are ranked by first index", "simulation.TestReceivedSegmentOutranksTheFollowersOwn", false, []substitution{
-		{"store/version.go", "segments[rank-1].Last.Index > added.Last.Index", "segments[rank-1].First > added.First"},
-		{"store/version.go", "if affected && findUncoveredIndex(result, stored) > stored.Last.Index {", "if affected && stored.First == added.First && findUncoveredIndex(result, stored) > stored.Last.Index {"},
+		{"store/version.go", "next := s.newVersion(insertSegment(previous.segments, added))", "next := s.newVersion(insertSegment(previous.segments, added))\n\tif install != nil {\n\t\tnext = s.newVersion(sortByFirst(append(slices.Clip(previous.segments), added)))\n\t}"},
 	}},
 	{"commit notice has no term", "consensus.TestCommitNoticeNamesItsTerm", true, []substitution{
 		{"consensus/follower.go", "r.log.contains(notice)", "notice.Index <= r.log.lastIndex()"},
@@ -103,10 +102,10 @@ var mutants = []mutant{
 	{"WAL is released before the flush", "", true, []substitution{
 		{"replica/persistence.go", "findOldestFile(g.durableIndex)", "findOldestFile(g.sealedIndex)"},
 	}},
-	{"failed sync is acknowledged", "simulation.TestFullDisksAcknowledgeNothingAndResumeWithoutARestart", true, []substitution{
+	{"failed sync is acknowledged", "simulation.TestFullDisksShowNothingThatAPowerLossRemoves", true, []substitution{
 		{"replica/persistence.go", "\t\tif err != nil {\n\t\t\tif p.failure == nil {", "\t\tif false {\n\t\t\tif p.failure == nil {"},
 	}},
-	{"failed sync is not repeated", "simulation.TestFullDisksAcknowledgeNothingAndResumeWithoutARestart", true, []substitution{
+	{"failed sync is not repeated", "simulation.TestWritesResumeWithoutARestartOnceSpaceIsFreed", true, []substitution{
 		{"replica/persistence.go", "err, h.now+syncRetryTicks", "err, 0"},
 	}},
 	{"election has no pre-vote", "consensus.TestBurstOfTicksDeposesNoLeader", false, []substitution{

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
@@ -40,23 +42,39 @@ func TestOldDiskDoesNotMatchTheWitnessOfAnEmptyOne(t *testing.T) {
 	})
 }
 
+// The follower's [2, 2] starts later than the received [1, 3], and holds an older value.
 func TestReceivedSegmentOutranksTheFollowersOwn(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		overwrite := func(count int) {
-			for range count {
-				s.commit(s.newReading(slotsPerDay))
-				s.runFor(5 * time.Millisecond)
+		check := func(err error) {
+			if err != nil {
+				s.fail("%v", err)
 			}
 		}
-		for round := range 10 {
-			overwrite(20 + 10*round)
-			s.setIsolated(s.c, true)
-			overwrite(200) // The leader merges indexes that c holds with later ones.
-			s.setIsolated(s.c, false)
-			for range 500 {
-				s.runFor(time.Millisecond)
-				s.checkReads(s.c)
+		var expected shardState
+		openStore := func(lastIndex uint64) *store.Store {
+			opened, _, err := store.Open(memfs.New(), "/shard", store.NewShared(store.SharedOptions{}))
+			check(err)
+			for index := uint64(1); index <= lastIndex; index++ {
+				r := s.newReading(0).requests[0]
+				command, _ := r.encode(&sourceCache{})
+				opened.Apply(index, command)
+				opened.Seal(store.Position{Index: index, Term: 1})
+				check(opened.Flush())
+				expected.series[0][0][0] = &r.lines[0].fields[0].Value
 			}
+			return opened
+		}
+		follower, leader := openStore(2), openStore(3)
+		check(leader.Compact(t.Context()))
+		pinned := leader.PinSegment(1)
+		content := make([]byte, pinned.Descriptor().Bytes())
+		_, err := pinned.ReadFile(0, 0, content)
+		check(err)
+		download, err := follower.BeginDownload(pinned.Descriptor())
+		check(err)
+		check(errors.Join(download.Write(content), download.Finish(), follower.Install(download, store.Position{Index: 2, Term: 1})))
+		if difference, err := readingsQuery.compare(follower.Snapshot(), &expected); difference != "" || err != nil {
+			s.fail("%s (error: %v)", difference, err)
 		}
 	})
 }
@@ -179,7 +197,7 @@ func TestInstallSurvivesACrashAtEachOperation(t *testing.T) {
 func TestLaterWriteWinsWhenAFlushOverlapsAMerge(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.settings.suspendRate, s.settings.maxDiskDelay = 0.5, 10*time.Millisecond
-		s.repeat(20*time.Millisecond, func() { s.send(s.newReading(s.random.IntN(3)), s.a) })
+		s.repeat(20*time.Millisecond, func() { s.send(s.newReading(s.random.IntN(slotCount)), s.a) })
 		s.repeat(20*time.Millisecond, s.startRead)
 		if s.runFor(20 * time.Second); s.counts["job overlapped a merge"] == 0 {
 			s.fail("no job ran during a merge")
@@ -218,27 +236,36 @@ func TestAbsentFollowerDoesNotLengthenWALReplay(t *testing.T) {
 	})
 }
 
-func TestFullDisksAcknowledgeNothingAndResumeWithoutARestart(t *testing.T) {
+// fillDisks writes to full disks, which must refuse the writes and go on serving reads.
+func (s *scenario) fillDisks() {
+	for _, n := range s.nodes {
+		n.disk.SetCapacity(n.disk.UsedBytes())
+	}
+	var index uint64
+	for i := range 50 {
+		if i == 25 { // Until now, writes could fit in the space that the WAL files already had.
+			index = uint64(len(s.model.entries))
+		}
+		s.send(s.newReading(0), s.a)
+		s.runFor(100 * time.Millisecond)
+		s.checkReads(s.a)
+	}
+	if s.counts["write rejected"] == 0 || uint64(len(s.model.entries)) > index {
+		s.fail("%d writes were rejected, and %d entries applied after index %d", s.counts["write rejected"], len(s.model.entries), index)
+	}
+}
+
+func TestFullDisksShowNothingThatAPowerLossRemoves(t *testing.T) {
 	runScenario(t, func(s *scenario) {
+		s.fillDisks()
 		for _, n := range s.nodes {
-			n.disk.SetCapacity(n.disk.UsedBytes())
-		}
-		var index uint64
-		for i := range 50 {
-			if i == 25 { // Until now, writes could fit in the space that the WAL files already had.
-				index = uint64(len(s.model.entries))
-			}
-			s.send(s.newReading(0), s.a)
-			s.runFor(100 * time.Millisecond)
-			s.checkReads(s.a)
-		}
-		if s.counts["write rejected"] == 0 || uint64(len(s.model.entries)) > index {
-			s.fail("%d writes were rejected, and %d entries applied after index %d", s.counts["write rejected"], len(s.model.entries), index)
-		}
-		for _, n := range s.nodes { // The model notices if this loses anything that was acknowledged or read.
 			n.stop(true)
 		}
 	})
+}
+
+func TestWritesResumeWithoutARestartOnceSpaceIsFreed(t *testing.T) {
+	runScenario(t, (*scenario).fillDisks)
 }
 
 func TestLeaderWithAStalledDiskIsReplaced(t *testing.T) {

@@ -1,0 +1,68 @@
+# Deterministic simulation
+
+The review and the scripts here are a model's work. Seeds belong to the commit at which they were found, and do not replay later.
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Seed | A deleted WAL marker blocked appends for ever | The next append recreates it |
+| Seed | A recovering replica awaited a removed voter for ever | It polls every peer that addresses it |
+| Seeds 18, 35, 58 and 11 more of 600 | A segment cleaned by a later tombstone was installed and read early | Reads wait for that index |
+| Review, and Spin | **Write loss.** A reboot cleared the peers' lineages, so a stale witness was accepted | Records survive; reports are checked |
+| Review | **Write loss.** A late poll lowered a recorded lineage | Lineages only increase |
+| Review | **Two leaders.** A learner held its promotion alone and collected a vote that a wiped voter then forgot | The poll awaits learners |
+| Review | A candidate that installed a segment kept grants counted under another membership | The install ends the campaign |
+| Review | A download in progress replaced the entries of a forced recovery; a resend searched from an index of the old epoch | Segments of another epoch are refused; the search restarts |
+| Review | A kill between an install and its WAL record looked like a gap, and forced a recovery | Replay follows the replaced entries, then drops them |
+| Review | An idle replica pinned WAL files after an install; a digest call for index 0 panicked | |
+| Process test | **Write loss.** Two empty disks and a lagging replica continued without the operator | See below |
+| Seed 117 | An old disk never learned of a successor added after its poll | A message for another ID repeats the poll |
+| Seed 4706 | A cold start awaited a deleted replica: only the leader had persisted the removal's commit | An empty entry carries the notice to a majority first |
+| Seed 10907 | A successor that was only in an uncommitted membership was never recreated | All live memberships are searched |
+| Seeds 1238, 6641 | **Wrong answer.** The latest-reading cache applied a later retention floor to an older snapshot | The entry records its floor |
+| Seed 64554 | A new replica dropped itself for its predecessor, on the word of one lagging and one empty voter | Dropped IDs and empty voters are not believed |
+| Seed 68800 | The floor came from a learner that could not campaign, so nobody could be elected | A voter counts only if its own log says so |
+| Fuzzer design | A short command in the WAL would panic at apply; an undecodable membership was accepted | Both are decoding errors |
+
+Seeds 10907, 64554 and 68800 are liveness failures that the day's own fixes exposed or caused. The protocol's safety holes were found by reading
+or by Spin, and none by a seed: each needs four or five faults in one order. That is why every rule also has a script.
+
+## Decisions
+
+**Lineages increase.** A list of superseded lineages would also stop late polls, but only as far back as the list reaches. With an order, one
+comparison does it. A wiped replica may draw too low a number; the refusal names the recorded one, which costs a round trip.
+
+**The poll awaits learners.** Letting a promoted learner campaign only once its promotion commits deadlocks if it has the longest log. Passing
+lineages along with votes covers votes but not acknowledgments. The cost: a reboot during a move also waits for the learner. It first made
+replicas wait for the learner of a truncated entry, so reports now carry the commit position, which shows that such an entry is dead.
+
+**A majority of empty disks.** A founder that never heard from a leader looks like a wiped one, so counting empty reports alone blocked groups
+that had lost one disk (with the unanimity removed, seed 221 fails). A disk identity in the hard state would tell them apart, at the cost of a format change.
+Instead the first election is unanimous; creation needed every founder anyway.
+
+**Events inside jobs.** Coroutines would deadlock on the store's mutexes. A disk operation instead runs the event loop recursively, and jobs that could
+need a held lock wait. Only one job is suspended at a time.
+
+## What made it stronger
+
+- Snapshots held for up to a second found the cache bug; an immediate read cannot.
+- With independent faults, the mutant without the witness's sequence number survived 1,237 seeds. A fault that isolates one voter and then takes
+  away the other two's majority found it at seed 53, and the mutant without the incarnation moved from seed 982 to 65.
+- Coverage showed that no install ever failed: a failing disk stopped the download first. Errors can now hit one kind of operation.
+- 600 seeds cover 98% of the statements of `consensus`, 93% of `replica` without the engine, 85% of `store` and 80% of `wal`. Digests, queue limits and
+  decoding errors are the main gaps.
+
+## Speed
+
+55 ms of CPU per seed at first; 27 ms after the extensions, on a loaded machine. Three changes went in together: arrays instead of a map in the model
+(12% of the profile), a typed heap (7%) and a larger GC target.
+
+## Mutants
+
+There are 53. The random simulation finds 30, all within 823 seeds and 21 within 50. The others have only a script. Two of those were tried
+with seeds: a report without a nonce survived 4,000, and an install that keeps a conflicting suffix took 2,755.
+
+Wrong guesses: six scripts passed with their rule removed, and had to be rewritten. Four mutants seemed to be found by seed 1238, which was the real cache
+bug, so the runner now checks that the seed passes without the mutation. Restoring one witness twice failed seeds, but that is a memory
+snapshot, which the fault model excludes.
