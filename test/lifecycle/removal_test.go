@@ -124,3 +124,16 @@ func TestNodeWithOutdatedSettingsReportsExpiredLine(t *testing.T) {
 		requireExpiredLine(t, cluster, outdated, fmt.Sprint("age", age), age+1, age)
 	}
 }
+
+func TestRemovalAndBackupNeedAdminRole(t *testing.T) {
+	node := harness.Start(t, harness.Options{Nodes: 1, Shards: 2}).Nodes[0]
+	admin := strings.TrimSpace(requireOutput(t, node, "", "token", "create", "--role", "admin"))
+	other := strings.TrimSpace(requireOutput(t, node, "", "token", "create", "--role", "read,write", "--token", admin))
+	requireOutput(t, node, "forever", "retention", "--token", other)
+	for _, arguments := range [][]string{
+		{"retention", "set", "--readings", "30d", "--confirm"}, {"delete", "power", "--confirm"}, {"backup", t.TempDir()},
+	} {
+		requireFailure(t, node, "expected admin", append(arguments, "--token", other)...)
+		requireOutput(t, node, "", append(arguments, "--token", admin)...)
+	}
+}

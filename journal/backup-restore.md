@@ -1,0 +1,53 @@
+# Backup and restore
+
+## The problem
+
+Segments are immutable, so a backup is a copy of files. The restore is the hard part: a segment's footer holds the old
+cluster's term and membership, and a follower adopts the membership of each segment that it installs. Node IDs start at 1 in
+every cluster, so an old membership would name real but wrong nodes.
+
+## Restore
+
+| Option | Result |
+|---|---|
+| Write the readings again through the API | Not built. No command can write rollups whose readings have expired, or batch IDs of deleted readings |
+| Upload into a running cluster, and force a recovery of each shard | Not built. The empty groups keep acknowledging writes until they are replaced, and a failure leaves a cluster that serves some shards empty |
+| Restore one node, and let the others join | Not built. One disk would have to hold everything |
+| Seed each founding replica before it first runs | Chosen |
+
+A seeded replica has segments and no write-ahead log. Recovery already handles that case, as an old disk, so the consensus code
+did not change. The footer is rewritten in every segment, not only the last, because an emptied node installs them one by one.
+The new cluster ID invalidates cached source IDs, so no new shard epoch is needed.
+
+The price is that every node must be able to read the backup directory. Two guards replace a transaction: founders must name the
+same backup before a cluster forms, and a marker file keeps `server` from running a partly filled directory.
+
+Retention periods are left out on purpose. A backup is often restored because data was removed, and the old periods would
+remove it again.
+
+## Backup
+
+One stateless request per shard streams the listing and the missing files, so no lease has to expire. Files are matched by
+hash. Matching by log range would copy less after merges and leader changes, but a backup would then never drop deleted or
+expired data, nor replace many small files by a merged one.
+
+A flush on the leader is not enough for a consistent prefix. A repair can bring in a segment that already reflects a later
+deletion. Without the check of `MinReadableIndex`, `TestBackupCoversDeletionThatReceivedSegmentReflects` restores 500 readings,
+where the prefixes of the log have 900 or 400.
+
+## Measured
+
+One run on a busy shared machine: 3 nodes with `GOMAXPROCS=2`, 120 shards, 200 million readings, files in the page cache.
+The data is too small to show a throughput limit.
+
+| Step | Time | Copied |
+|---|---|---|
+| First backup, during 1 million readings/s of `fleet` | 1.6 s | 162 MiB |
+| Next, after 15 s more of that load | 1.0 s | 18 of 180 MiB |
+| Without new writes | 0.25 s | 0 |
+| After one node stopped, so that a third of the leaders changed | 0.28 s | 24 of 179 MiB |
+| `backup verify` | 0.15 s | |
+| Restore into 4 nodes, until all are ready; all 120 digests equal | 1.5 s | |
+
+The p99 acknowledgment latency per second was 35 to 40 ms during the first backup, and 31 to 46 ms before it. A leader change
+copies data again because replicas merge at different times, and because a backup's flush cuts only on the leader.
