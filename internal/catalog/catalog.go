@@ -65,28 +65,23 @@ func (c *Catalog) FieldName(source row.SourceID, field row.FieldIndex) string {
 	return c.fieldNames.stringOf(c.nameIDsOf(source)[field])
 }
 
-// FieldNames is a view of the field names of one source, for many lookups.
-type FieldNames struct {
-	nameIDs []uint32
-	ends    []int
-	text    []byte
-}
+// NameList is a sequence of field names, each after its length as a varint.
+type NameList string
 
-// FieldNames returns the names of the fields that a source has now.
-func (c *Catalog) FieldNames(source row.SourceID) FieldNames {
-	names := FieldNames{nameIDs: c.nameIDsOf(source)}
-	names.ends = c.fieldNames.ends.slice(0, c.fieldNames.ends.len())
-	names.text = c.fieldNames.text.slice(0, c.fieldNames.text.len())
-	return names
-}
-
-// At returns the name of a field. It must not be modified.
-func (n *FieldNames) At(field row.FieldIndex) []byte {
-	id, start := n.nameIDs[field], 0
-	if id > 0 {
-		start = n.ends[id-1]
+// ListNames returns the names of defined fields of a source.
+func (c *Catalog) ListNames(source row.SourceID, fields []row.FieldIndex) NameList {
+	nameIDs, list := c.nameIDsOf(source), make([]byte, 0, 2048)
+	for _, field := range fields {
+		name := c.fieldNames.stringOf(nameIDs[field])
+		list = append(binary.AppendUvarint(list, uint64(len(name))), name...)
 	}
-	return n.text[start:n.ends[id]]
+	return NameList(list)
+}
+
+// SkipName returns the list without its first name.
+func (l NameList) SkipName() NameList {
+	length, size := binary.Uvarint(viewBytes(string(l)))
+	return l[size+int(length):]
 }
 
 // LookupSource returns the ID of the source with the given key.

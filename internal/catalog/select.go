@@ -14,10 +14,37 @@ type Selection struct {
 	Fields []row.FieldIndex
 }
 
+// leadingFields holds each index at that index. It is never modified.
+var leadingFields = appendFields(nil, 4096)
+
+func appendFields(dst []row.FieldIndex, count int) []row.FieldIndex {
+	for field := range row.FieldIndex(count) {
+		dst = append(dst, field)
+	}
+	return dst
+}
+
+// ListFields returns the field indexes below count. The result must not be modified.
+func ListFields(count int) []row.FieldIndex {
+	if count <= len(leadingFields) {
+		return leadingFields[:count:count]
+	}
+	return appendFields(make([]row.FieldIndex, 0, count), count)
+}
+
+// Retain returns a selection that stays valid after the visitor's call. It copies the fields to the end of *storage if it must.
+func (s Selection) Retain(storage *[]row.FieldIndex) Selection {
+	if &s.Fields[0] != &leadingFields[0] {
+		*storage = append(*storage, s.Fields...)
+		s.Fields = slices.Clip((*storage)[len(*storage)-len(s.Fields):])
+	}
+	return s
+}
+
 // Select visits the series that match at least one of selectors, by ascending
 // source ID, until visit returns false. An absent label matches as the empty
 // string, and a selector without matchers matches every series.
-// Selection.Fields is valid only during the call.
+// Selection.Fields is valid only during the call, and must not be modified.
 func (c *Catalog) Select(selectors [][]*labels.Matcher, visit func(Selection) bool) {
 	if len(selectors) == 1 {
 		c.selectSeries(selectors[0], visit)
@@ -262,10 +289,13 @@ func (f *seriesFilter) matchFields(source row.SourceID) []row.FieldIndex {
 		slices.Sort(f.fields)
 		return f.fields
 	}
+	if len(f.nameMatchers) == 0 {
+		return ListFields(f.catalog.FieldCount(source))
+	}
 	nameIDs := f.catalog.nameIDsOf(source)
 	f.fields = slices.Grow(f.fields, len(nameIDs))
 	for field, nameID := range nameIDs {
-		if len(f.nameMatchers) == 0 || f.matchNameCached(nameID) {
+		if f.matchNameCached(nameID) {
 			f.fields = append(f.fields, row.FieldIndex(field))
 		}
 	}

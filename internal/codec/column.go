@@ -26,7 +26,7 @@ func (c *Column) Reset() {
 // Append appends value, copying its text.
 func (c *Column) Append(value row.Value) {
 	if value.Kind == row.KindString {
-		value.Bits = c.appendText(value.Text)
+		value.Bits = c.AppendText(value.Text)
 	}
 	c.Kinds = append(c.Kinds, value.Kind)
 	c.Bits = append(c.Bits, value.Bits)
@@ -51,7 +51,7 @@ func (c *Column) AppendRange(from *Column, start, end int) {
 	}
 	for index := firstIndex; index < len(c.Bits); index++ {
 		if c.Kinds[index] == row.KindString {
-			c.Bits[index] = c.appendText(from.resolveText(c.Bits[index]))
+			c.Bits[index] = c.AppendText(from.resolveText(c.Bits[index]))
 		}
 	}
 }
@@ -67,9 +67,9 @@ func (c *Column) AppendFloats(dst []float64) []float64 {
 	return dst
 }
 
-// appendText stores text and returns its reference. A repetition of the most
+// AppendText stores text and returns its reference. A repetition of the most
 // recently stored string shares its bytes.
-func (c *Column) appendText(text []byte) uint64 {
+func (c *Column) AppendText(text []byte) uint64 {
 	if len(text) == 0 {
 		return 0
 	}

@@ -82,7 +82,7 @@ func (d *Decoder) readStrings(column *Column, layout byte) {
 	fillKinds(column.Kinds, row.KindString)
 	if layout == layoutConstantString {
 		clear(column.Bits)
-		kernels.addOffset(column.Bits, column.appendText(d.readBytes(d.readUnsigned())))
+		kernels.addOffset(column.Bits, column.AppendText(d.readBytes(d.readUnsigned())))
 		return
 	}
 	entries := d.arena.words.allocate(d.readCount(column.Len()))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -19,8 +20,11 @@ const (
 	// confirmationTimeout bounds the wait for a read confirmation, which a cut-off leader never gets.
 	confirmationTimeout = 750 * time.Millisecond
 	// parallelThreshold is how long an execution runs on one goroutine.
-	parallelThreshold = 500 * time.Microsecond
+	parallelThreshold = 2 * time.Millisecond
 	maxWorkers        = 8
+	// maxRetainedSelections and maxRetainedFields bound what an execution remembers in order to search each catalog only once.
+	maxRetainedSelections = 1024
+	maxRetainedFields     = 8192
 )
 
 // header is the first part of a node's answer.
@@ -57,6 +61,12 @@ func (l *seriesLock) unlock() {
 	}
 }
 
+// shardTask is the work on one shard.
+type shardTask struct {
+	snapshot   *store.Snapshot
+	selections []catalog.Selection // Nil if countSeries did not retain them.
+}
+
 // execution runs a plan on the local replicas of some shards.
 type execution struct {
 	service *Service
@@ -65,11 +75,11 @@ type execution struct {
 	sink    resultSink
 	cancel  context.CancelCauseFunc
 
-	snapshots    []*store.Snapshot
-	nextSnapshot atomic.Int64
-	outputMutex  sync.Mutex
-	hasHelpers   atomic.Bool
-	helpers      sync.WaitGroup
+	tasks       []shardTask
+	nextTask    atomic.Int64
+	outputMutex sync.Mutex
+	hasHelpers  atomic.Bool
+	helpers     sync.WaitGroup
 }
 
 func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usage *account, sink resultSink) error {
@@ -78,7 +88,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	e := &execution{service: s, plan: p, account: usage, sink: sink, cancel: cancel, snapshots: make([]*store.Snapshot, 0, len(results))}
+	e := &execution{service: s, plan: p, account: usage, sink: sink, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
 	defer func() {
 		for _, result := range results {
 			if result.Err == nil {
@@ -89,7 +99,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	var answer header
 	for index, result := range results {
 		if result.Err == nil {
-			e.snapshots = append(e.snapshots, result.Snapshot)
+			e.tasks = append(e.tasks, shardTask{snapshot: result.Snapshot})
 		} else if answer.refusedShards = append(answer.refusedShards, assigned.shards[index]); answer.reason == "" {
 			answer.reason = result.Err.Error()
 		}
@@ -100,7 +110,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 		return err
 	}
 	// A limit refuses a query before the header, never in mid-stream.
-	if len(e.snapshots) > 0 && p.isLarge(answer.seriesCount) {
+	if len(e.tasks) > 0 && p.isLarge(answer.seriesCount) {
 		defer s.largeQueryCount.Add(-1)
 		if err = admitQuery(&s.largeQueryCount, maxLargeQueries, "large"); err != nil {
 			return err
@@ -121,7 +131,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 // query before its first byte. It drops the snapshots that have none.
 func (e *execution) countSeries(w *worker) (total int, err error) {
 	if e.plan.Range.Min > e.plan.Range.Max {
-		e.snapshots = nil
+		e.tasks = nil
 	}
 	if e.plan.operation >= operationSeries {
 		return 0, nil
@@ -130,21 +140,29 @@ func (e *execution) countSeries(w *worker) (total int, err error) {
 	if err = w.pacer.resume(w.ctx); err != nil {
 		return 0, err
 	}
-	matching := e.snapshots[:0]
-	for _, snapshot := range e.snapshots {
-		previousTotal := total
-		err = w.selectSources(snapshot.Catalog(), func(selection catalog.Selection) error {
+	matching := e.tasks[:0]
+	var selections []catalog.Selection
+	var fields []row.FieldIndex
+	for _, task := range e.tasks {
+		previousTotal, start, isRetained := total, len(selections), true
+		err = w.selectSources(task.snapshot.Catalog(), func(selection catalog.Selection) error {
+			if isRetained = isRetained && len(selections) < maxRetainedSelections && len(fields) < maxRetainedFields; isRetained {
+				selections = append(selections, selection.Retain(&fields))
+			}
 			total += len(selection.Fields)
 			return e.plan.checkSeriesCount(total)
 		})
 		if err != nil {
 			return 0, err
 		}
+		if isRetained {
+			task.selections = selections[start:]
+		}
 		if total > previousTotal {
-			matching = append(matching, snapshot)
+			matching = append(matching, task)
 		}
 	}
-	e.snapshots = matching
+	e.tasks = matching
 	return total, nil
 }
 
@@ -155,10 +173,10 @@ func (p *plan) checkSeriesCount(count int) error {
 	return nil
 }
 
-// takeSnapshot returns a shard that no worker has processed, or nil.
-func (e *execution) takeSnapshot() *store.Snapshot {
-	if index := int(e.nextSnapshot.Add(1)) - 1; index < len(e.snapshots) {
-		return e.snapshots[index]
+// takeTask returns a shard that no worker has processed, or nil.
+func (e *execution) takeTask() *shardTask {
+	if index := int(e.nextTask.Add(1)) - 1; index < len(e.tasks) {
+		return &e.tasks[index]
 	}
 	return nil
 }
@@ -168,7 +186,7 @@ func (e *execution) startHelpers(ctx context.Context) {
 	if e.hasHelpers.Swap(true) {
 		return
 	}
-	for range min(len(e.snapshots)-int(e.nextSnapshot.Load()), cap(e.service.scheduler.heavySlots.free)-1, maxWorkers-1) {
+	for range min(len(e.tasks)-int(e.nextTask.Load()), cap(e.service.scheduler.heavySlots.free)-1, maxWorkers-1) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

@@ -2,12 +2,16 @@ package query
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
+
+// latestReadingBytes is the size of a timestamp, a kind and a value in a page.
+const latestReadingBytes = 17
 
 // LatestReadings holds one reading for each of some series of a source. Dashboards
 // ask for thousands of them at a time, so they travel by source and not by series.
@@ -15,6 +19,7 @@ type LatestReadings struct {
 	FirstOrdinal int // The Series.Ordinal of Names[0].
 	Key          []byte
 	Names        [][]byte
+	NamesOrdinal int     // Positive. Within one result, calls with the same value have the same Names.
 	Timestamps   []int64 // Parallel to Names, like Values.
 	Values       codec.Column
 }
@@ -37,50 +42,69 @@ func (r *LatestReadings) VisitSeries(visit ReadingsVisitor) error {
 
 // copyLatest writes a recordLatest, or several if the source outgrows a page.
 func (w *worker) copyLatest(selection catalog.Selection) error {
-	encoder, names, isOpen, previous := &w.encoder, w.catalog.FieldNames(w.source), false, int64(0)
-	closeRecord := func() error {
-		encoder.page, isOpen = append(encoder.page, 0), false
-		if len(encoder.page) < pageBytes {
-			return nil
-		}
-		return encoder.emitPage(false)
-	}
-	err := w.reader.Latest(selection, w.plan.Range, func(field row.FieldIndex, timestamp int64, value row.Value) error {
-		if timestamp > w.plan.latestBefore {
-			return nil
-		}
-		page, name := encoder.page, names.At(field)
-		if !isOpen {
-			page, isOpen, previous = append(wire.AppendBytes(append(page, recordSource), encoder.key), recordLatest), true, 0
-		}
-		page = append(binary.AppendUvarint(append(page, 1), uint64(len(name))), name...)
-		page, previous = append(binary.AppendVarint(page, timestamp-previous), byte(value.Kind)), timestamp
-		if value.Kind == row.KindString {
-			page = wire.AppendBytes(page, value.Text)
-		} else {
-			page = binary.AppendVarint(page, int64(value.Bits))
-		}
-		if encoder.page = page; len(page) >= 2*pageBytes {
-			return closeRecord()
-		}
-		return nil
-	})
-	if err != nil || !isOpen {
+	latest, err := w.reader.FindLatestRow(selection, w.plan.Range, w.plan.latestBefore)
+	if err != nil {
 		return err
 	}
-	return closeRecord()
+	names, count := latest.Names, len(latest.Timestamps)
+	for start := 0; start < count && err == nil; {
+		end, rest := count, catalog.NameList("")
+		if len(names)+latestReadingBytes*(count-start) > pageBytes || len(latest.Values.Text) > 0 {
+			end, rest = start, names
+			for size := 0; end < count && size+len(names)-len(rest) < pageBytes; end++ {
+				size, rest = size+latestReadingBytes+len(latest.Values.Value(end).Text), rest.SkipName()
+			}
+		}
+		err = w.encoder.appendLatest(names[:len(names)-len(rest)], latest, start, end)
+		start, names = end, rest
+	}
+	return err
+}
+
+// appendLatest writes the readings [start, end) of latest, which have the given names.
+func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestRow, start, end int) error {
+	page := wire.AppendBytes(append(e.page, recordSource), e.key)
+	if names != e.names {
+		page, e.names = appendStrings(append(page, recordNames), string(names)), names
+	}
+	timestamps := latest.Timestamps[start:end]
+	if !slices.ContainsFunc(timestamps, func(timestamp int64) bool { return timestamp != timestamps[0] }) {
+		timestamps = timestamps[:1]
+	}
+	page = appendWords(binary.AppendUvarint(append(page, recordLatest), uint64(len(timestamps))), timestamps)
+	if e.page = appendColumn(page, &latest.Values, start, end); len(e.page) < pageBytes {
+		return nil
+	}
+	return e.emitPage(false)
+}
+
+func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
+	latest, list := &d.latest, decoder.Bytes()
+	if string(list) == string(d.nameList) && len(latest.Names) > 0 {
+		return
+	}
+	d.nameList, latest.Names = append(d.nameList[:0], list...), latest.Names[:0]
+	latest.NamesOrdinal++
+	names := wire.NewDecoder(d.nameList)
+	for names.Len() > 0 {
+		latest.Names = append(latest.Names, names.Bytes())
+	}
+	if names.Err() != nil {
+		decoder.Fail()
+	}
 }
 
 func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
-	latest := &d.latest
-	latest.FirstOrdinal, latest.Key, latest.Names, latest.Timestamps = d.series.Ordinal+1, d.series.Key, latest.Names[:0], latest.Timestamps[:0]
-	latest.Values.Reset()
-	var timestamp int64
-	for decoder.Bool() {
-		latest.Names = append(latest.Names, decoder.Bytes())
-		timestamp += decodeVarint(decoder)
-		latest.Timestamps = append(latest.Timestamps, timestamp)
-		decodeValue(&latest.Values, decoder)
+	latest, count, timestampCount := &d.latest, len(d.latest.Names), decoder.Count()
+	if count == 0 || timestampCount != 1 && timestampCount != count {
+		decoder.Fail()
+		return
 	}
-	d.series.Ordinal += len(latest.Names)
+	latest.FirstOrdinal, latest.Key = d.series.Ordinal+1, d.series.Key
+	latest.Timestamps = decodeWords(latest.Timestamps, decoder, timestampCount)
+	for len(latest.Timestamps) > 0 && len(latest.Timestamps) < count {
+		latest.Timestamps = append(latest.Timestamps, latest.Timestamps[0])
+	}
+	decodeColumn(&latest.Values, decoder, count)
+	d.series.Ordinal += count
 }

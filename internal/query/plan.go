@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion is the first byte of a request between nodes; see docs/formats/query.md.
-const protocolVersion = 1
+const protocolVersion = 2
 
 type operation uint8
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -20,7 +21,8 @@ const (
 	recordReadings        // A chunk of the current series.
 	recordBuckets         // A chunk of the current series.
 	recordText            // A label name or value.
-	recordLatest          // One reading for each of some series of the current source.
+	recordLatest          // One reading for each of some series of the current source, which have the current names.
+	recordNames           // The names of the series in the recordLatest that follow in this page.
 )
 
 const (
@@ -48,6 +50,7 @@ type pageEncoder struct {
 
 	key                        []byte
 	name                       string
+	names                      catalog.NameList // Of the last recordNames in the page.
 	isKeyInPage, isSeriesBegun bool
 	hasUnfinishedSeries        bool
 }
@@ -83,7 +86,7 @@ func (e *pageEncoder) beginRecord() error {
 func (e *pageEncoder) emitPage(unfinished bool) error {
 	page := e.page
 	e.page, e.isKeyInPage, e.hasUnfinishedSeries = e.page[:0], false, unfinished
-	if len(page) == 0 {
+	if e.names = ""; len(page) == 0 {
 		return nil
 	}
 	return e.emit(page, unfinished)
@@ -216,6 +219,7 @@ type pageDecoder struct {
 	values     codec.Column
 	buckets    []Bucket
 	latest     LatestReadings
+	nameList   []byte // Holds latest.Names.
 }
 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
@@ -239,6 +243,8 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			if d.decodeBuckets(&decoder); decoder.Err() == nil {
 				err = d.visitBuckets(&d.series, d.buckets)
 			}
+		case record == recordNames:
+			d.decodeNames(&decoder)
 		case record == recordLatest && d.visitLatest != nil:
 			if d.decodeLatest(&decoder); decoder.Err() == nil {
 				err = d.visitLatest(&d.latest)

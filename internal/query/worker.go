@@ -60,11 +60,11 @@ func (w *worker) run() (err error) {
 	if err = w.pacer.resume(w.ctx); err != nil {
 		return err
 	}
-	for snapshot := w.takeSnapshot(); snapshot != nil; snapshot = w.takeSnapshot() {
-		if err = w.processShard(snapshot); err != nil {
+	for task := w.takeTask(); task != nil; task = w.takeTask() {
+		if err = w.processShard(task); err != nil {
 			return err
 		}
-		snapshot.Release() // Recycles its readers for the next shard. Releasing again is harmless.
+		task.snapshot.Release() // Recycles its readers for the next shard. Releasing again is harmless.
 	}
 	if w.aggregator != nil {
 		if err = w.aggregator.flushGroups(); err != nil {
@@ -137,16 +137,22 @@ func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Select
 	return w.charge(seriesCost + index.SourceCount()/8)
 }
 
-func (w *worker) processShard(snapshot *store.Snapshot) (err error) {
-	w.snapshot, w.catalog = snapshot, snapshot.Catalog()
+func (w *worker) processShard(task *shardTask) (err error) {
+	w.snapshot, w.catalog = task.snapshot, task.snapshot.Catalog()
 	if w.plan.operation >= operationLabelNames {
 		return w.listLabels()
 	}
-	w.reader = snapshot.NewReader()
+	w.reader = w.snapshot.NewReader()
 	if w.aggregator != nil {
 		w.aggregator.pieceReader = nil
 	}
-	return w.selectSources(w.catalog, w.processSource)
+	if task.selections == nil {
+		return w.selectSources(w.catalog, w.processSource)
+	}
+	for index := 0; index < len(task.selections) && err == nil; index++ {
+		err = w.processSource(task.selections[index])
+	}
+	return err
 }
 
 func (w *worker) processSource(selection catalog.Selection) (err error) {

@@ -132,7 +132,7 @@ func (r *Reader) summarizeArchived(field row.FieldIndex, times row.TimeRange) er
 	next := times.Min // Everything before it was sent.
 	selection := catalog.Selection{Source: r.source | segment.ArchiveSource, Fields: []row.FieldIndex{field}}
 	days := row.TimeRange{Min: rollup.BucketStart(times.Min, segment.Day), Max: times.Max}
-	err := r.archiveReader.readRange(selection, days, func(_ row.FieldIndex, days []int64, values *codec.Column) (err error) {
+	err := r.archiveReader.readLayers(selection, days, 0, func(_ row.FieldIndex, days []int64, values *codec.Column) (err error) {
 		for i, day := range days {
 			if next < day {
 				if err := r.mergeField(field, row.TimeRange{Min: next, Max: day - 1}, &r.summarizer); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
@@ -19,7 +20,6 @@ type latestSearch struct {
 	text       []byte
 	deleted    []row.TimeRange
 	cursor     cursor
-	allFields  []row.FieldIndex // 0, 1, 2 and so on.
 }
 
 type latestCandidate struct {
@@ -68,39 +68,89 @@ func (l *latestSearch) computeOpenRange() row.TimeRange {
 	return open
 }
 
+// LatestRow holds the latest reading of some fields of one source, as parallel arrays.
+type LatestRow struct {
+	Fields     []row.FieldIndex
+	Names      catalog.NameList
+	Timestamps []int64
+	Values     codec.Column
+}
+
 // Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
 func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
 ) error {
-	r.beginSource(selection)
-	search := &r.latest
-	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
-
-	var isByField bool // The candidates are indexed by field, and not parallel to the selection.
-	var err error
-	if count := len(selection.Fields); count >= minCachedFields && r.snapshot.latestCache != nil {
-		if fieldCount := r.snapshot.Catalog().FieldCount(r.source); count*minCachedFields >= fieldCount {
-			isByField, err = r.searchThroughCache(max(fieldCount, int(selection.Fields[count-1])+1))
-		}
-	}
-	isAfterRange := func(field row.FieldIndex) bool {
-		return search.candidates[field].found && search.candidates[field].timestamp > times.Max
-	}
-	if err == nil && (!isByField || slices.ContainsFunc(selection.Fields, isAfterRange)) {
-		search.begin(selection.Fields, times)
-		isByField, err = false, r.searchLayers(searchPosition{})
-	}
-	for i := 0; i < len(selection.Fields) && err == nil; i++ {
-		field, candidate := selection.Fields[i], &search.candidates[i]
-		if isByField {
-			candidate = &search.candidates[field]
-		}
-		if candidate.found && candidate.timestamp >= times.Min {
-			err = visit(field, candidate.timestamp, candidate.value)
-		}
+	latest, err := r.findLatest(selection, times)
+	for i := 0; err == nil && i < len(latest.Fields); i++ {
+		err = visit(latest.Fields[i], latest.Timestamps[i], latest.Values.Value(i))
 	}
 	return err
+}
+
+// FindLatestRow returns what Latest visits, without the readings after the timestamp newest. The result
+// is valid until the reader's next call, and must not be modified.
+func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange, newest int64) (*LatestRow, error) {
+	latest, err := r.findLatest(selection, times)
+	if err != nil {
+		return nil, err
+	}
+	if newest < times.Max {
+		latest.dropAfter(newest)
+	}
+	if latest.Names == "" && len(latest.Fields) > 0 {
+		latest.Names = r.snapshot.Catalog().ListNames(selection.Source, latest.Fields)
+	}
+	return latest, nil
+}
+
+func (l *LatestRow) dropAfter(newest int64) {
+	count := 0
+	for i, timestamp := range l.Timestamps {
+		if timestamp <= newest {
+			l.Fields[count], l.Timestamps[count] = l.Fields[i], timestamp
+			l.Values.Kinds[count], l.Values.Bits[count] = l.Values.Kinds[i], l.Values.Bits[i]
+			count++
+		}
+	}
+	l.Fields, l.Names, l.Timestamps = l.Fields[:count], "", l.Timestamps[:count]
+	l.Values.Kinds, l.Values.Bits = l.Values.Kinds[:count], l.Values.Bits[:count]
+}
+
+func (l *LatestRow) reset() {
+	l.Fields, l.Names, l.Timestamps = l.Fields[:0], "", l.Timestamps[:0]
+	l.Values.Reset()
+}
+
+func (l *LatestRow) addReading(field row.FieldIndex, timestamp int64, value row.Value) {
+	l.Fields, l.Timestamps = append(l.Fields, field), append(l.Timestamps, timestamp)
+	l.Values.Append(value)
+}
+
+// findLatest may leave the result's Names empty.
+func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*LatestRow, error) {
+	latest, search := &r.latestRow, &r.latest
+	latest.reset()
+	times.Min = max(times.Min, r.snapshot.floors.Readings)
+	if count := len(selection.Fields); count >= minCachedFields && r.snapshot.latestCache != nil {
+		if fieldCount := r.snapshot.Catalog().FieldCount(selection.Source); count*minCachedFields >= fieldCount {
+			if isServed, err := r.copyCachedLatest(selection, times, fieldCount); isServed || err != nil {
+				return latest, err
+			}
+			latest.reset()
+		}
+	}
+	r.beginSource(selection)
+	search.begin(selection.Fields, times)
+	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
+	if err := r.searchLayers(searchPosition{}); err != nil {
+		return nil, err
+	}
+	for i, field := range selection.Fields {
+		if candidate := &search.candidates[i]; candidate.found {
+			latest.addReading(field, candidate.timestamp, candidate.value)
+		}
+	}
+	return latest, nil
 }
 
 // searchLayers updates the candidates from the layers that hold anything after the given position.

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"slices"
 	"sync"
+	"unique"
 
+	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -14,6 +17,9 @@ const (
 	maxLatestCacheBytes = 2 << 20
 	latestEntryBytes    = 200
 	latestFieldBytes    = 17
+	// Past these limits an entry is rebuilt by a search from the newest row back, which can stop early and drops old text.
+	maxOverwrittenRows      = 256
+	maxOverwrittenTextBytes = 4 << 10
 )
 
 // latestCache remembers the latest reading of every field of recently queried sources. Without it, one slow or
@@ -22,6 +28,8 @@ const (
 // Writes never touch it. An entry records its log position, and the next query searches only what is newer.
 // That is valid as long as the log only adds readings, so a deletion or an install gives the store a new cache.
 type latestCache struct {
+	generation uint64 // Unique within the node. Windows are filed under it, so they expire with this cache.
+
 	mutex     sync.Mutex
 	entries   map[row.SourceID]*latestEntry
 	sizeBytes int
@@ -33,6 +41,7 @@ type latestEntry struct {
 	floor      int64   // A retention entry raises it without changing position.
 	timestamps []int64 // By field, like values.
 	values     codec.Column
+	names      unique.Handle[catalog.NameList] // Sources of one model share it.
 }
 
 // searchPosition is the log position after the first rowCount rows of the memtable that starts at
@@ -70,33 +79,100 @@ func (e *latestEntry) estimateBytes() int {
 	return latestFieldBytes*len(e.timestamps) + cap(e.values.Text)
 }
 
-// searchThroughCache sets one candidate per field of the current source, to its latest reading from the
-// retention floor on. It reports false, and does nothing, if the cache is newer than the snapshot.
-func (r *Reader) searchThroughCache(fieldCount int) (bool, error) {
-	cache, active, search := r.snapshot.latestCache, &r.snapshot.memtables[len(r.snapshot.memtables)-1], &r.latest
-	position := searchPosition{first: active.table.first, rowCount: active.rowCount}
-	entry := cache.findEntry(r.source)
+// copyCachedLatest updates the source's entry and copies the selected readings to r.latestRow. It reports
+// false if the entry is newer than the snapshot, or if one of the readings is after times.
+func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRange, fieldCount int) (bool, error) {
+	position, entry := r.snapshot.locateSource(selection.Source), r.snapshot.latestCache.findEntry(selection.Source)
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
 	if entry.position.isAfter(position) || len(entry.timestamps) > 0 && entry.floor > r.snapshot.floors.Readings {
 		return false, nil
 	}
-	fieldCount = max(fieldCount, len(entry.timestamps))
-	for len(search.allFields) < fieldCount {
-		search.allFields = append(search.allFields, row.FieldIndex(len(search.allFields)))
-	}
-	search.begin(search.allFields[:fieldCount], row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
-	entry.loadCandidates(search)
-	if err := r.searchLayers(entry.position); err != nil {
-		return false, err
-	}
 	previousBytes := entry.estimateBytes()
-	entry.storeCandidates(search)
-	entry.floor = r.snapshot.floors.Readings
+	if fieldCount > len(entry.timestamps) || entry.position != position && !r.overwriteLatest(entry, position) {
+		if err := r.searchIntoEntry(entry, selection.Source, max(fieldCount, len(entry.timestamps))); err != nil {
+			return false, err
+		}
+	}
 	if entry.position = position; entry.estimateBytes() != previousBytes {
-		cache.addBytes(entry.estimateBytes() - previousBytes)
+		r.snapshot.latestCache.addBytes(entry.estimateBytes() - previousBytes)
+	}
+
+	latest := &r.latestRow
+	if count := len(entry.timestamps); len(selection.Fields) == count && entry.isComplete(times) {
+		latest.Fields, latest.Names = append(latest.Fields, selection.Fields...), entry.names.Value()
+		latest.Timestamps = append(latest.Timestamps, entry.timestamps...)
+		latest.Values.AppendRange(&entry.values, 0, count)
+		return true, nil
+	}
+	for _, field := range selection.Fields {
+		switch timestamp := entry.timestamps[field]; {
+		case entry.values.Kinds[field] == kindAbsent || timestamp < times.Min:
+		case timestamp > times.Max:
+			return false, nil
+		default:
+			latest.addReading(field, timestamp, entry.values.Value(int(field)))
+		}
 	}
 	return true, nil
+}
+
+// isComplete reports whether every field has a reading within times.
+func (e *latestEntry) isComplete(times row.TimeRange) bool {
+	kinds := e.values.Kinds[:len(e.timestamps)]
+	for field, timestamp := range e.timestamps {
+		if kinds[field] == kindAbsent || !times.Contains(timestamp) {
+			return false
+		}
+	}
+	return true
+}
+
+// overwriteLatest applies the source's rows through position to the entry, in place. It reports false, and
+// does nothing, unless they are few and all in the active memtable. No tombstone follows them.
+func (r *Reader) overwriteLatest(entry *latestEntry, position searchPosition) bool {
+	if entry.position.first != position.first || len(entry.values.Text) > maxOverwrittenTextBytes {
+		return false
+	}
+	view := r.snapshot.findActiveView()
+	if r.newRows = view.appendRowNumbers(r.newRows[:0], position.rowCount, entry.position.rowCount); len(r.newRows) > maxOverwrittenRows {
+		return false
+	}
+	timestamps := entry.timestamps
+	kinds, bits := entry.values.Kinds[:len(timestamps)], entry.values.Bits[:len(timestamps)]
+	for _, number := range slices.Backward(r.newRows) {
+		encoded := view.readRow(view.table.links.at(number))
+		timestamp := encoded.Timestamp()
+		for values := encoded.Values(); values.Next(); {
+			field := int(values.Field)
+			if field >= len(timestamps) || timestamp < timestamps[field] && kinds[field] != kindAbsent {
+				continue
+			}
+			timestamps[field], kinds[field], bits[field] = timestamp, values.Value.Kind, values.Value.Bits
+			if values.Value.Kind == row.KindString {
+				bits[field] = entry.values.AppendText(values.Value.Text)
+			}
+		}
+	}
+	return true
+}
+
+// searchIntoEntry lays the layers after the entry's position over it, from the retention floor on.
+func (r *Reader) searchIntoEntry(entry *latestEntry, source row.SourceID, fieldCount int) error {
+	search, fields := &r.latest, catalog.ListFields(fieldCount)
+	r.beginSource(catalog.Selection{Source: source, Fields: fields})
+	search.begin(fields, row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
+	defer search.begin(nil, search.times)
+	entry.loadCandidates(search)
+	if err := r.searchLayers(entry.position); err != nil {
+		return err
+	}
+	if fieldCount > len(entry.timestamps) {
+		entry.names = unique.Make(r.snapshot.Catalog().ListNames(source, fields))
+	}
+	entry.storeCandidates(search)
+	entry.floor = r.snapshot.floors.Readings
+	return nil
 }
 
 // loadCandidates starts the search from the cached readings. A newer layer wins at an equal timestamp,

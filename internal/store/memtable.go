@@ -122,6 +122,14 @@ func (v *memtableView) findNewestRow(source row.SourceID) uint32 {
 	return number
 }
 
+// appendRowNumbers appends the chain of rows from newest back to, but without, the row numbered last.
+func (v *memtableView) appendRowNumbers(dst []uint32, newest, last uint32) []uint32 {
+	for number := newest; number > last; number = v.table.links.at(number).previous {
+		dst = append(dst, number)
+	}
+	return dst
+}
+
 func (v *memtableView) readRow(link *rowLink) row.Row {
 	encoded, _ := row.NextRow((*v.table.commands.at(link.command))[link.offset:])
 	return encoded

@@ -40,6 +40,8 @@ type Reader struct {
 	collector    collector
 	summarizer   summarizer
 	latest       latestSearch
+	latestRow    LatestRow
+	newRows      []uint32
 }
 
 // part is the data of the current source in one layer.
@@ -128,18 +130,21 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 	return added, reader.ReadIndex(&added.index, entry)
 }
 
-// loadParts finds the selection's data within times in every layer.
-func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange) error {
+// loadParts finds the selection's data within times in the layers that reach the log index firstIndex.
+func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
 	r.beginSource(selection)
 	segmentCount := len(r.snapshot.version.segments)
-	for rank := range segmentCount {
+	for rank, stored := range r.snapshot.version.segments {
+		if stored.Last.Index < firstIndex {
+			continue
+		}
 		if _, err := r.addSegmentPart(rank, times); err != nil {
 			return err
 		}
 	}
 	for i := range r.snapshot.memtables {
 		view := &r.snapshot.memtables[i]
-		if !view.times.Overlaps(times) || view.findNewestRow(r.source) == 0 {
+		if view.lastIndex < firstIndex || !view.times.Overlaps(times) || view.findNewestRow(r.source) == 0 {
 			continue
 		}
 		fieldCount, fields := r.snapshot.Catalog().FieldCount(r.source), selection.Fields
@@ -249,14 +254,14 @@ func (r *Reader) Read(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
 ) error {
 	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	return r.readRange(selection, times, visit)
+	return r.readLayers(selection, times, 0, visit)
 }
 
-// readRange is Read without the retention floor.
-func (r *Reader) readRange(selection catalog.Selection, times row.TimeRange,
+// readLayers is Read without the retention floor, on the layers that reach the log index firstIndex.
+func (r *Reader) readLayers(selection catalog.Selection, times row.TimeRange, firstIndex uint64,
 	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
 ) error {
-	if err := r.loadParts(selection, times); err != nil || len(r.parts) == 0 {
+	if err := r.loadParts(selection, times, firstIndex); err != nil || len(r.parts) == 0 {
 		return err
 	}
 	output := &r.collector

@@ -11,7 +11,7 @@ import (
 
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
-	CacheBytes   int64            // For index pages and recent columns. Default 64 MiB.
+	CacheBytes   int64            // Half for index pages and recent columns, half for windows. Default 64 MiB.
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
 
@@ -30,7 +30,10 @@ type Counters struct{ FlushBytes, CompactionBytes, TransferBytes int64 }
 type Shared struct {
 	options SharedOptions
 	cache   *segment.Cache
+	windows windowCache
 	recent  recentBatches
+
+	lastGeneration atomic.Uint64 // See latestCache.generation.
 
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
@@ -83,9 +86,11 @@ func NewShared(options SharedOptions) *Shared {
 	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, 1<<30)
 	options.BlockRows = min(segment.MaxBlockRows, cmp.Or(options.BlockRows, segment.MaxBlockRows))
 	options.RollupPolicy = cmp.Or(options.RollupPolicy, &segment.DefaultRollupPolicy)
+	options.CacheBytes = cmp.Or(options.CacheBytes, 64<<20)
 	shared := &Shared{
 		options: options,
-		cache:   segment.NewCache(cmp.Or(options.CacheBytes, 64<<20), cmp.Or(options.MaxOpenFiles, 8192)),
+		cache:   segment.NewCache(options.CacheBytes/2, cmp.Or(options.MaxOpenFiles, 8192)),
+		windows: windowCache{capacityBytes: options.CacheBytes / 2, maxSpan: defaultMaxWindowSpan, now: options.Now},
 	}
 	shared.recent.initialize(options.Now)
 	return shared

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
@@ -32,7 +33,7 @@ func (s *Store) Snapshot() *Snapshot {
 	defer s.mutex.Unlock()
 	snapshot := s.newSnapshot(s.floors)
 	if s.latestCache == nil {
-		s.latestCache = new(latestCache)
+		s.latestCache = &latestCache{generation: s.shared.lastGeneration.Add(1)}
 	}
 	snapshot.latestCache, snapshot.memtables = s.latestCache, snapshot.memtableArray[:0]
 	for _, table := range s.frozen {
@@ -64,6 +65,36 @@ func (s *Snapshot) addMemtable(table *memtable) {
 			s.tombstones = append(slices.Clip(s.tombstones), tombstone.Tombstone)
 		}
 	}
+}
+
+// findActiveView requires a snapshot with memtables.
+func (s *Snapshot) findActiveView() *memtableView { return &s.memtables[len(s.memtables)-1] }
+
+// locateSource returns the position of the source's newest row in the active memtable. Snapshots that differ
+// only in other sources have the same one, so they can share cached state in any order.
+func (s *Snapshot) locateSource(source row.SourceID) searchPosition {
+	active := s.findActiveView()
+	return searchPosition{first: active.table.first, rowCount: active.findNewestRow(source)}
+}
+
+// findNewestTimestamp returns an upper bound on the timestamps of all readings.
+func (s *Snapshot) findNewestTimestamp() int64 {
+	newest := s.version.newestTimestamp
+	for i := range s.memtables {
+		newest = max(newest, s.memtables[i].times.Max)
+	}
+	return newest
+}
+
+// isRecent reports whether a memtable or the newest segment overlaps times.
+func (s *Snapshot) isRecent(times row.TimeRange) bool {
+	for i := range s.memtables {
+		if s.memtables[i].times.Overlaps(times) {
+			return true
+		}
+	}
+	segments := s.version.segments
+	return len(segments) > 0 && segments[len(segments)-1].Times.Overlaps(times)
 }
 
 // Catalog returns the shard's catalog. It may define series that have no readings in the snapshot.

@@ -29,15 +29,24 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 		return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there",
 			ErrSplitsRollup, formatTimestamp(floors.Readings))
 	}
-	if err := r.loadParts(selection, row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}); err != nil {
-		return err
-	}
 	output := &r.summarizer
 	*output = summarizer{step: step, visit: visit, bucket: segment.NoTime}
 	if step == 0 {
 		output.bucket = row.TimeRange{Min: times.Min, Max: math.MaxInt64}
 	}
+	retained := row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}
 	times.Min = max(times.Min, floors.Readings)
+	if len(selection.Fields) == 1 && archived.Min > archived.Max {
+		output.field = selection.Fields[0]
+		if isServed, err := r.summarizeWindow(selection, times, output); err != nil {
+			return err
+		} else if isServed {
+			return output.flush()
+		}
+	}
+	if err := r.loadParts(selection, retained, 0); err != nil {
+		return err
+	}
 	for _, output.field = range selection.Fields {
 		if archived.Min <= archived.Max {
 			if err := r.summarizeArchived(output.field, archived); err != nil {

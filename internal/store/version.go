@@ -54,13 +54,14 @@ type version struct {
 	floors, purgedFloors    segment.Floors
 	purgedIndex             uint64
 	sizeBytes, readingCount int64
+	newestTimestamp         int64
 
 	needsMerge atomic.Bool
 	references int // Under Store.mutex.
 }
 
 func (s *Store) newVersion(segments []*storedSegment) *version {
-	next := &version{segments: segments, floors: segment.NoFloors, purgedFloors: segment.NoFloors}
+	next := &version{segments: segments, floors: segment.NoFloors, purgedFloors: segment.NoFloors, newestTimestamp: math.MinInt64}
 	batchBound := int64(math.MinInt64)
 	for _, stored := range segments {
 		for _, times := range stored.BatchTimes {
@@ -69,6 +70,7 @@ func (s *Store) newVersion(segments []*storedSegment) *version {
 		next.batchBounds = append(next.batchBounds, batchBound)
 		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
 		next.purgedFloors, next.purgedIndex = next.purgedFloors.Raise(stored.PurgedFloors), max(next.purgedIndex, stored.PurgedIndex)
+		next.newestTimestamp = max(next.newestTimestamp, stored.Times.Max)
 		next.sizeBytes, next.readingCount = next.sizeBytes+stored.Size, next.readingCount+stored.ReadingCount
 	}
 	next.tombstones = collectTombstones(segments)

@@ -107,3 +107,14 @@ func (d *Decoder) Bytes() []byte {
 	d.data = d.data[size:]
 	return value
 }
+
+// FixedBytes reads size bytes.
+func (d *Decoder) FixedBytes(size int) []byte {
+	if size > len(d.data) {
+		d.Fail()
+		return nil
+	}
+	value := d.data[:size:size]
+	d.data = d.data[size:]
+	return value
+}

@@ -21,6 +21,12 @@ type jsonWriter struct {
 	key     []byte
 	keyText []byte // The labels of key, each after a comma.
 	columns []pendingColumn
+
+	// For latest readings: the text of each series through its name, and the text from there to its value.
+	namesOrdinal int
+	openings     []byte
+	openingEnds  []int
+	sharedText   []byte
 }
 
 // maxPendingBytes is the text of one column that stays in memory. The rest goes to a temporary file.
@@ -109,28 +115,27 @@ func (w *jsonWriter) setKey(key []byte) {
 
 // writeLatest writes complete series. The text between a name and its value changes only with the timestamp.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
-	const opening = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
+	if readings.NamesOrdinal != w.namesOrdinal {
+		w.namesOrdinal, w.openings, w.openingEnds = readings.NamesOrdinal, w.openings[:0], w.openingEnds[:0]
+		for _, name := range readings.Names {
+			w.openings = appendJSONString(append(w.openings, ",\n"+`{"labels":{"`+row.FieldLabel+`":`...), name)
+			w.openingEnds = append(w.openingEnds, len(w.openings))
+		}
+	}
 	w.setKey(readings.Key)
-	buffer := w.buffer
-	var shared []byte // Part of buffer.
-	for index, name := range readings.Names {
-		if readings.FirstOrdinal+index == 1 {
-			buffer = append(buffer, opening[2:]...)
-		} else {
-			buffer = append(buffer, opening...)
+	shared := append(append(w.sharedText[:0], w.keyText...), `},"timestamps":[`...)
+	buffer, timestampOffset, openingStart := w.buffer, len(shared), 0
+	if readings.FirstOrdinal == 1 {
+		openingStart = len(",\n")
+	}
+	for index, openingEnd := range w.openingEnds {
+		if timestamp := readings.Timestamps[index]; index == 0 || timestamp != readings.Timestamps[index-1] {
+			shared = append(appendTimestamp(shared[:timestampOffset], w.table.scaleTimestamp(timestamp)), `],"values":[`...)
 		}
-		buffer = appendJSONString(buffer, name)
-		if timestamp := readings.Timestamps[index]; index > 0 && timestamp == readings.Timestamps[index-1] {
-			buffer = append(buffer, shared...)
-		} else {
-			start := len(buffer)
-			buffer = append(append(buffer, w.keyText...), `},"timestamps":[`...)
-			buffer = append(appendTimestamp(buffer, w.table.scaleTimestamp(timestamp)), `],"values":[`...)
-			shared = buffer[start:]
-		}
+		buffer, openingStart = append(append(buffer, w.openings[openingStart:openingEnd]...), shared...), openingEnd
 		buffer = append(appendJSONCell(buffer, readings.Values.Kinds[index], readings.Values.Bits[index], &readings.Values, index), "]}"...)
 	}
-	w.buffer = buffer
+	w.buffer, w.sharedText = buffer, shared
 	return w.flushIfFull()
 }
 

@@ -3,6 +3,7 @@ package format
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -38,6 +39,9 @@ func appendDecimal(dst []byte, mantissa int64, scale int) []byte {
 		dst, mantissa = append(dst, '-'), -mantissa
 	}
 	digits := uint64(mantissa)
+	if digits < 1e8 {
+		return appendShortDecimal(dst, digits, scale)
+	}
 	for scale > 0 && digits%10 == 0 {
 		digits, scale = digits/10, scale-1
 	}
@@ -53,6 +57,20 @@ func appendDecimal(dst []byte, mantissa int64, scale int) []byte {
 	}
 	return append(dst, text[start:]...)
 }
+
+// appendShortDecimal takes at most eight digits and a scale of at most 7. It has no loop, whose length would be mispredicted.
+func appendShortDecimal(dst []byte, digits uint64, scale int) []byte {
+	text := spreadDigits(digits)
+	nonzero := text ^ asciiZeros
+	skippedCount := min(bits.TrailingZeros64(nonzero)/8, 7-scale)
+	fractionCount := max(0, scale-bits.LeadingZeros64(nonzero)/8)
+	pointOffset := len(dst) + 8 - scale - skippedCount
+	dst = binary.LittleEndian.AppendUint64(dst, text>>(8*skippedCount))
+	dst = binary.LittleEndian.AppendUint64(append(dst[:pointOffset], '.'), text>>(64-8*scale))
+	return dst[:pointOffset+fractionCount+min(1, fractionCount)]
+}
+
+const asciiZeros = 0x30303030_30303030
 
 // appendTimestamp appends a decimal integer. It is fast for the 19 digits of a nanosecond timestamp since 2001.
 func appendTimestamp(dst []byte, timestamp int64) []byte {
@@ -71,7 +89,7 @@ func spreadDigits(number uint64) uint64 {
 	hundreds := lanes * 10486 >> 20 & 0x0000007f_0000007f
 	lanes = hundreds | (lanes-100*hundreds)<<16
 	tens := lanes * 103 >> 10 & 0x000f000f_000f000f
-	return tens | (lanes-10*tens)<<8 | 0x30303030_30303030
+	return tens | (lanes-10*tens)<<8 | asciiZeros
 }
 
 func isNonFinite(kind row.Kind, bits uint64) bool {

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+// TestSlidingWindowsEqualReplay repeats a dashboard's queries, on current and older snapshots, while the store changes.
+func TestSlidingWindowsEqualReplay(t *testing.T) {
+	var filledCount, rejectedCount int
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		random := rand.New(rand.NewPCG(seed, 2))
+		s := &scenario{t: t, random: random, workload: newWorkload(random), now: testStartTime, coverage: map[string]int{}}
+		for range 2 {
+			options, fileSystem := makeSmallOptions(), memfs.New()
+			options.Now, options.CacheBytes = func() time.Time { return s.now }, []int64{30_000, 64 << 20}[random.IntN(2)]
+			s.members = append(s.members, &member{testReplica: openReplica(t, fileSystem, options), fileSystem: fileSystem})
+		}
+		span := s.workload.period * (1 + random.Int64N(3000))
+		for range 80 {
+			m := s.members[random.IntN(len(s.members))]
+			s.runStep(m)
+			m.shared.windows.maxSpan = 1 << 58
+			snapshot := m.Snapshot()
+			if m.applied >= snapshot.MinReadableIndex() {
+				if err := s.checkWindows(snapshot, m.applied, span); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+			if snapshot.Release(); m.snapshot != nil {
+				if err := s.checkWindows(m.snapshot, m.snapshotIndex, span); err != nil {
+					t.Fatalf("seed %d, older snapshot: %v", seed, err)
+				}
+			}
+			filled, rejected := countWindows(t, &m.shared.windows)
+			filledCount, rejectedCount = filledCount+filled, rejectedCount+rejected
+		}
+	}
+	if *seedCount >= 100 && (filledCount == 0 || rejectedCount == 0) {
+		t.Errorf("%d filled and %d rejected windows, expected some of each", filledCount, rejectedCount)
+	}
+}
+
+func (s *scenario) checkWindows(snapshot *Snapshot, index uint64, span int64) error {
+	expected, reader, end := replayIntoModel(s.workload.entries[:index]), snapshot.NewReader(), s.workload.now
+	for _, entry := range s.workload.entries[:index] {
+		if len(entry.readings) > 0 {
+			end = entry.readings[0].timestamp
+		}
+	}
+	for source := range row.SourceID(min(2, snapshot.Catalog().SourceCount())) {
+		for field := range row.FieldIndex(min(4, snapshot.Catalog().FieldCount(source))) {
+			times := row.TimeRange{Min: end - span>>s.random.IntN(2), Max: []int64{end, end, end + span, math.MaxInt64}[s.random.IntN(4)]}
+			if archived := expected.floors.clipArchived(times); archived.Min <= archived.Max {
+				times.Min, times.Max = expected.floors.Readings, max(times.Max, expected.floors.Readings)
+			}
+			selection := catalog.Selection{Source: source, Fields: []row.FieldIndex{field}}
+			if err := expected.checkSummaries(reader, selection, times, []int64{0, segment.TenMinutes}[s.random.IntN(2)]); err != nil {
+				return fmt.Errorf("index %d: %w", index, err)
+			}
+		}
+	}
+	return nil
+}
+
+// countWindows also checks the cache's accounting.
+func countWindows(t *testing.T, cache *windowCache) (filledCount, rejectedCount int) {
+	t.Helper()
+	var sizeBytes int64
+	for i := range cache.partitions {
+		for _, w := range cache.partitions[i].windows {
+			sizeBytes += windowOverheadBytes + windowReadingBytes*int64(cap(w.timestamps))
+			filledCount, rejectedCount = filledCount+min(1, len(w.timestamps)), rejectedCount+int(min(1, w.rejectedSpan))
+		}
+	}
+	if actual := cache.sizeBytes.Load(); actual != sizeBytes || actual > cache.capacityBytes+windowOverheadBytes {
+		t.Fatalf("the cache counts %d bytes, expected %d, within capacity %d", actual, sizeBytes, cache.capacityBytes)
+	}
+	return filledCount, rejectedCount
+}
