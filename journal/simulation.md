@@ -23,10 +23,11 @@ The review and the scripts here are a model's work. Seeds belong to the commit a
 | Seeds 1238, 6641 | **Wrong answer.** The latest-reading cache applied a later retention floor to an older snapshot | The entry records its floor |
 | Seed 64554 | A new replica dropped itself for its predecessor, on the word of one lagging and one empty voter | Dropped IDs and empty voters are not believed |
 | Seed 68800 | The floor came from a learner that could not campaign, so nobody could be elected | A voter counts only if its own log says so |
+| Seed 4055465, about 130,000 into a large run | **Doubled write.** A leader appended a proposal and restarted; its next process refused a duplicate of the frame, so the origin sent the part as new. TCP never duplicates a frame | A refusal by another process is not final |
 | Fuzzer design | A short command in the WAL would panic at apply; an undecodable membership was accepted | Both are decoding errors |
 
-Seeds 10907, 64554 and 68800 are liveness failures that the day's own fixes exposed or caused. The protocol's safety holes were found by reading
-or by Spin, and none by a seed: each needs four or five faults in one order. That is why every rule also has a script.
+Seeds 10907, 64554 and 68800 are liveness failures that the day's own fixes exposed or caused. The recovery protocol's safety holes were found by
+reading or by Spin, and none by a seed: each needs four or five faults in one order. That is why every rule also has a script.
 
 ## Decisions
 
@@ -60,9 +61,9 @@ need a held lock wait. Only one job is suspended at a time.
 
 ## Mutants
 
-There are 53. The random simulation finds 30, all within 823 seeds and 21 within 50. The others have only a script. Two of those were tried
+There are 54. The random simulation finds 29, all within 606 seeds and 21 within 50. The others have only a script. Two of those were tried
 with seeds: a report without a nonce survived 4,000, and an install that keeps a conflicting suffix took 2,755.
 
-Wrong guesses: six scripts passed with their rule removed, and had to be rewritten. Four mutants seemed to be found by seed 1238, which was the real cache
+Wrong guesses: seven scripts passed with their rule removed, and had to be rewritten. Four mutants seemed to be found by seed 1238, which was the real cache
 bug, so the runner now checks that the seed passes without the mutation. Restoring one witness twice failed seeds, but that is a memory
 snapshot, which the fault model excludes.

@@ -33,6 +33,8 @@ const (
 type peer struct {
 	node  topology.NodeID
 	frame []byte
+	// incarnation is that of the last frame from the node.
+	incarnation uint64
 	// sent identifies the proposals in frame.
 	sent     []sender
 	isQueued bool
@@ -168,6 +170,7 @@ func (h *Host) HandleFrame(from topology.NodeID, frame []byte) error {
 	}
 	h.recordWriteCount(h.findPeer(from), int(decoder.Byte()))
 	incarnation, sequence := decoder.Uint64(), decoder.Uvarint()
+	h.findPeer(from).incarnation = incarnation
 	isInOrder := sequence > h.peers.receivedSequences[incarnation]
 	if isInOrder {
 		h.peers.receivedSequences[incarnation] = sequence

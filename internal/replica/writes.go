@@ -42,6 +42,8 @@ type attempt struct {
 	number    uint64
 	peer      *peer
 	term      uint64
+	// incarnation is the peer's process as known at the last send.
+	incarnation uint64
 	// searchAfter was committed before the first send that may have been appended.
 	searchAfter uint64
 	// retryTick is the earliest tick for another send in the same term.
@@ -158,7 +160,7 @@ func (h *Host) sendAttempt(a *attempt, r *route) {
 		}
 	}
 	a.number++
-	a.peer, a.term, a.isInFlight = p, r.term, true
+	a.peer, a.incarnation, a.term, a.isInFlight = p, p.incarnation, r.term, true
 	p.frame = appendProposal(p.frame, &proposal{
 		sender: sender{requestID: a.requestID, attempt: a.number},
 		term:   a.term, isResend: a.isUncertain, isBackfill: a.write.IsBackfill, searchAfter: a.searchAfter,
@@ -197,6 +199,9 @@ func (h *Host) handleResult(from topology.NodeID, shard topology.ShardID, r *res
 	h.endSend(a, min(a.number, heartbeatTicks))
 	part.Reason = string(r.detail)
 	switch r.verdict {
+	case verdictNotLeader:
+		// A later process cannot tell whether its predecessor appended a duplicate of the frame.
+		a.isUncertain = a.isUncertain || a.peer.incarnation != a.incarnation
 	case verdictDeposed:
 		a.isUncertain = true
 	case verdictUndecidable:

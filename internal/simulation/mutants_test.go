@@ -159,6 +159,9 @@ var mutants = []mutant{
 	{"first election needs only a majority", "consensus.TestFirstElectionNeedsEveryFounder", true, []substitution{
 		{"consensus/election.go", "if r.log.lastIndex() == 0 {", "if false {"},
 	}},
+	{"refusal by a later process is final", "simulation.TestRefusalOfADuplicateFrameByALaterProcessProvesNothing", false, []substitution{
+		{"replica/writes.go", "a.peer.incarnation != a.incarnation", "false"},
+	}},
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
 		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},

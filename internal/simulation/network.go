@@ -14,6 +14,8 @@ type network struct {
 	// resetRate is the probability that a lost frame is reported to its sender or receiver as a disconnect.
 	resetRate float64
 	maxDelay  time.Duration
+	// observeFrame, if set, sees every frame that is sent.
+	observeFrame func(from, to topology.NodeID, frame []byte)
 	// cuts counts the partitions that block each direction.
 	cuts [maxNodeCount + 1][maxNodeCount + 1]int
 }
@@ -21,6 +23,9 @@ type network struct {
 func (n *network) isOpen(from, to topology.NodeID) bool { return n.cuts[from][to] <= 0 }
 
 func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
+	if s.network.observeFrame != nil {
+		s.network.observeFrame(from, to, frame)
+	}
 	target := s.nodes[to-1]
 	if target.process == nil && s.chance(0.5) {
 		return false

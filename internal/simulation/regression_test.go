@@ -8,6 +8,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -101,6 +102,28 @@ func TestNewLeaderFindsABatchInItsUnappliedEntries(t *testing.T) {
 		s.send(b, s.b)
 		s.send(b, s.c)
 		s.waitUntil("the retry is acknowledged", func() bool { return s.model.visibleIndex >= b.requests[0].appliedIndex })
+	})
+}
+
+func TestRefusalOfADuplicateFrameByALaterProcessProvesNothing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		b := s.newBatch(false, s.shards, &request{lines: s.drawLines(1)})
+		s.network.cuts[s.a.id][s.c.id] = 1 // c hears neither the answer nor the disconnect.
+		var frames [][]byte
+		s.network.observeFrame = func(from, to topology.NodeID, frame []byte) {
+			if from == s.c.id && to == s.a.id {
+				frames = append(frames, frame)
+			}
+		}
+		s.send(b, s.c)
+		s.waitUntil("the write commits", func() bool { return b.requests[0].appliedIndex != 0 })
+		s.a.stop(false)
+		s.a.start()
+		s.setIsolated(s.c, false)
+		for _, frame := range frames {
+			s.sendFrame(s.c.id, s.a.id, frame)
+		}
+		s.runFor(writeTimeout)
 	})
 }
 
