@@ -13,9 +13,10 @@ type leadership struct {
 	firstIndex uint64
 	// lastEpoch is the greatest progress epoch of this term.
 	lastEpoch uint64
-	// readRound numbers heartbeat rounds; isHeartbeatDue starts the next one.
-	readRound      uint64
-	isHeartbeatDue bool
+	// readRound numbers heartbeat rounds; isHeartbeatDue starts the next one
+	// with all followers, and isReadDue with just enough of them.
+	readRound                 uint64
+	isHeartbeatDue, isReadDue bool
 	// sealIndex is the last seal entry of this term.
 	sealIndex uint64
 	// barrierIndex is the entry whose append told the followers that the last membership entry has committed.
@@ -102,7 +103,7 @@ func (r *Replica) findMajorityValue(own uint64, valueOf func(*progress) uint64) 
 
 // RequestRead returns a heartbeat round that starts after this call. It requires the leader role.
 func (r *Replica) RequestRead() uint64 {
-	r.leadership.isHeartbeatDue = true
+	r.leadership.isReadDue = true
 	return r.leadership.readRound + 1
 }
 

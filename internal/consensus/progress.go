@@ -96,19 +96,34 @@ func (r *Replica) restartReplication(p *progress, state replicationState) {
 // messages are taken puts all entries proposed since then in one append.
 func (r *Replica) replicate() {
 	l := &r.leadership
-	if l.isHeartbeatDue {
+	if l.isHeartbeatDue || l.isReadDue {
 		l.readRound++
 	}
 	for _, p := range l.followers {
 		if r.hasUnsentEntries(p) {
 			r.sendEntries(p)
 		}
-		if l.isHeartbeatDue {
+		if l.isHeartbeatDue || l.isReadDue && r.isReadConfirmer(p) {
 			r.send(Message{Kind: MessageHeartbeat, To: p.id, Nonce: l.readRound, Epoch: p.epoch, Commit: r.buildCommitNotice(p)})
 		}
 	}
-	l.isHeartbeatDue = false
+	l.isHeartbeatDue, l.isReadDue = false, false
 	r.continueTransfer()
+}
+
+// isReadConfirmer picks the voters that answered the latest round, as many as a majority
+// needs. If one fails, the next periodic heartbeat confirms the read and changes the choice.
+// Ties go by node, so that all groups of a node ask the same peer and share a frame.
+func (r *Replica) isReadConfirmer(p *progress) bool {
+	membership, self := r.Membership(), r.id.Node()
+	rank := 1
+	for _, other := range r.leadership.followers {
+		isBefore := other.readRound > p.readRound || other.readRound == p.readRound && other.id.Node()-self < p.id.Node()-self
+		if isBefore && membership.IsVoter(other.id) {
+			rank++
+		}
+	}
+	return rank < membership.majority() && membership.IsVoter(p.id)
 }
 
 func (r *Replica) hasUnsentEntries(p *progress) bool {

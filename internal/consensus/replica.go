@@ -222,7 +222,7 @@ func (r *Replica) sendAfterSync(m Message) {
 // HasMessages reports whether TakeMessages may have anything to pass.
 func (r *Replica) HasMessages() bool {
 	l := &r.leadership
-	return len(r.messages) > 0 || l.isHeartbeatDue || l.transferTarget != 0 || slices.ContainsFunc(l.followers, r.hasUnsentEntries)
+	return len(r.messages) > 0 || l.isHeartbeatDue || l.isReadDue || l.transferTarget != 0 || slices.ContainsFunc(l.followers, r.hasUnsentEntries)
 }
 
 // TakeMessages passes to send every message that does not wait for a sync. The
