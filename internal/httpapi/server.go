@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +37,10 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	}
 	s.server = &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			// A base URL with a trailing slash gives "//write". ServeMux would redirect it, and clients discard a redirected batch.
+			if strings.HasPrefix(request.URL.Path, "//") {
+				request.URL.Path, request.URL.RawPath = path.Clean(request.URL.Path), ""
+			}
 			(*s.handler.Load()).ServeHTTP(response, request)
 		}),
 		ReadHeaderTimeout: 30 * time.Second,

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"math/bits"
@@ -170,6 +171,9 @@ func (t paddedText) parseRareScalar(start int) (kind row.Kind, payload uint64, e
 		return 0, 0, end, errValueSyntax
 	}
 	if first := token[0]; first != '-' && first != '.' && first-'0' > 9 {
+		return 0, 0, end, errValueSyntax
+	}
+	if bytes.ContainsAny(token, "_xX") { // ParseFloat accepts Go's digit separators and hexadecimal floats.
 		return 0, 0, end, errValueSyntax
 	}
 	var value row.Value
