@@ -111,7 +111,7 @@ var mutants = []mutant{
 	{"election has no pre-vote", "consensus.TestBurstOfTicksDeposesNoLeader", false, []substitution{
 		{"consensus/election.go", "r.requestVotes(Message{Kind: MessagePreVote, Term: r.hard.Term + 1}, r.send)", "r.campaign(false)"},
 	}},
-	{"stalled disk goes unnoticed", "simulation.TestLeaderWithAStalledDiskIsReplaced", false, []substitution{
+	{"stalled disk goes unnoticed", "simulation.TestLeaderWithAStalledDiskStepsDownWithoutASuccessor", false, []substitution{
 		{"replica/persistence.go", "return h.now - h.persistence.startTick", "return 0"},
 	}},
 	{"entry of an earlier term commits by count", "consensus.TestEntryOfAnEarlierTermDoesNotCommitByCount", false, []substitution{
