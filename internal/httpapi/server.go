@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/console"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
 // Server is a node's HTTP listener. Until Activate, it serves only the health
@@ -33,7 +33,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		hostNames: []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
 	}}
 	if config.HTTPTLS != nil {
-		listener = tls.NewListener(listener, config.HTTPTLS)
+		listener = transport.NewTLSListener(listener, config.HTTPTLS)
 	}
 	s.server = &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

@@ -79,7 +79,7 @@ func (link *connection) flushQueue() {
 		batch := link.queue
 		link.queue, link.spare, link.flushingBytes = link.spare, nil, len(batch)
 		link.peer.mutex.Unlock()
-		_, err := link.socket.Write(batch)
+		err := writeCoalesced(link.socket, batch)
 		link.peer.mutex.Lock()
 		if err != nil {
 			link.closeLocked(err)

@@ -43,7 +43,7 @@ func (link *connection) dialAndReceive() error {
 		config := transport.clientTLS.Clone()
 		host, _, _ := net.SplitHostPort(link.dialedAddress) // The dial has parsed it.
 		config.ServerName = cmp.Or(config.ServerName, host)
-		socket = tls.Client(plain, config)
+		socket = tls.Client(newRecordSocket(plain.(*net.TCPConn)), config)
 	}
 	instance, err := link.requestUpgrade(socket)
 	if err != nil {

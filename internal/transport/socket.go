@@ -12,7 +12,7 @@ import (
 // unwrapSocket returns the TCP connection below an optional TLS layer.
 func unwrapSocket(socket net.Conn) *net.TCPConn {
 	if encrypted, ok := socket.(*tls.Conn); ok {
-		socket = encrypted.NetConn()
+		return encrypted.NetConn().(*recordSocket).TCPConn
 	}
 	return socket.(*net.TCPConn)
 }

@@ -102,7 +102,7 @@ func Listen(config Config) (*Transport, error) {
 		serverTLS := transport.clientTLS.Clone()
 		serverTLS.ClientAuth = cmp.Or(serverTLS.ClientAuth, tls.RequireAndVerifyClientCert)
 		serverTLS.ClientCAs = cmp.Or(serverTLS.ClientCAs, serverTLS.RootCAs)
-		listener = tls.NewListener(listener, serverTLS)
+		listener = NewTLSListener(listener, serverTLS)
 	}
 	transport.identity.Store(&identity{})
 	transport.lifetime, transport.cancel = context.WithCancel(context.Background())
