@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,9 +126,11 @@ func (c *devCommand) supervise(ctx context.Context, cluster *localcluster.Cluste
 	// Each status request reaches every node.
 	interval := max(time.Second, 50*time.Millisecond*time.Duration(c.Nodes))
 	for lastLine := ""; sleep(ctx, interval) == nil; {
-		summary := "no node answers"
+		var summary string
 		if status, err := client.fetchStatus(ctx); err == nil {
 			summary = status.Summarize()
+		} else {
+			summary, _, _ = strings.Cut("no status: "+err.Error(), "\n")
 		}
 		if line := fmt.Sprintf(lineFormat, summary, loadSummary.Load()); line != lastLine && ctx.Err() == nil {
 			fmt.Print(line)

@@ -74,6 +74,10 @@ func (*backupCommand) Help() string {
 	return formatExamples("sensorlog backup /mnt/backups --keep 7", "sensorlog backup list /mnt/backups", "sensorlog backup verify /mnt/backups")
 }
 
+func (*restoreCommand) Help() string {
+	return formatExamples("sensorlog restore /mnt/backups --name n1 --data-dir data --seeds 127.0.0.1:7086")
+}
+
 func (*completionCommand) Help() string {
 	return formatExamples(
 		"sensorlog completion bash >> ~/.bashrc",

@@ -22,7 +22,7 @@ func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 	})
 	for _, command := range newParser().Model.Children {
 		examples := examplePattern.FindAllStringSubmatch(strings.ReplaceAll(command.Detail, "\\\n", ""), -1)
-		if len(examples) == 0 {
+		if len(examples) == 0 || !strings.Contains(command.Detail, "sensorlog "+command.Name) {
 			t.Errorf("sensorlog %s --help has no example", command.Name)
 		}
 		for _, example := range examples {

@@ -45,7 +45,7 @@ func (m model) buildRows(t *testing.T, turbine string, startSecond, rowCount int
 	var encoder lineprotocol.Encoder
 	for second := startSecond; second < startSecond+rowCount; second++ {
 		fields := map[string]any{
-			"decimal": float64(m.random.IntN(200)) / 10, "counter": second - firstSecond - 1000, "unsigned": uint64(math.MaxUint64 - m.random.Uint64N(4)),
+			"decimal": float64(m.random.IntN(200)) / 10, "counter": second - firstSecond - 1000, "unsigned": math.MaxUint64 - m.random.Uint64N(4),
 			"flag": m.random.IntN(8) == 0, "state": []string{"run", "stop", `fault "7", Süd`}[m.random.IntN(3)],
 			"mixed": []any{1.5, int64(-2), uint64(3), true, "text", math.Copysign(0, -1)}[m.random.IntN(6)],
 		}
