@@ -1,6 +1,6 @@
 // Package catalog holds one shard's sources, fields and label index.
 //
-// One goroutine at a time calls DefineSource, DefineField and LoadDefinitions.
+// One goroutine at a time calls DefineSource, DefineField, DefineFields and LoadDefinitions.
 // All other methods are lock-free and may run concurrently with it. Definitions
 // are never removed, and returned keys and names stay valid and immutable.
 package catalog
@@ -39,6 +39,14 @@ type Catalog struct {
 	pairsByLabel       postings
 	sourcesByPair      postings
 	indexedSourceCount atomic.Uint32
+	// previousLabels is indexed by the ordinal of a label in a key, because consecutive sources share most labels.
+	previousLabels []cachedLabel // Used by the writer only.
+}
+
+// cachedLabel is a label in the encoding of a source key, and its ID in Catalog.labelPairs.
+type cachedLabel struct {
+	encoded []byte
+	pair    uint32
 }
 
 // New returns an empty catalog.
@@ -107,12 +115,30 @@ func (c *Catalog) DefineSource(key []byte) row.SourceID {
 	c.fieldRuns.append(0)
 	c.runCapacities = append(c.runCapacities, 0)
 	id := c.sourceKeys.insert(key)
-	// A malformed key is indexed by its readable labels. It still consumes an ID on every replica.
-	_ = row.VisitLabels(key, func(name, value []byte) {
-		c.sourcesByPair.add(c.defineLabelPair(name, value), id)
-	})
+	c.indexLabels(id)
 	c.indexedSourceCount.Store(id + 1)
 	return row.SourceID(id)
+}
+
+// indexLabels adds the newest source to the postings of its labels. A malformed key is
+// indexed by its readable labels. It still consumes an ID on every replica.
+func (c *Catalog) indexLabels(id uint32) {
+	key := c.sourceKeys.bytesOf(id)
+	for ordinal := 0; ; ordinal++ {
+		name, value, rest, ok := row.CutLabel(key)
+		if !ok {
+			return
+		}
+		if ordinal == len(c.previousLabels) {
+			c.previousLabels = append(c.previousLabels, cachedLabel{})
+		}
+		label, encoded := &c.previousLabels[ordinal], key[:len(key)-len(rest)]
+		if string(label.encoded) != string(encoded) {
+			label.encoded, label.pair = append(label.encoded[:0], encoded...), c.defineLabelPair(name, value)
+		}
+		c.sourcesByPair.add(label.pair, id)
+		key = rest
+	}
 }
 
 // DefineField returns the index of the named field of a defined source, and
@@ -136,6 +162,28 @@ func (c *Catalog) DefineField(source row.SourceID, name []byte) row.FieldIndex {
 	return field
 }
 
+// maxSkippedFields is about where a hash lookup becomes cheaper than comparing names in turn.
+const maxSkippedFields = 4
+
+// DefineFields calls DefineField for the names of a named row, and appends their indexes to dst.
+// Rows mostly repeat the order of definition, so it first compares each name with the next few fields.
+func (c *Catalog) DefineFields(dst []row.FieldIndex, source row.SourceID, names []byte) []row.FieldIndex {
+	nameIDs := c.nameIDsOf(source)
+	for field := row.FieldIndex(0); len(names) > 0; field++ {
+		var name []byte
+		name, names = row.NextName(names)
+		limit := min(field+maxSkippedFields, row.FieldIndex(len(nameIDs)))
+		for field < limit && c.fieldNames.stringOf(nameIDs[field]) != string(name) {
+			field++
+		}
+		if field >= limit {
+			field = c.DefineField(source, name)
+		}
+		dst = append(dst, field)
+	}
+	return dst
+}
+
 // appendToRun extends the source's run of name IDs. The last run of runNames
 // grows in place; any other run that is full moves to the end with twice the room.
 func (c *Catalog) appendToRun(source row.SourceID, nameID uint32) row.FieldIndex {
@@ -150,12 +198,12 @@ func (c *Catalog) appendToRun(source row.SourceID, nameID uint32) row.FieldIndex
 		c.runNames.append(nameID)
 		c.runCapacities[source]++
 	default:
-		moved := make([]uint32, 2*length)
-		copy(moved, c.runNames.slice(offset, offset+length))
-		moved[length] = nameID
+		previous := c.runNames.slice(offset, offset+length)
 		offset = c.runNames.len()
-		c.runNames.append(moved...)
-		c.runCapacities[source] = uint32(len(moved))
+		c.runNames.append(previous...)
+		c.runNames.append(nameID)
+		c.runNames.append(previous[1:]...) // The spare capacity; no reader sees its content.
+		c.runCapacities[source] = uint32(2 * length)
 	}
 	atomic.StoreUint64(run, uint64(offset)<<32|uint64(length+1))
 	return row.FieldIndex(length)

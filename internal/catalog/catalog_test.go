@@ -98,6 +98,27 @@ func TestDefinitionsMatchMap(t *testing.T) {
 	}
 }
 
+func TestDefineFieldsMatchesDefineField(t *testing.T) {
+	random, catalog, reference := rand.New(rand.NewPCG(1, 0)), New(), New()
+	for range 3000 {
+		// The longest keys exceed a text chunk.
+		key := makeKey("turbine", fmt.Sprintf("%0*d", random.IntN(8)*maxTextChunkBytes/5, random.IntN(10)))
+		source := catalog.DefineSource(key)
+		if expected := reference.DefineSource(key); source != expected || !slices.Equal(catalog.SourceKey(source), key) {
+			t.Fatalf("source %d has a key of %d bytes, expected source %d with %d", source, len(catalog.SourceKey(source)), expected, len(key))
+		}
+		var names []byte
+		var expected []row.FieldIndex
+		for number := random.IntN(3); number < 200; number += random.IntN(9) - 1 { // With gaps, repeats and reversals.
+			name := fmt.Append(nil, "s", number)
+			names, expected = row.AppendName(names, name), append(expected, reference.DefineField(source, name))
+		}
+		if actual := catalog.DefineFields(nil, source, names); !slices.Equal(actual, expected) {
+			t.Fatalf("DefineFields(%q) = %v, expected %v", names, actual, expected)
+		}
+	}
+}
+
 func TestSelectMatchesFullScan(t *testing.T) {
 	for seed := range uint64(40) {
 		random, catalog := rand.New(rand.NewPCG(seed, 0)), New()

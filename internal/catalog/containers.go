@@ -8,8 +8,8 @@ import (
 )
 
 // The containers in this file have one writer and any number of lock-free
-// readers. They only grow and hold no pointers, so the garbage collector does
-// not scan them. A cell that changes after it was appended is accessed atomically.
+// readers. They only grow and hold at most one pointer per chunk, so the garbage
+// collector scans little. A cell that changes after it was appended is accessed atomically.
 
 // vector is an append-only array. Growth copies it; a reader that still holds
 // the previous array sees an older state.
@@ -45,20 +45,43 @@ var hashSeed = maphash.MakeSeed()
 
 // dictionary assigns dense IDs to byte strings in order of insertion.
 type dictionary struct {
-	text vector[byte]
-	ends vector[int]
+	// The strings are in chunks that never move, because the copies of a growing array would triple the memory touched.
+	chunks vector[[]byte]
+	ends   vector[textEnd]
 	// slots is an open-addressing table of hash<<32 | ID+1. Its length is a power of two.
 	slots atomic.Pointer[[]atomic.Uint64]
 }
 
+// textEnd locates the end of a string. It starts where the previous string of its chunk ends.
+type textEnd struct{ chunk, offset uint32 }
+
+const maxTextChunkBytes = 32 << 10 // Unless one string is longer.
+
 func (d *dictionary) len() int { return d.ends.len() }
 
 func (d *dictionary) bytesOf(id uint32) []byte {
-	start := 0
-	if id > 0 {
-		start = *d.ends.at(int(id) - 1)
+	ends := *d.ends.array.Load()
+	start, end := uint32(0), ends[id]
+	if id > 0 && ends[id-1].chunk == end.chunk {
+		start = ends[id-1].offset
 	}
-	return d.text.slice(start, *d.ends.at(int(id)))
+	return (*d.chunks.at(int(end.chunk)))[start:end.offset:end.offset]
+}
+
+func (d *dictionary) appendText(text []byte) {
+	var end textEnd
+	var chunk []byte
+	if d.len() > 0 {
+		end = *d.ends.at(d.len() - 1)
+		chunk = *d.chunks.at(int(end.chunk))
+	}
+	if chunk == nil || len(text) > len(chunk)-int(end.offset) {
+		chunk = make([]byte, max(len(text), min(2*len(chunk)+64, maxTextChunkBytes)))
+		end = textEnd{chunk: uint32(d.chunks.len())}
+		d.chunks.append(chunk)
+	}
+	end.offset += uint32(copy(chunk[end.offset:], text))
+	d.ends.append(end)
 }
 
 func (d *dictionary) stringOf(id uint32) string { return viewString(d.bytesOf(id)) }
@@ -84,8 +107,7 @@ func (d *dictionary) lookup(key []byte) (id uint32, ok bool) {
 // the caller extends the arrays that the ID indexes first.
 func (d *dictionary) insert(key []byte) uint32 {
 	id := uint32(d.len())
-	d.text.append(key...)
-	d.ends.append(d.text.len())
+	d.appendText(key)
 	var slots []atomic.Uint64
 	if table := d.slots.Load(); table != nil {
 		slots = *table
@@ -113,10 +135,18 @@ func storeSlot(slots []atomic.Uint64, slot uint64) {
 	}
 }
 
-// postings is a set of append-only lists, linked backwards through one array.
+// postings is a set of append-only lists, linked backwards through shared chunks.
 type postings struct {
 	heads vector[uint64] // Per list: length<<32 | index of the last link + 1.
-	links vector[link]   // In order of insertion, over all lists.
+	// linkChunks holds the links of all lists in order of insertion.
+	linkChunks vector[*[linksPerChunk]link]
+	linkCount  uint32 // Used by the writer only.
+}
+
+const linksPerChunk = 512
+
+func (p *postings) linkAt(index uint32) *link {
+	return &(*p.linkChunks.at(int(index / linksPerChunk)))[index%linksPerChunk]
 }
 
 type link struct{ value, previous uint32 }
@@ -126,8 +156,12 @@ func (p *postings) addList() { p.heads.append(0) }
 func (p *postings) add(list, value uint32) {
 	head := p.heads.at(int(list))
 	current := atomic.LoadUint64(head)
-	p.links.append(link{value, uint32(current)})
-	atomic.StoreUint64(head, (current>>32+1)<<32|uint64(p.links.len()))
+	if p.linkCount%linksPerChunk == 0 {
+		p.linkChunks.append(new([linksPerChunk]link))
+	}
+	*p.linkAt(p.linkCount) = link{value, uint32(current)}
+	p.linkCount++
+	atomic.StoreUint64(head, (current>>32+1)<<32|uint64(p.linkCount))
 }
 
 func (p *postings) count(list uint32) int {
@@ -137,10 +171,10 @@ func (p *postings) count(list uint32) int {
 // appendValues appends the values of list to dst, newest first.
 func (p *postings) appendValues(dst []uint32, list uint32) []uint32 {
 	next := uint32(atomic.LoadUint64(p.heads.at(int(list))))
-	links := p.links.slice(0, int(next))
+	chunks := p.linkChunks.slice(0, p.linkChunks.len())
 	for next != 0 {
-		dst = append(dst, links[next-1].value)
-		next = links[next-1].previous
+		current := chunks[(next-1)/linksPerChunk][(next-1)%linksPerChunk]
+		dst, next = append(dst, current.value), current.previous
 	}
 	return dst
 }

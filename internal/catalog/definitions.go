@@ -44,7 +44,7 @@ func (c *Catalog) AppendDefinitions(dst []byte, from, to Mark) []byte {
 }
 
 func (c *Catalog) seriesAt(series uint32) (source uint32, name []byte) {
-	return c.sourcesByName.links.at(int(series)).value, c.fieldNames.bytesOf(*c.seriesNames.at(int(series)))
+	return c.sourcesByName.linkAt(series).value, c.fieldNames.bytesOf(*c.seriesNames.at(int(series)))
 }
 
 // LoadDefinitions adds encoded definitions, which may overlap those of c.

@@ -60,9 +60,23 @@ func AppendNamedRow(dst, key []byte, timestamp int64, fields ...NamedField) []by
 // AppendResolvedRow appends the numbered form of a named row. fields holds the index of each name.
 func AppendResolvedRow(dst []byte, named Row, source SourceID, fields []FieldIndex) []byte {
 	builder := BeginRow(dst, source, named.Timestamp())
-	for cursor := named.Values(); cursor.Next(); {
-		builder.Add(fields[cursor.Field], cursor.Value)
+	// Values keep their encoding, so each run of consecutive fields is one copy.
+	runStart := int(named.valuesOffset())
+	offset, nextField := runStart, FieldIndex(0)
+	for _, field := range fields {
+		if field != nextField {
+			builder.buffer = AppendNumber(append(builder.buffer, named[runStart:offset]...), KindJump, uint64(field))
+			runStart = offset
+		}
+		nextField = field + 1
+		if tag := named[offset]; Kind(tag>>3) != KindString {
+			offset += 1 + payloadBytes(tag)
+			continue
+		}
+		_, length, textStart := readNumber(named, offset)
+		offset = textStart + int(length)
 	}
+	builder.buffer = append(builder.buffer, named[runStart:offset]...)
 	return builder.Finish()
 }
 

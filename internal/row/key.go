@@ -49,6 +49,10 @@ func appendText[Text string | []byte](dst []byte, text Text) []byte {
 // cutText splits a length-prefixed string off data. It refuses a padded length,
 // which would give one source two keys.
 func cutText(data []byte) (text, rest []byte, ok bool) {
+	if len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		return data[1:end:end], data[end:], true
+	}
 	length, size := binary.Uvarint(data)
 	if size <= 0 || length > uint64(len(data)-size) || (size > 1 && data[size-1] == 0) {
 		return nil, nil, false

@@ -65,6 +65,14 @@ func TestRowsRoundTrip(t *testing.T) {
 				t.Fatalf("Find(%d) = %v, %t, expected %v", field, value, found, expected)
 			}
 		}
+		var named []NamedField
+		var indexes []FieldIndex
+		for _, field := range fields {
+			named, indexes = append(named, NamedField{"name", field.Value}), append(indexes, field.Index)
+		}
+		if resolved := AppendResolvedRow(nil, AppendNamedRow(nil, nil, timestamp, named...), source, indexes); !slices.Equal(resolved, encoded) {
+			t.Fatalf("resolved row = %x, expected %x", resolved, encoded)
+		}
 		if value, found := decoded.Find(limit); found {
 			t.Fatalf("Find(%d) = %v, expected no value", limit, value)
 		}

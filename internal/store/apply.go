@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -31,8 +32,19 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 	return resolution
 }
 
+// resolveWorkspace holds the growing buffers of resolveNames, whose results then take one allocation each.
+type resolveWorkspace struct {
+	numbered, resolution []byte
+	fields               []row.FieldIndex
+}
+
+var resolveWorkspaces = sync.Pool{New: func() any { return new(resolveWorkspace) }}
+
 // resolveNames defines the names in rows, and returns a copy in which every row is numbered.
 func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
+	workspace := resolveWorkspaces.Get().(*resolveWorkspace)
+	defer resolveWorkspaces.Put(workspace)
+	numbered, resolution = workspace.numbered[:0], workspace.resolution[:0]
 	for len(rows) > 0 {
 		var encoded row.Row
 		if encoded, rows = row.NextRow(rows); !encoded.Named() {
@@ -40,17 +52,13 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 			continue
 		}
 		key, names := encoded.Names()
-		source, fields := s.catalog.DefineSource(key), s.resolvedFields[:0]
-		for len(names) > 0 {
-			var name []byte
-			name, names = row.NextName(names)
-			fields = append(fields, s.catalog.DefineField(source, name))
-		}
-		numbered = row.AppendResolvedRow(numbered, encoded, source, fields)
-		resolution = row.AppendResolution(resolution, source, fields)
-		s.resolvedFields = fields
+		source := s.catalog.DefineSource(key)
+		workspace.fields = s.catalog.DefineFields(workspace.fields[:0], source, names)
+		numbered = row.AppendResolvedRow(numbered, encoded, source, workspace.fields)
+		resolution = row.AppendResolution(resolution, source, workspace.fields)
 	}
-	return numbered, resolution
+	workspace.numbered, workspace.resolution = numbered, resolution
+	return append([]byte(nil), numbered...), append([]byte(nil), resolution...)
 }
 
 // CheckBatch examines a well-formed batch before the leader appends it. It returns the ordinals of the rows

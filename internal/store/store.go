@@ -13,7 +13,6 @@ import (
 	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -50,8 +49,6 @@ type Store struct {
 	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
 	obsolete       []*storedSegment         // Unreferenced, and still on disk.
 	partial        partialDownload
-
-	resolvedFields []row.FieldIndex // Scratch memory of Apply.
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is
