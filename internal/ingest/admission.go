@@ -130,6 +130,33 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 	return grown, nil
 }
 
+// waitForAdmission acquires the slots of a request whose body arrived at received, if the commit limiter
+// admits it. At the start of an overload requests wait for that in order of arrival; later they are refused.
+func (r *reservation) waitForAdmission(received time.Time) error {
+	limiter, now := r.admission.commits, received
+	for hasQueued := false; ; now = time.Now() {
+		if waitLimit := r.findWaitLimit(now); !hasQueued && waitLimit > 0 {
+			if hasQueued = acquireSlot(limiter.admissionQueue, now.Add(waitLimit)); hasQueued {
+				defer func() { <-limiter.admissionQueue }()
+			}
+			now = time.Now()
+		}
+		if err := r.acquireSlots(now.Add(maxQueueDelay)); err != nil {
+			return err
+		}
+		if err := limiter.admitRequest(false); err == nil || r.findWaitLimit(time.Now()) <= 0 {
+			return err
+		}
+		r.releaseSlots()
+		time.Sleep(admissionPollInterval)
+	}
+}
+
+// findWaitLimit returns how long after now the request may still wait for admission.
+func (r *reservation) findWaitLimit(now time.Time) time.Duration {
+	return min(r.admission.commits.findTransientRemainder(now), r.deadline.Sub(now)-minCommitTime)
+}
+
 // acquireSlots waits until the request may parse, at most until deadline.
 func (r *reservation) acquireSlots(deadline time.Time) error {
 	if r.backfillBytes > 0 {

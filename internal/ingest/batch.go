@@ -37,6 +37,10 @@ type batch struct {
 	usedShards  []topology.ShardID // The elements of shards that are not zero.
 	parts       []replica.Part
 
+	// The scratch memory of learnResolutions.
+	resolvedRows    []resolvedRow
+	resolvedIndexes []row.FieldIndex
+
 	binaryRequest binarywrite.Request
 	binaryParts   []binaryPart
 }
@@ -212,7 +216,7 @@ const maxPooledBytes = 4 << 20
 // release returns the batch and its resources to the writer.
 func (b *batch) release() {
 	b.releaseAll()
-	if max(b.recordBytes(), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
+	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
 		return
 	}
 	for _, shard := range b.usedShards {

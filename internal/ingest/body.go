@@ -38,10 +38,7 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	received := time.Now()
 	r.deadline = received.Add(requestTimeout - min(received.Sub(start), maxUploadDeduction))
 	r.admission.commits.probeScheduler(received)
-	if err := r.acquireSlots(received.Add(maxQueueDelay)); err != nil {
-		return nil, err
-	}
-	if err := r.admission.commits.admitRequest(false); err != nil {
+	if err := r.waitForAdmission(received); err != nil {
 		return nil, err
 	}
 	if decompress == nil || len(body) == 0 {

@@ -104,7 +104,6 @@ func newSourceCache(limitBytes int64) *sourceCache {
 	cache := &sourceCache{
 		layoutsByHash:    map[xxh3.Uint128]*layout{},
 		dictionaryByHash: map[xxh3.Uint128]*dictionary{},
-		merger:           layoutMerger{nodeByField: map[row.FieldIndex]int{}},
 		limitBytes:       limitBytes,
 	}
 	for index := range cache.tables {

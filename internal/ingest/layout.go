@@ -84,11 +84,12 @@ func (d *dictionary) findSlot(text paddedText, position int) int {
 
 // appendEscapedName appends the only text that parses to the field name, and an equals sign.
 func appendEscapedName(dst, name []byte) []byte {
-	for _, character := range name {
-		if character == ',' || character == '=' || character == ' ' {
-			dst = append(dst, '\\')
+	copied := 0
+	for index, character := range name {
+		if character <= '=' && (character == ',' || character == '=' || character == ' ') {
+			dst, copied = append(append(dst, name[copied:index]...), '\\'), index
 		}
-		dst = append(dst, character)
 	}
+	dst = append(dst, name[copied:]...)
 	return append(dst, '=')
 }

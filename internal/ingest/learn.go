@@ -67,7 +67,9 @@ func (c *sourceCache) learnSource(rows []resolvedRow) {
 	}
 	knownCount := len(c.merger.nodes)
 	for index := range rows {
-		c.merger.addRow(&rows[index])
+		if index == 0 || !slices.Equal(rows[index].indexes, rows[index-1].indexes) {
+			c.merger.addRow(&rows[index])
+		}
 	}
 	if len(c.merger.nodes) > knownCount {
 		merged := c.acquireLayout(c.merger.collectFields())
@@ -79,7 +81,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) {
 type layoutMerger struct {
 	nodes       []fieldNode // nodes[0] is the head and holds no field.
 	last        int
-	nodeByField map[row.FieldIndex]int
+	nodeByField []int32 // 0 for a field without a node.
 	names       []byte
 	merged      mergedFields
 }
@@ -102,10 +104,18 @@ type mergedFields struct {
 func (m *mergedFields) text() []byte { return m.identity[:m.ends[len(m.ends)-1]] }
 
 func (m *layoutMerger) reset() {
-	for index := 1; index < len(m.nodes); index++ { // clear would cost the map's capacity.
-		delete(m.nodeByField, m.nodes[index].field)
+	for index := 1; index < len(m.nodes); index++ { // clear would cost the greatest field index ever seen.
+		m.nodeByField[m.nodes[index].field] = 0
 	}
 	m.nodes, m.names, m.last = append(m.nodes[:0], fieldNode{}), m.names[:0], 0
+}
+
+// findNode returns the node of field, or 0.
+func (m *layoutMerger) findNode(field row.FieldIndex) int {
+	if int(field) >= len(m.nodeByField) {
+		return 0
+	}
+	return int(m.nodeByField[field])
 }
 
 // insertAfter links field, whose name is names[nameStart:], and returns its node.
@@ -113,7 +123,10 @@ func (m *layoutMerger) insertAfter(previous int, field row.FieldIndex, nameStart
 	inserted := len(m.nodes)
 	m.nodes = append(m.nodes, fieldNode{field: field, nameStart: nameStart, nameEnd: len(m.names), next: m.nodes[previous].next})
 	m.nodes[previous].next = inserted
-	m.nodeByField[field] = inserted
+	if missing := int(field) + 1 - len(m.nodeByField); missing > 0 {
+		m.nodeByField = append(m.nodeByField, make([]int32, missing)...)
+	}
+	m.nodeByField[field] = int32(inserted)
 	if previous == m.last {
 		m.last = inserted
 	}
@@ -132,14 +145,14 @@ func (m *layoutMerger) addLayout(known *layout) {
 // new fields go to the front if a known field follows them, and otherwise to the end.
 func (m *layoutMerger) addRow(resolved *resolvedRow) {
 	previous := m.last
-	if slices.ContainsFunc(resolved.indexes, func(field row.FieldIndex) bool { return m.nodeByField[field] != 0 }) {
+	if slices.ContainsFunc(resolved.indexes, func(field row.FieldIndex) bool { return m.findNode(field) != 0 }) {
 		previous = 0
 	}
 	names := resolved.names
 	for _, field := range resolved.indexes {
 		var name []byte
 		name, names = row.NextName(names)
-		if known := m.nodeByField[field]; known != 0 {
+		if known := m.findNode(field); known != 0 {
 			previous = known
 			continue
 		}

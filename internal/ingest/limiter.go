@@ -29,6 +29,12 @@ const (
 	refusalsPerProcessor = 1000
 	maxRefusalDelay      = time.Second
 	noLimit              = math.MaxInt64 / 4
+	// transientDuration is how long after the start of an overload requests wait for admission instead of a refusal.
+	transientDuration = 3 * time.Second
+	// minCommitTime is the part of a request's timeout that it does not spend on that wait.
+	minCommitTime = 2 * time.Second
+	// admissionPollInterval is the time between two checks of the limit by the first waiting request.
+	admissionPollInterval = time.Millisecond
 )
 
 // commitLimiter bounds the bytes of commands that wait for their commit, so that
@@ -48,6 +54,11 @@ type commitLimiter struct {
 	hasRefused    atomic.Bool  // In this interval.
 	nextProbe     atomic.Int64 // Unix nanoseconds.
 
+	// The current overload, in Unix nanoseconds. It ends limitLifetime after the limit was last reached.
+	transientEnd, lastReached atomic.Int64
+	// admissionQueue is held by the first waiting request.
+	admissionQueue chan struct{}
+
 	mutex           sync.Mutex
 	intervalStart   time.Time
 	minLatency      time.Duration // In this interval.
@@ -56,8 +67,9 @@ type commitLimiter struct {
 
 func newCommitLimiter(processorCount int) *commitLimiter {
 	limiter := &commitLimiter{
-		minLimitBytes: int64(processorCount) * minLimitBytesPerProcessor,
-		refusals:      rate.NewLimiter(rate.Limit(processorCount*refusalsPerProcessor), processorCount*refusalsPerProcessor/4),
+		minLimitBytes:  int64(processorCount) * minLimitBytesPerProcessor,
+		admissionQueue: make(chan struct{}, 1),
+		refusals:       rate.NewLimiter(rate.Limit(processorCount*refusalsPerProcessor), processorCount*refusalsPerProcessor/4),
 	}
 	limiter.limitBytes.Store(noLimit)
 	return limiter
@@ -74,6 +86,16 @@ func (l *commitLimiter) admitRequest(isBackfill bool) error {
 	}
 	l.hasRefused.Store(true)
 	return newError(Rejected, "overloaded: writes arrive faster than they commit")
+}
+
+// findTransientRemainder returns how long after now an overload still counts as a transient, if positive.
+// A cold start is such a transient: its requests are several times more expensive until their
+// names are cached, and those that wait are parsed after that (journal/series-creation.md).
+func (l *commitLimiter) findTransientRemainder(now time.Time) time.Duration {
+	if l.pendingBytes.Load() >= l.limitBytes.Load() && now.UnixNano()-l.lastReached.Swap(now.UnixNano()) > int64(limitLifetime) {
+		l.transientEnd.Store(now.Add(transientDuration).UnixNano())
+	}
+	return time.Duration(l.transientEnd.Load() - now.UnixNano())
 }
 
 // paceRefusal delays the refusal of a request that arrived at start, if there are many.

@@ -1,7 +1,10 @@
 package ingest
 
 import (
+	"errors"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -69,4 +72,36 @@ func TestSchedulerDelaySetsALimitWithoutCommits(t *testing.T) {
 	if err := limiter.admitRequest(false); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestRequestsWaitOnlyAtTheStartOfAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, _ := newResolvingWriter()
+		limiter := writer.admission.commits
+		limiter.limitBytes.Store(minLimitBytesPerProcessor)
+		// writeDuringOverload sends concurrent requests while the limit is reached for overloadDuration.
+		writeDuringOverload := func(overloadDuration, expectedDelay time.Duration, expectRefusal bool) {
+			t.Helper()
+			limiter.pendingBytes.Add(noLimit)
+			var requests sync.WaitGroup
+			for range 4 {
+				requests.Go(func() {
+					start, err := time.Now(), writer.WriteLines(newRequest("invalid"))
+					failure, _ := errors.AsType[*Error](err)
+					if delay := time.Since(start); (failure.Class == Rejected) != expectRefusal || (delay-expectedDelay).Abs() > 10*admissionPollInterval {
+						t.Errorf("answer after %v: %v; expected refusal %t after %v", delay, err, expectRefusal, expectedDelay)
+					}
+				})
+			}
+			time.Sleep(overloadDuration)
+			limiter.pendingBytes.Add(-noLimit)
+			requests.Wait()
+			requireNoMemoryHeld(t, writer)
+		}
+		writeDuringOverload(time.Second, time.Second, false)
+		writeDuringOverload(transientDuration, requestTimeout-minCommitTime, true)
+		writeDuringOverload(time.Second, 0, true)
+		time.Sleep(limitLifetime)
+		writeDuringOverload(time.Second, time.Second, false)
+	})
 }

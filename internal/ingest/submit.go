@@ -166,14 +166,14 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 	if len(b.namedHashes) == 0 {
 		return
 	}
-	var resolved []resolvedRow
 	for index := range parts {
 		part := &parts[index]
 		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
 			continue
 		}
-		resolved = b.appendResolvedRows(resolved[:0], part)
-		if b.cache.learnRows(resolved, time.Now()) {
+		b.resolvedRows = b.appendResolvedRows(b.resolvedRows[:0], part)
+		expired := b.cache.learnRows(b.resolvedRows, time.Now())
+		if clear(b.resolvedRows); expired {
 			b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
 		}
 	}
@@ -184,7 +184,8 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 func (b *batch) appendResolvedRows(resolved []resolvedRow, part *replica.Part) []resolvedRow {
 	rows, resolution := part.Command[row.BatchHeaderBytes:], part.Resolution
 	state := &b.shards[part.Shard]
-	indexes := make([]row.FieldIndex, 0, len(resolution))
+	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], len(resolution))
+	indexes := b.resolvedIndexes
 	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
 		var current row.Row
 		if current, rows = row.NextRow(rows); !current.Named() {
