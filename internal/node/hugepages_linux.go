@@ -2,6 +2,9 @@ package node
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,8 +12,57 @@ import (
 // adviseHugePages asks the kernel to back the next sizeBytes of heap with huge
 // pages, which the Go runtime does not do by itself. It allocates that range without
 // touching it, marks it, and frees it for the heap to reuse. journal/huge-pages.md has the gain.
-func adviseHugePages(sizeBytes int64) {
-	// The advice fails only on a kernel without transparent huge pages.
-	_ = unix.Madvise(make([]byte, sizeBytes), unix.MADV_HUGEPAGE)
+// It returns a function that runs prefaultHeap on the range.
+func adviseHugePages(sizeBytes int64) (prefault func()) {
+	start := adviseNewRange(sizeBytes)
 	debug.FreeOSMemory()
+	return func() { prefaultHeap(start, uintptr(sizeBytes)) }
+}
+
+// adviseNewRange returns the address of the range, which keeps nothing alive.
+func adviseNewRange(sizeBytes int64) uintptr {
+	heap := make([]byte, sizeBytes)
+	// The advice fails only on a kernel without transparent huge pages.
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
+	return uintptr(unsafe.Pointer(&heap[0]))
+}
+
+const (
+	prefaultInterval = 50 * time.Millisecond
+	// prefaultStepBytes bounds one system call, which blocks changes to the address space.
+	prefaultStepBytes = 2 << 20
+	// The prefaulted range leads the heap by its growth in prefaultLeadIntervals, up to maxPrefaultLeadBytes.
+	prefaultLeadIntervals = 8
+	maxPrefaultLeadBytes  = 128 << 20
+)
+
+// prefaultHeap populates the page tables ahead of a growing heap, until the end of the range. On a virtual machine
+// a first touch costs milliseconds per MiB, and most would happen under the replicas' lock (journal/series-creation.md).
+// The runtime allocates from the lowest free address, so the heap's size locates its end. A wrong estimate
+// changes no content.
+func prefaultHeap(start, sizeBytes uintptr) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	readHeapBytes := func() (total uintptr) {
+		metrics.Read(samples)
+		for _, sample := range samples {
+			total += uintptr(sample.Value.Uint64())
+		}
+		return total
+	}
+	for peakBytes, offset := readHeapBytes(), uintptr(0); offset+prefaultStepBytes <= sizeBytes; {
+		time.Sleep(prefaultInterval)
+		heapBytes := readHeapBytes()
+		if heapBytes <= peakBytes {
+			continue
+		}
+		end := min(heapBytes+min(prefaultLeadIntervals*(heapBytes-peakBytes), maxPrefaultLeadBytes, sizeBytes/32), sizeBytes)
+		for peakBytes, offset = heapBytes, max(offset, heapBytes&^(prefaultStepBytes-1)); offset+prefaultStepBytes <= end; offset += prefaultStepBytes {
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start+offset, prefaultStepBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+				return // The kernel is older than 5.14, or memory is short.
+			}
+		}
+	}
 }

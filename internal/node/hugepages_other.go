@@ -2,4 +2,4 @@
 
 package node
 
-func adviseHugePages(int64) {}
+func adviseHugePages(int64) (prefault func()) { return func() {} }

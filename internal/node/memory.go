@@ -35,7 +35,7 @@ func ConfigureMemory(limitBytes int64) (int64, error) {
 		}
 		limitBytes, budgetBytes = defaultBytes, min(defaultBytes, MaxDefaultBudgetBytes)
 	}
-	adviseHugePages(budgetBytes)
+	prefault := adviseHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes)
 	}
@@ -43,6 +43,7 @@ func ConfigureMemory(limitBytes int64) (int64, error) {
 		debug.SetGCPercent(gcPercent)
 		ballast = make([]byte, budgetBytes/16)
 	}
+	go prefault() // After the ballast, which must not count as growth.
 	return budgetBytes, nil
 }
 
