@@ -25,6 +25,9 @@ type Writer struct {
 	batches            batchWriter
 	sampler            timeSampler
 	scratch            []byte
+	// The timestamps of the previous block, and the length of their encoding.
+	previousTimestamps []int64
+	timestampBytes     int
 
 	// The current source.
 	entry                    SourceEntry
@@ -46,7 +49,7 @@ type Result struct {
 // Reset starts a segment in the empty file.
 func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort, policy *RollupPolicy) {
 	w.info = Info{Header: header, Times: NoTime, ArchiveTimes: NoTime}
-	w.policy, w.encoder.Effort = policy, effort
+	w.policy, w.encoder.Effort, w.previousTimestamps = policy, effort, w.previousTimestamps[:0]
 	w.pages.reset(file, computeSalt(header.First, header.Last.Index))
 	w.directory = directoryWriter{chunks: w.directory.chunks[:0], table: w.directory.table[:0]}
 	w.batches = batchWriter{pending: w.batches.pending[:0], table: w.batches.table[:0]}
@@ -68,7 +71,12 @@ func (w *Writer) BeginSource(source row.SourceID, expectedRows int) {
 // previous block, and no empty column.
 func (w *Writer) WriteBlock(block *Block) {
 	set := &w.block
-	set.body, w.columnBytes = w.encoder.AppendTimestamps(set.body[:0], block.Timestamps), w.columnBytes[:0]
+	// The sources of one device are neighbors, and often have the same timestamps. Then body starts with their encoding.
+	if !slices.Equal(w.previousTimestamps, block.Timestamps) {
+		set.body = w.encoder.AppendTimestamps(set.body[:0], block.Timestamps)
+		w.previousTimestamps, w.timestampBytes = append(w.previousTimestamps[:0], block.Timestamps...), len(set.body)
+	}
+	set.body, w.columnBytes = set.body[:w.timestampBytes], w.columnBytes[:0]
 	set.endTimestamps(len(block.Timestamps))
 	for i := range block.Columns {
 		column, start := &block.Columns[i], len(set.body)

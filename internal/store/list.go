@@ -29,6 +29,12 @@ func (l *chunkedList[Element]) at(index uint32) *Element {
 	return &(*l.chunks.Load())[index/chunkLength][index%chunkLength]
 }
 
+// sliceChunk returns the elements from start on that are in its chunk and below end.
+func (l *chunkedList[Element]) sliceChunk(start, end uint32) []Element {
+	rest := (*l.chunks.Load())[start/chunkLength][start%chunkLength:]
+	return rest[:min(len(rest), int(end-start))]
+}
+
 func (l *chunkedList[Element]) capacity() uint32 {
 	if chunks := l.chunks.Load(); chunks != nil {
 		return uint32(len(*chunks)) * chunkLength

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -89,10 +90,21 @@ func (p *rowPartitions) build(view *memtableView) {
 		total += int(table.chains.at(uint32(source)).sizeBytes)
 	}
 	p.data = slices.Grow(p.data[:0], total+rowPaddingBytes)[:total+rowPaddingBytes]
-	for number := range view.rowCount {
-		encoded := view.readRow(table.links.at(number + 1))
-		end := &p.ends[encoded.Source()]
-		*end += copy(p.data[*end:], encoded)
+	// Rows of one command are consecutive, so the lists are indexed once per chunk and per command.
+	var command []byte
+	data, ends, commandNumber := p.data, p.ends, uint32(math.MaxUint32)
+	for number := uint32(1); number <= view.rowCount; {
+		links := table.links.sliceChunk(number, view.rowCount+1)
+		for i := range links {
+			link := &links[i]
+			if link.command != commandNumber {
+				command, commandNumber = *table.commands.at(link.command), link.command
+			}
+			encoded, _ := row.NextRow(command[link.offset:])
+			end := &ends[encoded.Source()]
+			*end += copy(data[*end:], encoded)
+		}
+		number += uint32(len(links))
 	}
 }
 

@@ -99,8 +99,7 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	if block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries); len(entries) == 0 {
 		return false
 	}
-	if len(t.tombstones) == 0 && t.matrix.reset(t.fieldCount, len(timestamps), valueBytes) && t.matrix.addRows(&t.rows, entries) {
-		t.matrix.moveColumns(block, t.rows.data)
+	if len(t.tombstones) == 0 && t.fillColumns(block, entries, valueBytes) {
 		for i := range block.Columns {
 			block.Columns[i].Field = t.resolveField(block.Columns[i].Field)
 		}
@@ -117,6 +116,18 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	if t.columns.finishBlock(block); len(t.tombstones) > 0 {
 		block.RemoveEmpty()
 	}
+	return true
+}
+
+// fillColumns tries the paths for rows whose fields are mostly present.
+func (t *transposer) fillColumns(block *segment.Block, entries []rowEntry, valueBytes int) bool {
+	if t.fieldCount <= maxDenseFields && fillDenseColumns(block, &t.rows, entries, t.fieldCount) {
+		return true
+	}
+	if !t.matrix.reset(t.fieldCount, len(block.Timestamps), valueBytes) || !t.matrix.addRows(&t.rows, entries) {
+		return false
+	}
+	t.matrix.moveColumns(block, t.rows.data)
 	return true
 }
 
