@@ -85,12 +85,13 @@ func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
 	}
 	d.nameList, latest.Names = append(d.nameList[:0], list...), latest.Names[:0]
 	latest.NamesOrdinal++
-	names := wire.NewDecoder(d.nameList)
-	for names.Len() > 0 {
-		latest.Names = append(latest.Names, names.Bytes())
-	}
-	if names.Err() != nil {
-		decoder.Fail()
+	for rest := d.nameList; len(rest) > 0; {
+		length, size := binary.Uvarint(rest)
+		if size <= 0 || length > uint64(len(rest)-size) {
+			decoder.Fail()
+			return
+		}
+		latest.Names, rest = append(latest.Names, rest[size:size+int(length)]), rest[size+int(length):]
 	}
 }
 

@@ -45,8 +45,9 @@ func releaseBuffer(buffer []byte) {
 
 // pageEncoder builds pages. If unfinished is set, the next page resumes the last series of this one.
 type pageEncoder struct {
-	emit func(page []byte, unfinished bool) error
-	page []byte
+	emit   func(page []byte, unfinished bool) error
+	page   []byte
+	single codec.Column // Scratch memory of appendReading.
 
 	key                        []byte
 	name                       string
@@ -101,11 +102,9 @@ func (e *pageEncoder) appendText(text string) error {
 }
 
 func (e *pageEncoder) appendReading(timestamp int64, value row.Value) error {
-	if err := e.beginRecord(); err != nil {
-		return err
-	}
-	e.page = appendValue(binary.AppendVarint(append(e.page, recordReadings, 1), timestamp), value)
-	return nil
+	e.single.Reset()
+	e.single.Append(value)
+	return e.appendReadings([]int64{timestamp}, &e.single)
 }
 
 func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) error {
@@ -119,17 +118,8 @@ func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) e
 				end = index + 1
 			}
 		}
-		page := binary.AppendUvarint(append(e.page, recordReadings), uint64(end-start))
-		var deltas timestampDeltas
-		for index := start; index < end; index++ {
-			page = binary.AppendVarint(page, deltas.encode(timestamps[index]))
-			if kind := values.Kinds[index]; kind != row.KindString {
-				page = appendNumber(page, rollup.Number{Kind: kind, Bits: values.Bits[index]})
-			} else {
-				page = appendValue(page, values.Value(index))
-			}
-		}
-		e.page, start = page, end
+		page := appendWords(binary.AppendUvarint(append(e.page, recordReadings), uint64(end-start)), timestamps[start:end])
+		e.page, start = appendColumn(page, values, start, end), end
 	}
 	return nil
 }
@@ -171,13 +161,6 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 	}
 	e.page = page
 	return nil
-}
-
-func appendValue(dst []byte, value row.Value) []byte {
-	if value.Kind == row.KindString {
-		return wire.AppendBytes(append(dst, byte(value.Kind)), value.Text)
-	}
-	return appendNumber(dst, rollup.Number{Kind: value.Kind, Bits: value.Bits})
 }
 
 func appendNumber(dst []byte, number rollup.Number) []byte {
@@ -264,22 +247,9 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 }
 
 func (d *pageDecoder) decodeReadings(decoder *wire.Decoder) {
-	d.timestamps = d.timestamps[:0]
-	d.values.Reset()
-	var deltas timestampDeltas
-	for range decodeChunkLength(decoder, codec.MaxBlockValues) {
-		d.timestamps = append(d.timestamps, deltas.decode(decodeVarint(decoder)))
-		decodeValue(&d.values, decoder)
-	}
-}
-
-func decodeValue(dst *codec.Column, decoder *wire.Decoder) {
-	if kind := row.Kind(decoder.Byte()); kind == row.KindString {
-		dst.Append(row.StringValue(decoder.Bytes()))
-	} else {
-		dst.Kinds = append(dst.Kinds, kind)
-		dst.Bits = append(dst.Bits, decodeBits(decoder, kind))
-	}
+	count := decodeChunkLength(decoder, codec.MaxBlockValues)
+	d.timestamps = decodeWords(d.timestamps, decoder, count)
+	decodeColumn(&d.values, decoder, count)
 }
 
 func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder) {
@@ -333,14 +303,10 @@ func decodeVarint(decoder *wire.Decoder) int64 {
 
 func decodeFloat(decoder *wire.Decoder) float64 { return math.Float64frombits(decoder.Uint64()) }
 
-func decodeBits(decoder *wire.Decoder, kind row.Kind) uint64 {
+func decodeNumber(decoder *wire.Decoder) rollup.Number {
+	kind := row.Kind(decoder.Byte())
 	if kind >= row.KindString {
 		decoder.Fail()
 	}
-	return uint64(decodeVarint(decoder))
-}
-
-func decodeNumber(decoder *wire.Decoder) rollup.Number {
-	kind := row.Kind(decoder.Byte())
-	return rollup.Number{Kind: kind, Bits: decodeBits(decoder, kind)}
+	return rollup.Number{Kind: kind, Bits: uint64(decodeVarint(decoder))}
 }

@@ -110,8 +110,9 @@ const flushBytes = 256 << 10
 
 // output buffers the bytes of a result. Writers append to buffer directly.
 type output struct {
-	sink   Sink
-	buffer []byte
+	sink    Sink
+	buffer  []byte
+	scratch jsonScratch
 }
 
 var outputPool = sync.Pool{New: func() any { return &output{} }}

@@ -264,3 +264,30 @@ func TestRenderTable(t *testing.T) {
 		t.Error("a truncated result gave no error")
 	}
 }
+
+func TestAppendDecimalMatchesStrconv(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200_000 {
+		mantissa := (random.Int64N(2e9) - 1e9) / int64(row.PowersOfTen[random.IntN(11)]) * int64(row.PowersOfTen[random.IntN(5)])
+		kind := row.Kind(random.IntN(7))
+		expected := "," + strconv.FormatFloat(row.ToFloat64(kind, uint64(mantissa)), 'f', -1, 64)
+		if actual := string(appendJSONCell([]byte(","), kind, uint64(mantissa), nil, 0)); actual != expected {
+			t.Fatalf("mantissa %d at scale %d gives %q, expected %q", mantissa, kind, actual, expected)
+		}
+	}
+}
+
+func TestIsPlainTextChecksEveryByte(t *testing.T) {
+	for length := 1; length <= 25; length++ {
+		for position := range length {
+			for character := range 256 {
+				text := bytes.Repeat([]byte{"a !#[]~"[(length+position)%7]}, length)
+				text[position] = byte(character)
+				expected := character >= ' ' && character < 0x80 && character != '"' && character != '\\'
+				if actual := isPlainText(text); actual != expected {
+					t.Fatalf("isPlainText(%q) = %v, expected %v", text, actual, expected)
+				}
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,11 +23,17 @@ type jsonWriter struct {
 	keyText []byte // The labels of key, each after a comma.
 	columns []pendingColumn
 
+	*jsonScratch
+	namesOrdinal int // Of openings.
+}
+
+// jsonScratch is the memory that successive results reuse.
+type jsonScratch struct {
+	firstColumnText []byte
 	// For latest readings: the text of each series through its name, and the text from there to its value.
-	namesOrdinal int
-	openings     []byte
-	openingEnds  []int
-	sharedText   []byte
+	openings    []byte
+	openingEnds []int
+	sharedText  []byte
 }
 
 // maxPendingBytes is the text of one column that stays in memory. The rest goes to a temporary file.
@@ -39,13 +46,14 @@ type pendingColumn struct {
 }
 
 func newJSONWriter(destination *output, table Table) Writer {
-	w := &jsonWriter{output: destination, table: table}
+	w := &jsonWriter{output: destination, table: table, jsonScratch: &destination.scratch}
 	for _, column := range table.Columns {
 		w.columns = append(w.columns, pendingColumn{opening: `],"` + column.Name + `":[`})
 	}
 	if len(w.columns) == 0 {
 		w.columns = []pendingColumn{{opening: `],"values":[`}}
 	}
+	w.columns[0].text = w.firstColumnText[:0]
 	w.buffer = append(w.buffer, `{"series":[`...)
 	return w
 }
@@ -170,6 +178,9 @@ func (w *jsonWriter) Close() {
 	for index := range w.columns {
 		w.columns[index].closeSpill()
 	}
+	if text := w.columns[0].text; cap(text) <= flushBytes {
+		w.firstColumnText = text
+	}
 	w.output.Close()
 }
 
@@ -197,6 +208,8 @@ func (c *pendingColumn) closeSpill() {
 // appendJSONCell appends the value at index of column, whose kind and bits are given.
 func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column, index int) []byte {
 	switch {
+	case kind <= 6 && bits < 1e8:
+		return appendShortDecimal(dst, bits, int(kind))
 	case kind == KindMissing:
 		return append(dst, "null"...)
 	case kind == row.KindString:
@@ -208,19 +221,33 @@ func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column
 	}
 }
 
-var needsJSONEscape = func() (table [256]bool) {
-	for character := range table {
-		table[character] = character < ' ' || character > '~' || character == '"' || character == '\\'
-	}
-	return table
-}()
+// needsEscape reports whether one of the eight bytes of word is a control character, a quote, a backslash or not ASCII.
+func needsEscape(word uint64) bool {
+	const ones = 0x01010101_01010101
+	// Below 0x80, a difference has its high bit set only if it borrows.
+	return (word|(word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&(0x80*ones) != 0
+}
 
-func appendJSONString(dst, text []byte) []byte {
-	for _, character := range text {
-		if needsJSONEscape[character] {
-			encoded, _ := json.Marshal(string(text)) // A string always marshals.
-			return append(dst, encoded...)
+func isPlainText(text []byte) bool {
+	if len(text) < 8 {
+		word := uint64(asciiZeros)
+		for _, character := range text {
+			word = word<<8 | uint64(character)
+		}
+		return !needsEscape(word)
+	}
+	for offset := 0; offset < len(text)-8; offset += 8 {
+		if needsEscape(binary.LittleEndian.Uint64(text[offset:])) {
+			return false
 		}
 	}
-	return append(append(append(dst, '"'), text...), '"')
+	return !needsEscape(binary.LittleEndian.Uint64(text[len(text)-8:]))
+}
+
+func appendJSONString(dst, text []byte) []byte {
+	if isPlainText(text) {
+		return append(append(append(dst, '"'), text...), '"')
+	}
+	encoded, _ := json.Marshal(string(text)) // A string always marshals.
+	return append(dst, encoded...)
 }
