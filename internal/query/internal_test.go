@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -107,12 +108,15 @@ func FuzzReadAnswer(f *testing.F) {
 	encoder := pageEncoder{emit: func(page []byte, _ bool) error { return writeFrame(&answer, framePage, page) }}
 	_ = encoder.appendReading(1, row.StringValue([]byte("text")))
 	_ = encoder.appendBuckets(make([]Bucket, 2), math.MaxUint8)
-	encoder.page = append(encoder.page, recordLatest, 1, 1, 'f', 2, 0, 2, 0)
+	latest := store.LatestRow{Timestamps: []int64{1}}
+	latest.Values.Append(row.IntValue(1))
+	_ = encoder.appendLatest("\x01f", &latest, 0, 1)
 	_ = encoder.emitPage(false)
 	_ = writeFrame(&answer, frameEnd, nil)
 	f.Add(answer.Bytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_ = readAnswer(bytes.NewReader(encoded), &decodingSink{pageDecoder{
+			decoderBuffers: new(decoderBuffers),
 			visitReadings: func(_ *Series, timestamps []int64, values *codec.Column) error {
 				if len(timestamps) == 0 || len(timestamps) != values.Len() {
 					t.Errorf("%d timestamps for %d values", len(timestamps), values.Len())

@@ -80,11 +80,11 @@ func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestR
 
 func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
 	latest, list := &d.latest, decoder.Bytes()
-	if string(list) == string(d.nameList) && len(latest.Names) > 0 {
+	if string(list) == string(d.nameList) && d.namesOrdinal > 0 {
 		return
 	}
 	d.nameList, latest.Names = append(d.nameList[:0], list...), latest.Names[:0]
-	latest.NamesOrdinal++
+	d.namesOrdinal++
 	for rest := d.nameList; len(rest) > 0; {
 		length, size := binary.Uvarint(rest)
 		if size <= 0 || length > uint64(len(rest)-size) {
@@ -97,11 +97,11 @@ func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
 
 func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
 	latest, count, timestampCount := &d.latest, len(d.latest.Names), decoder.Count()
-	if count == 0 || timestampCount != 1 && timestampCount != count {
+	if d.namesOrdinal == 0 || count == 0 || timestampCount != 1 && timestampCount != count {
 		decoder.Fail()
 		return
 	}
-	latest.FirstOrdinal, latest.Key = d.series.Ordinal+1, d.series.Key
+	latest.FirstOrdinal, latest.NamesOrdinal, latest.Key = d.series.Ordinal+1, d.namesOrdinal, d.series.Key
 	latest.Timestamps = decodeWords(latest.Timestamps, decoder, timestampCount)
 	for len(latest.Timestamps) > 0 && len(latest.Timestamps) < count {
 		latest.Timestamps = append(latest.Timestamps, latest.Timestamps[0])

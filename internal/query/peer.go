@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
@@ -28,10 +28,10 @@ const (
 
 	frameHeaderBytes = 5
 	maxFrameBytes    = 4 << 20
-	maxRequestBytes  = 16 << 20
 )
 
 // A node that computes or waits sends keepalives, so silence means that it is paused or cut off.
+// A keepalive that cannot be sent cancels the execution.
 const (
 	keepaliveInterval = 200 * time.Millisecond
 	// headerIdleTimeout applies until the header, while a retry is cheap; streamIdleTimeout after it.
@@ -52,12 +52,12 @@ func (e peerError) Error() string { return e.message }
 func (e peerError) Unwrap() error { return e.kind }
 
 // servePeer executes the part of a query that another node assigned to this one.
-func (s *Service) servePeer(response http.ResponseWriter, request *http.Request) {
+func (s *Service) servePeer(ctx context.Context, request []byte, response *transport.Reply) {
 	writer := &frameWriter{response: response}
 	writer.keepalive = time.AfterFunc(keepaliveInterval, writer.sendKeepalive)
 	defer writer.close()
 	// A failed write means that the coordinator is gone.
-	if err := s.executeForPeer(request, writer); err == nil {
+	if err := s.executeForPeer(ctx, request, writer); err == nil {
 		_ = writer.writeFrame(frameEnd, nil)
 	} else {
 		code := max(0, slices.IndexFunc(peerErrors, func(kind error) bool { return errors.Is(err, kind) }))
@@ -65,12 +65,8 @@ func (s *Service) servePeer(response http.ResponseWriter, request *http.Request)
 	}
 }
 
-func (s *Service) executeForPeer(request *http.Request, writer *frameWriter) error {
-	body, err := io.ReadAll(io.LimitReader(request.Body, maxRequestBytes))
-	if err != nil {
-		return err
-	}
-	p, assigned, err := decodeRequest(body)
+func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *frameWriter) error {
+	p, assigned, err := decodeRequest(request)
 	if err != nil {
 		return err
 	}
@@ -79,15 +75,13 @@ func (s *Service) executeForPeer(request *http.Request, writer *frameWriter) err
 		return err
 	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
-	ctx, cancel := context.WithTimeout(request.Context(), p.Timeout+time.Second)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = http.NewResponseController(writer.response).SetWriteDeadline(time.Now()) })()
+	defer time.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
 	return s.execute(ctx, p, assigned, s.scheduler.openAccount(p), writer)
 }
 
 // frameWriter is the resultSink of a query that another node coordinates.
 type frameWriter struct {
-	response  http.ResponseWriter
+	response  *transport.Reply
 	mutex     sync.Mutex
 	keepalive *time.Timer
 	isClosed  bool
@@ -128,7 +122,7 @@ func writeFrame(output io.Writer, frameType byte, payload []byte) error {
 func (w *frameWriter) sendKeepalive() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.isClosed && writeFrame(w.response, frameKeepalive, nil) == nil && http.NewResponseController(w.response).Flush() == nil {
+	if !w.isClosed && writeFrame(w.response, frameKeepalive, nil) == nil && w.response.Flush() == nil {
 		w.keepalive.Reset(keepaliveInterval)
 	}
 }
@@ -148,7 +142,7 @@ func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, a
 	defer cancel(nil)
 	source := &idleReader{timeout: headerIdleTimeout, timer: time.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
 	defer source.timer.Stop()
-	body, err := s.config.Transport.Call(ctx, node, peerPath, appendRequest(make([]byte, 0, 256), p, assigned))
+	body, err := s.config.Transport.Exchange(ctx, node, peerPath, appendRequest(make([]byte, 0, 256), p, assigned))
 	if err == nil {
 		defer body.Close()
 		source.reader = body

@@ -197,13 +197,21 @@ type pageDecoder struct {
 	visitText     func([]byte) error
 	visitLatest   LatestVisitor
 
-	series     Series
+	series       Series
+	namesOrdinal int // Of the last recordNames; 0 before the first.
+	*decoderBuffers
+}
+
+// decoderBuffers is the memory that successive queries reuse.
+type decoderBuffers struct {
 	timestamps []int64
 	values     codec.Column
 	buckets    []Bucket
 	latest     LatestReadings
 	nameList   []byte // Holds latest.Names.
 }
+
+var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) }}
 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
 	decoder := wire.NewDecoder(page)

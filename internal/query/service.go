@@ -13,7 +13,6 @@ import (
 	"io"
 	"maps"
 	"math"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
 // Engine is the part of replica.Engine that queries use.
@@ -33,8 +33,8 @@ type Engine interface {
 
 // Transport is the part of transport.Transport that queries use.
 type Transport interface {
-	Handle(path string, handler http.Handler)
-	Call(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
+	HandleExchange(path string, handler transport.ExchangeHandler)
+	Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error)
 }
 
 // Config holds the dependencies of a Service.
@@ -83,7 +83,7 @@ func NewService(config Config) *Service {
 		func() float64 { return float64(s.queryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups and label sets."},
 		func() float64 { return float64(s.memory.usedBytes.Load()) })
-	config.Transport.Handle(peerPath, http.HandlerFunc(s.servePeer))
+	config.Transport.HandleExchange(peerPath, s.servePeer)
 	return s
 }
 
@@ -172,6 +172,8 @@ var failureReasons = map[error]string{
 
 func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) (err error) {
 	start := time.Now()
+	decoder.decoderBuffers = decoderBuffersPool.Get().(*decoderBuffers)
+	defer decoderBuffersPool.Put(decoder.decoderBuffers)
 	defer s.queryCount.Add(-1)
 	if err = admitQuery(&s.queryCount, maxQueries, "concurrent"); err == nil {
 		err = p.prepare()

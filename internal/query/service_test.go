@@ -30,8 +30,8 @@ type interceptedTransport struct {
 	intercept callFunction
 }
 
-func (i interceptedTransport) Call(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error) {
-	return i.intercept(ctx, node, func() (io.ReadCloser, error) { return i.Transport.Call(ctx, node, path, body) })
+func (i interceptedTransport) Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error) {
+	return i.intercept(ctx, node, func() (io.ReadCloser, error) { return i.Transport.Exchange(ctx, node, path, body) })
 }
 
 func interceptCalls(options querytest.Options, intercept callFunction) querytest.Options {

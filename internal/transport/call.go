@@ -43,15 +43,18 @@ func readStatusError(response *http.Response) error {
 	return &StatusError{StatusCode: response.StatusCode, Message: strings.TrimSpace(string(message))}
 }
 
-func newCallClient(config *tls.Config) *http.Client {
-	dialer := &net.Dialer{
+func newCallDialer() *net.Dialer {
+	return &net.Dialer{
 		Timeout:         callConnectTimeout,
 		Control:         buildTimeoutControl(callSilenceTimeout),
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second},
 	}
+}
+
+func newCallClient(config *tls.Config) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
-			DialContext: dialer.DialContext, TLSClientConfig: config, TLSHandshakeTimeout: handshakeTimeout,
+			DialContext: newCallDialer().DialContext, TLSClientConfig: config, TLSHandshakeTimeout: handshakeTimeout,
 			DisableCompression: true, IdleConnTimeout: callIdleTimeout, MaxIdleConnsPerHost: maxIdleCallsPerPeer,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -111,14 +114,13 @@ func (transport *Transport) postRequest(ctx context.Context, address string, nod
 		defer response.Body.Close()
 		return nil, readStatusError(response)
 	}
-	return &replyReader{body: response.Body, frames: frameReader{source: response.Body}}, nil
+	return &callReader{replyReader{frames: frameReader{source: response.Body}}, response.Body}, nil
 }
 
 func formatChecksum(body []byte) string { return strconv.FormatUint(uint64(computeChecksum(body)), 16) }
 
 // replyReader decodes a reply: data frames, then one control frame.
 type replyReader struct {
-	body   io.ReadCloser
 	frames frameReader
 	unread []byte
 	err    error
@@ -136,8 +138,6 @@ func (reader *replyReader) Read(dst []byte) (int, error) {
 		case err != nil:
 			reader.err = err
 		case stream == controlStream:
-			// Reaching the end of the body lets net/http reuse the connection.
-			_, _ = io.CopyN(io.Discard, reader.body, 1)
 			reader.err = io.EOF
 		default:
 			reader.unread = payload
@@ -148,4 +148,15 @@ func (reader *replyReader) Read(dst []byte) (int, error) {
 	return count, nil
 }
 
-func (reader *replyReader) Close() error { return reader.body.Close() }
+// callReader is the reply of a call.
+type callReader struct {
+	replyReader
+	body io.ReadCloser
+}
+
+func (reader *callReader) Close() error {
+	if errors.Is(reader.err, io.EOF) { // Reaching the end of the body lets net/http reuse the connection.
+		_, _ = io.CopyN(io.Discard, reader.body, 1)
+	}
+	return reader.body.Close()
+}

@@ -26,7 +26,7 @@ func TestDamagedOrTruncatedReplyIsAnError(t *testing.T) {
 	intact := appendFrame(appendFrame(appendFrame(nil, replyStream, []byte("abc")), replyStream, []byte("def")), controlStream, nil)
 	decodeReply := func(encoded []byte) (string, error) {
 		body := io.NopCloser(iotest.OneByteReader(bytes.NewReader(encoded)))
-		data, err := io.ReadAll(&replyReader{body: body, frames: frameReader{source: body}})
+		data, err := io.ReadAll(&replyReader{frames: frameReader{source: body}})
 		if string(data) != "abcdef"[:min(len(data), 6)] {
 			t.Fatalf("read %q, expected a prefix of abcdef", data)
 		}

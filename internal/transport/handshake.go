@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -38,14 +40,8 @@ func (link *connection) dialAndReceive() error {
 	}
 	defer plain.Close()
 	defer context.AfterFunc(transport.lifetime, func() { plain.Close() })()
-	socket := plain
-	if transport.clientTLS != nil {
-		config := transport.clientTLS.Clone()
-		host, _, _ := net.SplitHostPort(link.dialedAddress) // The dial has parsed it.
-		config.ServerName = cmp.Or(config.ServerName, host)
-		socket = tls.Client(newRecordSocket(plain.(*net.TCPConn)), config)
-	}
-	instance, err := link.requestUpgrade(socket)
+	socket := transport.encryptDialedSocket(plain, link.dialedAddress)
+	instance, err := transport.requestUpgrade(socket, remote.node, upgradeRoute{link.identity, link.dialedAddress, framesPath})
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", link.dialedAddress, err)
 	}
@@ -60,19 +56,36 @@ func (link *connection) dialAndReceive() error {
 	return link.receiveFrames()
 }
 
+// encryptDialedSocket returns plain unless the Transport uses TLS.
+func (transport *Transport) encryptDialedSocket(plain net.Conn, address string) net.Conn {
+	if transport.clientTLS == nil {
+		return plain
+	}
+	config := transport.clientTLS.Clone()
+	host, _, _ := net.SplitHostPort(address) // The dial has parsed it.
+	config.ServerName = cmp.Or(config.ServerName, host)
+	return tls.Client(newRecordSocket(plain.(*net.TCPConn)), config)
+}
+
+// upgradeRoute is what makes two upgraded connections to a node interchangeable.
+type upgradeRoute struct {
+	identity      identity
+	address, path string
+}
+
 // requestUpgrade performs the dialer's side of the handshake and returns the
 // peer's instance.
-func (link *connection) requestUpgrade(socket net.Conn) (string, error) {
+func (transport *Transport) requestUpgrade(socket net.Conn, node topology.NodeID, route upgradeRoute) (string, error) {
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err
 	}
 	request := &http.Request{
-		Method: http.MethodGet, URL: &url.URL{Host: link.dialedAddress, Path: framesPath},
-		Header: link.identity.buildHeader(link.peer.node),
+		Method: http.MethodGet, URL: &url.URL{Host: route.address, Path: route.path},
+		Header: route.identity.buildHeader(node),
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
-	request.Header.Set(instanceHeader, link.peer.transport.instance)
+	request.Header.Set(instanceHeader, transport.instance)
 	if err := request.Write(socket); err != nil {
 		return "", err
 	}
@@ -91,22 +104,36 @@ func (link *connection) requestUpgrade(socket net.Conn) (string, error) {
 	return response.Header.Get(instanceHeader), socket.SetDeadline(time.Time{})
 }
 
-// acceptFrames is the handler of framesPath.
-func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *http.Request) {
+// hijackConnection returns the socket of an upgrade request, and the identity that the request is for.
+// If it refuses the request, it returns no socket.
+func (transport *Transport) hijackConnection(writer http.ResponseWriter, request *http.Request) (net.Conn, identity) {
 	self := *transport.identity.Load()
 	if err := self.checkRequest(request); err != nil {
 		http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
-		return
+		return nil, self
 	}
 	socket, _, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return nil, self
+	}
+	return socket, self
+}
+
+// acceptFrames is the handler of framesPath.
+func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *http.Request) {
+	socket, self := transport.hijackConnection(writer, request)
+	if socket == nil {
 		return
 	}
 	stopClosing := context.AfterFunc(transport.lifetime, func() { unwrapSocket(socket).Close() })
 	defer stopClosing()
 	remote := transport.findPeer(ParseCaller(request))
-	if err := transport.confirmUpgrade(socket); err != nil {
+	err := configureAcceptedSocket(socket, retransmissionTimeout)
+	if err == nil {
+		err = transport.confirmUpgrade(socket)
+	}
+	if err != nil {
 		transport.config.Logger.Debug("peer abandoned a handshake", "peer", remote.node, "error", err)
 		unwrapSocket(socket).Close()
 		return
@@ -124,9 +151,6 @@ func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *ht
 // process that was paused finds abandoned requests in its listen backlog; they
 // fail here and do not disturb the current connection.
 func (transport *Transport) confirmUpgrade(socket net.Conn) error {
-	if err := configureAcceptedSocket(socket, retransmissionTimeout); err != nil {
-		return err
-	}
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}

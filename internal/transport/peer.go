@@ -27,13 +27,14 @@ type peer struct {
 
 	// mutex guards these fields and the send state of the connections. Nothing
 	// blocks while it is held.
-	mutex       sync.Mutex
-	address     string
-	connections []*connection
-	sender      *connection // The connection that Send uses, or nil.
-	lastStream  uint32      // Counts the changes of sender.
-	nextDial    time.Time
-	lastWarning string
+	mutex         sync.Mutex
+	address       string
+	connections   []*connection
+	idleExchanges []*exchangeConnection // Oldest first.
+	sender        *connection           // The connection that Send uses, or nil.
+	lastStream    uint32                // Counts the changes of sender.
+	nextDial      time.Time
+	lastWarning   string
 
 	// receiveMutex is held during calls to the Receiver.
 	receiveMutex    sync.Mutex

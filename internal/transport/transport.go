@@ -1,7 +1,8 @@
-// Package transport connects the nodes of a cluster. One listener serves two
+// Package transport connects the nodes of a cluster. One listener serves three
 // kinds of traffic: frames, which are one-way messages on one long-lived
-// connection per node pair, and calls, which are HTTP requests with a streamed
-// reply on connections of their own. docs/formats/transport.md specifies both.
+// connection per node pair; calls, which are HTTP requests with a streamed
+// reply on connections of their own; and exchanges, which are cheaper calls.
+// docs/formats/transport.md specifies them.
 package transport
 
 import (
@@ -174,12 +175,15 @@ func (transport *Transport) findPeer(node topology.NodeID) *peer {
 	return transport.peers[node]
 }
 
-// visitConnections calls visit for every open connection, with its peer locked.
-func (transport *Transport) visitConnections(visit func(*connection)) {
+func (transport *Transport) listPeers() []*peer {
 	transport.mutex.RLock()
-	peers := slices.Collect(maps.Values(transport.peers))
-	transport.mutex.RUnlock()
-	for _, remote := range peers {
+	defer transport.mutex.RUnlock()
+	return slices.Collect(maps.Values(transport.peers))
+}
+
+// visitConnections calls visit for every open frame connection, with its peer locked.
+func (transport *Transport) visitConnections(visit func(*connection)) {
+	for _, remote := range transport.listPeers() {
 		remote.mutex.Lock()
 		for _, link := range slices.Clone(remote.connections) {
 			visit(link)
@@ -207,6 +211,9 @@ func (transport *Transport) closeIdleConnections() {
 			return
 		case <-ticker.C:
 			transport.visitConnections((*connection).checkIdleLocked)
+			for _, remote := range transport.listPeers() {
+				remote.closeIdleExchanges(callIdleTimeout)
+			}
 		}
 	}
 }
@@ -228,6 +235,9 @@ func (transport *Transport) Close() error {
 	err := transport.server.Close()
 	transport.visitConnections(func(link *connection) { link.closeLocked(net.ErrClosed) })
 	transport.client.CloseIdleConnections()
+	for _, remote := range transport.listPeers() {
+		remote.closeIdleExchanges(0)
+	}
 	transport.goroutines.Wait()
 	return err
 }

@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// An exchange is like a call, on an upgraded connection that the calling goroutine reads and writes itself.
+// That saves the headers and the goroutine hand-offs of net/http, which cost more than a small query.
+
+// exchangeFlushBytes is the size from which a reply's buffer is sent as a frame.
+const exchangeFlushBytes = 128 << 10
+
+var exchangeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, 2*exchangeFlushBytes)) }}
+
+// ExchangeHandler answers one request, which is valid only during the call. ctx ends when the
+// Transport closes or a write fails. So a handler notices a caller's departure only if it flushes regularly.
+type ExchangeHandler func(ctx context.Context, request []byte, reply *Reply)
+
+// Reply is the streamed answer of an exchange. Only Abort may be called concurrently with another method.
+type Reply struct {
+	socket net.Conn
+	cancel context.CancelFunc
+	buffer []byte // Room for a frame header, then the unsent bytes.
+}
+
+// Write buffers data.
+func (reply *Reply) Write(data []byte) (int, error) {
+	if reply.buffer = append(reply.buffer, data...); len(reply.buffer) < exchangeFlushBytes {
+		return len(data), nil
+	}
+	return len(data), reply.Flush()
+}
+
+// Flush sends what was written so far.
+func (reply *Reply) Flush() error { return reply.sendBuffer(false) }
+
+// Abort ends the connection, and with it a Write that blocks. The caller never sees a complete reply.
+func (reply *Reply) Abort() {
+	reply.cancel()
+	unwrapSocket(reply.socket).Close()
+}
+
+func (reply *Reply) sendBuffer(isLast bool) error {
+	appendFrameHeader(reply.buffer[:0], replyStream, reply.buffer[frameHeaderBytes:])
+	if isLast {
+		reply.buffer = appendFrameHeader(reply.buffer, controlStream, nil)
+	}
+	err := writeCoalesced(reply.socket, reply.buffer)
+	if reply.buffer = reply.buffer[:frameHeaderBytes]; err != nil {
+		reply.Abort()
+	}
+	return err
+}
+
+// HandleExchange registers handler for exchanges on path with nodes of this cluster.
+func (transport *Transport) HandleExchange(path string, handler ExchangeHandler) {
+	transport.routes.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
+		socket, self := transport.hijackConnection(writer, request)
+		if socket == nil {
+			return
+		}
+		ctx, cancel := context.WithCancel(transport.lifetime)
+		reply := &Reply{socket: socket, cancel: cancel}
+		defer reply.Abort()
+		context.AfterFunc(ctx, reply.Abort)
+		if transport.confirmUpgrade(socket) != nil {
+			return
+		}
+		requests := frameReader{source: newSocketReader(socket)}
+		for {
+			_, body, err := requests.readFrame()
+			if err != nil || self != *transport.identity.Load() || !reply.answerRequest(ctx, handler, body) {
+				return
+			}
+		}
+	})
+}
+
+// answerRequest reports whether the reply was sent completely.
+func (reply *Reply) answerRequest(ctx context.Context, handler ExchangeHandler, request []byte) bool {
+	pooled := exchangeBuffers.Get().(*[]byte)
+	reply.buffer = (*pooled)[:frameHeaderBytes]
+	handler(ctx, request, reply)
+	isComplete := ctx.Err() == nil && reply.sendBuffer(true) == nil // A canceled handler may have stopped early.
+	reply.buffer = nil
+	exchangeBuffers.Put(pooled)
+	return isComplete
+}
+
+type exchangeConnection struct {
+	route     upgradeRoute
+	socket    net.Conn
+	reader    io.Reader
+	idleSince time.Time
+}
+
+// Exchange sends body to the handler that node registered for path. The caller must close the reply. Reading it yields
+// only verified bytes, and io.EOF only after the handler has returned. The first exchange after a restart of node may fail.
+func (transport *Transport) Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error) {
+	if len(body) > MaxFrameBytes {
+		return nil, fmt.Errorf("request body of %d bytes exceeds limit %d", len(body), MaxFrameBytes)
+	}
+	remote := transport.findPeer(node)
+	route, link := remote.takeExchangeConnection(path)
+	if link == nil {
+		var err error
+		if link, err = transport.dialExchange(ctx, node, route); err != nil {
+			return nil, fmt.Errorf("exchange %s with node %d at %q: %w", path, node, route.address, err)
+		}
+	}
+	reply := &exchangeReader{ctx: ctx, remote: remote, link: link, pooled: exchangeBuffers.Get().(*[]byte)}
+	reply.frames = frameReader{source: link.reader, buffer: (*reply.pooled)[:cap(*reply.pooled)]}
+	reply.stopClosing = context.AfterFunc(ctx, link.close)
+	if _, reply.err = link.socket.Write(append(appendFrameHeader((*reply.pooled)[:0], replyStream, body), body...)); reply.err != nil {
+		reply.Close()
+		return nil, fmt.Errorf("exchange %s with node %d at %q: %w", path, node, route.address, reply.err)
+	}
+	return reply, nil
+}
+
+func (transport *Transport) dialExchange(ctx context.Context, node topology.NodeID, route upgradeRoute) (*exchangeConnection, error) {
+	if transport.lifetime.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	plain, err := newCallDialer().DialContext(ctx, "tcp", route.address)
+	if err != nil {
+		return nil, err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { plain.Close() })
+	socket := transport.encryptDialedSocket(plain, route.address)
+	if _, err = transport.requestUpgrade(socket, node, route); !stopClosing() || err != nil {
+		plain.Close()
+		return nil, errors.Join(ctx.Err(), err)
+	}
+	return &exchangeConnection{route: route, socket: socket, reader: newSocketReader(socket)}, nil
+}
+
+func (link *exchangeConnection) close() { unwrapSocket(link.socket).Close() }
+
+// takeExchangeConnection returns the current route for path, and its most recently used idle connection, if any.
+func (remote *peer) takeExchangeConnection(path string) (upgradeRoute, *exchangeConnection) {
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	route := upgradeRoute{*remote.transport.identity.Load(), remote.address, path}
+	for index, link := range slices.Backward(remote.idleExchanges) {
+		if link.route == route {
+			remote.idleExchanges = slices.Delete(remote.idleExchanges, index, index+1)
+			return route, link
+		}
+	}
+	return route, nil
+}
+
+func (remote *peer) keepExchangeConnection(link *exchangeConnection) {
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	if len(remote.idleExchanges) >= maxIdleCallsPerPeer || remote.transport.lifetime.Err() != nil {
+		link.close()
+		return
+	}
+	link.idleSince, remote.idleExchanges = time.Now(), append(remote.idleExchanges, link)
+}
+
+// closeIdleExchanges closes the connections that have been idle for at least minIdle.
+func (remote *peer) closeIdleExchanges(minIdle time.Duration) {
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	for len(remote.idleExchanges) > 0 && time.Since(remote.idleExchanges[0].idleSince) >= minIdle {
+		remote.idleExchanges[0].close()
+		remote.idleExchanges = slices.Delete(remote.idleExchanges, 0, 1)
+	}
+}
+
+// exchangeReader is the reply of an exchange.
+type exchangeReader struct {
+	replyReader
+	ctx         context.Context
+	remote      *peer
+	link        *exchangeConnection
+	pooled      *[]byte // Nil once closed.
+	stopClosing func() bool
+}
+
+// Close keeps the connection if the whole reply was read. It must not be called during a Read.
+func (reader *exchangeReader) Close() error {
+	if reader.pooled == nil {
+		return nil
+	}
+	if reader.stopClosing() && errors.Is(reader.err, io.EOF) {
+		reader.remote.keepExchangeConnection(reader.link)
+	} else if reader.link.close(); reader.err != nil && reader.ctx.Err() == nil {
+		reader.remote.closeIdleExchanges(0) // The peer may have restarted, and then all of them are broken.
+	}
+	exchangeBuffers.Put(reader.pooled)
+	reader.pooled, reader.unread, reader.err = nil, nil, net.ErrClosed
+	return nil
+}
