@@ -16,9 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 )
 
-// uploadTimeout bounds how long a stalled client can hold the memory of its request.
-const uploadTimeout = 5 * time.Minute
-
 func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
 	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp"} {
 		routes.add("POST "+path, roleWrite, newWriteHandler(writer.WriteLines))
@@ -46,8 +43,7 @@ var writePrecisions = map[string]time.Duration{
 
 // parseWriteRequest collects the parameters that all write endpoints share.
 func parseWriteRequest(response http.ResponseWriter, request *http.Request) (*ingest.Request, error) {
-	// Only a test recorder or a closed connection refuses a deadline.
-	_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(uploadTimeout))
+	request.Body = newUploadReader(response, request.Body, uploadStallTimeout)
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("the query string is invalid: %v", err)}

@@ -17,6 +17,13 @@ import (
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.
 const yieldBytes = 256 << 10
 
+// A stalled upload must not hold memory for bytes that it only declared. So its buffer starts at
+// firstUploadBytes, and grows by at most uploadGrowthFactor once it is full.
+const (
+	firstUploadBytes   = 32<<10 - paddingBytes - 1
+	uploadGrowthFactor = 4
+)
+
 var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d bytes, before or after decompression", MaxBodyBytes)
 
 // receiveBody returns the decompressed body, with paddingBytes of spare capacity.
@@ -30,7 +37,8 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodySize
 	}
-	body, err := r.readAll(request.Body, int(max(request.ContentLength, 0)))
+	expectedBytes := int(max(request.ContentLength, 0))
+	body, err := r.readAll(request.Body, min(expectedBytes, firstUploadBytes), expectedBytes)
 	if err != nil {
 		// The connection failed or timed out, so the client should send the batch again.
 		return nil, classifyError(err, Rejected, "the request body is incomplete")
@@ -60,9 +68,9 @@ func classifyError(err error, class ErrorClass, context string) error {
 	return newError(class, "%s: %v", context, err)
 }
 
-// readAll reads up to MaxBodyBytes into a buffer that starts at expectedBytes.
-func (r *reservation) readAll(reader io.Reader, expectedBytes int) ([]byte, error) {
-	buffer, err := r.allocateBuffer(min(expectedBytes, MaxBodyBytes) + paddingBytes + 1)
+// readAll reads up to MaxBodyBytes into a buffer that first holds initialBytes, and grows fastest up to expectedBytes.
+func (r *reservation) readAll(reader io.Reader, initialBytes, expectedBytes int) ([]byte, error) {
+	buffer, err := r.allocateBuffer(min(initialBytes, MaxBodyBytes) + paddingBytes + 1)
 	for nextYield := yieldBytes; err == nil; {
 		var count int
 		count, err = reader.Read(buffer[len(buffer) : cap(buffer)-paddingBytes])
@@ -74,7 +82,7 @@ func (r *reservation) readAll(reader io.Reader, expectedBytes int) ([]byte, erro
 			return buffer, nil
 		case err != nil:
 		case len(buffer) == cap(buffer)-paddingBytes:
-			buffer, err = r.growBuffer(buffer, 2*cap(buffer))
+			buffer, err = r.growBuffer(buffer, min(max(expectedBytes+paddingBytes+1, 2*cap(buffer)), uploadGrowthFactor*cap(buffer)))
 		case r.hasParseSlot && len(buffer) >= nextYield:
 			nextYield = len(buffer) + yieldBytes
 			err = r.yieldSlots()
@@ -104,7 +112,7 @@ func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
 	}
 	// The trailer states the size, but is arbitrary in a truncated stream.
 	statedBytes := int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:]))
-	return r.readAll(&reader.output, min(statedBytes, 32*len(compressed)))
+	return r.readAll(&reader.output, min(statedBytes, 32*len(compressed)), 0)
 }
 
 // maxZstdWindowBytes bounds the memory of a decoder. Levels up to 19 use 8 MiB at most.
@@ -130,7 +138,7 @@ func decompressZstd(r *reservation, compressed []byte) ([]byte, error) {
 	if header.Decode(compressed) == nil && header.HasFCS {
 		expectedBytes = int(min(header.FrameContentSize, MaxBodyBytes))
 	}
-	return r.readAll(reader, expectedBytes)
+	return r.readAll(reader, expectedBytes, 0)
 }
 
 func decompressSnappy(r *reservation, compressed []byte) ([]byte, error) {

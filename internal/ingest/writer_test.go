@@ -201,6 +201,27 @@ func TestDamagedOrLargeBodiesWriteNothing(t *testing.T) {
 	requireNoMemoryHeld(t, writer)
 }
 
+func TestStalledUploadHoldsMemoryOnlyForReceivedBytes(t *testing.T) {
+	writer := NewWriter(Config{ShardCount: 1, Engine: &ingesttest.Engine{}, MemoryBytes: 1 << 30})
+	body, sender := io.Pipe()
+	result := make(chan error)
+	go func() { result <- writer.WriteLines(&Request{Body: body, ContentLength: MaxBodyBytes}) }()
+	for receivedBytes := int64(10 << 10); receivedBytes < 10<<20; receivedBytes += 10 << 10 {
+		// The empty write returns once the receiver has grown its buffer and reads again.
+		for _, size := range []int{10 << 10, 0} {
+			if _, err := sender.Write(make([]byte, size)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if used := writer.admission.usedBytes.Load(); used > uploadGrowthFactor*(receivedBytes+paddingBytes) {
+			t.Fatalf("an upload holds %d bytes after receiving %d", used, receivedBytes)
+		}
+	}
+	sender.CloseWithError(io.ErrUnexpectedEOF)
+	requireClass(t, <-result, Rejected)
+	requireNoMemoryHeld(t, writer)
+}
+
 func TestBackfillLeavesMemoryForLiveWrites(t *testing.T) {
 	entered, unblock := make(chan bool), make(chan struct{})
 	writer := NewWriter(Config{ShardCount: 1, MemoryBytes: 2 << 20, Engine: &ingesttest.Engine{

@@ -54,11 +54,16 @@ func runScenario(t *testing.T, startCollector func(cluster *harness.Cluster, rec
 	})
 
 	var uploads []net.Conn
-	for _, node := range cluster.Nodes {
-		uploads = append(uploads, fillWriteMemory(t, node)...)
-	}
+	var nextFill time.Time
 	refusedBefore := s.countRefusals()
 	s.waitWhileSending("the collector is refused twice", func() error {
+		// A node may read the uploads in another order and leave room, and it times them out.
+		if time.Now().After(nextFill) {
+			for _, node := range cluster.Nodes {
+				uploads = append(uploads, fillWriteMemory(t, node)...)
+			}
+			nextFill = time.Now().Add(5 * time.Second)
+		}
 		if count := s.countRefusals() - refusedBefore; count < 2 {
 			return fmt.Errorf("%v refusals", count)
 		}
@@ -150,8 +155,8 @@ func (s *scenario) findOtherLeader(excluded *harness.Node) (leader *harness.Node
 	return leader
 }
 
-// fillWriteMemory starts uploads that send no body. Each size is half of the previous one,
-// so those that the node admits leave no room.
+// fillWriteMemory starts uploads that stall in their body. Each size is half of the previous one, so those
+// that the node admits leave no room. They use remote write, so that countRefusals ignores them.
 func fillWriteMemory(t *testing.T, node *harness.Node) (uploads []net.Conn) {
 	const uploadsPerSize = 4
 	for sizeBytes := 32 << 20; sizeBytes >= 4<<10; sizeBytes /= 2 {
@@ -162,10 +167,13 @@ func fillWriteMemory(t *testing.T, node *harness.Node) (uploads []net.Conn) {
 			}
 			t.Cleanup(func() { connection.Close() })
 			uploads = append(uploads, connection)
-			// The first line of the answer follows the attempt to reserve the next power of two.
-			fmt.Fprintf(connection, "POST /write HTTP/1.1\r\nHost: %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", connection.RemoteAddr(), sizeBytes*3/4)
-			if err = connection.SetReadDeadline(time.Now().Add(harness.Timeout)); err == nil {
+			// The first line of the answer follows the first reservation. Half of sizeBytes makes it grow to sizeBytes.
+			fmt.Fprintf(connection, "POST /api/v1/write HTTP/1.1\r\nHost: %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", connection.RemoteAddr(), sizeBytes*3/4)
+			if err = connection.SetDeadline(time.Now().Add(harness.Timeout)); err == nil {
 				_, err = bufio.NewReader(connection).ReadString('\n')
+			}
+			if err == nil {
+				_, err = connection.Write(make([]byte, sizeBytes/2))
 			}
 			if err != nil {
 				t.Fatal(err)
