@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -97,6 +98,8 @@ func (s *Store) CheckBatch(command []byte, seriesLimit int) (refusedRows []int, 
 type seriesBudget struct {
 	remaining int
 	reserved  map[seriesName]struct{}
+	// acceptedNames holds, by source key, the field names of the last accepted row. A repetition needs no lookups.
+	acceptedNames map[string][]byte
 }
 
 type seriesName struct{ key, field string }
@@ -104,8 +107,11 @@ type seriesName struct{ key, field string }
 // reserveSeries reports whether the budget admits the new series of a named row, and if so deducts them.
 func (s *Store) reserveSeries(budget *seriesBudget, named row.Row) bool {
 	key, names := named.Names()
+	if bytes.Equal(budget.acceptedNames[string(key)], names) {
+		return true
+	}
 	source, sourceExists := s.catalog.LookupSource(key)
-	keyText := string(key)
+	keyText, rowNames := string(key), names
 	var added []seriesName
 	for len(names) > 0 && len(added) <= max(0, budget.remaining) {
 		var name []byte
@@ -129,6 +135,9 @@ func (s *Store) reserveSeries(budget *seriesBudget, named row.Row) bool {
 		}
 		return false
 	}
-	budget.remaining -= len(added)
+	if budget.acceptedNames == nil {
+		budget.acceptedNames = map[string][]byte{}
+	}
+	budget.remaining, budget.acceptedNames[keyText] = budget.remaining-len(added), rowNames
 	return true
 }

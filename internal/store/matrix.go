@@ -38,23 +38,36 @@ func appendPresent(column *segment.Column, kinds []row.Kind, bits []uint64, firs
 	}
 	column.MakeSparse()
 	next, length := values.Len(), values.Len()+len(kinds)-absentCount
-	outputKinds, outputBits := slices.Grow(values.Kinds, length-next)[:length], slices.Grow(values.Bits, length-next)[:length]
-	positions := slices.Grow(column.Sparse, length-next)[:length]
-	for start := 0; start < len(kinds); start += 64 {
-		present := maskPresent(kindBytes[start:min(start+64, len(kinds))])
+	spare := length - next + compressPaddingCells
+	outputKinds, outputBits := slices.Grow(values.Kinds, spare)[:length], slices.Grow(values.Bits, spare)[:length]
+	positions, rowPositions := slices.Grow(column.Sparse, spare)[:length], segment.AllPositions[firstRow:][:len(kinds)]
+	if hasLaneKernel && length > next {
+		compressPresent(outputKinds[next:], outputBits[next:], positions[next:], kinds, bits[:len(kinds)], rowPositions)
+	} else {
+		compressPresentPortable(outputKinds[next:], outputBits[next:], positions[next:], kinds, bits, rowPositions)
+	}
+	values.Kinds, values.Bits, column.Sparse = outputKinds, outputBits, positions
+}
+
+// compressPaddingCells is the spare capacity of its outputs that compressPresent may overwrite.
+const compressPaddingCells = 32
+
+// compressPresentPortable copies the kind, bits and row position of each cell that has a value.
+func compressPresentPortable(outputKinds []row.Kind, outputBits []uint64, positions []uint16, kinds []row.Kind, bits []uint64, rowPositions []uint16) {
+	for start, next := 0, 0; start < len(kinds); start += 64 {
+		present := maskPresent(viewAsBytes(kinds[start:min(start+64, len(kinds))]))
 		if present == math.MaxUint64 {
 			copy(outputKinds[next:], kinds[start:start+64])
 			copy(outputBits[next:], bits[start:start+64])
-			next += copy(positions[next:], segment.AllPositions[firstRow+start:][:64])
+			next += copy(positions[next:], rowPositions[start:start+64])
 			continue
 		}
 		for ; present != 0; present &= present - 1 {
 			i := start + mathbits.TrailingZeros64(present)
-			outputKinds[next], outputBits[next], positions[next] = kinds[i], bits[i], uint16(firstRow+i)
+			outputKinds[next], outputBits[next], positions[next] = kinds[i], bits[i], rowPositions[i]
 			next++
 		}
 	}
-	values.Kinds, values.Bits, column.Sparse = outputKinds, outputBits, positions
 }
 
 // maskPresent returns a bit for each of up to 64 kinds, which is set unless the kind is absent.

@@ -17,3 +17,8 @@ var hasLaneKernel = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VBMI2
 //
 //go:noescape
 func scatterLanes(data *byte, offsets, ends *[laneCount]int, kinds *row.Kind, bits *uint64, stride, maxCount int) (count int)
+
+// compressPresent is compressPresentPortable for processors with hasLaneKernel.
+//
+//go:noescape
+func compressPresent(outputKinds []row.Kind, outputBits []uint64, positions []uint16, kinds []row.Kind, bits []uint64, rowPositions []uint16)

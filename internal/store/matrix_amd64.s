@@ -96,3 +96,57 @@ done:
 	MOVQ      CX, count+56(FP)
 	VZEROUPPER
 	RET
+
+// COMPRESS_BITS appends the 8 words at offset whose bits are set in the low byte of AX, and shifts them out.
+#define COMPRESS_BITS(offset) \
+	MOVBLZX       AX, DX; \
+	KMOVW         DX, K2; \
+	VMOVDQU64.Z   offset(R11), K2, Z2; \
+	VPCOMPRESSQ.Z Z2, K2, Z2; \
+	VMOVDQU64     Z2, (R8); \
+	POPCNTL       DX, DX; \
+	LEAQ          (R8)(DX*8), R8; \
+	SHRL          $8, AX
+
+// Each iteration takes 32 cells. Loads are masked, and stores are whole vectors.
+TEXT ·compressPresent(SB), NOSPLIT, $0-144
+	MOVQ outputKinds_base+0(FP), DI
+	MOVQ outputBits_base+24(FP), R8
+	MOVQ positions_base+48(FP), R9
+	MOVQ kinds_base+72(FP), SI
+	MOVQ kinds_len+80(FP), CX
+	MOVQ bits_base+96(FP), R11
+	MOVQ rowPositions_base+120(FP), R12
+
+compressLoop:
+	MOVL $-1, AX
+	CMPQ CX, $32
+	JGE  compressCells
+	SHLL CX, AX
+	NOTL AX
+
+compressCells:
+	KMOVD         AX, K1
+	VMOVDQU8.Z    (SI), K1, Y0
+	VPMOVB2M      Y0, K2
+	KANDND        K1, K2, K1
+	KMOVD         K1, AX
+	VPCOMPRESSB.Z Y0, K1, Y0
+	VMOVDQU       Y0, (DI)
+	VMOVDQU16.Z   (R12), K1, Z1
+	VPCOMPRESSW.Z Z1, K1, Z1
+	VMOVDQU64     Z1, (R9)
+	POPCNTL       AX, DX
+	ADDQ          DX, DI
+	LEAQ          (R9)(DX*2), R9
+	COMPRESS_BITS(0)
+	COMPRESS_BITS(64)
+	COMPRESS_BITS(128)
+	COMPRESS_BITS(192)
+	ADDQ          $32, SI
+	ADDQ          $256, R11
+	ADDQ          $64, R12
+	SUBQ          $32, CX
+	JG            compressLoop
+	VZEROUPPER
+	RET

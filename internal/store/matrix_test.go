@@ -84,3 +84,29 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 		}
 	}
 }
+
+func TestAppendPresentKeepsExactlyThePresentCells(t *testing.T) {
+	defer func(supported bool) { hasLaneKernel = supported }(hasLaneKernel)
+	for _, hasLaneKernel = range []bool{hasLaneKernel, false} {
+		for seed := range uint64(500) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var actual, expected segment.Column
+			for firstRow := 0; firstRow < 400; {
+				count, absentPercent := 1+random.IntN(200), random.IntN(120)-10
+				kinds, bits := make([]row.Kind, count), make([]uint64, count)
+				for i := range kinds {
+					if kinds[i], bits[i] = kindAbsent, random.Uint64(); random.IntN(100) >= absentPercent {
+						kinds[i] = row.Kind(random.IntN(int(row.KindString)))
+						setValue(&expected, firstRow+i, &row.Value{Kind: kinds[i], Bits: bits[i]})
+					}
+				}
+				appendPresent(&actual, kinds, bits, firstRow)
+				firstRow += count
+			}
+			if !slices.Equal(actual.Positions(), expected.Positions()) || !slices.Equal(actual.Values.Kinds, expected.Values.Kinds) ||
+				!slices.Equal(actual.Values.Bits, expected.Values.Bits) {
+				t.Fatalf("seed %d, kernel %t: column = %v, expected %v", seed, hasLaneKernel, actual, expected)
+			}
+		}
+	}
+}
