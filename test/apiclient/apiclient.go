@@ -5,6 +5,7 @@ package apiclient
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,17 +14,32 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 )
 
 // Client is safe for concurrent use.
-type Client struct{ httpClient *http.Client }
+type Client struct {
+	httpClient *http.Client
+	token      string
+}
+
+// Credentials are what a cluster with TLS and tokens requires. The zero value suits one without.
+type Credentials struct {
+	TLS   *tls.Config
+	Token string
+}
 
 // New returns a client whose requests end after timeout.
-func New(timeout time.Duration) *Client {
-	return &Client{&http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second}}}
+func New(timeout time.Duration) *Client { return Credentials{}.NewClient(timeout) }
+
+// NewClient is New with these credentials.
+func (c Credentials) NewClient(timeout time.Duration) *Client {
+	transport := &http.Transport{TLSClientConfig: c.TLS.Clone(), MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second}
+	return &Client{&http.Client{Timeout: timeout, Transport: transport}, c.Token}
 }
 
 // WriteRequest is one line protocol request with nanosecond timestamps.
@@ -63,6 +79,22 @@ func (c *Client) Write(baseURL string, write WriteRequest) WriteResult {
 	if write.UseGzip {
 		request.Header.Set("Content-Encoding", "gzip")
 	}
+	return c.sendWrite(request)
+}
+
+// Delete sends one confirmed deletion of the readings that query selects. Its success is status 200.
+func (c *Client) Delete(baseURL string, query Query) WriteResult {
+	form := query.encode()
+	form.Set("confirm", "true")
+	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v1/delete", strings.NewReader(form.Encode()))
+	if err != nil {
+		return WriteResult{IsUnsent: true, Message: err.Error()}
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	return c.sendWrite(request)
+}
+
+func (c *Client) sendWrite(request *http.Request) WriteResult {
 	status, responseBody, err := c.send(request)
 	if err != nil {
 		operationError, ok := errors.AsType[*net.OpError](err)
@@ -83,6 +115,9 @@ func (c *Client) Write(baseURL string, write WriteRequest) WriteResult {
 }
 
 func (c *Client) send(request *http.Request) (int, []byte, error) {
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return 0, nil, err
@@ -104,8 +139,8 @@ type Query struct {
 	Parameters url.Values // Further parameters, such as step.
 }
 
-func (c *Client) read(endpoint, format string, query Query) ([]byte, error) {
-	values := url.Values{"match[]": {query.Selector}, "format": {format}}
+func (query Query) encode() url.Values {
+	values := url.Values{"match[]": {query.Selector}}
 	for name, bound := range map[string]time.Time{"start": query.Start, "end": query.End} {
 		if !bound.IsZero() {
 			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
@@ -117,7 +152,18 @@ func (c *Client) read(endpoint, format string, query Query) ([]byte, error) {
 	for name, value := range query.Parameters {
 		values[name] = value
 	}
-	request, err := http.NewRequest(http.MethodGet, endpoint+"?"+values.Encode(), nil)
+	return values
+}
+
+func (c *Client) read(endpoint, format string, query Query) ([]byte, error) {
+	values := query.encode()
+	values.Set("format", format)
+	return c.Get(endpoint + "?" + values.Encode())
+}
+
+// Get returns the body of a response with status 200.
+func (c *Client) Get(requestURL string) ([]byte, error) {
+	request, err := http.NewRequest(http.MethodGet, requestURL, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -126,9 +172,9 @@ func (c *Client) read(endpoint, format string, query Query) ([]byte, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	case status == http.StatusServiceUnavailable:
-		return nil, fmt.Errorf("%w: %s: %s", ErrUnavailable, endpoint, body)
+		return nil, fmt.Errorf("%w: %s: %s", ErrUnavailable, request.URL.Host+request.URL.Path, body)
 	case status != http.StatusOK:
-		return nil, fmt.Errorf("%s for %s: status %d: %s", endpoint, query.Selector, status, body)
+		return nil, fmt.Errorf("%s: status %d: %s", requestURL, status, body)
 	}
 	return body, nil
 }
@@ -221,4 +267,42 @@ func (c *Client) ReadAggregate(baseURL string, query Query) ([]AggregateSeries, 
 		return nil, fmt.Errorf("aggregate for %s: %w", query.Selector, err)
 	}
 	return response.Series, nil
+}
+
+// Sample is one element of the result of an instant PromQL query.
+type Sample struct {
+	Labels map[string]string
+	Value  float64
+}
+
+// EvaluatePromQL calls /api/v1/query.
+func (c *Client) EvaluatePromQL(baseURL, expression string, evaluationTime time.Time, isFollower bool) ([]Sample, error) {
+	values := url.Values{"query": {expression}, "time": {evaluationTime.Format(time.RFC3339)}}
+	if isFollower {
+		values.Set("consistency", "follower")
+	}
+	body, err := c.Get(baseURL + "/api/v1/query?" + values.Encode())
+	if err != nil {
+		return nil, err
+	}
+	var response struct {
+		Data struct {
+			Result []struct {
+				Metric map[string]string
+				Value  [2]json.Number
+			}
+		}
+	}
+	if err := json.Unmarshal(body, &response); err != nil {
+		return nil, fmt.Errorf("result of %s: %w", expression, err)
+	}
+	var samples []Sample
+	for _, element := range response.Data.Result {
+		value, err := strconv.ParseFloat(string(element.Value[1]), 64)
+		if err != nil {
+			return nil, fmt.Errorf("result of %s: %w", expression, err)
+		}
+		samples = append(samples, Sample{element.Metric, value})
+	}
+	return samples, nil
 }

@@ -27,6 +27,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
 )
 
 // Timeout bounds each wait for the cluster. It detects a hang, not slowness.
@@ -41,12 +43,16 @@ type Options struct {
 	Environment []string // Further environment variables of every node, as NAME=value.
 	Proxies     bool     // Route peer traffic through proxies, which partitions require.
 	Failpoints  bool     // Run FailpointBinary.
+	TLS         bool     // Use TLS, and an admin token that Start creates.
 }
 
 // Cluster is a set of node processes on one loopback address.
 type Cluster struct {
-	Nodes []*Node
+	Nodes       []*Node
+	Credentials apiclient.Credentials
 
+	client           *apiclient.Client
+	tlsDirectory     string
 	t                testing.TB
 	options          Options
 	binary           string
@@ -64,6 +70,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	cluster := New(t, options)
 	cluster.StartStoppedNodes()
 	cluster.WaitUntilReady()
+	if options.TLS {
+		cluster.createToken()
+	}
 	return cluster
 }
 
@@ -93,6 +102,10 @@ func New(t testing.TB, options Options) *Cluster {
 	cluster.witnessDirectory, err = os.MkdirTemp("/dev/shm", "sensorlog-test-")
 	cluster.requireNoError(err)
 	t.Cleanup(cluster.close)
+	if options.TLS {
+		cluster.issueCertificate()
+	}
+	cluster.client = cluster.Credentials.NewClient(requestTimeout)
 	for range options.Nodes {
 		cluster.seeds = append(cluster.seeds, cluster.NewNode().PeerAddress)
 	}
@@ -113,6 +126,9 @@ func (c *Cluster) NewNode() *Node {
 		listenAddress:    c.allocateAddress(),
 	}
 	node.URL = "http://" + node.httpAddress
+	if c.options.TLS {
+		node.URL = "https://" + node.httpAddress
+	}
 	node.PeerAddress = node.listenAddress
 	if c.options.Proxies {
 		node.PeerAddress = c.allocateAddress()
@@ -189,6 +205,9 @@ func (n *Node) Run(arguments ...string) (string, error) {
 	defer cancel()
 	command := exec.CommandContext(ctx, n.cluster.binary, arguments...)
 	command.Env = append(os.Environ(), "SENSORLOG_URL="+n.URL)
+	if c := n.cluster; c.options.TLS {
+		command.Env = append(command.Env, "SENSORLOG_CA_FILE="+filepath.Join(c.tlsDirectory, "ca.pem"), "SENSORLOG_TOKEN="+c.Credentials.Token)
+	}
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	stdout, err := command.Output()

@@ -31,6 +31,7 @@ type Node struct {
 
 type process struct {
 	command      *exec.Cmd
+	logOffset    int
 	exited       chan struct{}
 	exitExpected atomic.Bool
 }
@@ -68,11 +69,14 @@ func (n *Node) startProcess(exitExpected bool, environment []string) {
 	if c.options.Proxies {
 		arguments = append(arguments, "--advertise-peer-address", n.PeerAddress)
 	}
+	if c.options.TLS {
+		arguments = append(arguments, "--tls-dir", c.tlsDirectory)
+	}
 	command := exec.Command(c.binary, slices.Concat(arguments, c.options.Flags, n.Flags)...)
 	command.Env = slices.Concat(os.Environ(), c.options.Environment, environment)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	current := &process{command: command, exited: make(chan struct{})}
+	current := &process{command: command, logOffset: len(n.ReadLog()), exited: make(chan struct{})}
 	current.exitExpected.Store(exitExpected)
 
 	started := make(chan error)
@@ -243,6 +247,9 @@ func (n *Node) ReadLog() string {
 	}
 	return string(content)
 }
+
+// ReadProcessLog returns the output of the node's latest process.
+func (n *Node) ReadProcessLog() string { return n.ReadLog()[n.process.Load().logOffset:] }
 
 func (n *Node) readLogTail(lineCount int) string {
 	lines := strings.Split(n.ReadLog(), "\n")

@@ -3,14 +3,12 @@ package harness
 import (
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
 )
 
-var httpClient = &http.Client{Timeout: 20 * time.Second}
+const requestTimeout = 20 * time.Second
 
 // ClusterStatus is the response of GET /api/v1/cluster.
 type ClusterStatus struct {
@@ -36,15 +34,7 @@ type ShardStatus struct {
 
 // Get returns the body of a GET request for path. Any status but 200 is an error.
 func (n *Node) Get(path string) (string, error) {
-	response, err := httpClient.Get(n.URL + path)
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = response.Body.Close() }()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("GET %s on %s: status %d: %s", path, n.Name, response.StatusCode, body)
-	}
+	body, err := n.cluster.client.Get(n.URL + path)
 	return string(body), err
 }
 
@@ -118,8 +108,13 @@ func (c *Cluster) WaitUntilReady() {
 func (c *Cluster) WaitUntilCaughtUp() {
 	c.t.Helper()
 	c.WaitUntilReady()
+	c.WaitUntil("every replica has caught up", c.NewCatchUpCheck())
+}
+
+// NewCatchUpCheck returns a function that returns nil once every replica holds all that was committed before its first call.
+func (c *Cluster) NewCatchUpCheck() func() error {
 	targets := map[uint32]uint64{}
-	c.WaitUntil("every replica has caught up", func() error {
+	return func() error {
 		status, err := c.Nodes[0].Status()
 		if err != nil {
 			return err
@@ -140,7 +135,7 @@ func (c *Cluster) WaitUntilCaughtUp() {
 			}
 		}
 		return lagging
-	})
+	}
 }
 
 // FindLeader waits until the shard has a running leader, and returns it.

@@ -27,6 +27,8 @@ const (
 	// PromiseLinearizable: the cells of a group behave as one object, in which each
 	// batch takes effect atomically and at most once, and follower reads see an earlier state.
 	PromiseLinearizable Promise = "linearizable"
+	// PromiseDeletion: a deletion removes the writes before it in its range for good, and nothing else.
+	PromiseDeletion Promise = "deletion"
 	// PromiseExactValues: values return with their type and bits.
 	PromiseExactValues Promise = "exact-values"
 	// PromiseResponses: status codes, error fields and error wording are as documented.
@@ -65,6 +67,10 @@ type effect struct {
 	acknowledgedAt time.Duration
 	// committedBy is the earlier of acknowledgedAt and the end of the first read that showed it.
 	committedBy time.Duration
+	// deletableFrom is the start of the first deletion that may have removed the deletable reading.
+	deletableFrom time.Duration
+	// deletedBy is the end of the first deletion that certainly did, or of the first read that showed it.
+	deletedBy time.Duration
 }
 
 type checker struct {
@@ -80,7 +86,7 @@ func Check(history *History) []Violation {
 	c := &checker{history: history, effects: make([][]*effect, history.GroupCount), counts: map[Promise]int{}}
 	for _, batch := range history.Batches {
 		for _, part := range batch.Parts {
-			c.effects[part.Group] = append(c.effects[part.Group], &effect{int32(batch.Number), part.CellMask, never, never, never})
+			c.effects[part.Group] = append(c.effects[part.Group], &effect{int32(batch.Number), part.CellMask, never, never, never, never, never})
 		}
 	}
 	for index := range history.Writes {
@@ -98,6 +104,7 @@ func Check(history *History) []Violation {
 		}
 		readsByGroup[read.Group] = append(readsByGroup[read.Group], read)
 	}
+	c.checkDeletions()
 	for group, reads := range readsByGroup {
 		c.checkFinalState(group, reads)
 		reads = slices.DeleteFunc(reads, func(read *Read) bool { return !read.hasAnswer() })
@@ -162,7 +169,7 @@ func (c *checker) checkResponse(write *Write) {
 	isPaused := func(fault Fault) bool {
 		return fault.Call <= write.Return && write.Call <= fault.Return && slices.Contains(fault.PausedURLs, write.URL)
 	}
-	if c.history.ChecksLatency && write.Return-write.Call > maxWriteLatency && !slices.ContainsFunc(c.history.Faults, isPaused) {
+	if c.history.ChecksLatency && !batch.IsBinary && write.Return-write.Call > maxWriteLatency && !slices.ContainsFunc(c.history.Faults, isPaused) {
 		c.report(PromiseLatency, "%v took over %v", write, maxWriteLatency)
 	}
 }

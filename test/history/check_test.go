@@ -35,6 +35,9 @@ func (s *script) write(batch int, result apiclient.WriteResult) *Write {
 
 func (s *script) read(read Read) *Read {
 	read.Interval = s.nextInterval()
+	if read.Kind == ReadLatest && read.LatestDeletable == 0 {
+		read.LatestDeletable = read.Batches[0]
+	}
 	for cell, batch := range read.Cells {
 		if batch != 0 {
 			read.Values[cell] = apiclient.FormatValue(computeCellValue(batch, cell))
@@ -50,6 +53,14 @@ func (s *script) readCells(first, second int32) *Read {
 
 func (s *script) readFinalLedger(batches ...int32) {
 	s.read(Read{Kind: ReadLedger, IsFinal: true, Batches: batches})
+}
+
+func (s *script) deleteBatches(first, end, status int) {
+	s.Deletions = append(s.Deletions, Deletion{Interval: s.nextInterval(), FirstBatch: first, EndBatch: end, Result: apiclient.WriteResult{Status: status}})
+}
+
+func (s *script) readLedgerWithDeleted(batches []int32, deleted ...int32) *Read {
+	return s.read(Read{Kind: ReadLedger, IsFinal: true, Batches: batches, DeletedBatches: deleted})
 }
 
 // Each script runs after batch 1 was acknowledged.
@@ -155,6 +166,46 @@ var scripts = []struct {
 	{"replicas differ", []Promise{PromiseConvergence}, func(s *script) {
 		s.readFinalLedger(1)
 		s.read(Read{Kind: ReadLedger, IsFinal: true, IsFollower: true})
+	}},
+	{"deletion spares a later write", nil, func(s *script) {
+		s.deleteBatches(1, 3, 200)
+		s.write(2, acknowledged)
+		s.read(Read{Kind: ReadCounts, Counts: []int{2}, DeletedCounts: []int{1}})
+		s.readLedgerWithDeleted([]int32{1, 2}, 1)
+	}},
+	{"deletion removes a later write", []Promise{PromiseDeletion}, func(s *script) {
+		s.deleteBatches(1, 3, 200)
+		s.write(2, acknowledged)
+		s.readLedgerWithDeleted([]int32{1, 2}, 1, 2)
+	}},
+	{"deletion exceeds its range", []Promise{PromiseDeletion}, func(s *script) {
+		s.deleteBatches(0, 1, 200)
+		s.readLedgerWithDeleted([]int32{1}, 1)
+	}},
+	{"retry undoes a deletion", []Promise{PromiseDeletion}, func(s *script) {
+		s.deleteBatches(1, 2, 200)
+		s.write(1, acknowledged)
+		s.readFinalLedger(1)
+	}},
+	{"deletion of unknown outcome is shown and undone", []Promise{PromiseDeletion}, func(s *script) {
+		s.deleteBatches(1, 2, 503)
+		s.readLedgerWithDeleted([]int32{1}, 1).IsFinal = false
+		s.readFinalLedger(1)
+	}},
+	{"aggregate counts a deleted reading", []Promise{PromiseDeletion}, func(s *script) {
+		s.deleteBatches(1, 2, 200)
+		s.read(Read{Kind: ReadCounts, Counts: []int{1}, DeletedCounts: []int{0}})
+		s.readLedgerWithDeleted([]int32{1}, 1)
+	}},
+	{"latest shows a deleted reading", []Promise{PromiseDeletion}, func(s *script) {
+		s.deleteBatches(1, 2, 200)
+		s.read(Read{Kind: ReadLatest, Batches: []int32{1}})
+		s.readLedgerWithDeleted([]int32{1}, 1)
+	}},
+	{"latest skips a reading that is not deleted", []Promise{PromiseDeletion}, func(s *script) {
+		s.write(2, acknowledged)
+		s.read(Read{Kind: ReadLatest, Batches: []int32{2}, LatestDeletable: 1})
+		s.readFinalLedger(1, 2)
 	}},
 	{"cluster never recovers", []Promise{PromiseConvergence}, func(*script) {}},
 }

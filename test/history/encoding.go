@@ -2,15 +2,19 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 )
+
+const deletableField = "deletable"
 
 var (
 	ledgerStart = time.Date(2024, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -52,41 +56,52 @@ func computeCellValue(batch int32, cell int) any {
 	}
 }
 
-// encodeBatch returns the request body, which is the same on every call.
-func encodeBatch(seed uint64, batch *Batch) []byte {
+type field struct {
+	name  string
+	value any
+}
+
+// visitLines passes the lines of a batch to visit, which are the same on every call.
+func visitLines(seed uint64, batch *Batch, visit func(measurement string, tags map[string]string, timestamp time.Time, fields []field)) {
 	const overwritten = int64(-1) // Loses to a later field or line of the same batch.
-	var encoder lineprotocol.Encoder
 	for _, part := range batch.Parts {
-		encodeLine := func(measurement, unit string, timestamp time.Time, fields ...any) {
-			encoder.StartLine(measurement)
-			encoder.AddTag("run", fmt.Sprint(seed))
-			encoder.AddTag("site", "test")
-			encoder.AddTag("turbine", formatGroup(part.Group))
-			encoder.AddTag("unit", unit)
-			for i := 0; i < len(fields); i += 2 {
-				encoder.AddField(fields[i].(string), lineprotocol.MustNewValue(fields[i+1]))
-			}
-			encoder.EndLine(timestamp)
+		visitLine := func(measurement, unit string, timestamp time.Time, fields ...field) {
+			visit(measurement, map[string]string{"run": fmt.Sprint(seed), "site": "test", "turbine": formatGroup(part.Group), "unit": unit}, timestamp, fields)
 		}
-		number := int64(batch.Number)
+		number := field{"batch", int64(batch.Number)}
 		for cell := range cellCount {
 			if part.CellMask&(1<<cell) == 0 {
 				continue
 			}
 			unit, timestamp := cellUnits[cell%len(cellUnits)], cellTimes[cell/len(cellUnits)]
-			value := computeCellValue(int32(batch.Number), cell)
+			value := field{"value", computeCellValue(int32(batch.Number), cell)}
 			switch (batch.Number + cell) % 4 {
 			case 0:
-				encodeLine("cell", unit, timestamp, "batch", overwritten, "value", value)
-				encodeLine("cell", unit, timestamp, "batch", number)
+				visitLine("cell", unit, timestamp, field{"batch", overwritten}, value)
+				visitLine("cell", unit, timestamp, number)
 			case 1:
-				encodeLine("cell", unit, timestamp, "value", overwritten, "batch", number, "value", value)
+				visitLine("cell", unit, timestamp, field{"value", overwritten}, number, value)
 			default:
-				encodeLine("cell", unit, timestamp, "batch", number, "value", value)
+				visitLine("cell", unit, timestamp, number, value)
 			}
 		}
-		encodeLine("ledger", "a", getLedgerTime(batch.Number), "batch", number)
+		visitLine("ledger", "a", getLedgerTime(batch.Number), number, field{deletableField, number.value})
 	}
+}
+
+// encodeBatch returns the request body in line protocol.
+func encodeBatch(seed uint64, batch *Batch) []byte {
+	var encoder lineprotocol.Encoder
+	visitLines(seed, batch, func(measurement string, tags map[string]string, timestamp time.Time, fields []field) {
+		encoder.StartLine(measurement)
+		for _, name := range slices.Sorted(maps.Keys(tags)) {
+			encoder.AddTag(name, tags[name])
+		}
+		for _, field := range fields {
+			encoder.AddField(field.name, lineprotocol.MustNewValue(field.value))
+		}
+		encoder.EndLine(timestamp)
+	})
 	if err := encoder.Err(); err != nil {
 		panic(fmt.Sprintf("encode batch %d: %v", batch.Number, err))
 	}
@@ -96,24 +111,23 @@ func encodeBatch(seed uint64, batch *Batch) []byte {
 	return encoder.Bytes()
 }
 
+func formatSelector(seed uint64, measurement string, group int) string {
+	return fmt.Sprintf(`{_measurement=%q,run="%d",site="test",turbine=%q}`, measurement, seed, formatGroup(group))
+}
+
 // executeRead sends the request that read describes and fills in the answer.
 func executeRead(client *apiclient.Client, history *History, read *Read) error {
-	selectGroup := func(measurement string) string {
-		return fmt.Sprintf(`{_measurement=%q,run="%d",site="test",turbine=%q}`, measurement, history.Seed, formatGroup(read.Group))
-	}
-	query := apiclient.Query{Selector: selectGroup("ledger"), IsFollower: read.IsFollower}
+	query := apiclient.Query{Selector: formatSelector(history.Seed, "ledger", read.Group), IsFollower: read.IsFollower}
 	readReadings, decode := client.ReadReadings, decodeLedger
 	switch read.Kind {
 	case ReadCounts:
-		query.Selector = fmt.Sprintf(`{_measurement="ledger",run="%d"}`, history.Seed)
-		query.Parameters = url.Values{"functions": {"count"}}
-		response, err := client.ReadAggregate(read.URL, query)
+		counts, err := readCounts(client, history.Seed, read)
 		if err != nil {
 			return err
 		}
-		return decodeCounts(history, read, response)
+		return decodeCounts(history, read, counts)
 	case ReadCells:
-		query.Selector, decode = selectGroup("cell"), decodeCells
+		query.Selector, decode = formatSelector(history.Seed, "cell", read.Group), decodeCells
 	case ReadLedger:
 		query.Start = getLedgerTime(read.FirstBatch)
 	case ReadLatest:
@@ -126,29 +140,80 @@ func executeRead(client *apiclient.Client, history *History, read *Read) error {
 	return decode(read, readings)
 }
 
-func decodeCounts(history *History, read *Read, response []apiclient.AggregateSeries) error {
-	read.Counts = make([]int, history.GroupCount)
+// readCounts returns the number of readings in each ledger series, with its field key in the label "field".
+func readCounts(client *apiclient.Client, seed uint64, read *Read) (counts []apiclient.Sample, err error) {
+	selector := fmt.Sprintf(`{_measurement="ledger",run="%d"}`, seed)
+	if read.UsesPromQL {
+		expression := fmt.Sprintf(`label_replace(count_over_time(%s[1y]), "field", "$1", "__name__", "(.*)")`, selector)
+		return client.EvaluatePromQL(read.URL, expression, ledgerStart.AddDate(0, 0, 365), read.IsFollower)
+	}
+	response, err := client.ReadAggregate(read.URL, apiclient.Query{Selector: selector, IsFollower: read.IsFollower, Parameters: url.Values{"functions": {"count"}}})
 	for _, series := range response {
+		if len(series.Count) != 1 {
+			return nil, fmt.Errorf("series %+v, expected one bucket", series)
+		}
+		series.Labels["field"] = series.Labels["__name__"]
+		counts = append(counts, apiclient.Sample{Labels: series.Labels, Value: series.Count[0]})
+	}
+	return counts, err
+}
+
+func decodeCounts(history *History, read *Read, samples []apiclient.Sample) error {
+	read.Counts, read.DeletedCounts = make([]int, history.GroupCount), make([]int, history.GroupCount)
+	deletableCounts := make([]int, history.GroupCount)
+	for _, sample := range samples {
 		group := 0
-		for group < history.GroupCount && series.Labels["turbine"] != formatGroup(group) {
+		for group < history.GroupCount && sample.Labels["turbine"] != formatGroup(group) {
 			group++
 		}
-		if group == history.GroupCount || len(series.Count) != 1 || read.Counts[group] != 0 {
-			return fmt.Errorf("unexpected series %+v", series)
+		counts := read.Counts
+		if sample.Labels["field"] == deletableField {
+			counts = deletableCounts
 		}
-		read.Counts[group] = int(series.Count[0])
+		if group == history.GroupCount || counts[group] != 0 {
+			return fmt.Errorf("unexpected series %+v", sample)
+		}
+		counts[group] = int(sample.Value)
+	}
+	for group, count := range read.Counts {
+		read.DeletedCounts[group] = count - deletableCounts[group]
 	}
 	return nil
 }
 
 func decodeLedger(read *Read, readings []apiclient.Reading) error {
-	previous := int64(read.FirstBatch - 1)
+	var deletable []int32
 	for _, reading := range readings {
+		batches := &read.Batches
+		if reading.Field == deletableField {
+			batches = &deletable
+		}
+		previous := int64(read.FirstBatch - 1)
+		if len(*batches) > 0 {
+			previous = int64((*batches)[len(*batches)-1])
+		}
 		number, _ := reading.Value.(int64)
 		if number <= previous || reading.Timestamp != getLedgerTime(int(number)).UnixNano() {
 			return fmt.Errorf("unexpected reading %+v after batch %d", reading, previous)
 		}
-		read.Batches, previous = append(read.Batches, int32(number)), number
+		*batches = append(*batches, int32(number))
+	}
+	if read.Kind == ReadLatest {
+		if len(deletable) > 1 || len(read.Batches) > 1 || slices.Compare(deletable, read.Batches) > 0 {
+			return fmt.Errorf("the latest readings are %v, and the latest deletable ones %v", read.Batches, deletable)
+		}
+		read.LatestDeletable = append(deletable, 0)[0]
+		return nil
+	}
+	for _, batch := range read.Batches {
+		if len(deletable) > 0 && deletable[0] == batch {
+			deletable = deletable[1:]
+		} else {
+			read.DeletedBatches = append(read.DeletedBatches, batch)
+		}
+	}
+	if len(deletable) > 0 {
+		return fmt.Errorf("batch %d has a deletable reading and no ledger reading", deletable[0])
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package history records what clients send to a cluster and receive from it,
 // and checks the record against the promises in docs/guarantees.md. It uses
-// only the public HTTP API.
+// only the public HTTP API and the public Go client.
 //
 // The data is divided into groups. A group has one shard key value, so it lies
 // in one shard. It consists of:
@@ -8,13 +8,15 @@
 //   - cells, which batches overwrite. A cell is two fields at one timestamp: the
 //     number of the batch, and a value of any type derived from that number.
 //   - a ledger, in which each batch writes one reading at a timestamp of its own.
-//     It is never overwritten, so it shows which batches took effect.
+//     It is never overwritten, so it shows which batches took effect. Beside each
+//     reading is a deletable copy in another field, of which deletions remove ranges.
 //
 // A Recorder produces a History, and Check is a pure function of it.
 package history
 
 import (
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -29,6 +31,7 @@ type History struct {
 	GroupCount int
 	Batches    []*Batch // Batches[i].Number is i+1.
 	Writes     []Write
+	Deletions  []Deletion
 	Reads      []Read
 	// Faults lists what was injected, if known.
 	Faults []Fault
@@ -51,6 +54,8 @@ type Batch struct {
 	Number int
 	Parts  []Part
 	ID     string
+	// IsBinary means that the Go client sends it, and retries until it has a final result.
+	IsBinary bool
 	// HasInvalidLine means that the first line is invalid.
 	HasInvalidLine bool
 	// ReusesID means that an acknowledged batch with other content, in the same groups, has this ID.
@@ -69,6 +74,14 @@ type Write struct {
 	URL    string
 	Batch  int
 	Result apiclient.WriteResult
+}
+
+// Deletion is one request to delete a group's deletable readings of the batches [FirstBatch, EndBatch).
+type Deletion struct {
+	Interval
+	URL                         string
+	Group, FirstBatch, EndBatch int
+	Result                      apiclient.WriteResult
 }
 
 // ReadKind selects what a read asks for.
@@ -90,6 +103,7 @@ type Read struct {
 	Group      int
 	FirstBatch int
 	IsFollower bool
+	UsesPromQL bool // Only with ReadCounts.
 	// IsFinal marks the last reads of a run, made after all writes and faults.
 	IsFinal bool
 
@@ -102,6 +116,11 @@ type Read struct {
 	Values  [cellCount]string // The value in each cell, from apiclient.FormatValue.
 	Batches []int32           `json:",omitempty"` // The batch numbers in the ledger.
 	Counts  []int             `json:",omitempty"`
+
+	// These describe the deletable readings in the answer to ReadLedger, ReadLatest and ReadCounts.
+	DeletedBatches  []int32 `json:",omitempty"`
+	LatestDeletable int32   `json:",omitempty"`
+	DeletedCounts   []int   `json:",omitempty"`
 }
 
 type cells [cellCount]int32
@@ -121,6 +140,9 @@ func (h *History) CountOperations() map[string]int {
 	counts := map[string]int{"faults": len(h.Faults)}
 	isAcknowledged := map[int]bool{}
 	for _, write := range h.Writes {
+		if h.Batches[write.Batch-1].IsBinary {
+			counts["of_writes_binary"]++
+		}
 		switch result := write.Result; {
 		case result.IsUnsent:
 			counts["write_unsent"]++
@@ -135,7 +157,17 @@ func (h *History) CountOperations() map[string]int {
 			isAcknowledged[write.Batch] = true
 		}
 	}
+	for _, deletion := range h.Deletions {
+		if deletion.Result.Status == http.StatusOK {
+			counts["deletion_200"]++
+		} else {
+			counts["deletion_failed"]++
+		}
+	}
 	for _, read := range h.Reads {
+		if read.UsesPromQL {
+			counts["of_reads_promql"]++
+		}
 		switch {
 		case !read.hasAnswer():
 			counts["read_failed"]++

@@ -17,12 +17,14 @@ const searchTimeout = time.Minute
 type modelState struct {
 	cells        cells
 	pendingReads [cellCount]int32
+	// linearizedWrites has one bit for each write.
+	linearizedWrites string
 }
 
 // newCellModel returns the sequential specification of a group, whose inputs are
 // of type *effect and *Read. A cell never returns to an earlier batch, so the
-// model refuses to overwrite one that a remaining read shows. That accepts the
-// same histories, and ends a wrong branch of the search at its first step.
+// model refuses to overwrite one that a remaining read shows, and refuses a write
+// before its predecessors. That accepts the same histories, and ends a wrong branch of the search at its first step.
 func newCellModel(operations []porcupine.Operation) porcupine.Model {
 	readCounts := map[int32][cellCount]int32{}
 	for _, operation := range operations {
@@ -34,8 +36,11 @@ func newCellModel(operations []porcupine.Operation) porcupine.Model {
 			}
 		}
 	}
+	indexes, predecessors := findPredecessors(operations)
 	return porcupine.Model{
-		Init: func() any { return modelState{pendingReads: readCounts[0]} },
+		Init: func() any {
+			return modelState{pendingReads: readCounts[0], linearizedWrites: string(make([]byte, len(indexes)/8+1))}
+		},
 		Step: func(state, input, _ any) (bool, any) {
 			next := state.(modelState)
 			if read, isRead := input.(*Read); isRead {
@@ -45,6 +50,10 @@ func newCellModel(operations []porcupine.Operation) porcupine.Model {
 				return next.cells == read.Cells, next
 			}
 			write := input.(*effect)
+			index := indexes[write.batch]
+			if slices.ContainsFunc(predecessors[index], func(earlier int) bool { return next.linearizedWrites[earlier/8]&(1<<(earlier%8)) == 0 }) {
+				return false, state
+			}
 			for cell := range cellCount {
 				if write.cellMask&(1<<cell) == 0 {
 					continue
@@ -54,9 +63,44 @@ func newCellModel(operations []porcupine.Operation) porcupine.Model {
 				}
 				next.cells[cell], next.pendingReads[cell] = write.batch, readCounts[write.batch][cell]
 			}
+			bits := []byte(next.linearizedWrites)
+			bits[index/8] |= 1 << (index % 8)
+			next.linearizedWrites = string(bits)
 			return true, next
 		},
 	}
+}
+
+// findPredecessors numbers the writes by batch, and lists for each the concurrent ones that precede
+// it in every linearization: they ended before a read that shows it began, and write that cell too.
+func findPredecessors(operations []porcupine.Operation) (indexes map[int32]int, predecessors [][]int) {
+	indexes = map[int32]int{}
+	var writes []*effect
+	lastReadCalls := map[int32][cellCount]time.Duration{}
+	for _, operation := range operations {
+		switch input := operation.Input.(type) {
+		case *effect:
+			indexes[input.batch], writes = len(writes), append(writes, input)
+		case *Read:
+			for cell, batch := range input.Cells {
+				calls := lastReadCalls[batch]
+				calls[cell] = max(calls[cell], time.Duration(operation.Call))
+				lastReadCalls[batch] = calls
+			}
+		}
+	}
+	predecessors = make([][]int, len(writes))
+	for index, write := range writes {
+		for cell, lastReadCall := range lastReadCalls[write.batch] {
+			for otherIndex := 0; lastReadCall > 0 && otherIndex < len(writes); otherIndex++ {
+				other := writes[otherIndex]
+				if other != write && other.cellMask&(1<<cell) != 0 && other.committedBy >= write.possibleFrom && other.committedBy < lastReadCall {
+					predecessors[index] = append(predecessors[index], otherIndex)
+				}
+			}
+		}
+	}
+	return indexes, predecessors
 }
 
 func (c *checker) checkLinearizability(group int, reads []*Read) {

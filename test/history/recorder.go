@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -15,10 +17,14 @@ import (
 
 const (
 	requestTimeout = 8 * time.Second
-	// maxLaneRequests bounds the concurrency in a group, with which the search for a linearization grows exponentially.
+	// A node receives a request while it has fewer than maxNodeRequests in all, or fewer than maxLaneRequests
+	// in the request's lanes. So neither a paused node nor a shard without a leader absorbs the workload.
+	maxNodeRequests = 24
 	maxLaneRequests = 2
 	// operationsPerBurst operations start together on one group, so that they overlap.
 	operationsPerBurst = 3
+	// One burst in largeBurstPeriod has largeBurstOperations instead.
+	largeBurstPeriod, largeBurstOperations = 50, 20
 	// reuseWindow is well within the 10 minutes for which a reused batch ID must be refused.
 	reuseWindow = 5 * time.Minute
 )
@@ -26,6 +32,7 @@ const (
 // Options configures a Recorder.
 type Options struct {
 	URLs                []string
+	Credentials         apiclient.Credentials
 	Seed                uint64 // Must differ from that of any earlier run on the cluster.
 	GroupCount          int    // Default 16.
 	OperationsPerSecond int    // Default 300. An operation is one to several requests.
@@ -41,29 +48,40 @@ type lane struct {
 
 // Recorder runs the workload and records it.
 type Recorder struct {
-	client     *apiclient.Client
-	startTime  time.Time
-	stop       func()
-	operations sync.WaitGroup
+	client             *apiclient.Client
+	binaryClients      binaryClients
+	closeBinaryClients func()
+	startTime          time.Time
+	stop               func()
+	operations         sync.WaitGroup
+	areDeletionsPaused atomic.Bool
 
-	mutex         sync.Mutex
-	history       History
-	urls          []string
-	requestCounts map[lane]int
+	mutex             sync.Mutex
+	history           History
+	urls              []string
+	requestCounts     map[lane]int
+	nodeRequestCounts map[string]int
 	// retryable holds the first write of each batch with an ID.
 	retryable []Write
 }
 
 // Start begins the workload. Call Finish or Abort to end it.
-func Start(options Options) *Recorder {
+func Start(options Options) (*Recorder, error) {
+	clients, err := openBinaryClients(options)
+	if err != nil {
+		return nil, err
+	}
 	stopped := make(chan struct{})
 	r := &Recorder{
-		client:        apiclient.New(requestTimeout),
-		startTime:     time.Now(),
-		stop:          sync.OnceFunc(func() { close(stopped) }),
-		history:       History{Seed: options.Seed, GroupCount: cmp.Or(options.GroupCount, 16), ChecksLatency: options.ChecksLatency},
-		urls:          slices.Clone(options.URLs),
-		requestCounts: map[lane]int{},
+		client:             options.Credentials.NewClient(requestTimeout),
+		binaryClients:      clients,
+		closeBinaryClients: sync.OnceFunc(clients.close),
+		startTime:          time.Now(),
+		stop:               sync.OnceFunc(func() { close(stopped) }),
+		history:            History{Seed: options.Seed, GroupCount: cmp.Or(options.GroupCount, 16), ChecksLatency: options.ChecksLatency},
+		urls:               slices.Clone(options.URLs),
+		requestCounts:      map[lane]int{},
+		nodeRequestCounts:  map[string]int{},
 	}
 	r.operations.Go(func() {
 		random := rand.New(rand.NewPCG(options.Seed, 0))
@@ -75,14 +93,19 @@ func Start(options Options) *Recorder {
 				return
 			case <-ticker.C:
 			}
-			group := random.IntN(r.history.GroupCount)
-			for range operationsPerBurst {
+			// Of 16 groups, the first receives 18% of the bursts and the last 4%.
+			group := int(float64(r.history.GroupCount) * math.Pow(random.Float64(), 1.6))
+			operationCount := operationsPerBurst
+			if random.IntN(largeBurstPeriod) == 0 {
+				operationCount = largeBurstOperations
+			}
+			for range operationCount {
 				operationRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 				r.operations.Go(func() { r.runOperation(operationRandom, group) })
 			}
 		}
 	})
-	return r
+	return r, nil
 }
 
 // Now returns the time since the start of the run.
@@ -102,14 +125,23 @@ func (r *Recorder) SetURLs(urls []string) {
 	r.urls = slices.Clone(urls)
 }
 
+// SetDeletionsPaused pauses or resumes the deletions, each of which makes its shard seal.
+func (r *Recorder) SetDeletionsPaused(isPaused bool) { r.areDeletionsPaused.Store(isPaused) }
+
+// Stop starts no further operation. Finish or Abort must follow.
+func (r *Recorder) Stop() { r.stop() }
+
 // Abort ends the workload without the final reads.
 func (r *Recorder) Abort() {
 	r.stop()
+	r.closeBinaryClients()
 	r.operations.Wait()
 }
 
 func (r *Recorder) runOperation(random *rand.Rand, group int) {
 	switch percentile := random.IntN(100); {
+	case random.IntN(300) == 0 && !r.areDeletionsPaused.Load():
+		r.deleteRange(random, group)
 	case percentile < 35:
 		r.writeNewBatch(random, group)
 	case percentile < 45:
@@ -117,12 +149,13 @@ func (r *Recorder) runOperation(random *rand.Rand, group int) {
 	default:
 		read := Read{Group: group, IsFollower: random.IntN(3) == 0}
 		read.Kind = []ReadKind{ReadCells, ReadCells, ReadCells, ReadCells, ReadLedger, ReadLedger, ReadLatest, ReadCounts}[random.IntN(8)]
+		read.UsesPromQL = read.Kind == ReadCounts && random.IntN(2) == 0
 		if read.Kind == ReadLedger && random.IntN(50) > 0 {
 			r.mutex.Lock()
 			read.FirstBatch = max(0, len(r.history.Batches)-1000)
 			r.mutex.Unlock()
 		}
-		r.callNode(random, []Part{{Group: group}}, false, func(url string) { read.URL = url; r.recordRead(read) })
+		r.callNode(random, nil, []Part{{Group: group}}, false, func(url string) { read.URL = url; r.recordRead(read) })
 	}
 }
 
@@ -135,6 +168,7 @@ func (r *Recorder) writeNewBatch(random *rand.Rand, group int) {
 		batch.Parts = append(batch.Parts, Part{Group: (group + index) % groupCount, CellMask: uint8(1 + random.IntN(1<<cellCount-1))})
 	}
 	hasID := random.IntN(3) > 0
+	batch.IsBinary = hasID && !batch.HasInvalidLine && random.IntN(4) == 0
 	r.addBatch(batch, hasID)
 	var copies sync.WaitGroup
 	defer copies.Wait()
@@ -174,11 +208,34 @@ func (r *Recorder) resendEarlierBatch(random *rand.Rand) {
 	original := candidates[random.IntN(len(candidates))]
 	batch := batches[original.Batch-1]
 	if random.IntN(5) == 0 && isAcknowledgment(original.Result) && r.Now()-original.Call < reuseWindow {
-		batch = &Batch{Parts: batch.Parts, ID: batch.ID, ReusesID: true}
+		batch = &Batch{Parts: batch.Parts, ID: batch.ID, IsBinary: batch.IsBinary, ReusesID: true}
 		r.addBatch(batch, false)
 	}
 	r.sendBatch(random, batch)
 	r.readCells(random, batch.Parts[0].Group)
+}
+
+// deleteRange deletes around an earlier batch, or around the newest, where it races with writes.
+func (r *Recorder) deleteRange(random *rand.Rand, group int) {
+	r.mutex.Lock()
+	center := len(r.history.Batches)
+	r.mutex.Unlock()
+	if random.IntN(3) == 0 {
+		center = random.IntN(center + 1)
+	}
+	deletion := Deletion{Group: group, FirstBatch: center - random.IntN(200), EndBatch: center + 1 + random.IntN(100)}
+	r.callNode(random, nil, []Part{{Group: group}}, true, func(url string) {
+		deletion.URL, deletion.Call = url, r.Now()
+		deletion.Result = r.client.Delete(url, apiclient.Query{
+			Selector: deletableField + formatSelector(r.history.Seed, "ledger", group),
+			Start:    getLedgerTime(deletion.FirstBatch), End: getLedgerTime(deletion.EndBatch),
+		})
+		deletion.Return = r.Now()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.history.Deletions = append(r.history.Deletions, deletion)
+	})
+	r.callNode(random, nil, []Part{{Group: group}}, false, func(url string) { r.recordRead(Read{URL: url, Kind: ReadLatest, Group: group}) })
 }
 
 func (r *Recorder) addBatch(batch *Batch, needsID bool) {
@@ -191,16 +248,21 @@ func (r *Recorder) addBatch(batch *Batch, needsID bool) {
 	}
 }
 
-// callNode passes a random node to call, unless each has a full lane for one of the parts' groups.
-func (r *Recorder) callNode(random *rand.Rand, parts []Part, isWrite bool, call func(url string)) bool {
+// callNode passes a random one of urls to call, unless each has too many requests. Nil means every node.
+func (r *Recorder) callNode(random *rand.Rand, urls []string, parts []Part, isWrite bool, call func(url string)) bool {
 	addRequests := func(url string, count int) {
+		r.nodeRequestCounts[url] += count
 		for _, part := range parts {
 			r.requestCounts[lane{url, part.Group, isWrite}] += count
 		}
 	}
 	r.mutex.Lock()
-	candidates := slices.DeleteFunc(slices.Clone(r.urls), func(url string) bool {
-		return slices.ContainsFunc(parts, func(part Part) bool { return r.requestCounts[lane{url, part.Group, isWrite}] >= maxLaneRequests })
+	if urls == nil {
+		urls = r.urls
+	}
+	candidates := slices.DeleteFunc(slices.Clone(urls), func(url string) bool {
+		return r.nodeRequestCounts[url] >= maxNodeRequests &&
+			slices.ContainsFunc(parts, func(part Part) bool { return r.requestCounts[lane{url, part.Group, isWrite}] >= maxLaneRequests })
 	})
 	if len(candidates) == 0 {
 		r.mutex.Unlock()
@@ -217,10 +279,18 @@ func (r *Recorder) callNode(random *rand.Rand, parts []Part, isWrite bool, call 
 }
 
 func (r *Recorder) sendBatch(random *rand.Rand, batch *Batch) (write Write, isSent bool) {
+	var urls []string
+	if batch.IsBinary {
+		urls = binaryClientNames
+	}
 	request := apiclient.WriteRequest{Body: encodeBatch(r.history.Seed, batch), BatchID: batch.ID, UseGzip: random.IntN(8) == 0}
-	isSent = r.callNode(random, batch.Parts, true, func(url string) {
+	isSent = r.callNode(random, urls, batch.Parts, true, func(url string) {
 		write = Write{Interval: Interval{Call: r.Now()}, URL: url, Batch: batch.Number}
-		write.Result = r.client.Write(url, request)
+		if batch.IsBinary {
+			write.Result = r.binaryClients.writeBatch(url, r.history.Seed, batch)
+		} else {
+			write.Result = r.client.Write(url, request)
+		}
 		write.Return = r.Now()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -230,7 +300,7 @@ func (r *Recorder) sendBatch(random *rand.Rand, batch *Batch) (write Write, isSe
 }
 
 func (r *Recorder) readCells(random *rand.Rand, group int) {
-	r.callNode(random, []Part{{Group: group}}, false, func(url string) { r.recordRead(Read{URL: url, Kind: ReadCells, Group: group}) })
+	r.callNode(random, nil, []Part{{Group: group}}, false, func(url string) { r.recordRead(Read{URL: url, Kind: ReadCells, Group: group}) })
 }
 
 func (r *Recorder) recordRead(read Read) {
@@ -251,8 +321,11 @@ func (r *Recorder) recordRead(read Read) {
 // accepts a write and every node returns the same data for it, and marks those
 // reads as final. All faults must have ended.
 func (r *Recorder) Finish(timeout time.Duration) *History {
-	r.Abort()
 	deadline := time.Now().Add(timeout)
+	r.stop()
+	defer time.AfterFunc(timeout, r.closeBinaryClients).Stop()
+	r.operations.Wait()
+	r.closeBinaryClients()
 	random := rand.New(rand.NewPCG(r.history.Seed, 1))
 	repeatUntil := func(isDone func() bool) {
 		for !isDone() && time.Now().Before(deadline) {
@@ -289,5 +362,5 @@ func (r *Recorder) Finish(timeout time.Duration) *History {
 }
 
 func haveSameAnswer(a, b *Read) bool {
-	return a.hasAnswer() && b.hasAnswer() && a.Cells == b.Cells && slices.Equal(a.Batches, b.Batches)
+	return a.hasAnswer() && b.hasAnswer() && a.Cells == b.Cells && slices.Equal(a.Batches, b.Batches) && slices.Equal(a.DeletedBatches, b.DeletedBatches)
 }

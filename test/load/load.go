@@ -26,6 +26,7 @@ import (
 // Options sizes a load. A zero field takes its default.
 type Options struct {
 	URLs              []string
+	Credentials       apiclient.Credentials
 	Seed              uint64 // Also distinguishes this load's series from those of other loads.
 	Farms             int    // Default 4.
 	TurbinesPerFarm   int    // Default 4.
@@ -72,8 +73,8 @@ func Start(options Options) *Load {
 	ctx, cancel := context.WithCancel(context.Background())
 	load := &Load{
 		options:     options,
-		writeClient: apiclient.New(6 * time.Second),
-		readClient:  apiclient.New(time.Minute),
+		writeClient: options.Credentials.NewClient(6 * time.Second),
+		readClient:  options.Credentials.NewClient(time.Minute),
 		limiter:     rate.NewLimiter(rate.Limit(batchesPerSecond), options.Farms),
 		cancel:      cancel,
 	}

@@ -73,6 +73,9 @@ func (l *Load) verifyTurbine(baseURL string, isFollower bool, farm *farm, turbin
 	}
 	// Rollups can serve the first two steps but not the third.
 	for _, step := range []time.Duration{10 * time.Minute, 24 * time.Hour, 77 * time.Second} {
+		if step%(10*time.Minute) != 0 {
+			query.Start = time.Unix(0, 0) // Such a step is refused below a retention floor.
+		}
 		query.Parameters = url.Values{"step": {fmt.Sprintf("%.0fs", step.Seconds())}, "functions": {"count,sum,min,max,mean,stddev,first,last"}}
 		response, err := l.readClient.ReadAggregate(baseURL, query)
 		if err != nil {

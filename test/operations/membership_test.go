@@ -250,7 +250,7 @@ func TestUnusableDirectoriesAndAddressesAreRefused(t *testing.T) {
 		}, flags...)...)
 	}
 	requireRefusal(fmt.Sprintf("%s is in use by process %d", node.DataDirectory, node.PID()))
-	requireRefusal("pass --insecure", "--http-address", strings.Replace(node.PeerAddress, strings.Split(node.PeerAddress, ":")[0], "0.0.0.0", 1))
+	requireRefusal("or --insecure to allow that", "--http-address", strings.Replace(node.PeerAddress, strings.Split(node.PeerAddress, ":")[0], "0.0.0.0", 1))
 	node.Stop()
 	requireRefusal(node.DataDirectory+` belongs to node "n1"`, "--name", "other")
 	requireRefusal("--shards is 3", "--shards", "3")

@@ -42,11 +42,16 @@ func findBusiestShard(t *testing.T, cluster *harness.Cluster) uint32 {
 	return slices.MaxFunc(status.Shards, func(a, b harness.ShardStatus) int { return int(a.CommitIndex) - int(b.CommitIndex) }).ID
 }
 
-// waitUntilVictimLeads calls start whenever the victim is not running, so a crash as a follower does not count.
-func (c *crashTest) waitUntilVictimLeads(start func()) {
+// waitUntilVictimLeads waits until the victim leads and every replica has caught up.
+// If the victim is not running, it calls restart.
+func (c *crashTest) waitUntilVictimLeads(restart func()) {
+	checkCaughtUp := c.cluster.NewCatchUpCheck()
 	c.cluster.WaitUntil(c.victim.Name+" leads again", func() error {
 		if !c.victim.IsRunning() {
-			start()
+			restart()
+		}
+		if err := checkCaughtUp(); err != nil {
+			return err
 		}
 		if leader := c.cluster.FindLeader(c.shardID); leader != c.victim {
 			return errors.New(leader.Name + " leads")
@@ -64,7 +69,12 @@ func (c *crashTest) waitForCrash(step string, provoke func()) {
 		provoke()
 		return errors.New("it is still running")
 	})
-	if log := c.victim.ReadLog(); !strings.Contains(log[max(0, len(log)-2000):], "failpoint reached: "+step) {
+	c.requireCrashAt(step)
+}
+
+// requireCrashAt requires that step ended the victim's latest process.
+func (c *crashTest) requireCrashAt(step string) {
+	if !strings.Contains(c.victim.ReadProcessLog(), "failpoint reached: "+step) {
 		c.t.Fatalf("%s ended with %v before it reached %s", c.victim.Name, c.victim.ExitState(), step)
 	}
 }
@@ -81,14 +91,24 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 			continue
 		}
 		c.recordFault("leader "+c.victim.Name+" crashes at "+step, func() {
-			// Without the background load little is sealed before the victim leads again.
+			// Without the background load and deletions, little is sealed before the victim leads again.
 			c.background.Pause()
-			c.cluster.WaitUntilCaughtUp()
-			c.victim.Kill()
-			c.waitUntilVictimLeads(func() { c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2") })
+			c.recorder.SetDeletionsPaused(true)
+			restartWithFailpoint := func() {
+				c.cluster.WaitUntilCaughtUp()
+				c.victim.Kill()
+				c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2")
+			}
+			restartWithFailpoint()
+			c.waitUntilVictimLeads(func() { // A crash at step as a follower does not count.
+				c.requireCrashAt(step)
+				c.victim.Start() // Otherwise the replay of its WAL could reach step at every start.
+				restartWithFailpoint()
+			})
 			lagging, acknowledging := c.peers[0], c.peers[1]
 			lagging.Kill()
 			c.background.Resume()
+			c.recorder.SetDeletionsPaused(false)
 			if step == failpoint.ChunkSent {
 				c.waitForSeals(acknowledging)
 				lagging.Start()
@@ -116,7 +136,7 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
 	c := startCrashTest(t)
 	for _, step := range append([]string{failpoint.BeforeManifestSwitch, failpoint.AfterManifestSwitch}, receiverOnlySteps...) {
-		c.waitUntilVictimLeads(func() { c.victim.Start() })
+		c.waitUntilVictimLeads(func() { t.Fatalf("%s is not running", c.victim.Name) })
 		c.recordFault("deposed leader "+c.victim.Name+" crashes at "+step, func() {
 			// The isolated leader appends entries that never commit, and its successor seals others at their indexes.
 			c.cluster.Isolate(c.victim)

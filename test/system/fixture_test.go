@@ -141,10 +141,13 @@ func startWorkload(t *testing.T, cluster *harness.Cluster, loadOptions load.Opti
 	if loadOptions.URLs == nil {
 		loadOptions.URLs = cluster.URLs()
 	}
+	loadOptions.Credentials = cluster.Credentials
+	recorder, err := history.Start(history.Options{URLs: cluster.URLs(), Credentials: cluster.Credentials, Seed: loadOptions.Seed, ChecksLatency: true})
+	requireNoError(t, err)
 	w := &workload{
 		t:          t,
 		cluster:    cluster,
-		recorder:   history.Start(history.Options{URLs: cluster.URLs(), Seed: loadOptions.Seed, ChecksLatency: true}),
+		recorder:   recorder,
 		background: load.Start(loadOptions),
 	}
 	t.Cleanup(func() {
@@ -181,7 +184,7 @@ func (w *workload) finishAndVerify() {
 	if err := record.Verify(); err != nil {
 		t.Error(err)
 	}
-	for _, kind := range []string{"write_204", "write_repeated", "read_leader", "read_follower"} {
+	for _, kind := range []string{"write_204", "write_repeated", "read_leader", "read_follower", "of_writes_binary", "of_reads_promql"} {
 		if counts[kind] < 20 {
 			t.Errorf("the history has %d operations of kind %s, too few to check anything", counts[kind], kind)
 		}

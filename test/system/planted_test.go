@@ -81,7 +81,8 @@ func TestCheckerFindsPlantedBugs(t *testing.T) {
 				}
 			}))
 			defer proxy.Close()
-			recorder := history.Start(history.Options{URLs: []string{proxy.URL}, Seed: uint64(index), GroupCount: 4, OperationsPerSecond: 900})
+			recorder, err := history.Start(history.Options{URLs: []string{proxy.URL}, Seed: uint64(index), GroupCount: 4, OperationsPerSecond: 900})
+			requireNoError(t, err)
 			for requestCount.Load() < 1000 && recorder.Now() < harness.Timeout {
 				time.Sleep(10 * time.Millisecond)
 			}

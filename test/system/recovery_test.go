@@ -144,3 +144,26 @@ func TestForcedRecoveryKeepsTheSurvivorsData(t *testing.T) {
 	survivor.Kill()
 	requireFleetValueOnAllNodes(cluster, 2)
 }
+
+// TestMajorityOfEmptyDisksWaitsForOperator loses both copies of a write. The third replica must not hide that.
+func TestMajorityOfEmptyDisksWaitsForOperator(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{})
+	lagging := cluster.Nodes[2]
+	requireWrite(t, lagging, "", formatFleetLines(1), http.StatusNoContent)
+	requireFleetValueOnAllNodes(cluster, 1)
+	lagging.Kill()
+	writeUntilAcknowledged(cluster, cluster.Nodes[0], "lost", formatFleetLines(2))
+	for _, node := range cluster.Others(lagging) {
+		node.WipeDisk()
+	}
+	cluster.StartStoppedNodes()
+	requireNoService(t, cluster.Nodes...)
+	if output, _ := lagging.Run("status"); !strings.Contains(output, "force-recovery") {
+		t.Errorf("status does not name the remedy:\n%s", output)
+	}
+	_, err := lagging.Run("node", "force-recovery", "--confirm")
+	requireNoError(t, err)
+	waitUntilFullyReplicated(cluster)
+	requireFleetValueOnAllNodes(cluster, 1)
+}

@@ -39,6 +39,15 @@ var faults = []fault{
 		}
 	}},
 	{name: "pause", pauses: true, inject: func(_ *schedule, node *harness.Node) { node.Pause() }},
+	// The node runs a tenth of the time, but never stops for an election timeout.
+	{name: "slow-down", pauses: true, inject: func(_ *schedule, node *harness.Node) {
+		for range 16 {
+			node.Pause()
+			time.Sleep(315 * time.Millisecond)
+			node.Resume()
+			time.Sleep(35 * time.Millisecond)
+		}
+	}},
 	{name: "reboot", inject: func(_ *schedule, node *harness.Node) { node.Reboot() }},
 	{name: "kill-all", inject: func(s *schedule, _ *harness.Node) {
 		s.cluster.KillAll()
@@ -172,15 +181,19 @@ func (s *schedule) runEpisode(first fault) {
 	}
 }
 
-// runSchedule injects every kind of fault once, in an order that the seed determines.
-// An odd seed also adds, drains and activates a node.
+// runSchedule injects every kind of fault once, in an order that the seed determines,
+// and shortens the retention periods three times. An odd seed also adds, drains and
+// activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches.
 func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 	runInParallel(t)
 	options := newCompactingOptions()
 	options.Nodes, options.Proxies = nodeCount, true
+	options.TLS, options.Flags = seed%4 < 2, []string{"--batch-delay", []string{"25ms", "25ms", "25ms", "0s", "100ms"}[seed%5]}
+	t.Logf("options: %+v", options)
 	cluster := harness.Start(t, options)
+	writeExpiringReadings(cluster)
 	s := &schedule{
-		workload:   startWorkload(t, cluster, load.Options{Seed: seed}),
+		workload:   startWorkload(t, cluster, load.Options{Seed: seed, TicksPerBatch: []int{40, 8, 200}[seed/7%3]}),
 		random:     rand.New(rand.NewPCG(seed, 2)),
 		diskCopies: map[*harness.Node]harness.DiskCopy{},
 	}
@@ -189,9 +202,13 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 {
 			placementChanges[episode/episodesPerPlacementChange](s)
 		}
+		if (episode+1)%episodesPerPlacementChange == 1 && episode > 0 {
+			s.runUntilSuccess(formatRetentionCommand(floorYears[episode/episodesPerPlacementChange-1])...)
+		}
 		s.runEpisode(faults[index])
 	}
 	s.finishAndVerify()
+	requireRetainedReadings(cluster, floorYears[len(floorYears)-1])
 }
 
 // TestRandomFaults runs one fixed seed. SENSORLOG_TEST_ROUNDS=N runs N new seeds

@@ -52,11 +52,15 @@ func (c *command) runRounds() error {
 
 func (c *command) runRound(seed uint64) error {
 	background := load.Start(load.Options{URLs: c.URL, Seed: seed, Farms: (c.Groups + 3) / 4, ReadingsPerSecond: c.ReadingsPerSecond})
-	recorder := history.Start(history.Options{
+	defer background.Abort()
+	recorder, err := history.Start(history.Options{
 		URLs: c.URL, Seed: seed, GroupCount: c.Groups, OperationsPerSecond: c.OperationsPerSecond, ChecksLatency: c.CheckLatency,
 	})
+	if err != nil {
+		return err
+	}
 	time.Sleep(c.Duration)
-	recorder.Abort()
+	recorder.Stop()
 	loadErr := background.Finish(c.RecoveryTimeout)
 	record := recorder.Finish(c.RecoveryTimeout)
 	if loadErr == nil {
