@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 const (
@@ -314,35 +316,76 @@ func makeRandomAggregation(random *rand.Rand) (aggregation query.Aggregation) {
 	return aggregation
 }
 
+func (m model) requireAggregates(t *testing.T, service *query.Service, request query.Request, aggregation query.Aggregation) {
+	t.Helper()
+	expected := m.computeBuckets(request, aggregation)
+	var ordinal int
+	var previousStart int64
+	err := service.Aggregate(t.Context(), request, aggregation, func(series *query.Series, buckets []query.Bucket) error {
+		prefix := series.Labels().String()
+		for _, bucket := range buckets {
+			name := fmt.Sprint(prefix, bucket.Start)
+			if expected[name] == nil || series.Ordinal == ordinal && bucket.Start <= previousStart {
+				return fmt.Errorf("bucket %s is unexpected or out of order", name)
+			}
+			ordinal, previousStart = series.Ordinal, bucket.Start
+			for _, function := range aggregation.Functions {
+				value, ok := aggregation.Evaluate(function, &bucket)
+				reference := expected[name].evaluate(function)
+				if ok == math.IsNaN(reference) || ok && !(math.Abs(value.Float64()-reference) <= 1e-7*max(1, math.Abs(reference))) {
+					return fmt.Errorf("%s of %s = %v, %v, expected %v", function, name, value, ok, reference)
+				}
+			}
+			delete(expected, name)
+		}
+		return nil
+	})
+	if err != nil || len(expected) > 0 {
+		t.Fatalf("Aggregate(%v, %+v): %v; %d buckets are missing", request, aggregation, err, len(expected))
+	}
+}
+
 func TestAggregatesMatchModel(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 0))
 	cluster, written := buildCluster(t, random)
-	for iteration := range 400 {
+	for range 400 {
 		request, aggregation := makeRandomRequest(t, random), makeRandomAggregation(random)
-		expected := written.computeBuckets(request, aggregation)
-		var ordinal int
-		var previousStart int64
-		err := cluster.Services[random.IntN(5)].Aggregate(t.Context(), request, aggregation, func(series *query.Series, buckets []query.Bucket) error {
-			prefix := series.Labels().String()
-			for _, bucket := range buckets {
-				name := fmt.Sprint(prefix, bucket.Start)
-				if expected[name] == nil || series.Ordinal == ordinal && bucket.Start <= previousStart {
-					return fmt.Errorf("bucket %s is unexpected or out of order", name)
+		written.requireAggregates(t, cluster.Services[random.IntN(5)], request, aggregation)
+	}
+}
+
+// TestRepeatedAggregatesMatchModel exercises the result cache: the range moves, and the data changes in between.
+func TestRepeatedAggregatesMatchModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 0))
+	for range 30 {
+		cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, MemoryBytes: 64 << 20}), model{}
+		written.writeRandomReadings(cluster, random, 1500)
+		request, aggregation := makeRequest(t, `{__name__!=""}`), makeRandomAggregation(random)
+		aggregation.Grouping = cmp.Or(aggregation.Grouping, &query.Grouping{})
+		for range 25 {
+			switch random.IntN(12) {
+			case 0, 1, 2:
+				cluster.Compact()
+			case 3, 4:
+				request.Range = makeRandomRequest(t, random).Range
+			case 5:
+				deleted := row.TimeRange{Min: origin + random.Int64N(4*day)}
+				deleted.Max = deleted.Min + hour
+				command, err := store.EncodeDeletion([]string{`{__name__!=""}`}, deleted)
+				if err != nil {
+					t.Fatal(err)
 				}
-				ordinal, previousStart = series.Ordinal, bucket.Start
-				for _, function := range aggregation.Functions {
-					value, ok := aggregation.Evaluate(function, &bucket)
-					reference := expected[name].evaluate(function)
-					if ok == math.IsNaN(reference) || ok && !(math.Abs(value.Float64()-reference) <= 1e-7*max(1, math.Abs(reference))) {
-						return fmt.Errorf("%s of %s = %v, %v, expected %v", function, name, value, ok, reference)
-					}
+				cluster.ApplyEverywhere(command)
+				for _, series := range written {
+					maps.DeleteFunc(series.values, func(timestamp int64, _ row.Value) bool { return deleted.Contains(timestamp) })
 				}
-				delete(expected, name)
+			default:
+				written.writeRandomReadings(cluster, random, 1)
+				for range random.IntN(3) {
+					cluster.Compact()
+				}
 			}
-			return nil
-		})
-		if err != nil || len(expected) > 0 {
-			t.Fatalf("iteration %d: Aggregate(%v, %+v): %v; %d buckets are missing", iteration, request, aggregation, err, len(expected))
+			written.requireAggregates(t, cluster.Services[0], request, aggregation)
 		}
 	}
 }

@@ -47,6 +47,7 @@ type Config struct {
 	// Placement returns the nodes that hold a replica of shard.
 	Placement func(shard topology.ShardID) []topology.NodeID
 	// MemoryBytes bounds the groups and label sets that all queries retain. One query may use half.
+	// Cached results take another quarter of it.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer // May be nil.
 }
@@ -57,6 +58,7 @@ type Service struct {
 	retryTimeout                time.Duration
 	scheduler                   *scheduler
 	memory                      memoryBudget
+	results                     resultCache
 	queryCount, largeQueryCount atomic.Int64
 	metrics                     struct {
 		durations *prometheus.HistogramVec
@@ -68,6 +70,7 @@ type Service struct {
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, scheduler: newScheduler(), memory: memoryBudget{limitBytes: config.MemoryBytes}}
+	s.results.capacityBytes = config.MemoryBytes / resultCacheDivisor
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",

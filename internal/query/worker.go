@@ -137,15 +137,21 @@ func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Select
 	return w.charge(seriesCost + index.SourceCount()/8)
 }
 
-func (w *worker) processShard(task *shardTask) (err error) {
+func (w *worker) processShard(task *shardTask) error {
 	w.snapshot, w.catalog = task.snapshot, task.snapshot.Catalog()
 	if w.plan.operation >= operationLabelNames {
 		return w.listLabels()
 	}
 	w.reader = w.snapshot.NewReader()
 	if w.aggregator != nil {
-		w.aggregator.pieceReader = nil
+		if w.aggregator.pieceReader = nil; w.aggregator.isCacheable() {
+			return w.aggregator.aggregateThroughCache(task)
+		}
 	}
+	return w.processSources(task)
+}
+
+func (w *worker) processSources(task *shardTask) (err error) {
 	if task.selections == nil {
 		return w.selectSources(w.catalog, w.processSource)
 	}

@@ -131,7 +131,8 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	latest, search := &r.latestRow, &r.latest
 	latest.reset()
 	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	if count := len(selection.Fields); count >= minCachedFields && r.snapshot.latestCache != nil {
+	if count := len(selection.Fields); count > 0 && r.snapshot.latestCache != nil &&
+		(count >= minCachedFields || r.snapshot.locateSource(selection.Source).rowCount == 0) {
 		if fieldCount := r.snapshot.Catalog().FieldCount(selection.Source); count*minCachedFields >= fieldCount {
 			if isServed, err := r.copyCachedLatest(selection, times, fieldCount); isServed || err != nil {
 				return latest, err

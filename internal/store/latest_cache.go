@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// A selection uses the cache if it has at least minCachedFields fields, and that fraction of its source's fields.
+	// A selection uses the cache if it has 1/minCachedFields of its source's fields. One of fewer than
+	// minCachedFields fields does so only while its source has no row in the active memtable.
 	minCachedFields = 4
 	// maxLatestCacheBytes bounds the cache of one store. It is emptied when it is full.
 	maxLatestCacheBytes = 2 << 20

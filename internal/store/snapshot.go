@@ -20,6 +20,7 @@ type Snapshot struct {
 	tombstones  []*segment.Tombstone // Of all layers, in log order.
 	floors      Floors
 	latestCache *latestCache // Nil if the snapshot has no memtables.
+	seals       []sealRecord
 
 	memtableArray [2]memtableView // Saves an allocation in the usual case.
 	mutex         sync.Mutex
@@ -35,7 +36,7 @@ func (s *Store) Snapshot() *Snapshot {
 	if s.latestCache == nil {
 		s.latestCache = &latestCache{generation: s.shared.lastGeneration.Add(1)}
 	}
-	snapshot.latestCache, snapshot.memtables = s.latestCache, snapshot.memtableArray[:0]
+	snapshot.latestCache, snapshot.seals, snapshot.memtables = s.latestCache, s.seals, snapshot.memtableArray[:0]
 	for _, table := range s.frozen {
 		snapshot.addMemtable(table)
 	}

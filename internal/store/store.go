@@ -45,6 +45,7 @@ type Store struct {
 	version        *version
 	floors         segment.Floors // In force at the last applied entry.
 	latestCache    *latestCache   // Nil until the next snapshot.
+	seals          []sealRecord   // Oldest first. Never modified in place.
 	lastFileNumber uint64
 	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
 	obsolete       []*storedSegment         // Unreferenced, and still on disk.
@@ -63,6 +64,7 @@ func (s *Store) Seal(last Position) {
 	last.Membership = slices.Clone(last.Membership)
 	table.last, table.endMark, table.floors = last, s.catalog.Mark(), s.floors
 	s.frozen = append(slices.Clip(s.frozen), table)
+	s.recordSeal(table)
 	s.active = newMemtable(last.Index+1, table.endMark)
 }
 
