@@ -10,6 +10,10 @@ import "time"
 const (
 	// stepDelay is how long a frame waits for the rest of a wave. A sync waits twice as long.
 	stepDelay = time.Millisecond
+	// The waves of many nodes do not coincide, so a step waits stepDelayPerWriter for each
+	// peer with writes in flight, up to a share of pacer.maxDelay: journal/scale.md.
+	stepDelayPerWriter = 200 * time.Microsecond
+	minStepsPerWave    = 6
 	// minWaveWrites is the number of concurrent writes from which steps are delayed.
 	minWaveWrites = 4
 	// Commands of this size repay a wave, or a step, without further waiting.
@@ -116,7 +120,7 @@ func (e *Engine) emitOutputs() {
 	hasReleased := e.releaseWrites(now)
 	var delay time.Duration
 	if h.countConcurrentWrites() >= minWaveWrites {
-		delay = min(stepDelay, p.maxDelay)
+		delay = computeStepDelay(len(h.peers.writers), p.maxDelay)
 	}
 	if h.CanSync() && isStepDue(&p.syncDue, now, 2*delay, h.unsyncedBytes) {
 		h.StartSync()
@@ -139,6 +143,10 @@ func (e *Engine) emitOutputs() {
 		p.timerDue = due
 		p.timer.Reset(due - now)
 	}
+}
+
+func computeStepDelay(writerCount int, maxDelay time.Duration) time.Duration {
+	return max(min(stepDelay, maxDelay), min(time.Duration(writerCount)*stepDelayPerWriter, maxDelay/minStepsPerWave))
 }
 
 // isStepDue starts the wait of a step that has none, and ends it once delay has passed or enough bytes wait.

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStepDelayGrowsWithWritersWithinBatchDelay(t *testing.T) {
+	for _, test := range []struct {
+		writerCount        int
+		maxDelay, expected time.Duration
+	}{
+		{2, 24 * time.Millisecond, time.Millisecond},
+		{10, 24 * time.Millisecond, 2 * time.Millisecond},
+		{300, 24 * time.Millisecond, 4 * time.Millisecond},
+		{300, 3 * time.Millisecond, time.Millisecond},
+		{300, 0, 0},
+	} {
+		if actual := computeStepDelay(test.writerCount, test.maxDelay); actual != test.expected {
+			t.Errorf("computeStepDelay(%d, %v) = %v, expected %v", test.writerCount, test.maxDelay, actual, test.expected)
+		}
+	}
+}
