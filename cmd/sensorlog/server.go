@@ -121,6 +121,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		return node.Config{}, err
 	}
 	peerTLS, httpTLS, tlsErr := c.loadTLSConfigs()
+	node.ConfigureProcessors()
 	memoryBytes, memoryErr := node.ConfigureMemory(int64(c.MemoryLimit))
 	hostName, hostErr := os.Hostname()
 	catchUp := replica.CatchUpAuto
