@@ -117,3 +117,16 @@ func FuzzDecodeMap(f *testing.F) {
 		}
 	})
 }
+
+func TestFirstMapSpreadsLeadersOverZones(t *testing.T) {
+	clusterMap := newTestMap(360, 3, 1, 120)
+	leaderCounts := map[string]int{}
+	for shard := range topology.ShardID(clusterMap.ShardCount) {
+		leaderCounts[clusterMap.Node(clusterMap.Group(shard).Replicas[0].Node()).Zone]++
+	}
+	for zone, count := range leaderCounts {
+		if count != 40 {
+			t.Errorf("zone %q leads %d of 120 shards, expected 40", zone, count)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -121,6 +122,7 @@ func newMap(clusterID string, founders []Node, shardCount int, shardKey string) 
 		m.addNode(founder)
 	}
 	l := newLayout(m.Nodes)
+	zoneLeaderCounts := map[string]int{}
 	for index := range shardCount + 1 {
 		group := Group{Shard: topology.ShardID(index), Version: m.Version}
 		if index == shardCount {
@@ -133,13 +135,15 @@ func newMap(clusterID string, founders []Node, shardCount int, shardKey string) 
 		leader := hosts[0]
 		for _, host := range hosts {
 			host.replicaLoad++
-			if host.leaderLoad < leader.leaderLoad {
+			// Without the second criterion, one zone leads every shard when each node holds one replica.
+			if cmp.Or(cmp.Compare(host.leaderLoad, leader.leaderLoad), zoneLeaderCounts[host.Zone]-zoneLeaderCounts[leader.Zone]) < 0 {
 				leader = host
 			}
 			group.Founders = append(group.Founders, host.ID)
 			group.Replicas = append(group.Replicas, topology.NewReplicaID(host.ID, 0))
 		}
 		leader.leaderLoad++
+		zoneLeaderCounts[leader.Zone]++
 		group.Replicas = preferLeader(group.Replicas, topology.NewReplicaID(leader.ID, 0))
 		m.Groups = append(m.Groups, group)
 	}
