@@ -24,6 +24,10 @@ The review and the scripts here are a model's work. Seeds belong to the commit a
 | Seed 64554 | A new replica dropped itself for its predecessor, on the word of one lagging and one empty voter | Dropped IDs and empty voters are not believed |
 | Seed 68800 | The floor came from a learner that could not campaign, so nobody could be elected | A voter counts only if its own log says so |
 | Seed 4055465, about 130,000 into a large run | **Doubled write.** A leader appended a proposal and restarted; its next process refused a duplicate of the frame, so the origin sent the part as new. TCP never duplicates a frame | A refusal by another process is not final |
+| Seed 5178700 | The same cause as seed 4055465: a rejected write took effect | With that fix alone, the seed reports the write as unknown |
+| Seed 5086456 | **Second group.** After a forced recovery, an emptied founder with an outdated map polled the other two. Their nodes, emptied too but in the placement again, recreated the founding IDs, and the three elected a first leader | A founding ID is recreated only if the node's map lists it |
+| Seed 4020664 | In the simulation: a sync that was already waiting stayed stalled for 10 s after the faults had ended | Waiting jobs follow the stall's current end |
+| Seed 5192718 | **Write loss, not fixed.** Two of a former membership's three disks were old, and the third voter lagged behind the move | A stated limit; see below |
 | Fuzzer design | A short command in the WAL would panic at apply; an undecodable membership was accepted | Both are decoding errors |
 
 Seeds 10907, 64554 and 68800 are liveness failures that the day's own fixes exposed or caused. The recovery protocol's safety holes were found by
@@ -41,6 +45,13 @@ replicas wait for the learner of a truncated entry, so reports now carry the com
 **A majority of empty disks.** A founder that never heard from a leader looks like a wiped one, so counting empty reports alone blocked groups
 that had lost one disk (with the unanimity removed, seed 221 fails). A disk identity in the hard state would tell them apart, at the cost of a format change.
 Instead the first election is unanimous; creation needed every founder anyway.
+
+**Old disks of a former membership.** In seed 5192718, node 4 of {1, 3, 4} was cut off at index 2 while 5 replaced 1. Then 1 and 3 returned on disks from
+before the move, 3 ended its poll with the reports of 1 and 4, and 4 led with 2 of 10 committed entries. The fault budget had taken 1 for rebuilt, because it
+was no longer in the placement. The three states equal those after a reboot of 1 and 3 without a move, which must recover, so no rule within the group
+can tell them apart. Two options were considered and not built. Requiring a fresh placement makes every shard's recovery wait for the metadata group, and leaves that
+group itself exposed. Settling a removal only when all voters know of it blocks moves while a voter is down, and fails again after two moves. The fault model
+now counts such a removed replica, and the simulation skips a loss only if it completes such a majority and all other voters of that membership lag.
 
 **Events inside jobs.** Coroutines would deadlock on the store's mutexes. A disk operation instead runs the event loop recursively, and jobs that could
 need a held lock wait. Only one job is suspended at a time.
@@ -61,7 +72,7 @@ need a held lock wait. Only one job is suspended at a time.
 
 ## Mutants
 
-There are 54. The random simulation finds 29, all within 606 seeds and 21 within 50. The others have only a script. Two of those were tried
+There were 54 at this measurement. The random simulation finds 29, all within 606 seeds and 21 within 50. The others have only a script. Two of those were tried
 with seeds: a report without a nonce survived 4,000, and an install that keeps a conflicting suffix took 2,755.
 
 Wrong guesses: seven scripts passed with their rule removed, and had to be rewritten. Four mutants seemed to be found by seed 1238, which was the real cache

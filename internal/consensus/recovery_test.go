@@ -107,6 +107,21 @@ func TestOldDiskAndRemovedPeersFormNoSecondGroup(t *testing.T) {
 	c.requireProgress(A, D, E)
 }
 
+// If C lagged behind the move too, no member of the founding group would know of it. The fault model excludes that.
+func TestOneInformedVoterStopsOldDisksOfAFormerMembership(t *testing.T) {
+	c := newCluster(t)
+	oldA, oldB := c.copyDisk(A), c.copyDisk(B)
+	for _, change := range []Change{{AddLearner, D}, {Promote, D}, {Remove, B}} {
+		c.proposeChange(A, change.Kind, change.Replica)
+		c.tick(4, A, B, C, D)
+	}
+	c.commit(A, D)
+	c.restore(A, oldA)
+	c.restore(B, oldB)
+	c.requireNoLeader(A, B, C)
+	c.requireProgress(A, C, D)
+}
+
 func TestWipedFounderIgnoresReportsFromTheCreation(t *testing.T) {
 	c := newCluster(t)
 	c.commit(A, C)

@@ -63,7 +63,7 @@ func (h *Host) createGroup(key replicaKey, isRecovering bool) (*group, error) {
 // recreateGroup makes an empty, recovering replica for a member whose disk has lost it.
 func (h *Host) recreateGroup(shard topology.ShardID, id topology.ReplicaID) *group {
 	key := replicaKey{shard, id}
-	if !slices.Contains(h.options.Placement[shard], h.options.Node) || h.isDropped(key) || h.now < h.removals.createRetryTick {
+	if !slices.Contains(h.options.Placement[shard], h.options.Node) || h.hasLeftGroup(key) || h.now < h.removals.createRetryTick {
 		return nil
 	}
 	g, err := h.createGroup(key, true)
@@ -132,6 +132,12 @@ func (h *Host) addTombstone(key replicaKey) {
 
 func (h *Host) isDropped(key replicaKey) bool { return slices.Contains(h.removals.tombstones, key) }
 
+// hasLeftGroup reports whether the replica was dropped, or is a founder that had been removed when this process started.
+// An empty disk has no tombstones, and recreated founders could elect a first leader again.
+func (h *Host) hasLeftGroup(key replicaKey) bool {
+	return h.isDropped(key) || key.id == topology.NewReplicaID(h.options.Node, 0) && len(h.options.FoundingReplicas[key.shard]) == 0
+}
+
 func (h *Host) tickRemovals() {
 	if h.now%heartbeatTicks != 0 {
 		return
@@ -143,7 +149,7 @@ func (h *Host) tickRemovals() {
 		}
 		// A member that this node has already dropped is a predecessor, which lagging peers still report.
 		successor := g.core.FindSuccessor()
-		if successor != 0 && !h.isDropped(replicaKey{g.shard, successor}) && h.DropReplica(g.shard, g.core.ID()) == nil {
+		if successor != 0 && !h.hasLeftGroup(replicaKey{g.shard, successor}) && h.DropReplica(g.shard, g.core.ID()) == nil {
 			h.recreateGroup(g.shard, successor)
 		}
 	}

@@ -162,6 +162,9 @@ var mutants = []mutant{
 	{"refusal by a later process is final", "simulation.TestRefusalOfADuplicateFrameByALaterProcessProvesNothing", false, []substitution{
 		{"replica/writes.go", "a.peer.incarnation != a.incarnation", "false"},
 	}},
+	{"removed founder is recreated", "simulation.TestRemovedFoundersAreNotRecreated", false, []substitution{
+		{"replica/membership.go", "len(h.options.FoundingReplicas[key.shard]) == 0", "false"},
+	}},
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
 		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},

@@ -164,7 +164,7 @@ func (j *job) mayBlock(other *job) bool {
 
 // Run implements replica.Environment.
 func (p *process) Run(work, done func()) {
-	n, s, j := p.node, p.node.s, &job{process: p, work: work}
+	s, j := p.node.s, &job{process: p, work: work}
 	var start func()
 	start = func() {
 		if s.suspended != nil && s.suspended.mayBlock(j) {
@@ -177,7 +177,16 @@ func (p *process) Run(work, done func()) {
 		p.job = outer
 		p.deliver(s.delay(s.settings.maxDiskDelay), done)
 	}
-	p.deliver(max(n.stalledUntil-s.now, 0)+s.delay(s.settings.maxDiskDelay), start)
+	p.deliverAfterStall(s.delay(s.settings.maxDiskDelay), start)
+}
+
+// deliverAfterStall runs input at delay after the end of the disk's stall, which heal may bring forward.
+func (p *process) deliverAfterStall(delay time.Duration, input func()) {
+	if remaining := p.node.stalledUntil - p.node.s.now; remaining > 0 {
+		p.deliver(min(remaining, 100*time.Millisecond), func() { p.deliverAfterStall(delay, input) })
+		return
+	}
+	p.deliver(delay, input)
 }
 
 // Send implements replica.Environment.

@@ -329,3 +329,39 @@ func TestForcedRecoveryDiscardsADownloadOfTheOldEpoch(t *testing.T) {
 		s.schedule(moveInterval, s.stepMove)
 	})
 }
+
+// The placement lists b and c, but no longer as founders. Only a has the outdated view, and polls their founding IDs.
+func TestRemovedFoundersAreNotRecreated(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		founding := s.view.founding
+		s.view.founding = map[topology.ShardID][]topology.NodeID{0: nil}
+		for _, n := range s.nodes {
+			n.copyDisk(nil)
+			n.wipeDisk()
+		}
+		s.a.view.founding = founding
+		for _, n := range s.nodes {
+			n.start()
+		}
+		s.runFor(5 * time.Second)
+		for _, n := range []*node{s.b, s.c} {
+			if status, ok := n.findStatus(0); ok {
+				s.fail("replica %v was recreated", status.ID)
+			}
+		}
+		s.view.founding = founding
+		for _, n := range s.nodes {
+			n.restoreDisk(n.copies[0], false)
+		}
+	})
+}
+
+func TestHealingEndsTheStallOfAWaitingSync(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.stalledUntil = s.now + forever
+		}
+		s.send(s.newReading(0), s.a)
+		s.runFor(time.Second)
+	})
+}
