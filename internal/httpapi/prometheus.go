@@ -87,6 +87,7 @@ func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheus
 	options, limit := parameters.parseOptions(), parameters.parseCount("limit")
 	request.Expression, request.Lookback = parameters.get("query"), parameters.parseInterval("lookback_delta")
 	request.Timeout, request.Consistency, request.MaxSeries = options.Timeout, options.Consistency, options.MaxSeries
+	request.AcceptsSourceVector = limit == 0
 	if parameters.err != nil {
 		return parameters.err
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
@@ -109,5 +110,36 @@ func TestPrometheusPointsMatchStrconv(t *testing.T) {
 		if writer.writePoint(millisecond, number); string(writer.Buffer()) != expected {
 			t.Fatalf("point = %s, expected %s", writer.Buffer(), expected)
 		}
+	}
+}
+
+// TestSourceVectorEqualsEngine relies on a limit making the engine evaluate a bare selector.
+func TestSourceVectorEqualsEngine(t *testing.T) {
+	cluster, baseURL := startPrometheusServer(t)
+	random := rand.New(rand.NewPCG(2, 0))
+	values := []row.Value{
+		row.FloatValue(1.25), row.FloatValue(math.Pi), row.FloatValue(math.NaN()), row.IntValue(-3), row.BoolValue(true),
+		row.StringValue([]byte("text")), row.FloatValue(math.Float64frombits(0x7ff0000000000002)),
+	}
+	for range 600 {
+		key := querytest.MakeKey("turbine", fmt.Sprint("t", random.IntN(9)), "Site", `"é"`)
+		field := row.NamedField{Name: fmt.Sprint("f\\", random.IntN(6)), Value: values[random.IntN(len(values))]}
+		cluster.Write(key, random.Int64N(100)*1e9+random.Int64N(3)*999_999-1, field)
+	}
+	nonemptyCount := 0
+	for range 200 {
+		call := fmt.Sprintf("query?query=%s%s&time=%d&lookback_delta=%d",
+			[]string{`{Site!=""}`, `{turbine="t1"}`, `{__name__=~"f.[12]"}`}[random.IntN(3)],
+			[]string{"", " offset 7s", " offset -1ms", " @ 50"}[random.IntN(4)], random.IntN(120), 1+random.IntN(30))
+		_, expected, _ := postRead(t, baseURL, call+"&limit=1000")
+		if status, actual, err := postRead(t, baseURL, call); status != http.StatusOK || actual != expected || err != nil {
+			t.Fatalf("%s: %d %s (%v), expected %s", call, status, actual, err, expected)
+		}
+		if strings.Contains(expected, "metric") {
+			nonemptyCount++
+		}
+	}
+	if nonemptyCount < 100 {
+		t.Errorf("%d answers have a series, expected at least 100", nonemptyCount)
 	}
 }

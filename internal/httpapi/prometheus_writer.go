@@ -14,7 +14,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/jsonutil"
 
+	"github.com/juniper-grid/sensorlog/internal/promapi"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 // prometheusChunkBytes is how much of an answer is buffered. Up to then, a failure still gets its status code.
@@ -114,6 +117,8 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 			w.WriteRaw("}")
 		}
 		w.WriteRaw("]")
+	case promapi.SourceVector:
+		w.writeSourceVector(value)
 	case promql.Matrix:
 		w.WriteRaw("[")
 		for index := range value {
@@ -134,6 +139,34 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 	w.WriteRaw("}")
 }
 
+func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
+	var opening, closing []byte // The text before a series' name, and from there to its value.
+	w.WriteRaw("[")
+	count := 0
+	for _, source := range vector.Sources {
+		opening, closing = append(opening[:0], `{"metric":{`...), closing[:0]
+		for name, text, rest, ok := row.CutLabel([]byte(source.Key)); ok; name, text, rest, ok = row.CutLabel(rest) {
+			switch {
+			case len(text) == 0:
+			case string(name) < row.FieldLabel:
+				opening = append(format.AppendJSONString(append(format.AppendJSONString(opening, name), ':'), text), ',')
+			default:
+				closing = format.AppendJSONString(append(format.AppendJSONString(append(closing, ','), name), ':'), text)
+			}
+		}
+		opening, closing = append(opening, `"`+row.FieldLabel+`":`...), append(closing, `},"value":[`...)
+		closing = append(w.appendTimestamp(closing, vector.Millisecond), ',')
+		for index, name := range source.Names {
+			w.beginItem(count)
+			w.SetBuffer(append(format.AppendJSONString(append(w.Buffer(), opening...), []byte(name)), closing...))
+			w.writeNumber(source.Values[index])
+			w.WriteRaw("]}")
+			count++
+		}
+	}
+	w.WriteRaw("]")
+}
+
 func (w *prometheusWriter) writeLabels(metric labels.Labels) {
 	w.WriteRaw("{")
 	separator := ""
@@ -148,15 +181,18 @@ func (w *prometheusWriter) writeLabels(metric labels.Labels) {
 }
 
 func (w *prometheusWriter) writePoint(millisecond int64, number float64) {
-	buffer := append(w.appendTimestamp(append(w.Buffer(), '['), millisecond), ',')
+	w.SetBuffer(append(w.appendTimestamp(append(w.Buffer(), '['), millisecond), ','))
+	w.writeNumber(number)
+	w.SetBuffer(append(w.Buffer(), ']'))
+}
+
+func (w *prometheusWriter) writeNumber(number float64) {
 	// Most readings are short decimals, whose digits need no search.
 	if scaled := math.RoundToEven(number * 1000); scaled/1000 == number && math.Abs(scaled) < 1e15 && (number != 0 || !math.Signbit(number)) {
-		w.SetBuffer(append(appendThousandths(append(buffer, '"'), int64(scaled)), '"', ']'))
+		w.SetBuffer(append(appendThousandths(append(w.Buffer(), '"'), int64(scaled)), '"'))
 		return
 	}
-	w.SetBuffer(buffer)
 	jsonutil.MarshalFloat(number, w.Stream)
-	w.SetBuffer(append(w.Buffer(), ']'))
 }
 
 func (w *prometheusWriter) appendTimestamp(dst []byte, millisecond int64) []byte {

@@ -72,6 +72,8 @@ type Request struct {
 	Timeout     time.Duration // Zero means query.DefaultTimeout.
 	Consistency query.Consistency
 	MaxSeries   int // For each selector. Zero means query.DefaultMaxSeries.
+	// AcceptsSourceVector allows a SourceVector as the result, in place of a promql.Vector.
+	AcceptsSourceVector bool
 }
 
 // Prepare parses a query. Every error means that the request is invalid.
@@ -80,7 +82,7 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 	if err := request.checkLimits(); err != nil {
 		return nil, err
 	}
-	prepared := &preparedQuery{owner: e, loader: loader{
+	prepared := &preparedQuery{owner: e, acceptsSourceVector: request.AcceptsSourceVector && request.Step == 0, loader: loader{
 		service: e.service, memory: e.service.NewReservation(),
 		template: query.Request{Consistency: request.Consistency, MaxSeries: request.MaxSeries, Timeout: cmp.Or(request.Timeout, query.DefaultTimeout)},
 	}}
@@ -137,8 +139,9 @@ func isRepresentable(instant time.Time) bool { return time.Unix(0, instant.UnixN
 // preparedQuery rewrites the statement of an engine's query before it executes it.
 type preparedQuery struct {
 	promql.Query
-	owner  *Engine
-	loader loader
+	owner               *Engine
+	loader              loader
+	acceptsSourceVector bool
 }
 
 // Exec evaluates the query, once. An error wraps one of package query, or else is the engine's own.
@@ -161,6 +164,8 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 	r, times := rewriter{loader: &q.loader, lookback: statement.LookbackDelta}, newSchedule(statement)
 	if found, ok := r.matchLeaf(statement.Expr, times); ok && found.windows.Function == query.WindowReadings {
 		return q.loader.loadMatrix(ctx, found)
+	} else if ok && found.windows.Function == query.WindowLatest && q.acceptsSourceVector {
+		return q.loader.loadSourceVector(ctx, found, times.start)
 	}
 	isHeavy, err := r.rewriteExpression(ctx, statement.Expr, times)
 	if err != nil {

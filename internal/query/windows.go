@@ -55,6 +55,15 @@ func (s *Service) Windows(ctx context.Context, request Request, windows Windows,
 	return s.run(ctx, &plan{Request: request, operation: operationWindows, windows: windows}, &pageDecoder{visitReadings: visit}, nil)
 }
 
+// LatestInWindow is Latest for the time that windows span. Its timestamps are in nanoseconds.
+func (s *Service) LatestInWindow(ctx context.Context, request Request, windows Windows, visit LatestVisitor) error {
+	p := &plan{Request: request, windows: windows}
+	if err := p.prepareWindows(); err != nil {
+		return err
+	}
+	return s.Latest(ctx, p.Request, visit)
+}
+
 // AggregateWindows is like Windows, but combines the numeric results of the series in each group.
 // A bucket holds one result per series, and its Start is the end of the window in milliseconds.
 func (s *Service) AggregateWindows(ctx context.Context, request Request, windows Windows, functions []Function, grouping Grouping,

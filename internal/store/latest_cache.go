@@ -129,33 +129,45 @@ func (e *latestEntry) isComplete(times row.TimeRange) bool {
 	return true
 }
 
-// overwriteLatest applies the source's rows through position to the entry, in place. It reports false, and
-// does nothing, unless they are few and all in the active memtable. No tombstone follows them.
+// overwriteLatest applies the source's rows through position to the entry, in place. It reports false unless they
+// are few and all in the active memtable; it may then have applied a part of the newest. No tombstone follows them.
 func (r *Reader) overwriteLatest(entry *latestEntry, position searchPosition) bool {
 	if entry.position.first != position.first || len(entry.values.Text) > maxOverwrittenTextBytes {
 		return false
 	}
 	view := r.snapshot.findActiveView()
+	newest := view.table.links.at(position.rowCount)
+	if encoded := view.readRow(newest); encoded.Timestamp() == newest.maxTimestamp && entry.overwriteFields(encoded, true) {
+		return true // The row supersedes all others.
+	}
 	if r.newRows = view.appendRowNumbers(r.newRows[:0], position.rowCount, entry.position.rowCount); len(r.newRows) > maxOverwrittenRows {
 		return false
 	}
-	timestamps := entry.timestamps
-	kinds, bits := entry.values.Kinds[:len(timestamps)], entry.values.Bits[:len(timestamps)]
 	for _, number := range slices.Backward(r.newRows) {
-		encoded := view.readRow(view.table.links.at(number))
-		timestamp := encoded.Timestamp()
-		for values := encoded.Values(); values.Next(); {
-			field := int(values.Field)
-			if field >= len(timestamps) || timestamp < timestamps[field] && kinds[field] != kindAbsent {
-				continue
-			}
-			timestamps[field], kinds[field], bits[field] = timestamp, values.Value.Kind, values.Value.Bits
-			if values.Value.Kind == row.KindString {
-				bits[field] = entry.values.AppendText(values.Value.Text)
-			}
-		}
+		entry.overwriteFields(view.readRow(view.table.links.at(number)), false)
 	}
 	return true
+}
+
+// overwriteFields applies a row, and reports whether it has as many values as the entry has fields.
+// With stopsAtGap it returns false at the first value that is not of the next field.
+func (e *latestEntry) overwriteFields(encoded row.Row, stopsAtGap bool) (isComplete bool) {
+	timestamp, timestamps, count := encoded.Timestamp(), e.timestamps, 0
+	kinds, bits := e.values.Kinds[:len(timestamps)], e.values.Bits[:len(timestamps)]
+	for values := encoded.Values(); values.Next(); count++ {
+		field := int(values.Field)
+		if stopsAtGap && field != count {
+			return false
+		}
+		if field >= len(timestamps) || timestamp < timestamps[field] && kinds[field] != kindAbsent {
+			continue
+		}
+		timestamps[field], kinds[field], bits[field] = timestamp, values.Value.Kind, values.Value.Bits
+		if values.Value.Kind == row.KindString {
+			bits[field] = e.values.AppendText(values.Value.Text)
+		}
+	}
+	return count == len(timestamps)
 }
 
 // searchIntoEntry lays the layers after the entry's position over it, from the retention floor on.

@@ -103,7 +103,7 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 	w.setKey(series.Key)
 	buffer := append(w.buffer, `{"labels":{`...) //nolint:gocritic // Assigned back below.
 	if len(series.Name) > 0 {
-		buffer = append(appendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), w.keyText...)
+		buffer = append(AppendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), w.keyText...)
 	} else if len(w.keyText) > 0 {
 		buffer = append(buffer, w.keyText[1:]...)
 	}
@@ -117,7 +117,7 @@ func (w *jsonWriter) setKey(key []byte) {
 	}
 	w.key, w.keyText = append(w.key[:0], key...), w.keyText[:0]
 	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
-		w.keyText = appendJSONString(append(appendJSONString(append(w.keyText, ','), name), ':'), value)
+		w.keyText = AppendJSONString(append(AppendJSONString(append(w.keyText, ','), name), ':'), value)
 	}
 }
 
@@ -126,7 +126,7 @@ func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 	if readings.NamesOrdinal != w.namesOrdinal {
 		w.namesOrdinal, w.openings, w.openingEnds = readings.NamesOrdinal, w.openings[:0], w.openingEnds[:0]
 		for _, name := range readings.Names {
-			w.openings = appendJSONString(append(w.openings, ",\n"+`{"labels":{"`+row.FieldLabel+`":`...), name)
+			w.openings = AppendJSONString(append(w.openings, ",\n"+`{"labels":{"`+row.FieldLabel+`":`...), name)
 			w.openingEnds = append(w.openingEnds, len(w.openings))
 		}
 	}
@@ -213,7 +213,7 @@ func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column
 	case kind == KindMissing:
 		return append(dst, "null"...)
 	case kind == row.KindString:
-		return appendJSONString(dst, column.Value(index).Text)
+		return AppendJSONString(dst, column.Value(index).Text)
 	case isNonFinite(kind, bits):
 		return append(appendNumber(append(dst, '"'), kind, bits), '"')
 	default:
@@ -244,7 +244,8 @@ func isPlainText(text []byte) bool {
 	return !needsEscape(binary.LittleEndian.Uint64(text[len(text)-8:]))
 }
 
-func appendJSONString(dst, text []byte) []byte {
+// AppendJSONString appends text as a quoted JSON string.
+func AppendJSONString(dst, text []byte) []byte {
 	if isPlainText(text) {
 		return append(append(append(dst, '"'), text...), '"')
 	}
