@@ -181,7 +181,7 @@ func (c *Client) Get(requestURL string) ([]byte, error) {
 
 // Reading is one value of a response.
 type Reading struct {
-	Tags      map[string]string
+	Tags      map[string]string // Shared with other readings.
 	Field     string
 	Timestamp int64
 	Value     any // A float64, int64, uint64, bool or string.
@@ -210,17 +210,20 @@ func (c *Client) readLines(endpoint string, query Query) ([]Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	var readings []Reading
+	readings := make([]Reading, 0, bytes.Count(body, []byte{'\n'}))
+	tagSets := map[string]map[string]string{}
 	for decoder := lineprotocol.NewDecoderWithBytes(body); decoder.Next(); {
-		if readings, err = appendLine(readings, decoder); err != nil {
+		if readings, err = appendLine(readings, decoder, tagSets); err != nil {
 			return nil, fmt.Errorf("%s for %s: %w", endpoint, query.Selector, err)
 		}
 	}
 	return readings, nil
 }
 
-func appendLine(readings []Reading, decoder *lineprotocol.Decoder) ([]Reading, error) {
-	tags := map[string]string{}
+// decodeTags returns one map for all lines with the same tags, and keeps it in tagSets.
+func decodeTags(decoder *lineprotocol.Decoder, tagSets map[string]map[string]string) (map[string]string, error) {
+	const separator = "\xff" // Never part of UTF-8.
+	joined := make([]byte, 0, 256)
 	for {
 		key, value, err := decoder.NextTag()
 		if err != nil {
@@ -229,7 +232,23 @@ func appendLine(readings []Reading, decoder *lineprotocol.Decoder) ([]Reading, e
 		if key == nil {
 			break
 		}
-		tags[string(key)] = string(value)
+		joined = append(append(append(append(joined, key...), separator...), value...), separator...)
+	}
+	tags, exists := tagSets[string(joined)]
+	if !exists {
+		tags = map[string]string{}
+		for parts := strings.Split(string(joined), separator); len(parts) > 1; parts = parts[2:] {
+			tags[parts[0]] = parts[1]
+		}
+		tagSets[string(joined)] = tags
+	}
+	return tags, nil
+}
+
+func appendLine(readings []Reading, decoder *lineprotocol.Decoder, tagSets map[string]map[string]string) ([]Reading, error) {
+	tags, err := decodeTags(decoder, tagSets)
+	if err != nil {
+		return nil, err
 	}
 	first := len(readings)
 	for {
