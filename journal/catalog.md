@@ -13,7 +13,7 @@ and a few sources of thousands. Apply defines series under the node's event lock
 The postings by field name double as the log of definitions, so a mark is two counts and a segment's definitions need no extra structure.
 A selector reads the shortest posting list and tests the other matchers on each source's key; no lists are intersected.
 
-`BenchmarkDefine`, one run on the reference machine at low load:
+`BenchmarkDefine`, one run on a 32-vCPU AMD EPYC machine at low load:
 
 | Shape | Per series | Bytes allocated per series, growth included |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Query execution
 
-All figures are from three node processes with `GOMAXPROCS=4` on the reference machine, which other jobs shared: its load average was between 20 and 300,
+All figures are from three node processes with `GOMAXPROCS=4` on a 32-vCPU AMD EPYC machine, which other jobs shared: its load average was between 20 and 300,
 with up to 26% of the time stolen. CPU times therefore differ by a factor of two between runs, and only alternating runs are compared closely.
 
 ## Never a partial answer, yet streamed

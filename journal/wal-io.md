@@ -4,7 +4,7 @@ A node syncs 200 to 1,000 frames a second, of 10 KB to several MB, and all of th
 
 ## Measurements
 
-A throwaway program wrote and synced frames on the reference machine: ext4 on a virtio disk with a write-back cache and no
+A throwaway program wrote and synced frames on a 32-vCPU AMD EPYC machine: ext4 on a virtio disk with a write-back cache and no
 FUA, while other jobs ran (load average about 6). Figures are process CPU per frame in µs for three rounds, then the median
 round's p50 latency in µs. A round had 400, 384 and 24 frames per mode. Direct modes include the copy into an aligned buffer.
 

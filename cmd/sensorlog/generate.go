@@ -26,6 +26,19 @@ type workloadFlags struct {
 	FullRateSensors  int           `default:"2" help:"history: sensors at 2 Hz on each of those, up to 67."`
 }
 
+// Validate refuses a zero on the command line, which the generator would replace with its default.
+func (f workloadFlags) Validate() error {
+	for name, value := range map[string]int{
+		"partitions": f.Partitions, "backlog": int(f.Backlog), "backlog-farms": f.BacklogFarms,
+		"history-days": f.HistoryDays, "full-rate-turbines": f.FullRateTurbines, "full-rate-sensors": f.FullRateSensors,
+	} {
+		if value == 0 {
+			return fmt.Errorf("--%s is 0, expected a positive value", name)
+		}
+	}
+	return nil
+}
+
 func (f workloadFlags) buildFleet() (*generator.Fleet, error) {
 	if f.Start.IsZero() {
 		f.Start = time.Now().Truncate(time.Millisecond)

@@ -59,3 +59,12 @@ func TestSendUsesTokenAndCertificateAuthority(t *testing.T) {
 		t.Fatalf("Run returned %v after %d lines", err, lineCount.Load())
 	}
 }
+
+func TestZeroIsNotReplacedByDefault(t *testing.T) {
+	for _, command := range []string{"generate", "bench"} {
+		_, err := newParser().Parse([]string{command, "--profile", "history", "--full-rate-sensors", "0"})
+		if err == nil || !strings.Contains(err.Error(), "--full-rate-sensors is 0") {
+			t.Errorf("%s: error = %v, expected a refusal of --full-rate-sensors 0", command, err)
+		}
+	}
+}

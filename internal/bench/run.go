@@ -33,7 +33,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 	}
 	servers := newMonitor(config.Monitor, client)
-	report, ledgers, err := measure(ctx, &config, client, servers)
+	report, ledgers, err := measureLoad(ctx, &config, client, servers)
 	if err != nil || dataChecker == nil {
 		return report, err
 	}
@@ -77,8 +77,8 @@ func waitForReplicas(ctx context.Context, servers *monitor, timeout time.Duratio
 	}
 }
 
-// measure runs the writes and the dashboards, and samples each second until both have finished.
-func measure(parentCtx context.Context, config *Config, client *httpClient, servers *monitor) (*Report, []ledger, error) {
+// measureLoad runs the writes and the dashboards, and samples each second until both have finished.
+func measureLoad(parentCtx context.Context, config *Config, client *httpClient, servers *monitor) (*Report, []ledger, error) {
 	queries, err := newQueryBuilder(config)
 	if err != nil {
 		return nil, nil, err

@@ -47,7 +47,7 @@ func (b *Batch) Reset() {
 
 // isMissing reports whether a reading is absent: alone, or in an outage of 256 samples.
 func isMissing(seriesKey, sample, missingRate uint64) bool {
-	return mix(seriesKey+1, sample)&0xffff < missingRate || mix(seriesKey+2, (sample+seriesKey>>56)>>8)&0xffff < missingRate
+	return hashIndex(seriesKey+1, sample)&0xffff < missingRate || hashIndex(seriesKey+2, (sample+seriesKey>>56)>>8)&0xffff < missingRate
 }
 
 // appendSample appends the readings that group takes at the nominal instant timestamp.
@@ -57,18 +57,18 @@ func (b *Batch) appendSample(turbine *Turbine, group *sampleGroup, sample uint64
 	var drivers conditions
 	drivers.compute(turbine, milliseconds)
 	if m.jitterUnit > 0 {
-		timestamp += int64(mix(^turbine.key, sample)%uint64(maximumJitter/m.jitterUnit)) * int64(m.jitterUnit)
+		timestamp += int64(hashIndex(^turbine.key, sample)%uint64(maximumJitter/m.jitterUnit)) * int64(m.jitterUnit)
 	}
 	fields, rowStart := b.fields, len(b.fields)
 	for index := range group.sensors {
 		sensor := &group.sensors[index]
-		seriesKey := mix(turbine.key+1, uint64(sensor.Index))
+		seriesKey := hashIndex(turbine.key+1, uint64(sensor.Index))
 		if m.missingRate > 0 && isMissing(seriesKey, sample, m.missingRate) {
 			continue
 		}
 		var adjustment float64
 		if corrected {
-			if hash := mix(seriesKey+3, sample); hash&3 == 0 {
+			if hash := hashIndex(seriesKey+3, sample); hash&3 == 0 {
 				adjustment = float64(int64(hash)>>60 | 1) // Odd, from -7 to 7.
 			}
 		}

@@ -62,7 +62,7 @@ func (g *Gateway) FormatBatchID(tick int64) string {
 
 // Route returns the route of the packet of turbine and tick.
 func (g *Gateway) Route(turbine *Turbine, tick int64) Route {
-	hash := mix(turbine.key^0x7007e, uint64(tick))
+	hash := hashIndex(turbine.key^0x7007e, uint64(tick))
 	draw := hash & 1023
 	if draw >= lateRate+repeatRate+correctionRate {
 		return Route{FirstTick: tick, RepeatTick: -1}

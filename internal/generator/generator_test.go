@@ -76,7 +76,7 @@ func requireLineMatchesRow(t *testing.T, decoder *lineprotocol.Decoder, row Row)
 
 func TestDecimalsMatchStrconv(t *testing.T) {
 	for index := range uint64(300_000) {
-		hash := mix(1, index)
+		hash := hashIndex(1, index)
 		value := Value{Kind: KindDecimal, Bits: uint64(int64(hash) >> (28 + hash%36)), Scale: uint8(hash >> 8 % 9)}
 		if actual, expected := string(value.AppendLineProtocol(nil)), strconv.FormatFloat(value.Float64(), 'f', -1, 64); actual != expected {
 			t.Fatalf("%+v is printed as %s, expected %s", value, actual, expected)

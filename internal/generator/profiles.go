@@ -52,11 +52,11 @@ func (b *fleetBuilder) buildProfile() {
 // addFarm appends a farm of at most size turbines. selectModel receives the index of a turbine in the fleet.
 func (b *fleetBuilder) addFarm(size int, selectModel func(turbineIndex int) *model) *Farm {
 	farm := &Farm{Name: fmt.Sprintf("f%03d", len(b.farms))}
-	seedKey := mix(0x5eed, b.config.Seed)
+	seedKey := hashIndex(0x5eed, b.config.Seed)
 	for range min(size, b.config.Turbines-b.turbineCount) {
 		turbine := &Turbine{
 			Name: fmt.Sprintf("t%05d", b.turbineCount), Farm: farm.Name, model: selectModel(b.turbineCount),
-			key: mix(seedKey, uint64(b.turbineCount)), farmKey: mix(^seedKey, uint64(len(b.farms))),
+			key: hashIndex(seedKey, uint64(b.turbineCount)), farmKey: hashIndex(^seedKey, uint64(len(b.farms))),
 		}
 		turbine.linePrefix = formatLinePrefix(turbine)
 		farm.Turbines = append(farm.Turbines, turbine)

@@ -2,9 +2,9 @@ package generator
 
 import "math/bits"
 
-// mix returns a pseudorandom function of key and index. It replaces a stateful
+// hashIndex returns a pseudorandom function of key and index. It replaces a stateful
 // random source, so that any reading can be computed without its predecessors.
-func mix(key, index uint64) uint64 {
+func hashIndex(key, index uint64) uint64 {
 	x := key + (index+1)*0x9e3779b97f4a7c15
 	high, low := bits.Mul64(x, x^0xe7037ed1a0b428db)
 	return high ^ low
@@ -25,9 +25,9 @@ func toNormal(hash uint64) float64 {
 // interpolateNoise returns a continuous function of milliseconds in [-1, 1),
 // linear between random values that are 2^shift milliseconds apart.
 func interpolateNoise(key uint64, milliseconds int64, shift uint) float64 {
-	key = mix(key, uint64(shift))
+	key = hashIndex(key, uint64(shift))
 	position := uint64(milliseconds) + key>>32
-	left, right := toUniform(mix(key, position>>shift)), toUniform(mix(key, position>>shift+1))
+	left, right := toUniform(hashIndex(key, position>>shift)), toUniform(hashIndex(key, position>>shift+1))
 	fraction := float64(int64(position&(1<<shift-1))) / float64(int64(1)<<shift)
 	return 2*(left+(right-left)*fraction) - 1
 }
@@ -37,10 +37,10 @@ func interpolateNoise(key uint64, milliseconds int64, shift uint) float64 {
 // hash holds one bit of 64 steps, so a population count sums them.
 func computeWalk(key, sample uint64, stepBits uint8) float64 {
 	sample += key >> 58
-	blockKey, offset := mix(^key, sample>>6), sample&63
+	blockKey, offset := hashIndex(^key, sample>>6), sample&63
 	var partial, total int
 	for plane := range uint64(stepBits) {
-		steps := mix(blockKey, plane)
+		steps := hashIndex(blockKey, plane)
 		partial = 2*partial + bits.OnesCount64(steps&(1<<offset-1))
 		total = 2*total + bits.OnesCount64(steps)
 	}

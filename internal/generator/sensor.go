@@ -85,7 +85,7 @@ func (s *Sensor) computeValue(key, sample uint64, milliseconds int64, drivers *c
 	switch s.process {
 	case processAnalog:
 		calibration := 0.98 + 0.04*toUniform(key)
-		units = (s.offset+s.gain*calibration*drivers[s.driver])*powersOfTen[s.scale] + s.noise*toNormal(mix(key, sample))
+		units = (s.offset+s.gain*calibration*drivers[s.driver])*powersOfTen[s.scale] + s.noise*toNormal(hashIndex(key, sample))
 		if s.stepBits > 0 {
 			units += computeWalk(key, sample, s.stepBits)
 		}
@@ -96,16 +96,16 @@ func (s *Sensor) computeValue(key, sample uint64, milliseconds int64, drivers *c
 		units = rate * (float64(milliseconds) - installationMilliseconds + 7000*interpolateNoise(key, milliseconds, 14)) / 1000
 	case processState:
 		units = s.offset
-		if hash := mix(key, (uint64(milliseconds)+key>>40)>>17); hash&7 == 0 {
+		if hash := hashIndex(key, (uint64(milliseconds)+key>>40)>>17); hash&7 == 0 {
 			units += 1 + math.Floor(toUniform(hash)*s.gain)
 		}
 	case processOscillation:
 		phase := 2 * math.Pi * float64(sample&0xffffff) * (0.02 + 0.2*toUniform(key))
 		amplitude := s.gain * (0.3 + drivers[driverRotation]) * powersOfTen[s.scale]
 		sine := math.Sin(phase)
-		units = amplitude*sine*(1.9-1.2*sine*sine) + s.noise*toNormal(mix(key, sample))
+		units = amplitude*sine*(1.9-1.2*sine*sine) + s.noise*toNormal(hashIndex(key, sample))
 	case processQuality:
-		if mix(key, sample>>6)&255 == 0 {
+		if hashIndex(key, sample>>6)&255 == 0 {
 			return Value{Kind: KindString, Bits: 1}
 		}
 		return Value{Kind: KindString}

@@ -138,7 +138,7 @@ func TestSpellingsGiveTheSameRows(t *testing.T) {
 		"line protocol":   "# comment\nm,turbine=Tö1 power=1523.4,wind=7 1709287200000000000\r\n\nm,turbine=T2 power=-0.5 1710339000000000000",
 	} {
 		if actual := parseContent(t, content, Options{TimeZone: "UTC"}); actual != cleanRows {
-			t.Errorf("%s: got\n%s\nexpected\n%s", name, actual, cleanRows)
+			t.Errorf("%s: actual\n%s\nexpected\n%s", name, actual, cleanRows)
 		}
 	}
 }
@@ -172,7 +172,7 @@ func TestAmbiguityNamesTheFlagThatSettlesIt(t *testing.T) {
 			t.Errorf("%q gave no message with %s:\n%s", test.content, test.flag, actual)
 		}
 		if actual := parseContent(t, test.content, test.after); !strings.Contains(actual, test.expectedContent) || strings.Contains(actual, ": ") {
-			t.Errorf("%q with %s: got\n%s\nexpected %q and no problem", test.content, test.flag, actual, test.expectedContent)
+			t.Errorf("%q with %s: actual\n%s\nexpected %q and no problem", test.content, test.flag, actual, test.expectedContent)
 		}
 	}
 }
@@ -205,7 +205,7 @@ func TestLayouts(t *testing.T) {
 		{name: "aggregate export", content: "__name__,label:min,timestamp,count,mean\npower,'=x,0,2,\n", expected: "{min==x} power_count=2 1970-01-01T00:00:00Z"},
 	} {
 		if actual := parseContent(t, test.content, test.options); actual != test.expected {
-			t.Errorf("%s: got\n%s\nexpected\n%s", test.name, actual, test.expected)
+			t.Errorf("%s: actual\n%s\nexpected\n%s", test.name, actual, test.expected)
 		}
 	}
 }
@@ -240,7 +240,7 @@ func TestParquetKeepsTypes(t *testing.T) {
 	}
 	for _, content := range []string{content, compressGzip(content)} {
 		if actual := parseContent(t, content, Options{Ignore: []string{"samples"}}); actual != expected {
-			t.Errorf("got\n%s\nexpected\n%s", actual, expected)
+			t.Errorf("actual\n%s\nexpected\n%s", actual, expected)
 		}
 	}
 }
@@ -289,7 +289,7 @@ func TestDuplicateSearchReportsItsLimit(t *testing.T) {
 	dryRun := job{Config: &Config{}, files: []*file{detected}, duplicates: newDuplicateFinder()}
 	dryRun.duplicates.candidateLimit = 2 * (candidateRowWeight + 1)
 	if err := dryRun.processFiles(t.Context()); err != nil || dryRun.summary.ChangedCount != 1 || dryRun.summary.UncheckedCount != 1 {
-		t.Errorf("got %+v, %v; expected 1 changed and 1 unchecked reading", dryRun.summary, err)
+		t.Errorf("actual %+v, %v; expected 1 changed and 1 unchecked reading", dryRun.summary, err)
 	}
 }
 

@@ -85,6 +85,7 @@ async function checkLatestValues() {
   assert.equal(await page.locator("strong", { hasText: MARKUP }).count(), 1);
   await saveScreenshot("latest");
   await clickLink(`${MARKUP} "quoted"`);
+  await clickLink("1h"); // The reading may be older than the range of 10 s that checkChart left.
   await page.locator(".u-label", { hasText: MARKUP }).waitFor();
   assert.equal(await page.locator("main img").count(), 0);
 }

@@ -142,7 +142,7 @@ func TestGenerate(t *testing.T) {
 	requireNoError(t, err)
 	node.Kill()
 
-	expected.Token, expected.Series = strings.TrimSpace(token), summarize(written.listReadings())
+	expected.Token, expected.Series = strings.TrimSpace(token), summarizeSeries(written.listReadings())
 	encoded, err := json.MarshalIndent(expected, "", "  ")
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, expectationFile), encoded, 0o644))

@@ -40,8 +40,8 @@ type seriesSummary struct {
 	Digest       string `json:"digest"`
 }
 
-// summarize expects the readings of each series in ascending order.
-func summarize(readings []apiclient.Reading) map[string]seriesSummary {
+// summarizeSeries expects the readings of each series in ascending order.
+func summarizeSeries(readings []apiclient.Reading) map[string]seriesSummary {
 	summaries := map[string]seriesSummary{}
 	for _, reading := range readings {
 		name := reading.Tags["turbine"] + "/" + reading.Field
@@ -86,7 +86,7 @@ func (e expectation) requireReadings(t *testing.T, baseURL string) {
 	t.Helper()
 	readings, err := client.ReadReadings(baseURL, apiclient.Query{Selector: allSeries})
 	requireNoError(t, err)
-	if actual := summarize(readings); len(actual) == 0 || !reflect.DeepEqual(actual, e.Series) {
+	if actual := summarizeSeries(readings); len(actual) == 0 || !reflect.DeepEqual(actual, e.Series) {
 		t.Fatalf("series = %v, expected %v", actual, e.Series)
 	}
 	// This query reads the rollups of the segments that have them.

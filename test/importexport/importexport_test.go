@@ -188,7 +188,7 @@ func TestExportImportsBackExactly(t *testing.T) {
 		f.runCommand("export", originals, "-o", name)
 		f.runCommand("import", "--add-tag", "copy="+name, name)
 		if actual := describe(fmt.Sprintf("{copy=%q}", name)); !slices.Equal(actual, expected) {
-			t.Errorf("%s: got\n%s\nexpected\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+			t.Errorf("%s: actual\n%s\nexpected\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 		}
 	}
 	if output := f.runCommand("export", originals); strings.Contains(output, ",=") || strings.Contains(output, "\n=") {

@@ -72,38 +72,38 @@ func TestRollingRestartWithoutFailedWrite(t *testing.T) {
 
 func TestDeadNodeIsRebuiltAndMayReturn(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Nodes: 4, Flags: []string{"--heal-delay", "1s"}})
-	victim, client := cluster.Nodes[0], cluster.Nodes[3]
+	failedNode, client := cluster.Nodes[0], cluster.Nodes[3]
 	writer := startStrictWriter(t, client.URL)
-	victim.Kill()
-	waitForStatus(cluster, client, "the replicas are rebuilt", func(status metadata.Status) error { return checkRebuilt(status, victim.Name) })
+	failedNode.Kill()
+	waitForStatus(cluster, client, "the replicas are rebuilt", func(status metadata.Status) error { return checkRebuilt(status, failedNode.Name) })
 	// The node returns with replicas that are no longer members, drops them, and receives new ones.
-	victim.Start()
+	failedNode.Start()
 	waitUntilBalanced(cluster, client, 4)
 	cluster.WaitUntilReady()
 
 	// Its new replicas are not founding members, and survive a lost disk too.
-	victim.WipeDisk()
-	victim.Start()
+	failedNode.WipeDisk()
+	failedNode.Start()
 	cluster.WaitUntilReady()
 	waitUntilBalanced(cluster, client, 4)
-	writer.finishAndCheck(victim)
+	writer.finishAndCheck(failedNode)
 }
 
 func TestRemovedNodeIsRefusedAndJoinsAgainWhenEmpty(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Nodes: 4})
-	victim, client := cluster.Nodes[1], cluster.Nodes[3]
+	failedNode, client := cluster.Nodes[1], cluster.Nodes[3]
 	writer := startStrictWriter(t, client.URL)
-	victim.Kill()
-	requireSuccess(t, client, "node", "remove", victim.Name)
+	failedNode.Kill()
+	requireSuccess(t, client, "node", "remove", failedNode.Name)
 	waitUntilBalanced(cluster, client, 3)
-	victim.StartExpectingExit()
-	if waitUntilExited(t, cluster, victim); !strings.Contains(victim.ReadLog(), "was removed from the cluster") {
-		t.Fatalf("log of the removed node:\n%s", victim.ReadLog())
+	failedNode.StartExpectingExit()
+	if waitUntilExited(t, cluster, failedNode); !strings.Contains(failedNode.ReadLog(), "was removed from the cluster") {
+		t.Fatalf("log of the removed node:\n%s", failedNode.ReadLog())
 	}
-	victim.WipeDisk()
-	victim.Start()
+	failedNode.WipeDisk()
+	failedNode.Start()
 	waitUntilBalanced(cluster, client, 4)
-	writer.finishAndCheck(victim)
+	writer.finishAndCheck(failedNode)
 }
 
 func TestMovesResumeAfterControllerAndTargetFail(t *testing.T) {
