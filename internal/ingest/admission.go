@@ -131,7 +131,7 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 }
 
 // waitForAdmission acquires the slots of a request whose body arrived at received, if the commit limiter
-// admits it. At the start of an overload requests wait for that in order of arrival; later they are refused.
+// admits it. During a transient overload requests wait for that in order of arrival; otherwise they are refused.
 func (r *reservation) waitForAdmission(received time.Time) error {
 	limiter, now := r.admission.commits, received
 	for hasQueued := false; ; now = time.Now() {

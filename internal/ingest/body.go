@@ -20,7 +20,7 @@ const yieldBytes = 256 << 10
 // A stalled upload must not hold memory for bytes that it only declared. So its buffer starts at
 // firstUploadBytes, and grows by at most uploadGrowthFactor once it is full.
 const (
-	firstUploadBytes   = 32<<10 - paddingBytes - 1
+	firstUploadBytes   = 64<<10 - paddingBytes - 1
 	uploadGrowthFactor = 4
 )
 

@@ -29,7 +29,7 @@ const (
 	refusalsPerProcessor = 1000
 	maxRefusalDelay      = time.Second
 	noLimit              = math.MaxInt64 / 4
-	// transientDuration is how long after the start of an overload requests wait for admission instead of a refusal.
+	// transientDuration is how long after the start of an overload by new series requests wait for admission instead of a refusal.
 	transientDuration = 3 * time.Second
 	// minCommitTime is the part of a request's timeout that it does not spend on that wait.
 	minCommitTime = 2 * time.Second
@@ -56,6 +56,8 @@ type commitLimiter struct {
 
 	// The current overload, in Unix nanoseconds. It ends limitLifetime after the limit was last reached.
 	transientEnd, lastReached atomic.Int64
+	// pendingNamedBytes is the part of pendingBytes in commands with named rows.
+	pendingNamedBytes atomic.Int64
 	// admissionQueue is held by the first waiting request.
 	admissionQueue chan struct{}
 
@@ -89,10 +91,12 @@ func (l *commitLimiter) admitRequest(isBackfill bool) error {
 }
 
 // findTransientRemainder returns how long after now an overload still counts as a transient, if positive.
-// A cold start is such a transient: its requests are several times more expensive until their
-// names are cached, and those that wait are parsed after that (journal/series-creation.md).
+// That is only an overload that begins with many named rows, as at a cold start: requests are several times cheaper
+// once their names are cached. In any other overload, waiting costs goodput (journal/series-creation.md).
 func (l *commitLimiter) findTransientRemainder(now time.Time) time.Duration {
-	if l.pendingBytes.Load() >= l.limitBytes.Load() && now.UnixNano()-l.lastReached.Swap(now.UnixNano()) > int64(limitLifetime) {
+	pending := l.pendingBytes.Load()
+	isStart := pending >= l.limitBytes.Load() && now.UnixNano()-l.lastReached.Swap(now.UnixNano()) > int64(limitLifetime)
+	if isStart && l.pendingNamedBytes.Load() >= pending/4 {
 		l.transientEnd.Store(now.Add(transientDuration).UnixNano())
 	}
 	return time.Duration(l.transientEnd.Load() - now.UnixNano())

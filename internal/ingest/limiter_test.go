@@ -74,7 +74,7 @@ func TestSchedulerDelaySetsALimitWithoutCommits(t *testing.T) {
 	}
 }
 
-func TestRequestsWaitOnlyAtTheStartOfAnOverload(t *testing.T) {
+func TestRequestsWaitOnlyAtTheStartOfAnOverloadByNamedRows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		writer, _ := newResolvingWriter()
 		limiter := writer.admission.commits
@@ -98,6 +98,9 @@ func TestRequestsWaitOnlyAtTheStartOfAnOverload(t *testing.T) {
 			requests.Wait()
 			requireNoMemoryHeld(t, writer)
 		}
+		writeDuringOverload(time.Second, 0, true)
+		time.Sleep(limitLifetime)
+		limiter.pendingNamedBytes.Store(noLimit / 2)
 		writeDuringOverload(time.Second, time.Second, false)
 		writeDuringOverload(transientDuration, requestTimeout-minCommitTime, true)
 		writeDuringOverload(time.Second, 0, true)

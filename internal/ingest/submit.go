@@ -85,14 +85,20 @@ func (b *batch) submitParts() error {
 
 // writeParts makes one call of the engine, and reports it to the commit limiter.
 func (b *batch) writeParts(parts []replica.Part, isBackfill bool) {
-	var sizeBytes int64
+	var sizeBytes, namedBytes int64
 	for index := range parts {
-		sizeBytes += int64(len(parts[index].Command))
+		command := parts[index].Command
+		sizeBytes += int64(len(command))
+		if header, _, err := row.ParseBatch(command); err == nil && header.HasNamedRows {
+			namedBytes += int64(len(command))
+		}
 	}
 	limiter, start := b.admission.commits, time.Now()
+	limiter.pendingNamedBytes.Add(namedBytes)
 	limiter.pendingBytes.Add(sizeBytes)
 	b.writer.config.Engine.Write(parts, b.deadline, isBackfill)
 	limiter.pendingBytes.Add(-sizeBytes)
+	limiter.pendingNamedBytes.Add(-namedBytes)
 	for index := range parts {
 		if parts[index].Outcome != replica.Committed {
 			return

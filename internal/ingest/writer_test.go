@@ -213,7 +213,7 @@ func TestStalledUploadHoldsMemoryOnlyForReceivedBytes(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if used := writer.admission.usedBytes.Load(); used > uploadGrowthFactor*(receivedBytes+paddingBytes) {
+		if used := writer.admission.usedBytes.Load(); used > max(64<<10, uploadGrowthFactor*(receivedBytes+paddingBytes)) {
 			t.Fatalf("an upload holds %d bytes after receiving %d", used, receivedBytes)
 		}
 	}
