@@ -9,7 +9,7 @@ func (*serverCommand) Help() string {
 	return formatExamples(
 		"sensorlog server --name n1 --data-dir data --seeds 127.0.0.1:7086",
 		"sensorlog server --name n1 --data-dir /var/lib/sensorlog --tls-dir /etc/sensorlog/tls \\",
-		"  --http-address :8086 --peer-address :7086 --seeds node1:7086,node2:7086,node3:7086",
+		"  --http-address :8086 --peer-address :7086 --seeds n1.example.com:7086,n2.example.com:7086,n3.example.com:7086",
 	)
 }
 
@@ -18,7 +18,7 @@ func (*devCommand) Help() string {
 }
 
 func (*statusCommand) Help() string {
-	return formatExamples("sensorlog status --shards", "SENSORLOG_TOKEN=slt_... sensorlog status --url https://node1:8086 --ca-file ca.pem")
+	return formatExamples("sensorlog status --shards", "SENSORLOG_TOKEN=slt_... sensorlog status --url https://n1.example.com:8086 --ca-file ca.pem")
 }
 
 func (*nodeCommand) Help() string {
@@ -27,7 +27,7 @@ func (*nodeCommand) Help() string {
 
 func (*tokenCommand) Help() string {
 	return formatExamples(
-		"sensorlog token create --role admin --url https://node1:8086 --tls-dir certificates/node1",
+		"sensorlog token create --role admin --url https://n1.example.com:8086 --tls-dir certificates/n1.example.com",
 		"sensorlog token create --role write --description 'farm f003' > f003.token",
 		"sensorlog token rotate 3f9a0c71b2de --overlap 7d",
 		"sensorlog token revoke 3f9a0c71b2de",
@@ -35,7 +35,7 @@ func (*tokenCommand) Help() string {
 }
 
 func (*certificatesCommand) Help() string {
-	return formatExamples("sensorlog certificates node1 node2 node3", "sensorlog certificates node4.example.com,10.0.0.4 --output-dir certificates")
+	return formatExamples("sensorlog certificates n1.example.com n2.example.com n3.example.com", "sensorlog certificates n4.example.com,10.0.0.4 --output-dir certificates")
 }
 
 func (*verifyCommand) Help() string {
