@@ -93,4 +93,4 @@ and to choose rollups per field, and idle shards began to seal.
 ## What is left
 
 A query that matches nothing costs about as much as one turbine's latest values: nearly all of it is system calls and thread wake-ups for the client, the call to the leader
-and the read confirmation. Sharing one execution among identical queries, and replacing `net/http` between nodes (about 4% of the CPU by the profile), were not tried.
+and the read confirmation. [query-caches.md](query-caches.md) continues from here.
