@@ -63,3 +63,38 @@ A node with 120 replicas was paused for 60 s under 2 million series. Three nodes
 | 10.3 million | 7.3 s | 1,227 MB | 1,298 and 1,388 MB |
 
 Not run here: separate machines, and power loss that drops unsynced writes.
+
+## Second review
+
+Another model, which wrote neither the server nor the checker above, reviewed the tests that were changed after a failure, and compared the
+documents' promises with what was checked.
+
+| Change | As strict? | Now |
+|---|---|---|
+| 35b0644: the model refuses to overwrite a value that a remaining read shows | Yes. It only adds a refusal, and cannot refuse a valid history, since no cell returns to an earlier batch | Kept |
+| 35b0644: 2 requests per node and group, in place of 24 per node | **No.** It lowered the concurrency on one shard, and the pruning alone had fixed the search | A request is sent if either rule admits it. A write is also refused before the concurrent ones that a read proves earlier; the one history that was timed took 4.6 s to check on a busy machine |
+| a248721: the crash test restarts its target until it leads | **No.** Any exit was accepted, a panic too, and the wait for all replicas to catch up was dropped | Each exit must be the failpoint's, by that process's own log, and the wait is back |
+| 95b94e1: the collectors' overload test sends real bytes | Yes. The assertions are unchanged | Kept |
+| 69afca0: healing ends the stall of a waiting job in the simulation | Yes. It fixes the harness | Kept |
+| 69afca0: the simulation skips a loss that makes two old disks of a former membership | **No.** That execution loses acknowledged writes, and no rule inside the group can detect it | The promise is narrower, and `docs/guarantees.md` says so |
+
+The restart loop of a248721 could also spin: with two seals in its WAL, the target reached the failpoint in every replay. It now catches up
+without the failpoint first.
+
+**Not checked under faults before:** deletions, retention, the Go client, PromQL, TLS and tokens, other values of `--batch-delay`, slow nodes, uneven
+traffic, and a majority of empty disks. Deletions do not fit the register model, whose pruning needs values that never return. So each ledger line has a
+second field that deletions remove, and two times per batch bound what a read may show: when a deletion may first have removed it, and when one certainly has.
+
+| Bug inserted into the server | Reported as |
+|---|---|
+| A tombstone in the memtable also hides later writes | deletion |
+| A flush drops its tombstones | deletion, by the counts |
+| Binary writes ignore their batch ID | responses: a reused ID is acknowledged |
+
+| Bug found in the system | Found by |
+|---|---|
+| Line protocol stored `1_0` as 10 and `0x1p4` as 16 | Probing the API; now `TestEdgeCasesOfThePublicAPI` |
+| `POST //write` got a redirect, on which clients discard a batch | The same |
+| A node crashed when it was paused between creating a query's keepalive timer and storing it | The new slow-node fault, seed 341353166 |
+
+The suite had never passed as a whole. Neither failure of the first run was random: two tests expected a message and a `Host` header from before TLS and tokens.

@@ -19,7 +19,7 @@ var receiverOnlySteps = []string{failpoint.ChunkReceived, failpoint.BeforeInstal
 type crashTest struct {
 	*workload
 	shardID uint32
-	victim  *harness.Node
+	target  *harness.Node
 	peers   []*harness.Node
 }
 
@@ -31,8 +31,8 @@ func startCrashTest(t *testing.T) *crashTest {
 	test := &crashTest{workload: startWorkload(t, cluster, load.Options{})}
 	waitForIncrease(cluster, cluster.Nodes[0], flushBytesMetric, 0)
 	test.shardID = findBusiestShard(t, cluster)
-	test.victim = cluster.FindLeader(test.shardID)
-	test.peers = cluster.Others(test.victim)
+	test.target = cluster.FindLeader(test.shardID)
+	test.peers = cluster.Others(test.target)
 	return test
 }
 
@@ -42,28 +42,28 @@ func findBusiestShard(t *testing.T, cluster *harness.Cluster) uint32 {
 	return slices.MaxFunc(status.Shards, func(a, b harness.ShardStatus) int { return int(a.CommitIndex) - int(b.CommitIndex) }).ID
 }
 
-// waitUntilVictimLeads waits until the victim leads and every replica has caught up.
-// If the victim is not running, it calls restart.
-func (c *crashTest) waitUntilVictimLeads(restart func()) {
+// waitUntilTargetLeads waits until the target leads and every replica has caught up.
+// If the target is not running, it calls restart.
+func (c *crashTest) waitUntilTargetLeads(restart func()) {
 	checkCaughtUp := c.cluster.NewCatchUpCheck()
-	c.cluster.WaitUntil(c.victim.Name+" leads again", func() error {
-		if !c.victim.IsRunning() {
+	c.cluster.WaitUntil(c.target.Name+" leads again", func() error {
+		if !c.target.IsRunning() {
 			restart()
 		}
 		if err := checkCaughtUp(); err != nil {
 			return err
 		}
-		if leader := c.cluster.FindLeader(c.shardID); leader != c.victim {
+		if leader := c.cluster.FindLeader(c.shardID); leader != c.target {
 			return errors.New(leader.Name + " leads")
 		}
 		return nil
 	})
 }
 
-// waitForCrash calls provoke until the victim has died at step.
+// waitForCrash calls provoke until the target has died at step.
 func (c *crashTest) waitForCrash(step string, provoke func()) {
-	c.cluster.WaitUntil(c.victim.Name+" reaches "+step, func() error {
-		if !c.victim.IsRunning() {
+	c.cluster.WaitUntil(c.target.Name+" reaches "+step, func() error {
+		if !c.target.IsRunning() {
 			return nil
 		}
 		provoke()
@@ -72,10 +72,10 @@ func (c *crashTest) waitForCrash(step string, provoke func()) {
 	c.requireCrashAt(step)
 }
 
-// requireCrashAt requires that step ended the victim's latest process.
+// requireCrashAt requires that step ended the target's latest process.
 func (c *crashTest) requireCrashAt(step string) {
-	if !strings.Contains(c.victim.ReadProcessLog(), "failpoint reached: "+step) {
-		c.t.Fatalf("%s ended with %v before it reached %s", c.victim.Name, c.victim.ExitState(), step)
+	if !strings.Contains(c.target.ReadProcessLog(), "failpoint reached: "+step) {
+		c.t.Fatalf("%s ended with %v before it reached %s", c.target.Name, c.target.ExitState(), step)
 	}
 }
 
@@ -90,19 +90,19 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 		if slices.Contains(receiverOnlySteps, step) {
 			continue
 		}
-		c.recordFault("leader "+c.victim.Name+" crashes at "+step, func() {
-			// Without the background load and deletions, little is sealed before the victim leads again.
+		c.recordFault("leader "+c.target.Name+" crashes at "+step, func() {
+			// Without the background load and deletions, little is sealed before the target leads again.
 			c.background.Pause()
 			c.recorder.SetDeletionsPaused(true)
 			restartWithFailpoint := func() {
 				c.cluster.WaitUntilCaughtUp()
-				c.victim.Kill()
-				c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2")
+				c.target.Kill()
+				c.target.StartExpectingExit("SENSORLOG_FAILPOINT=" + step + ":2")
 			}
 			restartWithFailpoint()
-			c.waitUntilVictimLeads(func() { // A crash at step as a follower does not count.
+			c.waitUntilTargetLeads(func() { // A crash at step as a follower does not count.
 				c.requireCrashAt(step)
-				c.victim.Start() // Otherwise the replay of its WAL could reach step at every start.
+				c.target.Start() // Otherwise the replay of its WAL could reach step at every start.
 				restartWithFailpoint()
 			})
 			lagging, acknowledging := c.peers[0], c.peers[1]
@@ -115,8 +115,8 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 			}
 			// The acknowledgments are held most of the time, so the leader has an uncommitted tail.
 			c.waitForCrash(step, func() {
-				for deadline := time.Now().Add(5 * time.Second); c.victim.IsRunning() && time.Now().Before(deadline); {
-					c.cluster.Block(acknowledging, c.victim)
+				for deadline := time.Now().Add(5 * time.Second); c.target.IsRunning() && time.Now().Before(deadline); {
+					c.cluster.Block(acknowledging, c.target)
 					time.Sleep(20 * time.Millisecond)
 					c.cluster.Heal()
 					time.Sleep(time.Millisecond)
@@ -126,7 +126,7 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 				lagging.Start()
 			}
 			c.waitForSeals(acknowledging)
-			c.victim.Start()
+			c.target.Start()
 			c.cluster.WaitUntilCaughtUp()
 		})
 	}
@@ -136,18 +136,18 @@ func TestLeaderCrashesAtEachSegmentStep(t *testing.T) {
 func TestFollowerCrashesAtEachStepOfReplacingUncommittedEntries(t *testing.T) {
 	c := startCrashTest(t)
 	for _, step := range append([]string{failpoint.BeforeManifestSwitch, failpoint.AfterManifestSwitch}, receiverOnlySteps...) {
-		c.waitUntilVictimLeads(func() { t.Fatalf("%s is not running", c.victim.Name) })
-		c.recordFault("deposed leader "+c.victim.Name+" crashes at "+step, func() {
+		c.waitUntilTargetLeads(func() { t.Fatalf("%s is not running", c.target.Name) })
+		c.recordFault("deposed leader "+c.target.Name+" crashes at "+step, func() {
 			// The isolated leader appends entries that never commit, and its successor seals others at their indexes.
-			c.cluster.Isolate(c.victim)
+			c.cluster.Isolate(c.target)
 			time.Sleep(300 * time.Millisecond)
-			c.victim.Kill()
+			c.target.Kill()
 			c.cluster.ResetConnections()
 			c.cluster.Heal()
 			c.waitForSeals(c.peers[0])
-			c.victim.StartExpectingExit("SENSORLOG_FAILPOINT=" + step)
+			c.target.StartExpectingExit("SENSORLOG_FAILPOINT=" + step)
 			c.waitForCrash(step, func() {})
-			c.victim.Start()
+			c.target.Start()
 			c.cluster.WaitUntilCaughtUp()
 		})
 	}

@@ -43,7 +43,7 @@ type damageTest struct {
 	random   *rand.Rand
 	finished *load.Load
 	shardID  uint32
-	victim   *harness.Node
+	target   *harness.Node
 }
 
 func startDamageTest(t *testing.T) *damageTest {
@@ -59,7 +59,7 @@ func startDamageTest(t *testing.T) *damageTest {
 		finished: finished,
 		shardID:  findBusiestShard(t, cluster),
 	}
-	test.victim = cluster.FindLeader(test.shardID)
+	test.target = cluster.FindLeader(test.shardID)
 	// All of the finished load is in segments, so even a follower read may not lack any of it.
 	for _, node := range cluster.Nodes {
 		waitForIncrease(cluster, node, flushBytesMetric, 200e3)
@@ -68,15 +68,15 @@ func startDamageTest(t *testing.T) *damageTest {
 	return test
 }
 
-// listFilesByKind groups the victim's files by their paths with numbers replaced.
+// listFilesByKind groups the target's files by their paths with numbers replaced.
 // Of the shard directories it includes only the loaded one.
 func (d *damageTest) listFilesByKind() map[string][]string {
 	files := map[string][]string{}
-	requireNoError(d.t, fs.WalkDir(os.DirFS(d.victim.DataDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
+	requireNoError(d.t, fs.WalkDir(os.DirFS(d.target.DataDirectory), ".", func(path string, entry fs.DirEntry, err error) error {
 		isOtherShard := strings.Contains(path, "shards/") && !strings.Contains(path, fmt.Sprintf("shards/%d-", d.shardID))
 		if err == nil && !entry.IsDir() && !isOtherShard && !strings.Contains(path, "quarantine") && !strings.HasSuffix(path, ".tmp") {
 			kind := numberPattern.ReplaceAllString(path, "N")
-			files[kind] = append(files[kind], filepath.Join(d.victim.DataDirectory, path))
+			files[kind] = append(files[kind], filepath.Join(d.target.DataDirectory, path))
 		}
 		return err
 	}))
@@ -91,21 +91,21 @@ func (d *damageTest) damageFile(path, damage string) {
 		return
 	}
 	offset := d.random.IntN(max(1, usedBytes))
-	d.t.Logf("%s %s at offset %d of %d", damage, strings.TrimPrefix(path, d.victim.DataDirectory), offset, len(content))
+	d.t.Logf("%s %s at offset %d of %d", damage, strings.TrimPrefix(path, d.target.DataDirectory), offset, len(content))
 	requireNoError(d.t, damages[damage](path, content, offset))
 }
 
-// waitForRepair requires that the victim gives no wrong answer, and in the end holds an intact copy.
+// waitForRepair requires that the target gives no wrong answer, and in the end holds an intact copy.
 func (d *damageTest) waitForRepair() {
-	d.cluster.WaitUntil(d.victim.Name+" is repaired", func() error {
+	d.cluster.WaitUntil(d.target.Name+" is repaired", func() error {
 		for _, isFollower := range []bool{true, false} {
-			if err := d.finished.Verify(d.victim.URL, isFollower); errors.Is(err, apiclient.ErrUnavailable) {
+			if err := d.finished.Verify(d.target.URL, isFollower); errors.Is(err, apiclient.ErrUnavailable) {
 				return err
 			} else if err != nil {
 				d.t.Fatalf("wrong answer: %v", err)
 			}
 		}
-		output, err := d.victim.Run("verify", "--shard", fmt.Sprint(d.shardID))
+		output, err := d.target.Run("verify", "--shard", fmt.Sprint(d.shardID))
 		if err != nil {
 			return fmt.Errorf("%w\n%s", err, output)
 		}
@@ -114,14 +114,14 @@ func (d *damageTest) waitForRepair() {
 	d.cluster.WaitUntilCaughtUp()
 }
 
-// finishAndVerifyAlone also reads from the victim while its peers are down, so that it must use its own files.
+// finishAndVerifyAlone also reads from the target while its peers are down, so that it must use its own files.
 func (d *damageTest) finishAndVerifyAlone() {
 	d.finishAndVerify()
-	for _, node := range d.cluster.Others(d.victim) {
+	for _, node := range d.cluster.Others(d.target) {
 		node.Kill()
 	}
-	requireNoError(d.t, d.finished.Verify(d.victim.URL, true))
-	requireNoError(d.t, d.background.Verify(d.victim.URL, true))
+	requireNoError(d.t, d.finished.Verify(d.target.URL, true))
+	requireNoError(d.t, d.background.Verify(d.target.URL, true))
 }
 
 func TestEachKindOfFileIsRepaired(t *testing.T) {
@@ -129,18 +129,18 @@ func TestEachKindOfFileIsRepaired(t *testing.T) {
 	for damage := range damages {
 		t.Run(damage, func(t *testing.T) {
 			d := startDamageTest(t)
-			d.victim.Kill()
+			d.target.Kill()
 			kinds := slices.Sorted(maps.Keys(d.listFilesByKind()))
 			if len(kinds) < 5 {
 				t.Fatalf("file kinds = %v, expected at least identity, cluster map, WAL, manifest and segment", kinds)
 			}
 			for _, kind := range kinds {
 				d.recordFault(damage+" "+kind, func() {
-					d.victim.Kill()
+					d.target.Kill()
 					if paths := d.listFilesByKind()[kind]; len(paths) > 0 { // A recycled WAL file may not exist at this moment.
 						d.damageFile(paths[d.random.IntN(len(paths))], damage)
 					}
-					d.victim.Start()
+					d.target.Start()
 					d.waitForRepair()
 				})
 			}
@@ -167,7 +167,7 @@ func TestSegmentsDamagedUnderARunningLeaderAreRepaired(t *testing.T) {
 			}
 			d.waitForRepair()
 			// A deleted file stays readable while it is open, and damage may hide behind the block cache.
-			d.victim.Restart()
+			d.target.Restart()
 			d.waitForRepair()
 		})
 	}
