@@ -54,4 +54,4 @@ A new source costs about 2.7 µs on the receiving node (profile of 2 million `na
 Inflating takes about 200 ns of a gzip `narrow` line.
 
 Names are learned only from a commit, so every line of a source's first request is named. A 60 MB request of 5,000-field lines for two new sources
-took 2.0 s on three nodes, and 0.21 and 0.12 s when repeated. Letting later rows refer to an earlier named row of the same batch would remove most of that.
+took 2.0 s on three nodes, and 0.21 and 0.12 s when repeated. Letting later rows refer to an earlier named row of the same batch would remove most of that. [series-creation.md](series-creation.md) has the later work.

@@ -1,0 +1,37 @@
+# Flushing small and sparse blocks
+
+## Problem
+
+`narrow` has one source per sensor, so a memtable of 8 MiB holds about ten rows per source. Flushing took 26% of a node's CPU, 212 ns per reading:
+42 for timestamps, 35 for values, 55 for the transposition and 35 for grouping rows by source. The file format was to stay as it is.
+
+## Changes
+
+- **Equal timestamps are encoded once.** The sources of one turbine have consecutive IDs and mostly the same timestamps, so the writer keeps the previous block's encoding.
+- **Up to three fields skip the matrix** (`store/dense.go`), if every row has all of them in order.
+- **Sparse columns are compressed with AVX-512,** for `fleet`.
+
+`go test ./internal/store -run '^$' -bench WritePath/narrow -benchtime 1x -seals 14` on a shared machine, alternated. The output has the same size.
+
+| Version | Flush, ns per reading |
+|---|---|
+| Before | 302, 287, 253 |
+| Only the timestamps | 249, 264, 241 |
+| Only without the matrix | 285, 314, 271 |
+| Both | 197, 169, 179 |
+
+The two gains do not add up, so the noise is about as large as either. In a running node's profile, flushing fell from 212 to 137 ns.
+
+On `fleet` the AVX-512 loop cut `appendPresent` from 0.23 to 0.05 s of the benchmark's profile, and the flush from 53.9 to 49.6 ns (one pair of runs).
+
+## What failed
+
+- Indexing a command's rows in two loops, so that the atomic stores do not wait for cache misses: 43 to 47 ns against 35 to 36.
+- Loading 256 row headers before copying the rows by source: 183 to 199 ns against 169 to 197.
+- Skipping eight positions at a time in the search for absent rows: 0.17 against 0.18 s of the profile.
+
+## Left
+
+A `narrow` reading costs each node about 690 ns: flush 20%, system calls 15%, the scheduler 12%, parsing 11%, gzip 10%, indexing 7%. No one of them leads to a million readings
+per CPU second. Blocks that hold all sources of a device would remove most of the flush, and need a new file format.
+The vector kernel of the transposition stops at a row's first missing field, so on `fleet` the scalar loop is about a fifth of the flush.
