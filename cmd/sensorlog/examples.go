@@ -9,7 +9,8 @@ func (*serverCommand) Help() string {
 	return formatExamples(
 		"sensorlog server --name n1 --data-dir data --seeds 127.0.0.1:7086",
 		"sensorlog server --name n1 --data-dir /var/lib/sensorlog --tls-dir /etc/sensorlog/tls \\",
-		"  --http-address :8086 --peer-address :7086 --seeds n1.example.com:7086,n2.example.com:7086,n3.example.com:7086",
+		"  --http-address :8086 --peer-address :7086 \\",
+		"  --seeds n1.example.com:7086,n2.example.com:7086,n3.example.com:7086",
 	)
 }
 
@@ -35,7 +36,10 @@ func (*tokenCommand) Help() string {
 }
 
 func (*certificatesCommand) Help() string {
-	return formatExamples("sensorlog certificates n1.example.com n2.example.com n3.example.com", "sensorlog certificates n4.example.com,10.0.0.4 --output-dir certificates")
+	return formatExamples(
+		"sensorlog certificates n1.example.com n2.example.com n3.example.com",
+		"sensorlog certificates n4.example.com,10.0.0.4 --output-dir certificates",
+	)
 }
 
 func (*verifyCommand) Help() string {

@@ -137,6 +137,10 @@ func serveRead(ctx context.Context, response http.ResponseWriter, service *query
 		err = call.writeResult(ctx, service, outputFormat, sink)
 	}
 	if err != nil && hasStarted {
+		// The client sees only a closed connection, so the log is the only record of the cause.
+		if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.ErrorLog != nil && ctx.Err() == nil {
+			server.ErrorLog.Printf("query aborted after its response had started: %v", err)
+		}
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
 		writeQueryError(response, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/retention"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -68,7 +69,7 @@ func (n *Node) completeRestore(ctx context.Context) error {
 	}
 	restore, targets := n.config.Restore, map[topology.ShardID]backup.Target{}
 	for shard, founders := range n.Agent.Map().FoundingReplicas(n.Agent.NodeID()) {
-		directory := filepath.Join(n.config.DataDirectory, replicaDirectoryName, "shards", fmt.Sprintf("%d-0", shard))
+		directory := replica.LocateDirectory(filepath.Join(n.config.DataDirectory, replicaDirectoryName), shard, topology.NewReplicaID(n.Agent.NodeID(), 0))
 		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders}
 	}
 	reason := "restoring backup " + restore.Manifest.Name

@@ -58,7 +58,12 @@ const (
 )
 
 func (h *Host) groupDirectory(shard topology.ShardID, id topology.ReplicaID) string {
-	return filepath.Join(h.options.Directory, shardsDirectory, fmt.Sprintf(groupDirectoryName, shard, uint64(id>>32)))
+	return LocateDirectory(h.options.Directory, shard, id)
+}
+
+// LocateDirectory returns the directory of a replica's store under hostDirectory, which is Options.Directory.
+func LocateDirectory(hostDirectory string, shard topology.ShardID, id topology.ReplicaID) string {
+	return filepath.Join(hostDirectory, shardsDirectory, fmt.Sprintf(groupDirectoryName, shard, uint64(id>>32)))
 }
 
 // FindSegment implements consensus.SegmentIndex.
