@@ -33,7 +33,7 @@ But only the last day changes. Each shard now keeps its partial groups, and the 
 | Repeated, no ingest | 0.70 to 1.25 s | 9 to 34 ms |
 | p50 during `fleet` ingest on top of the year | 1,017 ms | 104 ms; 407 ms in a run at a load average of 90 |
 
-The first query is as slow as before. PromQL does not use this cache.
+The first query is as slow as before. A PromQL aggregation over windows uses the same cache, if its steps keep their phase.
 
 ## A farm's latest values
 

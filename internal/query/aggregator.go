@@ -19,7 +19,6 @@ var rollupSteps = [...]int64{int64(24 * time.Hour), int64(time.Hour), int64(10 *
 type aggregator struct {
 	*worker
 	locator bucketLocator
-	times   row.TimeRange // The part of the plan's range that is being read.
 	// summaryStep is the step requested from the store, or -1 if buckets are built from readings.
 	summaryStep int64
 	pieceReader *store.Reader // For reads nested in a call of the worker's reader.
@@ -45,7 +44,6 @@ func newAggregator(owner *worker) *aggregator {
 	p := owner.plan
 	a := &aggregator{
 		worker:  owner,
-		times:   p.Range,
 		locator: bucketLocator{Bucketing: p.aggregation.Bucketing, location: p.location},
 		groups:  groupTable{parts: p.parts, memory: reservation{budget: &owner.service.memory}},
 	}
@@ -96,14 +94,14 @@ func (a *aggregator) openPieceReader() *store.Reader {
 func (a *aggregator) aggregateSource(selection catalog.Selection) (err error) {
 	a.selectGroup(selection.Source)
 	if a.summaryStep >= 0 {
-		err = a.reader.Summarize(selection, a.times, a.summaryStep, a.addSummary)
+		err = a.reader.Summarize(selection, a.plan.Range, a.summaryStep, a.addSummary)
 	} else if err = a.checkReadingsRetained(); err == nil {
 		// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
 		var margin int64
 		if a.plan.parts&partIntegral != 0 {
 			margin = int64(a.plan.aggregation.MaxGap)
 		}
-		times := row.TimeRange{Min: addClamped(a.times.Min, -margin), Max: addClamped(a.times.Max, margin)}
+		times := row.TimeRange{Min: addClamped(a.plan.Range.Min, -margin), Max: addClamped(a.plan.Range.Max, margin)}
 		err = a.reader.Read(selection, times, a.addReadings)
 	}
 	if err != nil {
@@ -201,7 +199,7 @@ func (a *aggregator) addSummary(field row.FieldIndex, _ int64, summary *rollup.S
 // splitSummary summarizes again, on each side of the open bucket's end, the store's bucket that contains timestamp.
 func (a *aggregator) splitSummary(field row.FieldIndex, timestamp int64) error {
 	storeBuckets := bucketLocator{Bucketing: Bucketing{Step: a.summaryStep}}
-	whole := intersectRanges(storeBuckets.locate(timestamp), a.times)
+	whole := intersectRanges(storeBuckets.locate(timestamp), a.plan.Range)
 	selection := catalog.Selection{Source: a.source, Fields: []row.FieldIndex{field}}
 	for piece := intersectRanges(a.bounds, whole); ; piece = intersectRanges(a.locator.locate(piece.Max+1), whole) {
 		if err := a.openPieceReader().Summarize(selection, piece, 0, a.addSummary); err != nil {

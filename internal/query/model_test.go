@@ -389,3 +389,41 @@ func TestRepeatedAggregatesMatchModel(t *testing.T) {
 		}
 	}
 }
+
+// TestRepeatedWindowsMatchFirstQuery compares a repeated query with one whose extra matcher keeps it out of the result cache.
+func TestRepeatedWindowsMatchFirstQuery(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 0))
+	for range 40 {
+		cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, MemoryBytes: 64 << 20}), model{}
+		written.writeRandomReadings(cluster, random, 1500)
+		durations := []int64{7 * minute / 1e6, hour / 1e6, 3 * hour / 1e6, day / 1e6}
+		windows := query.Windows{
+			Step: durations[random.IntN(4)], Length: durations[random.IntN(4)], Function: query.WindowLatest + query.WindowFunction(random.IntN(int(query.WindowLast))),
+		}
+		collect := func(selector string) map[string][2]float64 {
+			result := map[string][2]float64{}
+			err := cluster.Services[0].AggregateWindows(t.Context(), makeRequest(t, selector), windows, []query.Function{query.FunctionSum},
+				query.Grouping{Labels: []string{"farm"}}, func(series *query.Series, buckets []query.Bucket) error {
+					for _, bucket := range buckets {
+						result[fmt.Sprint(series.Labels(), bucket.Start)] = [2]float64{float64(bucket.Count), bucket.Sum}
+					}
+					return nil
+				})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return result
+		}
+		for iteration := range 20 {
+			written.writeRandomReadings(cluster, random, random.IntN(2))
+			for range random.IntN(3) {
+				cluster.Compact()
+			}
+			windows.FirstEnd, windows.Count = origin/1e6+random.Int64N(5)*windows.Step+random.Int64N(6)/5, 1+random.IntN(int(5*day/1e6/windows.Step))
+			actual, expected := collect(`power`), collect(fmt.Sprintf(`power{absent!="%d"}`, iteration))
+			if !maps.EqualFunc(actual, expected, func(a, b [2]float64) bool { return a[0] == b[0] && math.Abs(a[1]-b[1]) <= 1e-7*max(1, math.Abs(b[1])) }) {
+				t.Fatalf("windows %+v: %v, expected %v", windows, actual, expected)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -63,13 +64,12 @@ func (c *resultCache) storeResult(key resultKey, result *shardResult) {
 
 // isCacheable reports whether the query has groups whose buckets depend only on their own readings.
 func (a *aggregator) isCacheable() bool {
-	aggregation := &a.plan.aggregation
-	return a.plan.operation == operationAggregate && aggregation.Grouping != nil &&
-		aggregation.Bucketing != Bucketing{} && a.plan.parts&partIntegral == 0
+	p := a.plan
+	return p.aggregation.Grouping != nil && p.parts&partIntegral == 0 && (p.aggregation.Bucketing != Bucketing{} || p.windows.Count > 1)
 }
 
-// findReusableRange returns the whole buckets of cached that lie in the query's range and have not changed, or an empty range.
-func (a *aggregator) findReusableRange(cached *shardResult) row.TimeRange {
+// findValidRange returns a part of the query's range in which the readings are still those of cached.
+func (a *aggregator) findValidRange(cached *shardResult) row.TimeRange {
 	if cached == nil {
 		return segment.NoTime
 	}
@@ -80,6 +80,55 @@ func (a *aggregator) findReusableRange(cached *shardResult) row.TimeRange {
 		}
 		valid.Max = changed.Min - 1
 	}
+	return valid
+}
+
+// splitPlan returns the range of the Bucket.Start that depend only on readings within valid, and the plans for the other buckets.
+func (a *aggregator) splitPlan(valid row.TimeRange) (reused row.TimeRange, missing []*plan) {
+	whole := a.plan
+	if whole.operation == operationWindows {
+		return a.splitWindows(valid)
+	}
+	if reused = a.findWholeBuckets(valid); reused.Min > reused.Max {
+		return reused, []*plan{whole}
+	}
+	if whole.Range.Min < reused.Min {
+		head := *whole
+		head.Range.Max, missing = reused.Min-1, append(missing, &head)
+	}
+	if reused.Max < whole.Range.Max {
+		tail := *whole
+		tail.Range.Min, missing = reused.Max+1, append(missing, &tail)
+	}
+	return reused, missing
+}
+
+// splitWindows is splitPlan for operationWindows.
+func (a *aggregator) splitWindows(valid row.TimeRange) (reused row.TimeRange, missing []*plan) {
+	whole, windows := a.plan, &a.plan.windows
+	computeRange := func(index int) row.TimeRange {
+		return convertWindow(windows.computeEnd(index)-windows.Length, windows.computeEnd(index))
+	}
+	start := sort.Search(windows.Count, func(index int) bool { return computeRange(index).Min >= valid.Min })
+	end := sort.Search(windows.Count, func(index int) bool { return computeRange(index).Max > valid.Max })
+	// At the ends of the timestamp range, a window's range is clamped and so does not identify it.
+	if start >= end || valid.Min > valid.Max || valid.Min == row.AllTime.Min || valid.Max == row.AllTime.Max ||
+		windows.Length == 0 || whole.Range.Min < a.snapshot.Floors().Readings {
+		return segment.NoTime, []*plan{whole}
+	}
+	for _, indexes := range [][2]int{{0, start}, {end, windows.Count}} {
+		if indexes[0] < indexes[1] {
+			part := *whole
+			part.windows.FirstEnd, part.windows.Count = windows.computeEnd(indexes[0]), indexes[1]-indexes[0]
+			part.Range = row.TimeRange{Min: computeRange(indexes[0]).Min, Max: computeRange(indexes[1] - 1).Max}
+			missing = append(missing, &part)
+		}
+	}
+	return row.TimeRange{Min: windows.computeEnd(start), Max: windows.computeEnd(end - 1)}, missing
+}
+
+// findWholeBuckets returns the range of the buckets that lie within valid. It may be empty.
+func (a *aggregator) findWholeBuckets(valid row.TimeRange) row.TimeRange {
 	if valid.Min >= valid.Max {
 		return segment.NoTime
 	}
@@ -104,6 +153,9 @@ func (a *aggregator) findReusableRange(cached *shardResult) row.TimeRange {
 func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	if a.cacheQuery == "" {
 		shape := plan{Request: Request{Selectors: a.plan.Selectors}, operation: a.plan.operation, aggregation: a.plan.aggregation}
+		if windows := a.plan.windows; a.plan.operation == operationWindows {
+			shape.windows = Windows{FirstEnd: floorModulo(windows.FirstEnd, windows.Step), Step: windows.Step, Length: windows.Length, Function: windows.Function}
+		}
 		a.cacheQuery = string(appendRequest(nil, &shape, assignment{}))
 	}
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range}
@@ -112,21 +164,16 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	a.shardGroups = recorded
 	defer recorded.memory.release()
 
-	cached, missing := a.service.results.findResult(key), []row.TimeRange{a.plan.Range}
-	if reused := a.findReusableRange(cached); reused.Min <= reused.Max {
-		if missing = missing[:0]; a.plan.Range.Min < reused.Min {
-			missing = append(missing, row.TimeRange{Min: a.plan.Range.Min, Max: reused.Min - 1})
-		}
-		if reused.Max < a.plan.Range.Max {
-			missing = append(missing, row.TimeRange{Min: reused.Max + 1, Max: a.plan.Range.Max})
-		}
-		for _, current := range cached.groups {
-			if err := a.addToGroup(current.key, current.name, selectBuckets(current.buckets, reused)); err != nil {
-				return err
-			}
+	cached := a.service.results.findResult(key)
+	reused, missing := a.splitPlan(a.findValidRange(cached))
+	for index := 0; reused.Min <= reused.Max && index < len(cached.groups); index++ {
+		current := &cached.groups[index]
+		if err := a.addToGroup(current.key, current.name, selectBuckets(current.buckets, reused)); err != nil {
+			return err
 		}
 	}
-	for _, a.times = range missing {
+	defer func() { a.plan = a.execution.plan }()
+	for _, a.plan = range missing {
 		if err := a.processSources(task); err != nil {
 			return err
 		}

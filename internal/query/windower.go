@@ -34,7 +34,6 @@ type pane struct {
 // each pane once, and then slides the windows over the panes.
 type windower struct {
 	*aggregator // For the current series, the groups and pieceReader.
-	windows     *Windows
 	// alignment is the common divisor of all edges in nanoseconds, if rollups have that alignment, or else 0.
 	alignment int64
 
@@ -45,8 +44,8 @@ type windower struct {
 }
 
 func newWindower(owner *aggregator) *windower {
-	w := &windower{aggregator: owner, windows: &owner.plan.windows}
-	alignment := w.windows.computeAlignment()
+	w := &windower{aggregator: owner}
+	alignment := w.plan.windows.computeAlignment()
 	if alignment%(segment.TenMinutes/nanosecondsPerMillisecond) == 0 && alignment < math.MaxInt64/nanosecondsPerMillisecond &&
 		owner.plan.Range.Min > math.MinInt64+segment.TenMinutes && owner.plan.Range.Max < math.MaxInt64-segment.TenMinutes {
 		w.alignment = alignment * nanosecondsPerMillisecond
@@ -56,7 +55,7 @@ func newWindower(owner *aggregator) *windower {
 
 func (w *windower) evaluateSource(selection catalog.Selection) (err error) {
 	w.selectGroup(selection.Source)
-	windows, times := w.windows, w.plan.Range
+	windows, times := &w.plan.windows, w.plan.Range
 	shortestPane := min(windows.Step, windows.Length)
 	const hour = 3_600_000
 	switch {
@@ -100,7 +99,7 @@ func (w *windower) beginSeries(field row.FieldIndex) error {
 // openPane returns the pane of timestamp. Timestamps of a series must not decrease.
 func (w *windower) openPane(timestamp int64) *pane {
 	if millisecond := truncateTimestamp(timestamp); len(w.panes) == 0 || millisecond > w.panes[len(w.panes)-1].end {
-		w.panes = append(w.panes, pane{end: w.windows.findPaneEnd(millisecond)})
+		w.panes = append(w.panes, pane{end: w.plan.windows.findPaneEnd(millisecond)})
 	}
 	return &w.panes[len(w.panes)-1]
 }
@@ -127,8 +126,8 @@ func (w *windower) readWindows(selection catalog.Selection) error {
 				return err
 			}
 			probe := truncateTimestamp(timestamps[len(timestamps)-minSkippedReadings])
-			gapEnd := findLastTimestamp(w.windows.findPaneEnd(probe))
-			if w.windows.containsMillisecond(probe) || gapEnd < timestamps[len(timestamps)-1] || gapEnd >= times.Max {
+			gapEnd := findLastTimestamp(w.plan.windows.findPaneEnd(probe))
+			if w.plan.windows.containsMillisecond(probe) || gapEnd < timestamps[len(timestamps)-1] || gapEnd >= times.Max {
 				return nil
 			}
 			times.Min = gapEnd + 1
@@ -155,15 +154,15 @@ func (w *windower) addChunk(field row.FieldIndex, timestamps []int64, values *co
 	var end int
 	for start := 0; start < len(timestamps) && err == nil; start = end {
 		millisecond := truncateTimestamp(timestamps[start])
-		_, count := segment.FindRows(timestamps[start:], row.TimeRange{Min: math.MinInt64, Max: findLastTimestamp(w.windows.findPaneEnd(millisecond))})
+		_, count := segment.FindRows(timestamps[start:], row.TimeRange{Min: math.MinInt64, Max: findLastTimestamp(w.plan.windows.findPaneEnd(millisecond))})
 		switch end = start + count; {
-		case !w.windows.containsMillisecond(millisecond):
-		case w.windows.Function == WindowReadings:
+		case !w.plan.windows.containsMillisecond(millisecond):
+		case w.plan.windows.Function == WindowReadings:
 			for _, timestamp := range timestamps[start:end] {
 				w.timestamps = append(w.timestamps, truncateTimestamp(timestamp))
 			}
 			w.values.AppendRange(values, start, end)
-		case w.windows.Function == WindowLatest:
+		case w.plan.windows.Function == WindowLatest:
 			err = w.addLatest(field, timestamps[end-1], values.Value(end-1))
 		default:
 			w.openPane(timestamps[start]).AddColumn(timestamps, values, start, end)
@@ -199,7 +198,7 @@ func (w *windower) distributeSummary(summary *rollup.Summary) error {
 	pieces := [2]row.TimeRange{{Min: summary.FirstTimestamp, Max: paneEnd}, {Min: paneEnd + 1, Max: summary.LastTimestamp}}
 	if w.alignment > 0 {
 		// The first reading is on the edge: it begins a bucket, but it ends a window.
-		if rest, isExact := removeFirstReading(summary, w.windows.Function); isExact || !w.windows.containsMillisecond(current.end+1) {
+		if rest, isExact := removeFirstReading(summary, w.plan.windows.Function); isExact || !w.plan.windows.containsMillisecond(current.end+1) {
 			w.addEdgeReading(current, summary)
 			w.openPane(summary.LastTimestamp).Merge(&rest)
 			return nil
@@ -227,7 +226,7 @@ func (w *windower) distributeSummary(summary *rollup.Summary) error {
 
 // addEdgeReading adds the first reading of summary to target. A sum needs the extremes only for HasImpreciseSum.
 func (w *windower) addEdgeReading(target *pane, summary *rollup.Summary) {
-	first, function := summary.First.Float64(), w.windows.Function
+	first, function := summary.First.Float64(), w.plan.windows.Function
 	if target.Count > 0 && (function == WindowSum || function == WindowMean) && math.Abs(first) <= maxOrdinaryMagnitude {
 		target.Count, target.Sum = target.Count+1, target.Sum+first
 		return
@@ -271,7 +270,7 @@ func removeFirstReading(summary *rollup.Summary, function WindowFunction) (rest 
 // merged with its successors up to middle, and tail merges [middle, high). So a
 // window costs a constant number of merges, however many panes it spans.
 func (w *windower) finishSeries() error {
-	windows, panes := w.windows, w.panes
+	windows, panes := &w.plan.windows, w.panes
 	w.panes = panes[:0]
 	var tail rollup.Summary
 	for index, low, middle, high := 0, 0, 0, 0; low < len(panes); index++ {
@@ -321,7 +320,7 @@ func (w *windower) emitWindow(end int64, summary *rollup.Summary) (err error) {
 		return nil
 	}
 	var result float64
-	switch function := w.windows.Function; function {
+	switch function := w.plan.windows.Function; function {
 	case WindowCount:
 		result = float64(summary.Count)
 	case WindowPresent:
@@ -342,7 +341,7 @@ func (w *windower) emitWindow(end int64, summary *rollup.Summary) (err error) {
 			divisor = float64(summary.Count)
 		}
 		result = summary.Sum / divisor
-		if times := convertWindow(end-w.windows.Length, end); HasImpreciseSum(summary) && times.Min >= w.snapshot.Floors().Readings {
+		if times := convertWindow(end-w.plan.windows.Length, end); HasImpreciseSum(summary) && times.Min >= w.snapshot.Floors().Readings {
 			if result, err = w.sumReadings(times, divisor); err != nil {
 				return err
 			}

@@ -23,6 +23,7 @@ const maxRememberedTexts = 1 << 16
 // worker is one goroutine of an execution. It processes one shard at a time.
 type worker struct {
 	*execution
+	plan    *plan // That of the execution, or the part of it that the result cache lacks.
 	ctx     context.Context
 	pacer   pacer
 	cost    int
@@ -40,7 +41,7 @@ type worker struct {
 }
 
 func newWorker(ctx context.Context, owner *execution) *worker {
-	w := &worker{execution: owner, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
+	w := &worker{execution: owner, plan: owner.plan, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
 	w.encoder.emit = w.emitPage
 	switch owner.plan.operation {
 	case operationAggregate:
