@@ -28,6 +28,7 @@ The review and the scripts here are a model's work. Seeds belong to the commit a
 | Seed 5086456 | **Second group.** After a forced recovery, an emptied founder with an outdated map polled the other two. Their nodes, emptied too but in the placement again, recreated the founding IDs, and the three elected a first leader | A founding ID is recreated only if the node's map lists it |
 | Seed 4020664 | In the simulation: a sync that was already waiting stayed stalled for 10 s after the faults had ended | Waiting jobs follow the stall's current end |
 | Seed 5192718 | **Write loss, not fixed.** Two of a former membership's three disks were old, and the third voter lagged behind the move | A stated limit; see below |
+| A drain during an export | Dropping a replica closed its segments under a running query, which then failed | The files stay until the last snapshot is released |
 | Fuzzer design | A short command in the WAL would panic at apply; an undecodable membership was accepted | Both are decoding errors |
 
 Seeds 10907, 64554 and 68800 are liveness failures that the day's own fixes exposed or caused. The recovery protocol's safety holes were found by

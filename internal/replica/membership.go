@@ -13,7 +13,7 @@ import (
 type removals struct {
 	// tombstones lists the dropped replicas, which a delayed message must not recreate.
 	tombstones []replicaKey
-	// groups keep their files until their drop record is durable and their jobs have ended.
+	// groups keep their files until their drop record is durable and their jobs and queries have ended.
 	groups []*group
 	// createRetryTick delays the recreation of replicas after an error.
 	createRetryTick uint64
@@ -159,6 +159,9 @@ func (h *Host) tickRemovals() {
 		}
 		h.releaseLeases(func(l *lease) bool { return l.group == g })
 		g.releaseDigestSnapshot()
+		if g.store.HasSnapshots() {
+			return false
+		}
 		var err error
 		h.env.Run(func() {
 			g.store.Close()

@@ -365,3 +365,21 @@ func TestHealingEndsTheStallOfAWaitingSync(t *testing.T) {
 		s.runFor(time.Second)
 	})
 }
+
+func TestDroppedReplicaKeepsItsFilesUntilItsQueriesEnd(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.writeLines(30)
+		old := s.c.copyDisk(nil)
+		var snapshot *store.Snapshot
+		s.c.withProcess(func(host *replica.Host) {
+			host.StartRead(&replica.Read{Shards: []topology.ShardID{0}, Done: func(results []replica.ReadResult) { snapshot = results[0].Snapshot }})
+			_ = host.DropReplica(0, s.findStatus(s.c).ID)
+		})
+		if s.runFor(time.Second); len(s.c.disk.ListFiles("/data/shards")) == 0 {
+			s.fail("the replica's files were deleted under an open snapshot")
+		}
+		snapshot.Release()
+		s.waitUntil("the replica's files are deleted", func() bool { return len(s.c.disk.ListFiles("/data/shards")) == 0 })
+		s.c.restoreDisk(old, false)
+	})
+}

@@ -54,6 +54,7 @@ func (s *Store) pinDurable() *Snapshot {
 // newSnapshot requires Store.mutex.
 func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	s.version.references++
+	s.snapshotCount++
 	// A received segment can lack data below a floor that this replica has not applied yet.
 	floors = floors.Raise(s.version.purgedFloors)
 	return &Snapshot{store: s, version: s.version, tombstones: s.version.tombstones, floors: Floors(floors)}
@@ -148,5 +149,13 @@ func (s *Snapshot) Release() {
 	s.readers, s.released = nil, true
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
+	s.store.snapshotCount--
 	s.store.releaseVersion(s.version)
+}
+
+// HasSnapshots reports whether a snapshot has not been released yet. Close would make its reads fail.
+func (s *Store) HasSnapshots() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshotCount > 0
 }

@@ -50,6 +50,7 @@ type Store struct {
 	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
 	obsolete       []*storedSegment         // Unreferenced, and still on disk.
 	partial        partialDownload
+	snapshotCount  int // Of unreleased snapshots.
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is
