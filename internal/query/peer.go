@@ -54,7 +54,9 @@ func (e peerError) Unwrap() error { return e.kind }
 // servePeer executes the part of a query that another node assigned to this one.
 func (s *Service) servePeer(ctx context.Context, request []byte, response *transport.Reply) {
 	writer := &frameWriter{response: response}
+	writer.mutex.Lock() // After a pause, the timer can fire before the assignment.
 	writer.keepalive = time.AfterFunc(keepaliveInterval, writer.sendKeepalive)
+	writer.mutex.Unlock()
 	defer writer.close()
 	// A failed write means that the coordinator is gone.
 	if err := s.executeForPeer(ctx, request, writer); err == nil {
