@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,21 +16,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-func startPrometheusServer(t *testing.T) (*querytest.Cluster, string) {
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4})
-	var table routeTable
-	registerPrometheusRoutes(&table, cluster.Services[0])
-	mux := http.NewServeMux()
-	for _, registered := range table.routes {
-		mux.Handle(registered.pattern, registered.handler)
-	}
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return cluster, server.URL + "/api/v1/"
-}
-
 func TestPrometheusAnswers(t *testing.T) {
-	cluster, baseURL := startPrometheusServer(t)
+	cluster, baseURL := startReadServer(t)
 	cluster.Write(querytest.MakeKey("turbine", "t1", "site id", `"7"`), 1500e6+1, row.NamedField{Name: "power", Value: row.FloatValue(-0.25)})
 	cluster.Write(querytest.MakeKey("turbine", "t2"), 600e9, row.NamedField{Name: "speed", Value: row.FloatValue(math.Inf(1))})
 	const power = `{"__name__":"power","site id":"\"7\"","turbine":"t1"}`
@@ -61,7 +47,7 @@ func TestPrometheusAnswers(t *testing.T) {
 }
 
 func TestPrometheusErrors(t *testing.T) {
-	cluster, baseURL := startPrometheusServer(t)
+	cluster, baseURL := startReadServer(t)
 	cluster.Write(querytest.MakeKey("turbine", "t1"), 0, row.NamedField{Name: "power", Value: row.IntValue(1)}, row.NamedField{Name: "speed", Value: row.IntValue(1)})
 	requireError := func(call, expected string) {
 		status, body, _ := postRead(t, baseURL, call)
@@ -86,7 +72,7 @@ func TestPrometheusErrors(t *testing.T) {
 }
 
 func TestPrometheusSeriesAreStreamedUpToTheLimit(t *testing.T) {
-	cluster, baseURL := startPrometheusServer(t)
+	cluster, baseURL := startReadServer(t)
 	for turbine := range 20_000 {
 		cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), 0, row.NamedField{Name: "power", Value: row.IntValue(1)})
 	}
@@ -115,7 +101,7 @@ func TestPrometheusPointsMatchStrconv(t *testing.T) {
 
 // TestSourceVectorEqualsEngine relies on a limit making the engine evaluate a bare selector.
 func TestSourceVectorEqualsEngine(t *testing.T) {
-	cluster, baseURL := startPrometheusServer(t)
+	cluster, baseURL := startReadServer(t)
 	random := rand.New(rand.NewPCG(2, 0))
 	values := []row.Value{
 		row.FloatValue(1.25), row.FloatValue(math.Pi), row.FloatValue(math.NaN()), row.IntValue(-3), row.BoolValue(true),

@@ -24,6 +24,7 @@ func startReadServer(t *testing.T) (*querytest.Cluster, string) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4})
 	var table routeTable
 	registerReadRoutes(&table, cluster.Services[0])
+	registerPrometheusRoutes(&table, cluster.Services[0])
 	mux := http.NewServeMux()
 	for _, registered := range table.routes {
 		mux.Handle(registered.pattern, registered.handler)

@@ -9,10 +9,8 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +19,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/prometheus"
 )
 
 // The readings cover the hour before end, one per minute. The value is 100 times the turbine's number, plus the minute.
@@ -164,15 +163,8 @@ func (f fixture) checkPrometheusConfiguration(t *testing.T) {
 	requireCommand(t, "prometheus")
 	sample, err := os.ReadFile("../../deploy/prometheus/prometheus.yml")
 	requireNoError(t, err)
-	directory, address := t.TempDir(), strings.TrimPrefix(f.cluster.Nodes[1].URL, "http://")
-	path := filepath.Join(directory, "prometheus.yml")
-	configuration := regexp.MustCompile(`[\d.]+:\d+`).ReplaceAllString(string(sample), address)
-	requireNoError(t, os.WriteFile(path, []byte(configuration), 0o600))
-	server := exec.CommandContext(t.Context(), "prometheus", "--config.file", path, "--log.level", "warn",
-		"--storage.tsdb.path", filepath.Join(directory, "data"), "--web.listen-address", "127.0.0.1:0")
-	server.Stderr, server.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
+	address := strings.TrimPrefix(f.cluster.Nodes[1].URL, "http://")
+	prometheus.Start(t, regexp.MustCompile(`[\d.]+:\d+`).ReplaceAllString(string(sample), address))
 	for deadline := time.Now().Add(harness.Timeout); ; time.Sleep(200 * time.Millisecond) {
 		value, _, _, err := f.client.Query(t.Context(), `up{job="sensorlog"} == 1`, time.Time{})
 		requireNoError(t, err)

@@ -7,38 +7,25 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/prometheus"
 )
 
 const turbineCount = 50
 
-func startPrometheus(t *testing.T, binary, exporterAddress, writeURL string) {
-	directory := t.TempDir()
-	configPath := filepath.Join(directory, "prometheus.yml")
+func startPrometheus(t *testing.T, exporterAddress, writeURL string) {
 	config := fmt.Sprintf(`
 scrape_configs:
   - {job_name: fleet, scrape_interval: 1s, static_configs: [{targets: [%q]}]}
 remote_write:
   - {url: %q, queue_config: {batch_send_deadline: 100ms, max_backoff: 500ms}}
 `, exporterAddress, writeURL)
-	if err := os.WriteFile(configPath, []byte(config), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	command := exec.CommandContext(t.Context(), binary, "--config.file", configPath, "--log.level", "warn",
-		"--storage.tsdb.path", filepath.Join(directory, "data"), "--web.listen-address", "127.0.0.1:0")
-	command.Stderr, command.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+	prometheus.Start(t, config)
 }
 
 // readScrapes returns the stored scrape numbers by turbine.
@@ -55,7 +42,7 @@ func readScrapes(t *testing.T, reader *client.Client) (map[string][]float64, err
 
 // Each scrape holds its own number, so a lost sample shows as a gap.
 func TestPrometheusWritesThroughLeaderFailures(t *testing.T) {
-	binary, err := exec.LookPath("prometheus")
+	_, err := exec.LookPath("prometheus")
 	if err != nil || testing.Short() {
 		t.Skip("needs the prometheus command, and starts server processes")
 	}
@@ -70,7 +57,7 @@ func TestPrometheusWritesThroughLeaderFailures(t *testing.T) {
 	}))
 	t.Cleanup(exporter.Close)
 	receiver := cluster.FindLeader(0)
-	startPrometheus(t, binary, exporter.Listener.Addr().String(), receiver.URL+"/api/v1/write")
+	startPrometheus(t, exporter.Listener.Addr().String(), receiver.URL+"/api/v1/write")
 	reader, err := client.New(client.Config{URLs: cluster.URLs()})
 	if err != nil {
 		t.Fatal(err)
