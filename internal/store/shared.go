@@ -11,7 +11,7 @@ import (
 
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
-	CacheBytes   int64            // Half for index pages and recent columns, half for windows. Default 64 MiB.
+	CacheBytes   int64            // 40% for index pages and recent columns, 60% for windows. Default 64 MiB.
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
 
@@ -89,8 +89,8 @@ func NewShared(options SharedOptions) *Shared {
 	options.CacheBytes = cmp.Or(options.CacheBytes, 64<<20)
 	shared := &Shared{
 		options: options,
-		cache:   segment.NewCache(options.CacheBytes/2, cmp.Or(options.MaxOpenFiles, 8192)),
-		windows: windowCache{capacityBytes: options.CacheBytes / 2, maxSpan: defaultMaxWindowSpan, now: options.Now},
+		cache:   segment.NewCache(options.CacheBytes*2/5, cmp.Or(options.MaxOpenFiles, 8192)),
+		windows: windowCache{capacityBytes: options.CacheBytes * 3 / 5, maxSpan: defaultMaxWindowSpan, now: options.Now},
 	}
 	shared.recent.initialize(options.Now)
 	return shared

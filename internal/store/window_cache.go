@@ -86,7 +86,7 @@ func (c *windowCache) findWindow(key windowKey, mayAdd bool) *window {
 	return found
 }
 
-// sweepIfDue evicts the windows that were not used since the previous sweep.
+// sweepIfDue evicts the windows that were not used since the previous sweep, and the rejected ones, which may fit now.
 func (c *windowCache) sweepIfDue() {
 	now, due := c.now().UnixNano(), c.nextSweep.Load()
 	if now < due || !c.nextSweep.CompareAndSwap(due, now+int64(windowSweepInterval)) {
@@ -96,12 +96,14 @@ func (c *windowCache) sweepIfDue() {
 		partition := &c.partitions[i]
 		partition.mutex.Lock()
 		for key, candidate := range partition.windows {
-			if !candidate.isUsed && candidate.mutex.TryLock() {
+			if !candidate.mutex.TryLock() {
+				continue
+			}
+			if candidate.isEvicted = !candidate.isUsed || candidate.times == segment.NoTime; candidate.isEvicted {
 				c.sizeBytes.Add(-candidate.chargedBytes)
-				candidate.isEvicted = true
-				candidate.mutex.Unlock()
 				delete(partition.windows, key)
 			}
+			candidate.mutex.Unlock()
 			candidate.isUsed = false
 		}
 		partition.mutex.Unlock()
@@ -157,7 +159,7 @@ func (w *window) reserveReadings(addedCount int) error {
 		return errWindowFull
 	}
 	if count > cap(w.timestamps) {
-		capacity := count + count/4 + 8
+		capacity := count + count/8 + 8
 		w.timestamps = append(make([]int64, 0, capacity), w.timestamps...)
 		w.values.Kinds = append(make([]row.Kind, 0, capacity), w.values.Kinds...)
 		w.values.Bits = append(make([]uint64, 0, capacity), w.values.Bits...)
@@ -251,7 +253,7 @@ func (r *Reader) updateWindow(w *window, selection catalog.Selection, times row.
 		w.values.Reset()
 		first = max(floor, times.Min-span/32)
 		w.times, w.position = row.TimeRange{Min: first, Max: first - 1}, position
-	} else if w.times.Min < floor || w.times.Min < first-w.span/8 {
+	} else if w.times.Min < floor || w.times.Min < first-w.span/16 {
 		w.dropBefore(max(floor, first))
 	}
 	switch {
