@@ -16,6 +16,9 @@ const (
 	resultCacheDivisor = 4
 	// maxShardResultBytes bounds the groups of one query and shard that are cached.
 	maxShardResultBytes = 1 << 20
+	// workerMemoryDivisor keeps the two group tables of all workers within a quarter of Config.MemoryBytes,
+	// so that a query's partial groups do not take the half that its coordinator may use.
+	workerMemoryDivisor = 4 * 2 * maxWorkers
 )
 
 // resultCache holds each shard's part of recent grouped aggregates. A repeated query reuses the buckets that
@@ -212,13 +215,14 @@ func (a *aggregator) releaseShardGroups() error {
 
 // addToGroup merges buckets into the current shard's groups while those can be cached, and otherwise into the worker's.
 func (a *aggregator) addToGroup(key, name []byte, buckets []Bucket) error {
+	maxBytes := a.service.memory.limitBytes / workerMemoryDivisor
 	switch {
 	case len(buckets) == 0:
 	case a.shardGroups != nil:
-		if a.shardGroups.add(key, name, buckets) != nil || a.shardGroups.memory.bytes > maxShardResultBytes {
+		if a.shardGroups.add(key, name, buckets) != nil || a.shardGroups.memory.bytes > min(maxBytes, maxShardResultBytes) {
 			return a.releaseShardGroups()
 		}
-	case a.groups.add(key, name, buckets) != nil: // The memory is full.
+	case a.groups.add(key, name, buckets) != nil || a.groups.memory.bytes > maxBytes:
 		return a.flushGroups()
 	}
 	return nil
