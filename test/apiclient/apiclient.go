@@ -14,7 +14,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
@@ -288,19 +287,18 @@ func (c *Client) ReadAggregate(baseURL string, query Query) ([]AggregateSeries, 
 	return response.Series, nil
 }
 
-// Sample is one element of the result of an instant PromQL query.
-type Sample struct {
+// PromQLSeries is one series of the result of a PromQL query.
+type PromQLSeries struct {
 	Labels map[string]string
-	Value  float64
+	Values []float64
 }
 
-// EvaluatePromQL calls /api/v1/query.
-func (c *Client) EvaluatePromQL(baseURL, expression string, evaluationTime time.Time, isFollower bool) ([]Sample, error) {
-	values := url.Values{"query": {expression}, "time": {evaluationTime.Format(time.RFC3339)}}
+// EvaluatePromQL calls the endpoint "query" or "query_range", and may change parameters.
+func (c *Client) EvaluatePromQL(baseURL, endpoint string, isFollower bool, parameters url.Values) ([]PromQLSeries, error) {
 	if isFollower {
-		values.Set("consistency", "follower")
+		parameters.Set("consistency", "follower")
 	}
-	body, err := c.Get(baseURL + "/api/v1/query?" + values.Encode())
+	body, err := c.Get(baseURL + "/api/v1/" + endpoint + "?" + parameters.Encode())
 	if err != nil {
 		return nil, err
 	}
@@ -309,19 +307,27 @@ func (c *Client) EvaluatePromQL(baseURL, expression string, evaluationTime time.
 			Result []struct {
 				Metric map[string]string
 				Value  [2]json.Number
+				Values [][2]json.Number
 			}
 		}
 	}
 	if err := json.Unmarshal(body, &response); err != nil {
-		return nil, fmt.Errorf("result of %s: %w", expression, err)
+		return nil, fmt.Errorf("result of %v: %w", parameters, err)
 	}
-	var samples []Sample
+	var result []PromQLSeries
 	for _, element := range response.Data.Result {
-		value, err := strconv.ParseFloat(string(element.Value[1]), 64)
-		if err != nil {
-			return nil, fmt.Errorf("result of %s: %w", expression, err)
+		if element.Values == nil {
+			element.Values = append(element.Values, element.Value)
 		}
-		samples = append(samples, Sample{element.Metric, value})
+		series := PromQLSeries{Labels: element.Metric}
+		for _, point := range element.Values {
+			value, err := point[1].Float64()
+			if err != nil {
+				return nil, fmt.Errorf("result of %v: %w", parameters, err)
+			}
+			series.Values = append(series.Values, value)
+		}
+		result = append(result, series)
 	}
-	return samples, nil
+	return result, nil
 }

@@ -140,40 +140,57 @@ func executeRead(client *apiclient.Client, history *History, read *Read) error {
 	return decode(read, readings)
 }
 
-// readCounts returns the number of readings in each ledger series, with its field key in the label "field".
-func readCounts(client *apiclient.Client, seed uint64, read *Read) (counts []apiclient.Sample, err error) {
+// readCounts returns the numbers of readings in each ledger series, with its field key in the label "field".
+func readCounts(client *apiclient.Client, seed uint64, read *Read) (counts []apiclient.PromQLSeries, err error) {
 	selector := fmt.Sprintf(`{_measurement="ledger",run="%d"}`, seed)
-	if read.UsesPromQL {
+	switch {
+	case read.UsesPromQL && read.IsStepped:
+		// The windows adjoin, and reach beyond the ledger of any run shorter than 6 hours.
+		expression := fmt.Sprintf(`sum by (turbine) (count_over_time(batch%s[10m]))`, selector)
+		return client.EvaluatePromQL(read.URL, "query_range", read.IsFollower, url.Values{
+			"query": {expression}, "start": {ledgerStart.Format(time.RFC3339)}, "end": {ledgerStart.AddDate(0, 0, 30).Format(time.RFC3339)}, "step": {"10m"},
+		})
+	case read.UsesPromQL:
 		expression := fmt.Sprintf(`label_replace(count_over_time(%s[1y]), "field", "$1", "__name__", "(.*)")`, selector)
-		return client.EvaluatePromQL(read.URL, expression, ledgerStart.AddDate(0, 0, 365), read.IsFollower)
+		return client.EvaluatePromQL(read.URL, "query", read.IsFollower, url.Values{"query": {expression}, "time": {ledgerStart.AddDate(0, 0, 365).Format(time.RFC3339)}})
 	}
-	response, err := client.ReadAggregate(read.URL, apiclient.Query{Selector: selector, IsFollower: read.IsFollower, Parameters: url.Values{"functions": {"count"}}})
+	parameters := url.Values{"functions": {"count"}}
+	if read.IsStepped {
+		parameters["step"], parameters["group_by"] = []string{"10m"}, []string{"turbine,__name__"}
+	}
+	response, err := client.ReadAggregate(read.URL, apiclient.Query{Selector: selector, IsFollower: read.IsFollower, Parameters: parameters})
 	for _, series := range response {
-		if len(series.Count) != 1 {
+		if len(series.Count) != 1 && !read.IsStepped {
 			return nil, fmt.Errorf("series %+v, expected one bucket", series)
 		}
 		series.Labels["field"] = series.Labels["__name__"]
-		counts = append(counts, apiclient.Sample{Labels: series.Labels, Value: series.Count[0]})
+		counts = append(counts, apiclient.PromQLSeries{Labels: series.Labels, Values: series.Count})
 	}
 	return counts, err
 }
 
-func decodeCounts(history *History, read *Read, samples []apiclient.Sample) error {
+func decodeCounts(history *History, read *Read, response []apiclient.PromQLSeries) error {
 	read.Counts, read.DeletedCounts = make([]int, history.GroupCount), make([]int, history.GroupCount)
 	deletableCounts := make([]int, history.GroupCount)
-	for _, sample := range samples {
+	for _, series := range response {
 		group := 0
-		for group < history.GroupCount && sample.Labels["turbine"] != formatGroup(group) {
+		for group < history.GroupCount && series.Labels["turbine"] != formatGroup(group) {
 			group++
 		}
 		counts := read.Counts
-		if sample.Labels["field"] == deletableField {
+		if series.Labels["field"] == deletableField {
 			counts = deletableCounts
 		}
 		if group == history.GroupCount || counts[group] != 0 {
-			return fmt.Errorf("unexpected series %+v", sample)
+			return fmt.Errorf("unexpected series %+v", series)
 		}
-		counts[group] = int(sample.Value)
+		for _, count := range series.Values {
+			counts[group] += int(count)
+		}
+	}
+	if read.UsesPromQL && read.IsStepped { // That expression omits the deletable readings.
+		read.DeletedCounts = nil
+		return nil
 	}
 	for group, count := range read.Counts {
 		read.DeletedCounts[group] = count - deletableCounts[group]

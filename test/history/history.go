@@ -103,7 +103,8 @@ type Read struct {
 	Group      int
 	FirstBatch int
 	IsFollower bool
-	UsesPromQL bool // Only with ReadCounts.
+	// These apply to ReadCounts. IsStepped asks for groups by time bucket, which nodes cache.
+	UsesPromQL, IsStepped bool
 	// IsFinal marks the last reads of a run, made after all writes and faults.
 	IsFinal bool
 

@@ -150,6 +150,7 @@ func (r *Recorder) runOperation(random *rand.Rand, group int) {
 		read := Read{Group: group, IsFollower: random.IntN(3) == 0}
 		read.Kind = []ReadKind{ReadCells, ReadCells, ReadCells, ReadCells, ReadLedger, ReadLedger, ReadLatest, ReadCounts}[random.IntN(8)]
 		read.UsesPromQL = read.Kind == ReadCounts && random.IntN(2) == 0
+		read.IsStepped = read.Kind == ReadCounts && random.IntN(2) == 0
 		if read.Kind == ReadLedger && random.IntN(50) > 0 {
 			r.mutex.Lock()
 			read.FirstBatch = max(0, len(r.history.Batches)-1000)
