@@ -90,6 +90,7 @@ second field that deletions remove, and two times per batch bound what a read ma
 | A tombstone in the memtable also hides later writes | deletion |
 | A flush drops its tombstones | deletion, by the counts |
 | Binary writes ignore their batch ID | responses: a reused ID is acknowledged |
+| The result cache reuses buckets up to the newest changed reading, not the oldest | fresh |
 
 | Bug found in the system | Found by |
 |---|---|
