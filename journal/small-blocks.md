@@ -21,8 +21,11 @@
 | Both | 197, 169, 179 |
 
 The two gains do not add up, so the noise is about as large as either. In a running node's profile, flushing fell from 212 to 137 ns.
+The whole system (`--profile narrow --rate 5e5 --warm-up 40s --duration 40s`) gained less reliably. Thousands of readings per CPU second, before and after: 335 and 393
+(eight minutes apart, load average about 30), then 268 and 284, and 280 and 284 (alternated, load average 25 to 92).
 
 On `fleet` the AVX-512 loop cut `appendPresent` from 0.23 to 0.05 s of the benchmark's profile, and the flush from 53.9 to 49.6 ns (one pair of runs).
+One pair of 40 s on three nodes gave 2.14 and 2.28 million readings per CPU second, for all changes together.
 
 ## What failed
 
