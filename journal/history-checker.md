@@ -46,7 +46,7 @@ HTTP proxy in `TestCheckerFindsPlantedBugs`, and 16 in scripted histories.
 | With all disks full, nodes handed leadership to each other (60 terms in 2 minutes) until no vote could be synced, so leader reads failed | `TestFullDisksRefuseWritesServeReadsAndRecover` | A probation period for failed disks still failed 1 of 4 runs. With transfers that need a healthy majority, 6 of 6 passed |
 | With both followers full, each write waits for its timeout and gets `unknown`, not a quick `rejected` | The same test, on 2 cores | Seen in 1 of 4 runs, and in none of the 6 after that change |
 
-One failure was the test's own: the crash test's victim reached its step before it led again. It is now restarted until it leads.
+One failure was the test's own: the crash test's target node reached its step before it led again. It is now restarted until it leads.
 
 ## Counts
 
