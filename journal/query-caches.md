@@ -5,7 +5,7 @@
 The main number counts the CPU of queries too. With 1,000 dashboards during 4.1 M readings/s of `fleet`, three nodes used 6.85 cores over 330 s. In the last 20 s,
 34% of a node's samples were in `Reader.Summarize` for two fleet means per second, and about as many in a farm's latest values.
 
-All figures are from three processes on the shared 32-core reference machine, whose load average was 20 to 90 from other jobs. CPU time is fairly repeatable there; tail latency is not.
+All figures are from three processes on the shared 32-core reference machine, whose load average was 20 to 90 from other jobs. CPU time rises by a third with that load, and tail latency by far more.
 They are single runs unless a range is given.
 
 ## The fleet mean: windows
@@ -19,6 +19,9 @@ The query slides by half a second and decoded the same five minutes each time.
 | **The decoded, deduplicated readings per series** | Chosen. A late row or a correction is an insertion into a sorted array, so exactness needs no argument. It costs about 20 bytes per reading |
 
 The cache admits nothing when it is full. Every query scans all 30,000 windows in the same order, so any eviction by age would leave no hits.
+
+With the default 4 GiB, the first sizing did not hold `fleet`: `Summarize` outside all caches still took 1.6 of a node's 22 CPU seconds in 10 s. Less slack per window and a larger share
+of the cache memory removed that from the profile.
 
 A cached state used to carry the memtable's row count, so a query with a slightly older snapshot missed whenever any source had been written.
 It now carries the number of its own source's newest row.
@@ -59,9 +62,19 @@ Together with columns for raw readings and pooled buffers, `tidy` went from 3.04
 For a farm, building a label set per series, the engine and printing the labels cost more than reading. An instant query of a bare selector now stays grouped by source.
 With 200 PromQL dashboards on `tidy`, the farm's p50 went from 13.4 to 5.5 ms. A test compares the bytes of both paths.
 
+## All together
+
+Server cores, with 1,000 dashboards. The versions also differ by other changes of the same hour, such as confirming a read with one follower.
+
+| Run | Before | After |
+|---|---|---|
+| `tidy`, 25 s, alternating, load average above 90 | 4.35, 4.32 | 3.56, 3.18 |
+| `fleet`, 330 s, not alternating | 6.85 at a load average near 30 | 5.18 near 45; 5.79 between 45 and 95 |
+
 ## Tests
 
 Nine faults were planted in the three caches, such as ignoring a correction, a deletion or the snapshot's age, or reusing a partial bucket. The model tests caught all nine.
+An existing test then failed once, because each shard's table came on top of the workers' tables, and a lone query was refused as overloaded. Both now have a small bound.
 
 ## What is left
 
