@@ -5,7 +5,7 @@
 The main number counts the CPU of queries too. With 1,000 dashboards during 4.1 M readings/s of `fleet`, three nodes used 6.85 cores over 330 s. In the last 20 s,
 34% of a node's samples were in `Reader.Summarize` for two fleet means per second, and about as many in a farm's latest values.
 
-All figures are from three processes on the shared 32-core reference machine, whose load average was 20 to 90 from other jobs. CPU time rises by a third with that load, and tail latency by far more.
+All figures are from three processes on a shared 32-core machine, whose load average was 20 to 90 from other jobs. CPU time rises by a third with that load, and tail latency by far more.
 They are single runs unless a range is given.
 
 ## The fleet mean: windows

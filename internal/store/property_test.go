@@ -137,12 +137,12 @@ func (s *scenario) damageAndRepair(m *member) {
 	if len(segments) == 0 {
 		return
 	}
-	victim := segments[s.random.IntN(len(segments))]
-	if !slices.ContainsFunc(s.members, func(other *member) bool { return other != m && other.Durable().Index >= victim.Last.Index }) {
+	damagedSegment := segments[s.random.IntN(len(segments))]
+	if !slices.ContainsFunc(s.members, func(other *member) bool { return other != m && other.Durable().Index >= damagedSegment.Last.Index }) {
 		return
 	}
 	s.checkOldSnapshot(m)
-	requireNoError(s.t, m.fileSystem.FlipBits(m.locateSegment(victim.number), s.random.Int64N(victim.Size), 0x10))
+	requireNoError(s.t, m.fileSystem.FlipBits(m.locateSegment(damagedSegment.number), s.random.Int64N(damagedSegment.Size), 0x10))
 	requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
 	if len(m.DamagedRanges()) != 1 {
 		s.t.Fatalf("damaged ranges = %v, expected one", m.DamagedRanges())
