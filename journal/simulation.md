@@ -34,6 +34,29 @@ The review and the scripts here are a model's work. Seeds belong to the commit a
 Seeds 10907, 64554 and 68800 are liveness failures that the day's own fixes exposed or caused. The recovery protocol's safety holes were found by
 reading or by Spin, and none by a seed: each needs four or five faults in one order. That is why every rule also has a script.
 
+## A million seeds
+
+1,000,000 seeds at `2f2a908` gave 8 failures. To attribute them, four changes were applied to that commit one at a time, and all 8 seeds were replayed with each:
+the three parts of `69afca0` (the founder rule, the skipped data loss, the end of stalls at `heal`) and a nil check. Each seed passes with exactly one of them.
+
+| Seed | Failure | Trace | Passes with |
+|---|---|---|---|
+| 8120039 | **Write loss, not fixed.** A leader had 18 of 30 committed entries | Of {1, 2, 4}, 1 was removed; 1 and 2 returned on old disks; 4 lagged | The skipped loss |
+| 5118095 | **Write loss, not fixed.** 13 of 24 | Of {1, 2, 5}, 2 was removed; 2 and 5 returned on old disks; 1 lagged | The skipped loss |
+| 5139652 | **Write loss, not fixed.** 97 of 109 | Of {1, 3, 4}, 4 got an old disk just before its removal committed; 3 then lost its log; 1 lagged | The skipped loss |
+| 4196094 | **Two leaders of term 7, not fixed** | Of {1, 2, 4}, 2 was emptied after its removal but before the map changed, and recreated its founding ID; 1 returned on an old disk; 4 lagged | The skipped loss |
+| 7164937 | Nil dereference in `sendPoll` | After a forced recovery, a former member refused the only voter's lineage. The new recovery awaited nobody and ended at once, and `handleDistrust` then polled | The nil check |
+| 4114254 | A move never ended | A new learner on node 1 rebooted and polled a lagging voter and an emptied one, which was already in term 3. Both named founder 1, so the learner dropped itself, and its tombstone blocked its recreation | The founder rule |
+| 4020664, 4175865 | No commit within 10 s | A simulated disk stall outlasted `heal` | The end of stalls |
+
+The first four pass only because the simulation no longer injects the second loss: the system still fails in those executions. They are the limit of seed 5192718
+(below), and showed that its description was too narrow. The removed replica's disk may be empty, and the loss may precede the removal.
+
+The founder rule fixes seed 4114254 only because the predecessor was a founder. By the code, any other predecessor still stalls the move; no seed has shown that, and
+it is documented as a limit. Ignoring reports with an empty log, and not just those of term 0, would cover this trace but not an old disk, so it was not done.
+
+With the nil check, seeds 1 to 10,000 pass. The million were not run again.
+
 ## Decisions
 
 **Lineages increase.** A list of superseded lineages would also stop late polls, but only as far back as the list reaches. With an order, one

@@ -44,6 +44,8 @@ func (r *Replica) handleDistrust(m *Message) {
 	if m.Nonce == r.hard.Lineage {
 		r.hard.Lineage = max(r.hard.Lineage, m.Epoch)
 		r.startRecovery()
-		r.sendPoll(m.From)
+		if r.recovery != nil { // A group's only member awaits no report, so its recovery has already ended.
+			r.sendPoll(m.From)
+		}
 	}
 }

@@ -268,3 +268,17 @@ func TestFloorIgnoresALearnerWhosePromotionWasReplaced(t *testing.T) {
 	c.reboot(C)
 	c.requireProgress(A, B, C, D)
 }
+
+// The only member awaits no report, so the recovery that MessageDistrust starts ends within the same call.
+func TestOnlyMemberRecoversFromDistrust(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[A].ForceRecovery()
+	c.requireProgress(A)
+	lineage := c.nodes[A].hard.Lineage
+	recordedLineage := lineage + 1<<40
+	c.nodes[A].HandleMessage(&Message{Kind: MessageDistrust, From: B, To: A, Nonce: lineage, Epoch: recordedLineage})
+	if actual := c.nodes[A].hard.Lineage; actual <= recordedLineage {
+		t.Fatalf("replica %v has lineage %d, expected more than %d", A, actual, recordedLineage)
+	}
+	c.requireProgress(A)
+}
