@@ -21,7 +21,7 @@ three quarters of the CPU, and parsing under a tenth. A request has about 68 sha
 
 Minimum intervals put the delay into each of five steps, so a 25 ms batch would cost 170 ms of latency. A wave delays only the first step: a node holds
 new writes and releases them when a peer's proposals arrive, which synchronizes the nodes without clocks. Every later step then sees the whole batch
-after 1 ms. 25 ms is the default because the p99 target at 10 M/s is 50 ms. `--batch-delay 0` is the "at once" design.
+after 1 ms. 25 ms is the default because the p99 target at 10 M/s is 50 ms. `--batch-delay 0` is the "at once" design. Steps are longer in large clusters: scale.md.
 
 ## Clients that wait for their answers
 
