@@ -99,3 +99,5 @@ second field that deletions remove, and two times per batch bound what a read ma
 | A node crashed when it was paused between creating a query's keepalive timer and storing it | The new slow-node fault, seed 341353166 |
 
 The suite had never passed as a whole. Neither failure of the first run was random: two tests expected a message and a `Host` header from before TLS and tokens.
+One later failure was a race in a test: a merge removed a segment between its listing and its damage. The node is now suspended for those steps,
+so every listed segment is still damaged; skipping missing files would have damaged fewer.

@@ -165,6 +165,13 @@ func (n *Node) Restart() {
 // Pause suspends the process with SIGSTOP.
 func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
 
+// PauseAndWait returns once the process is suspended, so that its files no longer change.
+func (n *Node) PauseAndWait() {
+	n.cluster.t.Helper()
+	n.Pause()
+	n.cluster.WaitUntil(n.Name+" is paused", n.checkPaused)
+}
+
 // Resume continues a paused process.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }
 
@@ -208,9 +215,8 @@ func (n *Node) CopyDisk() DiskCopy {
 	directory, err := os.MkdirTemp(c.directory, n.Name+"-copy-")
 	c.requireNoError(err)
 	if n.IsRunning() {
-		n.Pause()
+		n.PauseAndWait()
 		defer n.Resume()
-		c.WaitUntil(n.Name+" is paused", n.checkPaused)
 	}
 	c.requireNoError(os.CopyFS(directory, os.DirFS(n.DataDirectory)))
 	return DiskCopy{directory: directory}

@@ -154,6 +154,7 @@ func TestSegmentsDamagedUnderARunningLeaderAreRepaired(t *testing.T) {
 	for _, damage := range slices.Sorted(maps.Keys(damages)) {
 		d.recordFault(damage+" every segment", func() {
 			damagedCount := 0
+			d.target.PauseAndWait() // Otherwise a merge could remove a listed file.
 			for kind, paths := range d.listFilesByKind() {
 				for _, path := range paths {
 					if strings.HasSuffix(kind, ".segment") {
@@ -162,6 +163,7 @@ func TestSegmentsDamagedUnderARunningLeaderAreRepaired(t *testing.T) {
 					}
 				}
 			}
+			d.target.Resume()
 			if damagedCount == 0 {
 				t.Fatal("the shard has no segment file")
 			}
