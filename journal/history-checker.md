@@ -72,7 +72,7 @@ documents' promises with what was checked.
 | Change | As strict? | Now |
 |---|---|---|
 | 35b0644: the model refuses to overwrite a value that a remaining read shows | Yes. It only adds a refusal, and cannot refuse a valid history, since no cell returns to an earlier batch | Kept |
-| 35b0644: 2 requests per node and group, in place of 24 per node | **No.** It lowered the concurrency on one shard, and the pruning alone had fixed the search | A request is sent if either rule admits it. A write is also refused before the concurrent ones that a read proves earlier; the one history that was timed took 4.6 s to check on a busy machine |
+| 35b0644: 2 requests per node and group, in place of 24 per node | **No.** It lowered the concurrency on one shard, and the pruning alone had fixed the search | A request is sent if either rule admits it. That needed another search; see below |
 | a248721: the crash test restarts its target until it leads | **No.** Any exit was accepted, a panic too, and the wait for all replicas to catch up was dropped | Each exit must be the failpoint's, by that process's own log, and the wait is back |
 | 95b94e1: the collectors' overload test sends real bytes | Yes. The assertions are unchanged | Kept |
 | 69afca0: healing ends the stall of a waiting job in the simulation | Yes. It fixes the harness | Kept |
@@ -101,3 +101,13 @@ second field that deletions remove, and two times per batch bound what a read ma
 The suite had never passed as a whole. Neither failure of the first run was random: two tests expected a message and a `Host` header from before TLS and tokens.
 One later failure was a race in a test: a merge removed a segment between its listing and its damage. The node is now suspended for those steps,
 so every listed segment is still damaged; skipping missing files would have damaged fewer.
+
+### Replacing Porcupine
+
+With the concurrency restored, over 50 writes of one group can overlap during a reboot of all nodes. A second pruning rule (refuse a write before the
+concurrent ones that a read proves earlier) was enough for about 30 seeds. Then seed 557872963 exceeded the 60 s limit, which counts as a failure.
+After one wrong choice, Porcupine tries every subset of the writes that no read shows.
+
+Such a write, like a read that matches, can always be taken at once, so the project's own search branches only on the other writes. It found an order
+for the saved history, whose whole check took 1.6 s. The limit, the workload and the seed are unchanged. The search only proposes an order, and `checkOrder`
+replays it against the intervals and a plain register model, so a wrong shortcut can cause a false alarm but not a pass.
