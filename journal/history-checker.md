@@ -111,3 +111,10 @@ After one wrong choice, Porcupine tries every subset of the writes that no read 
 Such a write, like a read that matches, can always be taken at once, so the project's own search branches only on the other writes. It found an order
 for the saved history, whose whole check took 1.6 s. The limit, the workload and the seed are unchanged. The search only proposes an order, and `checkOrder`
 replays it against the intervals and a plain register model, so a wrong shortcut can cause a false alarm but not a pass.
+
+### Counts at ff68834
+
+16 new seeds ran on one machine. 14 passed. Seed 557872963 hit the search timeout above, and seed 557872973 stopped in the harness, which copied
+the disk of a joining node before its directory existed. Both passed on the same server binary, after those two fixes to the tests.
+The 15 complete histories of the first run hold 336 fault episodes, placement changes and retention changes; 573,122 recorded operations, among them
+38,741 binary writes, 13,843 PromQL reads and 1,413 deletions; and 173 million background readings. None shows a violation.

@@ -218,6 +218,7 @@ func (n *Node) CopyDisk() DiskCopy {
 		n.PauseAndWait()
 		defer n.Resume()
 	}
+	c.requireNoError(os.MkdirAll(n.DataDirectory, 0o700)) // A node that has just started may not have created it.
 	c.requireNoError(os.CopyFS(directory, os.DirFS(n.DataDirectory)))
 	return DiskCopy{directory: directory}
 }
