@@ -1,0 +1,12 @@
+# Long runs and real power loss
+
+**The first long run failed, and the load generator was the limit.** One 8-core machine sent `tidy` as line protocol to three others. At a burst of 10 M/s (200 MB/s) its network tunnel saturated a core. Uploads
+stalled, retries opened thousands of connections, and goodput stayed mostly between 0.1 and 6 M/s for the remaining 8 minutes, with latencies of minutes. It also exposed a server fault: a stalled upload reserved its whole declared
+size, and nodes grew to 3.3 GB. That was fixed afterwards (overload.md), but the line protocol run was not repeated. The second run used the Go client's binary protocol, a seventh of the bytes, and had time for 44 minutes instead of
+an hour. docs/performance.md has its figures. The client absorbs retries, so "no failed attempt" there does not mean that no request was repeated.
+
+**Power loss** was injected twice on separate machines under the history checker, without a violation. In the runs that kept the witness across the power loss, no node found its WAL behind the witness. That is
+direct evidence that every acknowledged sync had reached the disk. The node that was given an old disk reported WAL sequence 3,317 against the witness's 4,533, and recovered from its peers.
+
+**Review of the checker's last changes (a model's, by the author of neither).** `checkOrder` decides a pass, and requires real-time order and the last write in every cell. It relies on the search returning each operation once,
+which its bit set ensures. The harness's directory creation and the damage test's pause remove races of the setup, and change no assertion. The crash test's paused deletions and the new `start` of one aggregate have had no second reader.
