@@ -2,7 +2,7 @@
 
 **The first long run failed, and the load generator was the limit.** One 8-core machine sent `tidy` as line protocol to three others. At a burst of 10 M/s (200 MB/s) its network tunnel saturated a core. Uploads
 stalled, retries opened thousands of connections, and goodput stayed mostly between 0.1 and 6 M/s for the remaining 8 minutes, with latencies of minutes. It also exposed a server fault: a stalled upload reserved its whole declared
-size, and nodes grew to 3.3 GB. That was fixed afterwards (overload.md), but the line protocol run was not repeated. The second run used the Go client's binary protocol, a seventh of the bytes, and had time for 44 minutes instead of
+size, and nodes grew to 3.3 GB. That was fixed afterwards (commit 95b94e1), but the line protocol run was not repeated. The second run used the Go client's binary protocol, a seventh of the bytes, and had time for 44 minutes instead of
 an hour. docs/performance.md has its figures. The client absorbs retries, so "no failed attempt" there does not mean that no request was repeated.
 
 **Power loss** was injected twice on separate machines under the history checker, without a violation. In the runs that kept the witness across the power loss, no node found its WAL behind the witness. That is
