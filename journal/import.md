@@ -58,3 +58,8 @@ timestamp before sending would help short series, but not a series that fills a 
 
 275 generated variants of five samples were imported and read back. They found one wrong guess, a constant `Remarks` column that became a tag, and led to
 reading an identifier written `12.0` as `12`. The remaining differences are names and strings that are stored as the file spells them, and added columns.
+
+## The executable's identity
+
+A checkpoint belongs to one build, which was identified by the executable's size and modification time. On two cores the resume test failed once: a parallel `go build` touched the unchanged
+executable, so the interrupted import started anew, which would have overwritten later corrections. The identity is now a hash of the executable's content.

@@ -27,12 +27,22 @@ type checkpoint struct {
 	path string // Empty if the import cannot resume.
 }
 
+func hashExecutable() (uint64, error) {
+	path, err := os.Executable()
+	if err != nil {
+		return 0, err
+	}
+	content, err := os.ReadFile(path)
+	return xxh3.Hash(content), err
+}
+
 // identifyImport hashes everything that determines the blocks and their destination.
 // It returns "" if an input is a pipe.
 func identifyImport(config *Config, files []*file) (string, error) {
-	identity := []any{config.ClusterID, config.Options}
-	executable, err := os.Executable() // Another build may cut other blocks.
-	paths := []string{executable}
+	// Another build may cut other blocks. Its content identifies it, since `go build` touches an unchanged executable.
+	executableHash, err := hashExecutable()
+	identity := []any{config.ClusterID, config.Options, executableHash}
+	var paths []string
 	for _, current := range files {
 		if current.input.path == "-" || current.input.isPipe {
 			return "", nil
