@@ -74,7 +74,7 @@ func Start(config Config) (*Engine, error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
 		transport: config.Transport, logger: config.Logger, stopped: make(chan struct{}),
-		shared: store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now}),
+		shared: store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now, Logger: config.Logger}),
 	}
 	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), timer: time.AfterFunc(time.Hour, e.handlePacerTimer)}
 	if config.TransferBytesPerSecond == 0 {

@@ -51,25 +51,11 @@ func (pairEnvironment) Call(context.Context, topology.NodeID, []byte) ([]byte, e
 	return nil, errors.ErrUnsupported
 }
 
-// skipMalformedRows ends the test before a batch with malformed rows is applied. The node that receives a request
-// validates its rows once; from there on only checksums protect them.
-func skipMalformedRows(t testing.TB, entry *consensus.Entry) {
-	if entry.Kind != consensus.EntryCommand {
-		return
-	}
-	if _, rows, err := row.ParseBatch(entry.Data[RequestIDBytes:]); err == nil {
-		if _, err := row.Validate(rows); err != nil {
-			t.Skip(err)
-		}
-	}
-}
-
-func newHostOptions(t testing.TB, node topology.NodeID, disk *memfs.FS) HostOptions {
+func newHostOptions(node topology.NodeID, disk *memfs.FS) HostOptions {
 	placement := map[topology.ShardID][]topology.NodeID{0: {1, 2}}
 	return HostOptions{
 		Node: node, FS: disk, Directory: "/data", Witness: &wal.MemoryWitness{}, Placement: placement, FoundingReplicas: placement,
-		ObserveEntry: func(_ topology.ShardID, _ uint64, entry *consensus.Entry) { skipMalformedRows(t, entry) },
-		MemoryBytes:  1 << 20, WorkerCount: 1, WAL: wal.Options{FileBytes: 1 << 16, BlockBytes: 64},
+		MemoryBytes: 1 << 20, WorkerCount: 1, WAL: wal.Options{FileBytes: 1 << 16, BlockBytes: 64},
 		Shared: store.NewShared(store.SharedOptions{}), Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -79,7 +65,7 @@ func newHostPair(t testing.TB) *hostPair {
 	pair := &hostPair{}
 	for node := topology.NodeID(1); node <= 2; node++ {
 		var err error
-		if pair.hosts[node], err = OpenHost(newHostOptions(t, node, memfs.New()), pairEnvironment{pair, node}); err != nil {
+		if pair.hosts[node], err = OpenHost(newHostOptions(node, memfs.New()), pairEnvironment{pair, node}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -191,7 +177,7 @@ func readWAL(t testing.TB, h *Host) []byte {
 
 // replayPayload opens a Host on a WAL of one frame.
 func replayPayload(t *testing.T, payload []byte) error {
-	options := newHostOptions(t, 1, memfs.New())
+	options := newHostOptions(1, memfs.New())
 	log, _, err := wal.Open(options.FS, "/data/wal", options.WAL, nil)
 	if err == nil {
 		_, err = log.Append(payload)

@@ -153,7 +153,7 @@ func (h *Host) answer(g *group, p *proposal, v verdict, detail []byte) {
 func (h *Host) answerResend(g *group, p *proposal) bool {
 	after := min(max(p.searchAfter, g.core.Base().Index), g.core.LastIndex())
 	for i, entry := range g.core.Entries(after) {
-		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.requestID {
+		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.requestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
 			h.answerDuplicate(g, p, after+uint64(i)+1)
 			return true
 		}
@@ -166,6 +166,12 @@ func (h *Host) answerResend(g *group, p *proposal) bool {
 	}
 	h.answer(g, p, verdictUndecidable, nil)
 	return true
+}
+
+// isMalformedBatch reports whether stores skip command, so that its presence in the log confirms no write.
+func isMalformedBatch(command []byte) bool {
+	_, _, err := row.ParseCheckedBatch(command)
+	return err != nil && row.IsBatch(command)
 }
 
 // answerDuplicate confirms p once its original, at index, has committed.
@@ -183,7 +189,7 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
 
 func (h *Host) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
-	header, rows, err := row.ParseBatch(command)
+	header, rows, err := row.ParseCheckedBatch(command)
 	if err == nil && header.Epoch != consensus.EpochOf(g.term) {
 		h.answer(g, p, verdictStaleEpoch, nil)
 		return

@@ -87,6 +87,17 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 	}, command[BatchHeaderBytes:], nil
 }
 
+// ParseCheckedBatch is ParseBatch followed by CheckStructure. It returns no rows with an error.
+func ParseCheckedBatch(command []byte) (header BatchHeader, rows []byte, err error) {
+	if header, rows, err = ParseBatch(command); err == nil {
+		err = CheckStructure(rows)
+	}
+	if err != nil {
+		return header, nil, err
+	}
+	return header, rows, nil
+}
+
 // AppendResolution appends the IDs of one named row: its source, and the field
 // index of each of its names. A batch's resolution has one such record per named row.
 func AppendResolution(dst []byte, source SourceID, fields []FieldIndex) []byte {

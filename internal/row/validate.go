@@ -28,7 +28,7 @@ type Summary struct {
 func Validate(rows []byte) (Summary, error) {
 	summary := Summary{Times: TimeRange{Min: math.MaxInt64, Max: math.MinInt64}}
 	for len(rows) > 0 {
-		current, valueCount, err := validateRow(rows)
+		current, valueCount, err := validateRow(rows, true)
 		if err != nil {
 			return Summary{}, fmt.Errorf("%w: row %d: %w", ErrMalformed, summary.RowCount, err)
 		}
@@ -44,7 +44,20 @@ func Validate(rows []byte) (Summary, error) {
 	return summary, nil
 }
 
-func validateRow(rows []byte) (current Row, valueCount int, err error) {
+// CheckStructure is Validate without the limits on strings, which the cluster's own metadata exceeds.
+// Every reader of this package can decode rows that pass.
+func CheckStructure(rows []byte) error {
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		current, _, err := validateRow(rows, false)
+		if err != nil {
+			return fmt.Errorf("%w: row %d: %w", ErrMalformed, ordinal, err)
+		}
+		rows = rows[len(current):]
+	}
+	return nil
+}
+
+func validateRow(rows []byte, checksText bool) (current Row, valueCount int, err error) {
 	if len(rows) < HeaderBytes {
 		return nil, 0, fmt.Errorf("header has %d bytes, expected %d", len(rows), HeaderBytes)
 	}
@@ -55,7 +68,7 @@ func validateRow(rows []byte) (current Row, valueCount int, err error) {
 	if offset := int(current.valuesOffset()); offset < HeaderBytes || offset >= len(current) {
 		return nil, 0, fmt.Errorf("values start at offset %d of %d", offset, len(current))
 	}
-	if valueCount, err = validateValues(current); err == nil && current.Named() {
+	if valueCount, err = validateValues(current, checksText); err == nil && current.Named() {
 		err = validateNames(current, valueCount)
 	}
 	return current, valueCount, err
@@ -70,7 +83,7 @@ var uncheckedTags = func() (table [256]bool) {
 	return table
 }()
 
-func validateValues(current Row) (valueCount int, err error) {
+func validateValues(current Row, checksText bool) (valueCount int, err error) {
 	offset, jumpEnd := int(current.valuesOffset()), 0
 	for offset < len(current) {
 		tag := current[offset]
@@ -92,8 +105,8 @@ func validateValues(current Row) (valueCount int, err error) {
 			jumpEnd = end
 		case KindString:
 			start := end
-			if end += int(payload); end <= len(current) && !utf8.Valid(current[start:end]) {
-				return 0, fmt.Errorf("string at offset %d is not valid UTF-8", offset)
+			if end += int(payload); checksText && end <= len(current) && (payload > MaxStringBytes || !utf8.Valid(current[start:end])) {
+				return 0, fmt.Errorf("string of %d bytes at offset %d is not valid UTF-8 of at most %d bytes", payload, offset, MaxStringBytes)
 			}
 			valueCount++
 		default:
@@ -114,7 +127,7 @@ func isValidPayload(kind Kind, payload uint64) bool {
 	case KindBool:
 		return payload <= 1
 	case KindString:
-		return payload <= MaxStringBytes
+		return payload < namedFlag
 	case KindJump:
 		return payload <= MaxFieldIndex
 	default:

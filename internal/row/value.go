@@ -2,7 +2,7 @@
 // write-ahead log and the memtable share. docs/formats/row.md has the layouts.
 //
 // Readers assume well-formed bytes. Bytes from outside the cluster must pass
-// Validate first.
+// Validate first, and bytes from a peer or the log must pass CheckStructure.
 package row
 
 import (

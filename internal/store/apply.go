@@ -10,14 +10,16 @@ import (
 
 // Apply applies the committed command at index, which exceeds that of every earlier call. It retains command,
 // which must not change afterward. For a batch with named rows it returns their IDs (see row.NextResolution).
-// A command that it cannot decode has no effect, on every replica alike.
+// A command that it cannot decode, such as a batch with a malformed row, has no effect, on every replica alike.
 func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 	if !row.IsBatch(command) {
 		s.applyMaintenance(index, command)
 		return nil
 	}
-	header, rows, err := row.ParseBatch(command)
+	header, rows, err := row.ParseCheckedBatch(command)
 	if err != nil {
+		s.shared.malformedBatches.Add(1)
+		s.shared.options.Logger.Error("skipped a malformed log entry", "directory", s.directory, "index", index, "error", err)
 		return nil
 	}
 	if header.HasNamedRows {

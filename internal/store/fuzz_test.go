@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -57,7 +58,7 @@ func FuzzDescriptor(f *testing.F) {
 	})
 }
 
-// FuzzCommand applies any command that a leader accepts. Flushing and merging must not change the readings.
+// FuzzCommand applies any bytes as a command. Flushing and merging must not change the readings.
 func FuzzCommand(f *testing.F) {
 	deletion, err := EncodeDeletion([]string{`f1{turbine=~"t.*"}`}, row.AllTime)
 	requireNoError(f, err)
@@ -68,15 +69,6 @@ func FuzzCommand(f *testing.F) {
 	_, original := makeFuzzStore(f)
 	f.Fuzz(func(t *testing.T, command []byte) {
 		replica := openReplica(t, original.Clone(), makeSmallOptions())
-		if header, rows, err := row.ParseBatch(command); err == nil {
-			if _, err := row.Validate(rows); err != nil {
-				return
-			}
-			command = append(row.AppendBatchHeader(nil, row.BatchHeader{Key: header.Key, HasID: header.HasID, HasNamedRows: true, Untrusted: true}), rows...)
-			if _, err := replica.CheckBatch(command, 100); err != nil {
-				return
-			}
-		}
 		replica.applied++
 		replica.Apply(replica.applied, command)
 		before := replica.Snapshot()
@@ -85,10 +77,53 @@ func FuzzCommand(f *testing.F) {
 		requireNoError(t, replica.Compact(t.Context()))
 		after := replica.Snapshot()
 		defer after.Release()
+		for source := range row.SourceID(replica.catalog.SourceCount()) {
+			requireNoError(t, queryLatest(before.NewReader(), selectAllFields(replica.catalog, source)))
+		}
 		expected, err := before.Digest(t.Context())
 		requireNoError(t, err)
 		if actual, err := after.Digest(t.Context()); err != nil || actual != expected {
 			t.Fatalf("digest is %v with error %v after merging, expected %v", actual, err, expected)
 		}
 	})
+}
+
+// Every truncation and every flipped byte of a batch either is skipped whole or is well-formed.
+func TestMalformedBatchHasNoEffect(t *testing.T) {
+	_, original := makeFuzzStore(t)
+	fields := []row.Field{{Index: 0, Value: row.FloatValue(1.5)}, {Index: 2, Value: row.StringValue([]byte("ok"))}, {Index: 3, Value: row.BoolValue(true)}}
+	valid := row.AppendRow(row.AppendBatchHeader(nil, row.BatchHeader{HasID: true, HasNamedRows: true}), 0, 5, fields...)
+	valid = row.AppendNamedRow(valid, row.AppendLabel(nil, "turbine", "new"), 6, row.NamedField{Name: "power", Value: row.IntValue(7)})
+	skippedCount := 0
+	for offset := row.BatchHeaderBytes; offset < len(valid); offset++ {
+		flipped := slices.Clone(valid)
+		flipped[offset] ^= 0xe7
+		for _, command := range [][]byte{flipped, valid[:offset:offset]} {
+			replica := openReplica(t, original.Clone(), makeSmallOptions())
+			computeDigest := func() Digest {
+				snapshot := replica.Snapshot()
+				defer snapshot.Release()
+				digest, err := snapshot.Digest(t.Context())
+				requireNoError(t, err)
+				return digest
+			}
+			initial := computeDigest()
+			replica.applied++
+			replica.Apply(replica.applied, command)
+			applied := computeDigest()
+			if _, err := row.Validate(command[row.BatchHeaderBytes:]); err != nil && replica.shared.Counters().MalformedBatches == 1 {
+				skippedCount++
+				if state := replica.FindBatch(row.BatchKey{}, 0); applied != initial || state == BatchApplied {
+					t.Fatalf("offset %d: a skipped batch changed the digest from %v to %v, or left its ID (%v)", offset, initial, applied, state)
+				}
+			}
+			requireNoError(t, replica.flushAll())
+			if flushed := computeDigest(); flushed != applied {
+				t.Fatalf("offset %d: digest is %v after the flush, expected %v", offset, flushed, applied)
+			}
+		}
+	}
+	if expected := len(valid) - row.BatchHeaderBytes; skippedCount < expected {
+		t.Fatalf("%d batches were skipped, expected at least %d", skippedCount, expected)
+	}
 }

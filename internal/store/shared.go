@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ type SharedOptions struct {
 	CacheBytes   int64            // 40% for index pages and recent columns, 60% for windows. Default 64 MiB.
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
+	Logger       *slog.Logger     // Default: none.
 
 	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
@@ -23,8 +25,8 @@ type SharedOptions struct {
 	RollupPolicy *segment.RollupPolicy
 }
 
-// Counters are the bytes that a node's stores have written, by cause.
-type Counters struct{ FlushBytes, CompactionBytes, TransferBytes int64 }
+// Counters are the bytes that a node's stores have written, by cause, and the batches that they skipped.
+type Counters struct{ FlushBytes, CompactionBytes, TransferBytes, MalformedBatches int64 }
 
 // Shared holds what the stores of one node have in common. It is safe for concurrent use.
 type Shared struct {
@@ -38,7 +40,7 @@ type Shared struct {
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
 
-	flushBytes, compactionBytes, transferBytes atomic.Int64
+	flushBytes, compactionBytes, transferBytes, malformedBatches atomic.Int64
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -81,6 +83,7 @@ func NewShared(options SharedOptions) *Shared {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MergeFanIn = max(2, cmp.Or(options.MergeFanIn, 16))
 	options.UnmergedSegments = max(0, cmp.Or(options.UnmergedSegments, 4))
 	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, 1<<30)
@@ -99,8 +102,9 @@ func NewShared(options SharedOptions) *Shared {
 // Counters returns the current totals.
 func (s *Shared) Counters() Counters {
 	return Counters{
-		FlushBytes:      s.flushBytes.Load(),
-		CompactionBytes: s.compactionBytes.Load(),
-		TransferBytes:   s.transferBytes.Load(),
+		FlushBytes:       s.flushBytes.Load(),
+		CompactionBytes:  s.compactionBytes.Load(),
+		TransferBytes:    s.transferBytes.Load(),
+		MalformedBatches: s.malformedBatches.Load(),
 	}
 }
