@@ -107,6 +107,7 @@ func (h *Host) Tick() {
 	h.tickTransfers()
 	h.tickRemovals()
 	h.expireWriteCounts()
+	h.tickLeaderQueries()
 	h.router.needsScan = true
 }
 

@@ -8,9 +8,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-// leaderQueryTicks is the least interval between leader queries for one shard.
-const leaderQueryTicks = 2
-
 // routeInfo is what one replica knows of its group's leader.
 type routeInfo struct {
 	leader       topology.NodeID
@@ -36,8 +33,12 @@ func (g *group) routeInfo() routeInfo {
 type route struct {
 	routeInfo
 	// confirmation is the value of router.confirmationCount when the leader itself last answered.
-	confirmation  uint64
+	confirmation uint64
+	// Before trustTick, that answer is too recent for a slow write to suspect the leader.
+	trustTick     uint64
 	nextQueryTick uint64
+	// isQueryUnanswered means that no answer has followed the last query; isQueryQueued that the next one waits for the budget.
+	isQueryUnanswered, isQueryQueued bool
 }
 
 func (h *Host) findRoute(shard topology.ShardID) *route {
@@ -65,7 +66,7 @@ func (h *Host) updateRoute(shard topology.ShardID, info routeInfo, isFromLeader 
 	r.routeInfo = info
 	if isFromLeader {
 		h.router.confirmationCount++
-		r.confirmation = h.router.confirmationCount
+		r.confirmation, r.trustTick, r.isQueryUnanswered = h.router.confirmationCount, h.now+suspectTicks, false
 	}
 }
 
@@ -82,21 +83,6 @@ func (h *Host) handleRouteInfo(from topology.NodeID, shard topology.ShardID, inf
 		r.leader = 0
 	case r.leader == 0 && info.leader != 0 && info.term == r.term && !slices.Contains(h.options.Placement[shard], info.leader):
 		h.beginRecord(info.leader, recordLeaderQuery, shard) // The placement is stale.
-	}
-}
-
-// queryLeader asks the shard's replicas who leads it.
-func (h *Host) queryLeader(shard topology.ShardID, r *route) {
-	if h.now < r.nextQueryTick {
-		return
-	}
-	r.nextQueryTick = h.now + leaderQueryTicks
-	nodes := h.options.Placement[shard]
-	for _, node := range nodes {
-		h.beginRecord(node, recordLeaderQuery, shard)
-	}
-	if r.leader != 0 && !slices.Contains(nodes, r.leader) {
-		h.beginRecord(r.leader, recordLeaderQuery, shard)
 	}
 }
 
@@ -119,14 +105,14 @@ func (h *Host) FindLeader(shard topology.ShardID, since uint64) topology.NodeID 
 	if r.leader != 0 && r.confirmation > since {
 		return r.leader
 	}
-	h.queryLeader(shard, r)
+	h.queryLeader(shard, r, true)
 	return 0
 }
 
 func (h *Host) forgetLeaderNode(node topology.NodeID) {
 	for _, r := range h.router.routes {
 		if r.leader == node {
-			r.leader = 0
+			r.leader, r.isQueryUnanswered = 0, true
 		}
 	}
 	for _, write := range h.router.writes {

@@ -56,6 +56,7 @@ type attempt struct {
 type router struct {
 	routes            map[topology.ShardID]*route
 	confirmationCount uint64
+	queries           queryQueue
 	writes            []*Write
 	attempts          map[uint64]*attempt
 	// lastRequestID starts at a random value, so IDs of different processes do not meet.
@@ -124,8 +125,8 @@ func (h *Host) dispatchWrite(write *Write) {
 func (h *Host) dispatch(a *attempt) {
 	r, write := a.route, a.write
 	isLeaderUnknown := r.leader == 0 || r.term < a.part.Term
-	if isLeaderUnknown || a.number > 1 || h.now-write.startTick >= suspectTicks {
-		h.queryLeader(a.part.Shard, r)
+	if isLeaderUnknown || h.now >= r.trustTick && (a.number > 1 || h.now-write.startTick >= suspectTicks) {
+		h.queryLeader(a.part.Shard, r, isLeaderUnknown)
 	}
 	switch {
 	case isLeaderUnknown:

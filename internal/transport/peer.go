@@ -9,8 +9,14 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// dialBackoff is how long Send refuses frames after a failed dial.
-const dialBackoff = 100 * time.Millisecond
+const (
+	// dialBackoff is how long Send refuses frames after a failed dial.
+	dialBackoff = 100 * time.Millisecond
+	// At a cold start, all nodes dial most others. Unpaced, those handshakes delay each other beyond
+	// connectTimeout. Later dials are not paced, so that unreachable peers cannot delay a reconnection.
+	firstDialsPerSecond = 100
+	firstDialBurst      = 64
+)
 
 var (
 	errAddressChanged = errors.New("peer address changed")
@@ -75,7 +81,15 @@ func (remote *peer) startDialLocked() bool {
 	}
 	link := newConnection(remote, self)
 	link.dialedAddress = remote.address
-	return remote.startConnectionLocked(link, link.dialAndReceive)
+	isFirstDial := remote.lastStream == 0
+	return remote.startConnectionLocked(link, func() error {
+		if isFirstDial {
+			if err := remote.transport.firstDials.Wait(remote.transport.lifetime); err != nil {
+				return err
+			}
+		}
+		return link.dialAndReceive()
+	})
 }
 
 // startConnectionLocked registers link, sends on it if there is no sender, and

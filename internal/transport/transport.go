@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -68,6 +70,8 @@ type Transport struct {
 	routes   *http.ServeMux
 	server   *http.Server
 	client   *http.Client
+	// firstDials paces the first frame connection to each peer.
+	firstDials *rate.Limiter
 
 	identity atomic.Pointer[identity]
 	receiver atomic.Pointer[Receiver]
@@ -96,6 +100,7 @@ func Listen(config Config) (*Transport, error) {
 	transport := &Transport{
 		config: config, instance: rand.Text(), listener: listener,
 		routes: http.NewServeMux(), peers: map[topology.NodeID]*peer{},
+		firstDials: rate.NewLimiter(firstDialsPerSecond, firstDialBurst),
 	}
 	if config.TLS != nil {
 		transport.clientTLS = config.TLS.Clone()
