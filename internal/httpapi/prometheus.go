@@ -45,7 +45,7 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
 			writer := newPrometheusWriter(response)
 			defer writer.release()
 			if err := serve(request, &prometheusParameters{newReadParameters(request)}, writer); err != nil {
-				writer.writeFailure(err)
+				writer.writeFailure(request.Context(), err)
 			}
 		}
 		routes.add("GET /api/v1/"+path, roleRead, handler)

@@ -1,11 +1,15 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"log"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -128,4 +132,18 @@ func TestSourceVectorEqualsEngine(t *testing.T) {
 	if nonemptyCount < 100 {
 		t.Errorf("%d answers have a series, expected at least 100", nonemptyCount)
 	}
+}
+
+func TestAbortedPrometheusAnswerIsLogged(t *testing.T) {
+	var logged strings.Builder
+	ctx := context.WithValue(t.Context(), http.ServerContextKey, &http.Server{ErrorLog: log.New(&logged, "", 0)})
+	writer := newPrometheusWriter(httptest.NewRecorder())
+	defer writer.release()
+	writer.sendBuffer()
+	defer func() {
+		if recovered, _ := recover().(error); !errors.Is(recovered, http.ErrAbortHandler) || !strings.Contains(logged.String(), "shard 7") {
+			t.Errorf("panic = %v, log = %q; expected an abort and its cause", recovered, logged.String())
+		}
+	}()
+	writer.writeFailure(ctx, errors.New("shard 7 failed"))
 }

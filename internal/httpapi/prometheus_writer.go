@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -91,9 +92,9 @@ func (e *evaluationError) Unwrap() error { return e.error }
 var serviceErrors = []error{query.ErrInvalid, query.ErrLimit, query.ErrOverloaded, query.ErrUnavailable, query.ErrTimeout}
 
 // writeFailure sends an error status, or aborts the response once bytes have been sent.
-func (w *prometheusWriter) writeFailure(err error) {
+func (w *prometheusWriter) writeFailure(ctx context.Context, err error) {
 	if w.hasStarted {
-		panic(http.ErrAbortHandler)
+		abortResponse(ctx, err)
 	}
 	_, isEvaluation := errors.AsType[*evaluationError](err)
 	if isEvaluation && !slices.ContainsFunc(serviceErrors, func(kind error) bool { return errors.Is(err, kind) }) {

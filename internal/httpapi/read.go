@@ -137,14 +137,18 @@ func serveRead(ctx context.Context, response http.ResponseWriter, service *query
 		err = call.writeResult(ctx, service, outputFormat, sink)
 	}
 	if err != nil && hasStarted {
-		// The client sees only a closed connection, so the log is the only record of the cause.
-		if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.ErrorLog != nil && ctx.Err() == nil {
-			server.ErrorLog.Printf("query aborted after its response had started: %v", err)
-		}
-		panic(http.ErrAbortHandler)
+		abortResponse(ctx, err)
 	} else if err != nil {
 		writeQueryError(response, err)
 	}
+}
+
+// abortResponse does not return. The client sees only a closed connection, so the log is the only record of the cause.
+func abortResponse(ctx context.Context, cause error) {
+	if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.ErrorLog != nil && ctx.Err() == nil {
+		server.ErrorLog.Printf("query aborted after its response had started: %v", cause)
+	}
+	panic(http.ErrAbortHandler)
 }
 
 func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {

@@ -3,6 +3,7 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -34,10 +35,10 @@ var (
 		parser.GROUP:  {nil, false, func(*rollup.Summary) float64 { return 1 }},
 		parser.MIN:    {[]query.Function{query.FunctionMin}, false, func(s *rollup.Summary) float64 { return s.Min.Float64() }},
 		parser.MAX:    {[]query.Function{query.FunctionMax}, false, func(s *rollup.Summary) float64 { return s.Max.Float64() }},
-		parser.SUM:    {sumFunctions, true, func(s *rollup.Summary) float64 { return s.Sum }},
+		parser.SUM:    {sumFunctions, true, (*rollup.Summary).Total},
 		parser.AVG:    {sumFunctions, true, (*rollup.Summary).Mean},
-		parser.STDDEV: {varianceFunctions, true, (*rollup.Summary).StandardDeviation},
-		parser.STDVAR: {varianceFunctions, true, func(s *rollup.Summary) float64 { return s.M2 / float64(s.Count) }},
+		parser.STDDEV: {varianceFunctions, true, func(s *rollup.Summary) float64 { return math.Sqrt(s.Variance()) }},
+		parser.STDVAR: {varianceFunctions, true, (*rollup.Summary).Variance},
 	}
 )
 

@@ -135,7 +135,7 @@ func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value rollup.
 	case FunctionCount:
 		return rollup.Number{Kind: row.KindInt, Bits: bucket.Count}, true
 	case FunctionSum:
-		return makeFloat(bucket.Sum), hasReadings
+		return makeFloat(bucket.Total()), hasReadings
 	case FunctionMin:
 		return bucket.Min, hasReadings
 	case FunctionMax:
@@ -152,13 +152,13 @@ func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value rollup.
 		degrees, defined := bucket.computeDirection()
 		return makeFloat(degrees), defined
 	case FunctionTimeWeightedMean:
-		return makeFloat(bucket.Integral / (bucket.CoveredNanoseconds / 1e9)), bucket.CoveredNanoseconds > 0
+		return makeFloat(bucket.divideIntegral(bucket.CoveredNanoseconds / 1e9)), bucket.CoveredNanoseconds > 0
 	case FunctionIntegral:
 		unit := a.IntegralUnit
 		if unit == 0 {
 			unit = time.Hour
 		}
-		return makeFloat(bucket.Integral / unit.Seconds()), bucket.CoveredNanoseconds > 0
+		return makeFloat(bucket.divideIntegral(unit.Seconds())), bucket.CoveredNanoseconds > 0
 	default:
 		return makeFloat(bucket.CoveredNanoseconds / 1e9), true
 	}
@@ -176,6 +176,35 @@ type Bucket struct {
 	SineSum, CosineSum float64
 	// Integral is in value-seconds, over the CoveredNanoseconds that lie between close readings.
 	Integral, CoveredNanoseconds float64
+	// isIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
+	isIntegralScaled bool
+}
+
+func (b *Bucket) addIntegral(integral float64, isScaled bool) {
+	if !b.isIntegralScaled && (isScaled || !rollup.IsFinite(b.Integral+integral)) {
+		b.Integral, b.isIntegralScaled = b.Integral*rollup.OverflowScale, true
+	}
+	if b.isIntegralScaled && !isScaled {
+		integral *= rollup.OverflowScale
+	}
+	b.Integral += integral
+	b.isIntegralScaled = b.isIntegralScaled && rollup.IsFinite(b.Integral)
+}
+
+// integrate adds an integral that compute returns for the readings times scale.
+func (b *Bucket) integrate(compute func(scale float64) float64) {
+	if integral := compute(1); rollup.IsFinite(integral) {
+		b.addIntegral(integral, false)
+	} else {
+		b.addIntegral(compute(rollup.OverflowScale), true)
+	}
+}
+
+func (b *Bucket) divideIntegral(seconds float64) float64 {
+	if b.isIntegralScaled {
+		return b.Integral / seconds / rollup.OverflowScale
+	}
+	return b.Integral / seconds
 }
 
 func (b *Bucket) mergeSummary(other *rollup.Summary, needed parts) {
@@ -183,15 +212,14 @@ func (b *Bucket) mergeSummary(other *rollup.Summary, needed parts) {
 		b.Merge(other)
 		return
 	}
-	b.Count += other.Count
-	b.Sum += other.Sum
+	b.MergeSum(other)
 }
 
 func (b *Bucket) mergeBucket(other *Bucket, needed parts) {
 	b.mergeSummary(&other.Summary, needed)
 	b.SineSum += other.SineSum
 	b.CosineSum += other.CosineSum
-	b.Integral += other.Integral
+	b.addIntegral(other.Integral, other.isIntegralScaled)
 	b.CoveredNanoseconds += other.CoveredNanoseconds
 }
 

@@ -255,26 +255,28 @@ func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, value
 
 // integrateWithinBucket adds the intervals that end at the readings [start, end), all of which lie in bucket.
 func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
-	origin, originValue := a.previousTimestamp, a.previousValue
 	maxGap, isLinear := uint64(a.plan.aggregation.MaxGap), a.plan.aggregation.Linear
-	var integral float64
-	var covered uint64
-	for index := start; index < end; index++ {
-		if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
-			continue
-		}
-		if duration := uint64(timestamps[index] - origin); duration <= maxGap {
-			if isLinear {
-				originValue = (originValue + a.floats[index]) / 2
+	firstTimestamp, firstValue := a.previousTimestamp, a.previousValue
+	var coveredNanoseconds uint64
+	bucket.integrate(func(scale float64) (integral float64) {
+		origin, originValue, covered := firstTimestamp, firstValue, uint64(0)
+		for index := start; index < end; index++ {
+			if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
+				continue
 			}
-			integral += originValue * float64(int64(duration))
-			covered += duration
+			if duration := uint64(timestamps[index] - origin); duration <= maxGap {
+				if originValue *= scale; isLinear {
+					originValue = (originValue + a.floats[index]*scale) / 2
+				}
+				integral += originValue * float64(int64(duration))
+				covered += duration
+			}
+			origin, originValue = timestamps[index], a.floats[index]
 		}
-		origin, originValue = timestamps[index], a.floats[index]
-	}
-	a.previousTimestamp, a.previousValue = origin, originValue
-	bucket.Integral += integral / 1e9
-	bucket.CoveredNanoseconds += float64(covered)
+		a.previousTimestamp, a.previousValue, coveredNanoseconds = origin, originValue, covered
+		return integral / 1e9
+	})
+	bucket.CoveredNanoseconds += float64(coveredNanoseconds)
 }
 
 // integrateAcrossBuckets spreads the interval from the previous reading to this one over its buckets.
@@ -290,11 +292,14 @@ func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) erro
 		if err != nil {
 			return err
 		}
-		duration, mean := min(last, a.bounds.Max)-first+1, originValue
-		if a.plan.aggregation.Linear {
-			mean += (value - originValue) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
-		}
-		bucket.Integral += mean * float64(duration) / 1e9
+		duration := min(last, a.bounds.Max) - first + 1
+		bucket.integrate(func(scale float64) float64 {
+			mean := originValue * scale
+			if a.plan.aggregation.Linear {
+				mean += (value*scale - mean) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
+			}
+			return mean * float64(duration) / 1e9
+		})
 		bucket.CoveredNanoseconds += float64(duration)
 		first += duration
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,8 +76,11 @@ type execution struct {
 	sink    resultSink
 	cancel  context.CancelCauseFunc
 
+	// taskMutex guards nextTask, the tasks from that index on, and pins.
+	taskMutex   sync.Mutex
 	tasks       []shardTask
-	nextTask    atomic.Int64
+	nextTask    int
+	pins        pinWatch
 	outputMutex sync.Mutex
 	hasHelpers  atomic.Bool
 	helpers     sync.WaitGroup
@@ -89,13 +93,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	e := &execution{service: s, plan: p, account: usage, sink: sink, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
-	defer func() {
-		for _, result := range results {
-			if result.Err == nil {
-				result.Snapshot.Release()
-			}
-		}
-	}()
+	defer e.releaseSnapshots()
 	var answer header
 	for index, result := range results {
 		if result.Err == nil {
@@ -131,7 +129,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 // query before its first byte. It drops the snapshots that have none.
 func (e *execution) countSeries(w *worker) (total int, err error) {
 	if e.plan.Range.Min > e.plan.Range.Max {
-		e.tasks = nil
+		e.releaseSnapshots()
 	}
 	if e.plan.operation >= operationSeries {
 		return 0, nil
@@ -140,10 +138,10 @@ func (e *execution) countSeries(w *worker) (total int, err error) {
 	if err = w.pacer.resume(w.ctx); err != nil {
 		return 0, err
 	}
-	matching := e.tasks[:0]
 	var selections []catalog.Selection
 	var fields []row.FieldIndex
-	for _, task := range e.tasks {
+	for index := range e.tasks {
+		task := &e.tasks[index]
 		previousTotal, start, isRetained := total, len(selections), true
 		err = w.selectSources(task.snapshot.Catalog(), func(selection catalog.Selection) error {
 			if isRetained = isRetained && len(selections) < maxRetainedSelections && len(fields) < maxRetainedFields; isRetained {
@@ -158,11 +156,12 @@ func (e *execution) countSeries(w *worker) (total int, err error) {
 		if isRetained {
 			task.selections = selections[start:]
 		}
-		if total > previousTotal {
-			matching = append(matching, task)
+		if total == previousTotal {
+			task.snapshot.Release()
+			task.snapshot = nil
 		}
 	}
-	e.tasks = matching
+	e.tasks = slices.DeleteFunc(e.tasks, func(task shardTask) bool { return task.snapshot == nil })
 	return total, nil
 }
 
@@ -175,10 +174,33 @@ func (p *plan) checkSeriesCount(count int) error {
 
 // takeTask returns a shard that no worker has processed, or nil.
 func (e *execution) takeTask() *shardTask {
-	if index := int(e.nextTask.Add(1)) - 1; index < len(e.tasks) {
-		return &e.tasks[index]
+	e.taskMutex.Lock()
+	defer e.taskMutex.Unlock()
+	if e.nextTask == len(e.tasks) {
+		return nil
 	}
-	return nil
+	e.nextTask++
+	return &e.tasks[e.nextTask-1]
+}
+
+// releaseTask recycles the task's readers for the next shard, and drops its memtables.
+func (e *execution) releaseTask(task *shardTask) {
+	e.taskMutex.Lock()
+	defer e.taskMutex.Unlock()
+	task.snapshot.Release()
+	task.snapshot = nil
+}
+
+func (e *execution) releaseSnapshots() {
+	e.taskMutex.Lock()
+	defer e.taskMutex.Unlock()
+	for _, task := range e.tasks {
+		if task.snapshot != nil {
+			task.snapshot.Release()
+		}
+	}
+	e.tasks, e.nextTask = nil, 0
+	e.stopPinWatch()
 }
 
 // startHelpers adds workers for the remaining shards, once.
@@ -186,7 +208,9 @@ func (e *execution) startHelpers(ctx context.Context) {
 	if e.hasHelpers.Swap(true) {
 		return
 	}
-	for range min(len(e.tasks)-int(e.nextTask.Load()), cap(e.service.scheduler.heavySlots.free)-1, maxWorkers-1) {
+	e.taskMutex.Lock()
+	defer e.taskMutex.Unlock()
+	for range min(len(e.tasks)-e.nextTask, cap(e.service.scheduler.heavySlots.free)-1, maxWorkers-1) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

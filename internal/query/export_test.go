@@ -12,3 +12,5 @@ func (s *Service) ExhaustLargeQueries() { s.largeQueryCount.Add(maxLargeQueries)
 func (s *Service) CountResources() [4]int64 {
 	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), s.scheduler.slots.countHeld() + s.scheduler.heavySlots.countHeld(), s.memory.usedBytes.Load()}
 }
+
+const PinCheckInterval = pinCheckInterval

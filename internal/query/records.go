@@ -15,14 +15,15 @@ import (
 // A result travels from the shards to the coordinator in pages of records, also
 // within one node. docs/formats/query.md has the layout.
 const (
-	recordSource   = iota // The key of the series that follow in this page.
-	recordSeries          // The name of a new series.
-	recordResumed         // The name of the series that the previous page left unfinished.
-	recordReadings        // A chunk of the current series.
-	recordBuckets         // A chunk of the current series.
-	recordText            // A label name or value.
-	recordLatest          // One reading for each of some series of the current source, which have the current names.
-	recordNames           // The names of the series in the recordLatest that follow in this page.
+	recordSource        = iota // The key of the series that follow in this page.
+	recordSeries               // The name of a new series.
+	recordResumed              // The name of the series that the previous page left unfinished.
+	recordReadings             // A chunk of the current series.
+	recordBuckets              // A chunk of the current series.
+	recordText                 // A label name or value.
+	recordLatest               // One reading for each of some series of the current source, which have the current names.
+	recordNames                // The names of the series in the recordLatest that follow in this page.
+	recordScaledBuckets        // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
 )
 
 const (
@@ -129,11 +130,20 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 	if err := e.beginRecord(); err != nil {
 		return err
 	}
-	page := binary.AppendUvarint(append(e.page, recordBuckets, byte(needed)), uint64(len(buckets)))
+	record := byte(recordBuckets)
+	for index := range buckets {
+		if buckets[index].IsScaled || buckets[index].isIntegralScaled {
+			record = recordScaledBuckets
+		}
+	}
+	page := binary.AppendUvarint(append(e.page, record, byte(needed)), uint64(len(buckets)))
 	var deltas timestampDeltas
 	for index := range buckets {
 		bucket := &buckets[index]
 		page = binary.AppendUvarint(binary.AppendVarint(page, deltas.encode(bucket.Start)), bucket.Count)
+		if record == recordScaledBuckets {
+			page = wire.AppendBool(wire.AppendBool(page, bucket.IsScaled), bucket.isIntegralScaled)
+		}
 		if needed&partSum != 0 {
 			page = appendFloats(page, bucket.Sum)
 		}
@@ -230,8 +240,8 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			if d.decodeReadings(&decoder); decoder.Err() == nil {
 				err = d.visitReadings(&d.series, d.timestamps, &d.values)
 			}
-		case record == recordBuckets && d.visitBuckets != nil:
-			if d.decodeBuckets(&decoder); decoder.Err() == nil {
+		case (record == recordBuckets || record == recordScaledBuckets) && d.visitBuckets != nil:
+			if d.decodeBuckets(&decoder, record == recordScaledBuckets); decoder.Err() == nil {
 				err = d.visitBuckets(&d.series, d.buckets)
 			}
 		case record == recordNames:
@@ -260,14 +270,16 @@ func (d *pageDecoder) decodeReadings(decoder *wire.Decoder) {
 	decodeColumn(&d.values, decoder, count)
 }
 
-func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder) {
+func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
 	d.buckets = d.buckets[:0]
 	needed := parts(decoder.Byte())
 	var deltas timestampDeltas
 	for range decodeChunkLength(decoder, maxChunkBuckets) {
 		d.buckets = append(d.buckets, Bucket{Start: deltas.decode(decodeVarint(decoder))})
 		bucket := &d.buckets[len(d.buckets)-1]
-		bucket.Count = decoder.Uvarint()
+		if bucket.Count = decoder.Uvarint(); hasScales {
+			bucket.IsScaled, bucket.isIntegralScaled = decoder.Bool(), decoder.Bool()
+		}
 		if needed&partSum != 0 {
 			bucket.Sum = decodeFloat(decoder)
 		}

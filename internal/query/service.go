@@ -58,6 +58,7 @@ type Service struct {
 	retryTimeout                time.Duration
 	scheduler                   *scheduler
 	memory                      memoryBudget
+	pinned                      pinnedMemtables
 	results                     resultCache
 	queryCount, largeQueryCount atomic.Int64
 	metrics                     struct {
@@ -84,7 +85,7 @@ func NewService(config Config) *Service {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
 		func() float64 { return float64(s.queryCount.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups and label sets."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups, label sets and the flushed memtables that queries still read."},
 		func() float64 { return float64(s.memory.usedBytes.Load()) })
 	config.Transport.HandleExchange(peerPath, s.servePeer)
 	return s

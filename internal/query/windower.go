@@ -227,7 +227,7 @@ func (w *windower) distributeSummary(summary *rollup.Summary) error {
 // addEdgeReading adds the first reading of summary to target. A sum needs the extremes only for HasImpreciseSum.
 func (w *windower) addEdgeReading(target *pane, summary *rollup.Summary) {
 	first, function := summary.First.Float64(), w.plan.windows.Function
-	if target.Count > 0 && (function == WindowSum || function == WindowMean) && math.Abs(first) <= maxOrdinaryMagnitude {
+	if target.Count > 0 && !target.IsScaled && (function == WindowSum || function == WindowMean) && math.Abs(first) <= maxOrdinaryMagnitude {
 		target.Count, target.Sum = target.Count+1, target.Sum+first
 		return
 	}
@@ -249,7 +249,7 @@ func removeFirstReading(summary *rollup.Summary, function WindowFunction) (rest 
 		deviation := first - summary.Mean()
 		rest.M2 -= deviation * deviation * float64(summary.Count) / float64(rest.Count)
 	}
-	hasExactSum := math.Abs(first) <= maxCancellation*math.Abs(rest.Sum) && !math.IsInf(rest.Sum, 0)
+	hasExactSum := math.Abs(first) <= maxCancellation*math.Abs(rest.Sum) && !math.IsInf(rest.Sum, 0) && !summary.IsScaled
 	switch function {
 	case WindowSum, WindowMean:
 		return rest, hasExactSum
@@ -330,17 +330,16 @@ func (w *windower) emitWindow(end int64, summary *rollup.Summary) (err error) {
 	case WindowMax:
 		result = summary.Max.Float64()
 	case WindowStddev:
-		result = summary.StandardDeviation()
+		result = math.Sqrt(summary.Variance()) // It overflows with the variance, as in Prometheus.
 	case WindowVariance:
-		result = summary.M2 / float64(summary.Count)
+		result = summary.Variance()
 	case WindowLast:
 		result = summary.Last.Float64()
 	default:
 		divisor := 1.0
-		if function == WindowMean {
-			divisor = float64(summary.Count)
+		if result = summary.Total(); function == WindowMean {
+			result, divisor = summary.Mean(), float64(summary.Count)
 		}
-		result = summary.Sum / divisor
 		if times := convertWindow(end-w.plan.windows.Length, end); HasImpreciseSum(summary) && times.Min >= w.snapshot.Floors().Readings {
 			if result, err = w.sumReadings(times, divisor); err != nil {
 				return err

@@ -164,5 +164,5 @@ func HasImpreciseSum(summary *rollup.Summary) bool {
 			magnitude = max(magnitude, extreme)
 		}
 	}
-	return magnitude > 1e290 || magnitude > maxOrdinaryMagnitude && math.Abs(summary.Sum) < magnitude*1e-6
+	return magnitude > 1e290 || magnitude > maxOrdinaryMagnitude && math.Abs(summary.Total()) < magnitude*1e-6
 }

@@ -65,7 +65,8 @@ func (w *worker) run() (err error) {
 		if err = w.processShard(task); err != nil {
 			return err
 		}
-		task.snapshot.Release() // Recycles its readers for the next shard. Releasing again is harmless.
+		w.releaseTask(task)
+		w.snapshot = nil
 	}
 	if w.aggregator != nil {
 		if err = w.aggregator.flushGroups(); err != nil {
@@ -92,6 +93,9 @@ func (w *worker) close(err *error) {
 
 func (w *worker) emitPage(page []byte, unfinished bool) error {
 	w.pacer.pause()
+	if w.snapshot != nil {
+		w.startPinWatch()
+	}
 	w.output.lock()
 	if w.ctx.Err() != nil {
 		return context.Cause(w.ctx)
@@ -117,6 +121,7 @@ func (w *worker) endSliceIfDue() error {
 	w.cost = 0
 	elapsed := time.Since(w.pacer.sliceStart)
 	if w.snapshot != nil && elapsed+time.Duration(w.account.elapsed.Load()) > parallelThreshold {
+		w.startPinWatch()
 		w.startHelpers(w.ctx)
 	}
 	if elapsed < sliceDuration {

@@ -47,8 +47,8 @@ func (c *blockColumns) reset() {
 	}
 }
 
-// AppendSummaries appends the exact encoding of at most codec.MaxBlockValues
-// summaries and their bucket starts to dst. The count is not stored.
+// AppendSummaries appends the encoding of at most codec.MaxBlockValues summaries and their
+// bucket starts to dst. It is exact, except as MayHaveOverflowed reports. The count is not stored.
 func (e *Encoder) AppendSummaries(dst []byte, bucketStarts []int64, summaries []Summary) []byte {
 	columns := &e.columns
 	columns.reset()
@@ -62,8 +62,8 @@ func (e *Encoder) AppendSummaries(dst []byte, bucketStarts []int64, summaries []
 		columns[columnMax].Append(summary.Max.Value())
 		columns[columnFirst].Append(summary.First.Value())
 		columns[columnLast].Append(summary.Last.Value())
-		columns[columnSum].Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(summary.Sum)})
-		columns[columnM2].Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(summary.M2)})
+		columns[columnSum].Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(summary.Total())})
+		columns[columnM2].Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(summary.unscale(summary.unscale(summary.M2)))})
 	}
 	e.values.Effort = codec.Compact
 	for index := range columns {
@@ -86,7 +86,7 @@ func (d *Decoder) DecodeSummaries(bucketStarts []int64, summaries []Summary, src
 		bucketStart := int64(columns[columnBucketStart].Bits[index])
 		bucketStarts, summaries = append(bucketStarts, bucketStart), summaries[:len(summaries)+1]
 		summary := &summaries[len(summaries)-1]
-		summary.Count = columns[columnCount].Bits[index]
+		summary.Count, summary.IsScaled = columns[columnCount].Bits[index], false
 		summary.Sum, summary.M2 = readNumber(columnSum).Float64(), readNumber(columnM2).Float64()
 		summary.Min, summary.Max = readNumber(columnMin), readNumber(columnMax)
 		summary.First, summary.Last = readNumber(columnFirst), readNumber(columnLast)

@@ -22,13 +22,51 @@ type Summary struct {
 	// least and Last is the greatest.
 	First, Last                   Number
 	FirstTimestamp, LastTimestamp int64
+	// IsScaled means that Sum and M2 are those of the readings times OverflowScale, because one of them would overflow.
+	IsScaled bool
+}
+
+// OverflowScale keeps the sum and the M2 of 2^64 finite readings finite. What it
+// underflows is below the rounding error of the readings that require it.
+const OverflowScale = 0x1p-560
+
+// maxSafeMagnitude bounds the readings whose sum and M2 cannot overflow.
+const maxSafeMagnitude = 1e140
+
+// IsFinite reports whether number is neither infinite nor NaN.
+func IsFinite(number float64) bool { return number-number == 0 }
+
+func (s *Summary) unscale(number float64) float64 {
+	if s.IsScaled {
+		return number / OverflowScale
+	}
+	return number
+}
+
+func (s *Summary) scaleMoments() (sum, m2 float64) {
+	if s.IsScaled {
+		return s.Sum, s.M2
+	}
+	return s.Sum * OverflowScale, s.M2 * OverflowScale * OverflowScale
+}
+
+// Total returns the sum of the readings.
+func (s *Summary) Total() float64 { return s.unscale(s.Sum) }
+
+// Variance returns the population variance, or NaN if s is empty.
+func (s *Summary) Variance() float64 { return s.unscale(s.unscale(s.M2 / float64(s.Count))) }
+
+// MayHaveOverflowed reports whether a decoded summary may lack a Sum or M2 that its readings would give.
+// The encoding does not scale them.
+func (s *Summary) MayHaveOverflowed() bool {
+	return !IsFinite(s.Sum+s.M2) && max(-s.Min.Float64(), s.Max.Float64()) > maxSafeMagnitude
 }
 
 // Mean returns the arithmetic mean, or NaN if s is empty.
-func (s *Summary) Mean() float64 { return s.Sum / float64(s.Count) }
+func (s *Summary) Mean() float64 { return s.unscale(s.Sum / float64(s.Count)) }
 
 // StandardDeviation returns the population standard deviation, or NaN if s is empty.
-func (s *Summary) StandardDeviation() float64 { return math.Sqrt(s.M2 / float64(s.Count)) }
+func (s *Summary) StandardDeviation() float64 { return s.unscale(math.Sqrt(s.M2 / float64(s.Count))) }
 
 // Add adds one reading, unless its value is not numeric.
 func (s *Summary) Add(timestamp int64, value row.Value) {
@@ -47,13 +85,15 @@ func (s *Summary) Merge(other *Summary) {
 		*s = *other
 		return
 	}
-	// The pairwise update of Chan, Golub and LeVeque subtracts means, never
-	// sums of squares, so a large offset does not cancel the variance.
 	count, otherCount := float64(s.Count), float64(other.Count)
-	difference := other.Sum/otherCount - s.Sum/count
-	s.M2 += other.M2 + difference*difference*(count*otherCount/(count+otherCount))
-	s.Sum += other.Sum
-	s.Count += other.Count
+	sum, m2 := mergeMoments(count, s.Sum, s.M2, otherCount, other.Sum, other.M2)
+	if s.IsScaled || other.IsScaled || !IsFinite(sum+m2) {
+		sum, m2 = s.scaleMoments()
+		otherSum, otherM2 := other.scaleMoments()
+		sum, m2 = mergeMoments(count, sum, m2, otherCount, otherSum, otherM2)
+		s.IsScaled = IsFinite(sum)
+	}
+	s.Sum, s.M2, s.Count = sum, m2, s.Count+other.Count
 	s.Min = selectExtremum(s.Min, other.Min, -1)
 	s.Max = selectExtremum(s.Max, other.Max, 1)
 	if other.FirstTimestamp < s.FirstTimestamp ||
@@ -67,6 +107,25 @@ func (s *Summary) Merge(other *Summary) {
 	if !math.IsNaN(s.M2) && s.Min.Float64() == s.Max.Float64() {
 		s.M2 = 0 // The rounding of Sum must not give a constant series a variance.
 	}
+}
+
+// mergeMoments is the pairwise update of Chan, Golub and LeVeque. It subtracts means, never
+// sums of squares, so a large offset does not cancel the variance.
+func mergeMoments(count, sum, m2, otherCount, otherSum, otherM2 float64) (mergedSum, mergedM2 float64) {
+	difference := otherSum/otherCount - sum/count
+	return sum + otherSum, m2 + (otherM2 + difference*difference*(count*otherCount/(count+otherCount)))
+}
+
+// MergeSum is Merge for a caller that needs only Count, Total and Mean.
+func (s *Summary) MergeSum(other *Summary) {
+	sum := s.Sum + other.Sum
+	if s.IsScaled || other.IsScaled || !IsFinite(sum) {
+		sum, _ = s.scaleMoments()
+		otherSum, _ := other.scaleMoments()
+		sum += otherSum
+		s.IsScaled = IsFinite(sum)
+	}
+	s.Sum, s.Count = sum, s.Count+other.Count
 }
 
 func summarizeReading(timestamp int64, number Number) Summary {

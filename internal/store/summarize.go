@@ -101,7 +101,7 @@ func (s *summarizer) flush() error {
 func (s *summarizer) acceptsLevel(width int64) bool { return s.step == 0 || width <= s.step }
 
 func (s *summarizer) acceptsSummary(summary *rollup.Summary) bool {
-	return summary.LastTimestamp <= s.locateBucket(summary.FirstTimestamp).Max
+	return summary.LastTimestamp <= s.locateBucket(summary.FirstTimestamp).Max && !summary.MayHaveOverflowed()
 }
 
 func (s *summarizer) addSummary(summary *rollup.Summary) error {

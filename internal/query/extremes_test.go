@@ -1,0 +1,53 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// TestAggregatesOfExtremeValuesAreFinite reads from memtables and then from segments with rollups.
+func TestAggregatesOfExtremeValuesAreFinite(t *testing.T) {
+	const readingCount = 7200
+	for _, values := range [][2]float64{{math.MaxFloat64 / 2, math.MaxFloat64}, {-1e308, 1.5e308}, {1e200, 3e200}, {1e308, 1e308}} {
+		cluster := querytest.NewCluster(t, threeNodes)
+		for turbine := range 4 {
+			for index := range int64(readingCount + 1) {
+				cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), index*minute, row.NamedField{Name: "power", Value: row.FloatValue(values[index%2])})
+			}
+		}
+		mean := values[0]/2 + values[1]/2
+		expected := map[query.Function]float64{
+			query.FunctionMean: mean, query.FunctionStddev: values[1]/2 - values[0]/2, query.FunctionTimeWeightedMean: mean,
+		}
+		selectors, _ := query.ParseSelectors([]string{"power"})
+		request := query.Request{Selectors: selectors, Range: row.TimeRange{Min: 0, Max: readingCount*minute - 1}}
+		for range 2 {
+			for function, expectedValue := range expected {
+				for index, grouping := range []*query.Grouping{nil, {}} {
+					aggregation := query.Aggregation{Functions: []query.Function{function}, Grouping: grouping, MaxGap: time.Hour, Linear: index == 0}
+					aggregation.Step = int64(24 * time.Hour)
+					bucketCount := 0
+					err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
+						for _, bucket := range buckets {
+							bucketCount++
+							if actual, _ := aggregation.Evaluate(function, &bucket); !(math.Abs(actual.Float64()-expectedValue) <= 1e-12*expectedValue) {
+								return fmt.Errorf("result = %v, expected %v", actual.Float64(), expectedValue)
+							}
+						}
+						return nil
+					})
+					if err != nil || bucketCount < 5 {
+						t.Errorf("%s of %v with grouping %v: %d buckets, error %v", function, values, grouping, bucketCount, err)
+					}
+				}
+			}
+			cluster.Compact()
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package query
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+// pinCheckInterval is how often a long execution looks for flushed memtables that its snapshots keep in memory.
+const pinCheckInterval = 250 * time.Millisecond
+
+// pinnedMemtables charges each flushed memtable that queries still hold to their memory budget, once.
+type pinnedMemtables struct {
+	mutex        sync.Mutex
+	holderCounts map[store.FlushedMemtable]int
+}
+
+// exchangePins releases one list of memtables and acquires another. It returns the budget's used bytes.
+func (s *Service) exchangePins(released, acquired []store.FlushedMemtable) int64 {
+	pinned := &s.pinned
+	pinned.mutex.Lock()
+	defer pinned.mutex.Unlock()
+	if pinned.holderCounts == nil {
+		pinned.holderCounts = map[store.FlushedMemtable]int{}
+	}
+	var addedBytes int64
+	for _, table := range acquired {
+		if pinned.holderCounts[table]++; pinned.holderCounts[table] == 1 {
+			addedBytes += table.SizeBytes
+		}
+	}
+	for _, table := range released {
+		if pinned.holderCounts[table]--; pinned.holderCounts[table] == 0 {
+			delete(pinned.holderCounts, table)
+			addedBytes -= table.SizeBytes
+		}
+	}
+	return s.memory.usedBytes.Add(addedBytes)
+}
+
+// pinWatch is the state of an execution's periodic checkPins.
+type pinWatch struct {
+	timer *time.Timer // Nil until the execution turns out to be long.
+	held  []store.FlushedMemtable
+}
+
+func (e *execution) startPinWatch() {
+	e.taskMutex.Lock()
+	defer e.taskMutex.Unlock()
+	if e.pins.timer == nil {
+		e.pins.timer = time.AfterFunc(pinCheckInterval, e.checkPins)
+	}
+}
+
+// stopPinWatch requires taskMutex.
+func (e *execution) stopPinWatch() {
+	if e.pins.timer != nil {
+		e.pins.timer.Stop()
+		e.service.exchangePins(e.pins.held, nil)
+		e.pins = pinWatch{}
+	}
+}
+
+// checkPins moves the shards that no worker has begun to newer snapshots, which is linearizable because those
+// are taken during the query. It charges the rest to the budget, and cancels the query if that is exhausted.
+func (e *execution) checkPins() {
+	e.taskMutex.Lock()
+	defer e.taskMutex.Unlock()
+	if e.pins.timer == nil {
+		return
+	}
+	var held []store.FlushedMemtable
+	for index := range e.tasks {
+		task := &e.tasks[index]
+		if task.snapshot == nil {
+			continue
+		}
+		previousCount := len(held)
+		if held = task.snapshot.AppendFlushedMemtables(held); len(held) > previousCount && index >= e.nextTask {
+			if renewed := task.snapshot.Renew(); renewed != nil {
+				*task, held = shardTask{snapshot: renewed}, held[:previousCount]
+			}
+		}
+	}
+	usedBytes, limitBytes := e.service.exchangePins(e.pins.held, held), e.service.memory.limitBytes
+	if e.pins.held = held; len(held) > 0 && usedBytes > limitBytes {
+		e.cancel(fmt.Errorf("%w: the memory limit of %d bytes for all queries of a node is reached, and this one holds %d flushed memtables",
+			ErrOverloaded, limitBytes, len(held)))
+	}
+	e.pins.timer.Reset(pinCheckInterval)
+}

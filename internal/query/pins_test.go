@@ -1,0 +1,47 @@
+package query_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// TestSlowQueryPinsOnlyTheMemtablesThatItReads stalls a query while the memtables of 64 shards, 19 MB in all, are flushed.
+func TestSlowQueryPinsOnlyTheMemtablesThatItReads(t *testing.T) {
+	const turbineCount, readingCount = 640, 30
+	for memoryBytes, expectedError := range map[int64]error{8 << 20: nil, 16 << 10: query.ErrOverloaded} {
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 64, MemoryBytes: memoryBytes})
+		text := row.NamedField{Name: "log", Value: row.StringValue([]byte(strings.Repeat("x", 1000)))}
+		for index := range turbineCount * readingCount {
+			cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", index%turbineCount)), int64(index), text)
+		}
+		service, actualCount := cluster.Services[0], 0
+		selectors, _ := query.ParseSelectors([]string{"log"})
+		err := service.Readings(t.Context(), query.Request{Selectors: selectors, Range: row.AllTime}, func(_ *query.Series, timestamps []int64, _ *codec.Column) error {
+			if actualCount == 0 {
+				cluster.Compact()
+				for deadline := time.Now().Add(30 * time.Second); service.CountResources()[3] == 0; time.Sleep(10 * time.Millisecond) {
+					if time.Now().After(deadline) {
+						return errors.New("no flushed memtable was charged to the budget")
+					}
+				}
+				time.Sleep(2 * query.PinCheckInterval)
+			}
+			actualCount += len(timestamps)
+			return nil
+		})
+		if !errors.Is(err, expectedError) || err == nil && actualCount != turbineCount*readingCount {
+			t.Errorf("limit of %d bytes: %d readings, error %v; expected error %v", memoryBytes, actualCount, err, expectedError)
+		}
+		if resources := service.CountResources(); resources != [4]int64{} {
+			t.Errorf("limit of %d bytes: resources after the query = %v, expected none", memoryBytes, resources)
+		}
+	}
+}
