@@ -20,7 +20,7 @@ func (env silentEnvironment) Send(node topology.NodeID, _ []byte) bool {
 
 func TestLeaderQueriesStayWithinBudgetAndReachEveryReplica(t *testing.T) {
 	const shardCount, tickCount = 200, 200
-	options := newHostOptions(t, 1, memfs.New())
+	options := newHostOptions(1, memfs.New())
 	options.Placement, options.FoundingReplicas = map[topology.ShardID][]topology.NodeID{}, nil
 	write := &Write{Done: func() {}}
 	for shard := range topology.ShardID(shardCount) {

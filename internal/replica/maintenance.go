@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -14,6 +15,8 @@ const (
 	// peerWindowBytes is the unacknowledged entries that all of a node's leaders may have sent to one peer.
 	peerWindowBytes = 24 << 20
 	idleSealTicks   = 15 * ticksPerSecond
+	// idleMergeTicks outlasts the usual absence of a follower, which needs only unmerged segments.
+	idleMergeTicks = 120 * ticksPerSecond
 	// scrubBytesPerSecond paces the background verification of segment files.
 	scrubBytesPerSecond = 4 << 20
 )
@@ -153,13 +156,19 @@ func (h *Host) startMerges() {
 	m := &h.maintenance
 	for m.mergeCount < h.options.WorkerCount && h.ctx.Err() == nil {
 		g := h.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && g.store.NeedsMerge() })
+		merge := (*store.Store).Merge
+		if g == nil && m.mergeCount == 0 { // Idle merges are optional, so they run one at a time.
+			merge, g = (*store.Store).MergeIdle, h.findNextGroup(&m.mergeCursor, func(g *group) bool {
+				return h.now-g.applyTick >= idleMergeTicks && g.store.NeedsIdleMerge()
+			})
+		}
 		if g == nil {
 			return
 		}
 		m.mergeCount++
 		g.isMerging = true
 		var err error
-		h.runGroupJob(g, func() { err = g.store.Merge(h.ctx) }, func() {
+		h.runGroupJob(g, func() { err = merge(g.store, h.ctx) }, func() {
 			m.mergeCount--
 			g.isMerging = false
 			h.recordJobResult(g, "merge", &h.counters.Merges, err)

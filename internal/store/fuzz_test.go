@@ -28,7 +28,7 @@ func makeFuzzStore(t testing.TB) (*testReplica, *memfs.FS) {
 // FuzzManifest opens a store with any manifest that passes its checksum.
 func FuzzManifest(f *testing.F) {
 	replica, original := makeFuzzStore(f)
-	encoded := encodeManifest(replica.version.segments)
+	encoded := encodeManifest(nil, replica.version.segments)
 	f.Add(encoded[:len(encoded)-4])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		fileSystem := original.Clone()

@@ -3,10 +3,16 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -14,12 +20,18 @@ import (
 
 // The manifest lists the segments; docs/formats/manifest.md has the layout.
 //
-//	| magic "SLOGMANI" | format_version u32 | count | entries | crc32c u32 |
+//	| magic "SLOGMANI" | format_version u32 | [base_hash] | count | entries | crc32c u32 |
 const (
-	manifestName        = "MANIFEST"
-	manifestMagic       = "SLOGMANI"
+	manifestName  = "MANIFEST"
+	manifestMagic = "SLOGMANI"
+	// A manifest of baseManifestVersion continues the list of its base, an immutable manifest of manifestVersion.
+	// So a flush does not rewrite the entries of a long history.
 	manifestVersion     = 1
+	baseManifestVersion = 2
 	manifestHeaderBytes = len(manifestMagic) + 4
+	basePrefix          = manifestName + "-"
+	// baseStepSegments is the number of segments by which the base grows.
+	baseStepSegments = 32
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -30,12 +42,22 @@ type manifestState struct {
 	// uncertain is set after a failed write that may have replaced the file. A crash could then bring up either
 	// list of segments, so no file is deleted until a write succeeds.
 	uncertain bool
+	// baseName is the base that is known to be intact, or "". baseNames lists every base that may be on disk.
+	baseName  string
+	baseNames []string
 }
 
 func (s *Store) locateManifest() string { return filepath.Join(s.directory, manifestName) }
 
-func encodeManifest(segments []*storedSegment) []byte {
-	encoded := binary.LittleEndian.AppendUint32([]byte(manifestMagic), manifestVersion)
+func formatBaseName(hash []byte) string { return fmt.Sprintf("%s%x", basePrefix, hash) }
+
+// encodeManifest encodes segments, which follow those of the base with baseHash unless that is nil.
+func encodeManifest(baseHash []byte, segments []*storedSegment) []byte {
+	version := uint32(manifestVersion)
+	if baseHash != nil {
+		version = baseManifestVersion
+	}
+	encoded := append(binary.LittleEndian.AppendUint32([]byte(manifestMagic), version), baseHash...)
 	encoded = binary.AppendUvarint(encoded, uint64(len(segments)))
 	for _, stored := range segments {
 		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, stored.number), uint64(stored.Size))
@@ -51,17 +73,25 @@ func appendManifestChecksum(encoded []byte) []byte {
 
 const maxSegmentFileBytes = 1 << 44
 
-func (s *Store) decodeManifest(encoded []byte) ([]*storedSegment, error) {
+// decodeManifest returns the segments of a manifest and of its base, which it reads, and the base's name or "".
+func (s *Store) decodeManifest(encoded []byte) (segments []*storedSegment, baseName string, err error) {
 	end := len(encoded) - 4
 	if end < manifestHeaderBytes || !bytes.HasPrefix(encoded, []byte(manifestMagic)) ||
 		crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
-		return nil, fmt.Errorf("%w: %s of %d bytes fails its checksum", ErrCorruption, s.locateManifest(), len(encoded))
-	}
-	if version := binary.LittleEndian.Uint32(encoded[len(manifestMagic):]); version != manifestVersion {
-		return nil, fmt.Errorf("%s: %w %d, expected %d", s.locateManifest(), segment.ErrUnsupportedVersion, version, manifestVersion)
+		return nil, "", fmt.Errorf("%w: %s of %d bytes fails its checksum", ErrCorruption, s.locateManifest(), len(encoded))
 	}
 	parser := segment.NewParser(encoded[manifestHeaderBytes:end])
-	var segments []*storedSegment
+	switch version := binary.LittleEndian.Uint32(encoded[len(manifestMagic):]); version {
+	case manifestVersion:
+	case baseManifestVersion:
+		baseName = formatBaseName(parser.Fixed(len(xxh3.Uint128{}.Bytes())))
+		if segments, err = s.readBase(baseName); err != nil {
+			return nil, "", err
+		}
+	default:
+		return nil, "", fmt.Errorf("%s: %w %d, expected %d or %d",
+			s.locateManifest(), segment.ErrUnsupportedVersion, version, manifestVersion, baseManifestVersion)
+	}
 	for range parser.Count() {
 		number, file := parser.Uvarint(), segment.Result{Size: parser.Bounded(maxSegmentFileBytes)}
 		if copy(file.Hash[:], parser.Fixed(len(file.Hash))) == 0 {
@@ -74,14 +104,59 @@ func (s *Store) decodeManifest(encoded []byte) ([]*storedSegment, error) {
 		segments = append(segments, stored)
 	}
 	if err := parser.Finish(s.locateManifest()); err != nil {
+		return nil, "", err
+	}
+	return segments, baseName, nil
+}
+
+// readBase returns the segments of a base. Its name holds its hash, so bases cannot form a cycle.
+func (s *Store) readBase(name string) ([]*storedSegment, error) {
+	path := filepath.Join(s.directory, name)
+	encoded, err := vfs.ReadFile(s.fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+	} else if err != nil {
 		return nil, err
 	}
-	return segments, nil
+	if hash := xxh3.Hash128(encoded).Bytes(); formatBaseName(hash[:]) != name {
+		return nil, fmt.Errorf("%w: %s has hash %x", ErrCorruption, path, hash)
+	}
+	segments, _, err := s.decodeManifest(encoded)
+	return segments, err
+}
+
+// writeBase stores the leading segments that merges no longer replace, unless their base exists. It returns
+// the base's hash, or nil if they are too few, and the other segments.
+func (s *Store) writeBase(segments []*storedSegment) (baseHash []byte, rest []*storedSegment, err error) {
+	count := len(segments)
+	for count > 0 && !s.isFull(segments[count-1]) {
+		count--
+	}
+	if count -= count % baseStepSegments; count == 0 {
+		s.manifest.baseName = ""
+		return nil, segments, nil
+	}
+	encoded := encodeManifest(nil, segments[:count])
+	hash := xxh3.Hash128(encoded).Bytes()
+	if name := formatBaseName(hash[:]); name != s.manifest.baseName {
+		s.manifest.baseNames = append(s.manifest.baseNames, name)
+		s.shared.flushBytes.Add(int64(len(encoded)))
+		if err := vfs.WriteFileAtomically(s.fileSystem, filepath.Join(s.directory, name), encoded); err != nil {
+			return nil, nil, fmt.Errorf("write %s: %w", filepath.Join(s.directory, name), err)
+		}
+		s.manifest.baseName = name
+	}
+	return hash[:], segments[count:], nil
 }
 
 // writeManifest requires manifestState.mutex.
 func (s *Store) writeManifest(segments []*storedSegment) error {
-	encoded := encodeManifest(segments)
+	baseHash, segments, err := s.writeBase(segments)
+	if err != nil {
+		return err
+	}
+	encoded := encodeManifest(baseHash, segments)
+	s.shared.flushBytes.Add(int64(len(encoded)))
 	if err := vfs.WriteFileAtomically(s.fileSystem, s.locateManifest(), encoded); err != nil {
 		// A failure before the rename, as on a full disk, must not stop the deletions that free space.
 		visible, readErr := vfs.ReadFile(s.fileSystem, s.locateManifest())
@@ -89,6 +164,10 @@ func (s *Store) writeManifest(segments []*storedSegment) error {
 		return fmt.Errorf("write %s: %w", s.locateManifest(), err)
 	}
 	s.manifest.exists, s.manifest.uncertain = true, false
+	// A base that cannot be deleted now stays listed for the next write.
+	s.manifest.baseNames = slices.DeleteFunc(slices.Compact(s.manifest.baseNames), func(name string) bool {
+		return name != s.manifest.baseName && s.removeFile(filepath.Join(s.directory, name)) == nil
+	})
 	return nil
 }
 

@@ -30,11 +30,31 @@ func (s *Store) Merge(ctx context.Context) error {
 	return err
 }
 
+// NeedsIdleMerge reports whether MergeIdle has work.
+func (s *Store) NeedsIdleMerge() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.needsIdleMerge.Load()
+}
+
+// MergeIdle performs one merge for a shard whose writes have stopped. It waits for no full tier, spares no
+// segment and uses the dense encoding.
+func (s *Store) MergeIdle(ctx context.Context) error {
+	_, err := s.mergeOnce(ctx, s.planIdleMerge, chooseCompactEffort)
+	return err
+}
+
+func chooseCompactEffort([]*storedSegment) codec.Effort { return codec.Compact }
+
+func (s *Store) updateMergeNeeds(current *version) {
+	current.needsMerge.Store(s.planMerge(current) != nil)
+	current.needsIdleMerge.Store(s.planIdleMerge(current) != nil)
+}
+
 // Compact merges until the segments are as few as their size limit allows.
 func (s *Store) Compact(ctx context.Context) error {
-	chooseEffort := func([]*storedSegment) codec.Effort { return codec.Compact }
 	for {
-		if merged, err := s.mergeOnce(ctx, s.planCompaction, chooseEffort); !merged || err != nil {
+		if merged, err := s.mergeOnce(ctx, s.planCompaction, chooseCompactEffort); !merged || err != nil {
 			return err
 		}
 	}
@@ -55,7 +75,7 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
 	}
-	snapshot.version.needsMerge.Store(s.planMerge(snapshot.version) != nil)
+	s.updateMergeNeeds(snapshot.version)
 	snapshot.Release()
 	return inputs != nil, errors.Join(err, s.removeObsolete())
 }

@@ -16,6 +16,8 @@ const (
 	minSegmentWeight = 16 << 10
 	// minExpiredQuantiles is the share of a segment, in eighths, that must have expired to justify a rewrite.
 	minExpiredQuantiles = 2
+	// minIdleGrowth is the least weight of an idle merge's inputs, over that of its largest.
+	minIdleGrowth = 1.5
 )
 
 // computeWeight measures a segment by its readings, because its size shrinks with every merge.
@@ -59,6 +61,27 @@ func (s *Store) planCompaction(current *version) []*storedSegment {
 	return planCleanup(current)
 }
 
+// planIdleMerge returns the most neighbors at the end of a run of which none outweighs the others by far, or nil.
+// Each rewrite thus grows a reading's segment by half, and a few late readings leave a large segment alone.
+func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
+	s.visitRuns(current.segments, func(run []*storedSegment, _ bool) {
+		var total, greatest float64
+		var totalBytes int64
+		for start := len(run) - 1; start >= max(0, len(run)-2*s.shared.options.MergeFanIn); start-- {
+			weight := computeWeight(run[start])
+			total, greatest, totalBytes = total+weight, max(greatest, weight), totalBytes+run[start].Size
+			if total >= minIdleGrowth*greatest && totalBytes <= s.shared.options.MaxSegmentBytes {
+				inputs = run[start:]
+			}
+		}
+	})
+	return inputs
+}
+
+func (s *Store) isFull(stored *storedSegment) bool {
+	return stored.Size >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
+}
+
 func sumSizes(segments []*storedSegment) (total int64) {
 	for _, stored := range segments {
 		total += stored.Size
@@ -79,7 +102,7 @@ func (s *Store) chooseEffort(inputs []*storedSegment) codec.Effort {
 func (s *Store) visitRuns(segments []*storedSegment, visit func(run []*storedSegment, closed bool)) {
 	start := 0
 	for rank, stored := range segments {
-		full := stored.Size >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
+		full := s.isFull(stored)
 		if full || stored.Damaged() {
 			visit(segments[start:rank], full)
 			start = rank + 1

@@ -56,6 +56,8 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	for _, name := range names {
 		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
 			s.lastFileNumber = max(s.lastFileNumber, number)
+		} else if strings.HasPrefix(name, basePrefix) { // The next write of the manifest deletes unused bases.
+			s.manifest.baseNames = append(s.manifest.baseNames, name)
 		}
 	}
 	listed, err := s.readManifest(names)
@@ -105,7 +107,9 @@ func (s *Store) readManifest(names []string) ([]*storedSegment, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return s.decodeManifest(encoded)
+	segments, baseName, err := s.decodeManifest(encoded)
+	s.manifest.baseName = baseName
+	return segments, err
 }
 
 // loadSegments returns the usable segments that cover a prefix of the log, and the first damage that it met.

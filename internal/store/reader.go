@@ -117,8 +117,8 @@ func (r *Reader) addPart(rank int, minTimestamp int64, cleanedIndex uint64) *par
 // addSegmentPart returns the current source's part in a segment, or nil if it has nothing within times.
 func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 	stored := r.snapshot.version.segments[rank]
-	if !stored.BoundsOf(r.source).Overlaps(times) {
-		return nil, nil
+	if mayHold, err := stored.mayHold(r.source, times); !mayHold {
+		return nil, err
 	}
 	reader := r.openSegment(rank)
 	entry, found, err := reader.FindSource(r.source)
@@ -134,8 +134,8 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
 	r.beginSource(selection)
 	segmentCount := len(r.snapshot.version.segments)
-	for rank, stored := range r.snapshot.version.segments {
-		if stored.Last.Index < firstIndex {
+	for rank := r.snapshot.version.findFirstRank(times.Min); rank < segmentCount; rank++ {
+		if r.snapshot.version.segments[rank].Last.Index < firstIndex {
 			continue
 		}
 		if _, err := r.addSegmentPart(rank, times); err != nil {

@@ -66,9 +66,10 @@ func (s *Store) repairManifest() error {
 	}
 	encoded, err := vfs.ReadFile(s.fileSystem, s.locateManifest())
 	if err == nil {
-		_, err = s.decodeManifest(encoded)
+		_, _, err = s.decodeManifest(encoded)
 	}
 	if errors.Is(err, ErrCorruption) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		s.manifest.baseName = ""
 		return s.writeManifest(s.version.segments)
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
@@ -25,7 +26,8 @@ type storedSegment struct {
 	recentSpan   recentSpan
 	// cleanedIndex is at least Last.Index. No tombstone up to it hides a reading in the file.
 	cleanedIndex atomic.Uint64
-	references   int // Versions and pins, under Store.mutex.
+	outliers     atomic.Pointer[[]row.SourceID] // See findOutliers.
+	references   int                            // Versions and pins, under Store.mutex.
 }
 
 func formatSegmentName(number uint64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
@@ -49,32 +51,35 @@ type version struct {
 	segments   []*storedSegment
 	tombstones []*segment.Tombstone // Of all segments, in log order.
 	// batchBounds[i] is at least the greatest timestamp of each batch in segments[:i+1].
-	batchBounds             []int64
+	batchBounds []int64
+	// timeBounds[i] is the greatest timestamp of the readings and archives in segments[:i+1].
+	timeBounds              []int64
 	durable                 Position
 	floors, purgedFloors    segment.Floors
 	purgedIndex             uint64
 	sizeBytes, readingCount int64
 	newestTimestamp         int64
 
-	needsMerge atomic.Bool
-	references int // Under Store.mutex.
+	needsMerge, needsIdleMerge atomic.Bool
+	references                 int // Under Store.mutex.
 }
 
 func (s *Store) newVersion(segments []*storedSegment) *version {
 	next := &version{segments: segments, floors: segment.NoFloors, purgedFloors: segment.NoFloors, newestTimestamp: math.MinInt64}
-	batchBound := int64(math.MinInt64)
+	batchBound, timeBound := int64(math.MinInt64), int64(math.MinInt64)
 	for _, stored := range segments {
 		for _, times := range stored.BatchTimes {
 			batchBound = max(batchBound, times.Max)
 		}
-		next.batchBounds = append(next.batchBounds, batchBound)
+		timeBound = max(timeBound, stored.Times.Max, stored.ArchiveTimes.Max)
+		next.batchBounds, next.timeBounds = append(next.batchBounds, batchBound), append(next.timeBounds, timeBound)
 		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
 		next.purgedFloors, next.purgedIndex = next.purgedFloors.Raise(stored.PurgedFloors), max(next.purgedIndex, stored.PurgedIndex)
 		next.newestTimestamp = max(next.newestTimestamp, stored.Times.Max)
 		next.sizeBytes, next.readingCount = next.sizeBytes+stored.Size, next.readingCount+stored.ReadingCount
 	}
 	next.tombstones = collectTombstones(segments)
-	next.needsMerge.Store(s.planMerge(next) != nil)
+	s.updateMergeNeeds(next)
 	return next
 }
 
