@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,14 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-const (
-	leadershipCheckInterval = 250 * time.Millisecond
-	// loadTimeConstant is the time constant of the moving average of a shard's write rate.
-	loadTimeConstant = 10 * time.Minute
-	// Sizes and rates far below these floors do not affect a shard's weight.
-	weightFloorBytes          = 1 << 30
-	weightFloorBytesPerSecond = 64 << 10
-)
+const leadershipCheckInterval = 250 * time.Millisecond
 
 // errUnchanged ends an update that has nothing to write.
 var errUnchanged = errors.New("the cluster map is unchanged")
@@ -43,25 +35,20 @@ type controller struct {
 	// unknown outcome may still commit, so its version is never used again.
 	lastVersion uint64
 
-	// mutex guards the two fields below.
+	// mutex guards the three fields below.
 	mutex sync.Mutex
 	// busyShards holds the shards that have a worker, each with the worker's planned move.
 	busyShards map[topology.ShardID]*plannedMove
 	// downSince holds, for each unreachable node, when it first missed a survey.
 	downSince map[topology.NodeID]time.Time
+	moves     *moveMonitor
 
 	latestSurvey atomic.Pointer[survey]
 	workers      sync.WaitGroup
-	shardLoads   map[topology.ShardID]shardLoad
-}
-
-// shardLoad tracks a shard's size and write rate across surveys.
-type shardLoad struct {
-	leader         topology.ReplicaID
-	time           time.Time
-	appliedBytes   int64
-	diskBytes      int64
-	bytesPerSecond float64
+	// Only runRound uses the remaining fields.
+	weights weightTracker
+	// fullSince holds, for each nearly full node, when it became so.
+	fullSince map[topology.NodeID]time.Time
 }
 
 // runControllers runs a controller for each term in which this node leads the metadata group.
@@ -84,7 +71,8 @@ func (a *Agent) runControllers(ctx context.Context) {
 		c := &controller{
 			agent: a, term: term, logger: a.config.Logger.With("controller_term", term),
 			surveyDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
-			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{}, shardLoads: map[topology.ShardID]shardLoad{},
+			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{},
+			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
 		}
 		if err := c.run(termCtx); err != nil && termCtx.Err() == nil {
 			c.logger.Warn("cannot read the cluster map from the metadata group", "error", err)
@@ -154,9 +142,18 @@ func (c *controller) runRound(ctx context.Context) {
 	c.workers.Go(func() { c.synchronizeMaps(ctx, observed) })
 	c.latestSurvey.Store(observed)
 	c.trackDownNodes(observed)
-	decision := computePlan(clusterMap, observed, c.computeWeights(observed), busyShards)
+	now := time.Now()
+	c.mutex.Lock()
+	c.moves.observe(observed, now)
+	avoidedNodes := c.moves.findAvoidedNodes(now)
+	c.mutex.Unlock()
+	decision := computePlan(observed, planConstraints{busyShards, avoidedNodes, c.trackFullNodes(observed, now)})
+	weights := c.weights.computeChanges(observed, now)
 	err := c.update(func(next *Map) error {
-		isChanged := c.updateNodes(next)
+		isChanged := c.updateNodes(next) || len(weights) > 0
+		for shard, weight := range weights {
+			next.Group(shard).Weight = weight
+		}
 		for shard, leader := range decision.leaders {
 			if group := next.Group(shard); group.Version == clusterMap.Group(shard).Version {
 				group.Replicas, group.Version, isChanged = preferLeader(group.Replicas, leader), next.Version, true
@@ -275,6 +272,26 @@ func (c *controller) trackDownNodes(observed *survey) {
 	c.downSince = downSince
 }
 
+// trackFullNodes returns the nodes that have been nearly full for longer than a merge or another program's temporary file lasts.
+func (c *controller) trackFullNodes(observed *survey, now time.Time) map[topology.NodeID]bool {
+	fullSince, fullNodes := map[topology.NodeID]time.Time{}, map[topology.NodeID]bool{}
+	for id, report := range observed.reports {
+		if measureDisk(report).computeUtilization(0) > highDiskUtilization {
+			fullSince[id] = cmp.Or(c.fullSince[id], now)
+			fullNodes[id] = now.Sub(fullSince[id]) >= min(c.agent.config.HealDelay, time.Minute)
+		}
+	}
+	c.fullSince = fullSince
+	return fullNodes
+}
+
+// isMoveStalled reports whether the shard's new replica has stopped gaining on its leader.
+func (c *controller) isMoveStalled(group *Group) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.moves.isStalled(group)
+}
+
 // measureDowntime returns for how long the node has missed every survey.
 func (c *controller) measureDowntime(id topology.NodeID) time.Duration {
 	c.mutex.Lock()
@@ -303,31 +320,4 @@ func (c *controller) updateNodes(next *Map) bool {
 		return isRemoved
 	})
 	return isChanged
-}
-
-// computeWeights returns each data shard's weight, with a mean of 1: half is
-// fixed, a quarter follows its size, and a quarter its write rate.
-func (c *controller) computeWeights(observed *survey) map[topology.ShardID]float64 {
-	now, shardCount := time.Now(), observed.clusterMap.ShardCount
-	var meanBytes, meanRate float64
-	for shard := range topology.ShardID(shardCount) {
-		load := c.shardLoads[shard]
-		if leader := observed.findLeader(shard); leader != nil {
-			if elapsed := now.Sub(load.time); leader.ID == load.leader && leader.AppliedBytes >= load.appliedBytes {
-				rate := float64(leader.AppliedBytes-load.appliedBytes) / elapsed.Seconds()
-				load.bytesPerSecond += (rate - load.bytesPerSecond) * (1 - math.Exp(-elapsed.Seconds()/loadTimeConstant.Seconds()))
-			}
-			load.leader, load.time, load.appliedBytes, load.diskBytes = leader.ID, now, leader.AppliedBytes, leader.DiskBytes
-			c.shardLoads[shard] = load
-		}
-		meanBytes += float64(load.diskBytes) / float64(shardCount)
-		meanRate += load.bytesPerSecond / float64(shardCount)
-	}
-	weights := make(map[topology.ShardID]float64, shardCount)
-	for shard := range topology.ShardID(shardCount) {
-		load := c.shardLoads[shard]
-		weights[shard] = 0.5 + 0.25*(float64(load.diskBytes)+weightFloorBytes)/(meanBytes+weightFloorBytes) +
-			0.25*(load.bytesPerSecond+weightFloorBytesPerSecond)/(meanRate+weightFloorBytesPerSecond)
-	}
-	return weights
 }

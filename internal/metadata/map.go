@@ -58,6 +58,9 @@ func (n Node) withLocation(other Node) Node {
 	return n
 }
 
+// isLost reports whether the node is not expected to return, given whether it missed the last survey.
+func (n Node) isLost(isDown bool) bool { return isDown && (n.Dead || n.State != NodeActive) }
+
 // Move is a membership change in progress. Add becomes a voter before Remove
 // leaves the group. Either may be zero; the zero Move means no change.
 type Move struct {
@@ -77,6 +80,16 @@ type Group struct {
 	Move     Move              `json:"move,omitzero"`
 	// Epoch counts forced recoveries. A leader of an older epoch is ignored.
 	Epoch uint32 `json:"epoch,omitempty"`
+	// Weight is the shard's load relative to the mean; zero means 1. A change leaves Version as it is.
+	Weight float64 `json:"weight,omitempty"`
+}
+
+// computeWeight returns the load of one replica. The metadata group has none.
+func (g *Group) computeWeight() float64 {
+	if g.Shard == topology.MetadataShard {
+		return 0
+	}
+	return cmp.Or(g.Weight, 1)
 }
 
 // members returns the voters and the replica that is being added.

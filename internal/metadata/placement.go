@@ -15,20 +15,7 @@ const (
 	largeClusterSize       = 10
 	// hostConflict is the cost of two replicas on one host, where two in one zone cost 1.
 	hostConflict = 8
-	// balanceThreshold is the load difference, in units of the shard's weight, above
-	// which a replica or a leader moves. At 1 a move would only swap the imbalance;
-	// the remainder is hysteresis against fluctuating weights.
-	balanceThreshold = 1.5
 )
-
-// nodeLoad is a node's share of the replicas and of the preferred leaders.
-type nodeLoad struct {
-	*Node
-	zoneIndex, hostIndex int
-	replicaLoad          float64
-	leaderLoad           float64
-	freeBytes            int64
-}
 
 // layout tracks the load of every node while replicas are placed.
 type layout struct {
@@ -48,7 +35,7 @@ func newLayout(nodes []Node) *layout {
 	}
 	for index := range nodes {
 		node := &nodes[index]
-		load := &nodeLoad{Node: node, zoneIndex: intern(node.Zone), hostIndex: intern(node.Zone + "\x00" + node.Host)}
+		load := &nodeLoad{Node: node, coreCount: 1, zoneIndex: intern(node.Zone), hostIndex: intern(node.Zone + "\x00" + node.Host)}
 		l.nodes = append(l.nodes, load)
 		l.nodesByID[node.ID] = load
 		if node.State == NodeActive {
@@ -91,15 +78,15 @@ func countConflicts(node *nodeLoad, others []*nodeLoad) int {
 }
 
 // chooseNode returns the candidate outside others with the fewest conflicts, and
-// among those the least loaded, or nil. Ties go to the first candidate, so equal
+// among those the one that suits demand best, or nil. Ties go to the first candidate, so equal
 // nodes form a few fixed sets that share all their shards: each node then has few
 // peers, and its frames carry more shards.
-func chooseNode(candidates, others []*nodeLoad) *nodeLoad {
+func chooseNode(candidates, others []*nodeLoad, demand replicaDemand) *nodeLoad {
 	var best *nodeLoad
 	bestConflicts := 0
 	for _, node := range candidates {
 		conflicts := countConflicts(node, others)
-		isBetter := best == nil || conflicts < bestConflicts || conflicts == bestConflicts && node.replicaLoad < best.replicaLoad
+		isBetter := best == nil || conflicts < bestConflicts || conflicts == bestConflicts && compareTargets(node, best, demand) < 0
 		if isBetter && !slices.Contains(others, node) {
 			best, bestConflicts = node, conflicts
 		}
@@ -130,7 +117,7 @@ func newMap(clusterID string, founders []Node, shardCount int, shardKey string) 
 		}
 		var hosts []*nodeLoad
 		for range min(l.expectedSize(group.Shard), len(founders)) {
-			hosts = append(hosts, chooseNode(l.nodes, hosts))
+			hosts = append(hosts, chooseNode(l.nodes, hosts, replicaDemand{weight: 1}))
 		}
 		leader := hosts[0]
 		for _, host := range hosts {

@@ -12,8 +12,6 @@ const (
 	// leader sends at most maxMovesPerSource.
 	maxMovesPerTarget = 4
 	maxMovesPerSource = 4
-	// minFreeBytes is the free space that a node keeps after it has received twice a shard's size.
-	minFreeBytes = 256 << 20
 )
 
 // plannedMove is a move whose new replica does not exist yet.
@@ -31,11 +29,21 @@ type plan struct {
 	leaders map[topology.ShardID]topology.ReplicaID // New preferred leaders.
 }
 
+// planConstraints holds what the controller knows beyond one survey.
+type planConstraints struct {
+	// busyShards holds the shards that have a worker, each with the move that the worker was started for, if any.
+	busyShards map[topology.ShardID]*plannedMove
+	// avoidedNodes had a move stall recently. They receive only repairs that no other node can take.
+	avoidedNodes map[topology.NodeID]bool
+	// fullNodes have been above highDiskUtilization for a while.
+	fullNodes map[topology.NodeID]bool
+}
+
 // planner decides which replicas and preferred leaders move next. It does no I/O.
 type planner struct {
 	*layout
-	survey  *survey
-	weights map[topology.ShardID]float64
+	planConstraints
+	survey *survey
 	// incoming and outgoing count the moves in progress and the planned ones.
 	incoming, outgoing map[topology.NodeID]int
 	moving             map[topology.ShardID]bool
@@ -51,12 +59,10 @@ type planner struct {
 func isMassFailure(downCount, activeCount int) bool { return downCount > max(1, activeCount/5) }
 
 // computePlan returns the next moves: repairs first, least redundant shard first,
-// and balancing only while no repair is due. weights gives each data shard's load
-// relative to the mean. busyShards holds the shards that have a worker, each with
-// the move that the worker was started for, if any.
-func computePlan(clusterMap *Map, observed *survey, weights map[topology.ShardID]float64, busyShards map[topology.ShardID]*plannedMove) plan {
-	p := newPlanner(clusterMap, observed, weights)
-	for shard, move := range busyShards {
+// and balancing only while no repair is due.
+func computePlan(observed *survey, constraints planConstraints) plan {
+	p, clusterMap := newPlanner(observed, constraints), observed.clusterMap
+	for shard, move := range p.busyShards {
 		p.moving[shard] = true
 		// A move that the map does not show yet would otherwise be planned a second time, on another shard.
 		if move != nil && move.groupVersion == clusterMap.Group(shard).Version {
@@ -85,17 +91,19 @@ func computePlan(clusterMap *Map, observed *survey, weights map[topology.ShardID
 	return p.result
 }
 
-func newPlanner(clusterMap *Map, observed *survey, weights map[topology.ShardID]float64) *planner {
+func newPlanner(observed *survey, constraints planConstraints) *planner {
+	clusterMap := observed.clusterMap
 	p := &planner{
-		layout: newLayout(clusterMap.Nodes), survey: observed, weights: weights,
+		layout: newLayout(clusterMap.Nodes), planConstraints: constraints, survey: observed,
 		incoming: map[topology.NodeID]int{}, outgoing: map[topology.NodeID]int{}, moving: map[topology.ShardID]bool{},
 		result: plan{leaders: map[topology.ShardID]topology.ReplicaID{}},
 	}
+	p.setCapacities(observed)
 	for _, node := range p.nodes {
+		node.isAvoided = p.avoidedNodes[node.ID]
 		switch {
 		case node.State != NodeActive:
 		case observed.reports[node.ID] != nil:
-			node.freeBytes = observed.reports[node.ID].FreeBytes
 			p.targets = append(p.targets, node)
 		case node.Dead:
 			p.downCount++
@@ -105,10 +113,11 @@ func newPlanner(clusterMap *Map, observed *survey, weights map[topology.ShardID]
 		}
 	}
 	for _, group := range clusterMap.Groups {
+		demand := p.measureDemand(group.Shard)
 		for _, host := range p.findHosts(group.Replicas, 0) {
-			host.replicaLoad += weights[group.Shard]
+			host.addReplica(demand)
 		}
-		p.nodesByID[group.Replicas[0].Node()].leaderLoad += weights[group.Shard]
+		p.nodesByID[group.Replicas[0].Node()].leaderLoad += demand.weight
 		if group.Move != (Move{}) {
 			p.accountForMove(plannedMove{group.Shard, group.Move.Add.Node(), group.Move.Remove, group.Version})
 		}
@@ -116,15 +125,21 @@ func newPlanner(clusterMap *Map, observed *survey, weights map[topology.ShardID]
 	return p
 }
 
+func (p *planner) measureDemand(shard topology.ShardID) replicaDemand {
+	return replicaDemand{p.survey.clusterMap.Group(shard).computeWeight(), p.survey.measureShardBytes(shard)}
+}
+
 func (p *planner) accountForMove(move plannedMove) {
 	p.moving[move.shard] = true
+	demand := p.measureDemand(move.shard)
 	if move.remove != 0 {
-		p.nodesByID[move.remove.Node()].replicaLoad -= p.weights[move.shard]
+		p.nodesByID[move.remove.Node()].removeReplica(demand)
 	}
 	if move.target != 0 {
-		p.nodesByID[move.target].replicaLoad += p.weights[move.shard]
-		// A move that waits for an election transfers nothing, and must not delay other shards.
-		if leader := p.survey.findLeader(move.shard); leader != nil {
+		p.nodesByID[move.target].addReplica(demand)
+		// A move that waits for an election or for the removal transfers nothing, and must not delay other shards.
+		isOnTarget := func(id topology.ReplicaID) bool { return id.Node() == move.target }
+		if leader := p.survey.findLeader(move.shard); leader != nil && !slices.ContainsFunc(leader.Voters, isOnTarget) {
 			p.incoming[move.target]++
 			p.outgoing[leader.ID.Node()]++
 		}
@@ -142,13 +157,13 @@ func (p *planner) startMove(group *Group, target topology.NodeID, remove topolog
 	}
 }
 
-// chooseTarget returns the best node for a replica that replaces the given one, or nil.
-func (p *planner) chooseTarget(group *Group, replaced topology.ReplicaID) *nodeLoad {
-	requiredBytes := 2*p.survey.findLeader(group.Shard).DiskBytes + minFreeBytes
+// chooseTarget returns the best eligible node for a replica that replaces the given one, or nil.
+func (p *planner) chooseTarget(group *Group, replaced topology.ReplicaID, isEligible func(*nodeLoad) bool) *nodeLoad {
+	demand := p.measureDemand(group.Shard)
 	candidates := slices.DeleteFunc(slices.Clone(p.targets), func(node *nodeLoad) bool {
-		return node.ID == replaced.Node() || node.freeBytes < requiredBytes
+		return node.ID == replaced.Node() || !node.disk.canHold(demand.diskBytes) || !isEligible(node)
 	})
-	return chooseNode(candidates, p.findHosts(group.Replicas, replaced))
+	return chooseNode(candidates, p.findHosts(group.Replicas, replaced), demand)
 }
 
 // planRepair restores the group's size and moves it off dead and draining nodes.
@@ -164,18 +179,31 @@ func (p *planner) planRepair(group *Group) bool {
 	}
 	switch size := p.expectedSize(group.Shard); {
 	case len(group.Replicas) > size:
-		p.startMove(group, 0, cmp.Or(evicted, p.chooseSurplus(group)))
+		p.startMove(group, 0, cmp.Or(p.findLostReplica(group), evicted, p.chooseSurplus(group)))
 		return true
 	case len(group.Replicas) < size:
 		evicted = 0
 	case evicted == 0:
 		return false
 	}
-	target := p.chooseTarget(group, evicted)
+	target := p.chooseTarget(group, evicted, func(node *nodeLoad) bool { return !node.isAvoided })
+	if target == nil {
+		target = p.chooseTarget(group, evicted, func(*nodeLoad) bool { return true })
+	}
 	if target != nil {
 		p.startMove(group, target.ID, evicted)
 	}
 	return target != nil
+}
+
+// findLostReplica returns a voter whose node is not expected to return, or zero.
+func (p *planner) findLostReplica(group *Group) topology.ReplicaID {
+	for _, id := range group.Replicas {
+		if p.nodesByID[id.Node()].isLost(p.survey.reports[id.Node()] == nil) {
+			return id
+		}
+	}
+	return 0
 }
 
 // chooseSurplus returns the replica that the group needs least: an unhealthy one,
@@ -190,69 +218,6 @@ func (p *planner) chooseSurplus(group *Group) topology.ReplicaID {
 		nodeA, nodeB := p.nodesByID[a.Node()], p.nodesByID[b.Node()]
 		return cmp.Or(
 			cmp.Compare(countConflicts(nodeA, p.findHosts(group.Replicas, a)), countConflicts(nodeB, p.findHosts(group.Replicas, b))),
-			cmp.Compare(nodeA.replicaLoad, nodeB.replicaLoad))
+			compareTargets(nodeA, nodeB, replicaDemand{}))
 	})
-}
-
-// planBalance searches for a target only where one can exist, so a balanced
-// cluster costs one pass over its groups and not groups times nodes.
-func (p *planner) planBalance(groups []*Group) {
-	if len(p.targets) == 0 {
-		return
-	}
-	compareLoads := func(a, b *nodeLoad) int { return cmp.Compare(a.replicaLoad, b.replicaLoad) }
-	leastLoad := slices.MinFunc(p.targets, compareLoads).replicaLoad
-	zoneCount, hostCount := countDomains(p.targets)
-	for _, group := range groups {
-		hosts := p.findHosts(group.Replicas, 0)
-		usedZoneCount, usedHostCount := countDomains(hosts)
-		if usedZoneCount < min(zoneCount, len(hosts)) || usedHostCount < min(hostCount, len(hosts)) ||
-			slices.MaxFunc(hosts, compareLoads).replicaLoad-leastLoad > balanceThreshold*p.weights[group.Shard] {
-			p.balanceGroup(group)
-		}
-	}
-}
-
-func countDomains(nodes []*nodeLoad) (zoneCount, hostCount int) {
-	zones, hosts := map[int]bool{}, map[int]bool{}
-	for _, node := range nodes {
-		zones[node.zoneIndex], hosts[node.hostIndex] = true, true
-	}
-	return len(zones), len(hosts)
-}
-
-// balanceGroup moves one replica if that removes a conflict or evens the load.
-func (p *planner) balanceGroup(group *Group) {
-	weight := p.weights[group.Shard]
-	byLoad := slices.SortedStableFunc(slices.Values(group.Replicas), func(a, b topology.ReplicaID) int {
-		return cmp.Compare(p.nodesByID[b.Node()].replicaLoad, p.nodesByID[a.Node()].replicaLoad)
-	})
-	for _, id := range byLoad {
-		target := p.chooseTarget(group, id)
-		if target == nil {
-			return
-		}
-		source, others := p.nodesByID[id.Node()], p.findHosts(group.Replicas, id)
-		removedConflicts := countConflicts(source, others) - countConflicts(target, others)
-		isOverloaded := weight > 0 && source.replicaLoad-target.replicaLoad > balanceThreshold*weight
-		if removedConflicts > 0 || removedConflicts == 0 && isOverloaded {
-			p.startMove(group, target.ID, id)
-			return
-		}
-	}
-}
-
-// planLeaders evens the preferred leaders among each group's replicas.
-func (p *planner) planLeaders(groups []*Group) {
-	for _, group := range groups {
-		weight := p.weights[group.Shard]
-		hosts := p.findHosts(group.Replicas, 0)
-		current := hosts[0]
-		best := slices.MinFunc(hosts, func(a, b *nodeLoad) int { return cmp.Compare(a.leaderLoad, b.leaderLoad) })
-		if weight > 0 && best.State == NodeActive && current.leaderLoad-best.leaderLoad > balanceThreshold*weight {
-			current.leaderLoad -= weight
-			best.leaderLoad += weight
-			p.result.leaders[group.Shard] = group.replicaOn(best.ID)
-		}
-	}
 }

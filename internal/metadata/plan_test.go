@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -11,17 +13,20 @@ import (
 type planModel struct {
 	t          *testing.T
 	clusterMap *Map
-	down, full map[topology.NodeID]bool
-	weights    map[topology.ShardID]float64
-	generation uint32
+	down       map[topology.NodeID]bool
+	// diskBytes is a node's capacity, by default 1 TiB, and coreCounts its cores, by default 4.
+	diskBytes   map[topology.NodeID]int64
+	coreCounts  map[topology.NodeID]int
+	shardBytes  map[topology.ShardID]int64
+	constraints planConstraints
+	generation  uint32
 }
 
 func newPlanModel(t *testing.T, clusterMap *Map) *planModel {
-	model := &planModel{t, clusterMap.clone(), map[topology.NodeID]bool{}, map[topology.NodeID]bool{}, map[topology.ShardID]float64{}, 0}
-	for shard := range topology.ShardID(clusterMap.ShardCount) {
-		model.weights[shard] = 1
+	return &planModel{
+		t: t, clusterMap: clusterMap.clone(), down: map[topology.NodeID]bool{},
+		diskBytes: map[topology.NodeID]int64{}, coreCounts: map[topology.NodeID]int{}, shardBytes: map[topology.ShardID]int64{},
 	}
-	return model
 }
 
 func (model *planModel) markDead(nodes ...topology.NodeID) {
@@ -33,10 +38,8 @@ func (model *planModel) markDead(nodes ...topology.NodeID) {
 func (model *planModel) buildSurvey() *survey {
 	reports := map[topology.NodeID]*nodeReport{}
 	for _, node := range model.clusterMap.Nodes {
-		if model.full[node.ID] {
-			reports[node.ID] = &nodeReport{}
-		} else if !model.down[node.ID] {
-			reports[node.ID] = &nodeReport{FreeBytes: 1 << 40}
+		if !model.down[node.ID] {
+			reports[node.ID] = &nodeReport{FreeBytes: cmp.Or(model.diskBytes[node.ID], 1<<40), CoreCount: cmp.Or(model.coreCounts[node.ID], 4)}
 		}
 	}
 	for _, group := range model.clusterMap.Groups {
@@ -44,14 +47,18 @@ func (model *planModel) buildSurvey() *survey {
 		for index, id := range reachable {
 			isLeader := index == 0 && len(reachable) > len(group.Replicas)/2
 			report := reports[id.Node()]
-			report.Replicas = append(report.Replicas, replicaReport{Shard: group.Shard, ID: id, IsLeader: isLeader, Voters: group.Replicas})
+			report.FreeBytes -= model.shardBytes[group.Shard]
+			report.Replicas = append(report.Replicas, replicaReport{Shard: group.Shard, ID: id, IsLeader: isLeader, Voters: group.Replicas, DiskBytes: model.shardBytes[group.Shard]})
 		}
 	}
 	return newSurvey(model.clusterMap, reports)
 }
 
 func (model *planModel) computePlan() plan {
-	return computePlan(model.clusterMap, model.buildSurvey(), model.weights, nil)
+	observed := model.buildSurvey()
+	// With a heal delay of zero, a node counts as nearly full at once.
+	model.constraints.fullNodes = (&controller{agent: &Agent{}}).trackFullNodes(observed, time.Now())
+	return computePlan(observed, model.constraints)
 }
 
 // converge applies plans until one is empty, and returns the number of moves of data shards.
@@ -146,7 +153,7 @@ func TestMoveIsNotPlannedTwiceBeforeItIsRecorded(t *testing.T) {
 	model.clusterMap.addNode(newTestNode(3, 1, 1))
 	busyShards := map[topology.ShardID]*plannedMove{}
 	for range 10 {
-		for _, move := range computePlan(model.clusterMap, model.buildSurvey(), model.weights, busyShards).moves {
+		for _, move := range computePlan(model.buildSurvey(), planConstraints{busyShards: busyShards}).moves {
 			busyShards[move.shard] = &move
 		}
 	}
@@ -196,7 +203,7 @@ func TestFullNodeReceivesNoReplica(t *testing.T) {
 	model := newPlanModel(t, newTestMap(3, 1, 1, 12))
 	model.clusterMap.addNode(newTestNode(3, 1, 1))
 	model.clusterMap.addNode(newTestNode(4, 1, 1))
-	model.full[4] = true
+	model.diskBytes[4] = 1
 	model.converge()
 	if fullCount, otherCount := model.countReplicas(4), model.countReplicas(5); fullCount != 0 || otherCount == 0 {
 		t.Fatalf("the full node has %d replicas and the other new node %d", fullCount, otherCount)
@@ -214,11 +221,11 @@ func TestHeavyShardsAreSpread(t *testing.T) {
 	model := newPlanModel(t, newTestMap(6, 1, 1, 24))
 	for _, group := range model.clusterMap.Groups[:24] {
 		if group.replicaOn(1) != 0 {
-			model.weights[group.Shard] = 3
+			model.clusterMap.Group(group.Shard).Weight = 3
 		}
 	}
 	model.converge()
-	loads := newPlanner(model.clusterMap, model.buildSurvey(), model.weights).nodes
+	loads := newPlanner(model.buildSurvey(), planConstraints{}).nodes
 	for _, node := range loads {
 		if node.replicaLoad < 20 || node.replicaLoad > 28 {
 			t.Errorf("node %d has load %v, expected about the mean of 24", node.ID, node.replicaLoad)
@@ -271,7 +278,7 @@ func BenchmarkPlanForThousandNodes(b *testing.B) {
 	model := newPlanModel(nil, newTestMap(1000, 3, 1, 1000))
 	observed := model.buildSurvey()
 	for b.Loop() {
-		computePlan(model.clusterMap, observed, model.weights, nil)
+		computePlan(observed, planConstraints{})
 	}
 	b.ReportMetric(float64(len(newTestMap(1000, 3, 1, 1000).encoded)), "map-bytes")
 }

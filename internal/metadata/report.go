@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"runtime"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -14,6 +15,8 @@ type nodeReport struct {
 	MapVersion uint64          `json:"map_version"`
 	FreeBytes  int64           `json:"free_bytes"`
 	Replicas   []replicaReport `json:"replicas"`
+	// CoreCount is zero from a version that does not report it.
+	CoreCount int `json:"core_count,omitempty"`
 }
 
 // replicaReport is the wire form of a replica's status.
@@ -65,7 +68,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	}
 	// After an error the node reports no free space, and so receives no replica.
 	freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory)
-	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes}
+	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0))}
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
 	}

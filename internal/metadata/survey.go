@@ -110,6 +110,14 @@ func (s *survey) countHealthy(group *Group) int {
 	return count
 }
 
+// measureShardBytes returns the size of the shard's largest reported replica.
+func (s *survey) measureShardBytes(shard topology.ShardID) (largest int64) {
+	for _, report := range s.replicas[shard] {
+		largest = max(largest, report.DiskBytes)
+	}
+	return largest
+}
+
 // findOrphans returns the reported replicas that the map does not list.
 func (s *survey) findOrphans(group *Group) []topology.ReplicaID {
 	var orphans []topology.ReplicaID

@@ -101,7 +101,7 @@ func (w *groupWorker) step(ctx context.Context, group *Group, leader *replicaRep
 	switch {
 	case add != 0 && !slices.Contains(leader.Voters, add):
 		return false, w.addVoter(ctx, group, slices.Contains(leader.Learners, add))
-	case remove != 0 && haveSameElements(leader.Voters, group.members()):
+	case remove != 0 && haveSameElements(leader.Voters, group.members()) && !w.isRemovalSuperseded(group):
 		// Other voters than the planned ones, as after a forced recovery, cancel the removal.
 		if leader.ID == remove {
 			return false, w.transferLeadership(ctx, group, leader)
@@ -123,10 +123,21 @@ func (w *groupWorker) step(ctx context.Context, group *Group, leader *replicaRep
 	return true, err
 }
 
-// addVoter adds or promotes the move's new replica, or cancels the move if that replica is lost.
+// isRemovalSuperseded reports whether the move would remove a working voter and keep a lost one. Every
+// remaining voter must confirm a removal, so the move ends with a surplus voter, and the planner removes the lost one.
+func (w *groupWorker) isRemovalSuperseded(group *Group) bool {
+	isLost := func(id topology.ReplicaID) bool {
+		node := w.agent.Map().Node(id.Node())
+		return node != nil && node.isLost(w.measureDowntime(node.ID) > 0)
+	}
+	return !isLost(group.Move.Remove) && slices.ContainsFunc(group.members(), isLost)
+}
+
+// addVoter adds or promotes the move's new replica, or cancels the move if that replica is lost or stalled.
 func (w *groupWorker) addVoter(ctx context.Context, group *Group, isLearner bool) error {
 	add := group.Move.Add
-	isLost := w.agent.Map().Node(add.Node()).State != NodeActive || w.measureDowntime(add.Node()) > min(w.agent.config.HealDelay, time.Minute)
+	isStalled := w.isMoveStalled(group)
+	isLost := isStalled || w.agent.Map().Node(add.Node()).State != NodeActive || w.measureDowntime(add.Node()) > min(w.agent.config.HealDelay, time.Minute)
 	if !isLost {
 		// From this call on, the node's map lists the replica, and the node refuses to drop it.
 		reply, err := w.agent.callReplica(ctx, add.Node(), group, operationInspect, 0)
@@ -137,7 +148,7 @@ func (w *groupWorker) addVoter(ctx context.Context, group *Group, isLearner bool
 	}
 	switch {
 	case isLost:
-		w.logger.Info("move canceled", "shard", FormatShard(w.shard), "replica", add)
+		w.logger.Info("move canceled", "shard", FormatShard(w.shard), "replica", add, "is_stalled", isStalled)
 		w.orphans = append(w.orphans, add)
 		return w.updateGroup(group, func(next *Group) { next.Move = Move{} })
 	case isLearner:
