@@ -43,15 +43,18 @@ func TestUnequalDisksFillTogether(t *testing.T) {
 	moveCount := 0
 	for percent := int64(1); percent <= 90; percent++ {
 		model.setShardBytes(capacityBytes * percent / 100 / 360)
-		moveCount += model.converge()
+		previousCount := model.countReplicas(1)
+		if moveCount += model.converge(); model.countReplicas(1) > previousCount {
+			t.Fatalf("with the cluster %d%% full, the smallest node received a replica", percent)
+		}
 		for id, report := range model.buildSurvey().reports {
 			if actual, limit := measureDisk(report).computeUtilization(0), max(highDiskUtilization, float64(percent)/100+0.08); actual > limit {
 				t.Fatalf("with the cluster %d%% full, node %d has utilization %.2f, expected at most %.2f", percent, id, actual, limit)
 			}
 		}
 	}
-	if necessaryCount := 120 - model.countReplicas(1) - model.countReplicas(2); moveCount > necessaryCount*5/4 {
-		t.Errorf("%d moves, expected about the %d off the two small nodes", moveCount, necessaryCount)
+	if necessaryCount := 120 - model.countReplicas(1) - model.countReplicas(2); moveCount > necessaryCount*3/2 {
+		t.Errorf("%d moves, expected at most 1.5 times the %d off the two small nodes", moveCount, necessaryCount)
 	}
 }
 

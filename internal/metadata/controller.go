@@ -45,6 +45,8 @@ type controller struct {
 
 	latestSurvey atomic.Pointer[survey]
 	workers      sync.WaitGroup
+	// lastSuccessors maps a shard to the replica that a worker last asked to lead it.
+	lastSuccessors sync.Map
 	// Only runRound uses the remaining fields.
 	weights weightTracker
 	// fullSince holds, for each nearly full node, when it became so.

@@ -165,9 +165,14 @@ func (w *groupWorker) transferLeadership(ctx context.Context, group *Group, lead
 	if len(remaining) == 0 {
 		return fmt.Errorf("no voter of %v can take over from %v", leader.Voters, leader.ID)
 	}
+	// A new voter that has failed to take over may reach no other voter than this leader.
+	if tried, _ := w.lastSuccessors.Load(w.shard); tried == remaining[0] {
+		slices.Reverse(remaining)
+	}
 	var err error
 	for _, id := range remaining {
 		if err = w.callLeader(ctx, group, operationTransfer, id); err == nil {
+			w.lastSuccessors.Store(w.shard, id)
 			w.leader = id.Node()
 			break
 		}
