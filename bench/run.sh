@@ -11,6 +11,8 @@
 #   WRITE_NODES  nodes that receive requests, from the first (default: all)
 #   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node.
 #                     Further ones, after commas, hit the nodes before it; AT counts from the previous one's end
+#   RESIZE            NODES:AT grows the cluster to NODES, shrinks it back, and restarts each node, from second AT on
+#   HISTORY_END       RFC 3339 time; first loads the year of the history profile that ends then
 #   TLS               1 runs sensorlog with TLS on both listeners, and with a token
 #   PORT_BASE         first of 2 * NODES ports (default: 18086)
 #   DATA_ROOT         parent of the temporary data directory, on a real disk (default: /var/tmp)
@@ -19,6 +21,8 @@ set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 # shellcheck source=bench/servers.sh
 source "$repository/bench/servers.sh"
+# shellcheck source=bench/resize.sh
+source "$repository/bench/resize.sh"
 
 if (($# == 0)) || [[ $1 == -* ]]; then
 	sed -n '2,/^set /s/^# \?//p' "$0" >&2
@@ -32,6 +36,7 @@ kind=${server%%=*}
 [[ $kind =~ ^(sensorlog|victoria-metrics|influxdb)$ ]] || fail "server kind is '$kind', expected sensorlog, victoria-metrics or influxdb"
 [[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:((pause|kill|erase):[0-9]+:[0-9]+,?)+$ ]] ||
 	fail "FAULT is '$FAULT', expected pause, kill or erase, then :AT:SECONDS, with a sensorlog server"
+[[ -z ${RESIZE:-} || $kind:$RESIZE =~ ^sensorlog:[0-9]+:[0-9]+$ ]] || fail "RESIZE is '$RESIZE', expected NODES:AT, with a sensorlog server"
 
 data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
 witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
@@ -90,6 +95,13 @@ join_with_commas() {
 
 pinning=()
 [[ -z ${CLIENT_CPUS:-} ]] || pinning=(taskset -c "$CLIENT_CPUS")
+if [[ -n ${HISTORY_END:-} ]]; then
+	"${pinning[@]}" "$client" bench --url "$(join_with_commas "${server_urls[@]}")" --profile history --start "$HISTORY_END" \
+		--backfill-concurrency 32 --quiet --no-check >"$output_directory/history.log" &
+	client_pid=$!
+	wait "$client_pid" || fail "loading the history failed: $(<"$output_directory/history.log")"
+	sed -n 's/^backfill/history /p' "$output_directory/history.log"
+fi
 "${pinning[@]}" "$client" bench --metrics-url "$(join_with_commas "${server_urls[@]}")" \
 	--url "$(join_with_commas "${server_urls[@]:0:${WRITE_NODES:-${#server_urls[@]}}}")" \
 	--json "$output_directory/summary.json" --time-series "$output_directory/series.csv" "${server_bench_flags[@]}" "$@" &
@@ -100,6 +112,7 @@ for fault in "${faults[@]}"; do
 	fault_index=$((fault_index - 1))
 	inject_fault "$fault" "$fault_index"
 done
+[[ -z ${RESIZE:-} ]] || resize_cluster "${RESIZE%:*}" "${RESIZE#*:}"
 status=0
 wait "$client_pid" || status=$?
 client_pid=

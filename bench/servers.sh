@@ -55,9 +55,13 @@ start_sensorlog_node() {
 	for ((index = 0; index < node_count; index++)); do
 		seeds+=,127.0.0.1:$((port_base + node_count + index))
 	done
+	# Nodes beyond the seeds take the ports after the seeds'.
+	local http_port=$((port_base + $1)) peer_port=$((port_base + node_count + $1))
+	(($1 < node_count)) || http_port=$((port_base + 2 * $1)) peer_port=$((port_base + 2 * $1 + 1))
 	start_process "$1" server --name "n$(($1 + 1))" --data-dir "$data_directory/n$(($1 + 1))" --seeds "${seeds#,}" \
 		--witness-dir "$witness_directory" \
-		--http-address "127.0.0.1:$((port_base + $1))" --peer-address "127.0.0.1:$((port_base + node_count + $1))"
+		--http-address "127.0.0.1:$http_port" --peer-address "127.0.0.1:$peer_port"
+	server_urls[$1]=$scheme://127.0.0.1:$http_port
 }
 
 start_sensorlog() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -20,6 +21,7 @@ type benchCommand struct {
 	ServerPIDs []int    `group:"Server" name:"server-pids" help:"Read CPU, memory and disk bytes of these local processes from /proc instead."`
 	ReplicaLag bool     `group:"Server" default:"true" negatable:"" help:"Poll /api/v1/cluster each second."`
 
+	Preload             time.Duration `group:"Load" help:"Start the data this long ago, and send it as fast as allowed up to the present before the warm-up."`
 	WarmUp              time.Duration `group:"Load" default:"10s" help:"Load before the measurement, in whole seconds."`
 	Duration            time.Duration `group:"Load" help:"Length of the measurement (default: 1m; history: until it is loaded)."`
 	Rate                float64       `group:"Load" xor:"loop" help:"Open loop: readings per second of all partitions, such as 4e6 (default: real time)."`
@@ -105,7 +107,7 @@ func createOutput(path string) (*os.File, error) {
 
 func (c *benchCommand) buildConfig() (bench.Config, error) {
 	if c.Start.IsZero() {
-		c.Start = c.LaunchTime
+		c.Start = cmp.Or(c.LaunchTime, time.Now().Truncate(time.Millisecond)).Add(-c.Preload)
 	}
 	fleet, err := c.buildFleet()
 	if err != nil {
@@ -129,7 +131,7 @@ func (c *benchCommand) buildConfig() (bench.Config, error) {
 	}
 	target, err := c.buildTarget()
 	return bench.Config{
-		Fleet: fleet, Target: target, DisableWrites: !c.Write, Launch: c.LaunchTime, WarmUp: c.WarmUp, Duration: c.Duration,
+		Fleet: fleet, Target: target, DisableWrites: !c.Write, Preload: c.Preload, Launch: c.LaunchTime, WarmUp: c.WarmUp, Duration: c.Duration,
 		Pace:        bench.Pace{Rate: c.Rate, BurstRate: c.BurstRate, BurstPeriod: c.BurstPeriod, BurstLength: c.BurstLength},
 		Concurrency: c.Concurrency, BackfillConcurrency: c.BackfillConcurrency, RequestTimeout: c.Timeout, RetryTimeout: c.RetryTimeout,
 		Dashboards: bench.DashboardConfig{Count: c.Dashboards, PromQL: c.QueryAPI == "promql", Mix: c.QueryMix},

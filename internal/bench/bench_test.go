@@ -72,6 +72,36 @@ func TestCheckPassesOnCorrectServer(t *testing.T) {
 	}
 }
 
+func TestPreloadIsCheckedAndNotMeasured(t *testing.T) {
+	store := newMockStore()
+	config := newConfig(t, generator.Config{Profile: "tidy", Turbines: 3}, store.serve(t, nil))
+	config.Preload, config.Concurrency, config.Duration = time.Minute, 0, time.Second
+	report := runToSuccess(t, config)
+	preloaded, measured := report.Preload, report.Totals.AcknowledgedReadings
+	if preloaded.DataSeconds < 60 || float64(preloaded.Readings) < 55*config.Fleet.TotalRate || float64(measured) > 2*config.Fleet.TotalRate || measured == 0 {
+		t.Fatalf("preload = %+v and %d readings after it, expected 60 s and 1 s at %v readings/s", preloaded, measured, config.Fleet.TotalRate)
+	}
+	if stored := countStored(store); report.Check.Readings != stored {
+		t.Fatalf("%d readings stored, %d checked", stored, report.Check.Readings)
+	}
+}
+
+func TestMergeSummarySkipsGaugesOfIncompleteSamples(t *testing.T) {
+	buildUsage := func(segmentCount, backlog float64) Usage {
+		return Usage{
+			ResidentBytes: 1, segmentCount: segmentCount, mergeBacklog: backlog,
+			createdSegments: map[string]float64{"merge": 1, "flush": 16}, DiskBytes: map[string]float64{"compaction": 10, "flush": 20},
+		}
+	}
+	var actual MergeSummary
+	for _, nodes := range [][]Usage{{buildUsage(10, 1), buildUsage(20, 0)}, {buildUsage(15, 2), buildUsage(25, 1)}, {buildUsage(1, 9), newUsage()}} {
+		actual.addSample(nodes)
+	}
+	if expected := (MergeSummary{5, 50, 80, 100, 30, 40, 1, 3, 3, true}); actual != expected {
+		t.Fatalf("summary = %+v, expected %+v", actual, expected)
+	}
+}
+
 // loadBatches sends the first tickCount batches of a tidy fleet of three turbines, and returns a function that checks store.
 func loadBatches(t *testing.T, store *mockStore, tickCount int64) func(exactTurbines int) *CheckResult {
 	config := newConfig(t, generator.Config{Profile: "tidy", Seed: 1, Turbines: 3}, store.serve(t, nil))
@@ -79,7 +109,8 @@ func loadBatches(t *testing.T, store *mockStore, tickCount int64) func(exactTurb
 	client := newHTTPClient(config.Target)
 	t.Cleanup(client.close)
 	config.Protocol = lineProtocol{client: client}
-	writes := newLoad(&config, client, newRecorder(time.Now()), func(err error) { t.Error(err) })
+	writes := newLoad(&config, client, func(err error) { t.Error(err) })
+	writes.recorder = newRecorder(time.Now())
 	for tick := range tickCount {
 		writes.dispatch(t.Context(), generator.Slot{Gateway: config.Fleet.Gateways[0], Tick: tick}, time.Time{}, func() {})
 	}
@@ -208,7 +239,8 @@ func TestRejectedBatchMustNotAppear(t *testing.T) {
 		config.applyDefaults()
 		ctx, cancel := context.WithCancel(t.Context())
 		config.Protocol = singleAttempt{lineProtocol{client: client}.NewRequest(), cancel}
-		writes := newLoad(&config, client, newRecorder(time.Now()), nil)
+		writes := newLoad(&config, client, nil)
+		writes.recorder = newRecorder(time.Now())
 		writes.dispatch(ctx, generator.Slot{Gateway: config.Fleet.Gateways[0]}, time.Time{}, func() {})
 		writes.inFlight.Wait()
 		result, err := newChecker(&config, client).run(t.Context(), writes.ledgers)

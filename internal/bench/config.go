@@ -22,6 +22,10 @@ type Config struct {
 	Protocol      Protocol // Default: line protocol, compressed if Fleet.Gzip is set.
 	DisableWrites bool     // Run only the dashboards.
 
+	// Preload is how far Fleet's start lies in the past. The live batches from then on are sent
+	// as fast as allowed until they reach the present, and the load begins after that.
+	Preload time.Duration
+
 	Launch   time.Time     // When the load begins. Default: at once.
 	WarmUp   time.Duration // Whole seconds of load before the measurement.
 	Duration time.Duration // Of the measurement. 0: until ctx ends, or a fleet without live gateways is loaded.
@@ -84,6 +88,8 @@ func (c *Config) validate() error {
 		return errors.New("no URL is given")
 	case !c.Launch.IsZero() && time.Until(c.Launch) < 0:
 		return fmt.Errorf("launch time %s has passed", c.Launch.Format(time.RFC3339))
+	case c.Preload < 0 || c.Preload > 0 && (!c.Launch.IsZero() || c.DisableWrites || c.Fleet.TotalRate == 0):
+		return fmt.Errorf("preload is %v, expected 0, or a positive time with live writes and without a launch time", c.Preload)
 	case c.WarmUp < 0 || c.WarmUp%time.Second != 0:
 		return fmt.Errorf("warm-up is %v, expected a non-negative number of whole seconds", c.WarmUp)
 	case min(c.Duration, c.RequestTimeout, c.RetryTimeout) < 0:

@@ -24,6 +24,8 @@ const (
 	// maximumGenerators suffice for about 100 million readings per second. Each holds a batch's memory.
 	maximumGenerators = 12
 
+	preloadConcurrency = 64
+
 	// These limits bound an open loop's memory and connections while the server is stalled.
 	maximumBatchesInFlight  = 4096
 	maximumReadingsInFlight = 1 << 25
@@ -37,71 +39,100 @@ type load struct {
 	ledgers  []ledger // Per gateway.
 	abort    context.CancelCauseFunc
 
+	live, backfill *generator.Schedule
+	// launchDataTime is the data time of Config.Launch, in Unix nanoseconds.
+	launchDataTime int64
+
 	batches      chan *generator.Batch // Also limits concurrent generation, to leave a thread for I/O.
 	idleRequests []chan Request        // Per gateway, so that buffers fit their next use.
 	dataTime     atomic.Int64          // Due time of the newest live batch that was sent.
 	inFlight     sync.WaitGroup
 }
 
-func newLoad(config *Config, client *httpClient, recorder *recorder, abort context.CancelCauseFunc) *load {
-	l := &load{config: config, client: client, recorder: recorder, abort: abort, ledgers: newLedgers(config.Fleet)}
+func newLoad(config *Config, client *httpClient, abort context.CancelCauseFunc) *load {
+	l := &load{config: config, client: client, abort: abort, ledgers: newLedgers(config.Fleet)}
 	l.batches = make(chan *generator.Batch, min(max(1, runtime.GOMAXPROCS(0)-1), maximumGenerators))
 	for range cap(l.batches) {
 		l.batches <- &generator.Batch{}
 	}
-	for range config.Fleet.Gateways {
-		l.idleRequests = append(l.idleRequests, make(chan Request, 2))
-	}
-	l.dataTime.Store(config.Fleet.Config.Start.UnixNano())
-	return l
-}
-
-// run dispatches batches until dispatchCtx ends or none is left, and returns
-// when all of them have finished. The end of ctx cancels those in flight.
-func (l *load) run(ctx, dispatchCtx context.Context) {
 	var live, backfill []*generator.Gateway
-	for _, gateway := range l.config.Fleet.Gateways {
+	for _, gateway := range config.Fleet.Gateways {
+		l.idleRequests = append(l.idleRequests, make(chan Request, 2))
 		if gateway.IsBackfill() {
 			backfill = append(backfill, gateway)
 		} else {
 			live = append(live, gateway)
 		}
 	}
+	l.live, l.backfill, l.launchDataTime = generator.NewSchedule(live), generator.NewSchedule(backfill), config.Fleet.Config.Start.UnixNano()
+	l.dataTime.Store(l.launchDataTime)
+	return l
+}
+
+// preload sends live batches in a closed loop until their data time has caught up with the wall clock.
+func (l *load) preload(ctx context.Context) (*PreloadSummary, error) {
+	began, dataStart := time.Now(), l.launchDataTime
+	l.recorder = newRecorder(began)
+	dispatchCtx, cancel := context.WithTimeout(ctx, max(2*l.config.Preload, time.Minute))
+	defer cancel()
+	isCurrent := func() bool { return time.Duration(l.dataTime.Load()-dataStart) >= l.config.Preload+time.Since(began) }
+	slots := semaphore.NewWeighted(preloadConcurrency)
+	for slots.Acquire(dispatchCtx, 1) == nil && !isCurrent() {
+		slot, _ := l.live.Next() // Live gateways have no last batch.
+		l.launchDataTime = slot.DueTime()
+		l.dispatch(ctx, slot, time.Time{}, func() { slots.Release(1) })
+	}
+	hasTimedOut := dispatchCtx.Err() != nil
+	l.inFlight.Wait()
+	totals := l.recorder.totals
+	summary := &PreloadSummary{totals.AcknowledgedReadings, time.Duration(l.launchDataTime - dataStart).Seconds(), time.Since(began).Seconds()}
+	switch {
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("preload: %w", context.Cause(ctx))
+	case totals.FailedBatches > 0:
+		return nil, fmt.Errorf("preload: %d batches failed, the last attempt with: %s", totals.FailedBatches, totals.LastError)
+	case hasTimedOut:
+		return nil, fmt.Errorf("preload: %.0f s of data took %.0f s, which is too slow to reach the present", summary.DataSeconds, summary.Seconds)
+	}
+	return summary, nil
+}
+
+// run dispatches batches until dispatchCtx ends or none is left, and returns
+// when all of them have finished. The end of ctx cancels those in flight.
+func (l *load) run(ctx, dispatchCtx context.Context) {
 	var dispatchers sync.WaitGroup
 	dispatchers.Go(func() {
 		if sleepUntil(dispatchCtx, l.config.Launch.Add(l.config.WarmUp)) {
-			l.runClosedLoop(ctx, dispatchCtx, backfill, l.config.BackfillConcurrency)
+			l.runClosedLoop(ctx, dispatchCtx, l.backfill, l.config.BackfillConcurrency)
 		}
 	})
 	if l.config.Concurrency == 0 {
-		l.runOpenLoop(ctx, dispatchCtx, live)
+		l.runOpenLoop(ctx, dispatchCtx)
 	} else if sleepUntil(dispatchCtx, l.config.Launch) {
-		l.runClosedLoop(ctx, dispatchCtx, live, l.config.Concurrency)
+		l.runClosedLoop(ctx, dispatchCtx, l.live, l.config.Concurrency)
 	}
 	dispatchers.Wait()
 	l.inFlight.Wait()
 }
 
-func (l *load) runClosedLoop(ctx, dispatchCtx context.Context, gateways []*generator.Gateway, concurrency int) {
+func (l *load) runClosedLoop(ctx, dispatchCtx context.Context, schedule *generator.Schedule, concurrency int) {
 	slots := semaphore.NewWeighted(int64(concurrency))
-	schedule := generator.NewSchedule(gateways)
 	for slot, ok := schedule.Next(); ok && slots.Acquire(dispatchCtx, 1) == nil; slot, ok = schedule.Next() {
 		l.dispatch(ctx, slot, time.Time{}, func() { slots.Release(1) })
 	}
 }
 
-func (l *load) runOpenLoop(ctx, dispatchCtx context.Context, gateways []*generator.Gateway) {
+func (l *load) runOpenLoop(ctx, dispatchCtx context.Context) {
 	fleet := l.config.Fleet
 	weights := make([]int64, len(fleet.Gateways))
-	for _, gateway := range gateways {
+	for _, gateway := range fleet.Gateways {
 		readingCount := int64(gateway.ComputeRate() * gateway.Interval.Seconds())
 		weights[gateway.Index] = min(max(readingCount, maximumReadingsInFlight/maximumBatchesInFlight), maximumReadingsInFlight)
 	}
 	capacity := semaphore.NewWeighted(maximumReadingsInFlight)
 	end, hasEnd := dispatchCtx.Deadline()
-	schedule := generator.NewSchedule(gateways)
-	for slot, ok := schedule.Next(); ok && ctx.Err() == nil; slot, ok = schedule.Next() {
-		dataSeconds := float64(slot.DueTime()-fleet.Config.Start.UnixNano()) / 1e9
+	for slot, ok := l.live.Next(); ok && ctx.Err() == nil; slot, ok = l.live.Next() {
+		dataSeconds := float64(slot.DueTime()-l.launchDataTime) / 1e9
 		due := l.config.Launch.Add(l.config.Pace.computeElapsed(dataSeconds * fleet.TotalRate))
 		if hasEnd && !due.Before(end) {
 			sleepUntil(ctx, end)

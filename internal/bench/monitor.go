@@ -30,11 +30,15 @@ type Usage struct {
 	// ReplicationBytes are bytes received, by kind.
 	ReplicationBytes map[string]float64 `json:"replication_received_bytes,omitempty"`
 
+	// createdSegments counts by origin; segmentCount and mergeBacklog are gauges, which are zero without a sample.
+	createdSegments            map[string]float64
+	segmentCount, mergeBacklog float64
+
 	startTime float64 // Changes when the process restarts.
 }
 
 func newUsage() Usage {
-	return Usage{DiskBytes: map[string]float64{}, ReplicationBytes: map[string]float64{}}
+	return Usage{DiskBytes: map[string]float64{}, ReplicationBytes: map[string]float64{}, createdSegments: map[string]float64{}}
 }
 
 // addCounters adds factor times the counters of other.
@@ -45,6 +49,9 @@ func (u *Usage) addCounters(other Usage, factor float64) {
 	}
 	for kind, bytes := range other.ReplicationBytes {
 		u.ReplicationBytes[kind] += factor * bytes
+	}
+	for kind, count := range other.createdSegments {
+		u.createdSegments[kind] += factor * count
 	}
 }
 
@@ -91,7 +98,7 @@ func (m *monitor) sampleUsage(timeout time.Duration) []Usage {
 			if current, source.err = source.read(ctx); source.err != nil {
 				return
 			}
-			deltas[index].ResidentBytes = current.ResidentBytes
+			deltas[index].ResidentBytes, deltas[index].segmentCount, deltas[index].mergeBacklog = current.ResidentBytes, current.segmentCount, current.mergeBacklog
 			if previous := source.previous; previous != nil {
 				deltas[index].addCounters(current, 1)
 				if restarted := current.startTime > previous.startTime+1 || current.CPUSeconds < previous.CPUSeconds; !restarted {
@@ -151,6 +158,8 @@ func (m *monitor) scrapeMetrics(ctx context.Context, baseURL string) (Usage, err
 		usage.startTime = readByKind("process_start_time_seconds")[""]
 		usage.DiskBytes = readByKind("sensorlog_disk_written_bytes_total")
 		usage.ReplicationBytes = readByKind("sensorlog_replication_received_bytes_total")
+		usage.createdSegments = readByKind("sensorlog_segments_created_total")
+		usage.segmentCount, usage.mergeBacklog = readByKind("sensorlog_segments")[""], readByKind("sensorlog_merge_backlog")[""]
 		return nil
 	})
 	return usage, err

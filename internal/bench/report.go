@@ -51,6 +51,48 @@ type Totals struct {
 	LastError            string `json:"last_error,omitempty"`
 }
 
+// PreloadSummary describes the batches before the warm-up. Totals excludes them.
+type PreloadSummary struct {
+	Readings    int64   `json:"readings"`
+	DataSeconds float64 `json:"data_seconds"`
+	Seconds     float64 `json:"seconds"`
+}
+
+// MergeSummary sums the nodes' merge work after the warm-up. Merges were in
+// steady state if the segment count and the backlog end about where they began.
+type MergeSummary struct {
+	MergeCount float64 `json:"merges"`
+	MergeBytes float64 `json:"merge_bytes"`
+	FlushCount float64 `json:"flushes"`
+	FlushBytes float64 `json:"flush_bytes"`
+
+	FirstSegments float64 `json:"first_segments"`
+	LastSegments  float64 `json:"last_segments"`
+	// The backlog is the number of replicas with a merge due.
+	FirstBacklog float64 `json:"first_backlog"`
+	PeakBacklog  float64 `json:"peak_backlog"`
+	LastBacklog  float64 `json:"last_backlog"`
+
+	hasSample bool
+}
+
+func (m *MergeSummary) addSample(nodes []Usage) {
+	var segmentCount, backlog float64
+	isComplete := true
+	for _, node := range nodes {
+		m.MergeCount, m.MergeBytes = m.MergeCount+node.createdSegments["merge"], m.MergeBytes+node.DiskBytes["compaction"]
+		m.FlushCount, m.FlushBytes = m.FlushCount+node.createdSegments["flush"], m.FlushBytes+node.DiskBytes["flush"]
+		segmentCount, backlog, isComplete = segmentCount+node.segmentCount, backlog+node.mergeBacklog, isComplete && node.ResidentBytes > 0
+	}
+	if !isComplete {
+		return
+	}
+	if !m.hasSample {
+		m.FirstSegments, m.FirstBacklog, m.hasSample = segmentCount, backlog, true
+	}
+	m.LastSegments, m.LastBacklog, m.PeakBacklog = segmentCount, backlog, max(m.PeakBacklog, backlog)
+}
+
 // Report is the result of a run.
 type Report struct {
 	Profile     string  `json:"profile"`
@@ -62,6 +104,8 @@ type Report struct {
 	// ReadingsPerCPUSecond is the main number: acknowledged readings over the CPU time of all server processes.
 	ReadingsPerCPUSecond float64 `json:"readings_per_cpu_second"`
 
+	Preload  *PreloadSummary         `json:"preload,omitempty"`
+	Merges   MergeSummary            `json:"merges"`
 	Live     WriteSummary            `json:"live"`
 	Backfill WriteSummary            `json:"backfill"`
 	Queries  map[string]QuerySummary `json:"queries"`
@@ -99,6 +143,9 @@ func (r *Report) WriteText(output io.Writer) {
 		loop = fmt.Sprintf("closed loop of %d", r.Concurrency)
 	}
 	printLine("workload", "%s, seed %d, %d series, %s, %.1f s measured", r.Profile, r.Seed, r.Series, loop, r.Seconds)
+	if preload := r.Preload; preload != nil {
+		printLine("preload", "%d readings, %.0f s of data, in %.0f s", preload.Readings, preload.DataSeconds, preload.Seconds)
+	}
 	for index, summary := range []WriteSummary{r.Live, r.Backfill} {
 		if summary.Batches > 0 {
 			printLine([]string{"live", "backfill"}[index], "%.0f readings/s in %d batches; %v", summary.ReadingsPerSecond, summary.Batches, summary.Latency)
@@ -127,6 +174,10 @@ func (r *Report) WriteText(output io.Writer) {
 		if len(parts) > 0 {
 			printLine([]string{"disk written", "replicated"}[index], "%s", strings.Join(parts, ", "))
 		}
+	}
+	if m := r.Merges; m.LastSegments > 0 {
+		printLine("merges", "%.0f of %.1f MiB for %.0f flushes of %.1f MiB; segments from %.0f to %.0f; backlog from %.0f to %.0f replicas, at most %.0f",
+			m.MergeCount, m.MergeBytes/(1<<20), m.FlushCount, m.FlushBytes/(1<<20), m.FirstSegments, m.LastSegments, m.FirstBacklog, m.LastBacklog, m.PeakBacklog)
 	}
 	if check := r.Check; check != nil {
 		printLine("check", "%d mismatches; count and sum of %d series (%d readings), %d exact readings, in %.1f s",
@@ -193,6 +244,8 @@ func (i Interval) ListColumns() (names, values []string) {
 		add(prefix+"disk_bytes", sumKinds(node.DiskBytes), 0)
 		add(prefix+"entry_bytes", node.ReplicationBytes["entry"], 0)
 		add(prefix+"segment_bytes", node.ReplicationBytes["segment"], 0)
+		add(prefix+"merge_bytes", node.DiskBytes["compaction"], 0)
+		add(prefix+"merge_backlog", node.mergeBacklog, 0)
 	}
 	return names, values
 }

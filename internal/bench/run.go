@@ -83,12 +83,19 @@ func measureLoad(parentCtx context.Context, config *Config, client *httpClient, 
 	if err != nil {
 		return nil, nil, err
 	}
+	ctx, abort := context.WithCancelCause(parentCtx)
+	defer abort(nil)
+	writes := newLoad(config, client, abort)
+	var preloaded *PreloadSummary
+	if config.Preload > 0 {
+		if preloaded, err = writes.preload(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	if config.Launch.IsZero() {
 		config.Launch = time.Now().Add(encodingLead)
 	}
 	measurementStart := config.Launch.Add(config.WarmUp)
-	ctx, abort := context.WithCancelCause(parentCtx)
-	defer abort(nil)
 	dispatchCtx, stopDispatch := context.WithCancel(ctx)
 	defer stopDispatch()
 	if config.Duration > 0 {
@@ -96,8 +103,7 @@ func measureLoad(parentCtx context.Context, config *Config, client *httpClient, 
 		dispatchCtx, cancel = context.WithDeadline(dispatchCtx, measurementStart.Add(config.Duration))
 		defer cancel()
 	}
-	recorder := newRecorder(measurementStart)
-	writes := newLoad(config, client, recorder, abort)
+	writes.recorder = newRecorder(measurementStart)
 	var workers sync.WaitGroup
 	if !config.DisableWrites {
 		workers.Go(func() {
@@ -116,7 +122,8 @@ func measureLoad(parentCtx context.Context, config *Config, client *httpClient, 
 		workers.Wait()
 		finish()
 	}()
-	report := sampleUntilDone(activeCtx, config, recorder, servers)
+	report := sampleUntilDone(activeCtx, config, writes.recorder, servers)
+	report.Preload = preloaded
 	if parentCtx.Err() != nil {
 		return report, writes.ledgers, nil
 	}
@@ -148,6 +155,7 @@ func sampleUntilDone(activeCtx context.Context, config *Config, recorder *record
 			report.Seconds = interval.End - config.WarmUp.Seconds()
 			liveReadings += interval.LiveReadings
 			backfillReadings += interval.BackfillReadings
+			report.Merges.addSample(interval.Nodes)
 			for index, usage := range interval.Nodes {
 				report.Nodes[index].addCounters(usage, 1)
 				report.Nodes[index].ResidentBytes = max(report.Nodes[index].ResidentBytes, usage.ResidentBytes)
@@ -187,6 +195,9 @@ func completeReport(report *Report, config *Config, servers *monitor) {
 		if partitionCount := config.Fleet.Config.PartitionCount; partitionCount > 1 {
 			warn("the readings are those of 1 of %d partitions, while the server figures include the load of all", partitionCount)
 		}
+	}
+	if merges := report.Merges; config.Preload > 0 && merges.FirstSegments > 0 && merges.MergeCount == 0 {
+		warn("no merge ran during the measurement, so the figures omit their cost")
 	}
 	if late := report.Live.GeneratedLate; late*200 > report.Live.Batches {
 		warn("%d of %d live batches were generated after their due time: the client lacked CPU or reached its in-flight limit", late, report.Live.Batches)
