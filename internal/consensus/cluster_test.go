@@ -71,7 +71,7 @@ func (c *testCluster) copyDisk(id topology.ReplicaID) DurableState {
 // start replaces the process of id by one that trusts disk, as with a matching witness.
 func (c *testCluster) start(id topology.ReplicaID, disk DurableState) {
 	n := &testNode{disk: cloneState(disk)}
-	n.Replica = New(id, &c.config, n, cloneState(disk), 0)
+	n.Replica = New(id, &c.config, n, cloneState(disk), 0, false)
 	c.nodes[id] = n
 }
 

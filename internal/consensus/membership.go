@@ -119,8 +119,22 @@ func (r *Replica) ProposeChange(change Change) (uint64, error) {
 		return 0, fmt.Errorf("cannot remove replica %v: it is the leader", id)
 	case current.IsVoter(id) && !r.hasActiveMajority(next, 0):
 		return 0, fmt.Errorf("cannot remove replica %v: fewer than %d of the remaining voters respond", id, next.majority())
+	case current.IsVoter(id) && !r.isMembershipReplicated(next.Voters):
+		return 0, ErrVoterBehind
 	}
 	return r.appendMembership(next), nil
+}
+
+// isMembershipReplicated reports whether more than a majority of voters, or all of them, have synced the latest membership.
+// A removed replica is never rebuilt. If it and a minority of voters return on old disks, another voter must know better.
+func (r *Replica) isMembershipReplicated(voters []topology.ReplicaID) bool {
+	count := 1
+	for _, follower := range r.leadership.followers {
+		if slices.Contains(voters, follower.id) && !follower.isRecovering && follower.match >= r.Membership().Position.Index {
+			count++
+		}
+	}
+	return count >= min(len(voters), len(voters)/2+2)
 }
 
 // IsMembershipSettled reports whether this replica leads and a majority has persisted that the

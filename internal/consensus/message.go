@@ -35,6 +35,7 @@ const (
 	MessageVoteResponse
 	// MessagePoll asks for a MessageReport: the term, the durable log end in Position,
 	// Commit, and Memberships (the last known to be committed, then the latest). It echoes Nonce.
+	// Flag means that the reporter is recovering.
 	MessagePoll
 	MessageReport
 	// MessageDistrust says that the lineage in Nonce is lower than the recorded one, in Epoch.

@@ -20,6 +20,11 @@ type recovery struct {
 	// contacts are peers that have addressed this replica; its own membership may be old or absent.
 	contacts []topology.ReplicaID
 	floor    Position
+	// placed are the replicas of the latest Placement. isPlacementConfirmed means that all had reported before it was read.
+	placed                                 []topology.ReplicaID
+	hasReadPlacement, isPlacementConfirmed bool
+	// isContested means that a peer has addressed another replica on this node since the latest Placement.
+	isContested bool
 }
 
 // report is one peer's answer to a poll.
@@ -28,6 +33,7 @@ type report struct {
 	term              uint64
 	last, commit      Position
 	committed, latest Membership
+	isRecovering      bool
 }
 
 // IsRecovering reports whether this replica must not serve reads.
@@ -63,6 +69,14 @@ func (r *Replica) tickRecovery() {
 	case r.now < state.nextPoll:
 	case state.isPolling && !r.IsMajorityLost():
 		r.pollAwaited()
+		if r.awaitsPlacement() {
+			// Reporters that have recovered since then make the placement unnecessary.
+			for _, previous := range state.reports {
+				if previous.isRecovering {
+					r.sendPoll(previous.from)
+				}
+			}
+		}
 	case !r.hasRecentLeader():
 		// A reporter may have lost the log that it reported, so that none can reach floor.
 		state.nonce, state.nextPoll = r.config.Random.Uint64(), r.now+r.config.ElectionTicks
@@ -92,9 +106,9 @@ func (r *Replica) sendPoll(to topology.ReplicaID) {
 	r.sendAfterSync(Message{Kind: MessagePoll, To: to, Nonce: r.recovery.nonce})
 }
 
-// AddPollTarget makes a polling replica poll id again. A peer that addresses this
+// addPollTarget makes a polling replica poll id again. A peer that addresses this
 // replica, or another one on its node, may know a newer membership than it reported.
-func (r *Replica) AddPollTarget(id topology.ReplicaID) {
+func (r *Replica) addPollTarget(id topology.ReplicaID) {
 	if r.IsPolling() && !slices.Contains(r.recovery.contacts, id) && !slices.Contains(r.AwaitedPeers(), id) {
 		r.recovery.contacts = append(r.recovery.contacts, id)
 	}
@@ -120,10 +134,17 @@ func (r *Replica) reportedMembership() Membership {
 }
 
 // FindSuccessor returns the member that has replaced this replica on its node, or zero.
-// A membership from before this replica joined may name its predecessor, so the
-// result is trusted only when all of that membership's members have reported.
+// The Placement decides if it lists the node. A membership from before this replica joined
+// may name its predecessor, so it counts only when all of its members have reported.
 func (r *Replica) FindSuccessor() topology.ReplicaID {
-	if r.recovery == nil || r.isReportedMember() {
+	if r.recovery == nil {
+		return 0
+	}
+	placed := r.findPlacedReplica()
+	if placed != 0 && placed != r.id {
+		return placed
+	}
+	if placed == r.id || r.hasPlacement && !r.recovery.hasReadPlacement || r.isReportedMember() {
 		return 0
 	}
 	// An empty disk may be the one that held a newer membership.
@@ -134,24 +155,36 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	for _, membership := range r.listReportedMemberships() {
 		other = cmp.Or(other, membership.FindOnNode(r.id.Node()))
 	}
-	if slices.ContainsFunc(r.AwaitedPeers(), func(id topology.ReplicaID) bool { return id != other }) {
+	if slices.ContainsFunc(r.listUnreportedMembers(), func(id topology.ReplicaID) bool { return id != other }) {
 		return 0
 	}
 	return other
 }
 
-// AwaitedPeers returns the members whose report a recovering replica still needs. Learners are among
-// them, because one may hold its own promotion, and so collect votes, before any voter has synced it.
+// AwaitedPeers returns the replicas whose report a recovering replica still needs.
 func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 	if r.recovery == nil {
 		return nil
 	}
+	if !r.needsPlacement() {
+		return r.listUnreportedMembers()
+	}
+	return r.removeReporters(append(r.listUnreportedMembers(), r.recovery.placed...))
+}
+
+// listUnreportedMembers includes learners, because one may hold its own promotion, and so collect votes, before any voter has synced it.
+func (r *Replica) listUnreportedMembers() []topology.ReplicaID {
 	var members []topology.ReplicaID
 	for _, membership := range r.listReportedMemberships() {
 		members = append(members, membership.Members()...)
 	}
-	slices.Sort(members)
-	return slices.DeleteFunc(slices.Compact(members), func(id topology.ReplicaID) bool {
+	return r.removeReporters(members)
+}
+
+// removeReporters sorts ids, and removes repetitions, this replica and those that have reported.
+func (r *Replica) removeReporters(ids []topology.ReplicaID) []topology.ReplicaID {
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id topology.ReplicaID) bool {
 		return id == r.id || slices.ContainsFunc(r.recovery.reports, func(other report) bool { return other.from == id })
 	})
 }
@@ -180,7 +213,7 @@ func (r *Replica) handlePoll(m *Message) {
 	if !r.checkLineage(m) {
 		return
 	}
-	r.AddPollTarget(m.From)
+	r.addPollTarget(m.From)
 	if p := r.findFollower(m.From); p != nil {
 		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
 		r.restartReplication(p, stateProbing)
@@ -191,7 +224,7 @@ func (r *Replica) handlePoll(m *Message) {
 
 func (r *Replica) buildReport(to topology.ReplicaID, nonce uint64) Message {
 	return r.address(Message{
-		Kind: MessageReport, To: to, Nonce: nonce, Position: r.log.last(), Commit: r.log.position(r.commit),
+		Kind: MessageReport, Flag: r.recovery != nil, To: to, Nonce: nonce, Position: r.log.last(), Commit: r.log.position(r.commit),
 		Memberships: []Membership{r.committedMembership(), r.Membership()},
 	})
 }
@@ -202,13 +235,13 @@ func (r *Replica) handleReport(m *Message) {
 		return
 	}
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
-	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Commit, m.Memberships[0], m.Memberships[1]})
+	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Commit, m.Memberships[0], m.Memberships[1], m.Flag})
 	r.evaluateReports()
 }
 
 func (r *Replica) evaluateReports() {
 	state := r.recovery
-	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() || r.IsMajorityLost() {
+	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
 		return
 	}
 	term := r.hard.Term

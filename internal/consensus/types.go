@@ -119,4 +119,5 @@ var (
 	ErrNotLeader     = errors.New("this replica is not the leader")
 	ErrChangePending = errors.New("the previous membership change has not committed")
 	ErrLearnerBehind = errors.New("the learner has not caught up")
+	ErrVoterBehind   = errors.New("a remaining voter has not synced the latest membership")
 )

@@ -102,7 +102,7 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.AddLearner, Replica: request.Replica})
 	case operationPromote:
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Promote, Replica: request.Replica})
-		if errors.Is(err, consensus.ErrLearnerBehind) {
+		if errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind) {
 			reply.IsLearnerBehind, err = true, nil
 		}
 	case operationRemove:

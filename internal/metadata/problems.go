@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Problem is a condition that affects some nodes or shards, and what to do about it.
@@ -72,12 +74,12 @@ func (s Status) FindProblems() []Problem {
 		}
 	}
 	for _, shard := range s.ListGroups() {
-		problems.addShardProblems(shard)
+		problems.addShardProblems(shard, s.Metadata.Leader != "")
 	}
 	return problems
 }
 
-func (list *problemList) addShardProblems(shard ShardStatus) {
+func (list *problemList) addShardProblems(shard ShardStatus, hasMetadataLeader bool) {
 	name := FormatShard(shard.ID)
 	if shard.Leader == "" {
 		list.add("Shards without a leader", name,
@@ -97,6 +99,9 @@ func (list *problemList) addShardProblems(shard ShardStatus) {
 			peers := strings.Join(replica.AwaitedNodes, " and ")
 			list.add(fmt.Sprintf("Shards that are recovering on %s and wait for %s", replica.Node, peers), name,
 				fmt.Sprintf("Start %s. If that is impossible and the disk of %s was neither replaced nor restored, run `sensorlog node vouch %[2]s`.", peers, replica.Node))
+		case replica.State == ReplicaRecovering && !hasMetadataLeader && shard.ID != topology.MetadataShard:
+			list.add(fmt.Sprintf("Shards that are recovering on %s and may wait for the metadata group", replica.Node), name,
+				fmt.Sprintf("Start the metadata group's nodes. If that is impossible and the disk of %s was neither replaced nor restored, run `sensorlog node vouch %[1]s`.", replica.Node))
 		case replica.State == ReplicaRecovering || replica.State == ReplicaCatchingUp:
 			list.add("Shards that are catching up on "+replica.Node, name, "No action is needed.")
 		case replica.State == ReplicaDamaged:

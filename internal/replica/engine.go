@@ -37,8 +37,10 @@ type Config struct {
 	Witness                     wal.Witness
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
-	CatchUp                     CatchUp
-	EntryRetentionBytes         int64
+	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
+	ReadPlacement       func(context.Context) (PlacementLookup, error)
+	CatchUp             CatchUp
+	EntryRetentionBytes int64
 	// MemoryBytes is divided between memtables (four fifths) and the block cache.
 	MemoryBytes int64
 	SealBytes   int64
@@ -56,11 +58,12 @@ type Config struct {
 // There is no event loop goroutine: whoever has an input takes the mutex, applies
 // it and emits the outputs, which saves a goroutine wake-up per frame.
 type Engine struct {
-	transport *transport.Transport
-	logger    *slog.Logger
-	shared    *store.Shared
-	jobs      sync.WaitGroup
-	stopped   chan struct{}
+	transport     *transport.Transport
+	logger        *slog.Logger
+	readPlacement func(context.Context) (PlacementLookup, error)
+	shared        *store.Shared
+	jobs          sync.WaitGroup
+	stopped       chan struct{}
 
 	mutex     sync.Mutex
 	host      *Host
@@ -73,8 +76,8 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		transport: config.Transport, logger: config.Logger, stopped: make(chan struct{}),
 		shared: store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now, Logger: config.Logger}),
+		transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), timer: time.AfterFunc(time.Hour, e.handlePacerTimer)}
 	if config.TransferBytesPerSecond == 0 {
@@ -258,6 +261,16 @@ func (env *engineEnvironment) Call(ctx context.Context, node topology.NodeID, re
 	}
 	defer reply.Close()
 	return io.ReadAll(reply)
+}
+
+func (env *engineEnvironment) ReadPlacement(ctx context.Context, done func(PlacementLookup)) {
+	var lookup PlacementLookup
+	env.Run(func() {
+		var err error
+		if lookup, err = env.readPlacement(ctx); err != nil {
+			env.logger.Debug("cannot read the placement for a recovery", "error", err)
+		}
+	}, func() { done(lookup) })
 }
 
 func (env *engineEnvironment) HandleFrame(from topology.NodeID, frame []byte) {

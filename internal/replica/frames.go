@@ -216,7 +216,7 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 		return
 	}
 	if g.core.ID() != message.To {
-		g.core.AddPollTarget(message.From)
+		g.core.HandleMisaddressed(message.From)
 		return
 	}
 	for i := range message.Entries {

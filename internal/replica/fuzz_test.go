@@ -47,6 +47,10 @@ func (env pairEnvironment) Run(work, done func()) {
 	env.pair.queue = append(env.pair.queue, work, done)
 }
 
+func (env pairEnvironment) ReadPlacement(_ context.Context, done func(PlacementLookup)) {
+	env.Run(func() {}, func() { done(func(topology.ShardID) consensus.Placement { return consensus.Placement{} }) })
+}
+
 func (pairEnvironment) Call(context.Context, topology.NodeID, []byte) ([]byte, error) {
 	return nil, errors.ErrUnsupported
 }

@@ -22,6 +22,8 @@ type Environment interface {
 	Run(work, done func())
 	// Call passes request to PrepareCall on node and returns the reply. Only work may use it.
 	Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error)
+	// ReadPlacement starts a linearizable read of the cluster map, and later calls done as an input of the Host, with nil after a failure.
+	ReadPlacement(ctx context.Context, done func(PlacementLookup))
 }
 
 // HostOptions configures a Host.
@@ -87,6 +89,8 @@ type Host struct {
 	removals    removals
 	fitness     fitness
 	lookupCount int
+	// isReadingPlacement is set during Environment.ReadPlacement.
+	isReadingPlacement bool
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
 	// hasPeerProposals is set when a proposal arrives from another node.
@@ -106,6 +110,7 @@ func (h *Host) Tick() {
 	h.tickMaintenance()
 	h.tickTransfers()
 	h.tickRemovals()
+	h.requestPlacements()
 	h.expireWriteCounts()
 	h.tickLeaderQueries()
 	h.router.needsScan = true

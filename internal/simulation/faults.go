@@ -195,10 +195,6 @@ func (s *simulation) loseData(n *node) {
 	} else if s.impaired != nil {
 		n = s.impaired
 	}
-	if slices.ContainsFunc(s.shards, func(model *shardModel) bool { return model.wouldLoseFormerMajority(n) }) {
-		s.record("data loss skipped: majority of a former membership", n.id)
-		return
-	}
 	s.impaired, n.hasLostData = n, true
 	if s.settings.hasCorruption && s.chance(0.7) {
 		s.corruptFile(n)
@@ -218,40 +214,6 @@ func (s *simulation) loseData(n *node) {
 	default:
 		n.wipeDisk()
 	}
-}
-
-// wouldLoseFormerMajority reports whether a loss of n's data could erase a membership change from all voters that preceded it:
-// with removed replicas that have lost data, which are never rebuilt, n makes a majority, and the other voters lag behind the change.
-func (model *shardModel) wouldLoseFormerMajority(n *node) bool {
-	memberships := append(slices.Clip(model.formerMemberships), model.membership)
-	for i, former := range model.formerMemberships {
-		lostCount, laggingCount := 0, 0
-		for _, id := range former.Voters {
-			voter := model.s.nodes[id.Node()-1]
-			switch status := voter.findLastStatus(model.shard); {
-			case voter == n, status.ID == id && status.IsRecovering && voter.hasLostData && !model.membership.Contains(id):
-				lostCount++
-			case status.ID == id && status.AppliedIndex < memberships[i+1].Position.Index:
-				laggingCount++
-			}
-		}
-		if lostCount > max(len(former.Voters)/2, 1) && lostCount+laggingCount == len(former.Voters) {
-			return true
-		}
-	}
-	return false
-}
-
-// findLastStatus returns the state of the node's replica of shard in its running or last process, or the zero value.
-func (n *node) findLastStatus(shard topology.ShardID) replica.Status {
-	statuses := n.finalStatus
-	if n.process != nil {
-		statuses = n.process.host.Status()
-	}
-	if i := slices.IndexFunc(statuses, func(status replica.Status) bool { return status.Shard == shard }); i >= 0 {
-		return statuses[i]
-	}
-	return replica.Status{}
 }
 
 func (s *simulation) corruptFile(n *node) {

@@ -25,9 +25,7 @@ type shardModel struct {
 	entries []committedEntry
 	// membership is the last committed one.
 	membership consensus.Membership
-	// formerMemberships are its predecessors, oldest first.
-	formerMemberships []consensus.Membership
-	requests          map[string]*request
+	requests   map[string]*request
 	// visibleIndex is the greatest index that an acknowledgment or a leader read has shown to a client.
 	visibleIndex   uint64
 	floor          int64
@@ -61,7 +59,6 @@ func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry 
 	switch entry.Kind {
 	case consensus.EntryMembership:
 		decoder := wire.NewDecoder(entry.Data)
-		model.formerMemberships = append(model.formerMemberships, model.membership)
 		model.membership = consensus.DecodeMembership(&decoder)
 	case consensus.EntryCommand:
 		command := entry.Data[replica.RequestIDBytes:]

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -118,6 +119,38 @@ func (s *simulation) createLearner(m *move) {
 			m.added, m.isSynced, m.creator = id, host.AwaitSync(), m.target.process
 		}
 	})
+}
+
+// ReadPlacement implements replica.Environment. The metadata group is sometimes slow or down.
+func (p *process) ReadPlacement(_ context.Context, done func(replica.PlacementLookup)) {
+	s := p.node.s
+	delay := func() time.Duration {
+		if !s.isHealed && s.chance(0.1) {
+			return s.delay(3 * time.Second)
+		}
+		return s.delay(s.network.maxDelay)
+	}
+	p.deliver(delay(), func() {
+		if !s.isHealed && s.chance(0.1) {
+			done(nil)
+			return
+		}
+		s.record("placement read", p.node.id)
+		placements := make([]consensus.Placement, len(s.shards))
+		for i, model := range s.shards {
+			placements[i] = model.buildPlacement()
+		}
+		p.deliver(delay(), func() { done(func(shard topology.ShardID) consensus.Placement { return placements[shard] }) })
+	})
+}
+
+// buildPlacement returns the shard's entry in the newest cluster map.
+func (model *shardModel) buildPlacement() consensus.Placement {
+	replicas := slices.Clone(model.membership.Voters)
+	if m := model.s.move; m != nil && m.model == model && m.isCreated {
+		replicas = slices.DeleteFunc(append(replicas, m.added), func(id topology.ReplicaID) bool { return id == m.removed })
+	}
+	return consensus.Placement{Replicas: replicas, Epoch: consensus.EpochOf(model.membership.Position.Term)}
 }
 
 // updatePlacement edits a shard's node list, and takes removed out of it. Nodes learn of it later.

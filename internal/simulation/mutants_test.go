@@ -8,6 +8,12 @@ var mutants = []mutant{
 	{"one report ends the poll", "consensus.TestOldDiskFormsNoMajority", true, []substitution{
 		{"consensus/recovery.go", "len(r.AwaitedPeers()) > 0 ||", "len(r.AwaitedPeers()) > 1 ||"},
 	}},
+	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", false, []substitution{
+		{"consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
+	}},
+	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
+		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
+	}},
 	{"commit passes the synced index of the leader", "consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
 		{"consensus/leader.go", "min(r.log.synced, r.findMajorityValue(", "min(r.log.lastIndex(), r.findMajorityValue("},
 	}},

@@ -39,8 +39,6 @@ type node struct {
 	view    clusterView
 	copies  []diskCopy
 	process *process
-	// finalStatus is the state of the replicas when the last process ended.
-	finalStatus []replica.Status
 
 	// hasLostData means that the disk was replaced or corrupted at some time.
 	hasLostData bool
@@ -125,7 +123,7 @@ func (n *node) stop(isPowerLoss bool) {
 	s := n.s
 	if n.process != nil {
 		n.addCounters()
-		n.finalStatus, n.process = n.process.host.Status(), nil
+		n.process = nil
 		for _, other := range s.nodes {
 			if p := other.process; p != nil && !isPowerLoss && s.network.isOpen(n.id, other.id) {
 				p.deliver(s.delay(s.network.maxDelay), func() { p.host.HandleDisconnect(n.id) })

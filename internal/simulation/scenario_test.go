@@ -20,11 +20,16 @@ type scenario struct {
 
 func runScenario(t *testing.T, script func(*scenario)) {
 	t.Helper()
+	runScenarioOnNodes(t, 3, script)
+}
+
+func runScenarioOnNodes(t *testing.T, nodeCount int, script func(*scenario)) {
+	t.Helper()
 	s := newSimulation(1, nil)
 	if *traceSeed != 0 {
 		s.trace = os.Stdout
 	}
-	s.settings = settings{nodeCount: 3, shardCount: 1, sealBytes: 1 << 10, maxDiskDelay: time.Millisecond, clockRate: 1}
+	s.settings = settings{nodeCount: nodeCount, shardCount: 1, sealBytes: 1 << 10, maxDiskDelay: time.Millisecond, clockRate: 1}
 	s.network.maxDelay = time.Millisecond
 	if err := s.catchViolation(func() {
 		s.startCluster()
