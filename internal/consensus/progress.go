@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -244,11 +245,9 @@ func (r *Replica) chooseCatchUp(p *progress) {
 		}
 		// The gap is in the memtable. A seal needs a commit, so it must not depend on this follower.
 		if !ok && r.hasActiveMajority(r.Membership(), p.id) {
-			if p.state != stateSealing && r.now >= p.sealDeadline {
+			// The timeout starts once the seal is proposed.
+			if p.state != stateSealing && r.now >= p.sealDeadline || r.awaitsSealProposal(p) {
 				p.state, p.sealDeadline = stateSealing, r.now+sealWaitElections*r.config.ElectionTicks
-				if r.leadership.sealIndex <= previous {
-					r.ProposeSeal()
-				}
 			}
 			if p.state == stateSealing && r.now < p.sealDeadline {
 				return
@@ -260,6 +259,16 @@ func (r *Replica) chooseCatchUp(p *progress) {
 		p.sealDeadline = r.now + sealWaitElections*r.config.ElectionTicks
 	}
 	p.state = stateStreaming
+}
+
+func (r *Replica) awaitsSealProposal(p *progress) bool {
+	return p.state == stateSealing && r.leadership.sealIndex < p.next
+}
+
+// IsSealRequested reports whether a follower waits for ProposeSeal, and that call would append a seal.
+func (r *Replica) IsSealRequested() bool {
+	return r.IsReady() && r.leadership.sealIndex <= r.applied &&
+		slices.ContainsFunc(r.leadership.followers, func(p *progress) bool { return r.awaitsSealProposal(p) && r.isActive(p) })
 }
 
 func (r *Replica) offerSegments(p *progress) {

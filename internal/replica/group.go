@@ -34,14 +34,17 @@ type group struct {
 	// earlierCommit is the commit index at the last check of the followers' lag.
 	earlierCommit uint64
 	waiters       []waiter
+	deferral      deferral
 	reads         []pendingRead
 	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
 	proposedFloor int64
 
 	// sealedIndex ends the last frozen memtable or segment; durableIndex ends the last segment.
 	sealedIndex, durableIndex uint64
-	isSealDue                 bool
-	isFlushing, isMerging     bool
+	// unstaggeredIndex ends the last segment that a catch-up has cut, at about the same time in all shards.
+	unstaggeredIndex      uint64
+	isSealDue             bool
+	isFlushing, isMerging bool
 	// retryTick delays flushes and merges after an error.
 	retryTick uint64
 
@@ -88,6 +91,9 @@ func (h *Host) advanceGroup(g *group) {
 		for entry := g.core.NextCommitted(); entry != nil; entry = g.core.NextCommitted() {
 			h.applyEntry(g, entry)
 		}
+	}
+	if len(g.deferral.proposals) > 0 {
+		h.resumeProposals(g)
 	}
 	if len(g.reads) > 0 {
 		g.serveConfirmedReads()

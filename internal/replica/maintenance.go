@@ -97,7 +97,7 @@ func (h *Host) tickMaintenance() {
 func (h *Host) sealIfDue(g *group, unsealedBytes int64) {
 	threshold := h.maintenance.sealBytes
 	if g.isLeader() {
-		if g.sealedIndex == 0 { // Shards fill at the same rate, so different first seals keep them apart for good.
+		if g.sealedIndex == g.unstaggeredIndex { // Shards fill at the same rate, so different first seals keep them apart.
 			threshold = int64(float64(threshold) * (0.1 + 0.9*scatterShard(g.shard)))
 		}
 		// Rows in a memtable have no rollups and hold back the WAL, so a shard that has gone quiet writes them out.

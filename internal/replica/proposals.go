@@ -131,6 +131,7 @@ func (h *Host) handleProposal(p *proposal) {
 		h.advanceGroup(g)
 	}
 	switch {
+	case !g.core.IsReady() && h.deferProposal(g, p):
 	case !g.isLeader() || g.term != p.term:
 		h.answer(g, p, verdictNotLeader, nil)
 	case !g.core.IsReady() || g.transfer.isInstalling:

@@ -63,6 +63,9 @@ type transfers struct {
 	budgetBytes int64
 	paused      []*download
 	leases      []*lease
+	// sealTick is when the last seal for a follower was proposed.
+	sealTick   uint64
+	sealCursor int
 }
 
 func (h *Host) acceptOffer(g *group, offer consensus.SegmentOffer) {
@@ -89,11 +92,25 @@ func (h *Host) tickTransfers() {
 		h.fetchChunk(d)
 	}
 	h.startDownloads()
+	h.proposeRequestedSeal()
 	if h.now%(2*heartbeatTicks) == 0 {
 		for _, g := range h.sortedGroups {
 			h.startRepair(g)
 		}
 		h.releaseLeases(func(l *lease) bool { return h.now >= l.expiry })
+	}
+}
+
+// proposeRequestedSeal seals one shard for a lagging follower. A returning node needs all
+// shards sealed, and flushing them at once would delay live writes on both other nodes.
+func (h *Host) proposeRequestedSeal() {
+	t := &h.transfers
+	if h.maintenance.flushCount > 0 && h.now < t.sealTick+heartbeatTicks {
+		return
+	}
+	if g := h.findNextGroup(&t.sealCursor, func(g *group) bool { return g.core.IsSealRequested() }); g != nil {
+		g.core.ProposeSeal()
+		g.unstaggeredIndex, t.sealTick = g.core.LastIndex(), h.now
 	}
 }
 
@@ -231,6 +248,7 @@ func (h *Host) install(d *download) {
 				h.counters.Repairs++
 			} else {
 				h.counters.Installs++
+				g.unstaggeredIndex = d.descriptor.Last.Index
 			}
 		} else {
 			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, d.descriptor.Last.Index)
