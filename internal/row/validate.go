@@ -47,12 +47,12 @@ func Validate(rows []byte) (Summary, error) {
 // CheckStructure is Validate without the limits on strings, which the cluster's own metadata exceeds.
 // Every reader of this package can decode rows that pass.
 func CheckStructure(rows []byte) error {
-	for ordinal := 0; len(rows) > 0; ordinal++ {
-		current, _, err := validateRow(rows, false)
+	for offset := measureValidPrefix(rows); offset < len(rows); offset += measureValidPrefix(rows[offset:]) {
+		current, _, err := validateRow(rows[offset:], false)
 		if err != nil {
-			return fmt.Errorf("%w: row %d: %w", ErrMalformed, ordinal, err)
+			return fmt.Errorf("%w: row at offset %d: %w", ErrMalformed, offset, err)
 		}
-		rows = rows[len(current):]
+		offset += len(current)
 	}
 	return nil
 }

@@ -1,0 +1,65 @@
+//go:build !purego
+
+package row
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+func drawCommonRow(random *rand.Rand, dst []byte) []byte {
+	builder := BeginRow(dst, 0, 0)
+	for field := range FieldIndex(1 + random.IntN(100)) {
+		values := [...]Value{
+			{}, BoolValue(field%2 == 0), IntValue(random.Int64() >> random.IntN(64)), FloatValue(random.NormFloat64()),
+			{Kind: Kind(random.IntN(int(MaxScale) + 1)), Bits: uint64(int64(random.Uint64()) >> (12 + random.IntN(52)))},
+			{Kind: KindFloat32, Bits: uint64(math.Float32bits(float32(random.NormFloat64())))}, StringValue(make([]byte, random.IntN(128))),
+		}
+		if random.IntN(10) == 0 {
+			field = FieldIndex(random.IntN(MaxFieldIndex) >> random.IntN(24))
+		}
+		builder.Add(field, values[random.IntN(1+random.IntN(len(values)))])
+	}
+	return builder.Finish()
+}
+
+// requireValidPrefix checks that the scalar validation accepts whatever the kernel does.
+func requireValidPrefix(t *testing.T, rows []byte) {
+	for rest := rows[:measureValidPrefix(rows)]; len(rest) > 0; {
+		current, _, err := validateRow(rest, false)
+		if err != nil {
+			t.Fatalf("the kernel accepted %x: %v", rest, err)
+		}
+		rest = rest[len(current):]
+	}
+}
+
+func TestCheckKernelAcceptsCommonRowsAndNoMalformedOnes(t *testing.T) {
+	if !hasCheckKernel {
+		t.Skip("the processor lacks AVX-512 VBMI2")
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20_000 {
+		rows := drawCommonRow(random, drawCommonRow(random, nil))
+		if actual := measureValidPrefix(rows); actual != len(rows) {
+			t.Fatalf("the kernel accepted %d bytes of %x, expected all", actual, rows)
+		}
+		for range 50 {
+			offset := random.IntN(len(rows))
+			original := rows[offset]
+			rows[offset] = [...]byte{byte(random.Uint32()), 0xff, 0x7f, 0x40, 2, original + 1, original - 1}[random.IntN(7)]
+			requireValidPrefix(t, rows)
+			rows[offset] = original
+		}
+	}
+}
+
+func FuzzCheckKernel(f *testing.F) {
+	f.Add(drawCommonRow(rand.New(rand.NewPCG(1, 1)), nil)[HeaderBytes:])
+	f.Fuzz(func(t *testing.T, values []byte) {
+		encoded := append(make([]byte, HeaderBytes), values...)
+		PutHeader(encoded, 0, 0)
+		requireValidPrefix(t, encoded)
+	})
+}

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package row
+
+func measureValidPrefix([]byte) int { return 0 }
