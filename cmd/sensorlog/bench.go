@@ -34,6 +34,7 @@ type benchCommand struct {
 	BatchIDs            *bool         `group:"Load" name:"batch-ids" negatable:"" help:"Send batch IDs (default: by profile)."`
 	Gzip                *bool         `group:"Load" negatable:"" help:"Compress requests (default: by profile)."`
 	Timeout             time.Duration `group:"Load" default:"5s" help:"Timeout of one write attempt."`
+	MaxAttempts         int           `group:"Load" help:"Abandon a batch after this many attempts (default: no limit). 1 keeps the offered rate constant in an overload."`
 	RetryTimeout        time.Duration `group:"Load" default:"2m" help:"Abandon a batch this long after its due time."`
 	LaunchTime          time.Time     `group:"Load" help:"RFC 3339 time at which the load begins, to synchronize partitions (default: now)."`
 	Write               bool          `group:"Load" default:"true" negatable:"" help:"Write; without it only the dashboards run."`
@@ -134,8 +135,9 @@ func (c *benchCommand) buildConfig() (bench.Config, error) {
 		Fleet: fleet, Target: target, DisableWrites: !c.Write, Preload: c.Preload, Launch: c.LaunchTime, WarmUp: c.WarmUp, Duration: c.Duration,
 		Pace:        bench.Pace{Rate: c.Rate, BurstRate: c.BurstRate, BurstPeriod: c.BurstPeriod, BurstLength: c.BurstLength},
 		Concurrency: c.Concurrency, BackfillConcurrency: c.BackfillConcurrency, RequestTimeout: c.Timeout, RetryTimeout: c.RetryTimeout,
-		Dashboards: bench.DashboardConfig{Count: c.Dashboards, PromQL: c.QueryAPI == "promql", Mix: c.QueryMix},
-		Monitor:    bench.MonitorConfig{URLs: c.MetricsURL, ProcessIDs: c.ServerPIDs, ReplicaLag: c.ReplicaLag},
-		Check:      bench.CheckConfig{Enabled: c.Check, ExactTurbines: c.ExactTurbines, FollowerURLs: followerURLs},
+		MaxAttempts: c.MaxAttempts,
+		Dashboards:  bench.DashboardConfig{Count: c.Dashboards, PromQL: c.QueryAPI == "promql", Mix: c.QueryMix},
+		Monitor:     bench.MonitorConfig{URLs: c.MetricsURL, ProcessIDs: c.ServerPIDs, ReplicaLag: c.ReplicaLag},
+		Check:       bench.CheckConfig{Enabled: c.Check, ExactTurbines: c.ExactTurbines, FollowerURLs: followerURLs},
 	}, err
 }

@@ -35,6 +35,7 @@ type Config struct {
 	BackfillConcurrency int  // Backfill batches in flight. Default: 8.
 
 	RequestTimeout time.Duration // Of one write attempt. Default: 5 s.
+	MaxAttempts    int           // Of one batch; 0 for no limit.
 	RetryTimeout   time.Duration // Of all attempts of one batch. Default: 2 minutes.
 
 	Dashboards DashboardConfig

@@ -227,6 +227,9 @@ func (l *load) sendWithRetries(ctx context.Context, request Request, urlIndex in
 			l.recorder.recordFailedAttempt(err)
 			l.client.reportFailure(urlIndex, err)
 		}
+		if attemptCount == l.config.MaxAttempts {
+			break
+		}
 		urlIndex++
 		sleepUntil(ctx, time.Now().Add(backoff/2+rand.N(backoff/2)))
 	}

@@ -1,168 +1,126 @@
 package ingest
 
 import (
-	"math/bits"
 	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	// backfillAge is the age of its newest reading from which a request is backfill.
 	backfillAge = 5 * time.Minute
-	// maxQueueDelay is the longest that a request waits before its parsing starts.
-	maxQueueDelay = 250 * time.Millisecond
+	// minCommitTime is the part of a request's timeout that it does not spend in a queue. It suffices for an election.
+	minCommitTime = 2 * time.Second
+	// minQueueTime is how long a request may wait in a queue even after a slow upload.
+	minQueueTime = 250 * time.Millisecond
+	// A refusal costs about 0.15 ms, mostly to receive the body. Beyond refusalsPerProcessor
+	// per second, refusals wait for up to maxRefusalDelay, which slows a storm of retries.
+	refusalsPerProcessor = 1000
+	maxRefusalDelay      = time.Second
 )
 
-// admission bounds the memory of requests in flight and the number that parse at
-// once. Backfill may use half of each.
+// admission bounds the memory of requests in flight, the number that parse at once, and
+// the bytes that wait for their commit. journal/overload.md has the measurements.
 type admission struct {
-	limitBytes    int64
-	usedBytes     atomic.Int64
-	backfillBytes atomic.Int64
-	commits       *commitLimiter
-	parseSlots    chan struct{}
-	backfillSlots chan struct{}
+	engine                      Engine
+	limitBytes                  int64
+	usedBytes, lowPriorityBytes atomic.Int64
+	window                      *commitWindow
+	// Every request passes live before it is parsed. Backfill also passes backfill before it is submitted.
+	live, backfill            *waitQueue
+	backfillWriteCount        atomic.Int64 // In the engine.
+	parseSlots, backfillSlots chan struct{}
+	refusals                  *rate.Limiter
 }
 
-func newAdmission(limitBytes int64) *admission {
+func newAdmission(engine Engine, limitBytes int64) *admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return &admission{
+		engine:        engine,
 		limitBytes:    limitBytes,
-		commits:       newCommitLimiter(processorCount),
+		window:        newCommitWindow(processorCount),
+		live:          newWaitQueue(2 * processorCount),
+		backfill:      newWaitQueue(2 * processorCount),
 		parseSlots:    make(chan struct{}, processorCount),
 		backfillSlots: make(chan struct{}, max(1, processorCount/2)),
+		refusals:      rate.NewLimiter(rate.Limit(processorCount*refusalsPerProcessor), processorCount*refusalsPerProcessor/4),
 	}
 }
 
-// reservation is one request's share of an admission.
-type reservation struct {
-	admission *admission
-	deadline  time.Time
-	buffers   [][]byte
-	usedBytes int64
-	// backfillBytes is the part of usedBytes that counts against the backfill share.
-	backfillBytes                 int64
-	hasParseSlot, hasBackfillSlot bool
+var (
+	errOverloaded         = newError(Rejected, "overloaded: writes arrive faster than they commit")
+	errBackfillOverloaded = newError(Rejected, "overloaded: writes of readings older than %v arrive faster than they commit", backfillAge)
+)
+
+// paceRefusal delays the refusal of a request that arrived at start, if there are many.
+func (a *admission) paceRefusal(start time.Time) {
+	now, turn := time.Now(), a.refusals.Reserve()
+	delay, limit := turn.DelayFrom(now), maxRefusalDelay-now.Sub(start)
+	if delay > limit {
+		turn.CancelAt(now)
+	}
+	time.Sleep(min(delay, limit))
 }
 
-// chargeBytes accounts for size more bytes, until releaseAll.
-func (r *reservation) chargeBytes(size int64) error {
-	limit := r.admission.limitBytes
-	// A request that needs nearly all memory would be refused forever under live traffic.
-	if requestLimit := limit / 4 * 3; r.usedBytes+size > requestLimit {
-		return newError(TooLarge, "the request needs more than %d bytes of memory, the limit for one request on this node; send smaller batches", requestLimit)
+// findQueueDeadline returns when the request stops waiting in a queue that it enters at now.
+func (r *reservation) findQueueDeadline(now time.Time) time.Time {
+	remaining := r.deadline.Sub(now)
+	return now.Add(max(remaining-minCommitTime, min(minQueueTime, remaining/2)))
+}
+
+// waitForAdmission acquires a parse slot once the window has room.
+func (r *reservation) waitForAdmission(now time.Time) error {
+	a, deadline := r.admission, r.findQueueDeadline(now)
+	isAdmitted := a.live.waitUntil(deadline, func() bool {
+		if r.hasParseSlot = acquireSlot(a.parseSlots, deadline); r.hasParseSlot && a.engine.PendingWriteBytes() >= a.window.sizeBytes.Load() {
+			r.releaseSlots()
+		}
+		return r.hasParseSlot
+	})
+	if !isAdmitted {
+		return errOverloaded
 	}
-	if r.admission.usedBytes.Add(size) > limit {
-		r.admission.usedBytes.Add(-size)
-		return newError(Rejected, "overloaded: writes in flight have reached the memory limit of %d bytes", limit)
-	}
-	r.usedBytes += size
 	return nil
 }
 
-// setBackfill moves the request's memory into or out of the backfill share.
+// setBackfill classifies a request that is being parsed. It refuses backfill that is being shed.
 func (r *reservation) setBackfill(isBackfill bool) error {
-	var size int64
-	if isBackfill {
-		size = r.usedBytes
+	r.isBackfill = isBackfill
+	if isBackfill && r.admission.backfill.shouldShed() {
+		return errBackfillOverloaded
 	}
-	growth := size - r.backfillBytes
-	if growth == 0 {
-		return nil
-	}
-	r.backfillBytes = size
-	total, limit := r.admission.backfillBytes.Add(growth), r.admission.limitBytes/2
-	if growth < 0 || total == size { // One backfill request at a time is never refused here.
-		return nil
-	}
-	if total > limit {
-		return newError(Rejected, "overloaded: writes of readings older than %v have reached their memory limit of %d bytes", backfillAge, limit)
-	}
-	return r.admission.commits.admitRequest(true)
-}
-
-// bufferPools holds idle buffers by the binary logarithm of their capacity.
-var bufferPools [32]sync.Pool
-
-const minBufferClass = 12
-
-// allocateBuffer returns an empty buffer with a capacity of at least size, and charges for it.
-func (r *reservation) allocateBuffer(size int) ([]byte, error) {
-	class := max(bits.Len(uint(max(size, 1)-1)), minBufferClass)
-	if err := r.chargeBytes(1 << class); err != nil {
-		return nil, err
-	}
-	var buffer []byte
-	if first, ok := bufferPools[class].Get().(*byte); ok {
-		buffer = unsafe.Slice(first, 1<<class)[:0] // Pooling a pointer does not allocate; a slice would.
-	} else {
-		buffer = make([]byte, 0, 1<<class)
-	}
-	r.buffers = append(r.buffers, buffer)
-	return buffer, nil
-}
-
-// freeBuffer recycles a result of allocateBuffer. It ignores any other slice.
-func (r *reservation) freeBuffer(buffer []byte) {
-	for index, owned := range r.buffers {
-		if unsafe.SliceData(owned) == unsafe.SliceData(buffer) {
-			r.buffers = slices.Delete(r.buffers, index, index+1)
-			bufferPools[bits.Len(uint(cap(owned)))-1].Put(unsafe.SliceData(owned))
-			r.usedBytes -= int64(cap(owned))
-			r.admission.usedBytes.Add(-int64(cap(owned)))
-			return
-		}
-	}
-}
-
-// growBuffer moves the content of buffer to one with a capacity of at least size.
-func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
-	grown, err := r.allocateBuffer(size)
+	err := r.setLowPriority(isBackfill)
 	if err != nil {
-		return nil, err
+		r.admission.backfill.startShedding(time.Now())
 	}
-	grown = append(grown, buffer...)
-	r.freeBuffer(buffer)
-	return grown, nil
+	return err
 }
 
-// waitForAdmission acquires the slots of a request whose body arrived at received, if the commit limiter
-// admits it. During a transient overload requests wait for that in order of arrival; otherwise they are refused.
-func (r *reservation) waitForAdmission(received time.Time) error {
-	limiter, now := r.admission.commits, received
-	for hasQueued := false; ; now = time.Now() {
-		if waitLimit := r.findWaitLimit(now); !hasQueued && waitLimit > 0 {
-			if hasQueued = acquireSlot(limiter.admissionQueue, now.Add(waitLimit)); hasQueued {
-				defer func() { <-limiter.admissionQueue }()
-			}
-			now = time.Now()
+// waitForBackfillTurn increments backfillWriteCount once the window has room for backfill. One
+// backfill write at a time proceeds in any case, so that live writes cannot starve it.
+func (r *reservation) waitForBackfillTurn() error {
+	a := r.admission
+	isAdmitted := a.backfill.waitUntil(r.findQueueDeadline(time.Now()), func() bool {
+		if a.engine.PendingWriteBytes() >= a.window.backfillBytes.Load() {
+			return a.backfillWriteCount.CompareAndSwap(0, 1)
 		}
-		if err := r.acquireSlots(now.Add(maxQueueDelay)); err != nil {
-			return err
-		}
-		if err := limiter.admitRequest(false); err == nil || r.findWaitLimit(time.Now()) <= 0 {
-			return err
-		}
-		r.releaseSlots()
-		time.Sleep(admissionPollInterval)
+		a.backfillWriteCount.Add(1)
+		return true
+	})
+	if !isAdmitted {
+		return errBackfillOverloaded
 	}
-}
-
-// findWaitLimit returns how long after now the request may still wait for admission.
-func (r *reservation) findWaitLimit(now time.Time) time.Duration {
-	return min(r.admission.commits.findTransientRemainder(now), r.deadline.Sub(now)-minCommitTime)
+	return nil
 }
 
 // acquireSlots waits until the request may parse, at most until deadline.
 func (r *reservation) acquireSlots(deadline time.Time) error {
-	if r.backfillBytes > 0 {
+	if r.isBackfill {
 		r.hasBackfillSlot = acquireSlot(r.admission.backfillSlots, deadline)
 	}
-	if r.backfillBytes == 0 || r.hasBackfillSlot {
+	if !r.isBackfill || r.hasBackfillSlot {
 		r.hasParseSlot = acquireSlot(r.admission.parseSlots, deadline)
 	}
 	if !r.hasParseSlot {
@@ -190,7 +148,7 @@ func acquireSlot(slots chan<- struct{}, deadline time.Time) bool {
 // yieldSlots lets waiting requests parse, so that a large request does not delay small ones.
 func (r *reservation) yieldSlots() error {
 	r.releaseSlots()
-	if r.backfillBytes > 0 {
+	if r.isBackfill {
 		runtime.Gosched()
 	}
 	return r.acquireSlots(r.deadline)
@@ -204,17 +162,4 @@ func (r *reservation) releaseSlots() {
 		<-r.admission.backfillSlots
 	}
 	r.hasParseSlot, r.hasBackfillSlot = false, false
-}
-
-// releaseAll returns every slot, buffer and byte.
-func (r *reservation) releaseAll() {
-	r.releaseSlots()
-	for len(r.buffers) > 0 {
-		r.freeBuffer(r.buffers[0])
-	}
-	r.admission.usedBytes.Add(-r.usedBytes)
-	if r.backfillBytes != 0 {
-		r.admission.backfillBytes.Add(-r.backfillBytes)
-	}
-	r.usedBytes, r.backfillBytes = 0, 0
 }

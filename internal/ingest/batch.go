@@ -36,6 +36,8 @@ type batch struct {
 	shards      []shardState       // By shard ID.
 	usedShards  []topology.ShardID // The elements of shards that are not zero.
 	parts       []replica.Part
+	// failureBudgetBytes is this request's part of shardFailures.submittedBytes.
+	failureBudgetBytes int64
 
 	// The scratch memory of learnResolutions.
 	resolvedRows    []resolvedRow
@@ -140,7 +142,7 @@ func (b *batch) renewResources(position int) error {
 		return nil
 	}
 	b.nextYield = position + yieldBytes
-	if err := b.setBackfill(b.isBackfill()); err != nil {
+	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
 		return err
 	}
 	return b.yieldSlots()
@@ -162,7 +164,7 @@ func (b *batch) growStaging(size int) error {
 	return nil
 }
 
-func (b *batch) isBackfill() bool {
+func (b *batch) hasOnlyOldReadings() bool {
 	return b.readingCount > 0 && b.key.MaxTimestamp < time.Now().Add(-backfillAge).UnixNano()
 }
 

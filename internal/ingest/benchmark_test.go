@@ -40,6 +40,8 @@ func (e *resolvingEngine) Write(parts []replica.Part, _ time.Time, _ bool) {
 	}
 }
 
+func (e *resolvingEngine) PendingWriteBytes() int64 { return 0 }
+
 func appendDefinitions(resolution []byte, definitions *catalog.Catalog, named row.Row) []byte {
 	key, names := named.Names()
 	source := definitions.DefineSource(key)

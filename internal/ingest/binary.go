@@ -32,12 +32,12 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 		}
 		b.freeBuffer(body)
 		b.releaseSlots()
-		isBackfill := b.isBackfill()
-		if err := b.setBackfill(isBackfill); err != nil {
-			return err
-		}
 		if len(b.parts) > 0 {
-			b.writeParts(b.parts, isBackfill)
+			if err := b.admitParts(); err != nil {
+				return err
+			}
+			b.writeParts(b.parts)
+			b.endSubmission()
 		}
 		results = b.encodeBinaryResults()
 		return nil

@@ -17,6 +17,9 @@ import (
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.
 const yieldBytes = 256 << 10
 
+// classificationBytes is the amount of input after which a request is refused, if it is backfill and that is being shed.
+const classificationBytes = 4 << 10
+
 // A stalled upload must not hold memory for bytes that it only declared. So its buffer starts at
 // firstUploadBytes, and grows by at most uploadGrowthFactor once it is full.
 const (
@@ -37,6 +40,9 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodySize
 	}
+	if r.admission.live.shouldShed() {
+		return nil, errOverloaded
+	}
 	expectedBytes := int(max(request.ContentLength, 0))
 	body, err := r.readAll(request.Body, min(expectedBytes, firstUploadBytes), expectedBytes)
 	if err != nil {
@@ -45,7 +51,6 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	}
 	received := time.Now()
 	r.deadline = received.Add(requestTimeout - min(received.Sub(start), maxUploadDeduction))
-	r.admission.commits.probeScheduler(received)
 	if err := r.waitForAdmission(received); err != nil {
 		return nil, err
 	}
@@ -61,9 +66,9 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 }
 
 // classifyError gives err a class, unless it has one.
-func classifyError(err error, class ErrorClass, context string) error {
-	if _, ok := errors.AsType[*Error](err); ok {
-		return err
+func classifyError(err error, class ErrorClass, context string) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
 	}
 	return newError(class, "%s: %v", context, err)
 }

@@ -53,6 +53,14 @@ func newMetrics(writer *Writer) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_source_cache_bytes", Help: "Memory that the cache of source IDs and field indexes holds.",
 	}, func() float64 { return float64(writer.cache.Load().usedBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "sensorlog_ingest_window_bytes", Help: "Bytes of rows that may wait for their commit before requests queue.",
+	}, func() float64 { return float64(writer.admission.window.sizeBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "sensorlog_ingest_queued_requests", Help: "Write requests that wait for admission.",
+	}, func() float64 {
+		return float64(writer.admission.live.length.Load() + writer.admission.backfill.length.Load())
+	})
 	return created
 }
 
@@ -62,7 +70,7 @@ func (m *metrics) countWritten(protocol Protocol, b *batch) {
 	if len(b.namedHashes) > 0 {
 		m.namedRows.Add(float64(len(b.namedHashes)))
 	}
-	if b.backfillBytes > 0 {
+	if b.isBackfill {
 		m.backfill.Add(float64(b.readingCount))
 	}
 	for current, count := range b.countByCause {

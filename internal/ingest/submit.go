@@ -57,13 +57,13 @@ func (t *outcomeTally) toError() error {
 // submitParts writes parts. It sends a part again only after an outcome which
 // guarantees that it was not appended, so each is applied at most once.
 func (b *batch) submitParts() error {
-	isBackfill := b.isBackfill()
-	if err := b.setBackfill(isBackfill); err != nil {
+	if err := b.admitParts(); err != nil {
 		return err
 	}
+	defer b.endSubmission()
 	var tally outcomeTally
 	for pending := b.parts; len(pending) > 0; {
-		b.writeParts(pending, isBackfill)
+		b.writeParts(pending)
 		b.learnResolutions(pending)
 		retries := pending[:0]
 		for index := range pending {
@@ -83,29 +83,50 @@ func (b *batch) submitParts() error {
 	return tally.toError()
 }
 
-// writeParts makes one call of the engine, and reports it to the commit limiter.
-func (b *batch) writeParts(parts []replica.Part, isBackfill bool) {
-	var sizeBytes, namedBytes int64
-	for index := range parts {
-		command := parts[index].Command
-		sizeBytes += int64(len(command))
-		if header, _, err := row.ParseBatch(command); err == nil && header.HasNamedRows {
-			namedBytes += int64(len(command))
-		}
+// admitParts waits until parts may be submitted. After a success the caller calls endSubmission.
+func (b *batch) admitParts() error {
+	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
+		return err
 	}
-	limiter, start := b.admission.commits, time.Now()
-	limiter.pendingNamedBytes.Add(namedBytes)
-	limiter.pendingBytes.Add(sizeBytes)
-	b.writer.config.Engine.Write(parts, b.deadline, isBackfill)
-	limiter.pendingBytes.Add(-sizeBytes)
-	limiter.pendingNamedBytes.Add(-namedBytes)
-	for index := range parts {
-		if parts[index].Outcome != replica.Committed {
-			return
-		}
+	if err := b.waitForFailedShards(); err != nil || !b.isBackfill {
+		return err
 	}
+	err := b.waitForBackfillTurn()
+	if err != nil {
+		b.releaseFailureBudget()
+	} else if b.failureBudgetBytes > 0 { // It may wait until its deadline, and must not hold the turn of all backfill.
+		b.admission.backfillWriteCount.Add(-1)
+	}
+	return err
+}
+
+func (b *batch) endSubmission() {
+	if b.isBackfill && b.failureBudgetBytes == 0 {
+		b.admission.backfillWriteCount.Add(-1)
+	}
+	b.releaseFailureBudget()
+}
+
+// writeParts makes one call of the engine, and reports its outcomes to the window and the list of failed shards.
+func (b *batch) writeParts(parts []replica.Part) {
+	write := b.admission.window.beginWrite(sumCommandBytes(parts))
+	b.writer.config.Engine.Write(parts, b.deadline, b.isBackfill)
 	now := time.Now()
-	limiter.recordCommit(now, now.Sub(start))
+	var committedBytes int64
+	for index := range parts {
+		if parts[index].Outcome == replica.Committed {
+			committedBytes += int64(len(parts[index].Command))
+		}
+	}
+	b.admission.window.endWrite(write, now, committedBytes, b.admission.live.isShedding())
+	b.writer.failures.recordOutcomes(parts, !now.Before(b.deadline))
+}
+
+func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {
+	for index := range parts {
+		sizeBytes += int64(len(parts[index].Command))
+	}
+	return sizeBytes
 }
 
 // revisePart removes the reason for which part was not appended, if it can.

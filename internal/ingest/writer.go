@@ -57,6 +57,7 @@ var protocolNames = [...]string{"line", "remote_write", "binary"}
 // Engine replicates commands; see replica.Engine.
 type Engine interface {
 	Write(parts []replica.Part, deadline time.Time, backfill bool)
+	PendingWriteBytes() int64
 }
 
 // Config configures a Writer.
@@ -78,6 +79,7 @@ type Writer struct {
 	config       Config
 	clusterHash  uint64
 	admission    *admission
+	failures     shardFailures
 	cache        atomic.Pointer[sourceCache]
 	epochs       []atomic.Uint32 // The last epoch that each shard reported.
 	batches      sync.Pool
@@ -89,7 +91,8 @@ type Writer struct {
 func NewWriter(config Config) *Writer {
 	writer := &Writer{
 		config:    config,
-		admission: newAdmission(config.MemoryBytes),
+		admission: newAdmission(config.Engine, config.MemoryBytes),
+		failures:  shardFailures{isFailed: make([]atomic.Bool, config.ShardCount)},
 		epochs:    make([]atomic.Uint32, config.ShardCount),
 	}
 	writer.cache.Store(newSourceCache(config.MemoryBytes))
@@ -136,7 +139,7 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 	err := w.runRequest(protocol, request, write)
 	failure, _ := errors.AsType[*Error](err)
 	if failure != nil && failure.Class == Rejected {
-		w.admission.commits.paceRefusal(start)
+		w.admission.paceRefusal(start)
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
 	return err
@@ -198,6 +201,9 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 		b.setContent(protocol, precision, xxh3.Hash(body))
 	}
 	b.nextYield = yieldBytes
+	if b.admission.backfill.isShedding() {
+		b.nextYield = classificationBytes
+	}
 	if err := b.growStaging(len(body) / 2); err != nil {
 		return err
 	}

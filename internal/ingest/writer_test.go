@@ -47,7 +47,7 @@ func formatTurbineLines(count int, value, timestamp int64) string {
 func requireNoMemoryHeld(t testing.TB, writer *Writer) {
 	t.Helper()
 	limits := writer.admission
-	if used, backfill := limits.usedBytes.Load(), limits.backfillBytes.Load(); used != 0 || backfill != 0 || len(limits.parseSlots)+len(limits.backfillSlots) != 0 {
+	if used, backfill := limits.usedBytes.Load(), limits.lowPriorityBytes.Load(); used != 0 || backfill != 0 || len(limits.parseSlots)+len(limits.backfillSlots) != 0 {
 		t.Fatalf("an idle writer holds %d bytes, %d backfill bytes and %d slots", used, backfill, len(limits.parseSlots)+len(limits.backfillSlots))
 	}
 }

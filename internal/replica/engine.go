@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +66,8 @@ type Engine struct {
 	jobs          sync.WaitGroup
 	stopped       chan struct{}
 
+	pendingWriteBytes atomic.Int64
+
 	mutex     sync.Mutex
 	host      *Host
 	isStopped bool
@@ -118,6 +121,10 @@ func (e *Engine) update(input func()) bool {
 	input()
 	e.host.Advance()
 	e.emitOutputs()
+	if finished := &e.host.router.finishedBytes; *finished > 0 {
+		e.pendingWriteBytes.Add(-*finished)
+		*finished = 0
+	}
 	return true
 }
 
@@ -167,7 +174,14 @@ func (e *Engine) Stop(ctx context.Context) error {
 func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
 	done := make(chan struct{})
 	write := &Write{Parts: parts, IsBackfill: isBackfill, Done: func() { close(done) }}
+	var sizeBytes int64
+	for i := range parts {
+		sizeBytes += int64(len(parts[i].Command))
+	}
+	// The bytes count while the write waits for the mutex, too.
+	e.pendingWriteBytes.Add(sizeBytes)
 	if !e.update(func() { e.holdWrite(write) }) {
+		e.pendingWriteBytes.Add(-sizeBytes)
 		for i := range parts {
 			parts[i].Outcome, parts[i].Reason = Rejected, ErrStopped.Error()
 		}
@@ -185,6 +199,9 @@ func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
 		<-done
 	}
 }
+
+// PendingWriteBytes returns the size of the commands that were passed to Write and have no outcome yet. It takes no lock.
+func (e *Engine) PendingWriteBytes() int64 { return e.pendingWriteBytes.Load() }
 
 // Read returns a snapshot of the local replica of each shard. A linearizable read fails with
 // ErrNotLeader unless the shard is led here; any other with ErrNoReplica or ErrRecovering.

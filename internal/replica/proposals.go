@@ -289,8 +289,14 @@ func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 }
 
 func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
-	if reason := h.checkOverload(g, p.isBackfill); reason != "" {
+	if reason := h.checkOverload(g); reason != "" {
 		h.answer(g, p, verdictOverloaded, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
+		return
+	}
+	// A flush soon frees memory. The sender keeps trying, so its admission window fills and it takes no more
+	// work; a refusal would waste the request's other parts. Backfill waits first.
+	if m := &h.maintenance; m.isMemoryFull && g.shard != topology.MetadataShard || p.isBackfill && m.isFlushBehind {
+		h.answer(g, p, verdictNotReady, fmt.Appendf(nil, "node %d: memtables are waiting to be written to disk", h.options.Node))
 		return
 	}
 	h.counters.Proposals++
@@ -302,8 +308,8 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.touch(g)
 }
 
-// checkOverload returns why g takes no proposal now, or "". Backfill is refused first.
-func (h *Host) checkOverload(g *group, isBackfill bool) string {
+// checkOverload returns why g takes no proposal now, or "".
+func (h *Host) checkOverload(g *group) string {
 	switch {
 	case h.persistence.failure != nil:
 		return "the write-ahead log cannot be written: " + h.persistence.failure.Error()
@@ -311,8 +317,6 @@ func (h *Host) checkOverload(g *group, isBackfill bool) string {
 		return "segments cannot be written; the disk may be full"
 	case h.syncAge() > stallTicks:
 		return "the disk is stalled"
-	case h.maintenance.isMemoryFull && g.shard != topology.MetadataShard, isBackfill && h.maintenance.isFlushBehind:
-		return "memtables are waiting to be written to disk"
 	case len(g.waiters) > 0 && h.now-g.waiters[0].tick > stallTicks:
 		return "a majority of the replicas is not persisting writes; their disks may be full or stalled"
 	case len(g.waiters) >= maxWaiters || g.core.BytesAfter(g.core.Applied()) > h.maintenance.maxUncommittedBytes:

@@ -61,6 +61,8 @@ type router struct {
 	attempts          map[uint64]*attempt
 	// lastRequestID starts at a random value, so IDs of different processes do not meet.
 	lastRequestID uint64
+	// finishedBytes sums the commands that got their outcome, until the Engine resets it.
+	finishedBytes int64
 	// needsScan means that time has passed or, with hasLeaderChanged, that any write may be due.
 	needsScan, hasLeaderChanged bool
 }
@@ -240,6 +242,7 @@ func (h *Host) refuse(a *attempt, outcome Outcome, reason string) {
 func (h *Host) finish(a *attempt, outcome Outcome, reason string) {
 	a.isDone, a.isInFlight, a.part.Outcome, a.part.Reason = true, false, outcome, reason
 	delete(h.router.attempts, a.requestID)
+	h.router.finishedBytes += int64(len(a.part.Command))
 	write := a.write
 	if write.pendingCount--; write.pendingCount > 0 {
 		return

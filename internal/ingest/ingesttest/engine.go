@@ -45,6 +45,9 @@ type source struct {
 	series  []string
 }
 
+// PendingWriteBytes returns 0, so admission never waits for this engine.
+func (e *Engine) PendingWriteBytes() int64 { return 0 }
+
 // Readings returns the formatted value of every reading.
 func (e *Engine) Readings() map[Reading]string {
 	e.mutex.Lock()

@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+)
+
+// reservation is one request's share of an admission.
+type reservation struct {
+	admission *admission
+	deadline  time.Time
+	buffers   [][]byte
+	usedBytes int64
+	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
+	lowPriorityBytes                          int64
+	isBackfill, hasParseSlot, hasBackfillSlot bool
+}
+
+// chargeBytes accounts for size more bytes, until releaseAll.
+func (r *reservation) chargeBytes(size int64) error {
+	limit := r.admission.limitBytes
+	// A request that needs nearly all memory would be refused forever under live traffic.
+	if requestLimit := limit / 4 * 3; r.usedBytes+size > requestLimit {
+		return newError(TooLarge, "the request needs more than %d bytes of memory, the limit for one request on this node; send smaller batches", requestLimit)
+	}
+	if r.admission.usedBytes.Add(size) > limit {
+		r.admission.usedBytes.Add(-size)
+		r.admission.live.startShedding(time.Now())
+		return newError(Rejected, "overloaded: writes in flight have reached the memory limit of %d bytes", limit)
+	}
+	r.usedBytes += size
+	return nil
+}
+
+// setLowPriority moves the request's memory into or out of the half that backfill and requests for failed shards share.
+func (r *reservation) setLowPriority(isLowPriority bool) error {
+	var size int64
+	if isLowPriority {
+		size = r.usedBytes
+	}
+	growth := size - r.lowPriorityBytes
+	if growth == 0 {
+		return nil
+	}
+	r.lowPriorityBytes = size
+	total, limit := r.admission.lowPriorityBytes.Add(growth), r.admission.limitBytes/2
+	if growth < 0 || total == size || total <= limit { // One request at a time is never refused here.
+		return nil
+	}
+	return newError(Rejected, "overloaded: writes of readings older than %v and writes to unavailable shards have reached their memory limit of %d bytes", backfillAge, limit)
+}
+
+// bufferPools holds idle buffers by the binary logarithm of their capacity.
+var bufferPools [32]sync.Pool
+
+const minBufferClass = 12
+
+// allocateBuffer returns an empty buffer with a capacity of at least size, and charges for it.
+func (r *reservation) allocateBuffer(size int) ([]byte, error) {
+	class := max(bits.Len(uint(max(size, 1)-1)), minBufferClass)
+	if err := r.chargeBytes(1 << class); err != nil {
+		return nil, err
+	}
+	var buffer []byte
+	if first, ok := bufferPools[class].Get().(*byte); ok {
+		buffer = unsafe.Slice(first, 1<<class)[:0] // Pooling a pointer does not allocate; a slice would.
+	} else {
+		buffer = make([]byte, 0, 1<<class)
+	}
+	r.buffers = append(r.buffers, buffer)
+	return buffer, nil
+}
+
+// freeBuffer recycles a result of allocateBuffer. It ignores any other slice.
+func (r *reservation) freeBuffer(buffer []byte) {
+	for index, owned := range r.buffers {
+		if unsafe.SliceData(owned) == unsafe.SliceData(buffer) {
+			r.buffers = slices.Delete(r.buffers, index, index+1)
+			bufferPools[bits.Len(uint(cap(owned)))-1].Put(unsafe.SliceData(owned))
+			r.usedBytes -= int64(cap(owned))
+			r.admission.usedBytes.Add(-int64(cap(owned)))
+			return
+		}
+	}
+}
+
+// growBuffer moves the content of buffer to one with a capacity of at least size.
+func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
+	grown, err := r.allocateBuffer(size)
+	if err != nil {
+		return nil, err
+	}
+	grown = append(grown, buffer...)
+	r.freeBuffer(buffer)
+	return grown, nil
+}
+
+// releaseAll returns every slot, buffer and byte.
+func (r *reservation) releaseAll() {
+	r.releaseSlots()
+	for len(r.buffers) > 0 {
+		r.freeBuffer(r.buffers[0])
+	}
+	r.admission.usedBytes.Add(-r.usedBytes)
+	if r.lowPriorityBytes != 0 {
+		r.admission.lowPriorityBytes.Add(-r.lowPriorityBytes)
+	}
+	r.usedBytes, r.lowPriorityBytes, r.isBackfill = 0, 0, false
+}
