@@ -71,7 +71,7 @@ func (c *testCluster) copyDisk(id topology.ReplicaID) DurableState {
 // start replaces the process of id by one that trusts disk, as with a matching witness.
 func (c *testCluster) start(id topology.ReplicaID, disk DurableState) {
 	n := &testNode{disk: cloneState(disk)}
-	n.Replica = New(id, &c.config, n, cloneState(disk), 0, false)
+	n.Replica = New(id, &c.config, n, cloneState(disk), 0)
 	c.nodes[id] = n
 }
 
@@ -105,6 +105,9 @@ func (c *testCluster) step(id topology.ReplicaID) {
 	for c.checkInvariants(n); ; c.checkInvariants(n) {
 		if n.NextCommitted() != nil {
 			continue
+		}
+		if request, ok := n.RequestPlacement(); ok { // An empty placement adds no evidence, so the other rules stand alone.
+			n.ConfirmPlacement(request, Placement{})
 		}
 		if n.isSyncHeld || !n.HasWrite() {
 			break

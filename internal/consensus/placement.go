@@ -21,12 +21,12 @@ type PlacementRequest struct {
 }
 
 // RequestPlacement reports whether the recovery needs the group's Placement. The caller then
-// starts a linearizable read of the cluster map, and passes the result to ConfirmPlacement.
+// starts a fresh read of the cluster map, and passes the result to ConfirmPlacement.
 //
 // A membership that was replaced long ago looks current if most of its voters return on
 // old disks. Nothing in such a group shows that, so the evidence comes from outside.
 func (r *Replica) RequestPlacement() (PlacementRequest, bool) {
-	if r.recovery == nil || !r.hasPlacement {
+	if r.recovery == nil {
 		return PlacementRequest{}, false
 	}
 	return PlacementRequest{r.recovery.nonce, len(r.recovery.reports)}, r.recovery.isContested || r.awaitsPlacement()
@@ -68,7 +68,7 @@ func (r *Replica) awaitsPlacement() bool {
 
 // needsPlacement is false if a majority of the voters report from trusted disks: one of those holds any later membership.
 func (r *Replica) needsPlacement() bool {
-	if !r.hasPlacement || !r.IsPolling() || r.recovery.isPlacementConfirmed {
+	if !r.IsPolling() || r.recovery.isPlacementConfirmed {
 		return false
 	}
 	membership, trustedCount := r.reportedMembership(), 0

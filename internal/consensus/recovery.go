@@ -144,7 +144,7 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	if placed != 0 && placed != r.id {
 		return placed
 	}
-	if placed == r.id || r.hasPlacement && !r.recovery.hasReadPlacement || r.isReportedMember() {
+	if placed == r.id || !r.recovery.hasReadPlacement || r.isReportedMember() {
 		return 0
 	}
 	// An empty disk may be the one that held a newer membership.

@@ -13,8 +13,6 @@ type Replica struct {
 	id       topology.ReplicaID
 	config   *Config
 	segments SegmentIndex
-	// hasPlacement is false for the group that stores the cluster map.
-	hasPlacement bool
 
 	hard        HardState
 	hardChanged bool
@@ -42,9 +40,9 @@ type Replica struct {
 }
 
 // New returns a follower with the given durable state, and takes ownership of its entries.
-// Set state.HardState.Recovering unless the disk is known to be current. With hasPlacement, the caller serves RequestPlacement.
-func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state DurableState, now uint64, hasPlacement bool) *Replica {
-	r := &Replica{id: id, config: config, segments: segments, hasPlacement: hasPlacement, hard: state.HardState, hardChanged: true, now: now}
+// Set state.HardState.Recovering unless the disk is known to be current.
+func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state DurableState, now uint64) *Replica {
+	r := &Replica{id: id, config: config, segments: segments, hard: state.HardState, hardChanged: true, now: now}
 	r.log.reset(state.Base, state.Membership)
 	for _, entry := range state.Entries {
 		r.log.appendOwned(entry)

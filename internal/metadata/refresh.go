@@ -3,11 +3,8 @@ package metadata
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -33,19 +30,6 @@ func (a *Agent) RefreshMap(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// ReadPlacement implements replica.Config.ReadPlacement.
-func (a *Agent) ReadPlacement(ctx context.Context) (replica.PlacementLookup, error) {
-	if err := a.RefreshMap(ctx); err != nil {
-		return nil, err
-	}
-	current := a.Map()
-	return func(shard topology.ShardID) consensus.Placement {
-		group := current.Group(shard)
-		replicas := slices.DeleteFunc(slices.Clone(group.members()), func(id topology.ReplicaID) bool { return id == group.Move.Remove })
-		return consensus.Placement{Replicas: replicas, Epoch: group.Epoch}
-	}, nil
 }
 
 // handleRefresh returns the controller's map if it is newer than knownVersion.

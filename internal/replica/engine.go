@@ -39,7 +39,8 @@ type Config struct {
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
-	ReadPlacement       func(context.Context) (PlacementLookup, error)
+	// With isForMetadata it does without the metadata group, and only that group's entry need be current.
+	ReadPlacement       func(ctx context.Context, isForMetadata bool) (PlacementLookup, error)
 	CatchUp             CatchUp
 	EntryRetentionBytes int64
 	// MemoryBytes is divided between memtables (four fifths) and the block cache.
@@ -61,7 +62,7 @@ type Config struct {
 type Engine struct {
 	transport     *transport.Transport
 	logger        *slog.Logger
-	readPlacement func(context.Context) (PlacementLookup, error)
+	readPlacement func(context.Context, bool) (PlacementLookup, error)
 	shared        *store.Shared
 	jobs          sync.WaitGroup
 	stopped       chan struct{}
@@ -280,12 +281,12 @@ func (env *engineEnvironment) Call(ctx context.Context, node topology.NodeID, re
 	return io.ReadAll(reply)
 }
 
-func (env *engineEnvironment) ReadPlacement(ctx context.Context, done func(PlacementLookup)) {
+func (env *engineEnvironment) ReadPlacement(ctx context.Context, isForMetadata bool, done func(PlacementLookup)) {
 	var lookup PlacementLookup
 	env.Run(func() {
 		var err error
-		if lookup, err = env.readPlacement(ctx); err != nil {
-			env.logger.Debug("cannot read the placement for a recovery", "error", err)
+		if lookup, err = env.readPlacement(ctx, isForMetadata); err != nil && ctx.Err() == nil {
+			env.logger.Warn("cannot read the placement for a recovery", "error", err)
 		}
 	}, func() { done(lookup) })
 }

@@ -47,7 +47,7 @@ func (env pairEnvironment) Run(work, done func()) {
 	env.pair.queue = append(env.pair.queue, work, done)
 }
 
-func (env pairEnvironment) ReadPlacement(_ context.Context, done func(PlacementLookup)) {
+func (env pairEnvironment) ReadPlacement(_ context.Context, _ bool, done func(PlacementLookup)) {
 	env.Run(func() {}, func() { done(func(topology.ShardID) consensus.Placement { return consensus.Placement{} }) })
 }
 

@@ -22,8 +22,8 @@ type Environment interface {
 	Run(work, done func())
 	// Call passes request to PrepareCall on node and returns the reply. Only work may use it.
 	Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error)
-	// ReadPlacement starts a linearizable read of the cluster map, and later calls done as an input of the Host, with nil after a failure.
-	ReadPlacement(ctx context.Context, done func(PlacementLookup))
+	// ReadPlacement starts Config.ReadPlacement, and later calls done as an input of the Host, with nil after a failure.
+	ReadPlacement(ctx context.Context, isForMetadata bool, done func(PlacementLookup))
 }
 
 // HostOptions configures a Host.
@@ -81,16 +81,15 @@ type Host struct {
 	// The queues hold groups that may have work for Advance, SendFrames and StartSync.
 	advanceQueue, sendQueue, syncQueue []*group
 
-	peers       peerTable
-	router      router
-	persistence persistence
-	maintenance maintenance
-	transfers   transfers
-	removals    removals
-	fitness     fitness
-	lookupCount int
-	// isReadingPlacement is set during Environment.ReadPlacement.
-	isReadingPlacement bool
+	peers          peerTable
+	router         router
+	persistence    persistence
+	maintenance    maintenance
+	transfers      transfers
+	removals       removals
+	fitness        fitness
+	lookupCount    int
+	placementReads placementReads
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
 	// hasPeerProposals is set when a proposal arrives from another node.
@@ -110,7 +109,7 @@ func (h *Host) Tick() {
 	h.tickMaintenance()
 	h.tickTransfers()
 	h.tickRemovals()
-	h.requestPlacements()
+	h.tickPlacement()
 	h.expireWriteCounts()
 	h.tickLeaderQueries()
 	h.router.needsScan = true

@@ -259,6 +259,6 @@ func (h *Host) startGroup(replayed *replayedGroup, isRecovering bool) {
 	if state.Base.Index == 0 {
 		state.Membership = g.founding
 	}
-	g.core = consensus.New(replayed.id, &h.config, g, state, h.now, g.shard != topology.MetadataShard)
+	g.core = consensus.New(replayed.id, &h.config, g, state, h.now)
 	h.addGroup(g)
 }

@@ -122,7 +122,7 @@ func (s *simulation) createLearner(m *move) {
 }
 
 // ReadPlacement implements replica.Environment. The metadata group is sometimes slow or down.
-func (p *process) ReadPlacement(_ context.Context, done func(replica.PlacementLookup)) {
+func (p *process) ReadPlacement(_ context.Context, _ bool, done func(replica.PlacementLookup)) {
 	s := p.node.s
 	delay := func() time.Duration {
 		if !s.isHealed && s.chance(0.1) {

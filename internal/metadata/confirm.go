@@ -1,0 +1,63 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// ReadPlacement implements replica.Config.ReadPlacement.
+func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error) {
+	refresh := a.RefreshMap
+	if isForMetadata {
+		refresh = a.collectMaps
+	}
+	if err := refresh(ctx); err != nil {
+		return nil, err
+	}
+	current := a.Map()
+	return func(shard topology.ShardID) consensus.Placement {
+		group := current.Group(shard)
+		replicas := slices.DeleteFunc(slices.Clone(group.members()), func(id topology.ReplicaID) bool { return id == group.Move.Remove })
+		return consensus.Placement{Replicas: replicas, Epoch: group.Epoch}
+	}, nil
+}
+
+// collectMaps installs the newest map that the other nodes have cached, without the metadata group. A majority of that
+// group's present voters have their data and a map that lists them, so fewer nodes than that may stay silent.
+func (a *Agent) collectMaps(ctx context.Context) error {
+	hasAnswered := map[topology.NodeID]bool{a.NodeID(): true}
+	for attempt := 1; ; attempt++ {
+		current := a.Map()
+		silent := slices.DeleteFunc(slices.Clone(current.Nodes), func(node Node) bool { return node.Dead || hasAnswered[node.ID] })
+		isAnswered := make([]bool, len(silent))
+		forEachConcurrently(silent, func(index int, node Node) {
+			addresses := a.findAddresses(node.ID)
+			isAnswered[index] = len(addresses) > 0 && a.exchangeHello(ctx, addresses[0]) == current.ClusterID
+		})
+		var names []string
+		for index, node := range silent {
+			if hasAnswered[node.ID] = isAnswered[index]; !isAnswered[index] {
+				names = append(names, node.Name)
+			}
+		}
+		switch {
+		case a.Map() != current: // It may list further nodes.
+		case len(names) <= len(current.Group(topology.MetadataShard).Replicas)/2:
+			return nil
+		case !sleep(ctx, current.scaleInterval(100*time.Millisecond, 2*time.Millisecond)):
+			return ctx.Err()
+		case attempt == collectAttempts:
+			return fmt.Errorf("the metadata group waits for %d nodes, among them %v: start them, or run `sensorlog node vouch %s` if this disk is current",
+				len(names), names[:min(len(names), 10)], a.config.Self.Name)
+		}
+	}
+}
+
+// collectAttempts bounds collectMaps, whose caller repeats it for as long as it is needed.
+const collectAttempts = 50
