@@ -102,9 +102,6 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.AddLearner, Replica: request.Replica})
 	case operationPromote:
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Promote, Replica: request.Replica})
-		if errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind) {
-			reply.IsLearnerBehind, err = true, nil
-		}
 	case operationRemove:
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Remove, Replica: request.Replica})
 	case operationTransfer:
@@ -113,6 +110,9 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		reply.Verification, err = a.collectDigests(ctx, shard)
 	default:
 		err = refusef("unknown replica operation %q", request.Operation)
+	}
+	if errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind) {
+		reply.IsLearnerBehind, err = true, nil
 	}
 	return reply, err
 }
