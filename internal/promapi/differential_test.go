@@ -126,7 +126,7 @@ func (f *fixture) drawExpression(depth int) string {
 	modifier := pickItem(random, "", "", "", "", "", " offset 1h", " offset -7m", " offset 1ms", " @ end()", fmt.Sprint(" @ ", f.origin.Add(day).Unix()))
 	window := "[" + pickItem(random, "1ms", "30s", "5m", "10m", "10m", "1h", "1h", "90m", "61m1s", "1d", "1d", "2d") + "]"
 	function := pickItem(random, slices.Sorted(maps.Keys(windowFunctions))...)
-	switch choice := random.IntN(12); {
+	switch choice := random.IntN(16); {
 	case choice < 3 && depth < 2:
 		return fmt.Sprintf("%s %s (%s)", pickItem(random, "sum", "avg", "min", "max", "count", "group", "stddev", "stdvar"),
 			pickItem(random, "", "by (farm)", "by (__name__, turbine)", "without (turbine)"), f.drawExpression(depth+1))
@@ -134,7 +134,11 @@ func (f *fixture) drawExpression(depth int) string {
 		return fmt.Sprintf("%s((%s)[%s]%s)", pickItem(random, "sum_over_time", "count_over_time"), f.drawExpression(depth+1),
 			pickItem(random, "1h:10m", "1d:1h", "20m:", "3h:47m"), modifier)
 	case choice == 4:
-		return pickItem(random, "changes", "last_over_time", "first_over_time", "absent_over_time") + "(" + selector + pickItem(random, "[1m]", "[10m]") + modifier + ")"
+		return pickItem(random, "last_over_time", "absent_over_time") + "(" + selector + pickItem(random, "[1m]", "[10m]") + modifier + ")"
+	case choice > 11:
+		return fmt.Sprintf(pickItem(random, "rate(%s)", "increase(%s)", "delta(%s)", "irate(%s)", "idelta(%s)", "changes(%s)", "resets(%s)", "deriv(%s)",
+			"predict_linear(%s, 600)", "first_over_time(%s)", "mad_over_time(%s)", "quantile_over_time(0.9, %s)", "quantile_over_time(2, %s)",
+			"ts_of_first_over_time(%s)", "ts_of_last_over_time(%s)", "ts_of_min_over_time(%s)", "ts_of_max_over_time(%s)"), selector+window+modifier)
 	case choice == 5:
 		return pickItem(random, "timestamp", "absent", "abs") + "(" + selector + modifier + ")"
 	case choice < 8:
@@ -209,7 +213,7 @@ func TestPushDownMatchesEngineOnRawReadings(t *testing.T) {
 			for _, changeData := range []func(){func() {}, f.writeCorrections, f.cluster.Compact} {
 				changeData()
 				f.buildModel()
-				for range 300 {
+				for range 400 {
 					pointCount += f.compareRequest(t, f.drawRequest())
 				}
 			}

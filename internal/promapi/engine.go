@@ -179,7 +179,9 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 			return &promql.Result{Err: ctx.Err()}
 		}
 	}
-	return q.Query.Exec(ctx)
+	result := q.Query.Exec(ctx)
+	result.Warnings.Merge(r.annotations)
+	return result
 }
 
 // Close releases the query's memory.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -76,6 +78,9 @@ type rewriter struct {
 	loads []func(context.Context) error
 	// hasUnknownCost is set if the engine must load some selectors by itself.
 	hasUnknownCost bool
+
+	mutex       sync.Mutex
+	annotations annotations.Annotations // Those that the engine would have given for the replaced functions.
 }
 
 func newSchedule(statement *parser.EvalStmt) schedule {
@@ -120,6 +125,10 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadLeaf(ctx, found) })
 			return
 		}
+		if found, ok := r.matchCall(node, times); ok {
+			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadCall(ctx, node, found) })
+			return
+		}
 		if node.Func.Name == "info" { // Its second argument is not evaluated as a selector.
 			r.hasUnknownCost = true
 			return
@@ -128,6 +137,12 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 		if found, ok := r.matchLeaf(node.Expr, times); ok && aggregators[node.Op] != nil {
 			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadAggregation(ctx, node, found) })
 			return
+		}
+		if call, isCall := node.Expr.(*parser.Call); isCall && aggregators[node.Op] != nil {
+			if found, ok := r.matchCall(call, times); ok {
+				r.loads = append(r.loads, func(ctx context.Context) error { return r.loadAggregatedCall(ctx, node, call, found) })
+				return
+			}
 		}
 	case *parser.BinaryExpr:
 		balanceUnion(node)
@@ -184,7 +199,7 @@ func buildLookup(selector *parser.VectorSelector) *parser.Call {
 // attachSeries makes the engine use series for the selector instead of loading any.
 func (l leaf) attachSeries(series []promql.Series) {
 	function := l.windows.Function
-	l.selector.Series = convertSeries(series, function > query.WindowLatest && function != query.WindowLast)
+	l.selector.Series = convertSeries(series, function > query.WindowLatest && function != query.WindowLast && l.windows.Call.Name != "first_over_time")
 }
 
 func (r *rewriter) loadLeaf(ctx context.Context, found leaf) error {
@@ -196,21 +211,27 @@ func (r *rewriter) loadLeaf(ctx context.Context, found leaf) error {
 }
 
 func (r *rewriter) loadAggregation(ctx context.Context, node *parser.AggregateExpr, found leaf) error {
+	if isLoaded, err := r.loadGroups(ctx, node, found); isLoaded || err != nil {
+		return err
+	}
+	if found.windows.Function != query.WindowLatest {
+		node.Expr = buildLookup(found.selector)
+	}
+	return r.loadLeaf(ctx, found)
+}
+
+// loadGroups replaces an aggregation of found with its result from the shards, unless that may be imprecise.
+func (r *rewriter) loadGroups(ctx context.Context, node *parser.AggregateExpr, found leaf) (isLoaded bool, err error) {
 	grouping := query.Grouping{Labels: node.Grouping, Without: node.Without}
 	if node.Without {
 		grouping.Labels = append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, node.Grouping...)
 	}
 	groups, isPrecise, err := r.loader.loadGroups(ctx, found.selector.LabelMatchers, found.windows, aggregators[node.Op], grouping)
-	switch {
-	case err != nil:
-		return err
-	case isPrecise:
-		// Each group is now a single series, and the maximum of one value is that value.
-		node.Op, node.Expr = parser.MAX, buildLookup(found.selector)
-		found.attachSeries(groups)
-		return nil
-	case found.windows.Function != query.WindowLatest:
-		node.Expr = buildLookup(found.selector)
+	if err != nil || !isPrecise {
+		return false, err
 	}
-	return r.loadLeaf(ctx, found)
+	// Each group is now a single series, and the maximum of one value is that value.
+	node.Op, node.Expr = parser.MAX, buildLookup(found.selector)
+	found.attachSeries(groups)
+	return true, nil
 }

@@ -44,6 +44,17 @@ const (
 	partIntegral
 )
 
+// listOmittedFields returns the fields of a stored summary that none of the parts needs.
+func (needed parts) listOmittedFields() rollup.Fields {
+	omitted := rollup.AllFields
+	for index, field := range [...]rollup.Fields{rollup.FieldSum, rollup.FieldM2, rollup.FieldMin, rollup.FieldMax, rollup.FieldFirst, rollup.FieldLast} {
+		if needed&(partSum<<index) != 0 {
+			omitted &^= field
+		}
+	}
+	return omitted
+}
+
 type functionDefinition struct {
 	name  string
 	parts parts
@@ -208,15 +219,20 @@ func (b *Bucket) divideIntegral(seconds float64) float64 {
 }
 
 func (b *Bucket) mergeSummary(other *rollup.Summary, needed parts) {
-	if needed&(partM2|partMin|partMax|partFirst|partLast) != 0 {
+	switch {
+	case needed&(partM2|partFirst|partLast) != 0:
 		b.Merge(other)
-		return
+	case needed&(partMin|partMax) != 0:
+		b.MergeExtremes(other)
+	default:
+		b.MergeSum(other)
 	}
-	b.MergeSum(other)
 }
 
 func (b *Bucket) mergeBucket(other *Bucket, needed parts) {
-	b.mergeSummary(&other.Summary, needed)
+	if b.mergeSummary(&other.Summary, needed); needed&(partDirection|partIntegral) == 0 {
+		return
+	}
 	b.SineSum += other.SineSum
 	b.CosineSum += other.CosineSum
 	b.addIntegral(other.Integral, other.isIntegralScaled)

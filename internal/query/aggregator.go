@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -9,18 +11,19 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
-// rollupSteps lists the steps that the store can answer from rollups, longest first.
-var rollupSteps = [...]int64{int64(24 * time.Hour), int64(time.Hour), int64(10 * time.Minute)}
+// maxDashboardSpan is the longest range, in nanoseconds, that the store keeps decoded.
+const maxDashboardSpan = uint64(time.Hour)
 
 // aggregator turns a worker's series into buckets.
 type aggregator struct {
 	*worker
-	locator bucketLocator
-	// summaryStep is the step requested from the store, or -1 if buckets are built from readings.
-	summaryStep int64
+	locator     bucketLocator
+	scanner     store.Scanner
+	recentStart int64         // A range from here on is short, even if it has no end.
 	pieceReader *store.Reader // For reads nested in a call of the worker's reader.
 
 	// The current series. The last of buckets is still open, and covers bounds.
@@ -33,6 +36,8 @@ type aggregator struct {
 	previousTimestamp int64
 	previousValue     float64
 	floats            []float64 // The values of the current chunk.
+
+	pointMemory reservation // Of a callEvaluator.
 
 	groups              groupTable
 	groupKey, groupName []byte
@@ -47,35 +52,41 @@ func newAggregator(owner *worker) *aggregator {
 		locator: bucketLocator{Bucketing: p.aggregation.Bucketing, location: p.location},
 		groups:  groupTable{parts: p.parts, memory: reservation{budget: &owner.service.memory}},
 	}
-	a.summaryStep = a.chooseSummaryStep()
+	a.recentStart = time.Now().UnixNano() - 2*int64(maxDashboardSpan)
+	a.pointMemory.budget = &owner.service.memory
+	a.scanner = store.Scanner{VisitReadings: a.addReadings, VisitSummaries: a.addSummaries, MaxWidth: a.chooseRollupWidth(), Omitted: p.parts.listOmittedFields()}
 	return a
 }
 
-// chooseSummaryStep decides how buckets are built. The choice affects speed only,
-// since addSummary splits a summary that straddles two buckets.
-func (a *aggregator) chooseSummaryStep() int64 {
-	length, phases := a.locator.Step, []int64{a.locator.Offset}
-	switch {
-	case a.plan.parts&(partDirection|partIntegral) != 0:
-		return -1
-	case a.locator.Calendar != CalendarNone:
+func (a *aggregator) releaseMemory() {
+	a.groups.memory.release()
+	a.pointMemory.release()
+}
+
+// chooseRollupWidth returns the widest level of which some rollups lie within one bucket.
+// The choice affects speed only, since addSummaries refuses a summary that straddles two buckets.
+func (a *aggregator) chooseRollupWidth() int64 {
+	switch a.locator.Calendar {
+	case CalendarNone:
+		return chooseRollupWidth(cmp.Or(a.locator.Step, math.MaxInt64), findCommonDivisor(a.locator.Step, a.locator.Offset), 1)
+	case CalendarDay:
 		sample := min(a.plan.Range.Max, time.Now().UnixNano())
-		length = rollupSteps[0]
-		phases = []int64{a.locator.locate(sample).Min, a.locator.locate(addClamped(sample, -182*length)).Min}
-	case length == 0 || a.locator.Offset%length == 0:
-		return length
-	}
-	for _, step := range rollupSteps {
-		if length%step == 0 && !slices.ContainsFunc(phases, func(phase int64) bool { return phase%step != 0 }) {
-			return step
+		if a.locator.locate(sample).Min%segment.Day != 0 && a.locator.locate(addClamped(sample, -182*segment.Day)).Min%segment.Day != 0 {
+			return segment.Hour
 		}
 	}
-	for _, step := range rollupSteps {
-		if length >= 48*step || step == rollupSteps[len(rollupSteps)-1] && length >= 6*step {
-			return step
+	return segment.Day
+}
+
+// chooseRollupWidth returns the widest level that suits buckets of the given length whose edges are multiples
+// of alignment, or 0. Both are in units of unitNanoseconds.
+func chooseRollupWidth(length, alignment, unitNanoseconds int64) int64 {
+	for _, nanoseconds := range segment.LevelWidths {
+		if width := nanoseconds / unitNanoseconds; length >= 2*width || length >= width && alignment%width == 0 {
+			return nanoseconds
 		}
 	}
-	return -1
+	return 0
 }
 
 func (a *aggregator) selectGroup(source row.SourceID) {
@@ -84,25 +95,30 @@ func (a *aggregator) selectGroup(source row.SourceID) {
 	}
 }
 
-func (a *aggregator) openPieceReader() *store.Reader {
-	if a.pieceReader == nil {
-		a.pieceReader = a.snapshot.NewReader()
-	}
-	return a.pieceReader
-}
-
 func (a *aggregator) aggregateSource(selection catalog.Selection) (err error) {
 	a.selectGroup(selection.Source)
-	if a.summaryStep >= 0 {
-		err = a.reader.Summarize(selection, a.plan.Range, a.summaryStep, a.addSummary)
-	} else if err = a.checkReadingsRetained(); err == nil {
+	times, bucketing := a.plan.Range, &a.locator.Bucketing
+	switch {
+	case a.plan.parts&(partDirection|partIntegral) != 0:
 		// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
-		var margin int64
-		if a.plan.parts&partIntegral != 0 {
-			margin = int64(a.plan.aggregation.MaxGap)
+		if margin := int64(a.plan.aggregation.MaxGap); a.plan.parts&partIntegral != 0 {
+			times = row.TimeRange{Min: addClamped(times.Min, -margin), Max: addClamped(times.Max, margin)}
 		}
-		times := row.TimeRange{Min: addClamped(a.plan.Range.Min, -margin), Max: addClamped(a.plan.Range.Max, margin)}
-		err = a.reader.Read(selection, times, a.addReadings)
+		if err = a.checkReadingsRetained(); err == nil {
+			err = a.reader.Read(selection, times, a.addEachReading)
+		}
+	// Summarize keeps the short and recent ranges that dashboards repeat in a cache.
+	case *bucketing == Bucketing{} || a.locator.locate(times.Min).Max >= times.Max:
+		err = a.reader.Summarize(selection, times, 0, a.addSummary)
+	case bucketing.Step > 0 && bucketing.Offset == 0 && (uint64(times.Max-times.Min) <= maxDashboardSpan || times.Max == row.AllTime.Max && times.Min > a.recentStart):
+		err = a.reader.Summarize(selection, times, bucketing.Step, a.addSummary)
+	default:
+		if bucketing.Step%segment.TenMinutes != 0 || bucketing.Offset%segment.TenMinutes != 0 {
+			err = a.checkReadingsRetained()
+		}
+		if err == nil {
+			err = a.reader.Scan(selection, times, &a.scanner)
+		}
 	}
 	if err != nil {
 		return err
@@ -151,9 +167,27 @@ func (a *aggregator) openBucket(timestamp int64) (*Bucket, error) {
 				start = 0
 			}
 		}
-		a.buckets = append(a.buckets, Bucket{Start: start})
+		if a.locator.Calendar != CalendarNone && a.splitsRollup(a.bounds) {
+			return nil, a.snapshot.Floors().ReportSplitRollup()
+		}
+		return a.appendBucket(start), nil
 	}
 	return &a.buckets[len(a.buckets)-1], nil
+}
+
+// splitsRollup reports whether an edge of bucket lies within the range, and within a rollup that has replaced its readings.
+func (a *aggregator) splitsRollup(bucket row.TimeRange) bool {
+	floors := a.snapshot.Floors()
+	return bucket.Min < floors.Readings && (bucket.Min > max(floors.Rollups, a.plan.Range.Min) && bucket.Min%segment.TenMinutes != 0 ||
+		bucket.Max < min(floors.Readings, a.plan.Range.Max) && (bucket.Max+1)%segment.TenMinutes != 0)
+}
+
+func (a *aggregator) appendBucket(start int64) *Bucket {
+	a.buckets = slices.Grow(a.buckets, 1)[:len(a.buckets)+1]
+	added := &a.buckets[len(a.buckets)-1]
+	*added = Bucket{}
+	added.Start = start
+	return added
 }
 
 func (a *aggregator) flushBuckets() error {
@@ -181,6 +215,7 @@ func (a *aggregator) flushGroups() error {
 	})
 }
 
+// addSummary takes a summary that lies within one bucket.
 func (a *aggregator) addSummary(field row.FieldIndex, _ int64, summary *rollup.Summary) error {
 	if err := a.switchField(field); err != nil {
 		return err
@@ -189,36 +224,66 @@ func (a *aggregator) addSummary(field row.FieldIndex, _ int64, summary *rollup.S
 	if err != nil {
 		return err
 	}
-	if summary.LastTimestamp > a.bounds.Max {
-		return a.splitSummary(field, summary.FirstTimestamp)
-	}
 	bucket.mergeSummary(summary, a.plan.parts)
 	return a.charge(bucketCost)
 }
 
-// splitSummary summarizes again, on each side of the open bucket's end, the store's bucket that contains timestamp.
-func (a *aggregator) splitSummary(field row.FieldIndex, timestamp int64) error {
-	storeBuckets := bucketLocator{Bucketing: Bucketing{Step: a.summaryStep}}
-	whole := intersectRanges(storeBuckets.locate(timestamp), a.plan.Range)
-	selection := catalog.Selection{Source: a.source, Fields: []row.FieldIndex{field}}
-	for piece := intersectRanges(a.bounds, whole); ; piece = intersectRanges(a.locator.locate(piece.Max+1), whole) {
-		if err := a.openPieceReader().Summarize(selection, piece, 0, a.addSummary); err != nil {
-			return err
-		}
-		if piece.Max == whole.Max {
-			return a.charge(seriesCost)
-		}
+// addSummaries takes the leading summaries that each lie within one bucket.
+func (a *aggregator) addSummaries(field row.FieldIndex, summaries []rollup.Summary) (count int, err error) {
+	if err = a.switchField(field); err != nil {
+		return 0, err
 	}
+	for needed := a.plan.parts; count < len(summaries); count++ {
+		summary := &summaries[count]
+		bucket, err := a.openBucket(summary.FirstTimestamp)
+		if err != nil {
+			return count, err
+		}
+		if summary.LastTimestamp > a.bounds.Max {
+			break
+		}
+		bucket.mergeSummary(summary, needed)
+	}
+	return count, a.charge(bucketCost * count)
 }
 
-func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
+func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, values *codec.Column, first, limit int) error {
+	if err := a.switchField(field); err != nil {
+		return err
+	}
+	for start := first; start < limit; {
+		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
+			start++
+			continue
+		}
+		bucket, err := a.openBucket(timestamps[start])
+		if err != nil {
+			return err
+		}
+		end := start + countThrough(timestamps[start:limit], a.bounds.Max)
+		bucket.AddColumn(timestamps, values, start, end)
+		start = end
+	}
+	return a.charge(limit - first)
+}
+
+// countThrough returns the number of leading timestamps up to last, in time logarithmic in that number.
+func countThrough(timestamps []int64, last int64) int {
+	low, high := 0, 8
+	for high < len(timestamps) && timestamps[high-1] <= last {
+		low, high = high, 4*high
+	}
+	_, count := segment.FindRows(timestamps[low:min(high, len(timestamps))], row.TimeRange{Min: math.MinInt64, Max: last})
+	return low + count
+}
+
+// addEachReading is addReadings for the functions that no summary holds. It also takes readings outside the range.
+func (a *aggregator) addEachReading(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
 	if err := a.switchField(field); err != nil {
 		return err
 	}
 	needsIntegral, needsDirection := a.plan.parts&partIntegral != 0, a.plan.parts&partDirection != 0
-	if needsIntegral || needsDirection {
-		a.floats = values.AppendFloats(a.floats[:0])
-	}
+	a.floats = values.AppendFloats(a.floats[:0])
 	for start := 0; start < len(timestamps); start++ {
 		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
 			continue
@@ -235,10 +300,7 @@ func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, value
 		if err != nil {
 			return err
 		}
-		end, lastTimestamp := start+1, min(a.bounds.Max, a.plan.Range.Max)
-		for end < len(timestamps) && timestamps[end] <= lastTimestamp {
-			end++
-		}
+		end := start + countThrough(timestamps[start:], min(a.bounds.Max, a.plan.Range.Max))
 		bucket.AddColumn(timestamps, values, start, end)
 		for index := start; index < end && needsDirection; index++ {
 			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {

@@ -60,13 +60,21 @@ type bucketLocator struct {
 	location *time.Location
 	// recent caches calendar buckets by the high bits of a timestamp, since each series repeats the same ones.
 	recent map[int64]row.TimeRange
+	// previousEnd is that of the last bucket of a Step. The bucket after it needs no division.
+	previousEnd int64
+	hasPrevious bool
 }
 
 // locate returns the bucket that contains timestamp, clamped to the int64 range.
 func (l *bucketLocator) locate(timestamp int64) row.TimeRange {
 	if l.Step > 0 {
+		if end := l.previousEnd; l.hasPrevious && timestamp > end && uint64(timestamp-end) <= uint64(l.Step) {
+			l.previousEnd = addClamped(end, l.Step)
+			return row.TimeRange{Min: end + 1, Max: l.previousEnd}
+		}
 		elapsed := floorModulo(floorModulo(timestamp, l.Step)-floorModulo(l.Offset, l.Step), l.Step)
-		return row.TimeRange{Min: addClamped(timestamp, -elapsed), Max: addClamped(timestamp, l.Step-1-elapsed)}
+		l.previousEnd, l.hasPrevious = addClamped(timestamp, l.Step-1-elapsed), true
+		return row.TimeRange{Min: addClamped(timestamp, -elapsed), Max: l.previousEnd}
 	}
 	if l.Calendar == CalendarNone {
 		return row.AllTime
@@ -132,6 +140,14 @@ func floorModulo(number, divisor int64) int64 {
 		remainder += divisor
 	}
 	return remainder
+}
+
+// findCommonDivisor returns the greatest common divisor of a and b, with either sign.
+func findCommonDivisor(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 func addClamped(timestamp, duration int64) int64 {

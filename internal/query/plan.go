@@ -142,6 +142,9 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 		dst = wire.AppendUvarints(wire.AppendBool(dst, grouping.Without), uint64(len(grouping.Labels)))
 		dst = appendStrings(dst, grouping.Labels...)
 	}
+	if windows.Function == WindowCall {
+		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
+	}
 	return dst
 }
 
@@ -180,6 +183,9 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 		for range decoder.Count() {
 			aggregation.Grouping.Labels = append(aggregation.Grouping.Labels, string(decoder.Bytes()))
 		}
+	}
+	if p.windows.Function == WindowCall {
+		p.windows.Call = Call{Name: string(decoder.Bytes()), Argument: decodeFloat(&decoder)}
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

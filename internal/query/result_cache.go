@@ -157,7 +157,7 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	if a.cacheQuery == "" {
 		shape := plan{Request: Request{Selectors: a.plan.Selectors}, operation: a.plan.operation, aggregation: a.plan.aggregation}
 		if windows := a.plan.windows; a.plan.operation == operationWindows {
-			shape.windows = Windows{FirstEnd: floorModulo(windows.FirstEnd, windows.Step), Step: windows.Step, Length: windows.Length, Function: windows.Function}
+			shape.windows = Windows{FirstEnd: floorModulo(windows.FirstEnd, windows.Step), Step: windows.Step, Length: windows.Length, Function: windows.Function, Call: windows.Call}
 		}
 		a.cacheQuery = string(appendRequest(nil, &shape, assignment{}))
 	}

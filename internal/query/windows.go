@@ -26,6 +26,7 @@ const (
 	WindowStddev
 	WindowVariance
 	WindowLast
+	WindowCall // The result of Windows.Call.
 )
 
 const (
@@ -47,6 +48,7 @@ type Windows struct {
 	FirstEnd, Step, Length int64
 	Count                  int
 	Function               WindowFunction
+	Call                   Call
 }
 
 // Windows visits the result of windows.Function for each series. Timestamps are
@@ -78,7 +80,8 @@ func (p *plan) prepareWindows() error {
 	w := &p.windows
 	if w.Count < 1 || w.Count > MaxWindowCount || w.Step < 1 || w.Step > maxWindowMilliseconds/int64(w.Count) ||
 		w.Length < 0 || w.Length > maxWindowMilliseconds || w.FirstEnd < -maxWindowMilliseconds || w.FirstEnd > maxWindowMilliseconds ||
-		w.Function > WindowLast || w.Function == WindowReadings && p.aggregation.Grouping != nil {
+		w.Function > WindowCall || w.Function == WindowCall && (!w.Call.IsSupported() || w.Length > math.MaxInt64/nanosecondsPerMillisecond) ||
+		w.Function == WindowReadings && p.aggregation.Grouping != nil {
 		return fmt.Errorf("%w: windows %+v are out of range", ErrInvalid, *w)
 	}
 	p.Range = convertWindow(w.FirstEnd-w.Length, w.computeEnd(w.Count-1))
@@ -95,33 +98,29 @@ func (w *Windows) findWindow(millisecond int64) int {
 	return int(min(int64(w.Count), (millisecond-w.FirstEnd-1)/w.Step+1))
 }
 
-// findPaneEnd returns the first start or end of a window at or after millisecond.
-// These edges cut time into panes, and each window is a run of whole panes.
-func (w *Windows) findPaneEnd(millisecond int64) int64 {
-	end := int64(4 * maxWindowMilliseconds)
-	if index := w.findWindow(millisecond); index < w.Count {
-		end = w.computeEnd(index)
-	}
-	if index := w.findWindow(millisecond + w.Length); index < w.Count {
-		end = min(end, w.computeEnd(index)-w.Length)
-	}
-	return end
-}
-
-// containsMillisecond reports whether some window covers millisecond.
-func (w *Windows) containsMillisecond(millisecond int64) bool {
+// locatePane returns the first start or end of a window at or after millisecond, and whether no window covers
+// millisecond. These edges cut time into panes, and each window is a run of whole panes.
+func (w *Windows) locatePane(millisecond int64) (end int64, isGap bool) {
 	index := w.findWindow(millisecond)
-	return index < w.Count && millisecond > w.computeEnd(index)-w.Length
+	if index == w.Count {
+		return 4 * maxWindowMilliseconds, true
+	}
+	if end = w.computeEnd(index); millisecond <= end-w.Length {
+		return end - w.Length, true
+	}
+	if w.Length > w.Step {
+		if index = w.findWindow(millisecond + w.Length); index < w.Count {
+			end = min(end, w.computeEnd(index)-w.Length)
+		}
+	}
+	return end, false
 }
 
-// computeAlignment returns the greatest common divisor of all edges.
+// computeAlignment returns the greatest common divisor of all edges, with either sign.
 func (w *Windows) computeAlignment() int64 {
-	divisor := w.Length
-	others := []int64{max(w.FirstEnd, -w.FirstEnd), w.Step}
-	for _, other := range others[:min(w.Count, 2)] {
-		for other != 0 {
-			divisor, other = other, divisor%other
-		}
+	divisor := findCommonDivisor(w.Length, w.FirstEnd)
+	if w.Count > 1 {
+		return findCommonDivisor(divisor, w.Step)
 	}
 	return divisor
 }
@@ -158,11 +157,25 @@ func convertWindow(start, end int64) row.TimeRange {
 // HasImpreciseSum reports whether the order of summation may have changed
 // summary.Sum substantially: huge readings cancel out, or it may have overflowed.
 func HasImpreciseSum(summary *rollup.Summary) bool {
-	var magnitude float64
-	for _, extreme := range [...]float64{math.Abs(summary.Min.Float64()), math.Abs(summary.Max.Float64())} {
-		if extreme <= math.MaxFloat64 {
-			magnitude = max(magnitude, extreme)
-		}
+	return isImpreciseSum(summary.Total(), findMagnitude(summary))
+}
+
+func isImpreciseSum(sum, magnitude float64) bool {
+	return magnitude > 1e290 || magnitude > maxOrdinaryMagnitude && math.Abs(sum) < magnitude*1e-6
+}
+
+// findMagnitude returns the greater finite magnitude of the extremes. It may return 0 for an ordinary one.
+func findMagnitude(summary *rollup.Summary) float64 {
+	const limit = uint64(maxOrdinaryMagnitude)
+	if summary.Min.Kind <= row.MaxScale && summary.Max.Kind <= row.MaxScale && summary.Min.Bits+limit <= 2*limit && summary.Max.Bits+limit <= 2*limit {
+		return 0 // A decimal is at most its mantissa.
 	}
-	return magnitude > 1e290 || magnitude > maxOrdinaryMagnitude && math.Abs(summary.Total()) < magnitude*1e-6
+	return max(findFiniteMagnitude(summary.Min.Float64()), findFiniteMagnitude(summary.Max.Float64()))
+}
+
+func findFiniteMagnitude(number float64) float64 {
+	if !rollup.IsFinite(number) {
+		return 0
+	}
+	return math.Abs(number)
 }

@@ -87,7 +87,7 @@ func (w *worker) close(err *error) {
 	w.pacer.pause()
 	w.output.unlock()
 	if w.aggregator != nil {
-		w.aggregator.groups.memory.release()
+		w.aggregator.releaseMemory()
 	}
 }
 

@@ -26,6 +26,20 @@ const (
 	blockColumnCount
 )
 
+// Fields is a set of the fields of a Summary other than its count and its timestamps.
+type Fields uint16
+
+// The fields, each of which is one stored column.
+const (
+	FieldMin   Fields = 1 << columnMin
+	FieldMax   Fields = 1 << columnMax
+	FieldFirst Fields = 1 << columnFirst
+	FieldLast  Fields = 1 << columnLast
+	FieldSum   Fields = 1 << columnSum
+	FieldM2    Fields = 1 << columnM2
+	AllFields         = FieldMin | FieldMax | FieldFirst | FieldLast | FieldSum | FieldM2
+)
+
 type blockColumns [blockColumnCount]codec.Column
 
 // Encoder encodes blocks of summaries. The zero value is ready; it is not safe for concurrent use.
@@ -37,8 +51,12 @@ type Encoder struct {
 
 // Decoder decodes blocks of summaries. The zero value is ready; it is not safe for concurrent use.
 type Decoder struct {
+	// Omitted lists the fields that need not be decoded. They are then zero.
+	Omitted Fields
+
 	values  codec.Decoder
 	columns blockColumns
+	floats  []float64
 }
 
 func (c *blockColumns) reset() {
@@ -76,27 +94,60 @@ func (e *Encoder) AppendSummaries(dst []byte, bucketStarts []int64, summaries []
 // DecodeSummaries appends the count buckets of the block src to bucketStarts and
 // summaries. After an error, which wraps codec.ErrMalformed, it returns them unchanged.
 func (d *Decoder) DecodeSummaries(bucketStarts []int64, summaries []Summary, src []byte, count int) ([]int64, []Summary, error) {
-	if err := d.decodeColumns(src, count); err != nil {
+	if err := d.decodeColumns(src, count, d.Omitted); err != nil {
 		return bucketStarts, summaries, err
 	}
-	columns := &d.columns
-	bucketStarts, summaries = slices.Grow(bucketStarts, count), slices.Grow(summaries, count)
-	for index := range count {
-		readNumber := func(column int) Number { return Number{columns[column].Kinds[index], columns[column].Bits[index]} }
-		bucketStart := int64(columns[columnBucketStart].Bits[index])
-		bucketStarts, summaries = append(bucketStarts, bucketStart), summaries[:len(summaries)+1]
-		summary := &summaries[len(summaries)-1]
-		summary.Count, summary.IsScaled = columns[columnCount].Bits[index], false
-		summary.Sum, summary.M2 = readNumber(columnSum).Float64(), readNumber(columnM2).Float64()
-		summary.Min, summary.Max = readNumber(columnMin), readNumber(columnMax)
-		summary.First, summary.Last = readNumber(columnFirst), readNumber(columnLast)
-		summary.FirstTimestamp = bucketStart + int64(columns[columnFirstOffset].Bits[index])
-		summary.LastTimestamp = bucketStart + int64(columns[columnLastOffset].Bits[index])
+	first := len(summaries)
+	extended := slices.Grow(summaries, count)[:first+count]
+	// MayHaveOverflowed needs the extremes of a summary whose sums are not finite.
+	if isFinite := d.fillSummaries(extended[first:]); !isFinite && d.Omitted&(FieldMin|FieldMax) != 0 {
+		if err := d.decodeColumns(src, count, 0); err != nil {
+			return bucketStarts, summaries, err
+		}
+		d.fillSummaries(extended[first:])
 	}
-	return bucketStarts, summaries, nil
+	for _, start := range d.columns[columnBucketStart].Bits {
+		bucketStarts = append(bucketStarts, int64(start))
+	}
+	return bucketStarts, extended, nil
 }
 
-func (d *Decoder) decodeColumns(src []byte, count int) error {
+// fillSummaries transposes the decoded columns, and reports whether all sums are finite.
+func (d *Decoder) fillSummaries(summaries []Summary) (isFinite bool) {
+	clear(summaries)
+	columns, count := &d.columns, len(summaries)
+	starts, counts := columns[columnBucketStart].Bits[:count], columns[columnCount].Bits[:count]
+	firstOffsets, lastOffsets := columns[columnFirstOffset].Bits[:count], columns[columnLastOffset].Bits[:count]
+	for index := range summaries {
+		summary := &summaries[index]
+		summary.Count = counts[index]
+		summary.FirstTimestamp, summary.LastTimestamp = int64(starts[index]+firstOffsets[index]), int64(starts[index]+lastOffsets[index])
+	}
+	for index, bits := range columns[columnMin].Bits {
+		summaries[index].Min = Number{columns[columnMin].Kinds[index], bits}
+	}
+	for index, bits := range columns[columnMax].Bits {
+		summaries[index].Max = Number{columns[columnMax].Kinds[index], bits}
+	}
+	for index, bits := range columns[columnFirst].Bits {
+		summaries[index].First = Number{columns[columnFirst].Kinds[index], bits}
+	}
+	for index, bits := range columns[columnLast].Bits {
+		summaries[index].Last = Number{columns[columnLast].Kinds[index], bits}
+	}
+	isFinite = true
+	d.floats = columns[columnSum].AppendFloats(d.floats[:0])
+	for index, sum := range d.floats {
+		summaries[index].Sum, isFinite = sum, isFinite && IsFinite(sum)
+	}
+	d.floats = columns[columnM2].AppendFloats(d.floats[:0])
+	for index, m2 := range d.floats {
+		summaries[index].M2, isFinite = m2, isFinite && IsFinite(m2)
+	}
+	return isFinite
+}
+
+func (d *Decoder) decodeColumns(src []byte, count int, omitted Fields) error {
 	d.columns.reset()
 	for index := range d.columns {
 		length, headerLength := binary.Uvarint(src)
@@ -104,8 +155,10 @@ func (d *Decoder) decodeColumns(src []byte, count int) error {
 			return fmt.Errorf("%w: summary column %d exceeds the %d remaining bytes", codec.ErrMalformed, index, len(src))
 		}
 		src = src[headerLength:]
-		if err := d.values.DecodeValues(&d.columns[index], src[:length], count); err != nil {
-			return fmt.Errorf("summary column %d: %w", index, err)
+		if omitted&(1<<index) == 0 {
+			if err := d.values.DecodeValues(&d.columns[index], src[:length], count); err != nil {
+				return fmt.Errorf("summary column %d: %w", index, err)
+			}
 		}
 		src = src[length:]
 	}

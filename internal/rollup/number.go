@@ -20,7 +20,7 @@ type Number struct {
 func (n Number) Value() row.Value { return row.Value{Kind: n.Kind, Bits: n.Bits} }
 
 // Float64 returns the nearest float64; a boolean is 0 or 1.
-func (n Number) Float64() float64 { return n.Value().Float64() }
+func (n Number) Float64() float64 { return row.ToFloat64(n.Kind, n.Bits) }
 
 // IsNumeric reports whether aggregates include the value: it is neither a
 // string nor a Prometheus staleness marker.
@@ -60,8 +60,17 @@ func (n Number) computeRoundingError(rounded float64) int64 {
 // selectExtremum returns the lesser of a and b if direction is -1, and the
 // greater if it is 1. It returns a NaN only if both are NaN.
 func selectExtremum(a, b Number, direction int) Number {
-	aIsNaN, bIsNaN := math.IsNaN(a.Float64()), math.IsNaN(b.Float64())
-	if aIsNaN != bIsNaN {
+	if a == b {
+		return a
+	}
+	aFloat, bFloat := a.Float64(), b.Float64()
+	if aFloat < bFloat || aFloat > bFloat {
+		if aFloat < bFloat == (direction < 0) {
+			return a
+		}
+		return b
+	}
+	if aIsNaN := math.IsNaN(aFloat); aIsNaN != math.IsNaN(bFloat) {
 		if aIsNaN {
 			return b
 		}

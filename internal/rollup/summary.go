@@ -71,7 +71,8 @@ func (s *Summary) StandardDeviation() float64 { return s.unscale(math.Sqrt(s.M2 
 // Add adds one reading, unless its value is not numeric.
 func (s *Summary) Add(timestamp int64, value row.Value) {
 	if IsNumeric(value.Kind, value.Bits) {
-		single := summarizeReading(timestamp, Number{Kind: value.Kind, Bits: value.Bits})
+		var single Summary
+		single.SetReading(timestamp, Number{Kind: value.Kind, Bits: value.Bits})
 		s.Merge(&single)
 	}
 }
@@ -128,14 +129,24 @@ func (s *Summary) MergeSum(other *Summary) {
 	s.Sum, s.Count = sum, s.Count+other.Count
 }
 
-func summarizeReading(timestamp int64, number Number) Summary {
-	value := number.Float64()
-	return Summary{
-		Count: 1, Sum: value,
-		M2:  value * 0 * value, // NaN if value is not finite.
-		Min: number, Max: number, First: number, Last: number,
-		FirstTimestamp: timestamp, LastTimestamp: timestamp,
+// MergeExtremes is MergeSum for a caller that also needs Min and Max.
+func (s *Summary) MergeExtremes(other *Summary) {
+	switch {
+	case other.Count == 0:
+	case s.Count == 0:
+		s.Min, s.Max = other.Min, other.Max
+	default:
+		s.Min, s.Max = selectExtremum(s.Min, other.Min, -1), selectExtremum(s.Max, other.Max, 1)
 	}
+	s.MergeSum(other)
+}
+
+// SetReading makes the empty summary s that of one numeric reading.
+func (s *Summary) SetReading(timestamp int64, number Number) {
+	value := number.Float64()
+	s.Count, s.Sum, s.M2 = 1, value, value*0*value // M2 is NaN if value is not finite.
+	s.Min, s.Max, s.First, s.Last = number, number, number, number
+	s.FirstTimestamp, s.LastTimestamp = timestamp, timestamp
 }
 
 // BucketStart returns the greatest multiple of the positive step that does not

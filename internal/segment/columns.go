@@ -63,10 +63,48 @@ type ColumnSet struct {
 	rowCount   int
 	timestamps Extent
 	entries    []columnEntry
+	// prefetched holds the payload from prefetchOffset on; see Reader.Prefetch.
+	prefetched     []byte
+	prefetchOffset int64
 }
 
-// EstimateDecodedBytes returns the memory that the header and the decoded timestamps take.
-func (s *ColumnSet) EstimateDecodedBytes() int { return 128 + 16*len(s.entries) + 8*s.rowCount }
+// RowCount returns the number of a block's timestamps.
+func (s *ColumnSet) RowCount() int { return s.rowCount }
+
+// EstimateDecodedBytes returns the memory that the header and its prefetched columns take.
+func (s *ColumnSet) EstimateDecodedBytes() int { return 256 + 16*len(s.entries) + len(s.prefetched) }
+
+// SumCapacity returns the memory that its buffers hold.
+func (s *ColumnSet) SumCapacity() int { return 256 + 16*cap(s.entries) + cap(s.prefetched) }
+
+// LocateFields returns the extent that spans the columns of the ascending fields, and the total length of those columns.
+func (s *ColumnSet) LocateFields(fields []row.FieldIndex) (span Extent, selectedBytes int64) {
+	for _, field := range fields {
+		if index, found := s.FindField(field); found {
+			column := s.locateColumn(index)
+			if selectedBytes == 0 {
+				span.Offset = column.Offset
+			}
+			span.Length, selectedBytes = column.end()-span.Offset, selectedBytes+column.Length
+		}
+	}
+	return span, selectedBytes
+}
+
+// Prefetch keeps the bytes of span in set, so that reading a column within it needs no I/O.
+func (r *Reader) Prefetch(set *ColumnSet, span Extent) error {
+	encoded, err := r.data.read(r.file, span)
+	set.prefetched, set.prefetchOffset = append(set.prefetched[:0], encoded...), span.Offset
+	return err
+}
+
+func (r *Reader) readColumnBytes(set *ColumnSet, index int) ([]byte, error) {
+	column := set.locateColumn(index)
+	if start := column.Offset - set.prefetchOffset; start >= 0 && column.Length >= 0 && start+column.Length <= int64(len(set.prefetched)) {
+		return set.prefetched[start : start+column.Length], nil
+	}
+	return r.data.read(r.file, column)
+}
 
 // FindField returns the index of the column of field.
 func (s *ColumnSet) FindField(field row.FieldIndex) (index int, found bool) {
@@ -105,7 +143,7 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 	}
 
 	parser = NewParser(encoded)
-	dst.rowCount = int(parser.Bounded(MaxBlockRows))
+	dst.rowCount, dst.prefetched = int(parser.Bounded(MaxBlockRows)), dst.prefetched[:0]
 	dst.timestamps = Extent{Offset: header.end(), Length: parser.Bounded(extent.Length)}
 	entries, end := dst.entries[:0], dst.timestamps.end()
 	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {

@@ -97,7 +97,7 @@ func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ 
 
 // ReadColumn replaces the contents of dst with the column of a block that has the given index.
 func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
-	encoded, err := r.data.read(r.file, block.locateColumn(index))
+	encoded, err := r.readColumnBytes(block, index)
 	if err != nil {
 		return err
 	}
@@ -194,11 +194,12 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 
 // ReadSummaries stores the ascending summaries of one column of a rollup table in dst's memory, and returns
 // them. There are none if the field has readings but lacks this level.
-func (r *Reader) ReadSummaries(dst []rollup.Summary, table *ColumnSet, index int) ([]rollup.Summary, error) {
-	encoded, err := r.data.read(r.file, table.locateColumn(index))
+func (r *Reader) ReadSummaries(dst []rollup.Summary, table *ColumnSet, index int, omitted rollup.Fields) ([]rollup.Summary, error) {
+	encoded, err := r.readColumnBytes(table, index)
 	if len(encoded) == 0 {
 		return dst[:0], err
 	}
+	r.decoder.summaries.Omitted = omitted
 	r.decoder.starts, dst, err = DecodeSummaryList(&r.decoder.summaries, r.decoder.starts[:0], dst[:0], encoded)
 	return dst, r.checkDecoding(err)
 }

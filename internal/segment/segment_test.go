@@ -155,7 +155,7 @@ func (c *contents) readSource(reader *Reader, entry SourceEntry) error {
 				return err
 			}
 			for column := range table.entries {
-				summaries, err := reader.ReadSummaries(nil, &table, column)
+				summaries, err := reader.ReadSummaries(nil, &table, column, 0)
 				if c.summaryCount += len(summaries); err != nil {
 					return err
 				}

@@ -120,9 +120,9 @@ func (a *archiver) loadBlock(block *segment.Block) error {
 	return err
 }
 
-// summarizeArchived sends one field's summaries within times, which is below the readings floor, to r.summarizer.
+// sendArchived sends one field's summaries within times, which is below the readings floor, to output.
 // It uses readings for the days that are not archived.
-func (r *Reader) summarizeArchived(field row.FieldIndex, times row.TimeRange) error {
+func (r *Reader) sendArchived(field row.FieldIndex, times row.TimeRange, output sink) error {
 	if r.archiveReader == nil {
 		r.archiveReader = r.snapshot.NewReader()
 	}
@@ -135,7 +135,7 @@ func (r *Reader) summarizeArchived(field row.FieldIndex, times row.TimeRange) er
 	err := r.archiveReader.readLayers(selection, days, 0, func(_ row.FieldIndex, days []int64, values *codec.Column) (err error) {
 		for i, day := range days {
 			if next < day {
-				if err := r.mergeField(field, row.TimeRange{Min: next, Max: day - 1}, &r.summarizer); err != nil {
+				if err := r.mergeField(field, row.TimeRange{Min: next, Max: day - 1}, output); err != nil {
 					return err
 				}
 			}
@@ -145,12 +145,11 @@ func (r *Reader) summarizeArchived(field row.FieldIndex, times row.TimeRange) er
 					return err
 				}
 			}
-			for j := range summaries {
-				if times.Contains(summaries[j].FirstTimestamp) {
-					if err := r.summarizer.addSummary(&summaries[j]); err != nil {
-						return err
-					}
-				}
+			within := slices.DeleteFunc(summaries, func(summary rollup.Summary) bool { return !times.Contains(summary.FirstTimestamp) })
+			if count, err := output.addSummaries(within); err != nil {
+				return err
+			} else if count < len(within) {
+				return r.snapshot.floors.ReportSplitRollup()
 			}
 		}
 		return nil
@@ -158,5 +157,5 @@ func (r *Reader) summarizeArchived(field row.FieldIndex, times row.TimeRange) er
 	if err != nil {
 		return err
 	}
-	return r.mergeField(field, row.TimeRange{Min: next, Max: times.Max}, &r.summarizer)
+	return r.mergeField(field, row.TimeRange{Min: next, Max: times.Max}, output)
 }

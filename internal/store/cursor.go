@@ -12,61 +12,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
-// blockHeader is the decoded header of a block or a rollup table, and the block's timestamps once needed.
-type blockHeader struct {
-	columns    segment.ColumnSet
-	timestamps []int64
-}
-
-type headerKey struct {
-	rank   int
-	offset int64
-}
-
-// headerCache shares headers between the fields of one source, which are read one after the other.
-type headerCache struct {
-	enabled   bool
-	lastField row.FieldIndex
-	sizeBytes int
-	byKey     map[headerKey]*blockHeader
-	storage   []*blockHeader // The first len(byKey) are in use.
-}
-
-func (h *headerCache) reset(fields []row.FieldIndex) {
-	h.lastField = 0
-	for _, field := range fields {
-		h.lastField = max(h.lastField, field)
-	}
-	if h.enabled, h.sizeBytes = len(fields) > 1, 0; h.byKey == nil {
-		h.byKey = map[headerKey]*blockHeader{}
-	}
-	clear(h.byKey)
-}
-
-// load returns the header at extent. It decodes into fallback if the cache is disabled or full.
-func (h *headerCache) load(source *part, extent segment.Extent, fallback *blockHeader) (*blockHeader, error) {
-	header, key := fallback, headerKey{source.rank, extent.Offset}
-	if h.enabled {
-		if cached := h.byKey[key]; cached != nil {
-			return cached, nil
-		}
-		if h.sizeBytes < maxCachedHeaderBytes {
-			if len(h.storage) == len(h.byKey) {
-				h.storage = append(h.storage, new(blockHeader))
-			}
-			header = h.storage[len(h.byKey)]
-		}
-	}
-	header.timestamps = header.timestamps[:0]
-	if err := source.reader.ReadColumnSet(&header.columns, extent, h.lastField); err != nil {
-		return nil, err
-	}
-	if header != fallback {
-		h.byKey[key], h.sizeBytes = header, h.sizeBytes+header.columns.EstimateDecodedBytes()
-	}
-	return header, nil
-}
-
 // cursor walks one series in one part. It skips deleted readings, and only moves forward.
 type cursor struct {
 	reader  *Reader
@@ -86,11 +31,13 @@ type cursor struct {
 	position              int
 
 	useRollups bool
+	omitted    rollup.Fields
 	group      int
 	levels     [segment.LevelCount]rollupLevel
 
 	header, tableHeader blockHeader
 	column              segment.Column
+	slowValues          codec.Column // Aliases memory of a blockHeader.
 	timestampBuffer     []int64
 }
 
@@ -115,8 +62,10 @@ func (c *cursor) reset(reader *Reader, source *part, field row.FieldIndex, times
 	if !source.index.HasRollups() || output == nil {
 		return
 	}
+	var maxWidth int64
+	maxWidth, c.omitted = output.selectRollups()
 	for level, width := range segment.LevelWidths {
-		enabled := output.acceptsLevel(width) && uint64(times.Max-times.Min) >= uint64(width-1)
+		enabled := width <= maxWidth && uint64(times.Max-times.Min) >= uint64(width-1)
 		c.levels[level].enabled, c.levels[level].group, c.useRollups = enabled, -1, c.useRollups || enabled
 	}
 }
@@ -125,52 +74,31 @@ func (c *cursor) reset(reader *Reader, source *part, field row.FieldIndex, times
 // recent segments, so that a scan of history does not evict them.
 const maxCachedBlockBytes = 256 << 10
 
-// readColumn returns the field's column and the timestamps of a block, or nil if it has nothing of use.
-func (c *cursor) readColumn(extent segment.Extent) (*segment.Column, []int64, error) {
-	header, err := c.reader.headers.load(c.part, extent, &c.header)
-	if err != nil {
-		return nil, nil, err
-	}
-	index, found := header.columns.FindField(c.field)
-	if !found {
-		return nil, nil, nil
-	}
-	if len(header.timestamps) == 0 {
-		if header.timestamps, err = c.part.reader.ReadTimestamps(header.timestamps, &header.columns); err != nil {
-			return nil, nil, err
-		}
-	}
-	if start, end := segment.FindRows(header.timestamps, c.times); start == end {
-		return nil, nil, nil
-	}
-	return &c.column, header.timestamps, c.part.reader.ReadColumn(&c.column, &header.columns, index)
-}
-
 // loadBlock makes the field's readings in a block the current ones. There may be none.
-func (c *cursor) loadBlock(index int) error {
+func (c *cursor) loadBlock(index int) (err error) {
 	c.timestamps, c.position = nil, 0
-	var column *segment.Column
-	var timestamps []int64
-	var err error
 	switch {
 	case c.part.reader == nil:
-		column, timestamps = c.part.blocks[index].FindColumn(c.field), c.part.blocks[index].Timestamps
+		if column := c.part.blocks[index].FindColumn(c.field); column != nil {
+			c.setColumn(column, c.part.blocks[index].Timestamps)
+		}
 	case !c.reader.headers.enabled && len(c.part.index.Blocks) == 1 && c.part.index.Blocks[0].Length <= maxCachedBlockBytes:
 		c.header.timestamps, err = c.part.reader.ReadSeries(c.header.timestamps, &c.column, c.part.index.Blocks[0].Extent, c.field)
-		if timestamps = c.header.timestamps; len(timestamps) > 0 {
-			column = &c.column
+		if len(c.header.timestamps) > 0 && err == nil {
+			c.setColumn(&c.column, c.header.timestamps)
 		}
 	default:
-		column, timestamps, err = c.readColumn(c.part.index.Blocks[index].Extent)
+		err = c.readColumn(c.part.index.Blocks[index].Extent)
 	}
-	if column == nil || err != nil {
-		return err
-	}
+	return err
+}
+
+// setColumn makes the readings of column that are not deleted the current ones, given its block's timestamps.
+func (c *cursor) setColumn(column *segment.Column, timestamps []int64) {
 	for _, deleted := range c.deleted { // Repeating this on a memtable's block changes nothing.
 		column.RemoveRows(segment.FindRows(timestamps, deleted))
 	}
 	c.timestamps, c.values = column.SelectTimestamps(timestamps, &c.timestampBuffer), &column.Values
-	return nil
 }
 
 // seekReading moves to the first reading from the given timestamp on, in the blocks before endBlock.
@@ -207,16 +135,19 @@ func (c *cursor) seekSummaries(levelIndex int, from int64) (pending []rollup.Sum
 		return nil, false, nil
 	}
 	if level.group != c.group {
-		header, err := c.reader.headers.load(c.part, extent, &c.tableHeader)
+		header, err := c.reader.headers.load(c.part, extent, c.field, &c.tableHeader)
 		if err != nil {
 			return nil, false, err
 		}
 		level.group, level.usable, level.pending = c.group, true, nil
 		if index, found := header.columns.FindField(c.field); found {
-			if level.buffer, err = c.part.reader.ReadSummaries(level.buffer, &header.columns, index); err != nil {
+			if level.buffer, err = c.part.reader.ReadSummaries(level.buffer, &header.columns, index, c.omitted); err != nil {
 				return nil, false, err
 			}
 			level.usable, level.pending = len(level.buffer) > 0, level.buffer
+			for i := range level.buffer {
+				level.usable = level.usable && !level.buffer[i].MayHaveOverflowed()
+			}
 		}
 	}
 	for len(level.pending) > 0 && level.pending[0].LastTimestamp < from {
@@ -248,6 +179,9 @@ func (c *cursor) seekInGroup(from int64) (found bool, err error) {
 
 // seek sets head to the first reading from the given timestamp on, or sets done.
 func (c *cursor) seek(from int64) (err error) {
+	if c.output != nil {
+		from = c.output.findNext(from)
+	}
 	found := false
 	if !c.useRollups {
 		found, err = c.seekReading(from, c.blockCount)
@@ -294,40 +228,53 @@ func (c *cursor) skipOverwritten(newer *cursor) error {
 	return c.seekAfter(last)
 }
 
-// findSummary returns the coarsest summary that starts at head and can be sent. Otherwise it returns the
-// timestamp up to which readings must be sent before a summary can fit again.
-func (c *cursor) findSummary(limit int64) (summary *rollup.Summary, readingsLimit int64, err error) {
-	readingsLimit = math.MaxInt64
+// sendNext passes on the coarsest run of summaries that starts at head, ends by limit and is accepted. Without
+// one, it passes on readings until a summary can fit again. It returns the last timestamp that it covered.
+func (c *cursor) sendNext(limit int64) (last int64, err error) {
 	for level := 0; c.useRollups && level < len(c.levels); level++ {
 		pending, usable, err := c.seekSummaries(level, c.head)
 		if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
 		if !usable || len(pending) == 0 {
 			continue
 		}
-		summary := &pending[0]
-		if summary.FirstTimestamp == c.head && summary.LastTimestamp <= limit &&
-			c.output.acceptsSummary(summary) && !c.overlapsDeletion(summary) {
-			return summary, 0, nil
+		if count := c.countSendable(pending, limit); count > 0 {
+			if count, err = c.output.addSummaries(pending[:count]); err != nil {
+				return 0, err
+			} else if count > 0 {
+				c.levels[level].pending = pending[count:]
+				return pending[count-1].LastTimestamp, nil
+			}
 		}
-		readingsLimit = summary.LastTimestamp
+		limit = min(limit, pending[0].LastTimestamp)
 	}
-	return nil, min(limit, readingsLimit), nil
+	return c.sendReadings(limit)
+}
+
+// countSendable returns the number of leading summaries that cover exactly the readings from head to at most limit.
+func (c *cursor) countSendable(summaries []rollup.Summary, limit int64) int {
+	if summaries[0].FirstTimestamp != c.head {
+		return 0
+	}
+	for _, deleted := range c.deleted {
+		if deleted.Max >= c.head && deleted.Min <= limit {
+			if deleted.Min <= c.head {
+				return 0
+			}
+			limit = deleted.Min - 1
+		}
+	}
+	if summaries[len(summaries)-1].LastTimestamp <= limit {
+		return len(summaries)
+	}
+	return sort.Search(len(summaries), func(i int) bool { return summaries[i].LastTimestamp > limit })
 }
 
 // send passes everything from head through limit to the output.
 func (c *cursor) send(limit int64) error {
 	for !c.done && c.head <= limit {
-		summary, last, err := c.findSummary(limit)
-		if err != nil {
-			return err
-		}
-		if summary != nil {
-			last, err = summary.LastTimestamp, c.output.addSummary(summary)
-		} else {
-			last, err = c.sendReadings(last)
-		}
+		last, err := c.sendNext(limit)
 		if err == nil {
 			err = c.seekAfter(last)
 		}

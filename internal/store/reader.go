@@ -15,10 +15,6 @@ const (
 	// chunkReadings and chunkTextBytes end the chunks that Read passes to its visitor.
 	chunkReadings  = 4096
 	chunkTextBytes = 1 << 20
-	// maxCachedHeaderBytes bounds the decoded block headers that the fields of one source share.
-	maxCachedHeaderBytes = 32 << 20
-	// maxIdleHeaders bounds those that a recycled reader keeps.
-	maxIdleHeaders = 64
 )
 
 // Reader reads a snapshot on one goroutine. The arguments of a visitor are valid only during the call, and
@@ -63,9 +59,7 @@ func (r *Reader) detach() {
 			reader.Reset(nil, nil, segment.RandomAccess)
 		}
 	}
-	if len(r.headers.storage) > maxIdleHeaders {
-		r.headers = headerCache{}
-	}
+	r.headers.trim()
 	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
 }
 
@@ -176,11 +170,12 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, fir
 // sink receives the data of one series in ascending order.
 type sink interface {
 	addReadings(timestamps []int64, values *codec.Column, start, end int) error
-	// acceptsLevel reports whether summaries of the given width can be of use.
-	acceptsLevel(width int64) bool
-	// acceptsSummary reports whether the summary can stand for its readings.
-	acceptsSummary(summary *rollup.Summary) bool
-	addSummary(summary *rollup.Summary) error
+	// selectRollups returns the widest level that can be of use, or 0, and the fields that are of no use.
+	selectRollups() (maxWidth int64, omitted rollup.Fields)
+	// addSummaries takes the leading summaries that can stand for their readings, and returns their number.
+	addSummaries(summaries []rollup.Summary) (int, error)
+	// findNext is Scanner.FindNext.
+	findNext(from int64) int64
 }
 
 // mergeField sends the field's data within times from all parts to output. A part sends, as readings or as
@@ -286,9 +281,9 @@ type collector struct {
 	values     codec.Column
 }
 
-func (*collector) acceptsLevel(int64) bool             { return false }
-func (*collector) acceptsSummary(*rollup.Summary) bool { return false }
-func (*collector) addSummary(*rollup.Summary) error    { panic("a collector accepts no summary") }
+func (*collector) selectRollups() (int64, rollup.Fields)      { return 0, 0 }
+func (*collector) addSummaries([]rollup.Summary) (int, error) { return 0, nil }
+func (*collector) findNext(from int64) int64                  { return from }
 
 func (c *collector) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
 	c.timestamps = append(c.timestamps, timestamps[start:end]...)

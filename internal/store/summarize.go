@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -26,8 +27,7 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 	floors := r.snapshot.floors
 	archived := floors.clipArchived(times)
 	if archived.Min <= archived.Max && (step%segment.TenMinutes != 0 || !isAligned(archived, segment.TenMinutes)) {
-		return fmt.Errorf("%w before %s: start, end and step must be multiples of 10 minutes there",
-			ErrSplitsRollup, formatTimestamp(floors.Readings))
+		return floors.ReportSplitRollup()
 	}
 	output := &r.summarizer
 	*output = summarizer{step: step, visit: visit, bucket: segment.NoTime}
@@ -48,12 +48,7 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 		return err
 	}
 	for _, output.field = range selection.Fields {
-		if archived.Min <= archived.Max {
-			if err := r.summarizeArchived(output.field, archived); err != nil {
-				return err
-			}
-		}
-		if err := r.mergeField(output.field, times, output); err != nil {
+		if err := r.sendField(output.field, retained, output); err != nil {
 			return err
 		}
 		if err := output.flush(); err != nil {
@@ -70,13 +65,6 @@ type summarizer struct {
 	visit   func(field row.FieldIndex, bucketStart int64, summary *rollup.Summary) error
 	bucket  row.TimeRange
 	summary rollup.Summary
-}
-
-func (s *summarizer) locateBucket(timestamp int64) row.TimeRange {
-	if s.bucket.Contains(timestamp) {
-		return s.bucket
-	}
-	return segment.LocateBucket(timestamp, s.step)
 }
 
 // enterBucket makes the bucket of timestamp the current one.
@@ -98,16 +86,21 @@ func (s *summarizer) flush() error {
 	return err
 }
 
-func (s *summarizer) acceptsLevel(width int64) bool { return s.step == 0 || width <= s.step }
-
-func (s *summarizer) acceptsSummary(summary *rollup.Summary) bool {
-	return summary.LastTimestamp <= s.locateBucket(summary.FirstTimestamp).Max && !summary.MayHaveOverflowed()
+func (s *summarizer) selectRollups() (maxWidth int64, omitted rollup.Fields) {
+	return cmp.Or(s.step, math.MaxInt64), 0
 }
 
-func (s *summarizer) addSummary(summary *rollup.Summary) error {
-	err := s.enterBucket(summary.FirstTimestamp)
-	s.summary.Merge(summary)
-	return err
+func (*summarizer) findNext(from int64) int64 { return from }
+
+func (s *summarizer) addSummaries(summaries []rollup.Summary) (count int, err error) {
+	for ; count < len(summaries) && err == nil; count++ {
+		summary := &summaries[count]
+		if err = s.enterBucket(summary.FirstTimestamp); summary.LastTimestamp > s.bucket.Max {
+			break
+		}
+		s.summary.Merge(summary)
+	}
+	return count, err
 }
 
 func (s *summarizer) addReadings(timestamps []int64, values *codec.Column, start, end int) error {

@@ -1,0 +1,143 @@
+package query
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// pointBytes is the heap use of a window's reading, with the copy that a function may make.
+const pointBytes = 48
+
+// Call is a range function of PromQL that the shards evaluate with Prometheus's own code.
+type Call struct {
+	Name     string
+	Argument float64 // The scalar argument, if the function has one.
+}
+
+// callableFunctions are those whose result depends only on the readings and the edges of one window.
+var callableFunctions = []string{
+	"rate", "increase", "delta", "irate", "idelta", "changes", "resets", "deriv", "predict_linear",
+	"first_over_time", "mad_over_time", "quantile_over_time",
+	"ts_of_first_over_time", "ts_of_last_over_time", "ts_of_min_over_time", "ts_of_max_over_time",
+}
+
+// IsSupported reports whether the shards can evaluate c. An invalid quantile is left to the engine, which warns of it.
+func (c Call) IsSupported() bool {
+	return slices.Contains(callableFunctions, c.Name) && (c.Name != "quantile_over_time" || c.Argument >= 0 && c.Argument <= 1)
+}
+
+// callEvaluator slides a plan's windows over one series at a time. It holds the readings of one window.
+type callEvaluator struct {
+	*windower
+	function  promql.FunctionCall
+	arguments parser.Expressions
+	scalars   []promql.Vector
+	window    promql.Matrix
+	helper    promql.EvalNodeHelper
+
+	points    []promql.FPoint
+	start     int // The points before it have left the windows.
+	nextIndex int // Of the first window that has not been evaluated.
+}
+
+func newCallEvaluator(owner *windower) *callEvaluator {
+	windows := &owner.plan.windows
+	// The functions read only the range of their first argument, and its position for annotations.
+	selector := &parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(windows.Length) * time.Millisecond}
+	return &callEvaluator{
+		windower: owner, function: promql.FunctionCalls[windows.Call.Name], arguments: parser.Expressions{selector, selector},
+		scalars: []promql.Vector{{{F: windows.Call.Argument}}}, window: make(promql.Matrix, 1),
+	}
+}
+
+func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+	if err := e.beginSeries(field); err != nil {
+		return err
+	}
+	if err := e.reservePoints(end - start); err != nil {
+		return err
+	}
+	points := e.points
+	for index := start; index < end; index++ {
+		millisecond := truncateTimestamp(timestamps[index])
+		if last := len(points) - 1; last >= e.start && points[last].T == millisecond {
+			points = points[:last] // PromQL sees the last reading of a millisecond.
+		}
+		if kind, bits := values.Kinds[index], values.Bits[index]; rollup.IsNumeric(kind, bits) {
+			points = append(points, promql.FPoint{T: millisecond, F: row.ToFloat64(kind, bits)})
+		}
+	}
+	e.points = points
+	if err := e.evaluateWindows(e.plan.windows.findWindow(truncateTimestamp(timestamps[end-1]))); err != nil {
+		return err
+	}
+	return e.charge(end - start)
+}
+
+// reservePoints makes room for count more points, within the memory limit of a query.
+func (e *callEvaluator) reservePoints(count int) error {
+	if len(e.points)+count <= cap(e.points) {
+		return nil
+	}
+	kept := e.points[e.start:]
+	if capacity := (len(kept) + count) * 5 / 4; capacity > cap(e.points) {
+		capacity += capacity / 4
+		if err := e.pointMemory.grow((capacity - cap(e.points)) * pointBytes); err != nil {
+			return err
+		}
+		e.points = make([]promql.FPoint, 0, capacity)
+	}
+	e.points, e.start = append(e.points[:0], kept...), 0
+	return nil
+}
+
+// evaluateWindows emits the results of the windows before endIndex, whose readings are complete.
+func (e *callEvaluator) evaluateWindows(endIndex int) error {
+	windows := &e.plan.windows
+	for ; ; e.nextIndex++ {
+		e.start += countPointsThrough(e.points[e.start:], windows.computeEnd(e.nextIndex)-windows.Length)
+		if e.nextIndex >= endIndex || e.start == len(e.points) {
+			e.nextIndex = max(e.nextIndex, endIndex)
+			return nil
+		}
+		points, end := e.points[e.start:], windows.computeEnd(e.nextIndex)
+		count := countPointsThrough(points, end)
+		if count == 0 {
+			e.nextIndex = min(windows.findWindow(points[0].T), endIndex) - 1
+			continue
+		}
+		e.window[0].Floats, e.helper.Ts = points[:count], end
+		result, _ := e.function(e.scalars, e.window, e.arguments, &e.helper)
+		if e.helper.Out = result[:0]; len(result) > 0 {
+			if err := e.emitValue(end, makeFloat(result[0].F)); err != nil {
+				return err
+			}
+		}
+		if err := e.charge(bucketCost + count); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *callEvaluator) finishWindows() error {
+	err := e.evaluateWindows(e.plan.windows.Count)
+	e.points, e.start, e.nextIndex = e.points[:0], 0, 0
+	return err
+}
+
+// countPointsThrough returns the number of leading points up to millisecond, in time logarithmic in that number.
+func countPointsThrough(points []promql.FPoint, millisecond int64) int {
+	low, high := 0, 8
+	for high < len(points) && points[high-1].T <= millisecond {
+		low, high = high, 4*high
+	}
+	return low + sort.Search(min(high, len(points))-low, func(index int) bool { return points[low+index].T > millisecond })
+}

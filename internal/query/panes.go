@@ -1,0 +1,251 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/util/kahansum"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// maxCancellation bounds the factor by which removing a reading from a summary may amplify its rounding error.
+const maxCancellation = 1024
+
+// pane holds the readings of the current series between two neighboring edges of windows.
+// For the functions through WindowMean, magnitude replaces all of the summary but its count and sum.
+type pane struct {
+	end           int64 // In milliseconds.
+	lastTimestamp int64 // The last nanosecond of end.
+	isGap         bool  // No window covers the pane.
+	magnitude     float64
+	rollup.Summary
+}
+
+// openPane returns the pane of timestamp. Timestamps of a series must not decrease.
+func (w *windower) openPane(timestamp int64) *pane {
+	if last := len(w.panes) - 1; last >= 0 && timestamp <= w.panes[last].lastTimestamp {
+		return &w.panes[last]
+	}
+	return w.appendPane(w.plan.windows.locatePane(truncateTimestamp(timestamp)))
+}
+
+func (w *windower) appendPane(end int64, isGap bool) *pane {
+	w.panes = slices.Grow(w.panes, 1)[:len(w.panes)+1]
+	added := &w.panes[len(w.panes)-1]
+	*added = pane{}
+	added.end, added.lastTimestamp, added.isGap = end, findLastTimestamp(end), isGap
+	return added
+}
+
+func (w *windower) addToPane(target *pane, summary *rollup.Summary) {
+	if w.function > WindowMean {
+		target.Merge(summary)
+		return
+	}
+	target.MergeSum(summary)
+	target.raiseMagnitude(findMagnitude(summary))
+}
+
+func (w *windower) mergePanes(target, other *pane) {
+	if w.function > WindowMean {
+		target.Merge(&other.Summary)
+		return
+	}
+	target.MergeSum(&other.Summary)
+	target.raiseMagnitude(other.magnitude)
+}
+
+func (p *pane) raiseMagnitude(magnitude float64) {
+	if magnitude > p.magnitude {
+		p.magnitude = magnitude
+	}
+}
+
+// addSummaries adds the leading summaries that lie within one pane, or that do so without their first reading.
+func (w *windower) addSummaries(field row.FieldIndex, summaries []rollup.Summary) (count int, err error) {
+	if err = w.beginSeries(field); err != nil {
+		return 0, err
+	}
+	for ; count < len(summaries); count++ {
+		summary := &summaries[count]
+		if current := w.openPane(summary.FirstTimestamp); summary.LastTimestamp <= current.lastTimestamp {
+			w.addToPane(current, summary)
+		} else if !w.splitAtEdge(current, summary) {
+			break
+		}
+	}
+	return count, w.charge(bucketCost * count)
+}
+
+// splitAtEdge adds a summary whose first reading is on an edge, if that is exact: it begins a bucket, but it ends a window.
+func (w *windower) splitAtEdge(current *pane, summary *rollup.Summary) bool {
+	if !w.isAligned || summary.FirstTimestamp <= current.lastTimestamp-nanosecondsPerMillisecond {
+		return false
+	}
+	nextEnd, isGap := w.plan.windows.locatePane(current.end + 1)
+	if summary.LastTimestamp > findLastTimestamp(nextEnd) {
+		return false
+	}
+	first := summary.First.Float64()
+	if w.function <= WindowMean {
+		restSum := summary.Sum - first
+		if w.function >= WindowSum && !isGap && !hasExactRest(summary, first) {
+			return false
+		}
+		current.MergeSum(&rollup.Summary{Count: 1, Sum: first})
+		current.raiseMagnitude(findFiniteMagnitude(first))
+		next := w.appendPane(nextEnd, isGap)
+		next.Count, next.Sum, next.magnitude = summary.Count-1, restSum, findMagnitude(summary)
+		return true
+	}
+	rest, isExact := removeFirstReading(summary, w.function)
+	if !isExact && !isGap {
+		return false
+	}
+	current.Add(summary.FirstTimestamp, summary.First.Value())
+	w.appendPane(nextEnd, isGap).Summary = rest
+	return true
+}
+
+// hasExactRest reports whether subtracting first from the sum of a stored summary keeps its precision.
+func hasExactRest(summary *rollup.Summary, first float64) bool {
+	rest := summary.Sum - first
+	return math.Abs(first) <= maxCancellation*math.Abs(rest) && !math.IsInf(rest, 0)
+}
+
+// removeFirstReading returns a stored summary, which has several readings, without its first.
+// isExact reports whether the fields that function, which follows WindowMean, needs are right.
+func removeFirstReading(summary *rollup.Summary, function WindowFunction) (rest rollup.Summary, isExact bool) {
+	first, least, greatest := summary.First.Float64(), summary.Min.Float64(), summary.Max.Float64()
+	rest = *summary
+	rest.Count, rest.Sum, rest.FirstTimestamp = rest.Count-1, rest.Sum-first, rest.FirstTimestamp+1
+	isConstant := least == greatest && summary.M2 == 0 // A NaN is in M2 only.
+	switch function {
+	case WindowMin:
+		return rest, first != least || isConstant
+	case WindowMax:
+		return rest, first != greatest || isConstant
+	case WindowStddev, WindowVariance:
+		if deviation := first - summary.Mean(); !isConstant {
+			rest.M2 -= deviation * deviation * float64(summary.Count) / float64(rest.Count)
+		}
+		return rest, hasExactRest(summary, first) && summary.M2 <= maxCancellation*rest.M2
+	default:
+		return rest, true
+	}
+}
+
+// slideWindows slides the windows over the panes and emits the results.
+//
+// The panes of a window are [low, high). Each pane of [low, middle) has been
+// merged with its successors up to middle, and tail merges [middle, high). So a
+// window costs a constant number of merges, however many panes it spans.
+func (w *windower) slideWindows() error {
+	windows, panes := &w.plan.windows, w.panes
+	w.panes = panes[:0]
+	var tail pane
+	for index, low, middle, high := 0, 0, 0, 0; low < len(panes); index++ {
+		if windows.computeEnd(index) < panes[low].end {
+			index = windows.findWindow(panes[low].end)
+		}
+		if index >= windows.Count {
+			break
+		}
+		end := windows.computeEnd(index)
+		for low < len(panes) && panes[low].end <= end-windows.Length {
+			low++
+		}
+		previousHigh := max(high, low)
+		for high = previousHigh; high < len(panes) && panes[high].end <= end; {
+			high++
+		}
+		var err error
+		switch {
+		case low == high:
+		case w.function == WindowLatest && w.plan.aggregation.Grouping != nil:
+			err = w.emitValue(end, panes[high-1].Last)
+		case w.function == WindowLatest:
+			if high > previousHigh {
+				err = w.emitValue(truncateTimestamp(panes[high-1].LastTimestamp), panes[high-1].Last)
+			}
+		case low >= middle:
+			for next := high - 1; next > low; next-- {
+				w.mergePanes(&panes[next-1], &panes[next])
+			}
+			if middle = high; tail.Count > 0 {
+				tail = pane{}
+			}
+			err = w.emitWindow(end, &panes[low])
+		default:
+			for next := previousHigh; next < high; next++ {
+				w.mergePanes(&tail, &panes[next])
+			}
+			total := panes[low]
+			w.mergePanes(&total, &tail)
+			err = w.emitWindow(end, &total)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *windower) emitWindow(end int64, window *pane) (err error) {
+	if window.Count == 0 {
+		return nil
+	}
+	var result float64
+	switch w.function {
+	case WindowCount:
+		result = float64(window.Count)
+	case WindowPresent:
+		result = 1
+	case WindowMin:
+		result = window.Min.Float64()
+	case WindowMax:
+		result = window.Max.Float64()
+	case WindowStddev:
+		result = math.Sqrt(window.Variance()) // It overflows with the variance, as in Prometheus.
+	case WindowVariance:
+		result = window.Variance()
+	case WindowLast:
+		result = window.Last.Float64()
+	default:
+		divisor := 1.0
+		if result = window.Total(); w.function == WindowMean {
+			result, divisor = window.Mean(), float64(window.Count)
+		}
+		if !isImpreciseSum(window.Total(), window.magnitude) {
+			break
+		}
+		if times := convertWindow(end-w.plan.windows.Length, end); times.Min >= w.snapshot.Floors().Readings {
+			if result, err = w.sumReadings(times, divisor); err != nil {
+				return err
+			}
+		}
+	}
+	return w.emitValue(end, makeFloat(result))
+}
+
+// sumReadings returns the compensated sum of the current series' readings, each divided by divisor.
+func (w *windower) sumReadings(times row.TimeRange, divisor float64) (float64, error) {
+	if w.pieceReader == nil {
+		w.pieceReader = w.snapshot.NewReader()
+	}
+	var sum, compensation float64
+	selection := catalog.Selection{Source: w.source, Fields: []row.FieldIndex{w.field}}
+	err := w.pieceReader.Read(selection, times, func(_ row.FieldIndex, _ []int64, values *codec.Column) error {
+		for index, kind := range values.Kinds {
+			if rollup.IsNumeric(kind, values.Bits[index]) {
+				sum, compensation = kahansum.Inc(values.Value(index).Float64()/divisor, sum, compensation)
+			}
+		}
+		return w.charge(values.Len())
+	})
+	return sum + compensation, err
+}
