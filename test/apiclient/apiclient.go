@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
+	"github.com/klauspost/compress/snappy"
 )
 
 // Client is safe for concurrent use.
@@ -78,6 +79,17 @@ func (c *Client) Write(baseURL string, write WriteRequest) WriteResult {
 	if write.UseGzip {
 		request.Header.Set("Content-Encoding", "gzip")
 	}
+	return c.sendWrite(request)
+}
+
+// WriteRemote sends one Prometheus remote write request, given as an uncompressed protocol buffer.
+func (c *Client) WriteRemote(baseURL string, message []byte) WriteResult {
+	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v1/write", bytes.NewReader(snappy.Encode(nil, message)))
+	if err != nil {
+		return WriteResult{IsUnsent: true, Message: err.Error()}
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
 	return c.sendWrite(request)
 }
 

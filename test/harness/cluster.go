@@ -44,6 +44,8 @@ type Options struct {
 	Proxies     bool     // Route peer traffic through proxies, which partitions require.
 	Failpoints  bool     // Run FailpointBinary.
 	TLS         bool     // Use TLS, and an admin token that Start creates.
+	Binary      string   // The executable, until SetBinary changes it; default Binary.
+	Backup      string   // If set, nodes run restore on this directory in place of server.
 }
 
 // Cluster is a set of node processes on one loopback address.
@@ -91,9 +93,12 @@ func New(t testing.TB, options Options) *Cluster {
 		nextPort: 20000 + rand.IntN(10000),
 		network:  newNetwork(),
 	}
-	if options.Failpoints {
+	switch {
+	case options.Binary != "":
+		cluster.binary = options.Binary
+	case options.Failpoints:
 		cluster.binary = FailpointBinary(t)
-	} else {
+	default:
 		cluster.binary = Binary(t)
 	}
 	var err error
@@ -111,6 +116,9 @@ func New(t testing.TB, options Options) *Cluster {
 	}
 	return cluster
 }
+
+// SetBinary selects the executable of the processes and commands that start from now on.
+func (c *Cluster) SetBinary(path string) { c.binary = path }
 
 // NewNode adds a stopped node. Once started, it joins through the founding nodes.
 func (c *Cluster) NewNode() *Node {

@@ -66,6 +66,9 @@ func (n *Node) startProcess(exitExpected bool, environment []string) {
 		"--http-address", n.httpAddress, "--peer-address", n.listenAddress, "--seeds", strings.Join(c.seeds, ","),
 		"--shards", strconv.Itoa(c.options.Shards), "--memory-limit", c.options.MemoryLimit,
 	}
+	if c.options.Backup != "" {
+		arguments = slices.Replace(arguments, 0, 1, "restore", c.options.Backup)
+	}
 	if c.options.Proxies {
 		arguments = append(arguments, "--advertise-peer-address", n.PeerAddress)
 	}

@@ -318,6 +318,23 @@ func (r *Recorder) recordRead(read Read) {
 	r.history.Reads = append(r.history.Reads, read)
 }
 
+// RecordCopy reads every group from a cluster that was restored from a backup. A backup of
+// a shard is a linearizable read, so the reads are recorded with the interval of the backup.
+func (r *Recorder) RecordCopy(client *apiclient.Client, url string, backupInterval Interval) error {
+	for group := range r.history.GroupCount {
+		for _, kind := range []ReadKind{ReadLedger, ReadCells} {
+			read := Read{Interval: backupInterval, URL: url, Kind: kind, Group: group}
+			if err := executeRead(client, &r.history, &read); err != nil {
+				return err
+			}
+			r.mutex.Lock()
+			r.history.Reads = append(r.history.Reads, read)
+			r.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
 // Finish ends the workload. Then, for up to timeout, it waits until each group
 // accepts a write and every node returns the same data for it, and marks those
 // reads as final. All faults must have ended.

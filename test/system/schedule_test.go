@@ -3,11 +3,15 @@ package system
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/dashboard"
 	"github.com/juniper-grid/sensorlog/test/harness"
 	"github.com/juniper-grid/sensorlog/test/load"
 )
@@ -16,9 +20,12 @@ import (
 // faults on different nodes, and ends with all nodes running and connected.
 type schedule struct {
 	*workload
+	dashboards  *dashboard.Workload
 	random      *rand.Rand
 	diskCopies  map[*harness.Node]harness.DiskCopy
 	drainedNode *harness.Node
+	// retentionCommand repeats the current retention settings.
+	retentionCommand []string
 }
 
 type fault struct {
@@ -28,6 +35,8 @@ type fault struct {
 	// since two could destroy both copies of an acknowledged write.
 	losesData bool
 	pauses    bool
+	// isExclusive marks faults that involve several nodes, and overlap no other.
+	isExclusive bool
 }
 
 var faults = []fault{
@@ -110,6 +119,7 @@ var faults = []fault{
 		node.RestoreDisk(formerHost)
 		node.Start()
 	}},
+	{name: "force-recovery-after-losing", losesData: true, isExclusive: true, inject: (*schedule).loseMajority},
 }
 
 // placementChanges start replica moves, which continue during the episodes after them.
@@ -141,6 +151,34 @@ func (s *schedule) blockInbound(node *harness.Node) {
 	}
 }
 
+// loseMajority empties two disks and forces a recovery. The first node stops well before the second,
+// so that every acknowledged write is also on a third, and the recovery must lose nothing.
+func (s *schedule) loseMajority(first *harness.Node) {
+	waitUntilFullyReplicated(s.cluster)
+	others := s.cluster.Others(first)
+	s.random.Shuffle(len(others), reflect.Swapper(others))
+	second, survivor := others[0], others[1]
+	commitInEachGroup := func() error {
+		result := s.cluster.Credentials.NewClient(harness.Timeout).Write(survivor.URL, apiclient.WriteRequest{Body: []byte(formatFleetLines(1))})
+		if result.Status != http.StatusNoContent {
+			return fmt.Errorf("%s answered %+v", survivor.Name, result)
+		}
+		_, err := survivor.Run(s.retentionCommand...)
+		return err
+	}
+	first.WipeDisk()
+	s.cluster.WaitUntil("the groups commit without "+first.Name, commitInEachGroup)
+	s.sleepUpTo(2 * time.Second)
+	second.WipeDisk()
+	time.Sleep(1500 * time.Millisecond) // A group whose leader has not stepped down yet is not recovered.
+	s.cluster.WaitUntil("the forced recovery succeeds", func() error {
+		if _, err := survivor.Run("node", "force-recovery", "--confirm"); err != nil {
+			return err
+		}
+		return commitInEachGroup()
+	})
+}
+
 func (s *schedule) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(s.random.Int64N(int64(limit))))
 }
@@ -148,7 +186,7 @@ func (s *schedule) sleepUpTo(limit time.Duration) {
 // runEpisode injects first, and half of the time a random second fault.
 func (s *schedule) runEpisode(first fault) {
 	selected := []fault{first}
-	if second := faults[s.random.IntN(len(faults))]; s.random.IntN(2) == 0 && (!first.losesData || !second.losesData) {
+	if second := faults[s.random.IntN(len(faults))]; s.random.IntN(2) == 0 && (!first.losesData || !second.losesData) && !first.isExclusive && !second.isExclusive {
 		selected = append(selected, second)
 	}
 	var descriptions []string
@@ -182,7 +220,7 @@ func (s *schedule) runEpisode(first fault) {
 }
 
 // runSchedule injects every kind of fault once, in an order that the seed determines,
-// and shortens the retention periods three times. An odd seed also adds, drains and
+// shortens the retention periods three times, and takes two backups during the faults. An odd seed also adds, drains and
 // activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches.
 func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 	runInParallel(t)
@@ -193,21 +231,30 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 	cluster := harness.Start(t, options)
 	writeExpiringReadings(cluster)
 	s := &schedule{
-		workload:   startWorkload(t, cluster, load.Options{Seed: seed, TicksPerBatch: []int{40, 8, 200}[seed/7%3]}),
-		random:     rand.New(rand.NewPCG(seed, 2)),
-		diskCopies: map[*harness.Node]harness.DiskCopy{},
+		workload:         startWorkload(t, cluster, load.Options{Seed: seed, TicksPerBatch: []int{40, 8, 200}[seed/7%3]}),
+		random:           rand.New(rand.NewPCG(seed, 2)),
+		diskCopies:       map[*harness.Node]harness.DiskCopy{},
+		dashboards:       startDashboards(t, cluster, seed),
+		retentionCommand: []string{"retention", "set", "--readings", "forever", "--confirm"},
 	}
+	backups := newBackups(s.workload, s.dashboards)
 	const episodesPerPlacementChange = 5
 	for episode, index := range s.random.Perm(len(faults)) {
 		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 {
 			placementChanges[episode/episodesPerPlacementChange](s)
 		}
 		if (episode+1)%episodesPerPlacementChange == 1 && episode > 0 {
-			s.runUntilSuccess(formatRetentionCommand(floorYears[episode/episodesPerPlacementChange-1])...)
+			s.retentionCommand = formatRetentionCommand(floorYears[episode/episodesPerPlacementChange-1])
+			s.runUntilSuccess(s.retentionCommand...)
+		}
+		if episode == 3 || episode == len(faults)-3 {
+			backups.startBackup()
 		}
 		s.runEpisode(faults[index])
 	}
+	backups.verifyRestores()
 	s.finishAndVerify()
+	finishDashboards(t, cluster, s.dashboards)
 	requireRetainedReadings(cluster, floorYears[len(floorYears)-1])
 }
 

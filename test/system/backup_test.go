@@ -1,0 +1,68 @@
+package system
+
+import (
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/test/dashboard"
+	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/history"
+)
+
+var backupNamePattern = regexp.MustCompile(`\d{6}-\w+`)
+
+// backups takes incremental backups in the background, and checks them as reads of the workloads.
+type backups struct {
+	*workload
+	dashboards *dashboard.Workload
+	directory  string
+	running    sync.WaitGroup
+	taken      []*backup
+}
+
+type backup struct {
+	name                        string
+	interval                    history.Interval
+	firstVersions, lastVersions dashboard.Versions
+	err                         error
+}
+
+func newBackups(w *workload, dashboards *dashboard.Workload) *backups {
+	created := &backups{workload: w, dashboards: dashboards, directory: w.t.TempDir()}
+	w.t.Cleanup(created.running.Wait)
+	return created
+}
+
+// startBackup repeats the command until it succeeds, since a fault may outlast its own retries.
+func (b *backups) startBackup() {
+	b.running.Wait()
+	current, node, urls := &backup{}, b.cluster.Nodes[0], strings.Join(b.cluster.URLs(), ",")
+	b.taken = append(b.taken, current)
+	b.running.Go(func() {
+		for deadline := time.Now().Add(2 * harness.Timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			current.interval.Call, current.firstVersions = b.recorder.Now(), b.dashboards.GetAcknowledgedVersions()
+			output, err := node.Run("backup", b.directory, "--url", urls)
+			current.interval.Return, current.lastVersions = b.recorder.Now(), b.dashboards.GetSentVersions()
+			if current.name, current.err = backupNamePattern.FindString(output), err; err == nil {
+				return
+			}
+		}
+	})
+}
+
+// verifyRestores must precede the end of the recorded workload.
+func (b *backups) verifyRestores() {
+	b.running.Wait()
+	for _, current := range b.taken {
+		requireNoError(b.t, current.err)
+		b.t.Logf("backup %s was taken during %v", current.name, current.interval)
+		restored := harness.Start(b.t, harness.Options{
+			Nodes: 1, Shards: newCompactingOptions().Shards, Backup: b.directory, Flags: []string{"--backup", current.name},
+		})
+		requireNoError(b.t, b.recorder.RecordCopy(client, restored.Nodes[0].URL, current.interval))
+		requireNoError(b.t, b.dashboards.VerifyCopy(client, restored.Nodes[0].URL, current.firstVersions, current.lastVersions))
+		restored.KillAll()
+	}
+}

@@ -1,0 +1,69 @@
+package system
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+	"github.com/juniper-grid/sensorlog/test/load"
+)
+
+// TestUpgradeFromPreviousRelease runs the workloads on the executable that SENSORLOG_TEST_PREVIOUS_BINARY
+// names until it has merged, and continues them on this version, which also restores a backup of the previous one.
+func TestUpgradeFromPreviousRelease(t *testing.T) {
+	previousBinary := os.Getenv("SENSORLOG_TEST_PREVIOUS_BINARY")
+	if previousBinary == "" {
+		t.Skip("SENSORLOG_TEST_PREVIOUS_BINARY is not set")
+	}
+	t.Parallel()
+	for name, upgrade := range map[string]func(w *workload){
+		// The directories have a WAL tail with late data, deletions and uncommitted entries.
+		"all nodes after a crash": func(w *workload) {
+			w.cluster.KillAll()
+			w.cluster.SetBinary(harness.Binary(t))
+			w.cluster.StartStoppedNodes()
+		},
+		// In each mix of versions, each node is emptied once and rebuilt from the others.
+		"one node at a time": func(w *workload) {
+			for upgradedIndex, upgraded := range w.cluster.Nodes {
+				upgraded.Stop()
+				w.cluster.SetBinary(harness.Binary(t))
+				upgraded.Start()
+				w.cluster.WaitUntilCaughtUp()
+				time.Sleep(6 * time.Second) // The node leads again.
+				if upgradedIndex == len(w.cluster.Nodes)-1 {
+					break
+				}
+				for index, node := range w.cluster.Nodes {
+					if index > upgradedIndex {
+						w.cluster.SetBinary(previousBinary)
+					}
+					node.WipeDisk()
+					node.Start()
+					waitUntilFullyReplicated(w.cluster)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			options := newCompactingOptions()
+			options.Binary = previousBinary
+			cluster := harness.Start(t, options)
+			w, dashboards := startWorkload(t, cluster, load.Options{}), startDashboards(t, cluster, 0)
+			backups := newBackups(w, dashboards)
+			waitForIncrease(cluster, cluster.Nodes[0], compactionBytesMetric, 10e6)
+			backups.startBackup()
+			backups.running.Wait()
+			time.Sleep(5 * time.Second)
+			w.recordFault("upgrade of "+name, func() { upgrade(w) })
+			cluster.WaitUntilReady()
+			waitForIncrease(cluster, cluster.Nodes[0], compactionBytesMetric, 10e6)
+			backups.startBackup()
+			backups.verifyRestores()
+			w.finishAndVerify()
+			finishDashboards(t, cluster, dashboards)
+		})
+	}
+}
