@@ -24,6 +24,8 @@ type schedule struct {
 	random      *rand.Rand
 	diskCopies  map[*harness.Node]harness.DiskCopy
 	drainedNode *harness.Node
+	// disksBeforeDrain holds copies of the disks of drainedNode and one other node.
+	disksBeforeDrain map[*harness.Node]harness.DiskCopy
 	// retentionCommand repeats the current retention settings.
 	retentionCommand []string
 }
@@ -130,19 +132,47 @@ var placementChanges = []func(*schedule){
 	},
 	func(s *schedule) {
 		s.drainedNode = s.cluster.Nodes[s.random.IntN(len(s.cluster.Nodes)-1)]
+		others := s.cluster.Others(s.drainedNode)
+		voter := others[s.random.IntN(len(others))]
+		s.recordFault("copy the disks of "+s.drainedNode.Name+" and "+voter.Name, func() {
+			s.disksBeforeDrain = map[*harness.Node]harness.DiskCopy{s.drainedNode: s.drainedNode.CopyDisk(), voter: voter.CopyDisk()}
+		}, s.drainedNode, voter)
 		s.runUntilSuccess("node", "drain", s.drainedNode.Name, "--no-wait")
 	},
-	func(s *schedule) { s.runUntilSuccess("node", "activate", s.drainedNode.Name) },
+	func(s *schedule) {
+		if s.disksBeforeDrain != nil {
+			s.restoreDisksFromBeforeDrain()
+		}
+		s.runUntilSuccess("node", "activate", s.drainedNode.Name)
+	},
+}
+
+// restoreDisksFromBeforeDrain returns the drained node and a current voter on their old disks, while a third node is cut off.
+func (s *schedule) restoreDisksFromBeforeDrain() {
+	s.runUntilSuccess("node", "drain", s.drainedNode.Name)
+	waitUntilFullyReplicated(s.cluster)
+	others := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node *harness.Node) bool {
+		_, isRestored := s.disksBeforeDrain[node]
+		return isRestored
+	})
+	isolated, isRebooted := others[s.random.IntN(len(others))], s.random.IntN(2) == 0
+	s.recordFault("restore the copied disks, and isolate "+isolated.Name, func() {
+		s.cluster.Isolate(isolated)
+		for node, diskCopy := range s.disksBeforeDrain {
+			node.RestoreDisk(diskCopy)
+			if isRebooted {
+				node.PowerOff()
+			}
+		}
+		s.cluster.StartStoppedNodes()
+		time.Sleep(5 * time.Second)
+		s.cluster.Heal()
+	})
+	waitUntilFullyReplicated(s.cluster)
 }
 
 func (s *schedule) runUntilSuccess(arguments ...string) {
-	description := strings.Join(arguments, " ")
-	s.recordFault(description, func() {
-		s.cluster.WaitUntil(description+" succeeds", func() error {
-			_, err := s.cluster.Nodes[0].Run(arguments...)
-			return err
-		})
-	})
+	s.recordFault(strings.Join(arguments, " "), func() { runUntilSuccess(s.cluster, s.cluster.Nodes[0], arguments...) })
 }
 
 func (s *schedule) blockInbound(node *harness.Node) {
@@ -166,6 +196,7 @@ func (s *schedule) loseMajority(first *harness.Node) {
 		_, err := survivor.Run(s.retentionCommand...)
 		return err
 	}
+	s.disksBeforeDrain = nil // Two given-up disks must not return together.
 	first.WipeDisk()
 	s.cluster.WaitUntil("the groups commit without "+first.Name, commitInEachGroup)
 	s.sleepUpTo(2 * time.Second)

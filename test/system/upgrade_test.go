@@ -17,18 +17,19 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 		t.Skip("SENSORLOG_TEST_PREVIOUS_BINARY is not set")
 	}
 	t.Parallel()
+	currentBinary := harness.Binary(t)
 	for name, upgrade := range map[string]func(w *workload){
 		// The directories have a WAL tail with late data, deletions and uncommitted entries.
 		"all nodes after a crash": func(w *workload) {
 			w.cluster.KillAll()
-			w.cluster.SetBinary(harness.Binary(t))
+			w.cluster.SetBinary(currentBinary)
 			w.cluster.StartStoppedNodes()
 		},
 		// In each mix of versions, each node is emptied once and rebuilt from the others.
 		"one node at a time": func(w *workload) {
 			for upgradedIndex, upgraded := range w.cluster.Nodes {
 				upgraded.Stop()
-				w.cluster.SetBinary(harness.Binary(t))
+				w.cluster.SetBinary(currentBinary)
 				upgraded.Start()
 				w.cluster.WaitUntilCaughtUp()
 				time.Sleep(6 * time.Second) // The node leads again.
