@@ -91,9 +91,11 @@ func (w *Workload) runQuery(baseURL string, q *query, isFollower bool) {
 		w.increment("query_failed")
 	case errors.Is(err, errTooManyStates):
 		w.increment("query_unchecked")
+	case err != nil:
+		w.recordError(err)
+		w.increment("query_wrong")
 	default:
 		w.increment(q.kind)
-		w.recordError(err)
 	}
 }
 

@@ -1,6 +1,13 @@
 package system
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/dashboard"
@@ -26,4 +33,60 @@ func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashbo
 		}
 	}
 	requireNoError(t, dashboards.VerifyAllNodes(cluster.URLs(), harness.Timeout))
+}
+
+// TestDashboardsFindPlantedBugs puts a faulty HTTP proxy in front of a correct cluster.
+func TestDashboardsFindPlantedBugs(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1})
+	target, err := url.Parse(cluster.Nodes[0].URL)
+	requireNoError(t, err)
+	var cachedResponses sync.Map
+	serveStale := func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		response := httptest.NewRecorder()
+		node.ServeHTTP(response, request)
+		cached, _ := cachedResponses.LoadOrStore(request.URL.String(), response.Body.Bytes())
+		_, _ = writer.Write(cached.([]byte))
+	}
+	rewriteQuery := func(old, replacement string) plantedBug {
+		return func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+			request.URL.RawQuery = strings.Replace(request.URL.RawQuery, old, replacement, 1)
+			node.ServeHTTP(writer, request)
+		}
+	}
+	for index, test := range []struct {
+		name, requestPart string
+		bug               plantedBug
+	}{
+		{"latest is stale", "/latest", serveStale},
+		{"buckets of the fleet are stale", "group_by=", serveStale},
+		{"range ends 1 ns late", "/readings", rewriteQuery("0&match", "0000001&match")},
+		{"fleet mean omits a turbine", "avg%28avg_over_time", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
+		{"remote write is dropped", "/api/v1/write?", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			writer.WriteHeader(http.StatusNoContent)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			node := httputil.NewSingleHostReverseProxy(target)
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.Contains(request.URL.Path+"?"+request.URL.RawQuery, test.requestPart) {
+					test.bug(writer, request, node)
+				} else {
+					node.ServeHTTP(writer, request)
+				}
+			}))
+			defer proxy.Close()
+			dashboards := dashboard.Start(dashboard.Options{URLs: []string{proxy.URL}, Seed: uint64(index), SpoolDirectory: t.TempDir(), QueriesPerSecond: 400})
+			defer dashboards.Abort()
+			cluster.WaitUntil("an answer is reported as wrong", func() error {
+				if counts := dashboards.CountOperations(); counts["query_wrong"] == 0 {
+					return fmt.Errorf("the operations are %v", counts)
+				}
+				return nil
+			})
+			if err := dashboards.Finish(harness.Timeout); err == nil || !strings.Contains(err.Error(), "wrong answer") {
+				t.Errorf("error %v, expected a wrong answer", err)
+			}
+		})
+	}
 }

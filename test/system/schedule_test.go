@@ -284,8 +284,8 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 		s.runEpisode(faults[index])
 	}
 	backups.verifyRestores()
-	s.finishAndVerify()
 	finishDashboards(t, cluster, s.dashboards)
+	s.finishAndVerify()
 	requireRetainedReadings(cluster, floorYears[len(floorYears)-1])
 }
 

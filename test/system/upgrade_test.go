@@ -63,8 +63,8 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 			waitForIncrease(cluster, cluster.Nodes[0], compactionBytesMetric, 10e6)
 			backups.startBackup()
 			backups.verifyRestores()
-			w.finishAndVerify()
 			finishDashboards(t, cluster, dashboards)
+			w.finishAndVerify()
 		})
 	}
 }

@@ -1,5 +1,5 @@
-// Command historycheck runs the recording workload and a background load against
-// a running cluster, and checks the record. It injects no faults: inject them
+// Command historycheck runs the recording workload, the dashboards and a background load
+// against a running cluster, and checks every answer. It injects no faults: inject them
 // from outside, and end them before the last round does.
 package main
 
@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/juniper-grid/sensorlog/test/dashboard"
 	"github.com/juniper-grid/sensorlog/test/history"
 	"github.com/juniper-grid/sensorlog/test/load"
 )
@@ -22,6 +24,7 @@ type command struct {
 	Groups              int           `default:"16" help:"Number of shard key values that the recorded workload uses."`
 	OperationsPerSecond int           `default:"300" help:"Rate of the recorded workload."`
 	ReadingsPerSecond   int           `default:"300000" help:"Rate of the background load."`
+	QueriesPerSecond    int           `default:"100" help:"Rate of the dashboard queries."`
 	RecoveryTimeout     time.Duration `default:"3m" help:"Time after each round in which all nodes must return and agree."`
 	CheckLatency        bool          `help:"Require an answer to each write within 5 s. Omit if faults pause nodes or cut off this client."`
 }
@@ -33,8 +36,8 @@ func main() {
 }
 
 func (c *command) runRounds() error {
-	if c.Groups < 1 || c.OperationsPerSecond < 1 || c.ReadingsPerSecond < 1 {
-		return errors.New("--groups, --operations-per-second and --readings-per-second must be positive")
+	if c.Groups < 1 || c.OperationsPerSecond < 1 || c.ReadingsPerSecond < 1 || c.QueriesPerSecond < 1 {
+		return errors.New("--groups, --operations-per-second, --readings-per-second and --queries-per-second must be positive")
 	}
 	if c.Seed == 0 {
 		c.Seed = uint64(rand.Uint32())
@@ -51,6 +54,13 @@ func (c *command) runRounds() error {
 }
 
 func (c *command) runRound(seed uint64) error {
+	spoolDirectory, err := os.MkdirTemp("", "sensorlog-spool-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(spoolDirectory) }()
+	dashboards := dashboard.Start(dashboard.Options{URLs: c.URL, Seed: seed, SpoolDirectory: spoolDirectory, QueriesPerSecond: c.QueriesPerSecond})
+	defer dashboards.Abort()
 	background := load.Start(load.Options{URLs: c.URL, Seed: seed, Farms: (c.Groups + 3) / 4, ReadingsPerSecond: c.ReadingsPerSecond})
 	defer background.Abort()
 	recorder, err := history.Start(history.Options{
@@ -62,10 +72,15 @@ func (c *command) runRound(seed uint64) error {
 	time.Sleep(c.Duration)
 	recorder.Stop()
 	loadErr := background.Finish(c.RecoveryTimeout)
+	dashboardErr := dashboards.Finish(c.RecoveryTimeout)
 	record := recorder.Finish(c.RecoveryTimeout)
 	if loadErr == nil {
 		loadErr = background.VerifyAllNodes(c.URL, c.RecoveryTimeout)
 	}
+	if dashboardErr == nil {
+		dashboardErr = dashboards.VerifyAllNodes(c.URL, c.RecoveryTimeout)
+	}
 	fmt.Printf("operations: %v; background readings: %d\n", record.CountOperations(), background.ReadingCount())
-	return errors.Join(loadErr, record.Verify())
+	fmt.Printf("dashboard operations: %v\n", dashboards.CountOperations())
+	return errors.Join(loadErr, dashboardErr, record.Verify())
 }
