@@ -127,7 +127,7 @@ type Status struct {
 // Counters are a Host's totals since it was opened.
 type Counters struct {
 	ReceivedEntryBytes, ReceivedSegmentBytes         int64
-	SentFrames, Syncs, FailedSyncs                   int64
+	SentFrames, ForwardedFrames, Syncs, FailedSyncs  int64
 	Proposals, Duplicates, DiskLookups, Resends      int64
 	Flushes, Merges, Installs, Repairs, LeaderStarts int64
 }

@@ -148,7 +148,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 	handover, cancel := context.WithTimeout(ctx, 2*electionTicks*TickInterval)
 	defer cancel()
 	// After a failed handover the other replicas hold an election.
-	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
+	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0 && !e.host.isForwarding(), nil })
 	isFirstCall := e.update(func() {
 		e.startHeldWrites()
 		e.host.Interrupt()

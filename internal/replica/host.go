@@ -82,6 +82,7 @@ type Host struct {
 	advanceQueue, sendQueue, syncQueue []*group
 
 	peers          peerTable
+	relays         relayTable
 	router         router
 	persistence    persistence
 	maintenance    maintenance
@@ -111,6 +112,7 @@ func (h *Host) Tick() {
 	h.tickRemovals()
 	h.tickPlacement()
 	h.expireWriteCounts()
+	h.tickRelays()
 	h.tickLeaderQueries()
 	h.router.needsScan = true
 }
@@ -144,6 +146,7 @@ func (h *Host) Advance() {
 // SetPlacement replaces the placement. The Host retains the map.
 func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 	h.options.Placement = placement
+	h.assignRelays()
 }
 
 func (h *Host) addGroup(g *group) {

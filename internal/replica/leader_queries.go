@@ -44,6 +44,10 @@ func (h *Host) queryLeader(shard topology.ShardID, r *route, isAnswerRequired bo
 		if likelyLeader == 0 {
 			likelyLeader = nodes[0]
 		}
+		// A relay that has not answered yet must be asked anyway. Waiting for it saves a connection to the leader.
+		if relay := h.findPeer(likelyLeader).relay; relay != nil && relay.level < levelRelay && r.term == 0 {
+			likelyLeader = relay.node
+		}
 		r.nextQueryTick, r.isQueryUnanswered = h.now+heartbeatTicks, true
 		h.beginRecord(likelyLeader, recordLeaderQuery, shard)
 	default:
@@ -67,9 +71,9 @@ func (h *Host) sendQueuedQueries() {
 		r := h.findRoute(query.shard)
 		r.isQueryQueued = false
 		if r.confirmation == query.confirmation {
-			frameCount := len(h.peers.queue)
+			frameCount := h.peers.countQueuedFrames()
 			h.askReplicas(query.shard, r)
-			queries.spentFrames += len(h.peers.queue) - frameCount
+			queries.spentFrames += h.peers.countQueuedFrames() - frameCount
 		}
 	}
 }

@@ -46,6 +46,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		map[string]int64{"appended": counters.Proposals, "duplicate": counters.Duplicates, "disk_lookup": counters.DiskLookups, "resent": counters.Resends})
 	emit(counter, "malformed_entries_total", "Log entries that local replicas skipped because a row was malformed.", written.MalformedBatches)
 	emit(counter, "frames_sent_total", "Replication frames sent to peers.", counters.SentFrames)
+	emit(counter, "frames_forwarded_total", "Frames of other nodes that this node has relayed.", counters.ForwardedFrames)
 	emit(counter, "wal_syncs_total", "Frames synced to the write-ahead log.", counters.Syncs)
 	emit(counter, "wal_failed_syncs_total", "Failed writes of the write-ahead log.", counters.FailedSyncs)
 	emit(counter, "leader_starts_total", "Terms in which a local replica became leader.", counters.LeaderStarts)

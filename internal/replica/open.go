@@ -49,9 +49,9 @@ func OpenHost(options HostOptions, env Environment) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.options.WAL.Incarnation = options.Random.Uint64()
 	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Random: options.Random}
-	h.peers = peerTable{byNode: map[topology.NodeID]*peer{}, receivedSequences: map[uint64]uint64{}}
+	h.peers = newPeerTable(options.Node)
 	h.router = router{routes: map[topology.ShardID]*route{}, attempts: map[uint64]*attempt{}, lastRequestID: options.Random.Uint64()}
-	h.peers.loopback.node = options.Node
+	h.assignRelays()
 
 	r := replay{host: h, groups: map[replicaKey]*replayedGroup{}}
 	if err := r.run(); err != nil {

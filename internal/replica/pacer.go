@@ -44,6 +44,7 @@ type pacer struct {
 	// busyUntil keeps waves going between two that overlap no other write.
 	busyUntil time.Duration
 	syncCount uint64
+	remote    remotePacer
 }
 
 type holdSample struct{ waveCount, writeCount, lateCount int }
@@ -77,7 +78,8 @@ func (e *Engine) releaseWrites(now time.Duration) bool {
 	h, p := e.host, &e.pacer
 	isFollowing := h.hasPeerProposals && now >= p.releaseDue-p.maxDelay/2
 	h.hasPeerProposals = false
-	if len(p.held) == 0 || now < p.releaseDue && !isFollowing && p.heldBytes < waveBytes {
+	isDue := p.remote.isWaveDue(now, p.maxDelay, now >= p.releaseDue || isFollowing)
+	if len(p.held) == 0 || !isDue && p.heldBytes < waveBytes {
 		return false
 	}
 	if p.isFullHold && p.heldBytes < waveBytes {
@@ -128,13 +130,14 @@ func (e *Engine) emitOutputs() {
 	if p.syncCount != h.persistence.syncCount { // The acknowledgments of a sync are a whole wave already.
 		p.syncCount, delay = h.persistence.syncCount, 0
 	}
-	if h.HasFrames() && isStepDue(&p.sendDue, now, delay, h.unsentBytes) {
-		h.SendFrames()
+	if h.hasGroupFrames() && isStepDue(&p.sendDue, now, delay, h.unsentBytes) {
+		h.sendGroupFrames()
 	} else if hasReleased {
 		h.sendQueuedFrames()
 	}
+	remoteDue := e.emitRemoteFrames(now, hasReleased)
 	due := p.timerDue
-	for _, stepDue := range [...]time.Duration{p.releaseDue, p.sendDue, p.syncDue} {
+	for _, stepDue := range [...]time.Duration{p.releaseDue, p.sendDue, p.syncDue, remoteDue} {
 		if stepDue > now && (due == 0 || stepDue < due) {
 			due = stepDue
 		}

@@ -63,10 +63,10 @@ func (h *Host) updateRoute(shard topology.ShardID, info routeInfo, isFromLeader 
 	if consensus.EpochOf(info.term) == consensus.EpochOf(r.term) {
 		info.commit = max(info.commit, r.commit)
 	}
-	r.routeInfo = info
+	r.routeInfo, r.isQueryUnanswered = info, false
 	if isFromLeader {
 		h.router.confirmationCount++
-		r.confirmation, r.trustTick, r.isQueryUnanswered = h.router.confirmationCount, h.now+suspectTicks, false
+		r.confirmation, r.trustTick = h.router.confirmationCount, h.now+suspectTicks
 	}
 }
 

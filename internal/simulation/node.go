@@ -142,7 +142,7 @@ func (n *node) stop(isPowerLoss bool) {
 func (n *node) addCounters() {
 	counters := n.process.host.Counters()
 	n.s.counts.Add(Counts{
-		"duplicate recognized": counters.Duplicates, "batch ID disk lookup": counters.DiskLookups, "proposal resent": counters.Resends,
+		"duplicate recognized": counters.Duplicates, "batch ID disk lookup": counters.DiskLookups, "frame forwarded": counters.ForwardedFrames, "proposal resent": counters.Resends,
 		"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs,
 		"leader elected": counters.LeaderStarts, "WAL append failed": counters.FailedSyncs,
 	})
