@@ -68,6 +68,7 @@ type Engine struct {
 	stopped       chan struct{}
 
 	pendingWriteBytes atomic.Int64
+	readBackoff       nodeBackoff
 
 	mutex     sync.Mutex
 	host      *Host
@@ -107,6 +108,7 @@ func Start(config Config) (*Engine, error) {
 		config.Registerer.MustRegister(collector{e})
 	}
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
+	config.Transport.HandleExchange(readStatePath, e.serveReadStates)
 	config.Transport.SetReceiver((*engineEnvironment)(e))
 	e.jobs.Go(e.runTicks)
 	return e, nil
@@ -207,8 +209,12 @@ func (e *Engine) PendingWriteBytes() int64 { return e.pendingWriteBytes.Load() }
 // Read returns a snapshot of the local replica of each shard. A linearizable read fails with
 // ErrNotLeader unless the shard is led here; any other with ErrNoReplica or ErrRecovering.
 func (e *Engine) Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []ReadResult {
+	return e.awaitRead(ctx, &Read{Shards: shards, IsLinearizable: isLinearizable})
+}
+
+func (e *Engine) awaitRead(ctx context.Context, read *Read) []ReadResult {
 	done := make(chan []ReadResult, 1)
-	read := &Read{Shards: shards, IsLinearizable: isLinearizable, Done: func(results []ReadResult) { done <- results }}
+	read.Done = func(results []ReadResult) { done <- results }
 	err := ErrStopped
 	if e.update(func() { e.host.StartRead(read) }) {
 		select {
@@ -219,7 +225,7 @@ func (e *Engine) Read(ctx context.Context, shards []topology.ShardID, isLineariz
 			go func() { releaseSnapshots(<-done) }()
 		}
 	}
-	results := make([]ReadResult, len(shards))
+	results := make([]ReadResult, len(read.Shards))
 	for i := range results {
 		results[i].Err = err
 	}

@@ -83,6 +83,7 @@ func (g *group) FindSegment(index uint64) (last uint64, sizeBytes int64, ok bool
 func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
 
 func (h *Host) advanceGroup(g *group) {
+	h.readStates.publish(g)
 	if leader, term := g.core.Leader(), g.core.Term(); leader != g.leader || term != g.term {
 		g.leader, g.term = leader, term
 		h.handleLeaderChange(g)

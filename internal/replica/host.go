@@ -91,6 +91,7 @@ type Host struct {
 	fitness        fitness
 	lookupCount    int
 	placementReads placementReads
+	readStates     readStateTable
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
 	// hasPeerProposals is set when a proposal arrives from another node.

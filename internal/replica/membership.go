@@ -113,6 +113,7 @@ func (h *Host) DropReplica(shard topology.ShardID, id topology.ReplicaID) error 
 		return fmt.Errorf("cannot drop replica %v: it leads shard %d", id, shard)
 	}
 	g.isDropped, g.dropSyncCount = true, h.persistence.startCount+1
+	h.readStates.publish(g)
 	h.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	h.cancelTransfer(g)

@@ -1,6 +1,13 @@
 package replica
 
-import "github.com/juniper-grid/sensorlog/internal/topology"
+import (
+	"errors"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+var errUnconfirmed = errors.New("the peer's state does not confirm the read")
 
 // Read is a request for snapshots of local replicas.
 type Read struct {
@@ -8,6 +15,9 @@ type Read struct {
 	// IsLinearizable requires each replica to lead and to confirm that with a
 	// heartbeat round that starts after StartRead.
 	IsLinearizable bool
+	// PeerStates, unless nil, makes the read linearizable without a round, on a leader or a follower. It holds, for each
+	// shard, the state that another replica had after the read arrived. StartRead does not retain it.
+	PeerStates []consensus.ReadState
 	// Done is called once, with one result per shard.
 	Done func([]ReadResult)
 
@@ -15,20 +25,23 @@ type Read struct {
 	pendingCount int
 }
 
+// pendingRead waits until round is confirmed and index is applied.
 type pendingRead struct {
-	read  *Read
-	slot  int
-	round uint64
+	read         *Read
+	slot         int
+	round, index uint64
 }
 
-// StartRead starts read. It always completes, since a leader without a majority steps down.
+// StartRead starts read. A round always ends, since a leader without a majority steps down.
 func (h *Host) StartRead(read *Read) {
 	read.results, read.pendingCount = make([]ReadResult, len(read.Shards)), len(read.Shards)+1
 	for slot, shard := range read.Shards {
 		g := h.groups[shard]
 		switch {
+		case read.PeerStates != nil && g != nil:
+			h.startPeerRead(g, read, slot)
 		case read.IsLinearizable && g != nil && g.isLeader():
-			g.reads = append(g.reads, pendingRead{read, slot, g.core.RequestRead()})
+			g.reads = append(g.reads, pendingRead{read: read, slot: slot, round: g.core.RequestRead()})
 			h.touch(g)
 		case read.IsLinearizable:
 			read.complete(slot, ReadResult{Err: ErrNotLeader})
@@ -43,6 +56,18 @@ func (h *Host) StartRead(read *Read) {
 	read.decrement()
 }
 
+func (h *Host) startPeerRead(g *group, read *Read, slot int) {
+	switch index, ok := g.core.ConfirmRead(&read.PeerStates[slot]); {
+	case !ok:
+		read.complete(slot, ReadResult{Err: errUnconfirmed})
+	case g.core.Applied() >= index:
+		read.complete(slot, g.takeSnapshot())
+	default:
+		g.reads = append(g.reads, pendingRead{read: read, slot: slot, index: index})
+		h.touch(g)
+	}
+}
+
 func (read *Read) complete(slot int, result ReadResult) {
 	read.results[slot] = result
 	read.decrement()
@@ -55,14 +80,16 @@ func (read *Read) decrement() {
 }
 
 func (g *group) serveConfirmedReads() {
-	confirmed := g.core.ConfirmedReadRound()
-	count := 0
-	for ; count < len(g.reads) && g.reads[count].round <= confirmed; count++ {
-		g.reads[count].read.complete(g.reads[count].slot, g.takeSnapshot())
+	confirmed, waiting := g.core.ConfirmedReadRound(), g.reads[:0]
+	for _, pending := range g.reads {
+		if pending.round <= confirmed && pending.index <= g.core.Applied() {
+			pending.read.complete(pending.slot, g.takeSnapshot())
+		} else {
+			waiting = append(waiting, pending)
+		}
 	}
-	remaining := copy(g.reads, g.reads[count:])
-	clear(g.reads[remaining:])
-	g.reads = g.reads[:remaining]
+	clear(g.reads[len(waiting):])
+	g.reads = waiting
 }
 
 func (g *group) failReads(err error) {

@@ -24,6 +24,8 @@ var everySeries = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqua
 type readPlan struct {
 	model          *shardModel
 	isLinearizable bool
+	// peer, unless nil, is the node whose state confirms a linearizable read in place of a heartbeat round.
+	peer *node
 	// isThorough makes the read run every kind of query, instead of one.
 	isThorough bool
 	// holdTime is how long the snapshot is kept before it is queried, while files are merged and replaced.
@@ -44,7 +46,15 @@ func (s *simulation) startRead() {
 			return !status.IsLeader
 		})
 		if len(leaders) > 0 {
-			n = pick(s, leaders...)
+			leader := pick(s, leaders...)
+			switch other := n; {
+			case other == leader || s.chance(0.3):
+				n = leader
+			case s.chance(0.5):
+				n, plan.peer = leader, other
+			default:
+				plan.peer = leader
+			}
 		}
 	}
 	if p := n.process; p != nil && !n.isAbandoned {
@@ -59,7 +69,7 @@ func (s *simulation) read(p *process, plan readPlan, done func(error)) {
 	if plan.isLinearizable {
 		minIndex = model.visibleIndex
 	}
-	p.host.StartRead(&replica.Read{Shards: []topology.ShardID{model.shard}, IsLinearizable: plan.isLinearizable, Done: func(results []replica.ReadResult) {
+	read := &replica.Read{Shards: []topology.ShardID{model.shard}, IsLinearizable: plan.isLinearizable, Done: func(results []replica.ReadResult) {
 		result := results[0]
 		if result.Err != nil {
 			if errors.Is(result.Err, replica.ErrRecovering) {
@@ -72,7 +82,7 @@ func (s *simulation) read(p *process, plan readPlan, done func(error)) {
 			s.fail("node %d read shard %d at index %d, expected %d to %d", p.node.id, model.shard, result.Index, minIndex, len(model.entries))
 		}
 		if plan.isLinearizable {
-			s.counts["leader read"]++
+			s.counts[describeRead(p.node, plan)]++
 			model.visibleIndex = max(model.visibleIndex, result.Index)
 		} else {
 			s.counts["follower read"]++
@@ -88,7 +98,34 @@ func (s *simulation) read(p *process, plan readPlan, done func(error)) {
 			s.counts["read of an old snapshot"]++
 			done(s.checkSnapshot(p.node, plan, result))
 		})
-	}})
+	}}
+	if plan.peer == nil {
+		p.host.StartRead(read)
+	} else {
+		s.readWithPeer(p, plan.peer, read)
+	}
+}
+
+// readWithPeer fetches the peer's state through any partition, which pairs stale replicas more often than a network would.
+func (s *simulation) readWithPeer(p *process, peer *node, read *replica.Read) {
+	if peer.process == nil || peer.isAbandoned {
+		return
+	}
+	reply, err := peer.process.host.AnswerReadStates(nil, replica.EncodeReadStateRequest(nil, read.Shards))
+	if err == nil {
+		read.PeerStates = append(read.PeerStates, replica.DecodeReadState(reply, 0))
+		p.deliver(s.delay(pick(s, time.Millisecond, time.Second)), func() { p.host.StartRead(read) })
+	}
+}
+
+func describeRead(n *node, plan readPlan) string {
+	if plan.peer == nil {
+		return "leader read"
+	}
+	if status, _ := n.findStatus(plan.model.shard); status.IsLeader {
+		return "peer read on a leader"
+	}
+	return "peer read on a follower"
 }
 
 // checkSnapshot compares queries of the snapshot with the model, and releases it. It returns their error.
