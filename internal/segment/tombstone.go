@@ -16,6 +16,11 @@ func MakeSeriesID(source row.SourceID, field row.FieldIndex) SeriesID {
 	return SeriesID(source&^ArchiveSource)<<32 | SeriesID(field)
 }
 
+// Split is the inverse of MakeSeriesID.
+func (id SeriesID) Split() (row.SourceID, row.FieldIndex) {
+	return row.SourceID(id >> 32), row.FieldIndex(id)
+}
+
 // Tombstone is a deletion. It hides the writes before Index to Series within Times. It is immutable.
 type Tombstone struct {
 	Index uint64

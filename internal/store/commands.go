@@ -165,7 +165,7 @@ func (s *Store) applyDeletion(index uint64, arguments *segment.Parser) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.latestCache = nil
+	s.cache = nil
 	tombstone.Floor = s.floors.Readings
 	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)
 	if len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {

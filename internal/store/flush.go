@@ -53,6 +53,7 @@ func (s *Store) flushOldest() error {
 	}
 	defer s.unpinSegment(stored)
 	stored.tombstones, stored.recentSpan = tombstones, table.batches.span
+	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
 	defer failpoint.Reach(failpoint.AfterManifestSwitch)
 	return s.commitSegment(stored, nil)

@@ -55,6 +55,6 @@ func (s *Store) Install(download *Download, applied Position) error {
 				panic(fmt.Sprintf("%s: segment [%d, %d] contradicts the catalog: %v", s.directory, stored.First, stored.Last.Index, err))
 			}
 		}
-		return func() { s.active, s.latestCache = newMemtable(s.version.durable.Index+1, s.catalog.Mark()), nil }
+		return func() { s.active, s.cache = newMemtable(s.version.durable.Index+1, s.catalog.Mark()), nil }
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -20,6 +21,7 @@ type latestSearch struct {
 	text       []byte
 	deleted    []row.TimeRange
 	cursor     cursor
+	order      []row.FieldIndex
 }
 
 type latestCandidate struct {
@@ -77,6 +79,7 @@ type LatestRow struct {
 }
 
 // Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
+// The fields ascend by name. In that order the sources of one model share their names, whichever field arrived first.
 func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
 ) error {
@@ -131,7 +134,7 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	latest, search := &r.latestRow, &r.latest
 	latest.reset()
 	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	if count := len(selection.Fields); count > 0 && r.snapshot.latestCache != nil &&
+	if count := len(selection.Fields); count > 0 && r.snapshot.cache != nil &&
 		(count >= minCachedFields || r.snapshot.locateSource(selection.Source).rowCount == 0) {
 		if fieldCount := r.snapshot.Catalog().FieldCount(selection.Source); count*minCachedFields >= fieldCount {
 			if isServed, err := r.copyCachedLatest(selection, times, fieldCount); isServed || err != nil {
@@ -146,12 +149,22 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	if err := r.searchLayers(searchPosition{}); err != nil {
 		return nil, err
 	}
-	for i, field := range selection.Fields {
+	for _, i := range r.sortByName(selection) {
 		if candidate := &search.candidates[i]; candidate.found {
-			latest.addReading(field, candidate.timestamp, candidate.value)
+			latest.addReading(selection.Fields[i], candidate.timestamp, candidate.value)
 		}
 	}
 	return latest, nil
+}
+
+// sortByName returns the indexes of selection.Fields in the order of their names. It is valid until the next call.
+func (r *Reader) sortByName(selection catalog.Selection) []row.FieldIndex {
+	index, order := r.snapshot.Catalog(), append(r.latest.order[:0], catalog.ListFields(len(selection.Fields))...)
+	slices.SortFunc(order, func(left, right row.FieldIndex) int {
+		return strings.Compare(index.FieldName(selection.Source, selection.Fields[left]), index.FieldName(selection.Source, selection.Fields[right]))
+	})
+	r.latest.order = order
+	return order
 }
 
 // searchLayers updates the candidates from the layers that hold anything after the given position.

@@ -17,63 +17,27 @@ const (
 	// maxLatestCacheBytes bounds the cache of one store. It is emptied when it is full.
 	maxLatestCacheBytes = 2 << 20
 	latestEntryBytes    = 200
-	latestFieldBytes    = 17
+	latestFieldBytes    = 21
 	// Past these limits an entry is rebuilt by a search from the newest row back, which can stop early and drops old text.
-	maxOverwrittenRows      = 256
+	maxOverwrittenRows      = 4096
 	maxOverwrittenTextBytes = 4 << 10
+	// maxIdleFlushes is the number of flushes that keep an entry current after its last query.
+	maxIdleFlushes = 2
 )
 
-// latestCache remembers the latest reading of every field of recently queried sources. Without it, one slow or
+// latestEntry remembers the latest reading of every field of a recently queried source. Without it, one slow or
 // silent field makes each query decode all rows of its source back to that field's last reading.
-//
-// Writes never touch it. An entry records its log position, and the next query searches only what is newer.
-// That is valid as long as the log only adds readings, so a deletion or an install gives the store a new cache.
-type latestCache struct {
-	generation uint64 // Unique within the node. Windows are filed under it, so they expire with this cache.
-
-	mutex     sync.Mutex
-	entries   map[row.SourceID]*latestEntry
-	sizeBytes int
-}
-
 type latestEntry struct {
-	mutex      sync.Mutex
-	position   searchPosition
-	floor      int64   // A retention entry raises it without changing position.
-	timestamps []int64 // By field, like values.
-	values     codec.Column
-	names      unique.Handle[catalog.NameList] // Sources of one model share it.
-}
-
-// searchPosition is the log position after the first rowCount rows of the memtable that starts at
-// index first. The zero value is the start of the log.
-type searchPosition struct {
-	first    uint64
-	rowCount uint32
-}
-
-func (p searchPosition) isAfter(other searchPosition) bool {
-	return p.first > other.first || p.first == other.first && p.rowCount > other.rowCount
-}
-
-func (c *latestCache) findEntry(source row.SourceID) *latestEntry {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.entries == nil || c.sizeBytes > maxLatestCacheBytes {
-		c.entries, c.sizeBytes = map[row.SourceID]*latestEntry{}, 0
-	}
-	entry := c.entries[source]
-	if entry == nil {
-		entry = new(latestEntry)
-		c.entries[source], c.sizeBytes = entry, c.sizeBytes+latestEntryBytes
-	}
-	return entry
-}
-
-func (c *latestCache) addBytes(count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.sizeBytes += count
+	mutex sync.Mutex
+	// The entry reflects all rows through position and none after limit. They differ only after an incomplete update.
+	position, limit searchPosition
+	floor           int64   // A retention entry raises it without changing position.
+	timestamps      []int64 // By field, like values. The least timestamp where the kind is kindAbsent.
+	values          codec.Column
+	sortedFields    []row.FieldIndex // By name.
+	names           unique.Handle[catalog.NameList]
+	wasDense        bool // The last applied row had every field.
+	idleFlushCount  uint8
 }
 
 func (e *latestEntry) estimateBytes() int {
@@ -83,30 +47,33 @@ func (e *latestEntry) estimateBytes() int {
 // copyCachedLatest updates the source's entry and copies the selected readings to r.latestRow. It reports
 // false if the entry is newer than the snapshot, or if one of the readings is after times.
 func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRange, fieldCount int) (bool, error) {
-	position, entry := r.snapshot.locateSource(selection.Source), r.snapshot.latestCache.findEntry(selection.Source)
+	entries := &r.snapshot.cache.latest
+	position, entry := r.snapshot.locateSource(selection.Source), entries.findEntry(selection.Source, latestEntryBytes, maxLatestCacheBytes)
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
-	if entry.position.isAfter(position) || len(entry.timestamps) > 0 && entry.floor > r.snapshot.floors.Readings {
+	if entry.limit.isAfter(position) || len(entry.timestamps) > 0 && entry.floor > r.snapshot.floors.Readings {
 		return false, nil
 	}
 	previousBytes := entry.estimateBytes()
-	if fieldCount > len(entry.timestamps) || entry.position != position && !r.overwriteLatest(entry, position) {
+	entry.limit = position
+	if fieldCount > len(entry.timestamps) || entry.position != position && !r.overwriteLatest(entry, selection.Source) {
 		if err := r.searchIntoEntry(entry, selection.Source, max(fieldCount, len(entry.timestamps))); err != nil {
 			return false, err
 		}
 	}
-	if entry.position = position; entry.estimateBytes() != previousBytes {
-		r.snapshot.latestCache.addBytes(entry.estimateBytes() - previousBytes)
-	}
+	entry.position, entry.idleFlushCount = position, 0
+	entries.addBytes(entry.estimateBytes() - previousBytes)
 
 	latest := &r.latestRow
-	if count := len(entry.timestamps); len(selection.Fields) == count && entry.isComplete(times) {
-		latest.Fields, latest.Names = append(latest.Fields, selection.Fields...), entry.names.Value()
-		latest.Timestamps = append(latest.Timestamps, entry.timestamps...)
-		latest.Values.AppendRange(&entry.values, 0, count)
+	if len(selection.Fields) == len(entry.timestamps) && entry.copyCompleteRow(latest, times) {
 		return true, nil
 	}
-	for _, field := range selection.Fields {
+	for _, field := range entry.sortedFields {
+		if len(selection.Fields) < len(entry.sortedFields) {
+			if _, isSelected := slices.BinarySearch(selection.Fields, field); !isSelected {
+				continue
+			}
+		}
 		switch timestamp := entry.timestamps[field]; {
 		case entry.values.Kinds[field] == kindAbsent || timestamp < times.Min:
 		case timestamp > times.Max:
@@ -118,56 +85,95 @@ func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRan
 	return true, nil
 }
 
-// isComplete reports whether every field has a reading within times.
-func (e *latestEntry) isComplete(times row.TimeRange) bool {
-	kinds := e.values.Kinds[:len(e.timestamps)]
-	for field, timestamp := range e.timestamps {
-		if kinds[field] == kindAbsent || !times.Contains(timestamp) {
+// copyCompleteRow fills the empty dst, unless a field lacks a reading within times.
+func (e *latestEntry) copyCompleteRow(dst *LatestRow, times row.TimeRange) bool {
+	count := len(e.sortedFields)
+	timestamps := slices.Grow(dst.Timestamps, count)[:count]
+	kinds, bits := slices.Grow(dst.Values.Kinds, count)[:count], slices.Grow(dst.Values.Bits, count)[:count]
+	for index, field := range e.sortedFields {
+		timestamp, kind := e.timestamps[field], e.values.Kinds[field]
+		if kind == kindAbsent || !times.Contains(timestamp) {
 			return false
 		}
+		timestamps[index], kinds[index], bits[index] = timestamp, kind, e.values.Bits[field]
 	}
+	dst.Fields, dst.Names, dst.Timestamps = append(dst.Fields, e.sortedFields...), e.names.Value(), timestamps
+	dst.Values.Kinds, dst.Values.Bits, dst.Values.Text = kinds, bits, append(dst.Values.Text, e.values.Text...)
 	return true
 }
 
-// overwriteLatest applies the source's rows through position to the entry, in place. It reports false unless they
-// are few and all in the active memtable; it may then have applied a part of the newest. No tombstone follows them.
-func (r *Reader) overwriteLatest(entry *latestEntry, position searchPosition) bool {
-	if entry.position.first != position.first || len(entry.values.Text) > maxOverwrittenTextBytes {
-		return false
+// overwriteLatest applies the source's rows after the entry's position, in place. It reports false unless they are
+// few and all in memtables; it may then have applied some of them. No tombstone follows them.
+func (r *Reader) overwriteLatest(entry *latestEntry, source row.SourceID) bool {
+	views, last := r.snapshot.listMemtablesFrom(entry.position), entry.position.rowCount
+	for i := range views {
+		if !r.overwriteFromMemtable(entry, &views[i], views[i].findNewestRow(source), last) {
+			return false
+		}
+		last = 0
 	}
-	view := r.snapshot.findActiveView()
-	newest := view.table.links.at(position.rowCount)
-	if encoded := view.readRow(newest); encoded.Timestamp() == newest.maxTimestamp && entry.overwriteFields(encoded, true) {
-		return true // The row supersedes all others.
-	}
-	if r.newRows = view.appendRowNumbers(r.newRows[:0], position.rowCount, entry.position.rowCount); len(r.newRows) > maxOverwrittenRows {
-		return false
-	}
-	for _, number := range slices.Backward(r.newRows) {
-		entry.overwriteFields(view.readRow(view.table.links.at(number)), false)
-	}
-	return true
+	return views != nil
 }
 
-// overwriteFields applies a row, and reports whether it has as many values as the entry has fields.
-// With stopsAtGap it returns false at the first value that is not of the next field.
-func (e *latestEntry) overwriteFields(encoded row.Row, stopsAtGap bool) (isComplete bool) {
-	timestamp, timestamps, count := encoded.Timestamp(), e.timestamps, 0
-	kinds, bits := e.values.Kinds[:len(timestamps)], e.values.Bits[:len(timestamps)]
+func (r *Reader) overwriteFromMemtable(entry *latestEntry, view *memtableView, newest, last uint32) (ok bool) {
+	if newest <= last {
+		return true
+	}
+	if link := view.table.links.at(newest); entry.wasDense && len(entry.values.Text) <= maxOverwrittenTextBytes {
+		if encoded := view.readRow(link); encoded.Timestamp() == link.maxTimestamp {
+			if entry.overwriteFields(encoded); entry.wasDense {
+				return true // The row supersedes the memtable's others.
+			}
+		}
+	}
+	r.newRows, ok = view.listNewRows(r.newRows, newest, last, maxOverwrittenRows)
+	for _, added := range r.newRows {
+		if len(entry.values.Text) > maxOverwrittenTextBytes {
+			return false
+		}
+		entry.overwriteFields(view.readRow(view.table.links.at(added.number)))
+	}
+	return ok
+}
+
+func (e *latestEntry) overwriteFields(encoded row.Row) {
+	var isFinished bool
+	if isFinished, e.wasDense = encoded.ScatterNumbers(e.timestamps, e.values.Kinds, e.values.Bits); isFinished {
+		return
+	}
+	timestamp, count, isOrdered := encoded.Timestamp(), 0, true
 	for values := encoded.Values(); values.Next(); count++ {
 		field := int(values.Field)
-		if stopsAtGap && field != count {
-			return false
-		}
-		if field >= len(timestamps) || timestamp < timestamps[field] && kinds[field] != kindAbsent {
+		if isOrdered = isOrdered && field == count; field >= len(e.timestamps) || timestamp < e.timestamps[field] {
 			continue
 		}
-		timestamps[field], kinds[field], bits[field] = timestamp, values.Value.Kind, values.Value.Bits
+		e.timestamps[field], e.values.Kinds[field], e.values.Bits[field] = timestamp, values.Value.Kind, values.Value.Bits
 		if values.Value.Kind == row.KindString {
-			bits[field] = e.values.AppendText(values.Value.Text)
+			e.values.Bits[field] = e.values.AppendText(values.Value.Text)
 		}
 	}
-	return count == len(timestamps)
+	e.wasDense = isOrdered && count == len(e.timestamps)
+}
+
+// advanceLatestEntries updates the recently used entries whose position is in the memtable that starts at index first.
+func (r *Reader) advanceLatestEntries(first uint64) {
+	entries := &r.snapshot.cache.latest
+	for source, entry := range entries.copyEntries() {
+		if !entry.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.
+			continue
+		}
+		position := r.snapshot.locateSource(source)
+		if entry.position.first == first && entry.idleFlushCount < maxIdleFlushes && !entry.limit.isAfter(position) &&
+			r.snapshot.Catalog().FieldCount(source) == len(entry.timestamps) {
+			previousBytes := entry.estimateBytes()
+			entry.limit = position
+			if entry.idleFlushCount++; r.overwriteLatest(entry, source) {
+				entry.position = position
+			}
+			entries.addBytes(entry.estimateBytes() - previousBytes)
+		}
+		entry.mutex.Unlock()
+	}
 }
 
 // searchIntoEntry lays the layers after the entry's position over it, from the retention floor on.
@@ -181,7 +187,8 @@ func (r *Reader) searchIntoEntry(entry *latestEntry, source row.SourceID, fieldC
 		return err
 	}
 	if fieldCount > len(entry.timestamps) {
-		entry.names = unique.Make(r.snapshot.Catalog().ListNames(source, fields))
+		entry.sortedFields = slices.Clone(r.sortByName(catalog.Selection{Source: source, Fields: fields}))
+		entry.names = unique.Make(r.snapshot.Catalog().ListNames(source, entry.sortedFields))
 	}
 	entry.storeCandidates(search)
 	entry.floor = r.snapshot.floors.Readings
@@ -212,11 +219,11 @@ func (e *latestEntry) storeCandidates(search *latestSearch) {
 		if candidate.isCached {
 			candidate.found, candidate.timestamp = true, candidate.timestamp+1
 		}
-		e.timestamps = append(e.timestamps, candidate.timestamp)
 		kind := candidate.value.Kind
 		if !candidate.found {
-			kind = kindAbsent
+			kind, candidate.timestamp = kindAbsent, row.AllTime.Min
 		}
+		e.timestamps = append(e.timestamps, candidate.timestamp)
 		if kind == row.KindString {
 			e.values.Append(candidate.value)
 		} else {

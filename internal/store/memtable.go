@@ -26,7 +26,7 @@ type memtable struct {
 	links    chunkedList[rowLink] // By row number.
 	chains   chunkedList[chain]   // By source ID.
 
-	projections projectionCache
+	projections boundedMap[segment.SeriesID, projection]
 
 	// Store.mutex guards these fields until the seal.
 	commandCount, rowCount uint32
@@ -120,14 +120,6 @@ func (v *memtableView) findNewestRow(source row.SourceID) uint32 {
 		number = v.table.links.at(number).previous
 	}
 	return number
-}
-
-// appendRowNumbers appends the chain of rows from newest back to, but without, the row numbered last.
-func (v *memtableView) appendRowNumbers(dst []uint32, newest, last uint32) []uint32 {
-	for number := newest; number > last; number = v.table.links.at(number).previous {
-		dst = append(dst, number)
-	}
-	return dst
 }
 
 func (v *memtableView) readRow(link *rowLink) row.Row {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
@@ -127,6 +128,7 @@ func (m *model) checkReadings(reader *Reader, selection catalog.Selection, times
 		readings := m.listReadings(nameSeries(names, selection.Source, field), times, m.floors.Readings)
 		expected, expectedLatest = append(expected, readings...), append(expectedLatest, readings[max(0, len(readings)-1):]...)
 	}
+	slices.SortFunc(expectedLatest, func(a, b testReading) int { return strings.Compare(a.series.field, b.series.field) })
 	if err := reader.Read(selection, times, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
 		for i, timestamp := range timestamps {
 			actual = append(actual, testReading{nameSeries(names, selection.Source, field), timestamp, cloneValue(values.Value(i))})
@@ -144,7 +146,26 @@ func (m *model) checkReadings(reader *Reader, selection catalog.Selection, times
 	}); err != nil {
 		return err
 	}
-	return compareReadings(fmt.Sprintf("Latest(%v, %v)", selection, times), actualLatest, expectedLatest)
+	if err := compareReadings(fmt.Sprintf("Latest(%v, %v)", selection, times), actualLatest, expectedLatest); err != nil {
+		return err
+	}
+	return checkLatestRow(reader, selection, times, expectedLatest)
+}
+
+func checkLatestRow(reader *Reader, selection catalog.Selection, times row.TimeRange, expected []testReading) error {
+	latest, err := reader.FindLatestRow(selection, times, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	names := reader.snapshot.Catalog()
+	if expectedNames := names.ListNames(selection.Source, latest.Fields); latest.Names != expectedNames {
+		return fmt.Errorf("FindLatestRow(%v, %v) has the names %q, expected %q", selection, times, latest.Names, expectedNames)
+	}
+	var actual []testReading
+	for i, field := range latest.Fields {
+		actual = append(actual, testReading{nameSeries(names, selection.Source, field), latest.Timestamps[i], latest.Values.Value(i)})
+	}
+	return compareReadings(fmt.Sprintf("FindLatestRow(%v, %v)", selection, times), actual, expected)
 }
 
 type testBucket struct {

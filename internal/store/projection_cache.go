@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -17,15 +16,9 @@ const (
 	projectionOverheadBytes = 96
 )
 
-// projectionCache holds the recently queried series of a memtable, each in contiguous memory. A source's rows are
-// scattered over all commands, so reading them takes three cache misses per row. With the cache, a repeated
+// projection holds a recently queried series of a memtable in contiguous memory. A source's rows are
+// scattered over all commands, so reading them takes three cache misses per row. With a projection, a repeated
 // query reads only the rows that are new.
-type projectionCache struct {
-	mutex     sync.Mutex
-	series    map[segment.SeriesID]*projection
-	sizeBytes int
-}
-
 type projection struct {
 	mutex     sync.Mutex
 	newestRow uint32 // The source's newest row that was searched.
@@ -34,43 +27,17 @@ type projection struct {
 	rows []byte
 }
 
-func (c *projectionCache) findProjection(series segment.SeriesID) *projection {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.series == nil || c.sizeBytes > maxProjectionCacheBytes {
-		c.series, c.sizeBytes = map[segment.SeriesID]*projection{}, 0
-	}
-	found := c.series[series]
-	if found == nil {
-		found = new(projection)
-		c.series[series], c.sizeBytes = found, c.sizeBytes+projectionOverheadBytes
-	}
-	return found
-}
-
-func (c *projectionCache) addBytes(count int) {
-	if count != 0 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.sizeBytes += count
-	}
-}
-
 // extend adds the source's rows through newestRow. It uses the memory of scratch.
 func (p *projection) extend(view *memtableView, newestRow uint32, fields []row.FieldIndex, scratch *sourceRows) {
-	added := scratch.entries[:0]
-	for number := newestRow; number > p.newestRow && len(added) <= maxProjectionRows; number = view.table.links.at(number).previous {
-		added = append(added, rowEntry{number: number})
-	}
-	view.loadTimestamps(added)
+	added, isListed := view.listNewRows(scratch.entries, newestRow, p.newestRow, maxProjectionRows)
 	rows, previousCapacity := p.rows, cap(p.rows)
-	for _, entry := range slices.Backward(added) {
+	for _, entry := range added {
 		link, start := view.table.links.at(entry.number), len(rows)
 		if rows = appendProjection(rows, link, view.readRow(link), fields); len(rows) > start {
 			row.PutHeader(rows[start:], row.SourceID(entry.number), entry.timestamp)
 		}
 	}
-	if p.oversized = len(added) > maxProjectionRows || len(rows) > maxProjectionBytes; p.oversized {
+	if p.oversized = !isListed || len(rows) > maxProjectionBytes; p.oversized {
 		rows = nil
 	}
 	p.rows, p.newestRow, scratch.entries = rows, newestRow, added
@@ -79,7 +46,7 @@ func (p *projection) extend(view *memtableView, newestRow uint32, fields []row.F
 
 // collectCached is collect for one field. It reports false if the series is too long for the cache.
 func (s *sourceRows) collectCached(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) bool {
-	cached := view.table.projections.findProjection(segment.MakeSeriesID(source, fields[0]))
+	cached := view.table.projections.findEntry(segment.MakeSeriesID(source, fields[0]), projectionOverheadBytes, maxProjectionCacheBytes)
 	cached.mutex.Lock()
 	if newestRow := view.findNewestRow(source); newestRow > cached.newestRow && !cached.oversized {
 		cached.extend(view, newestRow, fields, s)

@@ -32,12 +32,14 @@ type Reader struct {
 	headers    headerCache
 	transposer transposer
 
-	active, idle []*cursor
-	collector    collector
-	summarizer   summarizer
-	latest       latestSearch
-	latestRow    LatestRow
-	newRows      []uint32
+	active, idle    []*cursor
+	collector       collector
+	summarizer      summarizer
+	latest          latestSearch
+	latestRow       LatestRow
+	newRows         []rowEntry
+	olderSummarizer summarizer
+	windows         *shardWindows // Nil until first used.
 }
 
 // part is the data of the current source in one layer.
@@ -60,7 +62,7 @@ func (r *Reader) detach() {
 		}
 	}
 	r.headers.trim()
-	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
+	r.snapshot, r.archiveReader, r.windows, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil, nil
 }
 
 func (r *Reader) openSegment(rank int) *segment.Reader {

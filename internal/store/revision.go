@@ -33,7 +33,7 @@ func (s *Store) recordSeal(table *memtable) {
 // Revision returns the state of a snapshot from Store.Snapshot.
 func (s *Snapshot) Revision() Revision {
 	active := s.findActiveView()
-	return Revision{s.latestCache.generation, searchPosition{active.table.first, active.rowCount}, s.floors}
+	return Revision{s.cache.id, searchPosition{active.table.first, active.rowCount}, s.floors}
 }
 
 // BoundChanges returns a range outside which the snapshot has the same readings as that of an earlier revision.

@@ -35,7 +35,7 @@ type Shared struct {
 	windows windowCache
 	recent  recentBatches
 
-	lastGeneration atomic.Uint64 // See latestCache.generation.
+	lastGeneration atomic.Uint64 // See cacheGeneration.id.
 
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
@@ -93,7 +93,7 @@ func NewShared(options SharedOptions) *Shared {
 	shared := &Shared{
 		options: options,
 		cache:   segment.NewCache(options.CacheBytes*2/5, cmp.Or(options.MaxOpenFiles, 8192)),
-		windows: windowCache{capacityBytes: options.CacheBytes * 3 / 5, maxSpan: defaultMaxWindowSpan, now: options.Now},
+		windows: windowCache{capacityBytes: options.CacheBytes * 3 / 5, maxSpan: defaultMaxWindowSpan, tailSpan: defaultTailWindowSpan, now: options.Now},
 	}
 	shared.recent.initialize(options.Now)
 	return shared

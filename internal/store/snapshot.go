@@ -14,13 +14,13 @@ import (
 // Its layers are the segments and then the memtables. A layer's rank is its index in that order, and for
 // equal series and timestamps the greater rank wins.
 type Snapshot struct {
-	store       *Store
-	version     *version
-	memtables   []memtableView
-	tombstones  []*segment.Tombstone // Of all layers, in log order.
-	floors      Floors
-	latestCache *latestCache // Nil if the snapshot has no memtables.
-	seals       []sealRecord
+	store      *Store
+	version    *version
+	memtables  []memtableView
+	tombstones []*segment.Tombstone // Of all layers, in log order.
+	floors     Floors
+	cache      *cacheGeneration // Nil if the snapshot has no memtables.
+	seals      []sealRecord
 
 	memtableArray [2]memtableView // Saves an allocation in the usual case.
 	mutex         sync.Mutex
@@ -33,10 +33,10 @@ func (s *Store) Snapshot() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshot := s.newSnapshot(s.floors)
-	if s.latestCache == nil {
-		s.latestCache = &latestCache{generation: s.shared.lastGeneration.Add(1)}
+	if s.cache == nil {
+		s.cache = &cacheGeneration{id: s.shared.lastGeneration.Add(1)}
 	}
-	snapshot.latestCache, snapshot.seals, snapshot.memtables = s.latestCache, s.seals, snapshot.memtableArray[:0]
+	snapshot.cache, snapshot.seals, snapshot.memtables = s.cache, s.seals, snapshot.memtableArray[:0]
 	for _, table := range s.frozen {
 		snapshot.addMemtable(table)
 	}

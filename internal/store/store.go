@@ -43,9 +43,9 @@ type Store struct {
 	active         *memtable
 	frozen         []*memtable // Oldest first, and all newer than version.durable. Never modified in place.
 	version        *version
-	floors         segment.Floors // In force at the last applied entry.
-	latestCache    *latestCache   // Nil until the next snapshot.
-	seals          []sealRecord   // Oldest first. Never modified in place.
+	floors         segment.Floors   // In force at the last applied entry.
+	cache          *cacheGeneration // Nil until the next snapshot.
+	seals          []sealRecord     // Oldest first. Never modified in place.
 	lastFileNumber uint64
 	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
 	obsolete       []*storedSegment         // Unreferenced, and still on disk.

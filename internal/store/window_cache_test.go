@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -28,7 +29,7 @@ func TestSlidingWindowsEqualReplay(t *testing.T) {
 		for range 80 {
 			m := s.members[random.IntN(len(s.members))]
 			s.runStep(m)
-			m.shared.windows.maxSpan = 1 << 58
+			m.shared.windows.maxSpan, m.shared.windows.tailSpan = 1<<58, span/2
 			snapshot := m.Snapshot()
 			if m.applied >= snapshot.MinReadableIndex() {
 				if err := s.checkWindows(snapshot, m.applied, span); err != nil {
@@ -57,13 +58,21 @@ func (s *scenario) checkWindows(snapshot *Snapshot, index uint64, span int64) er
 		}
 	}
 	for source := range row.SourceID(min(2, snapshot.Catalog().SourceCount())) {
+		if selection := selectAllFields(snapshot.Catalog(), source); len(selection.Fields) > 0 && len(selection.Fields) < 10 {
+			if err := expected.checkReadings(reader, selection, row.TimeRange{Min: end - span, Max: math.MaxInt64}); err != nil {
+				return fmt.Errorf("index %d: %w", index, err)
+			}
+		}
 		for field := range row.FieldIndex(min(4, snapshot.Catalog().FieldCount(source))) {
 			times := row.TimeRange{Min: end - span>>s.random.IntN(2), Max: []int64{end, end, end + span, math.MaxInt64}[s.random.IntN(4)]}
+			if s.random.IntN(3) == 0 && end > math.MinInt64/2 {
+				times.Min = rollup.BucketStart(end, segment.Day)
+			}
 			if archived := expected.floors.clipArchived(times); archived.Min <= archived.Max {
 				times.Min, times.Max = expected.floors.Readings, max(times.Max, expected.floors.Readings)
 			}
 			selection := catalog.Selection{Source: source, Fields: []row.FieldIndex{field}}
-			if err := expected.checkSummaries(reader, selection, times, []int64{0, segment.TenMinutes}[s.random.IntN(2)]); err != nil {
+			if err := expected.checkSummaries(reader, selection, times, []int64{0, segment.TenMinutes, segment.Day}[s.random.IntN(3)]); err != nil {
 				return fmt.Errorf("index %d: %w", index, err)
 			}
 		}
@@ -75,8 +84,8 @@ func (s *scenario) checkWindows(snapshot *Snapshot, index uint64, span int64) er
 func countWindows(t *testing.T, cache *windowCache) (filledCount, rejectedCount int) {
 	t.Helper()
 	var sizeBytes int64
-	for i := range cache.partitions {
-		for _, w := range cache.partitions[i].windows {
+	for _, shard := range cache.shards {
+		for _, w := range shard.windows {
 			sizeBytes += windowOverheadBytes + windowReadingBytes*int64(cap(w.timestamps))
 			filledCount, rejectedCount = filledCount+min(1, len(w.timestamps)), rejectedCount+int(min(1, w.rejectedSpan))
 		}

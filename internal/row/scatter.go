@@ -1,0 +1,24 @@
+package row
+
+// ScatterNumbers stores each value of a numbered row, with the row's timestamp, at its field index in the parallel
+// arrays, unless the timestamp there is greater or the index is out of range. It stops at the first string.
+// It reports whether it reached the row's end, and whether the row has exactly one value per index.
+func (r Row) ScatterNumbers(timestamps []int64, kinds []Kind, bits []uint64) (isFinished, isDense bool) {
+	timestamp, field, hasJump := r.Timestamp(), uint64(0), false
+	kinds, bits = kinds[:len(timestamps)], bits[:len(timestamps)]
+	for offset := HeaderBytes; offset < len(r); {
+		kind, payload, end := readNumber(r, offset)
+		if offset = end; kind >= KindString {
+			if kind == KindString {
+				return false, false
+			}
+			field, hasJump = payload, true
+			continue
+		}
+		if field < uint64(len(timestamps)) && timestamps[field] <= timestamp {
+			timestamps[field], kinds[field], bits[field] = timestamp, kind, toBits(kind, payload)
+		}
+		field++
+	}
+	return true, !hasJump && field == uint64(len(timestamps))
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Writes never touch the read caches. An entry records its log position, and the next query applies only the rows
+// that are newer. That is valid as long as the log only adds readings, so a deletion or an install starts a new generation.
+
+// cacheGeneration is the cached state of a store between two such events.
+type cacheGeneration struct {
+	id     uint64 // Unique within the node. Windows are filed under it.
+	latest boundedMap[row.SourceID, latestEntry]
+}
+
+// searchPosition is the log position after the first rowCount rows of the memtable that starts at
+// index first. The zero value is the start of the log.
+type searchPosition struct {
+	first    uint64
+	rowCount uint32
+}
+
+func (p searchPosition) isAfter(other searchPosition) bool {
+	return p.first > other.first || p.first == other.first && p.rowCount > other.rowCount
+}
+
+// boundedMap holds cache entries, which have their own locks. It is emptied when it is full.
+type boundedMap[Key comparable, Entry any] struct {
+	mutex     sync.Mutex
+	entries   map[Key]*Entry
+	sizeBytes int
+}
+
+// findEntry returns the entry of key. A new one is charged with entryBytes.
+func (m *boundedMap[Key, Entry]) findEntry(key Key, entryBytes, capacityBytes int) *Entry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.entries == nil || m.sizeBytes > capacityBytes {
+		m.entries, m.sizeBytes = map[Key]*Entry{}, 0
+	}
+	entry := m.entries[key]
+	if entry == nil {
+		entry = new(Entry)
+		m.entries[key], m.sizeBytes = entry, m.sizeBytes+entryBytes
+	}
+	return entry
+}
+
+func (m *boundedMap[Key, Entry]) addBytes(count int) {
+	if count != 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.sizeBytes += count
+	}
+}
+
+func (m *boundedMap[Key, Entry]) copyEntries() map[Key]*Entry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.entries)
+}
+
+// listMemtablesFrom returns the memtable of position and all later ones, or nil if that one has been flushed.
+func (s *Snapshot) listMemtablesFrom(position searchPosition) []memtableView {
+	for i := len(s.memtables) - 1; i >= 0; i-- {
+		if s.memtables[i].table.first == position.first {
+			return s.memtables[i:]
+		}
+	}
+	return nil
+}
+
+// listNewRows returns, in log order and in dst's memory, the chain of rows from newest back to, but without, the row
+// numbered last. It reports false if they are more than limit.
+func (v *memtableView) listNewRows(dst []rowEntry, newest, last uint32, limit int) ([]rowEntry, bool) {
+	dst = dst[:0]
+	for number := newest; number > last; number = v.table.links.at(number).previous {
+		if len(dst) == limit {
+			return dst[:0], false
+		}
+		dst = append(dst, rowEntry{number: number})
+	}
+	slices.Reverse(dst)
+	v.loadTimestamps(dst)
+	return dst, true
+}
+
+// advanceCaches moves the cache entries that are in use past a frozen memtable before its flush ends. Afterward, each
+// would have to decode its source from the new segment, and could not tell which readings there it already has.
+func (s *Store) advanceCaches(table *memtable) {
+	s.mutex.Lock()
+	isUnused := s.cache == nil
+	s.mutex.Unlock()
+	if isUnused {
+		return
+	}
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	reader := snapshot.NewReader()
+	reader.advanceLatestEntries(table.first)
+	reader.advanceWindows(table.first)
+}

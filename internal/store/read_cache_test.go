@@ -1,0 +1,84 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+// TestDashboardsEqualModel repeats a dashboard's queries after every few rows of a steady source, so that the caches
+// stay in use for long. Rows are late, repeated and corrected, and memtables are sealed and flushed.
+func TestDashboardsEqualModel(t *testing.T) {
+	const period, fieldCount = int64(time.Second), 5
+	var coreCount, olderCount, advancedCount int
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
+		requireNoError(t, err)
+		store.shared.windows.tailSpan = 50 * period
+		expected, now, fieldPercent := newModel(), 20_000*segment.Day-100*period, []int{100, 70}[seed%2]
+		for index := uint64(1); index <= 700; index++ {
+			timestamp := now - random.Int64N(150)*period
+			if random.IntN(6) > 0 {
+				now += period * (1 + random.Int64N(4)/3)
+				timestamp = now
+			}
+			var entry testEntry
+			var fields []row.NamedField
+			for field := range fieldCount {
+				if field := (field + int(seed)) % fieldCount; field == 0 || random.IntN(100) < fieldPercent {
+					value := row.FloatValue(float64(timestamp/period%97+random.Int64N(3)/2*random.Int64N(200)-50) / 10)
+					if seed%3 == 0 && random.IntN(30) == 0 {
+						value = row.StringValue(fmt.Append(nil, index))
+					}
+					fields = append(fields, row.NamedField{Name: fmt.Sprint("f", field), Value: value})
+					entry.readings = append(entry.readings, testReading{testSeries{source: "t0", field: fmt.Sprint("f", field)}, timestamp, value})
+				}
+			}
+			store.Apply(index, row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), makeSourceKey("t0"), timestamp, fields...))
+			expected.apply(entry)
+			if random.IntN(40) == 0 {
+				store.Seal(Position{Index: index, Term: 1})
+			}
+			if random.IntN(10) == 0 {
+				requireNoError(t, store.Flush())
+			}
+			if random.IntN(2) == 0 {
+				continue
+			}
+			snapshot := store.Snapshot()
+			reader, first := snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}
+			for _, w := range store.shared.windows.findShard(snapshot.cache.id).windows {
+				if len(snapshot.version.segments) > 0 && snapshot.listMemtablesFrom(w.position) == nil {
+					t.Fatalf("seed %d, index %d: a flush left a window at %+v", seed, index, w.position)
+				}
+				coreCount, advancedCount = coreCount+min(1, w.coreEnd), advancedCount+min(1, len(snapshot.version.segments))
+				if w.hasOlder {
+					olderCount++
+				}
+			}
+			end, today := now-random.Int64N(2)*period, segment.LocateBucket(now, segment.Day)
+			err := errors.Join(
+				expected.checkSummaries(reader, first, today, segment.Day),
+				expected.checkReadings(reader, selectAllFields(snapshot.Catalog(), 0), row.TimeRange{Min: now - 20*period, Max: math.MaxInt64}))
+			if seed%4 > 0 {
+				err = errors.Join(err, expected.checkSummaries(reader, first, row.TimeRange{Min: end - 120*period, Max: end}, 0))
+			}
+			if snapshot.Release(); err != nil {
+				t.Fatalf("seed %d, index %d: %v", seed, index, err)
+			}
+		}
+		store.Close()
+	}
+	if coreCount == 0 || olderCount == 0 || advancedCount == 0 {
+		t.Errorf("%d windows had a core, %d an older summary and %d had passed a flush, expected some of each", coreCount, olderCount, advancedCount)
+	}
+}
