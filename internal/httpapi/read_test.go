@@ -21,7 +21,7 @@ import (
 )
 
 func startReadServer(t *testing.T) (*querytest.Cluster, string) {
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4})
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 4, AllowsPeerReads: true})
 	var table routeTable
 	registerReadRoutes(&table, cluster.Services[0])
 	registerPrometheusRoutes(&table, cluster.Services[0])

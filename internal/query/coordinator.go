@@ -18,6 +18,8 @@ const (
 	maxStreams = 64
 	// maxHeldBytes is how much of a node's answer is held back, so that a failure can still be retried.
 	maxHeldBytes = 128 << 10
+	// maxOwnReadingShards is the number of shards up to which the coordinator decodes raw readings itself.
+	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
 	defaultRetryTimeout = 5 * time.Second
 	leaderSearchTimeout = time.Second
@@ -70,12 +72,27 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	}
 	c.pacer.account, c.pacer.isVisitor = c.account, true
 	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
-	c.dispatch(attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}})
+	first := attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}}
+	if first.linearizable && p.prefersOwnReplicas(len(shards)) {
+		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
+	}
+	if first.confirmed != nil {
+		c.streams <- struct{}{}
+		(&stream{coordinator: c, attempt: first, node: s.config.Node}).run()
+	} else {
+		c.dispatch(first)
+	}
 	c.tasks.Wait()
 	if err := context.Cause(ctx); err != nil || finish == nil {
 		return err
 	}
 	return finish(c)
+}
+
+// prefersOwnReplicas reports whether sending the result would cost more than the work that it takes off the coordinator.
+// Aggregates stay with the leaders: their results are small, and one node then holds the cached state of each shard.
+func (p *plan) prefersOwnReplicas(shardCount int) bool {
+	return p.operation == operationLatest || p.operation == operationReadings && shardCount <= maxOwnReadingShards
 }
 
 // dispatch sends one request to each node that current needs. The last runs on the calling goroutine.
@@ -222,7 +239,7 @@ func (s *stream) run() {
 			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
 		}
 		// Asking the node's own damaged replica again would not help.
-		s.linearizable = s.linearizable || isLocal
+		s.linearizable, s.confirmed = s.linearizable || isLocal, nil
 		if len(s.shards) > 0 {
 			s.retry(s.attempt, fmt.Errorf("node %d: %w", s.node, err))
 		}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -22,10 +22,9 @@ const (
 	confirmationTimeout = 750 * time.Millisecond
 	// parallelThreshold is how long an execution runs on one goroutine.
 	parallelThreshold = 2 * time.Millisecond
-	maxWorkers        = 8
-	// maxRetainedSelections and maxRetainedFields bound what an execution remembers in order to search each catalog only once.
-	maxRetainedSelections = 1024
-	maxRetainedFields     = 8192
+	// latestParallelThreshold replaces it for latest readings, which take longer to format, on one goroutine, than to read.
+	latestParallelThreshold = 20 * time.Millisecond
+	maxWorkers              = 8
 )
 
 // header is the first part of a node's answer.
@@ -86,10 +85,23 @@ type execution struct {
 	helpers     sync.WaitGroup
 }
 
+// readShards returns the local replicas' snapshots.
+func (s *Service) readShards(ctx context.Context, assigned assignment) []replica.ReadResult {
+	if assigned.confirmed != nil {
+		return assigned.confirmed
+	}
+	if assigned.linearizable {
+		if results := s.config.Engine.ReadWithPeers(ctx, assigned.shards); results != nil {
+			return results
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	return s.config.Engine.Read(ctx, assigned.shards, assigned.linearizable)
+}
+
 func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usage *account, sink resultSink) error {
-	confirmationContext, stop := context.WithTimeout(ctx, confirmationTimeout)
-	results := s.config.Engine.Read(confirmationContext, assigned.shards, assigned.linearizable)
-	stop()
+	results := s.readShards(ctx, assigned)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	e := &execution{service: s, plan: p, account: usage, sink: sink, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
@@ -134,35 +146,19 @@ func (e *execution) countSeries(w *worker) (total int, err error) {
 	if e.plan.operation >= operationSeries {
 		return 0, nil
 	}
-	defer w.close(&err)
-	if err = w.pacer.resume(w.ctx); err != nil {
+	matched, err := e.matchSeries(w)
+	if err != nil {
 		return 0, err
 	}
-	var selections []catalog.Selection
-	var fields []row.FieldIndex
 	for index := range e.tasks {
-		task := &e.tasks[index]
-		previousTotal, start, isRetained := total, len(selections), true
-		err = w.selectSources(task.snapshot.Catalog(), func(selection catalog.Selection) error {
-			if isRetained = isRetained && len(selections) < maxRetainedSelections && len(fields) < maxRetainedFields; isRetained {
-				selections = append(selections, selection.Retain(&fields))
-			}
-			total += len(selection.Fields)
-			return e.plan.checkSeriesCount(total)
-		})
-		if err != nil {
-			return 0, err
-		}
-		if isRetained {
-			task.selections = selections[start:]
-		}
-		if total == previousTotal {
+		task, shard := &e.tasks[index], &matched.shards[index]
+		if task.selections = shard.selections; shard.seriesCount == 0 {
 			task.snapshot.Release()
 			task.snapshot = nil
 		}
 	}
 	e.tasks = slices.DeleteFunc(e.tasks, func(task shardTask) bool { return task.snapshot == nil })
-	return total, nil
+	return matched.seriesCount, nil
 }
 
 func (p *plan) checkSeriesCount(count int) error {

@@ -19,6 +19,7 @@ type LatestReadings struct {
 	FirstOrdinal int // The Series.Ordinal of Names[0].
 	Key          []byte
 	Names        [][]byte
+	NameList     []byte  // Holds Names, each after its length.
 	NamesOrdinal int     // Positive. Within one result, calls with the same value have the same Names.
 	Timestamps   []int64 // Parallel to Names, like Values.
 	Values       codec.Column
@@ -80,12 +81,12 @@ func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestR
 
 func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
 	latest, list := &d.latest, decoder.Bytes()
-	if string(list) == string(d.nameList) && d.namesOrdinal > 0 {
+	if string(list) == string(latest.NameList) && d.namesOrdinal > 0 {
 		return
 	}
-	d.nameList, latest.Names = append(d.nameList[:0], list...), latest.Names[:0]
+	latest.NameList, latest.Names = append(latest.NameList[:0], list...), latest.Names[:0]
 	d.namesOrdinal++
-	for rest := d.nameList; len(rest) > 0; {
+	for rest := latest.NameList; len(rest) > 0; {
 		length, size := binary.Uvarint(rest)
 		if size <= 0 || length > uint64(len(rest)-size) {
 			decoder.Fail()

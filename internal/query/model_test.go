@@ -143,7 +143,7 @@ func requireEqualResults(t *testing.T, description string, err error, actual, ex
 
 // buildCluster leaves readings in merged segments and, partly overwriting those, in memtables.
 func buildCluster(t *testing.T, random *rand.Rand) (*querytest.Cluster, model) {
-	cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 5, ShardCount: 7}), model{}
+	cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 5, ShardCount: 7, AllowsPeerReads: true}), model{}
 	written.writeRandomReadings(cluster, random, 30000)
 	cluster.Compact()
 	written.writeRandomReadings(cluster, random, 30)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -115,19 +116,16 @@ func findShardKeyValues(matchers []*labels.Matcher, shardKey string) []string {
 type assignment struct {
 	shards       []topology.ShardID
 	linearizable bool
+	// confirmed holds the shards' snapshots if the coordinator has taken them on its own node. The execution releases them.
+	confirmed []replica.ReadResult
 }
 
 func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	dst = wire.AppendBool(append(dst, protocolVersion, byte(p.operation)), assigned.linearizable)
 	dst = appendShards(dst, assigned.shards)
 	dst = wire.AppendUvarints(dst, uint64(p.Range.Min), uint64(p.Range.Max), uint64(p.Timeout), uint64(p.MaxSeries),
-		uint64(p.latestBefore), uint64(p.minGap), uint64(len(p.Selectors)))
-	for _, matchers := range p.Selectors {
-		dst = wire.AppendUvarints(dst, uint64(len(matchers)))
-		for _, matcher := range matchers {
-			dst = appendStrings(append(dst, byte(matcher.Type)), matcher.Name, matcher.Value)
-		}
-	}
+		uint64(p.latestBefore), uint64(p.minGap))
+	dst = appendSelectors(dst, p.Selectors)
 	windows := &p.windows
 	dst = wire.AppendUvarints(append(dst, byte(windows.Function)), uint64(windows.FirstEnd), uint64(windows.Step), uint64(windows.Length), uint64(windows.Count))
 	aggregation := &p.aggregation
@@ -144,6 +142,17 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	}
 	if windows.Function == WindowCall {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
+	}
+	return dst
+}
+
+func appendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
+	dst = wire.AppendUvarints(dst, uint64(len(selectors)))
+	for _, matchers := range selectors {
+		dst = wire.AppendUvarints(dst, uint64(len(matchers)))
+		for _, matcher := range matchers {
+			dst = appendStrings(append(dst, byte(matcher.Type)), matcher.Name, matcher.Value)
+		}
 	}
 	return dst
 }

@@ -218,7 +218,6 @@ type decoderBuffers struct {
 	values     codec.Column
 	buckets    []Bucket
 	latest     LatestReadings
-	nameList   []byte // Holds latest.Names.
 }
 
 var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) }}

@@ -28,6 +28,7 @@ import (
 // Engine is the part of replica.Engine that queries use.
 type Engine interface {
 	Read(ctx context.Context, shards []topology.ShardID, linearizable bool) []replica.ReadResult
+	ReadWithPeers(ctx context.Context, shards []topology.ShardID) []replica.ReadResult
 	FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID
 }
 
@@ -47,7 +48,7 @@ type Config struct {
 	// Placement returns the nodes that hold a replica of shard.
 	Placement func(shard topology.ShardID) []topology.NodeID
 	// MemoryBytes bounds the groups and label sets that all queries retain. One query may use half.
-	// Cached results take another quarter of it.
+	// Cached results take another quarter of it, and cached selections a sixteenth.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer // May be nil.
 }
@@ -60,6 +61,7 @@ type Service struct {
 	memory                      memoryBudget
 	pinned                      pinnedMemtables
 	results                     resultCache
+	selections                  selectionCache
 	queryCount, largeQueryCount atomic.Int64
 	metrics                     struct {
 		durations *prometheus.HistogramVec
@@ -72,6 +74,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, scheduler: newScheduler(), memory: memoryBudget{limitBytes: config.MemoryBytes}}
 	s.results.capacityBytes = config.MemoryBytes / resultCacheDivisor
+	s.selections.capacityBytes = config.MemoryBytes / selectionCacheDivisor
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",

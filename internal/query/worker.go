@@ -120,7 +120,11 @@ func (w *worker) charge(cost int) error {
 func (w *worker) endSliceIfDue() error {
 	w.cost = 0
 	elapsed := time.Since(w.pacer.sliceStart)
-	if w.snapshot != nil && elapsed+time.Duration(w.account.elapsed.Load()) > parallelThreshold {
+	threshold := parallelThreshold
+	if w.plan.operation == operationLatest {
+		threshold = latestParallelThreshold
+	}
+	if w.snapshot != nil && elapsed+time.Duration(w.account.elapsed.Load()) > threshold {
 		w.startPinWatch()
 		w.startHelpers(w.ctx)
 	}

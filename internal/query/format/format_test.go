@@ -291,3 +291,68 @@ func TestIsPlainTextChecksEveryByte(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendFloatMatchesStrconv(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	numbers := []float64{0, math.Copysign(0, -1), 1e-6, math.Nextafter(1e-6, 0), 1 << 52, 1<<52 - 0.5, 1e21, 1e15, 0.3, math.MaxFloat64, 5e-324}
+	for range 200_000 {
+		number := math.Ldexp(random.Float64()-0.5, random.IntN(80)-22)
+		short := float64(random.Int64N(1e6)) / row.PowersOfTen[random.IntN(12)]
+		numbers = append(numbers, number, float64(float32(number)), short, math.Nextafter(short, 0), float64(float32(short)))
+	}
+	for _, number := range numbers {
+		notation := byte('f')
+		if magnitude := math.Abs(number); magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
+			notation = 'e'
+		}
+		if actual, expected := string(AppendFloat([]byte(","), number)), ","+strconv.FormatFloat(number, notation, -1, 64); actual != expected {
+			t.Fatalf("AppendFloat(%b) = %q, expected %q", number, actual, expected)
+		}
+	}
+}
+
+func TestTimestampArrayMatchesStrconv(t *testing.T) {
+	random, timestamps := rand.New(rand.NewPCG(1, 0)), []int64{math.MinInt64, 0, 1e18 - 1, 1e18, math.MaxInt64, 1.7e18}
+	for range 10_000 {
+		timestamps = append(timestamps, timestamps[len(timestamps)-1]+(random.Int64N(2e11)-5e10)>>random.IntN(40))
+	}
+	expected, _ := json.Marshal(timestamps) // Integers always marshal.
+	writer := jsonWriter{table: Table{Precision: 1}}
+	if actual := append(writer.appendTimestamps([]byte("["), timestamps, false), ']'); !bytes.Equal(actual, expected) {
+		t.Fatalf("appendTimestamps gives %.500s, expected %.500s", actual, expected)
+	}
+}
+
+// TestLatestEqualsRows reuses writers' memory across results with different names and precisions.
+func TestLatestEqualsRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	values := generateReadings(random)
+	for range 50 {
+		table, ordinal := Table{Precision: []int64{1, 1e6}[random.IntN(2)]}, 1
+		var direct, generic bytes.Buffer
+		newWriter := func(output *bytes.Buffer) Writer {
+			return formats[0].NewWriter(func(data []byte, _ bool) error { _, err := output.Write(data); return err }, table)
+		}
+		directWriter, genericWriter := newWriter(&direct), newWriter(&generic)
+		for source := range 1 + random.IntN(100) {
+			readings := query.LatestReadings{FirstOrdinal: ordinal, NamesOrdinal: source + 1}
+			readings.Key = row.AppendLabel(nil, []byte("tag"), []byte(strings.Repeat(awkwardTexts[source%len(awkwardTexts)], 1+source%30)))
+			prefix := awkwardTexts[random.IntN(len(awkwardTexts))]
+			for index := range 1 + random.IntN(60) {
+				name := []byte(prefix + strings.Repeat("x", index))
+				readings.Names, readings.NameList = append(readings.Names, name), append(append(readings.NameList, byte(len(name))), name...)
+				readings.Timestamps = append(readings.Timestamps, []int64{0, math.MinInt64, 1.7e18, 1.7e18 + random.Int64N(1e9)}[random.IntN(4)])
+				readings.Values.Append(convertValue(values[random.IntN(len(values))].value))
+				ordinal++
+			}
+			if err := errors.Join(NewLatestVisitor(directWriter)(&readings), readings.VisitSeries(NewReadingsVisitor(genericWriter))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := errors.Join(directWriter.Finish(), genericWriter.Finish()); err != nil || direct.String() != generic.String() {
+			t.Fatalf("latest readings give %.2000s and error %v, expected %.2000s", &direct, err, &generic)
+		}
+		genericWriter.Close()
+		directWriter.Close()
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -24,16 +26,12 @@ type jsonWriter struct {
 	columns []pendingColumn
 
 	*jsonScratch
-	namesOrdinal int // Of openings.
 }
 
 // jsonScratch is the memory that successive results reuse.
 type jsonScratch struct {
 	firstColumnText []byte
-	// For latest readings: the text of each series through its name, and the text from there to its value.
-	openings    []byte
-	openingEnds []int
-	sharedText  []byte
+	latest          latestScratch
 }
 
 // maxPendingBytes is the text of one column that stays in memory. The rest goes to a temporary file.
@@ -53,7 +51,7 @@ func newJSONWriter(destination *output, table Table) Writer {
 	if len(w.columns) == 0 {
 		w.columns = []pendingColumn{{opening: `],"values":[`}}
 	}
-	w.columns[0].text = w.firstColumnText[:0]
+	w.columns[0].text, w.latest.namesOrdinal = w.firstColumnText[:0], 0
 	w.buffer = append(w.buffer, `{"series":[`...)
 	return w
 }
@@ -65,24 +63,10 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 			return err
 		}
 	}
-	buffer := w.buffer
-	for index, timestamp := range timestamps {
-		if index > 0 || !isNewSeries {
-			buffer = append(buffer, ',')
-		}
-		buffer = appendTimestamp(buffer, w.table.scaleTimestamp(timestamp))
-	}
-	w.buffer = buffer
+	w.buffer = w.appendTimestamps(w.buffer, timestamps, !isNewSeries)
 	for columnIndex := range w.columns {
 		pending := &w.columns[columnIndex]
-		text := pending.text
-		for index := range timestamps {
-			if index > 0 || !isNewSeries {
-				text = append(text, ',')
-			}
-			kind, bits := w.table.readCell(columns, columnIndex, index)
-			text = appendJSONCell(text, kind, bits, &columns[columnIndex], index)
-		}
+		text := w.appendCells(pending.text, columns, columnIndex, !isNewSeries)
 		if pending.text = text; len(text) > maxPendingBytes {
 			if err := pending.spillText(); err != nil {
 				return fmt.Errorf("buffering a long series for format=json (the other formats need no temporary file): %w", err)
@@ -90,6 +74,52 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		}
 	}
 	return w.flushIfFull()
+}
+
+// appendTimestamps appends the elements of an array, after a comma if isContinued.
+func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinued bool) []byte {
+	const maxElementBytes = 21
+	offset := len(dst)
+	dst = slices.Grow(dst, maxElementBytes*len(timestamps))
+	dst = dst[:cap(dst)]
+	// Neighbors share their first 8 of 19 digits for 100 seconds.
+	prefix, prefixText := uint64(0), uint64(0)
+	for index, timestamp := range timestamps {
+		if dst[offset] = ','; index > 0 || isContinued {
+			offset++
+		}
+		if timestamp = w.table.scaleTimestamp(timestamp); timestamp < 1e18 {
+			offset = len(strconv.AppendInt(dst[:offset], timestamp, 10))
+			continue
+		}
+		rest := uint64(timestamp) - prefix
+		if rest >= 1e11 {
+			prefix, prefixText, rest = uint64(timestamp)/1e11*1e11, spreadDigits(uint64(timestamp)/1e11), uint64(timestamp)%1e11
+		}
+		text := (*[19]byte)(dst[offset:])
+		binary.LittleEndian.PutUint64(text[:], prefixText)
+		binary.LittleEndian.PutUint32(text[8:], threeDigits[rest/1e8])
+		binary.LittleEndian.PutUint64(text[11:], spreadDigits(rest%1e8))
+		offset += len(text)
+	}
+	return dst[:offset]
+}
+
+// appendCells is like appendTimestamps, for one column.
+func (w *jsonWriter) appendCells(dst []byte, columns []codec.Column, columnIndex int, isContinued bool) []byte {
+	column := &columns[columnIndex]
+	isTimestamp := columnIndex < len(w.table.Columns) && w.table.Columns[columnIndex].Type == ColumnTimestamp
+	for index, kind := range column.Kinds {
+		if index > 0 || isContinued {
+			dst = append(dst, ',')
+		}
+		bits := column.Bits[index]
+		if isTimestamp {
+			kind, bits = w.table.readCell(columns, columnIndex, index)
+		}
+		dst = appendJSONCell(dst, kind, bits, column, index)
+	}
+	return dst
 }
 
 func (w *jsonWriter) beginSeries(series *query.Series) error {
@@ -119,32 +149,6 @@ func (w *jsonWriter) setKey(key []byte) {
 	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
 		w.keyText = AppendJSONString(append(AppendJSONString(append(w.keyText, ','), name), ':'), value)
 	}
-}
-
-// writeLatest writes complete series. The text between a name and its value changes only with the timestamp.
-func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
-	if readings.NamesOrdinal != w.namesOrdinal {
-		w.namesOrdinal, w.openings, w.openingEnds = readings.NamesOrdinal, w.openings[:0], w.openingEnds[:0]
-		for _, name := range readings.Names {
-			w.openings = AppendJSONString(append(w.openings, ",\n"+`{"labels":{"`+row.FieldLabel+`":`...), name)
-			w.openingEnds = append(w.openingEnds, len(w.openings))
-		}
-	}
-	w.setKey(readings.Key)
-	shared := append(append(w.sharedText[:0], w.keyText...), `},"timestamps":[`...)
-	buffer, timestampOffset, openingStart := w.buffer, len(shared), 0
-	if readings.FirstOrdinal == 1 {
-		openingStart = len(",\n")
-	}
-	for index, openingEnd := range w.openingEnds {
-		if timestamp := readings.Timestamps[index]; index == 0 || timestamp != readings.Timestamps[index-1] {
-			shared = append(appendTimestamp(shared[:timestampOffset], w.table.scaleTimestamp(timestamp)), `],"values":[`...)
-		}
-		buffer, openingStart = append(append(buffer, w.openings[openingStart:openingEnd]...), shared...), openingEnd
-		buffer = append(appendJSONCell(buffer, readings.Values.Kinds[index], readings.Values.Bits[index], &readings.Values, index), "]}"...)
-	}
-	w.buffer, w.sharedText = buffer, shared
-	return w.flushIfFull()
 }
 
 func (w *jsonWriter) endSeries() error {
@@ -207,9 +211,10 @@ func (c *pendingColumn) closeSpill() {
 
 // appendJSONCell appends the value at index of column, whose kind and bits are given.
 func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column, index int) []byte {
+	if magnitude, scale, ok := splitShortDecimal(kind, bits); ok {
+		return appendShortDecimal(appendSign(dst, bits), magnitude, int(scale))
+	}
 	switch {
-	case kind <= 6 && bits < 1e8:
-		return appendShortDecimal(dst, bits, int(kind))
 	case kind == KindMissing:
 		return append(dst, "null"...)
 	case kind == row.KindString:
@@ -219,6 +224,15 @@ func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column
 	default:
 		return appendNumber(dst, kind, bits)
 	}
+}
+
+// splitShortDecimal recognizes the values that putShortDecimal takes, after their sign. It treats integers like decimals, to save a branch.
+func splitShortDecimal(kind row.Kind, bits uint64) (magnitude uint64, scale uint, ok bool) {
+	sign := uint64(int64(bits) >> 63)
+	if magnitude, scale = bits^sign-sign, uint(kind); kind == row.KindInt {
+		scale = 0
+	}
+	return magnitude, scale, scale <= 6 && magnitude < 1e8
 }
 
 // needsEscape reports whether one of the eight bytes of word is a control character, a quote, a backslash or not ASCII.

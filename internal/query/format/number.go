@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -26,59 +27,139 @@ func appendNumber(dst []byte, kind row.Kind, bits uint64) []byte {
 	case kind == row.KindBool:
 		return strconv.AppendBool(dst, bits != 0)
 	}
-	number := row.ToFloat64(kind, bits)
-	if magnitude := math.Abs(number); magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
+	return AppendFloat(dst, row.ToFloat64(kind, bits))
+}
+
+// powersOfFive holds 5^scale for every scale that findShortestDigits returns.
+var powersOfFive = func() (powers [23]uint64) {
+	powers[0] = 1
+	for scale := 1; scale < len(powers); scale++ {
+		powers[scale] = 5 * powers[scale-1]
+	}
+	return powers
+}()
+
+// AppendFloat appends the shortest round-trip form of number, with an exponent below 1e-6 and from 1e21.
+func AppendFloat(dst []byte, number float64) []byte {
+	magnitude := math.Abs(number)
+	// The interval that rounds to a power of two is asymmetric.
+	if magnitude >= 1e-6 && magnitude < 1<<52 && math.Float64bits(number)<<12 != 0 {
+		digits, scale := findShortestDigits(math.Float64bits(magnitude))
+		return appendLongDecimal(appendSign(dst, math.Float64bits(number)), digits, scale)
+	}
+	if magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
 		return strconv.AppendFloat(dst, number, 'e', -1, 64)
 	}
 	return strconv.AppendFloat(dst, number, 'f', -1, 64)
 }
 
+// findShortestDigits returns the decimal digits / 10^scale that strconv would print, possibly with trailing zeros.
+//
+// The scale makes the spacing of floats at least 1 and less than 10. The interval that rounds to the float then holds
+// at most one multiple of ten, which is the shortest form, and always the nearest integer. For these magnitudes the scaled
+// value is exact in 128 bits, with shift bits of fraction. In that unit the spacing is 5^scale, which is odd, so no
+// candidate lies on an end of the interval.
+func findShortestDigits(floatBits uint64) (digits uint64, scale int) {
+	mantissa, fractionBits := floatBits&(1<<52-1)|1<<52, 1075-int(floatBits>>52)
+	scale = fractionBits*1233>>12 + 1 // 1233/4096 approximates log10(2).
+	spacing, shift := powersOfFive[scale], uint(fractionBits-scale)&63
+	high, low := bits.Mul64(mantissa, spacing)
+	whole, fraction := high<<1<<(63-shift)|low>>shift, low&(1<<shift-1)
+	digits = whole
+	if 2*fraction+whole&1 > 1<<shift { // A tie rounds to even.
+		digits++
+	}
+	lastDigit := whole % 10
+	distance := lastDigit<<shift + fraction
+	if 2*distance < spacing {
+		digits = whole - lastDigit
+	}
+	if 2*(10<<shift-distance) < spacing {
+		digits = whole - lastDigit + 10
+	}
+	return digits, scale
+}
+
+// appendSign appends a minus sign if the highest bit of word is set. It has no branch on that bit.
+func appendSign(dst []byte, word uint64) []byte {
+	return append(dst, '-')[:len(dst)+int(word>>63)]
+}
+
 // appendDecimal appends mantissa / 10^scale without the search for the shortest digits.
 func appendDecimal(dst []byte, mantissa int64, scale int) []byte {
-	if mantissa < 0 {
-		dst, mantissa = append(dst, '-'), -mantissa
-	}
-	digits := uint64(mantissa)
+	dst = appendSign(dst, uint64(mantissa))
+	digits := uint64(max(mantissa, -mantissa))
 	if digits < 1e8 {
 		return appendShortDecimal(dst, digits, scale)
 	}
-	for scale > 0 && digits%10 == 0 {
-		digits, scale = digits/10, scale-1
-	}
-	var text [24]byte
-	start := len(text)
-	for written := 0; digits > 0 || written <= scale; written++ {
-		if written == scale && scale > 0 {
-			start--
-			text[start] = '.'
-		}
-		start--
-		text[start], digits = '0'+byte(digits%10), digits/10
-	}
-	return append(dst, text[start:]...)
+	return appendLongDecimal(dst, digits, scale)
 }
 
-// appendShortDecimal takes at most eight digits and a scale of at most 7. It has no loop, whose length would be mispredicted.
+// appendLongDecimal takes 9 to 17 digits and a scale of at most 22.
+func appendLongDecimal(dst []byte, digits uint64, scale int) []byte {
+	const width = 24
+	first, second, third := digits/1e16, spreadDigits(digits/1e8%1e8), spreadDigits(digits%1e8)
+	var text [2 * width]byte // The second half lets every copy have the same size.
+	binary.LittleEndian.PutUint64(text[:], first<<56|asciiZeros)
+	binary.LittleEndian.PutUint64(text[8:], second)
+	binary.LittleEndian.PutUint64(text[16:], third)
+	start, zeroCount := 7, bits.LeadingZeros64(third^asciiZeros)/8
+	if first == 0 {
+		start = 8 + bits.TrailingZeros64(second^asciiZeros)/8
+	}
+	if zeroCount == 8 {
+		zeroCount += bits.LeadingZeros64(second^asciiZeros) / 8
+	}
+	point, offset := width-scale, len(dst)
+	start = min(start, point-1)
+	dst = slices.Grow(dst, 2*width+1)[:offset+2*width+1]
+	*(*[width]byte)(dst[offset:]) = [width]byte(text[start:])
+	offset += point - start
+	dst[offset] = '.'
+	*(*[width]byte)(dst[offset+1:]) = [width]byte(text[point:])
+	fractionCount := max(0, scale-zeroCount)
+	return dst[:offset+fractionCount+min(1, fractionCount)]
+}
+
+// appendShortDecimal takes at most eight digits and a scale of at most 7.
 func appendShortDecimal(dst []byte, digits uint64, scale int) []byte {
+	dst = slices.Grow(dst, shortDecimalBytes)
+	return dst[:len(dst)+putShortDecimal((*[shortDecimalBytes]byte)(dst[len(dst):cap(dst)]), digits, uint(scale))]
+}
+
+// shortDecimalBytes is the memory that putShortDecimal may overwrite, rounded up so that its indexes need no checks.
+const shortDecimalBytes = 24
+
+// putShortDecimal returns the length of the text. It has no branch, which would be mispredicted.
+func putShortDecimal(dst *[shortDecimalBytes]byte, digits uint64, scale uint) int {
 	text := spreadDigits(digits)
 	nonzero := text ^ asciiZeros
-	skippedCount := min(bits.TrailingZeros64(nonzero)/8, 7-scale)
-	fractionCount := max(0, scale-bits.LeadingZeros64(nonzero)/8)
-	pointOffset := len(dst) + 8 - scale - skippedCount
-	dst = binary.LittleEndian.AppendUint64(dst, text>>(8*skippedCount))
-	dst = binary.LittleEndian.AppendUint64(append(dst[:pointOffset], '.'), text>>(64-8*scale))
-	return dst[:pointOffset+fractionCount+min(1, fractionCount)]
+	skippedBits := uint(bits.TrailingZeros64(nonzero|1<<((56-8*scale)&63))) & 56
+	point := (8 - scale - skippedBits/8) & 15
+	fraction := nonzero >> 1 >> ((63 - 8*scale) & 63)
+	binary.LittleEndian.PutUint64(dst[:], text>>skippedBits)
+	dst[point] = '.'
+	binary.LittleEndian.PutUint64(dst[point+1:], fraction|asciiZeros)
+	return int(point) + (bits.Len64(fraction<<8)+7)/8
 }
 
 const asciiZeros = 0x30303030_30303030
+
+// threeDigits holds the text of each number below 1000, the first digit in the lowest byte.
+var threeDigits = func() (texts [1000]uint32) {
+	for number := range texts {
+		texts[number] = uint32(spreadDigits(uint64(number)) >> 40)
+	}
+	return texts
+}()
 
 // appendTimestamp appends a decimal integer. It is fast for the 19 digits of a nanosecond timestamp since 2001.
 func appendTimestamp(dst []byte, timestamp int64) []byte {
 	if timestamp < 1e18 {
 		return strconv.AppendInt(dst, timestamp, 10)
 	}
-	high, low := uint64(timestamp)/1e16, uint64(timestamp)%1e16
-	dst = append(dst, '0'+byte(high/100), '0'+byte(high/10%10), '0'+byte(high%10))
+	low := uint64(timestamp) % 1e16
+	dst = binary.LittleEndian.AppendUint32(dst, threeDigits[uint64(timestamp)/1e16])[:len(dst)+3]
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, spreadDigits(low/1e8)), spreadDigits(low%1e8))
 }
 

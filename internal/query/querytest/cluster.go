@@ -25,6 +25,8 @@ const ShardKey = "turbine"
 
 // Options shapes a Cluster.
 type Options struct {
+	// AllowsPeerReads lets any replica serve a linearizable read.
+	AllowsPeerReads       bool
 	NodeCount, ShardCount int
 	MemoryBytes           int64 // Default: 256 MiB.
 	// WrapTransport, if set, lets a test intercept the calls of a node.
@@ -35,18 +37,19 @@ type Options struct {
 type Cluster struct {
 	Services []*query.Service // Services[i] is node i+1.
 
-	t       testing.TB
-	mutex   sync.Mutex
-	stores  []*store.Store
-	index   uint64
-	leaders []topology.NodeID
-	refuse  func(node topology.NodeID, shard topology.ShardID) error
+	t               testing.TB
+	allowsPeerReads bool
+	mutex           sync.Mutex
+	stores          []*store.Store
+	index           uint64
+	leaders         []topology.NodeID
+	refuse          func(node topology.NodeID, shard topology.ShardID) error
 }
 
 // NewCluster starts a cluster that ends with the test.
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, Services: make([]*query.Service, options.NodeCount)}
+	c := &Cluster{t: t, allowsPeerReads: options.AllowsPeerReads, Services: make([]*query.Service, options.NodeCount)}
 	fileSystem, shared := memfs.New(), store.NewShared(store.SharedOptions{})
 	for shard := range options.ShardCount {
 		opened, _, err := store.Open(fileSystem, fmt.Sprint("/shard", shard), shared)
@@ -180,6 +183,22 @@ func (e engine) Read(_ context.Context, shards []topology.ShardID, linearizable 
 		}
 	}
 	return results
+}
+
+func (e engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) []replica.ReadResult {
+	if !e.allowsPeerReads {
+		return nil
+	}
+	results := e.Read(ctx, shards, false)
+	if !slices.ContainsFunc(results, func(result replica.ReadResult) bool { return result.Err != nil }) {
+		return results
+	}
+	for _, result := range results {
+		if result.Err == nil {
+			result.Snapshot.Release()
+		}
+	}
+	return nil
 }
 
 func (e engine) FindLeaders(_ context.Context, shards []topology.ShardID, _ bool) (leaders []topology.NodeID) {

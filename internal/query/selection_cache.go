@@ -1,0 +1,138 @@
+package query
+
+import (
+	"encoding/binary"
+	"sync"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+const (
+	// selectionCacheDivisor is the ratio of Config.MemoryBytes to the capacity of the selection cache.
+	selectionCacheDivisor = 16
+	// maxRetainedSelections and maxRetainedFields bound what an execution remembers in order to search each catalog only once.
+	maxRetainedSelections = 16384
+	maxRetainedFields     = 16384
+)
+
+// matchedSeries is what some selectors match in a list of shards. It is immutable once cached.
+type matchedSeries struct {
+	shards      []shardMatch
+	seriesCount int
+	sizeBytes   int64
+}
+
+type shardMatch struct {
+	version     catalogVersion
+	seriesCount int
+	selections  []catalog.Selection // Nil if they were too many to retain.
+}
+
+// catalogVersion identifies a store and the definitions of its catalog, which only grow.
+type catalogVersion struct {
+	generation  uint64
+	seriesCount int
+}
+
+func readCatalogVersion(snapshot *store.Snapshot) catalogVersion {
+	return catalogVersion{snapshot.Revision().Generation, snapshot.Catalog().SeriesCount()}
+}
+
+// selectionCache holds the matches of recent queries over several shards. Each catalog is cold by the next
+// query of the same selectors, so searching all costs more than reading a farm's values. It is emptied when it is full.
+type selectionCache struct {
+	capacityBytes int64
+	mutex         sync.Mutex
+	matches       map[string]*matchedSeries
+	sizeBytes     int64
+}
+
+// findMatches returns the matches under key, or nil unless they are of the tasks' catalogs.
+func (c *selectionCache) findMatches(key []byte, tasks []shardTask) *matchedSeries {
+	c.mutex.Lock()
+	cached := c.matches[string(key)]
+	c.mutex.Unlock()
+	if cached == nil {
+		return nil
+	}
+	for index := range tasks {
+		if cached.shards[index].version != readCatalogVersion(tasks[index].snapshot) {
+			return nil
+		}
+	}
+	return cached
+}
+
+func (c *selectionCache) storeMatches(key []byte, matched *matchedSeries) {
+	if matched.sizeBytes += int64(len(key)); matched.sizeBytes > c.capacityBytes/4 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous := c.matches[string(key)]; previous != nil {
+		c.sizeBytes -= previous.sizeBytes
+	}
+	if c.matches == nil || c.sizeBytes+matched.sizeBytes > c.capacityBytes {
+		c.matches, c.sizeBytes = map[string]*matchedSeries{}, 0
+	}
+	c.matches[string(key)], c.sizeBytes = matched, c.sizeBytes+matched.sizeBytes
+}
+
+// matchSeries returns the query's series in the shard of each task.
+func (e *execution) matchSeries(w *worker) (*matchedSeries, error) {
+	if len(e.tasks) <= 1 {
+		return e.searchCatalogs(w)
+	}
+	key := appendSelectors(binary.AppendUvarint(make([]byte, 0, 256), uint64(len(e.tasks))), e.plan.Selectors)
+	if cached := e.service.selections.findMatches(key, e.tasks); cached != nil {
+		return cached, e.plan.checkSeriesCount(cached.seriesCount)
+	}
+	matched, err := e.searchCatalogs(w)
+	if err == nil {
+		e.service.selections.storeMatches(key, matched)
+	}
+	return matched, err
+}
+
+func (e *execution) searchCatalogs(w *worker) (matched *matchedSeries, err error) {
+	defer w.close(&err)
+	if err = w.pacer.resume(w.ctx); err != nil {
+		return nil, err
+	}
+	matched = &matchedSeries{shards: make([]shardMatch, len(e.tasks))}
+	var selections []catalog.Selection
+	var fields []row.FieldIndex
+	for index, task := range e.tasks {
+		shard, start, isRetained := &matched.shards[index], len(selections), true
+		shard.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
+		err = w.selectSources(task.snapshot.Catalog(), func(selection catalog.Selection) error {
+			if isRetained = isRetained && len(selections) < maxRetainedSelections && len(fields) < maxRetainedFields; isRetained {
+				selections = append(selections, selection.Retain(&fields))
+			}
+			shard.seriesCount += len(selection.Fields)
+			return e.plan.checkSeriesCount(matched.seriesCount + shard.seriesCount)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if matched.seriesCount += shard.seriesCount; isRetained {
+			shard.selections = selections[start:]
+		} else {
+			selections = selections[:start]
+		}
+	}
+	offset := 0
+	for index := range matched.shards { // Drops the arrays that append has outgrown.
+		if shard := &matched.shards[index]; shard.selections != nil {
+			shard.selections, offset = selections[offset:offset+len(shard.selections)], offset+len(shard.selections)
+		}
+	}
+	// The outgrown arrays of fields remain, and sum to at most four times the last.
+	const entryBytes, fieldBytes = 128, 5 * 4
+	matched.sizeBytes = int64(entryBytes + len(e.tasks)*int(unsafe.Sizeof(shardMatch{})) +
+		cap(selections)*int(unsafe.Sizeof(catalog.Selection{})) + cap(fields)*fieldBytes)
+	return matched, nil
+}
