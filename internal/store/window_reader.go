@@ -44,7 +44,7 @@ func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRang
 	if times.Max > maxWindowTimestamp {
 		return false, nil
 	}
-	request := windowRequest{selection: selection, times: times, isSingleBucket: times.Max <= output.locateBucket(times.Min).Max}
+	request := windowRequest{selection: selection, times: times, isSingleBucket: output.step == 0 || times.Max <= segment.LocateBucket(times.Min, output.step).Max}
 	request.isGrowing = isRound && request.isSingleBucket && times.Max-times.Min > cache.tailSpan
 	if !request.isGrowing && times.Max-times.Min > cache.maxSpan {
 		return false, nil
@@ -63,10 +63,10 @@ func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRang
 		return false, err
 	case !request.isSingleBucket:
 		return true, output.addReadings(r.collector.timestamps, &r.collector.values, 0, len(r.collector.timestamps))
-	case summary.Count == 0:
-		return true, nil
 	}
-	return true, output.addSummary(&summary)
+	err = output.enterBucket(times.Min)
+	output.summary = summary
+	return true, err
 }
 
 // readWindow brings w up to date. It adds a single bucket to summary. It copies the readings of
