@@ -140,7 +140,10 @@ func (d *Decoder) readSparse(residuals []uint64, depth int) {
 // findCommonFactor returns the greatest common divisor of the residuals, or 1
 // if dividing by it would not save its own bytes.
 func findCommonFactor(residuals residualCodes) uint64 {
-	var factor, previous uint64
+	factor, previous := residuals.leastCode>>1+residuals.leastCode&1, residuals.leastCode
+	if factor == 1 {
+		return 1
+	}
 	for _, code := range residuals.codes {
 		if code == previous {
 			continue

@@ -17,7 +17,7 @@ type kernelSet struct {
 	splitDecimals       func(mantissas, corrections []uint64, floats []float64, power float64) (union uint64)
 	splitFloat32s       func(mantissas, corrections []uint64, floats []float64, power, inversePower float64) (union uint64)
 	expandFloat32s      func(words []uint64, inversePower float64)
-	subtractPredictions func(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int)
+	subtractPredictions func(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int, leastCode uint64)
 	applyFilter         func(predictions, history []uint64, filter *linearFilter)
 	sumProducts         func(sums *normalEquations, samples []fitSample)
 	findNonzeros        func(indexes, codes []uint64)
@@ -113,8 +113,10 @@ func expandFloat32s(words []uint64, inversePower float64) {
 }
 
 // subtractPredictions sets codes to the zigzag codes of values - previous&previousMask - offset,
-// and returns how many are nonzero and the sum of their bit lengths. codes may be previous.
-func subtractPredictions(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int) {
+// and returns how many are nonzero, the sum of their bit lengths, and the least of them, if any.
+// codes may be previous.
+func subtractPredictions(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int, leastCode uint64) {
+	leastCode = math.MaxUint64
 	codes, previous = codes[:len(values)], previous[:len(values)]
 	for index, value := range values {
 		code := encodeZigzag(value - previous[index]&previousMask - offset)
@@ -122,8 +124,9 @@ func subtractPredictions(codes, values, previous []uint64, previousMask, offset 
 		length := bits.Len64(code)
 		totalBits += length
 		nonzeroCount += (length + 63) >> 6
+		leastCode = min(leastCode, code-1)
 	}
-	return nonzeroCount, totalBits
+	return nonzeroCount, totalBits, leastCode + 1
 }
 
 // applyFilter sets each predictions[i] from history[i:i+historyLength].

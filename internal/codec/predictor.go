@@ -27,7 +27,8 @@ type prediction struct {
 type residualCodes struct {
 	codes        []uint64
 	nonzeroCount int
-	totalBits    int // The sum of the codes' bit lengths.
+	totalBits    int    // The sum of the codes' bit lengths.
+	leastCode    uint64 // Of the nonzero codes.
 }
 
 // choosePrediction compares the fixed predictors on a sample of at least two values.
@@ -92,8 +93,8 @@ func (e *Encoder) computeResiduals(values []uint64, p prediction) residualCodes 
 }
 
 func computeCodes(codes, values, previous []uint64, previousMask, offset uint64) residualCodes {
-	nonzeroCount, totalBits := kernels.subtractPredictions(codes, values, previous, previousMask, offset)
-	return residualCodes{codes: codes, nonzeroCount: nonzeroCount, totalBits: totalBits}
+	nonzeroCount, totalBits, leastCode := kernels.subtractPredictions(codes, values, previous, previousMask, offset)
+	return residualCodes{codes: codes, nonzeroCount: nonzeroCount, totalBits: totalBits, leastCode: leastCode}
 }
 
 // appendHeader appends the header of an integer stream and the parameters of a fixed predictor.

@@ -6,8 +6,8 @@
 
 // Each function implements the portable function that has its name without the suffix.
 
-// func subtractPredictionsAVX512(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int)
-TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-104
+// func subtractPredictionsAVX512(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int, leastCode uint64)
+TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-112
 	MOVQ codes_base+0(FP), DI
 	MOVQ values_base+24(FP), SI
 	MOVQ values_len+32(FP), CX
@@ -18,6 +18,7 @@ TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-104
 	// Each nonzero code adds 1<<32 plus its bit length to Z0.
 	BROADCAST($0x100000040, Z10)
 	VPXOR X0, X0, X0
+	VPTERNLOGQ $0xff, Z3, Z3, Z3
 	BEGIN_LOOP
 	VMOVDQU64.Z (SI)(BX*8), K1, Z1
 	VPANDQ.Z (DX)(BX*8), Z8, K1, Z2
@@ -28,6 +29,7 @@ TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-104
 	VPXORQ Z2, Z1, Z1
 	VMOVDQU64 Z1, K1, (DI)(BX*8)
 	VPTESTMQ Z1, Z1, K1, K2
+	VPMINUQ Z1, Z3, K2, Z3
 	VPLZCNTQ Z1, Z1
 	VPSUBQ.Z Z1, Z10, K2, Z1
 	VPADDQ Z1, Z0, Z0
@@ -37,6 +39,9 @@ TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-104
 	SHRQ $32, AX
 	MOVQ AX, nonzeroCount+88(FP)
 	MOVQ BX, totalBits+96(FP)
+	VMOVDQA64 Z3, Z0
+	REDUCE(VPMINUQ)
+	MOVQ AX, leastCode+104(FP)
 	VZEROUPPER
 	RET
 

@@ -24,22 +24,11 @@ func (e *Encoder) AppendPresence(dst []byte, positions []uint16, rowCount int) [
 	}
 	e.arena.reset()
 	// A list holds, for each listed row, the number of unlisted rows since the previous one.
-	mode, next := presenceListsPresent, 0
-	gaps := e.arena.words.allocate(min(len(positions), rowCount-len(positions)))[:0]
+	mode, gaps := presenceListsPresent, e.arena.words.allocate(min(len(positions), rowCount-len(positions))+1)
 	if 2*len(positions) <= rowCount {
-		for _, position := range positions {
-			gaps, next = append(gaps, uint64(int(position)-next)), int(position)+1
-		}
+		gaps = listPresentGaps(gaps, positions)
 	} else {
-		mode = presenceListsAbsent
-		for index, position := range positions {
-			for index+len(gaps) < int(position) {
-				gaps, next = append(gaps, uint64(index-next)), index
-			}
-		}
-		for len(gaps) < cap(gaps) {
-			gaps, next = append(gaps, uint64(len(positions)-next)), len(positions)
-		}
+		mode, gaps = presenceListsAbsent, listAbsentGaps(gaps, positions)
 	}
 	start, bitmapBytes := len(dst), (rowCount+7)/8
 	dst = e.appendIntegers(appendCount(dst, len(gaps)<<presenceModeBits|mode), gaps, 1)
@@ -48,10 +37,38 @@ func (e *Encoder) AppendPresence(dst []byte, positions []uint16, rowCount int) [
 	}
 	dst, bitmap := extendSlice(append(dst[:start], presenceBitmap), bitmapBytes)
 	clear(bitmap)
+	var word, previous uint16 // Accumulating in a register avoids a chain of loads and stores.
 	for _, position := range positions {
-		bitmap[position/8] |= 1 << (position % 8)
+		if position^previous >= 8 {
+			word = 0
+		}
+		word, previous = word|1<<(position%8), position
+		bitmap[position/8] = byte(word)
 	}
 	return dst
+}
+
+func listPresentGaps(gaps []uint64, positions []uint16) []uint64 {
+	gaps, next := gaps[:len(positions)], uint64(0)
+	for index, position := range positions {
+		gaps[index], next = uint64(position)-next, uint64(position)+1
+	}
+	return gaps
+}
+
+// listAbsentGaps needs one more element in gaps than rows are absent. Its loops have no unpredictable branch.
+func listAbsentGaps(gaps []uint64, positions []uint16) []uint64 {
+	// Element n becomes the number of present rows before absent row n, or stays 0 if that repeats element n-1.
+	clear(gaps)
+	for index, position := range positions {
+		gaps[int(position)-index] = uint64(index + 1)
+	}
+	var previous uint64
+	for index, presentCount := range gaps {
+		presentCount = max(presentCount, previous)
+		gaps[index], previous = presentCount-previous, presentCount
+	}
+	return gaps[:len(gaps)-1]
 }
 
 // DecodePresence appends the positions of the presence set at the start of src
@@ -61,7 +78,7 @@ func (d *Decoder) DecodePresence(dst []uint16, src []byte, rowCount int) (positi
 		return dst, 0, fmt.Errorf("%w: rowCount %d is outside [0, %d]", ErrMalformed, rowCount, maxPresenceRows)
 	}
 	if len(src) > 0 && src[0] == presenceListsAbsent {
-		return appendSequence(dst, 0, rowCount), 1, nil
+		return append(dst, ascendingPositions[:rowCount]...), 1, nil
 	}
 	d.arena.reset()
 	d.loadInput(src[:min(len(src), 1+(rowCount+7)/8)]) // No set is longer than its bitmap.
@@ -83,24 +100,27 @@ func (d *Decoder) DecodePresence(dst []uint16, src []byte, rowCount int) (positi
 func (d *Decoder) readPresenceList(dst []uint16, count, mode, rowCount int) []uint16 {
 	gaps := d.arena.words.allocate(count)
 	d.readIntegers(gaps, 1)
-	next := 0
+	positions, added := extendSlice(dst, rowCount+sequenceStep)
+	next, addedCount := 0, 0
 	for _, gap := range gaps {
 		if gap >= uint64(rowCount-next) {
 			d.recordError("gap %d after row %d exceeds rowCount %d", gap, next, rowCount)
 			return dst
 		}
-		listed := next + int(gap)
 		if mode == presenceListsPresent {
-			dst = append(dst, uint16(listed))
+			added[addedCount] = uint16(next + int(gap))
+			addedCount++
 		} else {
-			dst = appendSequence(dst, next, listed)
+			putSequence(added[addedCount:], next, int(gap))
+			addedCount += int(gap)
 		}
-		next = listed + 1
+		next += int(gap) + 1
 	}
 	if mode == presenceListsAbsent {
-		return appendSequence(dst, next, rowCount)
+		putSequence(added[addedCount:], next, rowCount-next)
+		addedCount += rowCount - next
 	}
-	return dst
+	return positions[:len(dst)+addedCount]
 }
 
 func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
@@ -117,11 +137,19 @@ func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
 	return dst
 }
 
-// appendSequence appends the positions [start, end).
-func appendSequence(dst []uint16, start, end int) []uint16 {
-	dst, added := extendSlice(dst, end-start)
-	for index := range added {
-		added[index] = uint16(start + index)
+// sequenceStep is the number of positions that putSequence writes at once.
+const sequenceStep = 8
+
+// putSequence writes count ascending positions from first on. It overwrites up to sequenceStep more.
+func putSequence(dst []uint16, first, count int) {
+	for offset := 0; offset == 0 || offset < count; offset += sequenceStep {
+		*(*[sequenceStep]uint16)(dst[offset:]) = [sequenceStep]uint16(ascendingPositions[first+offset:])
 	}
-	return dst
 }
+
+var ascendingPositions = func() (positions [maxPresenceRows + sequenceStep]uint16) {
+	for index := range positions {
+		positions[index] = uint16(index)
+	}
+	return positions
+}()

@@ -32,7 +32,7 @@ func TestPresenceRoundTrips(t *testing.T) {
 }
 
 func FuzzDecodePresence(f *testing.F) {
-	for _, positions := range [][]uint16{{1, 2, 3, 5}, {0, 30, 60, 90}, appendSequence(nil, 2, 99)} {
+	for _, positions := range [][]uint16{{1, 2, 3, 5}, {0, 30, 60, 90}, ascendingPositions[2:99]} {
 		f.Add(new(Encoder).AppendPresence(nil, positions, 100), uint16(100))
 	}
 	f.Fuzz(func(t *testing.T, src []byte, rowCount uint16) {

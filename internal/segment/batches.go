@@ -3,6 +3,8 @@ package segment
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -38,6 +40,43 @@ func CompareBatches(left, right Batch) int {
 		return cmp.Compare(left.tick, right.tick)
 	}
 	return cmp.Compare(left.Content, right.Content)
+}
+
+// SortBatches stores the records in dst's memory, in the order of CompareBatches. Content hashes are uniform and
+// a memtable spans few ticks, so distributing the records leaves almost nothing to compare.
+func SortBatches(dst, batches []Batch) []Batch {
+	dst = append(dst[:0], batches...)
+	firstTick, lastTick := int64(math.MaxInt64), int64(math.MinInt64)
+	for i := range batches {
+		firstTick, lastTick = min(firstTick, batches[i].tick), max(lastTick, batches[i].tick)
+	}
+	if len(batches) == 0 || lastTick-firstTick >= int64(len(batches)) {
+		slices.SortFunc(dst, CompareBatches)
+		return dst
+	}
+	tickCount := int(lastTick-firstTick) + 1
+	hashBits := bits.Len(uint(2 * len(batches) / tickCount))
+	locateBucket := func(batch *Batch) int { return int(batch.tick-firstTick)<<hashBits | int(batch.Content>>(64-hashBits)) }
+	offsets := make([]uint32, tickCount<<hashBits+1)
+	for i := range batches {
+		offsets[locateBucket(&batches[i])+1]++
+	}
+	for bucket := 1; bucket < len(offsets); bucket++ {
+		offsets[bucket] += offsets[bucket-1]
+	}
+	for i := range batches {
+		offset := &offsets[locateBucket(&batches[i])]
+		dst[*offset] = batches[i]
+		*offset++
+	}
+	start := uint32(0)
+	for _, end := range offsets {
+		if end-start > 1 {
+			slices.SortFunc(dst[start:end], CompareBatches)
+		}
+		start = end
+	}
+	return dst
 }
 
 func (b Batch) key() tableKey { return tableKey{major: uint64(b.tick) ^ 1<<63, minor: b.Content} }

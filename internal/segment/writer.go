@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
@@ -72,17 +74,22 @@ func (w *Writer) BeginSource(source row.SourceID, expectedRows int) {
 func (w *Writer) WriteBlock(block *Block) {
 	set := &w.block
 	// The sources of one device are neighbors, and often have the same timestamps. Then body starts with their encoding.
-	if !slices.Equal(w.previousTimestamps, block.Timestamps) {
+	if !bytes.Equal(viewAsBytes(w.previousTimestamps), viewAsBytes(block.Timestamps)) {
 		set.body = w.encoder.AppendTimestamps(set.body[:0], block.Timestamps)
 		w.previousTimestamps, w.timestampBytes = append(w.previousTimestamps[:0], block.Timestamps...), len(set.body)
 	}
 	set.body, w.columnBytes = set.body[:w.timestampBytes], w.columnBytes[:0]
 	set.endTimestamps(len(block.Timestamps))
+	var positions []uint16 // Of the previous sparse column. Fields that are sampled together have the same.
+	var presence []byte
 	for i := range block.Columns {
 		column, start := &block.Columns[i], len(set.body)
 		sparse := column.Values.Len() != len(block.Timestamps)
-		if sparse {
+		if sparse && bytes.Equal(viewAsBytes(positions), viewAsBytes(column.Positions())) {
+			set.body = append(set.body, presence...)
+		} else if sparse {
 			set.body = w.encoder.AppendPresence(set.body, column.Positions(), len(block.Timestamps))
+			positions, presence = column.Positions(), set.body[start:]
 		}
 		set.body = w.encoder.AppendValues(set.body, &column.Values)
 		set.endColumn(column.Field, sparse)
@@ -114,6 +121,11 @@ func (w *Writer) WriteBlock(block *Block) {
 	w.recordLastBlocks(block)
 	w.blockCount++
 	w.elementCount++
+}
+
+// viewAsBytes lets a comparison of slices use vector instructions.
+func viewAsBytes[Element uint16 | int64](elements []Element) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(Element(0))))
 }
 
 func (w *Writer) recordLastBlocks(block *Block) {

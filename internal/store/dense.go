@@ -4,48 +4,84 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 // maxDenseFields is the greatest number of fields for fillDenseColumns. With more, the matrix's lanes are faster.
-const maxDenseFields = minLaneFields - 1
+const maxDenseFields = 3
 
 // fillDenseColumns decodes entries directly into the columns of block, which has their timestamps. With one source
 // per sensor a block has about ten rows, and the matrix's fixed costs would dominate. It reports false, and leaves
 // no columns, unless every row has exactly the fields 0 to fieldCount-1 in order.
 func fillDenseColumns(block *segment.Block, rows *sourceRows, entries []rowEntry, fieldCount int) bool {
-	rowCount, data := len(block.Timestamps), rows.data
-	for field := range row.FieldIndex(fieldCount) {
-		values := &block.AddColumn(field).Values
-		values.Kinds, values.Bits = slices.Grow(values.Kinds, rowCount)[:rowCount], slices.Grow(values.Bits, rowCount)[:rowCount]
-	}
-	columns, position := block.Columns, 0
-	block.Columns = columns[:0]
-	for _, entry := range entries {
+	cursors, position := slices.Grow(rows.cursors[:0], len(entries))[:len(entries)], 0
+	for i, entry := range entries {
 		if block.Timestamps[position] != entry.timestamp {
 			position++
 		}
 		offset, end := rows.locateValues(entry)
-		for field := range columns {
-			tag := data[offset]
-			kind, layout, values := row.Kind(tag>>tagKindShift), &tagLayouts[tag], &columns[field].Values
-			if offset >= end || kind > row.KindString {
-				return false
-			}
-			payload := binary.LittleEndian.Uint64(data[offset+1:]) & layout.mask
-			offset += 1 + int(tag&tagSizeMask) + int(tag&tagSizeMask+1)>>3
-			bits := payload>>(layout.signBit&1) ^ -(payload & layout.signBit)
-			if kind == row.KindString {
-				bits = values.AppendText(data[offset : offset+int(payload)])
-				offset += int(payload)
-			}
-			values.Kinds[position], values.Bits[position] = kind, bits
-		}
-		if offset != end {
+		cursors[i] = rowCursor{offset: uint32(offset), end: uint32(end), position: uint32(position)}
+	}
+	rows.cursors = cursors
+	isDense, rowCount := true, len(block.Timestamps)
+	for field := 0; field < fieldCount && isDense; field++ {
+		values := &block.AddColumn(row.FieldIndex(field)).Values
+		values.Kinds, values.Bits = slices.Grow(values.Kinds, rowCount)[:rowCount], slices.Grow(values.Bits, rowCount)[:rowCount]
+		isDense = copyRepeatedValue(values, rows.data, cursors) || decodeNextValues(values, rows.data, cursors)
+	}
+	for i := 0; i < len(cursors) && isDense; i++ {
+		isDense = cursors[i].offset == cursors[i].end
+	}
+	if !isDense {
+		block.Columns = block.Columns[:0]
+	}
+	return isDense
+}
+
+// rowCursor locates the next value of a row in sourceRows.data, and the row in its block.
+type rowCursor struct{ offset, end, position uint32 }
+
+// copyRepeatedValue is decodeNextValues for the last field, if it is a string that all rows encode alike.
+func copyRepeatedValue(values *codec.Column, data []byte, cursors []rowCursor) bool {
+	const shortStringTag = byte(row.KindString)<<tagKindShift | 1
+	first := data[cursors[0].offset:cursors[0].end]
+	if len(first) < 2 || first[0] != shortStringTag || int(first[1]) != len(first)-2 {
+		return false
+	}
+	for _, cursor := range cursors[1:] {
+		if string(data[cursor.offset:cursor.end]) != string(first) {
 			return false
 		}
 	}
-	block.Columns = columns
+	for i := range cursors {
+		cursors[i].offset = cursors[i].end
+	}
+	reference, bits := values.AppendText(first[2:]), values.Bits[:len(values.Kinds)]
+	for position := range values.Kinds {
+		values.Kinds[position], bits[position] = row.KindString, reference
+	}
+	return true
+}
+
+// decodeNextValues stores the next value of each row, and reports false if a row has none or a jump.
+func decodeNextValues(values *codec.Column, data []byte, cursors []rowCursor) bool {
+	kinds, bits := values.Kinds, values.Bits[:len(values.Kinds)]
+	for i := range cursors {
+		cursor := &cursors[i]
+		encoded := (*[row.MaxNumberBytes]byte)(data[cursor.offset:][:row.MaxNumberBytes])
+		tag := encoded[0]
+		kind, value := row.Kind(tag>>tagKindShift), tagLayouts[tag].decode(binary.LittleEndian.Uint64(encoded[1:]))
+		if cursor.offset >= cursor.end || kind > row.KindString {
+			return false
+		}
+		cursor.offset += 1 + uint32(tag&tagSizeMask) + uint32(tag&tagSizeMask+1)>>3
+		if kind == row.KindString {
+			text := data[cursor.offset:][:value]
+			cursor.offset, value = cursor.offset+uint32(value), values.AppendText(text)
+		}
+		kinds[cursor.position], bits[cursor.position] = kind, value
+	}
 	return true
 }

@@ -84,7 +84,7 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segment.Tombstone) (segment.Result, error) {
 	workspace := s.shared.flushWorkspaces.get()
 	defer func() {
-		s.shared.flushWorkspaces.put(workspace, workspace.block.SumCapacity()+cap(workspace.partitions.data)+cap(workspace.transposer.rows.buffer))
+		s.shared.flushWorkspaces.put(workspace, workspace.block.SumCapacity()+12*cap(workspace.partitions.rows)+cap(workspace.transposer.rows.buffer))
 	}()
 	writer, transposer, view := &workspace.writer, &workspace.transposer, table.view()
 	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
@@ -92,6 +92,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 
 	if len(tombstones) == 0 {
 		workspace.partitions.build(&view)
+		defer workspace.partitions.release()
 	}
 	for source := range row.SourceID(table.chains.capacity()) {
 		if view.findNewestRow(source) == 0 {
@@ -112,8 +113,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		writer.EndSource()
 	}
 
-	workspace.batches = append(workspace.batches[:0], table.batches.records...)
-	slices.SortFunc(workspace.batches, segment.CompareBatches)
+	workspace.batches = segment.SortBatches(workspace.batches, table.batches.records)
 	for _, batch := range slices.Compact(workspace.batches) {
 		writer.AddBatch(batch)
 	}

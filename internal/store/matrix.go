@@ -13,7 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
-// kindAbsent marks a cell without a value. No other kind has the high bit.
+// kindAbsent marks a cell without a value. It is neither a kind nor the tag of a value.
 const kindAbsent row.Kind = math.MaxUint8
 
 var absentKinds = bytes.Repeat([]byte{byte(kindAbsent)}, segment.MaxBlockRows)
@@ -41,7 +41,7 @@ func appendPresent(column *segment.Column, kinds []row.Kind, bits []uint64, firs
 	spare := length - next + compressPaddingCells
 	outputKinds, outputBits := slices.Grow(values.Kinds, spare)[:length], slices.Grow(values.Bits, spare)[:length]
 	positions, rowPositions := slices.Grow(column.Sparse, spare)[:length], segment.AllPositions[firstRow:][:len(kinds)]
-	if hasLaneKernel && length > next {
+	if hasCellKernels && length > next {
 		compressPresent(outputKinds[next:], outputBits[next:], positions[next:], kinds, bits[:len(kinds)], rowPositions)
 	} else {
 		compressPresentPortable(outputKinds[next:], outputBits[next:], positions[next:], kinds, bits, rowPositions)
@@ -75,10 +75,11 @@ func maskPresent(kinds []byte) (mask uint64) {
 	const highBits, gatherHighBits = 0x8080808080808080, 0x0002040810204081
 	index := 0
 	for ; index+8 <= len(kinds); index += 8 {
-		mask |= ^binary.LittleEndian.Uint64(kinds[index:]) & highBits * gatherHighBits >> 56 << (index & 63)
+		inverted := ^binary.LittleEndian.Uint64(kinds[index:]) // The sum carries into the high bit of a nonzero byte.
+		mask |= (inverted&^highBits + ^uint64(highBits) | inverted) & highBits * gatherHighBits >> 56 << (index & 63)
 	}
 	for ; index < len(kinds); index++ {
-		mask |= uint64(^kinds[index]>>7) << (index & 63)
+		mask |= (uint64(^kinds[index]) + math.MaxUint8) >> 8 << (index & 63)
 	}
 	return mask
 }
@@ -88,6 +89,7 @@ const maxMatrixCells = 1 << 20
 
 // matrix transposes rows whose fields are mostly present. It has a cell for every field and timestamp,
 // so that storing a value takes no lookup, and a later value overwrites an earlier one by itself.
+// A cell holds a tag and the 8 bytes after it, which decodeCells converts a vector at a time.
 type matrix struct {
 	kinds   []row.Kind
 	bits    []uint64
@@ -114,6 +116,8 @@ type tagLayout struct{ mask, signBit uint64 }
 const (
 	tagKindShift = 3
 	tagSizeMask  = 7 // The greatest size code stands for 8 bytes.
+	// textTag is the tag of a cell that holds a string's offset and length.
+	textTag = row.KindString<<tagKindShift | tagSizeMask
 )
 
 var tagLayouts = func() (layouts [256]tagLayout) {
@@ -128,54 +132,45 @@ var tagLayouts = func() (layouts [256]tagLayout) {
 	return layouts
 }()
 
-const (
-	laneCount = 16
-	// With fewer fields, setting up the lanes costs more than it saves.
-	minLaneFields = 4
-)
+// laneCount is the number of rows that scatterLanes decodes side by side.
+const laneCount = 4
 
-// addRows stores the rows at one position per timestamp. It reports false if a field is out of range.
-func (m *matrix) addRows(rows *sourceRows, entries []rowEntry) bool {
-	fieldCount := len(m.kinds) / m.stride
-	for position := 0; len(entries) > 0; position += laneCount {
-		// A lane takes the first row of a timestamp. Later ones overwrite it afterward.
-		var offsets, ends [laneCount]int
-		filledLanes, entryCount := 0, 0
-		for ; entryCount < len(entries); entryCount++ {
-			if entry := entries[entryCount]; entryCount == 0 || entries[entryCount-1].timestamp != entry.timestamp {
-				if filledLanes == laneCount {
-					break
-				}
-				offsets[filledLanes], ends[filledLanes] = rows.locateValues(entry)
-				filledLanes++
+// lane is a run of entries that starts with a new timestamp, so that no two lanes write the same cell.
+type lane struct {
+	entries   []rowEntry
+	position  int   // Of the current row.
+	timestamp int64 // Of the current row.
+}
+
+// addRows stores the rows at the positions of their timestamps. It reports false if a field is out of range.
+func (m *matrix) addRows(rows *sourceRows, entries []rowEntry, timestamps []int64) bool {
+	if hasLaneKernel {
+		var lanes [laneCount]lane
+		for index := laneCount - 1; index >= 0 && len(entries) > 0; index-- {
+			start := len(entries) * index / (index + 1)
+			for start > 0 && entries[start-1].timestamp == entries[start].timestamp {
+				start--
 			}
+			position, _ := slices.BinarySearch(timestamps, entries[start].timestamp)
+			lanes[index], entries = lane{entries: entries[start:], position: position, timestamp: timestamps[position]}, entries[:start]
 		}
-		decodedFields := 0
-		if hasLaneKernel && filledLanes == laneCount && fieldCount >= minLaneFields {
-			decodedFields = scatterLanes(&rows.data[0], &offsets, &ends, &m.kinds[position], &m.bits[position], m.stride, fieldCount)
+		return scatterLanes(m, &rows.data[0], &lanes)
+	}
+	position := 0
+	for _, entry := range entries {
+		if timestamps[position] != entry.timestamp {
+			position++
 		}
-		lane := -1
-		for i, entry := range entries[:entryCount] {
-			var offset, end, field int
-			if i == 0 || entries[i-1].timestamp != entry.timestamp {
-				lane++
-				offset, end, field = offsets[lane], ends[lane], decodedFields
-			} else {
-				offset, end = rows.locateValues(entry)
-			}
-			if offset < end && !m.addValues(rows.data, offset, end, field, position+lane) {
-				return false
-			}
+		if offset, end := rows.locateValues(entry); !m.addValues(rows.data, offset, end, position) {
+			return false
 		}
-		entries = entries[entryCount:]
 	}
 	return true
 }
 
-// addValues stores the values in data[offset:end], which begin at field, at position. It does what row.Cursor
-// does, without a call per value.
-func (m *matrix) addValues(data []byte, offset, end, field, position int) bool {
-	for cell := field*m.stride + position; ; {
+// addValues stores the values in data[offset:end] at position. It does what row.Cursor does, without a call per value.
+func (m *matrix) addValues(data []byte, offset, end, position int) bool {
+	for cell := position; ; {
 		if offset, cell = scatterNumbers(m.kinds, m.bits, data[:end], offset, cell, m.stride); offset >= end {
 			return true
 		}
@@ -188,7 +183,7 @@ func (m *matrix) addValues(data []byte, offset, end, field, position int) bool {
 		case cell >= len(m.kinds):
 			return false
 		default:
-			m.kinds[cell], m.bits[cell], m.hasText = row.KindString, uint64(offset)<<32|payload, true
+			m.kinds[cell], m.bits[cell], m.hasText = textTag, uint64(offset)<<32|payload, true
 			offset, cell = offset+int(payload), cell+m.stride
 		}
 	}
@@ -205,9 +200,7 @@ func scatterNumbers(kinds []row.Kind, bits []uint64, data []byte, offset, cell, 
 		if tag >= byte(row.KindString)<<tagKindShift {
 			break
 		}
-		layout := &tagLayouts[tag]
-		payload := binary.LittleEndian.Uint64((*[9]byte)(unsafe.Pointer(&data[offset]))[1:]) & layout.mask
-		kinds[cell], bits[cell] = row.Kind(tag>>tagKindShift), payload>>(layout.signBit&1)^-(payload&layout.signBit)
+		kinds[cell], bits[cell] = row.Kind(tag), binary.LittleEndian.Uint64((*[9]byte)(unsafe.Pointer(&data[offset]))[1:])
 		// A branch, not arithmetic: each value's offset waits for this result, and long payloads follow a pattern.
 		if tag&tagSizeMask == tagSizeMask {
 			offset += row.MaxNumberBytes
@@ -216,6 +209,20 @@ func scatterNumbers(kinds []row.Kind, bits []uint64, data []byte, offset, cell, 
 		offset += 1 + int(tag&tagSizeMask)
 	}
 	return offset, cell
+}
+
+// decode returns the row.Value.Bits of a number, given the 8 bytes after its tag.
+func (l *tagLayout) decode(word uint64) uint64 {
+	payload := word & l.mask
+	return payload>>(l.signBit&1) ^ -(payload & l.signBit)
+}
+
+// decodeCellsPortable replaces tags and the words after them with kinds and bits.
+func decodeCellsPortable(kinds []row.Kind, bits []uint64) {
+	bits = bits[:len(kinds)]
+	for i, tag := range kinds {
+		kinds[i], bits[i] = tag>>tagKindShift, tagLayouts[tag].decode(bits[i])
+	}
 }
 
 // moveColumns appends a column to block for each field that has a value. data holds the rows' strings.
@@ -228,7 +235,13 @@ func (m *matrix) moveColumns(block *segment.Block, data []byte) {
 		}
 		column := block.AddColumn(row.FieldIndex(start / m.stride))
 		appendPresent(column, kinds, bits, 0)
-		if values := &column.Values; m.hasText && bytes.IndexByte(viewAsBytes(kinds), byte(row.KindString)) >= 0 {
+		values := &column.Values
+		if hasCellKernels {
+			decodeCells(values.Kinds, values.Bits)
+		} else {
+			decodeCellsPortable(values.Kinds, values.Bits)
+		}
+		if m.hasText && bytes.IndexByte(viewAsBytes(values.Kinds), byte(row.KindString)) >= 0 {
 			// Appending the column to itself, emptied, copies the strings out of data.
 			from := codec.Column{Kinds: values.Kinds, Bits: values.Bits, Text: data}
 			values.Reset()

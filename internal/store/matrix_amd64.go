@@ -3,22 +3,39 @@
 package store
 
 import (
+	"math/bits"
+
 	"golang.org/x/sys/cpu"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// The kernel needs only AVX-512F, but processors older than VBMI2 lower their clock for it.
-var hasLaneKernel = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VBMI2
+var (
+	hasLaneKernel = true
+	// Processors older than VBMI2 lower their clock for AVX-512.
+	hasCellKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
+)
 
-// scatterLanes decodes the leading numbers of laneCount rows side by side. It stores value i of row j in the
-// cell i*stride + j, and advances offsets. It stops after maxCount values, or before any row's end, string or
-// jump, and returns the number of values per row. data extends rowPaddingBytes past each of ends.
+// scatterLanes is the loop of matrix.addRows. Each value's offset waits for the previous tag, so it takes turns
+// between the rows of several lanes. data extends rowPaddingBytes past each row.
 //
 //go:noescape
-func scatterLanes(data *byte, offsets, ends *[laneCount]int, kinds *row.Kind, bits *uint64, stride, maxCount int) (count int)
+func scatterLanes(m *matrix, data *byte, lanes *[laneCount]lane) bool
 
-// compressPresent is compressPresentPortable for processors with hasLaneKernel.
+// tagSizes holds the size of each tag with its payload.
+var tagSizes = func() (sizes [256]uint64) { //nolint:unused // Used by the assembly kernel.
+	for tag, layout := range tagLayouts {
+		sizes[tag] = uint64(1 + bits.Len64(layout.mask)/8)
+	}
+	return sizes
+}()
+
+// decodeCells is decodeCellsPortable for processors with hasCellKernels.
+//
+//go:noescape
+func decodeCells(kinds []row.Kind, bits []uint64)
+
+// compressPresent is compressPresentPortable for processors with hasCellKernels.
 //
 //go:noescape
 func compressPresent(outputKinds []row.Kind, outputBits []uint64, positions []uint16, kinds []row.Kind, bits []uint64, rowPositions []uint16)

@@ -1,99 +1,214 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
-// Z20 to Z26 hold constants, in every lane.
-#define ONE         Z20
-#define SIZE_MASK   Z21 // Also the size code of an 8-byte payload.
-#define TAG_MASK    Z22
-#define FIRST_OTHER Z23 // The least tag that is no number.
-#define ALL_BITS    Z24
-#define SIGNED      Z25 // A bit for each zigzag-encoded kind: the decimals and KindInt.
-#define ZERO        Z26
+// These constants are those of docs/formats/row.md.
+#define HEADER_BYTES 16
+#define STRING_KIND  28
+#define SIGNED_KINDS 0x27fffff // A bit for each zigzag-encoded kind: the decimals and integers.
+#define FIRST_JUMP   0xf8
+#define SHORT_JUMP   0xf9
 
-#define BROADCAST(value, register) \
-	MOVQ         $value, AX; \
-	VPBROADCASTQ AX, register
+// The frame of scatterLanes. Each lane has the end of its current row, and its state from the caller.
+#define STRIDE           0(SP)
+#define CELL_COUNT       8(SP)
+#define FINISHED_LANES   16(SP)
+#define END(index)       (24+8*index)(SP)
+#define LANE(index, key) (56+lane__size*index+key)(SP)
 
-// GATHER loads the tag and the next 7 bytes of 8 rows into words, and sets other where the tag is no number.
-#define GATHER(offsets, words, tags, other) \
-	KXNORW     K0, K0, K1; \
-	VPXORQ     words, words, words; \
-	VPGATHERQQ (SI)(offsets*1), K1, words; \
-	VPANDQ     TAG_MASK, words, tags; \
-	VPCMPUQ    $5, FIRST_OTHER, tags, other
+// STEP stores one number of a lane, whose next tag is at cursor.
+#define STEP(index, cursor, cell, step, nextRow, other) \
+step: \
+	CMPQ    cursor, END(index); \
+	JAE     nextRow; \
+	MOVBLZX (cursor), AX; \
+	MOVQ    1(cursor), CX; \
+	ADDQ    (SI)(AX*8), cursor; \
+	CMPL    AX, $(STRING_KIND*8); \
+	JAE     other; \
+	CMPQ    cell, CELL_COUNT; \
+	JAE     outOfRange; \
+	MOVB    AX, (DX)(cell*1); \
+	MOVQ    CX, (DI)(cell*8); \
+	ADDQ    BX, cell
 
-// DECODE stores the values of 8 rows from the given lane on, and advances their offsets.
-#define DECODE(offsets, words, tags, lane, narrow) \
-	VPANDQ     SIZE_MASK, tags, Z8; \
-	VPSRLQ     $8, words, words; \
-	VPSLLQ     $3, Z8, Z9; \
-	VPSLLVQ    Z9, ALL_BITS, Z9; \
-	VPANDNQ    words, Z9, words; \
-	VPCMPEQQ   SIZE_MASK, Z8, K1; \
-	KORTESTW   K1, K1; \
-	JZ         narrow; \
-	VPADDQ     ONE, Z8, K1, Z8; \
-	VPGATHERQQ 1(SI)(offsets*1), K1, words; \
-narrow: \
-	VPADDQ     ONE, offsets, offsets; \
-	VPADDQ     Z8, offsets, offsets; \
-	VPSRLQ     $3, tags, tags; \
-	VPMOVQB    tags, X10; \
-	VMOVQ      X10, lane(DI); \
-	VPSRLVQ    tags, SIGNED, Z9; \
-	VPANDQ     ONE, Z9, Z9; \
-	VPANDQ     Z9, words, Z8; \
-	VPSRLVQ    Z9, words, words; \
-	VPSUBQ     Z8, ZERO, Z8; \
-	VPXORQ     Z8, words, words; \
-	VMOVDQU64  words, (8*lane)(DX)
+// RARE_STEPS starts a lane's next row, where it takes a leading jump without a branch, and handles jumps and strings.
+#define RARE_STEPS(index, cursor, cell, nextStep, nextRow, other, text, finished) \
+nextRow: \
+	DECQ    LANE(index, lane_entries+8); \
+	JLT     finished; \
+	MOVQ    LANE(index, lane_entries), AX; \
+	ADDQ    $rowEntry__size, LANE(index, lane_entries); \
+	MOVQ    rowEntry_timestamp(AX), BX; \
+	XORL    CX, CX; \
+	CMPQ    BX, LANE(index, lane_timestamp); \
+	SETNE   CX; \
+	MOVQ    BX, LANE(index, lane_timestamp); \
+	MOVQ    LANE(index, lane_position), cell; \
+	ADDQ    CX, cell; \
+	MOVQ    cell, LANE(index, lane_position); \
+	MOVL    rowEntry_offset(AX), cursor; \
+	ADDQ    data+8(FP), cursor; \
+	MOVL    (cursor), AX; \
+	ADDQ    cursor, AX; \
+	MOVQ    AX, END(index); \
+	ADDQ    $HEADER_BYTES, cursor; \
+	MOVBLZX 1(cursor), AX; \
+	IMULQ   STRIDE, AX; \
+	ADDQ    cell, AX; \
+	LEAQ    2(cursor), BX; \
+	CMPB    (cursor), $SHORT_JUMP; \
+	CMOVQEQ AX, cell; \
+	CMOVQEQ BX, cursor; \
+	MOVQ    STRIDE, BX; \
+	JMP     nextStep; \
+finished: \
+	ORQ     $(1<<index), FINISHED_LANES; \
+	CMPQ    FINISHED_LANES, $((1<<const_laneCount)-1); \
+	JNE     nextStep; \
+	JMP     done; \
+other: \
+	LEAQ    ·tagLayouts(SB), BX; \
+	IMULQ   $tagLayout__size, AX; \
+	ANDQ    tagLayout_mask(BX)(AX*1), CX; \
+	MOVQ    STRIDE, BX; \
+	CMPL    AX, $(FIRST_JUMP*tagLayout__size); \
+	JB      text; \
+	IMULQ   STRIDE, CX; \
+	ADDQ    LANE(index, lane_position), CX; \
+	MOVQ    CX, cell; \
+	JMP     nextStep; \
+text: \
+	CMPQ    cell, CELL_COUNT; \
+	JAE     outOfRange; \
+	MOVQ    m+0(FP), AX; \
+	MOVB    $1, matrix_hasText(AX); \
+	MOVB    $const_textTag, (DX)(cell*1); \
+	MOVQ    cursor, AX; \
+	SUBQ    data+8(FP), AX; \
+	SHLQ    $32, AX; \
+	ORQ     CX, AX; \
+	MOVQ    AX, (DI)(cell*8); \
+	ADDQ    CX, cursor; \
+	ADDQ    STRIDE, cell; \
+	JMP     nextStep
 
-// func scatterLanes(data *byte, offsets, ends *[16]int, kinds *row.Kind, bits *uint64, stride, maxCount int) (count int)
-TEXT ·scatterLanes(SB), NOSPLIT, $0-64
-	MOVQ data+0(FP), SI
-	MOVQ offsets+8(FP), R8
-	MOVQ ends+16(FP), R9
-	MOVQ kinds+24(FP), DI
-	MOVQ bits+32(FP), DX
-	MOVQ stride+40(FP), R10
-	MOVQ maxCount+48(FP), R11
+// func scatterLanes(m *matrix, data *byte, lanes *[laneCount]lane) bool
+TEXT ·scatterLanes(SB), NOSPLIT, $216-25
+	MOVQ lanes+16(FP), SI
+	XORL AX, AX
 
-	BROADCAST(1, ONE)
-	BROADCAST(7, SIZE_MASK)
-	BROADCAST(0xff, TAG_MASK)
-	BROADCAST(0xe0, FIRST_OTHER)
-	BROADCAST(-1, ALL_BITS)
-	BROADCAST(0x27fffff, SIGNED)
-	VPXORQ    ZERO, ZERO, ZERO
-	VMOVDQU64 (R8), Z0
-	VMOVDQU64 64(R8), Z1
-	VMOVDQU64 (R9), Z2
-	VMOVDQU64 64(R9), Z3
-	XORQ      CX, CX
+copyLanes:
+	MOVQ (SI)(AX*1), BX
+	MOVQ BX, 56(SP)(AX*1)
+	ADDL $8, AX
+	CMPL AX, $(const_laneCount*lane__size)
+	JLT  copyLanes
 
-next:
-	CMPQ     CX, R11
-	JGE      done
-	VPCMPUQ  $5, Z2, Z0, K2
-	VPCMPUQ  $5, Z3, Z1, K3
-	KORTESTW K2, K3
-	JNZ      done
-	GATHER(Z0, Z4, Z6, K2)
-	GATHER(Z1, Z5, Z7, K3)
-	KORTESTW K2, K3
-	JNZ      done
-	DECODE(Z0, Z4, Z6, 0, narrowLow)
-	DECODE(Z1, Z5, Z7, 8, narrowHigh)
-	ADDQ     R10, DI
-	LEAQ     (DX)(R10*8), DX
-	INCQ     CX
-	JMP      next
+	LEAQ ·tagSizes(SB), SI
+	MOVQ m+0(FP), AX
+	MOVQ matrix_kinds(AX), DX
+	MOVQ matrix_bits(AX), DI
+	MOVQ (matrix_kinds+8)(AX), BX
+	MOVQ BX, CELL_COUNT
+	MOVQ matrix_stride(AX), BX
+	MOVQ BX, STRIDE
+
+	// With an end of 0, each lane's first step starts a row.
+	MOVQ $0, FINISHED_LANES
+	MOVQ $0, END(0)
+	MOVQ $0, END(1)
+	MOVQ $0, END(2)
+	MOVQ $0, END(3)
+
+	PCALIGN $64
+	STEP(0, R8, R12, step0, nextRow0, other0)
+	STEP(1, R9, R13, step1, nextRow1, other1)
+	STEP(2, R10, R14, step2, nextRow2, other2)
+	STEP(3, R11, R15, step3, nextRow3, other3)
+	JMP step0
+	RARE_STEPS(0, R8, R12, step1, nextRow0, other0, text0, finished0)
+	RARE_STEPS(1, R9, R13, step2, nextRow1, other1, text1, finished1)
+	RARE_STEPS(2, R10, R14, step3, nextRow2, other2, text2, finished2)
+	RARE_STEPS(3, R11, R15, step0, nextRow3, other3, text3, finished3)
 
 done:
-	VMOVDQU64 Z0, (R8)
-	VMOVDQU64 Z1, 64(R8)
-	MOVQ      CX, count+56(FP)
+	MOVB $1, ret+24(FP)
+	RET
+
+outOfRange:
+	MOVB $0, ret+24(FP)
+	RET
+
+// func decodeCells(kinds []row.Kind, bits []uint64)
+TEXT ·decodeCells(SB), NOSPLIT, $0-48
+	MOVQ kinds_base+0(FP), SI
+	MOVQ kinds_len+8(FP), CX
+	MOVQ bits_base+24(FP), DI
+
+	// The first 8 layouts hold the mask of each size code.
+	MOVQ         $0x0e0c0a0806040200, AX
+	VMOVQ        AX, X8
+	VPMOVZXBQ    X8, Z8
+	VMOVDQU64    ·tagLayouts(SB), Z0
+	VPERMI2Q     ·tagLayouts+64(SB), Z0, Z8
+	MOVL         $SIGNED_KINDS, AX
+	VPBROADCASTQ AX, Z9
+	MOVL         $1, AX
+	VPBROADCASTQ AX, Z10
+	VPTERNLOGQ   $0xff, Z11, Z11, Z11
+	MOVL         $0xff, AX
+	KMOVW        AX, K1
+
+decodeLoop:
+	CMPQ  CX, $8
+	JGE   decodeVector
+	TESTQ CX, CX
+	JLE   decoded
+	MOVL  $-1, AX
+	SHLL  CX, AX
+	NOTL  AX
+	KMOVW AX, K1
+
+decodeVector:
+	VPMOVZXBQ.Z (SI), K1, Z0
+	VPERMQ      Z8, Z0, Z1
+	VPANDQ.Z    (DI), Z1, K1, Z1
+	VPSRLQ      $3, Z0, Z0
+	VPSRLVQ     Z0, Z9, Z0
+	VPANDQ      Z10, Z0, Z0
+	VPTESTMQ    Z0, Z1, K2
+	VPSRLVQ     Z0, Z1, Z1
+	VPXORQ      Z11, Z1, K2, Z1
+	VMOVDQU64   Z1, K1, (DI)
+	ADDQ        $8, SI
+	ADDQ        $64, DI
+	SUBQ        $8, CX
+	JMP         decodeLoop
+
+decoded:
+	MOVQ         kinds_base+0(FP), SI
+	MOVQ         kinds_len+8(FP), CX
+	MOVL         $0x1f, AX
+	VPBROADCASTB AX, Z8
+
+kindLoop:
+	MOVQ $-1, AX
+	CMPQ CX, $64
+	JGE  kindVector
+	SHLQ CX, AX
+	NOTQ AX
+
+kindVector:
+	KMOVQ      AX, K1
+	VMOVDQU8.Z (SI), K1, Z0
+	VPSRLW     $3, Z0, Z0
+	VPANDQ     Z8, Z0, Z0
+	VMOVDQU8   Z0, K1, (SI)
+	ADDQ       $64, SI
+	SUBQ       $64, CX
+	JG         kindLoop
 	VZEROUPPER
 	RET
 
@@ -117,6 +232,7 @@ TEXT ·compressPresent(SB), NOSPLIT, $0-144
 	MOVQ kinds_len+80(FP), CX
 	MOVQ bits_base+96(FP), R11
 	MOVQ rowPositions_base+120(FP), R12
+	VPCMPEQB Y3, Y3, Y3 // kindAbsent
 
 compressLoop:
 	MOVL $-1, AX
@@ -128,8 +244,7 @@ compressLoop:
 compressCells:
 	KMOVD         AX, K1
 	VMOVDQU8.Z    (SI), K1, Y0
-	VPMOVB2M      Y0, K2
-	KANDND        K1, K2, K1
+	VPCMPB        $4, Y3, Y0, K1, K1
 	KMOVD         K1, AX
 	VPCOMPRESSB.Z Y0, K1, Y0
 	VMOVDQU       Y0, (DI)

@@ -4,10 +4,14 @@ package store
 
 import "github.com/juniper-grid/sensorlog/internal/row"
 
-var hasLaneKernel = false
+var hasLaneKernel, hasCellKernels = false, false
 
-func scatterLanes(_ *byte, _, _ *[laneCount]int, _ *row.Kind, _ *uint64, _, _ int) int { return 0 }
+func scatterLanes(*matrix, *byte, *[laneCount]lane) bool {
+	panic("scatterLanes requires hasLaneKernel")
+}
 
 func compressPresent([]row.Kind, []uint64, []uint16, []row.Kind, []uint64, []uint16) {
-	panic("compressPresent requires hasLaneKernel")
+	panic("compressPresent requires hasCellKernels")
 }
+
+func decodeCells([]row.Kind, []uint64) { panic("decodeCells requires hasCellKernels") }

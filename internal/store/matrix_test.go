@@ -25,8 +25,9 @@ func drawRawValue(random *rand.Rand, stringPercent int) row.Value {
 
 // The matrix, its vector kernel and the projection each decode rows by themselves. They must agree with row.Cursor.
 func TestRowDecodersAgreeWithCursor(t *testing.T) {
-	defer func(supported bool) { hasLaneKernel = supported }(hasLaneKernel)
-	for _, hasLaneKernel = range []bool{hasLaneKernel, false} {
+	defer func(lanes, cells bool) { hasLaneKernel, hasCellKernels = lanes, cells }(hasLaneKernel, hasCellKernels)
+	for _, useKernels := range []bool{true, false} {
+		hasLaneKernel, hasCellKernels = hasLaneKernel && useKernels, hasCellKernels && useKernels
 		for seed := range uint64(200) {
 			checkRowDecoders(t, seed)
 		}
@@ -86,8 +87,8 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 }
 
 func TestAppendPresentKeepsExactlyThePresentCells(t *testing.T) {
-	defer func(supported bool) { hasLaneKernel = supported }(hasLaneKernel)
-	for _, hasLaneKernel = range []bool{hasLaneKernel, false} {
+	defer func(supported bool) { hasCellKernels = supported }(hasCellKernels)
+	for _, hasCellKernels = range []bool{hasCellKernels, false} {
 		for seed := range uint64(500) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			var actual, expected segment.Column
@@ -105,7 +106,7 @@ func TestAppendPresentKeepsExactlyThePresentCells(t *testing.T) {
 			}
 			if !slices.Equal(actual.Positions(), expected.Positions()) || !slices.Equal(actual.Values.Kinds, expected.Values.Kinds) ||
 				!slices.Equal(actual.Values.Bits, expected.Values.Bits) {
-				t.Fatalf("seed %d, kernel %t: column = %v, expected %v", seed, hasLaneKernel, actual, expected)
+				t.Fatalf("seed %d, kernel %t: column = %v, expected %v", seed, hasCellKernels, actual, expected)
 			}
 		}
 	}

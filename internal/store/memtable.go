@@ -52,7 +52,7 @@ type rowLink struct {
 type chain struct {
 	newest atomic.Uint32
 	// Only the writer uses these fields until the seal.
-	sizeBytes    uint32
+	rowCount     uint32
 	maxTimestamp int64
 }
 
@@ -86,7 +86,7 @@ func (m *memtable) addRows(rows []byte, sourceCount int, floor int64) {
 		if previous == 0 || timestamp > head.maxTimestamp {
 			head.maxTimestamp = timestamp
 		}
-		m.rowCount, head.sizeBytes = m.rowCount+1, head.sizeBytes+uint32(len(encoded))
+		m.rowCount, head.rowCount = m.rowCount+1, head.rowCount+1
 		link := m.links.extend(m.rowCount)
 		link.command, link.offset, link.previous, link.maxTimestamp = m.commandCount, offset, previous, head.maxTimestamp
 		head.newest.Store(m.rowCount)

@@ -1,14 +1,16 @@
 package store
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// rowPaddingBytes follow copied rows, so that a load of 8 bytes at any value stays in bounds.
-const rowPaddingBytes = 8
+// rowPaddingBytes follow copied rows, so that a load of the longest number at any value, or at a row's end, stays in bounds.
+const rowPaddingBytes = row.MaxNumberBytes
 
 // sourceRows holds copies of one source's memtable rows, close together and without pointers.
 type sourceRows struct {
@@ -16,6 +18,7 @@ type sourceRows struct {
 	entries []rowEntry // Ordered by timestamp, and then by log position.
 	buffer  []byte
 	merged  []rowEntry
+	cursors []rowCursor
 }
 
 type rowEntry struct {
@@ -75,54 +78,70 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 	s.buffer, s.data, s.entries = data, data, s.sortRows(entries)
 }
 
-// rowPartitions holds all rows of a sealed memtable, grouped by source. Building it reads the commands once,
-// in order, whereas following every chain would miss the processor's cache at every row.
+// rowPartitions lists the rows of a sealed memtable by source. Following a chain would wait for one miss of
+// the processor's cache after the other, whereas those of a list overlap.
 type rowPartitions struct {
-	data []byte
-	ends []int // By source: the offset after its rows.
+	rows    []*byte  // Each source's in log order.
+	ends    []uint32 // By source: the index after its rows.
+	indexes []uint32 // By row number: its index in rows.
+	touched byte     // Keeps the compiler from dropping the loads that fetch rows ahead of their copy.
 }
 
 func (p *rowPartitions) build(view *memtableView) {
-	table, total := view.table, 0
-	p.ends = slices.Grow(p.ends[:0], int(table.chains.capacity()))[:table.chains.capacity()]
-	for source := range p.ends {
-		p.ends[source] = total
-		total += int(table.chains.at(uint32(source)).sizeBytes)
+	table, sourceCount := view.table, view.table.chains.capacity()
+	ends := slices.Grow(p.ends[:0], int(sourceCount))[:sourceCount]
+	rows := slices.Grow(p.rows[:0], int(view.rowCount))[:view.rowCount]
+	indexes := slices.Grow(p.indexes[:0], int(view.rowCount)+1)[:view.rowCount+1]
+	var total uint32
+	for source := range sourceCount {
+		head := table.chains.at(source)
+		total += head.rowCount
+		ends[source], indexes[head.newest.Load()] = total, total-1
 	}
-	p.data = slices.Grow(p.data[:0], total+rowPaddingBytes)[:total+rowPaddingBytes]
-	// Rows of one command are consecutive, so the lists are indexed once per chunk and per command.
+	// Going backward, each row tells the previous one of its source its index.
 	var command []byte
-	data, ends, commandNumber := p.data, p.ends, uint32(math.MaxUint32)
-	for number := uint32(1); number <= view.rowCount; {
-		links := table.links.sliceChunk(number, view.rowCount+1)
-		for i := range links {
-			link := &links[i]
+	commandNumber := uint32(math.MaxUint32)
+	for end := view.rowCount + 1; end > 1; {
+		start := max(1, (end-1)/chunkLength*chunkLength)
+		links := table.links.sliceChunk(start, end)
+		for i := len(links) - 1; i >= 0; i-- {
+			link, index := &links[i], indexes[start+uint32(i)]
 			if link.command != commandNumber {
 				command, commandNumber = *table.commands.at(link.command), link.command
 			}
-			encoded, _ := row.NextRow(command[link.offset:])
-			end := &ends[encoded.Source()]
-			*end += copy(data[*end:], encoded)
+			rows[index], indexes[link.previous] = &command[link.offset], index-1
 		}
-		number += uint32(len(links))
+		end = start
 	}
+	p.rows, p.ends, p.indexes = rows, ends, indexes
 }
 
-// takePartition refers to all rows of source.
+// release drops the references to the memtable's commands.
+func (p *rowPartitions) release() { clear(p.rows) }
+
+// viewRow returns the numbered row that starts at first.
+func viewRow(first *byte) row.Row {
+	return unsafe.Slice(first, binary.LittleEndian.Uint32(unsafe.Slice(first, row.HeaderBytes)))
+}
+
+// takePartition copies all rows of source.
 func (s *sourceRows) takePartition(partitions *rowPartitions, source row.SourceID) {
-	start, end := 0, partitions.ends[source]
+	rows := partitions.rows[:partitions.ends[source]]
 	if source > 0 {
-		start = partitions.ends[source-1]
+		rows = rows[partitions.ends[source-1]:]
 	}
-	entries := s.entries[:0]
-	for rest := partitions.data[start:end]; len(rest) > 0; {
-		offset := end - start - len(rest)
-		var encoded row.Row
-		encoded, rest = row.NextRow(rest)
-		entries = append(entries, rowEntry{timestamp: encoded.Timestamp(), offset: uint32(offset)})
+	entries, total, touched := slices.Grow(s.entries[:0], len(rows))[:len(rows)], 0, byte(0)
+	for i, first := range rows {
+		encoded := viewRow(first)
+		entries[i] = rowEntry{timestamp: encoded.Timestamp(), offset: uint32(total)}
+		total += len(encoded)
+		touched += encoded[len(encoded)/3] + encoded[len(encoded)*2/3] + encoded[len(encoded)-1]
 	}
-	entries = s.sortRows(entries)
-	s.data, s.entries = partitions.data[start:end+rowPaddingBytes], entries
+	data := slices.Grow(s.buffer[:0], total+rowPaddingBytes)[:total+rowPaddingBytes]
+	for i, first := range rows {
+		copy(data[entries[i].offset:], viewRow(first))
+	}
+	partitions.touched, s.buffer, s.data, s.entries = touched, data, data, s.sortRows(entries)
 }
 
 // sortRows sorts rows stably by timestamp. Few are late, which suits insertion until it has moved too many.

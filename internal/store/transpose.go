@@ -124,7 +124,7 @@ func (t *transposer) fillColumns(block *segment.Block, entries []rowEntry, value
 	if t.fieldCount <= maxDenseFields && fillDenseColumns(block, &t.rows, entries, t.fieldCount) {
 		return true
 	}
-	if !t.matrix.reset(t.fieldCount, len(block.Timestamps), valueBytes) || !t.matrix.addRows(&t.rows, entries) {
+	if !t.matrix.reset(t.fieldCount, len(block.Timestamps), valueBytes) || !t.matrix.addRows(&t.rows, entries, block.Timestamps) {
 		return false
 	}
 	t.matrix.moveColumns(block, t.rows.data)
