@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/console"
+	"github.com/juniper-grid/sensorlog/internal/http1"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
@@ -21,7 +22,7 @@ import (
 type Server struct {
 	node    *node.Node
 	access  *accessControl
-	server  *http.Server
+	server  *http1.Server
 	handler atomic.Pointer[http.Handler]
 	failure chan error
 }
@@ -35,7 +36,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	if config.HTTPTLS != nil {
 		listener = transport.NewTLSListener(listener, config.HTTPTLS)
 	}
-	s.server = &http.Server{
+	s.server = http1.NewServer(listener, &http.Server{
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			// A base URL with a trailing slash gives "//write". ServeMux would redirect it, and clients discard a redirected batch.
 			if strings.HasPrefix(request.URL.Path, "//") {
@@ -46,7 +47,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-	}
+	})
 	routes := &routeTable{}
 	registerHealthRoutes(routes, n)
 	routes.add("/", rolePublic, func(response http.ResponseWriter, _ *http.Request) {
@@ -54,7 +55,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	})
 	s.setRoutes(routes)
 	go func() {
-		if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.server.Serve(); !errors.Is(err, http.ErrServerClosed) {
 			s.failure <- err
 		}
 	}()
@@ -84,11 +85,7 @@ func (s *Server) setRoutes(routes *routeTable) {
 }
 
 // Shutdown stops accepting connections, and lets running requests finish until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) {
-	if err := s.server.Shutdown(ctx); err != nil {
-		s.server.Close()
-	}
-}
+func (s *Server) Shutdown(ctx context.Context) { s.server.Shutdown(ctx) }
 
 // Failure delivers the error that ends the listener before Shutdown, if any.
 func (s *Server) Failure() <-chan error { return s.failure }

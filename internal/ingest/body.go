@@ -21,10 +21,12 @@ const yieldBytes = 256 << 10
 const classificationBytes = 4 << 10
 
 // A stalled upload must not hold memory for bytes that it only declared. So its buffer starts at
-// firstUploadBytes, and grows by at most uploadGrowthFactor once it is full.
+// firstUploadBytes, and grows by at most uploadGrowthFactor once it is full. While three quarters
+// of the memory stay free, a declared size of up to maxTrustedBytes is allocated at once, which saves copies.
 const (
 	firstUploadBytes   = 64<<10 - paddingBytes - 1
 	uploadGrowthFactor = 4
+	maxTrustedBytes    = 16 << 20
 )
 
 var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d bytes, before or after decompression", MaxBodyBytes)
@@ -44,7 +46,11 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 		return nil, errOverloaded
 	}
 	expectedBytes := int(max(request.ContentLength, 0))
-	body, err := r.readAll(request.Body, min(expectedBytes, firstUploadBytes), expectedBytes)
+	initialBytes := min(expectedBytes, firstUploadBytes)
+	if expectedBytes <= maxTrustedBytes && r.admission.usedBytes.Load()+2*int64(expectedBytes) < r.admission.limitBytes/4 {
+		initialBytes = expectedBytes
+	}
+	body, err := r.readAll(request.Body, initialBytes, expectedBytes)
 	if err != nil {
 		// The connection failed or timed out, so the client should send the batch again.
 		return nil, classifyError(err, Rejected, "the request body is incomplete")

@@ -1,0 +1,266 @@
+package http1
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+const (
+	// maxDrainBytes is the unread request body up to which a connection is reused.
+	maxDrainBytes = 256 << 10
+	// maxStrayLineBytes is how many line terminators may follow a POST, as in net/http (RFC 9112, section 2.2).
+	maxStrayLineBytes = 4
+	// lingerTime lets the client read a response before the reset that unread data causes.
+	lingerTime = 500 * time.Millisecond
+)
+
+// connection is one client connection. serve runs its requests; sweep and interrupt come from other goroutines.
+type connection struct {
+	server        *Server
+	socket        net.Conn
+	remoteAddress string
+	tlsState      *tls.ConnectionState
+	input         *socketReader
+	reader        *bufio.Reader
+	header        http.Header // Of the response; reused.
+
+	mutex                       sync.Mutex
+	readDeadline, writeDeadline deadline
+	// request is nil between requests.
+	request *runningRequest
+}
+
+// runningRequest is the part of a request that sweep uses. connection.mutex guards sweepCount and watchEnded.
+type runningRequest struct {
+	body       requestBody
+	cancel     context.CancelFunc
+	sweepCount int
+	watchEnded chan struct{} // Not nil once watchDisconnect has started.
+}
+
+// deadline is passed on to the socket only once it has expired.
+type deadline struct {
+	due       time.Time
+	isExpired bool
+	apply     func(time.Time) error // It fails only on a closed socket.
+}
+
+func (d *deadline) set(due time.Time) {
+	if d.due = due; d.isExpired {
+		d.isExpired, _ = false, d.apply(time.Time{})
+	}
+}
+
+func (d *deadline) expire() { d.isExpired, _ = true, d.apply(time.Unix(1, 0)) }
+
+func (d *deadline) expireIfDue(now time.Time) {
+	if !d.isExpired && !d.due.IsZero() && now.After(d.due) {
+		d.expire()
+	}
+}
+
+func newConnection(server *Server, socket net.Conn) *connection {
+	c := &connection{
+		server: server, socket: socket, remoteAddress: socket.RemoteAddr().String(), input: newSocketReader(socket), header: http.Header{},
+		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
+	}
+	c.reader = bufio.NewReader(c.input)
+	return c
+}
+
+func (c *connection) setDeadlines(read, write time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readDeadline.set(read)
+	c.writeDeadline.set(write)
+}
+
+func (c *connection) sweep(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if request := c.request; request != nil && request.watchEnded == nil {
+		if request.sweepCount++; request.sweepCount > 1 && request.body.isComplete.Load() {
+			request.watchEnded = make(chan struct{})
+			c.readDeadline.set(time.Time{})
+			go c.watchDisconnect(request)
+		}
+	}
+	c.readDeadline.expireIfDue(now)
+	c.writeDeadline.expireIfDue(now)
+}
+
+// watchDisconnect cancels a long request if its client closes the connection.
+func (c *connection) watchDisconnect(request *runningRequest) {
+	defer close(request.watchEnded)
+	if _, err := c.reader.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		request.cancel()
+	}
+}
+
+// interrupt ends an idle connection, or with isForced any.
+func (c *connection) interrupt(isForced bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.request == nil || isForced {
+		c.readDeadline.expire()
+	}
+	if c.request != nil && isForced {
+		c.request.cancel()
+		c.writeDeadline.expire()
+	}
+}
+
+func (c *connection) serve() {
+	successor := c.serveRequests()
+	c.server.removeConnection(c)
+	if successor != nil {
+		c.setDeadlines(time.Time{}, time.Time{})
+		c.input.restoreWakeUps()
+	}
+	if successor == nil || !c.server.handover.deliver(acceptResult{socket: successor}) {
+		c.socket.Close()
+	}
+}
+
+// serveRequests returns the socket with which net/http continues, or nil.
+func (c *connection) serveRequests() (successor net.Conn) {
+	timeout := c.server.standard.ReadHeaderTimeout
+	if encrypted, ok := c.socket.(*tls.Conn); ok {
+		c.setDeadlines(time.Now().Add(timeout), time.Now().Add(timeout))
+		err := encrypted.HandshakeContext(c.server.baseContext)
+		if c.tlsState = new(encrypted.ConnectionState()); err != nil || c.tlsState.NegotiatedProtocol == "h2" {
+			return encrypted // net/http gets the same error again, and reports it.
+		}
+	}
+	for skippableBytes := 0; !c.server.isClosing.Load(); timeout = c.server.standard.IdleTimeout {
+		c.setDeadlines(time.Now().Add(timeout), time.Time{})
+		if _, err := c.reader.Peek(1); err != nil {
+			return nil
+		}
+		received, _ := c.reader.Peek(c.reader.Buffered())
+		if skippableBytes > 0 && (received[0] == '\r' || received[0] == '\n') {
+			_, _ = c.reader.Discard(1) // It is buffered.
+			skippableBytes--
+			continue
+		}
+		// With the whole header in the buffer, ReadRequest neither blocks nor overwrites received.
+		if bytes.Contains(received, []byte("\r\n\r\n")) {
+			if request, err := http.ReadRequest(c.reader); err == nil && isPlainRequest(request) {
+				if !c.serveRequest(request) {
+					return nil
+				}
+				if skippableBytes = 0; request.Method == http.MethodPost {
+					skippableBytes = maxStrayLineBytes
+				}
+				continue
+			}
+		}
+		replay := replaySocket{Conn: c.socket, unread: received}
+		if c.tlsState != nil {
+			return &encryptedReplaySocket{replay, c.tlsState}
+		}
+		return &replay
+	}
+	return nil
+}
+
+// isPlainRequest excludes all that response does not implement, and all that http.Server checks beyond http.ReadRequest.
+func isPlainRequest(request *http.Request) bool {
+	for name, values := range request.Header {
+		if name == "Expect" || name == "Upgrade" || !httpguts.ValidHeaderFieldName(name) {
+			return false
+		}
+		for _, value := range values {
+			if !httpguts.ValidHeaderFieldValue(value) {
+				return false
+			}
+		}
+	}
+	return request.Proto == "HTTP/1.1" && (request.Method == http.MethodGet || request.Method == http.MethodPost) && !request.Close &&
+		strings.HasPrefix(request.RequestURI, "/") && request.Host != "" && httpguts.ValidHostHeader(request.Host)
+}
+
+// serveRequest reports whether the connection can serve another request.
+func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
+	ctx, cancel := context.WithCancel(c.server.baseContext)
+	running := &runningRequest{cancel: cancel, body: requestBody{reader: request.Body}}
+	running.body.isComplete.Store(request.ContentLength == 0)
+	c.input.expectBytes(request.ContentLength - int64(c.reader.Buffered()))
+	request = request.WithContext(ctx)
+	request.RemoteAddr, request.TLS, request.Body = c.remoteAddress, c.tlsState, &running.body
+	c.mutex.Lock()
+	c.request = running
+	c.readDeadline.set(time.Time{})
+	c.mutex.Unlock()
+	clear(c.header)
+	reply := &response{connection: c, body: &running.body, declaredBytes: -1}
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // It is compared as net/http does.
+			c.server.standard.ErrorLog.Printf("http: panic serving %s: %v\n%s", c.remoteAddress, cause, debug.Stack())
+		}
+		if request.MultipartForm != nil {
+			_ = request.MultipartForm.RemoveAll() // There is no one to tell of a leftover temporary file.
+		}
+		c.endRequest(running)
+	}()
+	c.server.standard.Handler.ServeHTTP(reply, request)
+	isReusable = reply.finish()
+	if !running.body.isComplete.Load() && closeWrite(c.socket) == nil {
+		time.Sleep(lingerTime)
+	}
+	return isReusable
+}
+
+func (c *connection) endRequest(request *runningRequest) {
+	request.cancel()
+	c.mutex.Lock()
+	c.request = nil
+	if request.watchEnded != nil {
+		c.readDeadline.expire()
+	}
+	c.mutex.Unlock()
+	if request.watchEnded != nil {
+		<-request.watchEnded
+	}
+}
+
+// requestBody records whether the connection's reader is at the next request.
+type requestBody struct {
+	reader     io.Reader
+	err        error
+	isComplete atomic.Bool
+}
+
+func (b *requestBody) Read(dst []byte) (count int, err error) {
+	if b.err == nil {
+		if count, b.err = b.reader.Read(dst); b.err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated body.
+			b.isComplete.Store(true)
+		}
+	}
+	return count, b.err
+}
+
+// Close leaves the rest of the body to drain.
+func (b *requestBody) Close() error { return nil }
+
+// drain reports whether the body has ended within maxDrainBytes.
+func (b *requestBody) drain() bool {
+	if !b.isComplete.Load() {
+		_, _ = io.CopyN(io.Discard, b, maxDrainBytes+1) // isComplete has the result.
+	}
+	return b.isComplete.Load()
+}
