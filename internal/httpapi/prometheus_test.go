@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -97,7 +99,7 @@ func TestPrometheusPointsMatchStrconv(t *testing.T) {
 		number := math.Copysign(float64(random.Int64()>>random.IntN(64))/math.Pow10(random.IntN(6)), random.NormFloat64())
 		expected := fmt.Sprintf(`[%s,"%s"]`, strconv.FormatFloat(float64(millisecond)/1000, 'f', -1, 64), strconv.FormatFloat(number, 'f', -1, 64))
 		writer.Reset(nil)
-		if writer.writePoint(millisecond, number); string(writer.Buffer()) != expected {
+		if writer.writePoints([]promql.FPoint{{T: millisecond, F: number}}); string(writer.Buffer()) != expected {
 			t.Fatalf("point = %s, expected %s", writer.Buffer(), expected)
 		}
 	}

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"errors"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/jsonutil"
 
 	"github.com/juniper-grid/sensorlog/internal/promapi"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -114,7 +112,7 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 			w.WriteRaw(`{"metric":`)
 			w.writeLabels(value[index].Metric)
 			w.WriteRaw(`,"value":`)
-			w.writePoint(value[index].T, value[index].F)
+			w.writePoints([]promql.FPoint{{T: value[index].T, F: value[index].F}})
 			w.WriteRaw("}")
 		}
 		w.WriteRaw("]")
@@ -127,10 +125,7 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 			w.WriteRaw(`{"metric":`)
 			w.writeLabels(value[index].Metric)
 			w.WriteRaw(`,"values":[`)
-			for pointIndex, point := range value[index].Floats {
-				w.beginItem(pointIndex)
-				w.writePoint(point.T, point.F)
-			}
+			w.writePoints(value[index].Floats)
 			w.WriteRaw("]}")
 		}
 		w.WriteRaw("]")
@@ -156,12 +151,11 @@ func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 			}
 		}
 		opening, closing = append(opening, `"`+row.FieldLabel+`":`...), append(closing, `},"value":[`...)
-		closing = append(w.appendTimestamp(closing, vector.Millisecond), ',')
+		closing = append(w.appendTimestamp(closing, vector.Millisecond), ',', '"')
 		for index, name := range source.Names {
 			w.beginItem(count)
-			w.SetBuffer(append(format.AppendJSONString(append(w.Buffer(), opening...), []byte(name)), closing...))
-			w.writeNumber(source.Values[index])
-			w.WriteRaw("]}")
+			buffer := append(format.AppendJSONString(append(w.Buffer(), opening...), []byte(name)), closing...)
+			w.SetBuffer(append(format.AppendFloat(buffer, source.Values[index]), `"]}`...))
 			count++
 		}
 	}
@@ -181,25 +175,26 @@ func (w *prometheusWriter) writeLabels(metric labels.Labels) {
 	w.WriteRaw("}")
 }
 
-func (w *prometheusWriter) writePoint(millisecond int64, number float64) {
-	w.SetBuffer(append(w.appendTimestamp(append(w.Buffer(), '['), millisecond), ','))
-	w.writeNumber(number)
-	w.SetBuffer(append(w.Buffer(), ']'))
-}
-
-func (w *prometheusWriter) writeNumber(number float64) {
-	// Most readings are short decimals, whose digits need no search.
-	if scaled := math.RoundToEven(number * 1000); scaled/1000 == number && math.Abs(scaled) < 1e15 && (number != 0 || !math.Signbit(number)) {
-		w.SetBuffer(append(appendThousandths(append(w.Buffer(), '"'), int64(scaled)), '"'))
-		return
+func (w *prometheusWriter) writePoints(points []promql.FPoint) {
+	buffer := w.Buffer()
+	for index, point := range points {
+		if len(buffer) >= prometheusChunkBytes {
+			w.SetBuffer(buffer)
+			w.sendBuffer()
+			buffer = w.Buffer()
+		}
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = append(format.AppendFloat(append(w.appendTimestamp(append(buffer, '['), point.T), ',', '"'), point.F), '"', ']')
 	}
-	jsonutil.MarshalFloat(number, w.Stream)
+	w.SetBuffer(buffer)
 }
 
 func (w *prometheusWriter) appendTimestamp(dst []byte, millisecond int64) []byte {
 	prefix := millisecond / 1e7
 	if prefix <= 0 {
-		return appendThousandths(dst, millisecond)
+		return format.AppendFloat(dst, float64(millisecond)/1000)
 	}
 	if prefix != w.prefixValue {
 		w.prefixValue, w.secondsPrefix = prefix, strconv.AppendInt(w.secondsPrefix[:0], prefix, 10)
@@ -207,15 +202,6 @@ func (w *prometheusWriter) appendTimestamp(dst []byte, millisecond int64) []byte
 	rest := uint32(millisecond % 1e7)
 	dst = append(append(dst, w.secondsPrefix...), '0'+byte(rest/1e6), '0'+byte(rest/1e5%10), '0'+byte(rest/1e4%10), '0'+byte(rest/1e3%10))
 	return appendFraction(dst, rest%1000)
-}
-
-// appendThousandths appends count / 1000 without trailing zeros.
-func appendThousandths(dst []byte, count int64) []byte {
-	magnitude := uint64(count)
-	if count < 0 {
-		dst, magnitude = append(dst, '-'), -magnitude
-	}
-	return appendFraction(strconv.AppendUint(dst, magnitude/1000, 10), uint32(magnitude%1000))
 }
 
 // appendFraction appends the decimals of fraction / 1000, if it has any.

@@ -43,7 +43,7 @@ func (r *rewriter) matchCall(node *parser.Call, times schedule) (found leaf, ok 
 // loadCall replaces node with its result from the shards.
 func (r *rewriter) loadCall(ctx context.Context, node *parser.Call, found leaf) error {
 	series, err := r.loader.loadSeries(ctx, found.selector.LabelMatchers, found.windows)
-	if errors.Is(err, query.ErrInvalid) { // A node of version 0.1.0 lacks the operation.
+	if errors.Is(err, query.ErrInvalid) && found.windows.Function == query.WindowCall { // A node of version 0.1.0 lacks the operation.
 		found.windows.Function, found.windows.Call = query.WindowReadings, query.Call{}
 		return r.loadLeaf(ctx, found)
 	} else if err != nil {
@@ -53,7 +53,9 @@ func (r *rewriter) loadCall(ctx context.Context, node *parser.Call, found leaf) 
 		r.annotateCall(node, series[index].Metric.Get(model.MetricNameLabel))
 	}
 	*node = *buildLookup(found.selector)
-	found.attachSeries(series)
+	if found.attachSeries(series); node == r.outerCall {
+		r.outerLeaf = loadedLeaf{found, series}
+	}
 	return nil
 }
 

@@ -138,6 +138,7 @@ func (f *fixture) drawExpression(depth int) string {
 	case choice > 11:
 		return fmt.Sprintf(pickItem(random, "rate(%s)", "increase(%s)", "delta(%s)", "irate(%s)", "idelta(%s)", "changes(%s)", "resets(%s)", "deriv(%s)",
 			"predict_linear(%s, 600)", "first_over_time(%s)", "mad_over_time(%s)", "quantile_over_time(0.9, %s)", "quantile_over_time(2, %s)",
+			"quantile_over_time(0.5, %s)", "quantile_over_time(0, %s)", "quantile_over_time(1, %s)",
 			"ts_of_first_over_time(%s)", "ts_of_last_over_time(%s)", "ts_of_min_over_time(%s)", "ts_of_max_over_time(%s)"), selector+window+modifier)
 	case choice == 5:
 		return pickItem(random, "timestamp", "absent", "abs") + "(" + selector + modifier + ")"
@@ -186,7 +187,9 @@ func (f *fixture) compareRequest(t *testing.T, request Request) int {
 		t.Fatal(err)
 	}
 	defer reference.Close()
-	expected, actual := reference.Exec(ctx), executeRequest(t, NewEngine(pickItem(f.random, f.cluster.Services...)), request)
+	subject := NewEngine(pickItem(f.random, f.cluster.Services...))
+	subject.minRelabeledSamples = pickItem(f.random, 0, defaultMinRelabeledSamples)
+	expected, actual := reference.Exec(ctx), executeRequest(t, subject, request)
 	// Only sums depend on the order of their terms. A standard deviation near zero has the square root of their error.
 	tolerance := 0.0
 	if strings.Contains(request.Expression, "std") {
@@ -240,6 +243,21 @@ func TestOutliersOnTheEdgesOfBuckets(t *testing.T) {
 				expression := fmt.Sprintf("%s(%s[%v])", function, name, window)
 				f.compareRequest(t, Request{Expression: expression, Start: f.origin, End: f.origin.Add(2 * day), Step: window})
 			}
+		}
+	}
+}
+
+// Series that get equal labels are merged if they have no step in common, and are an error otherwise.
+func TestRelabelingMergesOrRefusesEqualLabels(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	writeReading(cluster, labels.FromStrings("__name__", "early", "site", "s"), 1e9, row.IntValue(1))
+	writeReading(cluster, labels.FromStrings("__name__", "late", "site", "s"), 3e9, row.IntValue(2))
+	engine := NewEngine(cluster.Services[0])
+	engine.minRelabeledSamples = 0
+	for window, expected := range map[string]string{"1s": "{site=\"s\"} =>\n1 @[1000]\n2 @[3000]", "9s": "vector cannot contain metrics with the same labelset"} {
+		request := Request{Expression: `sum_over_time({site="s"}[` + window + "])", Start: time.Unix(0, 0), End: time.Unix(4, 0), Step: time.Second}
+		if actual := executeRequest(t, engine, request).String(); actual != expected {
+			t.Errorf("%s = %q, expected %q", request.Expression, actual, expected)
 		}
 	}
 }

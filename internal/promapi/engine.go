@@ -37,9 +37,10 @@ var expressionParser = parser.NewParser(parser.Options{
 
 // Engine evaluates PromQL. It is safe for concurrent use.
 type Engine struct {
-	service    *query.Service
-	engine     *promql.Engine
-	maxSamples int
+	service             *query.Service
+	engine              *promql.Engine
+	maxSamples          int
+	minRelabeledSamples int
 	// heavySlots leaves half of the cores to writes and to small queries.
 	heavySlots chan struct{}
 }
@@ -48,7 +49,7 @@ type Engine struct {
 func NewEngine(service *query.Service) *Engine {
 	maxSamples := int(service.QueryMemoryBytes() / sampleBytes)
 	return &Engine{
-		service: service, engine: newPrometheusEngine(maxSamples), maxSamples: maxSamples,
+		service: service, engine: newPrometheusEngine(maxSamples), maxSamples: maxSamples, minRelabeledSamples: defaultMinRelabeledSamples,
 		heavySlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
@@ -167,6 +168,7 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 	} else if ok && found.windows.Function == query.WindowLatest && q.acceptsSourceVector {
 		return q.loader.loadSourceVector(ctx, found, times.start)
 	}
+	r.outerCall = findInnermostCall(statement.Expr)
 	isHeavy, err := r.rewriteExpression(ctx, statement.Expr, times)
 	if err != nil {
 		return &promql.Result{Err: err}
@@ -179,7 +181,13 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 			return &promql.Result{Err: ctx.Err()}
 		}
 	}
-	result := q.Query.Exec(ctx)
+	var result *promql.Result
+	if loaded := r.outerLeaf; loaded.windows.Count > 1 && len(loaded.series)*loaded.windows.Count >= q.owner.minRelabeledSamples {
+		result = q.relabelSeries(ctx, statement, loaded)
+	}
+	if result == nil {
+		result = q.Query.Exec(ctx)
+	}
 	result.Warnings.Merge(r.annotations)
 	return result
 }

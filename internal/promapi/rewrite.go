@@ -79,6 +79,10 @@ type rewriter struct {
 	// hasUnknownCost is set if the engine must load some selectors by itself.
 	hasUnknownCost bool
 
+	// outerCall is the call, if any, whose result the rest of the statement only relabels. loadCall sets outerLeaf for it.
+	outerCall *parser.Call
+	outerLeaf loadedLeaf
+
 	mutex       sync.Mutex
 	annotations annotations.Annotations // Those that the engine would have given for the replaced functions.
 }
@@ -121,8 +125,7 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 		return
 	case *parser.Call:
 		if found, ok := r.matchLeaf(node, times); ok {
-			*node = *buildLookup(found.selector)
-			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadLeaf(ctx, found) })
+			r.loads = append(r.loads, func(ctx context.Context) error { return r.loadCall(ctx, node, found) })
 			return
 		}
 		if found, ok := r.matchCall(node, times); ok {

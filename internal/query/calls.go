@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -52,8 +53,12 @@ func newCallEvaluator(owner *windower) *callEvaluator {
 	windows := &owner.plan.windows
 	// The functions read only the range of their first argument, and its position for annotations.
 	selector := &parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(windows.Length) * time.Millisecond}
+	function := promql.FunctionCalls[windows.Call.Name]
+	if windows.Call.Name == "quantile_over_time" {
+		function = newQuantileFunction(function)
+	}
 	return &callEvaluator{
-		windower: owner, function: promql.FunctionCalls[windows.Call.Name], arguments: parser.Expressions{selector, selector},
+		windower: owner, function: function, arguments: parser.Expressions{selector, selector},
 		scalars: []promql.Vector{{{F: windows.Call.Argument}}}, window: make(promql.Matrix, 1),
 	}
 }
@@ -65,17 +70,22 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 	if err := e.reservePoints(end - start); err != nil {
 		return err
 	}
-	points := e.points
-	for index := start; index < end; index++ {
-		millisecond := truncateTimestamp(timestamps[index])
-		if last := len(points) - 1; last >= e.start && points[last].T == millisecond {
-			points = points[:last] // PromQL sees the last reading of a millisecond.
+	e.floats = (&codec.Column{Kinds: values.Kinds[start:end], Bits: values.Bits[start:end]}).AppendFloats(e.floats[:0])
+	points, count, previous := e.points[:cap(e.points)], len(e.points), int64(math.MinInt64)
+	if count > e.start {
+		previous = points[count-1].T
+	}
+	for index, number := range e.floats {
+		millisecond := truncateTimestamp(timestamps[start+index])
+		if millisecond == previous {
+			count-- // PromQL sees the last reading of a millisecond.
 		}
-		if kind, bits := values.Kinds[index], values.Bits[index]; rollup.IsNumeric(kind, bits) {
-			points = append(points, promql.FPoint{T: millisecond, F: row.ToFloat64(kind, bits)})
+		points[count], count, previous = promql.FPoint{T: millisecond, F: number}, count+1, millisecond
+		if math.IsNaN(number) && !rollup.IsNumeric(values.Kinds[start+index], values.Bits[start+index]) {
+			count, previous = count-1, math.MinInt64
 		}
 	}
-	e.points = points
+	e.points = points[:count]
 	if err := e.evaluateWindows(e.plan.windows.findWindow(truncateTimestamp(timestamps[end-1]))); err != nil {
 		return err
 	}
