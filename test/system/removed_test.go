@@ -40,7 +40,7 @@ func TestOldDisksFromBeforeAMoveFormNoMajority(t *testing.T) {
 		moveCount int
 		// isRebooted removes the witnesses, and areSparesDown stops the new voters while the old disks return.
 		isRebooted, areSparesDown bool
-	}{{1, false, false}, {1, true, false}, {2, true, false}, {1, false, true}} {
+	}{{1, false, false}, {1, true, false}, {2, true, false}, {1, false, true}, {2, true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runInParallel(t)
 			cluster := harness.Start(t, harness.Options{})
