@@ -118,3 +118,50 @@ replays it against the intervals and a plain register model, so a wrong shortcut
 the disk of a joining node before its directory existed. Both passed on the same server binary, after those two fixes to the tests.
 The 15 complete histories of the first run hold 336 fault episodes, placement changes and retention changes; 573,122 recorded operations, among them
 38,741 binary writes, 13,843 PromQL reads and 1,413 deletions; and 173 million background readings. None shows a violation.
+
+## Third review
+
+A third model, which wrote none of the server, took over the checker.
+
+### Porcupine decides again
+
+| Option | Verdict |
+|---|---|
+| Partition by cell, not by group | Rejected by argument. A single register needs no deep backtracking, but atomicity across cells would go unchecked |
+| Cut the history at quiescent points | Rejected by argument. The search explodes inside one outage, which has no such point |
+| Narrow the intervals to the order that the own search found | Porcupine would only replay an order |
+| **The reduction as refusals in Porcupine's model** | Chosen. The state carries the candidate operations; while a matching read or an unseen write is permitted, every other step is refused |
+
+Porcupine does the search and enforces real-time order, and `search.go` and `checkOrder` are gone. A refusal cannot turn a violation into a pass. On 20,000 small histories with one altered
+read, the verdicts equal those of the plain register model. Ten histories of 2,000 operations, about 70 of them overlapping, are accepted, and rejected once a read is made stale, in 0.17 s together.
+Unknown outcomes were already resolved by the ledger.
+
+### Dashboard values
+
+No test compared the values of cached query paths during writes and faults; the recorded workload checked counts and the latest ledger reading, at timestamps of 2024. `test/dashboard` uses the wall clock.
+
+- Each farm writes in sequence, so an answer must equal one of a few versions of each turbine, and needs no search.
+- A fleet mean is compared with every combination of the turbines' possible versions. Beyond 4,096 combinations it is counted as unchecked.
+- Remote write and deletions have no batch ID, so an attempt with an unknown outcome may take effect after a correction. The workload never changes such a range again, which makes the late attempt harmless.
+- A backup is checked as a linearizable read that lasted from the start of the command to its end.
+- A forced recovery may lose writes, which no check could then judge. The schedule empties one disk, commits in every group, and only then empties the second, so that nothing may be lost.
+
+### Empty answers in the benchmark
+
+A 10-minute `fleet` run had 151 empty answers to `sensor-hour`. The generator silences a sensor for 256 samples at a time, and an outage that covers the start leaves the series without any reading.
+A run of 200 s with 2,000 turbines logged its 124 empty answers of 57,001, and they were compared with the output of `generate`. For 123, the generator had no reading before the end of the range.
+The other had one, 81 ms before the end, which is less than any farm's send interval. The answers of the earlier run were not saved, so it is explained by this repeat, not checked itself.
+
+### Removed replicas
+
+`TestOldDisksFromBeforeAMoveFormNoMajority` fails in all five variants on f3f39da: leader reads return an overwritten value, even while the new voters are reachable, or a node panics on two leaders in one term.
+After the first fix (5640d5b) one variant still lost writes: the metadata group's own former voters confirmed the old placement for every shard. c20a36e fixed that.
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| 2dc4db1: the crash test pauses deletions | Yes. It had none before that commit. They pause only until the target leads, and run again before the crash |
+| 2dc4db1: the 77 s aggregate starts at the epoch | Yes. Every reading is later, and buckets align to the epoch, so the expected answer is unchanged. The unbounded read of all readings just before it would show an earlier one |
+| 5640d5b: the simulation no longer skips the loss of a former membership | Stricter |
+| 78f4b58: part of the simulation's leader reads are confirmed by a peer's state | Yes. Both kinds must still occur, under the same assertions |

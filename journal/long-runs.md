@@ -9,4 +9,4 @@ an hour. docs/performance.md has its figures. The client absorbs retries, so "no
 direct evidence that every acknowledged sync had reached the disk. The node that was given an old disk reported WAL sequence 3,317 against the witness's 4,533, and recovered from its peers.
 
 **Review of the checker's last changes (a model's, by the author of neither).** `checkOrder` decides a pass, and requires real-time order and the last write in every cell. It relies on the search returning each operation once,
-which its bit set ensures. The harness's directory creation and the damage test's pause remove races of the setup, and change no assertion. The crash test's paused deletions and the new `start` of one aggregate have had no second reader.
+which its bit set ensures. The harness's directory creation and the damage test's pause remove races of the setup, and change no assertion. history-checker.md has the second reading of the crash test's paused deletions and of the new `start` of one aggregate.

@@ -299,6 +299,8 @@ func TestRandomFaults(t *testing.T) {
 	firstSeed = readIntegerSetting(t, "SENSORLOG_TEST_SEED", firstSeed)
 	t.Parallel()
 	for seed := firstSeed; seed < firstSeed+max(1, roundCount); seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { runSchedule(t, uint64(seed), []int{5, 3, 3}[seed%3]) })
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]))
+		})
 	}
 }
