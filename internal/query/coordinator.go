@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -22,6 +23,8 @@ const (
 	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
 	defaultRetryTimeout = 5 * time.Second
+	// minCoarseTimeout is the query timeout from which timeout.Resolution is negligible.
+	minCoarseTimeout    = 20 * timeout.Resolution
 	leaderSearchTimeout = time.Second
 	minBackoff          = 5 * time.Millisecond
 	maxBackoff          = 200 * time.Millisecond
@@ -62,9 +65,12 @@ type attempt struct {
 func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(p.Timeout, func() {
-		cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout))
-	}).Stop()
+	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
+	if p.Timeout < minCoarseTimeout {
+		defer time.AfterFunc(p.Timeout, expire).Stop()
+	} else {
+		defer timeout.AfterFunc(p.Timeout, expire).Stop()
+	}
 	shards := p.ListShards(s.config.ShardKey, s.config.ShardCount)
 	c := &coordinator{
 		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.scheduler.openAccount(p), decoder: decoder,
@@ -125,7 +131,7 @@ func (c *coordinator) dispatch(current attempt) {
 func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
 	config := &c.service.config
 	if current.linearizable {
-		ctx, cancel := context.WithTimeout(c.ctx, leaderSearchTimeout)
+		ctx, cancel := timeout.WithTimeout(c.ctx, leaderSearchTimeout)
 		defer cancel()
 		return config.Engine.FindLeaders(ctx, current.shards, current.failureCount > 0)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -65,6 +66,7 @@ func (l *seriesLock) unlock() {
 type shardTask struct {
 	snapshot   *store.Snapshot
 	selections []catalog.Selection // Nil if countSeries did not retain them.
+	version    catalogVersion      // Of selections.
 }
 
 // execution runs a plan on the local replicas of some shards.
@@ -95,7 +97,7 @@ func (s *Service) readShards(ctx context.Context, assigned assignment) []replica
 			return results
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	ctx, cancel := timeout.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	return s.config.Engine.Read(ctx, assigned.shards, assigned.linearizable)
 }
@@ -152,7 +154,7 @@ func (e *execution) countSeries(w *worker) (total int, err error) {
 	}
 	for index := range e.tasks {
 		task, shard := &e.tasks[index], &matched.shards[index]
-		if task.selections = shard.selections; shard.seriesCount == 0 {
+		if task.selections, task.version = shard.selections, shard.version; shard.seriesCount == 0 {
 			task.snapshot.Release()
 			task.snapshot = nil
 		}
@@ -175,8 +177,24 @@ func (e *execution) takeTask() *shardTask {
 	if e.nextTask == len(e.tasks) {
 		return nil
 	}
-	e.nextTask++
-	return &e.tasks[e.nextTask-1]
+	task := &e.tasks[e.nextTask]
+	if e.nextTask++; task.snapshot.IsOutdated() {
+		task.renewSnapshot()
+	}
+	return task
+}
+
+// renewSnapshot moves a task that has not begun to the shard's current state, and reports whether it could.
+// That is linearizable, because the new snapshot is taken during the query.
+func (t *shardTask) renewSnapshot() bool {
+	renewed := t.snapshot.Renew()
+	if renewed == nil {
+		return false
+	}
+	if t.snapshot = renewed; readCatalogVersion(renewed) != t.version {
+		t.selections = nil
+	}
+	return true
 }
 
 // releaseTask recycles the task's readers for the next shard, and drops its memtables.

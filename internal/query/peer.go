@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -55,7 +56,7 @@ func (e peerError) Unwrap() error { return e.kind }
 func (s *Service) servePeer(ctx context.Context, request []byte, response *transport.Reply) {
 	writer := &frameWriter{response: response}
 	writer.mutex.Lock() // After a pause, the timer can fire before the assignment.
-	writer.keepalive = time.AfterFunc(keepaliveInterval, writer.sendKeepalive)
+	writer.keepalive = timeout.AfterFunc(keepaliveInterval, writer.sendKeepalive)
 	writer.mutex.Unlock()
 	defer writer.close()
 	// A failed write means that the coordinator is gone.
@@ -77,7 +78,7 @@ func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *fr
 		return err
 	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
-	defer time.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
+	defer timeout.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
 	return s.execute(ctx, p, assigned, s.scheduler.openAccount(p), writer)
 }
 
@@ -85,7 +86,7 @@ func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *fr
 type frameWriter struct {
 	response  *transport.Reply
 	mutex     sync.Mutex
-	keepalive *time.Timer
+	keepalive *timeout.Timer
 	isClosed  bool
 }
 
@@ -142,7 +143,7 @@ var errPeerSilent = errors.New("no data or keepalive within the idle timeout")
 func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, assigned assignment, sink resultSink) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	source := &idleReader{timeout: headerIdleTimeout, timer: time.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
+	source := &idleReader{timeout: headerIdleTimeout, timer: timeout.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
 	defer source.timer.Stop()
 	body, err := s.config.Transport.Exchange(ctx, node, peerPath, appendRequest(make([]byte, 0, 256), p, assigned))
 	if err == nil {
@@ -159,7 +160,7 @@ func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, a
 // idleReader runs timer only during a Read, so that a slow sink does not count against the peer.
 type idleReader struct {
 	reader  io.Reader
-	timer   *time.Timer
+	timer   *timeout.Timer
 	timeout time.Duration
 }
 

@@ -63,8 +63,8 @@ func (e *execution) stopPinWatch() {
 	}
 }
 
-// checkPins moves the shards that no worker has begun to newer snapshots, which is linearizable because those
-// are taken during the query. It charges the rest to the budget, and cancels the query if that is exhausted.
+// checkPins moves the shards that no worker has begun to newer snapshots.
+// It charges the rest to the budget, and cancels the query if that is exhausted.
 func (e *execution) checkPins() {
 	e.taskMutex.Lock()
 	defer e.taskMutex.Unlock()
@@ -78,10 +78,8 @@ func (e *execution) checkPins() {
 			continue
 		}
 		previousCount := len(held)
-		if held = task.snapshot.AppendFlushedMemtables(held); len(held) > previousCount && index >= e.nextTask {
-			if renewed := task.snapshot.Renew(); renewed != nil {
-				*task, held = shardTask{snapshot: renewed}, held[:previousCount]
-			}
+		if held = task.snapshot.AppendFlushedMemtables(held); len(held) > previousCount && index >= e.nextTask && task.renewSnapshot() {
+			held = held[:previousCount]
 		}
 	}
 	usedBytes, limitBytes := e.service.exchangePins(e.pins.held, held), e.service.memory.limitBytes

@@ -221,7 +221,7 @@ func (e *Engine) awaitRead(ctx context.Context, read *Read) []ReadResult {
 		case results := <-done:
 			return results
 		case <-ctx.Done():
-			err = ctx.Err()
+			err = context.Cause(ctx)
 			go func() { releaseSnapshots(<-done) }()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -22,8 +23,9 @@ const (
 	readStateBytes   = 48
 	// maxReadPeers bounds the exchanges of one read. Past it, heartbeat rounds are cheaper, since they share frames.
 	maxReadPeers = 3
-	// peerReadTimeout bounds what a paused peer or a slow local disk adds to a read.
-	peerReadTimeout = 100 * time.Millisecond
+	// readStateTimeout and applyTimeout bound what a paused peer and a slow local disk add to a read.
+	readStateTimeout = 250 * time.Millisecond
+	applyTimeout     = 100 * time.Millisecond
 	// peerReadBackoff is how long a node is left out after a failure.
 	peerReadBackoff = time.Second
 )
@@ -243,11 +245,14 @@ func (e *Engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) [
 			return nil
 		}
 	}
-	attempt, cancel := context.WithTimeout(ctx, peerReadTimeout)
+	attempt, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := timeout.AfterFunc(readStateTimeout, cancel)
+	defer timer.Stop()
 	p.states = slices.Grow(p.states[:0], len(shards))[:len(shards)]
 	failedNode, err := p.fetchStates(attempt, e.transport)
 	if err == nil {
+		timer.Reset(applyTimeout)
 		results := e.awaitRead(attempt, &Read{Shards: shards, PeerStates: p.states})
 		if !slices.ContainsFunc(results, func(result ReadResult) bool { return result.Err != nil }) {
 			return results

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -15,6 +16,19 @@ import (
 type cacheGeneration struct {
 	id     uint64 // Unique within the node. Windows are filed under it.
 	latest boundedMap[row.SourceID, latestEntry]
+	// newestOrdinal is the greatest Snapshot.ordinal that IsOutdated has seen.
+	newestOrdinal atomic.Uint64
+}
+
+// IsOutdated reports whether a later snapshot with more rows has had this call. Its reader moves cache
+// entries past this snapshot, whose reads then bypass them. A caller that may use any later state should Renew.
+func (s *Snapshot) IsOutdated() bool {
+	for {
+		newest := s.cache.newestOrdinal.Load()
+		if s.ordinal <= newest || s.cache.newestOrdinal.CompareAndSwap(newest, s.ordinal) {
+			return s.ordinal < newest
+		}
+	}
 }
 
 // searchPosition is the log position after the first rowCount rows of the memtable that starts at

@@ -21,6 +21,8 @@ type Snapshot struct {
 	floors     Floors
 	cache      *cacheGeneration // Nil if the snapshot has no memtables.
 	seals      []sealRecord
+	// ordinal grows with the rows of a store. It affects speed only.
+	ordinal uint64
 
 	memtableArray [2]memtableView // Saves an allocation in the usual case.
 	mutex         sync.Mutex
@@ -41,6 +43,7 @@ func (s *Store) Snapshot() *Snapshot {
 		snapshot.addMemtable(table)
 	}
 	snapshot.addMemtable(s.active)
+	snapshot.ordinal = s.active.first<<24 + uint64(s.active.rowCount)
 	return snapshot
 }
 
