@@ -107,6 +107,10 @@ func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheus
 	case promql.Matrix:
 		result.Value, warnings = truncateResult(value, limit, warnings)
 	}
+	if _, isLive := result.Value.(promapi.SourceVector); !isLive {
+		writer.pacer, writer.ctx = a.service.NewOutputPacer(), ctx
+		defer writer.pacer.Pause()
+	}
 	writer.writeValue(result.Value)
 	return writer.finish(warnings, infos)
 }

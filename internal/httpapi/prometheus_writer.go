@@ -27,6 +27,9 @@ type prometheusWriter struct {
 	*jsoniter.Stream
 	response   http.ResponseWriter
 	hasStarted bool
+	// pacer, unless nil, makes the formatting of each chunk after the first take turns with queries, until ctx ends.
+	pacer *query.OutputPacer
+	ctx   context.Context
 	// secondsPrefix holds the digits of prefixValue, which neighboring timestamps share: all but the last four of the seconds.
 	secondsPrefix []byte
 	prefixValue   int64
@@ -45,10 +48,20 @@ func (w *prometheusWriter) release() {
 // beginItem precedes the item of a list with the given index.
 func (w *prometheusWriter) beginItem(index int) {
 	if w.Buffered() >= prometheusChunkBytes {
-		w.sendBuffer()
+		w.sendChunk()
 	}
 	if index > 0 {
 		w.WriteRaw(",")
+	}
+}
+
+// sendChunk sends a part of the answer that is not the last.
+func (w *prometheusWriter) sendChunk() {
+	if w.pacer != nil {
+		w.pacer.Pause()
+	}
+	if w.sendBuffer(); w.pacer != nil && w.Error == nil {
+		w.Error = w.pacer.Resume(w.ctx)
 	}
 }
 
@@ -155,7 +168,7 @@ func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 		for index, name := range source.Names {
 			w.beginItem(count)
 			buffer := append(format.AppendJSONString(append(w.Buffer(), opening...), []byte(name)), closing...)
-			w.SetBuffer(append(format.AppendFloat(buffer, source.Values[index]), `"]}`...))
+			w.SetBuffer(append(format.AppendShortFloat(buffer, source.Values[index]), `"]}`...))
 			count++
 		}
 	}
@@ -180,13 +193,13 @@ func (w *prometheusWriter) writePoints(points []promql.FPoint) {
 	for index, point := range points {
 		if len(buffer) >= prometheusChunkBytes {
 			w.SetBuffer(buffer)
-			w.sendBuffer()
+			w.sendChunk()
 			buffer = w.Buffer()
 		}
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = append(format.AppendFloat(append(w.appendTimestamp(append(buffer, '['), point.T), ',', '"'), point.F), '"', ']')
+		buffer = append(format.AppendShortFloat(append(w.appendTimestamp(append(buffer, '['), point.T), ',', '"'), point.F), '"', ']')
 	}
 	w.SetBuffer(buffer)
 }

@@ -41,7 +41,7 @@ type Engine struct {
 	engine              *promql.Engine
 	maxSamples          int
 	minRelabeledSamples int
-	// heavySlots leaves half of the cores to writes and to small queries.
+	// heavySlots is a quarter of the cores. An evaluation cannot be sliced, and heavy scans may take another half.
 	heavySlots chan struct{}
 }
 
@@ -50,7 +50,7 @@ func NewEngine(service *query.Service) *Engine {
 	maxSamples := int(service.QueryMemoryBytes() / sampleBytes)
 	return &Engine{
 		service: service, engine: newPrometheusEngine(maxSamples), maxSamples: maxSamples, minRelabeledSamples: defaultMinRelabeledSamples,
-		heavySlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		heavySlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 }
 
@@ -173,6 +173,12 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 	if err != nil {
 		return &promql.Result{Err: err}
 	}
+	if loaded := r.outerLeaf; loaded.windows.Count > 1 && len(loaded.series)*loaded.windows.Count >= q.owner.minRelabeledSamples && len(loaded.series) < heavySampleCount/10 {
+		if result := q.relabelSeries(ctx, statement, loaded); result != nil {
+			result.Warnings.Merge(r.annotations)
+			return result
+		}
+	}
 	if isHeavy {
 		select {
 		case q.owner.heavySlots <- struct{}{}:
@@ -181,13 +187,7 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 			return &promql.Result{Err: ctx.Err()}
 		}
 	}
-	var result *promql.Result
-	if loaded := r.outerLeaf; loaded.windows.Count > 1 && len(loaded.series)*loaded.windows.Count >= q.owner.minRelabeledSamples {
-		result = q.relabelSeries(ctx, statement, loaded)
-	}
-	if result == nil {
-		result = q.Query.Exec(ctx)
-	}
+	result := q.Query.Exec(ctx)
 	result.Warnings.Merge(r.annotations)
 	return result
 }

@@ -46,23 +46,33 @@ func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {
 
 // loadSeries returns the result of windows for each series.
 func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows query.Windows) ([]promql.Series, error) {
-	output := seriesCollector{loader: l, stepCount: windows.Count}
-	err := l.service.Windows(ctx, l.buildRequest(matchers), windows, func(series *query.Series, milliseconds []int64, values *codec.Column) error {
-		points, err := output.reservePoints(series, len(milliseconds))
+	output, read := seriesCollector{loader: l, stepCount: windows.Count}, l.service.Windows
+	hasNanoseconds := windows.Function == query.WindowReadings && windows.Count == 1
+	if hasNanoseconds {
+		read = l.service.ReadingsInWindow
+	}
+	var floats []float64
+	err := read(ctx, l.buildRequest(matchers), windows, func(series *query.Series, timestamps []int64, values *codec.Column) error {
+		reserved, err := output.reservePoints(series, len(timestamps))
 		if err != nil {
 			return err
 		}
-		for index, millisecond := range milliseconds {
-			point := promql.FPoint{T: millisecond, F: math.Float64frombits(value.StaleNaN)}
-			if kind := values.Kinds[index]; kind != row.KindString {
-				point.F = row.ToFloat64(kind, values.Bits[index])
+		points := *reserved
+		floats = values.AppendFloats(floats[:0])
+		for index, millisecond := range timestamps {
+			if hasNanoseconds {
+				millisecond = query.TruncateTimestamp(millisecond)
 			}
-			if last := len(*points) - 1; last >= 0 && (*points)[last].T == millisecond {
-				(*points)[last] = point // The engine needs distinct timestamps.
-			} else {
-				*points = append(*points, point)
+			point := promql.FPoint{T: millisecond, F: floats[index]}
+			if values.Kinds[index] == row.KindString {
+				point.F = math.Float64frombits(value.StaleNaN)
 			}
+			if last := len(points) - 1; last >= 0 && points[last].T == millisecond {
+				points = points[:last] // The engine needs distinct timestamps.
+			}
+			points = append(points, point)
 		}
+		*reserved = points
 		return nil
 	})
 	return output.sortSeries(), err

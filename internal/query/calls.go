@@ -76,7 +76,7 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		previous = points[count-1].T
 	}
 	for index, number := range e.floats {
-		millisecond := truncateTimestamp(timestamps[start+index])
+		millisecond := TruncateTimestamp(timestamps[start+index])
 		if millisecond == previous {
 			count-- // PromQL sees the last reading of a millisecond.
 		}
@@ -86,7 +86,7 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		}
 	}
 	e.points = points[:count]
-	if err := e.evaluateWindows(e.plan.windows.findWindow(truncateTimestamp(timestamps[end-1]))); err != nil {
+	if err := e.evaluateWindows(e.plan.windows.findWindow(TruncateTimestamp(timestamps[end-1]))); err != nil {
 		return err
 	}
 	return e.charge(end - start)

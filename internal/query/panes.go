@@ -30,7 +30,7 @@ func (w *windower) openPane(timestamp int64) *pane {
 	if last := len(w.panes) - 1; last >= 0 && timestamp <= w.panes[last].lastTimestamp {
 		return &w.panes[last]
 	}
-	return w.appendPane(w.plan.windows.locatePane(truncateTimestamp(timestamp)))
+	return w.appendPane(w.plan.windows.locatePane(TruncateTimestamp(timestamp)))
 }
 
 func (w *windower) appendPane(end int64, isGap bool) *pane {
@@ -170,7 +170,7 @@ func (w *windower) slideWindows() error {
 			err = w.emitValue(end, panes[high-1].Last)
 		case w.function == WindowLatest:
 			if high > previousHigh {
-				err = w.emitValue(truncateTimestamp(panes[high-1].LastTimestamp), panes[high-1].Last)
+				err = w.emitValue(TruncateTimestamp(panes[high-1].LastTimestamp), panes[high-1].Last)
 			}
 		case low >= middle:
 			for next := high - 1; next > low; next-- {

@@ -69,10 +69,6 @@ func (w *windower) evaluateSource(selection catalog.Selection) (err error) {
 	switch {
 	case w.function == WindowLatest && windows.Count == 1:
 		err = w.reader.Latest(selection, times, w.addLatest)
-	case w.function == WindowReadings && windows.Count == 1:
-		err = w.reader.Read(selection, times, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
-			return w.addChunk(field, timestamps, values, 0, len(timestamps))
-		})
 	case w.scanner.VisitSummaries == nil:
 		err = w.reader.Scan(selection, times, &w.scanner)
 	case w.isAligned && (windows.Count > 1 || times.Min < w.snapshot.Floors().Readings):
@@ -97,7 +93,7 @@ func (w *windower) evaluateSource(selection catalog.Selection) (err error) {
 // findNextWindow skips the gaps between windows, except the millisecond in which a rollup of the next one begins.
 func (w *windower) findNextWindow(from int64) int64 {
 	windows := &w.plan.windows
-	index := windows.findWindow(truncateTimestamp(from))
+	index := windows.findWindow(TruncateTimestamp(from))
 	if index == windows.Count {
 		return math.MaxInt64
 	}
@@ -140,13 +136,14 @@ func (w *windower) addLatest(field row.FieldIndex, timestamp int64, reading row.
 
 func (w *windower) addChunk(field row.FieldIndex, timestamps []int64, values *codec.Column, first, limit int) error {
 	err := w.beginSeries(field)
-	for start, end := first, first; start < limit && err == nil; start = end {
-		paneEnd, isGap := w.plan.windows.locatePane(truncateTimestamp(timestamps[start]))
+	var end int
+	for start := first; start < limit && err == nil; start = end {
+		paneEnd, isGap := w.plan.windows.locatePane(TruncateTimestamp(timestamps[start]))
 		switch end = start + countThrough(timestamps[start:limit], findLastTimestamp(paneEnd)); {
 		case isGap:
 		case w.function == WindowReadings:
 			for _, timestamp := range timestamps[start:end] {
-				w.timestamps = append(w.timestamps, truncateTimestamp(timestamp))
+				w.timestamps = append(w.timestamps, TruncateTimestamp(timestamp))
 			}
 			w.values.AppendRange(values, start, end)
 		case w.function == WindowLatest:

@@ -66,6 +66,15 @@ func (s *Service) LatestInWindow(ctx context.Context, request Request, windows W
 	return s.Latest(ctx, p.Request, visit)
 }
 
+// ReadingsInWindow is Readings for the time that windows span. Its timestamps are in nanoseconds.
+func (s *Service) ReadingsInWindow(ctx context.Context, request Request, windows Windows, visit ReadingsVisitor) error {
+	p := &plan{Request: request, windows: windows}
+	if err := p.prepareWindows(); err != nil {
+		return err
+	}
+	return s.Readings(ctx, p.Request, visit)
+}
+
 // AggregateWindows is like Windows, but combines the numeric results of the series in each group.
 // A bucket holds one result per series, and its Start is the end of the window in milliseconds.
 func (s *Service) AggregateWindows(ctx context.Context, request Request, windows Windows, functions []Function, grouping Grouping,
@@ -125,7 +134,8 @@ func (w *Windows) computeAlignment() int64 {
 	return divisor
 }
 
-func truncateTimestamp(timestamp int64) int64 {
+// TruncateTimestamp returns the millisecond of a timestamp.
+func TruncateTimestamp(timestamp int64) int64 {
 	millisecond := timestamp / nanosecondsPerMillisecond
 	if timestamp%nanosecondsPerMillisecond < 0 {
 		millisecond--

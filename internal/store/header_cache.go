@@ -137,7 +137,10 @@ func (c *cursor) readColumn(extent segment.Extent) error {
 // readSlowField serves the cursor's field from the header's slow fields, which it decodes if that is worthwhile.
 func (c *cursor) readSlowField(header *blockHeader) (isServed bool, err error) {
 	fields := c.reader.headers.fields
-	current, _ := slices.BinarySearch(fields, c.field)
+	current, isSelected := slices.BinarySearch(fields, c.field)
+	if !isSelected {
+		return false, nil
+	}
 	if len(header.slowEnds) == 0 {
 		if len(header.timestamps) > 0 {
 			return false, nil

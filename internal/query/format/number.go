@@ -53,6 +53,14 @@ func AppendFloat(dst []byte, number float64) []byte {
 	return strconv.AppendFloat(dst, number, 'f', -1, 64)
 }
 
+// AppendShortFloat is AppendFloat for numbers of which most are readings with up to three decimals.
+func AppendShortFloat(dst []byte, number float64) []byte {
+	if scaled := math.RoundToEven(math.Abs(number) * 1000); scaled < 1e8 && scaled/1000 == math.Abs(number) {
+		return appendShortDecimal(appendSign(dst, math.Float64bits(number)), uint64(int64(scaled)), 3)
+	}
+	return AppendFloat(dst, number)
+}
+
 // findShortestDigits returns the decimal digits / 10^scale that strconv would print, possibly with trailing zeros.
 //
 // The scale makes the spacing of floats at least 1 and less than 10. The interval that rounds to the float then holds
