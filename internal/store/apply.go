@@ -26,7 +26,7 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 		rows, resolution = s.resolveNames(rows)
 	}
 	s.mutex.Lock()
-	s.active.addRows(rows, s.catalog.SourceCount(), s.floors.Readings)
+	s.active.addRows(rows, s.catalog, s.floors.Readings)
 	if header.HasID {
 		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
 		s.active.sizeBytes += batchOverheadBytes

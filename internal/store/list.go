@@ -7,10 +7,20 @@ const chunkLength = 256
 // chunkedList is an array that one goroutine extends while others read it. Its elements never move.
 type chunkedList[Element any] struct {
 	chunks atomic.Pointer[[]*[chunkLength]Element]
+	// The writer keeps the chunk that it used last, which saves two misses of the processor's cache.
+	lastChunk  *[chunkLength]Element
+	lastNumber uint32 // One more than the index of lastChunk, or 0.
 }
 
 // extend returns the element at index, after growing the list to hold it.
 func (l *chunkedList[Element]) extend(index uint32) *Element {
+	if index/chunkLength+1 != l.lastNumber {
+		l.selectChunk(index)
+	}
+	return &l.lastChunk[index%chunkLength]
+}
+
+func (l *chunkedList[Element]) selectChunk(index uint32) {
 	if index >= l.capacity() {
 		var chunks []*[chunkLength]Element
 		if current := l.chunks.Load(); current != nil {
@@ -21,7 +31,7 @@ func (l *chunkedList[Element]) extend(index uint32) *Element {
 		}
 		l.chunks.Store(&chunks)
 	}
-	return l.at(index)
+	l.lastChunk, l.lastNumber = (*l.chunks.Load())[index/chunkLength], index/chunkLength+1
 }
 
 // at returns the element at index, which is below capacity.

@@ -58,7 +58,9 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 		}
 	}
 	table := newMemtable(1, catalog.Mark{})
-	table.addRows(rows, 1, 0)
+	names := catalog.New()
+	names.DefineSource(makeSourceKey("t0"))
+	table.addRows(rows, names, 0)
 	view, projected := table.view(), row.FieldIndex(random.IntN(fieldCount))
 	for _, fields := range [][]row.FieldIndex{nil, {projected}, {projected}, {projected / 2, projected + 1}} {
 		var converter transposer

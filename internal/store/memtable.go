@@ -19,21 +19,22 @@ const (
 // memtable indexes the rows of applied commands, which stay where they are. Each source has a chain of its
 // rows, newest first. Rows are numbered from 1 in log order, and a reader ignores those after its view.
 type memtable struct {
-	first     uint64
-	startMark catalog.Mark
-
+	// The fields that every Apply touches come first, so that they fill few cache lines.
 	commands chunkedList[[]byte]
 	links    chunkedList[rowLink] // By row number.
 	chains   chunkedList[chain]   // By source ID.
 
-	projections boundedMap[segment.SeriesID, projection]
-
 	// Store.mutex guards these fields until the seal.
 	commandCount, rowCount uint32
+	sourceCount            int // At most that of the catalog.
 	sizeBytes              int64
 	times                  row.TimeRange
-	tombstones             []memtableTombstone
 	batches                batchSet
+	tombstones             []memtableTombstone
+
+	first       uint64
+	startMark   catalog.Mark
+	projections boundedMap[segment.SeriesID, projection]
 
 	// The seal sets these fields.
 	last    Position
@@ -70,30 +71,31 @@ func newMemtable(first uint64, startMark catalog.Mark) *memtable {
 }
 
 // addRows indexes numbered rows. It skips those of undefined sources and those below floor.
-func (m *memtable) addRows(rows []byte, sourceCount int, floor int64) {
+func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 	*m.commands.extend(m.commandCount) = rows
-	m.sizeBytes += int64(len(rows)) + commandOverheadBytes
-	for rest := rows; len(rest) > 0; {
-		offset := uint32(len(rows) - len(rest))
-		var encoded row.Row
-		encoded, rest = row.NextRow(rest)
+	rowCount, times := m.rowCount, m.times
+	for offset, length := 0, 0; offset < len(rows); offset += length {
+		encoded, _ := row.NextRow(rows[offset:])
 		source, timestamp := encoded.Source(), encoded.Timestamp()
-		if encoded.Named() || int(source) >= sourceCount || timestamp < floor || len(encoded) <= row.HeaderBytes {
+		if int(source) >= m.sourceCount {
+			m.sourceCount = names.SourceCount()
+		}
+		if length = len(encoded); encoded.Named() || int(source) >= m.sourceCount || timestamp < floor {
 			continue
 		}
-		head := m.chains.extend(uint32(source))
-		previous := head.newest.Load()
-		if previous == 0 || timestamp > head.maxTimestamp {
-			head.maxTimestamp = timestamp
+		rowCount++
+		head, link := m.chains.extend(uint32(source)), m.links.extend(rowCount)
+		previous, maxTimestamp := head.newest.Load(), max(head.maxTimestamp, timestamp)
+		if previous == 0 {
+			maxTimestamp = timestamp
 		}
-		m.rowCount, head.rowCount = m.rowCount+1, head.rowCount+1
-		link := m.links.extend(m.rowCount)
-		link.command, link.offset, link.previous, link.maxTimestamp = m.commandCount, offset, previous, head.maxTimestamp
-		head.newest.Store(m.rowCount)
-		m.times = row.TimeRange{Min: min(m.times.Min, timestamp), Max: max(m.times.Max, timestamp)}
-		m.sizeBytes += rowOverheadBytes
+		link.command, link.offset, link.previous, link.maxTimestamp = m.commandCount, uint32(offset), previous, maxTimestamp
+		head.rowCount, head.maxTimestamp = head.rowCount+1, maxTimestamp
+		storeRelease(&head.newest, rowCount)
+		times = row.TimeRange{Min: min(times.Min, timestamp), Max: max(times.Max, timestamp)}
 	}
-	m.commandCount++
+	m.sizeBytes += int64(len(rows)) + commandOverheadBytes + int64(rowCount-m.rowCount)*rowOverheadBytes
+	m.commandCount, m.rowCount, m.times = m.commandCount+1, rowCount, times
 }
 
 // memtableView is a memtable as of one moment. It needs no lock.
