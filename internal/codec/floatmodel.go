@@ -179,18 +179,30 @@ type modelSearch struct {
 func (s *modelSearch) tryForm(form floatForm) {
 	for scale := row.Kind(0); scale <= row.MaxScale && float64(scale)*bitsPerDigit < s.bestBits; scale++ {
 		model := floatModel{form: form, scale: scale}
-		missCount := 0
-		if model.splitFloats(s.mantissas, s.corrections, s.sample) {
-			for _, correction := range s.corrections {
-				if !isSmallCorrection(correction) {
-					missCount++
-				}
-			}
-		}
+		missCount := s.countMisses(model)
 		size := float64(scale) * bitsPerDigit
 		size += float64(missCount) / float64(len(s.sample)) * (s.binaryBits + exceptionBits - size)
 		if 4*missCount <= len(s.sample) && size < s.bestBits {
 			s.best, s.bestBits, s.hasModel = model, size, true
 		}
 	}
+}
+
+// countMisses returns the number of samples that model does not fit, or any number above a quarter of them.
+func (s *modelSearch) countMisses(model floatModel) (missCount int) {
+	step := vectorLanes
+	if model.form >= formPrinted8 { // These forms have no kernel, and most scales miss every sample.
+		step = minFloatSamples/4 + 1
+	}
+	for start := 0; start < len(s.sample) && 4*missCount <= len(s.sample); start += step {
+		part := s.sample[start:min(start+step, len(s.sample))]
+		if model.splitFloats(s.mantissas, s.corrections, part) {
+			for _, correction := range s.corrections[:len(part)] {
+				if !isSmallCorrection(correction) {
+					missCount++
+				}
+			}
+		}
+	}
+	return missCount
 }

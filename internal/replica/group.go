@@ -89,6 +89,7 @@ func (h *Host) advanceGroup(g *group) {
 		h.handleLeaderChange(g)
 	}
 	if !g.transfer.isInstalling {
+		g.prefetchCommitted()
 		for entry := g.core.NextCommitted(); entry != nil; entry = g.core.NextCommitted() {
 			h.applyEntry(g, entry)
 		}
@@ -109,6 +110,17 @@ func (h *Host) advanceGroup(g *group) {
 	if !g.isQueuedForSync && g.core.HasWrite() {
 		g.isQueuedForSync = true
 		h.syncQueue = append(h.syncQueue, g)
+	}
+}
+
+// prefetchCommitted overlaps the cache misses of the entries that are applied next.
+func (g *group) prefetchCommitted() {
+	const maxCount = 16
+	if applied := g.core.Applied(); g.core.Commit() > applied {
+		entries := g.core.Entries(applied)
+		for i := range min(len(entries), int(min(g.core.Commit()-applied, maxCount))) {
+			store.PrefetchCommand(entries[i].Data)
+		}
 	}
 }
 

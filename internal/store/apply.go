@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -16,6 +17,7 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 		s.applyMaintenance(index, command)
 		return nil
 	}
+	s.active.prefetchSlots(command[min(len(command), row.BatchHeaderBytes):])
 	header, rows, err := row.ParseCheckedBatch(command)
 	if err != nil {
 		s.shared.malformedBatches.Add(1)
@@ -33,6 +35,15 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 	}
 	s.mutex.Unlock()
 	return resolution
+}
+
+// maxCommandPrefetchBytes is where the processor's own prefetching takes over.
+const maxCommandPrefetchBytes = 512
+
+// PrefetchCommand starts to load an entry's data, which has usually left the processor's cache by its commit.
+// Called for several entries before the first is applied, it makes their cache misses overlap.
+func PrefetchCommand(data []byte) {
+	prefetch(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxCommandPrefetchBytes))
 }
 
 // resolveWorkspace holds the growing buffers of resolveNames, whose results then take one allocation each.

@@ -1,6 +1,9 @@
 package store
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 const chunkLength = 256
 
@@ -32,6 +35,13 @@ func (l *chunkedList[Element]) selectChunk(index uint32) {
 		l.chunks.Store(&chunks)
 	}
 	l.lastChunk, l.lastNumber = (*l.chunks.Load())[index/chunkLength], index/chunkLength+1
+}
+
+// prefetchElement is for the writer. It does nothing unless index is in the last used chunk.
+func (l *chunkedList[Element]) prefetchElement(index uint32) {
+	if index/chunkLength+1 == l.lastNumber {
+		prefetch(unsafe.Add(unsafe.Pointer(l.lastChunk), uintptr(index%chunkLength)*unsafe.Sizeof(l.lastChunk[0])), 2*int(unsafe.Sizeof(l.lastChunk[0])))
+	}
 }
 
 // at returns the element at index, which is below capacity.

@@ -98,6 +98,15 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 	m.commandCount, m.rowCount, m.times = m.commandCount+1, rowCount, times
 }
 
+// prefetchSlots starts to load what addRows touches for the first of rows, which are not checked yet.
+func (m *memtable) prefetchSlots(rows []byte) {
+	m.commands.prefetchElement(m.commandCount)
+	m.links.prefetchElement(m.rowCount + 1)
+	if len(rows) >= row.HeaderBytes {
+		m.chains.prefetchElement(uint32(row.Row(rows).Source()))
+	}
+}
+
 // memtableView is a memtable as of one moment. It needs no lock.
 type memtableView struct {
 	table      *memtable

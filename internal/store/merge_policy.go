@@ -16,6 +16,8 @@ const (
 	minSegmentWeight = 16 << 10
 	// minExpiredQuantiles is the share of a segment, in eighths, that must have expired to justify a rewrite.
 	minExpiredQuantiles = 2
+	// Below minStaggeredFanIn, the output of half as many inputs would not leave their tier.
+	minStaggeredFanIn = 16
 	// minIdleGrowth is the least weight of an idle merge's inputs, over that of its largest.
 	minIdleGrowth = 1.5
 )
@@ -119,7 +121,7 @@ func (s *Store) visitRuns(segments []*storedSegment, visit func(run []*storedSeg
 // large ones merges with them, and the number of segments is logarithmic in the total weight.
 func (s *Store) chooseTier(run []*storedSegment) (inputs []*storedSegment) {
 	fanIn := s.shared.options.MergeFanIn
-	for len(run) >= fanIn {
+	for len(run) > 1 {
 		var greatest float64
 		for _, stored := range run {
 			greatest = max(greatest, computeWeight(stored))
@@ -128,12 +130,22 @@ func (s *Store) chooseTier(run []*storedSegment) (inputs []*storedSegment) {
 		for computeWeight(run[end-1]) < greatest/math.Sqrt(float64(fanIn)) {
 			end--
 		}
-		if end >= fanIn {
-			inputs = s.limitInputs(run[:fanIn])
+		if count := chooseInputCount(run[0], fanIn); end >= count {
+			inputs = s.limitInputs(run[:count])
 		}
 		run = run[end:]
 	}
 	return inputs
+}
+
+// chooseInputCount returns the number of segments that merge with oldest. Shards fill at the same rate, so the
+// first merge of each tier takes between half and one and a half times fanIn, or else all shards would merge
+// at once for good. Replicas with equal files choose alike.
+func chooseInputCount(oldest *storedSegment, fanIn int) int {
+	if oldest.First > 1 || fanIn < minStaggeredFanIn {
+		return fanIn
+	}
+	return fanIn/2 + int(oldest.hash[0])%fanIn
 }
 
 // limitInputs returns the longest prefix of run that one merge admits.
