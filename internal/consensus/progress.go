@@ -15,8 +15,6 @@ const (
 	stateStreaming replicationState = iota
 	// stateProbing looks for the end of the matching prefix with empty appends.
 	stateProbing
-	// stateSuspended sends nothing to a follower that entries are too slow for, until its gap is worth a segment.
-	stateSuspended
 	// stateSealing waits for a seal, so that the gap can travel as a segment.
 	stateSealing
 	// stateSegments offers segments, which the follower fetches.
@@ -37,7 +35,6 @@ type progress struct {
 	epoch                          uint64
 	readRound                      uint64
 	isRecovering, declinesTransfer bool
-	backlog                        backlog
 	// The remaining fields are tick numbers.
 	lastContact, lastAdvance, currentSince, sealDeadline uint64
 }
@@ -64,7 +61,7 @@ func (r *Replica) Followers() []FollowerStatus {
 			status.State = "recovering"
 		case !r.isActive(follower):
 			status.State = "unreachable"
-		case follower.state >= stateSuspended:
+		case follower.state >= stateSealing:
 			status.State = "catching-up"
 		case r.IsFollowerCurrent(follower.id):
 			status.State, status.CurrentTicks = "current", r.now-follower.currentSince
@@ -240,10 +237,7 @@ func (r *Replica) chooseCatchUp(p *progress) {
 		return
 	}
 	gapBytes := r.log.sizeBytes(previous, r.commit)
-	if r.config.SegmentGapBytes > 0 && r.areEntriesTooSlow(p) && r.hasActiveMajority(r.Membership(), p.id) {
-		r.suspendEntries(p)
-	}
-	if r.config.SegmentGapBytes > 0 && gapBytes >= r.computeSegmentGapBytes(p) {
+	if r.config.SegmentGapBytes > 0 && gapBytes >= r.config.SegmentGapBytes {
 		last, segmentBytes, ok := r.segments.FindSegment(p.applied + 1)
 		if ok && segmentBytes < r.log.sizeBytes(previous, min(last, r.commit)) {
 			r.offerSegments(p)
@@ -259,8 +253,6 @@ func (r *Replica) chooseCatchUp(p *progress) {
 				return
 			}
 		}
-	} else if p.state == stateSuspended && r.now < p.backlog.resumeTick && r.hasActiveMajority(r.Membership(), p.id) {
-		return
 	}
 	if p.state == stateSealing {
 		// The seal did not arrive in time. Use entries for as long again before the next attempt.
