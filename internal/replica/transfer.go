@@ -16,8 +16,8 @@ import (
 
 const (
 	// maxDownloads limits the downloads that no commit waits for; maxUrgentDownloads limits all.
-	maxDownloads       = 4
-	maxUrgentDownloads = 16
+	maxDownloads       = 12
+	maxUrgentDownloads = 24
 	transferChunkBytes = 1 << 20
 	transferTimeout    = 15 * time.Second
 	// offerTicks is how long an offer stays valid. The leader repeats it with every heartbeat.
