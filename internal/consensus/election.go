@@ -18,7 +18,7 @@ const disconnectStaggerTicks = 3
 
 func (r *Replica) resetElectionDeadline() {
 	ticks := r.config.ElectionTicks
-	r.electionDeadline = r.now + ticks + r.config.Random.Uint64N(ticks/2+1)
+	r.electionDeadline = r.now + ticks + r.config.Random.Uint64N(ticks/4+1)
 }
 
 func (r *Replica) hasRecentLeader() bool {
