@@ -18,4 +18,24 @@ in 75 s, which extrapolates to about 15 minutes. Any cap below the live rate nev
 
 **The follower's CPU cost is below the noise.** The measure subtracts the steady rate before the pause, and a returning node leads nothing for some seconds, so it can come out negative.
 
-**The p99 during catch-up is no better than with entries** (72 to 126 ms against 53 to 94 ms). Probable causes, not separated: 120 seals on demand at once on both other nodes, a shared disk, and the return of leadership.
+**The p99 during catch-up** was no better than with entries; [tail-latency.md](tail-latency.md) has the cause.
+
+## Links slower than the live rate
+
+One run per row: `tidy` at 4.1 M/s (110 Mbit/s of entries), a 30 s pause (1,330 thousand entries of lag), then the follower's link capped with `tc` in a network namespace. The machine was busy.
+
+| Version | Cap | Lag after 10, 30 and 65 s, in thousands | Entries' share of the link in the first 30 s |
+|---|---|---|---|
+| 4 downloads | 50 Mbit/s | 1,245; 1,068; 678 (551 after 110 s) | 63% |
+| Suspending entries | 50 Mbit/s | 1,177; 943; 735 | 60% |
+| **12 downloads** | 50 Mbit/s | 1,120; 615; 535 | 45% |
+| Suspending entries | 110 Mbit/s | 786; 89; 23 to 186 later on | |
+| **12 downloads** | 110 Mbit/s | 311; 247; about 260 later on | |
+
+**Below the live rate no mode reaches zero lag; segments bound it.** A shard goes back to entries after each install, falls behind, and is sealed again at a gap of 2 MiB. The plateau, about 14 s of data, follows from that gap.
+A smaller gap would cut every replica's segments smaller for the sake of one slow follower.
+
+**Entries that a segment replaces later took most of the link,** because TCP shares it by connection and a download waits for a round trip per chunk. Twelve downloads reach the plateau in 35 s instead of over 100 s.
+
+**Failed: suspending entries** (commit a56996a). The leader stopped sending to a follower that stayed 1.2 s behind without gaining, and sealed at a gap that doubled from 256 KiB. At 50 Mbit/s it changed little: by the
+time a shard is judged slow, its whole window is queued. It did lower the plateau at the live rate, but the lag also rose at times without a saturated link, apparently when the follower lacked CPU. A decision per peer instead of per shard was not built.

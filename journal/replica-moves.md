@@ -40,7 +40,6 @@ With 300 nodes on 8 saturated cores and a heal delay of 20 s, killing 15 nodes (
   would adopt that membership and drop the survivor. The map now records each group's epoch.
 - **Replacing a replica that a wiped node lacks** by removal and addition was written and then deleted: the node recreates it as recovering, which keeps the group at three.
 
-## Not done
+## Later work
 
-Nodes are taken to have equal capacity. A node that fills up receives no replica, but sheds none either. A move whose target answers the controller but
-cannot catch up keeps its slot until the target is drained or stopped.
+See [balancing.md](balancing.md) for unequal nodes and stalled moves, and [tail-latency.md](tail-latency.md) for the p99 during moves.
