@@ -1,0 +1,65 @@
+#!/usr/bin/env bash
+# Times the same PromQL queries on two idle servers, alternately, and prints the median and the worst time in milliseconds.
+#
+# Usage: bench/compare-promql.sh URL URL UNIX_SECONDS [NAME_PATTERN]
+#
+# Both servers need the history profile up to UNIX_SECONDS, and the fleet profile before it. HOUR_TURBINE is a
+# turbine with a full hour (default: t00007). Each aggregation has a new selector, so that no result is cached.
+set -euo pipefail
+if (($# < 3)); then
+	sed -n '2,/^set /s/^# \?//p' "$0" >&2
+	exit 2
+fi
+urls=("$1" "$2") now=$3 pattern=${4:-.}
+day=86400
+end=$(((now / day + 1) * day))
+instant="query?time=$now"
+year="query_range?start=$((end - 364 * day))&end=$end&step=$day"
+month="query_range?start=$((end - 30 * day))&end=$end&step=3600"
+
+# time_requests URL COUNT EXPRESSION prints the status, seconds and bytes of COUNT requests on one connection.
+time_requests() {
+	local index expression separator=
+	for ((index = 0; index < $2; index++)); do
+		expression=${3/UNIQUE/unique!=\"$RANDOM\"}
+		printf '%surl = "%s"\ndata-urlencode = "query=%s"\noutput = /dev/null\nmax-time = 120\n' "$separator" "$1" "${expression//\"/\\\"}"
+		printf '%s\n' 'write-out = "%{http_code} %{time_total} %{size_download}\n"'
+		separator=$'next\n'
+	done | curl -s --config - || true
+}
+
+# compare_query NAME COUNT PATH EXPRESSION runs three rounds of COUNT requests on each server.
+compare_query() {
+	[[ $1 =~ $pattern ]] || return 0
+	local results=('' '') index
+	for _ in 1 2 3; do
+		for index in 0 1; do
+			results[index]+=$(time_requests "${urls[index]}/api/v1/$3" "$2" "$4")$'\n'
+		done
+	done
+	for index in 0 1; do
+		printf '%s' "${results[index]}" | sort -gk2 | awk '{ times[NR] = 1000 * $2; failures += $1 != 200; bytes = $3 }
+			END { print times[int((NR + 1) / 2)], times[NR], bytes, failures }'
+	done | paste -s | awk -v name="$1" '{ printf "%-16s %9.2f (worst %8.1f, %8d B) %9.2f (worst %8.1f, %8d B)  ratio %7.2f  failed %d, %d\n",
+		name, $1, $2, $3, $5, $6, $7, $5 / $1, $4, $8 }'
+}
+
+sensor='wind_speed{turbine="t00000"}' turbine=${HOUR_TURBINE:-t00007}
+compare_query turbine-latest 100 "$instant" "{turbine=\"$turbine\"}"
+compare_query farm-latest 10 "$instant" '{farm="f001"}'
+compare_query sensor-hour 100 "$instant" "wind_speed{turbine=\"$turbine\"}[1h]"
+compare_query fleet-mean 3 "$instant" 'avg(avg_over_time(wind_speed{UNIQUE}[5m]))'
+compare_query sensor-year 1 "$year" "avg_over_time(${sensor}[1d])"
+# shellcheck disable=SC2016 # $1 is PromQL.
+compare_query turbine-year 10 "$year" 'label_replace(avg_over_time({turbine="t00005"}[1d]), "sensor", "$1", "__name__", "(.*)")'
+compare_query fleet-year 1 "$year" 'avg(avg_over_time(wind_speed{UNIQUE}[1d]))'
+
+compare_query plain-sensor 1 "$year" "$sensor"
+compare_query plain-turbine 5 "$year" '{turbine="t00005"}'
+compare_query off-grid 1 "$year" "avg_over_time(${sensor}[1d] offset 1234s)"
+compare_query farms-by-6h 1 "query_range?start=$((end - 90 * day))&end=$end&step=21600" 'avg by (farm) (avg_over_time(wind_speed{UNIQUE}[6h]))'
+compare_query regex 3 "$year" 'max by (turbine) (max_over_time(power{turbine=~"t000[1-6].*",UNIQUE}[1d]))'
+compare_query rate-sensor 1 "$month" "rate(${sensor}[1h])"
+compare_query rate-fleet 1 "$month" 'sum(rate(wind_speed{UNIQUE}[1h]))'
+compare_query quantile 3 "$year" 'quantile_over_time(0.95, power{turbine=~"t000[1-9].*"}[1d])'
+compare_query topk 1 "$year" 'topk(5, avg_over_time(wind_speed{turbine=~"t01.*"}[1d]))'
