@@ -180,9 +180,10 @@ func TestDeadlinesExpireOnlyWithoutProgress(t *testing.T) {
 	standard := newStandardServer(func(response http.ResponseWriter, request *http.Request) {
 		controller, receivedBytes := http.NewResponseController(response), 0
 		var readErr, writeErr error
-		for count := 0; readErr == nil; receivedBytes += count {
+		for readErr == nil {
 			_ = controller.SetReadDeadline(time.Now().Add(timeout))
-			count, readErr = request.Body.Read(make([]byte, 1<<16))
+			count, err := request.Body.Read(make([]byte, 1<<16))
+			receivedBytes, readErr = receivedBytes+count, err
 		}
 		for _ = controller.SetWriteDeadline(time.Now().Add(timeout)); writeErr == nil; {
 			_, writeErr = response.Write(make([]byte, 1<<20))

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/juniper-grid/sensorlog/internal/gunzip"
 )
 
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.
@@ -113,7 +114,22 @@ type gzipReader struct {
 
 var gzipReaders = sync.Pool{New: func() any { return new(gzipReader) }}
 
+// maxGzipRatio is the most that DEFLATE can compress.
+const maxGzipRatio = 1032
+
 func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
+	// The trailer states the size, but is arbitrary in a truncated stream.
+	statedBytes := gunzip.ReadStatedSize(compressed)
+	if statedBytes <= min(maxTrustedBytes, maxGzipRatio*int64(len(compressed)), r.admission.limitBytes/4) {
+		plain, err := r.allocateBuffer(int(statedBytes) + paddingBytes)
+		if err != nil {
+			return nil, err
+		}
+		if plain = plain[:statedBytes]; gunzip.Decompress(plain, compressed) {
+			return plain, nil
+		}
+		r.freeBuffer(plain)
+	}
 	reader := gzipReaders.Get().(*gzipReader)
 	defer gzipReaders.Put(reader)
 	defer reader.input.Reset(nil)
@@ -121,9 +137,7 @@ func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
 	if err := reader.output.Reset(&reader.input); err != nil {
 		return nil, err
 	}
-	// The trailer states the size, but is arbitrary in a truncated stream.
-	statedBytes := int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:]))
-	return r.readAll(&reader.output, min(statedBytes, 32*len(compressed)), 0)
+	return r.readAll(&reader.output, int(min(statedBytes, 32*int64(len(compressed)))), 0)
 }
 
 // maxZstdWindowBytes bounds the memory of a decoder. Levels up to 19 use 8 MiB at most.

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/gunzip"
 )
 
 // paddingBytes is the number of readable bytes that follow a paddedText.
-const paddingBytes = 64
+const paddingBytes = max(64, gunzip.PaddingBytes)
 
 // paddedText is line protocol followed, within its capacity, by a newline and
 // zeros. No token but a string continues across a newline, and strings are scanned
@@ -28,6 +30,11 @@ func (t paddedText) address(position int) unsafe.Pointer {
 }
 
 func (t paddedText) byteAt(position int) byte { return *(*byte)(t.address(position)) }
+
+// stringAt returns the size bytes at position without a copy. size is at most paddingBytes.
+func (t paddedText) stringAt(position, size int) string {
+	return unsafe.String((*byte)(t.address(position)), size)
+}
 
 // wordAt returns the 8 bytes at position; the first is the least significant.
 func (t paddedText) wordAt(position int) uint64 {
