@@ -19,6 +19,7 @@ type batch struct {
 	writer *Writer
 	cache  *sourceCache
 	parser lineParser
+	lookup sourceLookup
 
 	bucket         []byte // Empty for the default bucket.
 	key            row.BatchKey
@@ -42,6 +43,7 @@ type batch struct {
 	// The scratch memory of learnResolutions.
 	resolvedRows    []resolvedRow
 	resolvedIndexes []row.FieldIndex
+	resolvedGroups  [][]resolvedRow // By the hashIndex of each group's first row.
 
 	binaryRequest binarywrite.Request
 	binaryParts   []binaryPart
@@ -74,15 +76,6 @@ func (b *batch) useShard(shard topology.ShardID) *shardState {
 		b.usedShards = append(b.usedShards, shard)
 	}
 	return state
-}
-
-// findSource returns the cached IDs of hash if they are valid in this batch.
-func (b *batch) findSource(hash sourceHash) cachedSource {
-	source := b.cache.findSource(hash)
-	if source.layout != nil && b.useShard(source.shard).epoch != source.epoch {
-		source.layout = nil
-	}
-	return source
 }
 
 var errRetention = errors.New("the timestamp is older than the retention period")
@@ -218,13 +211,14 @@ const maxPooledBytes = 4 << 20
 // release returns the batch and its resources to the writer.
 func (b *batch) release() {
 	b.releaseAll()
-	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
+	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), 128*cap(b.resolvedRows), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
 		return
 	}
 	for _, shard := range b.usedShards {
 		b.shards[shard] = shardState{}
 	}
 	clear(b.parts)
+	clear(b.lookup.sources[:])
 	clear(b.binaryParts)
 	b.binaryParts = b.binaryParts[:0]
 	clear(b.parser.tags[:cap(b.parser.tags)])

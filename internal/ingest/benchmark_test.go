@@ -3,10 +3,17 @@ package ingest
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
+	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
@@ -79,16 +86,64 @@ func generateBodies(t testing.TB, profile string, readingLimit int) (bodies [][]
 	return bodies, readingCounts
 }
 
+// bodyVariants rewrite one generated line. Any other variant is a Content-Encoding.
+var bodyVariants = map[string]func(random *rand.Rand, tags, fields []string) ([]string, []string){
+	"shuffled-fields": func(random *rand.Rand, tags, fields []string) ([]string, []string) {
+		random.Shuffle(len(fields), reflect.Swapper(fields))
+		return tags, fields
+	},
+	"shuffled-tags": func(random *rand.Rand, tags, fields []string) ([]string, []string) {
+		random.Shuffle(len(tags)-1, reflect.Swapper(tags[1:]))
+		return tags, fields
+	},
+	"exponents": func(_ *rand.Rand, tags, fields []string) ([]string, []string) {
+		for index, field := range fields {
+			name, value, _ := strings.Cut(field, "=")
+			if number, err := strconv.ParseFloat(value, 64); err == nil {
+				fields[index] = fmt.Sprintf("%s=%e", name, number)
+			}
+		}
+		return tags, fields
+	},
+	"fixed-decimals": func(_ *rand.Rand, tags, fields []string) ([]string, []string) {
+		for index, field := range fields {
+			name, value, _ := strings.Cut(field, "=")
+			if number, err := strconv.ParseFloat(value, 64); err == nil {
+				fields[index] = fmt.Sprintf("%s=%.8f", name, number)
+			} else if digits, isInteger := strings.CutSuffix(value, "i"); isInteger && value[0] != '-' {
+				fields[index] = name + "=" + digits + "u"
+			}
+		}
+		return tags, fields
+	},
+}
+
+// rewriteBody applies the variant to lines without escapes.
+func rewriteBody(t testing.TB, variant string, random *rand.Rand, body []byte) (rewritten []byte, encoding string) {
+	rewrite := bodyVariants[variant]
+	if rewrite == nil {
+		return compress(t, variant, body), variant
+	}
+	for line := range strings.Lines(string(body)) {
+		words := strings.Split(line, " ")
+		tags, fields := rewrite(random, strings.Split(words[0], ","), strings.Split(words[1], ","))
+		rewritten = fmt.Appendf(rewritten, "%s %s %s", strings.Join(tags, ","), strings.Join(fields, ","), words[2])
+	}
+	return rewritten, ""
+}
+
 // BenchmarkWriteLines measures everything from the body to the engine, with a warm source cache.
 func BenchmarkWriteLines(b *testing.B) {
-	for _, test := range []struct{ profile, encoding string }{
-		{"tidy", ""}, {"fleet", ""}, {"narrow", ""}, {"narrow", "gzip"}, {"vibration", ""}, {"history", ""},
+	for _, name := range []string{
+		"tidy", "fleet", "narrow", "vibration", "history", "tidy+gzip", "fleet+gzip", "narrow+gzip", "fleet+zstd", "narrow+zstd",
+		"tidy+shuffled-fields", "tidy+shuffled-tags", "tidy+exponents", "tidy+fixed-decimals",
 	} {
-		b.Run(test.profile+test.encoding, func(b *testing.B) {
-			bodies, readingCounts := generateBodies(b, test.profile, 4_500_000)
+		b.Run(name, func(b *testing.B) {
+			profile, variant, _ := strings.Cut(name, "+")
+			bodies, readingCounts := generateBodies(b, profile, 4_500_000)
 			writer, engine := newResolvingWriter()
 			var reader bytes.Reader
-			request := Request{Body: &reader, Encoding: test.encoding, BatchID: "id"}
+			request, random := Request{Body: &reader, BatchID: "id"}, rand.New(rand.NewPCG(1, 0))
 			writeBody := func(index int) {
 				reader.Reset(bodies[index])
 				request.ContentLength = reader.Size()
@@ -97,7 +152,7 @@ func BenchmarkWriteLines(b *testing.B) {
 				}
 			}
 			for index := range bodies {
-				bodies[index] = compress(b, test.encoding, bodies[index])
+				bodies[index], request.Encoding = rewriteBody(b, variant, random, bodies[index])
 				writeBody(index)
 			}
 			engine.rowBytes = 0
@@ -113,6 +168,37 @@ func BenchmarkWriteLines(b *testing.B) {
 			b.ReportMetric(float64(engine.rowBytes)/float64(readingCount), "row-B/reading")
 		})
 	}
+}
+
+// BenchmarkWriteRemote sends a million series as Prometheus does: 2,000 to a request, with one sample each.
+func BenchmarkWriteRemote(b *testing.B) {
+	const requestCount, seriesCount = 500, 2000
+	writer, _ := newResolvingWriter()
+	var bodies [requestCount][]byte
+	writeBody := func(body []byte) {
+		if err := writer.WriteRemote(&Request{Body: bytes.NewReader(body), ContentLength: int64(len(body)), Encoding: "snappy"}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for index := range bodies {
+		var request prompb.WriteRequest
+		for series := index * seriesCount; len(request.Timeseries) < seriesCount; series++ {
+			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+				Labels: []prompb.Label{
+					{Name: "__name__", Value: fmt.Sprint("sensor_value_", series%67)}, {Name: "farm", Value: fmt.Sprint("f", series/6700)},
+					{Name: "instance", Value: "gateway:9100"}, {Name: "job", Value: "turbines"}, {Name: "turbine", Value: fmt.Sprint("t", series/67)},
+				},
+				Samples: []prompb.Sample{{Value: float64(series%9973) / 100, Timestamp: time.Now().UnixMilli()}},
+			})
+		}
+		encoded, _ := request.Marshal()
+		bodies[index] = compress(b, "snappy", encoded)
+		writeBody(bodies[index])
+	}
+	for index := 0; b.Loop(); index++ {
+		writeBody(bodies[index%requestCount])
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*seriesCount), "ns/reading")
 }
 
 // BenchmarkWriteBinary is BenchmarkWriteLines for the numbered rows of the same requests.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,7 +18,7 @@ var hashSeed = rand.Uint64()
 
 // sourceHash identifies one spelling of a source: the text of a line up to its
 // fields, or the labels of a remote write series. The cache keeps no text; among
-// 20 million spellings the probability of a collision is below 10^-24. Lo is never 0.
+// 20 million spellings the probability of a collision is below 10^-24.
 type sourceHash xxh3.Uint128
 
 // namespace separates the sourceHashes of different buckets and protocols.
@@ -29,7 +30,7 @@ func newNamespace(protocol Protocol, bucket []byte) namespace {
 
 func (n namespace) hashSource(spelling []byte) sourceHash {
 	hash := xxh3.Hash128(spelling)
-	return sourceHash{Hi: hash.Hi ^ n.Hi, Lo: hash.Lo ^ n.Lo | 1}
+	return sourceHash{Hi: hash.Hi ^ n.Hi, Lo: hash.Lo ^ n.Lo}
 }
 
 // cachedSource is what a line needs to become a numbered row.
@@ -40,38 +41,48 @@ type cachedSource struct {
 	epoch  uint32
 }
 
-// cacheEntry is one slot of a cacheTable. Writers store the words in the order
-// target, location, hashLow, and readers load them in the opposite order. So a reader
-// may pair an old epoch with new IDs, which the leader refuses, but never the reverse.
+// cacheEntry holds one spelling. Writers store target before location, and readers load them in the opposite
+// order. So a reader may pair an old epoch with new IDs, which the leader refuses, but never the reverse.
 type cacheEntry struct {
-	hashLow  atomic.Uint64 // 0 if the slot is empty.
-	hashHigh uint64
+	hash     sourceHash
 	location atomic.Uint64 // Shard and epoch.
 	target   atomic.Uint64 // Source ID and layout ID.
 }
 
-const cacheEntryBytes = 32
+// entryNumber counts entries in the order of their first lines, from 1. Gateways repeat
+// that order, so the next number predicts the next line's entry, and memory is read in sequence.
+type entryNumber uint32
 
-// cacheTable is an open-addressing table without deletions. It holds no pointers,
-// so the garbage collector does not scan it.
-type cacheTable []cacheEntry
+const chunkEntries = 128
 
-func (t cacheTable) findFirstIndex(hash sourceHash) int {
-	return int((hash.Lo * (hashSeed | 1) >> 32) * uint64(len(t)) >> 32)
-}
+// entryChunk never moves. It holds no pointers, so the garbage collector does not scan it.
+type entryChunk [chunkEntries]cacheEntry
 
-// findIndex returns the index of the entry of hash, or of the empty one where it belongs.
-func (t cacheTable) findIndex(hash sourceHash) (index int, found bool) {
-	for index = t.findFirstIndex(hash); ; index++ {
+// cacheTable is an open-addressing table without deletions. A slot holds a tag and an entryNumber, or 0.
+type cacheTable []atomic.Uint64
+
+func (h sourceHash) computeTag() uint64 { return h.Lo * (hashSeed | 1) >> 32 }
+
+func (t cacheTable) findFirstIndex(tag uint64) int { return int(tag * uint64(len(t)) >> 32) }
+
+// findTag returns the next slot from index on that has tag or is empty.
+func (t cacheTable) findTag(tag uint64, index int) (foundIndex int, number entryNumber) {
+	for ; ; index++ {
 		if index == len(t) {
 			index = 0
 		}
-		entry := &t[index]
-		low := entry.hashLow.Load()
-		if low == 0 || (low == hash.Lo && entry.hashHigh == hash.Hi) {
-			return index, low != 0
+		if slot := t[index].Load(); slot == 0 || slot>>32 == tag {
+			return index, entryNumber(slot)
 		}
 	}
+}
+
+func (t cacheTable) insertSlot(slot uint64) {
+	index := t.findFirstIndex(slot >> 32)
+	for t[index].Load() != 0 {
+		index = (index + 1) % len(t)
+	}
+	t[index].Store(slot)
 }
 
 const (
@@ -86,8 +97,10 @@ const (
 // sourceCache maps spellings of sources to committed IDs. Readers take no lock and
 // write nothing. A miss is always safe: the row then carries its names.
 type sourceCache struct {
-	tables  [tableCount]atomic.Pointer[cacheTable]
-	layouts atomic.Pointer[[]atomic.Pointer[layout]] // By ID. An ID is never reused.
+	tables     [tableCount]atomic.Pointer[cacheTable]
+	chunks     atomic.Pointer[[]*entryChunk]
+	lastNumber atomic.Uint32                            // Stored after the entry and its chunk.
+	layouts    atomic.Pointer[[]atomic.Pointer[layout]] // By ID. An ID is never reused.
 
 	mutex            sync.Mutex // Serializes writers, and guards the fields below.
 	entryCounts      [tableCount]int
@@ -110,27 +123,38 @@ func newSourceCache(limitBytes int64) *sourceCache {
 		table := make(cacheTable, 8)
 		cache.tables[index].Store(&table)
 	}
+	cache.chunks.Store(&[]*entryChunk{new(entryChunk)})
 	layouts := make([]atomic.Pointer[layout], 16)
 	cache.layouts.Store(&layouts)
 	return cache
 }
 
-// touchEntry loads the memory that findSource will need, with no branch that depends on it.
-func (c *sourceCache) touchEntry(hash sourceHash) {
-	table := *c.tables[hash.Hi%tableCount].Load()
-	index := table.findFirstIndex(hash)
-	table[index].hashLow.Load()
-	table[min(index+2, len(table)-1)].hashLow.Load()
+func (c *sourceCache) selectTable(hash sourceHash) cacheTable {
+	return *c.tables[hash.Hi%tableCount].Load()
 }
 
-func (c *sourceCache) findSource(hash sourceHash) cachedSource {
-	table := *c.tables[hash.Hi%tableCount].Load()
-	index, found := table.findIndex(hash)
-	if !found {
+func (c *sourceCache) locateEntry(number entryNumber) *cacheEntry {
+	return &(*c.chunks.Load())[number/chunkEntries][number%chunkEntries]
+}
+
+// findNumber returns the number of the entry of hash, or 0.
+func (c *sourceCache) findNumber(hash sourceHash) (number entryNumber) {
+	table, tag := c.selectTable(hash), hash.computeTag()
+	for index := table.findFirstIndex(tag); ; index++ {
+		if index, number = table.findTag(tag, index); number == 0 || c.locateEntry(number).hash == hash {
+			return number
+		}
+	}
+}
+
+// readSource returns the content of an entry, or nothing for the number 0.
+func (c *sourceCache) readSource(number entryNumber) cachedSource {
+	if number == 0 {
 		return cachedSource{}
 	}
-	location := table[index].location.Load()
-	target := table[index].target.Load()
+	entry := c.locateEntry(number)
+	location := entry.location.Load()
+	target := entry.target.Load()
 	return cachedSource{
 		layout: (*c.layouts.Load())[uint32(target)].Load(),
 		id:     row.SourceID(target >> 32),
@@ -139,38 +163,43 @@ func (c *sourceCache) findSource(hash sourceHash) cachedSource {
 	}
 }
 
-// storeSource inserts or replaces the entry of hash. The caller holds mutex, and
-// passes on one reference to source.layout.
-func (c *sourceCache) storeSource(hash sourceHash, source cachedSource) {
-	tableIndex := hash.Hi % tableCount
-	if c.entryCounts[tableIndex]*4 >= len(*c.tables[tableIndex].Load())*3 {
-		c.growTable(tableIndex)
-	}
-	table := *c.tables[tableIndex].Load()
-	index, found := table.findIndex(hash)
-	entry := &table[index]
-	previous := entry.target.Swap(uint64(source.id)<<32 | uint64(source.layout.id))
-	entry.location.Store(uint64(source.shard)<<32 | uint64(source.epoch))
-	if found {
+// storeSource replaces the entry with the given number, or for 0 adds one for hash. The
+// caller holds mutex, and passes on one reference to source.layout.
+func (c *sourceCache) storeSource(number entryNumber, hash sourceHash, source cachedSource) {
+	target, location := uint64(source.id)<<32|uint64(source.layout.id), uint64(source.shard)<<32|uint64(source.epoch)
+	if number != 0 {
+		entry := c.locateEntry(number)
+		previous := entry.target.Swap(target)
+		entry.location.Store(location)
 		c.releaseLayout((*c.layouts.Load())[uint32(previous)].Load())
 		return
 	}
-	entry.hashHigh = hash.Hi
-	entry.hashLow.Store(hash.Lo)
-	c.entryCounts[tableIndex]++
+	if number = entryNumber(c.lastNumber.Load() + 1); number%chunkEntries == 0 {
+		c.chunks.Store(new(append(*c.chunks.Load(), new(entryChunk)))) // Readers never index beyond their own length.
+		c.usedBytes.Add(int64(unsafe.Sizeof(entryChunk{})))
+	}
+	entry := c.locateEntry(number)
+	entry.hash = hash
+	entry.target.Store(target)
+	entry.location.Store(location)
+	c.lastNumber.Store(uint32(number))
+	tableIndex := hash.Hi % tableCount
+	if c.entryCounts[tableIndex]++; c.entryCounts[tableIndex]*4 > len(c.selectTable(hash))*3 {
+		c.growTable(tableIndex)
+	}
+	c.selectTable(hash).insertSlot(hash.computeTag()<<32 | uint64(number))
 }
 
 func (c *sourceCache) growTable(tableIndex uint64) {
 	previous := *c.tables[tableIndex].Load()
-	grown := make(cacheTable, len(previous)*3/2)
+	grown := make(cacheTable, 2*len(previous))
 	for index := range previous {
-		if low := previous[index].hashLow.Load(); low != 0 {
-			grownIndex, _ := grown.findIndex(sourceHash{Hi: previous[index].hashHigh, Lo: low})
-			copy(grown[grownIndex:], previous[index:index+1])
+		if slot := previous[index].Load(); slot != 0 {
+			grown.insertSlot(slot)
 		}
 	}
 	c.tables[tableIndex].Store(&grown)
-	c.usedBytes.Add(int64(len(grown)-len(previous)) * cacheEntryBytes)
+	c.usedBytes.Add(8 * int64(len(previous)))
 }
 
 // acquireLayout returns a reference to the layout of merged. The caller holds mutex.

@@ -13,12 +13,13 @@ import (
 
 // resolvedRow is a committed named row and the IDs that its shard gave to its names.
 type resolvedRow struct {
-	hash    sourceHash
-	source  row.SourceID
-	shard   topology.ShardID
-	epoch   uint32
-	names   []byte
-	indexes []row.FieldIndex
+	hashIndex int32
+	hash      sourceHash
+	source    row.SourceID
+	shard     topology.ShardID
+	epoch     uint32
+	names     []byte
+	indexes   []row.FieldIndex
 }
 
 // mergeAmortization bounds the cost of rebuilding a layout to this many names per
@@ -26,27 +27,36 @@ type resolvedRow struct {
 // request would otherwise cost quadratic time.
 const mergeAmortization = 128
 
-// learnRows caches the IDs of one shard's rows, which it reorders. It reports whether the cache
-// has been full for fullCacheLifetime.
-func (c *sourceCache) learnRows(rows []resolvedRow, now time.Time) (expired bool) {
+// groupBySpelling reorders one shard's rows, and stores those of each spelling in groups, at the hashIndex of the first.
+func groupBySpelling(rows []resolvedRow, groups [][]resolvedRow) {
 	slices.SortStableFunc(rows, func(a, b resolvedRow) int {
 		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.hash.Hi, b.hash.Hi))
 	})
+	for len(rows) > 0 {
+		count := 1
+		for count < len(rows) && rows[count].hash == rows[0].hash {
+			count++
+		}
+		groups[rows[0].hashIndex], rows = rows[:count], rows[count:]
+	}
+}
+
+// learnGroups caches the IDs of the non-empty groups, in order. It reports whether the cache
+// has been full for fullCacheLifetime.
+func (c *sourceCache) learnGroups(groups [][]resolvedRow, now time.Time) (expired bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(rows) > 0 {
+	for _, rows := range groups {
+		if len(rows) == 0 {
+			continue
+		}
 		if c.usedBytes.Load() >= c.limitBytes {
 			if c.fullSince.IsZero() {
 				c.fullSince = now
 			}
 			return now.Sub(c.fullSince) >= fullCacheLifetime
 		}
-		count := 1
-		for count < len(rows) && rows[count].hash == rows[0].hash {
-			count++
-		}
-		c.learnSource(rows[:count])
-		rows = rows[count:]
+		c.learnSource(rows)
 	}
 	return false
 }
@@ -54,8 +64,9 @@ func (c *sourceCache) learnRows(rows []resolvedRow, now time.Time) (expired bool
 // learnSource merges rows, which have one spelling, into the cached layout.
 func (c *sourceCache) learnSource(rows []resolvedRow) {
 	first := &rows[0]
+	number := c.findNumber(first.hash)
 	c.merger.reset()
-	if cached := c.findSource(first.hash); cached.layout != nil && cached.epoch == first.epoch {
+	if cached := c.readSource(number); cached.layout != nil && cached.epoch == first.epoch {
 		valueCount := 0
 		for index := range rows {
 			valueCount += len(rows[index].indexes)
@@ -73,7 +84,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) {
 	}
 	if len(c.merger.nodes) > knownCount {
 		merged := c.acquireLayout(c.merger.collectFields())
-		c.storeSource(first.hash, cachedSource{layout: merged, id: first.source, shard: first.shard, epoch: first.epoch})
+		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, shard: first.shard, epoch: first.epoch})
 	}
 }
 

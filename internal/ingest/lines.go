@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -23,9 +24,11 @@ type lineParser struct {
 	stringLineCount int // The number of newlines in the strings of the current line.
 
 	lookaheads   [lookaheadLines]lookahead
-	touched      row.FieldIndex // Keeps the compiler from removing the loads of lookUpSources.
 	scan         fieldScan
 	previousHash sourceHash
+	// previousEnd is the text from the last value to the newline of an earlier valid line, whose timestamp is previousTimestamp.
+	previousEnd       string
+	previousTimestamp int64
 
 	tags         []tag
 	unescaped    []byte
@@ -36,81 +39,68 @@ type lineParser struct {
 
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
-// lookahead is the result of the cache lookup for a line that is yet to be parsed.
-type lookahead struct {
-	start, prefixEnd int
-	hash             sourceHash
-	source           cachedSource
-}
+// lookahead is a line that is yet to be parsed. batch.lookup has its source, at the same index.
+type lookahead struct{ start, prefixEnd int }
 
-// The limits on one round of lookups.
-const (
-	lookaheadLines = 64
-	lookaheadBytes = 64 << 10
-)
+// lookaheadBytes limits one round of lookups, so that its text is still cached when it is parsed.
+const lookaheadBytes = 64 << 10
+
+// wideLineBytes is the mean line size from which sources tend to have layouts of their own, which are not in the CPU cache.
+const wideLineBytes = 256
 
 // parseLines adds every line of text to the batch, as a row or as a rejection.
 func (p *lineParser) parseLines(text paddedText) error {
 	p.text, p.line = text, 1
 	defer p.dropReferences()
-	var upcoming []lookahead
 	position := len(text) - len(bytes.TrimPrefix(text, byteOrderMark))
 	for position < len(text) {
-		if err := p.batch.checkProgress(position); err != nil {
-			return err
+		for index := range p.lookUpSources(position) {
+			if p.lookaheads[index].start < position { // It was in a string.
+				continue
+			}
+			if err := p.batch.checkProgress(position); err != nil {
+				return err
+			}
+			p.stringLineCount = 0
+			position = p.parseLine(index) + 1
+			p.line += 1 + p.stringLineCount
 		}
-		for len(upcoming) > 0 && upcoming[0].start < position { // Those were in a string.
-			upcoming = upcoming[1:]
-		}
-		if len(upcoming) == 0 {
-			upcoming = p.lookUpSources(position)
-		}
-		p.stringLineCount = 0
-		position = p.parseLine(&upcoming[0]) + 1
-		p.line += 1 + p.stringLineCount
-		upcoming = upcoming[1:]
 	}
 	return nil
 }
 
 func (p *lineParser) dropReferences() {
-	p.text, p.scan = nil, fieldScan{}
-	clear(p.lookaheads[:])
+	p.text, p.scan, p.previousEnd = nil, fieldScan{}, ""
 }
 
-// lookUpSources looks up the text after position and after the next newlines. Each
-// lookup takes up to four dependent cache misses. Doing one step for many lines at a
-// time lets the processor overlap them.
-func (p *lineParser) lookUpSources(position int) []lookahead {
-	text, cache := p.text, p.batch.cache
-	count := 0
+// lookUpSources looks up the text after position and after the next newlines.
+func (p *lineParser) lookUpSources(position int) (count int) {
+	text, lookup := p.text, &p.batch.lookup
+	start := position
 	for limit := min(position+lookaheadBytes, len(text)); count < lookaheadLines && position < limit; count++ {
 		next := &p.lookaheads[count]
 		next.start = text.skipSpaces(position)
 		next.prefixEnd = text.findPrefixEnd(next.start)
-		next.hash = p.namespace.hashSource(text[next.start:next.prefixEnd])
+		lookup.hashes[count] = p.namespace.hashSource(text[next.start:next.prefixEnd])
 		position = text.findNewline(next.prefixEnd) + 1
 	}
-	upcoming := p.lookaheads[:count]
-	for index := range upcoming {
-		cache.touchEntry(upcoming[index].hash)
-	}
-	for index := range upcoming {
-		upcoming[index].source = p.batch.findSource(upcoming[index].hash)
-	}
-	for index := range upcoming {
-		if known := upcoming[index].source.layout; known != nil {
-			p.touched += known.indexes[0] + known.indexes[len(known.indexes)/2] + known.indexes[len(known.indexes)-1]
+	p.batch.findSources(count)
+	if position-start > count*wideLineBytes {
+		for index := range count {
+			if known := lookup.sources[index].layout; known != nil {
+				prefetchLines(unsafe.Pointer(unsafe.SliceData(known.indexes)))
+			}
 		}
 	}
-	return upcoming
+	return count
 }
 
-// parseLine handles one line, and returns the position of its final newline.
-func (p *lineParser) parseLine(current *lookahead) int {
-	text, start := p.text, current.start
-	if current.source.layout != nil && text.byteAt(current.prefixEnd) == ' ' {
-		if newline, ok := p.parseCachedLine(current); ok {
+// parseLine handles the line of a lookahead, and returns the position of its final newline.
+func (p *lineParser) parseLine(index int) int {
+	text, start, prefixEnd := p.text, p.lookaheads[index].start, p.lookaheads[index].prefixEnd
+	hash, source := p.batch.lookup.hashes[index], &p.batch.lookup.sources[index]
+	if source.layout != nil && text.byteAt(prefixEnd) == ' ' {
+		if newline, ok := p.parseCachedLine(prefixEnd, hash, source); ok {
 			return newline
 		}
 		p.stringLineCount = 0
@@ -121,7 +111,7 @@ func (p *lineParser) parseLine(current *lookahead) int {
 	if newline, isBlank := text.findLineEnd(start); isBlank {
 		return newline
 	}
-	newline, problem := p.parseNamedLine(start, current.hash)
+	newline, problem := p.parseNamedLine(start, hash)
 	if problem.cause != causeNone {
 		newline = text.skipInvalidLine(start)
 		p.stringLineCount = bytes.Count(text[start:newline], []byte{'\n'})
@@ -132,13 +122,13 @@ func (p *lineParser) parseLine(current *lookahead) int {
 
 // parseCachedLine appends a numbered row. It adds nothing to the batch and reports
 // false if a field name is not cached or the line is invalid.
-func (p *lineParser) parseCachedLine(current *lookahead) (newline int, ok bool) {
-	scan, rows, known := &p.scan, p.batch.rows, current.source.layout
+func (p *lineParser) parseCachedLine(prefixEnd int, hash sourceHash, source *cachedSource) (newline int, ok bool) {
+	scan, rows, known := &p.scan, p.batch.rows, source.layout
 	// The previous line predicts the first field, for gateways that send one per line.
-	if current.hash != p.previousHash || scan.slot >= len(known.indexes) {
-		p.previousHash, scan.slot = current.hash, 0
+	if hash != p.previousHash || scan.slot >= len(known.indexes) {
+		p.previousHash, scan.slot = hash, 0
 	}
-	scan.text, scan.position = p.text, p.text.skipSpaces(current.prefixEnd)
+	scan.text, scan.position = p.text, p.text.skipSpaces(prefixEnd)
 	scan.output = slices.Grow(rows, row.HeaderBytes)[:len(rows)+row.HeaderBytes]
 	scan.dictionary, scan.indexes = known.dictionary, known.indexes
 	scan.nextField, scan.fieldCount = 0, 0
@@ -158,8 +148,8 @@ func (p *lineParser) parseCachedLine(current *lookahead) (newline int, ok bool) 
 	if problem.cause != causeNone {
 		return 0, false
 	}
-	row.PutHeader(scan.output[len(rows):], current.source.id, timestamp)
-	p.batch.addRow(scan.output, current.source.shard, p.line, scan.fieldCount)
+	row.PutHeader(scan.output[len(rows):], source.id, timestamp)
+	p.batch.addRow(scan.output, source.shard, p.line, scan.fieldCount)
 	return newline, true
 }
 
@@ -207,6 +197,9 @@ func (p *lineParser) appendValue(output []byte, position int) (extended []byte, 
 // parseLineEnd parses what follows the last field value: spaces, a timestamp and a line terminator.
 func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, problem lineProblem) {
 	text := p.text
+	if size := len(p.previousEnd); size > 0 && text.stringAt(valueEnd, size) == p.previousEnd {
+		return p.previousTimestamp, valueEnd + size - 1, lineProblem{}
+	}
 	position := text.skipSpaces(valueEnd)
 	if newline, ok := text.findLineEnd(position); ok {
 		if p.batch.hasID {
@@ -225,5 +218,9 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 	if err != nil {
 		return 0, 0, lineProblem{cause: causeTimestamp, err: err}
 	}
-	return timestamp, newline, p.batch.checkTimestamp(timestamp)
+	problem = p.batch.checkTimestamp(timestamp)
+	if size := newline + 1 - valueEnd; problem.cause == causeNone && size <= paddingBytes {
+		p.previousEnd, p.previousTimestamp = text.stringAt(valueEnd, size), timestamp
+	}
+	return timestamp, newline, problem
 }

@@ -146,12 +146,12 @@ func drawDigits(random *rand.Rand, maxCount int) string {
 
 func drawValueText(random *rand.Rand) string {
 	sign := pick(random, "", "", "-")
-	switch random.IntN(9) {
+	switch random.IntN(10) {
 	case 0:
 		return pick(random, "t", "T", "true", "True", "TRUE", "f", "F", "false", "False", "FALSE", "-0", "-0.0", "-0i", "0u",
 			"9223372036854775807i", "-9223372036854775808i", "18446744073709551615u", "1e308", "4e-324", "9007199254740993")
 	case 1:
-		return `"` + pick(random, "", "OK (0x0)", `a\"b`, `a\\`, "x\ny", `\n\t\r\q`, "é, =", strings.Repeat("long ", 20)) + `"`
+		return `"` + pick(random, "", "OK (0x0)", `a\"b`, `a\\`, "x\ny", `\n\t\r\q`, "é, =", strings.Repeat("long ", 20), strings.Repeat("x", 30+random.IntN(5))) + `"`
 	case 2:
 		return sign + "1" + drawDigits(random, 17) + "i"
 	case 3:
@@ -160,6 +160,8 @@ func drawValueText(random *rand.Rand) string {
 		return sign + "0" + drawDigits(random, 3) + "." + drawDigits(random, 22)
 	case 5:
 		return sign + "1" + drawDigits(random, 3) + pick(random, "e", "E-", "e+", ".5e-") + strconv.Itoa(random.IntN(40))
+	case 6:
+		return sign + "1" + drawDigits(random, 11) + pick(random, "", ".", "."+drawDigits(random, 9)) + strings.Repeat("0", random.IntN(9))
 	default:
 		return sign + drawDigits(random, 4) + pick(random, "0", "7.", ".3") + drawDigits(random, 4)
 	}
@@ -183,7 +185,7 @@ func drawLine(random *rand.Rand) string {
 			fields = append(fields, testFieldNames[index]+"="+drawValueText(random))
 		}
 	}
-	return line + strings.Join(fields, ",") + pick(random, " ", " ", "  ") + pick(random, "1", "-1", "0") + drawDigits(random, 18) +
+	return line + strings.Join(fields, ",") + pick(random, " ", " ", "  ") + pick(random, "1", "-1", "0") + pick(random, "", "", drawDigits(random, 18)) +
 		pick(random, "\n", "\n", "\r\n", " \n", "\n\n")
 }
 

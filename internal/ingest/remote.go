@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"time"
@@ -51,6 +52,11 @@ func (r *messageReader) next() bool {
 	if len(r.rest) == 0 {
 		return false
 	}
+	// Nearly every field has a one-byte tag and a one-byte length.
+	if rest := r.rest; len(rest) >= 2 && rest[0]&0x87 == byte(protowire.BytesType) && rest[0] >= 8 && rest[1] < 0x80 && int(rest[1]) <= len(rest)-2 && !r.failed {
+		r.number, r.kind, r.content, r.rest = protowire.Number(rest[0]>>3), protowire.BytesType, rest[2:2+rest[1]], rest[2+rest[1]:]
+		return true
+	}
 	var size int
 	if r.number, r.kind, size = protowire.ConsumeTag(r.rest); size >= 0 {
 		r.rest = r.rest[size:]
@@ -83,20 +89,41 @@ type remoteParser struct {
 	batch     *batch
 	namespace namespace
 	ordinal   int // The 1-based number of the current series.
-	position  int // Its offset in the request.
+	position  int // About its offset in the request.
 	tags      []tag
 	key, name []byte
 }
 
+// remoteSeries is one TimeSeries message.
+type remoteSeries struct {
+	encoded []byte
+	// Senders put the labels first, so the bytes up to the last label identify the series. No sample precedes samplesStart.
+	labelsEnd, samplesStart int
+	hasHistogram            bool
+}
+
+// parseRequest handles lookaheadLines series at a time, so that their cache lookups overlap.
 func (p *remoteParser) parseRequest(body []byte) error {
-	request := messageReader{rest: body}
-	for request.next() {
-		if request.isField(requestSeriesField, protowire.BytesType) {
+	var lookaheads [lookaheadLines]remoteSeries
+	request, lookup := messageReader{rest: body}, &p.batch.lookup
+	for len(request.rest) > 0 && !request.failed {
+		count := 0
+		for p.position = len(body) - len(request.rest); count < len(lookaheads) && request.next(); {
+			if request.isField(requestSeriesField, protowire.BytesType) {
+				series := &lookaheads[count]
+				if !series.scan(request.content) {
+					return errProtobuf
+				}
+				lookup.hashes[count] = p.namespace.hashSource(series.encoded[:series.labelsEnd])
+				count++
+			}
+		}
+		p.batch.findSources(count)
+		for index := range count {
 			p.ordinal++
-			if err := p.parseSeries(request.content); err != nil {
+			if err := p.parseSeries(&lookaheads[index], lookup.hashes[index], lookup.sources[index]); err != nil {
 				return err
 			}
-			p.position = len(body) - len(request.rest)
 		}
 	}
 	if request.failed {
@@ -105,23 +132,30 @@ func (p *remoteParser) parseRequest(body []byte) error {
 	return nil
 }
 
-func (p *remoteParser) parseSeries(encoded []byte) error {
-	// Senders put the labels first, so the bytes up to the last label identify the series.
-	labelsEnd, hasHistogram := 0, false
-	series := messageReader{rest: encoded}
-	for series.next() {
-		if series.isField(seriesLabelField, protowire.BytesType) {
-			labelsEnd = len(encoded) - len(series.rest)
+func (series *remoteSeries) scan(encoded []byte) (ok bool) {
+	const labelTag = seriesLabelField<<3 | byte(protowire.BytesType)
+	start := 0
+	for start+1 < len(encoded) && encoded[start] == labelTag && encoded[start+1] < 0x80 {
+		start += 2 + int(encoded[start+1])
+	}
+	if start > len(encoded) {
+		return false
+	}
+	*series = remoteSeries{encoded: encoded, labelsEnd: start, samplesStart: start}
+	fields := messageReader{rest: encoded[start:]}
+	for fields.next() {
+		if fields.isField(seriesLabelField, protowire.BytesType) {
+			series.labelsEnd = len(encoded) - len(fields.rest)
 		}
-		hasHistogram = hasHistogram || series.number == seriesHistogramField
+		series.hasHistogram = series.hasHistogram || fields.number == seriesHistogramField
 	}
-	if series.failed {
-		return errProtobuf
-	}
-	hash := p.namespace.hashSource(encoded[:labelsEnd])
-	source := p.batch.findSource(hash)
+	return !fields.failed
+}
+
+func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, source cachedSource) error {
+	encoded := current.encoded
 	if source.layout == nil {
-		problem, err := p.parseLabels(encoded[:labelsEnd])
+		problem, err := p.parseLabels(encoded[:current.labelsEnd])
 		if problem.cause != causeNone {
 			p.batch.rejectLine(p.ordinal, problem, p.name)
 		}
@@ -129,10 +163,11 @@ func (p *remoteParser) parseSeries(encoded []byte) error {
 			return err
 		}
 	}
-	if hasHistogram {
+	if current.hasHistogram {
 		p.batch.rejectLine(p.ordinal, lineProblem{cause: causeValue, err: errNativeHistogram}, nil)
 	}
-	for series = (messageReader{rest: encoded}); series.next(); {
+	series := messageReader{rest: encoded[current.samplesStart:]}
+	for series.next() {
 		if series.isField(seriesSampleField, protowire.BytesType) {
 			if err := p.parseSample(series.content, source, hash); err != nil {
 				return err
@@ -192,10 +227,13 @@ func decodeLabel(encoded []byte) (label tag, ok bool) {
 	return label, !message.failed
 }
 
-func (p *remoteParser) parseSample(encoded []byte, source cachedSource, hash sourceHash) error {
-	b := p.batch
-	var valueBits uint64
-	var milliseconds int64
+func decodeSample(encoded []byte) (valueBits uint64, milliseconds int64, ok bool) {
+	const valueTag, timestampTag = sampleValueField<<3 | byte(protowire.Fixed64Type), sampleTimestampField<<3 | byte(protowire.VarintType)
+	if len(encoded) > 10 && encoded[0] == valueTag && encoded[9] == timestampTag {
+		if number, size := protowire.ConsumeVarint(encoded[10:]); size == len(encoded)-10 {
+			return binary.LittleEndian.Uint64(encoded[1:]), int64(number), true
+		}
+	}
 	sample := messageReader{rest: encoded}
 	for sample.next() {
 		if sample.isField(sampleValueField, protowire.Fixed64Type) {
@@ -204,7 +242,13 @@ func (p *remoteParser) parseSample(encoded []byte, source cachedSource, hash sou
 			milliseconds = int64(sample.scalar)
 		}
 	}
-	if sample.failed {
+	return valueBits, milliseconds, !sample.failed
+}
+
+func (p *remoteParser) parseSample(encoded []byte, source cachedSource, hash sourceHash) error {
+	b := p.batch
+	valueBits, milliseconds, ok := decodeSample(encoded)
+	if !ok {
 		return errProtobuf
 	}
 	if err := b.checkProgress(p.position); err != nil {

@@ -34,6 +34,13 @@
 	MOVBLZX scanTables_sizes(TABLES)(CX*1), CX       \
 	ADDQ    CX, OUTPUT
 
+// func prefetchLines(address unsafe.Pointer)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-8
+	MOVQ       address+0(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	RET
+
 // func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
 TEXT ·scanFieldsAVX2(SB), NOSPLIT, $32-17
 	MOVQ scan+0(FP), BX
@@ -130,7 +137,7 @@ parseValue:
 	SUBL    SIGN, BX
 	SUBL    AX, BX
 	CMPL    BX, $const_scanMaxDigits
-	JHS     save
+	JHS     notScalar
 
 	// CX is the number of digits after the marked character, or 32 if there is none.
 	TZCNTL  DX, DX
@@ -179,6 +186,8 @@ putValue:
 
 putNumber:
 	PUT_NUMBER(KIND, PAYLOAD)
+
+endField:
 	LEAL 1(DX), NEXT_FIELD
 	INCQ SLOT
 	INCQ fieldCount-24(SP)
@@ -205,6 +214,39 @@ putJump:
 	MOVL $const_scanKindJump, BX
 	PUT_NUMBER(BX, DX)
 	JMP  putNumber
+
+	// A quote ends the search for a number, so a string has the length 0, and CX is -1.
+	// Its content must be at most 32 bytes of printable ASCII without a backslash.
+notScalar:
+	INCL      CX
+	JNE       save
+	CMPB      (END), $0x22
+	JNE       save
+	VMOVDQU   1(END), Y0
+	VMOVDQU   scanTables_space(TABLES), Y1
+	VPCMPGTB  Y0, Y1, Y1
+	VPCMPEQB  scanTables_quote(TABLES), Y0, Y2
+	VPOR      Y2, Y1, Y1
+	VPCMPEQB  scanTables_backslash(TABLES), Y0, Y2
+	VPOR      Y2, Y1, Y1
+	VPMOVMSKB Y1, PAYLOAD
+	TZCNTL    PAYLOAD, PAYLOAD
+	CMPB      1(END)(PAYLOAD*1), $0x22
+	JNE       save
+	LEAQ      2(END)(PAYLOAD*1), END
+	MOVQ      indexes-8(SP), DX
+	MOVL      (DX)(SLOT*4), DX
+	CMPL      DX, NEXT_FIELD
+	JEQ       putString
+	MOVL      $const_scanKindJump, BX
+	PUT_NUMBER(BX, DX)
+
+putString:
+	MOVL    $const_scanKindString, KIND
+	PUT_NUMBER(KIND, PAYLOAD)
+	VMOVDQU Y0, (OUTPUT)
+	ADDQ    PAYLOAD, OUTPUT
+	JMP     endField
 
 nameDiffers:
 	CMPL CX, $32
@@ -265,10 +307,11 @@ longNumber:
 	JEQ     signedNumber
 	CMPQ    PAYLOAD, $const_scanMaxShortMantissa
 	JLS     signedNumber
-	CMPB    -1(END), $0x30 // encodeDecimal removes trailing zeros.
-	JEQ     save
+	CMPB    -1(END), $0x30
+	JEQ     trimZeros
 
 	// divideByPowerOfTen. X2 keeps the mantissa, and CX becomes the negated exponent.
+divide:
 	VMOVQ      PAYLOAD, X2
 	MOVQ       scanTables_powersOfFive(TABLES)(CX*8), BX
 	LZCNTQ     BX, DX
@@ -299,6 +342,25 @@ longNumber:
 	VMOVD     X1, PAYLOAD
 	MOVL      $const_scanKindFloat32, KIND
 	JMP       putValue
+
+	// The number was printed with a fixed number of decimals. The point ends the loop.
+trimZeros:
+	TESTL CX, CX
+	JEQ   divide
+	MOVQ  END, BX
+
+trimZero:
+	MOVQ   $0xcccccccccccccccd, DX // The inverse of 5 modulo 2^64.
+	SHRQ   $1, PAYLOAD
+	IMULQ  DX, PAYLOAD
+	DECL   CX
+	DECQ   BX
+	CMPB   -1(BX), $0x30
+	JEQ    trimZero
+	MOVL   CX, KIND
+	CMPQ   PAYLOAD, $const_scanMaxShortMantissa
+	JLS    signedNumber
+	JMP    divide
 
 notFloat32:
 	VMOVQ   X2, DX

@@ -193,42 +193,44 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 	if len(b.namedHashes) == 0 {
 		return
 	}
+	resolutionBytes := 0
 	for index := range parts {
-		part := &parts[index]
-		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
-			continue
-		}
-		b.resolvedRows = b.appendResolvedRows(b.resolvedRows[:0], part)
-		expired := b.cache.learnRows(b.resolvedRows, time.Now())
-		if clear(b.resolvedRows); expired {
-			b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
+		resolutionBytes += len(parts[index].Resolution)
+	}
+	// No slice below grows, so the groups stay valid.
+	count := len(b.namedHashes)
+	b.resolvedRows, b.resolvedGroups = slices.Grow(b.resolvedRows[:0], count), slices.Grow(b.resolvedGroups[:0], count)[:count]
+	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], resolutionBytes)
+	for index := range parts {
+		if part, start := &parts[index], len(b.resolvedRows); part.Outcome == replica.Committed && len(part.Resolution) > 0 && b.appendResolvedRows(part) {
+			groupBySpelling(b.resolvedRows[start:], b.resolvedGroups)
 		}
 	}
+	if b.cache.learnGroups(b.resolvedGroups, time.Now()) {
+		b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
+	}
+	clear(b.resolvedRows)
+	clear(b.resolvedGroups)
 }
 
-// appendResolvedRows pairs the named rows of part with its resolution. It appends
-// nothing unless they agree in shape.
-func (b *batch) appendResolvedRows(resolved []resolvedRow, part *replica.Part) []resolvedRow {
+// appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.
+func (b *batch) appendResolvedRows(part *replica.Part) bool {
 	rows, resolution := part.Command[row.BatchHeaderBytes:], part.Resolution
 	state := &b.shards[part.Shard]
-	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], len(resolution))
-	indexes := b.resolvedIndexes
 	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
 		var current row.Row
 		if current, rows = row.NextRow(rows); !current.Named() {
 			continue
 		}
 		record := &b.records[next]
-		source, fields, rest, err := row.NextResolution(resolution, indexes)
-		if err != nil || len(fields) != int(record.readingCount) {
-			return nil
+		start := len(b.resolvedIndexes)
+		source, indexes, rest, err := row.NextResolution(resolution, b.resolvedIndexes)
+		if err != nil || len(indexes)-start != int(record.readingCount) {
+			return false
 		}
 		_, names := current.Names()
-		resolved = append(resolved, resolvedRow{b.namedHashes[record.hashIndex], source, part.Shard, state.epoch, names, fields})
-		indexes, resolution = fields[len(fields):], rest
+		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, part.Shard, state.epoch, names, indexes[start:]})
+		b.resolvedIndexes, resolution = indexes, rest
 	}
-	if len(resolution) > 0 {
-		return nil
-	}
-	return resolved
+	return len(resolution) == 0
 }
