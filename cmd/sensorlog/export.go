@@ -77,16 +77,16 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	defer body.Close()
 	if c.Output == "-" {
-		_, err := c.copyResult(os.Stdout, body)
-		return err
+		return c.copyResult(os.Stdout, body)
 	}
 	// The output appears only once it is complete.
 	file, err := os.OpenFile(fmt.Sprintf("%s.%d.partial", c.Output, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	sizeBytes, err := c.copyResult(file, body)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	copyErr := c.copyResult(file, body)
+	sizeBytes, err := file.Seek(0, io.SeekCurrent)
+	if err = errors.Join(copyErr, err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), c.Output); err != nil {
@@ -96,8 +96,8 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// copyResult compresses as the output's extension says, and returns the size before that.
-func (c *exportCommand) copyResult(destination *os.File, body io.Reader) (sizeBytes int64, err error) {
+// copyResult compresses as the output's extension says.
+func (c *exportCommand) copyResult(destination *os.File, body io.Reader) (err error) {
 	var compressor io.WriteCloser
 	output := bufio.NewWriterSize(destination, 1<<20)
 	switch strings.ToLower(filepath.Ext(c.Output)) {
@@ -105,7 +105,7 @@ func (c *exportCommand) copyResult(destination *os.File, body io.Reader) (sizeBy
 		compressor = gzip.NewWriter(destination)
 	case ".zst":
 		if compressor, err = zstd.NewWriter(destination); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if compressor != nil {
@@ -117,11 +117,11 @@ func (c *exportCommand) copyResult(destination *os.File, body io.Reader) (sizeBy
 		defer bar.Close()
 		progress = bar
 	}
-	if sizeBytes, err = io.Copy(io.MultiWriter(output, progress), body); err != nil {
-		return 0, fmt.Errorf("the export is incomplete: %w", err)
+	if _, err = io.Copy(io.MultiWriter(output, progress), body); err != nil {
+		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	if err = output.Flush(); err == nil && compressor != nil {
 		err = compressor.Close()
 	}
-	return sizeBytes, err
+	return err
 }

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -15,7 +17,7 @@ type verifyCommand struct {
 	clientFlags
 	Shard       []uint32 `help:"Shards to verify (default: all)."`
 	Concurrency int      `default:"4" help:"Shards that are verified at once."`
-	Verbose     bool     `help:"Also print the digests that agree."`
+	Verbose     bool     `help:"Print every replica's digest or error."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
@@ -31,13 +33,16 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 			c.Shard = append(c.Shard, uint32(shard.ID))
 		}
 	}
-	failedShards := make([]string, len(c.Shard))
+	results := make([]metadata.Verification, len(c.Shard))
 	var group errgroup.Group
 	group.SetLimit(c.Concurrency)
 	for index, shard := range c.Shard {
 		group.Go(func() error {
-			if !c.verifyShard(ctx, shard) {
-				failedShards[index] = fmt.Sprint(shard)
+			if err := c.callAdmin(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/verify", shard), 0, &results[index]); err != nil {
+				results[index].Replicas = []metadata.ReplicaDigest{{Node: "any replica", Error: err.Error()}}
+			}
+			if c.Verbose || hasDifferentDigests(results[index]) {
+				fmt.Print(formatDigests(shard, results[index]))
 			}
 			return ctx.Err()
 		})
@@ -45,27 +50,56 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if failedShards = slices.DeleteFunc(failedShards, func(shard string) bool { return shard == "" }); len(failedShards) > 0 {
-		return fmt.Errorf("%d of %d shards differ or could not be compared: %s", len(failedShards), len(c.Shard), formatList(failedShards))
+	fmt.Print(formatMissingDigests(c.Shard, results))
+	var differing, incomplete []string
+	for index, result := range results {
+		if hasDifferentDigests(result) {
+			differing = append(differing, fmt.Sprint(c.Shard[index]))
+		} else if !result.IsConsistent() {
+			incomplete = append(incomplete, fmt.Sprint(c.Shard[index]))
+		}
+	}
+	switch {
+	case len(differing) > 0:
+		return fmt.Errorf("the replicas of %d of %d shards differ: %s", len(differing), len(c.Shard), formatList(differing))
+	case len(incomplete) > 0:
+		return fmt.Errorf("%d of %d shards could not be compared on all replicas; the digests that were received agree", len(incomplete), len(c.Shard))
 	}
 	fmt.Printf("All replicas of %d shards hold the same data.\n", len(c.Shard))
 	return nil
 }
 
-// verifyShard reports whether every replica of shard gave the same digest, and prints the details otherwise.
-func (c *verifyCommand) verifyShard(ctx context.Context, shard uint32) bool {
-	var result metadata.Verification
-	if err := c.callAdmin(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/verify", shard), 0, &result); err != nil {
-		fmt.Printf("shard %d: %v\n", shard, err)
-		return false
+func hasDifferentDigests(result metadata.Verification) bool {
+	digests := map[string]bool{}
+	for _, replica := range result.Replicas {
+		digests[replica.Digest] = true
 	}
-	isConsistent := result.IsConsistent()
-	if !isConsistent || c.Verbose {
-		details := fmt.Sprintf("shard %d at index %d:\n", shard, result.Index)
+	delete(digests, "")
+	return len(digests) > 1
+}
+
+func formatDigests(shard uint32, result metadata.Verification) string {
+	details := fmt.Sprintf("shard %d at index %d:\n", shard, result.Index)
+	for _, replica := range result.Replicas {
+		details += fmt.Sprintf("  %s: %s%s\n", replica.Node, replica.Digest, replica.Error)
+	}
+	return details
+}
+
+// formatMissingDigests returns one line for each node that gave no digest for some shard, with its first error.
+func formatMissingDigests(shards []uint32, results []metadata.Verification) string {
+	shardsByNode, firstErrors := map[string][]string{}, map[string]string{}
+	for index, result := range results {
 		for _, replica := range result.Replicas {
-			details += fmt.Sprintf("  %s: %s%s\n", replica.Node, replica.Digest, replica.Error)
+			if replica.Digest == "" {
+				shardsByNode[replica.Node] = append(shardsByNode[replica.Node], fmt.Sprint(shards[index]))
+				firstErrors[replica.Node] = cmp.Or(firstErrors[replica.Node], replica.Error)
+			}
 		}
-		fmt.Print(details)
 	}
-	return isConsistent
+	var summary string
+	for _, node := range slices.Sorted(maps.Keys(shardsByNode)) {
+		summary += fmt.Sprintf("No digest from %s for shards %s. First error: %s\n", node, formatList(shardsByNode[node]), firstErrors[node])
+	}
+	return summary
 }

@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
@@ -185,7 +187,10 @@ func TestExportImportsBackExactly(t *testing.T) {
 		t.Fatalf("the originals have %d lines, expected 162 with 10 staleness markers:\n%s", len(expected), strings.Join(expected, "\n"))
 	}
 	for _, name := range []string{"all.csv", "all.csv.gz", "all.csv.zst", "all.parquet"} {
-		f.runCommand("export", originals, "-o", name)
+		output := f.runCommand("export", originals, "-o", name)
+		if info, err := os.Stat(filepath.Join(f.directory, name)); err != nil || !strings.Contains(output, "Exported "+humanize.Bytes(uint64(info.Size()))) {
+			t.Errorf("%s: output %q, expected the size of the file (stat error: %v)", name, output, err)
+		}
 		f.runCommand("import", "--add-tag", "copy="+name, name)
 		if actual := describe(fmt.Sprintf("{copy=%q}", name)); !slices.Equal(actual, expected) {
 			t.Errorf("%s: actual\n%s\nexpected\n%s", name, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
