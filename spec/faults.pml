@@ -1,7 +1,7 @@
 /* Crashes and disk faults. The witness is not stored: each fault sets the
  * recovering flag exactly when the witness is absent or ahead of the disk. */
 
-#define MAY_LOSE_DATA(r) (lossy_replica == NOBODY || lossy_replica == r)
+#define MAY_LOSE_DATA(r) (!has_lost_majority && (lossy_replica == NOBODY || lossy_replica == r))
 
 inline kill_process(r) {
 	truncate_after(r, SYNCED(r));
@@ -12,6 +12,10 @@ inline reboot(r) {
 	kill_process(r); disk[r].recovering = 1; start_process(r)
 }
 
+inline wipe_disk(r) {
+	clear_disk(r); disk[r].vote = NOBODY; disk[r].recovering = 1; start_process(r)
+}
+
 inline inject_fault() {
 	if
 	:: d_step { FAULT_ALLOWED(RESTART) -> fault_count++; kill_process(actor); start_process(actor) }
@@ -19,8 +23,13 @@ inline inject_fault() {
 	:: d_step { FAULT_ALLOWED(REBOOT) && actor == 0 -> fault_count++; reboot(0); reboot(1); reboot(2) }
 	:: d_step {
 		FAULT_ALLOWED(EMPTY_DISK) && MAY_LOSE_DATA(actor) ->
-		fault_count++; lossy_replica = actor;
-		clear_disk(actor); disk[actor].vote = NOBODY; disk[actor].recovering = 1; start_process(actor)
+		fault_count++; lossy_replica = actor; wipe_disk(actor)
+	}
+	:: d_step {
+		FAULT_ALLOWED(TWO_EMPTY_DISKS) && lossy_replica == NOBODY && SYNCED(actor) > 0 ->
+		fault_count++; has_lost_majority = 1;
+		peer = (actor + 1) % REPLICA_COUNT; wipe_disk(peer);
+		peer = (actor + 2) % REPLICA_COUNT; wipe_disk(peer)
 	}
 	/* A copy and the later return to it count as one fault. */
 	:: d_step {

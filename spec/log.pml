@@ -22,12 +22,18 @@
 #ifndef COMPACTION
 #define COMPACTION 1 /* 0 disables seals, which leaves room for more faults. */
 #endif
+#ifndef FOUNDING
+/* 1 adds the unanimous first election and the wait after two empty disks. Both only remove
+ * behavior, and without them index 0 also stands for any prefix that all replicas share. */
+#define FOUNDING 0
+#endif
 
 #define RESTART 1        /* The process dies. Disk and witness survive. */
 #define REBOOT 2         /* One machine or all lose power, and so their witnesses. */
 #define EMPTY_DISK 4
 #define OLD_DISK 8       /* The disk returns to a copy. The witness does not. */
 #define STALE_WITNESS 16 /* A node runs on another host, then returns to its old disk and witness. */
+#define TWO_EMPTY_DISKS 32 /* Needs FOUNDING. The group must wait if the third disk has a log. */
 #ifndef FAULT_KINDS
 #define FAULT_KINDS 31
 #endif
@@ -67,7 +73,11 @@ typedef Memory {
 	byte unsynced_count;         /* The leader's last entries, which a crash drops. */
 	byte match[REPLICA_COUNT];
 	byte report[REPLICA_COUNT];  /* The log position that each peer reported. */
-	byte awaited                 /* Bit set of the peers that have not reported. */
+	byte reported_term;          /* The greatest in the reports. */
+	byte awaited;                /* Bit set of the peers that have not reported. */
+	byte empty_disks;            /* Bit set of the peers that reported term 0. */
+	byte grants;                 /* Bit set of the peers that voted for this candidate. */
+	bit is_polling
 };
 
 typedef Message {
@@ -94,6 +104,7 @@ byte committed[MAX_INDEX];       /* The position of each committed entry. */
 byte commit_term[MAX_INDEX];     /* The term in which it was first committed. */
 byte terms_with_leader;          /* Bit set. */
 byte lossy_replica = NOBODY;     /* Lost data and has not recovered. There is at most one. */
+bit has_lost_majority;
 
 /* Temporary values; zero between steps. */
 Message message;

@@ -2,6 +2,7 @@
  * before its reply is sent. Only a leader's own appends are synced later. */
 
 #define RECEIVER message.to
+#define PEERS_OF(r) (7 - (1 << (r)))
 #define MESSAGE_INDEX INDEX_OF(message.position)
 #define MESSAGE_ENTRY_TERM TERM_OF(message.position)
 
@@ -30,7 +31,7 @@ inline clear_message(cleared) {
 	message.previous_term = 0; clear_segment(message.segment)
 
 inline become_follower(r) {
-	memory[r].role = FOLLOWER; memory[r].unsynced_count = 0;
+	memory[r].role = FOLLOWER; memory[r].unsynced_count = 0; memory[r].grants = 0;
 	memory[r].match[0] = 0; memory[r].match[1] = 0; memory[r].match[2] = 0
 }
 
@@ -47,7 +48,8 @@ inline start_process(r) {
 	become_follower(r);
 	memory[r].commit = disk[r].flushed;
 	memory[r].report[0] = 0; memory[r].report[1] = 0; memory[r].report[2] = 0;
-	memory[r].awaited = (disk[r].recovering -> 7 - (1 << r) : 0);
+	memory[r].awaited = (disk[r].recovering -> PEERS_OF(r) : 0);
+	memory[r].is_polling = disk[r].recovering; memory[r].reported_term = 0; memory[r].empty_disks = 0;
 	if /* Lineages only discard messages, so runs without stale witnesses omit them. */
 	:: ((FAULT_KINDS) & STALE_WITNESS) && disk[r].recovering ->
 		last_lineage++; disk[r].lineage = last_lineage;
@@ -98,7 +100,7 @@ inline advance_commit(r) {
 
 inline finish_recovery_if_current(r) {
 	if
-	:: disk[r].recovering && memory[r].awaited == 0 && COVERS_REPORTS(r, LAST_POSITION(r)) ->
+	:: disk[r].recovering && !memory[r].is_polling && COVERS_REPORTS(r, LAST_POSITION(r)) ->
 		disk[r].recovering = 0;
 		memory[r].report[0] = 0; memory[r].report[1] = 0; memory[r].report[2] = 0;
 		lossy_replica = (lossy_replica == r -> NOBODY : lossy_replica)
@@ -118,12 +120,19 @@ inline handle_request_vote() {
 	fi
 }
 
+#if FOUNDING && !defined(ELECT_FIRST_BY_MAJORITY)
+#define HAS_WON(r) (disk[r].last == 0 -> memory[r].grants == PEERS_OF(r) : memory[r].grants != 0)
+#else
+#define HAS_WON(r) (memory[r].grants != 0)
+#endif
+
 inline handle_grant() {
+	memory[RECEIVER].grants = memory[RECEIVER].grants | (memory[RECEIVER].role == CANDIDATE -> 1 << message.from : 0);
 	if
-	:: memory[RECEIVER].role == CANDIDATE ->
+	:: HAS_WON(RECEIVER) ->
 		assert((terms_with_leader & (1 << message.term)) == 0); /* Election safety. */
 		terms_with_leader = terms_with_leader | (1 << message.term);
-		memory[RECEIVER].role = LEADER
+		memory[RECEIVER].role = LEADER; memory[RECEIVER].grants = 0
 	:: else
 	fi;
 	clear_message(message)
@@ -219,17 +228,39 @@ inline handle_poll() {
 	REPLY(REPORT, LAST_POSITION(RECEIVER))
 }
 
+/* Two of the three disks are in term 0, and the poll shows a log. */
+#if !FOUNDING || defined(RECOVER_EMPTY_MAJORITY)
+#define IS_MAJORITY_LOST(r) false
+#else
+#define IS_MAJORITY_LOST(r) (memory[r].is_polling && \
+	(disk[r].term == 0 -> memory[r].empty_disks != 0 : memory[r].empty_disks == PEERS_OF(r)) && \
+	(disk[r].last > 0 || !COVERS_REPORTS(r, 0)))
+#endif
+
+inline end_poll(r) {
+	if
+	:: memory[r].is_polling || memory[r].reported_term > disk[r].term ->
+		disk[r].term = (memory[r].reported_term > disk[r].term -> memory[r].reported_term : disk[r].term);
+		disk[r].vote = SPENT
+	:: else
+	fi;
+	memory[r].is_polling = 0; memory[r].reported_term = 0; memory[r].empty_disks = 0;
+	finish_recovery_if_current(r)
+}
+
 inline handle_report() {
 	if
 	:: disk[RECEIVER].recovering ->
-		if
-		:: message.term > disk[RECEIVER].term -> disk[RECEIVER].term = message.term; disk[RECEIVER].vote = SPENT
-		:: message.term <= disk[RECEIVER].term && memory[RECEIVER].awaited != 0 -> disk[RECEIVER].vote = SPENT
-		:: else
-		fi;
 		memory[RECEIVER].report[message.from] = message.position;
-		memory[RECEIVER].awaited = memory[RECEIVER].awaited & (7 - (1 << message.from));
-		finish_recovery_if_current(RECEIVER)
+		memory[RECEIVER].reported_term = (message.term > memory[RECEIVER].reported_term -> message.term : memory[RECEIVER].reported_term);
+		memory[RECEIVER].empty_disks = memory[RECEIVER].empty_disks & PEERS_OF(message.from) | (FOUNDING && message.term == 0 -> 1 << message.from : 0);
+		memory[RECEIVER].awaited = memory[RECEIVER].awaited & PEERS_OF(message.from);
+		if
+		/* One empty disk alone never makes its replica wait for the operator. */
+		:: IS_MAJORITY_LOST(RECEIVER) -> assert(has_lost_majority || disk[RECEIVER].term != 0)
+		:: memory[RECEIVER].awaited == 0 && !IS_MAJORITY_LOST(RECEIVER) -> end_poll(RECEIVER)
+		:: else
+		fi
 	:: else
 	fi;
 	clear_message(message)
@@ -250,7 +281,7 @@ inline deliver() {
 		if
 		:: message.kind == POLL -> handle_poll()
 		:: message.kind == REPORT -> handle_report()
-		:: message.kind != POLL && message.kind != REPORT && (message.term < disk[RECEIVER].term || memory[RECEIVER].awaited != 0) ->
+		:: message.kind != POLL && message.kind != REPORT && (message.term < disk[RECEIVER].term || memory[RECEIVER].is_polling) ->
 			clear_message(message)
 		:: else ->
 			if

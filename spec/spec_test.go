@@ -1,4 +1,4 @@
-// Package spec runs the Spin model of the log within small bounds.
+// Package spec runs the Spin models of the log and of membership change within small bounds.
 package spec
 
 import (
@@ -11,8 +11,8 @@ import (
 
 var statesPattern = regexp.MustCompile(`(\d+) states, stored`)
 
-// checkModel runs an exhaustive search with the given preprocessor definitions and returns its report.
-func checkModel(t *testing.T, definitions string) string {
+// checkModel runs an exhaustive search and returns its report. arguments are the model's name and preprocessor definitions.
+func checkModel(t *testing.T, arguments string) string {
 	t.Helper()
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
@@ -25,20 +25,28 @@ func checkModel(t *testing.T, definitions string) string {
 	if err := os.CopyFS(directory, os.DirFS(".")); err != nil {
 		t.Fatal(err)
 	}
-	command := exec.Command("sh", append([]string{"check.sh"}, strings.Fields(definitions)...)...)
+	command := exec.Command("sh", append([]string{"check.sh"}, strings.Fields(arguments)...)...)
 	command.Dir = directory
 	report, err := command.CombinedOutput()
 	if !statesPattern.Match(report) {
-		t.Fatalf("check.sh %s: %v\n%s", definitions, err, report)
+		t.Fatalf("check.sh %s: %v\n%s", arguments, err, report)
 	}
 	return string(report)
 }
 
-func TestModelHoldsWithinSmallBounds(t *testing.T) {
-	for _, definitions := range []string{"MAX_INDEX=2 MAX_FAULTS=0", "MAX_INDEX=1 MAX_FAULTS=1 COMPACTION=0", "MAX_INDEX=1 FAULT_KINDS=RESTART"} {
-		t.Run(definitions, func(t *testing.T) {
-			report := checkModel(t, definitions)
-			if !strings.Contains(report, "errors: 0") || strings.Contains(report, "Search not completed") {
+func TestModelsHoldWithinSmallBounds(t *testing.T) {
+	for _, arguments := range []string{
+		"log MAX_INDEX=2 MAX_FAULTS=0",
+		"log MAX_INDEX=1 COMPACTION=0",
+		"log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=EMPTY_DISK+TWO_EMPTY_DISKS",
+		"log MAX_INDEX=1 FAULT_KINDS=RESTART",
+		"membership",
+		"membership MAX_TERM=2 MAX_ENTRIES=3 MIN_VOTERS=3",
+		"membership MIN_VOTERS=3 SKIP_PLACEMENT", // The metadata group, with one move.
+	} {
+		t.Run(arguments, func(t *testing.T) {
+			report := checkModel(t, arguments)
+			if !strings.Contains(report, "errors: 0") || strings.Contains(report, "Search not completed") || strings.Contains(report, "depth too small") {
 				t.Fatal(report)
 			}
 			t.Log(statesPattern.FindString(report))
@@ -48,17 +56,23 @@ func TestModelHoldsWithinSmallBounds(t *testing.T) {
 
 func TestBrokenVariantsYieldCounterexamples(t *testing.T) {
 	for variant, bounds := range map[string]string{
-		"COMPACT_UNCOMMITTED":      "MAX_FAULTS=0 MAX_TERM=3",
-		"TRUST_OLD_DISK":           "MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=OLD_DISK",
-		"DROP_BEFORE_SWITCH":       "MAX_INDEX=1 FAULT_KINDS=RESTART",
-		"SKIP_FLUSH_BELOW_SEGMENT": "MAX_FAULTS=0",
-		"TRUST_STALE_WITNESS":      "MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=STALE_WITNESS",
-		"VOTE_BELOW_REPORTS":       "MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=EMPTY_DISK",
-		"COMMIT_BEFORE_OWN_SYNC":   "MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=RESTART+EMPTY_DISK",
-		"IGNORE_INCARNATION":       "MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=EMPTY_DISK MAX_DELAYED=1",
+		"COMPACT_UNCOMMITTED":      "log MAX_FAULTS=0 MAX_TERM=3",
+		"TRUST_OLD_DISK":           "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=OLD_DISK",
+		"DROP_BEFORE_SWITCH":       "log MAX_INDEX=1 FAULT_KINDS=RESTART",
+		"SKIP_FLUSH_BELOW_SEGMENT": "log MAX_FAULTS=0",
+		"TRUST_STALE_WITNESS":      "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=STALE_WITNESS",
+		"VOTE_BELOW_REPORTS":       "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=EMPTY_DISK",
+		"COMMIT_BEFORE_OWN_SYNC":   "log MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=RESTART+EMPTY_DISK",
+		"IGNORE_INCARNATION":       "log MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=EMPTY_DISK MAX_DELAYED=1",
+		"RECOVER_EMPTY_MAJORITY":   "log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=TWO_EMPTY_DISKS",
+		"ELECT_FIRST_BY_MAJORITY":  "log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=EMPTY_DISK",
+		"REMOVE_WHILE_VOTER_LAGS":  "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
+		"SKIP_PLACEMENT":           "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
+		"AWAIT_VOTERS_ONLY":        "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
+		"AWAIT_COMMITTED_ONLY":     "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
 	} {
 		t.Run(variant, func(t *testing.T) {
-			if report := checkModel(t, variant+" "+bounds); !strings.Contains(report, "assertion violated") {
+			if report := checkModel(t, bounds+" "+variant); !strings.Contains(report, "assertion violated") {
 				t.Fatalf("expected a violated assertion:\n%s", report)
 			}
 		})
