@@ -36,6 +36,8 @@ type testCluster struct {
 	config   Config
 	nodes    map[topology.ReplicaID]*testNode
 	inFlight []Message
+	// placement answers each RequestPlacement. An empty one adds no evidence, so the other rules stand alone.
+	placement Placement
 	// isHeld, if set, keeps further messages in flight.
 	isHeld func(*Message) bool
 	// delivered lists every message that has arrived, so that a script can repeat one.
@@ -106,8 +108,8 @@ func (c *testCluster) step(id topology.ReplicaID) {
 		if n.NextCommitted() != nil {
 			continue
 		}
-		if request, ok := n.RequestPlacement(); ok { // An empty placement adds no evidence, so the other rules stand alone.
-			n.ConfirmPlacement(request, Placement{})
+		if request, ok := n.RequestPlacement(); ok && len(n.AwaitedPeers()) == 0 {
+			n.ConfirmPlacement(request, c.placement)
 		}
 		if n.isSyncHeld || !n.HasWrite() {
 			break

@@ -20,6 +20,8 @@ type recovery struct {
 	// contacts are peers that have addressed this replica; its own membership may be old or absent.
 	contacts []topology.ReplicaID
 	floor    Position
+	// reportedCommit is the newest committed position in any report, also one that has been replaced. floor is never older.
+	reportedCommit Position
 	// placed are the replicas of the latest Placement. isPlacementConfirmed means that all had reported before it was read.
 	placed                                 []topology.ReplicaID
 	hasReadPlacement, isPlacementConfirmed bool
@@ -236,6 +238,11 @@ func (r *Replica) handleReport(m *Message) {
 	}
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
 	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Commit, m.Memberships[0], m.Memberships[1], m.Flag})
+	for _, committed := range []Position{m.Commit, m.Memberships[0].Position} {
+		if state.reportedCommit.IsOlderThan(committed) {
+			state.reportedCommit = committed
+		}
+	}
 	r.evaluateReports()
 }
 
@@ -245,7 +252,7 @@ func (r *Replica) evaluateReports() {
 		return
 	}
 	term := r.hard.Term
-	state.floor = Position{}
+	state.floor = state.reportedCommit
 	memberships := r.listReportedMemberships()
 	for _, report := range state.reports {
 		term = max(term, report.term)

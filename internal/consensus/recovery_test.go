@@ -107,7 +107,35 @@ func TestOldDiskAndRemovedPeersFormNoSecondGroup(t *testing.T) {
 	c.requireProgress(A, D, E)
 }
 
-// If C lagged behind the move too, no member of the founding group would know of it. The fault model excludes that.
+// B is removed without learning of any change. C ends its poll with reports that show the move, and is removed before it catches up.
+// Its reporters then return on old disks: D after its removal, and A as the one lost disk of the group.
+func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
+	c := newCluster(t)
+	oldA, oldC := c.copyDisk(A), c.copyDisk(C)
+	applyChanges := func(members []topology.ReplicaID, changes ...Change) {
+		for _, change := range changes {
+			c.proposeChange(A, change.Kind, change.Replica)
+			c.tick(4, members...)
+			c.dropMessages()
+		}
+	}
+	applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D}, Change{Promote, D}, Change{Remove, B})
+	c.restore(C, oldC)
+	c.isHeld = func(m *Message) bool { return m.Kind != MessagePoll && m.Kind != MessageReport }
+	c.tick(8, A, B, C, D)
+	c.isHeld = nil
+	c.dropMessages()
+	if n := c.nodes[C]; n.IsPolling() || !n.IsRecovering() {
+		t.Fatalf("C is polling: %t, recovering: %t; expected it to catch up", n.IsPolling(), n.IsRecovering())
+	}
+	applyChanges([]topology.ReplicaID{A, D, E}, Change{AddLearner, E}, Change{Promote, E}, Change{Remove, C}, Change{Remove, D})
+	c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
+	c.restore(A, oldA)
+	c.restore(D, DurableState{})
+	c.requireNoLeader(A, B, C, D)
+	c.requireProgress(A, E)
+}
+
 func TestOneInformedVoterStopsOldDisksOfAFormerMembership(t *testing.T) {
 	c := newCluster(t)
 	oldA, oldB := c.copyDisk(A), c.copyDisk(B)

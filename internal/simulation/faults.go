@@ -66,6 +66,7 @@ var faults = []struct {
 	{2, func(n *node, _ time.Duration) { n.changeMachine() }},
 	{6, func(n *node, _ time.Duration) { n.s.loseData(n) }},
 	{3, func(n *node, duration time.Duration) { n.s.failCommitMajority(duration) }},
+	{3, func(n *node, _ time.Duration) { n.s.restoreVotersAfterMoves() }},
 	{4, func(n *node, _ time.Duration) { n.s.runOperatorCommand(n) }},
 }
 
@@ -182,20 +183,25 @@ func (n *node) wipeDisk() {
 	n.disk, n.view, n.hasLostData = memfs.New(), n.s.view, true
 }
 
-// loseData damages one disk. Only one node at a time may lack data: more is beyond the promises.
+// chooseImpaired returns the node that may lose data now: preferred, unless another has not recovered.
+// Only one node at a time may lack data that a group counts on: more is beyond the promises.
+func (s *simulation) chooseImpaired(preferred *node) *node {
+	switch {
+	case s.settings.hasCorruption:
+		s.impaired = s.nodes[0]
+	case s.impaired == nil || s.impaired.hasRecovered():
+		s.impaired = preferred
+	}
+	return s.impaired
+}
+
+// loseData damages one disk.
 func (s *simulation) loseData(n *node) {
 	if s.forced != nil { // The group may have no second copy yet.
 		return
 	}
-	if s.impaired != nil && s.impaired.hasRecovered() {
-		s.impaired = nil
-	}
-	if s.settings.hasCorruption {
-		n = s.nodes[0]
-	} else if s.impaired != nil {
-		n = s.impaired
-	}
-	s.impaired, n.hasLostData = n, true
+	n = s.chooseImpaired(n)
+	n.hasLostData = true
 	if s.settings.hasCorruption && s.chance(0.7) {
 		s.corruptFile(n)
 		return

@@ -164,3 +164,49 @@ func (s *simulation) updatePlacement(shard topology.ShardID, edit func([]topolog
 		s.view.placement[shard] = edit(s.view.placement[shard])
 	}
 }
+
+// restoreVotersAfterMoves copies the disks of a shard's voters, and restores them once one or two have been removed.
+func (s *simulation) restoreVotersAfterMoves() {
+	model, removalCount := pick(s, s.shards...), pick(s, 1, 2, 2)
+	if !s.settings.hasMoves {
+		return
+	}
+	var voters []*node
+	copies := map[*node]diskCopy{}
+	for _, id := range model.membership.Voters {
+		n := s.nodes[id.Node()-1]
+		voters, copies[n] = append(voters, n), n.copyDisk(nil)
+	}
+	var check func()
+	check = func() {
+		switch removed := slices.DeleteFunc(slices.Clone(voters), (*node).isPlaced); {
+		case s.isHealed || s.forced != nil:
+		case len(removed) < removalCount:
+			s.schedule(moveInterval, check)
+		default:
+			s.restoreFormerVoters(model, copies, removed, s.chooseImpaired(voters[max(slices.IndexFunc(voters, (*node).isPlaced), 0)]))
+		}
+	}
+	check()
+}
+
+// restoreFormerVoters returns the removed nodes and impaired to their copies, and isolates the voters that have joined since.
+func (s *simulation) restoreFormerVoters(model *shardModel, copies map[*node]diskCopy, removed []*node, impaired *node) {
+	s.record("former voters restored", model.shard)
+	for _, n := range s.nodes {
+		switch {
+		case copies[n].disk == nil && model.membership.FindOnNode(n.id) != 0:
+			s.partition(n, "both ways", s.delay(6*time.Second))
+		case copies[n].disk != nil && (n == impaired || slices.Contains(removed, n)):
+			n.restoreDisk(copies[n], false)
+			s.schedule(s.delay(100*time.Millisecond), n.start)
+		}
+	}
+}
+
+// isPlaced reports whether the node has a replica that a group or a move counts on.
+func (n *node) isPlaced() bool {
+	return n.s.move != nil && n.s.move.target == n || slices.ContainsFunc(n.s.shards, func(model *shardModel) bool {
+		return model.membership.FindOnNode(n.id) != 0 || slices.Contains(n.s.view.placement[model.shard], n.id)
+	})
+}

@@ -7,9 +7,13 @@ var mutants = []mutant{
 	}},
 	{"one report ends the poll", "consensus.TestOldDiskFormsNoMajority", true, []substitution{
 		{"consensus/recovery.go", "len(r.AwaitedPeers()) > 0 ||", "len(r.AwaitedPeers()) > 1 ||"},
+		{"consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"}, // It would await the other report too.
 	}},
-	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", false, []substitution{
+	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", true, []substitution{
 		{"consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
+	}},
+	{"repeated poll forgets a reported commit", "consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
+		{"consensus/recovery.go", "state.floor = state.reportedCommit", "state.floor = Position{}"},
 	}},
 	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
 		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
@@ -160,7 +164,8 @@ var mutants = []mutant{
 		{"consensus/replica.go", "r.leadership.barrierIndex = r.Propose(EntryNoop, nil)", ""},
 	}},
 	{"majority of empty disks rejoins", "consensus.TestMajorityOfEmptyDisksWaitsForTheOperator", false, []substitution{
-		{"consensus/recovery.go", " || r.IsMajorityLost() {", " {"},
+		{"consensus/recovery.go", " || r.IsMajorityLost() || r.needsPlacement() {", " || r.needsPlacement() {"},
+		{"consensus/placement.go", " && !r.IsMajorityLost()", ""},
 	}},
 	{"first election needs only a majority", "consensus.TestFirstElectionNeedsEveryFounder", true, []substitution{
 		{"consensus/election.go", "if r.log.lastIndex() == 0 {", "if false {"},

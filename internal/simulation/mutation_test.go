@@ -61,6 +61,13 @@ func TestMutantsAreDetected(t *testing.T) {
 	}
 }
 
+// TestMutantsMatchTheSource fails as soon as an edit makes a mutant inapplicable.
+func TestMutantsMatchTheSource(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.substitutions) })
+	}
+}
+
 func writeOverlay(t *testing.T, substitutions []substitution) (path string) {
 	directory, replacements := t.TempDir(), map[string]string{}
 	for i, s := range substitutions {
