@@ -50,7 +50,7 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	for decoder.Len() > 0 {
 		arguments = append(arguments, decoder.Uvarint())
 	}
-	g := h.groups[shard]
+	g := h.groups.find(shard)
 	switch {
 	case decoder.Err() != nil:
 	case g == nil:

@@ -25,4 +25,4 @@ func (h *Host) expireWriteCounts() {
 }
 
 // countConcurrentWrites estimates the writes in flight on this node and on those that it has just heard from.
-func (h *Host) countConcurrentWrites() int { return len(h.router.writes) + h.peers.writeCount }
+func (h *Host) countConcurrentWrites() int { return h.router.callerCount + h.peers.writeCount }

@@ -74,6 +74,9 @@ type Engine struct {
 	host      *Host
 	isStopped bool
 	pacer     pacer
+	combiner  combiner
+	// finishedWrites have got their outcomes during the current input.
+	finishedWrites []*callerWrite
 }
 
 // Start recovers the node's replicas and starts to serve them.
@@ -124,10 +127,7 @@ func (e *Engine) update(input func()) bool {
 	input()
 	e.host.Advance()
 	e.emitOutputs()
-	if finished := &e.host.router.finishedBytes; *finished > 0 {
-		e.pendingWriteBytes.Add(-*finished)
-		*finished = 0
-	}
+	e.reportFinishedWrites()
 	return true
 }
 
@@ -172,39 +172,6 @@ func (e *Engine) Stop(ctx context.Context) error {
 		return fmt.Errorf("background disk work did not finish: %w", ctx.Err())
 	}
 }
-
-// Write blocks until every part has an outcome, or until deadline. It does not retain the commands.
-func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
-	done := make(chan struct{})
-	write := &Write{Parts: parts, IsBackfill: isBackfill, Done: func() { close(done) }}
-	var sizeBytes int64
-	for i := range parts {
-		sizeBytes += int64(len(parts[i].Command))
-	}
-	// The bytes count while the write waits for the mutex, too.
-	e.pendingWriteBytes.Add(sizeBytes)
-	if !e.update(func() { e.holdWrite(write) }) {
-		e.pendingWriteBytes.Add(-sizeBytes)
-		for i := range parts {
-			parts[i].Outcome, parts[i].Reason = Rejected, ErrStopped.Error()
-		}
-		return
-	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-done:
-	case <-timer.C:
-		e.update(func() {
-			e.startHeldWrites()
-			e.host.CancelWrite(write)
-		})
-		<-done
-	}
-}
-
-// PendingWriteBytes returns the size of the commands that were passed to Write and have no outcome yet. It takes no lock.
-func (e *Engine) PendingWriteBytes() int64 { return e.pendingWriteBytes.Load() }
 
 // Read returns a snapshot of the local replica of each shard. A linearizable read fails with
 // ErrNotLeader unless the shard is led here; any other with ErrNoReplica or ErrRecovering.

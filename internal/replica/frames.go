@@ -215,7 +215,7 @@ func (h *Host) sendFrame(p *peer) {
 	if len(p.frame) == 0 {
 		return
 	}
-	p.frame[1] = byte(min(len(h.router.writes), math.MaxUint8))
+	p.frame[1] = byte(min(h.router.callerCount, math.MaxUint8))
 	if p.via != nil {
 		h.wrapFrame(p)
 	} else if h.counters.SentFrames++; !h.env.Send(p.node, p.frame) {
@@ -329,7 +329,7 @@ func (h *Host) handleFrame(origin, relay *peer, frame []byte) error {
 }
 
 func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message) {
-	g := h.groups[shard]
+	g := h.groups.find(shard)
 	if g == nil {
 		g = h.recreateGroup(shard, message.To)
 	}

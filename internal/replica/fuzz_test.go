@@ -83,7 +83,7 @@ func newHostPair(t testing.TB) *hostPair {
 			t.Fatalf("write %d has outcome %d: %s", i, write.Parts[0].Outcome, write.Parts[0].Reason)
 		}
 		if i == 1 {
-			pair.hosts[1].groups[0].core.ProposeSeal()
+			pair.hosts[1].groups.find(0).core.ProposeSeal()
 		}
 	}
 	if _, _, err := pair.hosts[1].proposeDigest(0); err != nil {

@@ -75,7 +75,7 @@ type Host struct {
 	isStopping bool
 	counters   Counters
 
-	groups map[topology.ShardID]*group
+	groups shardTable[group]
 	// sortedGroups ascends by shard, so that iteration is deterministic.
 	sortedGroups []*group
 	// The queues hold groups that may have work for Advance, SendFrames and StartSync.
@@ -151,7 +151,7 @@ func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 }
 
 func (h *Host) addGroup(g *group) {
-	h.groups[g.shard] = g
+	h.groups.set(g.shard, g)
 	index, _ := slices.BinarySearchFunc(h.sortedGroups, g.shard, func(other *group, shard topology.ShardID) int {
 		return cmp.Compare(other.shard, shard)
 	})

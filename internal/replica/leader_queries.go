@@ -37,7 +37,7 @@ func (h *Host) queryLeader(shard topology.ShardID, r *route, isAnswerRequired bo
 	}
 	nodes := h.options.Placement[shard]
 	switch {
-	case h.groups[shard] != nil: // These nodes exchange heartbeats anyway.
+	case h.groups.find(shard) != nil: // These nodes exchange heartbeats anyway.
 		h.askReplicas(shard, r)
 	case isAnswerRequired && !r.isQueryUnanswered && len(nodes) > 0:
 		likelyLeader := r.leader

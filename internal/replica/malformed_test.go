@@ -14,7 +14,7 @@ func makeTruncatedBatch() []byte {
 
 func TestLeaderRefusesMalformedRows(t *testing.T) {
 	pair := newHostPair(t)
-	core := pair.hosts[1].groups[0].core
+	core := pair.hosts[1].groups.find(0).core
 	expectedIndex := core.LastIndex()
 	write := &Write{Parts: []Part{{Command: makeTruncatedBatch()}}, Done: func() {}}
 	pair.hosts[2].StartWrite(write)
@@ -25,12 +25,12 @@ func TestLeaderRefusesMalformedRows(t *testing.T) {
 
 func TestReplicasSkipCommittedMalformedRows(t *testing.T) {
 	pair := newHostPair(t)
-	leader := pair.hosts[1].groups[0]
+	leader := pair.hosts[1].groups.find(0)
 	index := leader.core.Propose(consensus.EntryCommand, append(make([]byte, RequestIDBytes), makeTruncatedBatch()...))
 	pair.hosts[1].touch(leader)
 	pair.runTicks(12)
 	for _, host := range pair.hosts[1:] {
-		if applied, skipped := host.groups[0].core.Applied(), host.options.Shared.Counters().MalformedBatches; applied < index || skipped != 1 {
+		if applied, skipped := host.groups.find(0).core.Applied(), host.options.Shared.Counters().MalformedBatches; applied < index || skipped != 1 {
 			t.Fatalf("node %d applied through %d and skipped %d entries, expected %d and 1", host.options.Node, applied, skipped, index)
 		}
 	}

@@ -23,7 +23,7 @@ type removals struct {
 type Condition func() (isDone bool, err error)
 
 func (h *Host) withGroup(shard topology.ShardID, action func(*group) error) error {
-	g := h.groups[shard]
+	g := h.groups.find(shard)
 	if g == nil {
 		return ErrNoReplica
 	}
@@ -78,7 +78,7 @@ func (h *Host) recreateGroup(shard topology.ShardID, id topology.ReplicaID) *gro
 // it has promised nothing and needs no recovery. The caller waits for AwaitSync
 // before it passes the ID on. Repeating the call returns the same unused replica.
 func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, error) {
-	if g := h.groups[shard]; g != nil {
+	if g := h.groups.find(shard); g != nil {
 		if g.core.LastIndex() > 0 || g.core.IsRecovering() || len(g.founding.Voters) > 0 {
 			return g.core.ID(), ErrReplicaExists
 		}
@@ -105,7 +105,7 @@ func (h *Host) ChangeMembership(shard topology.ShardID, change Change) (conditio
 
 // DropReplica deletes replica id, which a settled membership must exclude. It does nothing if id is not here.
 func (h *Host) DropReplica(shard topology.ShardID, id topology.ReplicaID) error {
-	g := h.groups[shard]
+	g := h.groups.find(shard)
 	if g == nil || g.core.ID() != id {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (h *Host) DropReplica(shard topology.ShardID, id topology.ReplicaID) error 
 	h.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	h.cancelTransfer(g)
-	delete(h.groups, shard)
+	h.groups.set(shard, nil)
 	h.sortedGroups = slices.DeleteFunc(slices.Clone(h.sortedGroups), func(other *group) bool { return other == g })
 	h.addTombstone(replicaKey{shard, id})
 	h.persistence.areDropsDue = true

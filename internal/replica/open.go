@@ -45,12 +45,12 @@ type replay struct {
 // OpenHost recovers the replicas in options.Directory. Every replica is recovering
 // unless the witness proves that the disk holds the last frame that was synced.
 func OpenHost(options HostOptions, env Environment) (*Host, error) {
-	h := &Host{options: options, env: env, groups: map[topology.ShardID]*group{}}
+	h := &Host{options: options, env: env}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.options.WAL.Incarnation = options.Random.Uint64()
 	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Random: options.Random}
 	h.peers = newPeerTable(options.Node)
-	h.router = router{routes: map[topology.ShardID]*route{}, attempts: map[uint64]*attempt{}, lastRequestID: options.Random.Uint64()}
+	h.router.attempts.lastID = options.Random.Uint64()
 	h.assignRelays()
 
 	r := replay{host: h, groups: map[replicaKey]*replayedGroup{}}
@@ -88,7 +88,7 @@ func (r *replay) run() error {
 		return err
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.options.FoundingReplicas)) {
-		if key := (replicaKey{shard, topology.NewReplicaID(h.options.Node, 0)}); h.groups[shard] == nil && !h.isDropped(key) {
+		if key := (replicaKey{shard, topology.NewReplicaID(h.options.Node, 0)}); h.groups.find(shard) == nil && !h.isDropped(key) {
 			if _, err := h.createGroup(key, true); err != nil {
 				return err
 			}
@@ -234,7 +234,7 @@ func (r *replay) startGroups(isCurrent bool) error {
 	})
 	for _, replayed := range sorted {
 		isUnused := !replayed.hasState && replayed.state.Base.Index == 0 && len(replayed.state.Entries) == 0
-		if h.isDropped(replayed.replicaKey) || isUnused || h.groups[replayed.shard] != nil {
+		if h.isDropped(replayed.replicaKey) || isUnused || h.groups.find(replayed.shard) != nil {
 			delete(r.groups, replayed.replicaKey)
 			replayed.group.store.Close()
 			if err := h.options.FS.RemoveAll(h.groupDirectory(replayed.shard, replayed.id)); err != nil {

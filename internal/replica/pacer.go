@@ -33,7 +33,7 @@ type pacer struct {
 	// The due times are zero while nothing waits.
 	timerDue, releaseDue, sendDue, syncDue time.Duration
 
-	held        []*Write
+	held        []*callerWrite
 	heldBytes   int
 	arrivals    []time.Duration
 	lastRelease time.Duration
@@ -52,7 +52,7 @@ type holdSample struct{ waveCount, writeCount, lateCount int }
 func (p *pacer) now() time.Duration { return time.Since(p.origin) }
 
 // holdWrite adds write to the next wave.
-func (e *Engine) holdWrite(write *Write) {
+func (e *Engine) holdWrite(write *callerWrite) {
 	p := &e.pacer
 	now := p.now()
 	concurrentCount := e.host.countConcurrentWrites() + len(p.held)
@@ -68,9 +68,7 @@ func (e *Engine) holdWrite(write *Write) {
 		}
 	}
 	p.held, p.arrivals = append(p.held, write), append(p.arrivals, now)
-	for i := range write.Parts {
-		p.heldBytes += len(write.Parts[i].Command)
-	}
+	p.heldBytes += write.sizeBytes
 }
 
 // releaseWrites starts the held writes if they are due, or if a peer's wave has arrived and they are half due.
@@ -107,8 +105,14 @@ func (p *pacer) judgeHolding(now time.Duration) {
 
 func (e *Engine) startHeldWrites() {
 	h, p := e.host, &e.pacer
+	if combined, savedBytes := e.combiner.combineWrites(p.held); combined != nil {
+		h.router.finishedBytes += int64(savedBytes)
+		h.StartWrite(combined)
+	}
 	for _, write := range p.held {
-		h.StartWrite(write)
+		if write.combined == nil {
+			h.StartWrite(&write.Write)
+		}
 	}
 	clear(p.held)
 	p.held, p.arrivals, p.heldBytes, p.releaseDue = p.held[:0], p.arrivals[:0], 0, 0

@@ -9,8 +9,8 @@ import (
 func FuzzAnswerReadStates(f *testing.F) {
 	leader := newHostPair(f).hosts[1]
 	request := EncodeReadStateRequest(nil, []topology.ShardID{0})
-	if reply, err := leader.AnswerReadStates(nil, request); err != nil || DecodeReadState(reply, 0) != leader.groups[0].core.ReadState() {
-		f.Fatalf("reply %x with error %v, expected the state %+v", reply, err, leader.groups[0].core.ReadState())
+	if reply, err := leader.AnswerReadStates(nil, request); err != nil || DecodeReadState(reply, 0) != leader.groups.find(0).core.ReadState() {
+		f.Fatalf("reply %x with error %v, expected the state %+v", reply, err, leader.groups.find(0).core.ReadState())
 	}
 	f.Add(request)
 	f.Add(EncodeReadStateRequest(nil, []topology.ShardID{topology.MetadataShard}))

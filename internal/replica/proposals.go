@@ -122,7 +122,7 @@ type waiter struct {
 // handleProposal filters and appends a proposal. A ready leader has applied an entry
 // of its own term, so its store and its waiters together cover its whole log.
 func (h *Host) handleProposal(p *proposal) {
-	g := h.groups[p.shard]
+	g := h.groups.find(p.shard)
 	if g == nil {
 		h.sendResult(p.sender, p.shard, routeInfo{}, verdictNotLeader, nil)
 		return

@@ -36,7 +36,7 @@ type pendingRead struct {
 func (h *Host) StartRead(read *Read) {
 	read.results, read.pendingCount = make([]ReadResult, len(read.Shards)), len(read.Shards)+1
 	for slot, shard := range read.Shards {
-		g := h.groups[shard]
+		g := h.groups.find(shard)
 		switch {
 		case read.PeerStates != nil && g != nil:
 			h.startPeerRead(g, read, slot)

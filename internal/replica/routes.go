@@ -42,10 +42,10 @@ type route struct {
 }
 
 func (h *Host) findRoute(shard topology.ShardID) *route {
-	r := h.router.routes[shard]
+	r := h.router.routes.find(shard)
 	if r == nil {
 		r = &route{}
-		h.router.routes[shard] = r
+		h.router.routes.set(shard, r)
 	}
 	return r
 }
@@ -88,7 +88,7 @@ func (h *Host) handleRouteInfo(from topology.NodeID, shard topology.ShardID, inf
 
 func (h *Host) answerLeaderQuery(from topology.NodeID, shard topology.ShardID) {
 	var info routeInfo
-	if g := h.groups[shard]; g != nil {
+	if g := h.groups.find(shard); g != nil {
 		info = g.routeInfo()
 	}
 	p := h.beginRecord(from, recordLeaderAnswer, shard)
@@ -110,7 +110,7 @@ func (h *Host) FindLeader(shard topology.ShardID, since uint64) topology.NodeID 
 }
 
 func (h *Host) forgetLeaderNode(node topology.NodeID) {
-	for _, r := range h.router.routes {
+	for r := range h.router.routes.listValues() {
 		if r.leader == node {
 			r.leader, r.isQueryUnanswered = 0, true
 		}

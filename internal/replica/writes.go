@@ -23,6 +23,11 @@ type Write struct {
 	// Done is called once, when every part has its outcome.
 	Done func()
 
+	// partDone, if set, is called with the index of each part that gets its outcome.
+	partDone func(index int)
+	// extraCallerCount is the number of callers of a combined write, less one.
+	extraCallerCount int
+
 	attempts     []attempt
 	pendingCount int
 	startTick    uint64
@@ -37,6 +42,7 @@ type Write struct {
 type attempt struct {
 	write     *Write
 	part      *Part
+	index     int // Of part in write.Parts.
 	route     *route
 	requestID uint64
 	number    uint64
@@ -54,13 +60,13 @@ type attempt struct {
 
 // router is the origin node's side of writes.
 type router struct {
-	routes            map[topology.ShardID]*route
+	routes            shardTable[route]
 	confirmationCount uint64
 	queries           queryQueue
 	writes            []*Write
-	attempts          map[uint64]*attempt
-	// lastRequestID starts at a random value, so IDs of different processes do not meet.
-	lastRequestID uint64
+	// callerCount is the number of callers of writes.
+	callerCount int
+	attempts    attemptTable
 	// finishedBytes sums the commands that got their outcome, until the Engine resets it.
 	finishedBytes int64
 	// needsScan means that time has passed or, with hasLeaderChanged, that any write may be due.
@@ -76,12 +82,12 @@ func (h *Host) StartWrite(write *Write) {
 	write.attempts = slices.Grow(write.attempts[:0], len(write.Parts))[:len(write.Parts)]
 	write.pendingCount, write.startTick, write.slot = len(write.Parts), h.now, len(h.router.writes)
 	h.router.writes = append(h.router.writes, write)
+	h.router.callerCount += 1 + write.extraCallerCount
 	for i := range write.Parts {
 		part := &write.Parts[i]
 		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term}
-		h.router.lastRequestID++
-		write.attempts[i] = attempt{write: write, part: part, route: h.findRoute(part.Shard), requestID: h.router.lastRequestID}
-		h.router.attempts[h.router.lastRequestID] = &write.attempts[i]
+		write.attempts[i] = attempt{write: write, part: part, index: i, route: h.findRoute(part.Shard)}
+		h.router.attempts.add(&write.attempts[i])
 	}
 	h.dispatchWrite(write)
 }
@@ -158,7 +164,7 @@ func (h *Host) sendAttempt(a *attempt, r *route) {
 		}
 	} else {
 		a.searchAfter = r.commit
-		if g := h.groups[a.part.Shard]; g != nil && consensus.EpochOf(g.core.Term()) == consensus.EpochOf(r.term) {
+		if g := h.groups.find(a.part.Shard); g != nil && consensus.EpochOf(g.core.Term()) == consensus.EpochOf(r.term) {
 			a.searchAfter = max(a.searchAfter, g.core.Commit())
 		}
 	}
@@ -175,7 +181,7 @@ func (h *Host) sendAttempt(a *attempt, r *route) {
 
 // handleUnsent notes that the frame with this attempt never left the node.
 func (h *Host) handleUnsent(sent sender) {
-	if a := h.router.attempts[sent.requestID]; a != nil && a.number == sent.attempt && a.isInFlight {
+	if a := h.router.attempts.find(sent.requestID); a != nil && a.number == sent.attempt && a.isInFlight {
 		h.endSend(a, heartbeatTicks)
 		a.part.Reason = fmt.Sprintf("its leader, node %d, is unreachable", a.peer.node)
 	}
@@ -183,7 +189,7 @@ func (h *Host) handleUnsent(sent sender) {
 
 func (h *Host) handleResult(from topology.NodeID, shard topology.ShardID, r *result) {
 	h.handleRouteInfo(from, shard, r.route)
-	a := h.router.attempts[r.requestID]
+	a := h.router.attempts.find(r.requestID)
 	if a == nil {
 		return
 	}
@@ -241,9 +247,12 @@ func (h *Host) refuse(a *attempt, outcome Outcome, reason string) {
 
 func (h *Host) finish(a *attempt, outcome Outcome, reason string) {
 	a.isDone, a.isInFlight, a.part.Outcome, a.part.Reason = true, false, outcome, reason
-	delete(h.router.attempts, a.requestID)
+	h.router.attempts.remove(a)
 	h.router.finishedBytes += int64(len(a.part.Command))
 	write := a.write
+	if write.partDone != nil {
+		write.partDone(a.index)
+	}
 	if write.pendingCount--; write.pendingCount > 0 {
 		return
 	}
@@ -253,5 +262,6 @@ func (h *Host) finish(a *attempt, outcome Outcome, reason string) {
 	writes[write.slot].slot = write.slot
 	writes[last] = nil
 	h.router.writes = writes[:last]
+	h.router.callerCount -= 1 + write.extraCallerCount
 	write.Done()
 }
