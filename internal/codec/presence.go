@@ -100,27 +100,47 @@ func (d *Decoder) DecodePresence(dst []uint16, src []byte, rowCount int) (positi
 func (d *Decoder) readPresenceList(dst []uint16, count, mode, rowCount int) []uint16 {
 	gaps := d.arena.words.allocate(count)
 	d.readIntegers(gaps, 1)
-	positions, added := extendSlice(dst, rowCount+sequenceStep)
-	next, addedCount := 0, 0
+	var total, union uint64
 	for _, gap := range gaps {
-		if gap >= uint64(rowCount-next) {
-			d.recordError("gap %d after row %d exceeds rowCount %d", gap, next, rowCount)
-			return dst
-		}
-		if mode == presenceListsPresent {
-			added[addedCount] = uint16(next + int(gap))
-			addedCount++
-		} else {
-			putSequence(added[addedCount:], next, int(gap))
-			addedCount += int(gap)
-		}
-		next += int(gap) + 1
+		total, union = total+gap+1, union|gap
 	}
-	if mode == presenceListsAbsent {
-		putSequence(added[addedCount:], next, rowCount-next)
-		addedCount += rowCount - next
+	if union >= maxPresenceRows || total > uint64(rowCount) {
+		d.recordError("%d gaps exceed rowCount %d", count, rowCount)
+		return dst
 	}
-	return positions[:len(dst)+addedCount]
+	if mode == presenceListsPresent {
+		positions, added := extendSlice(dst, count)
+		expandPresentGaps(added, gaps)
+		return positions
+	}
+	positions, added := extendSlice(dst, rowCount-count+1)
+	expandAbsentGaps(added, gaps)
+	return positions[:len(positions)-1]
+}
+
+func expandPresentGaps(positions []uint16, gaps []uint64) {
+	positions = positions[:len(gaps)]
+	position := ^uint16(0)
+	for index, gap := range gaps {
+		position += uint16(gap) + 1
+		positions[index] = position
+	}
+}
+
+// expandAbsentGaps inverts listAbsentGaps. positions has one spare element.
+func expandAbsentGaps(positions []uint16, gaps []uint64) {
+	// Element n becomes the number of absent rows before present row n, or stays 0 if that repeats element n-1.
+	clear(positions)
+	var presentCount uint64
+	for index, gap := range gaps {
+		presentCount += gap
+		positions[presentCount] = uint16(index + 1)
+	}
+	var absentCount uint32
+	for index, mark := range positions {
+		absentCount = max(absentCount, uint32(mark))
+		positions[index] = uint16(uint32(index) + absentCount)
+	}
 }
 
 func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
@@ -137,17 +157,7 @@ func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
 	return dst
 }
 
-// sequenceStep is the number of positions that putSequence writes at once.
-const sequenceStep = 8
-
-// putSequence writes count ascending positions from first on. It overwrites up to sequenceStep more.
-func putSequence(dst []uint16, first, count int) {
-	for offset := 0; offset == 0 || offset < count; offset += sequenceStep {
-		*(*[sequenceStep]uint16)(dst[offset:]) = [sequenceStep]uint16(ascendingPositions[first+offset:])
-	}
-}
-
-var ascendingPositions = func() (positions [maxPresenceRows + sequenceStep]uint16) {
+var ascendingPositions = func() (positions [maxPresenceRows]uint16) {
 	for index := range positions {
 		positions[index] = uint16(index)
 	}

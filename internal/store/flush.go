@@ -52,7 +52,7 @@ func (s *Store) flushOldest() error {
 		return fmt.Errorf("flush log range [%d, %d]: %w", table.first, table.last.Index, err)
 	}
 	defer s.unpinSegment(stored)
-	stored.tombstones, stored.recentSpan = tombstones, table.batches.span
+	stored.tombstones, stored.recentSpan, stored.isFast = tombstones, table.batches.span, true
 	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
 	defer failpoint.Reach(failpoint.AfterManifestSwitch)

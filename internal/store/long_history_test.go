@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -116,6 +117,20 @@ func TestDamagedManifestBaseIsDetectedAndRewritten(t *testing.T) {
 		requireNoError(t, store.Scrub(math.MaxInt64))
 		store.expected.requireEqual(t, openReplica(t, store.fileSystem.Crash(nil), store.options).Store)
 	}
+}
+
+func TestIdleMergeEncodesSingleSegmentDensely(t *testing.T) {
+	store := newScriptedStore(t, SharedOptions{})
+	for index := range int64(500) {
+		store.write(row.BatchHeader{}, testReading{powerSeries, index, row.StringValue(fmt.Append(nil, "converter fault number ", index))})
+	}
+	store.flush()
+	flushedBytes := store.Stats().SegmentBytes
+	requireNoError(t, store.MergeIdle(t.Context()))
+	if actual := store.Stats().SegmentBytes; actual > flushedBytes/2 || store.NeedsIdleMerge() {
+		t.Fatalf("%d of %d bytes remain and NeedsIdleMerge is %t, expected at most half and false", actual, flushedBytes, store.NeedsIdleMerge())
+	}
+	store.expected.requireEqual(t, store.Store)
 }
 
 func TestIdleMergeCombinesSegmentsButSparesLargeOnes(t *testing.T) {

@@ -114,7 +114,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		return err
 	}
 	defer s.unpinSegment(stored)
-	stored.tombstones, stored.recentSpan = tombstones, span
+	stored.tombstones, stored.recentSpan, stored.isFast = tombstones, span, effort == codec.Fast
 	stored.cleanedIndex.Store(snapshot.version.durable.Index)
 	failpoint.Reach(failpoint.BeforeMergeSwitch)
 	defer failpoint.Reach(failpoint.AfterMergeSwitch)

@@ -65,6 +65,7 @@ func (s *Store) planCompaction(current *version) []*storedSegment {
 
 // planIdleMerge returns the most neighbors at the end of a run of which none outweighs the others by far, or nil.
 // Each rewrite thus grows a reading's segment by half, and a few late readings leave a large segment alone.
+// Otherwise it returns a segment that has yet to get the dense encoding.
 func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
 	s.visitRuns(current.segments, func(run []*storedSegment, _ bool) {
 		var total, greatest float64
@@ -77,6 +78,11 @@ func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
 			}
 		}
 	})
+	for rank, stored := range current.segments {
+		if inputs == nil && stored.isFast && stored.ReadingCount > 0 && !s.isFull(stored) && !stored.Damaged() {
+			inputs = current.segments[rank : rank+1]
+		}
+	}
 	return inputs
 }
 

@@ -54,7 +54,9 @@ func (in *mergeInput) advance() (bool, error) {
 func countCells(values *codec.Column) int {
 	textBytes := 0
 	for i := 0; i < values.Len() && len(values.Text) > 0; i++ {
-		textBytes += len(values.Value(i).Text)
+		if values.Kinds[i] == row.KindString {
+			textBytes += int(uint32(values.Bits[i]))
+		}
 	}
 	return values.Len() + textBytes/textBytesPerCell
 }
@@ -258,18 +260,26 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 
 // mergePieces scatters the pieces by output row, so that newer values overwrite older ones, and appends the result.
 func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int) {
-	endRow := len(m.output.Timestamps)
+	endRow, values := len(m.output.Timestamps), &output.Values
+	if len(output.Sparse) == 0 && values.Len() == firstRow && m.coversRound() {
+		// Every row gets a value, so the output itself takes them.
+		values.Kinds, values.Bits = slices.Grow(values.Kinds, endRow-firstRow)[:endRow], slices.Grow(values.Bits, endRow-firstRow)[:endRow]
+		for i := range m.pieces {
+			m.pieces[i].scatter(values.Kinds, values.Bits, values)
+		}
+		return
+	}
 	if valueCount*sparseRowsPerValue >= endRow-firstRow {
 		fillAbsent(m.kinds[firstRow:endRow])
-		for _, piece := range m.pieces {
-			m.scatterPiece(piece, &output.Values)
+		for i := range m.pieces {
+			m.pieces[i].scatter(m.kinds[:], m.bits[:], values)
 		}
 		appendPresent(output, m.kinds[firstRow:endRow], m.bits[firstRow:endRow], firstRow)
 		return
 	}
 	positions := m.positions[:0]
 	for _, piece := range m.pieces {
-		m.scatterPiece(piece, &output.Values)
+		piece.scatter(m.kinds[:], m.bits[:], values)
 		for _, position := range piece.column.Positions()[piece.start:piece.end] {
 			positions = append(positions, piece.input.outputRows[position])
 		}
@@ -285,24 +295,32 @@ func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int
 	output.Values.Kinds, output.Values.Bits = kinds, bits
 }
 
-// scatterPiece stores the piece's values in m.kinds and m.bits, and appends their text to that of output.
-func (m *rowMerger) scatterPiece(piece columnPiece, output *codec.Column) {
-	values, outputRows := &piece.column.Values, piece.input.outputRows
-	positions := piece.column.Positions()[piece.start:piece.end]
-	kinds, bits := values.Kinds[piece.start:piece.end], values.Bits[piece.start:piece.end]
-	if input := piece.input; len(kinds) == input.nextRow-input.startRow && len(input.runLengths) > 0 {
+// coversRound reports whether the pieces have a value for every input row of the round.
+func (m *rowMerger) coversRound() bool {
+	for i := range m.pieces {
+		if !m.pieces[i].isDense() {
+			return false
+		}
+	}
+	return len(m.pieces) == len(m.round)
+}
+
+func (p *columnPiece) isDense() bool { return p.end-p.start == p.input.nextRow-p.input.startRow }
+
+// scatter stores the piece's values by output row, and appends their text to that of output.
+func (p *columnPiece) scatter(outputKinds []row.Kind, outputBits []uint64, output *codec.Column) {
+	input, values := p.input, &p.column.Values
+	positions, kinds, bits := p.column.Positions()[p.start:p.end], values.Kinds[p.start:p.end], values.Bits[p.start:p.end]
+	if p.isDense() && len(input.runLengths) > 0 {
 		start := 0
 		for _, length := range input.runLengths {
-			target, end := outputRows[input.startRow+start], start+int(length)
-			copy(m.kinds[target:], kinds[start:end])
-			copy(m.bits[target:], bits[start:end])
+			target, end := input.outputRows[input.startRow+start], start+int(length)
+			copy(outputKinds[target:], kinds[start:end])
+			copy(outputBits[target:], bits[start:end])
 			start = end
 		}
 	} else {
-		for i, position := range positions {
-			target := outputRows[position] % segment.MaxBlockRows
-			m.kinds[target], m.bits[target] = kinds[i], bits[i]
-		}
+		scatterValues(outputKinds, outputBits, input.outputRows, positions, kinds, bits)
 	}
 	if len(values.Text) == 0 {
 		return
@@ -313,10 +331,19 @@ func (m *rowMerger) scatterPiece(piece columnPiece, output *codec.Column) {
 			continue
 		}
 		if bits[i] != previous {
-			text := values.Value(piece.start + i).Text
-			previous, moved = bits[i], uint64(len(output.Text))<<32|uint64(len(text))
-			output.Text = append(output.Text, text...)
+			previous, moved = bits[i], output.AppendText(values.Value(p.start+i).Text)
 		}
-		m.bits[outputRows[positions[i]]] = moved
+		outputBits[input.outputRows[positions[i]]] = moved
+	}
+}
+
+// scatterValues is a function of its own so that its loop keeps everything in registers.
+//
+//go:noinline
+func scatterValues(outputKinds []row.Kind, outputBits []uint64, outputRows, positions []uint16, kinds []row.Kind, bits []uint64) {
+	outputBits, kinds, bits = outputBits[:len(outputKinds)], kinds[:len(positions)], bits[:len(positions)]
+	for i, position := range positions {
+		target := outputRows[position]
+		outputKinds[target], outputBits[target] = kinds[i], bits[i]
 	}
 }

@@ -24,6 +24,7 @@ type storedSegment struct {
 	flushSeconds int64 // The Unix time at which its newest entries were flushed.
 	tombstones   []*segment.Tombstone
 	recentSpan   recentSpan
+	isFast       bool // This process wrote the file with codec.Fast.
 	// cleanedIndex is at least Last.Index. No tombstone up to it hides a reading in the file.
 	cleanedIndex atomic.Uint64
 	outliers     atomic.Pointer[[]row.SourceID] // See findOutliers.
