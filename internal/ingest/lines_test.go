@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -214,6 +215,8 @@ func TestParserAgreesWithReferenceDecoder(t *testing.T) {
 	}
 }
 
+var goNumberSyntax = regexp.MustCompile(`[0-9]_[0-9]|=-?0[xX]`)
+
 func FuzzParseLines(f *testing.F) {
 	random := rand.New(rand.NewPCG(2, 0))
 	for range 20 {
@@ -226,7 +229,8 @@ func FuzzParseLines(f *testing.F) {
 			t.Fatal(err)
 		}
 		// The reference refuses control characters in comments, and has no limits or byte order mark.
-		if strings.Contains(text, "#") || len(text) > row.MaxFieldNameBytes || bytes.HasPrefix([]byte(text), byteOrderMark) {
+		// It also accepts Go's digit separators and hexadecimal floats, which are not line protocol.
+		if strings.Contains(text, "#") || goNumberSyntax.MatchString(text) || len(text) > row.MaxFieldNameBytes || bytes.HasPrefix([]byte(text), byteOrderMark) {
 			listInvalidLines(t, writer.WriteLines(newRequest(text)))
 			return
 		}
