@@ -165,3 +165,10 @@ After the first fix (5640d5b) one variant still lost writes: the metadata group'
 | 2dc4db1: the 77 s aggregate starts at the epoch | Yes. Every reading is later, and buckets align to the epoch, so the expected answer is unchanged. The unbounded read of all readings just before it would show an earlier one |
 | 5640d5b: the simulation no longer skips the loss of a former membership | Stricter |
 | 78f4b58: part of the simulation's leader reads are confirmed by a peer's state | Yes. Both kinds must still occur, under the same assertions |
+
+### Failures of the tests themselves
+
+| Failure | Cause | Change |
+|---|---|---|
+| Seed 1014759681 on seven nodes and four cores: elections never ended | The proxies scanned `/proc` once per connection. After a burst of connections that took 2.7 cores, and the timeouts caused more connections | Concurrent lookups share one scan. The test process then stayed below one core, with the same seed and server |
+| 413 for the dashboards' first remote write | 26,000 samples of new series need more than the 7.5 MB that a 64 MiB node gives one request | Past rows are sent 3,000 at a time |

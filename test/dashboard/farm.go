@@ -14,6 +14,9 @@ import (
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 )
 
+// maxBatchRows keeps a request within the memory limit of the smallest test nodes.
+const maxBatchRows = 3000
+
 // row is one line. A field is absent if its value is NaN.
 type row struct {
 	turbine *turbine
@@ -59,7 +62,11 @@ func (f *farm) run(ctx context.Context) (err error) {
 		switch {
 		case f.activeCount == 0 || f.activeCount < len(f.turbines) && f.random.IntN(8) == 0:
 			f.activeCount++
-			err = f.sender.sendBatches(ctx, f, func() []row { return f.addToModel(f.buildPastRows(f.turbines[f.activeCount-1])) }, 1)
+			for rows := range slices.Chunk(f.buildPastRows(f.turbines[f.activeCount-1]), maxBatchRows) {
+				if err == nil {
+					err = f.sender.sendBatches(ctx, f, func() []row { return f.addToModel(rows) }, 1)
+				}
+			}
 		case f.random.IntN(40) == 0:
 			err = f.deleteRange(ctx)
 		default:

@@ -18,6 +18,7 @@ type network struct {
 	nodes       []*Node
 	blocked     map[link]bool
 	connections map[net.Conn]bool
+	owners      socketOwners
 }
 
 // link is one direction between two nodes.
@@ -151,12 +152,7 @@ func (w *network) findDialer(accepted net.Conn) *Node {
 	w.mutex.Lock()
 	nodes := slices.Clone(w.nodes)
 	w.mutex.Unlock()
-	for _, node := range nodes {
-		if node.ownsSocket(inode) {
-			return node
-		}
-	}
-	return nil
+	return w.owners.findOwner(inode, nodes)
 }
 
 func (w *network) copyStream(destination, source net.Conn, direction link) {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,20 +32,35 @@ func (n *Node) checkPaused() error {
 	return nil
 }
 
-// ownsSocket reports whether the node's process has the socket open.
-func (n *Node) ownsSocket(inode uint32) bool {
-	if !n.IsRunning() {
-		return false
+// socketOwners finds the nodes that own sockets. Concurrent lookups share one scan of /proc. With a
+// scan for each, a burst of connections would slow the proxies, and the timeouts would cause the next burst.
+type socketOwners struct {
+	mutex     sync.Mutex
+	scanStart time.Time
+	byTarget  map[string]*Node // The keys are the targets of the links in /proc/PID/fd.
+}
+
+// findOwner returns nil if none of the nodes has the socket open.
+func (s *socketOwners) findOwner(inode uint32, nodes []*Node) *Node {
+	callTime, target := time.Now(), fmt.Sprintf("socket:[%d]", inode)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byTarget[target] != nil || s.scanStart.After(callTime) {
+		return s.byTarget[target]
 	}
-	directory := fmt.Sprintf("/proc/%d/fd", n.PID())
-	descriptors, _ := os.ReadDir(directory) // A process that has exited owns no socket.
-	expected := fmt.Sprintf("socket:[%d]", inode)
-	for _, descriptor := range descriptors {
-		if target, _ := os.Readlink(filepath.Join(directory, descriptor.Name())); target == expected {
-			return true
+	s.scanStart, s.byTarget = time.Now(), map[string]*Node{}
+	for _, node := range nodes {
+		if !node.IsRunning() {
+			continue
+		}
+		directory := fmt.Sprintf("/proc/%d/fd", node.PID())
+		descriptors, _ := os.ReadDir(directory) // A process that has exited owns no socket.
+		for _, descriptor := range descriptors {
+			linkTarget, _ := os.Readlink(filepath.Join(directory, descriptor.Name())) // The descriptor may have been closed.
+			s.byTarget[linkTarget] = node
 		}
 	}
-	return false
+	return s.byTarget[target]
 }
 
 // findDialerInode returns the inode of the socket at the other end of an
