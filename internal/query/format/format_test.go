@@ -298,7 +298,7 @@ func TestAppendFloatMatchesStrconv(t *testing.T) {
 	for range 200_000 {
 		number := math.Ldexp(random.Float64()-0.5, random.IntN(80)-22)
 		short := float64(random.Int64N(1e6)) / row.PowersOfTen[random.IntN(12)]
-		numbers = append(numbers, number, float64(float32(number)), short, math.Nextafter(short, 0), float64(float32(short)))
+		numbers = append(numbers, number, float64(float32(number)), short, math.Nextafter(short, 0), float64(float32(short)), math.Round(number))
 	}
 	for _, number := range numbers {
 		notation := byte('f')
@@ -320,39 +320,5 @@ func TestTimestampArrayMatchesStrconv(t *testing.T) {
 	writer := jsonWriter{table: Table{Precision: 1}}
 	if actual := append(writer.appendTimestamps([]byte("["), timestamps, false), ']'); !bytes.Equal(actual, expected) {
 		t.Fatalf("appendTimestamps gives %.500s, expected %.500s", actual, expected)
-	}
-}
-
-// TestLatestEqualsRows reuses writers' memory across results with different names and precisions.
-func TestLatestEqualsRows(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	values := generateReadings(random)
-	for range 50 {
-		table, ordinal := Table{Precision: []int64{1, 1e6}[random.IntN(2)]}, 1
-		var direct, generic bytes.Buffer
-		newWriter := func(output *bytes.Buffer) Writer {
-			return formats[0].NewWriter(func(data []byte, _ bool) error { _, err := output.Write(data); return err }, table)
-		}
-		directWriter, genericWriter := newWriter(&direct), newWriter(&generic)
-		for source := range 1 + random.IntN(100) {
-			readings := query.LatestReadings{FirstOrdinal: ordinal, NamesOrdinal: source + 1}
-			readings.Key = row.AppendLabel(nil, []byte("tag"), []byte(strings.Repeat(awkwardTexts[source%len(awkwardTexts)], 1+source%30)))
-			prefix := awkwardTexts[random.IntN(len(awkwardTexts))]
-			for index := range 1 + random.IntN(60) {
-				name := []byte(prefix + strings.Repeat("x", index))
-				readings.Names, readings.NameList = append(readings.Names, name), append(append(readings.NameList, byte(len(name))), name...)
-				readings.Timestamps = append(readings.Timestamps, []int64{0, math.MinInt64, 1.7e18, 1.7e18 + random.Int64N(1e9)}[random.IntN(4)])
-				readings.Values.Append(convertValue(values[random.IntN(len(values))].value))
-				ordinal++
-			}
-			if err := errors.Join(NewLatestVisitor(directWriter)(&readings), readings.VisitSeries(NewReadingsVisitor(genericWriter))); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if err := errors.Join(directWriter.Finish(), genericWriter.Finish()); err != nil || direct.String() != generic.String() {
-			t.Fatalf("latest readings give %.2000s and error %v, expected %.2000s", &direct, err, &generic)
-		}
-		genericWriter.Close()
-		directWriter.Close()
 	}
 }

@@ -108,18 +108,13 @@ func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinue
 // appendCells is like appendTimestamps, for one column.
 func (w *jsonWriter) appendCells(dst []byte, columns []codec.Column, columnIndex int, isContinued bool) []byte {
 	column := &columns[columnIndex]
-	isTimestamp := columnIndex < len(w.table.Columns) && w.table.Columns[columnIndex].Type == ColumnTimestamp
-	for index, kind := range column.Kinds {
-		if index > 0 || isContinued {
-			dst = append(dst, ',')
+	if columnIndex < len(w.table.Columns) && w.table.Columns[columnIndex].Type == ColumnTimestamp {
+		column = &codec.Column{Kinds: column.Kinds, Bits: make([]uint64, column.Len())}
+		for index := range column.Bits {
+			_, column.Bits[index] = w.table.readCell(columns, columnIndex, index)
 		}
-		bits := column.Bits[index]
-		if isTimestamp {
-			kind, bits = w.table.readCell(columns, columnIndex, index)
-		}
-		dst = appendJSONCell(dst, kind, bits, column, index)
 	}
-	return dst
+	return w.latest.block.values.appendElements(dst, column, isContinued)
 }
 
 func (w *jsonWriter) beginSeries(series *query.Series) error {
@@ -184,6 +179,9 @@ func (w *jsonWriter) Close() {
 	}
 	if text := w.columns[0].text; cap(text) <= flushBytes {
 		w.firstColumnText = text
+	}
+	if cap(w.latest.block.values.text) > flushBytes {
+		w.latest.block.values.text = nil
 	}
 	w.output.Close()
 }

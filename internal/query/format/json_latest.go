@@ -2,119 +2,145 @@ package format
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 // A series with one reading is five pieces of text: an opening that ends with the name, the other labels, the timestamp,
-// the value, and "]}". All but the value repeat, so each is prepared once and copied in blocks of a constant size.
+// the value, and "]}". All but the value repeat, so each is prepared once and then copied.
 const (
-	openingBlockBytes   = 64
-	timestampBlockBytes = 32
-	timestampCacheBits  = 5
-	// maxOpeningBytes bounds the openings that a writer keeps for later sources and results.
-	maxOpeningBytes = 256 << 10
+	timestampTextBytes = 32
+	timestampHintBits  = 6
+	// maxOpeningBytes bounds openingCache.
+	maxOpeningBytes = 4 << 20
 )
 
 // latestScratch is the memory of jsonWriter.writeLatest that successive results reuse.
 type latestScratch struct {
-	namesOrdinal    int // Of current; 0 at the start of a result.
-	current         *openings
-	openingsByNames map[string]*openings
-	openingBytes    int
+	namesOrdinal int // Of openings; 0 at the start of a result.
+	openings     *openings
+	block        latestBlock
 
-	labelText  []byte
-	timestamps [1 << timestampCacheBits]timestampText
+	// timestamps has the texts of recent timestamps. hints maps the hash of one to an index that may hold it.
+	timestamps     [2 * blockValues]timestampText
+	timestampCount int
+	hints          [1 << timestampHintBits]uint8
 }
 
-// openings holds the opening of each name of a list.
-type openings struct {
-	text []byte // Followed by openingBlockBytes of padding.
-	ends []int32
+// latestBlock holds the pieces of up to blockValues series of one source. Each text has copyBlockBytes of further capacity.
+type latestBlock struct {
+	openings     []byte
+	openingStart int
+	openingEnds  []uint32
+	labels       []byte
+	timestamps   [blockValues]*timestampText
+	values       valueTexts
 }
 
 type timestampText struct {
-	timestamp int64 // After scaling.
-	length    int   // 0 while unused.
-	text      [timestampBlockBytes]byte
+	timestamp int64
+	length    int
+	text      [timestampTextBytes]byte
 }
 
-func (s *latestScratch) findOpenings(readings *query.LatestReadings) *openings {
-	if readings.NamesOrdinal == s.namesOrdinal {
-		return s.current
+// openings holds the opening of each name of a list. It is immutable.
+type openings struct {
+	text []byte
+	ends []uint32
+}
+
+// openingCache holds the openings of recent lists of names, of which each turbine model has one. It is emptied when it is full.
+var openingCache struct {
+	mutex     sync.Mutex
+	byNames   map[string]*openings
+	sizeBytes int
+}
+
+func findOpenings(readings *query.LatestReadings) *openings {
+	const entryBytes = 128
+	cache, names := &openingCache, readings.NameList
+	cache.mutex.Lock()
+	cached := cache.byNames[string(names)]
+	cache.mutex.Unlock()
+	if cached != nil {
+		return cached
 	}
-	names := readings.NameList
-	if s.namesOrdinal, s.current = readings.NamesOrdinal, s.openingsByNames[string(names)]; s.current != nil {
-		return s.current
+	const prefix = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
+	text, ends := make([]byte, 0, len(names)+(len(prefix)+1)*len(readings.Names)+copyBlockBytes), make([]uint32, len(readings.Names))
+	for index, name := range readings.Names {
+		text = AppendJSONString(append(text, prefix...), name)
+		ends[index] = uint32(len(text))
 	}
-	built := &openings{text: make([]byte, 0, 3*len(names)+openingBlockBytes), ends: make([]int32, 0, len(readings.Names))}
-	for _, name := range readings.Names {
-		built.text = AppendJSONString(append(built.text, ",\n"+`{"labels":{"`+row.FieldLabel+`":`...), name)
-		built.ends = append(built.ends, int32(len(built.text)))
+	built := &openings{slices.Grow(text, copyBlockBytes), ends}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.byNames == nil || cache.sizeBytes > maxOpeningBytes {
+		cache.byNames, cache.sizeBytes = map[string]*openings{}, 0
 	}
-	built.text = append(built.text, make([]byte, openingBlockBytes)...)
-	if s.openingsByNames == nil || s.openingBytes > maxOpeningBytes {
-		s.openingsByNames, s.openingBytes = map[string]*openings{}, 0
-	}
-	s.openingsByNames[string(names)], s.current, s.openingBytes = built, built, s.openingBytes+len(names)+cap(built.text)+4*cap(built.ends)
+	cache.byNames[string(names)] = built
+	cache.sizeBytes += entryBytes + len(names) + cap(built.text) + 4*len(ends)
 	return built
 }
 
-func (s *latestScratch) findTimestampText(timestamp int64) *timestampText {
+// setTimestamps fills s.block.timestamps.
+func (s *latestScratch) setTimestamps(timestamps []int64, table *Table) {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	cached := &s.timestamps[uint64(timestamp)*goldenRatio>>(64-timestampCacheBits)]
-	if cached.timestamp != timestamp || cached.length == 0 {
-		cached.setTimestamp(timestamp)
+	if s.timestampCount > len(s.timestamps)-blockValues {
+		s.timestampCount = 0
 	}
-	return cached
+	var current *timestampText
+	for index, timestamp := range timestamps {
+		if current == nil || current.timestamp != timestamp {
+			hint := &s.hints[uint64(timestamp)*goldenRatio>>(64-timestampHintBits)]
+			if current = &s.timestamps[*hint]; int(*hint) >= s.timestampCount || current.timestamp != timestamp {
+				current, *hint = &s.timestamps[s.timestampCount], uint8(s.timestampCount)
+				s.timestampCount++
+				current.timestamp = timestamp
+				current.length = len(append(appendTimestamp(current.text[:0], table.scaleTimestamp(timestamp)), `],"values":[`...))
+			}
+		}
+		s.block.timestamps[index] = current
+	}
 }
 
-func (t *timestampText) setTimestamp(timestamp int64) {
-	t.timestamp, t.length = timestamp, len(append(appendTimestamp(t.text[:0], timestamp), `],"values":[`...))
+// appendSeries appends the pieces of each series in turn.
+func (b *latestBlock) appendSeries(dst []byte) []byte {
+	if count := len(b.openingEnds); hasKernels {
+		openingBytes := int(b.openingEnds[count-1]) - b.openingStart
+		dst = slices.Grow(dst, openingBytes+count*(len(b.labels)+timestampTextBytes+len("]}"))+len(b.values.text)+copyBlockBytes)
+		return dst[:len(dst)+joinSeries(&dst[:cap(dst)][len(dst)], b)]
+	}
+	start := b.openingStart
+	for index, end := range b.openingEnds {
+		timestamp := b.timestamps[index]
+		dst = append(append(append(dst, b.openings[start:end]...), b.labels...), timestamp.text[:timestamp.length]...)
+		dst, start = append(append(dst, b.values.text[b.values.offsets[index]:][:b.values.lengths[index]]...), "]}"...), int(end)
+	}
+	return dst
 }
 
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
-	scratch := &w.latest
-	names := scratch.findOpenings(readings)
+	scratch, block := &w.latest, &w.latest.block
+	if scratch.namesOrdinal == 0 { // The precision may have changed.
+		scratch.timestampCount = 0
+	}
+	if readings.NamesOrdinal != scratch.namesOrdinal {
+		scratch.namesOrdinal, scratch.openings = readings.NamesOrdinal, findOpenings(readings)
+	}
 	w.setKey(readings.Key)
-	scratch.labelText = append(append(scratch.labelText[:0], w.keyText...), `},"timestamps":[`...)
-	labelText, start := scratch.labelText, 0
-	if readings.FirstOrdinal == 1 {
-		start = len(",\n")
+	block.labels = slices.Grow(append(append(block.labels[:0], w.keyText...), `},"timestamps":[`...), copyBlockBytes)
+	if block.openings, block.openingStart = scratch.openings.text, 0; readings.FirstOrdinal == 1 {
+		block.openingStart = len(",\n")
 	}
-	values, timestamps := &readings.Values, readings.Timestamps[:len(names.ends)]
-	kinds, words := values.Kinds[:len(timestamps)], values.Bits[:len(timestamps)]
-	buffer, offset := w.buffer[:cap(w.buffer)], len(w.buffer)
-	maxFixedBytes := openingBlockBytes + len(labelText) + timestampBlockBytes + len("-]}") + shortDecimalBytes
-	for index, end := range names.ends {
-		length := int(end) - start
-		if len(buffer)-offset < length+maxFixedBytes {
-			buffer = slices.Grow(buffer[:offset], length+maxFixedBytes)
-			buffer = buffer[:cap(buffer)]
-		}
-		if block := [openingBlockBytes]byte(names.text[start:]); length <= openingBlockBytes {
-			*(*[openingBlockBytes]byte)(buffer[offset:]) = block
-		} else {
-			copy(buffer[offset:], names.text[start:end])
-		}
-		offset, start = offset+length, int(end)
-		offset += copy(buffer[offset:], labelText)
-		timestamp := scratch.findTimestampText(w.table.scaleTimestamp(timestamps[index]))
-		*(*[timestampBlockBytes]byte)(buffer[offset:]) = timestamp.text
-		offset += timestamp.length
-		if magnitude, scale, ok := splitShortDecimal(kinds[index], words[index]); ok {
-			buffer[offset] = '-'
-			offset += int(words[index] >> 63)
-			offset += putShortDecimal((*[shortDecimalBytes]byte)(buffer[offset:]), magnitude, scale)
-			*(*[2]byte)(buffer[offset:]) = [2]byte{']', '}'}
-			offset += 2
-		} else {
-			buffer = append(appendJSONCell(buffer[:offset], kinds[index], words[index], values, index), "]}"...)
-			buffer, offset = buffer[:cap(buffer)], len(buffer)
-		}
+	for start, ends := 0, scratch.openings.ends; start < len(ends); start += blockValues {
+		end := min(start+blockValues, len(ends))
+		block.openingEnds = ends[start:end]
+		scratch.setTimestamps(readings.Timestamps[start:end], &w.table)
+		block.values.printValues(&readings.Values, start, end)
+		w.buffer, block.openingStart = block.appendSeries(w.buffer), int(ends[end-1])
 	}
-	w.buffer = buffer[:offset]
 	return w.flushIfFull()
 }

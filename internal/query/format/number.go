@@ -41,13 +41,11 @@ var powersOfFive = func() (powers [23]uint64) {
 
 // AppendFloat appends the shortest round-trip form of number, with an exponent below 1e-6 and from 1e21.
 func AppendFloat(dst []byte, number float64) []byte {
-	magnitude := math.Abs(number)
-	// The interval that rounds to a power of two is asymmetric.
-	if magnitude >= 1e-6 && magnitude < 1<<52 && math.Float64bits(number)<<12 != 0 {
-		digits, scale := findShortestDigits(math.Float64bits(magnitude))
-		return appendLongDecimal(appendSign(dst, math.Float64bits(number)), digits, scale)
+	var slot [numberSlotBytes]byte
+	if start, end := putFloat(&slot, number); start < end {
+		return append(dst, slot[start:end]...)
 	}
-	if magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
+	if magnitude := math.Abs(number); magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
 		return strconv.AppendFloat(dst, number, 'e', -1, 64)
 	}
 	return strconv.AppendFloat(dst, number, 'f', -1, 64)
@@ -59,6 +57,17 @@ func AppendShortFloat(dst []byte, number float64) []byte {
 		return appendShortDecimal(appendSign(dst, math.Float64bits(number)), uint64(int64(scaled)), 3)
 	}
 	return AppendFloat(dst, number)
+}
+
+// putFloat writes the shortest round-trip form of number to slot[start:end]. That is empty for the rare numbers that it cannot print.
+func putFloat(slot *[numberSlotBytes]byte, number float64) (start, end int) {
+	magnitude, word := math.Abs(number), math.Float64bits(number)
+	if !(magnitude >= 1e-6 && magnitude < 1<<52) || word<<12 == 0 { // The interval that rounds to a power of two is asymmetric.
+		return 0, 0
+	}
+	// An integer between the float and its shortest form would be a closer float, so both have the same whole part.
+	digits, scale := findShortestDigits(math.Float64bits(magnitude))
+	return putLongDecimal(slot, digits, uint64(int64(magnitude)), scale, int(word>>63))
 }
 
 // findShortestDigits returns the decimal digits / 10^scale that strconv would print, possibly with trailing zeros.
@@ -73,19 +82,12 @@ func findShortestDigits(floatBits uint64) (digits uint64, scale int) {
 	spacing, shift := powersOfFive[scale], uint(fractionBits-scale)&63
 	high, low := bits.Mul64(mantissa, spacing)
 	whole, fraction := high<<1<<(63-shift)|low>>shift, low&(1<<shift-1)
-	digits = whole
-	if 2*fraction+whole&1 > 1<<shift { // A tie rounds to even.
-		digits++
-	}
+	// The comparisons are subtractions whose signs become masks, since branches would be mispredicted.
 	lastDigit := whole % 10
 	distance := lastDigit<<shift + fraction
-	if 2*distance < spacing {
-		digits = whole - lastDigit
-	}
-	if 2*(10<<shift-distance) < spacing {
-		digits = whole - lastDigit + 10
-	}
-	return digits, scale
+	roundsUp := (1<<shift - 2*fraction - whole&1) >> 63 // A tie rounds to even.
+	isBelow, isAbove := uint64(int64(2*distance-spacing)>>63), uint64(int64(2*(10<<shift-distance)-spacing)>>63)
+	return whole - lastDigit + 10&isAbove + (lastDigit+roundsUp)&^(isBelow|isAbove), scale
 }
 
 // appendSign appends a minus sign if the highest bit of word is set. It has no branch on that bit.
@@ -95,38 +97,36 @@ func appendSign(dst []byte, word uint64) []byte {
 
 // appendDecimal appends mantissa / 10^scale without the search for the shortest digits.
 func appendDecimal(dst []byte, mantissa int64, scale int) []byte {
-	dst = appendSign(dst, uint64(mantissa))
 	digits := uint64(max(mantissa, -mantissa))
 	if digits < 1e8 {
-		return appendShortDecimal(dst, digits, scale)
+		return appendShortDecimal(appendSign(dst, uint64(mantissa)), digits, scale)
 	}
-	return appendLongDecimal(dst, digits, scale)
+	var slot [numberSlotBytes]byte
+	start, end := putLongDecimal(&slot, digits, digits/(powersOfFive[scale]<<scale), scale, int(uint64(mantissa)>>63))
+	return append(dst, slot[start:end]...)
 }
 
-// appendLongDecimal takes 9 to 17 digits and a scale of at most 22.
-func appendLongDecimal(dst []byte, digits uint64, scale int) []byte {
-	const width = 24
-	first, second, third := digits/1e16, spreadDigits(digits/1e8%1e8), spreadDigits(digits%1e8)
-	var text [2 * width]byte // The second half lets every copy have the same size.
-	binary.LittleEndian.PutUint64(text[:], first<<56|asciiZeros)
-	binary.LittleEndian.PutUint64(text[8:], second)
-	binary.LittleEndian.PutUint64(text[16:], third)
-	start, zeroCount := 7, bits.LeadingZeros64(third^asciiZeros)/8
-	if first == 0 {
-		start = 8 + bits.TrailingZeros64(second^asciiZeros)/8
-	}
-	if zeroCount == 8 {
-		zeroCount += bits.LeadingZeros64(second^asciiZeros) / 8
-	}
-	point, offset := width-scale, len(dst)
-	start = min(start, point-1)
-	dst = slices.Grow(dst, 2*width+1)[:offset+2*width+1]
-	*(*[width]byte)(dst[offset:]) = [width]byte(text[start:])
-	offset += point - start
-	dst[offset] = '.'
-	*(*[width]byte)(dst[offset+1:]) = [width]byte(text[point:])
-	fractionCount := max(0, scale-zeroCount)
-	return dst[:offset+fractionCount+min(1, fractionCount)]
+// numberSlotBytes holds a sign and 24 characters.
+const numberSlotBytes = 32
+
+// putLongDecimal writes digits / 10^scale to slot[start:end]. It takes 9 to 17 digits, the whole part of the quotient, and a scale of at most 22.
+func putLongDecimal(slot *[numberSlotBytes]byte, digits, whole uint64, scale, signLength int) (start, end int) {
+	digits += 9 * whole * powersOfFive[scale] << (scale & 63) // Inserts a zero, which the point replaces.
+	first := uint64(threeDigits[digits/1e16%128])<<40 | asciiZeros
+	second, third := spreadDigits(digits/1e8%1e8), spreadDigits(digits%1e8)
+	binary.LittleEndian.PutUint64(slot[8:], first)
+	binary.LittleEndian.PutUint64(slot[16:], second)
+	binary.LittleEndian.PutUint64(slot[24:], third)
+	// A count that reaches 64 or 128 bits continues in the next word.
+	leadingBits, trailingBits := bits.TrailingZeros64(first^asciiZeros), bits.LeadingZeros64(third^asciiZeros)
+	leadingBits += bits.TrailingZeros64(second^asciiZeros) & -(leadingBits >> 6)
+	trailingBits += bits.LeadingZeros64(second^asciiZeros) & -(trailingBits >> 6)
+	trailingBits += bits.LeadingZeros64(first^asciiZeros) & -(trailingBits >> 7)
+	point := numberSlotBytes - 1 - scale
+	start, end = 8+leadingBits>>3, numberSlotBytes-trailingBits>>3
+	start += (point - 1 - start) & ((point - 1 - start) >> 63)
+	slot[point&31], slot[(start-1)&31] = '.', '-'
+	return start - signLength, max(point, end)
 }
 
 // appendShortDecimal takes at most eight digits and a scale of at most 7.

@@ -1,0 +1,75 @@
+package format
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const (
+	// blockValues is the number of values that are printed at a time.
+	blockValues = 128
+	// copyBlockBytes is the unit in which text is copied, and so the padding that it needs.
+	copyBlockBytes = 64
+	kindInt        = row.KindInt //nolint:unused // Used by the assembly kernel.
+)
+
+// valueTexts holds the JSON text of consecutive values.
+type valueTexts struct {
+	text             []byte // Has copyBlockBytes of further capacity.
+	offsets, lengths [blockValues]uint32
+}
+
+// printValues takes 1 to blockValues values.
+func (v *valueTexts) printValues(column *codec.Column, start, end int) {
+	kinds, bits := column.Kinds[start:end], column.Bits[start:end]
+	text, lengths := slices.Grow(v.text[:0], 8*blockValues)[:8*len(kinds)], v.lengths[:len(kinds)]
+	if hasKernels {
+		printShortNumbers(&text[0], &lengths[0], &kinds[0], &bits[0], len(kinds))
+	} else {
+		clear(lengths)
+	}
+	for index, length := range lengths {
+		if v.offsets[index] = uint32(8 * index); length != 0 {
+			continue
+		}
+		kind, offset := kinds[index], len(text)
+		var first, limit int
+		if kind > 6 && kind <= row.KindFloat32 {
+			text = slices.Grow(text, numberSlotBytes)[:offset+numberSlotBytes]
+			first, limit = putFloat((*[numberSlotBytes]byte)(text[offset:]), row.ToFloat64(kind, bits[index]))
+		}
+		if first == limit {
+			text = appendJSONCell(text[:offset], kind, bits[index], column, start+index)
+			limit = len(text) - offset
+		}
+		v.offsets[index], lengths[index] = uint32(offset+first), uint32(limit-first)
+	}
+	v.text = slices.Grow(text, copyBlockBytes)
+}
+
+// appendElements appends the column as the elements of an array, after a comma if isContinued.
+func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinued bool) []byte {
+	for start := 0; start < column.Len(); start += blockValues {
+		count := min(blockValues, column.Len()-start)
+		v.printValues(column, start, start+count)
+		offset, text := len(dst), v.text[:cap(v.text)]
+		dst = slices.Grow(dst, len(v.text)+count+8)
+		dst = dst[:cap(dst)]
+		for index, length := range v.lengths[:count] {
+			if dst[offset] = ','; isContinued {
+				offset++
+			}
+			if source := text[v.offsets[index]:]; length <= 8 {
+				binary.LittleEndian.PutUint64(dst[offset:], binary.LittleEndian.Uint64(source))
+			} else {
+				copy(dst[offset:], source[:length])
+			}
+			offset, isContinued = offset+int(length), true
+		}
+		dst = dst[:offset]
+	}
+	return dst
+}
