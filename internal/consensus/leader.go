@@ -107,9 +107,14 @@ func (r *Replica) RequestRead() uint64 {
 	return r.leadership.readRound + 1
 }
 
+// HasAppliedAllCommitted reports whether this replica leads, and has applied every entry that was committed through its term.
+func (r *Replica) HasAppliedAllCommitted() bool {
+	return r.role == Leader && r.applied >= max(r.commit, r.leadership.firstIndex)
+}
+
 // ConfirmedReadRound returns the last round whose reads may be served from the applied state.
 func (r *Replica) ConfirmedReadRound() uint64 {
-	if r.role != Leader || r.applied < max(r.commit, r.leadership.firstIndex) {
+	if !r.HasAppliedAllCommitted() {
 		return 0
 	}
 	return r.findMajorityValue(r.leadership.readRound, func(p *progress) uint64 { return p.readRound })

@@ -103,7 +103,8 @@ func (g *group) takeSnapshot() ReadResult {
 	snapshot := g.store.Snapshot()
 	// An install shows in the store a moment before the log learns of it.
 	index := max(g.core.Applied(), snapshot.DurableIndex())
-	if index < snapshot.MinReadableIndex() {
+	// A leader can lack that index only after a forced recovery, which discarded the entry.
+	if index < snapshot.MinReadableIndex() && !g.core.HasAppliedAllCommitted() {
 		snapshot.Release()
 		return ReadResult{Err: ErrRecovering}
 	}

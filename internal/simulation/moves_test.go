@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
 // startReplacing starts to move the replica on from to a node that holds none and is not in excluded.
@@ -58,5 +61,48 @@ func TestRemovalWaitsForEveryRemainingVoter(t *testing.T) {
 		}
 		s.setIsolated(s.c, false)
 		s.awaitMove()
+	})
+}
+
+// c installs a segment from which a later deletion has been purged, and then becomes the only voter without that deletion.
+func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		deleteTurbine := func() { s.commit(s.newBatch(false, s.shards, &request{deletion: &deletion{0, 0, dayCount}})) }
+		readError := func(isLinearizable bool) error {
+			var err error
+			isDone := false
+			s.read(s.c.process, readPlan{model: s.model, isLinearizable: isLinearizable, isThorough: true}, func(result error) { err, isDone = result, true })
+			s.waitUntil("the read ends", func() bool { return isDone })
+			return err
+		}
+		s.settings.unmergedSegments = 1 // The deletion keeps its own segment.
+		s.a.stop(false)
+		s.a.start()
+		s.waitUntil("a leads again", func() bool { return s.findLeader(0) == s.a })
+		s.setIsolated(s.c, true)
+		s.writeLines(100)
+		s.flush(s.a)
+		for range 5 { // A forced recovery and a second deletion take fewer entries.
+			s.commit(s.newReading(0))
+		}
+		deleteTurbine()
+		s.flush(s.a)
+		s.runFor(time.Second)
+		s.setIsolated(s.c, false)
+		s.waitUntil("c has a purged segment", func() bool { return errors.Is(readError(false), replica.ErrRecovering) })
+		purgedIndex := uint64(len(s.model.entries))
+		for _, n := range []*node{s.a, s.b} {
+			n.wipeDisk()
+			n.isAbandoned, n.downUntil = true, forever
+			s.updatePlacement(0, nil, n.id)
+		}
+		s.waitUntil("the install has ended", func() bool { return s.forceRecovery(s.c) })
+		s.waitUntil("c leads", func() bool { return s.findLeader(0) == s.c })
+		deleteTurbine() // The model cannot follow a deletion outside the log.
+		if err := readError(true); err != nil {
+			s.fail("the leader cannot be read: %v", err)
+		}
+		s.writeLines(int(purgedIndex)) // Followers can be read only from that index on.
+		s.schedule(moveInterval, s.stepMove)
 	})
 }

@@ -180,4 +180,7 @@ var mutants = []mutant{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
 		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
 	}},
+	{"leader waits for a discarded deletion", "simulation.TestForcedRecoveryInMidCatchUpServesLeaderReads", false, []substitution{
+		{"replica/reads.go", " && !g.core.HasAppliedAllCommitted()", ""},
+	}},
 }

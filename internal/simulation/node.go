@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -111,7 +112,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		// Replicas merge differently, so the same indexes have different shapes.
 		Shared: store.NewShared(store.SharedOptions{
 			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), RollupPolicy: pick(s, nil, &eagerRollups),
-			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: pick(s, -1, 1, 2), BlockRows: pick(s, 4, 64),
+			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: cmp.Or(s.settings.unmergedSegments, pick(s, -1, 1, 2)), BlockRows: pick(s, 4, 64),
 			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },
 		}),
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 2)), Logger: s.newLogger(n.id),

@@ -133,8 +133,7 @@ func TestRetentionBringsNoOverwrittenValueBack(t *testing.T) {
 			for _, day := range days {
 				s.commit(s.newReading(day * slotsPerDay))
 			}
-			isFlushed, _ := s.a.process.host.Flush(0)
-			s.waitUntil("the segment is written", func() bool { isDone, _ := isFlushed(); return isDone })
+			s.flush(s.a)
 		}
 		s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: 10 * day, Rollups: 10 * day}}))
 		for range 500 {

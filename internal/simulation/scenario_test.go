@@ -92,6 +92,12 @@ func (s *scenario) writeLines(count int) {
 	}
 }
 
+// flush makes a segment of the entries that the node has applied.
+func (s *scenario) flush(n *node) {
+	isFlushed, _ := n.process.host.Flush(0)
+	s.waitUntil("the segment is written", func() bool { isDone, _ := isFlushed(); return isDone })
+}
+
 // checkReads runs every kind of query on the node, which must answer.
 func (s *scenario) checkReads(n *node) {
 	s.read(n.process, readPlan{model: s.model, isThorough: true}, func(err error) {

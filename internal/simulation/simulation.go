@@ -67,6 +67,8 @@ type settings struct {
 	seriesLimit                  int
 	writeInterval, faultInterval time.Duration
 	maxDiskDelay                 time.Duration
+	// unmergedSegments, unless zero, replaces the value that each process draws for store.SharedOptions.UnmergedSegments.
+	unmergedSegments int
 	// suspendRate is the probability that other events run inside a job's disk operation or call.
 	suspendRate float64
 	// clockRate is the speed of the wall clock. Above 1, the table of recent batch IDs expires during a run.
