@@ -38,7 +38,7 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 }
 
 // maxCommandPrefetchBytes is where the processor's own prefetching takes over.
-const maxCommandPrefetchBytes = 512
+const maxCommandPrefetchBytes = 2048
 
 // PrefetchCommand starts to load an entry's data, which has usually left the processor's cache by its commit.
 // Called for several entries before the first is applied, it makes their cache misses overlap.

@@ -1,9 +1,6 @@
 package store
 
-import (
-	"sync/atomic"
-	"unsafe"
-)
+import "sync/atomic"
 
 const chunkLength = 256
 
@@ -17,13 +14,9 @@ type chunkedList[Element any] struct {
 
 // extend returns the element at index, after growing the list to hold it.
 func (l *chunkedList[Element]) extend(index uint32) *Element {
-	if index/chunkLength+1 != l.lastNumber {
-		l.selectChunk(index)
+	if element := l.findRecent(index); element != nil {
+		return element
 	}
-	return &l.lastChunk[index%chunkLength]
-}
-
-func (l *chunkedList[Element]) selectChunk(index uint32) {
 	if index >= l.capacity() {
 		var chunks []*[chunkLength]Element
 		if current := l.chunks.Load(); current != nil {
@@ -35,13 +28,15 @@ func (l *chunkedList[Element]) selectChunk(index uint32) {
 		l.chunks.Store(&chunks)
 	}
 	l.lastChunk, l.lastNumber = (*l.chunks.Load())[index/chunkLength], index/chunkLength+1
+	return &l.lastChunk[index%chunkLength]
 }
 
-// prefetchElement is for the writer. It does nothing unless index is in the last used chunk.
-func (l *chunkedList[Element]) prefetchElement(index uint32) {
-	if index/chunkLength+1 == l.lastNumber {
-		prefetch(unsafe.Add(unsafe.Pointer(l.lastChunk), uintptr(index%chunkLength)*unsafe.Sizeof(l.lastChunk[0])), 2*int(unsafe.Sizeof(l.lastChunk[0])))
+// findRecent is extend without a call. It returns nil unless index is in the last used chunk.
+func (l *chunkedList[Element]) findRecent(index uint32) *Element {
+	if index/chunkLength+1 != l.lastNumber {
+		return nil
 	}
+	return &l.lastChunk[index%chunkLength]
 }
 
 // at returns the element at index, which is below capacity.

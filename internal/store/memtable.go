@@ -1,8 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
 	"math"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -84,7 +86,10 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 			continue
 		}
 		rowCount++
-		head, link := m.chains.extend(uint32(source)), m.links.extend(rowCount)
+		head, link := m.chains.findRecent(uint32(source)), m.links.findRecent(rowCount)
+		if head == nil || link == nil {
+			head, link = m.chains.extend(uint32(source)), m.links.extend(rowCount)
+		}
 		previous, maxTimestamp := head.newest.Load(), max(head.maxTimestamp, timestamp)
 		if previous == 0 {
 			maxTimestamp = timestamp
@@ -98,12 +103,22 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 	m.commandCount, m.rowCount, m.times = m.commandCount+1, rowCount, times
 }
 
-// prefetchSlots starts to load what addRows touches for the first of rows, which are not checked yet.
+// prefetchSlots starts to load what addRows touches for rows, which are not checked yet.
 func (m *memtable) prefetchSlots(rows []byte) {
-	m.commands.prefetchElement(m.commandCount)
-	m.links.prefetchElement(m.rowCount + 1)
-	if len(rows) >= row.HeaderBytes {
-		m.chains.prefetchElement(uint32(row.Row(rows).Source()))
+	const maxRowCount = 64
+	if command := m.commands.findRecent(m.commandCount); command != nil {
+		prefetch(unsafe.Pointer(command), 1)
+	}
+	if len(rows) < row.HeaderBytes {
+		return
+	}
+	// This guesses that all rows are as long as the first, and that their sources are consecutive, as a device's are.
+	rowCount := min(len(rows)/max(int(binary.LittleEndian.Uint32(rows)), row.HeaderBytes), maxRowCount)
+	if link := m.links.findRecent(m.rowCount + 1); link != nil {
+		prefetch(unsafe.Pointer(link), rowCount*int(unsafe.Sizeof(*link)))
+	}
+	if source := row.Row(rows).Source(); int(source) < m.sourceCount {
+		prefetch(unsafe.Pointer(m.chains.extend(uint32(source))), rowCount*int(unsafe.Sizeof(chain{})))
 	}
 }
 

@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetch(address unsafe.Pointer, length int)
+
+// prefetchRows starts to load five evenly spaced bytes of each of the first count numbered rows.
+//
+//go:noescape
+func prefetchRows(rows []*byte, count int)

@@ -5,3 +5,5 @@ package store
 import "unsafe"
 
 func prefetch(unsafe.Pointer, int) {}
+
+func prefetchRows([]*byte, int) {}

@@ -84,7 +84,8 @@ type rowPartitions struct {
 	rows    []*byte  // Each source's in log order.
 	ends    []uint32 // By source: the index after its rows.
 	indexes []uint32 // By row number: its index in rows.
-	touched byte     // Keeps the compiler from dropping the loads that fetch rows ahead of their copy.
+	// prefetchedCount is the length of the prefix of rows that has been requested from memory.
+	prefetchedCount int
 }
 
 func (p *rowPartitions) build(view *memtableView) {
@@ -113,7 +114,7 @@ func (p *rowPartitions) build(view *memtableView) {
 		}
 		end = start
 	}
-	p.rows, p.ends, p.indexes = rows, ends, indexes
+	p.rows, p.ends, p.indexes, p.prefetchedCount = rows, ends, indexes, 0
 }
 
 // release drops the references to the memtable's commands.
@@ -124,24 +125,38 @@ func viewRow(first *byte) row.Row {
 	return unsafe.Slice(first, binary.LittleEndian.Uint32(unsafe.Slice(first, row.HeaderBytes)))
 }
 
-// takePartition copies all rows of source.
+// takePartition copies all rows of source, which has at least one.
 func (s *sourceRows) takePartition(partitions *rowPartitions, source row.SourceID) {
-	rows := partitions.rows[:partitions.ends[source]]
+	end := int(partitions.ends[source])
+	rows := partitions.rows[:end]
 	if source > 0 {
 		rows = rows[partitions.ends[source-1]:]
 	}
-	entries, total, touched := slices.Grow(s.entries[:0], len(rows))[:len(rows)], 0, byte(0)
+	entries, total := slices.Grow(s.entries[:0], len(rows))[:len(rows)], 0
+	data := s.buffer[:cap(s.buffer)]
 	for i, first := range rows {
+		if i%prefetchStepRows == 0 {
+			partitions.prefetchThrough(end - len(rows) + i + 2*prefetchStepRows)
+		}
 		encoded := viewRow(first)
+		if required := total + len(encoded) + rowPaddingBytes; required > len(data) {
+			data = slices.Grow(data[:total], required-total)
+			data = data[:cap(data)]
+		}
 		entries[i] = rowEntry{timestamp: encoded.Timestamp(), offset: uint32(total)}
-		total += len(encoded)
-		touched += encoded[len(encoded)/3] + encoded[len(encoded)*2/3] + encoded[len(encoded)-1]
+		total += copy(data[total:], encoded)
 	}
-	data := slices.Grow(s.buffer[:0], total+rowPaddingBytes)[:total+rowPaddingBytes]
-	for i, first := range rows {
-		copy(data[entries[i].offset:], viewRow(first))
+	s.buffer, s.data, s.entries = data, data[:total+rowPaddingBytes], s.sortRows(entries)
+}
+
+// prefetchStepRows is the least number of rows by which loading from memory runs ahead of the copy.
+const prefetchStepRows = 32
+
+func (p *rowPartitions) prefetchThrough(end int) {
+	if end = min(end, len(p.rows)); end > p.prefetchedCount {
+		prefetchRows(p.rows[p.prefetchedCount:], end-p.prefetchedCount)
+		p.prefetchedCount = end
 	}
-	partitions.touched, s.buffer, s.data, s.entries = touched, data, data, s.sortRows(entries)
 }
 
 // sortRows sorts rows stably by timestamp. Few are late, which suits insertion until it has moved too many.
