@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,11 +12,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
+// At a cold start every node reads the placement. A random delay of up to placementDelayPerNode
+// for each node keeps them from overloading the few nodes of the metadata group.
+const placementDelayPerNode = 10 * time.Millisecond
+
 // ReadPlacement implements replica.Config.ReadPlacement.
 func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error) {
 	refresh := a.RefreshMap
 	if isForMetadata {
 		refresh = a.collectMaps
+	} else if !sleep(ctx, rand.N(a.Map().scaleInterval(time.Millisecond, placementDelayPerNode))) {
+		return nil, ctx.Err()
 	}
 	if err := refresh(ctx); err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -26,7 +27,7 @@ func (a *Agent) RefreshMap(ctx context.Context) error {
 				return a.installEncoded(encoded)
 			}
 		}
-		if !sleep(ctx, 100*time.Millisecond) {
+		if interval := a.Map().scaleInterval(100*time.Millisecond, 5*time.Millisecond); !sleep(ctx, interval/2+rand.N(interval)) {
 			return err
 		}
 	}

@@ -29,6 +29,9 @@ func adviseNewRange(sizeBytes int64) uintptr {
 
 const (
 	prefaultInterval = 50 * time.Millisecond
+	// After idlePollCount polls with little growth, an idle node polls at idlePrefaultInterval to save wake-ups.
+	idlePollCount        = 40
+	idlePrefaultInterval = 10 * prefaultInterval
 	// prefaultStepBytes bounds one system call, which blocks changes to the address space.
 	prefaultStepBytes = 2 << 20
 	// The prefaulted range leads the heap by its growth in prefaultLeadIntervals, up to maxPrefaultLeadBytes.
@@ -52,11 +55,19 @@ func prefaultHeap(start, sizeBytes uintptr) {
 		}
 		return total
 	}
+	unchangedCount := 0
 	for peakBytes, offset := readHeapBytes(), uintptr(0); offset+prefaultStepBytes <= sizeBytes; {
-		time.Sleep(prefaultInterval)
+		if unchangedCount++; unchangedCount <= idlePollCount {
+			time.Sleep(prefaultInterval)
+		} else {
+			time.Sleep(idlePrefaultInterval)
+		}
 		heapBytes := readHeapBytes()
 		if heapBytes <= peakBytes {
 			continue
+		}
+		if heapBytes-peakBytes >= prefaultStepBytes/4 {
+			unchangedCount = 0
 		}
 		end := min(heapBytes+min(prefaultLeadIntervals*(heapBytes-peakBytes), maxPrefaultLeadBytes, sizeBytes/32), sizeBytes)
 		for peakBytes, offset = heapBytes, max(offset, heapBytes&^(prefaultStepBytes-1)); offset+prefaultStepBytes <= end; offset += prefaultStepBytes {

@@ -77,6 +77,7 @@ type Engine struct {
 	combiner  combiner
 	// finishedWrites have got their outcomes during the current input.
 	finishedWrites []*callerWrite
+	ticks          tickSchedule
 }
 
 // Start recovers the node's replicas and starts to serve them.
@@ -88,6 +89,7 @@ func Start(config Config) (*Engine, error) {
 		transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), timer: time.AfterFunc(time.Hour, e.handlePacerTimer)}
+	e.ticks.ticker = time.NewTicker(TickInterval)
 	if config.TransferBytesPerSecond == 0 {
 		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
 	}
@@ -128,21 +130,10 @@ func (e *Engine) update(input func()) bool {
 	e.host.Advance()
 	e.emitOutputs()
 	e.reportFinishedWrites()
-	return true
-}
-
-// runTicks relies on time.Ticker dropping the ticks that a paused process misses.
-func (e *Engine) runTicks() {
-	ticker := time.NewTicker(TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			e.update(e.host.Tick)
-		case <-e.stopped:
-			return
-		}
+	if e.host.hasWorkInFlight() {
+		e.ticks.resumeTicks()
 	}
+	return true
 }
 
 // Stop hands over leadership, for as long as ctx and one election timeout allow, and closes the files.
@@ -272,5 +263,8 @@ func (env *engineEnvironment) HandleFrame(from topology.NodeID, frame []byte) {
 }
 
 func (env *engineEnvironment) HandleDisconnect(peer topology.NodeID) {
-	(*Engine)(env).update(func() { env.host.HandleDisconnect(peer) })
+	(*Engine)(env).update(func() {
+		env.ticks.resumeTicks() // An election may follow within a tick.
+		env.host.HandleDisconnect(peer)
+	})
 }

@@ -11,6 +11,9 @@ import (
 const (
 	// leaderQueryTicks is the least interval between leader queries for one shard.
 	leaderQueryTicks = 2
+	// The interval doubles with each query that finds no leader, up to one tick for each nodesPerQueryTick nodes.
+	// That bounds what the replicas of one shard receive when all nodes ask them.
+	nodesPerQueryTick = 10
 	// Repeated queries may start queryFramesPerTick frames on average, and queryBurstFrames at once.
 	queryFramesPerTick = 6
 	queryBurstFrames   = 48
@@ -38,6 +41,7 @@ func (h *Host) queryLeader(shard topology.ShardID, r *route, isAnswerRequired bo
 	nodes := h.options.Placement[shard]
 	switch {
 	case h.groups.find(shard) != nil: // These nodes exchange heartbeats anyway.
+		r.queryIntervalTicks = 0
 		h.askReplicas(shard, r)
 	case isAnswerRequired && !r.isQueryUnanswered && len(nodes) > 0:
 		likelyLeader := r.leader
@@ -80,7 +84,8 @@ func (h *Host) sendQueuedQueries() {
 
 // askReplicas queues a leader query for each replica of shard, and for its last known leader.
 func (h *Host) askReplicas(shard topology.ShardID, r *route) {
-	r.nextQueryTick, r.isQueryUnanswered = h.now+leaderQueryTicks, true
+	r.queryIntervalTicks = max(leaderQueryTicks, min(2*r.queryIntervalTicks, uint64(len(h.peers.byNode)/nodesPerQueryTick)))
+	r.nextQueryTick, r.isQueryUnanswered = h.now+r.queryIntervalTicks, true
 	nodes := h.options.Placement[shard]
 	for _, node := range nodes {
 		h.beginRecord(node, recordLeaderQuery, shard)

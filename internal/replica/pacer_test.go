@@ -29,8 +29,8 @@ func TestRemoteIntervalGrowsOnlyWithDenseTraffic(t *testing.T) {
 		maxDelay, expected   time.Duration
 	}{
 		{100, 1, 500, 25 * time.Millisecond, 3 * time.Millisecond},
-		{4, 1, 1e5, 25 * time.Millisecond, 10 * time.Millisecond},
-		{4, 5, 1e5, 25 * time.Millisecond, 2 * time.Millisecond},
+		{4, 1, 1e5, 25 * time.Millisecond, 20 * time.Millisecond},
+		{4, 5, 1e5, 25 * time.Millisecond, 4 * time.Millisecond},
 		{100, 1, 1e5, 25 * time.Millisecond, 50 * time.Millisecond},
 		{100, 1, 1e5, 0, 0},
 	} {

@@ -11,7 +11,7 @@ import (
 // journal/scale.md has the measurements.
 const (
 	// remoteDelayPerPeer and remoteDelayPerPartRate are for one core. The latter is multiplied by the parts per second.
-	remoteDelayPerPeer     = 2500 * time.Microsecond
+	remoteDelayPerPeer     = 5 * time.Millisecond
 	remoteDelayPerPartRate = 6 * time.Microsecond
 	// maxRemoteWaves limits the interval, in multiples of pacer.maxDelay.
 	maxRemoteWaves   = 2

@@ -35,8 +35,8 @@ type route struct {
 	// confirmation is the value of router.confirmationCount when the leader itself last answered.
 	confirmation uint64
 	// Before trustTick, that answer is too recent for a slow write to suspect the leader.
-	trustTick     uint64
-	nextQueryTick uint64
+	trustTick                         uint64
+	nextQueryTick, queryIntervalTicks uint64
 	// isQueryUnanswered means that no answer has followed the last query; isQueryQueued that the next one waits for the budget.
 	isQueryUnanswered, isQueryQueued bool
 }
@@ -64,6 +64,7 @@ func (h *Host) updateRoute(shard topology.ShardID, info routeInfo, isFromLeader 
 		info.commit = max(info.commit, r.commit)
 	}
 	r.routeInfo, r.isQueryUnanswered = info, false
+	r.queryIntervalTicks, r.nextQueryTick = 0, min(r.nextQueryTick, h.now+leaderQueryTicks)
 	if isFromLeader {
 		h.router.confirmationCount++
 		r.confirmation, r.trustTick = h.router.confirmationCount, h.now+suspectTicks
