@@ -79,9 +79,9 @@ func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 // CreateReplica durably creates an empty replica under an unused ID. If a used
 // replica is in the way, it returns that replica's ID and ErrReplicaExists.
 func (e *Engine) CreateReplica(ctx context.Context, shard topology.ShardID) (id topology.ReplicaID, err error) {
-	err = e.performDurably(ctx, func() error {
-		id, err = e.host.CreateReplica(shard)
-		return err
+	err = e.perform(ctx, func() (condition Condition, err error) {
+		id, condition, err = e.host.CreateReplica(shard)
+		return condition, err
 	})
 	return id, err
 }

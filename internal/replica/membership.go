@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -75,18 +76,35 @@ func (h *Host) recreateGroup(shard topology.ShardID, id topology.ReplicaID) *gro
 }
 
 // CreateReplica makes an empty replica under an ID that has never been used, so
-// it has promised nothing and needs no recovery. The caller waits for AwaitSync
-// before it passes the ID on. Repeating the call returns the same unused replica.
-func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, error) {
+// it has promised nothing and needs no recovery. The caller waits for the Condition
+// before it passes the ID on. Repeating the call after that returns the same unused replica.
+func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, Condition, error) {
 	if g := h.groups.find(shard); g != nil {
 		if g.core.LastIndex() > 0 || g.core.IsRecovering() || len(g.founding.Voters) > 0 {
-			return g.core.ID(), ErrReplicaExists
+			return g.core.ID(), nil, ErrReplicaExists
 		}
-		return g.core.ID(), nil
+		return g.core.ID(), h.AwaitSync(), nil
 	}
-	id := topology.NewReplicaID(h.options.Node, 1+h.options.Random.Uint32N(1<<32-1))
-	_, err := h.createGroup(replicaKey{shard, id}, false)
-	return id, err
+	key := replicaKey{shard, topology.NewReplicaID(h.options.Node, 1+h.options.Random.Uint32N(1<<32-1))}
+	directory := h.groupDirectory(shard, key.id)
+	var opened *store.Store
+	var report store.OpenReport
+	var err error
+	condition := Condition(func() (bool, error) { return false, nil })
+	// A new directory takes several syncs, which must not delay the node's writes.
+	h.env.Run(func() { opened, report, err = store.Open(h.options.FS, directory, h.options.Shared) }, func() {
+		if err == nil && h.groups.find(shard) == nil {
+			h.startGroup(h.newGroup(key, opened, report), false)
+			condition = h.AwaitSync()
+			return
+		}
+		if err == nil {
+			err = errors.New("another replica was created meanwhile")
+			h.deleteStore(shard, opened, directory)
+		}
+		condition = func() (bool, error) { return false, fmt.Errorf("create a replica of shard %d: %w", shard, err) }
+	})
+	return key.id, func() (bool, error) { return condition() }, nil
 }
 
 // ChangeMembership proposes change on the shard's leader.
@@ -163,16 +181,20 @@ func (h *Host) tickRemovals() {
 		if g.store.HasSnapshots() {
 			return false
 		}
-		var err error
-		h.env.Run(func() {
-			g.store.Close()
-			err = h.options.FS.RemoveAll(h.groupDirectory(g.shard, g.core.ID()))
-		}, func() {
-			if err != nil {
-				h.options.Logger.Error("cannot delete a dropped replica; the next start retries", "shard", g.shard, "error", err)
-			}
-		})
+		h.deleteStore(g.shard, g.store, h.groupDirectory(g.shard, g.core.ID()))
 		return true
+	})
+}
+
+func (h *Host) deleteStore(shard topology.ShardID, unused *store.Store, directory string) {
+	var err error
+	h.env.Run(func() {
+		unused.Close()
+		err = h.options.FS.RemoveAll(directory)
+	}, func() {
+		if err != nil {
+			h.options.Logger.Error("cannot delete a dropped replica; the next start retries", "shard", shard, "error", err)
+		}
 	})
 }
 

@@ -136,6 +136,10 @@ func (h *Host) openGroup(key replicaKey) (*replayedGroup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard %d: %w", key.shard, err)
 	}
+	return h.newGroup(key, opened, report), nil
+}
+
+func (h *Host) newGroup(key replicaKey, opened *store.Store, report store.OpenReport) *replayedGroup {
 	if report.Damaged {
 		h.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", key.shard, "cause", report.Cause)
 	}
@@ -148,7 +152,7 @@ func (h *Host) openGroup(key replicaKey) (*replayedGroup, error) {
 	}
 	replayed := &replayedGroup{replicaKey: key, group: g, isDamaged: report.Damaged}
 	replayed.state.Base, replayed.state.Membership = decodeStorePosition(durable)
-	return replayed, nil
+	return replayed
 }
 
 func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {

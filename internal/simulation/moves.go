@@ -106,17 +106,20 @@ func (s *simulation) createLearner(m *move) {
 	shard := m.model.shard
 	m.target.withProcess(func(host *replica.Host) {
 		if m.creator == m.target.process {
-			if m.isCreated, _ = m.isSynced(); m.isCreated {
+			var err error
+			if m.isCreated, err = m.isSynced(); err != nil {
+				m.creator = nil
+			} else if m.isCreated {
 				m.target.isAbandoned = false
 				s.updatePlacement(shard, func(nodes []topology.NodeID) []topology.NodeID { return append(nodes, m.target.id) }, 0)
 			}
 			return
 		}
-		id, err := host.CreateReplica(shard)
+		id, isSynced, err := host.CreateReplica(shard)
 		if errors.Is(err, replica.ErrReplicaExists) {
 			_ = host.DropReplica(shard, id)
 		} else if err == nil {
-			m.added, m.isSynced, m.creator = id, host.AwaitSync(), m.target.process
+			m.added, m.isSynced, m.creator = id, isSynced, m.target.process
 		}
 	})
 }
