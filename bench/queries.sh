@@ -11,7 +11,7 @@
 #   ROUNDS            default: 3
 #   SECONDS_PER_PHASE default: 30. A warm phase lasts twice as long
 #
-# SERVER_CPUS, PORT_BASE and DATA_ROOT are those of run.sh. A cold phase starts with restarted nodes whose files
+# NODES, SERVER_CPUS, PORT_BASE and DATA_ROOT are those of run.sh. A cold phase starts with restarted nodes whose files
 # are not in the page cache. The last phase adds six clients that repeat heavy queries.
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
@@ -89,7 +89,9 @@ repeat_query() {
 
 start_sensorlog
 start_phase history --profile history --backfill-concurrency 32 --warm-up 0s --start "$(date -u -d '-1 hour' +%FT%TZ)"
-finish_phases history
+wait "${client_pids[0]}"
+client_pids=()
+sed -n 's/^backfill/history /p' "$output_directory/history.log"
 # A full hour of the whole fleet would take 15 GB per node, so only a thirtieth of the farms get one.
 subset=(--partitions 30 --partition 1)
 start_phase subset "${subset[@]}" --preload 1h --warm-up 0s --duration 1s
