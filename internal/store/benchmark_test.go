@@ -293,3 +293,21 @@ func BenchmarkOpenWithRecentBatches(b *testing.B) {
 	}
 	b.ReportMetric(float64(readProcessTime()-start)/float64(b.N*shardCount)/1e6, "cpu-ms/shard")
 }
+
+// BenchmarkFullShardQueries reads 10 days of one turbine in the shape that a shard of 250 turbines has: a full
+// segment every two hours, each overlapping its neighbors by late readings.
+func BenchmarkFullShardQueries(b *testing.B) {
+	loader := newShardLoader(b, generator.Config{Profile: "tidy", Seed: 1, Turbines: 1})
+	for loader.applyCommands(1); loader.store.Stats().SegmentCount < 120; {
+		for end := loader.now + 2*segment.Hour; loader.now < end; {
+			for _, command := range loader.generateCommands(16 << 10) {
+				loader.index++
+				loader.store.Apply(loader.index, command)
+			}
+		}
+		loader.store.Seal(Position{Index: loader.index, Term: 1})
+		requireNoError(b, loader.store.Flush())
+	}
+	runQuery(b, "by-day", loader.store, 1, generator.PrimarySensor, querySummaries(row.AllTime, segment.Day))
+	runQuery(b, "all-fields-by-day", loader.store, 1, "", querySummaries(row.AllTime, segment.Day))
+}
