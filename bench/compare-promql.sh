@@ -4,7 +4,7 @@
 # Usage: bench/compare-promql.sh URL URL UNIX_SECONDS [NAME_PATTERN]
 #
 # Both servers need the history profile up to UNIX_SECONDS, and the fleet profile before it. HOUR_TURBINE is a
-# turbine with a full hour (default: t00007). Each aggregation has a new selector, so that no result is cached.
+# turbine with a full hour (default: t00007). UNIQUE becomes a new matcher in each request, so that no result is cached.
 set -euo pipefail
 if (($# < 3)); then
 	sed -n '2,/^set /s/^# \?//p' "$0" >&2
@@ -44,14 +44,14 @@ compare_query() {
 		name, $1, $2, $3, $5, $6, $7, $5 / $1, $4, $8 }'
 }
 
-sensor='wind_speed{turbine="t00000"}' turbine=${HOUR_TURBINE:-t00007}
+sensor='wind_speed{turbine="t00000",UNIQUE}' turbine=${HOUR_TURBINE:-t00007}
 compare_query turbine-latest 100 "$instant" "{turbine=\"$turbine\"}"
 compare_query farm-latest 10 "$instant" '{farm="f001"}'
 compare_query sensor-hour 100 "$instant" "wind_speed{turbine=\"$turbine\"}[1h]"
 compare_query fleet-mean 3 "$instant" 'avg(avg_over_time(wind_speed{UNIQUE}[5m]))'
 compare_query sensor-year 1 "$year" "avg_over_time(${sensor}[1d])"
 # shellcheck disable=SC2016 # $1 is PromQL.
-compare_query turbine-year 10 "$year" 'label_replace(avg_over_time({turbine="t00005"}[1d]), "sensor", "$1", "__name__", "(.*)")'
+compare_query turbine-year 10 "$year" 'label_replace(avg_over_time({turbine="t00005",UNIQUE}[1d]), "sensor", "$1", "__name__", "(.*)")'
 compare_query fleet-year 1 "$year" 'avg(avg_over_time(wind_speed{UNIQUE}[1d]))'
 
 compare_query plain-sensor 1 "$year" "$sensor"
@@ -61,5 +61,5 @@ compare_query farms-by-6h 1 "query_range?start=$((end - 90 * day))&end=$end&step
 compare_query regex 3 "$year" 'max by (turbine) (max_over_time(power{turbine=~"t000[1-6].*",UNIQUE}[1d]))'
 compare_query rate-sensor 1 "$month" "rate(${sensor}[1h])"
 compare_query rate-fleet 1 "$month" 'sum(rate(wind_speed{UNIQUE}[1h]))'
-compare_query quantile 3 "$year" 'quantile_over_time(0.95, power{turbine=~"t000[1-9].*"}[1d])'
-compare_query topk 1 "$year" 'topk(5, avg_over_time(wind_speed{turbine=~"t01.*"}[1d]))'
+compare_query quantile 3 "$year" 'quantile_over_time(0.95, power{turbine=~"t000[1-9].*",UNIQUE}[1d])'
+compare_query topk 1 "$year" 'topk(5, avg_over_time(wind_speed{turbine=~"t01.*",UNIQUE}[1d]))'

@@ -43,6 +43,13 @@ type aggregator struct {
 	groupKey, groupName []byte
 	shardGroups         *groupTable // Those of the current shard, if they are to be cached.
 	cacheQuery          string      // See resultKey.
+
+	// The state of processThroughCache.
+	cacheableBuckets int64
+	recorded         seriesRecords // Unless nil, it takes the buckets in place of the encoder.
+	sendRecorded     func([]Bucket) error
+	recordMemory     reservation
+	recordBuffers    decoderBuffers
 }
 
 func newAggregator(owner *worker) *aggregator {
@@ -53,7 +60,8 @@ func newAggregator(owner *worker) *aggregator {
 		groups:  groupTable{parts: p.parts, memory: reservation{budget: &owner.service.memory}},
 	}
 	a.recentStart = time.Now().UnixNano() - 2*int64(maxDashboardSpan)
-	a.pointMemory.budget = &owner.service.memory
+	a.pointMemory.budget, a.recordMemory.budget = &owner.service.memory, &owner.service.memory
+	a.cacheableBuckets = a.countCacheableBuckets()
 	a.scanner = store.Scanner{VisitReadings: a.addReadings, VisitSummaries: a.addSummaries, MaxWidth: a.chooseRollupWidth(), Omitted: p.parts.listOmittedFields()}
 	return a
 }
@@ -95,7 +103,11 @@ func (a *aggregator) selectGroup(source row.SourceID) {
 	}
 }
 
-func (a *aggregator) aggregateSource(selection catalog.Selection) (err error) {
+func (a *aggregator) aggregateSource(selection catalog.Selection) error {
+	return a.processThroughCache(selection, a.computeBuckets, func(buckets []Bucket) error { return a.encoder.appendBuckets(buckets, a.plan.parts) })
+}
+
+func (a *aggregator) computeBuckets(selection catalog.Selection) (err error) {
 	a.selectGroup(selection.Source)
 	times, bucketing := a.plan.Range, &a.locator.Bucketing
 	switch {
@@ -196,11 +208,16 @@ func (a *aggregator) flushBuckets() error {
 		return nil
 	}
 	a.buckets = buckets[:0]
-	if a.plan.aggregation.Grouping == nil {
-		if err := a.encoder.appendBuckets(buckets, a.plan.parts); err != nil {
-			return err
-		}
-	} else if err := a.addToGroup(a.groupKey, a.groupName, buckets); err != nil {
+	var err error
+	switch {
+	case a.recorded != nil:
+		err = a.recordBuckets(buckets)
+	case a.plan.aggregation.Grouping == nil:
+		err = a.encoder.appendBuckets(buckets, a.plan.parts)
+	default:
+		err = a.addToGroup(a.groupKey, a.groupName, buckets)
+	}
+	if err != nil {
 		return err
 	}
 	return a.charge(bucketCost * len(buckets))

@@ -71,11 +71,12 @@ type shardTask struct {
 
 // execution runs a plan on the local replicas of some shards.
 type execution struct {
-	service *Service
-	plan    *plan
-	account *account
-	sink    resultSink
-	cancel  context.CancelCauseFunc
+	service     *Service
+	plan        *plan
+	account     *account
+	sink        resultSink
+	cancel      context.CancelCauseFunc
+	seriesCount int // Of all tasks, once the header is known.
 
 	// taskMutex guards nextTask, the tasks from that index on, and pins.
 	taskMutex   sync.Mutex
@@ -121,6 +122,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	if answer.seriesCount, err = e.countSeries(first); err != nil {
 		return err
 	}
+	e.seriesCount = answer.seriesCount
 	// A limit refuses a query before the header, never in mid-stream.
 	if len(e.tasks) > 0 && p.isLarge(answer.seriesCount) {
 		defer s.largeQueryCount.Add(-1)

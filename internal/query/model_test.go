@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -357,11 +358,13 @@ func TestAggregatesMatchModel(t *testing.T) {
 // TestRepeatedAggregatesMatchModel exercises the result cache: the range moves, and the data changes in between.
 func TestRepeatedAggregatesMatchModel(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 0))
-	for range 30 {
+	for iteration := range 70 {
 		cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, MemoryBytes: 64 << 20}), model{}
 		written.writeRandomReadings(cluster, random, 1500)
 		request, aggregation := makeRequest(t, `{__name__!=""}`), makeRandomAggregation(random)
-		aggregation.Grouping = cmp.Or(aggregation.Grouping, &query.Grouping{})
+		if aggregation.Grouping = cmp.Or(aggregation.Grouping, &query.Grouping{}); iteration >= 30 {
+			aggregation.Grouping, request.Range = nil, row.TimeRange{Min: origin, Max: origin + 4*day - 1}
+		}
 		for range 25 {
 			switch random.IntN(12) {
 			case 0, 1, 2:
@@ -409,6 +412,16 @@ func TestRepeatedWindowsMatchFirstQuery(t *testing.T) {
 					}
 					return nil
 				})
+			err = errors.Join(err, cluster.Services[0].Windows(t.Context(), makeRequest(t, selector), windows,
+				func(series *query.Series, milliseconds []int64, values *codec.Column) error {
+					for index, millisecond := range milliseconds {
+						key := fmt.Sprint(series.Labels(), millisecond)
+						if values.Kinds[index] != row.KindString && !math.IsNaN(values.Value(index).Float64()) {
+							result[key] = [2]float64{result[key][0] + 1, values.Value(index).Float64()}
+						}
+					}
+					return nil
+				}))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -130,13 +130,18 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 	if err := e.beginRecord(); err != nil {
 		return err
 	}
+	e.page = appendBucketRecord(e.page, buckets, needed)
+	return nil
+}
+
+func appendBucketRecord(page []byte, buckets []Bucket, needed parts) []byte {
 	record := byte(recordBuckets)
 	for index := range buckets {
 		if buckets[index].IsScaled || buckets[index].isIntegralScaled {
 			record = recordScaledBuckets
 		}
 	}
-	page := binary.AppendUvarint(append(e.page, record, byte(needed)), uint64(len(buckets)))
+	page = binary.AppendUvarint(append(page, record, byte(needed)), uint64(len(buckets)))
 	var deltas timestampDeltas
 	for index := range buckets {
 		bucket := &buckets[index]
@@ -169,8 +174,7 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 			page = appendFloats(page, bucket.Integral, bucket.CoveredNanoseconds)
 		}
 	}
-	e.page = page
-	return nil
+	return page
 }
 
 func appendNumber(dst []byte, number rollup.Number) []byte {

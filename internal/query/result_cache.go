@@ -21,8 +21,9 @@ const (
 	workerMemoryDivisor = 4 * 2 * maxWorkers
 )
 
-// resultCache holds each shard's part of recent grouped aggregates. A repeated query reuses the buckets that
-// precede everything written since, so a year-long panel reads only its last day. It is emptied when it is full.
+// resultCache holds each shard's part of recent grouped aggregates, and each source's part of long ungrouped ones.
+// A repeated query reuses the buckets that
+// precede everything written since, so a year-long panel reads only its last day. Eviction is random.
 type resultCache struct {
 	capacityBytes int64
 	mutex         sync.Mutex
@@ -31,8 +32,9 @@ type resultCache struct {
 }
 
 type resultKey struct {
-	generation uint64 // It identifies the shard too.
-	query      string // The encoded plan without its range and limits.
+	generation uint64       // It identifies the shard too.
+	query      string       // The encoded plan without its range and limits.
+	source     row.SourceID // Of an ungrouped query.
 }
 
 // shardResult is immutable once cached.
@@ -40,6 +42,7 @@ type shardResult struct {
 	revision  store.Revision
 	times     row.TimeRange
 	groups    []group // Their buckets ascend.
+	series    seriesRecords
 	sizeBytes int64
 }
 
@@ -59,8 +62,15 @@ func (c *resultCache) storeResult(key resultKey, result *shardResult) {
 	if result.sizeBytes > c.capacityBytes {
 		return
 	}
-	if c.results == nil || c.sizeBytes+result.sizeBytes > c.capacityBytes {
-		c.results, c.sizeBytes = map[resultKey]*shardResult{}, 0
+	if c.results == nil {
+		c.results = map[resultKey]*shardResult{}
+	}
+	for victimKey, victim := range c.results {
+		if c.sizeBytes+result.sizeBytes <= c.capacityBytes {
+			break
+		}
+		c.sizeBytes -= victim.sizeBytes
+		delete(c.results, victimKey)
 	}
 	c.results[key], c.sizeBytes = result, c.sizeBytes+result.sizeBytes
 }
@@ -152,8 +162,8 @@ func (a *aggregator) findWholeBuckets(valid row.TimeRange) row.TimeRange {
 	return valid
 }
 
-// aggregateThroughCache adds the groups of one shard, from the result cache where it can.
-func (a *aggregator) aggregateThroughCache(task *shardTask) error {
+// encodeCacheQuery returns resultKey.query.
+func (a *aggregator) encodeCacheQuery() string {
 	if a.cacheQuery == "" {
 		shape := plan{Request: Request{Selectors: a.plan.Selectors}, operation: a.plan.operation, aggregation: a.plan.aggregation}
 		if windows := a.plan.windows; a.plan.operation == operationWindows {
@@ -161,8 +171,13 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 		}
 		a.cacheQuery = string(appendRequest(nil, &shape, assignment{}))
 	}
+	return a.cacheQuery
+}
+
+// aggregateThroughCache adds the groups of one shard, from the result cache where it can.
+func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range}
-	key := resultKey{result.revision.Generation, a.cacheQuery}
+	key := resultKey{generation: result.revision.Generation, query: a.encodeCacheQuery()}
 	recorded := &groupTable{parts: a.plan.parts, memory: reservation{budget: &a.service.memory}}
 	a.shardGroups = recorded
 	defer recorded.memory.release()

@@ -63,7 +63,16 @@ func newWindower(owner *aggregator) *windower {
 	return w
 }
 
-func (w *windower) evaluateSource(selection catalog.Selection) (err error) {
+func (w *windower) evaluateSource(selection catalog.Selection) error {
+	return w.processThroughCache(selection, w.computeWindows, func(buckets []Bucket) error {
+		for index := range buckets {
+			w.appendResult(buckets[index].Start, makeFloat(buckets[index].Sum))
+		}
+		return w.flushOutput()
+	})
+}
+
+func (w *windower) computeWindows(selection catalog.Selection) (err error) {
 	w.selectGroup(selection.Source)
 	windows, times := &w.plan.windows, w.plan.Range
 	switch {
@@ -172,10 +181,14 @@ func (w *windower) addWindow(field row.FieldIndex, _ int64, summary *rollup.Summ
 	return w.charge(bucketCost)
 }
 
+func (w *windower) appendResult(millisecond int64, result rollup.Number) {
+	w.timestamps = append(w.timestamps, millisecond)
+	w.values.Kinds, w.values.Bits = append(w.values.Kinds, result.Kind), append(w.values.Bits, result.Bits)
+}
+
 func (w *windower) emitValue(millisecond int64, result rollup.Number) error {
-	if w.plan.aggregation.Grouping == nil {
-		w.timestamps = append(w.timestamps, millisecond)
-		w.values.Kinds, w.values.Bits = append(w.values.Kinds, result.Kind), append(w.values.Bits, result.Bits)
+	if w.plan.aggregation.Grouping == nil && w.recorded == nil {
+		w.appendResult(millisecond, result)
 	} else if rollup.IsNumeric(result.Kind, result.Bits) {
 		w.appendBucket(millisecond).SetReading(millisecond, result)
 	}
