@@ -88,8 +88,12 @@ func Start(config Config) (*Engine, error) {
 		shared:    store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now, Logger: config.Logger}),
 		transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
-	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), timer: time.AfterFunc(time.Hour, e.handlePacerTimer)}
-	e.ticks.ticker = time.NewTicker(TickInterval)
+	alarm, err := newAlarm()
+	if err != nil {
+		return nil, err
+	}
+	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), alarm: alarm}
+	e.ticks.due = TickInterval
 	if config.TransferBytesPerSecond == 0 {
 		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
 	}
@@ -104,9 +108,10 @@ func Start(config Config) (*Engine, error) {
 		WorkerCount: min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
 		WAL:         wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
 	}, (*engineEnvironment)(e))
-	e.host = host
+	e.host, e.isStopped = host, err != nil
 	e.mutex.Unlock()
 	if err != nil {
+		alarm.close()
 		return nil, err
 	}
 	if config.Registerer != nil {
@@ -115,7 +120,7 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
 	config.Transport.HandleExchange(readStatePath, e.serveReadStates)
 	config.Transport.SetReceiver((*engineEnvironment)(e))
-	e.jobs.Go(e.runTicks)
+	e.jobs.Go(func() { alarm.run(e.handleAlarm) })
 	return e, nil
 }
 
@@ -130,9 +135,6 @@ func (e *Engine) update(input func()) bool {
 	e.host.Advance()
 	e.emitOutputs()
 	e.reportFinishedWrites()
-	if e.host.hasWorkInFlight() {
-		e.ticks.resumeTicks()
-	}
 	return true
 }
 
@@ -151,6 +153,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 	if !isFirstCall {
 		return nil
 	}
+	e.pacer.alarm.close()
 	finished := make(chan error, 1)
 	go func() {
 		e.jobs.Wait()
@@ -264,7 +267,7 @@ func (env *engineEnvironment) HandleFrame(from topology.NodeID, frame []byte) {
 
 func (env *engineEnvironment) HandleDisconnect(peer topology.NodeID) {
 	(*Engine)(env).update(func() {
-		env.ticks.resumeTicks() // An election may follow within a tick.
+		env.ticks.resumeTicks(env.pacer.now()) // An election may follow within a tick.
 		env.host.HandleDisconnect(peer)
 	})
 }

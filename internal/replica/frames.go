@@ -277,7 +277,7 @@ func (h *Host) handleFrame(origin, relay *peer, frame []byte) error {
 	from, path := origin.node, framePath{incarnation, relay}
 	isInOrder := sequence > h.peers.receivedSequences[path]
 	isSuperseded := sequence < h.peers.resendSequences[incarnation]
-	hasProposals := false
+	hasProposals, hasEntries := false, false
 	for decoder.Len() > 0 {
 		kind, shard := decoder.Byte(), topology.ShardID(decoder.Uvarint())
 		switch kind {
@@ -286,13 +286,13 @@ func (h *Host) handleFrame(origin, relay *peer, frame []byte) error {
 			message.Decode(&decoder, from, h.options.Node)
 			if validateCommands(&decoder, message.Entries); decoder.Err() == nil {
 				h.handleMessage(shard, message)
+				hasEntries = hasEntries || len(message.Entries) > 0
 			}
 			clear(message.Entries)
 		case recordProposal:
 			if p := decodeProposal(&decoder, from, shard); decoder.Err() == nil && isInOrder {
 				if !hasProposals {
 					hasProposals, h.peers.receivedSequences[path] = true, sequence
-					h.hasPeerProposals = h.hasPeerProposals || from != h.options.Node
 					h.setReplyPath(origin, relay)
 				}
 				if isSuperseded { // A resend on another path has overtaken it.
@@ -324,6 +324,13 @@ func (h *Host) handleFrame(origin, relay *peer, frame []byte) error {
 		default:
 			decoder.Fail()
 		}
+	}
+	if hasProposals && from != h.options.Node {
+		h.hasPeerProposals = true
+		h.proposers.recordArrival(origin, h.now)
+	}
+	if hasEntries {
+		h.appenders.recordArrival(origin, h.now)
 	}
 	return decoder.Err()
 }

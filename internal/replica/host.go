@@ -96,6 +96,8 @@ type Host struct {
 	unsentBytes, unsyncedBytes int
 	// hasPeerProposals is set when a proposal arrives from another node.
 	hasPeerProposals bool
+	// proposers and appenders are the peers that send proposals and entries.
+	proposers, appenders contributors
 }
 
 // Tick advances the logical clock.

@@ -10,6 +10,8 @@ import "time"
 const (
 	// stepDelay is how long a frame waits for the rest of a wave. A sync waits twice as long.
 	stepDelay = time.Millisecond
+	// In a small cluster a step starts as soon as its peers have contributed, and so can wait this many times as long for a late one.
+	lateStepFactor = 4
 	// The waves of many nodes do not coincide, so a step waits stepDelayPerWriter for each
 	// peer with writes in flight, up to a share of pacer.maxDelay: journal/scale.md.
 	stepDelayPerWriter = 200 * time.Microsecond
@@ -29,9 +31,10 @@ const (
 type pacer struct {
 	maxDelay time.Duration
 	origin   time.Time
-	timer    *time.Timer
+	alarm    *alarm
 	// The due times are zero while nothing waits.
-	timerDue, releaseDue, sendDue, syncDue time.Duration
+	alarmDue, releaseDue time.Duration
+	send, sync           step
 
 	held        []*callerWrite
 	heldBytes   int
@@ -45,6 +48,14 @@ type pacer struct {
 	busyUntil time.Duration
 	syncCount uint64
 	remote    remotePacer
+}
+
+// step is the wait before frames are sent or a sync starts.
+type step struct {
+	due time.Duration
+	// lastEnd is when the step last carried commands. isWave means that it did so, or waits to, after a pause.
+	lastEnd time.Duration
+	isWave  bool
 }
 
 type holdSample struct{ waveCount, writeCount, lateCount int }
@@ -75,6 +86,9 @@ func (e *Engine) holdWrite(write *callerWrite) {
 func (e *Engine) releaseWrites(now time.Duration) bool {
 	h, p := e.host, &e.pacer
 	isFollowing := h.hasPeerProposals && now >= p.releaseDue-p.maxDelay/2
+	if h.hasPeerProposals && len(p.held) == 0 && now >= p.lastRelease+p.maxDelay/2 {
+		p.lastRelease = now // The next write joins the peer's next wave.
+	}
 	h.hasPeerProposals = false
 	isDue := p.remote.isWaveDue(now, p.maxDelay, now >= p.releaseDue || isFollowing)
 	if len(p.held) == 0 || !isDue && p.heldBytes < waveBytes {
@@ -119,37 +133,45 @@ func (e *Engine) startHeldWrites() {
 	h.Advance()
 }
 
-// emitOutputs releases, sends and syncs what is due, and sets the timer for the rest.
+// emitOutputs releases, ticks, sends and syncs what is due, and sets the alarm for the rest.
 func (e *Engine) emitOutputs() {
 	h, p := e.host, &e.pacer
 	now := p.now()
 	hasReleased := e.releaseWrites(now)
+	due := e.tickIfDue(now, hasReleased)
 	var delay time.Duration
 	if h.countConcurrentWrites() >= minWaveWrites {
 		delay = computeStepDelay(len(h.peers.writers), p.maxDelay)
 	}
-	if h.CanSync() && isStepDue(&p.syncDue, now, 2*delay, h.unsyncedBytes) {
-		h.StartSync()
-	}
+	sendDelay := delay
 	if p.syncCount != h.persistence.syncCount { // The acknowledgments of a sync are a whole wave already.
-		p.syncCount, delay = h.persistence.syncCount, 0
+		p.syncCount, sendDelay = h.persistence.syncCount, 0
 	}
-	if h.hasGroupFrames() && isStepDue(&p.sendDue, now, delay, h.unsentBytes) {
+	if h.hasGroupFrames() && e.isSendDue(now, sendDelay) {
 		h.sendGroupFrames()
 	} else if hasReleased {
 		h.sendQueuedFrames()
 	}
+	if h.CanSync() && e.isStepDue(&p.sync, &h.appenders, now, 2*delay, h.unsyncedBytes, h.unsentBytes == 0) {
+		h.StartSync()
+	}
 	remoteDue := e.emitRemoteFrames(now, hasReleased)
-	due := p.timerDue
-	for _, stepDue := range [...]time.Duration{p.releaseDue, p.sendDue, p.syncDue, remoteDue} {
-		if stepDue > now && (due == 0 || stepDue < due) {
-			due = stepDue
+	for _, stepDue := range [...]time.Duration{p.releaseDue, p.send.due, p.sync.due, remoteDue} {
+		if stepDue > now {
+			due = min(due, stepDue)
 		}
 	}
-	if due != p.timerDue {
-		p.timerDue = due
-		p.timer.Reset(due - now)
+	if due != p.alarmDue {
+		p.alarmDue = due
+		p.alarm.set(due - now)
 	}
+}
+
+// isSendDue lets a wave's results leave at once. Other frames without commands wait for the acknowledgments of a sync, if one is coming.
+func (e *Engine) isSendDue(now, delay time.Duration) bool {
+	h := e.host
+	isReady := h.unsentBytes > 0 || !h.persistence.isInFlight && h.unsyncedBytes == 0
+	return e.isStepDue(&e.pacer.send, &h.proposers, now, delay, h.unsentBytes, isReady)
 }
 
 func computeStepDelay(writerCount int, maxDelay time.Duration) time.Duration {
@@ -157,17 +179,29 @@ func computeStepDelay(writerCount int, maxDelay time.Duration) time.Duration {
 }
 
 // isStepDue starts the wait of a step that has none, and ends it once delay has passed or enough bytes wait.
-func isStepDue(due *time.Duration, now, delay time.Duration, waitingBytes int) bool {
-	if *due == 0 {
-		*due = now + delay
+// The step of a wave waits longer, but only until it isReady and its contributors have arrived.
+func (e *Engine) isStepDue(s *step, peers *contributors, now, delay time.Duration, waitingBytes int, isReady bool) bool {
+	tick, maxDelay := e.host.now, e.pacer.maxDelay
+	if s.due == 0 && waitingBytes > 0 {
+		s.isWave = now >= s.lastEnd+maxDelay/2
 	}
-	if delay > 0 && now < *due && waitingBytes < stepBytes {
+	isWave := s.isWave && !e.host.proposers.isCrowded(tick) && !e.host.appenders.isCrowded(tick)
+	if s.due == 0 {
+		if s.due = now + delay; isWave {
+			s.due = now + max(delay, min(lateStepFactor*delay, maxDelay/4))
+		}
+	}
+	isComplete := isWave && isReady && (waitingBytes == 0 || peers.haveAllArrived(tick))
+	if delay > 0 && now < s.due && waitingBytes < stepBytes && !isComplete {
 		return false
 	}
-	*due = 0
+	if s.due = 0; waitingBytes > 0 {
+		s.lastEnd = now
+		peers.endStep(tick)
+	}
 	return true
 }
 
-func (e *Engine) handlePacerTimer() {
-	e.update(func() { e.pacer.timerDue = 0 })
+func (e *Engine) handleAlarm() {
+	e.update(func() { e.pacer.alarmDue = 0 })
 }

@@ -6,10 +6,13 @@ import "time"
 // idle for idleDelayTicks wakes once per heartbeat, and then runs the ticks since the last one.
 const idleDelayTicks = 2 * ticksPerSecond
 
+// tickTolerance is how far a tick may move to share a wake-up and frames with a wave.
+const tickTolerance = TickInterval / 2
+
 // tickSchedule drives the Host's clock.
 type tickSchedule struct {
-	// ticker drops the ticks that a paused process misses.
-	ticker *time.Ticker
+	// due counts from pacer.origin.
+	due time.Duration
 	// idleTickCount counts the consecutive ticks at which the Host was idle.
 	idleTickCount uint64
 }
@@ -17,26 +20,38 @@ type tickSchedule struct {
 func (s *tickSchedule) isCoalescing() bool { return s.idleTickCount >= idleDelayTicks }
 
 // resumeTicks returns to one wake-up per tick.
-func (s *tickSchedule) resumeTicks() {
+func (s *tickSchedule) resumeTicks(now time.Duration) {
 	if s.isCoalescing() {
-		s.ticker.Reset(TickInterval)
+		s.due = min(s.due, now+TickInterval)
 	}
 	s.idleTickCount = 0
 }
 
-func (e *Engine) runTicks() {
-	defer e.ticks.ticker.Stop()
-	for {
-		select {
-		case <-e.ticks.ticker.C:
-			e.update(e.advanceClock)
-		case <-e.stopped:
-			return
-		}
+// tickIfDue returns the time by which it must be called again. It drops the ticks that a paused process has missed.
+func (e *Engine) tickIfDue(now time.Duration, hasReleased bool) time.Duration {
+	s := &e.ticks
+	if e.host.hasWorkInFlight() {
+		s.resumeTicks(now)
 	}
+	if now >= e.findLatestTickTime() || hasReleased && now >= s.due-tickTolerance {
+		e.advanceClock(now)
+		interval := TickInterval
+		if s.isCoalescing() {
+			interval *= heartbeatTicks
+		}
+		s.due = max(s.due+interval, now+tickTolerance)
+	}
+	return e.findLatestTickTime()
 }
 
-func (e *Engine) advanceClock() {
+func (e *Engine) findLatestTickTime() time.Duration {
+	if latest := e.ticks.due + tickTolerance; len(e.pacer.held) > 0 && e.pacer.releaseDue <= latest {
+		return latest
+	}
+	return e.ticks.due
+}
+
+func (e *Engine) advanceClock(now time.Duration) {
 	h, s := e.host, &e.ticks
 	if s.isCoalescing() {
 		for range heartbeatTicks - 1 {
@@ -44,11 +59,12 @@ func (e *Engine) advanceClock() {
 			h.Advance()
 		}
 	}
-	if h.Tick(); !h.isIdle() {
-		s.resumeTicks()
-	} else if s.idleTickCount++; s.idleTickCount == idleDelayTicks {
-		s.ticker.Reset(heartbeatTicks * TickInterval)
+	if h.Tick(); h.isIdle() {
+		s.idleTickCount++
+	} else {
+		s.resumeTicks(now)
 	}
+	h.Advance()
 }
 
 // hasWorkInFlight reports whether a write, a sync or a download is waiting, or a write has just passed this node.
