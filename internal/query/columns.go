@@ -3,41 +3,59 @@ package query
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
+// viewBytes returns the memory of elements.
+func viewBytes[Element int64 | uint64 | row.Kind](elements []Element) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(Element(0))))
+}
+
+// convertByteOrder converts between native and little-endian words, in place.
+func convertByteOrder(words []byte) {
+	for offset := 0; cpu.IsBigEndian && offset < len(words); offset += 8 {
+		slices.Reverse(words[offset : offset+8])
+	}
+}
+
 // appendWords appends little-endian words. A fixed width costs more bytes than varints, and a tenth of their time.
 func appendWords[Word int64 | uint64](dst []byte, words []Word) []byte {
-	start := len(dst)
-	dst = slices.Grow(dst, 8*len(words))[:start+8*len(words)]
-	for index, word := range words {
-		binary.LittleEndian.PutUint64(dst[start+8*index:], uint64(word))
-	}
+	dst = append(dst, viewBytes(words)...)
+	convertByteOrder(dst[len(dst)-8*len(words):])
 	return dst
+}
+
+// areNumbers reports whether every kind is below row.KindString. It tests eight at a time.
+func areNumbers(kinds []byte) bool {
+	const ones = 0x01010101_01010101
+	var flags uint64
+	for ; len(kinds) >= 8; kinds = kinds[8:] {
+		word := binary.LittleEndian.Uint64(kinds)
+		flags |= word | (word + (0x80-uint64(row.KindString))*ones)
+	}
+	return flags&(0x80*ones) == 0 && (len(kinds) == 0 || slices.Max(kinds) < byte(row.KindString))
 }
 
 // decodeWords returns count words in dst's memory, or none if the input is too short.
 func decodeWords[Word int64 | uint64](dst []Word, decoder *wire.Decoder, count int) []Word {
 	encoded := decoder.FixedBytes(8 * count)
 	dst = slices.Grow(dst[:0], len(encoded)/8)[:len(encoded)/8]
-	for index := range dst {
-		dst[index] = Word(binary.LittleEndian.Uint64(encoded[8*index:]))
-	}
+	copy(viewBytes(dst), encoded)
+	convertByteOrder(viewBytes(dst))
 	return dst
 }
 
 // appendColumn appends the kinds of the values [start, end), their bits, and then the text of each string.
 func appendColumn(dst []byte, values *codec.Column, start, end int) []byte {
-	kinds, offset := values.Kinds[start:end], len(dst)
-	dst = slices.Grow(dst, len(kinds))[:offset+len(kinds)]
-	hasStrings := false
-	for index, kind := range kinds {
-		dst[offset+index], hasStrings = byte(kind), hasStrings || kind == row.KindString
-	}
-	dst = appendWords(dst, values.Bits[start:end])
+	kinds := viewBytes(values.Kinds[start:end])
+	dst = appendWords(append(dst, kinds...), values.Bits[start:end])
+	hasStrings := !areNumbers(kinds)
 	for index := start; index < end && hasStrings; index++ {
 		if values.Kinds[index] == row.KindString {
 			dst = wire.AppendBytes(dst, values.Value(index).Text)
@@ -54,9 +72,11 @@ func decodeColumn(dst *codec.Column, decoder *wire.Decoder, count int) {
 		return
 	}
 	dst.Kinds = slices.Grow(dst.Kinds, count)[:count]
+	if copy(viewBytes(dst.Kinds), kinds); areNumbers(kinds) {
+		return
+	}
 	for index, encoded := range kinds {
-		kind := row.Kind(encoded)
-		if dst.Kinds[index] = kind; kind == row.KindString {
+		if kind := row.Kind(encoded); kind == row.KindString {
 			dst.Bits[index] = dst.AppendText(decoder.Bytes())
 		} else if kind > row.KindString {
 			decoder.Fail()

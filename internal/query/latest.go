@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -69,7 +70,7 @@ func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestR
 		page, e.names = appendStrings(append(page, recordNames), string(names)), names
 	}
 	timestamps := latest.Timestamps[start:end]
-	if !slices.ContainsFunc(timestamps, func(timestamp int64) bool { return timestamp != timestamps[0] }) {
+	if bytes.Equal(viewBytes(timestamps[1:]), viewBytes(timestamps[:len(timestamps)-1])) {
 		timestamps = timestamps[:1]
 	}
 	page = appendWords(binary.AppendUvarint(append(page, recordLatest), uint64(len(timestamps))), timestamps)
@@ -104,8 +105,12 @@ func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
 	}
 	latest.FirstOrdinal, latest.NamesOrdinal, latest.Key = d.series.Ordinal+1, d.namesOrdinal, d.series.Key
 	latest.Timestamps = decodeWords(latest.Timestamps, decoder, timestampCount)
-	for len(latest.Timestamps) > 0 && len(latest.Timestamps) < count {
-		latest.Timestamps = append(latest.Timestamps, latest.Timestamps[0])
+	if len(latest.Timestamps) == 1 {
+		timestamps := slices.Grow(latest.Timestamps, count)[:count]
+		for index := range timestamps {
+			timestamps[index] = timestamps[0]
+		}
+		latest.Timestamps = timestamps
 	}
 	decodeColumn(&latest.Values, decoder, count)
 	d.series.Ordinal += count

@@ -31,6 +31,10 @@ type shardMatch struct {
 	selections  []catalog.Selection // Nil if they were too many to retain.
 }
 
+func (m *shardMatch) holdsSelections(version catalogVersion) bool {
+	return m.version == version && (m.selections != nil || m.seriesCount == 0)
+}
+
 // catalogVersion identifies a store and the definitions of its catalog, which only grow.
 type catalogVersion struct {
 	generation  uint64
@@ -50,20 +54,20 @@ type selectionCache struct {
 	sizeBytes     int64
 }
 
-// findMatches returns the matches under key, or nil unless they are of the tasks' catalogs.
-func (c *selectionCache) findMatches(key []byte, tasks []shardTask) *matchedSeries {
+func (c *selectionCache) findMatches(key []byte) *matchedSeries {
 	c.mutex.Lock()
-	cached := c.matches[string(key)]
-	c.mutex.Unlock()
-	if cached == nil {
-		return nil
-	}
+	defer c.mutex.Unlock()
+	return c.matches[string(key)]
+}
+
+// isCurrent reports whether m, which may be nil, is of the tasks' catalogs.
+func (m *matchedSeries) isCurrent(tasks []shardTask) bool {
 	for index := range tasks {
-		if cached.shards[index].version != readCatalogVersion(tasks[index].snapshot) {
-			return nil
+		if m == nil || m.shards[index].version != readCatalogVersion(tasks[index].snapshot) {
+			return false
 		}
 	}
-	return cached
+	return true
 }
 
 func (c *selectionCache) storeMatches(key []byte, matched *matchedSeries) {
@@ -84,20 +88,22 @@ func (c *selectionCache) storeMatches(key []byte, matched *matchedSeries) {
 // matchSeries returns the query's series in the shard of each task.
 func (e *execution) matchSeries(w *worker) (*matchedSeries, error) {
 	if len(e.tasks) <= 1 {
-		return e.searchCatalogs(w)
+		return e.searchCatalogs(w, nil)
 	}
 	key := appendSelectors(binary.AppendUvarint(make([]byte, 0, 256), uint64(len(e.tasks))), e.plan.Selectors)
-	if cached := e.service.selections.findMatches(key, e.tasks); cached != nil {
+	cached := e.service.selections.findMatches(key)
+	if cached.isCurrent(e.tasks) {
 		return cached, e.plan.checkSeriesCount(cached.seriesCount)
 	}
-	matched, err := e.searchCatalogs(w)
+	matched, err := e.searchCatalogs(w, cached)
 	if err == nil {
 		e.service.selections.storeMatches(key, matched)
 	}
 	return matched, err
 }
 
-func (e *execution) searchCatalogs(w *worker) (matched *matchedSeries, err error) {
+// searchCatalogs copies from previous, unless that is nil, the shards whose catalogs have not changed.
+func (e *execution) searchCatalogs(w *worker, previous *matchedSeries) (matched *matchedSeries, err error) {
 	defer w.close(&err)
 	if err = w.pacer.resume(w.ctx); err != nil {
 		return nil, err
@@ -108,13 +114,20 @@ func (e *execution) searchCatalogs(w *worker) (matched *matchedSeries, err error
 	for index, task := range e.tasks {
 		shard, start, isRetained := &matched.shards[index], len(selections), true
 		shard.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
-		err = w.selectSources(task.snapshot.Catalog(), func(selection catalog.Selection) error {
+		addSelection := func(selection catalog.Selection) error {
 			if isRetained = isRetained && len(selections) < maxRetainedSelections && len(fields) < maxRetainedFields; isRetained {
 				selections = append(selections, selection.Retain(&fields))
 			}
 			shard.seriesCount += len(selection.Fields)
 			return e.plan.checkSeriesCount(matched.seriesCount + shard.seriesCount)
-		})
+		}
+		if previous == nil || !previous.shards[index].holdsSelections(shard.version) {
+			err = w.selectSources(task.snapshot.Catalog(), addSelection)
+		} else {
+			for reused := previous.shards[index].selections; len(reused) > 0 && err == nil; reused = reused[1:] {
+				err = addSelection(reused[0])
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
