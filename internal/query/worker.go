@@ -34,6 +34,8 @@ type worker struct {
 	catalog  *catalog.Catalog
 	reader   *store.Reader
 	source   row.SourceID
+	// prefetchedCount is the number of sources, from the current one on, that prefetchLatest has covered.
+	prefetchedCount int
 
 	aggregator *aggregator
 	windower   *windower
@@ -166,6 +168,7 @@ func (w *worker) processSources(task *shardTask) (err error) {
 		return w.selectSources(w.catalog, w.processSource)
 	}
 	for index := 0; index < len(task.selections) && err == nil; index++ {
+		w.prefetchSources(task, index)
 		err = w.processSource(task.selections[index])
 	}
 	return err

@@ -64,6 +64,13 @@ func (m *boundedMap[Key, Entry]) findEntry(key Key, entryBytes, capacityBytes in
 	return entry
 }
 
+// lookUpEntry returns the entry of key, or nil.
+func (m *boundedMap[Key, Entry]) lookUpEntry(key Key) *Entry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.entries[key]
+}
+
 func (m *boundedMap[Key, Entry]) addBytes(count int) {
 	if count != 0 {
 		m.mutex.Lock()
@@ -99,6 +106,7 @@ func (v *memtableView) listNewRows(dst []rowEntry, newest, last uint32, limit in
 		dst = append(dst, rowEntry{number: number})
 	}
 	slices.Reverse(dst)
+	v.prefetchRows(dst)
 	v.loadTimestamps(dst)
 	return dst, true
 }

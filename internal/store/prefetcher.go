@@ -1,0 +1,185 @@
+package store
+
+import (
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// PrefetchSources is the number of sources that a Prefetcher takes at a time.
+const PrefetchSources = 32
+
+const (
+	prefetchedRowBytes = 256
+	// maxPrefetchedRows bounds the new rows of one source, and maxPrefetchedArrayBytes each array of an entry.
+	maxPrefetchedRows       = 8
+	maxPrefetchedArrayBytes = 1024
+)
+
+// Prefetcher loads the cached state and the new rows of some sources into the processor's cache. Reading one source
+// is a chain of about ten dependent cache misses. Taking each step for many sources at once overlaps them.
+// It affects speed only. The snapshots must not be released between AddSource and the next prefetch.
+type Prefetcher struct {
+	items [PrefetchSources]prefetchItem
+	count int
+}
+
+type prefetchItem struct {
+	snapshot  *Snapshot
+	view      *memtableView
+	selection catalog.Selection
+	entry     *latestEntry
+	window    *window
+	// The rows after last, through number, are still to be loaded.
+	number, last uint32
+	link         *rowLink
+}
+
+// AddSource requires IsFull to be false.
+func (p *Prefetcher) AddSource(snapshot *Snapshot, selection catalog.Selection) {
+	p.items[p.count] = prefetchItem{snapshot: snapshot, view: snapshot.findActiveView(), selection: selection}
+	p.count++
+}
+
+// IsFull reports whether PrefetchSources sources were added since the last prefetch.
+func (p *Prefetcher) IsFull() bool { return p.count == len(p.items) }
+
+func prefetchSlice[Element any](elements []Element) {
+	var zero Element
+	prefetch(unsafe.Pointer(unsafe.SliceData(elements)), min(len(elements)*int(unsafe.Sizeof(zero)), maxPrefetchedArrayBytes))
+}
+
+func prefetchValue[Value any](value *Value) {
+	prefetch(unsafe.Pointer(value), int(unsafe.Sizeof(*value)))
+}
+
+// PrefetchLatest prepares Reader.Latest for the added sources.
+func (p *Prefetcher) PrefetchLatest() {
+	items := p.findNewestRows()
+	for i := range items {
+		item := &items[i]
+		prefetchSlice(item.snapshot.Catalog().SourceKey(item.selection.Source))
+	}
+	for i := range items {
+		item := &items[i]
+		if item.entry = item.snapshot.cache.latest.lookUpEntry(item.selection.Source); item.entry != nil {
+			prefetchValue(item.entry)
+		}
+	}
+	for i := range items {
+		item := &items[i]
+		if entry := item.entry; entry != nil && entry.mutex.TryLock() {
+			prefetchSlice(entry.timestamps)
+			prefetchSlice(entry.values.Kinds)
+			prefetchSlice(entry.values.Bits)
+			prefetchSlice(entry.sortedFields)
+			if !entry.wasDense || entry.position.rowCount == item.number {
+				item.startAfter(entry.position)
+			}
+			entry.mutex.Unlock()
+		}
+	}
+	p.prefetchRows()
+}
+
+// PrefetchWindows prepares Reader.Summarize for the added sources, which belong to one snapshot.
+func (p *Prefetcher) PrefetchWindows() {
+	items := p.findNewestRows()
+	if len(items) == 0 {
+		return
+	}
+	shard := items[0].snapshot.store.shared.windows.findShard(items[0].snapshot.cache.id)
+	shard.mutex.Lock()
+	for i := range items {
+		item := &items[i]
+		if item.window = shard.windows[segment.MakeSeriesID(item.selection.Source, item.selection.Fields[0])]; item.window != nil {
+			prefetchValue(item.window)
+		}
+	}
+	shard.mutex.Unlock()
+	for i := range items {
+		item := &items[i]
+		if w := item.window; w == nil {
+			item.last = item.number
+		} else if w.mutex.TryLock() {
+			count := len(w.timestamps)
+			start := min(w.lastStart, count)
+			w.prefetchReadings(start, min(count, max(start, w.coreStart)))
+			w.prefetchReadings(max(w.coreEnd, count-minCoreReadings, 0), count)
+			item.startAfter(w.position)
+			w.mutex.Unlock()
+		}
+	}
+	p.prefetchRows()
+}
+
+func (w *window) prefetchReadings(start, end int) {
+	prefetchSlice(w.timestamps[start:end])
+	prefetchSlice(w.values.Kinds[start:end])
+	prefetchSlice(w.values.Bits[start:end])
+}
+
+// findNewestRows selects the newest row of each source.
+func (p *Prefetcher) findNewestRows() []prefetchItem {
+	items := p.items[:p.count]
+	for i := range items {
+		item := &items[i]
+		if item.number = item.view.findNewestRow(item.selection.Source); item.number > 0 {
+			item.last = item.number - 1
+		}
+	}
+	return items
+}
+
+func (item *prefetchItem) startAfter(position searchPosition) {
+	if item.last = 0; position.first == item.view.table.first {
+		item.last = position.rowCount
+	}
+}
+
+// prefetchRows follows all chains in step, and empties the prefetcher.
+func (p *Prefetcher) prefetchRows() {
+	items := p.items[:p.count]
+	for range maxPrefetchedRows {
+		remaining := items[:0]
+		for i := range items {
+			if item := &items[i]; item.number > item.last {
+				item.link = item.view.table.links.at(item.number)
+				prefetchValue(item.link)
+				remaining = append(remaining, *item)
+			}
+		}
+		items = remaining
+		for i := range items {
+			prefetchValue(items[i].view.table.commands.at(items[i].link.command))
+		}
+		for i := range items {
+			item := &items[i]
+			prefetchSlice(item.view.locateRow(item.link, prefetchedRowBytes))
+			item.number = item.link.previous
+		}
+	}
+	clear(p.items[:p.count])
+	p.count = 0
+}
+
+// prefetchRows takes the first rows of a list, whose links are loaded.
+func (v *memtableView) prefetchRows(entries []rowEntry) {
+	const limit = 256
+	if entries = entries[:min(len(entries), limit)]; len(entries) < 2 {
+		return
+	}
+	for _, entry := range entries {
+		prefetchValue(v.table.commands.at(v.table.links.at(entry.number).command))
+	}
+	for _, entry := range entries {
+		prefetchSlice(v.locateRow(v.table.links.at(entry.number), prefetchedRowBytes))
+	}
+}
+
+// locateRow returns up to sizeBytes from the start of a row, without reading it.
+func (v *memtableView) locateRow(link *rowLink, sizeBytes int) []byte {
+	rest := (*v.table.commands.at(link.command))[link.offset:]
+	return rest[:min(len(rest), sizeBytes)]
+}
