@@ -79,6 +79,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
 	}
 	c.reader = bufio.NewReader(c.input)
+	disableLoopbackPacing(socket)
 	return c
 }
 
