@@ -15,6 +15,9 @@ const (
 	minCommitTime = 2 * time.Second
 	// minQueueTime is how long a request may wait in a queue even after a slow upload.
 	minQueueTime = 250 * time.Millisecond
+	// Up to maxSmallRequests uncompressed requests of maxSmallRequestBytes bypass the queue. They add little
+	// to the window, and would otherwise wait while large requests for a shard that has just failed fill it.
+	maxSmallRequests, maxSmallRequestBytes = 256, 1 << 10
 	// A refusal costs about 0.15 ms, mostly to receive the body. Beyond refusalsPerProcessor
 	// per second, refusals wait for up to maxRefusalDelay, which slows a storm of retries.
 	refusalsPerProcessor = 1000
@@ -31,6 +34,7 @@ type admission struct {
 	// Every request passes live before it is parsed. Backfill also passes backfill before it is submitted.
 	live, backfill            *waitQueue
 	backfillWriteCount        atomic.Int64 // In the engine.
+	smallRequestCount         atomic.Int64
 	parseSlots, backfillSlots chan struct{}
 	refusals                  *rate.Limiter
 }
@@ -68,6 +72,13 @@ func (a *admission) paceRefusal(start time.Time) {
 func (r *reservation) findQueueDeadline(now time.Time) time.Time {
 	remaining := r.deadline.Sub(now)
 	return now.Add(max(remaining-minCommitTime, min(minQueueTime, remaining/2)))
+}
+
+func (r *reservation) acquireSmallSlot() bool {
+	if r.hasSmallSlot = r.admission.smallRequestCount.Add(1) <= maxSmallRequests; !r.hasSmallSlot {
+		r.admission.smallRequestCount.Add(-1)
+	}
+	return r.hasSmallSlot
 }
 
 // waitForAdmission acquires a parse slot once the window has room.

@@ -165,6 +165,16 @@ func TestBackfillAndLiveWritesDoNotStarveEachOther(t *testing.T) {
 	}
 }
 
+func TestSmallRequestsBypassAFullWindow(t *testing.T) {
+	runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, engine *queueEngine) {
+		engine.pendingBytes.Add(1 << 30)
+		for range 2 * maxSmallRequests {
+			requireWritten(t, writer, &Request{Body: strings.NewReader("m v=1"), ContentLength: 5})
+		}
+		requireClass(t, writer.WriteLines(newRequest(formatModelBody("", "a"))), Rejected)
+	})
+}
+
 func TestFailedShardsDoNotStarveOthers(t *testing.T) {
 	var turbines []string
 	for turbine := range 100 {

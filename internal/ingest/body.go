@@ -33,7 +33,7 @@ const (
 var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d bytes, before or after decompression", MaxBodyBytes)
 
 // receiveBody returns the decompressed body, with paddingBytes of spare capacity.
-// It sets the deadline, and on success the request holds a parse slot.
+// It sets the deadline, and on success the request holds a parse slot or is small.
 func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	start := time.Now()
 	decompress, supported := decompressors[request.Encoding]
@@ -43,7 +43,8 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodySize
 	}
-	if r.admission.live.shouldShed() {
+	isSmall := decompress == nil && request.ContentLength > 0 && request.ContentLength <= maxSmallRequestBytes && r.acquireSmallSlot()
+	if !isSmall && r.admission.live.shouldShed() {
 		return nil, errOverloaded
 	}
 	expectedBytes := int(max(request.ContentLength, 0))
@@ -58,6 +59,9 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	}
 	received := time.Now()
 	r.deadline = received.Add(requestTimeout - min(received.Sub(start), maxUploadDeduction))
+	if isSmall {
+		return body, nil
+	}
 	if err := r.waitForAdmission(received); err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ type reservation struct {
 	buffers   [][]byte
 	usedBytes int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
-	lowPriorityBytes                          int64
-	isBackfill, hasParseSlot, hasBackfillSlot bool
+	lowPriorityBytes                                        int64
+	isBackfill, hasParseSlot, hasBackfillSlot, hasSmallSlot bool
 }
 
 // chargeBytes accounts for size more bytes, until releaseAll.
@@ -101,6 +101,10 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 // releaseAll returns every slot, buffer and byte.
 func (r *reservation) releaseAll() {
 	r.releaseSlots()
+	if r.hasSmallSlot {
+		r.hasSmallSlot = false
+		r.admission.smallRequestCount.Add(-1)
+	}
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])
 	}

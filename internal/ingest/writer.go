@@ -133,7 +133,7 @@ func (w *Writer) WriteLines(request *Request) error {
 	})
 }
 
-// handleRequest receives the body of request and passes it to write, with a parse slot held.
+// handleRequest receives the body of request and passes it to write, once it is admitted.
 func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
 	start := time.Now()
 	err := w.runRequest(protocol, request, write)
