@@ -4,7 +4,8 @@ WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /image/sensorlog ./cmd/sensorlog && mkdir /image/data /image/witness
+# A JSON answer buffers long series in /tmp.
+RUN CGO_ENABLED=0 go build -trimpath -o /image/sensorlog ./cmd/sensorlog && mkdir /image/data /image/witness /image/tmp
 
 FROM scratch
 COPY --from=build --chown=65532:65532 /image/ /
