@@ -247,6 +247,35 @@ func TestOutliersOnTheEdgesOfBuckets(t *testing.T) {
 	}
 }
 
+// Each day begins with an outlier, which a daily rollup has as its first reading. The last day has nothing else but NaNs.
+func TestDailyRollupsAreSplitOnlyExactly(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	f := &fixture{
+		random: random, cluster: querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1}), origin: time.Unix(0, 0),
+		metrics: []labels.Labels{labels.FromStrings("__name__", "power", "turbine", "t0")}, samples: []map[int64]float64{{}},
+	}
+	outliers := []float64{0, 9e11, -9e11, 1e18, math.Inf(1), math.NaN(), 0.5, 9.9e8, 0, 0, 5}
+	for index, outlier := range outliers {
+		for elapsed := time.Duration(0); elapsed < day; elapsed += 20 * time.Second {
+			number := random.NormFloat64()
+			if elapsed == 0 {
+				number = outlier
+			} else if index == len(outliers)-1 {
+				number = math.NaN()
+			}
+			f.writeSample(0, (time.Duration(index)*day + elapsed).Milliseconds(), row.FloatValue(number))
+		}
+	}
+	f.cluster.Compact()
+	f.buildModel()
+	for _, function := range slices.Sorted(maps.Keys(windowFunctions)) {
+		// The other windows put a second edge within a rollup that starts on an edge.
+		for window, step := range map[time.Duration]time.Duration{day: day, 71 * time.Hour: 2 * day, 50 * time.Hour: 3 * day} {
+			f.compareRequest(t, Request{Expression: fmt.Sprintf("%s(power[%v])", function, window), Start: f.origin, End: f.origin.Add(12 * day), Step: step})
+		}
+	}
+}
+
 // Series that get equal labels are merged if they have no step in common, and are an error otherwise.
 func TestRelabelingMergesOrRefusesEqualLabels(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})

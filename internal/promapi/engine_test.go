@@ -68,6 +68,7 @@ func TestValuesThatPromQLCannotShow(t *testing.T) {
 		"dense[1s]":                  "{__name__=\"dense\"} =>\n5 @[1]\n3 @[2]",
 		"count_over_time(dense[1s])": "{} => 3 @[10]",
 		"idelta(dense[1s])":          "{} => -2 @[10]",
+		"changes(dense[1s])":         "{} => 1 @[10]",
 		"mixed":                      "",
 		"last_over_time(mixed[1s])":  `{__name__="mixed"} => 1 @[10]`,
 		"counter":                    `{__name__="counter"} => 9007199254740992 @[10]`,

@@ -13,12 +13,12 @@ import (
 
 // TestAggregatesOfExtremeValuesAreFinite reads from memtables and then from segments with rollups.
 func TestAggregatesOfExtremeValuesAreFinite(t *testing.T) {
-	const readingCount = 7200
+	const readingCount, period = 2 * 8640, minute / 6 // Dense enough for rollups, however well it compresses.
 	for _, values := range [][2]float64{{math.MaxFloat64 / 2, math.MaxFloat64}, {-1e308, 1.5e308}, {1e200, 3e200}, {1e308, 1e308}} {
 		cluster := querytest.NewCluster(t, threeNodes)
-		for turbine := range 4 {
+		for turbine := range 3 {
 			for index := range int64(readingCount + 1) {
-				cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), index*minute, row.NamedField{Name: "power", Value: row.FloatValue(values[index%2])})
+				cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), index*period, row.NamedField{Name: "power", Value: row.FloatValue(values[index%2])})
 			}
 		}
 		mean := values[0]/2 + values[1]/2
@@ -26,7 +26,7 @@ func TestAggregatesOfExtremeValuesAreFinite(t *testing.T) {
 			query.FunctionMean: mean, query.FunctionStddev: values[1]/2 - values[0]/2, query.FunctionTimeWeightedMean: mean,
 		}
 		selectors, _ := query.ParseSelectors([]string{"power"})
-		request := query.Request{Selectors: selectors, Range: row.TimeRange{Min: 0, Max: readingCount*minute - 1}}
+		request := query.Request{Selectors: selectors, Range: row.TimeRange{Min: 0, Max: readingCount*period - 1}}
 		for range 2 {
 			for function, expectedValue := range expected {
 				for index, grouping := range []*query.Grouping{nil, {}} {
@@ -42,7 +42,7 @@ func TestAggregatesOfExtremeValuesAreFinite(t *testing.T) {
 						}
 						return nil
 					})
-					if err != nil || bucketCount < 5 {
+					if err != nil || bucketCount < 2 {
 						t.Errorf("%s of %v with grouping %v: %d buckets, error %v", function, values, grouping, bucketCount, err)
 					}
 				}

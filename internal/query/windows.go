@@ -36,7 +36,7 @@ const (
 	maxWindowMilliseconds = 1 << 60
 
 	// maxOrdinaryMagnitude bounds the readings whose cancellation in a sum counts as rounding.
-	maxOrdinaryMagnitude = 1e12
+	maxOrdinaryMagnitude = 1e9
 
 	nanosecondsPerMillisecond = 1_000_000
 )
