@@ -159,11 +159,11 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 
 // sortByName returns the indexes of selection.Fields in the order of their names. It is valid until the next call.
 func (r *Reader) sortByName(selection catalog.Selection) []row.FieldIndex {
-	index, order := r.snapshot.Catalog(), append(r.latest.order[:0], catalog.ListFields(len(selection.Fields))...)
+	r.latest.order = append(r.latest.order[:0], catalog.ListFields(len(selection.Fields))...)
+	index, order := r.snapshot.Catalog(), r.latest.order
 	slices.SortFunc(order, func(left, right row.FieldIndex) int {
 		return strings.Compare(index.FieldName(selection.Source, selection.Fields[left]), index.FieldName(selection.Source, selection.Fields[right]))
 	})
-	r.latest.order = order
 	return order
 }
 
@@ -182,7 +182,7 @@ func (r *Reader) searchLayers(after searchPosition) error {
 		}
 	}
 	segments := r.snapshot.version.segments
-	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first; rank-- {
+	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.timeBounds[rank] >= open.Min; rank-- {
 		r.parts = r.parts[:0]
 		source, err := r.addSegmentPart(rank, open)
 		if source != nil && err == nil {

@@ -13,7 +13,7 @@ const (
 	blockValues = 128
 	// copyBlockBytes is the unit in which text is copied, and so the padding that it needs.
 	copyBlockBytes = 64
-	kindInt        = row.KindInt //nolint:unused // Used by the assembly kernel.
+	kindInt        = row.KindInt // Used by the assembly kernel.
 )
 
 // valueTexts holds the JSON text of consecutive values.
