@@ -14,6 +14,8 @@
 #define LONG_NUMBER Z20
 #define SHORT_TEXT  Z21
 #define WINDOW_SIZE Z22
+#define FIRST_JUMP  Z23
+#define ONE         Z24
 
 #define BROADCAST(value, register) \
 	MOVL         $value, AX; \
@@ -36,8 +38,14 @@
 	VMOVDQA64 FILL, Z1; \
 	VMOVDQU8  offset(DX), K1, Z1
 
-// func skipValidRows(rows []byte, rules *tagRules) int
-TEXT ·skipValidRows(SB), NOSPLIT, $192-40
+// SQUARE_COUNTING squares the map in Z3, and extends the value counts in Z5 to its longer steps.
+#define SQUARE_COUNTING \
+	VPERMB Z5, Z3, Z6; \
+	VPADDB Z6, Z5, Z5; \
+	VPERMB Z3, Z3, Z3
+
+// func skipValidRows(rows []byte, rules *tagRules) (length, valueCount int)
+TEXT ·skipValidRows(SB), NOSPLIT, $256-48
 	MOVQ rows_base+0(FP), SI
 	MOVQ rows_len+8(FP), CX
 	MOVQ rules+24(FP), R8
@@ -50,7 +58,10 @@ TEXT ·skipValidRows(SB), NOSPLIT, $192-40
 	BROADCAST(const_firstRuleTag, FIRST_RULE)
 	BROADCAST(const_longDecimalTag, LONG_NUMBER)
 	BROADCAST(const_shortStringTag, SHORT_TEXT)
+	BROADCAST(const_firstJumpTag, FIRST_JUMP)
+	BROADCAST(1, ONE)
 	VPBROADCASTB R10, WINDOW_SIZE
+	XORL R13, R13 // The values so far.
 
 	// The stack holds the map. A start beyond the window, after a string, maps to itself.
 	VMOVDQU64 (tagRules_indexes+64)(R8), Z0
@@ -59,6 +70,7 @@ TEXT ·skipValidRows(SB), NOSPLIT, $192-40
 	VMOVDQU64 Z0, 128(SP)
 
 row:
+	MOVQ    R13, R14 // The values in complete rows.
 	CMPQ    CX, $const_HeaderBytes
 	JLE     done
 	MOVLQSX (SI), R12 // The row's length. That of a named row is negative.
@@ -93,14 +105,18 @@ window:
 	VPADDB     Z4, Z3, K3, Z3
 	VMOVDQA64  INDEXES, Z4
 	VPADDB     INDEXES, Z3, K2, Z4 // The offset of the next tag.
-	VPCMPUB    $1, WINDOW_SIZE, Z4, K2
-	VPBLENDMB  Z4, INDEXES, K2, Z3 // The same, but the window's last tag maps to itself.
+	VPCMPUB    $1, WINDOW_SIZE, Z4, K3
+	VPBLENDMB  Z4, INDEXES, K3, Z3 // The same, but the window's last tag maps to itself.
+	CMPB       tagRules_countsValues(R8), $0
+	JNE        count
 	VPERMB     Z3, Z3, Z3
 	VPERMB     Z3, Z3, Z3
 	VPERMB     Z3, Z3, Z3
 	VPERMB     Z3, Z3, Z3
 	VPERMB     Z3, Z3, Z3
 	VPERMB     Z3, Z3, Z3
+
+follow:
 	VPERMB     Z4, Z3, Z3
 	VMOVDQU64  Z3, (SP)
 	MOVBLZX    (SP)(DI*1), DI
@@ -112,6 +128,24 @@ window:
 	ADDQ       R10, DX
 	JMP        window
 
+	// The counting rules refuse text, so the start is within the window.
+count:
+	VPCMPUB    $1, FIRST_JUMP, Z2, K2, K2
+	VMOVDQU8.Z ONE, K2, Z7 // 1 for each value.
+	VMOVDQU8.Z Z7, K3, Z5  // The same without the window's last.
+	SQUARE_COUNTING
+	SQUARE_COUNTING
+	SQUARE_COUNTING
+	SQUARE_COUNTING
+	SQUARE_COUNTING
+	SQUARE_COUNTING
+	VPERMB     Z7, Z3, Z6
+	VPADDB     Z6, Z5, Z5
+	VMOVDQU64  Z5, 192(SP)
+	MOVBLZX    192(SP)(DI*1), AX
+	ADDQ       AX, R13
+	JMP        follow
+
 lastWindow:
 	CMPQ DI, BX
 	JNE  done
@@ -121,6 +155,7 @@ lastWindow:
 
 done:
 	SUBQ rows_base+0(FP), SI
-	MOVQ SI, ret+32(FP)
+	MOVQ SI, length+32(FP)
+	MOVQ R14, valueCount+40(FP)
 	VZEROUPPER
 	RET

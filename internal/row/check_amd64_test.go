@@ -10,6 +10,7 @@ import (
 
 func drawCommonRow(random *rand.Rand, dst []byte) []byte {
 	builder := BeginRow(dst, 0, 0)
+	kindCount := 1 + random.IntN(7)
 	for field := range FieldIndex(1 + random.IntN(100)) {
 		values := [...]Value{
 			{}, BoolValue(field%2 == 0), IntValue(random.Int64() >> random.IntN(64)), FloatValue(random.NormFloat64()),
@@ -19,19 +20,26 @@ func drawCommonRow(random *rand.Rand, dst []byte) []byte {
 		if random.IntN(10) == 0 {
 			field = FieldIndex(random.IntN(MaxFieldIndex) >> random.IntN(24))
 		}
-		builder.Add(field, values[random.IntN(1+random.IntN(len(values)))])
+		builder.Add(field, values[random.IntN(kindCount)])
 	}
 	return builder.Finish()
 }
 
 // requireValidPrefix checks that the scalar validation accepts whatever the kernel does.
 func requireValidPrefix(t *testing.T, rows []byte) {
-	for rest := rows[:measureValidPrefix(rows)]; len(rest) > 0; {
-		current, _, err := validateRow(rest, false)
-		if err != nil {
-			t.Fatalf("the kernel accepted %x: %v", rest, err)
+	for _, checksText := range []bool{false, true} {
+		length, actualCount := measureValidPrefix(rows, checksText)
+		expectedCount := 0
+		for rest := rows[:length]; len(rest) > 0; {
+			current, valueCount, err := validateRow(rest, checksText)
+			if err != nil {
+				t.Fatalf("the kernel accepted %x: %v", rest, err)
+			}
+			rest, expectedCount = rest[len(current):], expectedCount+valueCount
 		}
-		rest = rest[len(current):]
+		if checksText && actualCount != expectedCount {
+			t.Fatalf("the kernel counted %d values in %x, expected %d", actualCount, rows[:length], expectedCount)
+		}
 	}
 }
 
@@ -42,7 +50,7 @@ func TestCheckKernelAcceptsCommonRowsAndNoMalformedOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
 		rows := drawCommonRow(random, drawCommonRow(random, nil))
-		if actual := measureValidPrefix(rows); actual != len(rows) {
+		if actual, _ := measureValidPrefix(rows, false); actual != len(rows) {
 			t.Fatalf("the kernel accepted %d bytes of %x, expected all", actual, rows)
 		}
 		for range 50 {

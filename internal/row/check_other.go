@@ -2,4 +2,4 @@
 
 package row
 
-func measureValidPrefix([]byte) int { return 0 }
+func measureValidPrefix([]byte, bool) (length, valueCount int) { return 0, 0 }

@@ -181,3 +181,21 @@ func FuzzValidate(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkValidate(b *testing.B) {
+	const rowCount, fieldCount = 100, 67
+	var rows []byte
+	for source := range SourceID(rowCount) {
+		builder := BeginRow(rows, source, 1)
+		for field := range FieldIndex(fieldCount) {
+			builder.Add(field, Value{Kind: 2, Bits: uint64(field * field * FieldIndex(source))})
+		}
+		rows = builder.Finish()
+	}
+	for b.Loop() {
+		if _, err := Validate(rows); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount*fieldCount), "ns/value")
+}

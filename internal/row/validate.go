@@ -27,11 +27,19 @@ type Summary struct {
 // It cannot tell whether source IDs and field indexes are defined.
 func Validate(rows []byte) (Summary, error) {
 	summary := Summary{Times: TimeRange{Min: math.MaxInt64, Max: math.MinInt64}}
-	for len(rows) > 0 {
-		current, valueCount, err := validateRow(rows, true)
-		if err != nil {
-			return Summary{}, fmt.Errorf("%w: row %d: %w", ErrMalformed, summary.RowCount, err)
+	for validBytes := 0; len(rows) > 0; {
+		var valueCount int
+		if validBytes == 0 {
+			validBytes, valueCount = measureValidPrefix(rows, true)
 		}
+		if validBytes == 0 {
+			checked, count, err := validateRow(rows, true)
+			if err != nil {
+				return Summary{}, fmt.Errorf("%w: row %d: %w", ErrMalformed, summary.RowCount, err)
+			}
+			validBytes, valueCount = len(checked), count
+		}
+		current, _ := NextRow(rows)
 		summary.RowCount++
 		if current.Named() {
 			summary.NamedRowCount++
@@ -39,7 +47,7 @@ func Validate(rows []byte) (Summary, error) {
 		summary.ReadingCount += valueCount
 		summary.Times.Min = min(summary.Times.Min, current.Timestamp())
 		summary.Times.Max = max(summary.Times.Max, current.Timestamp())
-		rows = rows[len(current):]
+		rows, validBytes = rows[len(current):], validBytes-len(current)
 	}
 	return summary, nil
 }
@@ -47,7 +55,11 @@ func Validate(rows []byte) (Summary, error) {
 // CheckStructure is Validate without the limits on strings, which the cluster's own metadata exceeds.
 // Every reader of this package can decode rows that pass.
 func CheckStructure(rows []byte) error {
-	for offset := measureValidPrefix(rows); offset < len(rows); offset += measureValidPrefix(rows[offset:]) {
+	for offset := 0; offset < len(rows); {
+		length, _ := measureValidPrefix(rows[offset:], false)
+		if offset += length; offset == len(rows) {
+			break
+		}
 		current, _, err := validateRow(rows[offset:], false)
 		if err != nil {
 			return fmt.Errorf("%w: row at offset %d: %w", ErrMalformed, offset, err)

@@ -157,3 +157,53 @@ func TestIdleMergeCombinesSegmentsButSparesLargeOnes(t *testing.T) {
 	}
 	store.expected.requireEqual(t, store.Store)
 }
+
+// BenchmarkLongHistory has the segment count of a terabyte, in small files.
+func BenchmarkLongHistory(b *testing.B) {
+	const segmentCount = 5000
+	directory, options := b.TempDir(), SharedOptions{MaxSegmentBytes: 8}
+	store, _, err := Open(vfs.OS, directory, NewShared(options))
+	requireNoError(b, err)
+	defer store.Close()
+	index := uint64(0)
+	flushHour := func() {
+		index++
+		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		for second := range int64(1000) {
+			field := row.NamedField{Name: "power", Value: row.IntValue(second * second % 1021)}
+			command = row.AppendNamedRow(command, makeSourceKey("t0"), int64(index)*segment.Hour+second*1e9, field)
+		}
+		command = row.AppendNamedRow(command, makeSourceKey("wrong clock"), int64(index)+36500*segment.Day, row.NamedField{Name: "power"})
+		store.Apply(index, command)
+		store.Seal(Position{Index: index, Term: 1})
+		requireNoError(b, store.Flush())
+	}
+	for range segmentCount {
+		flushHour()
+	}
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			opened, _, err := Open(vfs.OS, directory, NewShared(options))
+			requireNoError(b, err)
+			opened.Close()
+		}
+	})
+	source, _ := store.catalog.LookupSource(makeSourceKey("t0"))
+	b.Run("last-hour", func(b *testing.B) {
+		times := row.TimeRange{Min: segmentCount * segment.Hour, Max: (segmentCount + 1) * segment.Hour}
+		for b.Loop() {
+			snapshot := store.Snapshot()
+			requireNoError(b, snapshot.NewReader().Read(selectAllFields(store.catalog, source), times,
+				func(row.FieldIndex, []int64, *codec.Column) error { return nil }))
+			snapshot.Release()
+		}
+	})
+	b.Run("flush", func(b *testing.B) {
+		for b.Loop() {
+			flushHour()
+		}
+		encoded, err := vfs.ReadFile(vfs.OS, store.locateManifest())
+		requireNoError(b, err)
+		b.ReportMetric(float64(len(encoded)), "manifest-B")
+	})
+}

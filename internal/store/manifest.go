@@ -84,7 +84,7 @@ func (s *Store) decodeManifest(encoded []byte) (segments []*storedSegment, baseN
 	switch version := binary.LittleEndian.Uint32(encoded[len(manifestMagic):]); version {
 	case manifestVersion:
 	case baseManifestVersion:
-		baseName = formatBaseName(parser.Fixed(len(xxh3.Uint128{}.Bytes())))
+		baseName = formatBaseName(parser.Fixed(len(segment.Result{}.Hash)))
 		if segments, err = s.readBase(baseName); err != nil {
 			return nil, "", err
 		}

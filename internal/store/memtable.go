@@ -76,13 +76,15 @@ func newMemtable(first uint64, startMark catalog.Mark) *memtable {
 func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 	*m.commands.extend(m.commandCount) = rows
 	rowCount, times := m.rowCount, m.times
-	for offset, length := 0, 0; offset < len(rows); offset += length {
-		encoded, _ := row.NextRow(rows[offset:])
+	for rest := rows; len(rest) > 0; {
+		offset := len(rows) - len(rest)
+		var encoded row.Row
+		encoded, rest = row.NextRow(rest)
 		source, timestamp := encoded.Source(), encoded.Timestamp()
 		if int(source) >= m.sourceCount {
 			m.sourceCount = names.SourceCount()
 		}
-		if length = len(encoded); encoded.Named() || int(source) >= m.sourceCount || timestamp < floor {
+		if encoded.Named() || int(source) >= m.sourceCount || timestamp < floor {
 			continue
 		}
 		rowCount++

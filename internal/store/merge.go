@@ -140,18 +140,18 @@ type mergeJob struct {
 
 // checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
 func (j *mergeJob) checkNeeded() (bool, error) {
-	if len(j.inputs) > 1 {
+	input := j.inputs[0]
+	pending := findPendingTombstones(j.snapshot.version, input)
+	if len(j.inputs) == 1 && hasExpiredData(input, j.floors) {
+		return true, nil
+	}
+	if len(j.inputs) > 1 || len(pending) == 0 {
 		totalBytes := sumSizes(j.inputs)
 		freeBytes, err := j.store.fileSystem.FreeBytes(j.store.directory)
 		if err == nil && freeBytes < totalBytes {
 			err = fmt.Errorf("%w: %d bytes are free, and the inputs have %d", syscall.ENOSPC, freeBytes, totalBytes)
 		}
 		return true, err
-	}
-	input := j.inputs[0]
-	pending := findPendingTombstones(j.snapshot.version, input)
-	if len(pending) == 0 || hasExpiredData(input, j.floors) {
-		return true, nil
 	}
 	var reader segment.Reader
 	reader.Reset(input.File, nil, segment.SequentialAccess)

@@ -107,6 +107,7 @@ func (s *scenario) runStep(m *member) {
 		}
 	case choice < 90:
 		s.now = s.now.Add(time.Duration(s.random.IntN(15)) * time.Minute)
+		requireNoError(s.t, m.MergeIdle(context.Background()))
 	default:
 		s.checkOldSnapshot(m)
 		s.compare(m)
