@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
 // bufferBytes is the size up to which writes are collected. A larger one is sent without a copy.
@@ -109,7 +111,7 @@ func (r *response) finish() (isReusable bool) {
 	return isReusable
 }
 
-// send writes all that is buffered and then data, with one system call.
+// send writes all that is buffered and then data, with one system call on plain TCP.
 func (r *response) send(data []byte, isLast bool) {
 	if r.err != nil {
 		return
@@ -132,8 +134,14 @@ func (r *response) send(data []byte, isLast bool) {
 	if r.isChunked && isLast {
 		vectors = append(vectors, lastChunk)
 	}
-	if prefix.Len()+len(data) > 0 || r.isChunked && isLast {
+	if r.connection.tlsState == nil {
 		_, r.err = vectors.WriteTo(r.connection.socket)
+		return
+	}
+	for _, vector := range vectors {
+		if len(vector) > 0 && r.err == nil {
+			r.err = transport.WriteCoalesced(r.connection.socket, vector)
+		}
 	}
 }
 

@@ -37,6 +37,7 @@ type Server struct {
 }
 
 // NewServer returns a server with the Handler, ReadHeaderTimeout, IdleTimeout and ErrorLog of standard, which must all be set.
+// A listener with TLS must come from transport.NewTLSListener.
 func NewServer(listener net.Listener, standard *http.Server) *Server {
 	return &Server{
 		standard: standard, baseContext: context.WithValue(context.Background(), http.ServerContextKey, standard),

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +16,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
 func serveTestRoutes(response http.ResponseWriter, request *http.Request) {
@@ -126,22 +127,23 @@ func FuzzResponsesEqualThoseOfNetHTTP(f *testing.F) {
 }
 
 func TestTLSStateSurvivesTheHandover(t *testing.T) {
+	content := strings.Repeat("body", 200000)
 	for _, usesHTTP2 := range []bool{false, true} {
 		certificates := httptest.NewUnstartedServer(nil)
 		certificates.EnableHTTP2 = usesHTTP2
 		certificates.StartTLS()
 		defer certificates.Close()
 		listener := listen(t)
-		startServer(t, tls.NewListener(listener, certificates.TLS), newStandardServer(serveTestRoutes))
+		startServer(t, transport.NewTLSListener(listener, certificates.TLS), newStandardServer(serveTestRoutes))
 		for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodPost} {
-			request, _ := http.NewRequestWithContext(t.Context(), method, "https://"+listener.Addr().String(), strings.NewReader("body"))
+			request, _ := http.NewRequestWithContext(t.Context(), method, "https://"+listener.Addr().String(), strings.NewReader(content))
 			response, err := certificates.Client().Do(request)
 			if err != nil {
 				t.Fatal(err)
 			}
 			body, _ := io.ReadAll(response.Body)
-			if response.Body.Close(); !bytes.HasSuffix(body, []byte("true body")) || (response.ProtoMajor == 2) != usesHTTP2 {
-				t.Fatalf("%s response = %q", response.Proto, body)
+			if response.Body.Close(); !bytes.HasSuffix(body, []byte("true "+content)) || (response.ProtoMajor == 2) != usesHTTP2 {
+				t.Fatalf("%s response = %.100q", response.Proto, body)
 			}
 		}
 		if actual := describeResponses(dial(t, listener, "GET / HTTP/1.1\r\n\r\n")); !strings.Contains(actual, "HTTPS server") {

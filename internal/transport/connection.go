@@ -79,7 +79,7 @@ func (link *connection) flushQueue() {
 		batch := link.queue
 		link.queue, link.spare, link.flushingBytes = link.spare, nil, len(batch)
 		link.peer.mutex.Unlock()
-		err := writeCoalesced(link.socket, batch)
+		err := WriteCoalesced(link.socket, batch)
 		link.peer.mutex.Lock()
 		if err != nil {
 			link.closeLocked(err)

@@ -55,7 +55,7 @@ func (reply *Reply) sendBuffer(isLast bool) error {
 	if isLast {
 		reply.buffer = appendFrameHeader(reply.buffer, controlStream, nil)
 	}
-	err := writeCoalesced(reply.socket, reply.buffer)
+	err := WriteCoalesced(reply.socket, reply.buffer)
 	if reply.buffer = reply.buffer[:frameHeaderBytes]; err != nil {
 		reply.Abort()
 	}

@@ -31,7 +31,7 @@ type recordSocket struct {
 
 	writeMutex sync.Mutex
 	direct     *directWriter
-	// unwritten is non-nil during writeCoalesced.
+	// unwritten is non-nil during WriteCoalesced.
 	unwritten []byte
 }
 
@@ -101,8 +101,9 @@ func (s *recordSocket) flushLocked() (err error) {
 	return err
 }
 
-// writeCoalesced writes data to a socket with or without TLS. Calls for one socket must not overlap.
-func writeCoalesced(socket net.Conn, data []byte) error {
+// WriteCoalesced writes data to a socket with or without TLS. Calls for one socket must not overlap.
+// A TLS socket must come from this package.
+func WriteCoalesced(socket net.Conn, data []byte) error {
 	encrypted, isEncrypted := socket.(*tls.Conn)
 	if !isEncrypted {
 		_, err := socket.Write(data)
