@@ -12,6 +12,12 @@ const (
 	// A slow node declines leadership for minSlowProbationTicks, doubling with each relapse.
 	minSlowProbationTicks = 15 * ticksPerSecond
 	maxSlowProbationTicks = 32 * minSlowProbationTicks
+	// In a large cluster a write waits for the slowest of many leaders, and moving one costs no balance. So a node with up to
+	// maxJitterGroups replicas is also slow after slowSyncLimit syncs of slowSyncTicks in one window: journal/scale.md.
+	maxJitterGroups     = 4
+	slowSyncTicks       = 2
+	slowSyncLimit       = 8
+	slowSyncWindowTicks = 8 * ticksPerSecond
 	// lagCheckTicks is how far a follower may be behind the commit index and still count as keeping up.
 	lagCheckTicks = 8
 )
@@ -22,6 +28,7 @@ type fitness struct {
 	diskHealthyTick, fastTick uint64
 	slowScore                 uint64
 	slowProbationTicks        uint64
+	slowSyncCount             int
 }
 
 func (f *fitness) hasDiskFailed(now uint64) bool { return now < f.diskHealthyTick }
@@ -36,7 +43,15 @@ func (h *Host) tickFitness() {
 	if h.config.IsUnfitToLead || h.maintenance.hasFlushFailed {
 		f.diskHealthyTick = h.now + diskProbationTicks
 	}
+	if h.now%slowSyncWindowTicks == 0 {
+		f.slowSyncCount = 0
+	}
+	if h.syncAge() == slowSyncTicks && len(h.sortedGroups) <= maxJitterGroups && len(h.options.Placement) > 2*maxJitterGroups {
+		f.slowSyncCount++
+	}
 	switch {
+	case f.slowSyncCount >= slowSyncLimit:
+		f.slowScore, f.slowSyncCount = 2*slowScoreLimit, 0
 	case h.areCommitsSlow():
 		f.slowScore = min(f.slowScore+1, 2*slowScoreLimit)
 	case f.slowScore > 0:
