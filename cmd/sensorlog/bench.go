@@ -88,6 +88,11 @@ func (c *benchCommand) Run(ctx context.Context) error {
 			fmt.Fprintln(os.Stderr, interval)
 		}
 	}
+	if !c.Quiet {
+		config.OnPreload = func(remaining time.Duration) {
+			fmt.Fprintf(os.Stderr, "preload: %v behind the present\n", remaining.Round(time.Second))
+		}
+	}
 	report, err := bench.Run(ctx, config)
 	if report == nil {
 		return err

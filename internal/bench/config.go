@@ -44,6 +44,8 @@ type Config struct {
 
 	// OnInterval, if set, receives the figures of each second. Calls do not overlap.
 	OnInterval func(Interval)
+	// OnPreload, if set, receives the preload's progress about once per second.
+	OnPreload func(remaining time.Duration)
 }
 
 // Pace is the rate of an open loop in readings per second, over all partitions.

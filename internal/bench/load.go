@@ -75,9 +75,16 @@ func (l *load) preload(ctx context.Context) (*PreloadSummary, error) {
 	l.recorder = newRecorder(began)
 	dispatchCtx, cancel := context.WithTimeout(ctx, max(2*l.config.Preload, time.Minute))
 	defer cancel()
-	isCurrent := func() bool { return time.Duration(l.dataTime.Load()-dataStart) >= l.config.Preload+time.Since(began) }
-	slots := semaphore.NewWeighted(preloadConcurrency)
-	for slots.Acquire(dispatchCtx, 1) == nil && !isCurrent() {
+	slots, lastProgress := semaphore.NewWeighted(preloadConcurrency), began
+	for slots.Acquire(dispatchCtx, 1) == nil {
+		remaining := l.config.Preload + time.Since(began) - time.Duration(l.launchDataTime-dataStart)
+		if remaining <= 0 {
+			break
+		}
+		if l.config.OnPreload != nil && time.Since(lastProgress) >= time.Second {
+			l.config.OnPreload(remaining)
+			lastProgress = time.Now()
+		}
 		slot, _ := l.live.Next() // Live gateways have no last batch.
 		l.launchDataTime = slot.DueTime()
 		l.dispatch(ctx, slot, time.Time{}, func() { slots.Release(1) })
