@@ -19,6 +19,9 @@
 #ifndef MIN_VOTERS
 #define MIN_VOTERS 2
 #endif
+#ifndef CANCELS
+#define CANCELS 1 /* 0 promotes every learner, which leaves room for two moves. */
+#endif
 #ifndef SLOW_POLLS
 #define SLOW_POLLS 0 /* 1 lets one poll at a time overlap other steps. */
 #endif
@@ -259,7 +262,7 @@ inline run_election() {
 	:: d_step { MAY_CHANGE && HAS(LAST(actor).learners, r) -> peer = r; change_membership(true) } \
 	:: d_step { \
 		MAY_CHANGE && r != actor && \
-		(HAS(LAST(actor).learners, r) || HAS(LAST(actor).voters, r) && COUNT(LAST(actor).voters) > MIN_VOTERS && MAY_REMOVE_VOTER(r)) -> \
+		(CANCELS && HAS(LAST(actor).learners, r) || HAS(LAST(actor).voters, r) && COUNT(LAST(actor).voters) > MIN_VOTERS && MAY_REMOVE_VOTER(r)) -> \
 		peer = r; change_membership(false) \
 	}
 

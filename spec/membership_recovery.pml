@@ -120,7 +120,7 @@ inline evaluate_reports(p) {
 	if
 	:: (awaited & ~poll[p].reported) == BIT(actor) && (replica[actor].reporters & ~poll[p].reported) == 0 &&
 	   (!replica[actor].is_polling || IS_MAJORITY(poll[p].trusted, entry[known].voters) || CONFIRMS_PLACEMENT(poll[p].reported | BIT(actor))) ->
-		replica[actor].reporters = poll[p].reported;
+		replica[actor].reporters = poll[p].reported & awaited;
 #ifndef FORGET_REPORTED_COMMIT
 		replica[actor].reported_commit = (POSITION(known) > POSITION(replica[actor].reported_commit) -> known : replica[actor].reported_commit);
 #endif
