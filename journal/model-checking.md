@@ -11,7 +11,7 @@ witnesses and crashes inside an install. Some known counterexamples appear once 
 | No timers or flow control: the leader sends anything at any time | It covers every policy, so tuning the code cannot invalidate the model |
 | The witness is not state; each fault sets the recovering flag | Its only effect is that flag |
 | Seals can be switched off | Fault searches then reach two and three faults |
-| No membership change | One fault of any kind at 2 indexes took 34 million states on three replicas |
+| Membership change is a separate model | One fault of any kind at 2 indexes took 34 million states on three replicas |
 
 The search runs at 40,000 to 100,000 states a second on a loaded machine. `spec/README.md` has the bounds and counts.
 
@@ -32,3 +32,33 @@ The search runs at 40,000 to 100,000 states a second on a loaded machine. `spec/
   spent unconditionally: otherwise a rebooted voter grants the same term twice to a stale node.
 - A variant that keeps a conflicting suffix after an install gave no violation at 3 terms and 2 indexes (1.7 million states). It was
   dropped without trying 3 indexes, so the model does not show that this rule is needed.
+
+## Membership change
+
+**Problem.** The only write losses of a million simulation seeds involved removed replicas, which the log model cannot express. Its states are too large for a fourth replica.
+
+A second model drops segments and delayed requests. All entries form one tree, so a log is one number, and an old disk is any older number: no copy is stored.
+
+| Step | Effect, at 4 replicas |
+|---|---|
+| First version: elections message by message, a fault counter | 383,082 states without faults; one fault did not end in a minute |
+| Elections and polls as one step each; no fault counter, since a recovered group is then a state already seen | Any number of faults at 2 terms: 258,371 states with 3 entries, 2.3 million with 4, at 45,000 states a second |
+| The last term's leader appends nothing | 450,378 states with 4 entries, 1.0 million with 5 |
+| That election is only an assertion; a disk goes back one entry per step; a report has no commit position or the greatest | 831,530 states with 5 entries, at 90,000 a second |
+
+One poll at a time that overlaps other steps raises a single move from about 25,000 states to 7.5 million.
+
+### What it found
+
+1. **Write loss in a repeated poll.** Writing the model's repeated poll raised the question why it needs no placement. C ends its poll with reports that show a move, and is removed
+   before it catches up. Its reporters return on old disks, C repeats the poll, its floor falls to their logs, and it recovers. C and the first removed replica, which never heard of
+   any change, are then two trusted voters of the founding group. A script on the Go code lost committed entries; Spin reaches it after 1.5 million states with 5 replicas and 8 entries.
+   Requiring the placement again would make a cold start's floor depend on a read that must fit into one election timeout. Instead the floor never falls below a reported commit position.
+2. **The placement may omit the only good copy** if a move removes a voter from a group of two. The planner only adds to such a group, so this is a stated assumption.
+
+### Wrong guesses
+
+- The placement rule seemed to make the removal rule redundant. It does for one move. With two moves, two lagging founders are a trusted majority of the newest membership that they know
+  to be committed, so nobody reads the placement: `REMOVE_WHILE_VOTER_LAGS` needs five replicas.
+- Adding the unanimous first election to every search of the log model cut its states by about three, and silently weakened it: with one index, a lagging replica has an empty log, and could no
+  longer campaign. Three broken variants lost their counterexamples, which is how it was noticed. The rule is now the option `FOUNDING`.

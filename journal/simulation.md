@@ -27,7 +27,9 @@ The review and the scripts here are a model's work. Seeds belong to the commit a
 | Seed 5178700 | The same cause as seed 4055465: a rejected write took effect | With that fix alone, the seed reports the write as unknown |
 | Seed 5086456 | **Second group.** After a forced recovery, an emptied founder with an outdated map polled the other two. Their nodes, emptied too but in the placement again, recreated the founding IDs, and the three elected a first leader | A founding ID is recreated only if the node's map lists it |
 | Seed 4020664 | In the simulation: a sync that was already waiting stayed stalled for 10 s after the faults had ended | Waiting jobs follow the stall's current end |
-| Seed 5192718 | **Write loss, not fixed.** Two of a former membership's three disks were old, and the third voter lagged behind the move | A stated limit; see below |
+| Seed 5192718 | **Write loss.** Two of a former membership's three disks were old, and the third voter lagged behind the move | First a stated limit (below), then [fixed](removed-replicas.md) |
+| Writing the membership model | **Write loss.** A removed, recovering replica lowered its floor in a repeated poll ([model-checking.md](model-checking.md)) | The floor keeps each reported commit position |
+| Review | After a forced recovery in mid-catch-up, the survivor refused reads until its new log reached a discarded deletion's index | A leader that has applied all committed entries reads regardless |
 | A drain during an export | Dropping a replica closed its segments under a running query, which then failed | The files stay until the last snapshot is released |
 | Fuzzer design | A short command in the WAL would panic at apply; an undecodable membership was accepted | Both are decoding errors |
 
@@ -77,6 +79,11 @@ can tell them apart. Two options were considered and not built. Requiring a fres
 group itself exposed. Settling a removal only when all voters know of it blocks moves while a voter is down, and fails again after two moves. The fault model
 now counts such a removed replica, and the simulation skips a loss only if it completes such a majority and all other voters of that membership lag.
 
+That decision was later reversed, and the skip removed: see [removed-replicas.md](removed-replicas.md).
+
+**Reads after a forced recovery.** Padding the log up to the discarded index could take billions of entries. An empty segment that jumps there needs a second install path. Marking a purge index
+with its epoch fails, because merges keep only the greatest. A leader holds every committed entry, so for it the check can only fail after a forced recovery; it is now exempt. Its followers still wait.
+
 **Events inside jobs.** Coroutines would deadlock on the store's mutexes. A disk operation instead runs the event loop recursively, and jobs that could
 need a held lock wait. Only one job is suspended at a time.
 
@@ -85,6 +92,8 @@ need a held lock wait. Only one job is suspended at a time.
 - Snapshots held for up to a second found the cache bug; an immediate read cannot.
 - With independent faults, the mutant without the witness's sequence number survived 1,237 seeds. A fault that isolates one voter and then takes
   away the other two's majority found it at seed 53, and the mutant without the incarnation moved from seed 982 to 65.
+- Seeds reached former voters on old disks about 4 times in a million. A fault that restores them after a fixed delay applied 36 times in 3,000 seeds; one that waits for
+  one or two removals applies 93 times, and finds the mutant without the placement rule at seed 1,435.
 - Coverage showed that no install ever failed: a failing disk stopped the download first. Errors can now hit one kind of operation.
 - 600 seeds cover 98% of the statements of `consensus`, 93% of `replica` without the engine, 85% of `store` and 80% of `wal`. Digests, queue limits and
   decoding errors are the main gaps.

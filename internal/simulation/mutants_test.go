@@ -82,6 +82,12 @@ var mutants = []mutant{
 	{"leader reads need no majority", "", true, []substitution{
 		{"consensus/leader.go", "return r.findMajorityValue(r.leadership.readRound, func(p *progress) uint64 { return p.readRound })", "return r.leadership.readRound"},
 	}},
+	{"voter of a later term confirms a read", "", true, []substitution{
+		{"consensus/peer_reads.go", "voter.Term != leader.Term", "voter.Term < leader.Term"},
+	}},
+	{"follower serves a confirmed read before it has applied", "", true, []substitution{
+		{"replica/reads.go", "case g.core.Applied() >= index:", "case true:"},
+	}},
 	{"leader removes itself", "consensus.TestLeaderCannotRemoveItself", false, []substitution{
 		{"consensus/membership.go", "case id == r.id:", "case false:"},
 	}},
