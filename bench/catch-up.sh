@@ -4,13 +4,14 @@
 # Usage: bench/catch-up.sh 'sensorlog[=BINARY] [SERVER_FLAG...]' [BENCH_FLAG...]
 #
 #   ABSENCE  pause, kill or erase, then :SECONDS (default: pause:60)
+#   BEFORE   seconds of load before the fault, at least 20 (default: 22)
 #   AFTER    seconds of load after the node returns (default: 30)
 #
 # The environment variables of run.sh apply. A cost is the total over AFTER, less the steady rate before the fault.
 set -euo pipefail
 absence=${ABSENCE:-pause:60}
 after_seconds=${AFTER:-30}
-readonly fault_second=22
+fault_second=${BEFORE:-22}
 if [[ -z ${OUTPUT_DIRECTORY:-} ]]; then
 	OUTPUT_DIRECTORY=$(mktemp -d)
 	trap 'rm -rf "$OUTPUT_DIRECTORY"' EXIT
@@ -37,7 +38,7 @@ value("unix_time") > end - 1 {
 	sample(after)
 	if (!converged && value("unix_time") > end) {
 		catch_up_seconds++; p99_during += value("live_p99_ms"); p99_worst = maximum(p99_worst, value("live_p99_ms"))
-		if (value("replica_lag_entries") < 5000) converged = value("unix_time") - end
+		if (value("replica_lag_entries") >= 0 && value("replica_lag_entries") < 5000) converged = value("unix_time") - end
 	}
 }
 END {
