@@ -12,7 +12,8 @@ import (
 //	| header_length | row_count | timestamps_length | entries | timestamps | columns |
 //
 // header_length covers row_count to entries. An entry is column_length<<2 | sparse<<1 | has_gap, followed,
-// if has_gap, by the number of field indexes skipped.
+// if has_gap, by the number of field indexes skipped. A block that shares the timestamps of an earlier one has
+// a timestamps_length of 0, followed by their distance before the block and their length.
 const (
 	entryHasGap      = 1
 	entrySparse      = 2
@@ -23,17 +24,23 @@ const (
 	wholeBlockBytes  = 12 << 10 // Up to this size, one read fetches a column set.
 )
 
-// columnSetBuilder assembles a column set. The caller appends timestamps and columns to body.
+// columnSetBuilder assembles a column set. The caller appends columns to body.
 type columnSetBuilder struct {
 	header, body []byte
 	columnStart  int
 	nextField    row.FieldIndex
 }
 
-// endTimestamps starts the header, after the caller has reset body to the encoded timestamps.
-func (b *columnSetBuilder) endTimestamps(rowCount int) {
-	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header[:0], uint64(rowCount)), uint64(len(b.body)))
-	b.columnStart, b.nextField = len(b.body), 0
+// begin starts a column set that holds its own encoded timestamps.
+func (b *columnSetBuilder) begin(rowCount int, timestamps []byte) {
+	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header[:0], uint64(rowCount)), uint64(len(timestamps)))
+	b.body, b.columnStart, b.nextField = append(b.body[:0], timestamps...), len(timestamps), 0
+}
+
+// beginShared starts a block at offset, whose timestamps are at an earlier extent.
+func (b *columnSetBuilder) beginShared(rowCount int, offset int64, timestamps Extent) {
+	b.begin(rowCount, nil)
+	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header, uint64(offset-timestamps.Offset)), uint64(timestamps.Length))
 }
 
 // endColumn records the bytes that were appended to body since the last call as the column of field.
@@ -60,9 +67,11 @@ type columnEntry struct {
 
 // ColumnSet is the decoded header of a block or a rollup table.
 type ColumnSet struct {
-	rowCount   int
-	timestamps Extent
-	entries    []columnEntry
+	rowCount      int
+	timestamps    Extent
+	isShared      bool // The timestamps belong to an earlier block.
+	columnsOffset int64
+	entries       []columnEntry
 	// prefetched holds the payload from prefetchOffset on; see Reader.Prefetch.
 	prefetched     []byte
 	prefetchOffset int64
@@ -117,7 +126,7 @@ func (s *ColumnSet) FindField(field row.FieldIndex) (index int, found bool) {
 }
 
 func (s *ColumnSet) locateColumn(index int) Extent {
-	start := s.timestamps.end()
+	start := s.columnsOffset
 	if index > 0 {
 		start = s.entries[index-1].end
 	}
@@ -145,7 +154,12 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 	parser = NewParser(encoded)
 	dst.rowCount, dst.prefetched = int(parser.Bounded(MaxBlockRows)), dst.prefetched[:0]
 	dst.timestamps = Extent{Offset: header.end(), Length: parser.Bounded(extent.Length)}
-	entries, end := dst.entries[:0], dst.timestamps.end()
+	dst.columnsOffset, dst.isShared = dst.timestamps.end(), dst.rowCount > 0 && dst.timestamps.Length == 0
+	if dst.isShared {
+		distance := parser.Bounded(extent.Offset)
+		dst.timestamps = Extent{Offset: extent.Offset - distance, Length: parser.Bounded(distance)}
+	}
+	entries, end := dst.entries[:0], dst.columnsOffset
 	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {
 		if field > int64(lastField) {
 			dst.entries = entries

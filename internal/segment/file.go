@@ -19,9 +19,10 @@ import (
 //
 //	| info_length u32 | format_version u32 | magic "SLOGSEGM" |
 const (
-	formatVersion = 1
-	trailerMagic  = "SLOGSEGM"
-	trailerBytes  = 8 + len(trailerMagic)
+	formatVersion        = 1
+	sharingFormatVersion = 2 // Some block refers to the timestamps of another.
+	trailerMagic         = "SLOGSEGM"
+	trailerBytes         = 8 + len(trailerMagic)
 )
 
 // File is a segment on disk. It opens its descriptor on demand, and is safe for concurrent use.
@@ -155,33 +156,38 @@ func (f *File) ReadExtent(extent Extent) ([]byte, error) {
 
 // ReadInfo decodes the file's footer. Of f.Info it relies only on the log range, which it checks.
 func (f *File) ReadInfo() (Info, error) {
+	info, _, err := f.readFooter()
+	return info, err
+}
+
+func (f *File) readFooter() (_ Info, version uint32, err error) {
 	var buffer window
 	trailerOffset := computePayloadSize(f.Size) - int64(trailerBytes)
 	trailer, err := buffer.read(f, Extent{Offset: trailerOffset, Length: int64(trailerBytes)})
 	if err != nil {
-		return Info{}, err
+		return Info{}, 0, err
 	}
 	if string(trailer[8:]) != trailerMagic {
-		return Info{}, f.ReportCorruption(fmt.Errorf("magic is %q, expected %q", trailer[8:], trailerMagic))
+		return Info{}, 0, f.ReportCorruption(fmt.Errorf("magic is %q, expected %q", trailer[8:], trailerMagic))
 	}
-	if version := binary.LittleEndian.Uint32(trailer[4:]); version != formatVersion {
-		return Info{}, fmt.Errorf("segment %s: %w %d, expected %d", f.path, ErrUnsupportedVersion, version, formatVersion)
+	if version = binary.LittleEndian.Uint32(trailer[4:]); version != formatVersion && version != sharingFormatVersion {
+		return Info{}, 0, fmt.Errorf("segment %s: %w %d, expected at most %d", f.path, ErrUnsupportedVersion, version, sharingFormatVersion)
 	}
 	length := int64(binary.LittleEndian.Uint32(trailer))
 	encoded, err := buffer.read(f, Extent{Offset: trailerOffset - length, Length: length})
 	if err != nil {
-		return Info{}, err
+		return Info{}, 0, err
 	}
 	parser := NewParser(encoded)
 	info := parser.Info()
 	if err := parser.Finish("footer"); err != nil {
-		return Info{}, f.ReportCorruption(err)
+		return Info{}, 0, f.ReportCorruption(err)
 	}
 	if info.First != f.First || info.Last.Index != f.Last.Index {
-		return Info{}, f.ReportCorruption(fmt.Errorf("footer covers [%d, %d], expected [%d, %d]",
+		return Info{}, 0, f.ReportCorruption(fmt.Errorf("footer covers [%d, %d], expected [%d, %d]",
 			info.First, info.Last.Index, f.First, f.Last.Index))
 	}
-	return info, nil
+	return info, version, nil
 }
 
 // window holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
@@ -202,13 +208,17 @@ func (w *window) read(file *File, extent Extent) ([]byte, error) {
 	if extent.Length == 0 {
 		return nil, nil
 	}
-	if extent.Offset < w.offset || extent.end() > w.offset+int64(len(w.payload)) {
+	if !w.contains(extent) {
 		if err := w.load(file, extent); err != nil {
 			w.payload = w.payload[:0]
 			return nil, err
 		}
 	}
 	return w.payload[extent.Offset-w.offset : extent.end()-w.offset], nil
+}
+
+func (w *window) contains(extent Extent) bool {
+	return extent.Offset >= w.offset && extent.end() <= w.offset+int64(len(w.payload))
 }
 
 func (w *window) load(file *File, extent Extent) (err error) {

@@ -42,6 +42,11 @@ type Reader struct {
 	decoder *Decoder
 
 	tables, chunks, indexes, data window
+	shared                        window // Of timestamps that belong to an earlier block.
+
+	// The shared timestamps that were decoded last, with SequentialAccess.
+	sharedExtent     Extent
+	sharedTimestamps []int64
 
 	sources []SourceEntry // The directory chunk that was read last.
 	batches []Batch
@@ -49,9 +54,9 @@ type Reader struct {
 
 // Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.
 func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
-	r.file, r.decoder, r.sources = file, decoder, r.sources[:0]
+	r.file, r.decoder, r.sources, r.sharedTimestamps = file, decoder, r.sources[:0], r.sharedTimestamps[:0]
 	random := access == RandomAccess
-	for _, index := range [...]*window{&r.tables, &r.chunks, &r.indexes} {
+	for _, index := range [...]*window{&r.tables, &r.chunks, &r.indexes, &r.shared} {
 		*index = window{useCache: random, payload: index.payload[:0]}
 	}
 	if r.data = (window{payload: r.data.payload[:0]}); !random {
@@ -71,11 +76,24 @@ func (r *Reader) checkDecoding(err error) error {
 
 // ReadTimestamps stores the timestamps of a block in dst's memory, and returns them.
 func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) {
-	encoded, err := r.data.read(r.file, block.timestamps)
+	if block.isShared && block.timestamps == r.sharedExtent && block.rowCount == len(r.sharedTimestamps) {
+		return append(dst[:0], r.sharedTimestamps...), nil
+	}
+	encoded, err := r.readTimestampBytes(block)
 	if err != nil {
 		return dst[:0], err
 	}
-	return r.decodeTimestamps(dst, encoded, block.rowCount)
+	if dst, err = r.decodeTimestamps(dst, encoded, block.rowCount); block.isShared && !r.shared.useCache {
+		r.sharedExtent, r.sharedTimestamps = block.timestamps, append(r.sharedTimestamps[:0], dst...)
+	}
+	return dst, err
+}
+
+func (r *Reader) readTimestampBytes(block *ColumnSet) ([]byte, error) {
+	if block.isShared && !r.data.contains(block.timestamps) {
+		return r.shared.read(r.file, block.timestamps)
+	}
+	return r.data.read(r.file, block.timestamps)
 }
 
 func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ []int64, err error) {
@@ -154,7 +172,7 @@ func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, err
 	if !found {
 		return nil, nil
 	}
-	timestamps, err := r.data.read(r.file, block.timestamps)
+	timestamps, err := r.readTimestampBytes(block)
 	if err != nil {
 		return nil, err
 	}

@@ -12,18 +12,18 @@ func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err
 	if last.Index != f.Last.Index {
 		return 0, nil, fmt.Errorf("segment %s ends at index %d, not %d", f.path, f.Last.Index, last.Index)
 	}
-	info, err := f.ReadInfo()
+	info, version, err := f.readFooter()
 	if err != nil {
 		return 0, nil, err
 	}
-	footerOffset := computePayloadSize(f.Size) - int64(len(appendFooter(nil, &info)))
+	footerOffset := computePayloadSize(f.Size) - int64(len(appendFooter(nil, &info, version)))
 	page := footerOffset / pagePayloadBytes
 	payload, err := f.ReadExtent(Extent{Offset: page * pagePayloadBytes, Length: footerOffset % pagePayloadBytes})
 	if err != nil {
 		return 0, nil, err
 	}
 	info.Last, keptBytes = last, page*pageBytes
-	for chunk := range slices.Chunk(appendFooter(payload, &info), pagePayloadBytes) {
+	for chunk := range slices.Chunk(appendFooter(payload, &info, version), pagePayloadBytes) {
 		tail = binary.LittleEndian.AppendUint32(append(tail, chunk...), computeChecksum(chunk, computeSalt(f.First, last.Index), page))
 		page++
 	}
@@ -31,8 +31,8 @@ func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err
 }
 
 // appendFooter appends info and the trailer.
-func appendFooter(dst []byte, info *Info) []byte {
+func appendFooter(dst []byte, info *Info, version uint32) []byte {
 	footer := info.Append(dst)
 	footer = binary.LittleEndian.AppendUint32(footer, uint32(len(footer)-len(dst)))
-	return append(binary.LittleEndian.AppendUint32(footer, formatVersion), trailerMagic...)
+	return append(binary.LittleEndian.AppendUint32(footer, version), trailerMagic...)
 }

@@ -175,8 +175,7 @@ func (w *Writer) writeRollups() {
 	}
 	tableCount := 0
 	for level := range LevelCount {
-		set.body = set.body[:0]
-		set.endTimestamps(0)
+		set.begin(0, nil)
 		for i := range group.columns {
 			column := &group.columns[i]
 			if list := &column.levels[level]; len(list.starts) > column.writtenCount && w.policy.admitsLevel(column, level, group.rowCount) {

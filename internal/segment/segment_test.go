@@ -68,10 +68,13 @@ func makeTestBlock(number int) *Block {
 
 // writeTestSegment writes sources with one block and with several, which have rollups.
 func writeTestSegment(t testing.TB, sourceCount, batchCount int) (encoded []byte, expected contents) {
+	return writeTestSegmentWith(t, new(Writer), sourceCount, batchCount)
+}
+
+func writeTestSegmentWith(t testing.TB, writer *Writer, sourceCount, batchCount int) (encoded []byte, expected contents) {
 	fileSystem := memfs.New()
 	file, err := fileSystem.Create(testPath)
 	requireNoError(t, err)
-	var writer Writer
 	writer.Reset(file, testHeader, codec.Compact, &RollupPolicy{MinSourceRows: 20, MinBlockSpan: Day, MinReadings: 1, MaxGroupSummaries: 10})
 	for i := range sourceCount {
 		source, blockCount := row.SourceID(3*i+1), 1+i%2*4
@@ -240,6 +243,8 @@ func TestLocateBucketAtExtremes(t *testing.T) {
 // FuzzSegment reads any payload under valid page checksums.
 func FuzzSegment(f *testing.F) {
 	encoded, _ := writeTestSegment(f, 2, 5)
+	f.Add(stripChecksums(encoded))
+	encoded, _ = writeTestSegmentWith(f, &Writer{SharesTimestamps: true}, 4, 0)
 	f.Add(stripChecksums(encoded))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		fileSystem := memfs.New()

@@ -16,6 +16,9 @@ import (
 // Reset; BeginSource, WriteBlock and EndSource for ascending sources; AddBatch; Finish.
 // Equal calls give equal bytes.
 type Writer struct {
+	// SharesTimestamps lets a block refer to the equal timestamps of an earlier one, which needs format version 2.
+	SharesTimestamps bool
+
 	info               Info
 	policy             *RollupPolicy
 	pages              pageWriter
@@ -27,9 +30,9 @@ type Writer struct {
 	batches            batchWriter
 	sampler            timeSampler
 	scratch            []byte
-	// The timestamps of the previous block, and the length of their encoding.
-	previousTimestamps []int64
-	timestampBytes     int
+	// recentTimestamps holds, by a block's ordinal within its source, the timestamps that were written last.
+	recentTimestamps [32]encodedTimestamps
+	version          uint32
 
 	// The current source.
 	entry                    SourceEntry
@@ -39,6 +42,12 @@ type Writer struct {
 	baseTick                 int64
 	lastBlocks, mergedBlocks []lastBlock
 	rollups                  rollupGroup
+}
+
+type encodedTimestamps struct {
+	timestamps []int64
+	encoded    []byte
+	offset     int64 // Of the latest copy of encoded in the file.
 }
 
 // Result describes a finished segment.
@@ -51,7 +60,10 @@ type Result struct {
 // Reset starts a segment in the empty file.
 func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort, policy *RollupPolicy) {
 	w.info = Info{Header: header, Times: NoTime, ArchiveTimes: NoTime}
-	w.policy, w.encoder.Effort, w.previousTimestamps = policy, effort, w.previousTimestamps[:0]
+	w.policy, w.encoder.Effort, w.version = policy, effort, formatVersion
+	for i := range w.recentTimestamps {
+		w.recentTimestamps[i].timestamps = w.recentTimestamps[i].timestamps[:0]
+	}
 	w.pages.reset(file, computeSalt(header.First, header.Last.Index))
 	w.directory = directoryWriter{chunks: w.directory.chunks[:0], table: w.directory.table[:0]}
 	w.batches = batchWriter{pending: w.batches.pending[:0], table: w.batches.table[:0]}
@@ -72,14 +84,21 @@ func (w *Writer) BeginSource(source row.SourceID, expectedRows int) {
 // WriteBlock writes a block that has 1 to MaxBlockRows timestamps, all greater than those of the source's
 // previous block, and no empty column.
 func (w *Writer) WriteBlock(block *Block) {
-	set := &w.block
-	// The sources of one device are neighbors, and often have the same timestamps. Then body starts with their encoding.
-	if !bytes.Equal(viewAsBytes(w.previousTimestamps), viewAsBytes(block.Timestamps)) {
-		set.body = w.encoder.AppendTimestamps(set.body[:0], block.Timestamps)
-		w.previousTimestamps, w.timestampBytes = append(w.previousTimestamps[:0], block.Timestamps...), len(set.body)
+	times := row.TimeRange{Min: block.Timestamps[0], Max: block.Timestamps[len(block.Timestamps)-1]}
+	summarize := false
+	if w.entry.Source&ArchiveSource == 0 {
+		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(block.CountValues())
+		summarize = w.policy.admitsBlock(block, w.expectedRows)
+	} else {
+		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
 	}
-	set.body, w.columnBytes = set.body[:w.timestampBytes], w.columnBytes[:0]
-	set.endTimestamps(len(block.Timestamps))
+	if !summarize || w.rollups.summaryCount >= w.policy.MaxGroupSummaries || w.rollups.longestCount >= maxColumnSummaries {
+		w.writeRollups()
+	}
+
+	set, recent := &w.block, &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
+	isShared := w.beginBlock(block, recent)
+	w.columnBytes = w.columnBytes[:0]
 	var positions []uint16 // Of the previous sparse column. Fields that are sampled together have the same.
 	var presence []byte
 	for i := range block.Columns {
@@ -96,22 +115,14 @@ func (w *Writer) WriteBlock(block *Block) {
 		w.columnBytes = append(w.columnBytes, len(set.body)-start)
 	}
 
-	times := row.TimeRange{Min: block.Timestamps[0], Max: block.Timestamps[len(block.Timestamps)-1]}
-	summarize := false
-	if w.entry.Source&ArchiveSource == 0 {
-		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(block.CountValues())
-		summarize = w.policy.admitsBlock(block, w.expectedRows)
-	} else {
-		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
-	}
-	if !summarize || w.rollups.summaryCount >= w.policy.MaxGroupSummaries || w.rollups.longestCount >= maxColumnSummaries {
-		w.writeRollups()
-	}
 	if summarize {
 		w.rollups.addBlock(block, w.columnBytes, w.policy)
 	}
 
 	length := set.writeTo(&w.pages)
+	if !isShared {
+		recent.offset = w.pages.offset - int64(len(set.body))
+	}
 	if w.blockCount == 0 {
 		w.baseTick = toTick(times.Min)
 	}
@@ -121,6 +132,24 @@ func (w *Writer) WriteBlock(block *Block) {
 	w.recordLastBlocks(block)
 	w.blockCount++
 	w.elementCount++
+}
+
+// beginBlock starts a block at the current offset, and reports whether it refers to the timestamps of recent.
+// The sources of one device are neighbors, and often have the same timestamps.
+func (w *Writer) beginBlock(block *Block, recent *encodedTimestamps) (isShared bool) {
+	// A reference costs a reader one more access, so it must save a good part of the block.
+	const minSharedBytes, maxCellsPerSharedByte = 8, 4
+	rowCount, length := len(block.Timestamps), len(recent.encoded)
+	if !bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(block.Timestamps)) {
+		recent.timestamps = append(recent.timestamps[:0], block.Timestamps...)
+		recent.encoded = w.encoder.AppendTimestamps(recent.encoded[:0], block.Timestamps)
+	} else if w.SharesTimestamps && length >= minSharedBytes && length*maxCellsPerSharedByte >= rowCount*len(block.Columns) {
+		w.block.beginShared(rowCount, w.pages.offset, Extent{Offset: recent.offset, Length: int64(length)})
+		w.version = sharingFormatVersion
+		return true
+	}
+	w.block.begin(rowCount, recent.encoded)
+	return false
 }
 
 // viewAsBytes lets a comparison of slices use vector instructions.
@@ -171,7 +200,7 @@ func (w *Writer) Finish(definitions []byte, tombstones []*Tombstone) (Result, er
 	w.info.sourceTable = w.pages.writeTable(w.directory.table, chunks.Offset)
 	w.info.Quantiles = w.sampler.computeQuantiles()
 
-	w.pages.write(appendFooter(w.scratch[:0], &w.info))
+	w.pages.write(appendFooter(w.scratch[:0], &w.info, w.version))
 	err := w.pages.finish()
 	return Result{Info: w.info, Size: w.pages.fileBytes, Hash: w.pages.hasher.Sum128().Bytes()}, err
 }

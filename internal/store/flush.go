@@ -88,7 +88,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 	}()
 	writer, transposer, view := &workspace.writer, &workspace.transposer, table.view()
 	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
-	writer.Reset(file, header, codec.Fast, s.shared.options.RollupPolicy)
+	s.shared.resetWriter(writer, file, header, codec.Fast)
 
 	if len(tombstones) == 0 {
 		workspace.partitions.build(&view)

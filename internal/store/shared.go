@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 // SharedOptions configures all stores of a node. A zero field takes its default.
@@ -36,6 +38,8 @@ type Shared struct {
 	recent  recentBatches
 
 	lastGeneration atomic.Uint64 // See cacheGeneration.id.
+
+	hasOutdatedPeer atomic.Bool
 
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
@@ -97,6 +101,15 @@ func NewShared(options SharedOptions) *Shared {
 	}
 	shared.recent.initialize(options.Now)
 	return shared
+}
+
+// SetOutdatedPeer says whether a node of version 0.1.0 may need this node's segments. They then keep its format.
+func (s *Shared) SetOutdatedPeer(exists bool) { s.hasOutdatedPeer.Store(exists) }
+
+// resetWriter starts a segment with the node's settings.
+func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segment.Header, effort codec.Effort) {
+	writer.SharesTimestamps = !s.hasOutdatedPeer.Load()
+	writer.Reset(file, header, effort, s.options.RollupPolicy)
 }
 
 // Counters returns the current totals.
