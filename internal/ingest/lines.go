@@ -25,6 +25,7 @@ type lineParser struct {
 
 	lookaheads   [lookaheadLines]lookahead
 	scan         fieldScan
+	template     templateScan
 	previousHash sourceHash
 	// previousEnd is the text from the last value to the newline of an earlier valid line, whose timestamp is previousTimestamp.
 	previousEnd       string
@@ -132,7 +133,7 @@ func (p *lineParser) parseCachedLine(prefixEnd int, hash sourceHash, source *cac
 	scan.output = slices.Grow(rows, row.HeaderBytes)[:len(rows)+row.HeaderBytes]
 	scan.dictionary, scan.indexes = known.dictionary, known.indexes
 	scan.nextField, scan.fieldCount = 0, 0
-	for !scan.scanCommonFields() {
+	for isFinished := p.template.scanLine(scan, known); !isFinished && !scan.scanCommonFields(); {
 		if !p.scanAnyField() || scan.fieldCount > MaxLineFields {
 			return 0, false
 		}

@@ -4,6 +4,11 @@ package ingest
 
 import "unsafe"
 
+// templateScan has no kernel on this architecture; see template_amd64.go.
+type templateScan struct{}
+
+func (*templateScan) scanLine(*fieldScan, *layout) bool { return false }
+
 // prefetchLines does nothing on this architecture.
 func prefetchLines(unsafe.Pointer) {}
 
