@@ -83,8 +83,10 @@ The first fleet mean took 60 ms, 93% of it in reading memtable rows. It fell to 
 
 The benchmark's turbine-year query was the chain of `or`. It is now one selector under `label_replace`, which both servers accept; the table has both forms.
 
-## What is left
+## What was left
 
 The goal of 2 times is missed for four kinds. The small queries are bound by round trips: the query `1` takes 0.4 ms on both servers, a turbine's latest values take 0.9 ms
 as a follower read, 1.1 ms on the leader and 1.7 ms through another node. A turbine's year is one shard and so one goroutine, 62% of it in summarizing;
 splitting a source's fields among workers is the next step.
+
+[long-queries.md](long-queries.md) continues from here.
