@@ -73,7 +73,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	}
 	shards := p.ListShards(s.config.ShardKey, s.config.ShardCount)
 	c := &coordinator{
-		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.scheduler.openAccount(p), decoder: decoder,
+		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.scheduler.openAccount(p, len(shards)), decoder: decoder,
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
 	}
 	c.pacer.account, c.pacer.isVisitor = c.account, true

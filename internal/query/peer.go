@@ -79,7 +79,7 @@ func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *fr
 	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	defer timeout.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
-	return s.execute(ctx, p, assigned, s.scheduler.openAccount(p), writer)
+	return s.execute(ctx, p, assigned, s.scheduler.openAccount(p, len(assigned.shards)), writer)
 }
 
 // frameWriter is the resultSink of a query that another node coordinates.

@@ -13,6 +13,8 @@ const (
 	lightBudget = 10 * time.Millisecond
 	// latestLightBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
 	latestLightBudget = 50 * time.Millisecond
+	// shortBudget is how long a query of one shard may use scheduler.shortSlots.
+	shortBudget = time.Millisecond
 	// sliceDuration is how long a goroutine computes before the next one takes its slot.
 	sliceDuration = 2 * time.Millisecond
 	// leaseDuration is how long a goroutine that blocks, on a disk or a client, keeps its slot.
@@ -25,13 +27,20 @@ const (
 type scheduler struct {
 	slots      *slotPool // Every query needs one: three quarters of the cores.
 	heavySlots *slotPool // A heavy query needs one of these first: half of the cores.
+	// shortSlots serves the start of a query of one shard while slots is empty, so that it does not wait
+	// for the slices and the blocked writes of large answers. It is a quarter of the cores, or slots itself.
+	shortSlots *slotPool
 	// isSingleCore makes heavy queries idle between slices, since no core is left over.
 	isSingleCore bool
 }
 
 func newScheduler() *scheduler {
 	coreCount := runtime.GOMAXPROCS(0)
-	return &scheduler{slots: newSlotPool(max(1, coreCount*3/4)), heavySlots: newSlotPool(max(1, coreCount/2)), isSingleCore: coreCount == 1}
+	s := &scheduler{slots: newSlotPool(max(1, coreCount*3/4)), heavySlots: newSlotPool(max(1, coreCount/2)), isSingleCore: coreCount == 1}
+	if s.shortSlots = s.slots; coreCount >= 4 {
+		s.shortSlots = newSlotPool(coreCount / 4)
+	}
+	return s
 }
 
 // slotPool is a fair semaphore whose slots are leased. Expired leases are revoked
@@ -45,6 +54,7 @@ type slotPool struct {
 
 // lease is a hold on a slot. The zero value holds none.
 type lease struct {
+	pool   *slotPool
 	index  int
 	expiry int64
 }
@@ -77,21 +87,22 @@ func (p *slotPool) acquire(ctx context.Context, duration time.Duration) (acquire
 		}
 	}
 	// A revoked holder's expiry has passed, so it differs from that of any later holder.
+	acquired.pool = p
 	acquired.expiry = int64(time.Since(poolEpoch) + duration)
 	p.expiries[acquired.index].Store(acquired.expiry)
 	return acquired
 }
 
-func (p *slotPool) release(held lease) {
-	if held.expiry != 0 && p.expiries[held.index].CompareAndSwap(held.expiry, 0) {
-		p.free <- held.index
+func (l lease) release() {
+	if l.expiry != 0 && l.pool.expiries[l.index].CompareAndSwap(l.expiry, 0) {
+		l.pool.free <- l.index
 	}
 }
 
 func (p *slotPool) revokeExpired() {
 	for index := range p.expiries {
 		if expiry := p.expiries[index].Load(); expiry < int64(time.Since(poolEpoch)) {
-			p.release(lease{index, expiry})
+			lease{p, index, expiry}.release()
 		}
 	}
 	if p.waiterCount.Load() > 0 {
@@ -101,16 +112,18 @@ func (p *slotPool) revokeExpired() {
 
 // account is the computing time of one query on one node.
 type account struct {
-	scheduler *scheduler
-	budget    time.Duration
-	elapsed   atomic.Int64
+	scheduler     *scheduler
+	budget        time.Duration
+	isSingleShard bool
+	elapsed       atomic.Int64
 }
 
-func (s *scheduler) openAccount(p *plan) *account {
+func (s *scheduler) openAccount(p *plan, shardCount int) *account {
+	opened := &account{scheduler: s, budget: lightBudget, isSingleShard: shardCount == 1}
 	if p.operation == operationLatest {
-		return &account{scheduler: s, budget: latestLightBudget}
+		opened.budget = latestLightBudget
 	}
-	return &account{scheduler: s, budget: lightBudget}
+	return opened
 }
 
 // pacer charges the time of one goroutine to an account. The goroutine computes
@@ -125,15 +138,19 @@ type pacer struct {
 }
 
 func (p *pacer) resume(ctx context.Context) error {
-	shared := p.account.scheduler
-	if time.Duration(p.account.elapsed.Load()) > p.account.budget {
+	shared, elapsed := p.account.scheduler, time.Duration(p.account.elapsed.Load())
+	slots := shared.slots
+	if p.account.isSingleShard && elapsed < shortBudget && len(slots.free) == 0 {
+		slots = shared.shortSlots
+	}
+	if elapsed > p.account.budget {
 		duration := MaxTimeout
 		if p.isVisitor {
 			duration = leaseDuration
 		}
 		p.heavySlot = shared.heavySlots.acquire(ctx, duration)
 	}
-	p.slot, p.sliceStart = shared.slots.acquire(ctx, leaseDuration), time.Now()
+	p.slot, p.sliceStart = slots.acquire(ctx, leaseDuration), time.Now()
 	if ctx.Err() != nil {
 		p.pause()
 		return context.Cause(ctx)
@@ -147,11 +164,11 @@ func (p *pacer) pause() {
 	}
 	shared, elapsed := p.account.scheduler, time.Since(p.sliceStart)
 	p.account.elapsed.Add(int64(elapsed))
-	shared.slots.release(p.slot)
+	p.slot.release()
 	if shared.isSingleCore && p.heavySlot.expiry != 0 && elapsed >= sliceDuration {
 		time.Sleep(sliceDuration / 2) // The runtime polls the network promptly only when it is idle.
 	}
-	shared.heavySlots.release(p.heavySlot)
+	p.heavySlot.release()
 	p.sliceStart, p.slot, p.heavySlot = time.Time{}, lease{}, lease{}
 }
 
