@@ -52,7 +52,9 @@ func TestLatestEqualsRows(t *testing.T) {
 
 func TestPrintedValuesEqualSingleCells(t *testing.T) {
 	random, texts := rand.New(rand.NewPCG(1, 0)), new(valueTexts)
-	for range 3000 {
+	defer func(original bool) { hasKernels = original }(hasKernels)
+	for iteration := range 3000 {
+		hasKernels = hasKernels && iteration < 2500
 		var column codec.Column
 		var expected []byte
 		for index := range 1 + random.IntN(2*blockValues+9) {

@@ -13,6 +13,7 @@ const (
 	blockValues = 128
 	// copyBlockBytes is the unit in which text is copied, and so the padding that it needs.
 	copyBlockBytes = 64
+	laneCount      = 4
 	kindInt        = row.KindInt // Used by the assembly kernel.
 )
 
@@ -26,7 +27,7 @@ type valueTexts struct {
 func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 	kinds, bits := column.Kinds[start:end], column.Bits[start:end]
 	text, lengths := slices.Grow(v.text[:0], 8*blockValues)[:8*len(kinds)], v.lengths[:len(kinds)]
-	if hasKernels {
+	if hasKernels && len(kinds) >= laneCount {
 		printShortNumbers(&text[0], &lengths[0], &kinds[0], &bits[0], len(kinds))
 	} else {
 		clear(lengths)
@@ -37,8 +38,11 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 		}
 		kind, offset := kinds[index], len(text)
 		var first, limit int
-		if kind > 6 && kind <= row.KindFloat32 {
-			text = slices.Grow(text, numberSlotBytes)[:offset+numberSlotBytes]
+		text = slices.Grow(text, numberSlotBytes)[:offset+numberSlotBytes]
+		if magnitude, scale, isShort := splitShortDecimal(kind, bits[index]); isShort {
+			text[offset], first = '-', 1-int(bits[index]>>63)
+			limit = 1 + putShortDecimal((*[shortDecimalBytes]byte)(text[offset+1:]), magnitude, scale)
+		} else if kind <= row.KindFloat32 {
 			first, limit = putFloat((*[numberSlotBytes]byte)(text[offset:]), row.ToFloat64(kind, bits[index]))
 		}
 		if first == limit {

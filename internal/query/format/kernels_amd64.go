@@ -8,11 +8,10 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// Processors older than VBMI2 lower their clock for AVX-512.
-var hasKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512CD && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
+var hasKernels = cpu.X86.HasAVX2
 
 // printShortNumbers writes the text of each of count values to a word of texts, and its length to lengths. The length is 0 unless the
-// value is an integer or a decimal whose text fits. It writes up to seven further elements.
+// value is an integer or a decimal whose text fits. count must be at least laneCount.
 //
 //go:noescape
 func printShortNumbers(texts *byte, lengths *uint32, kinds *row.Kind, bits *uint64, count int)

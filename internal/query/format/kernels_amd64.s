@@ -3,133 +3,154 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-#define BROADCAST(value, register) MOVQ value, AX; VPBROADCASTQ AX, register
+// CONSTANT defines four copies of a word.
+#define CONSTANT(name, value) \
+	DATA name<>+0(SB)/8, value;  \
+	DATA name<>+8(SB)/8, value;  \
+	DATA name<>+16(SB)/8, value; \
+	DATA name<>+24(SB)/8, value; \
+	GLOBL name<>(SB), RODATA|NOPTR, $32
+
+CONSTANT(kindInt, $const_kindInt)
+CONSTANT(scaleLimit, $7)
+CONSTANT(magnitudeLimit, $100000000)
+CONSTANT(tenThousandth, $3518437209)      // 2^45 / 10000, rounded up.
+CONSTANT(tenThousand, $10000)
+CONSTANT(hundredth, $0x147b147b147b147b)  // 2^19 / 100, rounded up.
+CONSTANT(hundred, $0x0064006400640064)
+CONSTANT(tenth, $0x199a199a199a199a)      // 2^16 / 10, rounded up.
+CONSTANT(ten, $0x000a000a000a000a)
+CONSTANT(zeros, $0x3030303030303030)
+CONSTANT(pointAndZeros, $0x303030303030302e)
+CONSTANT(minusSign, $0x2d)
+CONSTANT(eightPerByte, $0x0808080808080808)
+CONSTANT(byteBits, $8)
+CONSTANT(wordBits, $64)
 
 // Each 64-bit lane follows spreadDigits and putShortDecimal, with lengths in bits.
 // func printShortNumbers(texts *byte, lengths *uint32, kinds *row.Kind, bits *uint64, count int)
 TEXT ·printShortNumbers(SB), NOSPLIT, $0-40
-	MOVQ texts+0(FP), DI
-	MOVQ lengths+8(FP), R8
-	MOVQ kinds+16(FP), SI
-	MOVQ bits+24(FP), DX
-	MOVQ count+32(FP), BX
-
-	BROADCAST($const_kindInt, Z16)
-	BROADCAST($100000000, Z17)
-	BROADCAST($3518437209, Z18) // 2^45 / 10000, rounded up.
-	BROADCAST($10000, Z19)
-	BROADCAST($0x147b147b147b147b, Z20) // 2^19 / 100, rounded up.
-	BROADCAST($0x0064006400640064, Z21)
-	BROADCAST($0x199a199a199a199a, Z22) // 2^16 / 10, rounded up.
-	BROADCAST($0x000a000a000a000a, Z23)
-	BROADCAST($0x3030303030303030, Z24)
-	BROADCAST($64, Z25)
-	BROADCAST($8, Z26)
-	BROADCAST($7, Z27)
-	BROADCAST($1, Z28)
-	BROADCAST($0x2e, Z29) // A decimal point.
-	BROADCAST($0x2d, Z30) // A minus sign.
-	VPXORQ Z31, Z31, Z31
+	MOVQ     texts+0(FP), DI
+	MOVQ     lengths+8(FP), R8
+	MOVQ     kinds+16(FP), SI
+	MOVQ     bits+24(FP), DX
+	MOVQ     count+32(FP), BX
+	SUBQ     $const_laneCount, BX
+	XORQ     CX, CX
+	VPXOR    Y15, Y15, Y15
+	VPCMPEQB Y14, Y14, Y14
+	VMOVDQU  wordBits<>(SB), Y13
+	VMOVDQU  scaleLimit<>(SB), Y12
+	VMOVDQU  magnitudeLimit<>(SB), Y11
 
 next:
-	MOVQ    $8, CX
-	CMPQ    BX, CX
-	CMOVQLT BX, CX
-	MOVQ    $1, AX
-	SHLQ    CX, AX
-	DECQ    AX
-	KMOVW   AX, K1
+	// Y0 is the scale, Y1 the magnitude, Y6 the negative lanes, and Y7 the lanes that can be printed.
+	VPMOVZXBQ (SI)(CX*1), Y0
+	VMOVDQU   (DX)(CX*8), Y1
+	VPCMPEQQ  kindInt<>(SB), Y0, Y2
+	VPANDN    Y0, Y2, Y0
+	VPCMPGTQ  Y1, Y15, Y6
+	VPXOR     Y6, Y1, Y1
+	VPSUBQ    Y6, Y1, Y1
+	VPCMPGTQ  Y0, Y12, Y7
+	VPCMPGTQ  Y1, Y11, Y2
+	VPAND     Y2, Y7, Y7
+	VPCMPGTQ  Y14, Y1, Y2 // The least integer has no magnitude.
+	VPAND     Y2, Y7, Y7
 
-	// Z0 is the scale, Z1 the magnitude, K2 the negative lanes, and K1 the lanes that can be printed.
-	VMOVDQU8.Z  (SI), K1, X0
-	VPMOVZXBQ   X0, Z0
-	VMOVDQU64.Z (DX), K1, Z1
-	VPCMPQ      $4, Z16, Z0, K3
-	VMOVDQA64.Z Z0, K3, Z0
-	VPCMPQ      $1, Z31, Z1, K2
-	VPABSQ      Z1, Z1
-	VPCMPUQ     $1, Z27, Z0, K1, K1
-	VPCMPUQ     $1, Z17, Z1, K1, K1
+	// Y1 becomes eight digits from 0 to 9, the first in the lowest byte.
+	VPMULUDQ tenThousandth<>(SB), Y1, Y2
+	VPSRLQ   $45, Y2, Y2
+	VPMULUDQ tenThousand<>(SB), Y2, Y3
+	VPSUBQ   Y3, Y1, Y1
+	VPSLLQ   $32, Y1, Y1
+	VPOR     Y2, Y1, Y1
+	VPMULHUW hundredth<>(SB), Y1, Y2
+	VPSRLW   $3, Y2, Y2
+	VPMULLW  hundred<>(SB), Y2, Y3
+	VPSUBW   Y3, Y1, Y1
+	VPSLLD   $16, Y1, Y1
+	VPOR     Y2, Y1, Y1
+	VPMULHUW tenth<>(SB), Y1, Y2
+	VPMULLW  ten<>(SB), Y2, Y3
+	VPSUBW   Y3, Y1, Y1
+	VPSLLW   $8, Y1, Y1
+	VPOR     Y2, Y1, Y1
 
-	// Z1 becomes eight digits from 0 to 9, the first in the lowest byte.
-	VPMULUDQ Z18, Z1, Z2
-	VPSRLQ   $45, Z2, Z2
-	VPMULUDQ Z19, Z2, Z3
-	VPSUBQ   Z3, Z1, Z1
-	VPSLLQ   $32, Z1, Z1
-	VPORQ    Z2, Z1, Z1
-	VPMULHUW Z20, Z1, Z2
-	VPSRLW   $3, Z2, Z2
-	VPMULLW  Z21, Z2, Z3
-	VPSUBW   Z3, Z1, Z1
-	VPSLLD   $16, Z1, Z1
-	VPORQ    Z2, Z1, Z1
-	VPMULHUW Z22, Z1, Z2
-	VPMULLW  Z23, Z2, Z3
-	VPSUBW   Z3, Z1, Z1
-	VPSLLW   $8, Z1, Z1
-	VPORQ    Z2, Z1, Z1
+	// Y0 is the length of the padded fraction, and Y8 the position of the point.
+	// Y2 is that of the first nonzero digit, or of the last before the point.
+	VPSLLQ   $3, Y0, Y0
+	VPSUBQ   Y0, Y13, Y8
+	VPADDQ   Y14, Y1, Y2
+	VPANDN   Y2, Y1, Y2
+	VPCMPEQB Y14, Y2, Y2
+	VPAND    eightPerByte<>(SB), Y2, Y2
+	VPSADBW  Y15, Y2, Y2
+	VPSUBQ   byteBits<>(SB), Y8, Y3
+	VPMINSD  Y3, Y2, Y2
 
-	// Z0 becomes the position of the point. Z2 is that of the first nonzero digit, or of the last before the point.
-	VPSLLQ   $3, Z0, Z0
-	VPSUBQ   Z0, Z25, Z0
-	VPSUBQ   Z28, Z1, Z2
-	VPANDNQ  Z2, Z1, Z2
-	VPLZCNTQ Z2, Z2
-	VPSUBQ   Z2, Z25, Z2
-	VPANDNQ  Z2, Z27, Z2
-	VPSUBQ   Z26, Z0, Z3
-	VPMINSQ  Z3, Z2, Z2
+	// Y4 is the fraction after room for the point, and Y5 its length without trailing zeros.
+	VPSRLVQ  Y8, Y1, Y4
+	VPSLLQ   $8, Y4, Y4
+	VPSRLQ   $8, Y4, Y5
+	VPOR     Y4, Y5, Y5
+	VPSRLQ   $16, Y5, Y3
+	VPOR     Y3, Y5, Y5
+	VPSRLQ   $32, Y5, Y3
+	VPOR     Y3, Y5, Y5
+	VPCMPEQB Y15, Y5, Y5
+	VPANDN   eightPerByte<>(SB), Y5, Y5
+	VPSADBW  Y15, Y5, Y5
+	VPOR     pointAndZeros<>(SB), Y4, Y4
 
-	// Z4 is the fraction after room for the point, and Z5 its length without trailing zeros.
-	VPSRLVQ  Z0, Z1, Z4
-	VPSLLQ   $8, Z4, Z4
-	VPLZCNTQ Z4, Z5
-	VPANDNQ  Z5, Z27, Z5
-	VPSUBQ   Z5, Z25, Z5
-	VPSLLQ   $8, Z24, Z3
-	VPORQ    Z3, Z4, Z4
-	VPORQ    Z29, Z4, Z4
+	// Y1 becomes the text, and Y5 its length.
+	VPOR    zeros<>(SB), Y1, Y1
+	VPSLLVQ Y0, Y1, Y1
+	VPADDQ  Y2, Y0, Y0
+	VPSRLVQ Y0, Y1, Y1
+	VPSUBQ  Y2, Y8, Y8
+	VPSLLVQ Y8, Y4, Y4
+	VPOR    Y4, Y1, Y1
+	VPADDQ  Y8, Y5, Y5
+	VPAND   byteBits<>(SB), Y6, Y3
+	VPSLLVQ Y3, Y1, Y1
+	VPADDQ  Y3, Y5, Y5
+	VPAND   minusSign<>(SB), Y6, Y6
+	VPOR    Y6, Y1, Y1
 
-	// Z1 becomes the text, and Z5 its length.
-	VPORQ   Z24, Z1, Z1
-	VPSUBQ  Z0, Z25, Z3
-	VPSLLVQ Z3, Z1, Z1
-	VPADDQ  Z2, Z3, Z3
-	VPSRLVQ Z3, Z1, Z1
-	VPSUBQ  Z2, Z0, Z0
-	VPSLLVQ Z0, Z4, Z4
-	VPORQ   Z4, Z1, Z1
-	VPADDQ  Z0, Z5, Z5
-	VPSLLQ  $8, Z1, K2, Z1
-	VPORQ   Z30, Z1, K2, Z1
-	VPADDQ  Z26, Z5, K2, Z5
+	VPCMPGTQ Y13, Y5, Y2
+	VPANDN   Y7, Y2, Y7
+	VPAND    Y7, Y5, Y5
+	VPSRLQ   $3, Y5, Y5
+	VPSHUFD  $0x08, Y5, Y5
+	VPERMQ   $0x08, Y5, Y5
+	VMOVDQU  Y1, (DI)(CX*8)
+	VMOVDQU  X5, (R8)(CX*4)
 
-	VPCMPUQ   $2, Z25, Z5, K1, K1
-	VPSRLQ.Z  $3, Z5, K1, Z5
-	VMOVDQU64 Z1, (DI)
-	VPMOVQD   Z5, Y5
-	VMOVDQU   Y5, (R8)
+	// The last group may overlap the previous one.
+	CMPQ    CX, BX
+	JEQ     done
+	ADDQ    $const_laneCount, CX
+	CMPQ    CX, BX
+	CMOVQGT BX, CX
+	JMP     next
 
-	ADDQ $64, DI
-	ADDQ $32, R8
-	ADDQ $8, SI
-	ADDQ $64, DX
-	SUBQ $8, BX
-	JG   next
+done:
 	VZEROUPPER
 	RET
 
 // COPY_PIECE appends the CX bytes at AX to DI.
 #define COPY_PIECE(loop) \
-	XORQ      BX, BX;           \
+	XORQ    BX, BX;             \
 loop:                           \
-	VMOVDQU64 (AX)(BX*1), Z0;   \
-	VMOVDQU64 Z0, (DI)(BX*1);   \
-	ADDQ      $64, BX;          \
-	CMPQ      BX, CX;           \
-	JB        loop;             \
-	ADDQ      CX, DI
+	VMOVDQU (AX)(BX*1), Y0;     \
+	VMOVDQU 32(AX)(BX*1), Y1;   \
+	VMOVDQU Y0, (DI)(BX*1);     \
+	VMOVDQU Y1, 32(DI)(BX*1);   \
+	ADDQ    $64, BX;            \
+	CMPQ    BX, CX;             \
+	JB      loop;               \
+	ADDQ    CX, DI
 
 // func joinSeries(dst *byte, block *latestBlock) int
 TEXT ·joinSeries(SB), NOSPLIT, $0-24
@@ -161,7 +182,13 @@ next:
 	MOVL latestBlock_values+valueTexts_offsets(SI)(DX*4), AX
 	MOVL latestBlock_values+valueTexts_lengths(SI)(DX*4), CX
 	ADDQ R11, AX
-	COPY_PIECE(value)
+	CMPQ CX, $32
+	JA   long
+	VMOVDQU (AX), Y0
+	VMOVDQU Y0, (DI)
+	ADDQ    CX, DI
+
+close:
 	MOVW $0x7d5d, (DI) // A closing bracket and brace.
 	ADDQ $2, DI
 
@@ -172,3 +199,7 @@ next:
 	MOVQ DI, ret+16(FP)
 	VZEROUPPER
 	RET
+
+long:
+	COPY_PIECE(value)
+	JMP close
