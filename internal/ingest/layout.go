@@ -14,7 +14,7 @@ import (
 type layout struct {
 	dictionary   *dictionary
 	indexes      []row.FieldIndex // One per slot of dictionary.
-	isSequential bool             // Each slot equals its field index, so a complete line needs no jump.
+	isSequential bool             // Each slot equals its field index, so consecutive slots need no jump.
 	id           uint32
 	hash         xxh3.Uint128
 	references   int // Guarded by sourceCache.mutex.

@@ -41,7 +41,7 @@ type lineParser struct {
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
 // lookahead is a line that is yet to be parsed. batch.lookup has its source, at the same index.
-type lookahead struct{ start, prefixEnd int }
+type lookahead struct{ start, prefixEnd, newline int }
 
 // lookaheadBytes limits one round of lookups, so that its text is still cached when it is parsed.
 const lookaheadBytes = 64 << 10
@@ -83,7 +83,8 @@ func (p *lineParser) lookUpSources(position int) (count int) {
 		next.start = text.skipSpaces(position)
 		next.prefixEnd = text.findPrefixEnd(next.start)
 		lookup.hashes[count] = p.namespace.hashSource(text[next.start:next.prefixEnd])
-		position = text.findNewline(next.prefixEnd) + 1
+		next.newline = text.findNewline(next.prefixEnd)
+		position = next.newline + 1
 	}
 	p.batch.findSources(count)
 	if position-start > count*wideLineBytes {
@@ -101,7 +102,7 @@ func (p *lineParser) parseLine(index int) int {
 	text, start, prefixEnd := p.text, p.lookaheads[index].start, p.lookaheads[index].prefixEnd
 	hash, source := p.batch.lookup.hashes[index], &p.batch.lookup.sources[index]
 	if source.layout != nil && text.byteAt(prefixEnd) == ' ' {
-		if newline, ok := p.parseCachedLine(prefixEnd, hash, source); ok {
+		if newline, ok := p.parseCachedLine(&p.lookaheads[index], hash, source); ok {
 			return newline
 		}
 		p.stringLineCount = 0
@@ -123,17 +124,17 @@ func (p *lineParser) parseLine(index int) int {
 
 // parseCachedLine appends a numbered row. It adds nothing to the batch and reports
 // false if a field name is not cached or the line is invalid.
-func (p *lineParser) parseCachedLine(prefixEnd int, hash sourceHash, source *cachedSource) (newline int, ok bool) {
+func (p *lineParser) parseCachedLine(current *lookahead, hash sourceHash, source *cachedSource) (newline int, ok bool) {
 	scan, rows, known := &p.scan, p.batch.rows, source.layout
 	// The previous line predicts the first field, for gateways that send one per line.
 	if hash != p.previousHash || scan.slot >= len(known.indexes) {
 		p.previousHash, scan.slot = hash, 0
 	}
-	scan.text, scan.position = p.text, p.text.skipSpaces(prefixEnd)
+	scan.text, scan.position = p.text, p.text.skipSpaces(current.prefixEnd)
 	scan.output = slices.Grow(rows, row.HeaderBytes)[:len(rows)+row.HeaderBytes]
 	scan.dictionary, scan.indexes = known.dictionary, known.indexes
 	scan.nextField, scan.fieldCount = 0, 0
-	for isFinished := p.template.scanLine(scan, known); !isFinished && !scan.scanCommonFields(); {
+	for isFinished := p.template.scanLine(scan, known, current.newline); !isFinished && !scan.scanCommonFields(); {
 		if !p.scanAnyField() || scan.fieldCount > MaxLineFields {
 			return 0, false
 		}

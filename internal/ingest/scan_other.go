@@ -7,7 +7,7 @@ import "unsafe"
 // templateScan has no kernel on this architecture; see template_amd64.go.
 type templateScan struct{}
 
-func (*templateScan) scanLine(*fieldScan, *layout) bool { return false }
+func (*templateScan) scanLine(*fieldScan, *layout, int) bool { return false }
 
 // prefetchLines does nothing on this architecture.
 func prefetchLines(unsafe.Pointer) {}

@@ -19,11 +19,11 @@
 #define UNEQUAL  $4
 #define AT_LEAST $5
 
-// func matchNamesAVX512(fields *byte, names []byte, ends []uint32, tables *templateTables) bool
+// func matchNamesAVX512(fields *byte, names []byte, ends []uint32, tables *templateTables) (count, namesBytes int)
 //
 // In a block of 64 bytes, the mask of terminators minus the mask of equals signs marks the values.
 // The other bytes are packed, and compared with the names.
-TEXT ·matchNamesAVX512(SB), NOSPLIT, $0-65
+TEXT ·matchNamesAVX512(SB), NOSPLIT, $0-80
 	MOVQ      fields+0(FP), SI
 	MOVQ      names_base+8(FP), R8
 	MOVQ      names_len+16(FP), R9
@@ -39,7 +39,8 @@ TEXT ·matchNamesAVX512(SB), NOSPLIT, $0-65
 	BROADCAST_DWORD(64, Z20)
 	VPXORD    Z21, Z21, Z21 // The block's offset.
 	XORL      R11, R11      // -1 if the block starts in a value.
-	MOVB      $0, ret+64(FP)
+	MOVQ      $0, count+64(FP)
+	MOVQ      $0, namesBytes+72(FP)
 
 block:
 	VMOVDQU64 (SI), Z0
@@ -95,13 +96,13 @@ block:
 	TESTQ  R12, R12
 	JEQ    block
 
-	CMPQ         R8, R9
-	JNE          done
-	CMPQ         DI, R10
-	JNE          done
 	VPBROADCASTD -4(DI), X0
 	VMOVDQU      X0, (DI)
-	MOVB         $1, ret+64(FP)
+	SUBQ         ends_base+32(FP), DI
+	SHRQ         $2, DI
+	MOVQ         DI, count+64(FP)
+	SUBQ         names_base+8(FP), R8
+	MOVQ         R8, namesBytes+72(FP)
 
 done:
 	VZEROUPPER
