@@ -58,7 +58,7 @@ func (w *Workload) buildTags(t *turbine) map[string]string {
 
 func (f *farm) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, f.sender.close()) }()
-	for ; err == nil && !f.isStopping.Load(); time.Sleep(time.Duration(f.random.IntN(2*timeGrid)) * time.Millisecond) {
+	for ; err == nil && ctx.Err() == nil && !f.isStopping.Load(); time.Sleep(time.Duration(f.random.IntN(2*timeGrid)) * time.Millisecond) {
 		switch {
 		case f.activeCount == 0 || f.activeCount < len(f.turbines) && f.random.IntN(8) == 0:
 			f.activeCount++
