@@ -10,7 +10,7 @@ field each, or print float32 values with 17 digits, and none of that may be slow
 
 - **Two paths.** A line whose source and names are cached becomes a numbered row. Any other line becomes a named row,
   and only that path reports errors. So the cached path may give up anywhere, and a miss is always safe.
-- **The cache keeps no text.** Its key is a 128-bit hash of the line's prefix; an entry is 32 bytes in a pointer-free table. Readers take no lock.
+- **The cache keeps no text.** Its key is a 128-bit hash of the line's prefix; an entry is 32 bytes without pointers. Readers take no lock.
 - **Names are shared.** Field indexes follow the order in which a source's fields first appeared, so two turbines of one model differ as soon as one
   first line misses a field. Names in line order (a dictionary) and indexes (a layout) are therefore interned separately.
 - **Long floats need no tables.** One 128-bit division by 5^scale, with the remainder as a sticky bit, rounds correctly.
@@ -27,7 +27,7 @@ on 32 vCPUs), so runs vary by half. Nanoseconds per reading, three runs each; th
 |---|---|---|---|---|
 | Go with SWAR numbers and word-wise names; one lookup at a time | 29, 38, 43 | 54, 66, 72 | 23, 24, 32 | 415, 464, 558 |
 | Batched lookups, simple Go for each field (what arm64 runs) | 43, 50, 50 | 74, 75, 82 | | |
-| Batched lookups and the AVX2 field loop (current) | 17, 19, 22 | 29, 34, 45 | 12, 13, 17 | 248, 300, 302 |
+| Batched lookups and the AVX2 field loop | 17, 19, 22 | 29, 34, 45 | 12, 13, 17 | 248, 300, 302 |
 
 `narrow` with gzip: 406, 480, 564. `history` (two fields a line): 100, 114, 128. A cached request allocates nothing.
 Rows take 3.0 bytes per reading on `tidy`, 4.1 on `fleet` and 29 on `narrow`.
@@ -48,10 +48,34 @@ Each change by itself:
 - Huge pages for the cache (16 tables, `madvise`): 238, 250, 298 against 248, 300, 302 on `narrow`. Within the noise, so left out.
 - zstd's `DecodeAll` with a capacity limit would have avoided the decoder's window, but it reports a small buffer as a corrupt block. The streaming reader is used.
 
+## Inputs that nobody had tuned for
+
+The benchmark gained variants of the same lines, and remote write. Nanoseconds per reading, one run each on the shared machine, where a repeat differs by up to half:
+
+| Input | Before | After | Change |
+|---|---|---|---|
+| Remote write, a million series | 548 | 120 | Batched and predicted lookups; short cuts for one-byte tags |
+| `narrow` | 267, 253 | 92 | Predicted lookups; strings in the vector loop; a repeated timestamp is compared, not parsed |
+| `tidy` with 8 fixed decimals | 76 | 25 | Trailing zeros are removed in the vector loop |
+| gzip, added to `tidy`; `fleet`; `narrow` | 50; 97; 208 | 19; 30; 53, from its own benchmark | An own decoder |
+| zstd, added to `fleet`; `narrow` | 39; 89 | | None |
+| `tidy` with shuffled fields; exponents; shuffled tags | 53; 42; as `tidy` (11 to 16) | | None |
+
+On a cluster, descending timestamps cost the same as ascending ones, and a cached request of 42 MB takes 0.1 s.
+
+- **Lookups.** A prefetch instruction instead of the load gave 211 ns on `narrow`, with 95 of them in the prefetch: I had assumed cache misses, but the limit was
+  the nested page walk, which a prefetch waits for. So entries now lie in the order of their first lines, and a line first tries the entry after the previous line's.
+  The hash table holds only 8-byte slots. If a round of 64 lines mispredicts more than 6 times, the next one prefetches as before. This change alone gave 211 → 92, and 278 → 120 for remote write.
+- **gzip.** The streaming library copies through a window and reads its input a byte at a time. `internal/gunzip` decodes into the final buffer: 990 to 1,090 MB/s against 450 on `tidy`,
+  890 to 990 against 400 to 450 on `fleet`, 1,940 to 2,030 against 700 to 820 on `narrow`. It is plain Go, and `GOAMD64=v3` gained nothing. The library still gets whatever it declines.
+- **Templates.** A line with consecutive fields of its layout needs no search. One AVX-512 pass removes the values and compares the rest with the names, and a second converts four values
+  at a time. Both versions on one vCPU at the same time, `tidy`: 38, 40, 39 → 22, 24, 25. `fleet` lines miss fields and have long floats, so the kernel backs off there, at no measurable cost.
+  The first version required all of a source's fields, and never matched `vibration`, whose sources send two kinds of lines.
+- **Failed:** scalar arithmetic for up to 8 digits in the AVX2 loop, which has a shorter dependency chain: 46.8, 47.6, 48.4 → 46.5, 48.1, 48.6 in the same kind of test.
+
 ## Left
 
-A new source costs about 2.7 µs on the receiving node (profile of 2 million `narrow` sources), half of it in learning its IDs under one mutex.
-Inflating takes about 200 ns of a gzip `narrow` line.
+A new source costs about 2 µs on the receiving node. Fields in a random order cost three times as much as ordered ones, and exponents 2.5 times.
 
 Names are learned only from a commit, so every line of a source's first request is named. A 60 MB request of 5,000-field lines for two new sources
-took 2.0 s on three nodes, and 0.21 and 0.12 s when repeated. Letting later rows refer to an earlier named row of the same batch would remove most of that. [series-creation.md](series-creation.md) has the later work.
+took 2.0 s on three nodes, and 0.21 and 0.12 s when repeated. A first request of 2 million readings for 100 new sources still costs 760 to 1,900 ns per reading on a cluster, against 105 to 215 when repeated. Letting later rows refer to an earlier named row of the same batch would remove most of that. [series-creation.md](series-creation.md) has the later work.

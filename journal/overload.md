@@ -8,9 +8,9 @@ Three one-core nodes offered 18 million `tidy` readings/s showed otherwise: good
 The memory limit admitted several seconds of work, because rows are small. With one processor the parser limit never has a waiter: the queue
 was in the kernel and the Go scheduler. Every request timed out, and the nodes still did all of its work.
 
-## Options
+## The first limiter
 
-A fixed limit on pending requests would refuse writes during an election, when 1.5 s of traffic must wait. So the limit adapts (`internal/ingest/limiter.go`).
+A fixed limit on pending requests would refuse writes during an election, when 1.5 s of traffic must wait. So the limit adapts.
 
 1. **Commit latency.** If even the fastest commit of 100 ms took over 200 ms and the queue is not draining, limit the pending bytes by Little's law.
    Alone it failed in both runs (0 to 3 M/s): on one node the HTTP handlers took 74% of the CPU and starved the replication goroutines,
@@ -19,7 +19,7 @@ A fixed limit on pending requests would refuse writes during an election, when 1
 3. **Paced refusals.** Clients that retry after 10 ms sent up to 12,000 requests a second, which at an estimated 0.15 ms each is most of the CPU. Beyond 1,000 refusals per
    second and processor, a refusal now waits up to 1 s.
 
-## Measurements
+### Measurements
 
 ```sh
 SERVER_CPUS="29 30 31" bench/run.sh 'sensorlog --memory-limit 2GiB' --profile tidy --turbines 6000 --rate 1e6 --burst-rate 20e6 \
@@ -37,9 +37,9 @@ Goodput is million readings/s acknowledged within 3 s of their due time, as the 
 | | Goodput | Failed attempts with 503 |
 |---|---|---|
 | 1 and 2 | 0.6, 0.5, 3.2 | 60,000 to 114,000 |
-| 1, 2 and 3 (current) | 3.8, 3.1, 2.9 | 26,000 |
+| 1, 2 and 3 | 3.8, 3.1, 2.9 | 26,000 |
 
-## Left
+### What it left
 
 The same nodes briefly reach 11 to 12 M/s without a limiter, so a storm of retries still costs more than half of the goodput, and pacing makes
 some refusals slow. Go has no goroutine priorities, so replication cannot simply outrank the HTTP handlers. Not measured on quiet, dedicated cores.
@@ -57,3 +57,40 @@ Three causes, removed together, so their separate gains are not known:
 
 A limit per destination node in the router (shed when commits take 400 ms and more than that much work is in flight) was built at the same time as the limiter above.
 It ended the collapse on `tidy` and `fleet` but not on `narrow`, where stalls left no commits to measure, and it acted only after parsing. It was dropped before it was committed.
+
+## A window and a queue
+
+That limiter had three faults: goodput was unsteady, a `fleet` run with spare capacity had 19,883 refusals, and requests that waited for 2 failed shards filled it.
+
+`sensorlog bench` itself hid the first. Batches that retry fill its in-flight limit, later ones start after their retry timeout, and goodput reads 0 with idle servers.
+So it gained `--max-attempts`. The runs below replayed encoded `fleet` requests of 6,000 turbines at 20 to 30 M/s to three one-core nodes with 1 GiB each, on a busy machine, one run each.
+
+| Version | Goodput per second after the first, M/s | Median acknowledgment | Outcome `unknown` per second |
+|---|---|---|---|
+| The first limiter | 1.9 to 22 | 0.1 to 1.0 s | Up to 1,519 |
+| A window of peak rate × delay, and a queue that refuses only after 1.7 s | 0.01 to 16 | 0.3 to 2.0 s | Up to 2,741 |
+| A leader with full memtables delays a part instead of refusing it | 2.5 to 24 | 0.6 to 2.3 s | Up to 14 |
+| A moving average of the rate, and a scale for one slow leader | 0.1 to 21 | 0.5 to 2.6 s | Up to 273 |
+| In an overload, the least recent latency counts as the unloaded one (current) | 5.4 to 15 | 0.2 to 0.5 s from the third second | 0 |
+
+- **Refusing after the work was the collapse.** Flushes fell behind, and leaders refused single parts. The request's other parts had committed, its bytes left the window,
+  and the next request took the CPU that the flush needed. A delayed part keeps the window full, so the flush gets the CPU.
+- **Wrong guess:** that a write which is nearly alone in the engine shows the unloaded latency. At the onset, thousands of new connections delayed such writes to 636 ms,
+  and with a full window no later sample qualified. I changed the rate filter first, which was not the cause.
+- **No refusal before an overload is proved.** The old limit fell after any slow 100 ms and then refused at once. Now a request must wait 1.7 s, or memory must fill, before
+  the queue sheds. The price is that acknowledgments take 1 to 2.5 s in the first two seconds of an overload. This also replaced the special wait for new series, and the scheduler probe.
+- With six attempts per batch, 10 ms apart at first, the nodes answered 6,000 refusals a second and acknowledged 7.8 to 16 M/s. Discarding bodies took 12% of their CPU.
+
+### Failed shards
+
+The window counts only unfinished parts, so a request that waits for one of its 68 shards counts for little. Requests for a shard whose last write timed out share half a window,
+because each retry repeats all other parts. Refusing them outright would also refuse the first writes after a recovery.
+
+Nine nodes with two killed, 3 M/s of retried farm batches, and 60 one-line writes a second of which 43 had a healthy shard. Acknowledged per second:
+
+| | First 6 s | Afterwards |
+|---|---|---|
+| The first limiter | 43 | 0 to 43, mostly about 16 |
+| Window and budget | 43, 43, 41, 43, 16, 43 | 43 |
+
+The dip is the time before the first timeouts, when a quarter of all parts fill the window. Requests of up to 1 KiB now bypass the queue. Larger ones for healthy shards can still be refused in those 2 s.

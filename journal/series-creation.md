@@ -13,7 +13,7 @@ Slow commits then feed back, because a source travels by name until its first co
 
 1. **Less work per name.** A name is compared with the source's next four fields before it is hashed. A named row's values are copied, not encoded again.
    A source's labels are compared with the previous source's. Learning uses a slice instead of a map, and skips a row with the same fields as the one before.
-2. **Requests wait** for up to 1.7 s in the first 3 s of an overload, if a quarter of the pending bytes have named rows. They are parsed after the wait, when their names are often cached.
+2. **Requests wait** for up to 1.7 s in the first 3 s of an overload, if a quarter of the pending bytes have named rows. They are parsed after the wait, when their names are often cached. Every request now waits like this: [overload.md](overload.md).
 3. **The heap is prefaulted.** A goroutine populates up to 128 MiB ahead of the heap's end while it grows, so that the page faults happen outside the lock.
 4. **Source keys and postings are in chunks** that never move. They were 700 MB of the 920.
 5. **The series limit check** skips a row whose names equal those of the source's last accepted row.
