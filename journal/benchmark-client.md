@@ -49,3 +49,9 @@ Closed loop of 8, 2 million series, 4 cores, 45 s of warm-up and 30 s measured. 
 | VictoriaMetrics 1.151 | 281,000 | 272,000 |
 | VictoriaMetrics 1.79 (Debian) | 294,000 | 248,000 |
 | InfluxDB 1.6 (Debian) | 84,000 | 98,000 |
+
+## Preloading for merges in steady state
+
+A shard's first merge follows 12 to 27 seals, which is 17 to 39 minutes of `tidy`, so a 10 minute run contained none. Shrinking the seal size would start merges sooner, but of other files than the product's.
+`--preload` instead starts the same stream in the past and sends it in a closed loop until it reaches the wall clock. A fixed amount would leave the timestamps minutes behind, and the server would class the measured writes as backfill.
+Three nodes of four cores took 28.6 M readings/s that way (one run), so 30 minutes cost about 5. The year of history took about 3 minutes, at 12 M/s.
