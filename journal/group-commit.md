@@ -25,8 +25,30 @@ after 1 ms. 25 ms is the default because the p99 target at 10 M/s is 50 ms. `--b
 
 ## Clients that wait for their answers
 
-Holding is pure loss for a closed loop: nobody else is coming. A node holds only while writes overlap, and stops for 3 s when a sample of 24 writes has
+Holding is pure loss for a closed loop: nobody else is coming. A node holds only while writes overlap, and stops for 2 to 8 s when a sample of 24 writes has
 almost none in the second half of a wave. With 16 connections in a closed loop: 13.2 M readings/s, p50 7 ms, 4.36 M per CPU second.
+
+## Steps that end when their peers have arrived
+
+A trace of one node showed waves splitting: with fixed steps of 1 and 2 ms, a peer that was 1.5 ms late cost a second round of frames and a second sync. Per wave a node had 1.8 syncs and 4.7 timer expiries, and each
+runtime timer that moves forward wakes a second thread. Now a step starts once every peer that fed it recently has done so again, and waits four times as long otherwise. Ticks run with a wave if one is within 12 ms, and the one
+remaining timer is a timer file descriptor. Context switches fell from 5,900 to 4,000 a second in three nodes.
+
+Side by side on a quiet 32-vCPU machine, `tidy` at 4.1 M/s without queries, three runs:
+
+| | M readings per CPU second | p50; p99 |
+|---|---|---|
+| Fixed steps, waves of 25 ms | 5.11, 5.43, 5.55 | 21; 36 ms |
+| Steps by arrival | 5.57, 6.28, 6.42 | 19; 33 ms |
+| The same with waves of 40 ms | 6.39, 6.96, 7.14 | 28; 48 ms |
+
+40 ms was tried as the default and withdrawn. With 1,000 dashboards it gains only 3 to 8% (`tidy` 2.41, 2.86, 2.88 against 2.60, 3.07, 2.98 M) and adds 15 ms to the p99. Sixteen clients that wait for their answers,
+and think long enough to look like an open loop, fell from 7.4 to 7.9 M/s to 5.3 to 6.9. `--batch-delay 40ms` makes that trade.
+
+Two changes for such clients were in the same runs: a wave leaves as soon as it holds as many writes as were recently in progress at once, and a repeated sample is smaller and doubles the suspension.
+Four clients got 3.3, 3.8, 3.6 M/s against 2.1, 3.6, 3.4, despite the longer wave. They were not timed apart.
+
+Not built: prefetching every shard's consensus state at the start of a step. It would read about 2,400 cache lines per step, estimated at half of what it could save.
 
 ## Wrong guesses
 

@@ -23,8 +23,12 @@ const (
 	stepBytes = 2 << 20
 	// Clients that wait for each answer send nothing more while they are held. Holding is
 	// suspended when a sample shows that hardly any write arrives in the second half of a wave.
-	sampleWaves, sampleWrites = 4, 24
-	suspensionTime            = 3 * time.Second
+	// Each sample stalls such clients, so a repeated one is smaller, and doubles the suspension.
+	sampleWaves, sampleWrites                 = 4, 24
+	repeatedSampleWaves, repeatedSampleWrites = 1, 6
+	minSuspension, maxSuspension              = 2 * time.Second, 8 * time.Second
+	// A wave also leaves once it has as many writes as were ever in progress at once in the last one or two of these periods.
+	peakPeriod = time.Second
 )
 
 // pacer decides when the Engine starts writes, sends frames and starts syncs. Times count from origin.
@@ -41,12 +45,14 @@ type pacer struct {
 	arrivals    []time.Duration
 	lastRelease time.Duration
 	// isFullHold means that releaseDue is maxDelay after lastRelease.
-	isFullHold     bool
-	sample         holdSample
-	suspendedUntil time.Duration
+	isFullHold bool
+	sample     holdSample
+	// suspension is the length of the last one, or zero if the last sample caused none.
+	suspension, suspendedUntil time.Duration
 	// busyUntil keeps waves going between two that overlap no other write.
 	busyUntil time.Duration
 	syncCount uint64
+	peak      peakCount
 	remote    remotePacer
 }
 
@@ -57,6 +63,22 @@ type step struct {
 	lastEnd time.Duration
 	isWave  bool
 }
+
+// peakCount is the greatest value recorded in the present and the previous peakPeriod.
+type peakCount struct {
+	periodEnd         time.Duration
+	current, previous int
+}
+
+func (c *peakCount) record(now time.Duration, count int) {
+	if now >= c.periodEnd {
+		c.periodEnd, c.current, c.previous = now+peakPeriod, 0, c.current
+	}
+	c.current = max(c.current, count)
+}
+
+// isReachedBy reports whether count shows that all of a fixed set of clients are waiting. A new peak does not.
+func (c *peakCount) isReachedBy(count int) bool { return count == c.previous && count == c.current }
 
 type holdSample struct{ waveCount, writeCount, lateCount int }
 
@@ -80,6 +102,9 @@ func (e *Engine) holdWrite(write *callerWrite) {
 	}
 	p.held, p.arrivals = append(p.held, write), append(p.arrivals, now)
 	p.heldBytes += write.sizeBytes
+	if p.peak.record(now, len(p.held)+e.host.router.callerCount); p.peak.isReachedBy(len(p.held)) {
+		p.releaseDue, p.isFullHold = now, false
+	}
 }
 
 // releaseWrites starts the held writes if they are due, or if a peer's wave has arrived and they are half due.
@@ -109,12 +134,19 @@ func (p *pacer) judgeHolding(now time.Duration) {
 			p.sample.lateCount++
 		}
 	}
-	if p.sample.waveCount >= sampleWaves && p.sample.writeCount >= sampleWrites {
-		if p.sample.lateCount*8 < p.sample.writeCount {
-			p.suspendedUntil = now + suspensionTime
-		}
-		p.sample = holdSample{}
+	minWaves, minWrites := sampleWaves, sampleWrites
+	if p.suspension > 0 {
+		minWaves, minWrites = repeatedSampleWaves, repeatedSampleWrites
 	}
+	if p.sample.waveCount < minWaves || p.sample.writeCount < minWrites {
+		return
+	}
+	if p.sample.lateCount*8 < p.sample.writeCount {
+		p.suspension = min(max(2*p.suspension, minSuspension), maxSuspension)
+	} else {
+		p.suspension = 0
+	}
+	p.suspendedUntil, p.sample = now+p.suspension, holdSample{}
 }
 
 func (e *Engine) startHeldWrites() {
