@@ -1,14 +1,20 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -81,4 +87,86 @@ func TestDashboardsEqualModel(t *testing.T) {
 	if coreCount == 0 || olderCount == 0 || advancedCount == 0 {
 		t.Errorf("%d windows had a core, %d an older summary and %d had passed a flush, expected some of each", coreCount, olderCount, advancedCount)
 	}
+}
+
+// TestConcurrentReadersSeeTheirSnapshots shares the caches among readers and flushes. Entry n writes the value n at second n
+// and again at second n/2, to all fields of all sources, so a source's latest value determines every other answer.
+func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
+	const sourceCount, entryCount, span = 6, 1500, 100
+	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
+	requireNoError(t, err)
+	defer store.Close()
+	store.shared.windows.tailSpan = span * 1e9
+	var tasks sync.WaitGroup
+	var isDone atomic.Bool
+	var checkCount atomic.Int64
+	repeat := func(step func() error) {
+		tasks.Go(func() {
+			for !isDone.Load() {
+				if err := step(); err != nil {
+					t.Error(err)
+					isDone.Store(true)
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	checkSnapshot := func() error {
+		snapshot := store.Snapshot()
+		defer snapshot.Release()
+		reader, newest := snapshot.NewReader(), int64(0)
+		var prefetcher Prefetcher
+		for source := range row.SourceID(sourceCount) {
+			all := selectAllFields(snapshot.Catalog(), source)
+			for _, prefetch := range []func(){prefetcher.PrefetchLatest, prefetcher.PrefetchWindows} {
+				prefetcher.AddSource(snapshot, all)
+				prefetch()
+			}
+			latest, err := reader.FindLatestRow(all, row.AllTime, math.MaxInt64)
+			if err != nil {
+				return err
+			}
+			if newest = cmp.Or(newest, int64(latest.Values.Bits[0])); slices.Min(latest.Values.Bits) != uint64(newest) || slices.Max(latest.Values.Bits) != uint64(newest) {
+				return fmt.Errorf("source %d has the latest values %v, expected %d", source, latest.Values.Bits, newest)
+			}
+			for _, first := range []int64{0, max(0, newest-span)} {
+				var actual, expected float64
+				for second := first; second <= newest; second++ {
+					if expected += float64(second); 2*second <= newest {
+						expected += float64(min(2*second+1, newest) - second)
+					}
+				}
+				err = reader.Summarize(catalog.Selection{Source: source, Fields: all.Fields[:1]}, row.TimeRange{Min: first * 1e9, Max: newest * 1e9}, 0,
+					func(_ row.FieldIndex, _ int64, summary *rollup.Summary) error { actual = summary.Sum; return nil })
+				if err != nil || actual != expected {
+					return fmt.Errorf("source %d at entry %d has the sum %v from second %d, expected %v; error %w", source, newest, actual, first, expected, err)
+				}
+			}
+		}
+		checkCount.Add(1)
+		return nil
+	}
+	for index := int64(1); index <= entryCount && !isDone.Load(); index++ {
+		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		for source := range 2 * sourceCount {
+			var fields []row.NamedField
+			for field := range minCachedFields {
+				fields = append(fields, row.NamedField{Name: fmt.Sprint("f", field), Value: row.IntValue(index)})
+			}
+			command = row.AppendNamedRow(command, makeSourceKey(fmt.Sprint("t", source/2)), index>>(source%2)*1e9, fields...)
+		}
+		if store.Apply(uint64(index), command); index%50 == 0 {
+			store.Seal(Position{Index: uint64(index), Term: 1})
+		}
+		if index == 1 {
+			for _, step := range []func() error{checkSnapshot, checkSnapshot, checkSnapshot, store.Flush} {
+				repeat(step)
+			}
+		}
+		for checkCount.Load() < index && !isDone.Load() {
+			runtime.Gosched()
+		}
+	}
+	isDone.Store(true)
+	tasks.Wait()
 }

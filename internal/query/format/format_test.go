@@ -312,7 +312,7 @@ func TestAppendFloatMatchesStrconv(t *testing.T) {
 }
 
 func TestTimestampArrayMatchesStrconv(t *testing.T) {
-	random, timestamps := rand.New(rand.NewPCG(1, 0)), []int64{math.MinInt64, 0, 1e18 - 1, 1e18, math.MaxInt64, 1.7e18}
+	random, timestamps := rand.New(rand.NewPCG(1, 0)), []int64{math.MinInt64, 0, 1e18 - 1, 1e18, math.MaxInt64, 1.7e18, 1.7e18 + 5e8 + 7, 1.7e18 + 1e9 + 7}
 	for range 10_000 {
 		timestamps = append(timestamps, timestamps[len(timestamps)-1]+(random.Int64N(2e11)-5e10)>>random.IntN(40))
 	}

@@ -82,8 +82,8 @@ func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinue
 	offset := len(dst)
 	dst = slices.Grow(dst, maxElementBytes*len(timestamps))
 	dst = dst[:cap(dst)]
-	// Neighbors share their first 8 of 19 digits for 100 seconds.
-	prefix, prefixText := uint64(0), uint64(0)
+	// Neighbors share their first 8 of 19 digits for 100 seconds, and their last 8 if the period is in tenths of a second.
+	prefix, prefixText, suffix, suffixText := uint64(0), uint64(0), uint64(0), uint64(asciiZeros)
 	for index, timestamp := range timestamps {
 		if dst[offset] = ','; index > 0 || isContinued {
 			offset++
@@ -96,10 +96,13 @@ func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinue
 		if rest >= 1e11 {
 			prefix, prefixText, rest = uint64(timestamp)/1e11*1e11, spreadDigits(uint64(timestamp)/1e11), uint64(timestamp)%1e11
 		}
+		if rest%1e8 != suffix {
+			suffix, suffixText = rest%1e8, spreadDigits(rest%1e8)
+		}
 		text := (*[19]byte)(dst[offset:])
 		binary.LittleEndian.PutUint64(text[:], prefixText)
 		binary.LittleEndian.PutUint32(text[8:], threeDigits[rest/1e8])
-		binary.LittleEndian.PutUint64(text[11:], spreadDigits(rest%1e8))
+		binary.LittleEndian.PutUint64(text[11:], suffixText)
 		offset += len(text)
 	}
 	return dst[:offset]
