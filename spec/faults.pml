@@ -13,7 +13,7 @@ inline reboot(r) {
 }
 
 inline wipe_disk(r) {
-	clear_disk(r); disk[r].vote = NOBODY; disk[r].recovering = 1; start_process(r)
+	clear_disk(r); disk[r].recovering = 1; start_process(r)
 }
 
 inline inject_fault() {

@@ -73,7 +73,7 @@ typedef Memory {
 	byte unsynced_count;         /* The leader's last entries, which a crash drops. */
 	byte match[REPLICA_COUNT];
 	byte report[REPLICA_COUNT];  /* The log position that each peer reported. */
-	byte reported_term;          /* The greatest in the reports. */
+	byte reported_term;          /* The greatest in the reports, if above the replica's own. */
 	byte awaited;                /* Bit set of the peers that have not reported. */
 	byte empty_disks;            /* Bit set of the peers that reported term 0. */
 	byte grants;                 /* Bit set of the peers that voted for this candidate. */

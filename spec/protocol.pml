@@ -50,6 +50,7 @@ inline start_process(r) {
 	memory[r].report[0] = 0; memory[r].report[1] = 0; memory[r].report[2] = 0;
 	memory[r].awaited = (disk[r].recovering -> PEERS_OF(r) : 0);
 	memory[r].is_polling = disk[r].recovering; memory[r].reported_term = 0; memory[r].empty_disks = 0;
+	disk[r].vote = (disk[r].recovering -> SPENT : disk[r].vote); /* Unused until the poll ends, which spends it. */
 	if /* Lineages only discard messages, so runs without stale witnesses omit them. */
 	:: ((FAULT_KINDS) & STALE_WITNESS) && disk[r].recovering ->
 		last_lineage++; disk[r].lineage = last_lineage;
@@ -239,9 +240,7 @@ inline handle_poll() {
 
 inline end_poll(r) {
 	if
-	:: memory[r].is_polling || memory[r].reported_term > disk[r].term ->
-		disk[r].term = (memory[r].reported_term > disk[r].term -> memory[r].reported_term : disk[r].term);
-		disk[r].vote = SPENT
+	:: memory[r].reported_term > disk[r].term -> disk[r].term = memory[r].reported_term; disk[r].vote = SPENT
 	:: else
 	fi;
 	memory[r].is_polling = 0; memory[r].reported_term = 0; memory[r].empty_disks = 0;
@@ -252,7 +251,8 @@ inline handle_report() {
 	if
 	:: disk[RECEIVER].recovering ->
 		memory[RECEIVER].report[message.from] = message.position;
-		memory[RECEIVER].reported_term = (message.term > memory[RECEIVER].reported_term -> message.term : memory[RECEIVER].reported_term);
+		memory[RECEIVER].reported_term = (message.term > memory[RECEIVER].reported_term && message.term > disk[RECEIVER].term ->
+			message.term : memory[RECEIVER].reported_term);
 		memory[RECEIVER].empty_disks = memory[RECEIVER].empty_disks & PEERS_OF(message.from) | (FOUNDING && message.term == 0 -> 1 << message.from : 0);
 		memory[RECEIVER].awaited = memory[RECEIVER].awaited & PEERS_OF(message.from);
 		if
