@@ -81,3 +81,5 @@ An existing test then failed once, because each shard's table came on top of the
 - A long range over live data decodes every segment that has no rollups yet, so the fleet's year gets dearer until merges reach 4,096 rows per source.
 - A turbine's year runs on one goroutine. The one that mixes 2 Hz and 10-minute sensors takes 90 to 210 ms on an idle cluster.
 - A farm's query takes a snapshot, a read confirmation and a catalog search on all 120 shards.
+
+[live-queries.md](live-queries.md) continues from here.

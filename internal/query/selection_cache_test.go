@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -35,5 +36,34 @@ func TestRepeatedSelectorsSeeNewSeries(t *testing.T) {
 		if err := cluster.Services[0].Latest(t.Context(), request, collectLatest(t, map[string][]string{})); !errors.Is(err, query.ErrLimit) {
 			t.Errorf("cached selections with max_series = 3 give error %v, expected %v", err, query.ErrLimit)
 		}
+	}
+}
+
+// TestRenewedShardShowsWholeBatches lets a second query overtake a streaming one, which then moves its remaining shards to newer snapshots.
+func TestRenewedShardShowsWholeBatches(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 64})
+	writeFleet := func(names ...string) {
+		var fields []row.NamedField
+		for _, name := range names {
+			fields = append(fields, row.NamedField{Name: name, Value: row.StringValue(bytes.Repeat([]byte("x"), 2000))})
+		}
+		for turbine := range 640 {
+			cluster.Write(querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), int64(len(names)), fields...)
+		}
+	}
+	writeFleet("log")
+	service, request, renewedCount := cluster.Services[0], makeRequest(t, `{turbine!=""}`), 0
+	err := service.Latest(t.Context(), request, func(readings *query.LatestReadings) error {
+		if readings.Timestamps[0] != int64(len(readings.Names)) {
+			return fmt.Errorf("source %q has %d series at timestamp %d, expected as many as that", readings.Key, len(readings.Names), readings.Timestamps[0])
+		}
+		if renewedCount += len(readings.Names) - 1; readings.FirstOrdinal > 1 {
+			return nil
+		}
+		writeFleet("log", "alarm")
+		return service.Latest(t.Context(), request, func(*query.LatestReadings) error { return nil })
+	})
+	if err != nil || renewedCount == 0 {
+		t.Fatalf("%d sources showed the second batch, expected some; error %v", renewedCount, err)
 	}
 }
