@@ -156,7 +156,7 @@ func (c *checker) reportMismatch(v view, turbine checkedTurbine, format string, 
 func (c *checker) read(ctx context.Context, v view, path string, turbine checkedTurbine, period timeRange, parameters url.Values, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RetryTimeout)
 	defer cancel()
-	parameters.Set("match[]", formatSelector(c.client.Bucket, "turbine", turbine.Name, "_measurement", turbine.Measurement()))
+	parameters.Set("match[]", formatSelector(c.client.Bucket, "farm", turbine.Farm, "turbine", turbine.Name, "_measurement", turbine.Measurement()))
 	parameters.Set("start", formatTime(period.start))
 	parameters.Set("end", formatTime(period.end))
 	if v.followerURL != "" {
