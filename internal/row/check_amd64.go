@@ -63,6 +63,8 @@ var validationRules = func() tagRules {
 // measureValidPrefix returns the length of some leading rows that pass validateRow, and with checksText their value count.
 func measureValidPrefix(rows []byte, checksText bool) (length, valueCount int) {
 	switch {
+	case !hasCheckKernel && hasAVX2CheckKernel && !checksText:
+		return skipValidRowsAVX2(rows, &avx2CheckRules), 0
 	case !hasCheckKernel:
 		return 0, 0
 	case checksText:

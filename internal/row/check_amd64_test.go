@@ -5,7 +5,10 @@ package row
 import (
 	"math"
 	"math/rand/v2"
+	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func drawCommonRow(random *rand.Rand, dst []byte) []byte {
@@ -18,7 +21,7 @@ func drawCommonRow(random *rand.Rand, dst []byte) []byte {
 			{Kind: KindFloat32, Bits: uint64(math.Float32bits(float32(random.NormFloat64())))}, StringValue(make([]byte, random.IntN(128))),
 		}
 		if random.IntN(10) == 0 {
-			field = FieldIndex(random.IntN(MaxFieldIndex) >> random.IntN(24))
+			field = FieldIndex(random.IntN(1<<15) >> random.IntN(16))
 		}
 		builder.Add(field, values[random.IntN(kindCount)])
 	}
@@ -27,8 +30,12 @@ func drawCommonRow(random *rand.Rand, dst []byte) []byte {
 
 // requireValidPrefix checks that the scalar validation accepts whatever the kernel does.
 func requireValidPrefix(t *testing.T, rows []byte) {
-	for _, checksText := range []bool{false, true} {
+	for _, mode := range []string{"check", "validate", "AVX2"} {
+		checksText := mode == "validate"
 		length, actualCount := measureValidPrefix(rows, checksText)
+		if mode == "AVX2" && hasAVX2CheckKernel {
+			length = skipValidRowsAVX2(rows, &avx2CheckRules)
+		}
 		expectedCount := 0
 		for rest := rows[:length]; len(rest) > 0; {
 			current, valueCount, err := validateRow(rest, checksText)
@@ -44,14 +51,15 @@ func requireValidPrefix(t *testing.T, rows []byte) {
 }
 
 func TestCheckKernelAcceptsCommonRowsAndNoMalformedOnes(t *testing.T) {
-	if !hasCheckKernel {
-		t.Skip("the processor lacks AVX-512 VBMI2")
+	if !hasAVX2CheckKernel {
+		t.Skip("the processor lacks AVX2")
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
 		rows := drawCommonRow(random, drawCommonRow(random, nil))
-		if actual, _ := measureValidPrefix(rows, false); actual != len(rows) {
-			t.Fatalf("the kernel accepted %d bytes of %x, expected all", actual, rows)
+		padded := append(rows[:len(rows):len(rows)], make([]byte, 64)...) // No row ends at the end of a page.
+		if actual, _ := measureValidPrefix(padded, false); actual != len(rows) || skipValidRowsAVX2(padded, &avx2CheckRules) != len(rows) {
+			t.Fatalf("a kernel refused a row of %x, expected it to accept all", rows)
 		}
 		for range 50 {
 			offset := random.IntN(len(rows))
@@ -59,6 +67,26 @@ func TestCheckKernelAcceptsCommonRowsAndNoMalformedOnes(t *testing.T) {
 			rows[offset] = [...]byte{byte(random.Uint32()), 0xff, 0x7f, 0x40, 2, original + 1, original - 1}[random.IntN(7)]
 			requireValidPrefix(t, rows)
 			rows[offset] = original
+		}
+	}
+}
+
+func TestCheckKernelsReadNoPageAfterTheRows(t *testing.T) {
+	pageBytes := os.Getpagesize()
+	memory, err := unix.Mmap(-1, 0, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err == nil {
+		defer func() { _ = unix.Munmap(memory) }()
+		err = unix.Mprotect(memory[pageBytes:], unix.PROT_NONE)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 20_000 {
+		rows := AppendRow(drawCommonRow(random, nil), 0, 0, Field{})
+		if end := pageBytes - random.IntN(64); len(rows) <= end {
+			copy(memory[end-len(rows):], rows)
+			requireValidPrefix(t, memory[end-len(rows):end])
 		}
 	}
 }

@@ -192,10 +192,18 @@ func BenchmarkValidate(b *testing.B) {
 		}
 		rows = builder.Finish()
 	}
-	for b.Loop() {
-		if _, err := Validate(rows); err != nil {
-			b.Fatal(err)
-		}
+	validate := func(rows []byte) error {
+		_, err := Validate(rows)
+		return err
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount*fieldCount), "ns/value")
+	for name, check := range map[string]func([]byte) error{"client": validate, "log": CheckStructure} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := check(rows); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount*fieldCount), "ns/value")
+		})
+	}
 }
