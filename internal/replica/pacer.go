@@ -78,7 +78,7 @@ func (c *peakCount) record(now time.Duration, count int) {
 }
 
 // isReachedBy reports whether count shows that all of a fixed set of clients are waiting. A new peak does not.
-func (c *peakCount) isReachedBy(count int) bool { return count == c.previous && count == c.current }
+func (c *peakCount) isReachedBy(count int) bool { return c.previous == c.current && count == c.current }
 
 type holdSample struct{ waveCount, writeCount, lateCount int }
 
