@@ -48,7 +48,7 @@ The first two ran both clusters at the same time on the same vCPUs, which makes 
 |---|---|
 | The program's code and constants in anonymous memory with huge-page advice | 0.97, 0.99, 0.97 times |
 | Profile-guided optimization | 1.03, 1.03, 1.02 times, but every dependency is compiled a second time (160 CPU seconds) |
-| Limiting `GOMAXPROCS` | 32 instead of 3 on three vCPUs cost 10% and 4%. A limit would also cap the peak rate |
+| `GOMAXPROCS=4` for unpinned nodes on a quiet 32-vCPU machine, at 4.1 M/s with 1,000 dashboards | 2.44, 2.69, 2.85 → 3.01, 3.01, 2.97; the fleet mean's p99 rose from 15 to 20 ms. A fixed limit would cap the peak rate, and one that follows the load was not built |
 
 ## Left
 
