@@ -80,17 +80,27 @@ func (x *SourceIndex) closeGroup(endBlock int) {
 
 // ReadIndex decodes the index of a source.
 func (r *Reader) ReadIndex(dst *SourceIndex, entry SourceEntry) error {
+	return r.readIndex(dst, entry, &r.indexes, 0)
+}
+
+// ReadIndexWithRollups is ReadIndex for a scan of rollups. It bypasses the cache, which a scan of the fleet
+// would flood, and fetches the source's last rollup table with the same read if that table is small.
+func (r *Reader) ReadIndexWithRollups(dst *SourceIndex, entry SourceEntry) error {
+	return r.readIndex(dst, entry, &r.data, min(entry.data.Length, pagePayloadBytes))
+}
+
+func (r *Reader) readIndex(dst *SourceIndex, entry SourceEntry, input *window, precedingBytes int64) error {
 	dst.Blocks, dst.Groups, dst.lastBlocks = dst.Blocks[:0], dst.Groups[:0], dst.lastBlocks[:0]
 	if entry.indexBytes == 0 {
 		dst.Blocks = append(dst.Blocks, BlockEntry{Extent: entry.data, Times: entry.Times})
 		dst.closeGroup(1)
 		return nil
 	}
-	encoded, err := r.indexes.read(r.file, Extent{Offset: entry.data.end(), Length: entry.indexBytes})
+	encoded, err := input.read(r.file, Extent{Offset: entry.data.end() - precedingBytes, Length: precedingBytes + entry.indexBytes})
 	if err != nil {
 		return err
 	}
-	parser := NewParser(encoded)
+	parser := NewParser(encoded[precedingBytes:])
 	offset, base, groupedBlocks := entry.data.Offset, toTick(entry.Times.Min), 0
 	for offset < entry.data.end() && !parser.failed {
 		element := parser.Bounded(maxFileBytes)
@@ -170,7 +180,7 @@ func (r *Reader) ReadSources(chunk int) ([]SourceEntry, error) {
 	if err := parser.Finish("source directory"); err != nil {
 		return nil, r.file.ReportCorruption(err)
 	}
-	r.sources = sources
+	r.sources, r.sourceChunk = sources, chunk
 	return sources, nil
 }
 
@@ -181,8 +191,10 @@ func (r *Reader) FindSource(source row.SourceID) (entry SourceEntry, found bool,
 		if chunk < 0 {
 			return entry, false, err
 		}
-		if _, err := r.ReadSources(chunk); err != nil {
-			return entry, false, err
+		if len(r.sources) == 0 || chunk != r.sourceChunk {
+			if _, err := r.ReadSources(chunk); err != nil {
+				return entry, false, err
+			}
 		}
 	}
 	for i := range r.sources {

@@ -48,8 +48,9 @@ type Reader struct {
 	sharedExtent     Extent
 	sharedTimestamps []int64
 
-	sources []SourceEntry // The directory chunk that was read last.
-	batches []Batch
+	sources     []SourceEntry // The directory chunk that was read last.
+	sourceChunk int           // Its index.
+	batches     []Batch
 }
 
 // Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.

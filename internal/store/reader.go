@@ -25,6 +25,8 @@ type Reader struct {
 	segmentReaders []*segment.Reader // By rank; nil until first used.
 	archiveReader  *Reader
 
+	isScanningRollups bool
+
 	// The current source.
 	source     row.SourceID
 	tombstones []*segment.Tombstone // Those that name the source.
@@ -123,6 +125,9 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 	}
 	added := r.addPart(rank, entry.Times.Min, stored.cleanedIndex.Load())
 	added.reader = reader
+	if r.isScanningRollups {
+		return added, reader.ReadIndexWithRollups(&added.index, entry)
+	}
 	return added, reader.ReadIndex(&added.index, entry)
 }
 

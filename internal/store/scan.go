@@ -39,7 +39,9 @@ func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner 
 	if archived := floors.clipArchived(times); archived.Min <= archived.Max && !isAligned(archived, segment.TenMinutes) {
 		return floors.ReportSplitRollup()
 	}
-	if err := r.loadParts(selection, row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}, 0); err != nil {
+	r.isScanningRollups = scanner.MaxWidth > 0
+	err := r.loadParts(selection, row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}, 0)
+	if r.isScanningRollups = false; err != nil {
 		return err
 	}
 	for _, scanner.field = range selection.Fields {
