@@ -172,4 +172,4 @@ After the first fix (5640d5b) one variant still lost writes: the metadata group'
 |---|---|---|
 | Seed 1014759681 on seven nodes and four cores: elections never ended | The proxies scanned `/proc` once per connection. After a burst of connections that took 2.7 cores, and the timeouts caused more connections | Concurrent lookups share one scan. The test process then stayed below one core, with the same seed and server |
 | 413 for the dashboards' first remote write | 26,000 samples of new series need more than the 7.5 MB that a 64 MiB node gives one request | Past rows are sent 3,000 at a time |
-| After a forced recovery, three voters per shard took 105 s, against a timeout of 90 s | Four clusters shared four cores, and 122 replicas were added at a steady one per second. With one cluster on those cores, 7 to 16 s | The new fault waits for the second replicas, and then for the third ones. No other wait changed |
+| After a forced recovery, three voters per shard took 105 s, against a timeout of 90 s | Four clusters shared four cores, and 122 replicas were added at a steady one per second. With one cluster on those cores, 7 to 16 s | None. Splitting the wait in two (d5a80ff) doubled its timeout; a second reader refused that, and it was reverted |

@@ -208,16 +208,6 @@ func (s *schedule) loseMajority(first *harness.Node) {
 		}
 		return commitInEachGroup()
 	})
-	s.sleepUpTo(2 * time.Second)
-	s.cluster.StartStoppedNodes()
-	// Up to two thirds of all replicas are added, a few at a time. Each third of them has a timeout of its own.
-	s.cluster.WaitUntil("every shard has a second replica", func() error {
-		status, err := survivor.Status()
-		if index := slices.IndexFunc(status.Shards, func(shard harness.ShardStatus) bool { return len(shard.Replicas) < 2 }); index >= 0 {
-			return fmt.Errorf("shard %+v has one", status.Shards[index])
-		}
-		return err
-	})
 }
 
 func (s *schedule) sleepUpTo(limit time.Duration) {
