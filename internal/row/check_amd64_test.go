@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -57,7 +58,7 @@ func TestCheckKernelAcceptsCommonRowsAndNoMalformedOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
 		rows := drawCommonRow(random, drawCommonRow(random, nil))
-		padded := append(rows[:len(rows):len(rows)], make([]byte, 64)...) // No row ends at the end of a page.
+		padded := slices.Concat(rows, make([]byte, 64)) // No row ends at the end of a page.
 		if actual, _ := measureValidPrefix(padded, false); actual != len(rows) || skipValidRowsAVX2(padded, &avx2CheckRules) != len(rows) {
 			t.Fatalf("a kernel refused a row of %x, expected it to accept all", rows)
 		}

@@ -236,9 +236,13 @@ func (m *matrix) moveColumns(block *segment.Block, data []byte) {
 		column := block.AddColumn(row.FieldIndex(start / m.stride))
 		appendPresent(column, kinds, bits, 0)
 		values := &column.Values
-		if hasCellKernels {
+		switch count := values.Len() &^ 3; {
+		case hasCellKernels:
 			decodeCells(values.Kinds, values.Bits)
-		} else {
+		case hasAVX2:
+			decodeCellsAVX2(values.Kinds[:count], values.Bits[:count])
+			decodeCellsPortable(values.Kinds[count:], values.Bits[count:])
+		default:
 			decodeCellsPortable(values.Kinds, values.Bits)
 		}
 		if m.hasText && bytes.IndexByte(viewAsBytes(values.Kinds), byte(row.KindString)) >= 0 {

@@ -12,6 +12,7 @@ import (
 
 var (
 	hasLaneKernel = true
+	hasAVX2       = cpu.X86.HasAVX2
 	// Processors older than VBMI2 lower their clock for AVX-512.
 	hasCellKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
 )
@@ -34,6 +35,11 @@ var tagSizes = func() (sizes [256]uint64) { //nolint:unused // Used by the assem
 //
 //go:noescape
 func decodeCells(kinds []row.Kind, bits []uint64)
+
+// decodeCellsAVX2 is decodeCellsPortable for a multiple of 4 cells.
+//
+//go:noescape
+func decodeCellsAVX2(kinds []row.Kind, bits []uint64)
 
 // compressPresent is compressPresentPortable for processors with hasCellKernels.
 //

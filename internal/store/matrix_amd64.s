@@ -265,3 +265,45 @@ compressCells:
 	JG            compressLoop
 	VZEROUPPER
 	RET
+
+// func decodeCellsAVX2(kinds []row.Kind, bits []uint64)
+TEXT ·decodeCellsAVX2(SB), NOSPLIT, $0-48
+	MOVQ         kinds_base+0(FP), SI
+	MOVQ         kinds_len+8(FP), CX
+	MOVQ         bits_base+24(FP), DI
+	MOVL         $SIGNED_KINDS, AX
+	VMOVQ        AX, X9
+	VPBROADCASTQ X9, Y9
+	VPCMPEQQ     Y11, Y11, Y11
+	VPSRLQ       $63, Y11, Y10 // 1
+	VPSRLQ       $61, Y11, Y8  // The greatest size code.
+	XORL         BX, BX
+	JMP          wordCheck
+
+wordLoop:
+	VPMOVZXBQ (SI)(BX*1), Y0
+	VPAND     Y8, Y0, Y1
+	VPCMPEQQ  Y8, Y1, Y2
+	VPSUBQ    Y2, Y1, Y1 // The payload's size.
+	VPSLLQ    $3, Y1, Y1
+	VPSLLVQ   Y1, Y11, Y1
+	VPANDN    (DI)(BX*8), Y1, Y1
+	VPSRLQ    $3, Y0, Y0
+	VPSRLVQ   Y0, Y9, Y0
+	VPAND     Y10, Y0, Y0
+	VPAND     Y0, Y1, Y2
+	VPCMPEQQ  Y10, Y2, Y2
+	VPSRLVQ   Y0, Y1, Y1
+	VPXOR     Y2, Y1, Y1
+	VMOVDQU   Y1, (DI)(BX*8)
+	MOVL      (SI)(BX*1), AX
+	SHRL      $3, AX
+	ANDL      $0x1f1f1f1f, AX
+	MOVL      AX, (SI)(BX*1)
+	ADDQ      $4, BX
+
+wordCheck:
+	CMPQ BX, CX
+	JLT  wordLoop
+	VZEROUPPER
+	RET

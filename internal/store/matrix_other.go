@@ -4,7 +4,7 @@ package store
 
 import "github.com/juniper-grid/sensorlog/internal/row"
 
-var hasLaneKernel, hasCellKernels = false, false
+var hasLaneKernel, hasCellKernels, hasAVX2 = false, false, false
 
 func scatterLanes(*matrix, *byte, *[laneCount]lane) bool {
 	panic("scatterLanes requires hasLaneKernel")
@@ -15,3 +15,5 @@ func compressPresent([]row.Kind, []uint64, []uint16, []row.Kind, []uint64, []uin
 }
 
 func decodeCells([]row.Kind, []uint64) { panic("decodeCells requires hasCellKernels") }
+
+func decodeCellsAVX2([]row.Kind, []uint64) { panic("decodeCellsAVX2 requires hasAVX2") }

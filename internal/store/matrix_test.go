@@ -25,9 +25,11 @@ func drawRawValue(random *rand.Rand, stringPercent int) row.Value {
 
 // The matrix, its vector kernel and the projection each decode rows by themselves. They must agree with row.Cursor.
 func TestRowDecodersAgreeWithCursor(t *testing.T) {
-	defer func(lanes, cells bool) { hasLaneKernel, hasCellKernels = lanes, cells }(hasLaneKernel, hasCellKernels)
-	for _, useKernels := range []bool{true, false} {
-		hasLaneKernel, hasCellKernels = hasLaneKernel && useKernels, hasCellKernels && useKernels
+	// Each round disables one more kernel.
+	for _, kernel := range []*bool{new(bool), &hasCellKernels, &hasAVX2, &hasLaneKernel} {
+		supported := *kernel
+		t.Cleanup(func() { *kernel = supported })
+		*kernel = false
 		for seed := range uint64(200) {
 			checkRowDecoders(t, seed)
 		}
