@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2154 # run.sh and servers.sh set the variables.
 # Grows, shrinks and restarts a cluster under load. Sourced by run.sh.
 
 # wait_until_settled NODE_COUNT returns once that many nodes have had only current replicas and no move for 3 s.

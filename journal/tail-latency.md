@@ -37,7 +37,7 @@ No attempt got a 503. Three attempts per run found the restarting node's port cl
 
 ## Wrong guesses
 
-- **The return of leadership** was suspected for the catch-up's p99. It comes 3 s after the catch-up, and showed in one of six runs of the old code (73 ms).
+- **The return of leadership** was suspected for the catch-up's p99. It comes 3 s after the catch-up, and only one of six runs of the old code had a slow second then (73 ms).
 - **Leader lookups after a move.** Tracing slow writes showed them resent to the right leader in the same tick.
 - **Merges, WAL rollover and garbage collection.** In 50 s of `tidy` at 4.1 M/s with 1,000 dashboards after 17 minutes of data, the five seconds with a merge had a p99 of 33 to 40 ms, the others 26 to 47 ms, and the worst acknowledgment took 56 ms.
 
