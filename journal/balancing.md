@@ -37,3 +37,8 @@ was elected again and repeated the transfer, and a write failed with "no leader 
 ## Left
 
 Memory is not a capacity: nodes are taken to have the same memory per core. Query load is not part of a weight. One shard hotter than a node cannot be split.
+
+## Regrowth after a forced recovery
+
+On a starved machine, small replicas were rebuilt at one per second. No timer was found: a move is about ten sequential commits and calls, and four ran at once. Shards with one replica now get 16 moves at once, and the wait for a learner
+grows by a quarter instead of doubling. With three nodes sharing one core with three busy loops, 122 replicas then took 11 s instead of 20 (one run each, both changes together).

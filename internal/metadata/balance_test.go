@@ -175,3 +175,11 @@ func TestLostVoterIsRemovedBeforeDrainingOne(t *testing.T) {
 		t.Fatalf("moves = %+v, expected only the removal of the replica on node 2", moves)
 	}
 }
+
+func TestShardsWithOneReplicaGetMoreConcurrentMoves(t *testing.T) {
+	model := newPlanModel(t, newTestMap(1, 1, 1, 60))
+	model.clusterMap.addNode(newTestNode(1, 1, 1))
+	if actual, expected := len(model.computePlan().moves), soleReplicaMoveFactor*maxMovesPerSource; actual != expected {
+		t.Fatalf("%d moves, expected %d", actual, expected)
+	}
+}

@@ -12,6 +12,8 @@ const (
 	// leader sends at most maxMovesPerSource.
 	maxMovesPerTarget = 4
 	maxMovesPerSource = 4
+	// soleReplicaMoveFactor raises both limits for a shard that has one replica. The target's byte budget still applies.
+	soleReplicaMoveFactor = 4
 )
 
 // plannedMove is a move whose new replica does not exist yet.
@@ -151,7 +153,11 @@ func (p *planner) accountForMove(move plannedMove) {
 func (p *planner) startMove(group *Group, target topology.NodeID, remove topology.ReplicaID) {
 	move := plannedMove{group.Shard, target, remove, group.Version}
 	source := p.survey.findLeader(move.shard).ID.Node()
-	if move.target == 0 || p.incoming[move.target] < maxMovesPerTarget && p.outgoing[source] < maxMovesPerSource {
+	factor := 1
+	if len(group.Replicas) == 1 {
+		factor = soleReplicaMoveFactor
+	}
+	if move.target == 0 || p.incoming[move.target] < factor*maxMovesPerTarget && p.outgoing[source] < factor*maxMovesPerSource {
 		p.accountForMove(move)
 		p.result.moves = append(p.result.moves, move)
 	}

@@ -43,7 +43,7 @@ func (w *groupWorker) run(ctx context.Context) error {
 		isSettled, err := w.step(ctx, group, leader)
 		if errors.Is(err, consensus.ErrLearnerBehind) {
 			sleep(ctx, delay)
-			delay = min(2*delay, time.Second)
+			delay = min(delay*5/4, time.Second) // The learner is promoted at most a quarter late.
 		} else if err != nil || isSettled {
 			return err
 		}
