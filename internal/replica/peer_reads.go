@@ -44,7 +44,7 @@ type publishedState struct {
 }
 
 func (t *readStateTable) publish(g *group) {
-	if g.shard == topology.MetadataShard {
+	if g.shard >= denseShardCount { // The metadata shard, whose reads heartbeat rounds confirm, or a number that no cluster has.
 		return
 	}
 	var state publishedState
