@@ -3,6 +3,8 @@
 docs/scale.md has the method and the final figures. All machines have one core, which also runs the network tunnel. Variants ran at the same time on different
 sets of 48 machines, once each, so differences under about 20% in latency may be the machines'. Frame and sync counts do not depend on the machine that much.
 
+The first part ends with version 0.1.0. [Relays and rounds](#relays-and-rounds) and the later sections follow from its open limits.
+
 ## The cost per message
 
 48 machines, `fleet` at 4 M/s: each node appended about 500 shard parts a second, and sent 1,150 frames and made 170 syncs for them.
@@ -34,7 +36,7 @@ Peak throughput did not gain from the first two changes. 3 machines: 2.25 and 2.
 6.19 with 4 ms steps and variant A, 5.45 to 5.98 after. 48 machines: 13.4 before, 13.2 after. The 12-machine figure may be a real loss; the runs used
 different machines and other commits lay between them, and no paired run was made.
 
-## Limits that remain
+## Limits of version 0.1.0
 
 **Linearity.** At saturation each of 48 nodes sends 1,700 to 2,000 frames a second, nearly one per shard part. `--batch-delay 100ms` gave 17.0 M/s and 250 ms gave 16.9.
 Routing through relays was estimated and not built: for 120 leaders it saves less than half of the frames, and adds two hops and a wave.
@@ -61,10 +63,114 @@ and limit the query frames per node and tick. None of this was built, and the ru
 
 **Idle CPU.** 2.2% of a core on the median of 979 nodes, shortly after formation. Not profiled.
 
-## Wrong guesses
+## Wrong guesses up to version 0.1.0
 
 - That suppressing TCP acknowledgments would save a quarter of the packets. It saved none.
 - That the binary client avoids the fan-out. It still sends a request to each leader.
 - That 981 machines at 40 M/s would behave like 48 at 4 M/s, because both have about 500 parts per node and second. That ignores the cold start and the leader queries.
   The rehearsal on 360 machines began at 4 M/s, had p99s of 3 s in its first seconds, and recovered; that should have been the warning.
 - That the generator's concurrency could be raised freely to find the peak: 24 batches per machine gave 10 to 27% less than 8, with thousands of 503s.
+
+## Relays and rounds
+
+Variants in one table row group ran one after another on the same machines, once each, for 14 s after 8 s of warm-up.
+
+**Profile before.** 48 machines in a closed loop: each node sent 1,150 to 2,100 frames and 1,750 to 3,400 packets a second. The server had 17 to 26% of the core, the kernel
+32 to 44% (with the tunnel), steal up to 34%. Idle time ranged from 1 to 43%, and every write waits for the slowest machine.
+
+**Options, by arithmetic.** A link carries at most one frame per interval, so relaying pays only where a link has more than one part per interval.
+
+| Design | Peers of 48; of 981 | Verdict |
+|---|---|---|
+| Direct | 47; 980 | Before |
+| Square grid | 12; 60 | Not built. At 981 nodes and 40 M/s a link has 16 parts a second, so two hops double the frames unless each waits about 100 ms |
+| Cube | 8; 27 | Not built, for the same reason, with six waits per write |
+| One relay per replica set | 17; 328 | Built. Placement already forms sets of three, and their members exchange frames anyway, so the second hop adds no frame |
+| UDP, to avoid TCP acknowledgments | | Not built: it needs its own retransmission and encryption |
+
+| 48 machines, closed loop | Readings/s | Frames/s on two nodes |
+|---|---|---|
+| 30,000 turbines, 384 batches in flight, before (two runs, one complete) | 11.1 M | 1,562; 1,423 |
+| Rounds alone (2.5 ms per peer) | 13.9 M | 1,409; 1,375 |
+| Relays alone | 13.6 M | 1,193; 1,486 |
+| Both | 16.8 M | 867; 960 |
+| Both, steps of 8 ms, 480 in flight | 17.8 M | 717; 813 |
+| Both, rounds of at most 25 ms, 600 in flight | 17.9 M | 862 |
+| 120,000 turbines, 384 in flight, neither | 9.7 M | 1,525 |
+| 120,000 turbines, 600 in flight, both | 22.6 M | 777 |
+| The same with steps of 8 ms | 21.6 M | 706 |
+
+On two sets of 12 machines, 7 ms per peer with steps of 4 ms gave 7.21 and 6.72 M/s, against 6.79 and 6.13 with 2.5 ms and default steps. 5 ms was chosen between them.
+
+**What limits 48 machines now.** With 30,000 turbines most machines are 25 to 55% idle. A farm stays with one node, so nodes received 7 to 51 MB/s, and the busiest (9% idle,
+20% steal) stalled its generator. A second generator had only about 61 of its 160 batches in flight; probably its corrections waited for their originals. A larger fleet
+removes both effects, which is why docs/scale.md also has a row with one.
+
+**Ordering.** A direct frame can overtake a relayed one. Dropping all overtaken proposals, as before, would lose writes at each change of path. Now only a resend on another path
+supersedes a frame, and the leader answers such proposals as uncertain, so that they are resent.
+
+**Costs.** A follower that relays is now on the path of some writes. Its failure makes them uncertain, like a leader's. On 360 machines with stalls of 900 ms, 10 `tidy` attempts got 503;
+the two kinds of message that were seen were a timeout, and a resend without a batch ID whose part of the log was already compacted.
+
+## The collapse, and a second one
+
+1. **Leader queries** now have a budget of 240 new frames a second per node. The first query for a shard goes to one node, and a leader that has just answered is not suspected.
+   First dials are paced at 100 a second. These were not measured alone. The 981 machines now recover once the load drops.
+2. **Formation failed on 360 machines** after recovering replicas began to confirm their placement with the metadata group. In two of three starts no write succeeded; in one of those,
+   some nodes had also started minutes late. Two metadata nodes sent 4,200 and 6,300 frames a second with no idle time: all nodes asked them for their leader every 50 ms. A budget per sender does not bound what
+   one receiver gets. The interval now doubles up to a tick per 10 nodes, and the confirmations are spread over 10 ms per node. All six later starts of 360 and 981 machines formed.
+
+## The p99 on 360 machines
+
+A build logged every sync, hold of the replicas' lock and timer delay above 40 ms. `fleet` at 10.2 M/s, seven generators unless stated:
+
+| Variant | p50 (ms) | p99 (ms) |
+|---|---|---|
+| Relays, no huge pages; two runs | 45 to 50; 39 to 46 | 334 to 353; 239 to 272 |
+| The same cluster after killing one machine | 36 to 40 | 89 to 95 on five generators, 153 and 161 on two |
+| The same, `tidy` | 43 to 52 | 97 to 116 |
+| New cluster with that machine, huge pages, steps of 1 ms | 37 to 41 | 132 to 161, one not recorded |
+| Slow syncs move leadership, steps of 2 ms, 18 servers killed | 31 to 38 | 111 to 157; worst 909 |
+| Other machines, commit c345b1e, five generators, 18 servers killed | 35 to 40 | 380 to 508; worst 1,555 |
+
+- **One machine set the p99.** It led a shard, had 217 of the 883 logged stalls, with syncs of up to 207 ms, and as much steal as system time. A leader cannot commit before its own sync. The rule
+  for slow leaders began at 250 ms. Now 8 syncs of about 50 ms within 8 s move the leadership of a node with few replicas. Its gain alone was not measured.
+- **First touches of memory.** On 12 machines, populating one huge page often took 20 to 60 ms, in bursts while the heap grew. Turning huge pages off did not help on 360.
+- **The stalls of 400 to 900 ms** came back when 2 million new series were created, and were not seen in a steady state. That the two effects above caused the earlier ones is a guess.
+- **The floor.** 1% of `fleet` batches have 65,000 to 159,000 readings, 1.5 MB of text or more, which one core must receive through the tunnel and parse. A batch of 100 turbines costs its node
+  about 70 frames out and 70 in; at the 120 µs of one send that is 17 ms before any waiting. Steps of 1 to 4 ms hardly changed the p50.
+- **The last row** had two seconds with a p99 above 1 s after the kill, and 70 to 140 ms in most others. The cause was not found. The users of a dead relay dial its leader for the first time,
+  which this network delays. Falling back to another relay would need a new connection too.
+
+## 981 machines again
+
+| Load, default key, 300,000 turbines | Acknowledged | Machines with failed network links |
+|---|---|---|
+| 8 M/s from a cold start | 1.6 M/s | 12 |
+| Then 4 M/s | 3.2 M/s, p50 39 to 48 ms; p99 140 ms to 3.8 s | 7 |
+| Then 15 M/s | 4.2 M/s, after 12 s in which a typical second's p99 was about 200 ms | |
+| Then 41 M/s | 2.3 M/s | 44 |
+| New cluster with `--shard-key farm`, 42 M/s from a cold start | 41.4 M/s | None at the end |
+
+At 41 M/s, nine sampled servers used 10 to 20% of their core, and sent 840 to 1,350 frames a second over 420 to 630 descriptors. So the servers were not saturated; the tunnels
+of some machines stopped carrying packets, and most batches have a part for one of those. Whether the packet rate or the number of links breaks them is not known. The floor for this design is
+about 500 parts per node and second, nearly each a frame in each direction. Only a key that keeps a farm together, or waits of about 100 ms per hop in a grid, gets below it.
+
+## Idle CPU
+
+Server process, five nodes of a cluster with as many shards as nodes, 15 s:
+
+| Variant | Share of a core | Thread wake-ups a second |
+|---|---|---|
+| Before | 1.9 to 2.7% | 434 to 528 |
+| An idle node runs four ticks at once, every 100 ms | 1.6 to 2.3% | 293 to 378 |
+| And the heap is polled every 500 ms instead of 50 | 1.3 to 1.7% | 234 to 327 |
+
+Other commits lay between the rows, among them one that slows the runtime's monitor thread. The minimum of 4 processors, up from 2, anticipates that commit's effect on blocking calls, and was not measured alone.
+
+## Wrong guesses since
+
+- That a grid would help at every size. It helps only with dense traffic.
+- That bounded queries and a third of the connections would let 981 machines carry the default key.
+- That 48 machines at their peak were saturated. Most were not.
+- That the data check would take seconds. Its queries go directly to leaders, over connections that writes no longer open, and took 63 s on 360 machines. Time limits of the runs cut off most checks.
