@@ -73,7 +73,7 @@ and limit the query frames per node and tick. None of this was built, and the ru
 
 ## Relays and rounds
 
-Variants in one table row group ran one after another on the same machines, once each, for 14 s after 8 s of warm-up.
+The variants of a table ran one after another on the same machines, once each, for 14 s after 8 s of warm-up.
 
 **Profile before.** 48 machines in a closed loop: each node sent 1,150 to 2,100 frames and 1,750 to 3,400 packets a second. The server had 17 to 26% of the core, the kernel
 32 to 44% (with the tunnel), steal up to 34%. Idle time ranged from 1 to 43%, and every write waits for the slowest machine.
@@ -90,7 +90,7 @@ Variants in one table row group ran one after another on the same machines, once
 
 | 48 machines, closed loop | Readings/s | Frames/s on two nodes |
 |---|---|---|
-| 30,000 turbines, 384 batches in flight, before (two runs, one complete) | 11.1 M | 1,562; 1,423 |
+| 30,000 turbines, 384 batches in flight, before | 11.1 M | 1,562; 1,423 |
 | Rounds alone (2.5 ms per peer) | 13.9 M | 1,409; 1,375 |
 | Relays alone | 13.6 M | 1,193; 1,486 |
 | Both | 16.8 M | 867; 960 |
@@ -117,7 +117,7 @@ the two kinds of message that were seen were a timeout, and a resend without a b
 1. **Leader queries** now have a budget of 240 new frames a second per node. The first query for a shard goes to one node, and a leader that has just answered is not suspected.
    First dials are paced at 100 a second. These were not measured alone. The 981 machines now recover once the load drops.
 2. **Formation failed on 360 machines** after recovering replicas began to confirm their placement with the metadata group. In two of three starts no write succeeded; in one of those,
-   some nodes had also started minutes late. Two metadata nodes sent 4,200 and 6,300 frames a second with no idle time: all nodes asked them for their leader every 50 ms. A budget per sender does not bound what
+   some nodes had also started minutes late. There, two metadata nodes sent 4,200 and 6,300 frames a second with no idle time: all nodes asked them for their leader every 50 ms. A budget per sender does not bound what
    one receiver gets. The interval now doubles up to a tick per 10 nodes, and the confirmations are spread over 10 ms per node. All six later starts of 360 and 981 machines formed.
 
 ## The p99 on 360 machines
@@ -147,7 +147,7 @@ A build logged every sync, hold of the replicas' lock and timer delay above 40 m
 | Load, default key, 300,000 turbines | Acknowledged | Machines with failed network links |
 |---|---|---|
 | 8 M/s from a cold start | 1.6 M/s | 12 |
-| Then 4 M/s | 3.2 M/s, p50 39 to 48 ms; p99 140 ms to 3.8 s | 7 |
+| Then 4 M/s | 3.3 M/s, p50 39 to 48 ms; p99 140 ms to 3.8 s | 7 |
 | Then 15 M/s | 4.2 M/s, after 12 s in which a typical second's p99 was about 200 ms | |
 | Then 41 M/s | 2.3 M/s | 44 |
 | New cluster with `--shard-key farm`, 42 M/s from a cold start | 41.4 M/s | None at the end |
