@@ -143,7 +143,10 @@ var mutants = []mutant{
 		{"replica/proposals.go", "case p.isResend && h.answerResend(g, p):", "case false:"},
 	}},
 	{"proposal of an overtaken frame counts", "", true, []substitution{
-		{"replica/frames.go", "decoder.Err() == nil && isInOrder", "decoder.Err() == nil"},
+		{"replica/frames.go", "sequence > h.peers.receivedSequences[path]", "true"},
+	}},
+	{"proposal that a resend on another path has overtaken counts", "", true, []substitution{
+		{"replica/frames.go", "sequence < h.peers.resendSequences[incarnation]", "false"},
 	}},
 	{"uncertain write is reported as rejected", "", true, []substitution{
 		{"replica/writes.go", "if a.isInFlight || a.isUncertain {", "if a.isInFlight {"},
