@@ -76,6 +76,7 @@ copy_disk() {
 	cp -al "$DATA_DIRECTORY" "$copy_directory"
 	(cd "$DATA_DIRECTORY" && find . -type f ! -name '*.segment' -exec cp --parents --remove-destination -t "$copy_directory" {} +)
 	kill -CONT "$server_pid"
+	sync -f "$copy_directory" # Otherwise a power loss would damage the restored disk a second time.
 }
 
 # inject_fault KIND SECONDS
