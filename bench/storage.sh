@@ -61,7 +61,7 @@ print_sensorlog_sizes() {
 	echo
 }
 
-"$client" bench --url "$url" "${server_bench_flags[@]}" --no-check --warm-up 0s --duration 1s --timeout 60s "$@" | grep -v '^ *[0-9.]* s '
+"$client" bench --url "$url" "${server_bench_flags[@]}" --no-check --warm-up 0s --duration 1s --timeout 60s "$@" 2>&1 | grep -v '^ *[0-9.]* s \|^preload: '
 
 if ((${RESTARTS:-0} > 0)); then
 	print_sensorlog_sizes loaded

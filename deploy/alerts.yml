@@ -14,9 +14,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "More than 1% of writes are answered with 503."}
       - alert: SensorlogDiskFailing
-        expr: increase(sensorlog_wal_failed_syncs_total[5m]) > 0 or sensorlog_replicas_damaged > 0
+        expr: increase(sensorlog_wal_failed_syncs_total[5m]) > 0 or sensorlog_replicas_damaged > 0 or increase(sensorlog_malformed_entries_total[5m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot write its log, or has damaged files."}
+        annotations: {summary: "{{ $labels.instance }} cannot write its log, or has damaged files or log entries."}
       - alert: SensorlogNodeDown
         expr: up{job="sensorlog"} == 0
         for: 2m

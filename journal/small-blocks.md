@@ -37,4 +37,22 @@ One pair of 40 s on three nodes gave 2.14 and 2.28 million readings per CPU seco
 
 A `narrow` reading costs each node about 690 ns: flush 20%, system calls 15%, the scheduler 12%, parsing 11%, gzip 10%, indexing 7%. No one of them leads to a million readings
 per CPU second. Blocks that hold all sources of a device would remove most of the flush, and need a new file format.
-The vector kernel of the transposition stops at a row's first missing field, so on `fleet` the scalar loop is about a fifth of the flush.
+The vector kernel of the transposition stopped at a row's first missing field; [flush-speed.md](flush-speed.md) has its replacement.
+
+## Shared timestamps
+
+Counting bytes in the writer showed that timestamps were 51% of a flushed `narrow` segment and 68% of a merged one, although a device's 67 sources have the same ones. In format version 2 a block can refer to an earlier block's.
+
+| `BenchmarkWritePath`, 28 seals, bytes per reading | Before | After |
+|---|---|---|
+| Flushed | 6.58 | 3.62 |
+| First merge | 1.66 | 1.04 |
+| Compacted | 1.49 | 0.67 |
+
+A cluster of two new nodes and one of release 0.1.0, which was paused and caught up by segments, passed the data check: nodes keep to version 1 while they hear from an old one.
+
+A reference costs a reader one more access, so it is used only if it saves a byte per 4 values. That limit was a wrong guess. With 6 hours of data the dense encoding brings the timestamps below it,
+and the last merge grows the data from 0.46 to 0.73 bytes per reading. A limit of 32 gives 0.37.
+
+The ratio of written to kept bytes cannot reach 4 this way, because sharing shrinks what is kept more than what is written. A flushed source has 9 rows and about 30 bytes, most of them directory entry, header and the `Quality` string.
+Only memtables several times as large would change that, at the cost of memory and restart time.
