@@ -111,7 +111,8 @@ func (r *Replica) ProposeChange(change Change) (uint64, error) {
 		if !current.Contains(id) {
 			return 0, fmt.Errorf("cannot promote replica %v: it is not a learner", id)
 		}
-		if !r.IsFollowerCurrent(id) {
+		// A recovery may rely on this voter's report to learn of the others.
+		if !r.IsFollowerCurrent(id) || r.findFollower(id).match < current.Position.Index {
 			return 0, ErrLearnerBehind
 		}
 		next.Voters = append(next.Voters, id)

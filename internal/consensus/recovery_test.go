@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -309,4 +310,31 @@ func TestOnlyMemberRecoversFromDistrust(t *testing.T) {
 		t.Fatalf("replica %v has lineage %d, expected more than %d", A, actual, recordedLineage)
 	}
 	c.requireProgress(A)
+}
+
+// The placement omits a voter that is being removed, so each other voter must know of it. D has synced
+// only a prefix of the log, and the rest is in flight.
+func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B, C)
+	c.proposeChange(A, AddLearner, D)
+	c.run(A, B, C)
+	leader := c.nodes[A]
+	index := leader.Membership().Position.Index
+	for range 4 {
+		c.runHolding(MessageAppend, A, D)
+		for _, m := range c.takeMessages(MessageAppend) {
+			m.Entries = m.Entries[:min(uint64(len(m.Entries)), index-1-min(index-1, m.Position.Index))]
+			if m.To == D && (len(m.Entries) > 0 || c.nodes[D].LastIndex() == 0) {
+				c.nodes[D].HandleMessage(&m)
+			}
+		}
+	}
+	if _, err := leader.ProposeChange(Change{Promote, D}); !leader.IsFollowerCurrent(D) || !errors.Is(err, ErrLearnerBehind) {
+		t.Fatalf("promotion at index %d of %d returned %v, expected %v for a current learner (current: %t)",
+			c.nodes[D].LastIndex(), index, err, ErrLearnerBehind, leader.IsFollowerCurrent(D))
+	}
+	c.tick(2*electionTicks, A, B, C, D)
+	c.proposeChange(A, Promote, D)
+	c.requireProgress(A, B, C, D)
 }

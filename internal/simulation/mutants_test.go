@@ -15,6 +15,9 @@ var mutants = []mutant{
 	{"repeated poll forgets a reported commit", "consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
 		{"consensus/recovery.go", "state.floor = state.reportedCommit", "state.floor = Position{}"},
 	}},
+	{"learner is promoted before it has synced the membership", "consensus.TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership", false, []substitution{
+		{"consensus/membership.go", " || r.findFollower(id).match < current.Position.Index", ""},
+	}},
 	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
 		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
 	}},
