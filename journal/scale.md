@@ -104,7 +104,7 @@ On two sets of 12 machines, 7 ms per peer with steps of 4 ms gave 7.21 and 6.72 
 
 **What limits 48 machines now.** With 30,000 turbines most machines are 25 to 55% idle. A farm stays with one node, so nodes received 7 to 51 MB/s, and the busiest (9% idle,
 20% steal) stalled its generator. A second generator had only about 61 of its 160 batches in flight; probably its corrections waited for their originals. A larger fleet
-removes both effects, which is why docs/scale.md also has a row with one.
+removes both effects, which is why docs/scale.md also has a row with one. The floor for 30,000 turbines is that busiest node: three saturated machines each received about 33 MB/s, replication included.
 
 **Ordering.** A direct frame can overtake a relayed one. Dropping all overtaken proposals, as before, would lose writes at each change of path. Now only a resend on another path
 supersedes a frame, and the leader answers such proposals as uncertain, so that they are resent.
