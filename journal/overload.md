@@ -81,6 +81,24 @@ So it gained `--max-attempts`. The runs below replayed encoded `fleet` requests 
   the queue sheds. The price is that acknowledgments take 1 to 2.5 s in the first two seconds of an overload. This also replaced the special wait for new series, and the scheduler probe.
 - With six attempts per batch, 10 ms apart at first, the nodes answered 6,000 refusals a second and acknowledged 7.8 to 16 M/s. Discarding bodies took 12% of their CPU.
 
+### On dedicated cores
+
+Commit `58e15c9` against version 0.1.0, on each of three 8-vCPU machines: the same replay at 40 M/s for 40 s, without retries, from the fourth second.
+
+| | 0.1.0 | `58e15c9` |
+|---|---|---|
+| Goodput, M/s | 8.8, 9.5, 8.1 | 14.8, 15.7, 13.8 |
+| Worst second; best second | 2.2, 3.1, 3.8; 21, 17, 15 | 7.9, 10.2, 7.6; 23, 22, 18 |
+| Median acknowledgment, ms | 180, 226, 191 | 364, 334, 341 |
+| A typical second's p99 of refusals, ms | 348, 370, 409 | 29, 27, 31 |
+| Answers with the outcome `unknown` | 13,429, 15,130, 10,293 | 0, 0, 0 |
+| Peak resident memory, MiB, with a limit of 1,024 | 1,052, 1,060, 996 | 1,039, 983, 980 |
+
+The gain includes all other speed work between the two versions. One node exceeded the limit by 1.5%: the limit covers the Go runtime's memory, not the program's own pages.
+
+One case got worse. Creating 2 million `narrow` sources at once took 2.9, 3.1 and 4.3 s against 2.2, 2.5 and 3.3 s, with more refusals. The cause was not isolated;
+a guess is that the window starts too small for rows that carry their names.
+
 ### Failed shards
 
 The window counts only unfinished parts, so a request that waits for one of its 68 shards counts for little. Requests for a shard whose last write timed out share half a window,
