@@ -51,8 +51,8 @@ Counting bytes in the writer showed that timestamps were 51% of a flushed `narro
 
 A cluster of two new nodes and one of release 0.1.0, which was paused and caught up by segments, passed the data check: nodes keep to version 1 while they hear from an old one.
 
-A reference costs a reader one more access, so it is used only if it saves a byte per 4 values. That limit was a wrong guess. With 6 hours of data the dense encoding brings the timestamps below it,
-and the last merge grows the data from 0.46 to 0.73 bytes per reading. A limit of 32 gives 0.37.
+A reference costs a reader one more access, so it is used only if it saves a byte per 32 values. The first limit, 4, was a wrong guess. With 6 hours of data the dense encoding brought the timestamps below it,
+and the last merge grew the data from 0.46 to 0.73 bytes per reading, against 0.37 now. The bytes written per reading fell from 4.5 to 3.9.
 
 The ratio of written to kept bytes cannot reach 4 this way, because sharing shrinks what is kept more than what is written. A flushed source has 9 rows and about 30 bytes, most of them directory entry, header and the `Quality` string.
 Only memtables several times as large would change that, at the cost of memory and restart time.

@@ -2,8 +2,13 @@ package segment
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
 const sharingGoldenPath = "testdata/version2.segment"
@@ -29,5 +34,29 @@ func TestSharedTimestampsRoundTripAndSaveSpace(t *testing.T) {
 		if _, version, err := file.readFooter(); err != nil || version != expectedVersion || !bytes.Equal(original[keptBytes:], tail) {
 			t.Fatalf("version is %d with error %v, expected %d and an unchanged footer", version, err, expectedVersion)
 		}
+	}
+}
+
+// With the dense encoding, a clock's jitter of a few milliseconds takes under half a byte per row.
+func TestWellCompressedTimestampsAreShared(t *testing.T) {
+	block := new(Block)
+	numbers, texts := Column{Field: 0}, Column{Field: 1}
+	for position, random := int64(0), rand.New(rand.NewPCG(1, 1)); position < MaxBlockRows; position++ {
+		block.Timestamps = append(block.Timestamps, (500*position+random.Int64N(2))*1e6)
+		numbers.Values.Append(row.IntValue(position))
+		texts.Values.Append(row.StringValue([]byte("good")))
+	}
+	block.Columns = []Column{numbers, texts}
+	file, err := memfs.New().Create(testPath)
+	requireNoError(t, err)
+	writer := Writer{SharesTimestamps: true}
+	writer.Reset(file, testHeader, codec.Compact, &DefaultRollupPolicy)
+	for source := range row.SourceID(20) {
+		writer.BeginSource(source, 1)
+		writer.WriteBlock(block)
+		writer.EndSource()
+	}
+	if result, err := writer.Finish(nil, nil); err != nil || result.Size > 2*MaxBlockRows {
+		t.Fatalf("the file has %d bytes and the error is %v, expected at most %d and none", result.Size, err, 2*MaxBlockRows)
 	}
 }

@@ -138,7 +138,7 @@ func (w *Writer) WriteBlock(block *Block) {
 // The sources of one device are neighbors, and often have the same timestamps.
 func (w *Writer) beginBlock(block *Block, recent *encodedTimestamps) (isShared bool) {
 	// A reference costs a reader one more access, so it must save a good part of the block.
-	const minSharedBytes, maxCellsPerSharedByte = 8, 4
+	const minSharedBytes, maxCellsPerSharedByte = 8, 32
 	rowCount, length := len(block.Timestamps), len(recent.encoded)
 	if !bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(block.Timestamps)) {
 		recent.timestamps = append(recent.timestamps[:0], block.Timestamps...)
