@@ -2,7 +2,7 @@
 # shellcheck disable=SC2154 # run.sh and servers.sh set the variables.
 # Grows, shrinks and restarts a cluster under load. Sourced by run.sh.
 
-# wait_until_settled NODE_COUNT returns once that many nodes have had only current replicas and no move for 3 s.
+# wait_until_settled COUNT returns once that many nodes have had only current replicas and no move for 3 s.
 wait_until_settled() {
 	local settled_count=0
 	while ((settled_count < 3)); do
@@ -25,7 +25,7 @@ report_phase() {
 		name, seconds, p99_sum / seconds, worst_p99, worst, unavailable, errors }' "$output_directory/series.csv"
 }
 
-# resize_cluster NODE_COUNT AT
+# resize_cluster COUNT AT
 resize_cluster() {
 	local index start=$((EPOCHSECONDS + $2 / 2))
 	wait_for_seconds "$2"
