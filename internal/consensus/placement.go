@@ -66,18 +66,20 @@ func (r *Replica) awaitsPlacement() bool {
 	return r.needsPlacement() && len(r.listUnreportedMembers()) == 0 && r.isReportedMember() && !r.IsMajorityLost()
 }
 
-// needsPlacement is false if a majority of the voters report from trusted disks: one of those holds any later membership.
+// needsPlacement is false if a majority of the voters of each reported membership report from trusted disks: one of those holds any later one.
 func (r *Replica) needsPlacement() bool {
 	if !r.IsPolling() || r.recovery.isPlacementConfirmed {
 		return false
 	}
-	membership, trustedCount := r.reportedMembership(), 0
-	for _, report := range r.recovery.reports {
-		if !report.isRecovering && membership.IsVoter(report.from) {
-			trustedCount++
+	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {
+		trustedCount := 0
+		for _, report := range r.recovery.reports {
+			if !report.isRecovering && membership.IsVoter(report.from) {
+				trustedCount++
+			}
 		}
-	}
-	return trustedCount < membership.majority()
+		return trustedCount < membership.majority()
+	})
 }
 
 // findPlacedReplica returns the replica that the latest Placement lists on this node, or zero.

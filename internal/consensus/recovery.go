@@ -251,18 +251,24 @@ func (r *Replica) evaluateReports() {
 	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
 		return
 	}
-	term := r.hard.Term
-	state.floor = state.reportedCommit
+	term, floor := r.hard.Term, state.reportedCommit
 	memberships := r.listReportedMemberships()
 	for _, report := range state.reports {
 		term = max(term, report.term)
 		// A non-voter may hold an uncommitted entry that no electable log has. So may a learner whose own log lacks its promotion.
 		isVoter := slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(report.from) }) &&
 			(memberships[0].IsVoter(report.from) || report.latest.IsVoter(report.from))
-		if isVoter && state.floor.IsOlderThan(report.last) {
-			state.floor = report.last
+		if isVoter && floor.IsOlderThan(report.last) {
+			floor = report.last
 		}
 	}
+	if !state.isPolling && floor.IsOlderThan(state.floor) {
+		// The reporters may have been removed and lost data since, so a lower floor needs the evidence of a first poll.
+		state.isPolling, state.isPlacementConfirmed = true, false
+		r.evaluateReports()
+		return
+	}
+	state.floor = floor
 	if state.isPolling || term > r.hard.Term {
 		r.becomeFollower(term, 0)
 		r.hard.Vote, r.hardChanged = spentVote, true

@@ -17,6 +17,16 @@ func (c *testCluster) requireNoLeader(ids ...topology.ReplicaID) {
 	}
 }
 
+// applyChanges commits the changes on A, which reaches only ids.
+func (c *testCluster) applyChanges(ids []topology.ReplicaID, changes ...Change) {
+	c.t.Helper()
+	for _, change := range changes {
+		c.proposeChange(A, change.Kind, change.Replica)
+		c.tick(4, ids...)
+		c.dropMessages()
+	}
+}
+
 func TestOldDiskFormsNoMajority(t *testing.T) {
 	c := newCluster(t)
 	old := c.copyDisk(B)
@@ -113,14 +123,7 @@ func TestOldDiskAndRemovedPeersFormNoSecondGroup(t *testing.T) {
 func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
 	c := newCluster(t)
 	oldA, oldC := c.copyDisk(A), c.copyDisk(C)
-	applyChanges := func(members []topology.ReplicaID, changes ...Change) {
-		for _, change := range changes {
-			c.proposeChange(A, change.Kind, change.Replica)
-			c.tick(4, members...)
-			c.dropMessages()
-		}
-	}
-	applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D}, Change{Promote, D}, Change{Remove, B})
+	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D}, Change{Promote, D}, Change{Remove, B})
 	c.restore(C, oldC)
 	c.isHeld = func(m *Message) bool { return m.Kind != MessagePoll && m.Kind != MessageReport }
 	c.tick(8, A, B, C, D)
@@ -129,7 +132,7 @@ func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
 	if n := c.nodes[C]; n.IsPolling() || !n.IsRecovering() {
 		t.Fatalf("C is polling: %t, recovering: %t; expected it to catch up", n.IsPolling(), n.IsRecovering())
 	}
-	applyChanges([]topology.ReplicaID{A, D, E}, Change{AddLearner, E}, Change{Promote, E}, Change{Remove, C}, Change{Remove, D})
+	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{AddLearner, E}, Change{Promote, E}, Change{Remove, C}, Change{Remove, D})
 	c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
 	c.restore(A, oldA)
 	c.restore(D, DurableState{})
@@ -337,4 +340,42 @@ func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
 	c.tick(2*electionTicks, A, B, C, D)
 	c.proposeChange(A, Promote, D)
 	c.requireProgress(A, B, C, D)
+}
+
+// B is removed without learning of any change. C is removed with D's promotion in its log, but not that it has committed.
+// Both disks stay trusted, and are a majority of the last membership that they know to be committed.
+func TestTrustedMajorityMustCoverEveryReportedMembership(t *testing.T) {
+	c := newCluster(t)
+	oldA := c.copyDisk(A)
+	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D})
+	c.proposeChange(A, Promote, D)
+	c.run(A, C)
+	c.dropMessages()
+	c.tick(4, A, D)
+	c.dropMessages()
+	c.applyChanges([]topology.ReplicaID{A, D}, Change{Remove, B})
+	c.applyChanges([]topology.ReplicaID{A, D, E}, Change{AddLearner, E}, Change{Promote, E}, Change{Remove, C}, Change{Remove, D})
+	c.placement = Placement{Replicas: []topology.ReplicaID{A, E}}
+	c.restore(A, oldA)
+	c.restore(D, DurableState{})
+	c.requireNoLeader(A, B, C, D)
+	c.requireProgress(A, E)
+}
+
+// The entry that only A reported may have committed since, in a membership that only the placement shows.
+func TestLoweringTheFloorNeedsThePlacement(t *testing.T) {
+	c := newCluster(t)
+	old := c.copyDisk(A)
+	c.propose(A)
+	c.run(A)
+	c.dropMessages()
+	c.reboot(B, C)
+	c.runHolding(MessageAppend, A, B, C)
+	c.dropMessages()
+	c.placement = Placement{Replicas: []topology.ReplicaID{A, D, E}}
+	c.restore(A, old)
+	c.requireNoLeader(A, B, C)
+	c.placement = Placement{Replicas: []topology.ReplicaID{A, B, C}}
+	c.reboot(A, B, C)
+	c.requireProgress(A, B, C)
 }

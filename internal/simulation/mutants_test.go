@@ -13,7 +13,14 @@ var mutants = []mutant{
 		{"consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
 	}},
 	{"repeated poll forgets a reported commit", "consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
-		{"consensus/recovery.go", "state.floor = state.reportedCommit", "state.floor = Position{}"},
+		{"consensus/recovery.go", "r.hard.Term, state.reportedCommit", "r.hard.Term, Position{}"},
+		{"consensus/recovery.go", "!state.isPolling && floor.IsOlderThan(state.floor)", "false"}, // It would await the placement too.
+	}},
+	{"repeated poll lowers the floor without the placement", "consensus.TestLoweringTheFloorNeedsThePlacement", false, []substitution{
+		{"consensus/recovery.go", "!state.isPolling && floor.IsOlderThan(state.floor)", "false"},
+	}},
+	{"trusted majority of the committed membership suffices", "consensus.TestTrustedMajorityMustCoverEveryReportedMembership", false, []substitution{
+		{"consensus/placement.go", "r.listReportedMemberships()", "r.listReportedMemberships()[:1]"},
 	}},
 	{"learner is promoted before it has synced the membership", "consensus.TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership", false, []substitution{
 		{"consensus/membership.go", " || r.findFollower(id).match < current.Position.Index", ""},
