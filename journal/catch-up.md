@@ -11,7 +11,7 @@ and about 790 MiB more than the steady stream. `fleet` by segments: 4 s and 330 
 commit; the leader therefore asks for one only if the group can commit without the lagging follower, and falls back to entries after 2.4 s.
 
 **Entries need more than the live rate to converge; segments need a fifth of it.** A `tidy` follower at 4.1 M/s writes about 15 MiB/s and receives 105 Mbit/s. Capped at 16 MiB/s or 120 Mbit/s, entries worked off 8% of the lag
-in 75 s, which extrapolates to about 15 minutes. Any cap below the live rate never converges by entries; that was not run. Segments removed 93% of the lag in about 25 s. The tail is slow because a shard within a quarter of a seal
+in 75 s, which extrapolates to about 15 minutes. Caps below the live rate were run later; see below. Segments removed 93% of the lag in about 25 s. The tail is slow because a shard within a quarter of a seal
 (2 MiB) of its leader goes back to entries, which then compete for the same cap. Choosing by the follower's measured rate instead of a fixed gap would shorten it; not tried.
 
 **What went wrong:** in the first capped run the follower converged, took back its leadership, and brought the cluster down with it (slow-nodes.md).

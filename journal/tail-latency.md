@@ -44,3 +44,5 @@ No attempt got a 503. Three attempts per run found the restarting node's port cl
 ## Left
 
 About 25 ms of every p99 is `--batch-delay`. Single seconds of a shrinking cluster still reach twice the p99; the cause is unknown. A slow node still costs about 3 s of high latency at each attempt to lead ([slow-nodes.md](slow-nodes.md)).
+
+On a machine with half the CPUs, `fleet` at 10 M/s still has a ratio of 2.5 to 2.7 (docs/performance.md). The downloads, installs and seals then probably compete with live writes for the same cores; pacing by the live latency was not tried.
