@@ -9,8 +9,8 @@ if (($# == 0)); then
 fi
 row_count=$((($# + 1) / 2))
 {
-	echo "set terminal svg size 900,$((230 * row_count)) font 'sans,11' background 'white'"
-	echo "set datafile separator ','; set key top left; set grid; set yrange [0:]"
+	echo "set terminal svg size 900,$((250 * row_count)) font 'sans,11' background 'white'"
+	echo "set datafile separator ','; set key below; set grid; set yrange [0:]"
 	echo "set xlabel 'Seconds'; set ylabel 'Lag, million entries'; set multiplot layout $row_count,2"
 	lag="'second':(column('replica_lag_entries') < 0 ? NaN : column('replica_lag_entries') / 1e6)"
 	for panel; do
