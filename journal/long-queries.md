@@ -3,7 +3,7 @@
 ## Problem
 
 Under ingest, a turbine's year by day took 318 ms and the fleet's 2.4 s cold. To find what nobody had tuned, 27 other queries were timed on `history` for 3,000 turbines in 12 shards.
-Four of them failed at the memory limit, among them `rate` of one 2 Hz sensor over 30 days. Local days took 7 times as long as UTC days, and windows off the rollups' grid 25 times.
+Four of them failed at the memory limit, among them `rate` of one 2 Hz sensor over 30 days. Local days took 7 times as long as UTC days, and windows off the rollups' grid 27 times.
 
 The plan was to split a source's fields among goroutines. The profiles argued against it: that gains a factor of two at most, on the two cores that heavy queries have, and the time was waste.
 
@@ -97,7 +97,7 @@ Grafana itself was not run: neither Debian nor the available part of conda-forge
 share eight, so the schedulers' reserves protect nothing, and the tail is that of the machine: a 2 Hz year from the cache has the same p99.
 
 **Cold, both versions collapse for half a minute.** A profile of the first 8 s had `pread` at 17% and log replay at 21%, while the disk delivered up to 1 GB/s. From the code, the rest follows: waiting for the disk counts as computing, so a farm's panel
-turns heavy and queues with two fleet means per second, and the limit of 256 large queries then refuses year queries. The floor is the 1 to 2 s in which that disk reads the recent segments.
+turns heavy and queues with two fleet means per second, and the limit of 256 large queries then refuses year queries. The floor, an estimate, is the 1 to 2 s in which that disk reads the recent segments.
 Admitting fleet scans one at a time until their windows exist was not tried.
 
 **PromQL can stay overloaded.** In a run that never recovered, latest readings took 24% of the CPU, and 61% of their lookup was a search outside the cache. A PromQL panel names its time. Once it is delayed, a fast field has a newer
