@@ -91,3 +91,34 @@ A structure ordered by time, with one summary per second and shard, would make t
 | One runtime timer for all query timeouts ([wake-ups.md](wake-ups.md)); columns copied as memory | Not measured by themselves |
 
 Compressing responses was not tried: the benchmark's client does not accept it, and it would move the cost to the client.
+
+## Steady state, and the floor
+
+Commit `58e15c9` against version 0.1.0. Three nodes and the generator shared one 8-core machine. One run each of 60 to 70 s, after 8 to 13 minutes of data and without history; the versions also differ in their write paths.
+
+| Server cores | 0.1.0 | Now | Now, without dashboards (3 minutes of data, no merge) |
+|---|---|---|---|
+| `tidy` | 4.12 | 1.66 | 0.62 |
+| `fleet` | 5.99, overloaded: 3,274 queries failed | 3.66 | 1.72 |
+
+So the dashboards add about 1.0 core on `tidy` and 1.9 on `fleet`; merges are 0.02 and 0.18 of those differences. The profiles' last 20 s, in cores:
+
+| | `tidy` | `fleet` | Floor, `tidy` | Why it is above |
+|---|---|---|---|---|
+| Writing responses | 0.14 | 0.44 | 0.08 to 0.13: 0.3 to 0.5 ms per MB in a bare sender | At the floor. The kernel clears and fills a page for every 27 series |
+| Confirmation and snapshots, both sides | 0.20 | 0.24 | About 0.03: 1,250 round trips of 21 µs | Waking a halted core; 120 cold replicas per farm. About 0.05 is applying entries earlier, not more |
+| Raw readings in the store | 0.12 | 0.10 | About 0.01: decoding | Index pages and a `pread` for each of about 10 segments |
+| Aggregates | 0.11 | 0.35 | About 0.02 | Cache misses per series. **On `fleet`, 0.18 is series read without a window** |
+| Latest values in the store | 0.09 | 0.40 | About 0.02 | Cache misses; on `fleet`, each node applies every new row of a queried source |
+| Printing | 0.08 | 0.29 | 0.02 to 0.03 | Cold buffers; 17-digit floats |
+| The rest: HTTP, planning, pages, scheduler | About 0.25 | Not separable | | Cold code and wake-ups |
+
+The floors other than the first are estimates, and sum to about 0.2 core. On `fleet` the kernel's copy alone takes more than half of the aim.
+
+With a full hour of raw data (10,000 turbines on 40 shards, so that a shard is as in the whole fleet; 1,000 dashboards), one sensor's 7,200 readings cost 0.8 ms of CPU time, with a p50 of 1.9 ms and a p99 of 6.7 ms.
+
+Expected to gain most next:
+
+1. Smaller windows. The fleet's five minutes of `fleet` apparently exceed the cache's 5.4% of 4 GiB. A reading takes 17 bytes, of which 8 are a timestamp that is nearly predictable.
+2. No snapshot of a shard whose cached selection is empty, which is 43% of them for a farm of `tidy`.
+3. A source's extent in each segment cached in decoded form, for one sensor's hour.
