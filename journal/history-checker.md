@@ -164,6 +164,7 @@ After the first fix (5640d5b) one variant still lost writes: the metadata group'
 | 2dc4db1: the crash test pauses deletions | Yes. It had none before that commit. They pause only until the target leads, and run again before the crash |
 | 2dc4db1: the 77 s aggregate starts at the epoch | Yes. Every reading is later, and buckets align to the epoch, so the expected answer is unchanged. The unbounded read of all readings just before it would show an earlier one |
 | 5640d5b: the simulation no longer skips the loss of a former membership | Stricter |
+| a896863, 05ee7e5: mutants follow edits of the source | Yes. None was removed, and two were added |
 | 78f4b58: part of the simulation's leader reads are confirmed by a peer's state | Yes. Both kinds must still occur, under the same assertions |
 
 ### Failures of the tests themselves
@@ -173,3 +174,22 @@ After the first fix (5640d5b) one variant still lost writes: the metadata group'
 | Seed 1014759681 on seven nodes and four cores: elections never ended | The proxies scanned `/proc` once per connection. After a burst of connections that took 2.7 cores, and the timeouts caused more connections | Concurrent lookups share one scan. The test process then stayed below one core, with the same seed and server |
 | 413 for the dashboards' first remote write | 26,000 samples of new series need more than the 7.5 MB that a 64 MiB node gives one request | Past rows are sent 3,000 at a time |
 | After a forced recovery, three voters per shard took 105 s, against a timeout of 90 s | Four clusters shared four cores, and 122 replicas were added at a steady one per second. With one cluster on those cores, 7 to 16 s | None. Splitting the wait in two (d5a80ff) doubled its timeout; a second reader refused that, and it was reverted |
+
+The rebuild passed within its timeout in two later runs of the whole package, one of them with the wait restored: 49 s at 58e15c9. It remains the test's narrowest margin.
+
+### Counts at 58e15c9
+
+Six 2-core machines and a client ran two `historycheck` processes for 35 minutes, with 60 shards, 256 MiB per node and `--heal-delay 8s`.
+
+| | |
+|---|---|
+| Checked | 12 histories: 1,323,665 operations, of which 2,253 writes had an unknown outcome; 236,007 dashboard answers, and 729 means left unchecked; 289 million background readings |
+| Process faults | 25 kills, 28 pauses, 19 stops, 10 reboots, 10 erased disks, 7 old disks |
+| Power loss, unsynced writes dropped | 3 times on one node; 3 times on all six within 3 s, once without the witnesses and during a one-way partition |
+| Partitions; moves | 4; 7 drains and activations, 684 changes of a group |
+| Result | No violation, no crash, and equal digests on all replicas. After no power loss was a WAL behind its witness |
+
+Each round verifies for one to three minutes without writing, and faults continued meanwhile. Three of the old disks were copied and restored then, and the node found them current.
+
+A coverage build under `historycheck` on 64 MiB nodes showed that the dashboards reach the caches of latest values, windows and buckets. They do not reach the PromQL functions that shards
+evaluate from single readings, such as `rate`, nor gaps, time-weighted functions, CSV or Parquet. Those have only tests without faults.

@@ -10,3 +10,10 @@ direct evidence that every acknowledged sync had reached the disk. The node that
 
 **Review of the checker's last changes (a model's, by the author of neither).** `checkOrder` decides a pass, and requires real-time order and the last write in every cell. It relies on the search returning each operation once,
 which its bit set ensures. The harness's directory creation and the damage test's pause remove races of the setup, and change no assertion. history-checker.md has the second reading of the crash test's paused deletions and of the new `start` of one aggregate.
+
+## One hour at 58e15c9
+
+**The first start collapsed, and was stopped after two minutes.** Two generators shared the fleet: one sent line protocol and 200 dashboards, the other binary writes and 400 dashboards. The cold start
+drew 503s in the third second, each was answered with another upload of the same text, and the line protocol machine then offered 385 MB/s to a tunnel that carried 209. Goodput stayed at 1.4 to 2.5 M/s of 4.1,
+and latency grew by up to a second per second, while each server used less than one core. A node had over 3,000 goroutines. Both the protocol and the dashboards were changed for the second start,
+so which of them the collapse needs is not known. Line protocol at this rate across machines has now failed twice and never passed.
