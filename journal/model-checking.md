@@ -52,13 +52,25 @@ One poll at a time that overlaps other steps raises a single move from about 25,
 
 1. **Write loss in a repeated poll.** Writing the model's repeated poll raised the question why it needs no placement. C ends its poll with reports that show a move, and is removed
    before it catches up. Its reporters return on old disks, C repeats the poll, its floor falls to their logs, and it recovers. C and the first removed replica, which never heard of
-   any change, are then two trusted voters of the founding group. A script on the Go code lost committed entries; Spin reaches it after 1.5 million states with 5 replicas and 8 entries.
-   Requiring the placement again would make a cold start's floor depend on a read that must fit into one election timeout. Instead the floor never falls below a reported commit position.
-2. **The placement may omit the only good copy** if a move removes a voter from a group of two. The planner only adds to such a group, so this is a stated assumption.
+   any change, are then two trusted voters of the founding group. A script on the Go code lost committed entries; Spin reached it after 1.3 million states with 5 replicas and 8 entries.
+   Requiring the placement in every repeated poll would make a cold start's floor depend on a read that must fit into one election timeout. Instead the floor never falls below a reported commit position.
+2. **Write loss after an early promotion.** The search with 5 replicas and 8 entries was meant to confirm that fix. It first showed an error of the model, which let the placement omit two voters at once,
+   and then, after 2.5 million states, a promoted learner that had synced no entry naming the voter that the placement omits. The model had left out the promotion's condition as irrelevant to safety, and the code's
+   condition, "current", allows entries in flight. A promotion now needs the learner's acknowledgment of the membership.
+3. **The first fix was incomplete.** After 11.8 million states a repeated poll lowered its floor below an entry whose commit no report carried. That trace counted the acknowledgment of a recovering voter, which
+   the code does not, but a leader's crash can hide a commit too. A poll that lowers its floor now starts over, placement included. This is rare, so cold starts do not pay for it.
+4. **Write loss with a trusted majority.** Reading that trace suggested a simpler one: two removed replicas on intact disks are a majority of the last membership that they know to be committed, while one holds
+   a later one that did commit. A script on the Go code lost committed entries. The majority is now needed in each awaited membership. The model's first draft had that rule, and was changed to match the code.
+5. **The placement may omit the only good copy** if a move removes a voter from a group of two. The planner only adds to such a group, so this is a stated assumption.
+
+Two moves on five replicas with canceled moves were stopped unfinished at 29 million states; without them the search ended at 24.8 million, and at 19.6 million with the final rules.
+Adopting the reported term only at the end of a poll, as the code does, took the log model's three-fault search past 38 million states and 7 GB. Clearing the vote and the lower terms,
+which nothing reads, brought it to 12.3 million.
 
 ### Wrong guesses
 
-- The placement rule seemed to make the removal rule redundant. It does for one move. With two moves, two lagging founders are a trusted majority of the newest membership that they know
+- Two moves seemed enough, since they replace a majority. Findings 1 to 4 each need three changes of the voters or more, and the two-move search had passed with the last three present.
+- The placement rule seemed to make the removal rule redundant. It does for one move. With two moves and the rule of that time, two lagging founders are a trusted majority of the newest membership that they know
   to be committed, so nobody reads the placement: `REMOVE_WHILE_VOTER_LAGS` needs five replicas.
 - Adding the unanimous first election to every search of the log model cut its states by about three, and silently weakened it: with one index, a lagging replica has an empty log, and could no
   longer campaign. Three broken variants lost their counterexamples, which is how it was noticed. The rule is now the option `FOUNDING`.

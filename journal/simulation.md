@@ -57,7 +57,10 @@ The first four pass only because the simulation no longer injects the second los
 The founder rule fixes seed 4114254 only because the predecessor was a founder. By the code, any other predecessor still stalls the move; no seed has shown that, and
 it is documented as a limit. Ignoring reports with an empty log, and not just those of term 0, would cover this trace but not an old disk, so it was not done.
 
-With the nil check, seeds 1 to 10,000 pass. The million were not run again.
+With the nil check, seeds 1 to 10,000 pass.
+
+The skipped loss was later restored and its cause [fixed](removed-replicas.md). A second million (seeds 10,000,000 to 10,999,999 at `58e15c9`), which also had the fault that restores former voters, peer reads and relays,
+gave no failure. That is weaker evidence than it sounds: the write loss in a repeated poll was fixed before it, and no seed had shown it. Nor did these million show the [holes](model-checking.md#what-it-found-1) that Spin led to afterwards.
 
 ## Decisions
 
@@ -105,7 +108,9 @@ need a held lock wait. Only one job is suspended at a time.
 
 ## Mutants
 
-There were 54 at this measurement. The random simulation finds 29, all within 606 seeds and 21 within 50. The others have only a script. Two of those were tried
+At `58e15c9` there are 62, and seeds find 33, all within 1,322. One mutant had stopped matching the source and one had stopped compiling, unnoticed, so the default tests now check the text.
+
+There were 54 at the first measurement. The random simulation finds 29, all within 606 seeds and 21 within 50. The others have only a script. Two of those were tried
 with seeds: a report without a nonce survived 4,000, and an install that keeps a conflicting suffix took 2,755.
 
 Wrong guesses: seven scripts passed with their rule removed, and had to be rewritten. Four mutants seemed to be found by seed 1238, which was the real cache

@@ -148,6 +148,12 @@ inline change_membership(is_promotion) {
 #define MAY_REMOVE_VOTER(r) ((LAST(actor).voters & ~BIT(r) & ~replica[actor].membership_acks) == 0)
 #endif
 
+#ifdef PROMOTE_LAGGING_LEARNER
+#define MAY_PROMOTE(r) true
+#else
+#define MAY_PROMOTE(r) HAS(replica[actor].membership_acks, r)
+#endif
+
 #define WOULD_VOTE(r, vote_term) (!replica[r].is_polling && \
 	(replica[r].term < vote_term || replica[r].term == vote_term && !replica[r].has_voted) && \
 	POSITION(replica[actor].log) >= POSITION(replica[r].log) && POSITION(replica[actor].log) >= POSITION(replica[r].floor))
@@ -180,7 +186,7 @@ inline replicate() {
 	finish_recovery_if_current(peer);
 	replica[actor].replies = replica[actor].replies | (next == replica[actor].log && !replica[actor].is_committed -> BIT(peer) : 0);
 	replica[actor].membership_acks = replica[actor].membership_acks |
-		(entry[next].index >= entry[LAST(actor).membership].index && HAS(LAST(actor).voters, peer) -> BIT(peer) : 0)
+		(entry[next].index >= entry[LAST(actor).membership].index -> BIT(peer) : 0)
 }
 
 inline check_leader_completeness() {
@@ -259,7 +265,7 @@ inline run_election() {
 		peer = r; replicate() \
 	} \
 	:: d_step { MAY_CHANGE && r == LAST(actor).joined_count && LAST(actor).learners == 0 -> peer = r; change_membership(false) } \
-	:: d_step { MAY_CHANGE && HAS(LAST(actor).learners, r) -> peer = r; change_membership(true) } \
+	:: d_step { MAY_CHANGE && HAS(LAST(actor).learners, r) && MAY_PROMOTE(r) -> peer = r; change_membership(true) } \
 	:: d_step { \
 		MAY_CHANGE && r != actor && \
 		(CANCELS && HAS(LAST(actor).learners, r) || HAS(LAST(actor).voters, r) && COUNT(LAST(actor).voters) > MIN_VOTERS && MAY_REMOVE_VOTER(r)) -> \

@@ -11,7 +11,7 @@ typedef Poll {
 #define SLOW 1   /* The poll of slow_poller. */
 Poll poll[1 + SLOW_POLLS];
 byte slow_poller = NOBODY;
-hidden byte known, latest, awaited, listed_voters;
+hidden byte known, latest, awaited, listed_voters, needs_placement, new_floor;
 
 inline clear_poll(p) {
 	for (i : 0 .. REPLICA_COUNT - 1) { poll[p].log[i] = 0 }
@@ -68,13 +68,14 @@ inline collect_report(p, reporter) {
 	poll[p].term = (replica[reporter].term > poll[p].term -> replica[reporter].term : poll[p].term)
 }
 
-/* The placement is read after the last report. It lists at least the committed voters, except for one of three
- * or more that a move will remove, and one that the last change promoted, because that move may have been canceled meanwhile. */
-#define PLACEMENT (entry[committed].voters & entry[entry[entry[committed].membership].parent].voters)
+/* The placement is read after the last report. The map lists the committed voters, or those before a promotion
+ * whose move was canceled meanwhile. If it lists three or more, the placement omits one that a move will remove. */
+#define COVERS(reporters, listed) (COUNT((listed) & ~(reporters)) <= (COUNT(listed) >= 3))
+#define PREVIOUS_VOTERS entry[entry[entry[committed].membership].parent].voters
 #ifdef SKIP_PLACEMENT
 #define CONFIRMS_PLACEMENT(reporters) true
 #else
-#define CONFIRMS_PLACEMENT(reporters) (COUNT(PLACEMENT & ~(reporters)) <= (COUNT(entry[committed].voters) >= 3))
+#define CONFIRMS_PLACEMENT(reporters) (COVERS(reporters, entry[committed].voters) || COVERS(reporters, entry[committed].voters & PREVIOUS_VOTERS))
 #endif
 
 #ifdef AWAIT_VOTERS_ONLY
@@ -83,9 +84,10 @@ inline collect_report(p, reporter) {
 #define AWAITED_IN(e) MEMBERS(e)
 #endif
 
-inline list_membership(e) {
+inline list_membership(p, e) {
 	awaited = awaited | AWAITED_IN(e) | MEMBERS(e) & BIT(actor);
-	listed_voters = listed_voters | entry[e].voters
+	listed_voters = listed_voters | entry[e].voters;
+	needs_placement = needs_placement || !IS_MAJORITY(poll[p].trusted, entry[e].voters)
 }
 
 /* Ends the poll if its reports suffice. If `choice` is set, they carry every commit position that they can. */
@@ -106,33 +108,35 @@ inline evaluate_reports(p) {
 		latest = entry[entry[entry[poll[p].log[i]].membership].parent].membership;
 		known = (POSITION(latest) > POSITION(known) -> latest : known)
 	}
-	awaited = 0; listed_voters = 0;
-	list_membership(known);
+	awaited = 0; listed_voters = 0; needs_placement = 0;
+	list_membership(p, known);
 	for (i : 0 .. REPLICA_COUNT - 1) {
 		latest = entry[poll[p].log[i]].membership;
 		if
 #ifndef AWAIT_COMMITTED_ONLY
-		:: POSITION(latest) > POSITION(known) -> list_membership(latest)
+		:: POSITION(latest) > POSITION(known) -> list_membership(p, latest)
 #endif
 		:: else
 		fi
 	}
+#ifdef TRUST_COMMITTED_MAJORITY
+	needs_placement = !IS_MAJORITY(poll[p].trusted, entry[known].voters);
+#endif
+	new_floor = (POSITION(known) > POSITION(replica[actor].reported_commit) -> known : replica[actor].reported_commit);
+	next = new_floor;
+	for (i : 0 .. REPLICA_COUNT - 1) {
+		new_floor = (i != actor && HAS(listed_voters & (entry[known].voters | entry[poll[p].log[i]].voters), i) &&
+			POSITION(poll[p].log[i]) > POSITION(new_floor) -> poll[p].log[i] : new_floor)
+	}
+#ifdef LOWER_FLOOR_WITHOUT_PLACEMENT
+	needs_placement = needs_placement && replica[actor].is_polling;
+#else
+	needs_placement = needs_placement && (replica[actor].is_polling || POSITION(new_floor) < POSITION(replica[actor].floor));
+#endif
 	if
 	:: (awaited & ~poll[p].reported) == BIT(actor) && (replica[actor].reporters & ~poll[p].reported) == 0 &&
-	   (!replica[actor].is_polling || IS_MAJORITY(poll[p].trusted, entry[known].voters) || CONFIRMS_PLACEMENT(poll[p].reported | BIT(actor))) ->
-		replica[actor].reporters = poll[p].reported & awaited;
-#ifndef FORGET_REPORTED_COMMIT
-		replica[actor].reported_commit = (POSITION(known) > POSITION(replica[actor].reported_commit) -> known : replica[actor].reported_commit);
-#endif
-		replica[actor].floor = replica[actor].reported_commit;
-		for (i : 0 .. REPLICA_COUNT - 1) {
-			if
-			:: i != actor && HAS(listed_voters & (entry[known].voters | entry[poll[p].log[i]].voters), i) &&
-			   POSITION(poll[p].log[i]) > POSITION(replica[actor].floor) ->
-				replica[actor].floor = poll[p].log[i]
-			:: else
-			fi
-		}
+	   (!needs_placement || CONFIRMS_PLACEMENT(poll[p].reported | BIT(actor))) ->
+		replica[actor].reporters = poll[p].reported & awaited; replica[actor].reported_commit = next; replica[actor].floor = new_floor;
 		printf("%d ends its poll: committed=%d floor=%d\n", actor, known, replica[actor].floor);
 		replica[actor].has_voted = replica[actor].has_voted || poll[p].term > replica[actor].term;
 		replica[actor].term = (poll[p].term > replica[actor].term -> poll[p].term : replica[actor].term);

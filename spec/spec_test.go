@@ -42,7 +42,7 @@ func TestModelsHoldWithinSmallBounds(t *testing.T) {
 		"log MAX_INDEX=1 FAULT_KINDS=RESTART",
 		"membership",
 		"membership MAX_TERM=2 MAX_ENTRIES=3 MIN_VOTERS=3",
-		"membership MIN_VOTERS=3 SKIP_PLACEMENT", // The metadata group, with one move.
+		"membership MIN_VOTERS=3 SKIP_PLACEMENT", // One move needs no placement.
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			report := checkModel(t, arguments)
