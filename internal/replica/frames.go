@@ -43,6 +43,8 @@ const (
 type peer struct {
 	node  topology.NodeID
 	frame []byte
+	// sequence is the number of frame.
+	sequence uint64
 	// incarnation is that of the last frame from the node.
 	incarnation uint64
 	// level is that of the last frame from the node, or zero after a failure of the connection.
@@ -115,6 +117,12 @@ func (h *Host) findPeer(node topology.NodeID) *peer {
 
 // beginRecord returns the peer whose frame now ends in the record's header.
 func (h *Host) beginRecord(node topology.NodeID, kind byte, shard topology.ShardID) *peer {
+	return h.beginOrderedRecord(node, kind, shard, 0)
+}
+
+// beginOrderedRecord is beginRecord in a frame whose number is at least minSequence. A frame gets its
+// number with its first record, so one on another path may be older than a frame that has already left.
+func (h *Host) beginOrderedRecord(node topology.NodeID, kind byte, shard topology.ShardID, minSequence uint64) *peer {
 	p := h.findPeer(node)
 	switch kind {
 	case recordProposal, recordLeaderQuery:
@@ -128,6 +136,9 @@ func (h *Host) beginRecord(node topology.NodeID, kind byte, shard topology.Shard
 	}
 	if (kind == recordProposal || kind == recordResult) && !p.isNeighbor {
 		h.peers.remotePartCount++
+	}
+	if p.sequence < minSequence && p != &h.peers.loopback {
+		h.sendFrame(p)
 	}
 	h.appendRecordHeader(p, kind, uint64(shard))
 	return p
@@ -143,6 +154,7 @@ func (h *Host) appendRecordHeader(p *peer, kind byte, subject uint64) {
 	}
 	if len(p.frame) == 0 {
 		h.peers.lastSequence++
+		p.sequence = h.peers.lastSequence
 		p.frame = binary.LittleEndian.AppendUint64(append(p.frame, frameVersion, 0), h.options.WAL.Incarnation)
 		p.frame = binary.AppendUvarint(p.frame, h.peers.lastSequence)
 	}

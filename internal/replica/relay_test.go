@@ -230,3 +230,21 @@ func TestStoppingRelayCausesNoResend(t *testing.T) {
 		t.Error("the relay still waits, although it has no users")
 	}
 }
+
+func TestResendDoesNotJoinAFrameOlderThanItsOriginal(t *testing.T) {
+	m := newHostMesh(t)
+	h, relayLink := m.nodes[originNode], meshLink{originNode, relayNode}
+	m.heldFrames[relayLink] = nil
+	write := &Write{Parts: []Part{{Shard: remoteShard, Command: m.startWrite(0).Parts[0].Command}}, Done: func() {}}
+	direct := h.findPeer(leaderNode)
+	h.appendRecordHeader(direct, recordLeaderQuery, remoteShard)
+	h.StartWrite(write)
+	if write.attempts[0].peer == direct {
+		t.Fatal("the original was not relayed")
+	}
+	direct.requests = nil // The leader is no longer reached through a relay.
+	h.sendAttempt(&write.attempts[0], write.attempts[0].route)
+	m.awaitCommit(write, 1)
+	m.releaseLink(relayLink)
+	m.checkAppliedCount(1)
+}

@@ -50,6 +50,8 @@ type attempt struct {
 	term      uint64
 	// incarnation is the peer's process as known at the last send.
 	incarnation uint64
+	// sequence is the greatest number of a frame with a send. The leader drops an original only if its resend's frame has a greater one.
+	sequence uint64
 	// searchAfter was committed before the first send that may have been appended.
 	searchAfter uint64
 	// retryTick is the earliest tick for another send in the same term.
@@ -155,7 +157,8 @@ func (h *Host) endSend(a *attempt, delayTicks uint64) {
 }
 
 func (h *Host) sendAttempt(a *attempt, r *route) {
-	p := h.beginRecord(r.leader, recordProposal, a.part.Shard)
+	p := h.beginOrderedRecord(r.leader, recordProposal, a.part.Shard, a.sequence)
+	a.sequence = max(a.sequence, p.sequence)
 	a.isUncertain = a.isUncertain || a.isInFlight
 	if a.isUncertain {
 		h.counters.Resends++

@@ -28,6 +28,9 @@ var mutants = []mutant{
 	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
 		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
 	}},
+	{"resend joins an older frame", "replica.TestResendDoesNotJoinAFrameOlderThanItsOriginal", false, []substitution{
+		{"replica/frames.go", "p.sequence < minSequence &&", "false &&"},
+	}},
 	{"commit passes the synced index of the leader", "consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
 		{"consensus/leader.go", "min(r.log.synced, r.findMajorityValue(", "min(r.log.lastIndex(), r.findMajorityValue("},
 	}},
