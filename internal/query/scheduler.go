@@ -12,7 +12,7 @@ const (
 	// lightBudget is how long a query computes on a node before it is heavy.
 	lightBudget = 10 * time.Millisecond
 	// latestLightBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
-	latestLightBudget = 50 * time.Millisecond
+	latestLightBudget = 500 * time.Millisecond
 	// shortBudget is how long a query of one shard may use scheduler.shortSlots.
 	shortBudget = time.Millisecond
 	// sliceDuration is how long a goroutine computes before the next one takes its slot.

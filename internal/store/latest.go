@@ -15,13 +15,14 @@ import (
 // latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
 // position back, so a reading replaces the best one only if its timestamp is greater.
 type latestSearch struct {
-	fields     []row.FieldIndex
-	candidates []latestCandidate // Parallel to fields.
-	times      row.TimeRange
-	text       []byte
-	deleted    []row.TimeRange
-	cursor     cursor
-	order      []row.FieldIndex
+	newerFields []row.FieldIndex // See searchNewerFields.
+	fields      []row.FieldIndex
+	candidates  []latestCandidate // Parallel to fields.
+	times       row.TimeRange
+	text        []byte
+	deleted     []row.TimeRange
+	cursor      cursor
+	order       []row.FieldIndex
 }
 
 type latestCandidate struct {
@@ -137,8 +138,11 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	if count := len(selection.Fields); count > 0 && r.snapshot.cache != nil &&
 		(count >= minCachedFields || r.snapshot.locateSource(selection.Source).rowCount == 0) {
 		if fieldCount := r.snapshot.Catalog().FieldCount(selection.Source); count*minCachedFields >= fieldCount {
-			if isServed, err := r.copyCachedLatest(selection, times, fieldCount); isServed || err != nil {
-				return latest, err
+			search.newerFields = search.newerFields[:0]
+			if isServed, err := r.copyCachedLatest(selection, times, fieldCount); err != nil {
+				return nil, err
+			} else if isServed {
+				return latest, r.searchNewerFields(selection.Source, times)
 			}
 			latest.reset()
 		}
@@ -155,6 +159,41 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 		}
 	}
 	return latest, nil
+}
+
+// searchNewerFields replaces the placeholders in r.latestRow, of the fields whose latest reading is after times. A PromQL
+// query that was delayed has some. They are the fast fields, so their search ends within a few rows, unlike that of all.
+func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) error {
+	latest, search := &r.latestRow, &r.latest
+	fields := search.newerFields
+	if len(fields) == 0 {
+		return nil
+	}
+	slices.Sort(fields)
+	r.beginSource(catalog.Selection{Source: source, Fields: fields})
+	search.begin(fields, times)
+	defer search.begin(nil, times)
+	if err := r.searchLayers(searchPosition{}); err != nil {
+		return err
+	}
+	values, count := &latest.Values, 0
+	for index, field := range latest.Fields {
+		timestamp, kind, bits := latest.Timestamps[index], values.Kinds[index], values.Bits[index]
+		if kind == kindAbsent {
+			position, _ := slices.BinarySearch(fields, field)
+			candidate := &search.candidates[position]
+			if !candidate.found {
+				continue
+			}
+			if timestamp, kind, bits = candidate.timestamp, candidate.value.Kind, candidate.value.Bits; kind == row.KindString {
+				bits = values.AppendText(candidate.value.Text)
+			}
+		}
+		latest.Fields[count], latest.Timestamps[count], values.Kinds[count], values.Bits[count] = field, timestamp, kind, bits
+		count++
+	}
+	latest.Fields, latest.Timestamps, values.Kinds, values.Bits = latest.Fields[:count], latest.Timestamps[:count], values.Kinds[:count], values.Bits[:count]
+	return nil
 }
 
 // sortByName returns the indexes of selection.Fields in the order of their names. It is valid until the next call.

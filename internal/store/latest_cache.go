@@ -45,7 +45,7 @@ func (e *latestEntry) estimateBytes() int {
 }
 
 // copyCachedLatest updates the source's entry and copies the selected readings to r.latestRow. It reports
-// false if the entry is newer than the snapshot, or if one of the readings is after times.
+// false if the entry is newer than the snapshot. A reading after times becomes a placeholder; see searchNewerFields.
 func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRange, fieldCount int) (bool, error) {
 	entries := &r.snapshot.cache.latest
 	position, entry := r.snapshot.locateSource(selection.Source), entries.findEntry(selection.Source, latestEntryBytes, maxLatestCacheBytes)
@@ -77,7 +77,8 @@ func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRan
 		switch timestamp := entry.timestamps[field]; {
 		case entry.values.Kinds[field] == kindAbsent || timestamp < times.Min:
 		case timestamp > times.Max:
-			return false, nil
+			latest.addReading(field, timestamp, row.Value{Kind: kindAbsent})
+			r.latest.newerFields = append(r.latest.newerFields, field)
 		default:
 			latest.addReading(field, timestamp, entry.values.Value(int(field)))
 		}
