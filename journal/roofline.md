@@ -31,8 +31,37 @@ The binary protocol removes only the parse and part of the HTTP line, which is w
 | Fewer threads | None that could be measured |
 | Read rounds ask one follower instead of two | Halves their frames by construction; not timed by itself |
 
+## With dashboards and merges
+
+Commit `58e15c9`, a 20 s profile of all three nodes in the seventh minute of the main number's first run. The machine has no AVX-512. Shares are cumulative and overlap a little: reads take snapshots inside the replica layer.
+
+| Stage | `tidy`, 388 ns per reading | `fleet`, 862 ns | Floor on `tidy` |
+|---|---|---|---|
+| Serving queries | 36% | 42%, and more on worker goroutines: reading shards is 47% in all | Sending the answers alone is 9% (35 ns) |
+| Answering peers' queries and read confirmations | 6% | 7% | |
+| Replica layer: consensus, apply, frames | 15% | 10% | 19 ns, or 5% |
+| Receiving and parsing writes | 7% | 5% | 28 ns, under the earlier estimate of 32 |
+| Flush | 7% | 10% | 19 ns, or 5% |
+| Merges | 4% (8 and 11% in two other samples) | 8% | |
+| WAL | 2% | 1% | 5 ns |
+| Scheduler | 10% | 4% | 0 |
+| Kernel, across all rows | 31% | 25% | |
+
+The target of 4 million allows 250 ns. Writes, flushes and merges now take about 150 of them, so the bottleneck is the dashboards: mostly printing and sending a farm's 6,700 latest values 250 times a second,
+and on `fleet` the fleet mean, whose window cache overflows at 4 GiB (live-queries.md).
+
+| Change since the first table | Gain by itself, without queries |
+|---|---|
+| The runtime's monitor thread at its slow period (wake-ups.md) | 10 to 25% |
+| The same through 5 ms of timer slack on that thread; not adopted, since only a privileged process can set it directly | 19 to 25% |
+| Steps by arrival (group-commit.md) | 9 to 16% |
+| A connection loop without `net/http`'s goroutines (wake-ups.md) | 5 to 16% |
+| One entry per shard and wave (combined-writes.md) | 8% |
+
+The guess after the first table was that fewer entries would gain most. A thread that did nothing but sleep cost more.
+
 ## Expected to gain most next
 
-1. One log entry per shard and wave instead of one per request. Consensus and apply (31%) would handle a fifth of the elements.
-2. A write path without `net/http`'s per-request goroutine and timers, with the wave's steps on one thread (up to a quarter).
-3. Cheaper dashboards, which cost as much as ingest: columns in the memtable for fields that are being watched, and cached label text for `latest`.
+1. Cache the printed text of a farm's latest values per source until it changes, or let dashboards ask only for changes.
+2. Keep per-shard partial aggregates for watched windows, so that the fleet mean needs no window cache.
+3. Join the parts that have batch IDs too, which `fleet` and the Go client need.

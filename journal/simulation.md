@@ -116,3 +116,10 @@ with seeds: a report without a nonce survived 4,000, and an install that keeps a
 Wrong guesses: seven scripts passed with their rule removed, and had to be rewritten. Four mutants seemed to be found by seed 1238, which was the real cache
 bug, so the runner now checks that the seed passes without the mutation. Restoring one witness twice failed seeds, but that is a memory
 snapshot, which the fault model excludes.
+
+## A doubled write through a relay
+
+A million seeds passed on `58e15c9`. A second million, on other seeds after two unrelated changes, failed once: seed 30674597 at `a8ad3ad` appended a batch without an ID twice.
+The original went through a relay in frame 1353. The relay failed, and the resend joined the direct frame to the leader, which had been open since before the original and had number 1350.
+The leader drops an original only if a resend with a higher number has overtaken it, so it appended both. The switch of paths flushed both frames, except when it was due to a lost relay.
+Now each attempt remembers its greatest frame number, and an older frame is sent before a resend can join it. One clean million had proved less than it seemed to.

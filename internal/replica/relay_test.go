@@ -242,7 +242,8 @@ func TestResendDoesNotJoinAFrameOlderThanItsOriginal(t *testing.T) {
 	if write.attempts[0].peer == direct {
 		t.Fatal("the original was not relayed")
 	}
-	direct.requests = nil // The leader is no longer reached through a relay.
+	h.handleRelayNotice(h.findPeer(relayNode), leaderNode, true)
+	write.attempts[0].route.leader = leaderNode // As after an answer of the leader.
 	h.sendAttempt(&write.attempts[0], write.attempts[0].route)
 	m.awaitCommit(write, 1)
 	m.releaseLink(relayLink)
