@@ -193,3 +193,9 @@ Each round verifies for one to three minutes without writing, and faults continu
 
 A coverage build under `historycheck` on 64 MiB nodes showed that the dashboards reach the caches of latest values, windows and buckets. They do not reach the PromQL functions that shards
 evaluate from single readings, such as `rate`, nor gaps, time-weighted functions, CSV or Parquet. Those have only tests without faults.
+
+### Repeat at c259c68
+
+Four bugs in recovery, promotion and relayed resends were fixed after 58e15c9. The model and the simulation found them; this checker had not, since each needs a rare order of events.
+On six new machines, two 4-minute histories held 218,819 operations and 38,538 dashboard answers. The faults: power loss on one node and on all, a partition, a drain, 4 kills, 4 pauses, 4 reboots, 3 stops,
+2 old disks and an erased one. No violation, and equal digests. `TestUpgradeFromPreviousRelease` from f3f39da last ran, and passed, at 58e15c9.
