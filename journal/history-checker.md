@@ -199,3 +199,6 @@ evaluate from single readings, such as `rate`, nor gaps, time-weighted functions
 Four bugs in recovery, promotion and relayed resends were fixed after 58e15c9. The model and the simulation found them; this checker had not, since each needs a rare order of events.
 On six new machines, two 4-minute histories held 218,819 operations and 38,538 dashboard answers. The faults: power loss on one node and on all, a partition, a drain, 4 kills, 4 pauses, 4 reboots, 3 stops,
 2 old disks and an erased one. No violation, and equal digests. `TestUpgradeFromPreviousRelease` from f3f39da last ran, and passed, at 58e15c9.
+
+On one machine, 25 new seeds passed on the commits from 77b4dc4 to c259c68, on 3 to 8 nodes: 614 fault episodes and placement changes, 1,376,299 operations and 143,731 dashboard answers. Four ran on c259c68's code, one of them with six founders.
+The only failed seed was the proxies' fault above.

@@ -17,3 +17,9 @@ which its bit set ensures. The harness's directory creation and the damage test'
 drew 503s in the third second, each was answered with another upload of the same text, and the line protocol machine then offered 385 MB/s to a tunnel that carried 209. Goodput stayed at 1.4 to 2.5 M/s of 4.1,
 and latency grew by up to a second per second, while each server used less than one core. A node had over 3,000 goroutines. Both the protocol and the dashboards were changed for the second start,
 so which of them the collapse needs is not known. Line protocol at this rate across machines has now failed twice and never passed.
+
+**The second start ran the hour,** with binary writes and 200 dashboards; docs/performance.md has the figures. No server crashed. Memory, WAL and merge backlog stayed level. The file count grew by 22% from the second
+10 minutes to the last, while the data grew 3.5 times. The median goroutine count stayed level, and its peak rose from 570 to about 900.
+
+The write tail is worse than in the 44-minute run at cecf0cb (p99 643 ms against 93; worst 11.7 s against 2.2), which had fewer faults and no dashboards. The worst seconds followed a 50 s pause that ended as a burst began.
+Three other seconds above 4 s, half a minute after a reboot, are unexplained. Whether the network or the server is the limit was not measured.
