@@ -19,6 +19,7 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/bucket"}
       - {$ref: "#/components/parameters/db"}
+      - {name: rp, in: query, schema: {type: string}, description: "Retention policy. Any but autogen gives the bucket db/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
@@ -98,12 +99,13 @@ paths:
   /query:
     parameters:
       - {name: q, in: query, required: true, schema: {type: string}, description: "CREATE DATABASE name"}
-    post:
-      summary: Accept CREATE DATABASE, which has no effect
-      x-roles: [write]
+    get: &influxQuery
+      summary: Accept CREATE DATABASE, which has no effect, and explain that there is no other InfluxQL
+      x-roles: [read, write]
       responses:
         "200": {description: An empty InfluxDB result, content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
+    post: *influxQuery
   /api/v1/rejected_lines:
     get:
       summary: The last invalid lines that this node received
@@ -507,7 +509,7 @@ paths:
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /ready:
-    get:
+    get: &ready
       summary: Whether the node reaches a leader of every shard and has no recovering replica
       x-roles: [public]
       security: []
@@ -515,6 +517,7 @@ paths:
         "200": {description: Ready, content: {application/json: {}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+    options: *ready
   /ping:
     get:
       summary: Whether the process runs, for InfluxDB clients

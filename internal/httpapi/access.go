@@ -126,7 +126,12 @@ func sendRefusal(response http.ResponseWriter, request *http.Request, refusal *a
 		writeRejection(response, refusal.message)
 		return
 	case http.StatusUnauthorized:
-		response.Header().Set("WWW-Authenticate", `Bearer realm="sensorlog"`)
+		// wget and collectd send credentials only after a Basic challenge. A browser, which
+		// sends Sec-Fetch-Mode, would cover the console's token form with a dialog of its own.
+		if request.Header["Sec-Fetch-Mode"] == nil {
+			response.Header().Add("WWW-Authenticate", `Basic realm="sensorlog"`)
+		}
+		response.Header().Add("WWW-Authenticate", `Bearer realm="sensorlog"`)
 	}
 	writeError(response, refusal.status, refusal.code, refusal.message)
 }

@@ -174,3 +174,18 @@ func BenchmarkCheckRequest(b *testing.B) {
 		}
 	}
 }
+
+func TestUnauthorizedResponseOffersBasicExceptToBrowsers(t *testing.T) {
+	for header, expected := range map[string]string{
+		"Accept":         `Basic realm="sensorlog", Bearer realm="sensorlog"`,
+		"Sec-Fetch-Mode": `Bearer realm="sensorlog"`,
+	} {
+		request := httptest.NewRequest(http.MethodGet, "/metrics", nil)
+		request.Header.Set(header, "value")
+		response := httptest.NewRecorder()
+		sendRefusal(response, request, &accessRefusal{status: http.StatusUnauthorized})
+		if actual := strings.Join(response.Header().Values("WWW-Authenticate"), ", "); actual != expected {
+			t.Errorf("with the header %s: challenges = %s, expected %s", header, actual, expected)
+		}
+	}
+}

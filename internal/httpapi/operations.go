@@ -16,9 +16,11 @@ import (
 
 // registerHealthRoutes adds the routes that work before the node has started.
 func registerHealthRoutes(routes *routeTable, n *node.Node) {
-	routes.add("GET /ready", rolePublic, func(response http.ResponseWriter, request *http.Request) {
+	handleReady := func(response http.ResponseWriter, request *http.Request) {
 		writeResult(response, map[string]string{"status": "ready"}, n.CheckReady(request.Context()))
-	})
+	}
+	routes.add("GET /ready", rolePublic, handleReady)
+	routes.add("OPTIONS /ready", rolePublic, handleReady) // The default method of haproxy's health check.
 	routes.add("GET /metrics", roleRead, promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{}).ServeHTTP)
 	routes.add("GET /debug/pprof/", roleAdmin, pprof.Index)
 	routes.add("GET /debug/pprof/profile", roleAdmin, pprof.Profile)

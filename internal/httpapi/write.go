@@ -14,6 +14,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
+	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
@@ -64,7 +65,7 @@ func parseWriteRequest(response http.ResponseWriter, request *http.Request) (*in
 		Body:          request.Body,
 		ContentLength: request.ContentLength,
 		Encoding:      strings.ToLower(request.Header.Get("Content-Encoding")),
-		Bucket:        cmp.Or(parameters.Get("bucket"), parameters.Get("db")),
+		Bucket:        row.FormatBucket(cmp.Or(parameters.Get("bucket"), parameters.Get("db")), parameters.Get("rp")),
 		Precision:     precision,
 		BatchID:       cmp.Or(batchIDs...),
 		Client:        request.RemoteAddr,

@@ -20,7 +20,8 @@ func registerInfluxRoutes(routes *routeTable) {
 			"name": "sensorlog", "message": "the process is running", "status": "pass", "checks": []string{}, "version": influxVersion,
 		})
 	})
-	routes.add("POST /query", roleWrite, handleInfluxQuery)
+	routes.add("GET /query", roleRead|roleWrite, handleInfluxQuery)
+	routes.add("POST /query", roleRead|roleWrite, handleInfluxQuery)
 }
 
 var createDatabasePattern = regexp.MustCompile(`(?i)^\s*CREATE\s+DATABASE\s+("([^"\\]|\\.)+"|\w+)\s*;?\s*$`)

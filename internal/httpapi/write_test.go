@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -45,6 +46,11 @@ func TestWriteEndpoints(t *testing.T) {
 		{"POST /write?db=a&precision=u", form, "m v=1 1", 204, ""},
 		{"POST /api/v2/write?org=o&bucket=b&precision=ms", "Idempotency-Key: k", "m v=2 1", 204, ""},
 		{"POST /api/v3/write_lp?db=default", "", "m v=3 1", 204, ""},
+		{"POST /write?db=a&rp=raw", "", "m v=5 5", 204, ""},
+		{"POST /write?db=a&rp=hourly", "", "m v=6 5", 204, ""},
+		{"POST /write?db=a&rp=autogen", "", "m v=7 5", 204, ""},
+		{"POST /write?rp=raw", "", "m v=8 5", 204, ""},
+		{"POST /write", "", `m s="C:\new\table\\\"" 6`, 204, ""},
 		{"POST /write", "", "", 204, ""},
 		{"POST /write", "", "m v=4 4\nm v=", 400, `"invalid_lines":[{"line":2,"cause":"value"`},
 		{"GET /api/v1/rejected_lines", "", "", 200, `"text":"m v="`},
@@ -61,6 +67,7 @@ func TestWriteEndpoints(t *testing.T) {
 		{"HEAD /ping", "", "", 204, ""},
 		{"GET /health", "", "", 200, `"status":"pass"`},
 		{"POST /query", form, "q=CREATE+DATABASE+%22my+db%22", 200, `{"results":[{"statement_id":0}]}`},
+		{"GET /query?q=SELECT+1", "", "", 400, "only supported"},
 		{"POST /query", form, "q=CREATE+DATABASE+a%3BDROP+DATABASE+b", 400, "only supported"},
 	} {
 		response := serveWrite(mux, test.request, test.header, test.body)
@@ -73,6 +80,12 @@ func TestWriteEndpoints(t *testing.T) {
 		{Series: "v{_bucket=b,_measurement=m}", Timestamp: 1e6}: "2",
 		{Series: "v{_measurement=m}", Timestamp: 1e9}:           "3",
 		{Series: "v{_measurement=m}", Timestamp: 4}:             "4",
+
+		{Series: "v{_bucket=a/raw,_measurement=m}", Timestamp: 5}:       "5",
+		{Series: "v{_bucket=a/hourly,_measurement=m}", Timestamp: 5}:    "6",
+		{Series: "v{_bucket=a,_measurement=m}", Timestamp: 5}:           "7",
+		{Series: "v{_bucket=default/raw,_measurement=m}", Timestamp: 5}: "8",
+		{Series: "s{_measurement=m}", Timestamp: 6}:                     strconv.Quote(`C:\new\table\"`),
 	}
 	if actual := engine.Readings(); !maps.Equal(actual, expected) {
 		t.Errorf("readings = %v, expected %v", actual, expected)

@@ -27,7 +27,10 @@ var (
 )
 
 // measureLine returns the size of the first line of text, including the newlines in its strings.
-func measureLine(text []byte) int {
+func measureLine(text []byte) int { return scanLine(text, func(_, _ int) {}) }
+
+// scanLine is measureLine, and passes the bounds of each string's content to visitString.
+func scanLine(text []byte, visitString func(start, end int)) int {
 	end := len(text)
 	if index := bytes.IndexByte(text, '\n'); index >= 0 {
 		end = index + 1
@@ -48,11 +51,31 @@ func measureLine(text []byte) int {
 			isInFields = true
 		case '=':
 			if isInFields && position+1 < len(text) && text[position+1] == '"' {
-				position = max(position, findClosingQuote(text, position+2))
+				if quote := findClosingQuote(text, position+2); quote >= 0 {
+					visitString(position+2, quote)
+					position = quote
+				}
 			}
 		}
 	}
 	return len(text)
+}
+
+var literalBackslashEscaper = strings.NewReplacer(`\\`, `\\`, `\n`, `\\n`, `\r`, `\\r`, `\t`, `\\t`)
+
+// escapeLiteralBackslashes makes the decoder, which unescapes \n, \r and \t in strings, read a line as the server does.
+func escapeLiteralBackslashes(line []byte) []byte {
+	if bytes.IndexByte(line, '\\') < 0 {
+		return line
+	}
+	var escaped []byte
+	copiedBytes := 0
+	scanLine(line, func(start, end int) {
+		escaped = append(escaped, line[copiedBytes:start]...)
+		escaped = append(escaped, literalBackslashEscaper.Replace(string(line[start:end]))...)
+		copiedBytes = end
+	})
+	return append(escaped, line[copiedBytes:]...)
 }
 
 // findClosingQuote returns the end of the well-formed string whose content is at start, or -1.
@@ -164,6 +187,7 @@ func (p *lineParser) parseLine(line int64, text []byte) error {
 	if !utf8.Valid(text) {
 		return errors.New(encodingHint)
 	}
+	text = escapeLiteralBackslashes(text)
 	decoder := lineprotocol.NewDecoderWithBytes(text)
 	decoder.Next()
 	if err := p.buildKey(decoder); err != nil {

@@ -57,10 +57,19 @@ func requireReadings(t testing.TB, engine *ingesttest.Engine, expected readings)
 	}
 }
 
+// The reference decoder unescapes \n, \r and \t in strings, and InfluxDB's server does not.
+// escapeMarker hides them from it.
+const escapeMarker = "\ue000"
+
+var controlEscapeMarker = strings.NewReplacer(`\n`, `\`+escapeMarker+"n", `\r`, `\`+escapeMarker+"r", `\t`, `\`+escapeMarker+"t")
+
+func removeMarkers(text string) string { return strings.ReplaceAll(text, escapeMarker, "") }
+
 // decodeWithReference decodes text with InfluxData's decoder and this project's
 // rules on tags. ok is false if any line is invalid. Missing timestamps become 0.
 func decodeWithReference(text string) (decoded readings, hasAllTimestamps, ok bool) {
 	decoded, hasAllTimestamps = readings{}, true
+	text = controlEscapeMarker.Replace(text)
 	for decoder := lineprotocol.NewDecoderWithBytes([]byte(text)); decoder.Next(); {
 		key, ok := decodeReferenceSource(decoder)
 		if !ok {
@@ -75,7 +84,7 @@ func decodeWithReference(text string) (decoded readings, hasAllTimestamps, ok bo
 			if name == nil {
 				break
 			}
-			values[ingesttest.FormatSeries(name, key)] = formatReferenceValue(value)
+			values[ingesttest.FormatSeries([]byte(removeMarkers(string(name))), key)] = formatReferenceValue(value)
 		}
 		timestamp, err := decoder.Time(lineprotocol.Nanosecond, time.Time{})
 		if err != nil {
@@ -91,16 +100,17 @@ func decodeWithReference(text string) (decoded readings, hasAllTimestamps, ok bo
 
 func decodeReferenceSource(decoder *lineprotocol.Decoder) (key []byte, ok bool) {
 	measurement, err := decoder.Measurement()
-	tags := map[string]string{row.MeasurementLabel: string(measurement)}
+	tags := map[string]string{row.MeasurementLabel: removeMarkers(string(measurement))}
 	for err == nil {
 		var name, value []byte
 		if name, value, err = decoder.NextTag(); name == nil {
 			break
 		}
+		name = []byte(removeMarkers(string(name)))
 		if _, repeats := tags[string(name)]; repeats || isReservedLabel(name) {
 			return nil, false
 		}
-		tags[string(name)] = string(value)
+		tags[string(name)] = removeMarkers(string(value))
 	}
 	for _, name := range slices.Sorted(maps.Keys(tags)) {
 		key = row.AppendLabel(key, name, tags[name])
@@ -113,7 +123,7 @@ func formatReferenceValue(value lineprotocol.Value) string {
 	case float64:
 		return strconv.FormatFloat(typed, 'g', -1, 64)
 	case string:
-		return strconv.Quote(typed)
+		return strconv.Quote(removeMarkers(typed))
 	}
 	return value.String()
 }
@@ -230,7 +240,7 @@ func FuzzParseLines(f *testing.F) {
 		}
 		// The reference refuses control characters in comments, and has no limits or byte order mark.
 		// It also accepts Go's digit separators and hexadecimal floats, which are not line protocol.
-		if strings.Contains(text, "#") || goNumberSyntax.MatchString(text) || len(text) > row.MaxFieldNameBytes || bytes.HasPrefix([]byte(text), byteOrderMark) {
+		if strings.ContainsAny(text, "#"+escapeMarker) || goNumberSyntax.MatchString(text) || len(text) > row.MaxFieldNameBytes || bytes.HasPrefix([]byte(text), byteOrderMark) {
 			listInvalidLines(t, writer.WriteLines(newRequest(text)))
 			return
 		}

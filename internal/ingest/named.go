@@ -159,9 +159,6 @@ func (p *lineParser) cutToken(start int, delimiter byte) (token []byte, end int)
 	return p.unescaped[unescapedStart:], end
 }
 
-// stringEscapes maps the character after a backslash in a string to its meaning.
-var stringEscapes = [256]byte{'\\': '\\', '"': '"', 'n': '\n', 'r': '\r', 't': '\t'}
-
 // appendString appends the encoding of the string whose content starts at start.
 func (p *lineParser) appendString(output []byte, start int) (extended []byte, end int, err error) {
 	quote, isPlain := p.text.findClosingQuote(start)
@@ -182,14 +179,15 @@ func (p *lineParser) appendString(output []byte, start int) (extended []byte, en
 	return row.AppendValue(output, row.StringValue(content)), quote + 1, nil
 }
 
-// unescapeString returns a result that is valid until the next call.
+// unescapeString removes a backslash only before a backslash or a quote, as InfluxDB's
+// server does. The result is valid until the next call.
 func (p *lineParser) unescapeString(content []byte) []byte {
 	result := p.stringBuffer[:0]
 	for index := 0; index < len(content) && len(result) <= row.MaxStringBytes; index++ {
 		character := content[index]
-		if character == '\\' && index+1 < len(content) && stringEscapes[content[index+1]] != 0 {
+		if character == '\\' && index+1 < len(content) && (content[index+1] == '\\' || content[index+1] == '"') {
 			index++
-			character = stringEscapes[content[index]]
+			character = content[index]
 		}
 		result = append(result, character)
 	}

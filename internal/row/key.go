@@ -2,6 +2,7 @@ package row
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +22,15 @@ const (
 
 // DefaultBucket is the name of the bucket whose sources have no BucketLabel.
 const DefaultBucket = "default"
+
+// FormatBucket returns the bucket of an InfluxDB 1 database and retention policy, as
+// InfluxDB 2 names it. Either may be empty.
+func FormatBucket(database, retentionPolicy string) string {
+	if retentionPolicy == "" || retentionPolicy == "autogen" {
+		return database
+	}
+	return cmp.Or(database, DefaultBucket) + "/" + retentionPolicy
+}
 
 // ErrMalformed is wrapped by every decoding error of this package.
 var ErrMalformed = errors.New("malformed binary rows")

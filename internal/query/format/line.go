@@ -18,7 +18,7 @@ type escapes [256]byte
 var (
 	measurementEscapes = escapes{',': ',', ' ': ' ', '\n': 'n', '\r': 'r', '\t': 't'}
 	nameEscapes        = escapes{',': ',', ' ': ' ', '=': '=', '\n': 'n', '\r': 'r', '\t': 't'}
-	stringEscapes      = escapes{'"': '"', '\\': '\\', '\n': 'n', '\r': 'r'}
+	stringEscapes      = escapes{'"': '"', '\\': '\\'} // A string holds control characters as they are.
 )
 
 // lineWriter writes one line of InfluxDB line protocol per row.
