@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 type statusCommand struct {
@@ -32,7 +33,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(status)
 	}
-	fmt.Printf("Cluster %s: %s\n\n", status.ClusterID, status.Summarize())
+	fmt.Printf("Cluster %s: %s\n%s\n\n", status.ClusterID, status.Summarize(), describeFormat(status))
 	if err := printNodes(os.Stdout, status); err != nil {
 		return err
 	}
@@ -45,6 +46,24 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Printf("\n%s: %s\n  %s\n", problem.Condition, formatList(problem.Subjects), problem.Remedy)
 	}
 	return nil
+}
+
+// describeFormat names the cluster's format version and, during an upgrade, the nodes that hold it back.
+func describeFormat(status metadata.Status) string {
+	var awaitedNames []string
+	isUpgrading := false
+	for _, node := range status.Nodes {
+		if node.SupportedFormat > status.FormatVersion {
+			isUpgrading = true
+		} else {
+			awaitedNames = append(awaitedNames, node.Name)
+		}
+	}
+	description := fmt.Sprintf("Format version %d", max(status.FormatVersion, topology.Format1))
+	if isUpgrading && len(awaitedNames) > 0 {
+		description += "; it is raised once these nodes run the new release: " + formatList(awaitedNames)
+	}
+	return description
 }
 
 func printNodes(output io.Writer, status metadata.Status) error {

@@ -79,7 +79,6 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
 	}
 	c.reader = bufio.NewReader(c.input)
-	disableLoopbackPacing(socket)
 	return c
 }
 

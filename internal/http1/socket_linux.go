@@ -1,7 +1,6 @@
 package http1
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -91,21 +90,4 @@ func (r *socketReader) Read(dst []byte) (int, error) {
 	}
 	r.expectedBytes -= int64(r.count)
 	return r.count, nil
-}
-
-// disableLoopbackPacing gives a local client's connection a congestion control without timers. Where the system's
-// default is BBR, pacing takes a fifth of the CPU time of a large response, and a loopback link has no queue to protect.
-func disableLoopbackPacing(socket net.Conn) {
-	if encrypted, ok := socket.(*tls.Conn); ok {
-		socket = encrypted.NetConn()
-	}
-	address, isTCP := socket.RemoteAddr().(*net.TCPAddr)
-	if plain, ok := socket.(syscall.Conn); ok && isTCP && address.IP.IsLoopback() {
-		if raw, err := plain.SyscallConn(); err == nil {
-			// After an error the system's default stays, which is only slower.
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-			})
-		}
-	}
 }

@@ -12,5 +12,3 @@ func newSocketReader(socket net.Conn) *socketReader { return &socketReader{socke
 func (r *socketReader) expectBytes(int64) {}
 
 func (r *socketReader) restoreWakeUps() {}
-
-func disableLoopbackPacing(net.Conn) {}

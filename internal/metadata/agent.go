@@ -211,6 +211,7 @@ func (a *Agent) publishLocked(next *Map) {
 		delete(a.announced, node.ID)
 		a.config.Transport.SetAddress(node.ID, node.PeerAddress)
 	}
+	a.config.Transport.RaiseFormat(next.FormatVersion)
 	a.current.Store(next)
 	for _, observe := range a.subscribers {
 		observe(next)
@@ -230,9 +231,17 @@ func (a *Agent) install(next *Map) {
 		close(a.removed)
 		return
 	}
-	// The file is only a cache: a node that restarts with an older map fetches the newer one.
-	if err := (identity{a.NodeID(), next}).write(a.config.FS, a.config.Directory, mapFileName); err != nil {
-		a.config.Logger.Warn("cannot save the cluster map", "version", next.Version, "error", err)
+	fileNames := []string{mapFileName}
+	if next.FormatVersion > current.FormatVersion {
+		// An earlier release then finds no copy that it can read, and leaves the replicas alone.
+		fileNames = append(fileNames, identityFileName)
+		a.config.Logger.Info("the cluster's format version was raised", "format_version", next.FormatVersion)
+	}
+	for _, name := range fileNames {
+		// The file is only a cache: a node that restarts with an older map fetches the newer one.
+		if err := (identity{a.NodeID(), next}).write(a.config.FS, a.config.Directory, name); err != nil {
+			a.config.Logger.Warn("cannot save the cluster map", "file", name, "version", next.Version, "error", err)
+		}
 	}
 	a.publishLocked(next)
 }

@@ -153,6 +153,7 @@ func (c *controller) runRound(ctx context.Context) {
 	weights := c.weights.computeChanges(observed, now)
 	err := c.update(func(next *Map) error {
 		isChanged := c.updateNodes(next) || len(weights) > 0
+		isChanged = raiseFormat(next, observed) || isChanged
 		for shard, weight := range weights {
 			next.Group(shard).Weight = weight
 		}

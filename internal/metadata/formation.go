@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Bootstrap returns once the node is a member of a cluster. A node without an
@@ -145,6 +147,7 @@ func (f *formation) poll(ctx context.Context, answers []*helloReply) error {
 // buildFirstMap checks that the founders agree on the cluster's settings.
 func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	var founders []Node
+	format := topology.NewestFormat
 	shardCount, shardKey, seedsHash := 0, "", a.hashSeeds()
 	for _, answer := range answers {
 		name := answer.Node.Name
@@ -163,10 +166,12 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 			return nil, fmt.Errorf("two seeds have --name %q", name)
 		}
 		founders = append(founders, answer.Node)
+		format = min(format, parseSupportedFormat(answer.SupportedFormat))
 	}
 	slices.SortFunc(founders, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) })
 	first := newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey))
 	first.RestoredBackup, first.Records = a.config.Origin.Backup, a.config.Origin.Records
+	first.FormatVersion = format
 	first.seal()
 	return first, nil
 }

@@ -35,6 +35,8 @@ type helloRequest struct {
 type helloReply struct {
 	Nonce string `json:"nonce"`
 	Node  Node   `json:"node"`
+	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
+	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
 	// A node that is not a member reports its flags.
 	SeedsHash  uint64 `json:"seeds_hash,omitempty"`
 	ShardCount int    `json:"shard_count,omitempty"`
@@ -46,7 +48,7 @@ type helloReply struct {
 }
 
 func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply, error) {
-	reply := helloReply{Nonce: a.nonce, Node: a.config.Self}
+	reply := helloReply{Nonce: a.nonce, Node: a.config.Self, SupportedFormat: topology.NewestFormat}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	current := a.Map()

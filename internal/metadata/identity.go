@@ -13,7 +13,7 @@ import (
 )
 
 // A data directory holds two files of one format, so that either can replace the
-// other. identityFileName is written once; mapFileName with every new map.
+// other. identityFileName is written once per format version; mapFileName with every new map.
 const (
 	identityFileName = "identity"
 	mapFileName      = "cluster-map"
@@ -68,6 +68,9 @@ func loadIdentity(fileSystem vfs.FS, directory string) (identity, error) {
 				newest = loaded
 				continue
 			}
+		}
+		if _, isNewer := errors.AsType[*newerFormatError](err); isNewer {
+			return identity{}, fmt.Errorf("data directory %s: %w", directory, err)
 		}
 		unreadableNames = append(unreadableNames, name)
 		if !errors.Is(err, fs.ErrNotExist) {

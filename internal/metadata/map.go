@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	formatVersion = 1
 	// maxDocumentBytes bounds a decompressed map and every control message.
 	maxDocumentBytes = 64 << 20
 	// MaxShardCount is the largest supported value of Map.ShardCount.
@@ -124,6 +123,8 @@ type Map struct {
 	Records map[string]string `json:"records,omitempty"`
 	// RestoredBackup is the Origin.Backup of the founding nodes.
 	RestoredBackup string `json:"restored_backup,omitempty"`
+	// FormatVersion selects the formats that all nodes write. It is the first byte of the encoded map.
+	FormatVersion topology.FormatVersion `json:"-"`
 
 	encoded []byte
 }
@@ -218,7 +219,7 @@ func (m *Map) clone() *Map {
 
 // seal stores the encoded form. It is the last step before a map is published.
 func (m *Map) seal() {
-	buffer := bytes.NewBuffer([]byte{formatVersion})
+	buffer := bytes.NewBuffer([]byte{byte(m.FormatVersion)})
 	writer := gzip.NewWriter(buffer)
 	if err := errors.Join(json.NewEncoder(writer).Encode(m), writer.Close()); err != nil {
 		panic(fmt.Sprintf("encoding cluster map version %d: %v", m.Version, err))
@@ -228,8 +229,12 @@ func (m *Map) seal() {
 
 // decodeMap parses and validates the output of seal. It retains encoded.
 func decodeMap(encoded []byte) (*Map, error) {
-	if len(encoded) == 0 || encoded[0] != formatVersion {
-		return nil, fmt.Errorf("cluster map does not start with format version %d", formatVersion)
+	if len(encoded) == 0 || encoded[0] == 0 {
+		return nil, errors.New("cluster map does not start with a format version")
+	}
+	version := topology.FormatVersion(encoded[0])
+	if version > topology.NewestFormat {
+		return nil, &newerFormatError{version}
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(encoded[1:]))
 	if err != nil {
@@ -239,7 +244,7 @@ func decodeMap(encoded []byte) (*Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decompressing cluster map: %w", err)
 	}
-	decoded := &Map{encoded: encoded}
+	decoded := &Map{FormatVersion: version, encoded: encoded}
 	if err := json.Unmarshal(document, decoded); err != nil {
 		return nil, fmt.Errorf("parsing cluster map: %w", err)
 	}

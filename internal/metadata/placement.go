@@ -104,7 +104,7 @@ func preferLeader(replicas []topology.ReplicaID, leader topology.ReplicaID) []to
 
 // newMap returns the first map of a cluster. It assigns the founders' IDs.
 func newMap(clusterID string, founders []Node, shardCount int, shardKey string) *Map {
-	m := &Map{ClusterID: clusterID, Version: 1, ShardCount: shardCount, ShardKey: shardKey, NextNodeID: 1}
+	m := &Map{ClusterID: clusterID, Version: 1, ShardCount: shardCount, ShardKey: shardKey, NextNodeID: 1, FormatVersion: topology.NewestFormat}
 	for _, founder := range founders {
 		m.addNode(founder)
 	}

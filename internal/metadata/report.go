@@ -17,6 +17,8 @@ type nodeReport struct {
 	Replicas   []replicaReport `json:"replicas"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
+	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
+	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
 }
 
 // replicaReport is the wire form of a replica's status.
@@ -69,6 +71,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	// After an error the node reports no free space, and so receives no replica.
 	freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory)
 	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0))}
+	report.SupportedFormat = topology.NewestFormat
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
 	}

@@ -15,6 +15,8 @@ type Status struct {
 	Nodes      []NodeStatus  `json:"nodes"`
 	Shards     []ShardStatus `json:"shards"`
 	Metadata   ShardStatus   `json:"metadata"`
+	// FormatVersion is the cluster's. It is zero from a release that has only version 1.
+	FormatVersion topology.FormatVersion `json:"format_version"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
 	IsHealingSuspended bool `json:"healing_suspended"`
 }
@@ -40,6 +42,8 @@ type NodeStatus struct {
 	LeaderCount  int       `json:"leader_count"`
 	DiskBytes    int64     `json:"disk_bytes"`
 	FreeBytes    int64     `json:"free_bytes"`
+	// SupportedFormat is the newest format version that the node's release supports.
+	SupportedFormat topology.FormatVersion `json:"supported_format_version,omitempty"`
 }
 
 // ShardStatus describes one group. Leader is empty if no reachable replica leads it.
@@ -91,7 +95,7 @@ func (a *Agent) CollectStatus(ctx context.Context) Status {
 
 func (s *survey) buildStatus() Status {
 	m := s.clusterMap
-	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey}
+	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, FormatVersion: m.FormatVersion}
 	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
 	for shard := range m.ShardCount {
 		shardStatus := s.buildShardStatus(&m.Groups[shard])
@@ -112,6 +116,7 @@ func (s *survey) buildStatus() Status {
 		}
 		if report != nil {
 			nodeStatus.FreeBytes = report.FreeBytes
+			nodeStatus.SupportedFormat = parseSupportedFormat(report.SupportedFormat)
 			for _, replica := range report.Replicas {
 				nodeStatus.DiskBytes += replica.DiskBytes
 			}

@@ -36,6 +36,7 @@ type Config struct {
 	FS                          vfs.FS
 	Directory                   string
 	Witness                     wal.Witness
+	Format                      *topology.ClusterFormat
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
@@ -85,7 +86,7 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		shared:    store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now, Logger: config.Logger}),
+		shared:    store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now, Logger: config.Logger, Format: config.Format}),
 		transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	alarm, err := newAlarm()
@@ -101,7 +102,7 @@ func Start(config Config) (*Engine, error) {
 	walFileBytes := min(max(min(memoryBytes, maxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
 	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
 	host, err := OpenHost(HostOptions{
-		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness,
+		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness, Format: config.Format,
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,

@@ -49,8 +49,6 @@ type peer struct {
 	incarnation uint64
 	// level is that of the last frame from the node, or zero after a failure of the connection.
 	level uint64
-	// isOutdated means that the last frame from the node had level 0.
-	isOutdated bool
 	// sent identifies the proposals in frame.
 	sent                     []sender
 	isQueued, isRemoteQueued bool
@@ -286,7 +284,7 @@ func (h *Host) handleFrame(origin, relay *peer, frame []byte) error {
 	writeCount, incarnation, sequence := int(decoder.Byte()), decoder.Uint64(), decoder.Uvarint()
 	h.recordFrameHeader(origin, writeCount, incarnation)
 	if relay == nil {
-		origin.level, origin.isAwaited, origin.isOutdated = sequence>>levelShift, false, sequence>>levelShift == 0
+		origin.level, origin.isAwaited = sequence>>levelShift, false
 	}
 	from, path := origin.node, framePath{incarnation, relay}
 	isInOrder := sequence > h.peers.receivedSequences[path]

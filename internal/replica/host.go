@@ -32,6 +32,8 @@ type HostOptions struct {
 	FS        vfs.FS
 	Directory string
 	Witness   wal.Witness
+	// Format limits the entry kinds and records that the Host may write.
+	Format *topology.ClusterFormat
 	// Placement lists each shard's nodes, the preferred leader first.
 	Placement map[topology.ShardID][]topology.NodeID
 	// FoundingReplicas lists the founding voters of each group in which this node

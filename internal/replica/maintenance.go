@@ -84,23 +84,12 @@ func (h *Host) tickMaintenance() {
 		h.startMerges()
 	}
 	if h.now%ticksPerSecond == 0 {
-		h.options.Shared.SetOutdatedPeer(h.mayHaveOutdatedPeer())
 		h.startScrub()
 		for _, g := range h.sortedGroups {
 			h.compactLog(g)
 			h.expireDigestSnapshot(g)
 		}
 	}
-}
-
-// mayHaveOutdatedPeer reports whether a node of version 0.1.0 has sent a frame, or has had no time to.
-func (h *Host) mayHaveOutdatedPeer() bool {
-	for _, p := range h.peers.byNode {
-		if p.isOutdated {
-			return true
-		}
-	}
-	return h.now < 3*ticksPerSecond
 }
 
 // sealIfDue lets the leader choose where all replicas cut. A follower cuts by

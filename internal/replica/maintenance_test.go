@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"encoding/binary"
-	"testing"
-)
+import "testing"
 
 func TestIdleShardMergesItsSegments(t *testing.T) {
 	pair := newHostPair(t)
@@ -17,17 +14,5 @@ func TestIdleShardMergesItsSegments(t *testing.T) {
 				t.Fatalf("node %d has %d segments at tick %d, expected %d", host.options.Node, actual, host.now, expectedCount)
 			}
 		}
-	}
-}
-
-func TestFrameOfLevelZeroMarksPeerOutdated(t *testing.T) {
-	pair := newHostPair(t)
-	host := pair.hosts[1]
-	if pair.runTicks(3 * int(ticksPerSecond)); host.mayHaveOutdatedPeer() {
-		t.Fatal("a peer counts as outdated, expected none")
-	}
-	frame := binary.AppendUvarint(binary.LittleEndian.AppendUint64([]byte{frameVersion, 0}, 7), 1)
-	if err := host.HandleFrame(2, frame); err != nil || !host.mayHaveOutdatedPeer() {
-		t.Fatalf("error is %v and mayHaveOutdatedPeer is %t, expected none and true", err, host.mayHaveOutdatedPeer())
 	}
 }

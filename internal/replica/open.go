@@ -52,7 +52,6 @@ func OpenHost(options HostOptions, env Environment) (*Host, error) {
 	h.peers = newPeerTable(options.Node)
 	h.router.attempts.lastID = options.Random.Uint64()
 	h.assignRelays()
-	options.Shared.SetOutdatedPeer(h.mayHaveOutdatedPeer())
 
 	r := replay{host: h, groups: map[replicaKey]*replayedGroup{}}
 	if err := r.run(); err != nil {

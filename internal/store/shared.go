@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -18,6 +19,8 @@ type SharedOptions struct {
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
 	Logger       *slog.Logger     // Default: none.
+	// Format limits the file formats that the stores write. Default: the newest.
+	Format *topology.ClusterFormat
 
 	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
@@ -38,8 +41,6 @@ type Shared struct {
 	recent  recentBatches
 
 	lastGeneration atomic.Uint64 // See cacheGeneration.id.
-
-	hasOutdatedPeer atomic.Bool
 
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
@@ -103,12 +104,9 @@ func NewShared(options SharedOptions) *Shared {
 	return shared
 }
 
-// SetOutdatedPeer says whether a node of version 0.1.0 may need this node's segments. They then keep its format.
-func (s *Shared) SetOutdatedPeer(exists bool) { s.hasOutdatedPeer.Store(exists) }
-
 // resetWriter starts a segment with the node's settings.
 func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segment.Header, effort codec.Effort) {
-	writer.SharesTimestamps = !s.hasOutdatedPeer.Load()
+	writer.SharesTimestamps = true
 	writer.Reset(file, header, effort, s.options.RollupPolicy)
 }
 

@@ -9,16 +9,18 @@ import (
 )
 
 // Each sensor is a source, and most have the irregular timestamps of their device.
-func TestSourcesShareTimestampsUnlessPeerIsOutdated(t *testing.T) {
+func TestSourcesShareTimestamps(t *testing.T) {
 	sizes := map[bool]int64{}
-	for _, isOutdated := range []bool{true, false} {
+	for _, areEqual := range []bool{true, false} {
 		store, random := newScriptedStore(t, SharedOptions{BlockRows: 64, MergeFanIn: 3, UnmergedSegments: -1}), rand.New(rand.NewPCG(1, 1))
-		store.shared.SetOutdatedPeer(isOutdated)
 		for round := range int64(8) {
 			var readings []testReading
 			for index := range int64(100) {
 				timestamp := (round*90+index)*1e9 + random.Int64N(1e9)
 				for sensor := range 12 {
+					if !areEqual {
+						timestamp++
+					}
 					if sensor != 5 || random.IntN(50) > 0 {
 						readings = append(readings, testReading{testSeries{fmt.Sprint("t", sensor), "power"}, timestamp, row.IntValue(random.Int64N(4))})
 					}
@@ -33,9 +35,9 @@ func TestSourcesShareTimestampsUnlessPeerIsOutdated(t *testing.T) {
 		store.apply(testEntry{command: command, deletion: &testDeletion{powerSeries, row.AllTime}})
 		store.flush()
 		store.expected.requireEqual(t, openReplica(t, store.fileSystem.Crash(nil), store.options).Store)
-		sizes[isOutdated] = store.Stats().SegmentBytes
+		sizes[areEqual] = store.Stats().SegmentBytes
 	}
-	if sizes[false] > sizes[true]/2 {
-		t.Fatalf("segments have %d bytes, expected at most half of the %d in the old format", sizes[false], sizes[true])
+	if sizes[true] > sizes[false]/2 {
+		t.Fatalf("segments have %d bytes, expected at most half of the %d with distinct timestamps", sizes[true], sizes[false])
 	}
 }

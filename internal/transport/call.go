@@ -27,7 +27,7 @@ const (
 )
 
 // StatusError is a reply with a status other than 200. Status 421 means that
-// the node at the address has another cluster, node ID or protocol version, or
+// the node at the address has another cluster, node ID or format version, or
 // no identity yet.
 type StatusError struct {
 	StatusCode int
@@ -104,7 +104,7 @@ func (transport *Transport) postRequest(ctx context.Context, address string, nod
 	if err != nil {
 		return nil, err
 	}
-	request.Header = transport.identity.Load().buildHeader(node)
+	request.Header = transport.buildHeader(*transport.identity.Load(), node)
 	request.Header.Set(checksumHeader, formatChecksum(body))
 	response, err := transport.client.Do(request)
 	if err != nil {

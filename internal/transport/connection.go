@@ -3,9 +3,12 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // maxRetainedQueueBytes limits the queue capacity kept between bursts.
@@ -24,17 +27,18 @@ type connection struct {
 	active atomic.Bool // A frame was sent or received since the last idle check.
 
 	// The peer's mutex guards the fields below.
-	socket        net.Conn // Nil during the dial.
-	instance      string   // The peer's process.
-	stream        uint32   // Labels the frames sent on this connection.
-	direct        *directWriter
-	header        [frameHeaderBytes]byte
-	queue, spare  []byte
-	flushing      bool // flushQueue is running.
-	flushingBytes int
-	flushed       sync.Cond
-	retired       bool // The control frame that ends this direction is queued.
-	closeError    error
+	socket          net.Conn               // Nil during the dial.
+	instance        string                 // The peer's process.
+	supportedFormat topology.FormatVersion // Of the peer's process.
+	stream          uint32                 // Labels the frames sent on this connection.
+	direct          *directWriter
+	header          [frameHeaderBytes]byte
+	queue, spare    []byte
+	flushing        bool // flushQueue is running.
+	flushingBytes   int
+	flushed         sync.Cond
+	retired         bool // The control frame that ends this direction is queued.
+	closeError      error
 }
 
 func newConnection(remote *peer, self identity) *connection {
@@ -45,9 +49,13 @@ func newConnection(remote *peer, self identity) *connection {
 }
 
 // attachLocked completes the handshake and writes the frames queued meanwhile.
-func (link *connection) attachLocked(socket net.Conn, instance string) {
-	link.peer.closeOtherInstancesLocked(instance)
-	link.socket, link.instance = socket, instance
+// header is the peer's part of the handshake.
+func (link *connection) attachLocked(socket net.Conn, header http.Header) {
+	link.instance = header.Get(instanceHeader)
+	link.peer.closeOtherInstancesLocked(link.instance)
+	link.socket = socket
+	link.supportedFormat = parseSupportedFormat(header)
+	link.checkFormatLocked()
 	link.direct = newDirectWriter(socket)
 	link.startFlushLocked()
 }

@@ -25,14 +25,14 @@ var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, r
 // http.ErrAbortHandler. Its http.ResponseWriter is an http.Flusher.
 func (transport *Transport) Handle(path string, handler http.Handler) {
 	transport.registerHandler(path, handler, func(request *http.Request) error {
-		return transport.identity.Load().checkRequest(request)
+		return transport.checkRequest(*transport.identity.Load(), request)
 	})
 }
 
 // HandleOpen is Handle for callers of any cluster or none, which forming and
-// joining a cluster need. TLS and the protocol version are still checked.
+// joining a cluster need. TLS and the format version are still checked.
 func (transport *Transport) HandleOpen(path string, handler http.Handler) {
-	transport.registerHandler(path, handler, checkProtocol)
+	transport.registerHandler(path, handler, transport.checkProtocol)
 }
 
 func (transport *Transport) registerHandler(path string, handler http.Handler, checkRequest func(*http.Request) error) {

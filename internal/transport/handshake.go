@@ -41,13 +41,14 @@ func (link *connection) dialAndReceive() error {
 	defer plain.Close()
 	defer context.AfterFunc(transport.lifetime, func() { plain.Close() })()
 	socket := transport.encryptDialedSocket(plain, link.dialedAddress)
-	instance, err := transport.requestUpgrade(socket, remote.node, upgradeRoute{link.identity, link.dialedAddress, framesPath})
+	header, err := transport.requestUpgrade(socket, remote.node, upgradeRoute{link.identity, link.dialedAddress, framesPath})
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", link.dialedAddress, err)
 	}
 	remote.mutex.Lock()
 	if err = link.closeError; err == nil {
-		link.attachLocked(socket, instance)
+		link.attachLocked(socket, header)
+		err = link.closeError
 	}
 	remote.mutex.Unlock()
 	if err != nil {
@@ -74,41 +75,41 @@ type upgradeRoute struct {
 }
 
 // requestUpgrade performs the dialer's side of the handshake and returns the
-// peer's instance.
-func (transport *Transport) requestUpgrade(socket net.Conn, node topology.NodeID, route upgradeRoute) (string, error) {
+// header of the peer's response.
+func (transport *Transport) requestUpgrade(socket net.Conn, node topology.NodeID, route upgradeRoute) (http.Header, error) {
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return "", err
+		return nil, err
 	}
 	request := &http.Request{
 		Method: http.MethodGet, URL: &url.URL{Host: route.address, Path: route.path},
-		Header: route.identity.buildHeader(node),
+		Header: transport.buildHeader(route.identity, node),
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
 	request.Header.Set(instanceHeader, transport.instance)
 	if err := request.Write(socket); err != nil {
-		return "", err
+		return nil, err
 	}
 	// The peer sends no frame before the confirmation, so none is buffered here.
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxHandshakeBytes)), request)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return "", readStatusError(response)
+		return nil, readStatusError(response)
 	}
 	if _, err := socket.Write(appendFrameHeader(nil, controlStream, nil)); err != nil {
-		return "", err
+		return nil, err
 	}
-	return response.Header.Get(instanceHeader), socket.SetDeadline(time.Time{})
+	return response.Header, socket.SetDeadline(time.Time{})
 }
 
 // hijackConnection returns the socket of an upgrade request, and the identity that the request is for.
 // If it refuses the request, it returns no socket.
 func (transport *Transport) hijackConnection(writer http.ResponseWriter, request *http.Request) (net.Conn, identity) {
 	self := *transport.identity.Load()
-	if err := self.checkRequest(request); err != nil {
+	if err := transport.checkRequest(self, request); err != nil {
 		http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 		return nil, self
 	}
@@ -141,8 +142,8 @@ func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *ht
 	link := newConnection(remote, self)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
-	link.attachLocked(socket, request.Header.Get(instanceHeader))
-	if self != *transport.identity.Load() || !remote.startConnectionLocked(link, link.receiveFrames) {
+	link.attachLocked(socket, request.Header)
+	if link.closed.Load() || self != *transport.identity.Load() || !remote.startConnectionLocked(link, link.receiveFrames) {
 		link.closeLocked(net.ErrClosed)
 	}
 }
@@ -154,8 +155,8 @@ func (transport *Transport) confirmUpgrade(socket net.Conn) error {
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	if _, err := fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
-		upgradeProtocol, instanceHeader, transport.instance); err != nil {
+	if _, err := fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %d\r\n\r\n",
+		upgradeProtocol, instanceHeader, transport.instance, supportedHeader, topology.NewestFormat); err != nil {
 		return err
 	}
 	confirmation := make([]byte, frameHeaderBytes)

@@ -10,14 +10,13 @@ import (
 )
 
 const (
-	protocolVersion = "1"
-
-	versionHeader  = "Sensorlog-Version"
-	clusterHeader  = "Sensorlog-Cluster"
-	fromHeader     = "Sensorlog-From"
-	toHeader       = "Sensorlog-To"
-	instanceHeader = "Sensorlog-Instance"
-	checksumHeader = "Sensorlog-Checksum"
+	versionHeader   = "Sensorlog-Version"
+	supportedHeader = "Sensorlog-Supported-Version"
+	clusterHeader   = "Sensorlog-Cluster"
+	fromHeader      = "Sensorlog-From"
+	toHeader        = "Sensorlog-To"
+	instanceHeader  = "Sensorlog-Instance"
+	checksumHeader  = "Sensorlog-Checksum"
 )
 
 var (
@@ -33,32 +32,77 @@ type identity struct {
 
 func formatNode(node topology.NodeID) string { return strconv.FormatUint(uint64(node), 10) }
 
-// buildHeader returns the header of a request to the given node.
-func (local identity) buildHeader(to topology.NodeID) http.Header {
-	return http.Header{
-		versionHeader: {protocolVersion},
-		clusterHeader: {local.clusterID},
-		fromHeader:    {formatNode(local.node)},
-		toHeader:      {formatNode(to)},
+func formatVersion(version topology.FormatVersion) string { return strconv.Itoa(int(version)) }
+
+// parseVersion returns the format version in a header, or zero if it is invalid.
+func parseVersion(text string) topology.FormatVersion {
+	version, err := strconv.ParseUint(text, 10, 8)
+	if err != nil {
+		return 0
+	}
+	return topology.FormatVersion(version)
+}
+
+// parseSupportedFormat returns the newest format version that the sender of header supports.
+func parseSupportedFormat(header http.Header) topology.FormatVersion {
+	return max(topology.Format1, parseVersion(header.Get(supportedHeader)))
+}
+
+// Format returns the cluster's format version as this node knows it.
+func (transport *Transport) Format() *topology.ClusterFormat { return &transport.format }
+
+// RaiseFormat raises Format. From then on no node that lacks support for version can connect. Calls must not overlap.
+func (transport *Transport) RaiseFormat(version topology.FormatVersion) {
+	if transport.format.Raise(version) {
+		transport.visitConnections((*connection).checkFormatLocked)
 	}
 }
 
-// checkProtocol verifies that request comes from a node that speaks this protocol version.
-func checkProtocol(request *http.Request) error {
-	// After DNS rebinding, a web page can set the other headers but cannot remove this one.
-	if request.Header["Origin"] != nil {
-		return errors.New("request has an Origin header: a web page may not call the peer address")
+// checkFormatLocked closes an established connection to a process that cannot read the cluster's formats.
+func (link *connection) checkFormatLocked() {
+	if link.socket == nil {
+		return
 	}
-	if version := request.Header.Get(versionHeader); version != protocolVersion {
-		return fmt.Errorf("request has peer protocol version %q, expected %q", version, protocolVersion)
+	if err := link.peer.transport.checkSupportedFormat(link.supportedFormat); err != nil {
+		link.closeLocked(err)
+	}
+}
+
+func (transport *Transport) checkSupportedFormat(supported topology.FormatVersion) error {
+	if required := transport.format.Version(); supported < required {
+		return fmt.Errorf("the cluster has format version %d, and the connecting node's release supports only up to %d; install a newer release on it", required, supported)
 	}
 	return nil
 }
 
+// buildHeader returns the header of a request to the given node.
+func (transport *Transport) buildHeader(local identity, to topology.NodeID) http.Header {
+	return http.Header{
+		versionHeader:   {formatVersion(transport.format.Version())},
+		supportedHeader: {formatVersion(topology.NewestFormat)},
+		clusterHeader:   {local.clusterID},
+		fromHeader:      {formatNode(local.node)},
+		toHeader:        {formatNode(to)},
+	}
+}
+
+// checkProtocol verifies that request comes from a node whose format versions are compatible with this node's.
+func (transport *Transport) checkProtocol(request *http.Request) error {
+	// After DNS rebinding, a web page can set the other headers but cannot remove this one.
+	if request.Header["Origin"] != nil {
+		return errors.New("request has an Origin header: a web page may not call the peer address")
+	}
+	text := request.Header.Get(versionHeader)
+	if version := parseVersion(text); version == 0 || version > topology.NewestFormat {
+		return fmt.Errorf("request has format version %q, and this node's release supports only up to %d", text, topology.NewestFormat)
+	}
+	return transport.checkSupportedFormat(parseSupportedFormat(request.Header))
+}
+
 // checkRequest verifies that request comes from this cluster and is meant for
 // this node.
-func (local identity) checkRequest(request *http.Request) error {
-	if err := checkProtocol(request); err != nil {
+func (transport *Transport) checkRequest(local identity, request *http.Request) error {
+	if err := transport.checkProtocol(request); err != nil {
 		return err
 	}
 	if local.node == 0 {

@@ -81,13 +81,34 @@ func TestIdentityChangeClosesConnections(t *testing.T) {
 func TestWrongVersionOrChecksumIsRefused(t *testing.T) {
 	node := startNode(t, 2, Config{})
 	node.HandleOpen("/open", callerHandler)
-	for version, expected := range map[string]string{"2": "protocol version", protocolVersion: "checksum"} {
+	for version, expected := range map[string]string{"": "format version", "200": "format version", "1": "checksum", "2": "checksum"} {
 		request, recorder := httptest.NewRequest(http.MethodPost, "/open", strings.NewReader("body")), httptest.NewRecorder()
 		request.Header.Set(versionHeader, version)
 		request.Header.Set(checksumHeader, formatChecksum([]byte("Body")))
 		if node.routes.ServeHTTP(recorder, request); recorder.Code < 400 || !strings.Contains(recorder.Body.String(), expected) {
 			t.Fatalf("reply = %d %q, expected an error that contains %q", recorder.Code, recorder.Body, expected)
 		}
+	}
+}
+
+func TestNodeWithoutSupportForClusterFormatIsRefused(t *testing.T) {
+	first, second := startPair(t, Config{})
+	second.HandleOpen("/open", callerHandler)
+	first.Send(2, buildFrame(1, 0))
+	waitUntil(t, "the frame arrives", func() bool { return len(second.copyNumbers()) == 1 })
+	second.RaiseFormat(topology.Format2)
+	if _, err := readReply(first.CallAddress(t.Context(), second.Address(), "/open", nil)); err != nil || second.countConnections() != 1 {
+		t.Fatalf("error = %v with %d connections, expected that a node which has yet to learn of the raise is served", err, second.countConnections())
+	}
+	request, recorder := httptest.NewRequest(http.MethodPost, "/open", nil), httptest.NewRecorder()
+	request.Header.Set(versionHeader, "1")
+	second.routes.ServeHTTP(recorder, request)
+	if recorder.Code != http.StatusMisdirectedRequest || !strings.Contains(recorder.Body.String(), "supports only up to 1") {
+		t.Fatalf("reply = %d %q, expected a refusal that names the version", recorder.Code, recorder.Body)
+	}
+	second.RaiseFormat(topology.NewestFormat + 1)
+	if count := second.countConnections(); count != 0 {
+		t.Fatalf("%d connections remain to a node without support for the format, expected none", count)
 	}
 }
 

@@ -74,6 +74,7 @@ type Transport struct {
 	firstDials *rate.Limiter
 
 	identity atomic.Pointer[identity]
+	format   topology.ClusterFormat
 	receiver atomic.Pointer[Receiver]
 
 	lifetime   context.Context // Canceled by Close.

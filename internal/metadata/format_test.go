@@ -1,0 +1,47 @@
+package metadata
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
+	upgraded, old := &nodeReport{SupportedFormat: topology.Format2}, &nodeReport{}
+	for name, test := range map[string]struct {
+		initial, expected topology.FormatVersion
+		secondReport      *nodeReport
+	}{
+		"all upgraded":     {topology.Format1, topology.Format2, upgraded},
+		"one old":          {topology.Format1, topology.Format1, old},
+		"one unreachable":  {topology.Format1, topology.Format1, nil},
+		"one downgraded":   {topology.Format2, topology.Format2, old},
+		"a future release": {topology.Format1, topology.Format2, &nodeReport{SupportedFormat: topology.NewestFormat + 1}},
+	} {
+		next := newMap("cluster", []Node{{Name: "a"}, {Name: "b"}}, 1, "turbine")
+		next.FormatVersion = test.initial
+		isRaised := raiseFormat(next, newSurvey(next, map[topology.NodeID]*nodeReport{1: upgraded, 2: test.secondReport}))
+		if next.FormatVersion != test.expected || isRaised != (test.expected != test.initial) {
+			t.Errorf("%s: version = %d and isRaised = %t, expected version %d", name, next.FormatVersion, isRaised, test.expected)
+		}
+	}
+}
+
+// The older copy of the identity must not let a node open data that it cannot read.
+func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	for name, version := range map[string]topology.FormatVersion{identityFileName: topology.Format1, mapFileName: topology.NewestFormat + 1} {
+		clusterMap := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
+		clusterMap.FormatVersion = version
+		clusterMap.seal()
+		if err := (identity{1, clusterMap}).write(vfs.OS, directory, name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, err := loadIdentity(vfs.OS, directory)
+	if _, isNewer := errors.AsType[*newerFormatError](err); !isNewer {
+		t.Fatalf("error = %v, expected one about the format version", err)
+	}
+}

@@ -1,0 +1,39 @@
+package topology
+
+import "sync/atomic"
+
+// FormatVersion selects the disk and wire formats that the nodes of a cluster write. A node reads every
+// format through NewestFormat at all times. docs/formats.md lists what each version adds.
+type FormatVersion uint8
+
+// The format versions.
+const (
+	Format1 FormatVersion = 1
+	Format2 FormatVersion = 2
+	// NewestFormat is the greatest version that this program supports.
+	NewestFormat = Format2
+)
+
+// ClusterFormat is one node's copy of the cluster's format version, which only increases. It is safe for
+// concurrent use. The zero value is at Format1, and a nil pointer at NewestFormat.
+type ClusterFormat struct{ version atomic.Uint32 }
+
+// Version returns the current version.
+func (f *ClusterFormat) Version() FormatVersion {
+	if f == nil {
+		return NewestFormat
+	}
+	return max(Format1, FormatVersion(f.version.Load()))
+}
+
+// Allows reports whether every node of the cluster can read the formats of version.
+func (f *ClusterFormat) Allows(version FormatVersion) bool { return f.Version() >= version }
+
+// Raise increases the version, and reports whether it was lower. Calls must not overlap.
+func (f *ClusterFormat) Raise(version FormatVersion) bool {
+	if f.Allows(version) {
+		return false
+	}
+	f.version.Store(uint32(version))
+	return true
+}
