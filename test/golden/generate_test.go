@@ -18,6 +18,7 @@ import (
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
 var archivePath = flag.String("golden-archive", "", "path of a new archive for TestGenerate to write")
@@ -25,7 +26,7 @@ var archivePath = flag.String("golden-archive", "", "path of a new archive for T
 const (
 	firstSecond   = 1_700_000_000
 	rowsPerBatch  = 120
-	maxBatchCount = 200
+	maxBatchCount = 1000
 	writtenBytes  = `sensorlog_disk_written_bytes_total{kind="`
 )
 
@@ -64,6 +65,19 @@ func (m model) buildRows(t *testing.T, turbine string, startSecond, rowCount int
 	return string(encoder.Bytes())
 }
 
+// buildSharedRows returns lines of two sources with equal irregular timestamps, which a segment stores once.
+func (m model) buildSharedRows(startSecond, secondCount int64) string {
+	var lines strings.Builder
+	for second := startSecond; second < startSecond+secondCount; second += 1 + m.random.Int64N(4) {
+		for _, turbine := range []string{"t4", "t5"} {
+			value := m.random.Int64N(100)
+			fmt.Fprintf(&lines, "turbine,turbine=%s level=%di %d\n", turbine, value, second*1e9)
+			m.values[readingKey{turbine, "level", second}] = value
+		}
+	}
+	return lines.String()
+}
+
 func (m model) listReadings() []apiclient.Reading {
 	var readings []apiclient.Reading
 	for key, value := range m.values {
@@ -73,8 +87,38 @@ func (m model) listReadings() []apiclient.Reading {
 	return readings
 }
 
-// TestGenerate writes a directory with merged and flushed segments, a tombstone, entries
-// that are only in the write-ahead log, a batch ID in each kind of file, and a token.
+func hasBaseManifest(t *testing.T, node *harness.Node) bool {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "replicas/shards/0-0/MANIFEST-*"))
+	requireNoError(t, err)
+	return len(paths) > 0
+}
+
+// expireReadings raises the readings floor to floorSecond, where it then stays, and waits for the rewrites.
+func expireReadings(t *testing.T, cluster *harness.Cluster) {
+	node := cluster.Nodes[0]
+	waitForCompactions := func() {
+		for previous := -1.0; previous != node.ReadMetric(writtenBytes+"compaction"); time.Sleep(5 * time.Second) {
+			previous = node.ReadMetric(writtenBytes + "compaction")
+		}
+	}
+	waitForCompactions()
+	compactedBytes := node.ReadMetric(writtenBytes + "compaction")
+	period := fmt.Sprintf("%.0fd", time.Since(time.Unix(floorSecond, 0)).Hours()/24)
+	_, err := node.Run("retention", "set", "--readings", period, "--confirm")
+	requireNoError(t, err)
+	cluster.WaitUntil("a segment with expired readings is rewritten", func() error {
+		if node.ReadMetric(writtenBytes+"compaction") == compactedBytes {
+			return fmt.Errorf("%.0f bytes are compacted, as before", compactedBytes)
+		}
+		return nil
+	})
+	waitForCompactions()
+	_, err = node.Run("retention", "set", "--readings", "forever", "--confirm")
+	requireNoError(t, err)
+}
+
+// TestGenerate writes a directory with merged and flushed segments, a base manifest, a tombstone, expired
+// readings, entries that are only in the write-ahead log, a batch ID in each kind of file, and a token.
 func TestGenerate(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("-golden-archive is not set")
@@ -84,7 +128,7 @@ func TestGenerate(t *testing.T) {
 	}
 	cluster, node := newCluster(t)
 	written := model{rand.New(rand.NewPCG(1, 1)), map[readingKey]any{}}
-	expected := expectation{Batches: map[string]string{}}
+	expected := expectation{Batches: map[string]string{}, HasExpiredSeries: true}
 	second := int64(firstSecond)
 	writeCorrectedBatch := func(batchID string) {
 		expected.Batches[batchID] = written.buildRows(t, "t2", second, 2)
@@ -102,17 +146,22 @@ func TestGenerate(t *testing.T) {
 		})
 	}
 	writeBatch := func() {
-		writeLines(t, node.URL, "", written.buildRows(t, "t1", second, rowsPerBatch))
+		writeLines(t, node.URL, "", written.buildRows(t, "t1", second, rowsPerBatch)+written.buildSharedRows(second, rowsPerBatch))
 		second += rowsPerBatch
 	}
 
 	node.Flags = []string{"--seal-size", "4KiB", "--host", "host1"}
 	node.Start()
 	cluster.WaitUntilReady()
+	for start := int64(firstExpiredSecond); start < firstExpiredSecond+expiredSecondCount; start += 3600 {
+		writeLines(t, node.URL, "", buildExpiredLines(start))
+	}
+	flushAfter(writeBatch)
+	expireReadings(t, cluster)
 	writeCorrectedBatch("merged")
-	for batchCount := 0; node.ReadMetric(writtenBytes+"compaction") == 0; batchCount++ {
+	for batchCount := 0; !hasBaseManifest(t, node); batchCount++ {
 		if batchCount == maxBatchCount {
-			t.Fatalf("no merge after %d batches", batchCount)
+			t.Fatalf("no base manifest after %d batches; the server's default MaxSegmentBytes must be lowered to 8 KiB", batchCount)
 		}
 		flushAfter(writeBatch)
 	}

@@ -32,6 +32,8 @@ type expectation struct {
 	Series map[string]seriesSummary `json:"series"`
 	// Batches maps batch IDs to their bodies. A later write has corrected each batch.
 	Batches map[string]string `json:"batches"`
+	// HasExpiredSeries means that the directory holds the rollups of the expired series.
+	HasExpiredSeries bool `json:"has_expired_series"`
 }
 
 type seriesSummary struct {
@@ -102,6 +104,9 @@ func (e expectation) requireReadings(t *testing.T, baseURL string) {
 		if counts[name] != summary.NumberCount {
 			t.Errorf("%s: count = %d, expected %d", name, counts[name], summary.NumberCount)
 		}
+	}
+	if e.HasExpiredSeries {
+		requireExpiredAggregates(t, baseURL)
 	}
 }
 
