@@ -86,7 +86,8 @@ func TestReadEndpoints(t *testing.T) {
 		`aggregate?match[]=yaw&functions=count,sum`:                                 yaw + `"timestamps":[0],"count":[3],"sum":["NaN"]}]}`,
 		`aggregate?match[]=power&step=1h&functions=count,max&group_by=&precision=s`: `{"series":[{"labels":{},"timestamps":[0,7200],"count":[4,1],"max":[9223372036854775807,60]}]}`,
 
-		`aggregate?match[]=power{turbine="t1"}&step=1h&functions=integral,coverage&max_gap=10m&precision=s`:            power + `"timestamps":[0,7200],"integral":[300,null],"coverage":[1200,0]}]}`,
+		`aggregate?match[]=power{turbine="t1"}&step=1h&functions=integral,coverage&max_gap=6m&precision=s`:             power + `"timestamps":[0,7200],"integral":[210.05,6],"coverage":[1080,360]}]}`,
+		`aggregate?match[]=power{turbine="t1"}&step=1h&functions=coverage,integral&max_gap=6m&interpolation=linear`:    power + `"timestamps":[0,7200000000000],"coverage":[0,0],"integral":[null,null]}]}`,
 		`aggregate?match[]=power&step=month&time_zone=Europe/Paris&group_by=turbine&functions=count&format=csv`:        "turbine,timestamp,count\nt1,-3600000000000,4\nt2,-3600000000000,1",
 		`aggregate?match[]=power{turbine="t1"}&step=1d&offset=1h&end=3600&functions=count,min&format=line&precision=s`: `m,turbine=t1 power_count=3i,power_min=300.5 -82800`,
 		`gaps?match[]=power{turbine="t1"}&start=-700&end=7800&max_gap=10m&precision=s`:                                 power + `"timestamps":[-700,1200],"end":[0,7200]}]}`,
@@ -101,14 +102,14 @@ func TestReadEndpoints(t *testing.T) {
 func TestAggregateAsParquet(t *testing.T) {
 	cluster, baseURL := startReadServer(t)
 	writeReadFixture(cluster)
-	_, body, _ := postRead(t, baseURL, `aggregate?match[]=power&start=1&step=1h&group_by=turbine&functions=count,integral&max_gap=10m&format=parquet&precision=s`)
+	_, body, _ := postRead(t, baseURL, `aggregate?match[]=power{turbine="t1"}&start=1&step=1h&group_by=turbine&functions=count,integral&max_gap=10m&format=parquet&precision=s`)
 	rows, err := parquet.Read[struct {
 		Turbine   string  `parquet:"turbine,optional"`
 		Timestamp int64   `parquet:"timestamp,timestamp(millisecond)"`
 		Count     int64   `parquet:"count,optional"`
 		Integral  float64 `parquet:"integral,optional"`
 	}](bytes.NewReader([]byte(body)), int64(len(body)))
-	if actual, expected := fmt.Sprintf("%.5v", rows), "[{t1 00000 00002 299.83} {t1 7200000 00001 0}]"; err != nil || actual != expected {
+	if actual, expected := fmt.Sprintf("%.5v", rows), "[{t1 00000 00002 349.92} {t1 7200000 00001 10}]"; err != nil || actual != expected {
 		t.Errorf("rows = %s, %v, expected %s", actual, err, expected)
 	}
 }

@@ -2,7 +2,6 @@ package promapi
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -43,10 +42,7 @@ func (r *rewriter) matchCall(node *parser.Call, times schedule) (found leaf, ok 
 // loadCall replaces node with its result from the shards.
 func (r *rewriter) loadCall(ctx context.Context, node *parser.Call, found leaf) error {
 	series, err := r.loader.loadSeries(ctx, found.selector.LabelMatchers, found.windows)
-	if errors.Is(err, query.ErrInvalid) && found.windows.Function == query.WindowCall { // A node of version 0.1.0 lacks the operation.
-		found.windows.Function, found.windows.Call = query.WindowReadings, query.Call{}
-		return r.loadLeaf(ctx, found)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	for index := range series {
@@ -61,9 +57,10 @@ func (r *rewriter) loadCall(ctx context.Context, node *parser.Call, found leaf) 
 
 func (r *rewriter) loadAggregatedCall(ctx context.Context, node *parser.AggregateExpr, call *parser.Call, found leaf) error {
 	isLoaded, err := r.loadGroups(ctx, node, found)
-	if err != nil && !errors.Is(err, query.ErrInvalid) {
+	if err != nil {
 		return err
-	} else if !isLoaded {
+	}
+	if !isLoaded {
 		return r.loadCall(ctx, call, found)
 	}
 	for _, matcher := range found.selector.LabelMatchers {

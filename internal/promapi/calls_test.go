@@ -1,13 +1,9 @@
 package promapi
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +12,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // writeCounters writes 10 series that each rise by 1 per second.
@@ -41,28 +36,5 @@ func TestRangeFunctionHoldsOneWindow(t *testing.T) {
 	}
 	if err := executeRequest(t, engine, Request{Expression: "rate(energy[1d])", Start: end}).Err; !errors.Is(err, query.ErrLimit) {
 		t.Errorf("a window beyond the memory limit gave the error %v, expected %v", err, query.ErrLimit)
-	}
-}
-
-// renamingTransport makes peers refuse calls of "resets" as invalid, as nodes of version 0.1.0 do.
-type renamingTransport struct {
-	query.Transport
-	renamedCount *atomic.Int64
-}
-
-func (r renamingTransport) Exchange(ctx context.Context, node topology.NodeID, path string, body []byte) (io.ReadCloser, error) {
-	r.renamedCount.Add(int64(bytes.Count(body, []byte("resets"))))
-	return r.Transport.Exchange(ctx, node, path, bytes.ReplaceAll(body, []byte("resets"), []byte("absent")))
-}
-
-func TestRefusedCallFallsBackToReadings(t *testing.T) {
-	var renamedCount atomic.Int64
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 5, ShardCount: 5, WrapTransport: func(_ topology.NodeID, base query.Transport) query.Transport {
-		return renamingTransport{base, &renamedCount}
-	}})
-	writeCounters(cluster, 10)
-	result := executeRequest(t, NewEngine(cluster.Services[0]), Request{Expression: "count(resets(energy[1m]))", Start: time.Unix(10, 0)})
-	if expected := "{} => 10 @[10000]"; result.String() != expected || renamedCount.Load() == 0 {
-		t.Errorf("result = %v after %d refused calls, expected %s after some", result, renamedCount.Load(), expected)
 	}
 }

@@ -77,6 +77,9 @@ var functionDefinitions = []functionDefinition{
 
 func (f Function) String() string { return functionDefinitions[f].name }
 
+// IsTimeWeighted reports whether f depends on Aggregation.MaxGap and Aggregation.Linear.
+func (f Function) IsTimeWeighted() bool { return functionDefinitions[f].parts == partIntegral }
+
 // ListFunctionNames returns the name of each Function, by value.
 func ListFunctionNames() (names []string) {
 	for _, definition := range functionDefinitions {
@@ -100,10 +103,10 @@ type Aggregation struct {
 	Functions []Function
 	// Grouping combines the readings of several series. Nil keeps series apart.
 	Grouping *Grouping
-	// MaxGap is the longest interval between two readings that the time-weighted
-	// functions cover. They require it.
+	// MaxGap bounds the time that one reading covers. The time-weighted functions require it.
 	MaxGap time.Duration
-	// Linear interpolates within an interval. Otherwise the earlier value holds.
+	// Linear interpolates between readings that are at most MaxGap apart. Otherwise a value
+	// holds until the next reading or for MaxGap, whichever is first, and never past now.
 	Linear bool
 	// IntegralUnit is the time unit of FunctionIntegral. Zero means one hour.
 	IntegralUnit time.Duration
@@ -131,8 +134,8 @@ func (a *Aggregation) validate() error {
 		if int(function) >= len(functionDefinitions) {
 			return fmt.Errorf("%w: unknown function %d", ErrInvalid, uint8(function))
 		}
-		if functionDefinitions[function].parts == partIntegral && a.MaxGap <= 0 {
-			return fmt.Errorf("%w: function %s needs max_gap, the longest interval between two readings that counts as measured", ErrInvalid, function)
+		if function.IsTimeWeighted() && a.MaxGap <= 0 {
+			return fmt.Errorf("%w: function %s needs max_gap, the longest time that one reading covers", ErrInvalid, function)
 		}
 	}
 	return a.Bucketing.validate()
@@ -185,7 +188,7 @@ type Bucket struct {
 	rollup.Summary
 	// SineSum and CosineSum treat the readings as angles in degrees.
 	SineSum, CosineSum float64
-	// Integral is in value-seconds, over the CoveredNanoseconds that lie between close readings.
+	// Integral is in value-seconds, over the CoveredNanoseconds that readings cover.
 	Integral, CoveredNanoseconds float64
 	// isIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
 	isIntegralScaled bool

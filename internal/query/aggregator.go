@@ -113,8 +113,11 @@ func (a *aggregator) computeBuckets(selection catalog.Selection) (err error) {
 	switch {
 	case a.plan.parts&(partDirection|partIntegral) != 0:
 		// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
-		if margin := int64(a.plan.aggregation.MaxGap); a.plan.parts&partIntegral != 0 {
-			times = row.TimeRange{Min: addClamped(times.Min, -margin), Max: addClamped(times.Max, margin)}
+		if a.plan.parts&partIntegral != 0 {
+			times.Min = addClamped(times.Min, -int64(a.plan.aggregation.MaxGap))
+			if a.plan.aggregation.Linear {
+				times.Max = addClamped(times.Max, int64(a.plan.aggregation.MaxGap))
+			}
 		}
 		if err = a.checkReadingsRetained(); err == nil {
 			err = a.reader.Read(selection, times, a.addEachReading)
@@ -136,6 +139,17 @@ func (a *aggregator) computeBuckets(selection catalog.Selection) (err error) {
 		return err
 	}
 	a.hasField = false
+	return a.finishBuckets()
+}
+
+// finishBuckets ends the current series. Its last value holds as if the next reading never came.
+func (a *aggregator) finishBuckets() error {
+	if a.hasPrevious && !a.plan.aggregation.Linear {
+		if err := a.integrateAcrossBuckets(math.MaxInt64, 0); err != nil {
+			return err
+		}
+	}
+	a.hasPrevious = false
 	return a.flushBuckets()
 }
 
@@ -152,10 +166,11 @@ func (a *aggregator) switchField(field row.FieldIndex) error {
 	if a.hasField && a.field == field {
 		return nil
 	}
-	if err := a.flushBuckets(); err != nil {
+	if err := a.finishBuckets(); err != nil {
 		return err
 	}
-	a.field, a.hasField, a.hasPrevious = field, true, false
+	a.field = field
+	a.hasField = true
 	if grouping := a.plan.aggregation.Grouping; grouping == nil {
 		a.selectField(field)
 	} else if grouping.keepsLabel(row.FieldLabel) {
@@ -332,9 +347,22 @@ func (a *aggregator) addEachReading(field row.FieldIndex, timestamps []int64, va
 	return a.charge(len(timestamps))
 }
 
+// measureCoverage returns the nanoseconds from origin on that a reading at origin covers, if the next one is at next.
+func (p *plan) measureCoverage(origin, next int64) uint64 {
+	maxGap := uint64(p.aggregation.MaxGap)
+	switch {
+	case p.aggregation.Linear && uint64(next-origin) <= maxGap:
+		return uint64(next - origin)
+	case p.aggregation.Linear || origin >= p.now:
+		return 0
+	default:
+		return min(uint64(min(next, p.now)-origin), maxGap)
+	}
+}
+
 // integrateWithinBucket adds the intervals that end at the readings [start, end), all of which lie in bucket.
 func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
-	maxGap, isLinear := uint64(a.plan.aggregation.MaxGap), a.plan.aggregation.Linear
+	isLinear := a.plan.aggregation.Linear
 	firstTimestamp, firstValue := a.previousTimestamp, a.previousValue
 	var coveredNanoseconds uint64
 	bucket.integrate(func(scale float64) (integral float64) {
@@ -343,7 +371,7 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 			if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
 				continue
 			}
-			if duration := uint64(timestamps[index] - origin); duration <= maxGap {
+			if duration := a.plan.measureCoverage(origin, timestamps[index]); duration > 0 {
 				if originValue *= scale; isLinear {
 					originValue = (originValue + a.floats[index]*scale) / 2
 				}
@@ -362,10 +390,11 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) error {
 	origin, originValue, hasOrigin := a.previousTimestamp, a.previousValue, a.hasPrevious
 	a.previousTimestamp, a.previousValue, a.hasPrevious = timestamp, value, true
-	if !hasOrigin || uint64(timestamp-origin) > uint64(a.plan.aggregation.MaxGap) {
+	covered := a.plan.measureCoverage(origin, timestamp)
+	if !hasOrigin || covered == 0 {
 		return nil
 	}
-	last := min(timestamp-1, a.plan.Range.Max)
+	last := min(origin+int64(covered)-1, a.plan.Range.Max)
 	for first := max(origin, a.plan.Range.Min); first <= last; {
 		bucket, err := a.openBucket(first)
 		if err != nil {

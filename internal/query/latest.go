@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
@@ -44,10 +45,17 @@ func (r *LatestReadings) VisitSeries(visit ReadingsVisitor) error {
 
 // copyLatest writes a recordLatest, or several if the source outgrows a page.
 func (w *worker) copyLatest(selection catalog.Selection) error {
-	latest, err := w.reader.FindLatestRow(selection, w.plan.Range, w.plan.latestBefore)
+	if w.plan.listsSilentSeries() {
+		return w.listSilentSeries(selection)
+	}
+	latest, err := w.reader.FindLatestRow(selection, w.plan.Range, math.MaxInt64)
 	if err != nil {
 		return err
 	}
+	return w.appendLatestRow(latest)
+}
+
+func (w *worker) appendLatestRow(latest *store.LatestRow) (err error) {
 	names, count := latest.Names, len(latest.Timestamps)
 	for start := 0; start < count && err == nil; {
 		end, rest := count, catalog.NameList("")

@@ -243,10 +243,12 @@ func (m model) computeBuckets(request query.Request, aggregation query.Aggregati
 				bucket, _ := getBucket(timestamp)
 				bucket.readings = append(bucket.readings, [2]float64{float64(timestamp-origin) / 1e9, value})
 			}
-			if index+1 == len(timestamps) || timestamps[index+1]-timestamp > int64(aggregation.MaxGap) {
+			next, slope := timestamp+int64(aggregation.MaxGap), 0.0
+			if index+1 < len(timestamps) && timestamps[index+1] <= next {
+				next = timestamps[index+1]
+			} else if aggregation.Linear {
 				continue
 			}
-			next, slope := timestamps[index+1], 0.0
 			if aggregation.Linear {
 				slope = (series.values[next].Float64() - value) / float64(next-timestamp)
 			}

@@ -42,6 +42,8 @@ type plan struct {
 	minGap       time.Duration // operationGaps.
 	windows      Windows       // operationWindows.
 	labelName    string        // operationLabelValues.
+	// now is the coordinator's clock, for the operations that depend on it, and otherwise 0.
+	now int64
 
 	// Set by prepare.
 	parts    parts
@@ -72,6 +74,9 @@ func (p *plan) prepare() (err error) {
 	}
 	p.Timeout, p.MaxSeries = cmp.Or(p.Timeout, DefaultTimeout), cmp.Or(p.MaxSeries, DefaultMaxSeries)
 	p.parts = p.aggregation.neededParts()
+	if p.now == 0 && (p.parts&partIntegral != 0 || p.listsSilentSeries()) {
+		p.now = time.Now().UnixNano()
+	}
 	p.location, err = loadZone(p.aggregation.Zone)
 	return err
 }
@@ -143,7 +148,7 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	if windows.Function == WindowCall {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
-	return dst
+	return wire.AppendUvarints(dst, uint64(p.now))
 }
 
 func appendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
@@ -195,6 +200,9 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 	}
 	if p.windows.Function == WindowCall {
 		p.windows.Call = Call{Name: string(decoder.Bytes()), Argument: decodeFloat(&decoder)}
+	}
+	if decoder.Len() > 0 {
+		p.now = readInt64()
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

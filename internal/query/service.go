@@ -105,6 +105,7 @@ func (s *Service) Latest(ctx context.Context, request Request, visit LatestVisit
 }
 
 // Silent is like Latest, but omits the series whose last reading in the range is after the timestamp since.
+// It adds the series that a wrong clock or retention hides from Latest; see listSilentSeries.
 func (s *Service) Silent(ctx context.Context, request Request, since int64, visit LatestVisitor) error {
 	return s.run(ctx, &plan{Request: request, operation: operationLatest, latestBefore: since}, &pageDecoder{visitLatest: visit}, nil)
 }

@@ -75,6 +75,11 @@ func (w *windower) evaluateSource(selection catalog.Selection) error {
 func (w *windower) computeWindows(selection catalog.Selection) (err error) {
 	w.selectGroup(selection.Source)
 	windows, times := &w.plan.windows, w.plan.Range
+	if w.scanner.VisitSummaries == nil {
+		if err = w.checkReadingsRetained(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case w.function == WindowLatest && windows.Count == 1:
 		err = w.reader.Latest(selection, times, w.addLatest)

@@ -59,20 +59,20 @@ func (s *Service) Windows(ctx context.Context, request Request, windows Windows,
 
 // LatestInWindow is Latest for the time that windows span. Its timestamps are in nanoseconds.
 func (s *Service) LatestInWindow(ctx context.Context, request Request, windows Windows, visit LatestVisitor) error {
-	p := &plan{Request: request, windows: windows}
+	p := &plan{Request: request, operation: operationLatest, latestBefore: math.MaxInt64, windows: windows}
 	if err := p.prepareWindows(); err != nil {
 		return err
 	}
-	return s.Latest(ctx, p.Request, visit)
+	return s.run(ctx, p, &pageDecoder{visitLatest: visit}, nil)
 }
 
 // ReadingsInWindow is Readings for the time that windows span. Its timestamps are in nanoseconds.
 func (s *Service) ReadingsInWindow(ctx context.Context, request Request, windows Windows, visit ReadingsVisitor) error {
-	p := &plan{Request: request, windows: windows}
+	p := &plan{Request: request, operation: operationReadings, windows: windows}
 	if err := p.prepareWindows(); err != nil {
 		return err
 	}
-	return s.Readings(ctx, p.Request, visit)
+	return s.run(ctx, p, &pageDecoder{visitReadings: visit}, nil)
 }
 
 // AggregateWindows is like Windows, but combines the numeric results of the series in each group.

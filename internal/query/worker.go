@@ -177,16 +177,19 @@ func (w *worker) processSources(task *shardTask) (err error) {
 func (w *worker) processSource(selection catalog.Selection) (err error) {
 	w.source = selection.Source
 	w.encoder.setSource(w.catalog.SourceKey(w.source))
+	// A PromQL expression would take expired readings for missing ones.
+	if w.plan.operation <= operationLatest && w.plan.windows.Count > 0 {
+		if err = w.checkReadingsRetained(); err != nil {
+			return err
+		}
+	}
 	switch w.plan.operation {
 	case operationReadings:
 		err = w.copyReadings(selection)
 	case operationLatest:
 		err = w.copyLatest(selection)
 	case operationSeries:
-		err = w.reader.Latest(selection, w.plan.Range, func(field row.FieldIndex, _ int64, _ row.Value) error {
-			w.selectField(field)
-			return w.encoder.beginRecord()
-		})
+		err = w.listSeries(selection)
 	case operationWindows:
 		err = w.windower.evaluateSource(selection)
 	case operationGaps:
@@ -226,12 +229,16 @@ func (w *worker) listGaps(selection catalog.Selection) error {
 	if err := w.checkReadingsRetained(); err != nil {
 		return err
 	}
-	// A series whose readings are all deleted has no gaps.
-	var fields []row.FieldIndex
-	err := w.reader.Latest(selection, row.AllTime, func(field row.FieldIndex, _ int64, _ row.Value) error {
-		fields = append(fields, field)
-		return nil
-	})
+	// A series whose readings are all deleted has no gaps, but one whose readings have expired does.
+	fields := selection.Fields
+	var err error
+	if w.snapshot.Floors().Readings == row.AllTime.Min {
+		fields = nil
+		err = w.reader.Latest(selection, row.AllTime, func(field row.FieldIndex, _ int64, _ row.Value) error {
+			fields = append(fields, field)
+			return nil
+		})
+	}
 	for index := 0; index < len(fields) && err == nil; index++ {
 		w.selectField(fields[index])
 		err = w.listGapsOfSeries(catalog.Selection{Source: selection.Source, Fields: fields[index : index+1]})

@@ -1,0 +1,56 @@
+package query_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+func TestPreviousValueHoldsUntilMaxGapOrNow(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	write := func(name string, timestamp, number int64) {
+		cluster.Write(querytest.MakeKey("turbine", "t0"), timestamp, row.NamedField{Name: name, Value: row.IntValue(number)})
+	}
+	now := time.Now().UnixNano()
+	write("changed", origin, 100)
+	write("changed", origin+6*hour, 200)
+	write("unchanged", origin-day, 7)
+	write("interrupted", origin, 10)
+	write("interrupted", origin+12*hour, 30)
+	write("current", now-hour, 5)
+	write("current", now+day, 9)
+	firstDay := row.TimeRange{Min: origin, Max: origin + day - 1}
+	for _, test := range []struct {
+		name                        string
+		times                       row.TimeRange
+		maxGap                      int64
+		expectedMean, expectedHours float64
+	}{
+		{"changed", firstDay, day, 175, 24},
+		{"unchanged", firstDay, 7 * day, 7, 24},
+		{"unchanged", firstDay, day + hour, 7, 1},
+		{"interrupted", firstDay, hour, 20, 2},
+		{"current", row.AllTime, 7 * day, 5, 1},
+	} {
+		request := makeRequest(t, test.name)
+		request.Range = test.times
+		aggregation := query.Aggregation{Functions: []query.Function{query.FunctionTimeWeightedMean}, MaxGap: time.Duration(test.maxGap)}
+		for _, service := range cluster.Services {
+			var mean, hours float64
+			err := service.Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
+				result, _ := aggregation.Evaluate(query.FunctionTimeWeightedMean, &buckets[0])
+				mean = result.Float64()
+				hours = buckets[0].CoveredNanoseconds / float64(hour)
+				return nil
+			})
+			elapsedHours := float64(time.Now().UnixNano()-now) / float64(hour)
+			if err != nil || math.Abs(mean-test.expectedMean) > 1e-9 || hours < test.expectedHours || hours > test.expectedHours+elapsedHours {
+				t.Errorf("%+v: mean %v over %v hours, error %v", test, mean, hours, err)
+			}
+		}
+	}
+}
