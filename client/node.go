@@ -94,10 +94,18 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
 	response, err := c.httpClient.Do(outgoing)
-	if err != nil || response.StatusCode/100 == 2 {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	// A body that ends with its connection looks complete when it is cut.
+	isDelimited := response.ProtoMajor > 1 || response.ContentLength >= 0 || len(response.TransferEncoding) > 0 || response.Uncompressed
+	if response.StatusCode/100 == 2 && isDelimited {
+		return response, nil
 	}
 	defer response.Body.Close()
+	if response.StatusCode/100 == 2 {
+		return nil, fmt.Errorf("%s answered with neither a Content-Length nor chunked encoding, so the answer may be incomplete", target.url+request.path)
+	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // The status alone is an answer.
 	var body struct{ Code, Message string }
 	_ = json.Unmarshal(text, &body) // A proxy may answer with anything.

@@ -18,12 +18,23 @@ type deleteCommand struct {
 func (c *deleteCommand) Run(ctx context.Context) error {
 	form := buildRemovalForm(c.Confirm, map[string]*string{"start": c.Start, "end": c.End})
 	form["match[]"] = c.Selectors
-	var preview retention.Preview
+	var preview struct {
+		retention.Preview
+		Warning string `json:"warning"`
+	}
 	if err := c.postForm(ctx, "/api/v1/delete", form, 0, &preview); err != nil {
 		return err
 	}
-	if c.Confirm {
-		fmt.Println("Deleted. The disk space is freed in the background.")
+	switch {
+	case preview.Warning != "":
+		fmt.Printf("Deleted, but %s.\n", preview.Warning)
+		return nil
+	case c.Confirm && preview.SeriesCount == 0:
+		fmt.Println("Deleted nothing: no matching series has a reading in the range.")
+		return nil
+	case c.Confirm:
+		fmt.Printf("Deleted from %d series: %d numeric readings, and any strings in the range. The disk space is freed in the background.\n",
+			preview.SeriesCount, preview.NumericReadingCount)
 		return nil
 	}
 	fmt.Printf("This would permanently delete from %d series: %d numeric readings, and any strings in the range.\n",

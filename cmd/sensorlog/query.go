@@ -11,7 +11,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/prometheus/common/model"
+
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
 
@@ -65,7 +66,7 @@ type aggregateCommand struct {
 	Offset        string  `help:"Shift of the buckets from the Unix epoch."`
 	Functions     string  `default:"count,mean,min,max" help:"Any of count, sum, min, max, mean, stddev, first, last, circular_mean, time_weighted_mean, integral, coverage."`
 	GroupBy       *string `help:"Labels to combine series by, comma-separated. '' combines all."`
-	MaxGap        string  `help:"Longest interval between readings that the time-weighted functions cover."`
+	MaxGap        string  `help:"Longest time that one reading covers in the time-weighted functions."`
 	Interpolation string  `enum:"previous,linear" default:"previous" help:"Value between two readings: one of ${enum}."`
 	IntegralUnit  string  `default:"1h" help:"Time unit of integral; 1h turns kW into kWh."`
 }
@@ -75,8 +76,8 @@ func (c *aggregateCommand) Run(ctx context.Context) error {
 		"step": {c.Step}, "offset": {c.Offset}, "functions": {c.Functions},
 		"max_gap": {c.MaxGap}, "interpolation": {c.Interpolation}, "integral_unit": {c.IntegralUnit},
 	}
-	if _, isCalendarStep := query.CalendarUnits[c.Step]; isCalendarStep {
-		form.Set("time_zone", c.TimeZone)
+	if c.TimeZone != "" && !c.usesZoneForDisplayOnly() {
+		form.Set("time_zone", c.TimeZone) // The server refuses it unless the step is a calendar unit.
 	}
 	if c.GroupBy != nil {
 		form.Set("group_by", *c.GroupBy)
@@ -84,10 +85,27 @@ func (c *aggregateCommand) Run(ctx context.Context) error {
 	return c.runQuery(ctx, "aggregate", form)
 }
 
+// usesZoneForDisplayOnly reports whether a table shows the times of buckets that are the same in the zone as in UTC.
+func (c *aggregateCommand) usesZoneForDisplayOnly() bool {
+	if c.Format != "table" || c.Step == "" {
+		return c.Format == "table"
+	}
+	step, stepErr := model.ParseDuration(c.Step)
+	location, zoneErr := time.LoadLocation(c.TimeZone)
+	if stepErr != nil || zoneErr != nil || step == 0 {
+		return false
+	}
+	_, offsetSeconds := time.Now().In(location).Zone()
+	return time.Hour%time.Duration(step) == 0 && time.Duration(offsetSeconds)*time.Second%time.Duration(step) == 0
+}
+
 func (f *queryFlags) runQuery(ctx context.Context, endpoint string, form url.Values) error {
 	location, err := time.LoadLocation(f.TimeZone)
 	if err != nil {
 		return fmt.Errorf("--time-zone: %w", err)
+	}
+	if f.TimeZone != "" && f.Format != "table" && !form.Has("time_zone") {
+		return fmt.Errorf("--time-zone does not apply to --format %s, which has Unix timestamps", f.Format)
 	}
 	form["match[]"] = f.Selectors
 	for name, value := range map[string]string{

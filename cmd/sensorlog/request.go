@@ -38,7 +38,7 @@ func (f clientFlags) sendRequest(ctx context.Context, method, path string, form 
 		response, err := client.Do(request)
 		if err == nil {
 			if response.StatusCode == http.StatusOK {
-				return response.Body, nil
+				return takeDelimitedBody(response)
 			}
 			if err = readFailure(response); response.StatusCode < http.StatusInternalServerError {
 				return nil, err
@@ -50,6 +50,16 @@ func (f clientFlags) sendRequest(ctx context.Context, method, path string, form 
 		return nil, errors.New("--url is empty")
 	}
 	return nil, failures
+}
+
+// takeDelimitedBody refuses a body that ends with its connection, because a cut one would look complete.
+func takeDelimitedBody(response *http.Response) (io.ReadCloser, error) {
+	if response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0 && !response.Uncompressed {
+		response.Body.Close()
+		return nil, fmt.Errorf("%s: the response has neither a Content-Length nor chunked encoding, so its completeness is unknown; a proxy must pass on one of them",
+			response.Request.URL.Host)
+	}
+	return response.Body, nil
 }
 
 func readFailure(response *http.Response) error {

@@ -12,7 +12,7 @@ import (
 )
 
 func registerBackupRoutes(routes *routeTable, n *node.Node) {
-	routes.add("POST /api/v1/shards/{id}/backup", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "present"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters, shardCount := newReadParameters(request), n.Agent.Map().ShardCount
 		shard, err := strconv.Atoi(request.PathValue("id"))
 		if err != nil || shard < 0 || shard >= shardCount {

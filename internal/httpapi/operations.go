@@ -30,26 +30,26 @@ func registerHealthRoutes(routes *routeTable, n *node.Node) {
 // registerClusterRoutes adds the routes that show and change the cluster.
 func registerClusterRoutes(routes *routeTable, agent *metadata.Agent) {
 	// Writers use the status to send each batch to its leader.
-	routes.add("GET /api/v1/cluster", roleRead|roleWrite, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("GET /api/v1/cluster", roleRead|roleWrite, nil, func(response http.ResponseWriter, request *http.Request) {
 		writeJSON(response, http.StatusOK, agent.CollectStatus(request.Context()))
 	})
 	for action, state := range map[string]metadata.NodeState{
 		"drain": metadata.NodeDraining, "remove": metadata.NodeLeaving, "activate": metadata.NodeActive,
 	} {
-		routes.add("POST /api/v1/nodes/{name}/"+action, roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+		routes.addNative("POST /api/v1/nodes/{name}/"+action, roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 			err := agent.SetNodeState(request.Context(), request.PathValue("name"), state)
 			writeResult(response, map[string]metadata.NodeState{"state": state}, err)
 		})
 	}
-	routes.add("POST /api/v1/nodes/{name}/vouch", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/nodes/{name}/vouch", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		result, err := agent.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true")
 		writeResult(response, result, err)
 	})
-	routes.add("POST /api/v1/force-recovery", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/force-recovery", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		result, err := agent.ForceRecovery(request.Context(), request.FormValue("confirm") == "true")
 		writeResult(response, result, err)
 	})
-	routes.add("POST /api/v1/shards/{id}/verify", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/shards/{id}/verify", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 		shard, err := strconv.ParseUint(request.PathValue("id"), 10, 32)
 		if err != nil {
 			writeError(response, http.StatusBadRequest, "invalid", fmt.Sprintf("shard ID %q is not a number", request.PathValue("id")))

@@ -42,10 +42,10 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
 		"query_exemplars":  serveConstant([]string{}),
 	} {
 		handler := func(response http.ResponseWriter, request *http.Request) {
-			writer := newPrometheusWriter(response)
+			writer := newPrometheusWriter(response, request)
 			defer writer.release()
 			if err := serve(request, &prometheusParameters{newReadParameters(request)}, writer); err != nil {
-				writer.writeFailure(request.Context(), err)
+				writer.writeFailure(err)
 			}
 		}
 		routes.add("GET /api/v1/"+path, roleRead, handler)

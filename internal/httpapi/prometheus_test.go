@@ -92,7 +92,7 @@ func TestPrometheusSeriesAreStreamedUpToTheLimit(t *testing.T) {
 }
 
 func TestPrometheusPointsMatchStrconv(t *testing.T) {
-	random, writer := rand.New(rand.NewPCG(1, 0)), newPrometheusWriter(nil)
+	random, writer := rand.New(rand.NewPCG(1, 0)), newPrometheusWriter(nil, nil)
 	defer writer.release()
 	for range 200_000 {
 		millisecond := random.Int64N(2e12)>>random.IntN(40) - 1000
@@ -139,13 +139,13 @@ func TestSourceVectorEqualsEngine(t *testing.T) {
 func TestAbortedPrometheusAnswerIsLogged(t *testing.T) {
 	var logged strings.Builder
 	ctx := context.WithValue(t.Context(), http.ServerContextKey, &http.Server{ErrorLog: log.New(&logged, "", 0)})
-	writer := newPrometheusWriter(httptest.NewRecorder())
+	writer := newPrometheusWriter(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 	defer writer.release()
-	writer.sendBuffer()
+	writer.sendBuffer(false)
 	defer func() {
 		if recovered, _ := recover().(error); !errors.Is(recovered, http.ErrAbortHandler) || !strings.Contains(logged.String(), "shard 7") {
 			t.Errorf("panic = %v, log = %q; expected an abort and its cause", recovered, logged.String())
 		}
 	}()
-	writer.writeFailure(ctx, errors.New("shard 7 failed"))
+	writer.writeFailure(errors.New("shard 7 failed"))
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,8 +24,7 @@ const prometheusChunkBytes = 256 << 10
 // prometheusWriter streams a success response of the Prometheus HTTP API. The caller writes the value of "data".
 type prometheusWriter struct {
 	*jsoniter.Stream
-	response   http.ResponseWriter
-	hasStarted bool
+	answer answerStream
 	// pacer, unless nil, makes the formatting of each chunk after the first take turns with queries, until ctx ends.
 	pacer *query.OutputPacer
 	ctx   context.Context
@@ -35,13 +33,15 @@ type prometheusWriter struct {
 	prefixValue   int64
 }
 
-func newPrometheusWriter(response http.ResponseWriter) *prometheusWriter {
-	writer := &prometheusWriter{Stream: jsoniter.ConfigCompatibleWithStandardLibrary.BorrowStream(nil), response: response}
+func newPrometheusWriter(response http.ResponseWriter, request *http.Request) *prometheusWriter {
+	writer := &prometheusWriter{Stream: jsoniter.ConfigCompatibleWithStandardLibrary.BorrowStream(nil)}
+	writer.answer = answerStream{response: response, request: request, contentType: "application/json"}
 	writer.WriteRaw(`{"status":"success","data":`)
 	return writer
 }
 
 func (w *prometheusWriter) release() {
+	w.answer.discardSpool()
 	jsoniter.ConfigCompatibleWithStandardLibrary.ReturnStream(w.Stream)
 }
 
@@ -60,21 +60,15 @@ func (w *prometheusWriter) sendChunk() {
 	if w.pacer != nil {
 		w.pacer.Pause()
 	}
-	if w.sendBuffer(); w.pacer != nil && w.Error == nil {
+	w.sendBuffer(false)
+	if w.pacer != nil && w.Error == nil {
 		w.Error = w.pacer.Resume(w.ctx)
 	}
 }
 
-func (w *prometheusWriter) sendBuffer() {
-	if !w.hasStarted {
-		w.hasStarted = true
-		w.response.Header().Set("Content-Type", "application/json")
-		w.response.Header().Set("X-Content-Type-Options", "nosniff")
-	}
+func (w *prometheusWriter) sendBuffer(isLast bool) {
 	if w.Error == nil {
-		// Without deadline support, only a disconnect ends a stalled response.
-		_ = http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(clientStallTimeout))
-		_, w.Error = w.response.Write(w.Buffer())
+		w.Error = w.answer.writePiece(w.Buffer(), isLast)
 	}
 	w.SetBuffer(w.Buffer()[:0])
 }
@@ -88,10 +82,8 @@ func (w *prometheusWriter) finish(warnings, infos []string) error {
 		w.WriteRaw(`,"infos":`)
 		w.WriteVal(infos)
 	}
-	if w.WriteRaw("}"); !w.hasStarted {
-		w.response.Header().Set("Content-Length", strconv.Itoa(w.Buffered()))
-	}
-	w.sendBuffer()
+	w.WriteRaw("}")
+	w.sendBuffer(true)
 	return w.Error
 }
 
@@ -103,15 +95,13 @@ func (e *evaluationError) Unwrap() error { return e.error }
 var serviceErrors = []error{query.ErrInvalid, query.ErrLimit, query.ErrOverloaded, query.ErrUnavailable, query.ErrTimeout}
 
 // writeFailure sends an error status, or aborts the response once bytes have been sent.
-func (w *prometheusWriter) writeFailure(ctx context.Context, err error) {
-	if w.hasStarted {
-		abortResponse(ctx, err)
-	}
+func (w *prometheusWriter) writeFailure(err error) {
+	w.answer.abortIfStarted(err)
 	_, isEvaluation := errors.AsType[*evaluationError](err)
 	if isEvaluation && !slices.ContainsFunc(serviceErrors, func(kind error) bool { return errors.Is(err, kind) }) {
-		writeError(w.response, http.StatusUnprocessableEntity, "execution", err.Error())
+		writeError(w.answer.response, http.StatusUnprocessableEntity, "execution", err.Error())
 	} else {
-		writeQueryError(w.response, err)
+		writeQueryError(w.answer.response, err)
 	}
 }
 

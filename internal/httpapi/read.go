@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -15,12 +15,11 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-const (
-	// latestClockSlack is how far past the node's clock /api/v1/latest looks by default.
-	latestClockSlack = 10 * time.Minute
-	// clientStallTimeout ends a response whose client accepts no data.
-	clientStallTimeout = time.Minute
-)
+// clockSlack is how far past the node's clock a range ends that implies "until now".
+const clockSlack = 10 * time.Minute
+
+// commonReadParameters are those of every native read.
+var commonReadParameters = []string{"match[]", "start", "end", "consistency", "format", "precision", "timeout", "max_series"}
 
 // readCall is a parsed request to one of the read endpoints.
 type readCall struct {
@@ -31,22 +30,33 @@ type readCall struct {
 }
 
 func registerReadRoutes(routes *routeTable, service *query.Service) {
-	for path, prepare := range map[string]func(*query.Service, *readParameters, *readCall){
-		"/api/v1/readings": prepareReadings, "/api/v1/latest": prepareLatest,
-		"/api/v1/aggregate": prepareAggregate, "/api/v1/gaps": prepareGaps,
+	for _, endpoint := range []struct {
+		path           string
+		prepare        func(*query.Service, *readParameters, *readCall)
+		parameterNames []string
+	}{
+		{"/api/v1/readings", prepareReadings, nil},
+		{"/api/v1/latest", prepareLatest, []string{"silent_for"}},
+		{"/api/v1/gaps", prepareGaps, []string{"max_gap"}},
+		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
 	} {
 		handler := func(response http.ResponseWriter, request *http.Request) {
 			parameters := newReadParameters(request)
 			call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
+			if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
+				call.request.Range.Max = parameters.now.Add(clockSlack).UnixNano() - 1
+			}
 			outputFormat := parameters.parseFormat()
-			if prepare(service, parameters, call); parameters.err != nil {
+			endpoint.prepare(service, parameters, call)
+			if parameters.err != nil {
 				writeQueryError(response, parameters.err)
 				return
 			}
-			serveRead(request.Context(), response, service, call, outputFormat)
+			serveRead(response, request, service, call, outputFormat)
 		}
-		routes.add("GET "+path, roleRead, handler)
-		routes.add("POST "+path, roleRead, handler)
+		names := slices.Concat(commonReadParameters, endpoint.parameterNames)
+		routes.addNative("GET "+endpoint.path, roleRead, names, handler)
+		routes.addNative("POST "+endpoint.path, roleRead, names, handler)
 	}
 }
 
@@ -59,7 +69,7 @@ func prepareReadings(service *query.Service, _ *readParameters, call *readCall) 
 func prepareLatest(service *query.Service, parameters *readParameters, call *readCall) {
 	reference := call.request.Range.Max
 	if parameters.get("end") == "" {
-		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(latestClockSlack).UnixNano()-1
+		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(clockSlack).UnixNano()-1
 	}
 	silence := parameters.parseDuration("silent_for")
 	call.run = func(ctx context.Context, writer format.Writer) error {
@@ -116,39 +126,18 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 }
 
 // serveRead sends a complete result, an error status, or, once bytes have been sent, an aborted response.
-func serveRead(ctx context.Context, response http.ResponseWriter, service *query.Service, call *readCall, outputFormat format.Format) {
-	controller, hasStarted := http.NewResponseController(response), false
-	sink := func(data []byte, isLast bool) error {
-		if !hasStarted {
-			hasStarted = true
-			response.Header().Set("Content-Type", outputFormat.ContentType)
-			response.Header().Set("X-Content-Type-Options", "nosniff")
-			if isLast {
-				response.Header().Set("Content-Length", strconv.Itoa(len(data)))
-			}
-		}
-		// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
-		_ = controller.SetWriteDeadline(time.Now().Add(clientStallTimeout))
-		_, err := response.Write(data)
-		return err
+func serveRead(response http.ResponseWriter, request *http.Request, service *query.Service, call *readCall, outputFormat format.Format) {
+	answer := &answerStream{response: response, request: request, contentType: outputFormat.ContentType}
+	defer answer.discardSpool()
+	err := call.writeResult(request.Context(), service, outputFormat, answer.writePiece)
+	if errors.Is(err, format.ErrUnknownLabel) && !answer.hasStarted {
+		answer.discardSpool()
+		err = call.writeResult(request.Context(), service, outputFormat, answer.writePiece)
 	}
-	err := call.writeResult(ctx, service, outputFormat, sink)
-	if errors.Is(err, format.ErrUnknownLabel) && !hasStarted {
-		err = call.writeResult(ctx, service, outputFormat, sink)
-	}
-	if err != nil && hasStarted {
-		abortResponse(ctx, err)
-	} else if err != nil {
+	if err != nil {
+		answer.abortIfStarted(err)
 		writeQueryError(response, err)
 	}
-}
-
-// abortResponse does not return. The client sees only a closed connection, so the log is the only record of the cause.
-func abortResponse(ctx context.Context, cause error) {
-	if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.ErrorLog != nil && ctx.Err() == nil {
-		server.ErrorLog.Printf("query aborted after its response had started: %v", cause)
-	}
-	panic(http.ErrAbortHandler)
 }
 
 func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {

@@ -192,6 +192,13 @@ func (p *readParameters) parseAggregation() query.Aggregation {
 	if len(aggregation.Functions) == 0 {
 		aggregation.Functions = []query.Function{query.FunctionCount, query.FunctionMean, query.FunctionMin, query.FunctionMax}
 	}
+	// A parameter with its default value changes nothing, whether it applies or not.
+	if !slices.ContainsFunc(aggregation.Functions, query.Function.IsTimeWeighted) && (aggregation.MaxGap != 0 || aggregation.Linear) {
+		p.fail("max_gap and interpolation apply only to the functions time_weighted_mean, integral and coverage")
+	}
+	if !slices.Contains(aggregation.Functions, query.FunctionIntegral) && cmp.Or(aggregation.IntegralUnit, time.Hour) != time.Hour {
+		p.fail("integral_unit applies only to the function integral")
+	}
 	if p.form.Has("group_by") {
 		aggregation.Grouping = &query.Grouping{Labels: p.parseList("group_by")}
 	}

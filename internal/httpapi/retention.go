@@ -1,21 +1,24 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/retention"
 )
 
-var confirmations = map[string]bool{"": false, "false": false, "true": true}
+// deletionCountTimeout bounds how long a confirmed deletion waits for the count of what it removes.
+const deletionCountTimeout = 10 * time.Second
 
 func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
-	routes.add("GET /api/v1/retention", roleRead, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("GET /api/v1/retention", roleRead, nil, func(response http.ResponseWriter, request *http.Request) {
 		writeJSON(response, http.StatusOK, service.Describe(request.Context()))
 	})
-	routes.add("POST /api/v1/retention", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/retention", roleAdmin, []string{"readings", "rollups", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
-		isConfirmed := parameters.parseConfirmation("readings", "rollups")
+		isConfirmed := parameters.parseConfirmation()
 		readings, rollups := parameters.parsePeriod("readings"), parameters.parsePeriod("rollups")
 		if parameters.err != nil {
 			writeQueryError(response, parameters.err)
@@ -24,21 +27,15 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
 		status, err := service.Update(request.Context(), readings, rollups, isConfirmed)
 		writeResult(response, status, err)
 	})
-	routes.add("POST /api/v1/delete", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
-		isConfirmed := parameters.parseConfirmation("match[]", "start", "end")
+		isConfirmed := parameters.parseConfirmation()
 		deletion := retention.Deletion{Selectors: parameters.form["match[]"], Range: parameters.parseRequest().Range}
-		var result struct {
-			*retention.Preview
-			Applied bool `json:"applied"`
+		if parameters.err != nil {
+			writeQueryError(response, parameters.err)
+			return
 		}
-		err := parameters.err
-		if err == nil && isConfirmed {
-			result.Applied, err = true, service.Delete(deletion)
-		} else if err == nil {
-			result.Preview = &retention.Preview{}
-			*result.Preview, err = service.PreviewDeletion(request.Context(), deletion)
-		}
+		result, err := runDeletion(request.Context(), service, deletion, isConfirmed)
 		if err != nil {
 			writeQueryError(response, err)
 			return
@@ -47,20 +44,41 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
 	})
 }
 
-// parseConfirmation returns the parameter confirm. It refuses unknown, empty and
-// repeated parameters, because ignoring one could remove more data than was meant.
-func (p *readParameters) parseConfirmation(otherNames ...string) bool {
+// deletionResult has the counts of the data that matched just before the deletion.
+type deletionResult struct {
+	*retention.Preview
+	Applied bool   `json:"applied"`
+	Warning string `json:"warning,omitempty"` // Why there are no counts.
+}
+
+// runDeletion applies a confirmed deletion even if counting fails: it may be what relieves an overloaded cluster.
+func runDeletion(ctx context.Context, service *retention.Service, deletion retention.Deletion, isConfirmed bool) (deletionResult, error) {
+	if !isConfirmed {
+		preview, err := service.PreviewDeletion(ctx, deletion)
+		return deletionResult{Preview: &preview}, err
+	}
+	countContext, cancel := context.WithTimeout(ctx, deletionCountTimeout)
+	defer cancel()
+	preview, err := service.PreviewDeletion(countContext, deletion)
+	if ctx.Err() != nil { // A client that has left must not lose what it writes next.
+		return deletionResult{}, ctx.Err()
+	}
+	result := deletionResult{Preview: &preview, Applied: true}
+	if err != nil {
+		result = deletionResult{Applied: true, Warning: "the deleted data could not be counted: " + err.Error()}
+	}
+	return result, service.Delete(deletion)
+}
+
+// parseConfirmation returns the parameter confirm. It refuses empty parameters,
+// because ignoring one could remove more data than was meant.
+func (p *readParameters) parseConfirmation() bool {
 	for name, values := range p.form {
-		switch {
-		case name != "confirm" && !slices.Contains(otherNames, name):
-			p.fail("parameter %.50q is unknown, expected confirm or one of %q", name, otherNames)
-		case slices.Contains(values, ""):
+		if slices.Contains(values, "") {
 			p.fail("%s is empty, expected a value or no such parameter", name)
-		case len(values) > 1 && name != "match[]":
-			p.fail("%s occurs %d times, expected once", name, len(values))
 		}
 	}
-	return parseChoice(p, "confirm", confirmations, "true or false")
+	return p.get("confirm") == "true"
 }
 
 // parsePeriod returns nil if the parameter is missing.

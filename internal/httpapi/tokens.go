@@ -17,11 +17,11 @@ import (
 const defaultOverlap = "1d"
 
 func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
-	routes.add("GET /api/v1/tokens", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("GET /api/v1/tokens", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 		list, err := tokens.List(request.Context())
 		writeResult(response, map[string]any{"tokens": list}, err)
 	})
-	routes.add("POST /api/v1/tokens", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/tokens", roleAdmin, []string{"roles", "description"}, func(response http.ResponseWriter, request *http.Request) {
 		var roles security.Roles
 		if err := roles.UnmarshalText([]byte(request.FormValue("roles"))); err != nil {
 			writeError(response, http.StatusBadRequest, "invalid", err.Error())
@@ -36,7 +36,7 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 		issued, err := tokens.Create(request.Context(), roles, description)
 		writeResult(response, issued, err)
 	})
-	routes.add("POST /api/v1/tokens/{id}/rotate", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/tokens/{id}/rotate", roleAdmin, []string{"overlap"}, func(response http.ResponseWriter, request *http.Request) {
 		overlap, err := model.ParseDuration(cmp.Or(request.FormValue("overlap"), defaultOverlap))
 		if err != nil {
 			writeError(response, http.StatusBadRequest, "invalid", fmt.Sprintf("overlap is %.32q, expected a duration such as 30m or 7d", request.FormValue("overlap")))
@@ -45,7 +45,7 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 		issued, err := tokens.Rotate(request.Context(), request.PathValue("id"), time.Duration(overlap))
 		writeResult(response, issued, err)
 	})
-	routes.add("DELETE /api/v1/tokens/{id}", roleAdmin, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("DELETE /api/v1/tokens/{id}", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 		writeResult(response, struct{}{}, tokens.Revoke(request.Context(), request.PathValue("id")))
 	})
 }

@@ -35,7 +35,7 @@ func TestDeletionSurvivesCatchUpAndFreesDisk(t *testing.T) {
 		t.Fatalf("%d readings remain after unconfirmed and invalid deletions, expected all", actual)
 	}
 
-	requireOutput(t, node, "Deleted", append(arguments, "--confirm")...)
+	requireOutput(t, node, fmt.Sprintf("Deleted from %d series: %d numeric readings", turbineCount, 5*turbineCount*readingsPerDay), append(arguments, "--confirm")...)
 	requireWrite(t, cluster, node, apiclient.WriteRequest{Body: buildLine("power", 7, 4)})
 	requireWrite(t, cluster, node, buildDay("power", 3)) // A retry must not bring deleted readings back.
 	requireWrite(t, cluster, node, buildDay("filler", 1))

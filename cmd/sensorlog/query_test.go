@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func runQueryCommand(t *testing.T, serverURL, arguments string) error {
+	t.Helper()
+	parsed, err := newParser(kong.BindTo(t.Context(), (*context.Context)(nil))).Parse(append(strings.Fields(arguments), "--url", serverURL))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed.Run()
+}
+
+func TestTimeZoneIsAppliedOrRefused(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		http.Error(response, "zone="+request.FormValue("time_zone")+".", http.StatusBadRequest)
+	}))
+	defer server.Close()
+	for arguments, expected := range map[string]string{
+		"aggregate power --step 1d --time-zone Europe/Paris":               "zone=Europe/Paris.",
+		"aggregate power --step day --time-zone Europe/Paris":              "zone=Europe/Paris.",
+		"aggregate power --step 1h --time-zone Asia/Kolkata":               "zone=Asia/Kolkata.",
+		"aggregate power --step 10m --time-zone Europe/Paris --format csv": "zone=Europe/Paris.",
+		"aggregate power --step 10m --time-zone Europe/Paris":              "zone=.",
+		"readings power --time-zone Europe/Paris":                          "zone=.",
+		"readings power --time-zone Europe/Paris --format csv":             "does not apply",
+	} {
+		if err := runQueryCommand(t, server.URL, "query "+arguments); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%s: error %v, expected %q", arguments, err, expected)
+		}
+	}
+}
+
+func TestExportRefusesBodyWithoutEndMarker(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Transfer-Encoding", "identity")
+		fmt.Fprintln(response, "timestamp,value,type")
+	}))
+	defer server.Close()
+	if err := runQueryCommand(t, server.URL, "export power"); !strings.Contains(fmt.Sprint(err), "completeness is unknown") {
+		t.Errorf("error %v, expected a refusal", err)
+	}
+}

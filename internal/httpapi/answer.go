@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/query"
+)
+
+const (
+	// clientStallTimeout ends a response whose client accepts no data.
+	clientStallTimeout = time.Minute
+	// maxSpooledBytes bounds the temporary files of all answers over HTTP/1.0.
+	maxSpooledBytes = 4 << 30
+	spoolCopyBytes  = 256 << 10
+)
+
+// totalSpooledBytes is the size of the process's spool files.
+var totalSpooledBytes atomic.Int64
+
+// answerStream sends the body of a successful read in pieces, such that no client can take a part for the whole.
+//
+// From HTTP/1.1 on, a body has an end marker. In HTTP/1.0, which nginx speaks to its upstream by default, the
+// end of a body without a Content-Length looks like the death of the node. So there it is spooled to a file first.
+type answerStream struct {
+	response    http.ResponseWriter
+	request     *http.Request
+	contentType string
+	hasStarted  bool // The status has been sent.
+
+	spool        *os.File // Unlinked.
+	spooledBytes int64
+}
+
+// writePiece implements format.Sink.
+func (a *answerStream) writePiece(data []byte, isLast bool) error {
+	if isLast && !a.hasStarted && a.spool == nil {
+		a.response.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	} else if !a.request.ProtoAtLeast(1, 1) {
+		return a.spoolPiece(data, isLast)
+	}
+	_, err := a.Write(data)
+	return err
+}
+
+// Write sends data to the client.
+func (a *answerStream) Write(data []byte) (int, error) {
+	if !a.hasStarted {
+		a.hasStarted = true
+		a.response.Header().Set("Content-Type", a.contentType)
+		a.response.Header().Set("X-Content-Type-Options", "nosniff")
+	}
+	// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
+	_ = http.NewResponseController(a.response).SetWriteDeadline(time.Now().Add(clientStallTimeout))
+	return a.response.Write(data)
+}
+
+func (a *answerStream) spoolPiece(data []byte, isLast bool) error {
+	const remedy = "use HTTP/1.1, in nginx with proxy_http_version 1.1"
+	a.spooledBytes += int64(len(data))
+	if totalSpooledBytes.Add(int64(len(data))) > maxSpooledBytes {
+		return fmt.Errorf("%w: answers over HTTP/1.0 exceed the limit of %d bytes per node; %s", query.ErrLimit, int64(maxSpooledBytes), remedy)
+	}
+	if err := a.appendToSpool(data); err != nil {
+		return fmt.Errorf("buffering an answer over HTTP/1.0: %w; %s", err, remedy)
+	}
+	if !isLast {
+		return nil
+	}
+	a.response.Header().Set("Content-Length", strconv.FormatInt(a.spooledBytes, 10))
+	_, err := io.CopyBuffer(a, io.NewSectionReader(a.spool, 0, a.spooledBytes), make([]byte, spoolCopyBytes))
+	return err
+}
+
+func (a *answerStream) appendToSpool(data []byte) (err error) {
+	if a.spool == nil {
+		a.spool, err = os.CreateTemp("", "sensorlog-answer-")
+		if err != nil {
+			return err
+		}
+		if err = os.Remove(a.spool.Name()); err != nil {
+			return err
+		}
+	}
+	_, err = a.spool.Write(data)
+	return err
+}
+
+// discardSpool drops the pieces that have not been sent.
+func (a *answerStream) discardSpool() {
+	if a.spool != nil {
+		a.spool.Close()
+		a.spool = nil
+	}
+	if a.spooledBytes > 0 {
+		totalSpooledBytes.Add(-a.spooledBytes)
+		a.spooledBytes = 0
+	}
+}
+
+// abortIfStarted does not return once the status has been sent. The client sees only a closed
+// connection, so the log is the only record of the cause.
+func (a *answerStream) abortIfStarted(cause error) {
+	if !a.hasStarted {
+		return
+	}
+	ctx := a.request.Context()
+	server, ok := ctx.Value(http.ServerContextKey).(*http.Server)
+	if ok && server.ErrorLog != nil && ctx.Err() == nil {
+		server.ErrorLog.Printf("query aborted after its response had started: %v", cause)
+	}
+	panic(http.ErrAbortHandler)
+}
