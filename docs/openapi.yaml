@@ -173,7 +173,7 @@ paths:
       - {name: time_zone, in: query, schema: {type: string}, description: "IANA zone of a calendar step"}
       - {name: functions, in: query, schema: {type: string}, description: "Comma-separated: count, sum, min, max, mean, stddev, first, last, circular_mean, coverage, integral, time_weighted_mean"}
       - {name: group_by, in: query, schema: {type: string}, description: "Comma-separated labels to combine series by. Empty: combine all"}
-      - {name: max_gap, in: query, schema: {type: string}, description: "Longest interval that the time-weighted functions cover"}
+      - {name: max_gap, in: query, schema: {type: string}, description: "Longest time that one reading covers in the time-weighted functions"}
       - {name: interpolation, in: query, schema: {type: string, enum: [previous, linear]}, description: "The value between two readings"}
       - {name: integral_unit, in: query, schema: {type: string}, description: "Time unit of integral. Default: 1h"}
     get:
@@ -389,7 +389,7 @@ paths:
       summary: Delete readings, or preview that
       x-roles: [admin]
       responses:
-        "200": {description: The preview or that the deletion was applied, content: {application/json: {}}}
+        "200": {description: "The counts of the matching data, and whether the deletion was applied", content: {application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/shards/{id}/backup:
     parameters:
@@ -601,7 +601,7 @@ components:
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy]}, description: "Compression of the body"}
     match: {name: "match[]", in: query, required: true, schema: {type: array, items: {type: string}}, description: "Prometheus selectors; their union applies"}
     optionalMatch: {name: "match[]", in: query, schema: {type: array, items: {type: string}}, description: "Prometheus selectors. Default: all series"}
-    start: {name: start, in: query, schema: {type: string}, description: "RFC 3339, Unix seconds, now or now-1h. Default: unbounded"}
+    start: {name: start, in: query, schema: {type: string}, description: "RFC 3339, Unix seconds, now or now-1h. Default: unbounded. In a read, a relative start makes end default to now plus 10 minutes"}
     end: {name: end, in: query, schema: {type: string}, description: "Exclusive; the same forms as start"}
     consistency: {name: consistency, in: query, schema: {type: string, enum: [leader, follower], default: leader}, description: "leader is linearizable on each shard; follower may be stale"}
     format: {name: format, in: query, schema: {type: string, enum: [json, csv, line, parquet], default: json}, description: "Format of the response"}
