@@ -122,7 +122,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 	}
 	peerTLS, httpTLS, tlsErr := c.loadTLSConfigs()
 	node.ConfigureProcessors()
-	memoryBytes, memoryErr := node.ConfigureMemory(int64(c.MemoryLimit))
+	budget, memoryErr := node.ConfigureMemory(int64(c.MemoryLimit))
 	hostName, hostErr := os.Hostname()
 	catchUp := replica.CatchUpAuto
 	if c.CatchUp == "entries" {
@@ -133,7 +133,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		PeerAddress: c.PeerAddress, AdvertisedPeerAddress: c.AdvertisePeerAddress, Seeds: c.Seeds,
 		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress, PeerTLS: peerTLS, HTTPTLS: httpTLS,
 		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay, Restore: c.restore,
-		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, MemoryBytes: memoryBytes,
+		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, Memory: budget,
 		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Name),
 	}, errors.Join(tlsErr, memoryErr, hostErr)

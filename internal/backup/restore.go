@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -57,7 +58,7 @@ func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[
 // installSegment reads the file twice, because a download needs the hash of the changed file in advance.
 func (d Directory) installSegment(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment, last store.Position) error {
 	info := segment.Info{Header: segment.Header{First: listed.First, Last: last}}
-	original := segment.NewFile(segment.NewCache(chunkBytes, 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
+	original := segment.NewFile(segment.NewCache(memory.NewBudget(chunkBytes), 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
 	keptBytes, tail, err := original.ReplacePosition(last)
 	if original.Close(); err != nil {
 		return err

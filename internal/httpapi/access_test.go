@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/security"
 )
@@ -25,7 +26,7 @@ func startSingleNode(t testing.TB) *node.Node {
 	reservation.Close()
 	n, err := node.Open(node.Config{
 		Name: "n1", DataDirectory: t.TempDir(), WitnessDirectory: t.TempDir(), PeerAddress: address, HTTPAddress: "127.0.0.1:1",
-		Seeds: []string{address}, ShardCount: 1, SeriesLimitPerShard: 1000, MemoryBytes: 256 << 20, Logger: slog.New(slog.DiscardHandler),
+		Seeds: []string{address}, ShardCount: 1, SeriesLimitPerShard: 1000, Memory: memory.NewBudget(256 << 20), Logger: slog.New(slog.DiscardHandler),
 	})
 	if err == nil {
 		err = n.Start(t.Context())

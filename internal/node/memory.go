@@ -1,10 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 const (
@@ -25,30 +29,49 @@ const (
 var ballast []byte //nolint:unused // Only the garbage collector reads it.
 
 // ConfigureMemory sets the garbage collector's targets for the process, unless
-// GOMEMLIMIT or GOGC do. limitBytes zero selects the default. It returns the value for Config.MemoryBytes.
-func ConfigureMemory(limitBytes int64) (int64, error) {
-	budgetBytes := limitBytes
-	if limitBytes == 0 {
-		defaultBytes, err := FindDefaultMemoryLimit()
-		if err != nil {
-			return 0, err
-		}
-		limitBytes, budgetBytes = defaultBytes, min(defaultBytes, MaxDefaultBudgetBytes)
+// GOMEMLIMIT or GOGC do. limitBytes zero selects the default. It returns the value for Config.Memory.
+func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
+	machineBytes, err := readMachineMemory()
+	bufferBytes := limitBytes
+	switch {
+	case limitBytes == 0 && err != nil:
+		return nil, err
+	case limitBytes == 0:
+		limitBytes = computeDefaultLimit(machineBytes)
+		bufferBytes = min(limitBytes, MaxDefaultBudgetBytes)
+	case err == nil && uint64(limitBytes) > machineBytes:
+		return nil, fmt.Errorf("--memory-limit is %s, expected at most the %s of this machine or cgroup",
+			humanize.IBytes(uint64(limitBytes)), humanize.IBytes(machineBytes))
 	}
-	prefault := adviseHugePages(budgetBytes)
+	ballastBytes := bufferBytes / 16
+	prefault := adviseHugePages(bufferBytes - ballastBytes) // The kernel refuses one mapping of all its memory.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
-		ballast = make([]byte, budgetBytes/16)
+		ballast = make([]byte, ballastBytes)
 	}
 	go prefault() // After the ballast, which must not count as growth.
-	return budgetBytes, nil
+	return memory.NewBudgetWithBuffers(limitBytes, bufferBytes), nil
 }
 
 // FindDefaultMemoryLimit returns a share of the cgroup's memory, or else of the machine's.
 func FindDefaultMemoryLimit() (int64, error) {
-	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return max(MinMemoryLimit, int64(float64(totalBytes)*defaultMemoryShare)), err
+	machineBytes, err := readMachineMemory()
+	return computeDefaultLimit(machineBytes), err
+}
+
+func computeDefaultLimit(machineBytes uint64) int64 {
+	return max(MinMemoryLimit, int64(float64(machineBytes)*defaultMemoryShare))
+}
+
+// readMachineMemory returns the machine's memory, or the cgroup's limit if that is lower.
+func readMachineMemory() (uint64, error) {
+	machineBytes, err := memlimit.FromSystem()
+	cgroupBytes, cgroupErr := memlimit.FromCgroup()
+	if cgroupErr == nil && (err != nil || cgroupBytes < machineBytes) {
+		return cgroupBytes, nil
+	}
+	return machineBytes, err
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -27,13 +28,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/wal"
-)
-
-// Percentages of Config.MemoryBytes. The remainder is the garbage collector's headroom.
-const (
-	replicaMemoryPercent = 45
-	ingestMemoryPercent  = 15
-	queryMemoryPercent   = 10
 )
 
 // Config configures a Node. docs/operations.md describes the corresponding flags.
@@ -58,7 +52,7 @@ type Config struct {
 	TransferBytesPerSecond int64
 	MaxBatchDelay          time.Duration
 	SeriesLimitPerShard    int
-	MemoryBytes            int64
+	Memory                 *memory.Budget
 	Logger                 *slog.Logger
 }
 
@@ -122,7 +116,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.Tokens = security.NewTokenStore(n.Agent, config.PeerTLS != nil)
 	n.registerCertificateMetrics()
-	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Registry.MustRegister(config.Memory, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return n, nil
 }
 
@@ -159,7 +153,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
-		MemoryBytes: config.MemoryBytes * replicaMemoryPercent / 100, Logger: config.Logger, Registerer: n.Registry,
+		Memory: config.Memory, Logger: config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {
 		return err
@@ -167,13 +161,13 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Agent.Attach(n.Engine)
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
-		MemoryBytes: config.MemoryBytes * ingestMemoryPercent / 100, Registerer: n.Registry,
+		MemoryBytes: config.Memory.LimitBytes(memory.Writes), Registerer: n.Registry,
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Node: id, Engine: n.Engine, Transport: n.transport,
-		Placement:   func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) },
-		MemoryBytes: config.MemoryBytes * queryMemoryPercent / 100, Registerer: n.Registry,
+		Placement: func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) },
+		Memory:    config.Memory, Registerer: n.Registry,
 	})
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 )
 
@@ -60,7 +61,7 @@ func TestRecordsAreReplicatedAndSaved(t *testing.T) {
 	for index, seed := range seeds {
 		configs = append(configs, Config{
 			Name: fmt.Sprint("n", index), DataDirectory: t.TempDir(), WitnessDirectory: t.TempDir(), PeerAddress: seed, HTTPAddress: seed,
-			Seeds: seeds, ShardCount: 2, HealDelay: time.Hour, MemoryBytes: MinMemoryLimit, Logger: slog.New(slog.DiscardHandler),
+			Seeds: seeds, ShardCount: 2, HealDelay: time.Hour, Memory: memory.NewBudget(MinMemoryLimit), Logger: slog.New(slog.DiscardHandler),
 		})
 	}
 	nodes, stop := startNodes(t, configs)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -20,7 +21,7 @@ func TestWritesThatShareEntriesKeepTheirOwnOutcomes(t *testing.T) {
 	address := fmt.Sprintf("127.%d.%d.1:17100", 1+rand.IntN(254), rand.IntN(256))
 	nodes, _ := startNodes(t, []Config{{
 		Name: "n0", DataDirectory: t.TempDir(), WitnessDirectory: t.TempDir(), PeerAddress: address, HTTPAddress: address, Seeds: []string{address},
-		ShardCount: 1, HealDelay: time.Hour, MemoryBytes: MinMemoryLimit, MaxBatchDelay: 25 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+		ShardCount: 1, HealDelay: time.Hour, Memory: memory.NewBudget(MinMemoryLimit), MaxBatchDelay: 25 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 	}})
 	engine := nodes[0].Engine
 	write := func(command []byte) replica.Part {

@@ -10,7 +10,7 @@ func (s *Service) ExhaustLargeQueries() { s.largeQueryCount.Add(maxLargeQueries)
 
 // CountResources returns zeros while no query runs.
 func (s *Service) CountResources() [4]int64 {
-	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), s.scheduler.slots.countHeld() + s.scheduler.shortSlots.countHeld() + s.scheduler.heavySlots.countHeld(), s.memory.usedBytes.Load()}
+	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), s.scheduler.slots.countHeld() + s.scheduler.shortSlots.countHeld() + s.scheduler.heavySlots.countHeld(), s.memory.readUsedBytes()}
 }
 
 const PinCheckInterval = pinCheckInterval

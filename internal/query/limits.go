@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 const (
@@ -31,8 +33,16 @@ func admitQuery(count *atomic.Int64, limit int64, description string) error {
 
 // memoryBudget bounds what a node's queries retain: groups and label sets. Streaming buffers have fixed sizes.
 type memoryBudget struct {
+	node       *memory.Budget
 	limitBytes int64
-	usedBytes  atomic.Int64
+}
+
+func (b *memoryBudget) readUsedBytes() int64 { return b.node.UsedBytes(memory.Queries) }
+
+// addBytes records growth or shrinkage, and returns the used bytes.
+func (b *memoryBudget) addBytes(growthBytes int64) int64 {
+	b.node.ForceCharge(memory.Queries, growthBytes)
+	return b.readUsedBytes()
 }
 
 // reservation is one query's share of a memoryBudget, at most half of it.
@@ -50,7 +60,7 @@ func (r *reservation) grow(bytes int) error {
 		return nil
 	}
 	r.bytes += int64(bytes)
-	switch usedBytes, limitBytes := r.budget.usedBytes.Add(int64(bytes)), r.budget.limitBytes; {
+	switch usedBytes, limitBytes := r.budget.addBytes(int64(bytes)), r.budget.limitBytes; {
 	case r.bytes <= unreservedBytes:
 		return nil
 	case r.bytes > limitBytes/2:
@@ -63,7 +73,7 @@ func (r *reservation) grow(bytes int) error {
 }
 
 func (r *reservation) release() {
-	r.budget.usedBytes.Add(-r.bytes)
+	r.budget.node.Release(memory.Queries, r.bytes)
 	r.bytes = 0
 }
 

@@ -37,7 +37,7 @@ func (s *Service) exchangePins(released, acquired []store.FlushedMemtable) int64
 			addedBytes -= table.SizeBytes
 		}
 	}
-	return s.memory.usedBytes.Add(addedBytes)
+	return s.memory.addBytes(addedBytes)
 }
 
 // pinWatch is the state of an execution's periodic checkPins.

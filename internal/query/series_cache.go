@@ -62,7 +62,7 @@ func (a *aggregator) recordBuckets(buckets []Bucket) error {
 func (a *aggregator) processThroughCache(selection catalog.Selection, compute func(catalog.Selection) error, send func([]Bucket) error) error {
 	count, memory := a.cacheableBuckets*int64(len(selection.Fields)), &a.service.memory
 	if count == 0 || count > maxCachedBuckets || a.seriesCount > largeSeriesCount ||
-		memory.usedBytes.Load()+count*maxRecordBytes > memory.limitBytes/2 { // Streaming needs no memory, and so cannot be refused.
+		memory.readUsedBytes()+count*maxRecordBytes > memory.limitBytes/2 { // Streaming needs no memory, and so cannot be refused.
 		return compute(selection)
 	}
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range, series: seriesRecords{}}

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -47,10 +48,9 @@ type Config struct {
 	Transport  Transport
 	// Placement returns the nodes that hold a replica of shard.
 	Placement func(shard topology.ShardID) []topology.NodeID
-	// MemoryBytes bounds the groups and label sets that all queries retain. One query may use half.
-	// Cached results take another quarter of it, and cached selections a sixteenth.
-	MemoryBytes int64
-	Registerer  prometheus.Registerer // May be nil.
+	// Memory is the node's budget. One query may use half of the class memory.Queries.
+	Memory     *memory.Budget
+	Registerer prometheus.Registerer // May be nil.
 }
 
 // Service runs queries. It is safe for concurrent use.
@@ -72,9 +72,9 @@ type Service struct {
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
-	s := &Service{config: config, retryTimeout: defaultRetryTimeout, scheduler: newScheduler(), memory: memoryBudget{limitBytes: config.MemoryBytes}}
-	s.results.capacityBytes = config.MemoryBytes / resultCacheDivisor
-	s.selections.capacityBytes = config.MemoryBytes / selectionCacheDivisor
+	s := &Service{config: config, retryTimeout: defaultRetryTimeout, scheduler: newScheduler(), memory: memoryBudget{config.Memory, config.Memory.LimitBytes(memory.Queries)}}
+	s.results.capacityBytes = s.memory.limitBytes / resultCacheDivisor
+	s.selections.capacityBytes = s.memory.limitBytes / selectionCacheDivisor
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",
@@ -89,7 +89,7 @@ func NewService(config Config) *Service {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
 		func() float64 { return float64(s.queryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups, label sets and the flushed memtables that queries still read."},
-		func() float64 { return float64(s.memory.usedBytes.Load()) })
+		func() float64 { return float64(s.memory.readUsedBytes()) })
 	config.Transport.HandleExchange(peerPath, s.servePeer)
 	return s
 }
@@ -159,14 +159,14 @@ func (s *Service) LabelValues(ctx context.Context, request Request, name string)
 
 func (s *Service) collectTexts(ctx context.Context, p *plan) ([]string, error) {
 	const entryBytes = 64
-	texts, memory := map[string]struct{}{}, reservation{budget: &s.memory}
-	defer memory.release()
+	texts, reserved := map[string]struct{}{}, reservation{budget: &s.memory}
+	defer reserved.release()
 	err := s.run(ctx, p, &pageDecoder{visitText: func(text []byte) error {
 		if _, isKnown := texts[string(text)]; isKnown {
 			return nil
 		}
 		texts[string(text)] = struct{}{}
-		return memory.grow(len(text) + entryBytes)
+		return reserved.grow(len(text) + entryBytes)
 	}}, nil)
 	if err != nil {
 		return nil, err

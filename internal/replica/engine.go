@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -44,9 +45,8 @@ type Config struct {
 	ReadPlacement       func(ctx context.Context, isForMetadata bool) (PlacementLookup, error)
 	CatchUp             CatchUp
 	EntryRetentionBytes int64
-	// MemoryBytes is divided between memtables (four fifths) and the block cache.
-	MemoryBytes int64
-	SealBytes   int64
+	Memory              *memory.Budget
+	SealBytes           int64
 	// TransferBytesPerSecond defaults to 256 MiB.
 	TransferBytesPerSecond int64
 	SeriesLimitPerShard    int
@@ -68,6 +68,7 @@ type Engine struct {
 	jobs          sync.WaitGroup
 	stopped       chan struct{}
 
+	memtableMemory    memory.Reservation // Guarded by mutex.
 	pendingWriteBytes atomic.Int64
 	readBackoff       nodeBackoff
 
@@ -86,7 +87,7 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		shared:    store.NewShared(store.SharedOptions{CacheBytes: config.MemoryBytes / 5, Now: time.Now, Logger: config.Logger, Format: config.Format}),
+		shared:    store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format}),
 		transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	alarm, err := newAlarm()
@@ -95,10 +96,11 @@ func Start(config Config) (*Engine, error) {
 	}
 	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), alarm: alarm}
 	e.ticks.due = TickInterval
+	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)
 	if config.TransferBytesPerSecond == 0 {
 		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
 	}
-	memoryBytes := config.MemoryBytes * 4 / 5
+	memoryBytes := config.Memory.LimitBytes(memory.Memtables)
 	walFileBytes := min(max(min(memoryBytes, maxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
 	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
 	host, err := OpenHost(HostOptions{
@@ -136,6 +138,7 @@ func (e *Engine) update(input func()) bool {
 	e.host.Advance()
 	e.emitOutputs()
 	e.reportFinishedWrites()
+	e.memtableMemory.Resize(e.host.maintenance.usedBytes)
 	return true
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -105,7 +106,7 @@ func writeTestSegmentWith(t testing.TB, writer *Writer, sourceCount, batchCount 
 func openTestSegment(t testing.TB, encoded []byte) (file *File, err error) {
 	fileSystem := memfs.New()
 	requireNoError(t, vfs.WriteFileAtomically(fileSystem, testPath, encoded))
-	file = NewFile(NewCache(0, 1), fileSystem, testPath, int64(len(encoded)), Info{Header: testHeader})
+	file = NewFile(NewCache(memory.NewBudget(0), 1), fileSystem, testPath, int64(len(encoded)), Info{Header: testHeader})
 	info, err := file.ReadInfo()
 	if err == nil {
 		file.Info = info

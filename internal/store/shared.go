@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -15,7 +16,8 @@ import (
 
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
-	CacheBytes   int64            // 40% for index pages and recent columns, 60% for windows. Default 64 MiB.
+	Memory       *memory.Budget   // The node's budget. Default: one of its own, with CacheBytes for caches.
+	CacheBytes   int64            // Used only without Memory. Default 64 MiB.
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
 	Logger       *slog.Logger     // Default: none.
@@ -94,11 +96,14 @@ func NewShared(options SharedOptions) *Shared {
 	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, 1<<30)
 	options.BlockRows = min(segment.MaxBlockRows, cmp.Or(options.BlockRows, segment.MaxBlockRows))
 	options.RollupPolicy = cmp.Or(options.RollupPolicy, &segment.DefaultRollupPolicy)
-	options.CacheBytes = cmp.Or(options.CacheBytes, 64<<20)
+	if options.Memory == nil {
+		options.Memory = memory.NewBudget(1 << 40)
+		options.Memory.SetLimitBytes(memory.Caches, cmp.Or(options.CacheBytes, 64<<20))
+	}
 	shared := &Shared{
 		options: options,
-		cache:   segment.NewCache(options.CacheBytes*2/5, cmp.Or(options.MaxOpenFiles, 8192)),
-		windows: windowCache{capacityBytes: options.CacheBytes * 3 / 5, maxSpan: defaultMaxWindowSpan, tailSpan: defaultTailWindowSpan, now: options.Now},
+		cache:   segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, 8192)),
+		windows: windowCache{capacityBytes: options.Memory.LimitBytes(memory.Caches) / 3, maxSpan: defaultMaxWindowSpan, tailSpan: defaultTailWindowSpan, now: options.Now},
 	}
 	shared.recent.initialize(options.Now)
 	return shared
@@ -109,6 +114,9 @@ func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segme
 	writer.SharesTimestamps = true
 	writer.Reset(file, header, effort, s.options.RollupPolicy)
 }
+
+// Memory returns the node's budget.
+func (s *Shared) Memory() *memory.Budget { return s.options.Memory }
 
 // Counters returns the current totals.
 func (s *Shared) Counters() Counters {

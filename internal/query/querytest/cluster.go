@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -68,9 +69,11 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		node := topology.NodeID(index + 1)
 		listener.SetIdentity("test", node)
 		transports[index] = listener
+		budget := memory.NewBudget(8 * options.MemoryBytes)
+		budget.SetLimitBytes(memory.Queries, options.MemoryBytes)
 		config := query.Config{
 			ShardCount: options.ShardCount, ShardKey: ShardKey, Node: node, Engine: engine{c, node}, Transport: listener,
-			Placement: c.ListReplicas, MemoryBytes: options.MemoryBytes,
+			Placement: c.ListReplicas, Memory: budget,
 		}
 		if options.WrapTransport != nil {
 			config.Transport = options.WrapTransport(node, listener)
