@@ -1,0 +1,123 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// SheddingDuration is how long a priority keeps its queue short after a refusal.
+	SheddingDuration = time.Second
+	// peerDelayFactor lets a queue grow further before it refuses work that other nodes have already begun.
+	peerDelayFactor = 4
+	// A refusal costs up to 0.15 ms, mostly to receive the body. Beyond refusalsPerCore per second, refusals wait.
+	refusalsPerCore = 1500
+)
+
+// ErrOverloaded is wrapped by every refusal of a Queue.
+var ErrOverloaded = errors.New("overloaded")
+
+// policy holds the constants of one priority.
+type policy struct {
+	name string
+	// Up to burstDelay of queueing causes no refusal, so a stall or a burst costs only time.
+	// A longer delay shows an overload, and until that ends the limit is targetDelay.
+	burstDelay, targetDelay time.Duration
+	// The priority gets one of guaranteeDivisor parts of a core's time, however busy the higher ones are.
+	guaranteeDivisor time.Duration
+	isRoundRobin     bool
+	refusal          error
+}
+
+var policies = func() [priorityCount]policy {
+	all := [priorityCount]policy{
+		LiveWrite:  {name: "live_write", burstDelay: 1700 * time.Millisecond, targetDelay: 30 * time.Millisecond},
+		Dashboard:  {name: "dashboard", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, guaranteeDivisor: 8},
+		Scan:       {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, isRoundRobin: true},
+		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16},
+		Evaluation: {name: "evaluation", burstDelay: 30 * time.Second, targetDelay: 5 * time.Second, isRoundRobin: true},
+	}
+	for index := range all {
+		current := &all[index]
+		current.refusal = fmt.Errorf("%w: %s requests arrive faster than this node serves them, and have queued for longer than the limit of %v",
+			ErrOverloaded, current.name, current.burstDelay)
+	}
+	return all
+}()
+
+func (p Priority) String() string { return policies[p].name }
+
+// overload is what a priority needs to estimate its queueing delay.
+type overload struct {
+	shedUntil    atomic.Int64 // A time of the Queue.
+	refusalCount atomic.Int64
+	// meanService is the moving average of the service between the starts of two requests.
+	meanService, unattributedService time.Duration
+}
+
+func (o *overload) recordRequest() {
+	o.meanService += (o.unattributedService - o.meanService) / 64
+	o.unattributedService = 0
+}
+
+// Admit refuses a new request of priority if the queueing delay is too long. It does not wait.
+func (q *Queue) Admit(priority Priority) error { return q.checkDelay(priority, 1) }
+
+// AdmitForPeer is Admit for a part of a request that a node has admitted already.
+func (q *Queue) AdmitForPeer(priority Priority) error { return q.checkDelay(priority, peerDelayFactor) }
+
+func (q *Queue) checkDelay(priority Priority, targetFactor time.Duration) error {
+	c := &q.classes[priority]
+	// A short queue keeps the slots busy, and is no evidence of an overload even after a pause of the process.
+	if c.waiterCount.Load() < int64(4+2*c.slotCount) {
+		return nil
+	}
+	limit := c.burstDelay
+	if q.IsShedding(priority) {
+		limit = min(limit, targetFactor*c.targetDelay)
+	}
+	if q.estimateDelay(c) <= limit {
+		return nil
+	}
+	q.StartShedding(priority)
+	return c.refusal
+}
+
+// estimateDelay returns the greater of the first waiter's delay, which lags, and the queued work, which ignores gates and higher priorities.
+func (q *Queue) estimateDelay(c *class) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(c.waiters) == 0 {
+		return 0
+	}
+	delay := q.readClock() - c.waiters[0].order
+	if c.isRoundRobin {
+		return delay
+	}
+	return max(delay, c.meanService*time.Duration(len(c.waiters))/time.Duration(c.slotCount))
+}
+
+// StartShedding records that a request of priority was refused.
+func (q *Queue) StartShedding(priority Priority) {
+	q.classes[priority].refusalCount.Add(1)
+	q.classes[priority].shedUntil.Store(int64(q.readClock() + SheddingDuration))
+}
+
+// IsShedding reports whether a request of priority was refused within SheddingDuration.
+func (q *Queue) IsShedding(priority Priority) bool {
+	shedUntil := q.classes[priority].shedUntil.Load()
+	return shedUntil != 0 && int64(q.readClock()) < shedUntil
+}
+
+// PaceRefusal sleeps for up to maxDelay if there are many refusals, which slows clients that retry at once.
+func (q *Queue) PaceRefusal(maxDelay time.Duration) {
+	now := time.Now()
+	turn := q.refusals.ReserveN(now, 1)
+	delay := turn.DelayFrom(now)
+	if delay > maxDelay {
+		turn.CancelAt(now)
+	}
+	time.Sleep(min(delay, maxDelay))
+}
