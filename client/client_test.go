@@ -23,6 +23,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
@@ -41,7 +42,8 @@ func newFakeCluster(engine *ingesttest.Engine) *fakeCluster {
 }
 
 func (f *fakeCluster) replace(config ingest.Config) {
-	config.ShardKey, config.MemoryBytes = "turbine", 64<<20
+	config.ShardKey = "turbine"
+	config.Memory = memory.NewBudget(512 << 20)
 	f.writer.Store(ingest.NewWriter(config))
 }
 

@@ -18,7 +18,7 @@ func (q *Queue) Collect(metrics chan<- prometheus.Metric) {
 	for priority := range priorityCount {
 		c := &q.classes[priority]
 		metrics <- prometheus.MustNewConstMetric(waitersDescription, prometheus.GaugeValue, float64(c.waiterCount.Load()), c.name)
-		metrics <- prometheus.MustNewConstMetric(delayDescription, prometheus.GaugeValue, q.estimateDelay(c).Seconds(), c.name)
+		metrics <- prometheus.MustNewConstMetric(delayDescription, prometheus.GaugeValue, q.estimateDelay(priority).Seconds(), c.name)
 		metrics <- prometheus.MustNewConstMetric(refusalsDescription, prometheus.CounterValue, float64(c.refusalCount.Load()), c.name)
 	}
 }

@@ -115,7 +115,7 @@ func (q *Queue) readClock() time.Duration { return time.Since(q.origin) }
 type Account struct {
 	service    atomic.Int64
 	waited     time.Duration // Guarded by Queue.mutex, like hasStarted.
-	hasStarted bool
+	hasStarted [priorityCount]bool
 }
 
 // ServiceTime returns the duration of the request's finished slices.
@@ -149,8 +149,13 @@ const (
 // IsHeld reports whether Acquire has succeeded since the last Release.
 func (s *Slot) IsHeld() bool { return s.queue != nil }
 
-// Elapsed returns the duration of the current slice.
-func (s *Slot) Elapsed() time.Duration { return s.queue.readClock() - s.since }
+// Elapsed returns the duration of the current slice, if there is one.
+func (s *Slot) Elapsed() time.Duration {
+	if s.queue == nil {
+		return 0
+	}
+	return s.queue.readClock() - s.since
+}
 
 // Acquire waits until the request of account may compute. It fails with the cause of ctx,
 // or with ErrOverloaded at deadline, unless that is zero.
@@ -164,6 +169,7 @@ func (q *Queue) Acquire(ctx context.Context, slot *Slot, account *Account, prior
 	slot.queue = q
 	slot.account = account
 	slot.priority = priority
+	slot.since = now
 	if len(c.waiters) == 0 && q.canStart(priority, now) {
 		q.grantSlot(slot, now)
 		q.mutex.Unlock()
@@ -173,7 +179,6 @@ func (q *Queue) Acquire(ctx context.Context, slot *Slot, account *Account, prior
 		slot.granted = make(chan struct{}, 1)
 	}
 	slot.state = stateWaiting
-	slot.since = now
 	slot.order = now
 	if !c.isRoundRobin {
 		slot.order -= max(0, account.waited-serviceWeight*account.ServiceTime())
@@ -266,15 +271,15 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 
 func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	c := &q.classes[slot.priority]
+	if !slot.account.hasStarted[slot.priority] {
+		slot.account.hasStarted[slot.priority] = true
+		c.recordRequest(slot.since, now)
+	}
 	slot.state = stateHeld
 	slot.since = now
 	c.heldCount++
 	if slot.priority != Evaluation && slot.priority != LiveWrite {
 		q.leases = append(q.leases, slot)
-	}
-	if !slot.account.hasStarted {
-		slot.account.hasStarted = true
-		c.recordRequest()
 	}
 }
 

@@ -55,11 +55,16 @@ type overload struct {
 	refusalCount atomic.Int64
 	// meanService is the moving average of the service between the starts of two requests.
 	meanService, unattributedService time.Duration
+	// meanInterval is the moving average of the time between the starts of two requests, while the later one waited.
+	meanInterval, lastStart time.Duration
 }
 
-func (o *overload) recordRequest() {
+// recordRequest notes the first slice of a request, which has waited for it from arrival until now.
+func (o *overload) recordRequest(arrival, now time.Duration) {
 	o.meanService += (o.unattributedService - o.meanService) / 64
 	o.unattributedService = 0
+	o.meanInterval += (now - max(arrival, o.lastStart) - o.meanInterval) / 64
+	o.lastStart = now
 }
 
 // Admit refuses a new request of priority if the queueing delay is too long. It does not wait.
@@ -78,15 +83,17 @@ func (q *Queue) checkDelay(priority Priority, targetFactor time.Duration) error 
 	if q.IsShedding(priority) {
 		limit = min(limit, targetFactor*c.targetDelay)
 	}
-	if q.estimateDelay(c) <= limit {
+	if q.estimateDelay(priority) <= limit {
 		return nil
 	}
 	q.StartShedding(priority)
 	return c.refusal
 }
 
-// estimateDelay returns the greater of the first waiter's delay, which lags, and the queued work, which ignores gates and higher priorities.
-func (q *Queue) estimateDelay(c *class) time.Duration {
+// estimateDelay returns the queueing delay of a new request of priority. The first waiter's delay lags, so the length of the queue
+// counts too: at the recent rate of service during an overload, and otherwise at full speed, because a stall would distort that rate.
+func (q *Queue) estimateDelay(priority Priority) time.Duration {
+	c := &q.classes[priority]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(c.waiters) == 0 {
@@ -96,7 +103,11 @@ func (q *Queue) estimateDelay(c *class) time.Duration {
 	if c.isRoundRobin {
 		return delay
 	}
-	return max(delay, c.meanService*time.Duration(len(c.waiters))/time.Duration(c.slotCount))
+	interval := c.meanService / time.Duration(c.slotCount)
+	if q.IsShedding(priority) {
+		interval = max(interval, c.meanInterval)
+	}
+	return max(delay, interval*time.Duration(len(c.waiters)))
 }
 
 // StartShedding records that a request of priority was refused.

@@ -42,6 +42,10 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
 		"query_exemplars":  serveConstant([]string{}),
 	} {
 		handler := func(response http.ResponseWriter, request *http.Request) {
+			if err := service.Admit(); err != nil {
+				writeQueryError(response, err)
+				return
+			}
 			writer := newPrometheusWriter(response, request)
 			defer writer.release()
 			if err := serve(request, &prometheusParameters{newReadParameters(request)}, writer); err != nil {

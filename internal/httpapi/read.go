@@ -41,6 +41,10 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
 	} {
 		handler := func(response http.ResponseWriter, request *http.Request) {
+			if err := service.Admit(); err != nil {
+				writeQueryError(response, err)
+				return
+			}
 			parameters := newReadParameters(request)
 			call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
 			if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {

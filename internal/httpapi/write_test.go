@@ -11,12 +11,13 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
 func newWriteMux(engine *ingesttest.Engine) *http.ServeMux {
 	routes, mux := &routeTable{}, http.NewServeMux()
-	registerWriteRoutes(routes, ingest.NewWriter(ingest.Config{ShardCount: 1, Engine: engine, MemoryBytes: 1 << 20}))
+	registerWriteRoutes(routes, ingest.NewWriter(ingest.Config{ShardCount: 1, Engine: engine, Memory: memory.NewBudget(7 << 20)}))
 	for _, route := range routes.routes {
 		mux.Handle(route.pattern, route.handler)
 	}

@@ -1,11 +1,12 @@
 package ingest
 
 import (
-	"runtime"
+	"context"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 const (
@@ -15,57 +16,57 @@ const (
 	minCommitTime = 2 * time.Second
 	// minQueueTime is how long a request may wait in a queue even after a slow upload.
 	minQueueTime = 250 * time.Millisecond
-	// Up to maxSmallRequests uncompressed requests of maxSmallRequestBytes bypass the queue. They add little
-	// to the window, and would otherwise wait while large requests for a shard that has just failed fill it.
-	maxSmallRequests, maxSmallRequestBytes = 256, 1 << 10
-	// A refusal costs about 0.15 ms, mostly to receive the body. Beyond refusalsPerProcessor
-	// per second, refusals wait for up to maxRefusalDelay, which slows a storm of retries.
-	refusalsPerProcessor = 1000
-	maxRefusalDelay      = time.Second
+	// maxRefusalDelay is how long after its arrival a request is refused at the latest, while refusals are paced.
+	maxRefusalDelay = time.Second
 )
 
-// admission bounds the memory of requests in flight, the number that parse at once, and
-// the bytes that wait for their commit. journal/overload.md has the measurements.
-type admission struct {
-	engine                      Engine
-	limitBytes                  int64
-	usedBytes, lowPriorityBytes atomic.Int64
-	window                      *commitWindow
-	// Every request passes live before it is parsed. Backfill also passes backfill before it is submitted.
-	live, backfill            *waitQueue
-	backfillWriteCount        atomic.Int64 // In the engine.
-	smallRequestCount         atomic.Int64
-	parseSlots, backfillSlots chan struct{}
-	refusals                  *rate.Limiter
+// flowControl connects writes to the node's admission queue and memory budget. The queue's
+// gates close while too many bytes wait for their commit. journal/overload.md has the measurements.
+type flowControl struct {
+	engine Engine
+	queue  *admission.Queue
+	memory *memory.Budget
+	// limitBytes is that of memory.Writes. Backfill and requests that wait for a shard share half of it.
+	limitBytes       int64
+	lowPriorityBytes atomic.Int64
+	window           *commitWindow
+	shards           []shardLoad // By shard ID.
+	failedShardCount atomic.Int64
+	// backfillWriteCount is the number of backfill requests in the engine.
+	backfillWriteCount atomic.Int64
 }
 
-func newAdmission(engine Engine, limitBytes int64) *admission {
-	processorCount := runtime.GOMAXPROCS(0)
-	return &admission{
-		engine:        engine,
-		limitBytes:    limitBytes,
-		window:        newCommitWindow(processorCount),
-		live:          newWaitQueue(2 * processorCount),
-		backfill:      newWaitQueue(2 * processorCount),
-		parseSlots:    make(chan struct{}, processorCount),
-		backfillSlots: make(chan struct{}, max(1, processorCount/2)),
-		refusals:      rate.NewLimiter(rate.Limit(processorCount*refusalsPerProcessor), processorCount*refusalsPerProcessor/4),
+func newFlowControl(config Config) *flowControl {
+	f := &flowControl{
+		engine: config.Engine, queue: config.Queue, memory: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Writes),
+		window: newCommitWindow(config.Queue.CoreCount()), shards: make([]shardLoad, config.ShardCount),
 	}
+	for index := range f.shards {
+		f.shards[index].firstWaiter = make(chan struct{}, 1)
+	}
+	f.queue.SetGate(admission.LiveWrite, f.hasRoomForLiveWrite)
+	f.queue.SetGate(admission.Backfill, f.hasRoomForBackfill)
+	return f
 }
 
-var (
-	errOverloaded         = newError(Rejected, "overloaded: writes arrive faster than they commit")
-	errBackfillOverloaded = newError(Rejected, "overloaded: writes of readings older than %v arrive faster than they commit", backfillAge)
-)
-
-// paceRefusal delays the refusal of a request that arrived at start, if there are many.
-func (a *admission) paceRefusal(start time.Time) {
-	now, turn := time.Now(), a.refusals.Reserve()
-	delay, limit := turn.DelayFrom(now), maxRefusalDelay-now.Sub(start)
-	if delay > limit {
-		turn.CancelAt(now)
+// hasRoomForLiveWrite counts each shard only up to its share of the window, so that a few slow shards cannot fill it.
+func (f *flowControl) hasRoomForLiveWrite() bool {
+	pendingBytes := f.engine.PendingWriteBytes()
+	windowBytes := f.window.sizeBytes.Load()
+	shareBytes := f.computeShardShare()
+	for index := 0; pendingBytes >= windowBytes && index < len(f.shards); index++ {
+		pendingBytes -= max(0, f.shards[index].pendingBytes.Load()-shareBytes)
 	}
-	time.Sleep(min(delay, limit))
+	return pendingBytes < windowBytes
+}
+
+// hasRoomForBackfill lets one backfill request at a time proceed in any case, so that live writes cannot starve it.
+func (f *flowControl) hasRoomForBackfill() bool {
+	return f.backfillWriteCount.Load() == 0 || f.engine.PendingWriteBytes() < f.window.backfillBytes.Load()
+}
+
+func rejectRequest(cause error) *Error {
+	return newError(Rejected, "%v; nothing was stored, send the batch again", cause)
 }
 
 // findQueueDeadline returns when the request stops waiting in a queue that it enters at now.
@@ -74,103 +75,66 @@ func (r *reservation) findQueueDeadline(now time.Time) time.Time {
 	return now.Add(max(remaining-minCommitTime, min(minQueueTime, remaining/2)))
 }
 
-func (r *reservation) acquireSmallSlot() bool {
-	if r.hasSmallSlot = r.admission.smallRequestCount.Add(1) <= maxSmallRequests; !r.hasSmallSlot {
-		r.admission.smallRequestCount.Add(-1)
+// acquireSlot waits until the request may compute.
+func (r *reservation) acquireSlot() error {
+	priority := admission.LiveWrite
+	if r.isBackfill {
+		priority = admission.Backfill
 	}
-	return r.hasSmallSlot
-}
-
-// waitForAdmission acquires a parse slot once the window has room.
-func (r *reservation) waitForAdmission(now time.Time) error {
-	a, deadline := r.admission, r.findQueueDeadline(now)
-	isAdmitted := a.live.waitUntil(deadline, func() bool {
-		if r.hasParseSlot = acquireSlot(a.parseSlots, deadline); r.hasParseSlot && a.engine.PendingWriteBytes() >= a.window.sizeBytes.Load() {
-			r.releaseSlots()
-		}
-		return r.hasParseSlot
-	})
-	if !isAdmitted {
-		return errOverloaded
+	if err := r.flow.queue.Acquire(context.Background(), &r.slot, &r.account, priority, r.findQueueDeadline(time.Now())); err != nil {
+		return rejectRequest(err)
 	}
 	return nil
+}
+
+// yieldSlot lets waiting requests compute, so that a large request does not delay small ones.
+func (r *reservation) yieldSlot() error {
+	r.slot.Release()
+	return r.acquireSlot()
 }
 
 // setBackfill classifies a request that is being parsed. It refuses backfill that is being shed.
 func (r *reservation) setBackfill(isBackfill bool) error {
-	r.isBackfill = isBackfill
-	if isBackfill && r.admission.backfill.shouldShed() {
-		return errBackfillOverloaded
+	if isBackfill && !r.isBackfill {
+		if err := r.flow.queue.Admit(admission.Backfill); err != nil {
+			return rejectRequest(err)
+		}
 	}
+	r.isBackfill = isBackfill
 	err := r.setLowPriority(isBackfill)
 	if err != nil {
-		r.admission.backfill.startShedding(time.Now())
+		r.flow.queue.StartShedding(admission.Backfill)
 	}
 	return err
 }
 
-// waitForBackfillTurn increments backfillWriteCount once the window has room for backfill. One
-// backfill write at a time proceeds in any case, so that live writes cannot starve it.
-func (r *reservation) waitForBackfillTurn() error {
-	a := r.admission
-	isAdmitted := a.backfill.waitUntil(r.findQueueDeadline(time.Now()), func() bool {
-		if a.engine.PendingWriteBytes() >= a.window.backfillBytes.Load() {
-			return a.backfillWriteCount.CompareAndSwap(0, 1)
+// admitParts releases the request's slot, and waits until parts may be submitted. After a success the caller calls endSubmission.
+func (b *batch) admitParts() error {
+	b.slot.Release()
+	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
+		return err
+	}
+	if err := b.waitForShards(); err != nil {
+		return err
+	}
+	if b.isBackfill {
+		if err := b.acquireSlot(); err != nil {
+			return err
 		}
-		a.backfillWriteCount.Add(1)
-		return true
-	})
-	if !isAdmitted {
-		return errBackfillOverloaded
+		defer b.slot.Release()
+	}
+	hasFailedShard := b.chargeShards()
+	// A request for a failed shard may wait until its deadline, and must not hold the turn of all backfill.
+	b.holdsBackfillTurn = b.isBackfill && !hasFailedShard
+	if b.holdsBackfillTurn {
+		b.flow.backfillWriteCount.Add(1)
 	}
 	return nil
 }
 
-// acquireSlots waits until the request may parse, at most until deadline.
-func (r *reservation) acquireSlots(deadline time.Time) error {
-	if r.isBackfill {
-		r.hasBackfillSlot = acquireSlot(r.admission.backfillSlots, deadline)
+func (b *batch) endSubmission() {
+	if b.holdsBackfillTurn {
+		b.flow.backfillWriteCount.Add(-1)
 	}
-	if !r.isBackfill || r.hasBackfillSlot {
-		r.hasParseSlot = acquireSlot(r.admission.parseSlots, deadline)
-	}
-	if !r.hasParseSlot {
-		return newError(Rejected, "overloaded: all %d parsers are busy", cap(r.admission.parseSlots))
-	}
-	return nil
-}
-
-func acquireSlot(slots chan<- struct{}, deadline time.Time) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	default:
-	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-timer.C:
-		return false
-	}
-}
-
-// yieldSlots lets waiting requests parse, so that a large request does not delay small ones.
-func (r *reservation) yieldSlots() error {
-	r.releaseSlots()
-	if r.isBackfill {
-		runtime.Gosched()
-	}
-	return r.acquireSlots(r.deadline)
-}
-
-func (r *reservation) releaseSlots() {
-	if r.hasParseSlot {
-		<-r.admission.parseSlots
-	}
-	if r.hasBackfillSlot {
-		<-r.admission.backfillSlots
-	}
-	r.hasParseSlot, r.hasBackfillSlot = false, false
+	b.releaseShards()
 }

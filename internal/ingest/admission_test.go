@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -11,8 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // modelBytesPerSecond is the capacity of a queueEngine: 200 requests of modelRequestBytes.
@@ -26,6 +27,7 @@ const (
 type queueEngine struct {
 	latency      time.Duration
 	failedShards atomic.Int64 // Parts for shards below this wait until their deadline.
+	slowShard    *queueEngine // If set, it serves requests for shard 0, at a tenth of the rate.
 	pendingBytes atomic.Int64
 	mutex        sync.Mutex
 	busyUntil    time.Time
@@ -51,7 +53,13 @@ func (e *queueEngine) Write(parts []replica.Part, deadline time.Time, _ bool) {
 		}
 	}
 	e.pendingBytes.Add(healthyBytes + failedBytes)
-	commitTime := e.occupy(time.Duration(healthyBytes) * time.Second / modelBytesPerSecond).Add(e.latency)
+	server := e
+	duration := time.Duration(healthyBytes) * time.Second / modelBytesPerSecond
+	if e.slowShard != nil && parts[0].Shard == 0 {
+		server = e.slowShard
+		duration *= 10
+	}
+	commitTime := server.occupy(duration).Add(e.latency)
 	time.Sleep(min(time.Until(commitTime), time.Until(deadline)))
 	e.pendingBytes.Add(-healthyBytes)
 	if failedBytes > 0 {
@@ -100,15 +108,11 @@ func formatModelBody(timestamp string, turbines ...string) (body string) {
 }
 
 func runModel(t *testing.T, latency time.Duration, test func(t *testing.T, writer *Writer, engine *queueEngine)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The least window and the queue lengths depend on it.
 	synctest.Test(t, func(t *testing.T) {
 		engine := &queueEngine{latency: latency}
-		writer := NewWriter(Config{ShardCount: modelShardCount, ShardKey: "turbine", Engine: engine, MemoryBytes: 512 << 20})
+		writer := NewWriter(Config{ShardCount: modelShardCount, ShardKey: "turbine", Engine: engine, Queue: admission.NewQueue(2), Memory: newTestBudget(512 << 20)})
 		test(t, writer, engine)
 		requireNoMemoryHeld(t, writer)
-		if writes, budget := writer.admission.backfillWriteCount.Load(), writer.failures.submittedBytes.Load(); writes != 0 || budget != 0 {
-			t.Errorf("an idle writer counts %d backfill writes and %d bytes for failed shards", writes, budget)
-		}
 	})
 }
 
@@ -133,17 +137,16 @@ func TestSpareCapacityRefusesNothing(t *testing.T) {
 }
 
 func TestOverloadKeepsGoodputAndRefusesQuickly(t *testing.T) {
-	for _, timestamp := range []string{"", " 1"} {
+	for _, body := range []string{formatModelBody("", "a"), formatModelBody(" 1", "a"), formatModelBody("", listTurbines()...)} {
 		runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, _ *queueEngine) {
-			body := formatModelBody(timestamp, "a")
 			result := offerLoad(writer, body, 600, 20*time.Second)
 			if len(result.acknowledged) < 3900 || len(result.unknown) > 0 {
 				t.Fatalf("%d requests were acknowledged and %d timed out, expected about 4000 and 0", len(result.acknowledged), len(result.unknown))
 			}
 			if acknowledged, refused := result.acknowledged[3000], result.refused[len(result.refused)*3/4]; acknowledged > 500*time.Millisecond || refused > 10*time.Millisecond {
-				t.Errorf("the third quartile is %v for acknowledgments and %v for refusals", acknowledged, refused)
+				t.Errorf("%d lines: the third quartile is %v for acknowledgments and %v for refusals", strings.Count(body, "\n"), acknowledged, refused)
 			}
-			time.Sleep(sheddingTime)
+			time.Sleep(admission.SheddingDuration)
 			requireAllAcknowledged(t, offerLoad(writer, body, 160, 5*time.Second))
 		})
 	}
@@ -165,24 +168,40 @@ func TestBackfillAndLiveWritesDoNotStarveEachOther(t *testing.T) {
 	}
 }
 
-func TestSmallRequestsBypassAFullWindow(t *testing.T) {
+func listTurbines() (turbines []string) {
+	for turbine := range 100 {
+		turbines = append(turbines, "t"+string(rune('A'+turbine/10))+string(rune('0'+turbine%10)))
+	}
+	return turbines
+}
+
+// findTurbine returns a turbine that hashes to shard.
+func findTurbine(shard topology.ShardID) string {
+	turbines := listTurbines()
+	return turbines[slices.IndexFunc(turbines, func(turbine string) bool {
+		return row.ShardOf(row.AppendLabel(nil, "turbine", turbine), "turbine", modelShardCount) == shard
+	})]
+}
+
+func TestOverloadedShardDoesNotDelayOthers(t *testing.T) {
 	runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, engine *queueEngine) {
-		engine.pendingBytes.Add(1 << 30)
-		for range 2 * maxSmallRequests {
-			requireWritten(t, writer, &Request{Body: strings.NewReader("m v=1"), ContentLength: 5})
+		engine.slowShard = &queueEngine{latency: engine.latency}
+		overloaded := make(chan loadResult)
+		go func() { overloaded <- offerLoad(writer, formatModelBody("", findTurbine(0)), 200, 20*time.Second) }()
+		result := offerLoad(writer, formatModelBody("", findTurbine(1)), 100, 20*time.Second)
+		requireAllAcknowledged(t, result)
+		if worst := slices.Max(result.acknowledged); worst > 100*time.Millisecond {
+			t.Errorf("a write to another shard took %v", worst)
 		}
-		requireClass(t, writer.WriteLines(newRequest(formatModelBody("", "a"))), Rejected)
+		if result = <-overloaded; len(result.acknowledged) < 380 || len(result.unknown) > 0 {
+			t.Errorf("the slow shard acknowledged %d requests and %d timed out, expected about 400 and 0", len(result.acknowledged), len(result.unknown))
+		}
 	})
 }
 
 func TestFailedShardsDoNotStarveOthers(t *testing.T) {
-	var turbines []string
-	for turbine := range 100 {
-		turbines = append(turbines, "t"+string(rune('A'+turbine/10))+string(rune('0'+turbine%10)))
-	}
-	healthy := turbines[slices.IndexFunc(turbines, func(turbine string) bool {
-		return row.ShardOf(row.AppendLabel(nil, "turbine", turbine), "turbine", modelShardCount) > 0
-	})]
+	turbines := listTurbines()
+	healthy := findTurbine(1)
 	runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, engine *queueEngine) {
 		engine.failedShards.Store(1)
 		wideBody, retries := formatModelBody("", turbines...), make(chan loadResult)

@@ -37,8 +37,10 @@ type batch struct {
 	shards      []shardState       // By shard ID.
 	usedShards  []topology.ShardID // The elements of shards that are not zero.
 	parts       []replica.Part
-	// failureBudgetBytes is this request's part of shardFailures.submittedBytes.
-	failureBudgetBytes int64
+	// These are set from admitParts to endSubmission.
+	shardCharges      []shardCharge
+	hasBusyShard      bool // One has more than its share of the window.
+	holdsBackfillTurn bool // The request counts in flowControl.backfillWriteCount.
 
 	// The scratch memory of learnResolutions.
 	resolvedRows    []resolvedRow
@@ -138,7 +140,7 @@ func (b *batch) renewResources(position int) error {
 	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
 		return err
 	}
-	return b.yieldSlots()
+	return b.yieldSlot()
 }
 
 // growStaging moves rows to a buffer of at least size bytes. An eighth stays spare, so a

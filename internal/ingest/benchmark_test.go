@@ -66,7 +66,7 @@ func newResolvingWriter() (*Writer, *resolvingEngine) {
 	for shard := range engine.catalogs {
 		engine.catalogs[shard] = catalog.New()
 	}
-	return NewWriter(Config{ShardCount: len(engine.catalogs), ShardKey: "turbine", Engine: engine, MemoryBytes: 1 << 30}), engine
+	return NewWriter(Config{ShardCount: len(engine.catalogs), ShardKey: "turbine", Engine: engine, Memory: newTestBudget(1 << 30)}), engine
 }
 
 // generateBodies returns the first requests of a profile, up to readingLimit readings.

@@ -31,7 +31,6 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 			return err
 		}
 		b.freeBuffer(body)
-		b.releaseSlots()
 		if len(b.parts) > 0 {
 			if err := b.admitParts(); err != nil {
 				return err

@@ -12,7 +12,9 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/gunzip"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.
@@ -33,7 +35,7 @@ const (
 var errBodySize = newError(TooLarge, "the request body exceeds the limit of %d bytes, before or after decompression", MaxBodyBytes)
 
 // receiveBody returns the decompressed body, with paddingBytes of spare capacity.
-// It sets the deadline, and on success the request holds a parse slot or is small.
+// It sets the deadline, and on success the request holds a slot.
 func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	start := time.Now()
 	decompress, supported := decompressors[request.Encoding]
@@ -43,13 +45,12 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodySize
 	}
-	isSmall := decompress == nil && request.ContentLength > 0 && request.ContentLength <= maxSmallRequestBytes && r.acquireSmallSlot()
-	if !isSmall && r.admission.live.shouldShed() {
-		return nil, errOverloaded
+	if err := r.flow.queue.Admit(admission.LiveWrite); err != nil {
+		return nil, rejectRequest(err)
 	}
 	expectedBytes := int(max(request.ContentLength, 0))
 	initialBytes := min(expectedBytes, firstUploadBytes)
-	if expectedBytes <= maxTrustedBytes && r.admission.usedBytes.Load()+2*int64(expectedBytes) < r.admission.limitBytes/4 {
+	if expectedBytes <= maxTrustedBytes && r.flow.memory.UsedBytes(memory.Writes)+2*int64(expectedBytes) < r.flow.limitBytes/4 {
 		initialBytes = expectedBytes
 	}
 	body, err := r.readAll(request.Body, initialBytes, expectedBytes)
@@ -59,10 +60,7 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	}
 	received := time.Now()
 	r.deadline = received.Add(requestTimeout - min(received.Sub(start), maxUploadDeduction))
-	if isSmall {
-		return body, nil
-	}
-	if err := r.waitForAdmission(received); err != nil {
+	if err := r.acquireSlot(); err != nil {
 		return nil, err
 	}
 	if decompress == nil || len(body) == 0 {
@@ -99,9 +97,9 @@ func (r *reservation) readAll(reader io.Reader, initialBytes, expectedBytes int)
 		case err != nil:
 		case len(buffer) == cap(buffer)-paddingBytes:
 			buffer, err = r.growBuffer(buffer, min(max(expectedBytes+paddingBytes+1, 2*cap(buffer)), uploadGrowthFactor*cap(buffer)))
-		case r.hasParseSlot && len(buffer) >= nextYield:
+		case r.slot.IsHeld() && len(buffer) >= nextYield:
 			nextYield = len(buffer) + yieldBytes
-			err = r.yieldSlots()
+			err = r.yieldSlot()
 		}
 	}
 	return nil, err
@@ -124,7 +122,7 @@ const maxGzipRatio = 1032
 func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
 	// The trailer states the size, but is arbitrary in a truncated stream.
 	statedBytes := gunzip.ReadStatedSize(compressed)
-	if statedBytes <= min(maxTrustedBytes, maxGzipRatio*int64(len(compressed)), r.admission.limitBytes/4) {
+	if statedBytes <= min(maxTrustedBytes, maxGzipRatio*int64(len(compressed)), r.flow.limitBytes/4) {
 		plain, err := r.allocateBuffer(int(statedBytes) + paddingBytes)
 		if err != nil {
 			return nil, err

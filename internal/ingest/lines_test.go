@@ -23,7 +23,7 @@ import (
 type readings = map[ingesttest.Reading]string
 
 func newTestWriter(engine Engine) *Writer {
-	return NewWriter(Config{ShardCount: 7, ShardKey: "turbine", Engine: engine, MemoryBytes: 256 << 20})
+	return NewWriter(Config{ShardCount: 7, ShardKey: "turbine", Engine: engine, Memory: newTestBudget(256 << 20)})
 }
 
 func newRequest(body string) *Request {

@@ -5,6 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 type metrics struct {
@@ -49,17 +52,19 @@ func newMetrics(writer *Writer) *metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_in_flight_bytes", Help: "Memory that write requests in flight hold.",
-	}, func() float64 { return float64(writer.admission.usedBytes.Load()) })
+	}, func() float64 { return float64(writer.config.Memory.UsedBytes(memory.Writes)) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_source_cache_bytes", Help: "Memory that the cache of source IDs and field indexes holds.",
 	}, func() float64 { return float64(writer.cache.Load().usedBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_window_bytes", Help: "Bytes of rows that may wait for their commit before requests queue.",
-	}, func() float64 { return float64(writer.admission.window.sizeBytes.Load()) })
+	}, func() float64 { return float64(writer.flow.window.sizeBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sensorlog_ingest_queued_requests", Help: "Write requests that wait for admission.",
 	}, func() float64 {
-		return float64(writer.admission.live.length.Load() + writer.admission.backfill.length.Load())
+		_, liveCount := writer.flow.queue.CountSlots(admission.LiveWrite)
+		_, backfillCount := writer.flow.queue.CountSlots(admission.Backfill)
+		return float64(liveCount + backfillCount)
 	})
 	return created
 }

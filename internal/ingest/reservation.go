@@ -6,36 +6,39 @@ import (
 	"sync"
 	"time"
 	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
-// reservation is one request's share of an admission.
+// reservation is one request's share of the node's cores and memory.
 type reservation struct {
-	admission *admission
+	flow      *flowControl
+	slot      admission.Slot
+	account   admission.Account
 	deadline  time.Time
 	buffers   [][]byte
 	usedBytes int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
-	lowPriorityBytes                                        int64
-	isBackfill, hasParseSlot, hasBackfillSlot, hasSmallSlot bool
+	lowPriorityBytes int64
+	isBackfill       bool
 }
 
 // chargeBytes accounts for size more bytes, until releaseAll.
 func (r *reservation) chargeBytes(size int64) error {
-	limit := r.admission.limitBytes
 	// A request that needs nearly all memory would be refused forever under live traffic.
-	if requestLimit := limit / 4 * 3; r.usedBytes+size > requestLimit {
+	if requestLimit := r.flow.limitBytes / 4 * 3; r.usedBytes+size > requestLimit {
 		return newError(TooLarge, "the request needs more than %d bytes of memory, the limit for one request on this node; send smaller batches", requestLimit)
 	}
-	if r.admission.usedBytes.Add(size) > limit {
-		r.admission.usedBytes.Add(-size)
-		r.admission.live.startShedding(time.Now())
-		return newError(Rejected, "overloaded: writes in flight have reached the memory limit of %d bytes", limit)
+	if err := r.flow.memory.Charge(memory.Writes, size); err != nil {
+		r.flow.queue.StartShedding(admission.LiveWrite)
+		return rejectRequest(err)
 	}
 	r.usedBytes += size
 	return nil
 }
 
-// setLowPriority moves the request's memory into or out of the half that backfill and requests for failed shards share.
+// setLowPriority moves the request's memory into or out of the half that backfill and requests for full shards share.
 func (r *reservation) setLowPriority(isLowPriority bool) error {
 	var size int64
 	if isLowPriority {
@@ -46,11 +49,11 @@ func (r *reservation) setLowPriority(isLowPriority bool) error {
 		return nil
 	}
 	r.lowPriorityBytes = size
-	total, limit := r.admission.lowPriorityBytes.Add(growth), r.admission.limitBytes/2
+	total, limit := r.flow.lowPriorityBytes.Add(growth), r.flow.limitBytes/2
 	if growth < 0 || total == size || total <= limit { // One request at a time is never refused here.
 		return nil
 	}
-	return newError(Rejected, "overloaded: writes of readings older than %v and writes to unavailable shards have reached their memory limit of %d bytes", backfillAge, limit)
+	return newError(Rejected, "overloaded: writes of readings older than %v and writes to overloaded or unavailable shards have reached their memory limit of %d bytes", backfillAge, limit)
 }
 
 // bufferPools holds idle buffers by the binary logarithm of their capacity.
@@ -81,7 +84,7 @@ func (r *reservation) freeBuffer(buffer []byte) {
 			r.buffers = slices.Delete(r.buffers, index, index+1)
 			bufferPools[bits.Len(uint(cap(owned)))-1].Put(unsafe.SliceData(owned))
 			r.usedBytes -= int64(cap(owned))
-			r.admission.usedBytes.Add(-int64(cap(owned)))
+			r.flow.memory.Release(memory.Writes, int64(cap(owned)))
 			return
 		}
 	}
@@ -100,17 +103,14 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 
 // releaseAll returns every slot, buffer and byte.
 func (r *reservation) releaseAll() {
-	r.releaseSlots()
-	if r.hasSmallSlot {
-		r.hasSmallSlot = false
-		r.admission.smallRequestCount.Add(-1)
-	}
+	r.slot.Release()
+	r.account = admission.Account{}
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])
 	}
-	r.admission.usedBytes.Add(-r.usedBytes)
+	r.flow.memory.Release(memory.Writes, r.usedBytes)
 	if r.lowPriorityBytes != 0 {
-		r.admission.lowPriorityBytes.Add(-r.lowPriorityBytes)
+		r.flow.lowPriorityBytes.Add(-r.lowPriorityBytes)
 	}
 	r.usedBytes, r.lowPriorityBytes, r.isBackfill = 0, 0, false
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -83,33 +84,9 @@ func (b *batch) submitParts() error {
 	return tally.toError()
 }
 
-// admitParts waits until parts may be submitted. After a success the caller calls endSubmission.
-func (b *batch) admitParts() error {
-	if err := b.setBackfill(b.hasOnlyOldReadings()); err != nil {
-		return err
-	}
-	if err := b.waitForFailedShards(); err != nil || !b.isBackfill {
-		return err
-	}
-	err := b.waitForBackfillTurn()
-	if err != nil {
-		b.releaseFailureBudget()
-	} else if b.failureBudgetBytes > 0 { // It may wait until its deadline, and must not hold the turn of all backfill.
-		b.admission.backfillWriteCount.Add(-1)
-	}
-	return err
-}
-
-func (b *batch) endSubmission() {
-	if b.isBackfill && b.failureBudgetBytes == 0 {
-		b.admission.backfillWriteCount.Add(-1)
-	}
-	b.releaseFailureBudget()
-}
-
 // writeParts makes one call of the engine, and reports its outcomes to the window and the list of failed shards.
 func (b *batch) writeParts(parts []replica.Part) {
-	write := b.admission.window.beginWrite(sumCommandBytes(parts))
+	write := b.flow.window.beginWrite(sumCommandBytes(parts), b.hasBusyShard)
 	b.writer.config.Engine.Write(parts, b.deadline, b.isBackfill)
 	now := time.Now()
 	var committedBytes int64
@@ -118,8 +95,8 @@ func (b *batch) writeParts(parts []replica.Part) {
 			committedBytes += int64(len(parts[index].Command))
 		}
 	}
-	b.admission.window.endWrite(write, now, committedBytes, b.admission.live.isShedding())
-	b.writer.failures.recordOutcomes(parts, !now.Before(b.deadline))
+	b.flow.window.endWrite(write, now, committedBytes, b.flow.queue.IsShedding(admission.LiveWrite))
+	b.flow.recordOutcomes(parts, !now.Before(b.deadline))
 }
 
 func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {
@@ -209,6 +186,7 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 	if b.cache.learnGroups(b.resolvedGroups, time.Now()) {
 		b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
 	}
+	b.writer.chargeSourceCache()
 	clear(b.resolvedRows)
 	clear(b.resolvedGroups)
 }

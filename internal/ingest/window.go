@@ -13,11 +13,11 @@ const (
 	backfillWindowSlack = 30 * time.Millisecond
 	// maxWindowDelay keeps the commit latency well below the request timeout.
 	maxWindowDelay = time.Second
-	// The least window is about 40 ms of work for each processor.
-	minWindowBytesPerProcessor = 512 << 10
-	maxWindowProcessors        = 8
-	leastLatencyRiseTime       = 20 * time.Second
-	minWindowScale             = 1.0 / 16
+	// The least window is about 40 ms of work for each core.
+	minWindowBytesPerCore = 512 << 10
+	maxWindowCores        = 8
+	leastLatencyRiseTime  = 20 * time.Second
+	minWindowScale        = 1.0 / 16
 )
 
 // commitWindow sizes the bytes of parts that may wait for their commit. More would not
@@ -26,10 +26,11 @@ const (
 // As in TCP's BBR, the size is the recent commit rate times a delay that follows the unloaded
 // commit latency. So it adapts to the processors, disks and network of the whole cluster.
 // If one leader is the bottleneck, its parts alone fill the window and wait longer than that
-// delay; scale then shrinks the window. Shards that commit nothing do not affect scale.
+// delay; scale then shrinks the window. If one shard is, shardScale shrinks only the limit
+// per shard. Shards that commit nothing affect neither.
 type commitWindow struct {
-	minBytes                 int64
-	sizeBytes, backfillBytes atomic.Int64
+	minBytes                             int64
+	sizeBytes, backfillBytes, shardBytes atomic.Int64
 	// submittedBytes is the size of all writes in the engine, finished parts included.
 	submittedBytes atomic.Int64
 
@@ -38,20 +39,32 @@ type commitWindow struct {
 	bytesPerSecond  float64
 	// leastLatency follows unloadedLatency down at once, and up within about leastLatencyRiseTime.
 	// It replaces it during an overload, whose onset delays even writes that are alone in the engine.
-	leastLatency time.Duration
-	scale        float64
-	sample       commitSample
+	leastLatency      time.Duration
+	scale, shardScale float64
+	sample            commitSample
 }
 
 type commitSample struct {
 	start          time.Time
 	committedBytes int64
-	// byteSeconds sums the size times the latency of writes that committed entirely; completeBytes sums their sizes.
-	byteSeconds, completeBytes float64
+	// Writes that committed entirely, without and with a shard that had more than its share.
+	ordinary, busy latencySample
 }
 
-func newCommitWindow(processorCount int) *commitWindow {
-	window := &commitWindow{minBytes: int64(min(processorCount, maxWindowProcessors)) * minWindowBytesPerProcessor, scale: 1}
+// latencySample weighs latencies by size.
+type latencySample struct{ byteSeconds, sizeBytes float64 }
+
+// adjustScale returns a scale that brings the mean latency toward twice delay, which is in seconds.
+func (s latencySample) adjustScale(scale, delay float64) float64 {
+	ratio := 1.1 // Without writes, a limit slowly recovers.
+	if s.byteSeconds > 0 {
+		ratio = 2 * delay * s.sizeBytes / s.byteSeconds
+	}
+	return min(max(scale*min(max(ratio, 0.75), 1.5), minWindowScale), 1)
+}
+
+func newCommitWindow(coreCount int) *commitWindow {
+	window := &commitWindow{minBytes: int64(min(coreCount, maxWindowCores)) * minWindowBytesPerCore, scale: 1, shardScale: 1}
 	window.resize()
 	return window
 }
@@ -60,10 +73,11 @@ func newCommitWindow(processorCount int) *commitWindow {
 type submission struct {
 	start                     time.Time
 	sizeBytes, precedingBytes int64
+	hasBusyShard              bool
 }
 
-func (w *commitWindow) beginWrite(sizeBytes int64) submission {
-	return submission{time.Now(), sizeBytes, w.submittedBytes.Add(sizeBytes) - sizeBytes}
+func (w *commitWindow) beginWrite(sizeBytes int64, hasBusyShard bool) submission {
+	return submission{time.Now(), sizeBytes, w.submittedBytes.Add(sizeBytes) - sizeBytes, hasBusyShard}
 }
 
 func (w *commitWindow) endWrite(write submission, now time.Time, committedBytes int64, isOverloaded bool) {
@@ -76,8 +90,12 @@ func (w *commitWindow) endWrite(write submission, now time.Time, committedBytes 
 	sample := &w.sample
 	sample.committedBytes += committedBytes
 	if latency := now.Sub(write.start); committedBytes == write.sizeBytes {
-		sample.byteSeconds += float64(committedBytes) * latency.Seconds()
-		sample.completeBytes += float64(committedBytes)
+		latencies := &sample.ordinary
+		if write.hasBusyShard {
+			latencies = &sample.busy
+		}
+		latencies.byteSeconds += float64(committedBytes) * latency.Seconds()
+		latencies.sizeBytes += float64(committedBytes)
 		if otherBytes <= 2*w.minBytes { // The average falls faster than it rises, to forget a cold start.
 			w.unloadedLatency += min((latency-w.unloadedLatency)/2, (latency-w.unloadedLatency)/8)
 		}
@@ -94,10 +112,8 @@ func (w *commitWindow) endWrite(write submission, now time.Time, committedBytes 
 	}
 	change := float64(sample.committedBytes)/elapsed.Seconds() - w.bytesPerSecond
 	w.bytesPerSecond += max(change/2, change/4)
-	if sample.byteSeconds > 0 {
-		ratio := 2 * w.computeDelay(windowSlack) * sample.completeBytes / sample.byteSeconds
-		w.scale = min(max(w.scale*min(max(ratio, 0.75), 1.5), minWindowScale), 1)
-	}
+	w.scale = sample.ordinary.adjustScale(w.scale, w.computeDelay(windowSlack))
+	w.shardScale = sample.busy.adjustScale(w.shardScale, w.computeDelay(windowSlack))
 	w.sample = commitSample{start: now}
 	w.resize()
 }
@@ -108,6 +124,8 @@ func (w *commitWindow) computeDelay(slack time.Duration) float64 {
 }
 
 func (w *commitWindow) resize() {
-	w.sizeBytes.Store(int64(w.scale * max(w.bytesPerSecond*w.computeDelay(windowSlack), float64(w.minBytes))))
+	unscaledBytes := max(w.bytesPerSecond*w.computeDelay(windowSlack), float64(w.minBytes))
+	w.sizeBytes.Store(int64(w.scale * unscaledBytes))
+	w.shardBytes.Store(int64(w.shardScale * unscaledBytes))
 	w.backfillBytes.Store(int64(w.scale * max(w.bytesPerSecond*w.computeDelay(backfillWindowSlack), float64(w.minBytes/2))))
 }

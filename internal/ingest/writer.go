@@ -20,6 +20,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -66,9 +68,10 @@ type Config struct {
 	ShardCount int
 	ShardKey   string
 	Engine     Engine
-	// MemoryBytes bounds the requests in flight. The source cache, which needs about
-	// 55 bytes per source, may grow to the same size again.
-	MemoryBytes int64
+	// Queue is the node's. Default: one of its own.
+	Queue *admission.Queue
+	// Memory is the node's budget, for requests in flight and for the source cache, which needs about 55 bytes per source.
+	Memory *memory.Budget
 	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
 	RetentionFloor func() int64
 	Registerer     prometheus.Registerer // Optional.
@@ -76,34 +79,43 @@ type Config struct {
 
 // Writer handles the write requests of one node. It is safe for concurrent use.
 type Writer struct {
-	config       Config
-	clusterHash  uint64
-	admission    *admission
-	failures     shardFailures
-	cache        atomic.Pointer[sourceCache]
-	epochs       []atomic.Uint32 // The last epoch that each shard reported.
-	batches      sync.Pool
-	rejectionLog rejectionLog
-	metrics      *metrics
+	config            Config
+	clusterHash       uint64
+	flow              *flowControl
+	cache             atomic.Pointer[sourceCache]
+	chargedCacheBytes atomic.Int64
+	epochs            []atomic.Uint32 // The last epoch that each shard reported.
+	batches           sync.Pool
+	rejectionLog      rejectionLog
+	metrics           *metrics
 }
 
 // NewWriter returns a Writer. It starts no goroutines.
 func NewWriter(config Config) *Writer {
-	writer := &Writer{
-		config:    config,
-		admission: newAdmission(config.Engine, config.MemoryBytes),
-		failures:  shardFailures{isFailed: make([]atomic.Bool, config.ShardCount)},
-		epochs:    make([]atomic.Uint32, config.ShardCount),
+	if config.Queue == nil {
+		config.Queue = admission.NewQueue(admission.CountCores())
 	}
-	writer.cache.Store(newSourceCache(config.MemoryBytes))
+	writer := &Writer{
+		config: config,
+		flow:   newFlowControl(config),
+		epochs: make([]atomic.Uint32, config.ShardCount),
+	}
+	writer.cache.Store(newSourceCache(config.Memory.LimitBytes(memory.Routes)))
 	writer.batches.New = func() any {
 		created := &batch{writer: writer, shards: make([]shardState, config.ShardCount)}
-		created.admission, created.parser.batch = writer.admission, created
+		created.flow = writer.flow
+		created.parser.batch = created
 		return created
 	}
 	writer.clusterHash = writer.Cluster().Hash()
 	writer.metrics = newMetrics(writer)
 	return writer
+}
+
+// chargeSourceCache reports the current size of the source cache to the budget.
+func (w *Writer) chargeSourceCache() {
+	sizeBytes := w.cache.Load().usedBytes.Load()
+	w.config.Memory.ForceCharge(memory.Routes, sizeBytes-w.chargedCacheBytes.Swap(sizeBytes))
 }
 
 // AutoPrecision takes the unit of each timestamp from its magnitude, as InfluxDB 3
@@ -139,7 +151,7 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 	err := w.runRequest(protocol, request, write)
 	failure, _ := errors.AsType[*Error](err)
 	if failure != nil && failure.Class == Rejected {
-		w.admission.paceRefusal(start)
+		w.flow.queue.PaceRefusal(maxRefusalDelay - time.Since(start))
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
 	return err
@@ -201,7 +213,7 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 		b.setContent(protocol, precision, xxh3.Hash(body))
 	}
 	b.nextYield = yieldBytes
-	if b.admission.backfill.isShedding() {
+	if b.flow.queue.IsShedding(admission.Backfill) {
 		b.nextYield = classificationBytes
 	}
 	if err := b.growStaging(len(body) / 2); err != nil {
@@ -214,7 +226,6 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if err := b.splitRows(); err != nil {
 		return err
 	}
-	b.releaseSlots()
 	return b.submitParts()
 }
 

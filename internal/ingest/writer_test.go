@@ -18,7 +18,9 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
@@ -44,11 +46,25 @@ func formatTurbineLines(count int, value, timestamp int64) string {
 	return text.String()
 }
 
+// newTestBudget allows limitBytes for requests in flight, and the same for the source cache.
+func newTestBudget(limitBytes int64) *memory.Budget {
+	budget := memory.NewBudget(0)
+	budget.SetLimitBytes(memory.Writes, limitBytes)
+	budget.SetLimitBytes(memory.Routes, limitBytes)
+	return budget
+}
+
 func requireNoMemoryHeld(t testing.TB, writer *Writer) {
 	t.Helper()
-	limits := writer.admission
-	if used, backfill := limits.usedBytes.Load(), limits.lowPriorityBytes.Load(); used != 0 || backfill != 0 || len(limits.parseSlots)+len(limits.backfillSlots) != 0 {
-		t.Fatalf("an idle writer holds %d bytes, %d backfill bytes and %d slots", used, backfill, len(limits.parseSlots)+len(limits.backfillSlots))
+	flow := writer.flow
+	liveCount, _ := flow.queue.CountSlots(admission.LiveWrite)
+	backfillCount, _ := flow.queue.CountSlots(admission.Backfill)
+	held := []int64{flow.memory.UsedBytes(memory.Writes), flow.lowPriorityBytes.Load(), int64(liveCount + backfillCount), flow.backfillWriteCount.Load(), 0}
+	for index := range flow.shards {
+		held[4] += flow.shards[index].pendingBytes.Load() + flow.shards[index].waiterCount.Load()
+	}
+	if slices.ContainsFunc(held, func(count int64) bool { return count != 0 }) {
+		t.Fatalf("an idle writer holds bytes, low-priority bytes, slots, backfill turns and shard load: %v", held)
 	}
 }
 
@@ -168,7 +184,7 @@ func TestChangedEpochInvalidatesCachedIDs(t *testing.T) {
 
 func TestSeriesLimitAndRetentionRefuseOnlyTheirLines(t *testing.T) {
 	engine := &ingesttest.Engine{SeriesLimit: 2}
-	writer := NewWriter(Config{ShardCount: 1, Engine: engine, MemoryBytes: 1 << 20, RetentionFloor: func() int64 { return 10 }})
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(1 << 20), RetentionFloor: func() int64 { return 10 }})
 	for range 2 { // The retry must report the same lines.
 		err := writer.WriteLines(newRequestWithID("id", "m a=1 10\nn x=1,y=1 10\nm a=9 9\no b=2 10\np c=3 10"))
 		if lines := listInvalidLines(t, err); !slices.Equal(lines, []int{2, 3, 5}) {
@@ -184,7 +200,7 @@ func TestSeriesLimitAndRetentionRefuseOnlyTheirLines(t *testing.T) {
 
 func TestDamagedOrLargeBodiesWriteNothing(t *testing.T) {
 	engine := &ingesttest.Engine{}
-	writer := NewWriter(Config{ShardCount: 1, Engine: engine, MemoryBytes: 4 << 20})
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(4 << 20)})
 	plain := []byte(formatTurbineLines(1000, 1, 1))
 	for _, encoding := range []string{"gzip", "zstd", "snappy"} {
 		compressed := compress(t, encoding, plain)
@@ -202,7 +218,7 @@ func TestDamagedOrLargeBodiesWriteNothing(t *testing.T) {
 }
 
 func TestStalledUploadHoldsMemoryOnlyForReceivedBytes(t *testing.T) {
-	writer := NewWriter(Config{ShardCount: 1, Engine: &ingesttest.Engine{}, MemoryBytes: 1 << 30})
+	writer := NewWriter(Config{ShardCount: 1, Engine: &ingesttest.Engine{}, Memory: newTestBudget(1 << 30)})
 	body, sender := io.Pipe()
 	result := make(chan error)
 	go func() { result <- writer.WriteLines(&Request{Body: body, ContentLength: MaxBodyBytes}) }()
@@ -213,7 +229,7 @@ func TestStalledUploadHoldsMemoryOnlyForReceivedBytes(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if used := writer.admission.usedBytes.Load(); used > max(64<<10, uploadGrowthFactor*(receivedBytes+paddingBytes)) {
+		if used := writer.config.Memory.UsedBytes(memory.Writes); used > max(64<<10, uploadGrowthFactor*(receivedBytes+paddingBytes)) {
 			t.Fatalf("an upload holds %d bytes after receiving %d", used, receivedBytes)
 		}
 	}
@@ -224,7 +240,7 @@ func TestStalledUploadHoldsMemoryOnlyForReceivedBytes(t *testing.T) {
 
 func TestBackfillLeavesMemoryForLiveWrites(t *testing.T) {
 	entered, unblock := make(chan bool), make(chan struct{})
-	writer := NewWriter(Config{ShardCount: 1, MemoryBytes: 2 << 20, Engine: &ingesttest.Engine{
+	writer := NewWriter(Config{ShardCount: 1, Memory: newTestBudget(2 << 20), Engine: &ingesttest.Engine{
 		Intercept: func(part *replica.Part, backfill bool, _ func()) {
 			entered <- backfill
 			<-unblock
@@ -250,7 +266,7 @@ func TestBackfillLeavesMemoryForLiveWrites(t *testing.T) {
 	}
 	backfillCount := countAdmitted(1, true)
 	liveCount := countAdmitted(time.Now().UnixNano(), false)
-	if used := writer.admission.usedBytes.Load(); backfillCount < 5 || liveCount < 5 || used > 2<<20 {
+	if used := writer.config.Memory.UsedBytes(memory.Writes); backfillCount < 5 || liveCount < 5 || used > 2<<20 {
 		t.Errorf("admitted %d backfill and %d live requests in %d bytes", backfillCount, liveCount, used)
 	}
 	close(unblock)

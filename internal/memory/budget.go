@@ -20,6 +20,7 @@ type Class uint8
 const (
 	Memtables   Class = iota // Log entries and memtables.
 	Series                   // What shards keep per series or batch: definitions, batch IDs and tombstones.
+	Routes                   // The IDs and shards of the sources that this node receives.
 	Writes                   // Write requests in flight.
 	Queries                  // Buffers, compiled selectors and results of running queries, also those of peers.
 	Connections              // Client connections and their request headers.
@@ -27,12 +28,12 @@ const (
 	classCount
 )
 
-var classNames = [classCount]string{"memtables", "series", "writes", "queries", "connections", "caches"}
+var classNames = [classCount]string{"memtables", "series", "routes", "writes", "queries", "connections", "caches"}
 
 func (c Class) String() string { return classNames[c] }
 
 // classPercents are the limits of the classes. Without Caches they sum to less than 100.
-var classPercents = [classCount]int64{Memtables: 36, Series: 25, Writes: 15, Queries: 15, Connections: 5, Caches: 20}
+var classPercents = [classCount]int64{Memtables: 36, Series: 25, Routes: 8, Writes: 15, Queries: 10, Connections: 4, Caches: 20}
 
 // targetPercent is the part of the memory limit up to which caches fill it. The rest is the garbage collector's headroom.
 const targetPercent = 70

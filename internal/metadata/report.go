@@ -2,9 +2,9 @@ package metadata
 
 import (
 	"context"
-	"runtime"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -70,7 +70,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	}
 	// After an error the node reports no free space, and so receives no replica.
 	freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory)
-	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0))}
+	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: admission.CountCores()}
 	report.SupportedFormat = topology.NewestFormat
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))

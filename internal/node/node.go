@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/memory"
@@ -159,15 +160,17 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	n.Agent.Attach(n.Engine)
+	queue := admission.NewQueue(admission.CountCores())
+	n.Registry.MustRegister(queue)
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
-		MemoryBytes: config.Memory.LimitBytes(memory.Writes), Registerer: n.Registry,
+		Queue: queue, Memory: config.Memory, Registerer: n.Registry,
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
 		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Node: id, Engine: n.Engine, Transport: n.transport,
 		Placement: func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) },
-		Memory:    config.Memory, Registerer: n.Registry,
+		Queue:     queue, Memory: config.Memory, Registerer: n.Registry,
 	})
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,

@@ -3,6 +3,8 @@ package node
 import (
 	"os"
 	"runtime"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
 )
 
 // minProcessors keeps frames moving on a one-core machine. With a single processor, the
@@ -11,8 +13,9 @@ import (
 const minProcessors = 4
 
 // ConfigureProcessors raises the runtime's processor count to minProcessors, unless GOMAXPROCS sets it.
+// From then on only admission.CountCores tells the number of cores.
 func ConfigureProcessors() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessors {
+	if admission.CountCores() < minProcessors && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(minProcessors)
 	}
 }

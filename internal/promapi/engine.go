@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -42,8 +41,6 @@ type Engine struct {
 	engine              *promql.Engine
 	maxSamples          int
 	minRelabeledSamples int
-	// heavySlots is a quarter of the cores. An evaluation cannot be sliced, and heavy scans may take another half.
-	heavySlots chan struct{}
 }
 
 // NewEngine returns an Engine that reads from service and shares its memory limit.
@@ -51,7 +48,6 @@ func NewEngine(service *query.Service) *Engine {
 	maxSamples := int(service.QueryMemoryBytes() / sampleBytes)
 	return &Engine{
 		service: service, engine: newPrometheusEngine(maxSamples), maxSamples: maxSamples, minRelabeledSamples: defaultMinRelabeledSamples,
-		heavySlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 }
 
@@ -181,15 +177,13 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 			return result
 		}
 	}
-	if isHeavy {
-		select {
-		case q.owner.heavySlots <- struct{}{}:
-			defer func() { <-q.owner.heavySlots }()
-		case <-ctx.Done():
-			return &promql.Result{Err: ctx.Err()}
-		}
+	var result *promql.Result
+	run := func() { result = q.Query.Exec(ctx) }
+	if !isHeavy {
+		run()
+	} else if err := q.owner.service.RunEvaluation(ctx, run); err != nil {
+		return &promql.Result{Err: err}
 	}
-	result := q.Query.Exec(ctx)
 	result.Warnings.Merge(r.annotations)
 	return result
 }

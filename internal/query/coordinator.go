@@ -73,10 +73,11 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	}
 	shards := p.ListShards(s.config.ShardKey, s.config.ShardCount)
 	c := &coordinator{
-		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.scheduler.openAccount(p, len(shards)), decoder: decoder,
+		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.openAccount(p), decoder: decoder,
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
 	}
-	c.pacer.account, c.pacer.isVisitor = c.account, true
+	c.pacer.account = c.account
+	c.pacer.slot.MayBlock = true
 	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
 	first := attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}}
 	if first.linearizable && p.prefersOwnReplicas(len(shards)) {

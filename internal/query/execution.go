@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -226,7 +227,7 @@ func (e *execution) startHelpers(ctx context.Context) {
 	}
 	e.taskMutex.Lock()
 	defer e.taskMutex.Unlock()
-	for range min(len(e.tasks)-e.nextTask, cap(e.service.scheduler.heavySlots.free)-1, maxWorkers-1) {
+	for range min(len(e.tasks)-e.nextTask, e.account.queue.SlotCount(admission.Scan)-1, maxWorkers-1) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

@@ -1,6 +1,10 @@
 package query
 
-import "context"
+import (
+	"context"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+)
 
 // OutputPacer shares cores between queries and a goroutine that formats a result which it already holds.
 // The goroutine computes between Resume and Pause.
@@ -8,7 +12,7 @@ type OutputPacer struct{ pacer pacer }
 
 // NewOutputPacer returns a paused OutputPacer.
 func (s *Service) NewOutputPacer() *OutputPacer {
-	return &OutputPacer{pacer{account: &account{scheduler: s.scheduler, budget: lightBudget}, isVisitor: true}}
+	return &OutputPacer{pacer{account: s.openAccount(&plan{}), slot: admission.Slot{MayBlock: true}}}
 }
 
 // Resume waits for the goroutine's turn.

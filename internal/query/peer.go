@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -69,6 +70,9 @@ func (s *Service) servePeer(ctx context.Context, request []byte, response *trans
 }
 
 func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *frameWriter) error {
+	if err := s.config.Queue.AdmitForPeer(admission.Dashboard); err != nil {
+		return wrapOverload(err)
+	}
 	p, assigned, err := decodeRequest(request)
 	if err != nil {
 		return err
@@ -79,7 +83,7 @@ func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *fr
 	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	defer timeout.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
-	return s.execute(ctx, p, assigned, s.scheduler.openAccount(p, len(assigned.shards)), writer)
+	return s.execute(ctx, p, assigned, s.openAccount(p), writer)
 }
 
 // frameWriter is the resultSink of a query that another node coordinates.

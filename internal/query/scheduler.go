@@ -2,175 +2,73 @@ package query
 
 import (
 	"context"
-	"math"
-	"runtime"
-	"sync/atomic"
+	"fmt"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
 )
 
 const (
-	// lightBudget is how long a query computes on a node before it is heavy.
-	lightBudget = 10 * time.Millisecond
-	// latestLightBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
-	latestLightBudget = 500 * time.Millisecond
-	// shortBudget is how long a query of one shard may use scheduler.shortSlots.
-	shortBudget = time.Millisecond
-	// sliceDuration is how long a goroutine computes before the next one takes its slot.
-	sliceDuration = 2 * time.Millisecond
-	// leaseDuration is how long a goroutine that blocks, on a disk or a client, keeps its slot.
-	leaseDuration = 10 * time.Millisecond
+	// dashboardBudget is how long a query computes on a node before it has the priority of a scan.
+	dashboardBudget = 25 * time.Millisecond
+	// latestDashboardBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
+	latestDashboardBudget = 500 * time.Millisecond
+	// maxRefusalDelay bounds the pacing of refusals.
+	maxRefusalDelay = 50 * time.Millisecond
 )
 
-// scheduler shares cores among a node's queries in round-robin slices, so that
-// writes never queue behind many runnable queries. No cost is estimated: a query
-// is heavy once it has computed for lightBudget.
-type scheduler struct {
-	slots      *slotPool // Every query needs one: three quarters of the cores.
-	heavySlots *slotPool // A heavy query needs one of these first: half of the cores.
-	// shortSlots serves the start of a query of one shard while slots is empty, so that it does not wait
-	// for the slices and the blocked writes of large answers. It is a quarter of the cores, or slots itself.
-	shortSlots *slotPool
-	// isSingleCore makes heavy queries idle between slices, since no core is left over.
-	isSingleCore bool
-}
-
-func newScheduler() *scheduler {
-	coreCount := runtime.GOMAXPROCS(0)
-	s := &scheduler{slots: newSlotPool(max(1, coreCount*3/4)), heavySlots: newSlotPool(max(1, coreCount/2)), isSingleCore: coreCount == 1}
-	if s.shortSlots = s.slots; coreCount >= 4 {
-		s.shortSlots = newSlotPool(coreCount / 4)
+// Admit returns ErrOverloaded if the node has no time for a client's new query. Call it before any work on the request.
+func (s *Service) Admit() error {
+	if err := s.config.Queue.Admit(admission.Dashboard); err != nil {
+		s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
+		s.config.Queue.PaceRefusal(maxRefusalDelay)
+		return wrapOverload(err)
 	}
-	return s
+	return nil
 }
 
-// slotPool is a fair semaphore whose slots are leased. Expired leases are revoked
-// only while a goroutine waits, because arming a timer can wake an idle thread.
-type slotPool struct {
-	free        chan int       // Indexes of expiries.
-	expiries    []atomic.Int64 // Nanoseconds since poolEpoch; 0 while the slot is free.
-	waiterCount atomic.Int64
-	revoker     *time.Timer
-}
-
-// lease is a hold on a slot. The zero value holds none.
-type lease struct {
-	pool   *slotPool
-	index  int
-	expiry int64
-}
-
-var poolEpoch = time.Now()
-
-func newSlotPool(count int) *slotPool {
-	pool := &slotPool{free: make(chan int, count), expiries: make([]atomic.Int64, count)}
-	for index := range count {
-		pool.free <- index
+// wrapOverload turns a refusal of the admission queue or the memory budget into ErrOverloaded.
+func wrapOverload(err error) error {
+	if err == nil {
+		return nil
 	}
-	pool.revoker = time.AfterFunc(math.MaxInt64, pool.revokeExpired)
-	pool.revoker.Stop()
-	return pool
-}
-
-// acquire returns the zero lease if ctx ends first.
-func (p *slotPool) acquire(ctx context.Context, duration time.Duration) (acquired lease) {
-	select {
-	case acquired.index = <-p.free:
-	default:
-		if p.waiterCount.Add(1) == 1 {
-			p.revoker.Reset(leaseDuration / 2)
-		}
-		defer p.waiterCount.Add(-1)
-		select {
-		case acquired.index = <-p.free:
-		case <-ctx.Done():
-			return lease{}
-		}
-	}
-	// A revoked holder's expiry has passed, so it differs from that of any later holder.
-	acquired.pool = p
-	acquired.expiry = int64(time.Since(poolEpoch) + duration)
-	p.expiries[acquired.index].Store(acquired.expiry)
-	return acquired
-}
-
-func (l lease) release() {
-	if l.expiry != 0 && l.pool.expiries[l.index].CompareAndSwap(l.expiry, 0) {
-		l.pool.free <- l.index
-	}
-}
-
-func (p *slotPool) revokeExpired() {
-	for index := range p.expiries {
-		if expiry := p.expiries[index].Load(); expiry < int64(time.Since(poolEpoch)) {
-			lease{p, index, expiry}.release()
-		}
-	}
-	if p.waiterCount.Load() > 0 {
-		p.revoker.Reset(leaseDuration / 2)
-	}
+	return fmt.Errorf("%w: %w", ErrOverloaded, err)
 }
 
 // account is the computing time of one query on one node.
 type account struct {
-	scheduler     *scheduler
-	budget        time.Duration
-	isSingleShard bool
-	elapsed       atomic.Int64
+	admission.Account
+	queue  *admission.Queue
+	budget time.Duration
 }
 
-func (s *scheduler) openAccount(p *plan, shardCount int) *account {
-	opened := &account{scheduler: s, budget: lightBudget, isSingleShard: shardCount == 1}
+func (s *Service) openAccount(p *plan) *account {
+	opened := &account{queue: s.config.Queue, budget: dashboardBudget}
 	if p.operation == operationLatest {
-		opened.budget = latestLightBudget
+		opened.budget = latestDashboardBudget
 	}
 	return opened
 }
 
 // pacer charges the time of one goroutine to an account. The goroutine computes
-// between resume and pause, and never waits for another query or node there:
-// waiting with a slot could deadlock two queries across two nodes.
+// between resume and pause, and never waits for another query or node there.
 type pacer struct {
-	account    *account
-	sliceStart time.Time // Zero while paused.
-	// isVisitor marks a goroutine that may block on a client. Its lease also covers the heavy slot.
-	isVisitor       bool
-	slot, heavySlot lease
+	account *account
+	slot    admission.Slot
 }
 
 func (p *pacer) resume(ctx context.Context) error {
-	shared, elapsed := p.account.scheduler, time.Duration(p.account.elapsed.Load())
-	slots := shared.slots
-	if p.account.isSingleShard && elapsed < shortBudget && len(slots.free) == 0 {
-		slots = shared.shortSlots
+	priority := admission.Dashboard
+	if p.account.ServiceTime() > p.account.budget {
+		priority = admission.Scan
 	}
-	if elapsed > p.account.budget {
-		duration := MaxTimeout
-		if p.isVisitor {
-			duration = leaseDuration
-		}
-		p.heavySlot = shared.heavySlots.acquire(ctx, duration)
-	}
-	p.slot, p.sliceStart = slots.acquire(ctx, leaseDuration), time.Now()
 	if ctx.Err() != nil {
-		p.pause()
 		return context.Cause(ctx)
 	}
-	return nil
+	return p.account.queue.Acquire(ctx, &p.slot, &p.account.Account, priority, time.Time{})
 }
 
-func (p *pacer) pause() {
-	if p.sliceStart.IsZero() {
-		return
-	}
-	shared, elapsed := p.account.scheduler, time.Since(p.sliceStart)
-	p.account.elapsed.Add(int64(elapsed))
-	p.slot.release()
-	if shared.isSingleCore && p.heavySlot.expiry != 0 && elapsed >= sliceDuration {
-		time.Sleep(sliceDuration / 2) // The runtime polls the network promptly only when it is idle.
-	}
-	p.heavySlot.release()
-	p.sliceStart, p.slot, p.heavySlot = time.Time{}, lease{}, lease{}
-}
+func (p *pacer) pause() { p.slot.Release() }
 
 // runPaced runs work as one slice.
 func (p *pacer) runPaced(ctx context.Context, work func() error) error {
@@ -179,4 +77,18 @@ func (p *pacer) runPaced(ctx context.Context, work func() error) error {
 	}
 	defer p.pause()
 	return work()
+}
+
+// RunEvaluation runs work that takes long and cannot be sliced, on a share of the cores. It may return ErrOverloaded instead.
+func (s *Service) RunEvaluation(ctx context.Context, work func()) error {
+	if err := s.config.Queue.Admit(admission.Evaluation); err != nil {
+		return wrapOverload(err)
+	}
+	var slot admission.Slot
+	if err := s.config.Queue.Acquire(ctx, &slot, new(admission.Account), admission.Evaluation, time.Time{}); err != nil {
+		return err
+	}
+	defer slot.Release()
+	work()
+	return nil
 }

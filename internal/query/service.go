@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -48,6 +49,7 @@ type Config struct {
 	Transport  Transport
 	// Placement returns the nodes that hold a replica of shard.
 	Placement func(shard topology.ShardID) []topology.NodeID
+	Queue     *admission.Queue
 	// Memory is the node's budget. One query may use half of the class memory.Queries.
 	Memory     *memory.Budget
 	Registerer prometheus.Registerer // May be nil.
@@ -57,7 +59,6 @@ type Config struct {
 type Service struct {
 	config                      Config
 	retryTimeout                time.Duration
-	scheduler                   *scheduler
 	memory                      memoryBudget
 	pinned                      pinnedMemtables
 	results                     resultCache
@@ -72,7 +73,7 @@ type Service struct {
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
-	s := &Service{config: config, retryTimeout: defaultRetryTimeout, scheduler: newScheduler(), memory: memoryBudget{config.Memory, config.Memory.LimitBytes(memory.Queries)}}
+	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{config.Memory, config.Memory.LimitBytes(memory.Queries)}}
 	s.results.capacityBytes = s.memory.limitBytes / resultCacheDivisor
 	s.selections.capacityBytes = s.memory.limitBytes / selectionCacheDivisor
 	factory := promauto.With(config.Registerer)

@@ -2,8 +2,8 @@ package query
 
 import (
 	"context"
-	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -121,16 +121,16 @@ func (w *worker) charge(cost int) error {
 
 func (w *worker) endSliceIfDue() error {
 	w.cost = 0
-	elapsed := time.Since(w.pacer.sliceStart)
+	elapsed := w.pacer.slot.Elapsed()
 	threshold := parallelThreshold
 	if w.plan.operation == operationLatest {
 		threshold = latestParallelThreshold
 	}
-	if w.snapshot != nil && elapsed+time.Duration(w.account.elapsed.Load()) > threshold {
+	if w.snapshot != nil && elapsed+w.account.ServiceTime() > threshold {
 		w.startPinWatch()
 		w.startHelpers(w.ctx)
 	}
-	if elapsed < sliceDuration {
+	if elapsed < admission.SliceDuration {
 		return nil
 	}
 	w.pacer.pause()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -73,7 +74,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		budget.SetLimitBytes(memory.Queries, options.MemoryBytes)
 		config := query.Config{
 			ShardCount: options.ShardCount, ShardKey: ShardKey, Node: node, Engine: engine{c, node}, Transport: listener,
-			Placement: c.ListReplicas, Memory: budget,
+			Placement: c.ListReplicas, Queue: admission.NewQueue(admission.CountCores()), Memory: budget,
 		}
 		if options.WrapTransport != nil {
 			config.Transport = options.WrapTransport(node, listener)

@@ -1,0 +1,133 @@
+package ingest
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// shardShareDivisor is the number of slow shards that it takes to fill the window.
+	shardShareDivisor = 8
+	// shardPollInterval is the time between two checks by the first request that waits for a shard.
+	shardPollInterval = time.Millisecond
+	// maxShedWaiters is the number of requests that wait for a shard that has just refused one.
+	maxShedWaiters = 4
+)
+
+// shardLoad limits what this node has in flight to one shard, so that an overloaded or failed shard holds up only its own requests.
+type shardLoad struct {
+	pendingBytes atomic.Int64
+	waiterCount  atomic.Int64
+	// firstWaiter is locked by the request that polls. Blocked senders of a channel are served in order.
+	firstWaiter chan struct{}
+	refusalTime atomic.Pointer[time.Time]
+	// isFailed means that the last write timed out. Each retry of a batch repeats its other parts too, so it then counts whole.
+	isFailed atomic.Bool
+}
+
+// shardCharge is one request's part of shardLoad.pendingBytes.
+type shardCharge struct {
+	shard     topology.ShardID
+	sizeBytes int64
+}
+
+func (f *flowControl) computeShardShare() int64 { return f.window.sizeBytes.Load() / shardShareDivisor }
+
+// waitForShards returns once every shard of the request has had room.
+func (b *batch) waitForShards() error {
+	var deadline time.Time
+	limitBytes := &b.flow.window.shardBytes
+	for index := range b.parts {
+		shard := b.parts[index].Shard
+		load := &b.flow.shards[shard]
+		if load.pendingBytes.Load() < limitBytes.Load() && load.waiterCount.Load() == 0 {
+			continue
+		}
+		if deadline.IsZero() {
+			deadline = b.findQueueDeadline(time.Now())
+		}
+		if err := b.setLowPriority(true); err != nil {
+			return err
+		}
+		if !load.waitForRoom(limitBytes, deadline) {
+			load.refusalTime.Store(new(time.Now()))
+			return newError(Rejected, "shard %d is overloaded or has no majority: earlier writes fill its limit of %d bytes in flight; nothing was stored, send the batch again",
+				shard, limitBytes.Load())
+		}
+	}
+	return b.setLowPriority(b.isBackfill)
+}
+
+// waitForRoom admits requests in order of arrival. Their number is unlimited until one
+// reaches its deadline, so a stall or a burst causes no refusal. Then the excess is refused at once.
+func (l *shardLoad) waitForRoom(limitBytes *atomic.Int64, deadline time.Time) (hasRoom bool) {
+	waiterCount := l.waiterCount.Add(1)
+	defer l.waiterCount.Add(-1)
+	refusalTime := l.refusalTime.Load()
+	if waiterCount > maxShedWaiters && refusalTime != nil && time.Since(*refusalTime) < admission.SheddingDuration {
+		return false
+	}
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case l.firstWaiter <- struct{}{}:
+		defer func() { <-l.firstWaiter }()
+	case <-timer.C:
+		return false
+	}
+	for l.pendingBytes.Load() >= limitBytes.Load() {
+		if time.Now().After(deadline) {
+			return false
+		}
+		time.Sleep(shardPollInterval)
+	}
+	return true
+}
+
+// chargeShards adds the request to the load of its shards, until releaseShards.
+func (b *batch) chargeShards() (hasFailedShard bool) {
+	shareBytes := b.flow.computeShardShare()
+	b.hasBusyShard = false
+	for index := range b.parts {
+		charge := shardCharge{b.parts[index].Shard, int64(len(b.parts[index].Command))}
+		load := &b.flow.shards[charge.shard]
+		if load.isFailed.Load() {
+			charge.sizeBytes = sumCommandBytes(b.parts)
+			hasFailedShard = true
+		}
+		if load.pendingBytes.Add(charge.sizeBytes) > shareBytes {
+			b.hasBusyShard = true
+		}
+		b.shardCharges = append(b.shardCharges, charge)
+	}
+	return hasFailedShard
+}
+
+func (b *batch) releaseShards() {
+	for _, charge := range b.shardCharges {
+		b.flow.shards[charge.shard].pendingBytes.Add(-charge.sizeBytes)
+	}
+	b.shardCharges = b.shardCharges[:0]
+}
+
+// recordOutcomes updates shardLoad.isFailed.
+func (f *flowControl) recordOutcomes(parts []replica.Part, hasTimedOut bool) {
+	if !hasTimedOut && f.failedShardCount.Load() == 0 {
+		return
+	}
+	for index := range parts {
+		isFailed := &f.shards[parts[index].Shard].isFailed
+		outcome := parts[index].Outcome
+		if outcome != replica.Unknown && outcome != replica.Rejected {
+			if isFailed.CompareAndSwap(true, false) {
+				f.failedShardCount.Add(-1)
+			}
+		} else if hasTimedOut && isFailed.CompareAndSwap(false, true) {
+			f.failedShardCount.Add(1)
+		}
+	}
+}
