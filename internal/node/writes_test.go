@@ -16,7 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-func TestWritesThatShareEntriesKeepTheirOwnOutcomes(t *testing.T) {
+func TestBatchedWritesKeepTheirOwnOutcomes(t *testing.T) {
 	const clientCount, writesPerClient, floor = 16, 20, int64(24 * time.Hour)
 	address := fmt.Sprintf("127.%d.%d.1:17100", 1+rand.IntN(254), rand.IntN(256))
 	nodes, _ := startNodes(t, []Config{{

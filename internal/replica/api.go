@@ -1,6 +1,7 @@
 // Package replica runs all replicas of one node: it binds each consensus replica
 // to its store, shares one write-ahead log and one frame per peer among them, and
-// routes writes to leaders.
+// appends the commands that are proposed to its leaders. Package routing sends writes to
+// leaders, package frame assembles frames, and package batching decides when they leave.
 //
 // Host is the deterministic part. It is single-threaded, counts time in ticks and
 // does blocking work through an Environment, so a simulation can run it under a
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/replica/routing"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -37,35 +40,24 @@ const (
 	CatchUpEntries
 )
 
-// Outcome is the result of one Part.
-type Outcome uint8
-
-// Every outcome except Committed and Unknown means that the part never takes effect.
-const (
-	Unknown     Outcome = iota // The part may take effect, now or later.
-	Committed                  // A majority has persisted it, or an earlier copy of it.
-	Rejected                   // A temporary failure.
-	Conflict                   // The batch ID was recently used with other content.
-	StaleEpoch                 // Its cached IDs are not of the shard's epoch, Part.Epoch.
-	SeriesLimit                // Part.RefusedRows would exceed the series limit.
-	Invalid                    // The command is malformed.
-	Expired                    // Part.RefusedRows are older than the retention floor.
+// The types of writes. Package routing describes them.
+type (
+	Write   = routing.Write
+	Part    = routing.Part
+	Outcome = frame.Outcome
 )
 
-// Part is one shard's share of a write.
-type Part struct {
-	Shard   topology.ShardID
-	Command []byte
-	// Term, if not zero, is the only leader term that may append the command.
-	Term uint64
-
-	Outcome Outcome
-	Reason  string
-	// Resolution holds the IDs of Command's named rows. It is empty for a recognized retry.
-	Resolution  []byte
-	Epoch       uint32
-	RefusedRows []int
-}
+// The final outcomes of a Part. Package frame describes them.
+const (
+	Unknown     = frame.Unknown
+	Committed   = frame.Committed
+	Rejected    = frame.Rejected
+	Conflict    = frame.Conflict
+	StaleEpoch  = frame.StaleEpoch
+	SeriesLimit = frame.SeriesLimit
+	Invalid     = frame.Invalid
+	Expired     = frame.Expired
+)
 
 // ReadResult is one shard's snapshot, which the caller releases, or an error.
 type ReadResult struct {
@@ -127,7 +119,7 @@ type Status struct {
 // Counters are a Host's totals since it was opened.
 type Counters struct {
 	ReceivedEntryBytes, ReceivedSegmentBytes         int64
-	SentFrames, ForwardedFrames, Syncs, FailedSyncs  int64
+	SentFrames, Syncs, FailedSyncs                   int64
 	Proposals, Duplicates, DiskLookups, Resends      int64
 	Flushes, Merges, Installs, Repairs, LeaderStarts int64
 }

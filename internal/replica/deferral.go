@@ -27,7 +27,7 @@ func (g *group) isChangingLeader(term uint64) bool {
 // deferProposal reports whether it has kept a copy of p for resumeProposals.
 func (h *Host) deferProposal(g *group, p *proposal) bool {
 	d := &g.deferral
-	if !g.isChangingLeader(p.term) || d.isResuming || len(d.proposals) >= maxDeferredProposals || d.sizeBytes >= h.maintenance.sealBytes/4 {
+	if !g.isChangingLeader(p.Term) || d.isResuming || len(d.proposals) >= maxDeferredProposals || d.sizeBytes >= h.maintenance.sealBytes/4 {
 		return false
 	}
 	if len(d.proposals) == 0 {
@@ -41,7 +41,7 @@ func (h *Host) deferProposal(g *group, p *proposal) bool {
 
 func (h *Host) resumeProposals(g *group) {
 	d := &g.deferral
-	if g.isChangingLeader(d.proposals[0].term) && h.now < d.expiry {
+	if g.isChangingLeader(d.proposals[0].Term) && h.now < d.expiry {
 		return
 	}
 	proposals := d.proposals

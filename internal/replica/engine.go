@@ -50,10 +50,9 @@ type Config struct {
 	// TransferBytesPerSecond defaults to 256 MiB.
 	TransferBytesPerSecond int64
 	SeriesLimitPerShard    int
-	// MaxBatchDelay limits how long a write waits for concurrent ones, to share frames and syncs with them. Zero never waits.
-	MaxBatchDelay time.Duration
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	MaxBatchDelay          time.Duration
+	Logger                 *slog.Logger
+	Registerer             prometheus.Registerer
 }
 
 // Engine runs a Host in real time. It is safe for concurrent use.
@@ -61,6 +60,7 @@ type Config struct {
 // There is no event loop goroutine: whoever has an input takes the mutex, applies
 // it and emits the outputs, which saves a goroutine wake-up per frame.
 type Engine struct {
+	node          topology.NodeID
 	transport     *transport.Transport
 	logger        *slog.Logger
 	readPlacement func(context.Context, bool) (PlacementLookup, error)
@@ -68,17 +68,19 @@ type Engine struct {
 	jobs          sync.WaitGroup
 	stopped       chan struct{}
 
-	memtableMemory    memory.Reservation // Guarded by mutex.
-	pendingWriteBytes atomic.Int64
-	readBackoff       nodeBackoff
+	memtableMemory                        memory.Reservation // Guarded by mutex.
+	startedWriteBytes, finishedWriteBytes atomic.Int64
+	clock                                 clock
+	alarm                                 *alarm
+	readBackoff                           nodeBackoff
 
 	mutex     sync.Mutex
 	host      *Host
 	isStopped bool
-	pacer     pacer
-	combiner  combiner
+	// alarmDue is the alarm's setting, or zero once it has expired.
+	alarmDue time.Duration
 	// finishedWrites have got their outcomes during the current input.
-	finishedWrites []*callerWrite
+	finishedWrites []*blockingWrite
 	ticks          tickSchedule
 }
 
@@ -87,15 +89,16 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		shared:    store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format}),
-		transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
+		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format}),
+		node:   config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	alarm, err := newAlarm()
 	if err != nil {
 		return nil, err
 	}
-	e.pacer = pacer{maxDelay: config.MaxBatchDelay, origin: time.Now(), alarm: alarm}
-	e.ticks.due = TickInterval
+	e.alarm = alarm
+	e.clock = clock{start: time.Now()}
+	e.ticks.due = e.clock.now() + TickInterval
 	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)
 	if config.TransferBytesPerSecond == 0 {
 		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
@@ -108,8 +111,8 @@ func Start(config Config) (*Engine, error) {
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
-		WorkerCount: min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
-		WAL:         wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
+		WorkerCount: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), MaxBatchDelay: config.MaxBatchDelay,
+		WAL: wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
 	}, (*engineEnvironment)(e))
 	e.host, e.isStopped = host, err != nil
 	e.mutex.Unlock()
@@ -138,7 +141,6 @@ func (e *Engine) update(input func()) bool {
 	e.host.Advance()
 	e.emitOutputs()
 	e.reportFinishedWrites()
-	e.memtableMemory.Resize(e.host.maintenance.usedBytes)
 	return true
 }
 
@@ -147,9 +149,8 @@ func (e *Engine) Stop(ctx context.Context) error {
 	handover, cancel := context.WithTimeout(ctx, 2*electionTicks*TickInterval)
 	defer cancel()
 	// After a failed handover the other replicas hold an election.
-	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0 && !e.host.isForwarding(), nil })
+	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
 	isFirstCall := e.update(func() {
-		e.startHeldWrites()
 		e.host.Interrupt()
 		e.isStopped = true
 		close(e.stopped)
@@ -157,7 +158,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 	if !isFirstCall {
 		return nil
 	}
-	e.pacer.alarm.close()
+	e.alarm.close()
 	finished := make(chan error, 1)
 	go func() {
 		e.jobs.Wait()
@@ -241,7 +242,7 @@ func (env *engineEnvironment) Run(work, done func()) {
 }
 
 func (env *engineEnvironment) Call(ctx context.Context, node topology.NodeID, request []byte) ([]byte, error) {
-	if node == env.host.options.Node {
+	if node == env.node {
 		return (*Engine)(env).callLocally(ctx, request)
 	}
 	reply, err := env.transport.Call(ctx, node, callPath, request)
@@ -271,7 +272,7 @@ func (env *engineEnvironment) HandleFrame(from topology.NodeID, frame []byte) {
 
 func (env *engineEnvironment) HandleDisconnect(peer topology.NodeID) {
 	(*Engine)(env).update(func() {
-		env.ticks.resumeTicks(env.pacer.now()) // An election may follow within a tick.
+		env.ticks.resumeTicks(env.clock.now()) // An election may follow within a tick.
 		env.host.HandleDisconnect(peer)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -207,12 +208,12 @@ func FuzzReplayWAL(f *testing.F) {
 func TestMalformedInputIsAnError(t *testing.T) {
 	pair := newHostPair(t)
 	leader := pair.hosts[1]
-	for _, frame := range pair.frames[1] {
-		if err := leader.HandleFrame(2, append(slices.Clip(frame), recordLeaderAnswer+1, 0)); err == nil {
-			t.Errorf("frame %x with an unknown record was accepted", frame)
+	for _, data := range pair.frames[1] {
+		if err := leader.HandleFrame(2, append(slices.Clip(data), byte(frame.KindLeaderAnswer+1), 0)); err == nil {
+			t.Errorf("frame %x with an unknown record was accepted", data)
 		}
-		if err := leader.HandleFrame(2, frame[:len(frame)-1]); err == nil {
-			t.Errorf("frame %x without its last byte was accepted", frame)
+		if err := leader.HandleFrame(2, data[:len(data)-1]); err == nil {
+			t.Errorf("frame %x without its last byte was accepted", data)
 		}
 	}
 	for _, request := range [][]byte{

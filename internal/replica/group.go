@@ -131,7 +131,7 @@ func (h *Host) handleLeaderChange(g *group) {
 	h.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	if g.leader != 0 {
-		h.updateRoute(g.shard, g.routeInfo(), true)
+		h.router.UpdateRoute(g.shard, g.route(), true)
 	}
 	if g.isLeader() {
 		h.counters.LeaderStarts++

@@ -6,8 +6,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/batching"
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/replica/routing"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -53,6 +57,8 @@ type HostOptions struct {
 	SeriesLimitPerShard int
 	// WorkerCount limits concurrent flushes and, separately, merges.
 	WorkerCount int
+	// MaxBatchDelay limits how long a write waits for concurrent ones, to share frames and syncs with them. Zero never waits.
+	MaxBatchDelay time.Duration
 
 	// ObserveEntry, if set, sees every entry that is applied. The simulation checks them.
 	ObserveEntry func(shard topology.ShardID, index uint64, entry *consensus.Entry)
@@ -64,8 +70,8 @@ type HostOptions struct {
 }
 
 // Host holds a node's replicas. Its methods must not be called concurrently.
-// After each input the caller runs Advance, and then, at once or after a delay
-// that gathers more work, SendFrames and StartSync.
+// After each input the caller runs Advance, and then EmitOutputs. A caller that
+// does its own batching may run SendFrames and StartSync at any time instead.
 type Host struct {
 	options HostOptions
 	env     Environment
@@ -83,23 +89,36 @@ type Host struct {
 	// The queues hold groups that may have work for Advance, SendFrames and StartSync.
 	advanceQueue, sendQueue, syncQueue []*group
 
-	peers          peerTable
-	relays         relayTable
-	router         router
+	outbox    *frame.Outbox
+	router    *routing.Router
+	scheduler batching.Scheduler
+	// proposalSequences has the highest number of a frame with proposals from each process.
+	// Proposals in earlier frames are dropped, so a resend never precedes its original.
+	proposalSequences map[uint64]uint64
+	scratchMessage    consensus.Message
+
 	persistence    persistence
 	maintenance    maintenance
 	transfers      transfers
 	removals       removals
-	fitness        fitness
+	health         leaderHealth
 	lookupCount    int
 	placementReads placementReads
 	readStates     readStateTable
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
-	// hasPeerProposals is set when a proposal arrives from another node.
-	hasPeerProposals bool
-	// proposers and appenders are the peers that send proposals and entries.
-	proposers, appenders contributors
+}
+
+// initializeRouting requires options.WAL.Incarnation.
+func (h *Host) initializeRouting() {
+	h.outbox = frame.NewOutbox(frame.OutboxOptions{
+		Node: h.options.Node, Incarnation: h.options.WAL.Incarnation, Send: h.env.Send,
+		HandleUnsent: func(attempt frame.Attempt) { h.router.HandleUnsent(attempt) },
+	})
+	h.router = routing.NewRouter(routing.Options{Outbox: h.outbox, FirstRequestID: h.options.Random.Uint64(), FindLocalReplica: h.findLocalRoute})
+	h.router.SetPlacement(h.options.Placement)
+	h.scheduler = batching.NewScheduler(h.options.MaxBatchDelay)
+	h.proposalSequences = map[uint64]uint64{}
 }
 
 // Tick advances the logical clock.
@@ -108,22 +127,19 @@ func (h *Host) Tick() {
 	h.tickPersistence()
 	for _, g := range h.sortedGroups {
 		g.core.Tick()
-		h.touch(g)
+		h.queueAdvance(g)
 	}
-	h.tickFitness()
+	h.tickLeaderHealth()
 	h.tickLeadership()
 	h.tickMaintenance()
 	h.tickTransfers()
 	h.tickRemovals()
 	h.tickPlacement()
-	h.expireWriteCounts()
-	h.tickRelays()
-	h.tickLeaderQueries()
-	h.router.needsScan = true
+	h.router.Tick()
 }
 
-// touch queues g after an input that may have changed it.
-func (h *Host) touch(g *group) {
+// queueAdvance queues g after an input that may have changed it.
+func (h *Host) queueAdvance(g *group) {
 	if !g.isQueuedForAdvance {
 		g.isQueuedForAdvance = true
 		h.advanceQueue = append(h.advanceQueue, g)
@@ -132,8 +148,8 @@ func (h *Host) touch(g *group) {
 
 // Advance applies committed entries and completes the writes and reads that were waiting.
 func (h *Host) Advance() {
-	for len(h.advanceQueue) > 0 || h.router.needsScan || h.hasLoopbackFrame() {
-		h.deliverLoopbackFrame()
+	for len(h.advanceQueue) > 0 || h.router.NeedsScan() || h.outbox.HasLoopbackFrame() {
+		h.outbox.DeliverLoopbackFrame(h.handleLoopbackFrame)
 		for i := 0; i < len(h.advanceQueue); i++ { //nolint:intrange // The queue may grow meanwhile.
 			g := h.advanceQueue[i]
 			g.isQueuedForAdvance = false
@@ -142,8 +158,8 @@ func (h *Host) Advance() {
 			}
 		}
 		h.advanceQueue = h.advanceQueue[:0]
-		if h.router.needsScan {
-			h.scanWrites()
+		if h.router.NeedsScan() {
+			h.router.Scan()
 		}
 	}
 }
@@ -151,7 +167,7 @@ func (h *Host) Advance() {
 // SetPlacement replaces the placement. The Host retains the map.
 func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 	h.options.Placement = placement
-	h.assignRelays()
+	h.router.SetPlacement(placement)
 }
 
 func (h *Host) addGroup(g *group) {
@@ -160,7 +176,7 @@ func (h *Host) addGroup(g *group) {
 		return cmp.Compare(other.shard, shard)
 	})
 	h.sortedGroups = slices.Insert(h.sortedGroups, index, g)
-	h.touch(g)
+	h.queueAdvance(g)
 }
 
 // runGroupJob runs work in the background and keeps g's store open until done has run.
@@ -169,12 +185,38 @@ func (h *Host) runGroupJob(g *group, work, done func()) {
 	h.env.Run(work, func() {
 		g.jobCount--
 		done()
-		h.touch(g)
+		h.queueAdvance(g)
 	})
 }
 
 // Counters returns the Host's totals.
-func (h *Host) Counters() Counters { return h.counters }
+func (h *Host) Counters() Counters {
+	counters := h.counters
+	counters.SentFrames = h.outbox.SentCount()
+	counters.Resends = h.router.ResendCount()
+	return counters
+}
+
+// MemoryBytes returns the size of the memtables and unapplied entries at the last tick.
+func (h *Host) MemoryBytes() int64 { return h.maintenance.usedBytes }
+
+// HasWorkInFlight reports whether a write, a sync or a download is waiting.
+func (h *Host) HasWorkInFlight() bool {
+	return h.router.WriteCount() > 0 || len(h.syncQueue) > 0 || h.persistence.isInFlight || h.transfers.count > 0
+}
+
+// IsIdle reports whether nothing but heartbeats depends on the clock.
+func (h *Host) IsIdle() bool {
+	if h.HasWorkInFlight() || h.maintenance.flushCount > 0 || h.maintenance.mergeCount > 0 {
+		return false
+	}
+	for _, g := range h.sortedGroups {
+		if g.leader == 0 || g.core.IsRecovering() || h.now < g.applyTick+idleDelayTicks {
+			return false
+		}
+	}
+	return true
+}
 
 // Status returns the state of every local replica, ascending by shard.
 func (h *Host) Status() []Status {
@@ -188,9 +230,7 @@ func (h *Host) Status() []Status {
 // Interrupt ends merges and downloads early, and gives every waiting write and read its result.
 func (h *Host) Interrupt() {
 	h.cancel()
-	for _, write := range slices.Clone(h.router.writes) {
-		h.CancelWrite(write)
-	}
+	h.router.CancelAll()
 	for _, g := range h.sortedGroups {
 		g.failReads(ErrStopped)
 	}

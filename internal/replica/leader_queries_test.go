@@ -20,6 +20,7 @@ func (env silentEnvironment) Send(node topology.NodeID, _ []byte) bool {
 
 func TestLeaderQueriesStayWithinBudgetAndReachEveryReplica(t *testing.T) {
 	const shardCount, tickCount = 200, 200
+	const burstFrames, framesPerTick = 48, 6
 	options := newHostOptions(1, memfs.New())
 	options.Placement, options.FoundingReplicas = map[topology.ShardID][]topology.NodeID{}, nil
 	write := &Write{Done: func() {}}
@@ -43,7 +44,7 @@ func TestLeaderQueriesStayWithinBudgetAndReachEveryReplica(t *testing.T) {
 		h.Advance()
 		h.SendFrames()
 	}
-	limit := int64(shardCount + queryBurstFrames + tickCount*queryFramesPerTick)
+	limit := int64(shardCount + burstFrames + tickCount*framesPerTick)
 	if actual := h.Counters().SentFrames; actual > limit {
 		t.Errorf("sent %d frames in %d ticks, expected at most %d", actual, tickCount, limit)
 	}

@@ -17,7 +17,7 @@ const (
 
 // tickLeadership moves leadership to the preferred nodes, and away from this one if it cannot serve.
 func (h *Host) tickLeadership() {
-	isUnfit := h.isUnfitToLead()
+	isUnhealthy := h.isUnhealthyLeader()
 	// A full disk is no reason to step down without a successor: the leader still serves reads.
 	isStalled := h.persistence.failure == nil && h.syncAge() > 2*stallTicks
 	for _, g := range h.sortedGroups {
@@ -30,12 +30,12 @@ func (h *Host) tickLeadership() {
 			}
 		case isStalled:
 			g.core.StepDown()
-		case isUnfit:
+		case isUnhealthy:
 			h.handOver(g)
-		case h.now%ticksPerSecond == 0 && h.preferredLeader(g) != h.options.Node && !h.fitness.hasDiskFailed(h.now):
+		case h.now%ticksPerSecond == 0 && h.preferredLeader(g) != h.options.Node && !h.health.hasDiskFailed(h.now):
 			for _, follower := range g.core.Followers() {
 				if follower.ID.Node() == h.preferredLeader(g) && follower.CurrentTicks >= settleTicks &&
-					!follower.DeclinesTransfers && h.now >= h.findPeer(follower.ID.Node()).lagTick+settleTicks {
+					!follower.DeclinesTransfers && h.now >= h.health.lagTicks[follower.ID.Node()]+settleTicks {
 					g.core.TransferLeadership(follower.ID)
 				}
 			}
@@ -61,11 +61,11 @@ func (h *Host) handOver(g *group) bool {
 			return follower.DeclinesTransfers || follower.State != "current" || !g.core.Membership().IsVoter(follower.ID)
 		})
 		// The successor needs votes, and a vote needs WAL space. A leader that stays still serves reads.
-		if h.fitness.hasDiskFailed(h.now) && len(followers) <= len(g.core.Membership().Voters)/2 {
+		if h.health.hasDiskFailed(h.now) && len(followers) <= len(g.core.Membership().Voters)/2 {
 			return false
 		}
 	}
-	h.touch(g)
+	h.queueAdvance(g)
 	return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return g.core.TransferLeadership(follower.ID) })
 }
 

@@ -6,7 +6,7 @@ func TestIdleShardMergesItsSegments(t *testing.T) {
 	pair := newHostPair(t)
 	leader := pair.hosts[1].groups.find(0)
 	leader.core.ProposeSeal()
-	pair.hosts[1].touch(leader)
+	pair.hosts[1].queueAdvance(leader)
 	for _, expectedCount := range []int{2, 1} {
 		pair.runTicks(int(idleMergeTicks) * 2 / 3)
 		for _, host := range pair.hosts[1:] {

@@ -27,7 +27,7 @@ func TestReplicasSkipCommittedMalformedRows(t *testing.T) {
 	pair := newHostPair(t)
 	leader := pair.hosts[1].groups.find(0)
 	index := leader.core.Propose(consensus.EntryCommand, append(make([]byte, RequestIDBytes), makeTruncatedBatch()...))
-	pair.hosts[1].touch(leader)
+	pair.hosts[1].queueAdvance(leader)
 	pair.runTicks(12)
 	for _, host := range pair.hosts[1:] {
 		if applied, skipped := host.groups.find(0).core.Applied(), host.options.Shared.Counters().MalformedBatches; applied < index || skipped != 1 {

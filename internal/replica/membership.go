@@ -28,7 +28,7 @@ func (h *Host) withGroup(shard topology.ShardID, action func(*group) error) erro
 	if g == nil {
 		return ErrNoReplica
 	}
-	h.touch(g)
+	h.queueAdvance(g)
 	return action(g)
 }
 

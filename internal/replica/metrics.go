@@ -2,6 +2,23 @@ package replica
 
 import "github.com/prometheus/client_golang/prometheus"
 
+// Usage describes the resources of a Host.
+type Usage struct{ MemtableBytes, WALBytes, WALWrittenBytes, MergeBacklog int64 }
+
+// MeasureUsage returns the current values.
+func (h *Host) MeasureUsage() Usage {
+	p := &h.persistence
+	usage := Usage{
+		MemtableBytes: h.MemoryBytes(), WALBytes: int64(p.file-p.releasedFile+1) * h.options.WAL.FileBytes, WALWrittenBytes: p.log.WrittenBytes(),
+	}
+	for _, g := range h.sortedGroups {
+		if g.store.NeedsMerge() {
+			usage.MergeBacklog++
+		}
+	}
+	return usage
+}
+
 // collector reads the Engine's metrics when they are scraped, so the hot path only increments integers.
 type collector struct{ engine *Engine }
 
@@ -13,16 +30,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	e := c.engine
 	var counters Counters
 	var statuses []Status
-	var memtableBytes, walBytes, mergeBacklog int64
+	var usage Usage
 	e.update(func() {
-		h := e.host
-		counters, statuses, memtableBytes = h.counters, h.Status(), h.maintenance.usedBytes
-		walBytes = int64(h.persistence.file-h.persistence.releasedFile+1) * h.options.WAL.FileBytes
-		for _, g := range h.sortedGroups {
-			if g.store.NeedsMerge() {
-				mergeBacklog++
-			}
-		}
+		counters = e.host.Counters()
+		statuses = e.host.Status()
+		usage = e.host.MeasureUsage()
 	})
 	emit := func(valueType prometheus.ValueType, name, help string, value int64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("sensorlog_"+name, help, nil, nil), valueType, float64(value))
@@ -38,7 +50,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitKinds(counter, "replication_received_bytes_total", "Bytes of log entries and segment files received from peers.",
 		map[string]int64{"entry": counters.ReceivedEntryBytes, "segment": counters.ReceivedSegmentBytes})
 	emitKinds(counter, "disk_written_bytes_total", "Bytes written to the data directory.", map[string]int64{
-		"wal": e.host.persistence.log.WrittenBytes(), "flush": written.FlushBytes, "compaction": written.CompactionBytes, "transfer": written.TransferBytes,
+		"wal": usage.WALWrittenBytes, "flush": written.FlushBytes, "compaction": written.CompactionBytes, "transfer": written.TransferBytes,
 	})
 	emitKinds(counter, "segments_created_total", "Segments by origin.",
 		map[string]int64{"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs})
@@ -46,7 +58,6 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		map[string]int64{"appended": counters.Proposals, "duplicate": counters.Duplicates, "disk_lookup": counters.DiskLookups, "resent": counters.Resends})
 	emit(counter, "malformed_entries_total", "Log entries that local replicas skipped because a row was malformed.", written.MalformedBatches)
 	emit(counter, "frames_sent_total", "Replication frames sent to peers.", counters.SentFrames)
-	emit(counter, "frames_forwarded_total", "Frames of other nodes that this node has relayed.", counters.ForwardedFrames)
 	emit(counter, "wal_syncs_total", "Frames synced to the write-ahead log.", counters.Syncs)
 	emit(counter, "wal_failed_syncs_total", "Failed writes of the write-ahead log.", counters.FailedSyncs)
 	emit(counter, "leader_starts_total", "Terms in which a local replica became leader.", counters.LeaderStarts)
@@ -86,7 +97,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emit(gauge, "segments", "Segment files of the local replicas.", segmentCount)
 	emit(gauge, "segment_bytes", "Size of the local segment files.", segmentBytes)
 	emit(gauge, "segment_readings", "Readings in the local segment files, overwritten ones included until they are merged.", readingCount)
-	emit(gauge, "memtable_bytes", "Memory of memtables and unapplied entries.", memtableBytes)
-	emit(gauge, "wal_bytes", "Size of the write-ahead log files that are still needed.", walBytes)
-	emit(gauge, "merge_backlog", "Local replicas that have a merge due.", mergeBacklog)
+	emit(gauge, "memtable_bytes", "Memory of memtables and unapplied entries.", usage.MemtableBytes)
+	emit(gauge, "wal_bytes", "Size of the write-ahead log files that are still needed.", usage.WALBytes)
+	emit(gauge, "merge_backlog", "Local replicas that have a merge due.", usage.MergeBacklog)
 }

@@ -49,9 +49,8 @@ func OpenHost(options HostOptions, env Environment) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.options.WAL.Incarnation = options.Random.Uint64()
 	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Random: options.Random}
-	h.peers = newPeerTable(options.Node)
-	h.router.attempts.lastID = options.Random.Uint64()
-	h.assignRelays()
+	h.initializeRouting()
+	h.health.lagTicks = map[topology.NodeID]uint64{}
 
 	r := replay{host: h, groups: map[replicaKey]*replayedGroup{}}
 	if err := r.run(); err != nil {

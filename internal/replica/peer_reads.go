@@ -235,7 +235,7 @@ func (b *nodeBackoff) isExcluded(node topology.NodeID) bool {
 // ReadWithPeers is a linearizable read of the local replicas, whether they lead or follow. It takes one exchange with
 // each of a few nodes, and returns nil unless that confirms every shard. The caller then uses Read on the leaders.
 func (e *Engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) []ReadResult {
-	p, self := peerReads.Get().(*peerRead), e.host.options.Node
+	p, self := peerReads.Get().(*peerRead), e.node
 	defer peerReads.Put(p)
 	if !p.assignPeers(&e.host.readStates, shards) || e.readBackoff.isExcluded(self) {
 		return nil

@@ -28,6 +28,8 @@ const (
 	syncRetryTicks = 8
 	// smallTailBytes is the size up to which entries are copied to each new WAL file, so that an idle shard pins none.
 	smallTailBytes = 4 << 10
+	// maxRetainedFrameBytes limits the buffer that is kept between frames.
+	maxRetainedFrameBytes = 16 << 20
 )
 
 // walUse records which WAL files a group needs.
@@ -188,10 +190,10 @@ func (h *Host) completeSync() {
 		}
 		g.core.HandleSynced(write.receipt)
 		for i := messageStart; i < write.messageEnd && !g.isDropped; i++ {
-			h.queueMessage(g.shard, &p.messages[i])
+			h.outbox.AddMessage(g.shard, &p.messages[i])
 		}
 		messageStart = write.messageEnd
-		h.touch(g)
+		h.queueAdvance(g)
 	}
 	if p.hasDrops {
 		p.dropsFile = p.file
@@ -199,7 +201,7 @@ func (h *Host) completeSync() {
 	clear(p.writes)
 	p.writes, p.messages, p.isInFlight = p.writes[:0], p.messages[:0], false
 	p.syncCount++
-	if cap(p.frame) > 4*maxFrameBytes {
+	if cap(p.frame) > maxRetainedFrameBytes {
 		p.frame = nil
 	}
 }
@@ -213,7 +215,7 @@ func (h *Host) checkpointGroups() {
 			after = g.durableIndex
 		}
 		g.core.RewriteAfter(after)
-		h.touch(g)
+		h.queueAdvance(g)
 	}
 }
 

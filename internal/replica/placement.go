@@ -29,7 +29,7 @@ func (h *Host) requestPlacements(isForMetadata bool, isReading *bool) {
 			confirmations = append(confirmations, func(lookup PlacementLookup) {
 				if !g.isDropped {
 					g.core.ConfirmPlacement(request, lookup(g.shard))
-					h.touch(g)
+					h.queueAdvance(g)
 				}
 			})
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -15,48 +16,21 @@ import (
 
 const (
 	// RequestIDBytes is the prefix of a command entry that identifies the Part that proposed it.
-	RequestIDBytes = 8
+	RequestIDBytes = frame.RequestIDBytes
 	// maxWaiters and maxLookups bound the proposals that wait for a commit, per shard, and for a disk lookup, per node.
 	maxWaiters = 4096
 	maxLookups = 4096
 )
 
-// sender identifies one attempt of a Part on its origin node.
-type sender struct {
-	node      topology.NodeID
-	requestID uint64
-	attempt   uint64
-}
-
-// proposal asks the leader of one term to append a command.
+// proposal is a request of the node origin that this node append a command.
 type proposal struct {
-	sender
-	shard topology.ShardID
-	term  uint64
-	// isResend means that an earlier attempt may be in the log, after searchAfter.
-	isResend, isBackfill bool
-	searchAfter          uint64
+	frame.Proposal
+	origin topology.NodeID
+	shard  topology.ShardID
 	// data is the request ID followed by the command.
 	data []byte
 	// checkedThrough is the last index of the segments that a disk lookup has searched.
 	checkedThrough uint64
-}
-
-func appendProposal(dst []byte, p *proposal, command []byte) []byte {
-	dst = wire.AppendBool(wire.AppendBool(dst, p.isResend), p.isBackfill)
-	dst = wire.AppendUvarints(dst, p.attempt, p.term, p.searchAfter, uint64(RequestIDBytes+len(command)))
-	return append(binary.LittleEndian.AppendUint64(dst, p.requestID), command...)
-}
-
-func decodeProposal(decoder *wire.Decoder, from topology.NodeID, shard topology.ShardID) proposal {
-	p := proposal{shard: shard, isResend: decoder.Bool(), isBackfill: decoder.Bool()}
-	p.node, p.attempt, p.term, p.searchAfter, p.data = from, decoder.Uvarint(), decoder.Uvarint(), decoder.Uvarint(), decoder.Bytes()
-	if len(p.data) < RequestIDBytes {
-		decoder.Fail()
-		return p
-	}
-	p.requestID = binary.LittleEndian.Uint64(p.data)
-	return p
 }
 
 // validateCommands fails decoder if a command entry lacks its request ID or its command.
@@ -68,49 +42,10 @@ func validateCommands(decoder *wire.Decoder, entries []consensus.Entry) {
 	}
 }
 
-// verdict is a leader's answer to one attempt. The values are part of the wire format.
-type verdict uint8
-
-const (
-	verdictCommitted verdict = iota
-	// The attempt may be in the log: its leader was deposed, or cannot search far enough back.
-	verdictDeposed
-	verdictUndecidable
-	// The attempt was not appended.
-	verdictNotLeader
-	verdictNotReady
-	verdictOverloaded
-	verdictConflict
-	verdictStaleEpoch
-	verdictSeriesLimit
-	verdictInvalid
-	verdictExpired
-)
-
-// result carries a verdict. detail is the resolution, the refused rows or a reason.
-type result struct {
-	requestID, attempt uint64
-	verdict            verdict
-	route              routeInfo
-	detail             []byte
-}
-
-func decodeResult(decoder *wire.Decoder) result {
-	return result{
-		requestID: decoder.Uint64(), attempt: decoder.Uvarint(), verdict: verdict(decoder.Byte()),
-		route: decodeRouteInfo(decoder), detail: decoder.Bytes(),
-	}
-}
-
-func (h *Host) sendResult(to sender, shard topology.ShardID, info routeInfo, v verdict, detail []byte) {
-	p := h.beginRecord(to.node, recordResult, shard)
-	frame := binary.AppendUvarint(binary.LittleEndian.AppendUint64(p.frame, to.requestID), to.attempt)
-	p.frame = wire.AppendBytes(info.append(append(frame, byte(v))), detail)
-}
-
 // waiter is an attempt that is answered once index has been applied.
 type waiter struct {
-	sender
+	origin      topology.NodeID
+	attempt     frame.Attempt
 	index, tick uint64
 	// key is set if the entry at index has a batch ID.
 	key    row.BatchKey
@@ -124,7 +59,7 @@ type waiter struct {
 func (h *Host) handleProposal(p *proposal) {
 	g := h.groups.find(p.shard)
 	if g == nil {
-		h.sendResult(p.sender, p.shard, routeInfo{}, verdictNotLeader, nil)
+		h.outbox.AddResult(p.origin, p.shard, &frame.Result{Attempt: p.Attempt, Outcome: frame.NotLeader})
 		return
 	}
 	if g.core.Leader() != g.leader || g.core.Term() != g.term {
@@ -132,40 +67,44 @@ func (h *Host) handleProposal(p *proposal) {
 	}
 	switch {
 	case !g.core.IsReady() && h.deferProposal(g, p):
-	case !g.isLeader() || g.term != p.term:
-		h.answer(g, p, verdictNotLeader, nil)
+	case !g.isLeader() || g.term != p.Term:
+		h.answer(g, p, frame.NotLeader, nil)
 	case !g.core.IsReady() || g.transfer.isInstalling:
-		h.answer(g, p, verdictNotReady, nil)
-	case p.isResend && h.answerResend(g, p):
+		h.answer(g, p, frame.NotReady, nil)
+	case p.IsResend && h.answerResend(g, p):
 	case row.IsBatch(p.data[RequestIDBytes:]):
 		h.handleBatch(g, p)
 	case len(p.data) == RequestIDBytes:
-		h.answer(g, p, verdictInvalid, []byte("the command is empty"))
+		h.answer(g, p, Invalid, []byte("the command is empty"))
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})
 	}
 }
 
-func (h *Host) answer(g *group, p *proposal, v verdict, detail []byte) {
-	h.sendResult(p.sender, g.shard, g.routeInfo(), v, detail)
+func (h *Host) answer(g *group, p *proposal, outcome Outcome, detail []byte) {
+	h.outbox.AddResult(p.origin, g.shard, &frame.Result{Attempt: p.Attempt, Outcome: outcome, Route: g.route(), Detail: detail})
+}
+
+func (h *Host) answerWaiter(g *group, w *waiter, outcome Outcome, detail []byte) {
+	h.outbox.AddResult(w.origin, g.shard, &frame.Result{Attempt: w.attempt, Outcome: outcome, Route: g.route(), Detail: detail})
 }
 
 // answerResend looks for an earlier attempt in the log, and reports whether it has dealt with p.
 func (h *Host) answerResend(g *group, p *proposal) bool {
-	after := min(max(p.searchAfter, g.core.Base().Index), g.core.LastIndex())
+	after := min(max(p.SearchAfter, g.core.Base().Index), g.core.LastIndex())
 	for i, entry := range g.core.Entries(after) {
-		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.requestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
+		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.RequestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
 			h.answerDuplicate(g, p, after+uint64(i)+1)
 			return true
 		}
 	}
-	if after <= p.searchAfter {
+	if after <= p.SearchAfter {
 		return false
 	}
 	if header, _, err := row.ParseBatch(p.data[RequestIDBytes:]); err == nil && header.HasID {
 		return false // The batch ID filter covers the compacted entries.
 	}
-	h.answer(g, p, verdictUndecidable, nil)
+	h.answer(g, p, frame.Compacted, nil)
 	return true
 }
 
@@ -180,11 +119,11 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
 	h.counters.Duplicates++
 	switch {
 	case index <= g.core.Applied():
-		h.answer(g, p, verdictCommitted, nil)
+		h.answer(g, p, Committed, nil)
 	case len(g.waiters) >= maxWaiters:
-		h.answer(g, p, verdictNotReady, nil)
+		h.answer(g, p, frame.NotReady, nil)
 	default:
-		g.waiters = append(g.waiters, waiter{sender: p.sender, index: g.core.LastIndex(), tick: h.now})
+		g.waiters = append(g.waiters, waiter{origin: p.origin, attempt: p.Attempt, index: g.core.LastIndex(), tick: h.now})
 	}
 }
 
@@ -192,12 +131,12 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
 	header, rows, err := row.ParseCheckedBatch(command)
 	if err == nil && header.Epoch != consensus.EpochOf(g.term) {
-		h.answer(g, p, verdictStaleEpoch, nil)
+		h.answer(g, p, StaleEpoch, nil)
 		return
 	}
 	// Retention and the series limit come first, so that the retry of a trimmed batch is told of its refused rows again.
 	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
-		h.answer(g, p, verdictExpired, encodeOrdinals(expiredRows))
+		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
 		return
 	}
 	var refusedRows []int
@@ -206,26 +145,12 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 	}
 	switch {
 	case err != nil:
-		h.answer(g, p, verdictInvalid, []byte(err.Error()))
+		h.answer(g, p, Invalid, []byte(err.Error()))
 	case len(refusedRows) > 0:
-		h.answer(g, p, verdictSeriesLimit, encodeOrdinals(refusedRows))
+		h.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
 	case !header.HasID || !h.filterBatchID(g, p, header.Key):
 		h.appendCommand(g, p, header)
 	}
-}
-
-func encodeOrdinals(ordinals []int) (detail []byte) {
-	for _, ordinal := range ordinals {
-		detail = binary.AppendUvarint(detail, uint64(ordinal))
-	}
-	return detail
-}
-
-func decodeOrdinals(detail []byte) (ordinals []int) {
-	for decoder := wire.NewDecoder(detail); decoder.Len() > 0; {
-		ordinals = append(ordinals, int(decoder.Uvarint()))
-	}
-	return ordinals
 }
 
 func (h *Host) seriesLimit(g *group) int {
@@ -251,7 +176,7 @@ func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
 	case store.BatchApplied:
 		h.answerDuplicate(g, p, 0)
 	case store.BatchConflict:
-		h.answer(g, p, verdictConflict, nil)
+		h.answer(g, p, Conflict, nil)
 	case store.BatchNeedsDisk:
 		h.lookUpBatch(g, *p, key)
 	default:
@@ -259,7 +184,7 @@ func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
 			return false
 		}
 		// The other batch may still be truncated, so the conflict is not final yet.
-		h.answer(g, p, verdictNotReady, nil)
+		h.answer(g, p, frame.NotReady, nil)
 	}
 	return true
 }
@@ -267,7 +192,7 @@ func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
 // lookUpBatch searches the segments in the background, and then filters p again.
 func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 	if h.lookupCount >= maxLookups {
-		h.answer(g, &p, verdictOverloaded, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
+		h.answer(g, &p, Rejected, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
 		return
 	}
 	h.lookupCount++
@@ -279,7 +204,7 @@ func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 		h.lookupCount--
 		switch {
 		case err != nil:
-			h.answer(g, &p, verdictNotReady, []byte(err.Error()))
+			h.answer(g, &p, frame.NotReady, []byte(err.Error()))
 		case isFound:
 			h.answerDuplicate(g, &p, 0)
 		default:
@@ -290,13 +215,13 @@ func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 
 func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	if reason := h.checkOverload(g); reason != "" {
-		h.answer(g, p, verdictOverloaded, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
+		h.answer(g, p, Rejected, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
 		return
 	}
 	// A flush soon frees memory. The sender keeps trying, so its admission window fills and it takes no more
 	// work; a refusal would waste the request's other parts. Backfill waits first.
-	if m := &h.maintenance; m.isMemoryFull && g.shard != topology.MetadataShard || p.isBackfill && m.isFlushBehind {
-		h.answer(g, p, verdictNotReady, fmt.Appendf(nil, "node %d: memtables are waiting to be written to disk", h.options.Node))
+	if m := &h.maintenance; m.isMemoryFull && g.shard != topology.MetadataShard || p.IsBackfill && m.isFlushBehind {
+		h.answer(g, p, frame.NotReady, fmt.Appendf(nil, "node %d: memtables are waiting to be written to disk", h.options.Node))
 		return
 	}
 	h.counters.Proposals++
@@ -304,8 +229,8 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.unsyncedBytes += len(p.data)
 	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
-	g.waiters = append(g.waiters, waiter{sender: p.sender, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true})
-	h.touch(g)
+	g.waiters = append(g.waiters, waiter{origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true})
+	h.queueAdvance(g)
 }
 
 // checkOverload returns why g takes no proposal now, or "".
@@ -334,7 +259,7 @@ func (h *Host) answerWaiters(g *group, resolution []byte) {
 		if w.isOriginal && w.index == g.core.Applied() {
 			detail = resolution
 		}
-		h.sendResult(w.sender, g.shard, g.routeInfo(), verdictCommitted, detail)
+		h.answerWaiter(g, w, Committed, detail)
 	}
 	if count == len(g.waiters) {
 		g.waiters = g.waiters[:0]
@@ -344,8 +269,8 @@ func (h *Host) answerWaiters(g *group, resolution []byte) {
 }
 
 func (h *Host) failWaiters(g *group) {
-	for _, w := range g.waiters {
-		h.sendResult(w.sender, g.shard, g.routeInfo(), verdictDeposed, nil)
+	for i := range g.waiters {
+		h.answerWaiter(g, &g.waiters[i], Unknown, nil)
 	}
 	g.waiters = nil
 }

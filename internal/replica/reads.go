@@ -42,7 +42,7 @@ func (h *Host) StartRead(read *Read) {
 			h.startPeerRead(g, read, slot)
 		case read.IsLinearizable && g != nil && g.isLeader():
 			g.reads = append(g.reads, pendingRead{read: read, slot: slot, round: g.core.RequestRead()})
-			h.touch(g)
+			h.queueAdvance(g)
 		case read.IsLinearizable:
 			read.complete(slot, ReadResult{Err: ErrNotLeader})
 		case g != nil && g.core.IsRecovering():
@@ -64,7 +64,7 @@ func (h *Host) startPeerRead(g *group, read *Read, slot int) {
 		read.complete(slot, g.takeSnapshot())
 	default:
 		g.reads = append(g.reads, pendingRead{read: read, slot: slot, index: index})
-		h.touch(g)
+		h.queueAdvance(g)
 	}
 }
 

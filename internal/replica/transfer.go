@@ -276,7 +276,7 @@ func (h *Host) endDownload(d *download, err error) {
 		h.transfers.count--
 		h.startDownloads()
 	})
-	h.touch(g)
+	h.queueAdvance(g)
 }
 
 func (h *Host) cancelTransfer(g *group) {

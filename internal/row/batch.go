@@ -67,19 +67,6 @@ func PutBatchHeader(command []byte, header BatchHeader) {
 // IsBatch reports whether command holds rows.
 func IsBatch(command []byte) bool { return len(command) > 0 && command[0] == CommandBatch }
 
-// IsAnonymousBatch reports whether command is a batch without an ID whose rows are all numbered and trusted.
-func IsAnonymousBatch(command []byte) bool {
-	return len(command) >= BatchHeaderBytes && command[0] == CommandBatch && command[1] == batchVersion && command[2] == 0
-}
-
-// JoinBatches appends the rows of next to command, unless their epochs differ. Both must satisfy IsAnonymousBatch.
-func JoinBatches(command, next []byte) (joined []byte, ok bool) {
-	if [4]byte(command[4:]) != [4]byte(next[4:]) {
-		return command, false
-	}
-	return append(command, next[BatchHeaderBytes:]...), true
-}
-
 // ParseBatch splits a batch command in constant time. It does not inspect the rows.
 func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 	if len(command) < BatchHeaderBytes || command[0] != CommandBatch || command[1] != batchVersion {

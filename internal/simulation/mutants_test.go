@@ -28,9 +28,6 @@ var mutants = []mutant{
 	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
 		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
 	}},
-	{"resend joins an older frame", "replica.TestResendDoesNotJoinAFrameOlderThanItsOriginal", false, []substitution{
-		{"replica/frames.go", "p.sequence < minSequence &&", "false &&"},
-	}},
 	{"commit passes the synced index of the leader", "consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
 		{"consensus/leader.go", "min(r.log.synced, r.findMajorityValue(", "min(r.log.lastIndex(), r.findMajorityValue("},
 	}},
@@ -153,16 +150,13 @@ var mutants = []mutant{
 		{"consensus/election.go", "r.hard.Vote == 0 || r.hard.Vote == m.From", "true"},
 	}},
 	{"resend does not search the log", "", true, []substitution{
-		{"replica/proposals.go", "case p.isResend && h.answerResend(g, p):", "case false:"},
+		{"replica/proposals.go", "case p.IsResend && h.answerResend(g, p):", "case false:"},
 	}},
 	{"proposal of an overtaken frame counts", "", true, []substitution{
-		{"replica/frames.go", "sequence > h.peers.receivedSequences[path]", "true"},
-	}},
-	{"proposal that a resend on another path has overtaken counts", "", true, []substitution{
-		{"replica/frames.go", "sequence < h.peers.resendSequences[incarnation]", "false"},
+		{"replica/frames.go", "header.Sequence > h.proposalSequences[header.Incarnation]", "true"},
 	}},
 	{"uncertain write is reported as rejected", "", true, []substitution{
-		{"replica/writes.go", "if a.isInFlight || a.isUncertain {", "if a.isInFlight {"},
+		{"replica/routing/proposal.go", "if p.isInFlight || p.isUncertain {", "if p.isInFlight {"},
 	}},
 	{"stale source IDs are accepted", "", true, []substitution{
 		{"replica/proposals.go", "header.Epoch != consensus.EpochOf(g.term)", "false"},
@@ -193,7 +187,7 @@ var mutants = []mutant{
 		{"consensus/election.go", "if r.log.lastIndex() == 0 {", "if false {"},
 	}},
 	{"refusal by a later process is final", "simulation.TestRefusalOfADuplicateFrameByALaterProcessProvesNothing", false, []substitution{
-		{"replica/writes.go", "a.peer.incarnation != a.incarnation", "false"},
+		{"replica/routing/proposal.go", "r.incarnations[p.node] != p.incarnation", "false"},
 	}},
 	{"removed founder is recreated", "simulation.TestRemovedFoundersAreNotRecreated", false, []substitution{
 		{"replica/membership.go", "len(h.options.FoundingReplicas[key.shard]) == 0", "false"},

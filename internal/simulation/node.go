@@ -101,7 +101,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 	return replica.HostOptions{
 		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Placement: n.view.placement, FoundingReplicas: founding,
 		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
-		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2,
+		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),
 		ObserveEntry: func(shard topology.ShardID, index uint64, entry *consensus.Entry) {
 			if !n.isAbandoned {
@@ -143,7 +143,7 @@ func (n *node) stop(isPowerLoss bool) {
 func (n *node) addCounters() {
 	counters := n.process.host.Counters()
 	n.s.counts.Add(Counts{
-		"duplicate recognized": counters.Duplicates, "batch ID disk lookup": counters.DiskLookups, "frame forwarded": counters.ForwardedFrames, "proposal resent": counters.Resends,
+		"duplicate recognized": counters.Duplicates, "batch ID disk lookup": counters.DiskLookups, "proposal resent": counters.Resends,
 		"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs,
 		"leader elected": counters.LeaderStarts, "WAL append failed": counters.FailedSyncs,
 	})

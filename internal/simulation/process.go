@@ -20,7 +20,11 @@ type process struct {
 	host *replica.Host
 	// tick is the input that advances the Host's clock, at a rate that differs between processes.
 	tick func()
-	// isSendDelayed and isSyncDelayed hold back those outputs until an event that is already scheduled.
+	// batchDelay, unless zero, lets the Host's scheduler time the outputs, by a clock that is clockOffset ahead of the simulation's.
+	batchDelay, clockOffset time.Duration
+	// alarmDue is the clock time of the earliest scheduled wake-up, or zero.
+	alarmDue time.Duration
+	// Without a batchDelay, isSendDelayed and isSyncDelayed hold back those outputs until an event that is already scheduled.
 	isSendDelayed, isSyncDelayed bool
 	leaderStarts                 int64
 	job                          *job
@@ -38,6 +42,10 @@ type job struct {
 
 func newProcess(n *node) *process {
 	p := &process{node: n, disk: n.disk, caches: make([]sourceCache, len(n.s.shards))}
+	if len(n.s.settings.faultWeights) > 0 && n.s.chance(0.5) { // Scripted scenarios have no weights.
+		p.batchDelay = pick(n.s, 5*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond, 200*time.Millisecond)
+		p.clockOffset = time.Hour + n.s.delay(pick(n.s, time.Millisecond, time.Second))
+	}
 	interval := replica.TickInterval * time.Duration(pick(n.s, 8, 10, 10, 10, 13)) / 10
 	p.tick = func() {
 		p.host.Tick()
@@ -74,11 +82,44 @@ func (p *process) apply(input func()) {
 			}
 		}
 	}
+	if p.batchDelay > 0 {
+		p.emitScheduledOutputs()
+		return
+	}
 	if p.host.CanSync() && !p.delayOutput(&p.isSyncDelayed) {
 		p.host.StartSync()
 	}
 	if p.host.HasFrames() && !p.delayOutput(&p.isSendDelayed) {
 		p.host.SendFrames()
+	}
+}
+
+func (p *process) readClock() time.Duration { return p.node.s.now + p.clockOffset }
+
+func (p *process) emitScheduledOutputs() {
+	now := p.readClock()
+	due := p.host.EmitOutputs(now)
+	if due != 0 && (p.alarmDue <= now || due < p.alarmDue) {
+		p.alarmDue = due
+		p.deliver(due-now, func() {})
+	}
+}
+
+// startWrite passes write to the Host, which cancels it after timeout.
+func (p *process) startWrite(write *replica.Write, timeout time.Duration) {
+	if p.batchDelay == 0 {
+		p.host.StartWrite(write)
+		p.deliver(timeout, func() { p.host.CancelWrite(write) })
+		return
+	}
+	now := p.readClock()
+	write.Deadline = now + timeout
+	p.host.AddWrite(write, now)
+	switch due, _ := p.host.FindRelease(now); {
+	case due > now+time.Millisecond:
+		p.node.s.counts["write held for the whole batch delay"]++
+	case due > now:
+		p.node.s.counts["write held for its batch"]++
 	}
 }
 

@@ -29,7 +29,7 @@ var rarePaths = []string{
 	"stale witness", "witness lost without power loss", "vouch", "forced recovery", "write exposed to a forced recovery",
 	"replica added", "move canceled", "commit majority failed", "stale epoch refused", "reused batch ID refused", "series over the limit refused", "write to several shards",
 	"readings query", "latest query", "aggregate query", "read of an old snapshot", "job suspended", "job overlapped a merge",
-	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority", "placement read", "former voters restored", "frame forwarded",
+	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority", "placement read", "former voters restored", "write held for its batch", "write held for the whole batch delay",
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {

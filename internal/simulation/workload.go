@@ -179,8 +179,7 @@ func (s *simulation) send(b *batch, n *node) {
 				}
 			}
 		}
-		p.host.StartWrite(write)
-		p.deliver(pick(s, writeTimeout, writeTimeout, s.delay(writeTimeout)), func() { p.host.CancelWrite(write) })
+		p.startWrite(write, pick(s, writeTimeout, writeTimeout, s.delay(writeTimeout)))
 	})
 }
 

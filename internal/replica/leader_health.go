@@ -1,49 +1,55 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
 
 // A follower may be slow without harm, but a slow leader delays every request. journal/slow-nodes.md has the measurements.
 const (
-	// diskProbationTicks is how long after a disk failure this node declines leadership.
-	diskProbationTicks = 10 * ticksPerSecond
+	// diskBackoffTicks is how long after a disk failure this node declines leadership.
+	diskBackoffTicks = 10 * ticksPerSecond
 	// A node is slow once commits have taken slowCommitTicks during slowScoreLimit more ticks than they have not.
 	slowCommitTicks = 10
 	slowScoreLimit  = 2 * ticksPerSecond
-	// A slow node declines leadership for minSlowProbationTicks, doubling with each relapse.
-	minSlowProbationTicks = 15 * ticksPerSecond
-	maxSlowProbationTicks = 32 * minSlowProbationTicks
+	// A slow node declines leadership for minSlowBackoffTicks, doubling with each relapse.
+	minSlowBackoffTicks = 15 * ticksPerSecond
+	maxSlowBackoffTicks = 32 * minSlowBackoffTicks
 	// In a large cluster a write waits for the slowest of many leaders, and moving one costs no balance. So a node with up to
-	// maxJitterGroups replicas is also slow after slowSyncLimit syncs of slowSyncTicks in one window: journal/scale.md.
+	// maxJitterGroups replicas is also slow after slowSyncLimit syncs of slowSyncTicks in one sample: journal/scale.md.
 	maxJitterGroups     = 4
 	slowSyncTicks       = 2
 	slowSyncLimit       = 8
-	slowSyncWindowTicks = 8 * ticksPerSecond
+	slowSyncSampleTicks = 8 * ticksPerSecond
 	// lagCheckTicks is how far a follower may be behind the commit index and still count as keeping up.
 	lagCheckTicks = 8
 )
 
-// fitness tracks whether this node should lead.
-type fitness struct {
-	// The probations end at these ticks.
+// leaderHealth tracks whether this node should lead.
+type leaderHealth struct {
+	// The backoffs end at these ticks.
 	diskHealthyTick, fastTick uint64
 	slowScore                 uint64
-	slowProbationTicks        uint64
+	slowBackoffTicks          uint64
 	slowSyncCount             int
+	// lagTicks holds, for each node, the last tick at which a voter on it was behind a local leader.
+	lagTicks map[topology.NodeID]uint64
 }
 
-func (f *fitness) hasDiskFailed(now uint64) bool { return now < f.diskHealthyTick }
+func (f *leaderHealth) hasDiskFailed(now uint64) bool { return now < f.diskHealthyTick }
 
-func (h *Host) isUnfitToLead() bool {
+func (h *Host) isUnhealthyLeader() bool {
 	m := &h.maintenance
-	return h.config.IsUnfitToLead || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.fitness.slowScore >= slowScoreLimit
+	return h.config.IsUnfitToLead || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.health.slowScore >= slowScoreLimit
 }
 
-func (h *Host) tickFitness() {
-	f := &h.fitness
+func (h *Host) tickLeaderHealth() {
+	f := &h.health
 	if h.config.IsUnfitToLead || h.maintenance.hasFlushFailed {
-		f.diskHealthyTick = h.now + diskProbationTicks
+		f.diskHealthyTick = h.now + diskBackoffTicks
 	}
-	if h.now%slowSyncWindowTicks == 0 {
+	if h.now%slowSyncSampleTicks == 0 {
 		f.slowSyncCount = 0
 	}
 	if h.syncAge() == slowSyncTicks && len(h.sortedGroups) <= maxJitterGroups && len(h.options.Placement) > 2*maxJitterGroups {
@@ -58,14 +64,14 @@ func (h *Host) tickFitness() {
 		f.slowScore--
 	}
 	if f.slowScore >= slowScoreLimit {
-		if h.now >= f.fastTick+maxSlowProbationTicks {
-			f.slowProbationTicks = 0
+		if h.now >= f.fastTick+maxSlowBackoffTicks {
+			f.slowBackoffTicks = 0
 		}
 		if h.now >= f.fastTick {
-			f.slowProbationTicks = min(max(2*f.slowProbationTicks, minSlowProbationTicks), maxSlowProbationTicks)
-			h.options.Logger.Warn("commits are slow on this node; it hands its shards to faster ones", "probation", TickInterval*time.Duration(f.slowProbationTicks))
+			f.slowBackoffTicks = min(max(2*f.slowBackoffTicks, minSlowBackoffTicks), maxSlowBackoffTicks)
+			h.options.Logger.Warn("commits are slow on this node; it hands its shards to faster ones", "backoff", TickInterval*time.Duration(f.slowBackoffTicks))
 		}
-		f.fastTick = h.now + f.slowProbationTicks
+		f.fastTick = h.now + f.slowBackoffTicks
 	}
 	// When every node is overloaded, all decline, and leadership stays where it is.
 	h.config.DeclinesTransfers = f.hasDiskFailed(h.now) || h.now < f.fastTick || f.slowScore >= slowScoreLimit/2
@@ -79,7 +85,8 @@ func (h *Host) areCommitsSlow() bool {
 	slowCount, waitingCount := 0, 0
 	for _, g := range h.sortedGroups {
 		if len(g.waiters) > 0 {
-			if waitingCount++; h.now-g.waiters[0].tick >= slowCommitTicks {
+			waitingCount++
+			if h.now-g.waiters[0].tick >= slowCommitTicks {
 				slowCount++
 			}
 		}
@@ -92,7 +99,7 @@ func (h *Host) recordLaggingPeers() {
 		if g.isLeader() && g.core.SlowestMatch() < g.earlierCommit {
 			for _, follower := range g.core.Followers() {
 				if follower.MatchIndex < g.earlierCommit && g.core.Membership().IsVoter(follower.ID) {
-					h.findPeer(follower.ID.Node()).lagTick = h.now
+					h.health.lagTicks[follower.ID.Node()] = h.now
 				}
 			}
 		}

@@ -1,0 +1,85 @@
+package batching
+
+import "time"
+
+const (
+	// Load is the number of syncs, or of releases if that is greater, in loadPeriods periods. A node is busy
+	// from minBusyLoad on, until its load falls below minSustainedLoad: holding itself caps it at loadPeriods.
+	loadPeriods      = 10
+	minBusyLoad      = 2 * loadPeriods
+	minSustainedLoad = loadPeriods * 6 / 10
+
+	// Clients that wait for each answer send nothing more while their writes are held, so hardly any write
+	// arrives in the last quarter of a period. Such a late arrival adds lateCredit, and any other takes one.
+	lateCredit    = 8
+	initialCredit = 4
+	maxCredit     = 48
+	// Without credit, holding is suspended. Each trial afterwards stalls such clients, so the suspension doubles.
+	minSuspensionPeriods = 20
+	maxSuspensionPeriods = 160
+)
+
+// holdPolicy decides whether writes are held for the whole batch delay. That gains only on a busy node under open-loop load.
+type holdPolicy struct {
+	period time.Duration
+
+	// The counts are those of the load sample that ends at sampleEnd.
+	sampleEnd               time.Duration
+	syncCount, releaseCount int
+	isBusy                  bool
+
+	credit int
+	// lastRelease is the phase from which an arrival's lateness is measured.
+	lastRelease                time.Duration
+	suspension, suspendedUntil time.Duration
+}
+
+func (p *holdPolicy) updateLoad(now time.Duration) {
+	if now < p.sampleEnd || p.period == 0 {
+		return
+	}
+	sampleLength := loadPeriods * p.period
+	load := max(p.syncCount, p.releaseCount)
+	if now >= p.sampleEnd+sampleLength { // A whole sample had no event.
+		load = 0
+	}
+	wasBusy := p.isBusy
+	p.isBusy = load >= minBusyLoad || wasBusy && load >= minSustainedLoad
+	if p.isBusy && !wasBusy {
+		p.credit, p.lastRelease = initialCredit, 0
+	}
+	p.sampleEnd = findNextMultiple(now, sampleLength)
+	p.syncCount, p.releaseCount = 0, 0
+}
+
+func (p *holdPolicy) recordSync(now time.Duration) {
+	p.updateLoad(now)
+	p.syncCount++
+}
+
+// recordArrival reports whether a write that arrives now is held.
+func (p *holdPolicy) recordArrival(now time.Duration) bool {
+	p.updateLoad(now)
+	if !p.isBusy || now < p.suspendedUntil {
+		return false
+	}
+	if (now-p.lastRelease)%p.period >= p.period*3/4 {
+		p.credit += lateCredit
+	} else {
+		p.credit--
+	}
+	return true
+}
+
+func (p *holdPolicy) recordAlignedRelease(now time.Duration) {
+	p.lastRelease = now
+	switch {
+	case p.credit >= maxCredit:
+		p.credit, p.suspension = maxCredit, 0
+	case p.credit <= 0:
+		p.suspension = min(max(2*p.suspension, minSuspensionPeriods*p.period), maxSuspensionPeriods*p.period)
+		// The trials of all nodes coincide, and each starts with a whole period.
+		p.suspendedUntil = findNextMultiple(now+p.suspension/2, p.suspension)
+		p.credit, p.lastRelease = initialCredit, 0
+	}
+}

@@ -1,0 +1,151 @@
+// Package batching decides when a node releases held writes, sends appends and starts a sync.
+//
+// A frame or a sync costs as much CPU time as thousands of readings. So a busy node holds new writes until
+// its clock reaches a multiple of the batch delay, and all nodes release theirs at the same time. A leader then
+// waits briefly for the proposals of its peers, and a follower for their entries, so that one frame per peer and
+// one sync serve the whole cluster's batch. journal/group-commit.md has the measurements.
+//
+// The package does no I/O and reads no clock. Nothing in it affects correctness.
+package batching
+
+import (
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// Commands of maxBatchBytes repay their frames and syncs, so they wait for nothing.
+	maxBatchBytes = 1 << 20
+	// maxBarrierBytes opens a barrier early.
+	maxBarrierBytes = 4 * maxBatchBytes
+	// While writes are not held for the batch delay, they wait for shortDelay if minConcurrentWrites are in progress.
+	minConcurrentWrites = 4
+	shortDelay          = time.Millisecond
+)
+
+// Scheduler is one node's batching state. Its methods must not be called concurrently.
+//
+// Times are durations since an origin that the nodes of a cluster share, such as the Unix epoch, and are positive.
+// A difference between the nodes' clocks costs additional frames and syncs at most.
+type Scheduler struct {
+	maxDelay time.Duration
+	policy   holdPolicy
+
+	// releaseDue is zero while no write is held.
+	releaseDue time.Duration
+	heldBytes  int
+	// isBatched means that the held writes wait for others. isAligned means that they wait for a multiple of maxDelay.
+	isBatched, isAligned bool
+	// lastBoundary is the releaseDue of the last aligned batch, which a peer's batch may have released earlier.
+	lastBoundary time.Duration
+
+	appends, sync barrier
+}
+
+// NewScheduler returns a Scheduler that holds a write for up to maxDelay. With zero it never starts a delay.
+func NewScheduler(maxDelay time.Duration) Scheduler {
+	return Scheduler{
+		maxDelay: maxDelay, policy: holdPolicy{period: maxDelay},
+		appends: newBarrier(min(shortDelay, maxDelay), maxDelay), sync: newBarrier(min(2*shortDelay, maxDelay), maxDelay),
+	}
+}
+
+// AddWrite records a new write that is held. concurrentCount is the number of this node's unfinished writes, with the new one.
+func (s *Scheduler) AddWrite(now time.Duration, sizeBytes, concurrentCount int) {
+	isHolding := s.policy.recordArrival(now)
+	s.heldBytes += sizeBytes
+	switch {
+	case s.releaseDue != 0:
+	case isHolding:
+		s.releaseDue = findNextMultiple(max(now, s.lastBoundary), s.maxDelay)
+		s.isBatched, s.isAligned = true, true
+	case concurrentCount >= minConcurrentWrites && s.maxDelay > 0:
+		s.releaseDue = now + min(shortDelay, s.maxDelay)
+		s.isBatched, s.isAligned = true, false
+	default:
+		s.releaseDue = now
+		s.isBatched, s.isAligned = false, false
+	}
+}
+
+func findNextMultiple(after, period time.Duration) time.Duration {
+	return after - after%period + period
+}
+
+// ReleaseDue returns when the held writes leave at the latest, or zero if there are none.
+func (s *Scheduler) ReleaseDue() time.Duration { return s.releaseDue }
+
+// IsReleaseDue reports whether TakeRelease would release writes.
+func (s *Scheduler) IsReleaseDue(now time.Duration) bool {
+	// Joining a peer's batch aligns nodes whose clocks differ.
+	isJoining := s.appends.hasArrival && now >= s.releaseDue-s.maxDelay/2
+	return s.releaseDue != 0 && (now >= s.releaseDue || isJoining || s.heldBytes >= maxBatchBytes)
+}
+
+// TakeRelease reports whether the held writes must start now, and whether other nodes should expect further proposals with them.
+func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
+	isDue = s.IsReleaseDue(now)
+	s.appends.hasArrival = false
+	if !isDue {
+		return false, false
+	}
+	isBatched = s.isBatched && s.heldBytes < maxBatchBytes
+	if isBatched {
+		s.appends.arm()
+	}
+	if isBatched && s.isAligned {
+		s.lastBoundary = s.releaseDue
+		s.policy.recordAlignedRelease(now)
+	}
+	s.policy.releaseCount++
+	s.releaseDue, s.heldBytes = 0, 0
+	return true, isBatched
+}
+
+// RecordProposals records a frame with batched proposals from a peer.
+func (s *Scheduler) RecordProposals(from topology.NodeID) { s.appends.recordArrival(from) }
+
+// RecordEntries records a frame with batched log entries from a peer.
+func (s *Scheduler) RecordEntries(from topology.NodeID) { s.sync.recordArrival(from) }
+
+// Backlog describes the outputs that a node could emit.
+type Backlog struct {
+	// CanSync means that there is something to write, and that no sync is in flight.
+	CanSync bool
+	// UnsentBytes and UnsyncedBytes are the sizes of the commands that wait.
+	UnsentBytes, UnsyncedBytes int
+}
+
+// Plan says which outputs to emit now.
+type Plan struct {
+	// SendAppends lets all messages leave. IsBatched means that their receivers should expect further entries with them.
+	SendAppends, IsBatched bool
+	StartSync              bool
+	// Due is when TakeRelease and PlanOutputs must be called again, or zero if nothing waits.
+	Due time.Duration
+}
+
+// PlanOutputs follows every input of the node, after TakeRelease.
+func (s *Scheduler) PlanOutputs(now time.Duration, backlog Backlog) Plan {
+	var plan Plan
+	wasArmed := s.appends.isArmed
+	plan.SendAppends = s.appends.pass(now, backlog.UnsentBytes, true)
+	plan.IsBatched = wasArmed && plan.SendAppends
+	if plan.IsBatched && backlog.UnsentBytes > 0 {
+		s.sync.arm()
+	}
+	// This node's own entries are part of the sync, unless it has already waited for too long.
+	if backlog.CanSync && (plan.SendAppends || s.sync.isArmed) {
+		plan.StartSync = s.sync.pass(now, backlog.UnsyncedBytes, plan.SendAppends)
+	}
+	if plan.StartSync {
+		s.policy.recordSync(now)
+	}
+	for _, due := range [...]time.Duration{s.releaseDue, s.appends.due, s.sync.due} {
+		if due > now && (plan.Due == 0 || due < plan.Due) {
+			plan.Due = due
+		}
+	}
+	return plan
+}

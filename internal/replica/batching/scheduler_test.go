@@ -1,0 +1,169 @@
+package batching
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	testDelay  = 25 * time.Millisecond
+	resolution = 100 * time.Microsecond
+	commitTime = 1500 * time.Microsecond
+	startTime  = 1000*time.Hour + 7*time.Millisecond
+)
+
+// loadResult describes a run of one node whose writes commit commitTime after their release.
+type loadResult struct {
+	// waits holds each write's time until its release, ascending.
+	waits        []time.Duration
+	releaseCount int
+}
+
+// runLoad offers openRate writes a second, and those of clientCount clients that wait for each answer and then for thinkTime.
+func runLoad(duration time.Duration, openRate float64, clientCount int, thinkTime time.Duration) loadResult {
+	type write struct {
+		arrival, end time.Duration
+		hasClient    bool
+	}
+	scheduler, random := NewScheduler(testDelay), rand.New(rand.NewPCG(1, 0))
+	var result loadResult
+	var held, inFlight []write
+	clientTimes := make([]time.Duration, clientCount)
+	for now := startTime; now < startTime+duration; now += resolution {
+		add := func(hasClient bool) {
+			held = append(held, write{arrival: now, hasClient: hasClient})
+			scheduler.AddWrite(now, 1000, len(held)+len(inFlight))
+		}
+		for len(inFlight) > 0 && inFlight[0].end <= now {
+			if inFlight[0].hasClient {
+				clientTimes = append(clientTimes, now+thinkTime)
+			}
+			inFlight = inFlight[1:]
+		}
+		for len(clientTimes) > 0 && clientTimes[0] <= now {
+			clientTimes = clientTimes[1:]
+			add(true)
+		}
+		if random.Float64() < openRate*resolution.Seconds() {
+			add(false)
+		}
+		isDue, _ := scheduler.TakeRelease(now)
+		if isDue {
+			result.releaseCount++
+			for _, w := range held {
+				result.waits = append(result.waits, now-w.arrival)
+				inFlight = append(inFlight, write{end: now + commitTime, hasClient: w.hasClient})
+			}
+			held = nil
+		}
+		scheduler.PlanOutputs(now, Backlog{CanSync: isDue})
+	}
+	slices.Sort(result.waits)
+	return result
+}
+
+func TestOpenLoopLoadIsReleasedOncePerDelay(t *testing.T) {
+	const duration = time.Minute
+	for _, rate := range []float64{150, 1000, 8000} {
+		result := runLoad(duration, rate, 0, 0)
+		if limit := int(duration/testDelay) * 5 / 4; result.releaseCount > limit {
+			t.Errorf("%v writes a second took %d releases, expected at most %d", rate, result.releaseCount, limit)
+		}
+		if longest := slices.Max(result.waits); longest > testDelay {
+			t.Errorf("at %v writes a second one waited for %v, expected at most %v", rate, longest, testDelay)
+		}
+	}
+}
+
+func TestSparseWritesAreNotHeld(t *testing.T) {
+	if longest := slices.Max(runLoad(time.Minute, 20, 0, 0).waits); longest != 0 {
+		t.Errorf("a write waited for %v, expected none to wait", longest)
+	}
+}
+
+func TestSequentialClientsAreRarelyHeld(t *testing.T) {
+	for _, duration := range []time.Duration{300 * time.Millisecond, time.Second, time.Minute} {
+		for _, clientCount := range []int{1, 2, 16} {
+			for _, thinkTime := range []time.Duration{0, time.Millisecond, 8 * time.Millisecond} {
+				waits := runLoad(duration, 0, clientCount, thinkTime).waits
+				expected := time.Duration(clientCount/minConcurrentWrites) * shortDelay
+				if actual := waits[len(waits)*3/4]; actual > min(expected, shortDelay) {
+					t.Errorf("%d clients that pause for %v: a quarter of the writes in %v waited for %v or longer", clientCount, thinkTime, duration, actual)
+				}
+			}
+		}
+	}
+}
+
+func newHoldingScheduler() Scheduler {
+	scheduler := NewScheduler(testDelay)
+	scheduler.policy = holdPolicy{period: testDelay, isBusy: true, credit: maxCredit, sampleEnd: 2 * startTime}
+	return scheduler
+}
+
+func TestNodeJoinsThePeerWhoseClockIsAheadOncePerDelay(t *testing.T) {
+	scheduler := newHoldingScheduler()
+	scheduler.AddWrite(startTime, 1, 1)
+	boundary := scheduler.ReleaseDue()
+	for _, test := range []struct {
+		lead     time.Duration
+		expected bool
+	}{{15 * time.Millisecond, false}, {5 * time.Millisecond, true}, {4 * time.Millisecond, false}} {
+		scheduler.AddWrite(boundary-test.lead, 1, 1)
+		scheduler.RecordProposals(2)
+		if actual, _ := scheduler.TakeRelease(boundary - test.lead); actual != test.expected {
+			t.Errorf("%v before the boundary: isDue = %t, expected %t", test.lead, actual, test.expected)
+		}
+	}
+	if actual := scheduler.ReleaseDue(); actual != boundary+testDelay {
+		t.Errorf("the next release is %v after the boundary, expected %v", actual-boundary, testDelay)
+	}
+}
+
+func TestLargeBatchLeavesAtOnce(t *testing.T) {
+	scheduler := newHoldingScheduler()
+	scheduler.AddWrite(startTime, maxBatchBytes, 1)
+	if isDue, isBatched := scheduler.TakeRelease(startTime); !isDue || isBatched {
+		t.Errorf("isDue = %t and isBatched = %t, expected true and false", isDue, isBatched)
+	}
+}
+
+func TestOutputsWaitForExpectedPeersUntilTheTimeout(t *testing.T) {
+	scheduler, now := NewScheduler(testDelay), startTime
+	backlog := Backlog{CanSync: true, UnsentBytes: 1, UnsyncedBytes: 1}
+	requirePlan := func(description string, sendAppends, startSync bool) Plan {
+		t.Helper()
+		plan := scheduler.PlanOutputs(now, backlog)
+		if plan.SendAppends != sendAppends || plan.StartSync != startSync {
+			t.Fatalf("%s: plan = %+v, expected SendAppends %t and StartSync %t", description, plan, sendAppends, startSync)
+		}
+		return plan
+	}
+	requirePlan("without a batch", true, true)
+	scheduler.RecordProposals(2)
+	scheduler.RecordProposals(3)
+	scheduler.RecordEntries(2)
+	requirePlan("no peer is expected", true, true)
+
+	now += testDelay
+	scheduler.RecordProposals(2)
+	requirePlan("node 3 has not proposed", false, false)
+	scheduler.RecordProposals(3)
+	requirePlan("node 2 has sent no entries", true, false)
+	scheduler.RecordEntries(2)
+	requirePlan("all have arrived", true, true)
+
+	for range maxMissedBatches {
+		now += testDelay
+		scheduler.RecordProposals(2)
+		scheduler.RecordEntries(2)
+		now = requirePlan("node 3 has failed", false, false).Due
+		requirePlan("after the timeout", true, true)
+	}
+	now += testDelay
+	scheduler.RecordProposals(2)
+	scheduler.RecordEntries(2)
+	requirePlan("node 3 is no longer expected", true, true)
+}

@@ -1,0 +1,94 @@
+package replica
+
+import "time"
+
+// Waking up for each tick is most of an idle node's CPU time (journal/scale.md). So a node that has been
+// idle for idleDelayTicks wakes once per heartbeat, and then runs the ticks since the last one.
+const idleDelayTicks = 2 * ticksPerSecond
+
+// tickTolerance is how far a tick may move to share a wake-up and frames with a batch of writes.
+const tickTolerance = TickInterval / 2
+
+// clock is monotonic, and counts from the Unix epoch as the system knew it at start, so that the batches of all nodes coincide.
+type clock struct{ start time.Time }
+
+func (c clock) now() time.Duration { return time.Duration(c.start.UnixNano()) + time.Since(c.start) }
+
+func (c clock) convertTime(t time.Time) time.Duration {
+	return time.Duration(c.start.UnixNano()) + t.Sub(c.start)
+}
+
+// tickSchedule says when the Host's logical clock advances.
+type tickSchedule struct {
+	due time.Duration
+	// idleTickCount counts the consecutive ticks at which the Host was idle.
+	idleTickCount uint64
+}
+
+func (s *tickSchedule) isCoalescing() bool { return s.idleTickCount >= idleDelayTicks }
+
+// resumeTicks returns to one wake-up per tick.
+func (s *tickSchedule) resumeTicks(now time.Duration) {
+	if s.isCoalescing() {
+		s.due = min(s.due, now+TickInterval)
+	}
+	s.idleTickCount = 0
+}
+
+// findLatestTime returns the time of the next tick, unless it can accompany the release of held writes.
+func (s *tickSchedule) findLatestTime(releaseDue time.Duration) time.Duration {
+	if latest := s.due + tickTolerance; releaseDue != 0 && releaseDue <= latest {
+		return latest
+	}
+	return s.due
+}
+
+// emitOutputs ticks, sends and syncs what is due, and sets the alarm for the rest.
+func (e *Engine) emitOutputs() {
+	now, ticks := e.clock.now(), &e.ticks
+	if e.host.HasWorkInFlight() {
+		ticks.resumeTicks(now)
+	}
+	releaseDue, isReleasing := e.host.FindRelease(now)
+	if now >= ticks.findLatestTime(releaseDue) || isReleasing && now >= ticks.due-tickTolerance {
+		e.advanceClock(now)
+	}
+	outputsDue := e.host.EmitOutputs(now)
+	releaseDue, _ = e.host.FindRelease(now)
+	due := ticks.findLatestTime(releaseDue)
+	if outputsDue != 0 {
+		due = min(due, outputsDue)
+	}
+	if due != e.alarmDue {
+		e.alarmDue = due
+		e.alarm.set(due - now)
+	}
+}
+
+func (e *Engine) handleAlarm() {
+	e.update(func() { e.alarmDue = 0 })
+}
+
+// advanceClock drops the ticks that a paused process has missed.
+func (e *Engine) advanceClock(now time.Duration) {
+	h, s := e.host, &e.ticks
+	if s.isCoalescing() {
+		for range heartbeatTicks - 1 {
+			h.Tick()
+			h.Advance()
+		}
+	}
+	h.Tick()
+	if h.IsIdle() {
+		s.idleTickCount++
+	} else {
+		s.resumeTicks(now)
+	}
+	h.Advance()
+	interval := TickInterval
+	if s.isCoalescing() {
+		interval *= heartbeatTicks
+	}
+	s.due = max(s.due+interval, now+tickTolerance)
+	e.memtableMemory.Resize(h.MemoryBytes())
+}

@@ -1,0 +1,120 @@
+// Package frame encodes and assembles replication frames. A frame holds everything
+// that one node has for another: docs/formats/replication.md.
+package frame
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+const (
+	version = 1
+	// batchingOffset locates the byte that is at least batchedValue in a batched frame.
+	batchingOffset = 1
+	batchedValue   = 4
+)
+
+// Kind is the type of a record.
+type Kind byte
+
+// The record kinds.
+const (
+	KindMessage Kind = iota
+	KindProposal
+	KindResult
+	KindLeaderQuery
+	KindLeaderAnswer
+)
+
+// Header starts a frame.
+type Header struct {
+	// IsBatched means that other nodes probably send proposals or entries at the same time.
+	IsBatched bool
+	// Incarnation identifies the sending process. Sequence increases with each of its frames.
+	Incarnation, Sequence uint64
+}
+
+// Append encodes the header.
+func (h Header) Append(dst []byte) []byte {
+	dst = append(dst, version, encodeBatching(h.IsBatched))
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, h.Incarnation), h.Sequence)
+}
+
+func encodeBatching(isBatched bool) byte {
+	if isBatched {
+		return batchedValue
+	}
+	return 0
+}
+
+// DecodeHeader returns an error for another version. decoder reports any other failure.
+func DecodeHeader(decoder *wire.Decoder) (Header, error) {
+	if actual := decoder.Byte(); actual != version {
+		return Header{}, fmt.Errorf("frame has version %d, expected %d", actual, version)
+	}
+	return Header{IsBatched: decoder.Byte() >= batchedValue, Incarnation: decoder.Uint64(), Sequence: decoder.Uvarint()}, nil
+}
+
+// DecodeRecordHeader reads the start of a record.
+func DecodeRecordHeader(decoder *wire.Decoder) (Kind, topology.ShardID) {
+	kind := Kind(decoder.Byte())
+	return kind, topology.ShardID(decoder.Uvarint())
+}
+
+// Route is what one replica knows of its group's leader.
+type Route struct {
+	Leader       topology.NodeID
+	Term, Commit uint64
+}
+
+func (r Route) append(dst []byte) []byte {
+	return wire.AppendUvarints(dst, uint64(r.Leader), r.Term, r.Commit)
+}
+
+// DecodeRoute reads the body of a KindLeaderAnswer record.
+func DecodeRoute(decoder *wire.Decoder) Route {
+	return Route{Leader: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Commit: decoder.Uvarint()}
+}
+
+// RequestIDBytes is the prefix of a command entry that identifies the request that proposed it.
+const RequestIDBytes = 8
+
+// Attempt identifies one send of a command on the node that proposes it.
+type Attempt struct {
+	RequestID uint64
+	Number    uint64
+}
+
+// Proposal asks the leader of one term to append a command.
+type Proposal struct {
+	Attempt
+	Term uint64
+	// IsResend means that an earlier attempt may be in the log, after SearchAfter.
+	IsResend, IsBackfill bool
+	SearchAfter          uint64
+}
+
+func (p *Proposal) append(dst, command []byte) []byte {
+	dst = wire.AppendBool(wire.AppendBool(dst, p.IsResend), p.IsBackfill)
+	dst = wire.AppendUvarints(dst, p.Number, p.Term, p.SearchAfter, uint64(RequestIDBytes+len(command)))
+	return append(binary.LittleEndian.AppendUint64(dst, p.RequestID), command...)
+}
+
+// DecodeProposal reads the body of a KindProposal record. entryData is the request ID followed by the command.
+func DecodeProposal(decoder *wire.Decoder) (p Proposal, entryData []byte) {
+	p.IsResend = decoder.Bool()
+	p.IsBackfill = decoder.Bool()
+	p.Number = decoder.Uvarint()
+	p.Term = decoder.Uvarint()
+	p.SearchAfter = decoder.Uvarint()
+	entryData = decoder.Bytes()
+	if len(entryData) < RequestIDBytes {
+		decoder.Fail()
+		return p, nil
+	}
+	p.RequestID = binary.LittleEndian.Uint64(entryData)
+	return p, entryData
+}
