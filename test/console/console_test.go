@@ -32,7 +32,17 @@ func buildLines(now time.Time) string {
 			fmt.Fprintf(&lines, "m,farm=north,turbine=t%d power=%d %d\n", turbine, 1000+10*int64(turbine)+age, now.Unix()-5*age)
 		}
 	}
-	fmt.Fprintf(&lines, "m,farm=north,turbine=silent power=0 %d\n", now.Unix()-3600)
+	fmt.Fprintf(&lines, "m,farm=north,turbine=silent power=5000 %d\n", now.Unix()-14*60)
+	fmt.Fprintf(&lines, "m,farm=north,turbine=t0 wind_direction=359 %d\nm,farm=north,turbine=t1 wind_direction=1 %[1]d\n", now.Unix())
+	for sensor := range 60 {
+		fmt.Fprintf(&lines, "m,farm=north,turbine=t2 bearing%d=%[1]d %d\n", sensor, now.Unix()-3600)
+	}
+	// Enough readings that their points are not drawn, and then a lone one.
+	for age := range int64(400) {
+		if age == 30 || age >= 60 {
+			fmt.Fprintf(&lines, "m,farm=south,turbine=stopped speed=%d %d\n", 7+age%2, now.Unix()-3600-age)
+		}
+	}
 	for hour := now.Unix()/3600 - 366*24; hour < now.Unix()/3600; hour++ {
 		fmt.Fprintf(&lines, "m,farm=south,turbine=yearly power=%d %d\n", hour%24, hour*3600)
 	}
@@ -42,29 +52,39 @@ func buildLines(now time.Time) string {
 	return lines.String()
 }
 
+func writeLines(t *testing.T, writeURL, lines string) {
+	response, err := http.Post(writeURL, "", strings.NewReader(lines))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = response.Body.Close()
+	if response.StatusCode != http.StatusNoContent {
+		t.Fatalf("write status = %d, expected 204", response.StatusCode)
+	}
+}
+
 func TestConsoleInChromium(t *testing.T) {
 	chromium, err := exec.LookPath("chromium")
 	if _, modulesErr := os.Stat("node_modules"); err != nil || modulesErr != nil || testing.Short() {
 		t.Skip("needs the chromium command and `npm ci` in this directory, and starts server processes")
 	}
 	cluster := harness.Start(t, harness.Options{})
-	response, err := http.Post(cluster.Nodes[0].URL+"/write?precision=s", "", strings.NewReader(buildLines(time.Now())))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
-		t.Fatalf("write status = %d, expected 204", response.StatusCode)
-	}
+	writeLines(t, cluster.Nodes[0].URL+"/write?precision=s", buildLines(time.Now()))
+	writeLines(t, cluster.Nodes[0].URL+"/write?precision=s&db=history", "m,farm=north,turbine=t0 power=1 1700000000")
 	nodeURL, err := url.Parse(cluster.Nodes[0].URL)
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The proxy demands a token for the API, and lets the script stop a node.
-	proxy, stopRequests := httputil.NewSingleHostReverseProxy(nodeURL), make(chan struct{}, 1)
+	// The proxy demands a token for the API, and lets the script inject faults.
+	faults := map[string]func(){
+		"/pause-n1": cluster.Nodes[0].Pause, "/resume-n1": cluster.Nodes[0].Resume, "/kill-n2": cluster.Nodes[1].Kill, "/kill-n3": cluster.Nodes[2].Kill,
+	}
+	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
+	faultRequests := make(chan func(), len(faults))
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		switch {
-		case request.URL.Path == "/stop-node":
-			stopRequests <- struct{}{}
+		case faults[request.URL.Path] != nil:
+			faultRequests <- faults[request.URL.Path]
 		case strings.HasPrefix(request.URL.Path, "/api/") && request.Header.Get("Authorization") != "Bearer "+token:
 			response.WriteHeader(http.StatusUnauthorized)
 		default:
@@ -77,13 +97,15 @@ func TestConsoleInChromium(t *testing.T) {
 	script.Stdout, script.Stderr, script.SysProcAttr = t.Output(), t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	exit := make(chan error, 1)
 	go func() { exit <- script.Run() }()
-	select {
-	case <-stopRequests:
-		cluster.Nodes[2].Kill()
-		err = <-exit
-	case err = <-exit:
-	}
-	if err != nil {
-		t.Fatalf("browser.js: %v", err)
+	for {
+		select {
+		case injectFault := <-faultRequests:
+			injectFault()
+		case err := <-exit:
+			if err != nil {
+				t.Fatalf("browser.js: %v", err)
+			}
+			return
+		}
 	}
 }

@@ -2,47 +2,78 @@
 
 import { RequestError } from "./api.js";
 import { parseDuration, sortSeries } from "./format.js";
-import { changeState, createElement, createLink, createNote, createSelectorForm, readState } from "./page.js";
-import { MAX_LINES, Plot, chooseStep, fetchBuckets, formatRange } from "./plot.js";
+import { changeState, createElement, createLink, createNote, readState, updateChildren } from "./page.js";
+import { createAnglePicker } from "./pickers.js";
+import { MAX_LINES, Plot, SENSOR_LABELS, chooseStep, fetchBuckets, formatRange } from "./plot.js";
+import { createSelectorForm, explainEmptyAnswer, formatSharedLabels } from "./selector.js";
 
 const RANGES = ["10s", "1m", "15m", "1h", "6h", "1d", "7d", "30d", "1y"];
 
+/** Each action moves the edges of the range by a multiple of its length. */
+const ZOOM_ACTIONS = [
+  { title: "Earlier", key: "ArrowLeft", startShift: -0.5, endShift: -0.5 },
+  { title: "Zoom in", key: "+", startShift: 0.375, endShift: -0.375 },
+  { title: "Zoom out", key: "-", startShift: -1.5, endShift: 1.5 },
+  { title: "Later", key: "ArrowRight", startShift: 0.5, endShift: 0.5 },
+];
+
+/** Returns the range of the URL. A live one has a duration, and ends now. */
+function readRange() {
+  const { start, end, range: duration = "15m" } = readState();
+  if (start === undefined && end === undefined) {
+    if (!(parseDuration(duration) > 0)) throw new Error(`The link has range=${duration}, expected a duration with one unit, such as 15m or 7d.`);
+    return { start: Date.now() - parseDuration(duration), end: Date.now(), duration };
+  }
+  const [startTime, endTime] = [start, end].map((text = "") => /^\d{4}-\d\d-\d\dT.+(Z|[+-]\d\d:\d\d)$/.test(text) ? Date.parse(text) : NaN);
+  if (startTime < endTime) return { start: startTime, end: endTime };
+  throw new Error(`The link has start=${start ?? ""} and end=${end ?? ""}, expected two ascending times such as 2026-03-01T00:00:00Z.`);
+}
+
+/** @param {{startShift: number, endShift: number}} action */
+function changeRange({ startShift, endShift }) {
+  const { start, end } = readRange();
+  const excess = Math.max(0, end + endShift * (end - start) - Math.max(end, Date.now()));
+  changeState(formatRange({ start: start + startShift * (end - start) - excess, end: end + endShift * (end - start) - excess }));
+}
+
 /** @returns {import("./page.js").View} */
 export function createChartView() {
-  const { match, start = "", end = "", range: duration = "15m" } = readState();
-  const isLive = !(Date.parse(start) < Date.parse(end));
-  const computeRange = () => isLive
-    ? { start: Date.now() - (parseDuration(duration) || parseDuration("15m")), end: Date.now() }
-    : { start: Date.parse(start), end: Date.parse(end) };
-  const zoomOut = () => {
-    const range = computeRange();
-    const margin = 1.5 * (range.end - range.start);
-    changeState(formatRange({ start: range.start - margin, end: Math.max(range.end, Math.min(range.end + margin, Date.now())) }));
-  };
+  const { match, start, end, range: duration = "15m" } = readState();
   const plot = new Plot(460, (range) => changeState(formatRange(range)));
+  /** @param {KeyboardEvent} event */
+  const onkeydown = (event) => {
+    const action = ZOOM_ACTIONS.find(({ key }) => key === event.key);
+    if (action && !event.ctrlKey && !event.metaKey && !event.altKey) changeRange(action);
+  };
+  Object.assign(plot.element, { id: "chart", tabIndex: 0, role: "group", ariaLabel: "Chart. Plus and minus zoom; the arrow keys move.", onkeydown });
+  const heading = createElement("h2");
   const note = createNote(match ? "Loading…" : "Enter a selector, or pick a sensor in the overview.");
+  const rangeLinks = RANGES.map((range) =>
+    Object.assign(createLink(range, { range, start: "", end: "" }, !start && !end && range === duration), { id: `range-${range}` }));
   const element = createElement("div", {},
+    createElement("div", { className: "toolbar" }, createSelectorForm(), createElement("div", { className: "choices" }, ...rangeLinks)),
     createElement("div", { className: "toolbar" },
-      createSelectorForm(),
-      createElement("div", { className: "choices" },
-        ...RANGES.map((range) => createLink(range, { range, start: "", end: "" }, isLive && range === duration))),
-      createElement("button", { onclick: zoomOut }, "Zoom out")),
-    createElement("section", { className: "card" }, note, plot.element));
+      ...ZOOM_ACTIONS.map((action, index) => createElement("button", { id: `zoom-${index}`, onclick: () => changeRange(action) }, action.title)),
+      createAnglePicker()),
+    createElement("section", { className: "card" }, heading, note, plot.element));
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     if (!match) return Infinity;
-    const range = computeRange();
+    const range = readRange();
     let description = `Mean, minimum and maximum per ${chooseStep(range)}. Drag to zoom.`;
     const series = await fetchBuckets({ "match[]": match, max_series: String(MAX_LINES) }, range, signal).catch((error) => {
       if (!(error instanceof RequestError && error.status === 422)) throw error;
       description += ` More than ${MAX_LINES} series match, so those of one sensor are combined.`;
-      return fetchBuckets({ "match[]": match, group_by: "__name__" }, range, signal);
+      return fetchBuckets({ "match[]": match, group_by: SENSOR_LABELS }, range, signal);
     });
     if (series.length > MAX_LINES) description += ` Showing ${MAX_LINES} of ${series.length} sensors.`;
-    note.textContent = series.length > 0 ? description : "No numeric readings in this range.";
+    if (series.some((item) => item.isDirection)) description += " Directions show their circular mean.";
+    updateChildren(note, series.length > 0 ? description : await explainEmptyAnswer(match, "No numeric readings in this range.", signal));
+    const names = formatSharedLabels(series);
+    updateChildren(heading, ...names.length > 0 ? names : [match]);
     plot.show(sortSeries(series).slice(0, MAX_LINES), range);
-    return isLive ? Math.max(1000, Math.min(parseDuration(chooseStep(range)), 60_000)) : Infinity;
+    return range.duration ? Math.max(1000, Math.min(parseDuration(chooseStep(range)), 60_000)) : Infinity;
   }
   return { element, refresh };
 }

@@ -2,7 +2,8 @@
 
 import { fetchJSON } from "./api.js";
 import { formatBytes, formatNumber } from "./format.js";
-import { createBadge, createCard, createElement, createFigures, createNote, createTable } from "./page.js";
+import { createBadge, createCard, createElement, createFigures, createNote, updateChildren } from "./page.js";
+import { Table, createNumberCell } from "./table.js";
 
 /**
  * @typedef {{node: string, state: string, match_index: number, awaited_nodes?: string[]}} Replica
@@ -10,10 +11,8 @@ import { createBadge, createCard, createElement, createFigures, createNote, crea
  *   replicas: Replica[], moving_from?: string, moving_to?: string}} Shard
  * @typedef {{name: string, http_address: string, zone: string, state: string, reachable: boolean, replica_count: number,
  *   leader_count: number, disk_bytes: number, free_bytes: number}} ClusterNode
- * @typedef {{nodes: ClusterNode[], shards: Shard[]}} Cluster
+ * @typedef {{nodes: ClusterNode[], shards: Shard[], shard_key: string, locality_key?: string}} Cluster
  */
-
-const MAX_ROWS = 200;
 
 /** @param {string} state Of a node or a replica. */
 function rateState(state) {
@@ -21,16 +20,32 @@ function rateState(state) {
   return ["down", "dead", "damaged", "missing"].includes(state) ? "bad" : "warning";
 }
 
-/** Returns the committed entries that a replica lacks. Without a leader they are unknown. @param {Shard} shard @param {Replica} replica */
+/** @param {string} state @returns {import("./table.js").Cell} */
+function createStateCell(state) {
+  return { key: state, create: () => createBadge(state, rateState(state)) };
+}
+
+/**
+ * Returns the committed entries that a replica lacks, or null if they are unknown. A new leader has a
+ * match_index of 0 for a replica that has not answered it.
+ * @param {Shard} shard @param {Replica} replica
+ */
 function computeLag(shard, replica) {
-  return shard.leader ? Math.max(0, shard.commit_index - replica.match_index) : 0;
+  if (!shard.leader || (!replica.match_index && rateState(replica.state) !== "good")) return null;
+  return Math.max(0, shard.commit_index - replica.match_index);
+}
+
+/** Returns null if any number is. @param {(number | null)[]} numbers */
+function computeKnownSum(numbers) {
+  return numbers.reduce((sum, number) => sum === null || number === null ? null : sum + number, 0);
 }
 
 /** @param {Cluster} cluster */
 export function summarizeCluster({ nodes, shards }) {
+  const seriesCount = computeKnownSum(shards.map((shard) => shard.leader ? shard.series_count : null));
   return {
     "Nodes reachable": `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`,
-    "Series": formatNumber(shards.reduce((sum, shard) => sum + shard.series_count, 0)),
+    "Series": seriesCount === null ? "unknown" : formatNumber(seriesCount),
   };
 }
 
@@ -38,8 +53,10 @@ export function summarizeCluster({ nodes, shards }) {
 function createShardCell(shard) {
   const isHealthy = shard.replicas.every((replica) => rateState(replica.state) === "good");
   const title = [
-    `Shard ${shard.id}: term ${shard.term}, commit index ${shard.commit_index}, ${shard.series_count} series, ${formatBytes(shard.disk_bytes)}`,
-    ...shard.replicas.map((replica) => `${replica.node}: ${replica.state}, lag ${computeLag(shard, replica)}`),
+    shard.leader
+      ? `Shard ${shard.id}: term ${shard.term}, commit index ${shard.commit_index}, ${shard.series_count} series, ${formatBytes(shard.disk_bytes)}`
+      : `Shard ${shard.id} has no leader`,
+    ...shard.replicas.map((replica) => `${replica.node}: ${replica.state}, lag ${computeLag(shard, replica) ?? "unknown"}`),
   ].join("\n");
   return createElement("div", { className: `shard ${shard.leader ? isHealthy ? "good" : "warning" : "bad"}`, title },
     createElement("small", {}, String(shard.id)), shard.leader || "none");
@@ -49,16 +66,27 @@ function createShardCell(shard) {
 function buildReplicaRow(shard, replica) {
   const awaited = replica.awaited_nodes ? `waits for ${replica.awaited_nodes.join(", ")}` : "";
   return [
-    String(shard.id), replica.node, createBadge(replica.state, rateState(replica.state)),
-    shard.leader ? formatNumber(computeLag(shard, replica)) : "unknown",
-    createElement("progress", { max: Math.max(1, shard.commit_index), value: replica.match_index }),
+    String(shard.id), replica.node, createStateCell(replica.state), createNumberCell(computeLag(shard, replica)),
     shard.moving_to === replica.node ? `moving from ${shard.moving_from}` : awaited,
+  ];
+}
+
+/** @param {ClusterNode} node @param {{shard: Shard, replica: Replica}[]} replicas Those on the node. */
+function buildNodeRow(node, replicas) {
+  return [
+    node.name, createStateCell(node.state), node.http_address, node.zone, createNumberCell(node.replica_count), createNumberCell(node.leader_count),
+    createNumberCell(computeKnownSum(replicas.map(({ shard, replica }) => computeLag(shard, replica)))),
+    ...[node.disk_bytes, node.free_bytes].map((bytes) => createNumberCell(node.reachable ? bytes : null, formatBytes)),
   ];
 }
 
 /** @returns {import("./page.js").View} */
 export function createClusterView() {
-  const element = createElement("div");
+  const figures = createElement("div", { className: "figures" });
+  const nodeTable = new Table();
+  const shardGrid = createElement("div", { className: "shards" });
+  const catchUpNote = createNote("");
+  const catchUpTable = new Table();
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
@@ -66,25 +94,21 @@ export function createClusterView() {
     const cluster = await fetchJSON("cluster", {}, signal);
     const { nodes, shards } = cluster;
     const replicas = shards.flatMap((shard) => shard.replicas.map((replica) => ({ shard, replica })));
-    const lagByNode = new Map();
-    for (const { shard, replica } of replicas) lagByNode.set(replica.node, (lagByNode.get(replica.node) ?? 0) + computeLag(shard, replica));
+    const replicasByNode = Map.groupBy(replicas, ({ replica }) => replica.node);
     const behind = replicas.filter(({ replica }) => rateState(replica.state) !== "good");
-    element.replaceChildren(
-      createElement("div", { className: "figures" }, ...createFigures({
-        ...summarizeCluster(cluster),
-        "Shards with a leader": `${shards.filter((shard) => shard.leader).length} of ${shards.length}`,
-        "Replicas not current": formatNumber(behind.length),
-      })),
-      createCard("Nodes", createTable(["Name", "State", "Address", "Zone", "Replicas", "Leaders", "Lag (entries)", "Segments", "Free"],
-        nodes.map((node) => [
-          node.name, createBadge(node.state, rateState(node.state)), node.http_address, node.zone, String(node.replica_count), String(node.leader_count),
-          formatNumber(lagByNode.get(node.name) ?? 0), ...[node.disk_bytes, node.free_bytes].map((bytes) => node.reachable ? formatBytes(bytes) : ""),
-        ]))),
-      createCard("Shards and their leaders", createElement("div", { className: "shards" }, ...shards.map(createShardCell))),
-      createCard("Catch-up", behind.length === 0 ? createNote("Every replica is current.") : createTable(
-        ["Shard", "Node", "State", "Lag (entries)", "Share of the log", ""],
-        behind.slice(0, MAX_ROWS).map(({ shard, replica }) => buildReplicaRow(shard, replica)))));
+    updateChildren(figures, ...createFigures({
+      ...summarizeCluster(cluster),
+      "Shards with a leader": `${shards.filter((shard) => shard.leader).length} of ${shards.length}`,
+      "Replicas not current": formatNumber(behind.length),
+    }));
+    nodeTable.show(["Name", "State", "Address", "Zone", "Replicas", "Leaders", "Lag (entries)", "Segments", "Free"],
+      nodes.map((node) => buildNodeRow(node, replicasByNode.get(node.name) ?? [])));
+    updateChildren(shardGrid, ...shards.map(createShardCell));
+    updateChildren(catchUpNote, behind.length === 0 ? "Every replica is current." : "");
+    catchUpTable.show(["Shard", "Node", "State", "Lag (entries)", "Note"], behind.map(({ shard, replica }) => buildReplicaRow(shard, replica)));
     return 2000;
   }
+  const element = createElement("div", {}, figures, createCard("Nodes", nodeTable.element),
+    createCard("Shards and their leaders", shardGrid), createCard("Catch-up", catchUpNote, catchUpTable.element));
   return { element, refresh };
 }

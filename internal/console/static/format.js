@@ -35,15 +35,17 @@ export function quoteName(name) {
   return /^[a-zA-Z_]\w*$/.test(name) ? name : JSON.stringify(name);
 }
 
-/** The name stays inside the braces, where it cannot be taken for a keyword. @param {Labels} labels */
-export function formatSelector(labels) {
-  return `{${Object.entries(labels).map(([name, value]) => `${quoteName(name)}=${JSON.stringify(value)}`).join(", ")}}`;
+/** The name stays inside the braces, where it cannot be taken for a keyword. @param {Labels} labels @param {...string} matchers Further ones. */
+export function formatSelector(labels, ...matchers) {
+  return `{${[...Object.entries(labels).map(([name, value]) => `${quoteName(name)}=${JSON.stringify(value)}`), ...matchers].join(", ")}}`;
 }
 
-/** Returns the label names of all series, the sensor's first. @param {{labels: Labels}[]} series */
-export function listLabelNames(series) {
-  const names = new Set(series.flatMap(({ labels }) => Object.keys(labels)));
-  return ["__name__", ...[...names].filter((name) => name !== "__name__").sort()];
+/** Returns the labels that all series share, and the names of the others. Neither includes __name__. @param {{labels: Labels}[]} series */
+export function splitLabels(series) {
+  const names = [...new Set(series.flatMap(({ labels }) => Object.keys(labels)))].filter((name) => name !== "__name__").sort();
+  const varyingNames = names.filter((name) => series.some(({ labels }) => labels[name] !== series[0].labels[name]));
+  const sharedNames = names.filter((name) => !varyingNames.includes(name));
+  return { varyingNames, shared: Object.fromEntries(sharedNames.map((name) => [name, series[0].labels[name]])) };
 }
 
 /** @template {{labels: Labels}} Series @param {Series[]} series */

@@ -1,48 +1,52 @@
 // The table of latest values.
 
-import { fetchText } from "./api.js";
-import { formatDuration, formatSelector, listLabelNames, sortSeries } from "./format.js";
-import { createBadge, createElement, createLink, createNote, createSelectorForm, createTable, readState } from "./page.js";
+import { createAgeCell } from "./age.js";
+import { formatSelector, sortSeries, splitLabels } from "./format.js";
+import { createElement, createLink, createNote, readState, updateChildren } from "./page.js";
+import { createSilentAgePicker } from "./pickers.js";
+import { fetchLatest } from "./readings.js";
+import { createSelectorForm, explainEmptyAnswer, formatSharedLabels } from "./selector.js";
+import { Table } from "./table.js";
 
-/** @typedef {{labels: import("./api.js").Labels, timestamps: string[], values: unknown[]}} Latest */
+/** @import {Reading} from "./readings.js" */
 
-const MAX_SERIES = 100_000;
-const MAX_ROWS = 500;
-
-/** Keeps the digits of each number, which a float64 may not hold. @param {string} _ @param {unknown} value @param {{source: string}} [context] */
-function keepNumberText(_, value, context) {
-  return typeof value === "number" ? context?.source ?? String(value) : value;
+/** @param {Reading} reading @returns {import("./table.js").Cell} */
+export function createValueCell({ number, text }) {
+  return { key: number ?? text, create: () => createElement("strong", {}, text) };
 }
 
-/** @param {number} age In milliseconds. */
-function createAgeBadge(age) {
-  if (age < -1000) return createBadge(`${formatDuration(-age)} ahead`, "warning");
-  return createBadge(formatDuration(Math.max(0, age)), age < 60_000 ? "good" : age < 900_000 ? "warning" : "bad");
+/** @param {Table} table @param {Reading[]} readings @param {Reading[]} allReadings The labels that differ among these are the columns. */
+export function showReadings(table, readings, allReadings = readings) {
+  const names = splitLabels(allReadings).varyingNames;
+  table.show(["Sensor", ...names, "Value", "Age"], sortSeries(readings).map((reading) => {
+    const { labels } = reading;
+    return [
+      { key: labels.__name__, create: () => createLink(labels.__name__, { view: "chart", match: formatSelector({ _bucket: "", ...labels }) }) },
+      ...names.map((name) => Object.hasOwn(labels, name) ? labels[name] : ""),
+      createValueCell(reading),
+      createAgeCell(reading.timestamp),
+    ];
+  }));
 }
 
 /** @returns {import("./page.js").View} */
 export function createLatestView() {
   const { match } = readState();
-  const card = createElement("section", { className: "card" }, createNote(match ? "Loading…" : 'Enter a selector, such as {turbine="t00412"}.'));
+  const heading = createElement("h2");
+  const note = createNote(match ? "Loading…" : 'Enter a selector, such as {turbine="t00412"}, or find a turbine in the overview.');
+  const table = new Table();
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     if (!match) return Infinity;
-    const body = await fetchText("latest", { "match[]": match, precision: "ms", max_series: String(MAX_SERIES) }, signal);
-    /** @type {Latest[]} */
-    const series = sortSeries(JSON.parse(body, keepNumberText).series);
-    const shown = series.slice(0, MAX_ROWS);
-    const names = listLabelNames(shown).slice(1);
-    const rows = shown.map(({ labels, timestamps: [timestamp], values: [value] }) => [
-      createLink(labels.__name__, { view: "chart", match: formatSelector(labels) }),
-      ...names.map((name) => Object.hasOwn(labels, name) ? labels[name] : ""),
-      createElement("strong", {}, String(value)),
-      createAgeBadge(Date.now() - Number(timestamp)),
-    ]);
-    card.replaceChildren(
-      createNote(series.length > MAX_ROWS ? `The first ${MAX_ROWS} of ${series.length} series.` : `${series.length} series.`),
-      createTable(["Sensor", ...names, "Value", "Age"], rows));
+    const readings = await fetchLatest(match, signal);
+    updateChildren(note, readings.length > 0 ? "" : await explainEmptyAnswer(match, "The matching series have no readings.", signal));
+    updateChildren(heading, ...formatSharedLabels(readings));
+    showReadings(table, readings);
     return 2000;
   }
-  return { element: createElement("div", {}, createElement("div", { className: "toolbar" }, createSelectorForm()), card), refresh };
+  const element = createElement("div", {},
+    createElement("div", { className: "toolbar" }, createSelectorForm(), createSilentAgePicker()),
+    createElement("section", { className: "card" }, heading, note, table.element));
+  return { element, refresh };
 }

@@ -1,53 +1,110 @@
-// Shows the view that the URL names, and refreshes it while the tab is visible.
+// Shows the view that the URL names, refreshes it while the tab is visible, and reports failures.
 
+import { updateAges } from "./age.js";
+import { RequestError } from "./api.js";
 import { createChartView } from "./chart.js";
 import { createClusterView } from "./cluster.js";
+import { createGroupView } from "./group.js";
 import { createLatestView } from "./latest.js";
 import { createOverviewView } from "./overview.js";
-import { createLink, readState } from "./page.js";
+import { createLink, readState, updateChildren } from "./page.js";
+import { SELECTOR_HELP } from "./selector.js";
 
 const VIEWS = [
   { name: "overview", title: "Overview", create: createOverviewView },
+  { name: "group", title: "Farm", create: createGroupView },
   { name: "chart", title: "Chart", create: createChartView },
   { name: "latest", title: "Latest values", create: createLatestView },
   { name: "cluster", title: "Cluster", create: createClusterView },
 ];
-const RETRY_MILLISECONDS = 5000;
+const RETRY_MILLISECONDS = 2000;
+const PROBE_TIMEOUT_MILLISECONDS = 3000;
 /** A view waits at least this many times as long as its last refresh took, which bounds its load on the cluster. */
 const IDLE_FACTOR = 4;
 
-const [navigation, main, errorBanner, updatedTime] =
-  ["nav", "main", "#error", "#updated"].map((selector) => /** @type {HTMLElement} */ (document.querySelector(selector)));
-let controller = new AbortController();
+const [navigation, main, viewBanner, nodeBanner, updatedTime] =
+  ["nav", "main", "#error", "#node-error", "#updated"].map((selector) => /** @type {HTMLElement} */ (document.querySelector(selector)));
+let viewController = new AbortController();
+/** Aborted when the node does not answer a probe. A query has no timeout of its own, since a long one is no failure. */
+let nodeController = new AbortController();
 
-async function showView() {
-  controller.abort();
-  controller = new AbortController();
-  const { signal } = controller;
-  const current = VIEWS.find(({ name }) => name === readState().view) ?? VIEWS[0];
-  const view = current.create();
-  document.title = `${current.title} · sensorlog`;
-  navigation.replaceChildren(...VIEWS.map((item) => createLink(item.title, { view: item.name }, item === current)));
+/** @param {HTMLElement} banner @param {string} message Empty hides the banner. */
+function showError(banner, message) {
+  updateChildren(banner, message);
+  banner.hidden = !message;
+}
+
+/** @param {number} milliseconds */
+async function waitForNextTurn(milliseconds) {
+  await new Promise((resolve) => setTimeout(resolve, milliseconds));
+  await new Promise(requestAnimationFrame); // A hidden tab gets no frames.
+}
+
+/** @param {unknown} error */
+function formatError(error) {
+  const { message } = /** @type {Error} */ (error);
+  return error instanceof RequestError && /selector "/.test(message) ? `${message}. ${SELECTOR_HELP}` : message;
+}
+
+/** @param {import("./page.js").View} view @param {AbortSignal} signal */
+async function refreshRepeatedly(view, signal) {
+  let focusedId = document.activeElement?.id;
   main.replaceChildren(view.element);
-  errorBanner.hidden = true;
+  if (focusedId) document.getElementById(focusedId)?.focus();
   while (!signal.aborted) {
     const startTime = performance.now();
     let delay = RETRY_MILLISECONDS;
     try {
-      delay = await view.refresh(signal);
-      errorBanner.hidden = true;
+      delay = await view.refresh(AbortSignal.any([signal, nodeController.signal]));
+      delay = Math.max(delay, Math.min(IDLE_FACTOR * (performance.now() - startTime), 15_000));
+      showError(viewBanner, "");
       updatedTime.textContent = `Updated ${new Date().toLocaleTimeString()}`;
     } catch (error) {
       if (signal.aborted) return;
-      errorBanner.textContent = /** @type {Error} */ (error).message;
-      errorBanner.hidden = false;
+      showError(viewBanner, formatError(error));
     }
+    // The first refresh creates the pickers.
+    if (focusedId && document.activeElement === document.body) document.getElementById(focusedId)?.focus();
+    focusedId = undefined;
     if (delay === Infinity) return;
-    delay = Math.max(delay, Math.min(IDLE_FACTOR * (performance.now() - startTime), 60_000));
-    await new Promise((resolve) => setTimeout(resolve, delay));
-    await new Promise(requestAnimationFrame); // A hidden tab gets no frames.
+    await waitForNextTurn(delay);
+  }
+}
+
+function showView() {
+  viewController.abort();
+  viewController = new AbortController();
+  const state = readState();
+  const current = VIEWS.find(({ name }) => name === state.view) ?? VIEWS[0];
+  document.title = `${current.title} · sensorlog`;
+  const listed = VIEWS.filter((item) => item.name !== "group" || state.group || item === current);
+  updateChildren(navigation, ...listed.map((item) => createLink(item.title, { view: item.name }, item === current)));
+  showError(viewBanner, "");
+  updatedTime.textContent = "";
+  try {
+    refreshRepeatedly(current.create(), viewController.signal);
+  } catch (error) {
+    main.replaceChildren();
+    showError(viewBanner, formatError(error));
+  }
+}
+
+async function probeRepeatedly() {
+  for (;;) {
+    try {
+      const response = await fetch("ready", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLISECONDS), cache: "no-store" });
+      const body = await response.json().catch(() => ({}));
+      showError(nodeBanner, response.ok ? "" : `The node is not ready: ${body.message ?? `HTTP status ${response.status}`}`);
+    } catch {
+      showError(nodeBanner, "The node does not answer.");
+      nodeController.abort(new Error("The values below are out of date."));
+      nodeController = new AbortController();
+    }
+    await waitForNextTurn(1000);
   }
 }
 
 addEventListener("hashchange", showView);
 showView();
+probeRepeatedly();
+setInterval(updateAges, 1000);

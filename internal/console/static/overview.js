@@ -1,94 +1,71 @@
 // One sensor over the whole fleet, by farm or by any other label.
 
+import { createAgeBadge, readSilentAge } from "./age.js";
 import { fetchJSON } from "./api.js";
 import { summarizeCluster } from "./cluster.js";
-import { compareTexts, formatNumber, formatSelector, parseDuration, quoteName } from "./format.js";
-import { buildLink, changeState, createBadge, createCard, createElement, createFigures, createNote, readState } from "./page.js";
-import { Plot, fetchBuckets, formatRange } from "./plot.js";
+import { compareTexts, formatNumber, formatSelector } from "./format.js";
+import { buildLink, createBadge, createCard, createElement, createFigures, createNote, readState, updateChildren } from "./page.js";
+import { chooseOption, chooseSensor, createPicker } from "./pickers.js";
+import { RecentPlot } from "./plot.js";
+import { fetchLatest, summarizeReadings } from "./readings.js";
+import { createSearch } from "./search.js";
 
-/** A series is silent if it has a reading within KNOWN_PERIOD, but none within REPORTING_PERIOD. */
-const REPORTING_PERIOD = "15m";
-const KNOWN_PERIOD = "7d";
-const PLOT_PERIOD = "5m";
 const MAX_TILES = 500;
 
-/** @param {string} title @param {string} key In the URL. @param {string[]} options @param {string} selected */
-function createPicker(title, key, options, selected) {
-  const select = createElement("select", { onchange: () => changeState({ [key]: select.value }) },
-    ...options.map((value) => createElement("option", { value, selected: value === selected }, value)));
-  return createElement("label", {}, title, select);
-}
-
-/** @param {string[]} options @param {(string | undefined)[]} preferences */
-function chooseOption(options, ...preferences) {
-  return preferences.find((preference) => options.includes(preference ?? "")) ?? options[0] ?? "";
+/** @param {string} label @param {string} group @param {import("./readings.js").Reading[]} readings */
+function createTile(label, group, readings) {
+  const { total, mean, timestamp, silentCount } = summarizeReadings(readings);
+  return createElement("a", { className: "tile", href: buildLink({ view: "group", by: label, group }) },
+    createElement("span", { className: "muted" }, group || `no ${label}`),
+    silentCount > 0 ? createBadge(`${silentCount} of ${readings.length} silent`, "bad") : createElement("small", { className: "muted" }, `${readings.length} series`),
+    createElement("strong", {}, total || mean),
+    createAgeBadge(timestamp),
+    createElement("small", { className: "muted" }, total && `total; mean ${mean}`));
 }
 
 /** @returns {import("./page.js").View} */
 export function createOverviewView() {
-  let sensor = "", label = "";
+  /** @type {import("./api.js").Labels} */
+  let sensor = {};
+  let label = "";
   const toolbar = createElement("div", { className: "toolbar" });
   const figures = createElement("div", { className: "figures" });
   const tiles = createElement("div", { className: "tiles" });
-  const note = createNote("");
-  const plot = new Plot(240, (range) => changeState({ view: "chart", match: formatSelector({ __name__: sensor }), ...formatRange(range) }));
+  const note = createNote("Loading…");
+  const plot = new RecentPlot();
 
-  /** @param {AbortSignal} signal */
-  async function loadPickers(signal) {
-    const state = readState();
+  /** @param {import("./cluster.js").Cluster} cluster @param {AbortSignal} signal */
+  async function loadToolbar(cluster, signal) {
+    const { labels, pickers } = await chooseSensor({}, signal);
+    if (!labels.__name__) return updateChildren(toolbar, ...pickers);
     /** @type {string[]} */
-    const sensors = (await fetchJSON("label/__name__/values", { limit: "5000" }, signal)).data;
-    if (sensors.length === 0) return;
-    const chosen = state.sensor ?? chooseOption(sensors, "power", "wind_speed");
-    /** @type {string[]} */
-    const labels = (await fetchJSON("labels", { "match[]": formatSelector({ __name__: chosen }) }, signal)).data;
-    sensor = chosen;
-    label = chooseOption(labels, state.by, "farm", "job", "_measurement") || "__name__";
-    toolbar.replaceChildren(createPicker("Sensor", "sensor", sensors, sensor), createPicker("Group by", "by", labels, label));
-  }
-
-  /** Combines the latest values of each group. @param {string} operator @param {string} lookback @param {AbortSignal} signal */
-  async function fetchGroups(operator, lookback, signal) {
-    const query = `${operator} by (${quoteName(label)}) (${formatSelector({ __name__: sensor })})`;
-    /** @type {{metric: import("./api.js").Labels, value: [number, string]}[]} */
-    const result = (await fetchJSON("query", { query, lookback_delta: lookback }, signal)).data.result;
-    return new Map(result.map(({ metric, value }) => [metric[label] ?? "", Number(value[1].replace("Inf", "Infinity"))]));
+    const names = (await fetchJSON("labels", { "match[]": formatSelector(labels) }, signal)).data;
+    sensor = labels;
+    label = readState().by ?? (chooseOption(names, cluster.locality_key || "farm", "job", "_measurement") || "__name__");
+    toolbar.replaceChildren(...pickers, createPicker("Group by", "by", names, label), createSearch(label, cluster.shard_key));
   }
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
-    if (!sensor) await loadPickers(signal);
-    if (!sensor) {
-      note.textContent = "No readings yet. Send line protocol to /write, or run: sensorlog generate --send --turbines 100";
+    const cluster = await fetchJSON("cluster", {}, signal);
+    if (!sensor.__name__) await loadToolbar(cluster, signal);
+    if (!sensor.__name__) {
+      note.textContent = "This bucket has no readings yet. Send line protocol to /write, or run: sensorlog generate --send --turbines 100";
       return 2000;
     }
-    const range = { start: Date.now() - parseDuration(PLOT_PERIOD), end: Date.now() };
-    const [cluster, series, known, reporting, means] = await Promise.all([
-      fetchJSON("cluster", {}, signal),
-      fetchBuckets({ "match[]": formatSelector({ __name__: sensor }), group_by: "__name__" }, range, signal),
-      fetchGroups("count", KNOWN_PERIOD, signal), fetchGroups("count", REPORTING_PERIOD, signal), fetchGroups("avg", REPORTING_PERIOD, signal),
-    ]);
-    const [knownCount, reportingCount] = [known, reporting].map((counts) => [...counts.values()].reduce((sum, count) => sum + count, 0));
-    figures.replaceChildren(...createFigures({
+    const [readings] = await Promise.all([fetchLatest(formatSelector(sensor), signal), plot.refresh(sensor, signal)]);
+    const silentCount = readings.filter(({ isSilent }) => isSilent).length;
+    updateChildren(figures, ...createFigures({
       ...summarizeCluster(cluster),
-      [`Reporting ${sensor}`]: formatNumber(reportingCount),
-      [`Silent for ${REPORTING_PERIOD}`]: formatNumber(Math.max(0, knownCount - reportingCount)),
+      [`Reporting ${sensor.__name__}`]: formatNumber(readings.length - silentCount),
+      [`Silent for ${readSilentAge()}`]: formatNumber(silentCount),
     }));
-    plot.show(series, range);
-    const greatestMean = [...means.values()].filter(Number.isFinite).reduce((a, b) => Math.max(a, b), Number.MIN_VALUE);
-    tiles.replaceChildren(...[...known].sort(([a], [b]) => compareTexts(a, b)).slice(0, MAX_TILES).map(([group, count]) => {
-      const mean = means.get(group);
-      const silentCount = count - (reporting.get(group) ?? 0);
-      return createElement("a", { className: "tile", href: buildLink({ view: "chart", match: formatSelector({ __name__: sensor, [label]: group }) }) },
-        createElement("span", { className: "muted" }, group || `no ${label}`),
-        silentCount > 0 ? createBadge(`${silentCount} of ${count} silent`, "bad") : createElement("small", { className: "muted" }, `${count} series`),
-        createElement("strong", {}, mean === undefined ? "no data" : formatNumber(mean)),
-        createElement("progress", { max: greatestMean, value: Number.isFinite(mean) ? mean : 0 }));
-    }));
-    note.textContent = known.size === 0 ? `No readings within ${KNOWN_PERIOD}.` : known.size > MAX_TILES ? `The first ${MAX_TILES} of ${known.size} groups.` : "";
+    const groups = [...Map.groupBy(readings, ({ labels }) => labels[label] ?? "")].sort(([a], [b]) => compareTexts(a, b));
+    updateChildren(tiles, ...groups.slice(0, MAX_TILES).map(([group, members]) => createTile(label, group, members)));
+    updateChildren(note, groups.length === 0 ? `${sensor.__name__} has no readings.`
+      : groups.length > MAX_TILES ? `The first ${MAX_TILES} of ${groups.length} groups. Use the search for the others.` : "");
     return 5000;
   }
-  const element = createElement("div", {}, toolbar, figures,
-    createCard(`Fleet mean, minimum and maximum, last ${PLOT_PERIOD}`, plot.element), createCard("Mean of the latest values", note, tiles));
+  const element = createElement("div", {}, toolbar, figures, plot.element, createCard("Current values, and the age of the oldest", note, tiles));
   return { element, refresh };
 }

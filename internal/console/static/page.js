@@ -14,8 +14,28 @@
  */
 export function createElement(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.filter((child) => child !== ""));
   return element;
+}
+
+/**
+ * Changes the children of parent in place to equal children, which keeps the focus and the selected text.
+ * It copies attributes and text, not event handlers.
+ * @param {Element} parent
+ * @param {...(Node | string)} children
+ */
+export function updateChildren(parent, ...children) {
+  const nodes = children.filter((child) => child !== "").map((child) => typeof child === "string" ? new Text(child) : child);
+  while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+  nodes.forEach((node, index) => {
+    const present = parent.childNodes[index];
+    if (!present) return parent.append(node);
+    if (present.isEqualNode(node)) return;
+    if (!(present instanceof Element && node instanceof Element && present.tagName === node.tagName)) return present.replaceWith(node);
+    for (const name of present.getAttributeNames()) if (!node.hasAttribute(name)) present.removeAttribute(name);
+    for (const { name, value } of node.attributes) present.setAttribute(name, value);
+    updateChildren(present, ...node.childNodes);
+  });
 }
 
 /** @returns {Record<string, string | undefined>} */
@@ -54,27 +74,8 @@ export function createBadge(text, level) {
   return createElement("span", { className: `badge ${level}` }, text);
 }
 
-/** @param {Record<string, string>} figures By title. */
+/** @param {Record<string, Node | string | undefined>} figures By title. */
 export function createFigures(figures) {
-  return Object.entries(figures).map(([title, text]) =>
-    createElement("div", { className: "card figure" }, createElement("span", { className: "muted" }, title), createElement("strong", {}, text)));
-}
-
-/** @param {string[]} titles @param {(Node | string)[][]} rows */
-export function createTable(titles, rows) {
-  return createElement("table", {},
-    createElement("thead", {}, createElement("tr", {}, ...titles.map((title) => createElement("th", {}, title)))),
-    createElement("tbody", {}, ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell))))));
-}
-
-export function createSelectorForm() {
-  const input = createElement("input", {
-    value: readState().match ?? "", placeholder: 'power{turbine="t00412"}', ariaLabel: "Selector", spellcheck: false,
-  });
-  /** @param {Event} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    changeState({ match: input.value.trim() });
-  };
-  return createElement("form", { className: "selector", onsubmit }, input, createElement("button", { className: "primary" }, "Show"));
+  return Object.entries(figures).map(([title, content = ""]) =>
+    createElement("div", { className: "card figure" }, createElement("span", { className: "muted" }, title), createElement("strong", {}, content)));
 }

@@ -1,0 +1,59 @@
+// The lists that choose what a view shows. Each choice is a key of the URL.
+
+import { readSilentAge } from "./age.js";
+import { fetchJSON } from "./api.js";
+import { formatSelector } from "./format.js";
+import { changeState, createElement, readState } from "./page.js";
+
+/** @import {Labels} from "./api.js" */
+
+const MAX_OPTIONS = 5000;
+
+/** @param {string} title @param {string} key In the URL. @param {string[]} options @param {string} selected */
+export function createPicker(title, key, options, selected, emptyText = "") {
+  const select = createElement("select", { id: `picker-${key}`, ariaLabel: title, onchange: () => changeState({ [key]: select.value }) },
+    ...[...new Set([...options, selected])].map((value) => createElement("option", { value, selected: value === selected }, value || emptyText)));
+  return createElement("label", {}, title, select);
+}
+
+export function createSilentAgePicker() {
+  return createPicker("Silent after", "silent", ["10s", "1m", "5m", "15m", "1h", "1d"], readSilentAge());
+}
+
+export function createAnglePicker() {
+  return createPicker("Angles", "angles", ["", "yes", "no"], readState().angles ?? "", "by name");
+}
+
+/** @param {string[]} options @param {string[]} preferences */
+export function chooseOption(options, ...preferences) {
+  return preferences.find((preference) => options.includes(preference)) ?? options[0] ?? "";
+}
+
+/** @param {string} label @param {string} match @param {AbortSignal} signal @returns {Promise<string[]>} */
+export async function fetchLabelValues(label, match, signal, limit = MAX_OPTIONS) {
+  return (await fetchJSON(`label/${encodeURIComponent(label)}/values`, { "match[]": match, limit: String(limit) }, signal)).data;
+}
+
+/**
+ * Chooses one sensor of one bucket and measurement, because equal names in others are other sensors.
+ * Its name is empty if the bucket has none.
+ * @param {Labels} group Labels that the sensor's series must have.
+ * @param {AbortSignal} signal
+ */
+export async function chooseSensor(group, signal) {
+  const { bucket = "", sensor, measurement } = readState();
+  const [buckets, sensors] = await Promise.all([
+    fetchLabelValues("_bucket", '{_bucket!=""}', signal),
+    fetchLabelValues("__name__", formatSelector({ ...group, _bucket: bucket }, '__name__!=""'), signal),
+  ]);
+  /** @type {Labels} */
+  const labels = { __name__: sensor ?? chooseOption(sensors, "power", "wind_speed"), ...group, _bucket: bucket };
+  const measurements = labels.__name__ ? await fetchLabelValues("_measurement", formatSelector(labels), signal) : [];
+  const pickers = [createPicker("Sensor", "sensor", sensors, labels.__name__)];
+  if (measurements.length > 1) {
+    labels._measurement = chooseOption(measurements, measurement ?? "turbine");
+    pickers.push(createPicker("Measurement", "measurement", measurements, labels._measurement));
+  }
+  if (buckets.length > 0 || bucket) pickers.push(createPicker("Bucket", "bucket", ["", ...buckets], bucket, "default"));
+  return { labels, pickers: [...pickers, createSilentAgePicker(), createAnglePicker()] };
+}
