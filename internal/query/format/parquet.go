@@ -163,6 +163,9 @@ func (w *parquetWriter) convertReading(source *codec.Column, index int) parquet.
 }
 
 func (w *parquetWriter) writeBatch() error {
+	if len(w.batch[0]) == 0 {
+		return nil
+	}
 	w.groupRowCount += len(w.batch[0])
 	for column, cells := range w.batch {
 		if _, err := w.writer.ColumnWriters()[w.leafIndexes[column]].WriteRowValues(cells); err != nil {
