@@ -16,6 +16,7 @@ type workloadFlags struct {
 	Profile          string        `default:"fleet" enum:"tidy,fleet,narrow,reconnect,vibration,history" help:"Workload: ${enum}."`
 	Seed             uint64        `default:"1" help:"Seed of the fleet's layout and values."`
 	Turbines         int           `help:"Number of turbines (default: 30000, or 40 for vibration)."`
+	GatewayTurbines  int           `help:"Split each live gateway into gateways of at most this many turbines, for smaller requests."`
 	Start            time.Time     `help:"RFC 3339 time at which live data begins, and backlog and history end (default: now)."`
 	Partitions       int           `default:"1" help:"Number of processes that share the fleet. Give all of them the same --start."`
 	Partition        int           `help:"This process's share of the farms, from 0."`
@@ -44,7 +45,7 @@ func (f workloadFlags) buildFleet() (*generator.Fleet, error) {
 		f.Start = time.Now().Truncate(time.Millisecond)
 	}
 	return generator.New(generator.Config{
-		Profile: f.Profile, Seed: f.Seed, Turbines: f.Turbines, Start: f.Start,
+		Profile: f.Profile, Seed: f.Seed, Turbines: f.Turbines, GatewayTurbines: f.GatewayTurbines, Start: f.Start,
 		Partition: f.Partition, PartitionCount: f.Partitions, Backlog: f.Backlog, BacklogFarms: f.BacklogFarms,
 		HistoryDays: f.HistoryDays, FullRateTurbines: f.FullRateTurbines, FullRateSensors: f.FullRateSensors,
 	})

@@ -31,6 +31,9 @@ type Config struct {
 	Turbines int       // Default: 30,000, or 40 for the vibration profile.
 	Start    time.Time // When live data begins, and backlog and history end. Default: 2026-01-01 UTC.
 
+	// GatewayTurbines, unless zero, splits each live gateway into gateways of at most this many turbines.
+	GatewayTurbines int
+
 	// Partition, from 0 to PartitionCount-1, selects a share of the farms.
 	// Processes that differ only in Partition together produce the whole fleet.
 	Partition, PartitionCount int
@@ -136,6 +139,7 @@ func validateConfig(config Config) error {
 		value, minimum, maximum int
 	}{
 		{"turbine count", config.Turbines, 1, 10_000_000},
+		{"turbine count of a gateway", config.GatewayTurbines, 0, 10_000_000},
 		{"start year", config.Start.Year(), 2000, 2200},
 		{"partition count", config.PartitionCount, 1, 10_000},
 		{"partition", config.Partition, 0, config.PartitionCount - 1},

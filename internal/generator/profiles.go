@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -68,10 +69,12 @@ func (b *fleetBuilder) addFarm(size int, selectModel func(turbineIndex int) *mod
 
 // addLiveGateway appends a gateway whose first batch is due within one interval after the start.
 func (b *fleetBuilder) addLiveGateway(farm *Farm, turbines []*Turbine, interval time.Duration) {
-	// Multiples of the golden ratio spread any number of gateways evenly over the interval.
-	_, phase := math.Modf(float64(len(b.farms)+len(farm.Gateways)*1009) * math.Phi)
-	origin := b.config.Start.UnixNano() - int64(interval) + 1 + int64(phase*float64(interval-1))
-	farm.Gateways = append(farm.Gateways, &Gateway{Turbines: turbines, Interval: interval, Origin: origin})
+	for chunk := range slices.Chunk(turbines, cmp.Or(b.config.GatewayTurbines, len(turbines))) {
+		// Multiples of the golden ratio spread any number of gateways evenly over the interval.
+		_, phase := math.Modf(float64(len(b.farms)+len(farm.Gateways)*1009) * math.Phi)
+		origin := b.config.Start.UnixNano() - int64(interval) + 1 + int64(phase*float64(interval-1))
+		farm.Gateways = append(farm.Gateways, &Gateway{Turbines: chunk, Interval: interval, Origin: origin})
+	}
 }
 
 func (b *fleetBuilder) buildUniform(m *model, turbinesPerGateway int) {

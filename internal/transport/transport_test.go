@@ -128,14 +128,16 @@ func requireAllDelivered(t *testing.T, node *testNode, count int) {
 
 func TestFramesArriveInOrderAfterSimultaneousDials(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config Config) {
-		const frameCount = 600
+		const frameCount, maxFillBits = 600, 21
+		// The queue must hold every frame, since the senders may finish before the first dial does.
+		config.MaxQueueBytes = frameCount * (frameHeaderBytes + 8 + 1<<maxFillBits)
 		first, second := startPair(t, config)
 		var senders sync.WaitGroup
 		for _, sender := range []*testNode{first, second} {
 			senders.Go(func() {
 				random := rand.New(rand.NewPCG(uint64(sender.id), 0))
 				for number := range uint64(frameCount) {
-					frame := buildFrame(number, random.IntN(1<<random.IntN(22)))
+					frame := buildFrame(number, random.IntN(1<<random.IntN(maxFillBits+1)))
 					if !sender.Send(3-sender.id, frame) {
 						t.Errorf("Send of frame %d = false, expected true", number)
 					}
