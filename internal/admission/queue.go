@@ -28,6 +28,8 @@ const (
 	Backfill
 	// Evaluation is work that cannot be sliced. It has slots of its own, so it blocks no other priority.
 	Evaluation
+	// Query is not a slice: the node that receives a query holds one of these slots until it has answered.
+	Query
 	priorityCount
 )
 
@@ -51,12 +53,13 @@ type Queue struct {
 	// readSlotCount bounds the slots of all priorities but LiveWrite. It leaves a processor that polls the network.
 	readSlotCount int
 	refusals      *rate.Limiter
+	readCPUTime   func() time.Duration
 
 	mutex   sync.Mutex
 	classes [priorityCount]class
-	leases  []*Slot // The held slots that can expire, oldest first.
 	// overdueCount is the number of goroutines that still compute after their lease.
 	overdueCount int
+	lastSample   cpuSample
 	timer        *time.Timer
 	timerDue     time.Duration // Zero while timer is stopped.
 }
@@ -66,6 +69,7 @@ type class struct {
 	policy
 	slotCount, heldCount int
 	isOpen               func() bool
+	leases               []*Slot // The held slots, oldest first, if they can expire.
 	waiters              waiterHeap
 	waiterCount          atomic.Int64
 	// guaranteedFrom is the time from which the priority may take a slot ahead of higher ones.
@@ -77,10 +81,12 @@ type class struct {
 func NewQueue(coreCount int) *Queue {
 	q := &Queue{
 		origin: time.Now(), coreCount: coreCount, readSlotCount: max(1, min(coreCount-coreCount/4, runtime.GOMAXPROCS(0)-1)),
-		refusals: rate.NewLimiter(rate.Limit(coreCount*refusalsPerCore), coreCount*refusalsPerCore/4),
+		refusals:    rate.NewLimiter(rate.Limit(coreCount*refusalsPerCore), coreCount*refusalsPerCore/4),
+		readCPUTime: readProcessCPUTime, lastSample: cpuSample{cpuTime: readProcessCPUTime()},
 	}
 	slotCounts := [priorityCount]int{
 		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: max(1, coreCount/2), Backfill: max(1, coreCount/2), Evaluation: max(1, coreCount/4),
+		Query: 4 * minQueriesPerCore * coreCount,
 	}
 	for priority := range priorityCount {
 		q.classes[priority].policy = policies[priority]
@@ -92,8 +98,12 @@ func NewQueue(coreCount int) *Queue {
 // CoreCount returns the argument of NewQueue.
 func (q *Queue) CoreCount() int { return q.coreCount }
 
-// SlotCount returns the most slices of priority that run at once.
-func (q *Queue) SlotCount(priority Priority) int { return q.classes[priority].slotCount }
+// SlotCount returns the most slots of priority that may be held now.
+func (q *Queue) SlotCount(priority Priority) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.classes[priority].slotCount
+}
 
 // SetGate makes the slices of priority also wait until isOpen, which must be quick and take no lock, reports true.
 func (q *Queue) SetGate(priority Priority, isOpen func() bool) {
@@ -170,6 +180,9 @@ func (q *Queue) Acquire(ctx context.Context, slot *Slot, account *Account, prior
 	slot.account = account
 	slot.priority = priority
 	slot.since = now
+	if priority == Query {
+		q.adjustQueryLimit(now)
+	}
 	if len(c.waiters) == 0 && q.canStart(priority, now) {
 		q.grantSlot(slot, now)
 		q.mutex.Unlock()
@@ -233,7 +246,7 @@ func (s *Slot) Release() {
 	now := q.readClock()
 	service := now - s.since
 	if s.MayBlock {
-		service = min(service, leaseDuration)
+		service = min(service, c.lease)
 	}
 	s.account.service.Add(int64(service))
 	c.unattributedService += service
@@ -241,7 +254,7 @@ func (s *Slot) Release() {
 	switch s.state {
 	case stateHeld:
 		c.heldCount--
-		q.leases = slices.DeleteFunc(q.leases, func(held *Slot) bool { return held == s })
+		c.leases = slices.DeleteFunc(c.leases, func(held *Slot) bool { return held == s })
 	case stateOverdue:
 		q.overdueCount--
 	default: // Its lease has expired.
@@ -257,7 +270,7 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 		return false
 	}
 	// A write does not wait for the slice of a query, which will not get its next one.
-	if priority == LiveWrite || priority == Evaluation || c.heldCount == 0 && now >= c.guaranteedFrom {
+	if priority == LiveWrite || priority >= Evaluation || c.heldCount == 0 && now >= c.guaranteedFrom {
 		return true
 	}
 	for higher := range priority {
@@ -278,8 +291,8 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	slot.state = stateHeld
 	slot.since = now
 	c.heldCount++
-	if slot.priority != Evaluation && slot.priority != LiveWrite {
-		q.leases = append(q.leases, slot)
+	if c.lease > 0 {
+		c.leases = append(c.leases, slot)
 	}
 }
 
@@ -291,7 +304,9 @@ func (q *Queue) dispatch(now time.Duration) {
 		if len(c.waiters) == 0 {
 			continue
 		}
-		q.expireLeases(now)
+		for index := range q.classes {
+			q.expireLeases(&q.classes[index], now)
+		}
 		for len(c.waiters) > 0 && q.canStart(priority, now) {
 			slot := heap.Pop(&c.waiters).(*Slot)
 			c.waiterCount.Add(-1)
@@ -323,17 +338,19 @@ func (q *Queue) handleTimer() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.timerDue = 0
-	q.dispatch(q.readClock())
+	now := q.readClock()
+	q.adjustQueryLimit(now)
+	q.dispatch(now)
 }
 
 // expireLeases frees the slots of long slices. Their holders may be computing, so only a few at a time lose theirs.
-func (q *Queue) expireLeases(now time.Duration) {
-	if len(q.leases) == 0 || now-q.leases[0].since < leaseDuration {
+func (q *Queue) expireLeases(c *class, now time.Duration) {
+	if len(c.leases) == 0 || now-c.leases[0].since < c.lease {
 		return
 	}
-	q.leases = slices.DeleteFunc(q.leases, func(held *Slot) bool {
+	c.leases = slices.DeleteFunc(c.leases, func(held *Slot) bool {
 		switch {
-		case now-held.since < leaseDuration:
+		case now-held.since < c.lease:
 			return false
 		case held.MayBlock:
 			held.state = stateFree
@@ -343,7 +360,7 @@ func (q *Queue) expireLeases(now time.Duration) {
 		default:
 			return false
 		}
-		q.classes[held.priority].heldCount--
+		c.heldCount--
 		return true
 	})
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -16,7 +17,8 @@ import (
 type load struct {
 	priority          Priority
 	requestsPerSecond float64
-	sliceCount        int // Of a millisecond each.
+	sliceCount        int
+	sliceDuration     time.Duration // Default: a millisecond.
 
 	mutex        sync.Mutex
 	latencies    []time.Duration // Of the requests that finished while the load was offered.
@@ -32,7 +34,7 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 	err := q.Admit(l.priority)
 	for index := 0; index < l.sliceCount && err == nil; index++ {
 		err = q.Acquire(context.Background(), &slot, &account, l.priority, time.Time{})
-		time.Sleep(time.Millisecond)
+		time.Sleep(cmp.Or(l.sliceDuration, time.Millisecond))
 		slot.Release()
 	}
 	l.mutex.Lock()
@@ -76,8 +78,8 @@ func requireIdle(t *testing.T, q *Queue) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.overdueCount != 0 || len(q.leases) != 0 {
-		t.Errorf("an idle queue has %d overdue slots and %d leases", q.overdueCount, len(q.leases))
+	if q.overdueCount != 0 || len(q.classes[Dashboard].leases) != 0 {
+		t.Errorf("an idle queue has %d overdue slots and %d leases", q.overdueCount, len(q.classes[Dashboard].leases))
 	}
 }
 
@@ -187,5 +189,26 @@ func BenchmarkUncontendedSlice(b *testing.B) {
 	for b.Loop() {
 		_ = q.Acquire(context.Background(), &slot, &account, Dashboard, time.Time{})
 		slot.Release()
+	}
+}
+
+func TestQueriesInFlightAreFewOnlyWhileTheCoreIsSaturated(t *testing.T) {
+	for utilization, expectedLimit := range map[float64]int{0.5: maxQueriesPerCore, 1: minQueriesPerCore} {
+		synctest.Test(t, func(t *testing.T) {
+			q := NewQueue(1)
+			q.lastSample = cpuSample{}
+			q.readCPUTime = func() time.Duration { return time.Duration(utilization * float64(q.readClock())) }
+			// Each query waits for 100 ms, as if for a distant peer.
+			queries := &load{priority: Query, requestsPerSecond: 1000, sliceCount: 1, sliceDuration: 100 * time.Millisecond}
+			var requests sync.WaitGroup
+			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				requests.Go(func() { queries.serveRequest(q, end) })
+			}
+			requests.Wait()
+			if limit := q.SlotCount(Query); limit != expectedLimit || (queries.refusalCount > 0) != (utilization == 1) {
+				t.Errorf("at a utilization of %v the limit is %d, expected %d, with %d refusals", utilization, limit, expectedLimit, queries.refusalCount)
+			}
+			requireIdle(t, q)
+		})
 	}
 }

@@ -27,17 +27,20 @@ type policy struct {
 	burstDelay, targetDelay time.Duration
 	// The priority gets one of guaranteeDivisor parts of a core's time, however busy the higher ones are.
 	guaranteeDivisor time.Duration
-	isRoundRobin     bool
-	refusal          error
+	// lease is the time after which a slot no longer counts as held, or zero.
+	lease        time.Duration
+	isRoundRobin bool
+	refusal      error
 }
 
 var policies = func() [priorityCount]policy {
 	all := [priorityCount]policy{
 		LiveWrite:  {name: "live_write", burstDelay: 1700 * time.Millisecond, targetDelay: 30 * time.Millisecond},
-		Dashboard:  {name: "dashboard", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, guaranteeDivisor: 8},
-		Scan:       {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, isRoundRobin: true},
-		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16},
+		Dashboard:  {name: "dashboard", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, guaranteeDivisor: 8, lease: leaseDuration},
+		Scan:       {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isRoundRobin: true},
+		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration},
 		Evaluation: {name: "evaluation", burstDelay: 30 * time.Second, targetDelay: 5 * time.Second, isRoundRobin: true},
+		Query:      {name: "query", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, lease: 200 * time.Millisecond},
 	}
 	for index := range all {
 		current := &all[index]
@@ -76,7 +79,7 @@ func (q *Queue) AdmitForPeer(priority Priority) error { return q.checkDelay(prio
 func (q *Queue) checkDelay(priority Priority, targetFactor time.Duration) error {
 	c := &q.classes[priority]
 	// A short queue keeps the slots busy, and is no evidence of an overload even after a pause of the process.
-	if c.waiterCount.Load() < int64(4+2*c.slotCount) {
+	if c.waiterCount.Load() < int64(4+2*q.coreCount) {
 		return nil
 	}
 	limit := c.burstDelay

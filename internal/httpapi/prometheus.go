@@ -41,17 +41,13 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
 		"rules":            serveConstant(map[string][]string{"groups": {}}),
 		"query_exemplars":  serveConstant([]string{}),
 	} {
-		handler := func(response http.ResponseWriter, request *http.Request) {
-			if err := service.Admit(); err != nil {
-				writeQueryError(response, err)
-				return
-			}
+		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request) {
 			writer := newPrometheusWriter(response, request)
 			defer writer.release()
 			if err := serve(request, &prometheusParameters{newReadParameters(request)}, writer); err != nil {
 				writer.writeFailure(err)
 			}
-		}
+		})
 		routes.add("GET /api/v1/"+path, roleRead, handler)
 		routes.add("POST /api/v1/"+path, roleRead, handler)
 	}

@@ -40,11 +40,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 		{"/api/v1/gaps", prepareGaps, []string{"max_gap"}},
 		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
 	} {
-		handler := func(response http.ResponseWriter, request *http.Request) {
-			if err := service.Admit(); err != nil {
-				writeQueryError(response, err)
-				return
-			}
+		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request) {
 			parameters := newReadParameters(request)
 			call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
 			if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
@@ -57,10 +53,23 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 				return
 			}
 			serveRead(response, request, service, call, outputFormat)
-		}
+		})
 		names := slices.Concat(commonReadParameters, endpoint.parameterNames)
 		routes.addNative("GET "+endpoint.path, roleRead, names, handler)
 		routes.addNative("POST "+endpoint.path, roleRead, names, handler)
+	}
+}
+
+// admitQuery runs handler once the node has time for another query.
+func admitQuery(service *query.Service, handler http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		ticket, err := service.Admit(request.Context())
+		if err != nil {
+			writeQueryError(response, err)
+			return
+		}
+		defer ticket.Release()
+		handler(response, request)
 	}
 }
 

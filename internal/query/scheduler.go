@@ -17,14 +17,28 @@ const (
 	maxRefusalDelay = 50 * time.Millisecond
 )
 
-// Admit returns ErrOverloaded if the node has no time for a client's new query. Call it before any work on the request.
-func (s *Service) Admit() error {
-	if err := s.config.Queue.Admit(admission.Dashboard); err != nil {
+// Ticket is the permission to run a client's query.
+type Ticket struct {
+	slot    admission.Slot
+	account admission.Account
+}
+
+// Release must follow the answer.
+func (t *Ticket) Release() { t.slot.Release() }
+
+// Admit waits until the node has time for a client's new query, or returns ErrOverloaded. Call it before any work on the request.
+func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
+	queue := s.config.Queue
+	if err := queue.Admit(admission.Query); err != nil {
 		s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
-		s.config.Queue.PaceRefusal(maxRefusalDelay)
-		return wrapOverload(err)
+		queue.PaceRefusal(maxRefusalDelay)
+		return nil, wrapOverload(err)
 	}
-	return nil
+	ticket := &Ticket{slot: admission.Slot{MayBlock: true}}
+	if err := queue.Acquire(ctx, &ticket.slot, &ticket.account, admission.Query, time.Time{}); err != nil {
+		return nil, err
+	}
+	return ticket, nil
 }
 
 // wrapOverload turns a refusal of the admission queue or the memory budget into ErrOverloaded.
