@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"fmt"
-
-	"github.com/juniper-grid/sensorlog/internal/topology"
-)
+import "github.com/juniper-grid/sensorlog/internal/topology"
 
 // acknowledgment is the prefix that matches the current term's leader. It is
 // sent with the next write, so one response covers every append since the last.
@@ -29,9 +25,21 @@ func (r *Replica) TakeSegmentOffer() (SegmentOffer, bool) {
 	return offer, offer.From != 0
 }
 
+// HasDiverged reports whether the replica has stopped because a leader's log has another history than its own.
+// That takes more lost disks than the fault model allows.
+func (r *Replica) HasDiverged() bool { return r.hasDiverged }
+
+// contradictsCommit reports whether another entry than the one at position is committed at its index.
+func (r *Replica) contradictsCommit(position Position) bool {
+	return position.Index <= r.commit && position.Index >= r.log.base.Index && !r.log.contains(position) &&
+		EpochOf(r.log.position(r.commit).Term) == EpochOf(r.hard.Term)
+}
+
 func (r *Replica) handleLeaderMessage(m *Message) {
-	if r.role == Leader {
-		panic(fmt.Sprintf("replicas %v and %v both lead term %d", r.id, m.From, m.Term))
+	if r.role == Leader || r.contradictsCommit(m.Commit) || m.Kind == MessageAppend && r.contradictsCommit(m.Position) {
+		r.hasDiverged = true
+		r.becomeFollower(r.hard.Term, 0)
+		return
 	}
 	r.role, r.leader, r.leaderContact = Follower, m.From, r.now
 	if r.electionDeadline < r.now+r.config.ElectionTicks {
@@ -85,6 +93,9 @@ func (r *Replica) handleAppend(m *Message) {
 			r.log.truncate(index - 1)
 		}
 		r.log.append(entry)
+		if entry.Kind == EntryMembership {
+			r.recordMemberLineages()
+		}
 	}
 	r.handleCommitNotice(m.Commit)
 	r.acknowledge(max(index, r.commit), m.Epoch)

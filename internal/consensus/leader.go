@@ -29,6 +29,7 @@ type leadership struct {
 
 func (r *Replica) becomeLeader() {
 	r.role, r.leader = Leader, r.id
+	r.confirmation = nil // The voters have checked the lineage.
 	r.leadership = leadership{firstIndex: r.log.lastIndex() + 1}
 	r.updateFollowers()
 	r.log.append(Entry{Term: r.hard.Term, Kind: EntryNoop})

@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"fmt"
-
-	"github.com/juniper-grid/sensorlog/internal/wire"
-)
+import "fmt"
 
 // EntryOverheadBytes is the memory of an Entry besides its data.
 const EntryOverheadBytes = 48
@@ -78,8 +74,7 @@ func (l *entryLog) appendOwned(entry Entry) {
 	}
 	l.entries = append(l.entries, entry)
 	if entry.Kind == EntryMembership {
-		decoder := wire.NewDecoder(entry.Data)
-		l.memberships = append(l.memberships, DecodeMembership(&decoder))
+		l.memberships = append(l.memberships, UnmarshalMembership(entry.Data))
 	}
 }
 

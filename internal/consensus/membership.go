@@ -14,6 +14,8 @@ type Membership struct {
 	// Position is the entry that holds this membership; zero for the founding one.
 	Position         Position
 	Voters, Learners []topology.ReplicaID
+	// Lineages are those of the members, as the leader that appended the entry knew them.
+	Lineages []Lineage
 }
 
 // IsVoter reports whether id counts toward a majority.
@@ -29,7 +31,11 @@ func (m Membership) Members() []topology.ReplicaID { return slices.Concat(m.Vote
 
 // FindOnNode returns the member that node hosts, or zero.
 func (m Membership) FindOnNode(node topology.NodeID) topology.ReplicaID {
-	for _, id := range m.Members() {
+	return findOnNode(m.Members(), node)
+}
+
+func findOnNode(ids []topology.ReplicaID, node topology.NodeID) topology.ReplicaID {
+	for _, id := range ids {
 		if id.Node() == node {
 			return id
 		}
@@ -39,7 +45,7 @@ func (m Membership) FindOnNode(node topology.NodeID) topology.ReplicaID {
 
 func (m Membership) majority() int { return len(m.Voters)/2 + 1 }
 
-// Append appends the encoding of m to dst.
+// Append appends the encoding of m, without its lineages, to dst.
 func (m Membership) Append(dst []byte) []byte {
 	dst = wire.AppendUvarints(dst, m.Position.Index, m.Position.Term)
 	for _, ids := range [][]topology.ReplicaID{m.Voters, m.Learners} {
@@ -62,10 +68,28 @@ func DecodeMembership(decoder *wire.Decoder) Membership {
 	return m
 }
 
-func isValidMembership(data []byte) bool {
-	decoder := wire.NewDecoder(data)
-	return len(DecodeMembership(&decoder).Voters) > 0 && decoder.Err() == nil
+// Marshal returns the encoding that log entries and segments hold.
+func (m Membership) Marshal() []byte {
+	if len(m.Lineages) == 0 {
+		return m.Append(nil)
+	}
+	return appendLineages(m.Append(nil), m.Lineages)
 }
+
+// UnmarshalMembership reads a value written by Membership.Marshal. Malformed data gives a membership without voters.
+func UnmarshalMembership(data []byte) Membership {
+	decoder := wire.NewDecoder(data)
+	m := DecodeMembership(&decoder)
+	if decoder.Len() > 0 {
+		m.Lineages = decodeLineages(&decoder)
+	}
+	if decoder.Err() != nil {
+		return Membership{}
+	}
+	return m
+}
+
+func isValidMembership(data []byte) bool { return len(UnmarshalMembership(data).Voters) > 0 }
 
 // ChangeKind is one step of a membership change.
 type ChangeKind uint8
@@ -146,7 +170,8 @@ func (r *Replica) IsMembershipSettled() bool {
 
 func (r *Replica) appendMembership(next Membership) uint64 {
 	next.Position = Position{Index: r.log.lastIndex() + 1, Term: r.hard.Term}
-	r.log.append(Entry{Term: r.hard.Term, Kind: EntryMembership, Data: next.Append(nil)})
+	next.Lineages = r.listMemberLineages(next)
+	r.log.append(Entry{Term: r.hard.Term, Kind: EntryMembership, Data: next.Marshal()})
 	if r.role == Leader {
 		r.updateFollowers()
 	}
@@ -158,6 +183,7 @@ func (r *Replica) appendMembership(next Membership) uint64 {
 func (r *Replica) ForceRecovery() {
 	r.becomeFollower(uint64(EpochOf(r.hard.Term)+1)<<epochShift, 0)
 	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
+	r.hasDiverged = false
 	r.endRecovery()
 	r.campaign(false)
 }

@@ -33,14 +33,26 @@ const (
 	MessagePreVoteResponse
 	MessageVote
 	MessageVoteResponse
-	// MessagePoll asks for a MessageReport: the term, the durable log end in Position,
-	// Commit, and Memberships (the last known to be committed, then the latest). It echoes Nonce.
-	// Flag means that the reporter is recovering.
+	// MessagePoll asks for a MessageReport. Flag means that the sender's disk is trusted, and Epoch is the value of its Token.
 	MessagePoll
+	// MessageReport carries the term, the durable log end in Position, Commit, Memberships (the last known to be committed,
+	// then the latest), and the report flags in Epoch. It echoes Nonce. Flag means that the reporter is recovering.
 	MessageReport
 	// MessageDistrust says that the lineage in Nonce is lower than the recorded one, in Epoch.
 	MessageDistrust
+	// MessageToken leaves the value in Nonce with the receiver, whose lineage must be Epoch. With Flag it acknowledges that.
+	MessageToken
 	messageKindCount
+)
+
+// Report flags. The values are part of the wire format.
+const (
+	// reportHasLostData means that the reporter has evidence of a DataLoss.
+	reportHasLostData uint64 = 1 << iota
+	// reportIsProvisional means that the reporter's own token is not void, so that it could forget this report without a poll.
+	reportIsProvisional
+	// reportRedeemsToken means that the poll presented a valid token.
+	reportRedeemsToken
 )
 
 // Message is a protocol message between two replicas of one group.
@@ -118,23 +130,4 @@ func DecodeEntries(decoder *wire.Decoder, dst []Entry) []Entry {
 		dst = append(dst, entry)
 	}
 	return dst
-}
-
-// Append appends the encoding of h to dst.
-func (h *HardState) Append(dst []byte) []byte {
-	dst = wire.AppendBool(dst, h.Recovering)
-	dst = wire.AppendUvarints(dst, h.Term, uint64(h.Vote), h.Lineage, uint64(len(h.PeerLineages)))
-	for _, peer := range h.PeerLineages {
-		dst = wire.AppendUvarints(dst, uint64(peer.Replica), peer.Nonce)
-	}
-	return dst
-}
-
-// DecodeHardState reads a value written by HardState.Append.
-func DecodeHardState(decoder *wire.Decoder) HardState {
-	h := HardState{Recovering: decoder.Bool(), Term: decoder.Uvarint(), Vote: topology.ReplicaID(decoder.Uvarint()), Lineage: decoder.Uvarint()}
-	for range decoder.Count() {
-		h.PeerLineages = append(h.PeerLineages, Lineage{Replica: topology.ReplicaID(decoder.Uvarint()), Nonce: decoder.Uvarint()})
-	}
-	return h
 }

@@ -18,11 +18,11 @@ type ReadState struct {
 // ReadState returns the current state.
 func (r *Replica) ReadState() ReadState {
 	state := ReadState{Term: r.hard.Term}
-	if r.recovery != nil {
+	if r.recovery != nil || r.isFrozen() {
 		return ReadState{}
 	}
 	if r.role != Leader {
-		state.Voters[0] = Lineage{Replica: r.id, Nonce: r.hard.Lineage}
+		state.Voters[0] = Lineage{Replica: r.id, Number: r.hard.Lineage}
 		return state
 	}
 	membership := &r.log.memberships[len(r.log.memberships)-1]

@@ -52,7 +52,7 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 	}
 	// Reports are built here so that they describe exactly the log that this write makes durable.
 	for _, poll := range r.unansweredPolls {
-		afterSync = append(afterSync, r.buildReport(poll.From, poll.Nonce))
+		afterSync = append(afterSync, r.buildReport(&poll))
 	}
 	r.unansweredPolls = nil
 	return write, afterSync
@@ -114,6 +114,7 @@ func (r *Replica) Install(last Position, membership Membership) {
 		}
 	}
 	r.applied, r.commit = last.Index, max(r.commit, last.Index)
+	r.recordMemberLineages()
 	r.RewriteAfter(last.Index)
 	if r.role == Follower && r.leader != 0 {
 		r.acknowledge(last.Index, r.acknowledgment.epoch)

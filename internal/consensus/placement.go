@@ -27,22 +27,28 @@ type PlacementRequest struct {
 // old disks. Nothing in such a group shows that, so the evidence comes from outside.
 func (r *Replica) RequestPlacement() (PlacementRequest, bool) {
 	if r.recovery == nil {
-		return PlacementRequest{}, false
+		return PlacementRequest{}, r.isContested
 	}
-	return PlacementRequest{r.recovery.nonce, len(r.recovery.reports)}, r.recovery.isContested || r.awaitsPlacement()
+	return PlacementRequest{r.recovery.nonce, len(r.recovery.reports)}, r.isContested || r.awaitsPlacement()
 }
 
 // ConfirmPlacement ends the poll if every replica of placement had reported before request. Otherwise it polls the others.
 func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement) {
 	current, _ := r.RequestPlacement()
+	r.isContested = false
+	if placement.Epoch < EpochOf(r.reportedMembership().Position.Term) { // The map lags behind a forced recovery.
+		placement.Replicas = nil
+	}
+	placed := findOnNode(placement.Replicas, r.id.Node())
+	if !r.hard.Recovering && placed != 0 && placed != r.id && !r.isFrozen() { // The witness was stale.
+		r.startRecovery(LossSuperseded)
+	}
 	state := r.recovery
 	if state == nil {
 		return
 	}
-	state.placed, state.hasReadPlacement, state.isContested = placement.Replicas, true, false
-	if placement.Epoch < EpochOf(r.reportedMembership().Position.Term) { // The map lags behind a forced recovery.
-		state.placed = nil
-	}
+	state.placed = placement.Replicas
+	state.hasReadPlacement = true
 	switch {
 	case !r.awaitsPlacement():
 	case len(r.AwaitedPeers()) > 0:
@@ -55,10 +61,8 @@ func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement
 
 // HandleMisaddressed notes that sender has addressed another replica of the group on this node, which may be this one's successor.
 func (r *Replica) HandleMisaddressed(sender topology.ReplicaID) {
-	if r.recovery != nil {
-		r.recovery.isContested = true
-		r.addPollTarget(sender)
-	}
+	r.isContested = true
+	r.addPollTarget(sender)
 }
 
 // awaitsPlacement reports whether the poll lacks only the Placement, or reports of the replicas that it lists.
@@ -68,7 +72,7 @@ func (r *Replica) awaitsPlacement() bool {
 
 // needsPlacement is false if a majority of the voters of each reported membership report from trusted disks: one of those holds any later one.
 func (r *Replica) needsPlacement() bool {
-	if !r.IsPolling() || r.recovery.isPlacementConfirmed {
+	if !r.IsPolling() || r.recovery.isPlacementConfirmed || r.recovery.isVouched || r.awaitsOnlyTokenHolder() {
 		return false
 	}
 	return slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {
@@ -80,12 +84,4 @@ func (r *Replica) needsPlacement() bool {
 		}
 		return trustedCount < membership.majority()
 	})
-}
-
-// findPlacedReplica returns the replica that the latest Placement lists on this node, or zero.
-func (r *Replica) findPlacedReplica() topology.ReplicaID {
-	if i := slices.IndexFunc(r.recovery.placed, func(id topology.ReplicaID) bool { return id.Node() == r.id.Node() }); i >= 0 {
-		return r.recovery.placed[i]
-	}
-	return 0
 }

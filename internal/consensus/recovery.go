@@ -25,17 +25,17 @@ type recovery struct {
 	// placed are the replicas of the latest Placement. isPlacementConfirmed means that all had reported before it was read.
 	placed                                 []topology.ReplicaID
 	hasReadPlacement, isPlacementConfirmed bool
-	// isContested means that a peer has addressed another replica on this node since the latest Placement.
-	isContested bool
+	// isVouched means that the operator has declared the disk current.
+	isVouched bool
 }
 
 // report is one peer's answer to a poll.
 type report struct {
-	from              topology.ReplicaID
-	term              uint64
-	last, commit      Position
-	committed, latest Membership
-	isRecovering      bool
+	from                      topology.ReplicaID
+	term                      uint64
+	last, commit              Position
+	committed, latest         Membership
+	isRecovering, hasLostData bool
 }
 
 // IsRecovering reports whether this replica must not serve reads.
@@ -44,25 +44,33 @@ func (r *Replica) IsRecovering() bool { return r.recovery != nil }
 // IsPolling reports whether a recovering replica still waits for reports.
 func (r *Replica) IsPolling() bool { return r.recovery != nil && r.recovery.isPolling }
 
-func (r *Replica) startRecovery() {
+// DataLoss returns the evidence against the disk of a recovering replica.
+func (r *Replica) DataLoss() DataLoss { return r.hard.DataLoss }
+
+func (r *Replica) startRecovery(loss DataLoss) {
 	r.becomeFollower(r.hard.Term, 0)
-	r.acknowledgment, r.messagesAfterSync = acknowledgment{}, nil
-	r.hard.Lineage += uint64(r.config.Random.Uint32()) + 1
-	r.hard.Recovering, r.hardChanged = true, true
+	r.acknowledgment = acknowledgment{}
+	r.messagesAfterSync = nil
+	r.confirmation = nil
+	r.hard.Lineage += minLineageIncrease + uint64(r.config.Random.Uint32())
+	r.hard.Recovering = true
+	r.hard.DataLoss = max(r.hard.DataLoss, loss)
+	// An old disk may hold tokens that this replica has voided since.
+	r.hard.PeerTokens = nil
+	r.claims = nil
+	r.hardChanged = true
 	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64()}
 	r.pollAwaited()
 	r.evaluateReports()
 }
 
 func (r *Replica) endRecovery() {
-	r.recovery, r.hard.Recovering, r.hardChanged = nil, false, true
-}
-
-// Vouch ends recovery on the operator's word that the disk holds everything that it ever synced.
-func (r *Replica) Vouch() {
-	if r.recovery != nil {
-		r.endRecovery()
-	}
+	r.recovery = nil
+	r.hard.Recovering = false
+	r.hard.DataLoss = LossUnproven
+	r.hard.Machine = r.config.Machine
+	r.hard.OwnToken = Token{}
+	r.hardChanged = true
 }
 
 func (r *Replica) tickRecovery() {
@@ -105,7 +113,7 @@ func (r *Replica) sendPoll(to topology.ReplicaID) {
 	}
 	isQueued := func(m Message) bool { return m.Kind == MessagePoll && m.To == to }
 	r.messagesAfterSync = slices.DeleteFunc(r.messagesAfterSync, isQueued)
-	r.sendAfterSync(Message{Kind: MessagePoll, To: to, Nonce: r.recovery.nonce})
+	r.sendAfterSync(Message{Kind: MessagePoll, Flag: !r.hard.Recovering, To: to, Nonce: r.recovery.nonce, Epoch: r.hard.OwnToken.Value})
 }
 
 // addPollTarget makes a polling replica poll id again. A peer that addresses this
@@ -142,7 +150,7 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 	if r.recovery == nil {
 		return 0
 	}
-	placed := r.findPlacedReplica()
+	placed := findOnNode(r.recovery.placed, r.id.Node())
 	if placed != 0 && placed != r.id {
 		return placed
 	}
@@ -167,6 +175,9 @@ func (r *Replica) FindSuccessor() topology.ReplicaID {
 func (r *Replica) AwaitedPeers() []topology.ReplicaID {
 	if r.recovery == nil {
 		return nil
+	}
+	if r.awaitsOnlyTokenHolder() {
+		return []topology.ReplicaID{r.TokenHolder()}
 	}
 	if !r.needsPlacement() {
 		return r.listUnreportedMembers()
@@ -216,28 +227,59 @@ func (r *Replica) handlePoll(m *Message) {
 		return
 	}
 	r.addPollTarget(m.From)
-	if p := r.findFollower(m.From); p != nil {
+	if p := r.findFollower(m.From); p != nil && !m.Flag {
 		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
 		r.restartReplication(p, stateProbing)
 	}
 	r.unansweredPolls = slices.DeleteFunc(r.unansweredPolls, func(other Message) bool { return other.From == m.From })
-	r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Nonce: m.Nonce})
+	r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch})
 }
 
-func (r *Replica) buildReport(to topology.ReplicaID, nonce uint64) Message {
+func (r *Replica) buildReport(poll *Message) Message {
+	var flags uint64
+	if r.hard.DataLoss != LossUnproven {
+		flags |= reportHasLostData
+	}
+	if r.hard.OwnToken != (Token{}) {
+		flags |= reportIsProvisional
+	}
+	if r.canRedeem(poll) {
+		flags |= reportRedeemsToken
+	}
 	return r.address(Message{
-		Kind: MessageReport, Flag: r.recovery != nil, To: to, Nonce: nonce, Position: r.log.last(), Commit: r.log.position(r.commit),
-		Memberships: []Membership{r.committedMembership(), r.Membership()},
+		Kind: MessageReport, Flag: r.hard.Recovering, To: poll.From, Nonce: poll.Nonce, Epoch: flags,
+		Position: r.log.last(), Commit: r.log.position(r.commit), Memberships: []Membership{r.committedMembership(), r.Membership()},
 	})
 }
 
 func (r *Replica) handleReport(m *Message) {
-	state := r.recovery
-	if state == nil || m.Nonce != state.nonce || !r.checkLineage(m) {
+	if !r.checkLineage(m) {
 		return
 	}
+	if r.confirmation != nil {
+		r.handleConfirmation(m)
+	}
+	if r.shutdown != nil {
+		r.handleShutdownReport(m)
+	}
+	if r.recovery == nil || m.Nonce != r.recovery.nonce {
+		return
+	}
+	if m.From == r.TokenHolder() {
+		r.handleHolderReport(m)
+	}
+	if r.hard.Recovering && m.Epoch&reportIsProvisional == 0 {
+		r.addReport(m)
+	}
+}
+
+func (r *Replica) addReport(m *Message) {
+	state := r.recovery
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
-	state.reports = append(state.reports, report{m.From, m.Term, m.Position, m.Commit, m.Memberships[0], m.Memberships[1], m.Flag})
+	state.reports = append(state.reports, report{
+		from: m.From, term: m.Term, last: m.Position, commit: m.Commit, committed: m.Memberships[0], latest: m.Memberships[1],
+		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0,
+	})
 	for _, committed := range []Position{m.Commit, m.Memberships[0].Position} {
 		if state.reportedCommit.IsOlderThan(committed) {
 			state.reportedCommit = committed
@@ -248,7 +290,8 @@ func (r *Replica) handleReport(m *Message) {
 
 func (r *Replica) evaluateReports() {
 	state := r.recovery
-	if len(r.AwaitedPeers()) > 0 || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
+	lacksReports := len(r.AwaitedPeers()) > 0 && (!state.isVouched || !r.hasMajorityOfReports())
+	if lacksReports || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
 		return
 	}
 	term, floor := r.hard.Term, state.reportedCommit
@@ -269,6 +312,11 @@ func (r *Replica) evaluateReports() {
 		return
 	}
 	state.floor = floor
+	// A holder that is no longer a member can redeem nothing that counts.
+	r.hard.OwnToken = Token{}
+	if r.hard.Term == 0 && floor.Index > 0 {
+		r.hard.DataLoss = LossProven
+	}
 	if state.isPolling || term > r.hard.Term {
 		r.becomeFollower(term, 0)
 		r.hard.Vote, r.hardChanged = spentVote, true
@@ -277,20 +325,27 @@ func (r *Replica) evaluateReports() {
 	r.checkCaughtUp()
 }
 
-// IsMajorityLost reports whether this replica's poll shows that the group once had a log, and that most voters now
-// have empty disks. Acknowledged entries may be gone, so only a forced recovery or the right disks end the poll.
+// IsMajorityLost reports whether this replica's poll shows that most voters have lost data. Acknowledged
+// entries may be gone, so only a forced recovery or the right disks end the poll.
 func (r *Replica) IsMajorityLost() bool {
 	if !r.IsPolling() {
 		return false
 	}
-	membership, emptyCount, hasLog := r.reportedMembership(), 0, false
-	for _, report := range append(slices.Clip(r.recovery.reports), report{from: r.id, term: r.hard.Term, last: r.log.last()}) {
-		if report.term == 0 && membership.IsVoter(report.from) {
-			emptyCount++
-		}
-		hasLog = hasLog || report.last.Index > 0
+	membership := r.reportedMembership()
+	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), hasLostData: r.hard.DataLoss != LossUnproven}
+	reports := append(slices.Clip(r.recovery.reports), own)
+	if !slices.ContainsFunc(reports, func(other report) bool { return other.term > 0 }) {
+		return false // The group is being founded.
 	}
-	return hasLog && emptyCount >= membership.majority()
+	// Before the first election, term 0 is no evidence.
+	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
+	lostCount := 0
+	for _, report := range reports {
+		if membership.IsVoter(report.from) && (report.hasLostData || hasLog && report.term == 0) {
+			lostCount++
+		}
+	}
+	return lostCount >= membership.majority()
 }
 
 // isReportedMember is false for a replica that its group has removed, or that knows no group yet.

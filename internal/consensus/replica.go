@@ -33,6 +33,12 @@ type Replica struct {
 	offer          SegmentOffer
 	leadership     leadership
 	recovery       *recovery
+	confirmation   *confirmation
+	shutdown       *shutdown
+	claims         []claim
+	// isContested means that a peer has addressed another replica on this node since the latest Placement.
+	isContested bool
+	hasDiverged bool
 
 	messages          []Message
 	messagesAfterSync []Message
@@ -40,7 +46,7 @@ type Replica struct {
 }
 
 // New returns a follower with the given durable state, and takes ownership of its entries.
-// Set state.HardState.Recovering unless the disk is known to be current.
+// Set state.HardState.Recovering unless the disk is known to be current, and DataLoss if it is known not to be.
 func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state DurableState, now uint64) *Replica {
 	r := &Replica{id: id, config: config, segments: segments, hard: state.HardState, hardChanged: true, now: now}
 	r.log.reset(state.Base, state.Membership)
@@ -54,8 +60,16 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 		r.hard.Term, r.hard.Vote = last.Term, spentVote
 	}
 	r.resetElectionDeadline()
-	if r.hard.Recovering {
-		r.startRecovery()
+	r.recordMemberLineages()
+	switch {
+	case r.hard.Recovering:
+		r.startRecovery(r.hard.DataLoss)
+	case r.hard.OwnToken != Token{}:
+		r.awaitTokenHolder()
+	default:
+		r.hard.Machine = config.Machine
+		r.confirmation = &confirmation{nonce: config.Random.Uint64()}
+		r.tickConfirmation()
 	}
 	return r
 }
@@ -123,8 +137,17 @@ func (r *Replica) NextCommitted() *Entry {
 // Tick advances the logical clock by one tick.
 func (r *Replica) Tick() {
 	r.now++
+	if r.shutdown != nil {
+		r.tickShutdown()
+	}
+	if r.isFrozen() {
+		return
+	}
 	if r.recovery != nil {
 		r.tickRecovery()
+	}
+	if r.confirmation != nil {
+		r.tickConfirmation()
 	}
 	switch {
 	case r.role == Leader:
@@ -136,7 +159,13 @@ func (r *Replica) Tick() {
 
 // HandleMessage processes a message. It copies what it retains of the entries.
 func (r *Replica) HandleMessage(m *Message) {
+	if r.isFrozen() && m.Kind != MessageToken {
+		return
+	}
 	switch m.Kind {
+	case MessageToken:
+		r.handleToken(m)
+		return
 	case MessagePoll:
 		r.handlePoll(m)
 		return

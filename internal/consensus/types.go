@@ -9,10 +9,7 @@ package consensus
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
-
-	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Position identifies a logical entry. The zero value precedes every entry.
@@ -66,19 +63,6 @@ func (r Role) String() string {
 	return [...]string{"follower", "pre-candidate", "candidate", "leader"}[r]
 }
 
-// spentVote is the vote of a replica that may have voted in its term and forgotten for whom.
-const spentVote topology.ReplicaID = math.MaxUint64
-
-// HardState is what a replica persists besides its log.
-type HardState struct {
-	Term uint64
-	Vote topology.ReplicaID
-	// Recovering is set while the disk may lack something that the replica promised.
-	Recovering   bool
-	Lineage      uint64
-	PeerLineages []Lineage
-}
-
 // SegmentIndex describes the durable segments that stand for the log's committed prefix.
 type SegmentIndex interface {
 	// FindSegment returns the last index and size of the segment that covers index.
@@ -100,7 +84,9 @@ type Config struct {
 	IsUnfitToLead bool
 	// DeclinesTransfers tells leaders that this node has been failing or slow recently.
 	DeclinesTransfers bool
-	Random            *rand.Rand
+	// Machine identifies the machine that the process runs on.
+	Machine uint64
+	Random  *rand.Rand
 }
 
 // DurableState is the state of a replica on its disk.

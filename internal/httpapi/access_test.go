@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/security"
+	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 )
 
 // startSingleNode runs a cluster of one node in this process.
@@ -25,7 +26,7 @@ func startSingleNode(t testing.TB) *node.Node {
 	address := reservation.Addr().String()
 	reservation.Close()
 	n, err := node.Open(node.Config{
-		Name: "n1", DataDirectory: t.TempDir(), WitnessDirectory: t.TempDir(), PeerAddress: address, HTTPAddress: "127.0.0.1:1",
+		Name: "n1", DataDirectory: t.TempDir(), WitnessDirectory: waltest.MakeWitnessDirectory(t), PeerAddress: address, HTTPAddress: "127.0.0.1:1",
 		Seeds: []string{address}, ShardCount: 1, SeriesLimitPerShard: 1000, Memory: memory.NewBudget(256 << 20), Logger: slog.New(slog.DiscardHandler),
 	})
 	if err == nil {

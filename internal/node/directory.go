@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -62,7 +63,19 @@ func checkWitnessDirectory(witnessDirectory, dataDirectory string) error {
 	if relative, err := filepath.Rel(dataPath, witnessPath); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("--witness-dir %s is inside data directory %s", witnessDirectory, dataDirectory)
 	}
-	return os.MkdirAll(witnessDirectory, 0o700)
+	if err := os.MkdirAll(witnessDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := wal.CheckWitnessDirectory(witnessDirectory); err != nil {
+		return fmt.Errorf("--witness-dir: %w", err)
+	}
+	return nil
+}
+
+// identifyMachine hashes --host and the machine ID. A container may have none of the latter.
+func identifyMachine(host string) uint64 {
+	machineID, _ := os.ReadFile("/etc/machine-id")
+	return xxh3.HashString(host + "\x00" + strings.TrimSpace(string(machineID)))
 }
 
 func openWitness(directory, clusterID string, node topology.NodeID) (*wal.FileWitness, error) {

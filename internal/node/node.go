@@ -151,6 +151,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Engine, err = replica.Start(replica.Config{
 		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(),
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
+		Machine:   identifyMachine(config.Host),
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,

@@ -14,6 +14,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 )
 
 // startNodes runs one node per config in this process, until the returned function is called.
@@ -60,7 +61,7 @@ func TestRecordsAreReplicatedAndSaved(t *testing.T) {
 	}
 	for index, seed := range seeds {
 		configs = append(configs, Config{
-			Name: fmt.Sprint("n", index), DataDirectory: t.TempDir(), WitnessDirectory: t.TempDir(), PeerAddress: seed, HTTPAddress: seed,
+			Name: fmt.Sprint("n", index), DataDirectory: t.TempDir(), WitnessDirectory: waltest.MakeWitnessDirectory(t), PeerAddress: seed, HTTPAddress: seed,
 			Seeds: seeds, ShardCount: 2, HealDelay: time.Hour, Memory: memory.NewBudget(MinMemoryLimit), Logger: slog.New(slog.DiscardHandler),
 		})
 	}

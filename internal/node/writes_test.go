@@ -14,13 +14,14 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 )
 
 func TestBatchedWritesKeepTheirOwnOutcomes(t *testing.T) {
 	const clientCount, writesPerClient, floor = 16, 20, int64(24 * time.Hour)
 	address := fmt.Sprintf("127.%d.%d.1:17100", 1+rand.IntN(254), rand.IntN(256))
 	nodes, _ := startNodes(t, []Config{{
-		Name: "n0", DataDirectory: t.TempDir(), WitnessDirectory: t.TempDir(), PeerAddress: address, HTTPAddress: address, Seeds: []string{address},
+		Name: "n0", DataDirectory: t.TempDir(), WitnessDirectory: waltest.MakeWitnessDirectory(t), PeerAddress: address, HTTPAddress: address, Seeds: []string{address},
 		ShardCount: 1, HealDelay: time.Hour, Memory: memory.NewBudget(MinMemoryLimit), MaxBatchDelay: 25 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
 	}})
 	engine := nodes[0].Engine

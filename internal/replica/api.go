@@ -103,8 +103,16 @@ type Status struct {
 	IsRecovering bool
 	// AwaitedPeers must report before a recovering replica can rejoin.
 	AwaitedPeers []topology.ReplicaID
-	// IsMajorityLost means that most voters have empty disks, so the recovery waits for the operator.
+	// IsMajorityLost means that most voters have lost data, so the recovery waits for the operator.
 	IsMajorityLost bool
+	// IsPolling means that the recovery lacks reports or the placement.
+	IsPolling bool
+	// HasLostData means that there is evidence against a recovering replica's disk.
+	HasLostData bool
+	// VouchRefusal is the reason for which Vouch would fail, or nil.
+	VouchRefusal error
+	// HasDiverged means that the replica has stopped, because its log contradicts its leader's.
+	HasDiverged bool
 	// IsDamaged means that a segment awaits repair from a peer.
 	IsDamaged bool
 	// Membership is the latest one; it is committed if its index is at most CommitIndex.

@@ -38,6 +38,7 @@ type Config struct {
 	Directory                   string
 	Witness                     wal.Witness
 	Format                      *topology.ClusterFormat
+	Machine                     uint64
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
@@ -107,7 +108,7 @@ func Start(config Config) (*Engine, error) {
 	walFileBytes := min(max(min(memoryBytes, maxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
 	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
 	host, err := OpenHost(HostOptions{
-		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness, Format: config.Format,
+		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness, Machine: config.Machine, Format: config.Format,
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
@@ -144,12 +145,14 @@ func (e *Engine) update(input func()) bool {
 	return true
 }
 
-// Stop hands over leadership, for as long as ctx and one election timeout allow, and closes the files.
+// Stop hands over leadership and leaves shutdown tokens, for as long as ctx and a few election timeouts allow, and closes the files.
 func (e *Engine) Stop(ctx context.Context) error {
 	handover, cancel := context.WithTimeout(ctx, 2*electionTicks*TickInterval)
 	defer cancel()
 	// After a failed handover the other replicas hold an election.
 	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
+	// Without a token, the next start after a reboot awaits every peer.
+	_ = e.perform(ctx, func() (Condition, error) { return e.host.BeginShutdown(), nil })
 	isFirstCall := e.update(func() {
 		e.host.Interrupt()
 		e.isStopped = true

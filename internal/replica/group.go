@@ -164,7 +164,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 
 func (g *group) appliedPosition() store.Position {
 	position, membership := g.core.AppliedState()
-	return store.Position{Index: position.Index, Term: position.Term, Membership: membership.Append(nil)}
+	return store.Position{Index: position.Index, Term: position.Term, Membership: membership.Marshal()}
 }
 
 func (g *group) status() Status {
@@ -174,6 +174,7 @@ func (g *group) status() Status {
 		CommitIndex: core.Commit(), AppliedIndex: core.Applied(), LastIndex: core.LastIndex(), DurableIndex: g.durableIndex,
 		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
 		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsMajorityLost: core.IsMajorityLost(),
+		IsPolling: core.IsPolling(), HasLostData: core.DataLoss() != consensus.LossUnproven, VouchRefusal: core.CheckVouch(), HasDiverged: core.HasDiverged(),
 		IsDamaged:  len(g.store.DamagedRanges()) > 0,
 		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),
 		Followers: core.Followers(), Store: g.store.Stats(),

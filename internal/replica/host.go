@@ -36,6 +36,8 @@ type HostOptions struct {
 	FS        vfs.FS
 	Directory string
 	Witness   wal.Witness
+	// Machine identifies the machine. A disk that last ran on another one cannot be vouched for.
+	Machine uint64
 	// Format limits the entry kinds and records that the Host may write.
 	Format *topology.ClusterFormat
 	// Placement lists each shard's nodes, the preferred leader first.

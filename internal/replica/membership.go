@@ -198,15 +198,24 @@ func (h *Host) deleteStore(shard topology.ShardID, unused *store.Store, director
 	})
 }
 
-// Vouch ends the replica's recovery on the operator's word that its disk is current.
+// Vouch shortens the replica's recovery on the operator's word that its disk is current.
 func (h *Host) Vouch(shard topology.ShardID) error {
-	return h.withGroup(shard, func(g *group) error {
-		if g.core.IsRecovering() && g.core.Term() == 0 {
-			return errors.New("the replica's disk is empty, so it cannot be current")
-		}
-		g.core.Vouch()
-		return nil
-	})
+	return h.withGroup(shard, func(g *group) error { return g.core.Vouch() })
+}
+
+// BeginShutdown lets each replica that has a dead peer leave a token with the other one. Such a replica stops working.
+func (h *Host) BeginShutdown() Condition {
+	if !h.options.Format.Allows(topology.Format2) {
+		return func() (bool, error) { return true, nil }
+	}
+	groups := slices.Clone(h.sortedGroups)
+	for _, g := range groups {
+		g.core.BeginShutdown()
+		h.queueAdvance(g)
+	}
+	return func() (bool, error) {
+		return !slices.ContainsFunc(groups, func(g *group) bool { return !g.isDropped && !g.core.IsShutdownDone() }), nil
+	}
 }
 
 // ForceRecovery makes the local replica the shard's only voter. Writes that only other replicas hold are lost.

@@ -48,7 +48,7 @@ func OpenHost(options HostOptions, env Environment) (*Host, error) {
 	h := &Host{options: options, env: env}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.options.WAL.Incarnation = options.Random.Uint64()
-	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Random: options.Random}
+	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Machine: options.Machine, Random: options.Random}
 	h.initializeRouting()
 	h.health.lagTicks = map[topology.NodeID]uint64{}
 
@@ -79,11 +79,14 @@ func (r *replay) run() error {
 	h.persistence.log, h.persistence.areDropsDue = log, len(h.removals.tombstones) > 0
 	incarnation, sequence, hasWitness := h.options.Witness.Load()
 	isCurrent := hasWitness && !recovery.Damaged && recovery.Incarnation == incarnation && recovery.Sequence >= sequence
-	if !isCurrent && recovery.Sequence > 0 {
-		h.options.Logger.Warn("no evidence that the data directory is current; replicas recover from their peers",
-			"has_witness", hasWitness, "is_wal_damaged", recovery.Damaged, "wal_sequence", recovery.Sequence, "witness_sequence", sequence)
+	hasLostData := recovery.Damaged || hasWitness && recovery.Sequence < sequence
+	if hasLostData {
+		h.options.Logger.Error("the data directory lacks synced writes; its replicas count as lost until they have recovered from their peers",
+			"is_wal_damaged", recovery.Damaged, "wal_sequence", recovery.Sequence, "witness_sequence", sequence)
+	} else if !isCurrent && recovery.Sequence > 0 {
+		h.options.Logger.Warn("no evidence that the data directory is current; replicas recover from their peers", "has_witness", hasWitness)
 	}
-	if err := r.startGroups(isCurrent); err != nil {
+	if err := r.startGroups(isCurrent, hasLostData); err != nil {
 		return err
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.options.FoundingReplicas)) {
@@ -155,8 +158,7 @@ func (h *Host) newGroup(key replicaKey, opened *store.Store, report store.OpenRe
 }
 
 func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {
-	decoder := wire.NewDecoder(position.Membership)
-	return consensus.Position{Index: position.Index, Term: position.Term}, consensus.DecodeMembership(&decoder)
+	return consensus.Position{Index: position.Index, Term: position.Term}, consensus.UnmarshalMembership(position.Membership)
 }
 
 func (r *replay) replayFrame(file uint64, payload []byte) error {
@@ -229,7 +231,7 @@ func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Pos
 	}
 }
 
-func (r *replay) startGroups(isCurrent bool) error {
+func (r *replay) startGroups(isCurrent, hasLostData bool) error {
 	h := r.host
 	// Two replicas of one shard remain only if the WAL lost a drop record. The one that holds more comes first.
 	sorted := slices.SortedFunc(maps.Values(r.groups), func(a, b *replayedGroup) int {
@@ -248,7 +250,11 @@ func (r *replay) startGroups(isCurrent bool) error {
 		if replayed.hasGap {
 			h.options.Logger.Error("the log does not continue the segments; the replica recovers from its peers", "shard", replayed.shard)
 		}
-		h.startGroup(replayed, !isCurrent || !replayed.hasState || replayed.hasGap || replayed.isDamaged)
+		isLost := hasLostData || replayed.hasGap || replayed.isDamaged
+		if isLost {
+			replayed.state.HardState.DataLoss = consensus.LossProven
+		}
+		h.startGroup(replayed, isLost || !isCurrent || !replayed.hasState)
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func (h *Host) AnswerReadStates(dst, request []byte) ([]byte, error) {
 			state := table.findState(topology.ShardID(decoder.Uvarint()))
 			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, state.Term), state.Commit)
 			for _, voter := range &state.Voters {
-				dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(voter.Replica)), voter.Nonce)
+				dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(voter.Replica)), voter.Number)
 			}
 		}
 	}
@@ -105,7 +105,7 @@ func DecodeReadState(reply []byte, ordinal int) consensus.ReadState {
 	state := consensus.ReadState{Term: binary.LittleEndian.Uint64(encoded[:]), Commit: binary.LittleEndian.Uint64(encoded[8:])}
 	for i := range state.Voters {
 		state.Voters[i].Replica = topology.ReplicaID(binary.LittleEndian.Uint64(encoded[16+16*i:]))
-		state.Voters[i].Nonce = binary.LittleEndian.Uint64(encoded[24+16*i:])
+		state.Voters[i].Number = binary.LittleEndian.Uint64(encoded[24+16*i:])
 	}
 	return state
 }

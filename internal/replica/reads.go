@@ -49,6 +49,8 @@ func (h *Host) StartRead(read *Read) {
 			read.complete(slot, ReadResult{Err: ErrRecovering})
 		case g == nil || !g.core.Membership().IsVoter(g.core.ID()):
 			read.complete(slot, ReadResult{Err: ErrNoReplica})
+		case !g.core.IsConfirmed():
+			read.complete(slot, ReadResult{Err: ErrRecovering})
 		default:
 			read.complete(slot, g.takeSnapshot())
 		}

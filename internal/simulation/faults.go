@@ -68,6 +68,7 @@ var faults = []struct {
 	{3, func(n *node, duration time.Duration) { n.s.failCommitMajority(duration) }},
 	{3, func(n *node, _ time.Duration) { n.s.restoreVotersAfterMoves() }},
 	{4, func(n *node, _ time.Duration) { n.s.runOperatorCommand(n) }},
+	{3, func(n *node, duration time.Duration) { n.s.restartBesideDeadPeer(duration) }},
 }
 
 func (s *simulation) injectFault() {
@@ -106,6 +107,32 @@ func (s *simulation) failCommitMajority(duration time.Duration) {
 			s.loseData(losing)
 			s.schedule(s.delay(100*time.Millisecond), losing.start)
 			s.partition(holding, "both ways", s.delay(4*time.Second))
+		}
+	})
+}
+
+// restartBesideDeadPeer isolates one voter for duration, and stops another cleanly. The operator may vouch for that one.
+// Its disk may be lost as the isolated voter returns, and the third voter is then isolated.
+func (s *simulation) restartBesideDeadPeer(duration time.Duration) {
+	model := pick(s, s.shards...)
+	voters := model.membership.Voters
+	if len(voters) < 3 {
+		return
+	}
+	order := s.random.Perm(len(voters))
+	dead := s.nodes[voters[order[0]].Node()-1]
+	restarted := s.nodes[voters[order[1]].Node()-1]
+	holder := s.nodes[voters[order[2]].Node()-1]
+	s.record("shutdown with a dead peer", restarted.id, dead.id)
+	duration += 2 * time.Second
+	s.partition(dead, "both ways", duration)
+	restarted.stopGracefully()
+	s.schedule(s.delay(duration), func() { s.vouch(model) })
+	s.schedule(duration, func() {
+		if !s.isHealed && s.chance(0.7) {
+			s.loseData(restarted)
+			s.schedule(s.delay(100*time.Millisecond), restarted.start)
+			s.partition(pick(s, holder, holder, dead), "both ways", s.delay(4*time.Second))
 		}
 	})
 }
@@ -150,7 +177,7 @@ func (s *simulation) degradeDisk(n *node, duration time.Duration) {
 }
 
 func (n *node) copyDisk(witness *wal.MemoryWitness) diskCopy {
-	old := diskCopy{n.disk.Clone(), n.view, witness}
+	old := diskCopy{n.disk.Clone(), n.view, witness, n.machine}
 	old.disk.SetCapacity(-1)
 	n.copies = append(n.copies, old)
 	return old
@@ -162,6 +189,7 @@ func (n *node) changeMachine() diskCopy {
 	n.stop(false)
 	old := n.copyDisk(n.witness)
 	n.witness = &wal.MemoryWitness{}
+	n.machine = n.s.random.Uint64()
 	return old
 }
 
@@ -174,7 +202,9 @@ func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
 		return
 	}
 	n.s.record("stale witness", n.id)
-	n.witness, n.hasHadStaleWitness = old.witness, true
+	n.witness = old.witness
+	n.machine = old.machine
+	n.hasHadStaleWitness = true
 }
 
 func (n *node) wipeDisk() {

@@ -6,7 +6,7 @@ var mutants = []mutant{
 		{"consensus/replica.go", "r.applied >= min(r.commit, r.log.synced)", "r.applied >= r.log.synced"},
 	}},
 	{"one report ends the poll", "consensus.TestOldDiskFormsNoMajority", true, []substitution{
-		{"consensus/recovery.go", "len(r.AwaitedPeers()) > 0 ||", "len(r.AwaitedPeers()) > 1 ||"},
+		{"consensus/recovery.go", "len(r.AwaitedPeers()) > 0 && (", "len(r.AwaitedPeers()) > 1 && ("},
 		{"consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"}, // It would await the other report too.
 	}},
 	{"recovery needs no placement", "simulation.TestFormerVotersOnOldDisksElectNoLeader", true, []substitution{
@@ -60,7 +60,7 @@ var mutants = []mutant{
 		{"consensus/follower.go", "r.log.contains(notice)", "notice.Index <= r.log.lastIndex()"},
 	}},
 	{"report precedes the sync", "consensus.TestReportWaitsForTheSync", false, []substitution{
-		{"consensus/recovery.go", "r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Nonce: m.Nonce})", "r.send(r.buildReport(m.From, m.Nonce))"},
+		{"consensus/recovery.go", "r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch})", "r.send(r.buildReport(m))"},
 	}},
 	{"poll is not repeated", "consensus.TestPollRepeatsWhenAReportedLogIsLost", true, []substitution{
 		{"consensus/recovery.go", "case !r.hasRecentLeader():", "case false:"},
@@ -81,7 +81,7 @@ var mutants = []mutant{
 		{"consensus/recovery.go", "\tcommitted := memberships[0].Position\n", "\tif len(r.committedMembership().Voters) > 0 {\n\t\treturn []Membership{r.committedMembership()}\n\t}\n\tcommitted := memberships[0].Position\n"},
 	}},
 	{"report has no nonce", "consensus.TestWipedFounderIgnoresReportsFromTheCreation", false, []substitution{
-		{"consensus/recovery.go", "m.Nonce != state.nonce ||", ""},
+		{"consensus/recovery.go", " || m.Nonce != r.recovery.nonce", ""},
 	}},
 	{"empty append skips the prefix check", "consensus.TestEmptyAppendChecksThePrefix", true, []substitution{
 		{"consensus/follower.go", "if index >= r.commit && !r.log.contains(m.Position) {", "if len(m.Entries) > 0 && index >= r.commit && !r.log.contains(m.Position) {"},
@@ -162,13 +162,13 @@ var mutants = []mutant{
 		{"replica/proposals.go", "header.Epoch != consensus.EpochOf(g.term)", "false"},
 	}},
 	{"lineage is not checked", "consensus.TestRebootedPeerStillDetectsAStaleWitness", true, []substitution{
-		{"consensus/lineage.go", "case m.Lineage < peers[i].Nonce:", "case false:"},
+		{"consensus/lineage.go", "if m.Lineage < recorded {", "if m.Lineage < recorded && false {"},
 	}},
 	{"reboot forgets the lineages of peers", "consensus.TestRebootedPeerStillDetectsAStaleWitness", false, []substitution{
-		{"consensus/recovery.go", "r.hard.Recovering, r.hardChanged = true, true", "r.hard.Recovering, r.hardChanged, r.hard.PeerLineages = true, true, nil"},
+		{"consensus/recovery.go", "r.hard.Recovering = true", "r.hard.Recovering, r.hard.PeerLineages = true, nil"},
 	}},
 	{"late poll lowers a lineage", "consensus.TestLatePollDoesNotRevalidateAStaleWitness", false, []substitution{
-		{"consensus/lineage.go", "case m.Lineage > peers[i].Nonce:", "case m.Lineage > peers[i].Nonce || m.Kind == MessagePoll:"},
+		{"consensus/lineage.go", "\trecorded := r.recordLineage(", "\tif m.Kind == MessagePoll {\n\t\tr.hard.PeerLineages = slices.DeleteFunc(r.hard.PeerLineages, func(peer Lineage) bool { return peer.Replica == m.From })\n\t}\n\trecorded := r.recordLineage("},
 	}},
 	{"poll trusts an uncommitted removal", "consensus.TestUncommittedRemovalDoesNotShortenThePoll", false, []substitution{
 		{"consensus/recovery.go", "memberships = append(memberships, report.latest)", "memberships = []Membership{report.latest}"},

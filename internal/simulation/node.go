@@ -29,6 +29,7 @@ type diskCopy struct {
 	view clusterView
 	// witness is set if the node moved to another machine then, and left it on the former one.
 	witness *wal.MemoryWitness
+	machine uint64
 }
 
 // node is a machine, which outlives its processes.
@@ -37,6 +38,8 @@ type node struct {
 	id      topology.NodeID
 	disk    *memfs.FS
 	witness *wal.MemoryWitness
+	// machine changes when the node moves.
+	machine uint64
 	view    clusterView
 	copies  []diskCopy
 	process *process
@@ -63,7 +66,7 @@ var errInjected = errors.New("injected failure")
 var eagerRollups = segment.RollupPolicy{MinSourceRows: 1, MinReadings: 1, AmpleReadings: 1, MaxGroupSummaries: 16}
 
 func newNode(s *simulation, id topology.NodeID) *node {
-	return &node{s: s, id: id, disk: memfs.New(), witness: &wal.MemoryWitness{}, view: s.view}
+	return &node{s: s, id: id, disk: memfs.New(), witness: &wal.MemoryWitness{}, machine: 1, view: s.view}
 }
 
 func (n *node) start() {
@@ -99,7 +102,8 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		}
 	}
 	return replica.HostOptions{
-		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Placement: n.view.placement, FoundingReplicas: founding,
+		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Machine: n.machine,
+		Placement: n.view.placement, FoundingReplicas: founding,
 		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
 		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),

@@ -13,7 +13,7 @@ const forever = 24 * time.Hour
 
 // runOperatorCommand runs one of the commands that must never break a promise.
 func (s *simulation) runOperatorCommand(n *node) {
-	model, p := pick(s, s.shards...), n.process
+	model := pick(s, s.shards...)
 	switch s.random.IntN(5) {
 	case 0:
 		n.withProcess(func(host *replica.Host) {
@@ -29,26 +29,53 @@ func (s *simulation) runOperatorCommand(n *node) {
 			}
 		})
 	case 2:
-		n.withProcess(func(host *replica.Host) {
-			host.HandOverLeadership()
-			p.deliver(s.delay(time.Second), func() {
-				s.record("graceful stop", n.id)
-				host.Interrupt()
-				n.stop(false)
-			})
-		})
+		n.stopGracefully()
 	default:
-		for _, other := range s.nodes {
-			if status, _ := other.findStatus(model.shard); status.IsRecovering && !other.hasLostData && !other.isAbandoned {
-				other.withProcess(func(host *replica.Host) {
-					if host.Vouch(model.shard) == nil {
-						s.record("vouch", other.id)
-						// Peers that the vouched replica did not poll cannot detect these witnesses.
-						other.copies = slices.DeleteFunc(other.copies, func(old diskCopy) bool { return old.witness != nil })
-					}
-				})
+		s.vouch(model)
+	}
+}
+
+// stopGracefully hands over leadership and leaves tokens, for some time. The node may then reboot or move, and its disk may be copied.
+func (n *node) stopGracefully() {
+	s, p := n.s, n.process
+	n.withProcess(func(host *replica.Host) {
+		host.HandOverLeadership()
+		p.deliver(s.delay(200*time.Millisecond), func() {
+			if !s.isHealed {
+				host.BeginShutdown()
 			}
+		})
+		p.deliver(200*time.Millisecond+s.delay(time.Second), func() {
+			s.record("graceful stop", n.id)
+			host.Interrupt()
+			switch {
+			case s.isHealed:
+				n.stop(false)
+			case s.chance(0.3):
+				n.changeMachine()
+			default:
+				n.stop(s.chance(0.5))
+				n.copyDisk(nil)
+			}
+			s.schedule(s.delay(300*time.Millisecond), n.start)
+		})
+	})
+}
+
+// vouch vouches for each recovering replica of the shard whose disk is current.
+func (s *simulation) vouch(model *shardModel) {
+	for _, n := range s.nodes {
+		status, _ := n.findStatus(model.shard)
+		if !status.IsRecovering || n.hasLostData || n.isAbandoned {
+			continue
 		}
+		n.withProcess(func(host *replica.Host) {
+			if err := host.Vouch(model.shard); err != nil {
+				s.record("vouch refused", n.id, err)
+			} else {
+				s.record("vouch", n.id)
+			}
+		})
 	}
 }
 

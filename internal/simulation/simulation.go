@@ -76,8 +76,7 @@ type settings struct {
 	// faultWeights is the relative frequency of each element of faults.
 	faultWeights []int
 	// hasCorruption confines all data loss to the first node, since corruption can stay unnoticed for long.
-	hasCorruption bool
-	// hasStaleWitnesses excludes hasMoves: a voter that joins later cannot detect a stale witness.
+	hasCorruption               bool
 	hasMoves, hasStaleWitnesses bool
 	hasForcedRecovery           bool
 }
@@ -146,7 +145,7 @@ func (s *simulation) drawSettings() {
 		hasCorruption: s.chance(0.25),
 	}
 	s.settings.hasMoves = s.settings.nodeCount > 3
-	s.settings.hasStaleWitnesses = !s.settings.hasMoves && s.chance(0.5)
+	s.settings.hasStaleWitnesses = s.chance(0.5)
 	s.settings.hasForcedRecovery = s.settings.shardCount == 1 && !s.settings.hasCorruption && !s.settings.hasStaleWitnesses && s.chance(0.2)
 	// Half of the seeds leave out some faults and stress others, which reaches deeper than an even mix.
 	isUneven := s.chance(0.5)

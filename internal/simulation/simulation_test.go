@@ -26,7 +26,7 @@ var rarePaths = []string{
 	"WAL append failed", "crash inside a disk operation", "old disk", "empty disk", "power loss of all nodes",
 	"write rejected", "write outcome unknown", "read refused while recovering", "read refused for corruption",
 	"deletion applied", "retention applied", "leader read", "follower read", "peer read on a leader", "peer read on a follower",
-	"stale witness", "witness lost without power loss", "vouch", "forced recovery", "write exposed to a forced recovery",
+	"stale witness", "witness lost without power loss", "vouch", "vouch refused", "shutdown with a dead peer", "forced recovery", "write exposed to a forced recovery",
 	"replica added", "move canceled", "commit majority failed", "stale epoch refused", "reused batch ID refused", "series over the limit refused", "write to several shards",
 	"readings query", "latest query", "aggregate query", "read of an old snapshot", "job suspended", "job overlapped a merge",
 	"leadership transfer", "graceful stop", "seal outside the log", "commit by a bare majority", "placement read", "former voters restored", "write held for its batch", "write held for the whole batch delay",

@@ -54,7 +54,12 @@ func (system osFS) MkdirAll(directory string) error {
 		return err
 	}
 	// An existing directory may come from a process that died before this sync.
-	return system.SyncDirectory(parent)
+	err := system.SyncDirectory(parent)
+	if errors.Is(err, fs.ErrPermission) {
+		// A parent of mode 0711 cannot be opened. Journaling file systems persist a new directory's name with the directory.
+		return system.SyncDirectory(directory)
+	}
+	return err
 }
 
 func (osFS) List(directory string) ([]string, error) {

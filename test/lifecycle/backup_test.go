@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -28,7 +29,7 @@ func buildNodeFlags(t *testing.T, cluster *harness.Cluster, node *harness.Node) 
 		seeds = append(seeds, seed.PeerAddress)
 	}
 	return []string{
-		"--name", node.Name, "--data-dir", node.DataDirectory, "--witness-dir", t.TempDir(), "--memory-limit", "512MiB",
+		"--name", node.Name, "--data-dir", node.DataDirectory, "--witness-dir", waltest.MakeWitnessDirectory(t), "--memory-limit", "512MiB",
 		"--http-address", strings.TrimPrefix(node.URL, "http://"), "--peer-address", node.PeerAddress, "--seeds", strings.Join(seeds, ","),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
@@ -19,7 +20,7 @@ func TestDevLeavesNoProcess(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), harness.Binary(t), "dev", "--turbines", "20", "--shards", "4", "--memory-limit", "256MiB",
-				"--data-dir", t.TempDir(), "--witness-dir", t.TempDir(), "--address", fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)))
+				"--data-dir", t.TempDir(), "--witness-dir", waltest.MakeWitnessDirectory(t), "--address", fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)))
 			command.Stderr = os.Stderr
 			output, err := command.StdoutPipe()
 			if err == nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
@@ -245,7 +246,7 @@ func TestUnusableDirectoriesAndAddressesAreRefused(t *testing.T) {
 	requireRefusal := func(expected string, flags ...string) {
 		t.Helper()
 		requireFailure(t, node, expected, append([]string{
-			"server", "--name", node.Name, "--data-dir", node.DataDirectory, "--witness-dir", t.TempDir(),
+			"server", "--name", node.Name, "--data-dir", node.DataDirectory, "--witness-dir", waltest.MakeWitnessDirectory(t),
 			"--peer-address", node.PeerAddress, "--http-address", strings.TrimPrefix(node.URL, "http://"), "--seeds", node.PeerAddress,
 		}, flags...)...)
 	}
@@ -255,6 +256,7 @@ func TestUnusableDirectoriesAndAddressesAreRefused(t *testing.T) {
 	requireRefusal(node.DataDirectory+` belongs to node "n1"`, "--name", "other")
 	requireRefusal("--shards is 3", "--shards", "3")
 	requireRefusal("is inside data directory", "--witness-dir", filepath.Join(node.DataDirectory, "witness"))
+	requireRefusal("is not on tmpfs", "--witness-dir", ".") // The source tree; the temporary directory may be in memory.
 	if err := errors.Join(os.Remove(filepath.Join(node.DataDirectory, "identity")), os.Remove(filepath.Join(node.DataDirectory, "cluster-map"))); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,222 @@
+package consensus
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+func (c *testCluster) vouch(id topology.ReplicaID) {
+	c.t.Helper()
+	if err := c.nodes[id].Vouch(); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) requireVouchRefusal(id topology.ReplicaID, expected error) {
+	c.t.Helper()
+	if err := c.nodes[id].Vouch(); !errors.Is(err, expected) {
+		c.t.Fatalf("vouching for replica %v gave error %v, expected %q", id, err, expected)
+	}
+}
+
+// stop runs the shutdown of id with peers, and returns its disk.
+func (c *testCluster) stop(id topology.ReplicaID, peers ...topology.ReplicaID) DurableState {
+	c.t.Helper()
+	c.nodes[id].BeginShutdown()
+	c.tick(electionTicks+1, append(peers, id)...)
+	if !c.nodes[id].IsShutdownDone() {
+		c.t.Fatalf("the shutdown of replica %v has not ended", id)
+	}
+	c.dropMessages()
+	return c.copyDisk(id)
+}
+
+func TestVoterThatJoinsLaterDetectsAStaleWitness(t *testing.T) {
+	for _, catchUp := range []string{"entries", "segment"} {
+		c := newCluster(t)
+		staleDisk := c.copyDisk(B)
+		c.wipe(B)
+		c.tick(4*electionTicks, A, B, C)
+		c.proposeChange(A, AddLearner, D)
+		c.commit(A, B, C)
+		if catchUp == "segment" {
+			c.install(D, A)
+		}
+		for _, change := range []Change{{Promote, D}, {Remove, C}} {
+			c.commit(A, B, C, D)
+			c.proposeChange(A, change.Kind, change.Replica)
+		}
+		c.commit(A, B, D)
+		c.commit(A, B)
+		c.start(B, staleDisk)
+		c.requireNoLeader(B, D)
+		if c.nodes[B].IsConfirmed() {
+			t.Fatalf("%s: the stale replica is confirmed", catchUp)
+		}
+		c.requireProgress(A, B, D)
+	}
+}
+
+func TestVouchIsRefusedOnAnotherMachine(t *testing.T) {
+	c := newCluster(t)
+	c.config.Machine = 1
+	c.start(B, c.copyDisk(B))
+	c.commit(A, B)
+	c.config.Machine = 2
+	for range 2 { // A start that does not recover records nothing.
+		c.reboot(B)
+		c.tick(electionTicks, A, B)
+		c.requireVouchRefusal(B, ErrOtherMachine)
+	}
+	c.requireProgress(A, B, C)
+	c.reboot(B)
+	c.vouch(B)
+	c.requireProgress(A, B)
+}
+
+// If no peer recorded the vouched lineage, a rebuilt replica could draw a lower one.
+func TestVouchWaitsForAPeersReport(t *testing.T) {
+	c := newCluster(t)
+	c.reboot(B)
+	c.vouch(B)
+	c.tick(electionTicks, B)
+	if !c.nodes[B].IsRecovering() {
+		t.Fatal("the replica recovered without a report")
+	}
+	c.requireProgress(A, B)
+}
+
+func TestRestartedReplicaIsUnconfirmedUntilAPeerAnswers(t *testing.T) {
+	c := newCluster(t)
+	c.start(B, c.copyDisk(B))
+	c.wipe(A)
+	c.tick(electionTicks, A, B)
+	if c.nodes[B].IsConfirmed() {
+		t.Fatal("a peer with an empty disk confirmed the replica")
+	}
+	c.tick(4, B, C)
+	if !c.nodes[B].IsConfirmed() {
+		t.Fatal("an intact peer did not confirm the replica")
+	}
+}
+
+func TestMajorityOfDisksKnownToBeOldWaitsForTheOperator(t *testing.T) {
+	c := newCluster(t)
+	oldDisks := map[topology.ReplicaID]DurableState{A: c.copyDisk(A), B: c.copyDisk(B)}
+	c.commit(A, B)
+	for id, disk := range oldDisks {
+		disk.HardState.DataLoss = LossProven
+		c.restore(id, disk)
+	}
+	c.requireNoLeader(A, B, C)
+	c.reboot(A, B) // The evidence outlives the witness.
+	c.requireNoLeader(A, B, C)
+	c.requireVouchRefusal(A, ErrDiskLostData)
+	if !c.nodes[A].IsMajorityLost() {
+		t.Fatal("the replica does not report a lost majority")
+	}
+}
+
+func TestReplicaStopsAtALeaderOfAnotherHistory(t *testing.T) {
+	for id, commit := range map[topology.ReplicaID]Position{A: {}, B: {Index: 1, Term: 7}} {
+		c := newCluster(t)
+		c.commit(A, B)
+		n := c.nodes[id]
+		n.HandleMessage(&Message{Kind: MessageHeartbeat, From: D, To: id, Term: max(n.Term(), commit.Term), Commit: commit})
+		c.requireNoLeader(id, C)
+		if !n.HasDiverged() || n.IsConfirmed() {
+			t.Fatalf("replica %v has diverged: %t, is confirmed: %t", id, n.HasDiverged(), n.IsConfirmed())
+		}
+	}
+}
+
+func TestTokenEndsTheRecoveryOnce(t *testing.T) {
+	c := newCluster(t)
+	disk := c.stop(B, A)
+	c.restore(B, disk)
+	c.requireProgress(A, B)
+	c.restore(B, disk)
+	c.requireNoLeader(A, B)
+	c.requireProgress(A, B, C)
+}
+
+func TestShutdownWithLivePeersLeavesNoToken(t *testing.T) {
+	c := newCluster(t)
+	c.start(B, c.stop(B, A, C))
+	c.requireProgress(B, C)
+}
+
+// Otherwise B would commit with C, and the copy of its disk would redeem the token afterwards.
+func TestValidWitnessAndVouchAwaitTheTokenHolder(t *testing.T) {
+	c := newCluster(t)
+	disk := c.stop(B, A)
+	c.start(B, disk)
+	c.requireNoLeader(B, C)
+	c.requireVouchRefusal(B, ErrTokenHeld)
+	c.requireProgress(A, B)
+	c.restore(B, disk)
+	c.requireNoLeader(A, B)
+}
+
+func TestPollOfAnEmptyDiskVoidsTheToken(t *testing.T) {
+	c := newCluster(t)
+	disk := c.stop(B, A)
+	c.wipe(B)
+	c.requireProgress(A, B, C)
+	disk.HardState.Lineage += 1 << 40 // Its next lineage may happen to exceed the record.
+	c.restore(B, disk)
+	c.requireNoLeader(A, B)
+}
+
+func TestRecoveringHolderDiscardsItsTokens(t *testing.T) {
+	c := newCluster(t)
+	disk := c.stop(B, A)
+	holderDisk := c.copyDisk(A)
+	c.restore(B, disk)
+	c.requireProgress(A, B)
+	c.restore(A, holderDisk)
+	c.step(A)
+	if tokens := c.copyDisk(A).HardState.PeerTokens; len(tokens) > 0 {
+		t.Fatalf("the holder keeps tokens %v", tokens)
+	}
+}
+
+func TestLateTokenMessageIsRefused(t *testing.T) {
+	c := newCluster(t)
+	c.isHeld = func(m *Message) bool { return m.Kind == MessageToken }
+	c.nodes[B].BeginShutdown()
+	c.tick(electionTicks, A, B)
+	c.isHeld = nil
+	late, disk := c.takeMessages(MessageToken), c.copyDisk(B)
+	c.start(B, disk)
+	c.requireProgress(A, B)
+	c.nodes[A].HandleMessage(&late[0])
+	c.restore(B, disk)
+	c.requireNoLeader(A, B)
+}
+
+func TestReplicasThatHoldEachOthersTokensRestart(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[A].BeginShutdown()
+	c.start(B, c.stop(B, A))
+	c.start(A, c.copyDisk(A))
+	if c.nodes[A].TokenHolder() != B || c.nodes[B].TokenHolder() != A {
+		t.Fatalf("the holders are %v and %v", c.nodes[A].TokenHolder(), c.nodes[B].TokenHolder())
+	}
+	c.requireProgress(A, B)
+}
+
+func TestHardStateSurvivesEncoding(t *testing.T) {
+	expected := HardState{
+		Term: 1, Vote: B, Recovering: true, DataLoss: LossProven, Lineage: 2, PeerLineages: []Lineage{{B, 3}},
+		Machine: 4, OwnToken: Token{B, 5}, PeerTokens: []Token{{B, 6}, {C, 7}},
+	}
+	decoder := wire.NewDecoder(expected.Append(nil))
+	if actual := DecodeHardState(&decoder); !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("decoded %+v, expected %+v", actual, expected)
+	}
+}

@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+)
+
+// Reasons for which Vouch is refused.
+var (
+	ErrDiskEmpty    = errors.New("its disk is empty")
+	ErrDiskLostData = errors.New("its disk is an old copy, was emptied or is damaged")
+	ErrOtherMachine = errors.New("its disk last ran on another machine, where a copy of it could still start")
+	ErrTokenHeld    = errors.New("it left a shutdown token with a node that has not answered, where an old copy of its disk could redeem it")
+)
+
+// CheckVouch returns the reason why the operator's word cannot end the recovery, or nil.
+func (r *Replica) CheckVouch() error {
+	switch {
+	case r.recovery == nil:
+		return nil
+	case r.hard.Term == 0:
+		return ErrDiskEmpty
+	case r.hard.DataLoss == LossProven:
+		return ErrDiskLostData
+	case r.hard.Machine != 0 && r.hard.Machine != r.config.Machine:
+		return ErrOtherMachine
+	case r.TokenHolder() != 0:
+		return ErrTokenHeld
+	}
+	return nil
+}
+
+// Vouch takes the operator's word that the disk holds everything that the replica ever synced. A poll then needs only
+// a majority of the voters, which records the new lineage, and no placement. A replica that has finished its poll recovers at once.
+func (r *Replica) Vouch() error {
+	err := r.CheckVouch()
+	if err != nil || r.recovery == nil {
+		return err
+	}
+	if !r.recovery.isPolling {
+		r.endRecovery()
+		return nil
+	}
+	r.recovery.isVouched = true
+	r.hard.DataLoss = LossUnproven
+	r.hardChanged = true
+	r.evaluateReports()
+	return nil
+}
+
+// hasMajorityOfReports reports whether the reporters and this replica are a majority of the committed voters.
+func (r *Replica) hasMajorityOfReports() bool {
+	membership := r.reportedMembership()
+	silentVoters := r.removeReporters(slices.Clone(membership.Voters))
+	return len(membership.Voters)-len(silentVoters) >= membership.majority()
+}

@@ -1,5 +1,0 @@
-package wal
-
-import "os"
-
-func readBootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package wal
-
-import "golang.org/x/sys/unix"
-
-func readBootID() ([]byte, error) { return unix.SysctlRaw("kern.boottime") }
