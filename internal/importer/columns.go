@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -19,14 +17,16 @@ type sample struct {
 	names    []string
 	rows     [][]string // Each has one cell per name.
 	lines    []int64    // Of each row.
-	preamble []string   // The lines above the header.
+	preamble []record   // The lines above the header.
 
 	isSeparatedByCommas bool
 	isExport            bool // The layout is that of package format.
 	// types is set for Parquet, whose values need no parsing.
 	types []columnType
-	// visitColumn visits one column of the whole file, until visit returns false.
-	visitColumn func(index int, visit func(line int64, text []byte) bool) error
+	// quotedCodeColumns holds the columns with a quoted cell that satisfies isCode.
+	quotedCodeColumns map[int]bool
+	// visitRecords visits the records of the whole file, until visit returns false.
+	visitRecords func(visit func(line int64, cells []row.Value) bool) error
 }
 
 func (s *sample) addRow(line int64, cells []string) {
@@ -53,6 +53,7 @@ const (
 	roleMixed       // A number or boolean, or else a string.
 	roleLongValue   // Like roleMixed, but a string with a digit is taken for a mistyped number.
 	roleExportValue // Its type is in the roleValueType column, or is float.
+	roleDeclared    // Its type is column.typeName.
 	roleTyped       // A Parquet value.
 )
 
@@ -68,7 +69,13 @@ type column struct {
 	// plainName is name if a cell of digits needs no further check, and otherwise nil.
 	plainName []byte
 	// The counts of the sample's cells. presentCount excludes missing values.
-	presentCount, numberCount, integerCount, pointZeroCount, booleanCount, dateCount, clockCount int
+	presentCount, numberCount, integerCount, fractionCount, pointZeroCount, booleanCount, dateCount, clockCount int
+
+	typeName         []byte // For parseExportValue.
+	hasQuotedCodes   bool   // The cells are identifiers such as "0010".
+	acceptsCodes     bool   // A cell such as "0010" is a number.
+	isDeclaredNumber bool   // --numbers names it.
+	hasLaterNumbers  bool   // The whole file has numbers, which the sample may lack.
 }
 
 // planner decides the roles of a table's columns.
@@ -76,10 +83,16 @@ type planner struct {
 	*table
 	sample  *sample
 	options *Options
+	// fieldNames holds the signals of a long table that has further columns.
+	fieldNames map[string]bool
 }
 
 // planTable returns the conversion of a table, or an error that names the flag which settles it.
-func planTable(s *sample, options *Options, fileStem string) (*table, error) {
+func planTable(in *input, s *sample, options *Options) (*table, error) {
+	options, err := applyPartitions(in, s.names, *options)
+	if err != nil {
+		return nil, err
+	}
 	p := planner{sample: s, options: options, table: &table{
 		isExport: s.isExport, isTyped: s.types != nil, clockColumn: -1, fieldColumn: -1, typeColumn: -1, missing: options.Missing,
 	}}
@@ -88,16 +101,26 @@ func planTable(s *sample, options *Options, fileStem string) (*table, error) {
 		p.columns = append(p.columns, column{header: header, name: header})
 		p.countCells(index)
 	}
-	steps := []func() error{p.applyIgnored, p.selectTimeColumn, p.planTimes, p.selectLongColumns, p.selectTags, p.selectValueRoles, p.planNumbers, p.assignNames}
+	steps := []func() error{
+		p.applyIgnored, p.selectTimeColumn, p.planTimes, p.checkPreamble, p.selectLongColumns, p.applyDeclaredTypes, p.selectTags,
+		p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
+	}
 	if s.isExport {
-		steps, fileStem = []func() error{p.applyIgnored, p.assignExportRoles, p.planTimes, p.assignNames}, ""
+		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.planTimes, p.applyRenames, p.assignNames}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	p.planLabels(cmp.Or(options.Measurement, fileStem))
+	measurement := options.Measurement
+	if measurement == "" && !s.isExport {
+		measurement = in.stem()
+		if !slices.ContainsFunc(p.columns, func(c column) bool { return c.role == roleTag && c.name == row.MeasurementLabel }) {
+			p.assumedMeasurement = measurement
+		}
+	}
+	p.planLabels(measurement)
 	p.describeColumns()
 	return p.table, nil
 }
@@ -121,25 +144,34 @@ func (p *planner) countCells(index int) {
 			if strings.Trim(integer, "0123456789") == "" {
 				current.integerCount++
 			}
+			if strings.ContainsAny(cells[index], ".,") {
+				current.fractionCount++
+			}
 		} else if _, isBoolean := parseBoolean(cell); isBoolean {
 			current.booleanCount++
 		} else if isClock(cell) {
 			current.clockCount++
 		}
 	}
+	current.acceptsCodes = current.fractionCount > 0 && !isValueName(current.header)
+	current.hasQuotedCodes = p.sample.quotedCodeColumns[index] && current.fractionCount == 0
 }
+
+// isText reports whether the sample's cells are mostly neither numbers, booleans nor times.
+func (c *column) isText() bool {
+	return c.hasQuotedCodes || c.presentCount > 0 && !c.isMostly(c.numberCount+c.booleanCount+c.dateCount+c.clockCount)
+}
+
+func (c *column) isInteger() bool { return c.presentCount > 0 && c.integerCount == c.presentCount }
 
 // isMostly reports whether count is at least half of the column's values.
 func (c *column) isMostly(count int) bool { return count > 0 && 2*count >= c.presentCount }
 
 // findColumn returns the index of the column that a flag names. Letter case and punctuation matter only to break a tie.
 func (p *planner) findColumn(flag, name string) (int, error) {
-	simplify := func(text string) string {
-		return strings.NewReplacer(" ", "", "_", "").Replace(strings.ToLower(norm.NFC.String(text)))
-	}
 	index := slices.Index(p.sample.names, name)
 	if index < 0 {
-		index = slices.IndexFunc(p.sample.names, func(header string) bool { return simplify(header) == simplify(name) })
+		index = slices.IndexFunc(p.sample.names, func(header string) bool { return simplifyName(header) == simplifyName(name) })
 	}
 	if index < 0 {
 		return 0, fmt.Errorf("%s names the column %q, but the columns are %s", flag, name, joinNames(p.sample.names))
@@ -163,6 +195,16 @@ func (p *planner) claimColumns(flag string, assigned role, names ...string) (ind
 		p.columns[index].role, indexes = assigned, append(indexes, index)
 	}
 	return indexes, nil
+}
+
+// listColumns returns the indexes of the columns with one of roles.
+func (p *planner) listColumns(roles ...role) (indexes []int) {
+	for index, current := range p.columns {
+		if slices.Contains(roles, current.role) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // listUndecided returns the indexes of the columns without a role that satisfy accept.
@@ -197,7 +239,7 @@ func (p *planner) applyIgnored() error {
 func (p *planner) assignExportRoles() error {
 	p.timeColumn, p.fieldColumn = slices.Index(p.sample.names, "timestamp"), slices.Index(p.sample.names, row.FieldLabel)
 	p.columns[p.timeColumn].role, p.columns[p.fieldColumn].role = roleTime, roleFieldName
-	for _, index := range p.listUndecided(func(*column) bool { return true }) {
+	for _, index := range p.listColumns(roleUndecided) {
 		current := &p.columns[index]
 		isLabel := index < p.timeColumn
 		if p.isTyped {
@@ -217,7 +259,7 @@ func (p *planner) assignExportRoles() error {
 			current.name = ""
 		}
 	}
-	if p.options.Tags != nil || p.options.Strings != nil || p.options.TimeColumns != nil || p.options.FieldColumn+p.options.ValueColumn != "" {
+	if p.options.Tags != nil || p.options.Strings != nil || p.options.Numbers != nil || p.options.TimeColumns != nil || p.options.FieldColumn+p.options.ValueColumn != "" {
 		return errors.New("an export states the use of each column; only --ignore and --rename apply to them")
 	}
 	return nil
@@ -234,9 +276,7 @@ func (p *planner) selectLongColumns() error {
 		return err
 	}
 	if values == nil {
-		values = p.listUndecided(func(c *column) bool {
-			return slices.Contains(valueNames, strings.ToLower(strings.TrimLeft(c.header, "_")))
-		})
+		values = p.listUndecided(func(c *column) bool { return isValueName(c.header) })
 	}
 	for _, name := range fieldNames {
 		if fields == nil {
@@ -257,8 +297,22 @@ func (p *planner) selectLongColumns() error {
 	return nil
 }
 
-// selectTags detects the columns that identify a source, by name or because they tell apart the rows of one timestamp.
-func (p *planner) selectTags() error {
+// applyDeclaredTypes applies --numbers and --strings.
+func (p *planner) applyDeclaredTypes() error {
+	for _, name := range p.options.Numbers {
+		index, err := p.findColumn("--numbers", name)
+		if err != nil {
+			return err
+		}
+		p.columns[index].acceptsCodes = true
+		p.columns[index].isDeclaredNumber = true
+		if p.columns[index].role == roleLongValue {
+			continue
+		}
+		if _, err := p.claimColumns("--numbers", roleNumber, name); err != nil {
+			return err
+		}
+	}
 	for _, name := range p.options.Strings {
 		index, err := p.findColumn("--strings", name)
 		if err != nil {
@@ -270,69 +324,45 @@ func (p *planner) selectTags() error {
 			return err
 		}
 	}
-	isText := func(c *column) bool {
-		return c.presentCount > 0 && !c.isMostly(c.numberCount+c.booleanCount+c.dateCount+c.clockCount)
-	}
-	isIdentifier := func(c *column) bool { return isText(c) || c.presentCount > 0 && c.integerCount == c.presentCount }
-	for _, index := range p.listUndecided(func(c *column) bool {
-		return c.header == row.MeasurementLabel || c.header == row.BucketLabel || p.options.Tags == nil && isSourceName(c.header) && isIdentifier(c)
-	}) {
-		p.columns[index].role = roleTag
-	}
-	if p.options.Tags != nil {
-		return nil
-	}
-	rowCount := len(p.sample.rows)
-	for _, index := range p.listUndecided(func(c *column) bool {
-		return !hasWord(c.header, stateWords) && 10*c.presentCount >= 9*rowCount && (isText(c) || isIdentifier(c) && hasWord(c.header, identityWords))
-	}) {
-		// A constant may be the first source of a file that is sorted by source.
-		valueCount, keyCount := p.countDistinct(index), p.countDistinct(p.listKeyColumns()...)
-		if valueCount == 1 || 3*keyCount <= 2*rowCount && p.countDistinct(append(p.listKeyColumns(), index)...) >= 3*keyCount/2 {
-			p.columns[index].role = roleTag
-		}
-	}
 	return nil
 }
 
-// listKeyColumns returns the columns that so far identify a reading.
-func (p *planner) listKeyColumns() (indexes []int) {
-	for index, current := range p.columns {
-		if current.role == roleTime || current.role == roleTag || current.role == roleFieldName {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-func (p *planner) countDistinct(indexes ...int) int {
-	keys := map[string]bool{}
-	for _, cells := range p.sample.rows {
-		var key []byte
-		for _, index := range indexes {
-			key = row.AppendName(key, cells[index])
-		}
-		keys[string(key)] = true
-	}
-	return len(keys)
-}
-
 func (p *planner) selectValueRoles() error {
-	for _, index := range p.listUndecided(func(*column) bool { return true }) {
+	for _, index := range p.listColumns(roleUndecided) {
 		switch current := &p.columns[index]; {
 		case p.isTyped:
 			current.role = roleTyped
 		case current.presentCount == 0:
 			current.role = roleMixed
+		case current.hasQuotedCodes:
+			current.role = roleString
 		case current.isMostly(current.numberCount):
 			current.role = roleNumber
+			if err := p.checkLeadingZeros(index); err != nil {
+				return err
+			}
 		case current.isMostly(current.booleanCount):
 			current.role = roleBoolean
-		case current.numberCount > 0:
+		case current.numberCount > 0 || current.hasLaterNumbers:
 			current.role = roleMixed
 		default:
 			current.role = roleString
 		}
+	}
+	return nil
+}
+
+// checkLeadingZeros fails if the zeros in a column of integers may matter. They do not where they pad all cells of a measured value to one width.
+func (p *planner) checkLeadingZeros(index int) error {
+	current := &p.columns[index]
+	cells := slices.DeleteFunc(p.listCells(index), func(cell string) bool { return p.isMissing([]byte(cell)) })
+	padded := slices.IndexFunc(cells, func(cell string) bool { return hasLeadingZero([]byte(cell)) })
+	if padded < 0 || current.fractionCount > 0 {
+		return nil
+	}
+	hasOtherWidth := slices.ContainsFunc(cells, func(cell string) bool { return len(cell) != len(cells[padded]) && cell[0] != '-' })
+	if hasOtherWidth || isIdentifierName(current.header) || hasWord(current.header, detailWords) {
+		return fmt.Errorf("column %q has %.64q, which may be a code or a number; list the column in --strings or in --numbers", current.header, cells[padded])
 	}
 	return nil
 }
@@ -352,7 +382,7 @@ func (p *planner) planNumbers() (err error) {
 	return err
 }
 
-func (p *planner) assignNames() error {
+func (p *planner) applyRenames() error {
 	for _, header := range slices.Sorted(maps.Keys(p.options.Rename)) {
 		index, err := p.findColumn("--rename", header)
 		if err != nil {
@@ -360,6 +390,10 @@ func (p *planner) assignNames() error {
 		}
 		p.columns[index].name = p.options.Rename[header]
 	}
+	return nil
+}
+
+func (p *planner) assignNames() error {
 	indexByName, hasValues := map[string]int{}, false
 	for index := range p.columns {
 		current := &p.columns[index]
@@ -368,9 +402,6 @@ func (p *planner) assignNames() error {
 		}
 		if hasValues = hasValues || current.role != roleTag; current.name == "" && current.role != roleTag && p.fieldColumn >= 0 {
 			continue
-		}
-		if !p.isExport {
-			current.name = norm.NFC.String(current.name)
 		}
 		if err := row.ValidateFieldName([]byte(current.name)); err != nil || current.role == roleTag && current.name == row.FieldLabel {
 			return fmt.Errorf("column %d cannot have the name %.64q; use --rename or --ignore", index+1, current.name)
@@ -404,11 +435,6 @@ func (p *planner) planLabels(measurement string) {
 			position, p.labels = len(p.labels), append(p.labels, labelPlan{name: current.name})
 		}
 		p.labels[position].column = index
-		// Pandas writes a column of integers with a missing value as floats.
-		if !p.isExport && !p.isTyped && current.presentCount > 0 && current.pointZeroCount == current.presentCount {
-			p.labels[position].trimmedSuffix = []byte(".0")
-			p.description = append(p.description, fmt.Sprintf("%q holds integers: 12.0 is read as 12", current.header))
-		}
 	}
 	slices.SortFunc(p.labels, func(first, second labelPlan) int { return strings.Compare(first.name, second.name) })
 	for _, label := range p.labels {

@@ -16,11 +16,14 @@ type csvScanner struct {
 	separator byte
 	cells     []row.Value // The strings of the last record.
 	hasQuotes bool        // If false, the last record is one line.
+	// quotedCodeColumns holds the indexes of the last record's quoted cells that satisfy isCode.
+	quotedCodeColumns []int
 }
 
 // scanRecord reads the first record of the non-empty text, and returns its size with the terminator.
 func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
 	s.cells, s.hasQuotes = s.cells[:0], false
+	s.quotedCodeColumns = s.quotedCodeColumns[:0]
 	for position, separator := 0, s.separator; ; position++ {
 		start := position
 		for position < len(text) && text[position] == ' ' && separator != ' ' {
@@ -31,6 +34,9 @@ func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
 			s.hasQuotes = true
 			if cell, position = s.cutQuotedCell(text, position+1); position < 0 {
 				return splitAtLine(text, start), errQuote
+			}
+			if isCode(cell) {
+				s.quotedCodeColumns = append(s.quotedCodeColumns, len(s.cells))
 			}
 		} else {
 			for position < len(text) && !isCellEnd(text[position], separator) {
@@ -100,13 +106,35 @@ type csvSource struct {
 	table         *table
 }
 
-func (s *csvSource) visitTasks(yield func(task) bool) error {
-	splitter := csvScanner{separator: s.separator}
-	split := splitAtRecord(func(text []byte) int {
-		sizeBytes, _ := splitter.scanRecord(text) // The task reports the error.
+func splitAtCSVRecord(separator byte) splitFunc {
+	splitter := csvScanner{separator: separator}
+	return splitAtRecord(func(text []byte) int {
+		sizeBytes, _ := splitter.scanRecord(text) // The parser reports the error.
 		return sizeBytes
 	})
-	return s.input.visitChunkTasks(s.encoding, split, s.parseChunk, yield)
+}
+
+func (s *csvSource) visitTasks(yield func(task) bool) error {
+	newParser := func(chunk) (chunkParser, error) { return s.parseChunk, nil }
+	return s.input.visitChunkTasks(s.encoding, splitAtCSVRecord(s.separator), newParser, yield)
+}
+
+// visitRecords calls visit for each well-formed record below the header, until it returns false.
+func (s *csvSource) visitRecords(visit func(line int64, cells []row.Value) bool) error {
+	scanner := csvScanner{separator: s.separator}
+	for part, err := range s.input.readChunks(s.encoding, splitAtCSVRecord(s.separator)) {
+		shouldContinue := err == nil
+		scanner.visitRecords(part, func(line int64, err error) bool {
+			if line >= s.firstDataLine && err == nil {
+				shouldContinue = visit(line, scanner.cells)
+			}
+			return shouldContinue
+		})
+		if !shouldContinue {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
@@ -117,6 +145,7 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 		case err != nil:
 			sink.rejectRow(line, err)
 		default:
+			converter.quotedCodeColumns = scanner.quotedCodeColumns
 			fatal = converter.convertRecord(line, scanner.cells)
 		}
 		return fatal == nil
@@ -131,23 +160,8 @@ func openCSV(in *input, options *Options, text []byte) (*file, error) {
 		return nil, err
 	}
 	source := &csvSource{input: in, encoding: options.Encoding, separator: start.separator, firstDataLine: start.firstDataLine}
-	scanner := csvScanner{separator: start.separator}
-	start.visitColumn = func(index int, visit func(line int64, text []byte) bool) error {
-		for part, err := range in.readChunks(options.Encoding, splitAtLine) {
-			shouldContinue := err == nil
-			scanner.visitRecords(part, func(line int64, err error) bool {
-				if line >= start.firstDataLine && err == nil && index < len(scanner.cells) {
-					shouldContinue = visit(line, scanner.cells[index].Text)
-				}
-				return shouldContinue
-			})
-			if !shouldContinue {
-				return err
-			}
-		}
-		return nil
-	}
-	if source.table, err = planTable(&start.sample, options, in.stem()); err != nil {
+	start.visitRecords = source.visitRecords
+	if source.table, err = planTable(in, &start.sample, options); err != nil {
 		return nil, err
 	}
 	return &file{input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil

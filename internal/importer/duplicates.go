@@ -121,7 +121,7 @@ func (d *duplicateFinder) defineCandidateRow(current row.Row, fieldCount int) ma
 	return d.candidates[hash]
 }
 
-var errSearchComplete = errors.New("no candidate follows")
+var errSearchComplete = errors.New("the search is complete")
 
 // compareCandidates is the second pass. It fills in the summary's duplicates.
 func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {

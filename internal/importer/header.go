@@ -21,10 +21,10 @@ const (
 
 // record is a non-blank record of the first chunk. Its cells are trimmed.
 type record struct {
-	line                   int64
-	cells                  []string
-	dateColumns            []int
-	numberCount, textCount int
+	line                           int64
+	cells                          []string
+	dateColumns, quotedCodeColumns []int
+	numberCount, textCount         int
 }
 
 func (r *record) isData() bool {
@@ -45,7 +45,7 @@ func (s *csvStart) describe() string {
 func readRecords(text []byte, separator byte, options *Options) (records []record) {
 	scanner, times := csvScanner{separator: separator}, timeFormat{layout: options.TimeLayout}
 	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, err error) bool {
-		current := record{line: line}
+		current := record{line: line, quotedCodeColumns: slices.Clone(scanner.quotedCodeColumns)}
 		for index, cell := range scanner.cells {
 			trimmed := trimCell(cell.Text)
 			current.cells = append(current.cells, string(trimmed))
@@ -110,14 +110,18 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 		return nil, fmt.Errorf("found no column names above the data on line %d; add them, or give their line with --header-line", records[dataIndex].line)
 	}
 	header := records[headerIndex]
+	firstData := records[dataIndex]
 	start := &csvStart{separator: separator, headerLine: header.line, firstDataLine: header.line + 1}
 	start.names, start.isSeparatedByCommas = header.cells, separator == ','
 	start.names[0] = strings.TrimSpace(strings.TrimLeft(start.names[0], "#"))
-	for _, above := range records[:headerIndex] {
-		start.preamble = append(start.preamble, strings.Join(above.cells, " "))
+	start.preamble = records[:headerIndex]
+	start.quotedCodeColumns = map[int]bool{}
+	isTimeColumn := func(index int) bool {
+		isNamed := func(name string) bool { return simplifyName(name) == simplifyName(start.names[index]) }
+		return slices.Contains(firstData.dateColumns, index) || isTimeName(start.names[index]) || slices.ContainsFunc(options.TimeColumns, isNamed)
 	}
 	records = records[headerIndex+1:]
-	for unitRowCount := 0; len(records) > 0 && unitRowCount < maxUnitRows && isUnitRow(records[0]); unitRowCount++ {
+	for unitRowCount := 0; len(records) > 0 && unitRowCount < maxUnitRows && isUnitRow(records[0], len(start.names), isTimeColumn); unitRowCount++ {
 		start.firstDataLine, records = records[0].line+1, records[1:]
 	}
 	for _, current := range append(records, header) {
@@ -126,6 +130,9 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 		}
 		if current.line != header.line && current.isData() && len(current.cells) >= len(header.cells)-1 {
 			start.addRow(current.line, current.cells)
+			for _, index := range current.quotedCodeColumns {
+				start.quotedCodeColumns[index] = true
+			}
 		}
 	}
 	if len(start.rows) == 0 {
@@ -134,8 +141,34 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 	return start, nil
 }
 
-// isUnitRow accepts a few cells like "1" or "(%)" among the units.
-func isUnitRow(r record) bool { return len(r.dateColumns) == 0 && 4*r.numberCount < r.textCount }
+// isUnitRow accepts a few cells like "1" or "(%)" among the units, but none that may be the row's time.
+func isUnitRow(r record, columnCount int, isTimeColumn func(index int) bool) bool {
+	for index, cell := range r.cells[:min(len(r.cells), columnCount)] {
+		if cell != "" && isDigits([]byte(cell[:1])) && isTimeColumn(index) {
+			return false
+		}
+	}
+	return len(r.dateColumns) == 0 && 4*r.numberCount < r.textCount
+}
+
+// checkPreamble fails if a line above the detected header is a row of the table.
+func (p *planner) checkPreamble() error {
+	for _, above := range p.sample.preamble {
+		if p.options.HeaderLine != 0 || len(above.cells) != len(p.columns) || 2*(above.numberCount+above.textCount+len(above.dateColumns)) <= len(p.columns) {
+			continue
+		}
+		cells := make([]row.Value, len(above.cells))
+		for index, cell := range above.cells {
+			cells[index] = row.StringValue([]byte(cell))
+		}
+		// A label in the first cell, as in "Exported,2024-01-31", marks a title.
+		_, err := p.newConverter(nil).parseTime(cells)
+		if err == nil && (p.timeColumn == 0 || above.numberCount > 0) {
+			return fmt.Errorf("line %d looks like data, but precedes the column names; give their line with --header-line", above.line)
+		}
+	}
+	return nil
+}
 
 // readExportStart returns the start of a file of `sensorlog export`, whose cells are exact.
 func readExportStart(text []byte) *csvStart {
@@ -192,6 +225,9 @@ func selectHeader(records []record, dataIndex int) int {
 	bestIndex, bestScore := -1, 0
 	for index, candidate := range records[:dataIndex] {
 		if len(candidate.dateColumns) > 0 || candidate.textCount == 0 || 2*len(candidate.cells) <= len(data.cells) {
+			continue
+		}
+		if bestIndex >= 0 && slices.Equal(candidate.cells, records[bestIndex].cells) { // A repeated header.
 			continue
 		}
 		names, bonus := map[string]bool{}, 0

@@ -1,7 +1,7 @@
 // Package importer loads CSV, line protocol and Parquet files into a cluster.
 // docs/import-export.md describes what it detects.
 //
-// A sample of each file gives its layout. The file is then parsed in parallel into
+// A sample of each file gives its layout, and a first pass confirms its tags. The file is then parsed in parallel into
 // blocks of named rows, each of which is written as a batch with an ID.
 package importer
 
@@ -38,7 +38,7 @@ type file struct {
 	input  *input
 	source source
 	layout []string // For the user.
-	table  *table   // Nil for line protocol.
+	table  *table   // Nil for line protocol and annotated CSV.
 }
 
 // detectLayout fails if any choice is ambiguous.
@@ -66,6 +66,9 @@ func detectLayout(in *input, options *Options) (*file, error) {
 	}
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil, errors.New("the file is empty")
+	}
+	if options.Format != "line" && annotatedPattern.Match(text) {
+		return openAnnotated(in, options)
 	}
 	if _, isLineProtocol := sampleLineProtocol(text); options.Format == "line" || options.Format == "" && isLineProtocol {
 		return openLineProtocol(in, options, text)
@@ -95,6 +98,12 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 			fmt.Fprintln(config.Log, " ", line)
 		}
 		job.files, job.totalBytes = append(job.files, detected), job.totalBytes+in.sizeBytes
+	}
+	if err := checkColumnRoles(job.files); err != nil {
+		return nil, err
+	}
+	if err := job.checkMeasurements(ctx); err != nil {
+		return nil, err
 	}
 	if config.Client == nil {
 		return &job.summary, job.processFiles(ctx)

@@ -195,9 +195,16 @@ func (w *textWindow) peek(size int) ([]byte, error) {
 
 var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// visitChunkTasks yields one task for each chunk of the input.
-func (in *input) visitChunkTasks(encodingName string, split splitFunc, parse func(chunk, *rowSink) error, yield func(task) bool) error {
+// chunkParser adds the rows of a chunk to a sink. Its error ends the import.
+type chunkParser func(chunk, *rowSink) error
+
+// visitChunkTasks yields one task for each chunk of the input. It calls newParser in the order of the chunks.
+func (in *input) visitChunkTasks(encodingName string, split splitFunc, newParser func(chunk) (chunkParser, error), yield func(task) bool) error {
 	for part, err := range in.readChunks(encodingName, split) {
+		if err != nil {
+			return err
+		}
+		parse, err := newParser(part)
 		if err != nil {
 			return err
 		}

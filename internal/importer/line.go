@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -23,7 +24,8 @@ var (
 	linePattern = regexp.MustCompile(`^\s*(\\.|[^\s,;"])+(,(\\.|[^\s,=])+=(\\.|[^\s,=])+)* +(\\.|[^\s,=])+=[^\s,]`)
 	// An export of influx_inspect has these lines.
 	createDatabasePrefix = []byte("CREATE DATABASE ")
-	databasePattern      = regexp.MustCompile(`(?m)^# CONTEXT-DATABASE:\s*(\S+)`)
+	contextPrefix        = []byte("# CONTEXT-")
+	contextPattern       = regexp.MustCompile(`^# CONTEXT-(DATABASE|RETENTION-POLICY):\s*(.*)$`)
 )
 
 // measureLine returns the size of the first line of text, including the newlines in its strings.
@@ -125,17 +127,15 @@ func sampleLineProtocol(text []byte) (timestamps []string, isLineProtocol bool) 
 
 // lineSource reads InfluxDB line protocol.
 type lineSource struct {
-	input    *input
-	encoding string
-	times    timeFormat
-	defaults []row.Label
-	database string // The first that a comment names.
+	input   *input
+	times   timeFormat
+	options *Options
 	// usesDecoderOnly lets a test compare addPlainFields with the decoder.
 	usesDecoderOnly bool
 }
 
 func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
-	if options.Tags != nil || options.Ignore != nil || options.Strings != nil || options.Missing != nil || len(options.Rename) > 0 ||
+	if options.Tags != nil || options.Ignore != nil || options.Strings != nil || options.Numbers != nil || options.Missing != nil || len(options.Rename) > 0 ||
 		options.Measurement != "" || options.Precision == spreadsheetUnit {
 		return nil, errors.New("this is line protocol, to which only --encoding, --precision, --bucket and --add-tag apply")
 	}
@@ -144,23 +144,57 @@ func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	source := &lineSource{input: in, encoding: options.Encoding, times: timeFormat{unit: timeUnits[unitName]}, defaults: options.listDefaultLabels("")}
-	if match := databasePattern.FindSubmatch(text); match != nil {
-		source.database = string(match[1])
-	}
+	source := &lineSource{input: in, times: timeFormat{unit: timeUnits[unitName]}, options: options}
 	return &file{input: in, source: source, layout: []string{"format: line protocol, unit " + unitName}}, nil
 }
 
-func (s *lineSource) visitTasks(yield func(task) bool) error {
-	return s.input.visitChunkTasks(s.encoding, splitAtRecord(measureLine), s.parseChunk, yield)
+// dumpContext is what the comments of an InfluxDB 1 dump state about the lines that follow.
+type dumpContext struct{ database, retentionPolicy string }
+
+// applyComment reports whether comment changes the context.
+func (c *dumpContext) applyComment(comment []byte) bool {
+	match := contextPattern.FindSubmatch(comment)
+	switch {
+	case match == nil:
+		return false
+	case string(match[1]) == "DATABASE":
+		c.database = string(match[2])
+	default:
+		c.retentionPolicy = string(match[2])
+	}
+	return true
 }
 
-func (s *lineSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
-	parser := lineParser{lineSource: s, sink: sink}
+func (s *lineSource) listDefaultLabels(context dumpContext) []row.Label {
+	options := *s.options
+	options.Bucket = row.FormatBucket(cmp.Or(options.Bucket, context.database), context.retentionPolicy)
+	return options.listDefaultLabels("")
+}
+
+func (s *lineSource) visitTasks(yield func(task) bool) error {
+	var context dumpContext
+	newParser := func(part chunk) (_ chunkParser, err error) {
+		initial := context
+		if bytes.Contains(part.text, contextPrefix) {
+			visitLines(part, func(line int64, text []byte) bool {
+				previous := context.database
+				if text[0] == '#' && context.applyComment(text) && s.options.Bucket != "" && previous != "" && previous != context.database {
+					err = fmt.Errorf("line %d starts the database %.64q after %.64q, and --bucket would merge them; omit it", line, context.database, previous)
+				}
+				return err == nil
+			})
+		}
+		return func(part chunk, sink *rowSink) error { return s.parseChunk(part, initial, sink) }, err
+	}
+	return s.input.visitChunkTasks(s.options.Encoding, splitAtRecord(measureLine), newParser, yield)
+}
+
+func (s *lineSource) parseChunk(part chunk, context dumpContext, sink *rowSink) (fatal error) {
+	parser := lineParser{lineSource: s, sink: sink, defaults: s.listDefaultLabels(context)}
 	visitLines(part, func(line int64, text []byte) bool {
 		if text[0] == '#' {
-			if match := databasePattern.FindSubmatch(text); match != nil && string(match[1]) != s.database {
-				fatal = fmt.Errorf("line %d starts the database %.64q after %.64q; export and import each with its own --bucket", line, match[1], s.database)
+			if context.applyComment(text) {
+				parser.defaults = s.listDefaultLabels(context)
 			}
 		} else if err := parser.parseLine(line, text); err == nil {
 			fatal = sink.flushIfFull()
@@ -178,6 +212,7 @@ func (s *lineSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 type lineParser struct {
 	*lineSource
 	sink     *rowSink
+	defaults []row.Label
 	unsorted []byte   // The labels of the current line, encoded as in a key.
 	labels   [][]byte // One slice of unsorted per label.
 	key      []byte

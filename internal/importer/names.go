@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // The vocabularies of column names, in lower case.
@@ -14,9 +16,14 @@ var (
 	startWords     = strings.Fields("start begin from")
 	sourceWords    = strings.Fields("turbine wtg wec farm park site plant device sensor station asset host location machine logger mast inverter gateway")
 	identityWords  = strings.Fields("id name number no nr serial")
-	stateWords     = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message description alarm error fault category unit units")
-	fieldNames     = strings.Fields("field fieldname signal signalname metric metricname variable parameter channel tag tagname measurand quantity sensor sensorname name measurement")
-	valueNames     = strings.Fields("value val reading wert valeur valor")
+	stateWords     = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
+	// detailWords name a field of an event, but may name the sensor in a long table.
+	detailWords = strings.Fields("description category code")
+	unitWords   = strings.Fields("unit units")
+	// periodNames name partitions by time, besides those that isTimeName accepts.
+	periodNames = strings.Fields("year quarter month week dt ds yearmonth")
+	fieldNames  = strings.Fields("field fieldname signal signalname metric metricname variable parameter channel tag tagname measurand quantity sensor sensorname name measurement")
+	valueNames  = strings.Fields("value val reading wert valeur valor")
 )
 
 var wordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
@@ -52,4 +59,20 @@ func isSourceName(name string) bool {
 	}
 	// "sensor1" and "power_turbine" name values.
 	return slices.Contains(sourceWords, strings.TrimPrefix(joined, "wind")) && !strings.ContainsAny(name, "0123456789")
+}
+
+// isIdentifierName reports whether name is like "id", "Serial no" or "channel".
+func isIdentifierName(name string) bool {
+	words := splitWords(name)
+	return len(words) > 0 && slices.Contains(identityWords, words[len(words)-1]) ||
+		slices.Contains(fieldNames, joinWords(name)) && !strings.ContainsAny(name, "0123456789")
+}
+
+func isValueName(name string) bool {
+	return slices.Contains(valueNames, strings.ToLower(strings.TrimLeft(name, "_")))
+}
+
+// simplifyName removes the differences that do not matter when a flag names a column.
+func simplifyName(name string) string {
+	return strings.NewReplacer(" ", "", "_", "").Replace(strings.ToLower(norm.NFC.String(name)))
 }

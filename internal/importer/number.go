@@ -15,6 +15,7 @@ import (
 
 var (
 	errNumberSyntax     = errors.New("expected a number; see --decimal, --missing and --strings")
+	errCode             = errors.New("it may be a code or a number; list the column in --strings or in --numbers")
 	errAmbiguousDecimal = errors.New("the decimal separator is ambiguous; give --decimal point or comma")
 )
 
@@ -104,6 +105,9 @@ func parsePlainNumber(text []byte, decimal byte) (value row.Value, ok bool) {
 		return value, false
 	}
 	if math.Abs(number) > row.MaxMantissa {
+		if integer, fraction, _ := bytes.Cut(text, []byte{'.'}); len(bytes.TrimLeft(fraction, "0")) == 0 {
+			text = integer
+		}
 		if integer, err := strconv.ParseInt(string(text), 10, 64); err == nil {
 			return row.IntValue(integer), true
 		}
@@ -119,6 +123,28 @@ func isNumberLike(text []byte) bool {
 	return bytes.ContainsFunc(text, unicode.IsDigit) && text[0]|0x20 != 'e' && !bytes.ContainsFunc(text, func(character rune) bool {
 		return !unicode.IsDigit(character) && !unicode.IsSpace(character) && !strings.ContainsRune("+-−.,'’()eE．－", character)
 	})
+}
+
+const digitCharacters = "0123456789"
+
+func isDigits(text []byte) bool {
+	return len(text) > 0 && len(bytes.TrimLeft(text, digitCharacters)) == 0
+}
+
+func hasLeadingZero(text []byte) bool { return len(text) > 1 && text[0] == '0' && isDigits(text) }
+
+// isCode reports whether text is like 0010 or 1E05, whose spelling a number would lose.
+func isCode(text []byte) bool {
+	exponent := bytes.TrimLeft(text, digitCharacters)
+	return hasLeadingZero(text) || len(exponent) > 1 && len(exponent) < len(text) && exponent[0]|0x20 == 'e' && isDigits(exponent[1:])
+}
+
+// isRoundedInteger reports whether value, parsed from text, is a float that has lost digits of an integer.
+func isRoundedInteger(text []byte, value row.Value) bool {
+	const minDigitCount = 19
+	return len(text) >= minDigitCount && value.Type() == row.TypeFloat && isDigits(bytes.TrimPrefix(text, []byte{'-'})) &&
+		strconv.FormatFloat(value.Float64(), 'f', -1, 64) != string(text) && strconv.FormatFloat(value.Float64(), 'f', 0, 64) != string(text) &&
+		math.Abs(value.Float64()) > row.MaxMantissa
 }
 
 func parseBoolean(text []byte) (truth, ok bool) {
@@ -170,9 +196,9 @@ func (e *decimalEvidence) selectFormat(option string, prefersPoint bool) (number
 	return numberFormat{decimal: '.', isUnsettled: !prefersPoint}, nil
 }
 
-// parseExportValue inverts the CSV of package format, for a value of the named type.
+// parseExportValue parses a value of the named type, as the CSV of package format spells it.
 func parseExportValue(text, typeName []byte) (row.Value, error) {
-	switch text = unguardText(text); string(typeName) {
+	switch string(typeName) {
 	case "float":
 		if kind, bits, ok := parseShortDecimal(text, '.'); ok {
 			return row.Value{Kind: kind, Bits: bits}, nil

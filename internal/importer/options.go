@@ -30,13 +30,14 @@ type Options struct {
 	Precision     string   `group:"Time" enum:"auto,s,ms,us,ns,spreadsheet" default:"auto" help:"Unit of numeric timestamps: one of ${enum}."`
 	TimeLayout    string   `group:"Time" placeholder:"LAYOUT" help:"Go time layout for other spellings, such as 2006010215."`
 
-	Bucket      string            `group:"Series" help:"Bucket of the rows that name none."`
-	Measurement string            `group:"Series" help:"Measurement of the table rows that name none (default: the file name without its extension)."`
+	Bucket      string            `group:"Series" help:"Bucket of the rows that name none. It replaces the database of an InfluxDB dump."`
+	Measurement string            `group:"Series" help:"Measurement of the table rows that name none (default: the file name without its extension, unless the series exist under another measurement)."`
 	Tags        []string          `group:"Series" placeholder:"COLUMN" help:"Columns that identify a source (default: detected). --tags '' selects none."`
 	AddTags     map[string]string `group:"Series" name:"add-tag" placeholder:"NAME=VALUE" help:"Tag for every row that lacks it."`
 	FieldColumn string            `group:"Series" placeholder:"COLUMN" help:"In a long table, the column of the field name (default: detected)."`
 	ValueColumn string            `group:"Series" placeholder:"COLUMN" help:"In a long table, the column of the value (default: detected)."`
 	Strings     []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as strings. In a long table's value column, numbers stay numbers."`
+	Numbers     []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as numbers although they look like codes, such as 0010."`
 	Ignore      []string          `group:"Series" placeholder:"COLUMN" help:"Columns to skip."`
 	Rename      map[string]string `group:"Series" placeholder:"COLUMN=NAME" help:"Name of a column's tag or field."`
 }
@@ -72,6 +73,10 @@ func (o *Options) normalize() error {
 			return fmt.Errorf("--time-zone: %w", err)
 		}
 	}
+	return o.validateAddedTags()
+}
+
+func (o *Options) validateAddedTags() error {
 	for name, value := range o.AddTags {
 		if name == row.MeasurementLabel || name == row.BucketLabel {
 			return fmt.Errorf("--add-tag %s is reserved; use --measurement or --bucket", name)

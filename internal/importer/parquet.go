@@ -1,36 +1,41 @@
 package importer
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
 	parquetformat "github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
 
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-const parquetMagic = "PAR1"
+const (
+	parquetMagic = "PAR1"
+	// maxDecimalScale is the number of digits in Arrow's widest decimal.
+	maxDecimalScale = 76
+)
 
 // columnType is the declared type of a Parquet column.
 type columnType struct {
-	convert               func(parquet.Value) row.Value
+	convert               func(parquet.Value) row.Value // Nil for a column that is not read.
 	isText, isUnsupported bool
-	timeUnit              time.Duration // Non-zero for timestamps.
-	isLocal               bool
+	// convertExactly is set if convert may round. It serves the columns that are not stored as numbers.
+	convertExactly       func(parquet.Value) row.Value
+	isTimestamp, isLocal bool // Timestamps of every unit are converted to nanoseconds.
 }
 
-func describeColumn(leaf parquet.LeafColumn) columnType {
+func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElement) columnType {
 	nodeType := leaf.Node.Type()
-	var logical any
+	var logical any = element.LogicalType.Value // The library's types omit FLOAT16.
 	if annotation := nodeType.LogicalType(); annotation != nil {
 		logical = annotation.Value
 	}
@@ -45,7 +50,17 @@ func describeColumn(leaf parquet.LeafColumn) columnType {
 	}
 	switch annotation := logical.(type) {
 	case *parquetformat.TimestampType:
-		return columnType{convert: toInteger, timeUnit: annotation.Unit.Value.Duration(), isLocal: !annotation.IsAdjustedToUTC}
+		unit := int64(annotation.Unit.Value.Duration())
+		return columnType{isTimestamp: true, isLocal: !annotation.IsAdjustedToUTC, convert: func(value parquet.Value) row.Value {
+			unitsPerSecond := int64(time.Second) / unit
+			return convertTimestamp(time.Unix(value.Int64()/unitsPerSecond, value.Int64()%unitsPerSecond*unit))
+		}}
+	case *parquetformat.NullType:
+		return columnType{}
+	case *parquetformat.Float16Type:
+		return columnType{convert: func(value parquet.Value) row.Value {
+			return row.FloatValue(float64(float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32()))
+		}}
 	case *parquetformat.DateType:
 		return columnType{isText: true, convert: func(value parquet.Value) row.Value {
 			return row.StringValue(time.Unix(86400*int64(value.Int32()), 0).UTC().AppendFormat(nil, time.DateOnly))
@@ -56,9 +71,13 @@ func describeColumn(leaf parquet.LeafColumn) columnType {
 			return row.StringValue(time.Time{}.Add(clock).AppendFormat(nil, "15:04:05.999999999"))
 		}}
 	case *parquetformat.DecimalType:
-		return columnType{convert: func(value parquet.Value) row.Value {
-			return convertDecimal(value, toInteger, annotation.Scale)
-		}}
+		if annotation.Scale < 0 || annotation.Scale > maxDecimalScale {
+			return columnType{isUnsupported: true}
+		}
+		toText := func(value parquet.Value) row.Value {
+			return row.StringValue(formatDecimal(value, toInteger, annotation.Scale))
+		}
+		return columnType{convertExactly: toText, convert: func(value parquet.Value) row.Value { return convertDecimal(toText(value).Text) }}
 	case *parquetformat.UUIDType:
 		return columnType{isText: true, convert: func(value parquet.Value) row.Value {
 			return row.StringValue([]byte(uuid.UUID(value.ByteArray()).String()))
@@ -79,13 +98,10 @@ func describeColumn(leaf parquet.LeafColumn) columnType {
 	case parquet.Int32, parquet.Int64:
 		return columnType{convert: toInteger}
 	case parquet.Int96: // Spark's and Hive's timestamp: nanoseconds of the day, and a Julian day. It states no zone.
-		return columnType{timeUnit: time.Nanosecond, isLocal: true, convert: func(value parquet.Value) row.Value {
-			const unixEpochJulianDay, maxDays = 2440588, 106750
+		return columnType{isTimestamp: true, isLocal: true, convert: func(value parquet.Value) row.Value {
+			const unixEpochJulianDay = 2440588
 			parts := value.Int96()
-			if days := int64(parts[2]) - unixEpochJulianDay; -maxDays <= days && days <= maxDays {
-				return row.IntValue(days*int64(24*time.Hour) + int64(parts[1])<<32 + int64(parts[0]))
-			}
-			return missingValue
+			return convertTimestamp(time.Unix(86400*(int64(parts[2])-unixEpochJulianDay), int64(parts[1])<<32+int64(parts[0])))
 		}}
 	case parquet.Float:
 		return columnType{convert: func(value parquet.Value) row.Value { return row.FloatValue(float64(value.Float())) }}
@@ -97,8 +113,25 @@ func describeColumn(leaf parquet.LeafColumn) columnType {
 	return columnType{isUnsupported: true}
 }
 
-// convertDecimal returns the float nearest to a DECIMAL.
-func convertDecimal(value parquet.Value, toInteger func(parquet.Value) row.Value, scale int32) row.Value {
+// convertTimestamp returns Unix nanoseconds, or the text of a time that they cannot express.
+func convertTimestamp(moment time.Time) row.Value {
+	if moment.Before(minTime) || moment.After(maxTime) {
+		return row.StringValue(moment.UTC().AppendFormat(nil, time.RFC3339Nano))
+	}
+	return row.IntValue(moment.UnixNano())
+}
+
+// convertDecimal returns the nearest float, unless that would round an integer.
+func convertDecimal(text []byte) row.Value {
+	value, ok := parsePlainNumber(text, '.')
+	if !ok || isRoundedInteger(text, value) {
+		return row.StringValue(text)
+	}
+	return value
+}
+
+// formatDecimal returns the digits of a DECIMAL, without trailing zeros in its fraction.
+func formatDecimal(value parquet.Value, toInteger func(parquet.Value) row.Value, scale int32) []byte {
 	unscaled := new(big.Int)
 	if kind := value.Kind(); kind == parquet.Int32 || kind == parquet.Int64 {
 		unscaled.SetInt64(int64(toInteger(value).Bits))
@@ -107,8 +140,16 @@ func convertDecimal(value parquet.Value, toInteger func(parquet.Value) row.Value
 			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
 		}
 	}
-	number, _ := strconv.ParseFloat(fmt.Sprintf("%de%d", unscaled, -scale), 64) // Out of range gives infinity.
-	return row.FloatValue(number)
+	text := new(big.Int).Abs(unscaled).String()
+	if scale > 0 {
+		text = strings.Repeat("0", max(0, int(scale)+1-len(text))) + text
+		point := len(text) - int(scale)
+		text = strings.TrimSuffix(text[:point]+"."+strings.TrimRight(text[point:], "0"), ".")
+	}
+	if unscaled.Sign() < 0 {
+		text = "-" + text
+	}
+	return []byte(text)
 }
 
 // parquetSource reads a Parquet file. Its "lines" are row numbers from 1.
@@ -133,31 +174,28 @@ func openParquet(in *input, options *Options) (_ *file, err error) {
 		return nil, err
 	}
 	start := sample{}
-	for _, path := range source.file.Schema().Columns() {
+	leafElements := slices.DeleteFunc(slices.Clone(source.file.Metadata().Schema[1:]), func(element parquetformat.SchemaElement) bool { return !element.Type.Valid })
+	for index, path := range source.file.Schema().Columns() {
 		leaf, _ := source.file.Schema().Lookup(path...)
-		start.names, source.types = append(start.names, strings.Join(path, ".")), append(source.types, describeColumn(leaf))
+		start.names, source.types = append(start.names, strings.Join(path, ".")), append(source.types, describeColumn(leaf, &leafElements[index]))
 	}
 	version, hasLayout := source.file.Lookup(format.ParquetLayoutKey)
 	if hasLayout && version != "1" {
 		return nil, fmt.Errorf("the export has layout version %.16q, expected 1", version)
 	}
 	start.types, start.isExport = source.types, slices.Contains(start.names, row.FieldLabel) && slices.Contains(start.names, "timestamp")
-	for _, group := range source.file.RowGroups() {
-		if len(start.rows) >= maxSampleRecords {
-			break
-		}
-		err := source.visitRecords(group, func(cells []row.Value) bool {
-			start.addRow(int64(len(start.rows)+1), source.formatCells(cells))
-			return len(start.rows) < maxSampleRecords
-		})
-		if err != nil {
-			return nil, err
-		}
+	start.visitRecords = source.visitRecords
+	err = source.visitRecords(func(line int64, cells []row.Value) bool {
+		start.addRow(line, source.formatCells(cells))
+		return len(start.rows) < maxSampleRecords
+	})
+	if err != nil {
+		return nil, err
 	}
 	if len(start.rows) == 0 {
 		return nil, errors.New("the file has no rows")
 	}
-	if source.table, err = planTable(&start, options, in.stem()); err != nil {
+	if source.table, err = planTable(in, &start, options); err != nil {
 		return nil, err
 	}
 	return &file{input: in, source: source, layout: append([]string{"format: Parquet; lines are row numbers"}, source.table.description...), table: source.table}, nil
@@ -165,8 +203,8 @@ func openParquet(in *input, options *Options) (_ *file, err error) {
 
 func (s *parquetSource) formatCells(cells []row.Value) (texts []string) {
 	for index, cell := range cells {
-		if unit := s.types[index].timeUnit; unit != 0 && cell.Kind == row.KindInt {
-			texts = append(texts, time.Unix(0, int64(cell.Bits)*int64(unit)).UTC().Format(time.RFC3339Nano))
+		if s.types[index].isTimestamp && cell.Kind == row.KindInt {
+			texts = append(texts, time.Unix(0, int64(cell.Bits)).UTC().Format(time.RFC3339Nano))
 		} else {
 			texts = append(texts, string(formatValue(&cell)))
 		}
@@ -174,43 +212,77 @@ func (s *parquetSource) formatCells(cells []row.Value) (texts []string) {
 	return texts
 }
 
-// visitRecords calls visit for each row of group, until it returns false.
-func (s *parquetSource) visitRecords(group parquet.RowGroup, visit func(cells []row.Value) bool) (err error) {
-	defer recoverParquetPanic(&err)
-	reader := group.Rows()
-	defer reader.Close()
-	records, cells := make([]parquet.Row, max(1, 4096/max(1, len(s.types)))), make([]row.Value, len(s.types))
-	for {
-		count, err := reader.ReadRows(records)
-		for _, current := range records[:count] {
-			for _, value := range current {
-				if index := value.Column(); value.IsNull() || s.types[index].isUnsupported {
-					cells[index] = missingValue
-				} else {
-					cells[index] = s.types[index].convert(value)
-				}
-			}
-			if !visit(cells) {
-				return nil
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+// visitRecords calls visit for each row of the file, until it returns false.
+func (s *parquetSource) visitRecords(visit func(line int64, cells []row.Value) bool) error {
+	line := int64(0)
+	shouldContinue := true
+	for groupIndex := range s.file.RowGroups() {
+		err := s.visitGroup(groupIndex, func(cells []row.Value) bool {
+			line++
+			shouldContinue = visit(line, cells)
+			return shouldContinue
+		})
+		if err != nil || !shouldContinue {
 			return err
 		}
 	}
+	return nil
+}
+
+// convertValue converts a value exactly unless the table is planned and stores it as a number.
+func (s *parquetSource) convertValue(index int, value parquet.Value) row.Value {
+	declared := &s.types[index]
+	switch {
+	case value.IsNull():
+		return missingValue
+	case declared.convertExactly != nil && (s.table == nil || s.table.columns[index].role != roleTyped):
+		return declared.convertExactly(value)
+	}
+	return declared.convert(value)
+}
+
+// visitGroup calls visit for each row of a row group, until it returns false.
+func (s *parquetSource) visitGroup(groupIndex int, visit func(cells []row.Value) bool) (err error) {
+	defer recoverParquetPanic(&err)
+	group := s.file.RowGroups()[groupIndex]
+	readers := make([]*columnReader, len(s.types))
+	for index, chunk := range group.ColumnChunks() {
+		if s.types[index].convert != nil {
+			readers[index] = newColumnReader(s.file, chunk, &s.file.Metadata().RowGroups[groupIndex].Columns[index].MetaData)
+			defer readers[index].close()
+		}
+	}
+	if !slices.ContainsFunc(readers, func(reader *columnReader) bool { return reader != nil }) {
+		return errors.New("no column has a supported type")
+	}
+	cells := slices.Repeat([]row.Value{missingValue}, len(s.types))
+	for range group.NumRows() {
+		for index, reader := range readers {
+			if reader == nil {
+				continue
+			}
+			value, err := reader.readValue()
+			if err != nil {
+				return fmt.Errorf("reading column %d of row group %d: %w", index+1, groupIndex+1, err)
+			}
+			cells[index] = s.convertValue(index, value)
+		}
+		if !visit(cells) {
+			break
+		}
+	}
+	return nil
 }
 
 func (s *parquetSource) visitTasks(yield func(task) bool) error {
 	var rowCount int64
-	for _, group := range s.file.RowGroups() {
+	for groupIndex, group := range s.file.RowGroups() {
 		line := rowCount
 		rowCount += group.NumRows()
 		offset := int64(float64(s.input.sizeBytes) * float64(rowCount) / float64(max(1, s.file.NumRows())))
 		if !yield(task{endOffset: offset, run: func(sink *rowSink) (fatal error) {
 			converter := s.table.newConverter(sink)
-			err := s.visitRecords(group, func(cells []row.Value) bool {
+			err := s.visitGroup(groupIndex, func(cells []row.Value) bool {
 				line++
 				fatal = converter.convertRecord(line, cells)
 				return fatal == nil

@@ -11,8 +11,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -29,17 +27,19 @@ type table struct {
 	missing         []string
 	isExport        bool
 	isTyped         bool
+	isAnnotated     bool
 	hasEmptyColumns bool
 	description     []string
+	// assumedMeasurement is the file's name, if nothing states the measurement.
+	assumedMeasurement string
 	// history is mutable. With --ambiguous-time sequence, tasks run one at a time.
 	history repeatedHours
 }
 
 type labelPlan struct {
-	name          string
-	column        int // -1 for a constant.
-	defaultValue  []byte
-	trimmedSuffix []byte
+	name         string
+	column       int // -1 for a constant.
+	defaultValue []byte
 }
 
 // missingSpellings is in lower case. The value tells whether it also applies to a column of strings.
@@ -84,11 +84,12 @@ func trimCell(text []byte) []byte {
 // converter holds the buffers of one task.
 type converter struct {
 	*table
-	sink          *rowSink
-	key, validKey []byte
-	name          []byte
-	timeText      []byte // The text of lastTime.
-	lastTime      instant
+	sink              *rowSink
+	key, validKey     []byte
+	name              []byte
+	timeText          []byte // The text of lastTime.
+	lastTime          instant
+	quotedCodeColumns []int // Of the current record.
 }
 
 func (t *table) newConverter(sink *rowSink) *converter { return &converter{table: t, sink: sink} }
@@ -132,7 +133,9 @@ func (c *converter) classifyInvalidRecord(line int64, cells []row.Value) (isSkip
 		return false, fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
 	}
 	isComment := bytes.HasPrefix(cells[0].Text, []byte("#")) && (c.timeColumn == 0 || len(cells) < len(c.columns))
-	return isComment && !c.isMissing(cells[0].Text), nil
+	// A spreadsheet shows ##### for a time that is too wide for its column.
+	isOverflow := len(cells) == len(c.columns) && len(bytes.TrimLeft(cells[0].Text, "#")) == 0
+	return isComment && !isOverflow && !c.isMissing(cells[0].Text), nil
 }
 
 func (c *converter) appendRow(line int64, cells []row.Value) error {
@@ -167,7 +170,7 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 		if current.role < roleNumber {
 			continue
 		}
-		if current.plainName != nil {
+		if current.plainName != nil && len(c.quotedCodeColumns) == 0 {
 			if kind, bits, ok := parseShortDecimal(cells[index].Text, c.numbers.decimal); ok && (kind != 3 || !c.numbers.isUnsettled) {
 				c.sink.addNumber(current.plainName, kind, bits)
 				continue
@@ -253,15 +256,15 @@ func formatValue(cell *row.Value) []byte {
 	return []byte(strings.TrimRight(cell.String(), "iu"))
 }
 
-// readLabel returns a tag value or a field name. One name must not become two through its Unicode spelling.
+// readLabel returns a tag value or a field name. Its Unicode spelling stays, as in every other write.
 func (c *converter) readLabel(cell *row.Value) []byte {
 	switch text := formatValue(cell); {
-	case c.isExport && c.isTyped:
+	case c.isExport && c.isTyped, c.isAnnotated:
 		return text
 	case c.isExport:
 		return unguardText(text)
 	default:
-		return norm.NFC.Bytes(trimCell(text))
+		return trimCell(text)
 	}
 }
 
@@ -272,7 +275,7 @@ func (c *converter) buildKey(cells []row.Value) error {
 		value := label.defaultValue
 		if label.column >= 0 {
 			if text := c.readLabel(&cells[label.column]); len(text) > 0 {
-				value = bytes.TrimSuffix(text, label.trimmedSuffix)
+				value = text
 			}
 		}
 		if len(value) > 0 && (label.name != row.BucketLabel || string(value) != row.DefaultBucket) {
@@ -307,9 +310,11 @@ func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Valu
 		}
 		return *cell, nil
 	case use == roleExportValue && c.typeColumn >= 0:
-		return parseExportValue(cell.Text, cells[c.typeColumn].Text)
+		return parseExportValue(unguardText(cell.Text), cells[c.typeColumn].Text)
+	case use == roleDeclared && len(cell.Text) > 0:
+		return parseExportValue(cell.Text, c.columns[index].typeName)
 	case use == roleExportValue && len(cell.Text) > 0:
-		return parseExportValue(cell.Text, []byte("float"))
+		return parseExportValue(unguardText(cell.Text), []byte("float"))
 	}
 	text := trimCell(formatValue(cell))
 	if len(text) == 0 || len(c.missing) > 0 && c.isDeclaredMissing(text) {
@@ -318,9 +323,16 @@ func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Valu
 	numberErr := errors.ErrUnsupported
 	if use != roleString && use != roleBoolean {
 		value, err := c.numbers.parse(text)
-		if numberErr = err; err == nil {
+		isIdentifier := !c.columns[index].acceptsCodes && slices.Contains(c.quotedCodeColumns, index) || isRoundedInteger(text, value) && !c.columns[index].isDeclaredNumber
+		switch {
+		case isIdentifier && use == roleNumber:
+			return missingValue, errCode
+		case isIdentifier:
+			return row.StringValue(text), nil
+		case err == nil:
 			return value, nil
 		}
+		numberErr = err
 	}
 	if appliesToStrings, found := lookUpMissing(text); found && (appliesToStrings || use != roleString) {
 		return missingValue, nil

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 func (p *planner) selectTimeColumn() error {
@@ -92,8 +95,8 @@ func (p *planner) planTimes() (err error) {
 		declared = p.sample.types[p.timeColumn]
 	}
 	switch {
-	case declared.timeUnit != 0:
-		times.unit, times.isLocal = declared.timeUnit, declared.isLocal
+	case declared.isTimestamp:
+		times.unit, times.isLocal = time.Nanosecond, declared.isLocal
 	case p.isExport || current.dateCount < current.numberCount && times.layout == "":
 		unitName, err := selectUnit(p.listCells(p.timeColumn), p.options.Precision, p.isExport)
 		if err != nil {
@@ -125,7 +128,7 @@ func (p *planner) planTimes() (err error) {
 
 // checkSampleTimes fails if the zone is missing, or if no time is valid.
 func (p *planner) checkSampleTimes() (firstErr error) {
-	if p.isTyped && p.sample.types[p.timeColumn].timeUnit != 0 {
+	if p.isTyped && p.sample.types[p.timeColumn].isTimestamp {
 		if p.times.isLocal && p.times.zone == nil {
 			return fmt.Errorf("column %q: %w", p.columns[p.timeColumn].header, errNoZone)
 		}
@@ -171,8 +174,8 @@ func (p *planner) findZone() (name, origin string) {
 			return match[1], "the column name"
 		}
 	}
-	for _, line := range p.sample.preamble {
-		if match := preambleZonePattern.FindStringSubmatch(line); match != nil {
+	for _, above := range p.sample.preamble {
+		if match := preambleZonePattern.FindStringSubmatch(strings.Join(above.cells, " ")); match != nil {
 			if _, err := loadZone(match[1]); err == nil {
 				return match[1], "the lines above the header"
 			}
@@ -208,8 +211,11 @@ func (p *planner) selectDateOrder() (string, error) {
 	for index, cell := range p.listCells(p.timeColumn) {
 		inspect(p.sample.lines[index], []byte(cell))
 	}
-	if len(examples) == 1 && examples[""] != "" && p.sample.visitColumn != nil {
-		if err := p.sample.visitColumn(p.timeColumn, inspect); err != nil {
+	if len(examples) == 1 && examples[""] != "" {
+		err := p.sample.visitRecords(func(line int64, cells []row.Value) bool {
+			return p.timeColumn >= len(cells) || inspect(line, cells[p.timeColumn].Text)
+		})
+		if err != nil {
 			return "", err
 		}
 	}

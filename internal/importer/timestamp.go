@@ -67,11 +67,7 @@ func (f *timeFormat) parseText(text []byte) (instant, error) {
 		return f.parseNumber(text)
 	}
 	if f.layout != "" {
-		parsed, err := time.ParseInLocation(f.layout, string(text), time.UTC)
-		if err != nil {
-			return instant{}, fmt.Errorf("expected the layout %q", f.layout)
-		}
-		return f.resolveTime(parsed, !strings.Contains(f.layout, "Z07") && !strings.Contains(f.layout, "-07"))
+		return f.parseLayout(text)
 	}
 	parsed, ok := parseCivilTime(text)
 	if !ok {
@@ -98,6 +94,34 @@ func (f *timeFormat) parseText(text []byte) (instant, error) {
 		return instant{}, errInvalidDate
 	}
 	return f.resolveTime(date.Add(parsed.clock-parsed.offset), !parsed.hasOffset)
+}
+
+// parseLayout parses text with --time-layout. A zone in the text overrides --time-zone.
+func (f *timeFormat) parseLayout(text []byte) (instant, error) {
+	parsed, err := time.ParseInLocation(f.layout, string(text), time.UTC)
+	switch {
+	case err != nil:
+		return instant{}, fmt.Errorf("expected the layout %q", f.layout)
+	case strings.Contains(f.layout, "Z07"), strings.Contains(f.layout, "-07"):
+		return f.resolveTime(parsed, false)
+	case !strings.Contains(f.layout, "MST"):
+		isUTC := strings.HasSuffix(f.layout, "Z") || strings.Contains(f.layout, "UTC") || strings.Contains(f.layout, "GMT")
+		return f.resolveTime(parsed, !isUTC)
+	}
+	// Package time keeps the abbreviation, but does not apply its offset.
+	abbreviation, _ := parsed.Zone()
+	scanner := timeScanner{[]byte(abbreviation)}
+	if offset, ok := scanner.readOffset(); ok && len(scanner.rest) == 0 {
+		return f.resolveTime(parsed.UTC().Add(-offset), false)
+	}
+	if f.zone == nil {
+		return instant{}, errNoZone
+	}
+	parsed, err = time.ParseInLocation(f.layout, string(text), f.zone)
+	if err != nil || parsed.Location() != f.zone {
+		return instant{}, fmt.Errorf("the zone %s has no abbreviation %s; give a --time-zone that has, such as Europe/Paris for CET", f.zone, abbreviation)
+	}
+	return f.resolveTime(parsed, false)
 }
 
 // parseNumber parses a numeric timestamp exactly.

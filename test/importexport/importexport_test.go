@@ -295,3 +295,43 @@ func TestRowsThatTheClusterRefusesAreReported(t *testing.T) {
 	f.requireFailure("1 rows were rejected; the first is m.lp:3: ", "import", "m.lp")
 	f.requireCount(`{turbine="t"}`, 3)
 }
+
+func TestCorrectedFileDoesNotDoubleTheReadings(t *testing.T) {
+	f := startFixture(t)
+	const rows = "time,Turbine name,energy (kWh)\n2024-10-01T00:00Z,t.1,5\n"
+	f.writeFile("oct.csv", rows)
+	f.writeFile("oct_corrected.csv", rows)
+	f.writeFile("other_turbine.csv", strings.ReplaceAll(rows, "t.1", "t21"))
+	f.runCommand("import", "oct.csv")
+	f.requireFailure(`give --measurement "oct"`, "import", "oct_corrected.csv")
+	f.runCommand("import", "--measurement", "oct", "oct_corrected.csv")
+	f.runCommand("import", "oct.csv")
+	f.requireCount(`{"energy (kWh)"}`, 1)
+	f.runCommand("import", "other_turbine.csv")
+	f.runCommand("import", "--bucket", "trial", "oct_corrected.csv")
+	f.requireCount(`{"energy (kWh)"}`, 3)
+}
+
+func TestImportAndWriteGiveTheSameSeries(t *testing.T) {
+	f := startFixture(t)
+	const lines = "m,turbine=o\u0308 \u2126=1,s=\"C:\\new\\table\\\\\",text=\"a\r\nb\rc\t\\\"\" 1700000000000000000\n"
+	response, err := http.Post(f.cluster.Nodes[0].URL+"/write?db=d&rp=raw", "text/plain", strings.NewReader(lines))
+	if err != nil || response.StatusCode != http.StatusNoContent {
+		t.Fatalf("writing: %v, %v", response, err)
+	}
+	response.Body.Close()
+	const all = `{__name__!=""}`
+	expected := f.runCommand("export", all)
+	if !strings.Contains(expected, `C:\new\table\,`) || !strings.Contains(expected, "a\r\nb\rc\t") {
+		t.Fatalf("the strings are stored as\n%q", expected)
+	}
+	f.runCommand("export", all, "-o", "export.lp")
+	f.writeFile("dump.lp", "# CONTEXT-DATABASE:d\n# CONTEXT-RETENTION-POLICY:raw\n"+lines)
+	f.writeFile("m.csv", "time,_bucket,turbine,\u2126\n1700000000,d/raw,o\u0308,1\n")
+	for _, name := range []string{"export.lp", "dump.lp", "m.csv"} {
+		f.runCommand("import", name)
+		if actual := f.runCommand("export", all); actual != expected {
+			t.Errorf("after importing %s: actual\n%q\nexpected\n%q", name, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// partitionPattern matches a directory of a Hive-partitioned data set, as DuckDB, Spark and pyarrow write it.
+var partitionPattern = regexp.MustCompile(`^([^=]+)=(.*)$`)
+
+// applyPartitions returns the options for a table whose directories, such as turbine=a, stand for
+// columns that the file omits. --tags, --ignore and --rename apply to those as to other columns.
+func applyPartitions(in *input, columnNames []string, options Options) (*Options, error) {
+	if in.isPipe || in.path == "-" {
+		return &options, nil
+	}
+	path, err := filepath.Abs(in.path)
+	if err != nil {
+		return nil, err
+	}
+	original := options
+	options.AddTags = map[string]string{}
+	options.Rename = maps.Clone(options.Rename)
+	for directory := range strings.SplitSeq(filepath.ToSlash(filepath.Dir(path)), "/") {
+		match := partitionPattern.FindStringSubmatch(directory)
+		if match == nil {
+			continue
+		}
+		name := unescapePartition(match[1])
+		value := unescapePartition(match[2])
+		if slices.Contains(columnNames, name) {
+			continue
+		}
+		isNamed := func(candidate string) bool { return simplifyName(candidate) == simplifyName(name) }
+		options.Tags = slices.DeleteFunc(slices.Clone(options.Tags), isNamed)
+		options.Ignore = slices.DeleteFunc(slices.Clone(options.Ignore), isNamed)
+		delete(options.Rename, name)
+		switch {
+		case slices.ContainsFunc(original.Ignore, isNamed), value == "", value == "__HIVE_DEFAULT_PARTITION__":
+		case slices.ContainsFunc(original.Tags, isNamed), isSourceName(name):
+			options.AddTags[cmp.Or(original.Rename[name], name)] = value
+		case !isTimeName(name) && !slices.Contains(periodNames, joinWords(name)):
+			return nil, fmt.Errorf("the directory %q may name the source; list %q in --tags or in --ignore", directory, name)
+		}
+	}
+	for name, value := range original.AddTags {
+		options.AddTags[name] = cmp.Or(options.AddTags[name], value)
+	}
+	return &options, options.validateAddedTags()
+}
+
+func unescapePartition(text string) string {
+	unescaped, err := url.PathUnescape(text)
+	if err != nil {
+		return text // Not every writer escapes a percent sign.
+	}
+	return unescaped
+}

@@ -1,0 +1,189 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// selectTags decides which columns identify a source. A tag that is taken for a field merges sensors,
+// and a field that is taken for a tag splits one. So the evidence comes from the whole file, and
+// where there is none, the error asks for --tags.
+func (p *planner) selectTags() error {
+	if err := p.selectNamedTags(); err != nil {
+		return err
+	}
+	// leadingSeparators holds the columns that separate rows and precede one that separates more, as a farm precedes its turbine.
+	leadingSeparators := map[int]bool{}
+	for {
+		columns := p.listProfiledColumns()
+		hasFieldSuffixes := p.fieldColumn >= 0 && len(p.listColumns(roleUndecided, roleString)) > 0
+		if len(columns) == 0 && !hasFieldSuffixes {
+			return nil
+		}
+		profile, err := p.profileColumns(columns)
+		if err != nil {
+			return err
+		}
+		p.fieldNames = profile.fieldNames
+		separators := slices.DeleteFunc(slices.Clone(columns), func(c *columnProfile) bool { return !p.mayBecomeTag(c) || !profile.separatesRows(c) })
+		if len(separators) == 0 {
+			return p.settleColumns(profile, leadingSeparators)
+		}
+		best := slices.MaxFunc(separators, func(first, second *columnProfile) int { return len(first.pairs) - len(second.pairs) })
+		p.columns[best.index].role = roleTag
+		for _, other := range separators[:slices.Index(separators, best)] {
+			leadingSeparators[other.index] = true
+		}
+	}
+}
+
+// selectNamedTags makes tags of the columns with a name like "turbine_id".
+func (p *planner) selectNamedTags() error {
+	for _, index := range p.listColumns(roleUndecided) {
+		current := &p.columns[index]
+		isSource := p.options.Tags == nil && isSourceName(current.header) && !p.isOnlyValueColumn(index)
+		if isSource && current.pointZeroCount > 0 {
+			return fmt.Errorf("column %q has identifiers like 12.0, which name another source than 12; save them as integers, or keep them with %s",
+				current.header, p.formatTagsFlag(index))
+		}
+		isIdentifier := current.fractionCount == 0 && current.booleanCount+current.dateCount+current.clockCount == 0
+		if isSource && (isIdentifier || current.isText()) || current.header == row.MeasurementLabel || current.header == row.BucketLabel {
+			current.role = roleTag
+		}
+	}
+	return nil
+}
+
+func (p *planner) isOnlyValueColumn(index int) bool {
+	for other, current := range p.columns {
+		if other != index && (current.role == roleUndecided || current.role >= roleNumber) {
+			return false
+		}
+	}
+	return true
+}
+
+// listProfiledColumns returns an empty profile for each column whose role the sample does not settle.
+func (p *planner) listProfiledColumns() (columns []*columnProfile) {
+	for _, index := range p.listColumns(roleUndecided) {
+		current := &p.columns[index]
+		mayHideNumbers := current.isText() && !hasWord(current.header, stateWords)
+		switch {
+		case mayHideNumbers || p.mayNameSource(index):
+			columns = append(columns, newColumnProfile(index, true))
+		case p.options.Tags == nil && (current.isText() || current.isInteger()) && !p.isOnlyValueColumn(index):
+			columns = append(columns, newColumnProfile(index, false))
+		}
+	}
+	return columns
+}
+
+// mayNameSource reports whether the name and the sample of a column allow that it identifies a source.
+func (p *planner) mayNameSource(index int) bool {
+	current := &p.columns[index]
+	isLong := p.fieldColumn >= 0 || slices.ContainsFunc(p.sample.names, isValueName)
+	switch {
+	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), 2*current.presentCount < len(p.sample.rows):
+		return false
+	case isSourceName(current.header):
+		return true
+	case hasWord(current.header, stateWords), hasWord(current.header, detailWords) && !isLong:
+		return false
+	}
+	return current.isText() || current.isInteger() && (isLong || isIdentifierName(current.header))
+}
+
+// mayBecomeTag reports whether a column is a tag if it is constant or separates rows.
+func (p *planner) mayBecomeTag(c *columnProfile) bool {
+	current := &p.columns[c.index]
+	if !p.mayNameSource(c.index) || hasWord(current.header, detailWords) || hasWord(current.header, unitWords) {
+		return false
+	}
+	return !c.hasNumbers || !c.hasFractions && (isIdentifierName(current.header) || current.hasQuotedCodes)
+}
+
+// settleColumns handles the columns that remain once no further one separates rows.
+func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int]bool) error {
+	for _, c := range profile.columns {
+		p.columns[c.index].hasLaterNumbers = c.hasNumbers
+		if p.mayBecomeTag(c) && (c.variation == "" || leadingSeparators[c.index] && !c.variesWithinSeries) {
+			p.columns[c.index].role = roleTag
+		}
+	}
+	if p.options.Tags != nil {
+		return nil
+	}
+	for _, c := range profile.columns {
+		current := &p.columns[c.index]
+		if current.role == roleTag || p.isOnlyValueColumn(c.index) {
+			continue
+		}
+		// The values of corrections differ each time, and identifiers recur.
+		recurs := 2*len(c.pairedValues) <= len(c.pairs) || len(c.pairs) >= 4*len(profile.sampledKeys)
+		if profile.separatesRows(c) && recurs {
+			return fmt.Errorf("many rows share a timestamp and differ in column %q; if it names their source, give %s; if the later row should win, give %s",
+				current.header, p.formatTagsFlag(c.index), p.formatTagsFlag())
+		}
+		isMeasured := c.hasFractions && !isSourceName(current.header)
+		isSerialNumber := !c.hasRepeatedValue && (!current.isText() || current.hasQuotedCodes)
+		if p.mayNameSource(c.index) && c.variesWithinSeries && !isMeasured && !isSerialNumber {
+			return fmt.Errorf("column %q has %s; if it names the source, give %s; if it holds values, give %s",
+				current.header, c.variation, p.formatTagsFlag(c.index), p.formatTagsFlag())
+		}
+	}
+	return nil
+}
+
+// formatTagsFlag returns the flag that selects the present tags and the added columns.
+func (p *planner) formatTagsFlag(addedIndexes ...int) string {
+	var headers []string
+	for _, index := range append(p.listColumns(roleTag), addedIndexes...) {
+		headers = append(headers, strings.ReplaceAll(p.columns[index].header, ",", `\,`))
+	}
+	return "--tags " + strings.ReplaceAll(strconv.Quote(strings.Join(headers, ",")), `\\,`, `\,`)
+}
+
+// checkFieldSuffixes fails if a name such as power_quality would stand for two signals of a long table.
+func (p *planner) checkFieldSuffixes() error {
+	for _, current := range p.columns {
+		if current.role < roleNumber || current.name == "" {
+			continue
+		}
+		for name := range p.fieldNames {
+			if p.fieldNames[name+current.name] {
+				return fmt.Errorf("column %q gives the signal %.64q a field %.64q, which is also a signal; use --rename or --ignore", current.header, name, name+current.name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkColumnRoles fails if a column is a tag in one file and a field in another.
+func checkColumnRoles(files []*file) error {
+	type use struct {
+		path  string
+		isTag bool
+	}
+	firstUses := map[string]use{}
+	for _, current := range files {
+		if current.table == nil || current.table.isExport {
+			continue
+		}
+		for _, column := range current.table.columns {
+			if column.role != roleTag && column.role < roleNumber {
+				continue
+			}
+			first, found := firstUses[column.header]
+			if !found {
+				firstUses[column.header] = use{current.input.path, column.role == roleTag}
+			} else if first.isTag != (column.role == roleTag) {
+				return fmt.Errorf("column %q is a tag in only one of %s and %s; give --tags", column.header, first.path, current.input.path)
+			}
+		}
+	}
+	return nil
+}
