@@ -14,7 +14,7 @@ The cluster had three nodes of one core each and 24 shards; the importer had two
   otherwise an import into a rebuilt cluster would skip rows.
 - **Own CSV scanner.** `encoding/csv` turns CRLF inside quotes into LF, which breaks an exact round trip, and does not end lines at CR.
 - **The file name is the default measurement.** With a fixed default, two masts' files without a tag column would overwrite each other unreported.
-  Monthly files need `--measurement`, but forgetting it loses nothing. For the same reason a constant text column becomes a tag: the file may be sorted by it.
+  Monthly files need `--measurement` (see the last section). For the same reason a constant text column becomes a tag: the file may be sorted by it.
 - **Text columns are not all tags.** The Kelmarsh events would get a source per end time and duration.
 
 ## Counting duplicates
@@ -63,3 +63,27 @@ reading an identifier written `12.0` as `12`. The remaining differences are name
 
 A checkpoint belongs to one build, which was identified by the executable's size and modification time. On two cores the resume test failed once: a parallel `go build` touched the unchanged
 executable, so the interrupted import started anew, which would have overwritten later corrections. The identity is now a hash of the executable's content.
+
+## Guesses that changed data
+
+A review found nine files that were imported wrongly with exit status 0. Most had one cause: 2,000 rows decided the role of a column for the whole file. `Power` read `I/O Timeout` in all of them, was constant, and became a tag.
+
+| Option | Result |
+|---|---|
+| Always require `--tags` and `--measurement` | No guess at all, but every documented command breaks, including those for files that leave no doubt |
+| Check the guess during the upload | Free, but the rows before the first contradiction are already stored in the wrong series |
+| A first pass over the doubtful columns (chosen) | Nothing is written before the decision. `--tags` skips most of it |
+
+The pass keeps, per column, the distinct values seen under the first 2,000 rows' keys, so it finds a second source in a file that is sorted by source without storing every key.
+A column is a tag if it is constant, or multiplies those keys by 1.5. It is a harmless field if the series determines it, as a signal does its unit. Anything else that could name a source stops the import.
+
+- Wrong guess: taking the leftmost column that separates rows. A state column left of the turbine also separates some. The one that separates most now goes first.
+- Two guesses were removed, because the same name gave another series than `/write`: Unicode normalization, and `12.0` as `12`.
+- Annotated CSV states everything, so it bypasses detection.
+- The file name stays the default measurement, but a `latest` query for the file's first series finds them under another. The earlier claim that forgetting `--measurement` "loses nothing" was wrong: a corrected file doubled the energy.
+- parquet-go 0.32 fails on a Snappy page without bytes, which parquet-java writes for nulls. Reading column by column lets the importer count those nulls from the page header. Arrow's reader would have handled it, as a second large dependency.
+
+Still not detectable: an integer column with an arbitrary name, in a wide table whose sources never share a timestamp, looks like any measurement. And a second import of a file with the same name and no tags looks like a correction.
+Events that share a second, as a quarter of Kelmarsh's do, stay under the factor of 1.5, and are reported as overwritten.
+
+230 variants of four samples then gave no silent misreading: the differences were names and strings stored as spelled, and added columns.
