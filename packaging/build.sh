@@ -10,6 +10,7 @@ umask 022
 version=$(sed -nE '/^## [0-9]/{s/^## ([0-9.]+).*/\1/p;q}' CHANGELOG.md)
 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
 export SOURCE_DATE_EPOCH
+commit=$(git rev-parse HEAD 2>/dev/null || true)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 rm -rf dist
@@ -17,7 +18,7 @@ mkdir dist
 
 # build_binary ARCHITECTURE PATH
 build_binary() {
-	CGO_ENABLED=0 GOOS=linux GOARCH=$1 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version" -o "$2" ./cmd/sensorlog
+	CGO_ENABLED=0 GOOS=linux GOARCH=$1 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version -X main.releaseCommit=$commit" -o "$2" ./cmd/sensorlog
 }
 
 # copy_documentation DIRECTORY

@@ -7,18 +7,20 @@ import (
 	"runtime/debug"
 )
 
-// releaseVersion is set by packaging/build.sh. Other builds report the module's version.
-var releaseVersion string
+// releaseVersion and releaseCommit are set by packaging/build.sh. Other builds report what the go command recorded.
+var releaseVersion, releaseCommit string
 
 func formatVersion() string {
-	moduleVersion, commit := "unknown", ""
-	if info, found := debug.ReadBuildInfo(); found {
+	var moduleVersion, moduleCommit string
+	info, found := debug.ReadBuildInfo()
+	if found {
 		moduleVersion = info.Main.Version
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
-				commit = fmt.Sprintf("commit %.12s, ", setting.Value)
+				moduleCommit = setting.Value
 			}
 		}
 	}
-	return fmt.Sprintf("sensorlog %s (%s%s, %s/%s)", cmp.Or(releaseVersion, moduleVersion), commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("sensorlog %s (commit %.12s, %s, %s/%s)", cmp.Or(releaseVersion, moduleVersion, "unknown"),
+		cmp.Or(releaseCommit, moduleCommit, "unknown"), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
