@@ -31,7 +31,9 @@ func (h *Host) EmitOutputs(now time.Duration) (due time.Duration) {
 		h.router.Release()
 		h.Advance()
 	}
-	plan := h.scheduler.PlanOutputs(now, batching.Backlog{CanSync: h.CanSync(), UnsentBytes: h.unsentBytes, UnsyncedBytes: h.unsyncedBytes})
+	plan := h.scheduler.PlanOutputs(now, batching.Backlog{
+		CanSync: h.CanSync(), WriteCount: h.router.WriteCount(), UnsentBytes: h.unsentBytes, UnsyncedBytes: h.unsyncedBytes,
+	})
 	if plan.SendAppends {
 		h.collectMessages()
 	}

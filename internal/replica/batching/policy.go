@@ -14,6 +14,8 @@ const (
 	lateCredit    = 8
 	initialCredit = 4
 	maxCredit     = 48
+	// Arrivals may be evenly spaced, and then miss the last quarter of one or two periods.
+	minTrialPeriods = 3
 	// Without credit, holding is suspended. Each trial afterwards stalls such clients, so the suspension doubles.
 	minSuspensionPeriods = 20
 	maxSuspensionPeriods = 160
@@ -29,6 +31,8 @@ type holdPolicy struct {
 	isBusy                  bool
 
 	credit int
+	// heldPeriodCount counts the aligned releases since the start of the trial.
+	heldPeriodCount int
 	// lastRelease is the phase from which an arrival's lateness is measured.
 	lastRelease                time.Duration
 	suspension, suspendedUntil time.Duration
@@ -46,10 +50,16 @@ func (p *holdPolicy) updateLoad(now time.Duration) {
 	wasBusy := p.isBusy
 	p.isBusy = load >= minBusyLoad || wasBusy && load >= minSustainedLoad
 	if p.isBusy && !wasBusy {
-		p.credit, p.lastRelease = initialCredit, 0
+		p.startTrial()
 	}
 	p.sampleEnd = findNextMultiple(now, sampleLength)
 	p.syncCount, p.releaseCount = 0, 0
+}
+
+func (p *holdPolicy) startTrial() {
+	p.credit = initialCredit
+	p.heldPeriodCount = 0
+	p.lastRelease = 0
 }
 
 func (p *holdPolicy) recordSync(now time.Duration) {
@@ -73,13 +83,15 @@ func (p *holdPolicy) recordArrival(now time.Duration) bool {
 
 func (p *holdPolicy) recordAlignedRelease(now time.Duration) {
 	p.lastRelease = now
+	p.heldPeriodCount++
 	switch {
 	case p.credit >= maxCredit:
 		p.credit, p.suspension = maxCredit, 0
-	case p.credit <= 0:
+	case p.credit <= 0 && p.heldPeriodCount >= minTrialPeriods:
 		p.suspension = min(max(2*p.suspension, minSuspensionPeriods*p.period), maxSuspensionPeriods*p.period)
 		// The trials of all nodes coincide, and each starts with a whole period.
-		p.suspendedUntil = findNextMultiple(now+p.suspension/2, p.suspension)
-		p.credit, p.lastRelease = initialCredit, 0
+		// The additional period keeps them from meeting the same phase of a periodic load each time.
+		p.suspendedUntil = findNextMultiple(now+p.suspension/2, p.suspension+p.period)
+		p.startTrial()
 	}
 }

@@ -19,7 +19,8 @@ const (
 	maxBatchBytes = 1 << 20
 	// maxBarrierBytes opens a barrier early.
 	maxBarrierBytes = 4 * maxBatchBytes
-	// While writes are not held for the batch delay, they wait for shortDelay if minConcurrentWrites are in progress.
+	// Writes that are not held for the batch delay still form batches if minConcurrentWrites are in progress. A batch leaves
+	// shortDelay after the previous one has finished, when its clients have returned, and after maxDelay/4 at the latest.
 	minConcurrentWrites = 4
 	shortDelay          = time.Millisecond
 )
@@ -33,12 +34,14 @@ type Scheduler struct {
 	policy   holdPolicy
 
 	// releaseDue is zero while no write is held.
-	releaseDue time.Duration
-	heldBytes  int
+	releaseDue           time.Duration
+	heldCount, heldBytes int
 	// isBatched means that the held writes wait for others. isAligned means that they wait for a multiple of maxDelay.
 	isBatched, isAligned bool
 	// lastBoundary is the releaseDue of the last aligned batch, which a peer's batch may have released earlier.
 	lastBoundary time.Duration
+	// concurrentUntil is maxDelay after the last time that minConcurrentWrites were in progress.
+	concurrentUntil time.Duration
 
 	appends, sync barrier
 }
@@ -54,14 +57,18 @@ func NewScheduler(maxDelay time.Duration) Scheduler {
 // AddWrite records a new write that is held. concurrentCount is the number of this node's unfinished writes, with the new one.
 func (s *Scheduler) AddWrite(now time.Duration, sizeBytes, concurrentCount int) {
 	isHolding := s.policy.recordArrival(now)
+	s.heldCount++
 	s.heldBytes += sizeBytes
+	if concurrentCount >= minConcurrentWrites {
+		s.concurrentUntil = now + s.maxDelay
+	}
 	switch {
 	case s.releaseDue != 0:
 	case isHolding:
 		s.releaseDue = findNextMultiple(max(now, s.lastBoundary), s.maxDelay)
 		s.isBatched, s.isAligned = true, true
-	case concurrentCount >= minConcurrentWrites && s.maxDelay > 0:
-		s.releaseDue = now + min(shortDelay, s.maxDelay)
+	case now < s.concurrentUntil:
+		s.releaseDue = now + max(min(shortDelay, s.maxDelay), s.maxDelay/4)
 		s.isBatched, s.isAligned = true, false
 	default:
 		s.releaseDue = now
@@ -99,7 +106,7 @@ func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
 		s.policy.recordAlignedRelease(now)
 	}
 	s.policy.releaseCount++
-	s.releaseDue, s.heldBytes = 0, 0
+	s.releaseDue, s.heldCount, s.heldBytes = 0, 0, 0
 	return true, isBatched
 }
 
@@ -113,6 +120,8 @@ func (s *Scheduler) RecordEntries(from topology.NodeID) { s.sync.recordArrival(f
 type Backlog struct {
 	// CanSync means that there is something to write, and that no sync is in flight.
 	CanSync bool
+	// WriteCount is the number of this node's unfinished writes, held ones included.
+	WriteCount int
 	// UnsentBytes and UnsyncedBytes are the sizes of the commands that wait.
 	UnsentBytes, UnsyncedBytes int
 }
@@ -128,6 +137,9 @@ type Plan struct {
 
 // PlanOutputs follows every input of the node, after TakeRelease.
 func (s *Scheduler) PlanOutputs(now time.Duration, backlog Backlog) Plan {
+	if s.releaseDue != 0 && !s.isAligned && backlog.WriteCount <= s.heldCount {
+		s.releaseDue = min(s.releaseDue, now+shortDelay)
+	}
 	var plan Plan
 	wasArmed := s.appends.isArmed
 	plan.SendAppends = s.appends.pass(now, backlog.UnsentBytes, true)

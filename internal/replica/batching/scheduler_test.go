@@ -58,7 +58,7 @@ func runLoad(duration time.Duration, openRate float64, clientCount int, thinkTim
 			}
 			held = nil
 		}
-		scheduler.PlanOutputs(now, Backlog{CanSync: isDue})
+		scheduler.PlanOutputs(now, Backlog{CanSync: isDue, WriteCount: len(held) + len(inFlight)})
 	}
 	slices.Sort(result.waits)
 	return result
@@ -77,6 +77,29 @@ func TestOpenLoopLoadIsReleasedOncePerDelay(t *testing.T) {
 	}
 }
 
+// The arrivals repeat every 500 ms, and some periods have none in their last quarter.
+func TestEvenlySpacedLoadIsHeldAtEveryPhase(t *testing.T) {
+	const interval, duration = 500 * time.Millisecond / 61, 10 * time.Second
+	for phase := time.Duration(0); phase < interval; phase += 500 * time.Microsecond {
+		scheduler, releaseCount := NewScheduler(testDelay), 0
+		nextArrival := startTime + phase
+		for now := startTime; now < startTime+duration; now += resolution {
+			if now >= nextArrival {
+				scheduler.AddWrite(now, 1000, 1)
+				nextArrival += interval
+			}
+			isDue, _ := scheduler.TakeRelease(now)
+			if isDue {
+				releaseCount++
+			}
+			scheduler.PlanOutputs(now, Backlog{CanSync: isDue})
+		}
+		if limit := int(duration/testDelay) * 5 / 4; releaseCount > limit {
+			t.Errorf("phase %v: %d releases, expected at most %d", phase, releaseCount, limit)
+		}
+	}
+}
+
 func TestSparseWritesAreNotHeld(t *testing.T) {
 	if longest := slices.Max(runLoad(time.Minute, 20, 0, 0).waits); longest != 0 {
 		t.Errorf("a write waited for %v, expected none to wait", longest)
@@ -88,8 +111,11 @@ func TestSequentialClientsAreRarelyHeld(t *testing.T) {
 		for _, clientCount := range []int{1, 2, 16} {
 			for _, thinkTime := range []time.Duration{0, time.Millisecond, 8 * time.Millisecond} {
 				waits := runLoad(duration, 0, clientCount, thinkTime).waits
-				expected := time.Duration(clientCount/minConcurrentWrites) * shortDelay
-				if actual := waits[len(waits)*3/4]; actual > min(expected, shortDelay) {
+				var limit time.Duration
+				if clientCount >= minConcurrentWrites {
+					limit = commitTime + shortDelay
+				}
+				if actual := waits[len(waits)*3/4]; actual > limit {
 					t.Errorf("%d clients that pause for %v: a quarter of the writes in %v waited for %v or longer", clientCount, thinkTime, duration, actual)
 				}
 			}
