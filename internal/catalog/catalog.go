@@ -1,76 +1,149 @@
 // Package catalog holds one shard's sources, fields and label index.
 //
-// One goroutine at a time calls DefineSource, DefineField, DefineFields and LoadDefinitions.
-// All other methods are lock-free and may run concurrently with it. Definitions
-// are never removed, and returned keys and names stay valid and immutable.
+// One goroutine at a time calls DefineSource, DefineFields, LoadDefinitions, Drop and Compaction.Finish, and only on
+// the newest Catalog that those returned. All other methods are lock-free and may run concurrently with it.
+// Returned keys and names stay valid and immutable.
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
+	"iter"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
 )
 
-// scannedFieldCount is the number of leading fields of a source that are found
-// by a linear scan. Later fields are found through Catalog.wideFields.
-const scannedFieldCount = 128
+const (
+	// scannedFieldCount is the number of leading fields of a source that are found
+	// by a linear scan. Later fields are found through index.wideFields.
+	scannedFieldCount = 128
+	// droppedName stands for the name ID of a dropped field, which keeps its index.
+	droppedName = math.MaxUint32
+)
 
-// Catalog maps source keys to source IDs and field names to field indexes.
+// Catalog maps source keys to source IDs and field names to field indexes. No ID is used twice, so after a drop
+// the IDs are sparse, and a name that is defined again gets a new one.
 type Catalog struct {
-	sourceKeys dictionary
-	// fieldRuns holds, per source, offset<<32 | length of its name IDs in runNames.
-	fieldRuns     vector[uint64]
-	runCapacities []uint32 // Per source; used by the writer only.
-	runNames      vector[uint32]
-
-	fieldNames dictionary
-	// sourcesByName has one link per series, in order of definition, and
-	// seriesNames has the name ID of each of those links.
-	sourcesByName postings
-	seriesNames   vector[uint32]
-
-	wideFields       dictionary // Source ID and name ID.
-	wideFieldIndexes vector[row.FieldIndex]
-
-	labelNames         dictionary
-	labelPairs         dictionary // Label name ID and value.
-	pairsByLabel       postings
-	sourcesByPair      postings
-	indexedSourceCount atomic.Uint32
-	// previousLabels is indexed by the ordinal of a label in a key, because consecutive sources share most labels.
-	previousLabels []cachedLabel // Used by the writer only.
+	*index
+	dropped series.Set // Immutable.
+	// hiddenSeriesCount is the number of dropped fields among index.storedSeriesCount.
+	hiddenSeriesCount atomic.Int64
+	// finalSources is set once Drop has derived another Catalog, which may define the same names again.
+	finalSources atomic.Pointer[[]row.SourceID]
 }
 
-// cachedLabel is a label in the encoding of a source key, and its ID in Catalog.labelPairs.
+// index holds definitions in append-only containers. A Catalog shares it with those that Drop derives.
+// A slot is the position of a source in the containers. Slots ascend with source IDs.
+type index struct {
+	mark              atomic.Uint64 // Sources<<32 | Series. Stored after the definitions that it counts.
+	storedSeriesCount atomic.Int64
+
+	sourceKeys dictionary
+	sourceIDs  vector[row.SourceID] // By slot. Appended after the source's labels are indexed.
+	fields     fieldRuns
+
+	fieldNames    dictionary
+	sourcesByName postings // Slots, like all postings of sources.
+
+	wideFields       dictionary // Slot and name ID.
+	wideFieldIndexes vector[row.FieldIndex]
+
+	labelNames    dictionary
+	labelPairs    dictionary // Label name ID and value.
+	pairsByLabel  postings
+	sourcesByPair postings
+	widestLabel   atomic.Uint32 // The ID of the label with the most values.
+
+	// Only the writer uses these fields.
+	previousLabels []cachedLabel // By ordinal in a key, because consecutive sources share most labels.
+	pendingNames   []uint32      // The fields that the current call adds to one source.
+	pendingIndexes []uint32      // By name ID: its last index in pendingNames.
+}
+
+// cachedLabel is a label in the encoding of a source key, and its ID in index.labelPairs.
 type cachedLabel struct {
 	encoded []byte
 	pair    uint32
 }
 
 // New returns an empty catalog.
-func New() *Catalog { return &Catalog{} }
+func New() *Catalog { return &Catalog{index: new(index)} }
 
-// SourceCount returns the number of sources. Source IDs are below it.
-func (c *Catalog) SourceCount() int { return c.sourceKeys.len() }
+// SeriesCount returns the number of series that are defined and not dropped.
+func (c *Catalog) SeriesCount() int {
+	return int(c.storedSeriesCount.Load() - c.hiddenSeriesCount.Load())
+}
 
-// SeriesCount returns the number of fields of all sources.
-func (c *Catalog) SeriesCount() int { return c.seriesNames.len() }
+// SourceCount returns the number of sources in memory, some of which may be dropped. It does not bound their IDs.
+func (c *Catalog) SourceCount() int { return c.sourceIDs.len() }
 
-// SourceKey returns the key of a defined source.
+// Sources yields the sources that are not dropped, in ascending order.
+func (c *Catalog) Sources() iter.Seq[row.SourceID] {
+	return func(yield func(row.SourceID) bool) {
+		for _, source := range c.listVisibleSources() {
+			if c.dropped.FindCoverage(source) != series.AllFields && !yield(source) {
+				return
+			}
+		}
+	}
+}
+
+func (x *index) listSourceIDs() []row.SourceID { return x.sourceIDs.slice(0, x.sourceIDs.len()) }
+
+// listVisibleSources returns the IDs by slot, without those of later catalogs.
+func (c *Catalog) listVisibleSources() []row.SourceID {
+	sources := c.listSourceIDs()
+	if final := c.finalSources.Load(); final != nil {
+		return *final
+	}
+	return sources
+}
+
+// findSlot returns the slot of source, or that of the next source and false.
+func (x *index) findSlot(source row.SourceID) (uint32, bool) {
+	sources := x.listSourceIDs()
+	if int(source) < len(sources) && sources[source] == source {
+		return uint32(source), true
+	}
+	slot, found := slices.BinarySearch(sources, source)
+	return uint32(slot), found
+}
+
+// SourceKey returns the key of a source. It may be nil for a dropped one.
 func (c *Catalog) SourceKey(source row.SourceID) []byte {
-	return c.sourceKeys.bytesOf(uint32(source))
+	slot, found := c.findSlot(source)
+	if !found {
+		return nil
+	}
+	return c.sourceKeys.bytesOf(slot)
 }
 
-// FieldCount returns the number of fields of a defined source.
-func (c *Catalog) FieldCount(source row.SourceID) int {
-	return int(uint32(atomic.LoadUint64(c.fieldRuns.at(int(source)))))
+// listNameIDs returns the name IDs of the source's fields, by field index.
+func (x *index) listNameIDs(source row.SourceID) []uint32 {
+	slot, found := x.findSlot(source)
+	if !found {
+		return nil
+	}
+	return x.fields.list(slot)
 }
 
-// FieldName returns the name of a defined field. It does not allocate.
+// FieldCount returns the number of field indexes of a source, dropped ones included. It may be 0 for a dropped source.
+func (c *Catalog) FieldCount(source row.SourceID) int { return len(c.listNameIDs(source)) }
+
+func (x *index) lookupName(nameID uint32) string {
+	if nameID == droppedName {
+		return ""
+	}
+	return x.fieldNames.stringOf(nameID)
+}
+
+// FieldName returns the name of a field below FieldCount. It may be empty for a dropped one. It does not allocate.
 func (c *Catalog) FieldName(source row.SourceID, field row.FieldIndex) string {
-	return c.fieldNames.stringOf(c.nameIDsOf(source)[field])
+	return c.lookupName(c.listNameIDs(source)[field])
 }
 
 // NameList is a sequence of field names, each after its length as a varint.
@@ -78,9 +151,9 @@ type NameList string
 
 // ListNames returns the names of defined fields of a source.
 func (c *Catalog) ListNames(source row.SourceID, fields []row.FieldIndex) NameList {
-	nameIDs, list := c.nameIDsOf(source), make([]byte, 0, 2048)
+	nameIDs, list := c.listNameIDs(source), make([]byte, 0, 2048)
 	for _, field := range fields {
-		name := c.fieldNames.stringOf(nameIDs[field])
+		name := c.lookupName(nameIDs[field])
 		list = append(binary.AppendUvarint(list, uint64(len(name))), name...)
 	}
 	return NameList(list)
@@ -92,171 +165,118 @@ func (l NameList) SkipName() NameList {
 	return l[size+int(length):]
 }
 
-// LookupSource returns the ID of the source with the given key.
+// LookupSource returns the ID of the source with the given key, unless it is dropped.
 func (c *Catalog) LookupSource(key []byte) (row.SourceID, bool) {
-	id, ok := c.sourceKeys.lookup(key)
-	return row.SourceID(id), ok
-}
-
-// LookupField returns the index of the named field of a defined source.
-func (c *Catalog) LookupField(source row.SourceID, name []byte) (row.FieldIndex, bool) {
-	nameID, ok := c.fieldNames.lookup(name)
-	if !ok {
+	slot, found := c.sourceKeys.lookup(key)
+	if !found {
 		return 0, false
 	}
-	return c.findField(source, nameID)
-}
-
-// DefineSource returns the ID of key, and assigns the next ID if key is new. It copies key.
-func (c *Catalog) DefineSource(key []byte) row.SourceID {
-	if source, ok := c.LookupSource(key); ok {
-		return source
-	}
-	c.fieldRuns.append(0)
-	c.runCapacities = append(c.runCapacities, 0)
-	id := c.sourceKeys.insert(key)
-	c.indexLabels(id)
-	c.indexedSourceCount.Store(id + 1)
-	return row.SourceID(id)
-}
-
-// indexLabels adds the newest source to the postings of its labels. A malformed key is
-// indexed by its readable labels. It still consumes an ID on every replica.
-func (c *Catalog) indexLabels(id uint32) {
-	key := c.sourceKeys.bytesOf(id)
-	for ordinal := 0; ; ordinal++ {
-		name, value, rest, ok := row.CutLabel(key)
-		if !ok {
-			return
+	sources := c.listVisibleSources()
+	for int(slot) >= len(sources) || !bytes.Equal(c.sourceKeys.bytesOf(slot), key) { // A later catalog has the key too.
+		if slot == 0 || c.finalSources.Load() == nil {
+			return 0, false
 		}
-		if ordinal == len(c.previousLabels) {
-			c.previousLabels = append(c.previousLabels, cachedLabel{})
+		slot--
+	}
+	source := sources[slot]
+	return source, c.dropped.FindCoverage(source) != series.AllFields
+}
+
+// LookupField returns the index of the named field of a source, unless it is dropped.
+func (c *Catalog) LookupField(source row.SourceID, name []byte) (row.FieldIndex, bool) {
+	nameID, isNameKnown := c.fieldNames.lookup(name)
+	slot, isSourceKnown := c.findSlot(source)
+	if !isNameKnown || !isSourceKnown {
+		return 0, false
+	}
+	return c.findField(slot, nameID)
+}
+
+func (c *Catalog) findField(slot, nameID uint32) (row.FieldIndex, bool) {
+	nameIDs := c.fields.list(slot)
+	field, found := c.scanFields(slot, nameIDs[:min(len(nameIDs), scannedFieldCount)], nameID)
+	if found || len(nameIDs) <= scannedFieldCount {
+		return field, found
+	}
+	key := encodeWideFieldKey(slot, nameID)
+	id, found := c.wideFields.lookup(key[:])
+	if !found {
+		return 0, false
+	}
+	if c.finalSources.Load() != nil { // The entry may belong to a later catalog.
+		return c.scanFields(slot, nameIDs, nameID)
+	}
+	field = *c.wideFieldIndexes.at(int(id))
+	return field, int(field) < len(nameIDs) && !c.isFieldDropped(slot, field)
+}
+
+func (c *Catalog) scanFields(slot uint32, nameIDs []uint32, nameID uint32) (row.FieldIndex, bool) {
+	for start := 0; ; {
+		offset := slices.Index(nameIDs[start:], nameID)
+		if offset < 0 {
+			return 0, false
 		}
-		label, encoded := &c.previousLabels[ordinal], key[:len(key)-len(rest)]
-		if string(label.encoded) != string(encoded) {
-			label.encoded, label.pair = append(label.encoded[:0], encoded...), c.defineLabelPair(name, value)
+		if field := row.FieldIndex(start + offset); !c.isFieldDropped(slot, field) {
+			return field, true
 		}
-		c.sourcesByPair.add(label.pair, id)
-		key = rest
+		start += offset + 1
 	}
 }
 
-// DefineField returns the index of the named field of a defined source, and
-// assigns the source's next index if the name is new. It copies name.
-func (c *Catalog) DefineField(source row.SourceID, name []byte) row.FieldIndex {
-	nameID, ok := c.fieldNames.lookup(name)
-	if !ok {
-		c.sourcesByName.addList()
-		nameID = c.fieldNames.insert(name)
-	} else if field, found := c.findField(source, nameID); found {
-		return field
-	}
-	field := c.appendToRun(source, nameID)
-	if field >= scannedFieldCount {
-		key := encodeWideFieldKey(source, nameID)
-		c.wideFieldIndexes.append(field)
-		c.wideFields.insert(key[:])
-	}
-	c.sourcesByName.add(nameID, uint32(source))
-	c.seriesNames.append(nameID)
-	return field
+func (c *Catalog) isFieldDropped(slot uint32, field row.FieldIndex) bool {
+	return len(c.dropped) > 0 && c.dropped.Contains(*c.sourceIDs.at(int(slot)), field)
 }
 
-// maxSkippedFields is about where a hash lookup becomes cheaper than comparing names in turn.
-const maxSkippedFields = 4
-
-// DefineFields calls DefineField for the names of a named row, and appends their indexes to dst.
-// Rows mostly repeat the order of definition, so it first compares each name with the next few fields.
-func (c *Catalog) DefineFields(dst []row.FieldIndex, source row.SourceID, names []byte) []row.FieldIndex {
-	nameIDs := c.nameIDsOf(source)
-	for field := row.FieldIndex(0); len(names) > 0; field++ {
-		var name []byte
-		name, names = row.NextName(names)
-		limit := min(field+maxSkippedFields, row.FieldIndex(len(nameIDs)))
-		for field < limit && c.fieldNames.stringOf(nameIDs[field]) != string(name) {
-			field++
-		}
-		if field >= limit {
-			field = c.DefineField(source, name)
-		}
-		dst = append(dst, field)
-	}
-	return dst
-}
-
-// appendToRun extends the source's run of name IDs. The last run of runNames
-// grows in place; any other run that is full moves to the end with twice the room.
-func (c *Catalog) appendToRun(source row.SourceID, nameID uint32) row.FieldIndex {
-	run := c.fieldRuns.at(int(source))
-	current := atomic.LoadUint64(run)
-	offset, length := int(current>>32), int(uint32(current))
-	switch {
-	case length < int(c.runCapacities[source]):
-		*c.runNames.at(offset + length) = nameID
-	case length == 0 || offset+length == c.runNames.len():
-		offset = c.runNames.len() - length
-		c.runNames.append(nameID)
-		c.runCapacities[source]++
-	default:
-		previous := c.runNames.slice(offset, offset+length)
-		offset = c.runNames.len()
-		c.runNames.append(previous...)
-		c.runNames.append(nameID)
-		c.runNames.append(previous[1:]...) // The spare capacity; no reader sees its content.
-		c.runCapacities[source] = uint32(2 * length)
-	}
-	atomic.StoreUint64(run, uint64(offset)<<32|uint64(length+1))
-	return row.FieldIndex(length)
-}
-
-// nameIDsOf returns the name IDs of the source's fields, by field index.
-func (c *Catalog) nameIDsOf(source row.SourceID) []uint32 {
-	run := atomic.LoadUint64(c.fieldRuns.at(int(source)))
-	return c.runNames.slice(int(run>>32), int(run>>32)+int(uint32(run)))
-}
-
-func (c *Catalog) findField(source row.SourceID, nameID uint32) (row.FieldIndex, bool) {
-	nameIDs := c.nameIDsOf(source)
-	if index := slices.Index(nameIDs[:min(len(nameIDs), scannedFieldCount)], nameID); index >= 0 {
-		return row.FieldIndex(index), true
-	}
-	if len(nameIDs) > scannedFieldCount {
-		key := encodeWideFieldKey(source, nameID)
-		if id, ok := c.wideFields.lookup(key[:]); ok {
-			return *c.wideFieldIndexes.at(int(id)), true
-		}
-	}
-	return 0, false
-}
-
-func encodeWideFieldKey(source row.SourceID, nameID uint32) (key [8]byte) {
-	binary.LittleEndian.PutUint64(key[:], uint64(source)<<32|uint64(nameID))
+func encodeWideFieldKey(slot, nameID uint32) (key [8]byte) {
+	binary.LittleEndian.PutUint64(key[:], uint64(slot)<<32|uint64(nameID))
 	return key
 }
 
-func (c *Catalog) defineLabelPair(name, value []byte) uint32 {
-	label, ok := c.labelNames.lookup(name)
-	if !ok {
-		c.pairsByLabel.addList()
-		label = c.labelNames.insert(name)
-	}
-	if pair, found := c.lookupLabelPair(label, value); found {
-		return pair
-	}
-	c.sourcesByPair.addList()
+func (x *index) lookupLabelPair(label uint32, value []byte) (uint32, bool) {
 	var buffer [128]byte
-	pair := c.labelPairs.insert(appendPairKey(buffer[:0], label, value))
-	c.pairsByLabel.add(label, pair)
-	return pair
-}
-
-func (c *Catalog) lookupLabelPair(label uint32, value []byte) (uint32, bool) {
-	var buffer [128]byte
-	return c.labelPairs.lookup(appendPairKey(buffer[:0], label, value))
+	return x.labelPairs.lookup(appendPairKey(buffer[:0], label, value))
 }
 
 func appendPairKey(dst []byte, label uint32, value []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(dst, label), value...)
 }
 
-func (c *Catalog) pairValue(pair uint32) string { return c.labelPairs.stringOf(pair)[4:] }
+func (x *index) pairValue(pair uint32) string { return x.labelPairs.stringOf(pair)[4:] }
+
+// SizeBytes returns the memory of the definitions. That of dropped ones counts until a Compaction.
+func (c *Catalog) SizeBytes() int64 {
+	return c.sourceKeys.sizeBytes() + c.sourceIDs.sizeBytes() + c.fields.sizeBytes() +
+		c.fieldNames.sizeBytes() + c.sourcesByName.sizeBytes() + c.wideFields.sizeBytes() + c.wideFieldIndexes.sizeBytes() +
+		c.labelNames.sizeBytes() + c.labelPairs.sizeBytes() + c.pairsByLabel.sizeBytes() + c.sourcesByPair.sizeBytes() +
+		16*int64(len(c.dropped))
+}
+
+// EstimateSourceBytes returns about the most that a new source adds to SizeBytes, without its fields.
+func EstimateSourceBytes(key []byte) int64 { return 128 + 2*int64(len(key)) }
+
+// EstimateFieldBytes returns about the most that a new field adds to SizeBytes, at the given index of its source.
+func (c *Catalog) EstimateFieldBytes(name []byte, field int) int64 {
+	sizeBytes := int64(16)
+	if _, isNameKnown := c.fieldNames.lookup(name); !isNameKnown {
+		sizeBytes += 48 + int64(len(name))
+	}
+	if field >= scannedFieldCount {
+		sizeBytes += 40
+	}
+	return sizeBytes
+}
+
+// Cardinality is the number of values of one label.
+type Cardinality struct {
+	Label      string
+	ValueCount int
+}
+
+// FindWidestLabel returns the label with the most values, which is row.FieldLabel for the field names.
+func (c *Catalog) FindWidestLabel() Cardinality {
+	widest := Cardinality{row.FieldLabel, c.fieldNames.len()}
+	if label := c.widestLabel.Load(); c.labelNames.len() > 0 && c.pairsByLabel.count(label) > widest.ValueCount {
+		widest = Cardinality{c.labelNames.stringOf(label), c.pairsByLabel.count(label)}
+	}
+	return widest
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
 )
 
 func makeKey(namesAndValues ...string) []byte {
@@ -22,8 +23,22 @@ func makeKey(namesAndValues ...string) []byte {
 	return row.AppendSourceKey(nil, sorted)
 }
 
+func defineField(catalog *Catalog, source row.SourceID, name []byte) row.FieldIndex {
+	return catalog.DefineFields(nil, source, row.AppendName(nil, name))[0]
+}
+
+// recorder lists the series of a catalog in the order of their definition, as memtables do.
+type recorder struct {
+	*Catalog
+	fields []series.Range
+}
+
+func (r *recorder) encodeBetween(from, to Mark) []byte {
+	return r.AppendDefinitions(nil, from, to, r.fields[from.Series:to.Series])
+}
+
 // defineRandomSeries interleaves definitions. The first sources outgrow scannedFieldCount.
-func defineRandomSeries(catalog *Catalog, random *rand.Rand, count int) {
+func defineRandomSeries(catalog *recorder, random *rand.Rand, count int) {
 	for range count {
 		turbine, nameCount := random.IntN(60), 12
 		if random.IntN(2) == 0 {
@@ -33,7 +48,11 @@ func defineRandomSeries(catalog *Catalog, random *rand.Rand, count int) {
 		if turbine%7 == 6 {
 			key = makeKey("turbine", fmt.Sprint("t", turbine))
 		}
-		catalog.DefineField(catalog.DefineSource(key), fmt.Append(nil, "s", random.IntN(nameCount)))
+		source := catalog.DefineSource(key)
+		id := series.MakeID(source, defineField(catalog.Catalog, source, fmt.Append(nil, "s", random.IntN(nameCount))))
+		if int(catalog.Mark().Series) > len(catalog.fields) {
+			catalog.fields = append(catalog.fields, series.Range{First: id, Last: id})
+		}
 	}
 }
 
@@ -58,12 +77,12 @@ func listSelected(catalog *Catalog, selectors [][]*labels.Matcher) (series [][2]
 }
 
 func listByFullScan(catalog *Catalog, selectors [][]*labels.Matcher) (series [][2]int) {
-	for source := range row.SourceID(catalog.SourceCount()) {
+	for source := range catalog.Sources() {
 		values := map[string]string{}
 		_ = row.VisitLabels(catalog.SourceKey(source), func(name, value []byte) { values[string(name)] = string(value) })
 		for field := range catalog.FieldCount(source) {
 			values[row.FieldLabel] = catalog.FieldName(source, row.FieldIndex(field))
-			if slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
+			if !catalog.Dropped().Contains(source, row.FieldIndex(field)) && slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
 				return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(values[matcher.Name]) })
 			}) {
 				series = append(series, [2]int{int(source), field})
@@ -86,7 +105,7 @@ func TestDefinitionsMatchMap(t *testing.T) {
 		if index < 0 {
 			index, expected[source] = len(expected[source]), append(expected[source], name)
 		}
-		if actual := catalog.DefineField(source, []byte(name)); int(actual) != index || catalog.FieldName(source, actual) != name {
+		if actual := defineField(catalog, source, []byte(name)); int(actual) != index || catalog.FieldName(source, actual) != name {
 			t.Fatalf("DefineField(%d, %q) = %d, expected %d", source, name, actual, index)
 		}
 	}
@@ -111,7 +130,7 @@ func TestDefineFieldsMatchesDefineField(t *testing.T) {
 		var expected []row.FieldIndex
 		for number := random.IntN(3); number < 200; number += random.IntN(9) - 1 { // With gaps, repeats and reversals.
 			name := fmt.Append(nil, "s", number)
-			names, expected = row.AppendName(names, name), append(expected, reference.DefineField(source, name))
+			names, expected = row.AppendName(names, name), append(expected, defineField(reference, source, name))
 		}
 		if actual := catalog.DefineFields(nil, source, names); !slices.Equal(actual, expected) {
 			t.Fatalf("DefineFields(%q) = %v, expected %v", names, actual, expected)
@@ -122,7 +141,7 @@ func TestDefineFieldsMatchesDefineField(t *testing.T) {
 func TestSelectMatchesFullScan(t *testing.T) {
 	for seed := range uint64(40) {
 		random, catalog := rand.New(rand.NewPCG(seed, 0)), New()
-		defineRandomSeries(catalog, random, random.IntN(1500))
+		defineRandomSeries(&recorder{Catalog: catalog}, random, random.IntN(1500))
 		for range 100 {
 			selectors := make([][]*labels.Matcher, 1+random.IntN(2)*random.IntN(4))
 			for index := range selectors {
@@ -136,15 +155,15 @@ func TestSelectMatchesFullScan(t *testing.T) {
 }
 
 func TestOverlappingDefinitionsRebuildCatalog(t *testing.T) {
-	random, original := rand.New(rand.NewPCG(2, 0)), New()
+	random, original := rand.New(rand.NewPCG(2, 0)), &recorder{Catalog: New()}
 	marks := []Mark{{}}
 	var parts [][]byte
 	for range 8 {
 		defineRandomSeries(original, random, 100)
-		parts = append(parts, original.AppendDefinitions(nil, marks[max(0, len(marks)-1-random.IntN(2))], original.Mark()))
+		parts = append(parts, original.encodeBetween(marks[max(0, len(marks)-1-random.IntN(2))], original.Mark()))
 		marks = append(marks, original.Mark())
 	}
-	expected, loaded := original.AppendDefinitions(nil, Mark{}, original.Mark()), New()
+	expected, loaded := original.encodeBetween(Mark{}, original.Mark()), New()
 	if err := loaded.LoadDefinitions(parts[4]); !errors.Is(err, ErrInvalidDefinitions) {
 		t.Fatalf("loading past a gap returned %v", err)
 	}
@@ -154,7 +173,7 @@ func TestOverlappingDefinitionsRebuildCatalog(t *testing.T) {
 		}
 	}
 	merged, err := MergeDefinitions(parts)
-	if err != nil || !bytes.Equal(merged, expected) || !bytes.Equal(loaded.AppendDefinitions(nil, Mark{}, loaded.Mark()), expected) {
+	if err != nil || !bytes.Equal(merged, expected) || !slices.Equal(listNames(loaded), listNames(original.Catalog)) {
 		t.Fatalf("merged or loaded definitions differ from the original; error %v", err)
 	}
 	if from, to, err := DefinitionsRange(merged); err != nil || from != (Mark{}) || to != original.Mark() {
@@ -171,14 +190,15 @@ func TestOverlappingDefinitionsRebuildCatalog(t *testing.T) {
 }
 
 func TestReadersSeeEarlierDefinitionsDuringWrites(t *testing.T) {
-	catalog := New()
+	catalog, complete := New(), &recorder{Catalog: New()}
+	defineRandomSeries(complete, rand.New(rand.NewPCG(3, 0)), 20000)
 	var readers sync.WaitGroup
 	for seed := range uint64(2) {
 		readers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 1))
 			for range 200 {
 				prefix, selectors := New(), [][]*labels.Matcher{makeRandomSelector(random)}
-				if err := prefix.LoadDefinitions(catalog.AppendDefinitions(nil, Mark{}, catalog.Mark())); err != nil {
+				if err := prefix.LoadDefinitions(complete.encodeBetween(Mark{}, catalog.Mark())); err != nil {
 					t.Error(err)
 				}
 				actual := listSelected(catalog, selectors)
@@ -190,14 +210,14 @@ func TestReadersSeeEarlierDefinitionsDuringWrites(t *testing.T) {
 			}
 		})
 	}
-	defineRandomSeries(catalog, rand.New(rand.NewPCG(3, 0)), 20000)
+	defineRandomSeries(&recorder{Catalog: catalog}, rand.New(rand.NewPCG(3, 0)), 20000)
 	readers.Wait()
 }
 
 func FuzzLoadDefinitions(f *testing.F) {
-	original := New()
+	original := &recorder{Catalog: New()}
 	defineRandomSeries(original, rand.New(rand.NewPCG(4, 0)), 10)
-	f.Add(original.AppendDefinitions(nil, Mark{}, original.Mark()))
+	f.Add(original.encodeBetween(Mark{}, original.Mark()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		catalog := New()
 		_, _ = MergeDefinitions([][]byte{encoded, encoded})
@@ -209,12 +229,14 @@ func FuzzLoadDefinitions(f *testing.F) {
 
 func BenchmarkDefine(b *testing.B) {
 	for _, shape := range [][2]int{{250, 67}, {170000, 1}, {4, 4000}} {
-		keys, names := make([][]byte, shape[0]), make([][]byte, shape[1])
+		keys := make([][]byte, shape[0])
+		var names []byte
+		var fields []row.FieldIndex
 		for index := range keys {
 			keys[index] = makeKey("_measurement", "turbine", "farm", fmt.Sprint("f", index/100), "turbine", fmt.Sprint("t", index))
 		}
-		for index := range names {
-			names[index] = fmt.Append(nil, "sensor_", index)
+		for index := range shape[1] {
+			names = row.AppendName(names, fmt.Append(nil, "sensor_", index))
 		}
 		b.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(b *testing.B) {
 			b.ReportAllocs()
@@ -222,9 +244,7 @@ func BenchmarkDefine(b *testing.B) {
 				catalog := New()
 				for _, key := range keys {
 					source := catalog.DefineSource(key)
-					for _, name := range names {
-						catalog.DefineField(source, name)
-					}
+					fields = catalog.DefineFields(fields[:0], source, names)
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*shape[0]*shape[1]), "ns/series")

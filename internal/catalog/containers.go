@@ -20,6 +20,14 @@ type vector[T any] struct {
 
 func (v *vector[T]) len() int { return int(v.length.Load()) }
 
+func (v *vector[T]) sizeBytes() int64 {
+	array := v.array.Load()
+	if array == nil {
+		return 0
+	}
+	return int64(len(*array)) * int64(unsafe.Sizeof((*array)[0]))
+}
+
 func (v *vector[T]) at(index int) *T { return &(*v.array.Load())[index] }
 
 func (v *vector[T]) slice(start, end int) []T {
@@ -46,8 +54,9 @@ var hashSeed = maphash.MakeSeed()
 // dictionary assigns dense IDs to byte strings in order of insertion.
 type dictionary struct {
 	// The strings are in chunks that never move, because the copies of a growing array would triple the memory touched.
-	chunks vector[[]byte]
-	ends   vector[textEnd]
+	chunks     vector[[]byte]
+	chunkBytes atomic.Int64
+	ends       vector[textEnd]
 	// slots is an open-addressing table of hash<<32 | ID+1. Its length is a power of two.
 	slots atomic.Pointer[[]atomic.Uint64]
 }
@@ -58,6 +67,14 @@ type textEnd struct{ chunk, offset uint32 }
 const maxTextChunkBytes = 32 << 10 // Unless one string is longer.
 
 func (d *dictionary) len() int { return d.ends.len() }
+
+func (d *dictionary) sizeBytes() int64 {
+	total := d.chunkBytes.Load() + d.ends.sizeBytes()
+	if table := d.slots.Load(); table != nil {
+		total += 8 * int64(len(*table))
+	}
+	return total
+}
 
 func (d *dictionary) bytesOf(id uint32) []byte {
 	ends := *d.ends.array.Load()
@@ -79,6 +96,7 @@ func (d *dictionary) appendText(text []byte) {
 		chunk = make([]byte, max(len(text), min(2*len(chunk)+64, maxTextChunkBytes)))
 		end = textEnd{chunk: uint32(d.chunks.len())}
 		d.chunks.append(chunk)
+		d.chunkBytes.Add(int64(len(chunk)))
 	}
 	end.offset += uint32(copy(chunk[end.offset:], text))
 	d.ends.append(end)
@@ -103,8 +121,8 @@ func (d *dictionary) lookup(key []byte) (id uint32, ok bool) {
 	}
 }
 
-// insert adds a key that is not present. Readers can find the ID at once, so
-// the caller extends the arrays that the ID indexes first.
+// insert assigns the next ID to key, and hides an earlier ID of it from lookup. Readers can
+// find the ID at once, so the caller extends the arrays that the ID indexes first.
 func (d *dictionary) insert(key []byte) uint32 {
 	id := uint32(d.len())
 	d.appendText(key)
@@ -122,8 +140,14 @@ func (d *dictionary) insert(key []byte) uint32 {
 		d.slots.Store(&grown)
 		slots = grown
 	}
-	storeSlot(slots, maphash.Bytes(hashSeed, key)>>32<<32|uint64(id+1))
-	return id
+	hash := maphash.Bytes(hashSeed, key) >> 32
+	for index := hash; ; index++ {
+		target := &slots[index&uint64(len(slots)-1)]
+		if slot := target.Load(); slot == 0 || slot>>32 == hash && bytes.Equal(d.bytesOf(uint32(slot)-1), key) {
+			target.Store(hash<<32 | uint64(id+1))
+			return id
+		}
+	}
 }
 
 func storeSlot(slots []atomic.Uint64, slot uint64) {
@@ -143,23 +167,40 @@ type postings struct {
 	linkCount  uint32 // Used by the writer only.
 }
 
-const linksPerChunk = 512
+const linksPerChunk = 256
 
 func (p *postings) linkAt(index uint32) *link {
 	return &(*p.linkChunks.at(int(index / linksPerChunk)))[index%linksPerChunk]
 }
 
-type link struct{ value, previous uint32 }
+// link holds count consecutive values. Sources that are defined in turn mostly have the same fields and labels.
+type link struct {
+	first, previous uint32
+	count           atomic.Uint32
+}
+
+func (p *postings) sizeBytes() int64 {
+	return p.heads.sizeBytes() + int64(p.linkChunks.len())*int64(unsafe.Sizeof([linksPerChunk]link{}))
+}
 
 func (p *postings) addList() { p.heads.append(0) }
 
 func (p *postings) add(list, value uint32) {
 	head := p.heads.at(int(list))
 	current := atomic.LoadUint64(head)
+	if uint32(current) != 0 {
+		if last := p.linkAt(uint32(current) - 1); last.first+last.count.Load() == value {
+			last.count.Add(1)
+			atomic.StoreUint64(head, current+1<<32)
+			return
+		}
+	}
 	if p.linkCount%linksPerChunk == 0 {
 		p.linkChunks.append(new([linksPerChunk]link))
 	}
-	*p.linkAt(p.linkCount) = link{value, uint32(current)}
+	added := p.linkAt(p.linkCount)
+	added.first, added.previous = value, uint32(current)
+	added.count.Store(1)
 	p.linkCount++
 	atomic.StoreUint64(head, (current>>32+1)<<32|uint64(p.linkCount))
 }
@@ -173,8 +214,11 @@ func (p *postings) appendValues(dst []uint32, list uint32) []uint32 {
 	next := uint32(atomic.LoadUint64(p.heads.at(int(list))))
 	chunks := p.linkChunks.slice(0, p.linkChunks.len())
 	for next != 0 {
-		current := chunks[(next-1)/linksPerChunk][(next-1)%linksPerChunk]
-		dst, next = append(dst, current.value), current.previous
+		current := &chunks[(next-1)/linksPerChunk][(next-1)%linksPerChunk]
+		for count := current.count.Load(); count > 0; count-- {
+			dst = append(dst, current.first+count-1)
+		}
+		next = current.previous
 	}
 	return dst
 }

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
@@ -17,37 +19,23 @@ const definitionsVersion = 1
 // ErrInvalidDefinitions marks definitions that are malformed, leave a gap or conflict with a catalog.
 var ErrInvalidDefinitions = errors.New("invalid definitions")
 
-// Mark is a position in a catalog's history: the number of sources and series
-// defined so far. Replicas have equal marks at equal log indexes. The zero Mark
-// is the empty catalog.
-type Mark struct{ Sources, Series uint32 }
-
-// Covers reports whether every definition before other is also before m.
-func (m Mark) Covers(other Mark) bool { return m.Sources >= other.Sources && m.Series >= other.Series }
-
-// Mark returns the current position.
-func (c *Catalog) Mark() Mark {
-	series := c.SeriesCount() // Read first, so that every counted series has a counted source.
-	return Mark{Sources: uint32(c.SourceCount()), Series: uint32(series)}
-}
-
-// AppendDefinitions appends the definitions made between two marks of c to dst.
-func (c *Catalog) AppendDefinitions(dst []byte, from, to Mark) []byte {
+// AppendDefinitions appends the definitions made between two marks of c to dst. fields lists the series in the order
+// of their definition, each range within one source. No Compaction may have removed any of them.
+func (c *Catalog) AppendDefinitions(dst []byte, from, to Mark, fields []series.Range) []byte {
 	encoder := newDefinitionsEncoder(dst, from, to)
 	for source := from.Sources; source < to.Sources; source++ {
-		encoder.appendText(c.sourceKeys.bytesOf(source))
+		encoder.appendText(c.SourceKey(row.SourceID(source)))
 	}
-	for series := from.Series; series < to.Series; series++ {
-		encoder.appendSeries(c.seriesAt(series))
+	for _, ids := range fields {
+		source := ids.First.Source()
+		for _, nameID := range c.listNameIDs(source)[ids.First.Field() : ids.Last.Field()+1] {
+			encoder.appendSeries(uint32(source), c.fieldNames.bytesOf(nameID))
+		}
 	}
 	return encoder.encoded
 }
 
-func (c *Catalog) seriesAt(series uint32) (source uint32, name []byte) {
-	return c.sourcesByName.linkAt(series).value, c.fieldNames.bytesOf(*c.seriesNames.at(int(series)))
-}
-
-// LoadDefinitions adds encoded definitions, which may overlap those of c.
+// LoadDefinitions adds encoded definitions, which may overlap those of c. It stores no dropped one.
 // Malformed input, a gap or a conflict in the overlap changes nothing.
 func (c *Catalog) LoadDefinitions(encoded []byte) error {
 	decoded, err := decodeDefinitions(encoded)
@@ -58,28 +46,74 @@ func (c *Catalog) LoadDefinitions(encoded []byte) error {
 	if !mark.Covers(decoded.from) {
 		return fmt.Errorf("%w: they start at %+v, after the catalog's end %+v", ErrInvalidDefinitions, decoded.from, mark)
 	}
-	keys, series := decoded.keys, decoded.series
-	for id := decoded.from.Sources; id < mark.Sources && len(keys) > 0; id, keys = id+1, keys[1:] {
-		if !bytes.Equal(c.sourceKeys.bytesOf(id), keys[0]) {
-			return fmt.Errorf("%w: source %d is %q, expected %q", ErrInvalidDefinitions, id, keys[0], c.sourceKeys.bytesOf(id))
-		}
+	if err := c.checkOverlap(&decoded); err != nil {
+		return err
 	}
-	for id := decoded.from.Series; id < mark.Series && len(series) > 0; id, series = id+1, series[1:] {
-		actualName := decoded.names[series[0].name]
-		if source, name := c.seriesAt(id); source != series[0].source || !bytes.Equal(name, actualName) {
-			return fmt.Errorf("%w: series %d is field %q of source %d, expected field %q of source %d",
-				ErrInvalidDefinitions, id, actualName, series[0].source, name, source)
+	for id, key := range decoded.iterateKeys() {
+		if id < mark.Sources || c.dropped.FindCoverage(row.SourceID(id)) == series.AllFields {
+			continue
 		}
-	}
-	for _, key := range keys {
-		if expected := c.SourceCount(); int(c.DefineSource(key)) != expected {
+		if _, exists := c.LookupSource(key); exists {
 			return fmt.Errorf("%w: source %q is defined twice", ErrInvalidDefinitions, key)
 		}
+		c.addSource(row.SourceID(id), key)
 	}
-	for _, definition := range series {
+	if err := c.loadFields(&decoded, mark.Series); err != nil {
+		return err
+	}
+	c.setMark(Mark{max(mark.Sources, decoded.to.Sources), max(mark.Series, decoded.to.Series)})
+	return nil
+}
+
+// checkOverlap compares the definitions that c already has, except those of sources with dropped fields.
+func (c *Catalog) checkOverlap(decoded *definitions) error {
+	mark := c.Mark()
+	for id, key := range decoded.iterateKeys() {
+		if id >= mark.Sources {
+			break
+		}
+		if expected := c.SourceKey(row.SourceID(id)); expected != nil && !bytes.Equal(key, expected) {
+			return fmt.Errorf("%w: source %d is %q, expected %q", ErrInvalidDefinitions, id, key, expected)
+		}
+	}
+	for id, definition := range decoded.iterateSeries() {
+		if id >= mark.Series {
+			break
+		}
 		source, name := row.SourceID(definition.source), decoded.names[definition.name]
-		if expected := c.FieldCount(source); int(c.DefineField(source, name)) != expected {
-			return fmt.Errorf("%w: field %q of source %d is defined twice", ErrInvalidDefinitions, name, source)
+		if _, exists := c.LookupField(source, name); !exists && c.dropped.FindCoverage(source) == series.NoField {
+			return fmt.Errorf("%w: series %d is field %q of source %d, which the catalog lacks", ErrInvalidDefinitions, id, name, source)
+		}
+	}
+	return nil
+}
+
+// loadFields adds the series from firstSeries on. Consecutive fields of one source are added together.
+func (c *Catalog) loadFields(decoded *definitions, firstSeries uint32) error {
+	nameIDs := make([]uint32, len(decoded.names)) // Each is the name's ID in c plus 1, or 0.
+	source, coverage := row.SourceID(math.MaxUint32), series.AllFields
+	var slot uint32
+	defer func() { c.addPendingFields(slot) }()
+	for id, definition := range decoded.iterateSeries() {
+		if id >= firstSeries && row.SourceID(definition.source) != source {
+			c.addPendingFields(slot)
+			source = row.SourceID(definition.source)
+			coverage = c.dropped.FindCoverage(source)
+			slot, _ = c.findSlot(source)
+		}
+		if coverage == series.AllFields {
+			continue
+		}
+		if coverage == series.SomeFields && c.isFieldDropped(slot, row.FieldIndex(len(c.fields.list(slot))+len(c.pendingNames))) {
+			c.pendingNames = append(c.pendingNames, droppedName)
+			c.hiddenSeriesCount.Add(1)
+			continue
+		}
+		if nameIDs[definition.name] == 0 {
+			nameIDs[definition.name] = c.defineName(decoded.names[definition.name]) + 1
+		}
+		if _, isNew := c.stageField(slot, nameIDs[definition.name]-1); !isNew {
+			return fmt.Errorf("%w: field %q of source %d is defined twice", ErrInvalidDefinitions, decoded.names[definition.name], source)
 		}
 	}
 	return nil
@@ -90,6 +124,7 @@ func (c *Catalog) LoadDefinitions(encoded []byte) error {
 func MergeDefinitions(oldestFirst [][]byte) ([]byte, error) {
 	parts := make([]definitions, len(oldestFirst))
 	var from, to Mark
+	totalBytes := 0
 	for index, encoded := range oldestFirst {
 		part, err := decodeDefinitions(encoded)
 		if err != nil {
@@ -101,17 +136,23 @@ func MergeDefinitions(oldestFirst [][]byte) ([]byte, error) {
 		from = Mark{min(from.Sources, part.from.Sources), min(from.Series, part.from.Series)}
 		to = Mark{max(to.Sources, part.to.Sources), max(to.Series, part.to.Series)}
 		parts[index] = part
+		totalBytes += len(encoded)
 	}
-	encoder, next := newDefinitionsEncoder(nil, from, to), from
+	encoder, next := newDefinitionsEncoder(make([]byte, 0, totalBytes), from, to), from
 	for _, part := range parts {
-		for ; part.from.Sources <= next.Sources && next.Sources < part.to.Sources; next.Sources++ {
-			encoder.appendText(part.keys[next.Sources-part.from.Sources])
+		for id, key := range part.iterateKeys() {
+			if id == next.Sources {
+				encoder.appendText(key)
+				next.Sources++
+			}
 		}
 	}
 	for _, part := range parts {
-		for ; part.from.Series <= next.Series && next.Series < part.to.Series; next.Series++ {
-			definition := part.series[next.Series-part.from.Series]
-			encoder.appendSeries(definition.source, part.names[definition.name])
+		for id, definition := range part.iterateSeries() {
+			if id == next.Series {
+				encoder.appendSeries(definition.source, part.names[definition.name])
+				next.Series++
+			}
 		}
 	}
 	if next != to {
@@ -160,37 +201,78 @@ func (e *definitionsEncoder) appendSeries(source uint32, name []byte) {
 	e.appendText(name)
 }
 
-// definitions is the decoded form. Its byte slices point into the encoded form.
+// definitions is a validated block. Its byte slices point into the encoded form, and only the names are decoded,
+// because a block can hold a hundred million series.
 type definitions struct {
-	from, to    Mark
-	keys, names [][]byte
-	series      []seriesDefinition
+	from, to     Mark
+	keys, series []byte
+	names        [][]byte
 }
 
 type seriesDefinition struct{ source, name uint32 }
 
+// iterateKeys yields each source's ID and key.
+func (d *definitions) iterateKeys() iter.Seq2[uint32, []byte] {
+	return func(yield func(uint32, []byte) bool) {
+		decoder := wire.NewDecoder(d.keys)
+		for id := d.from.Sources; id < d.to.Sources; id++ {
+			if !yield(id, decoder.Bytes()) {
+				return
+			}
+		}
+	}
+}
+
+// iterateSeries yields each series' number in the catalog's history, and its definition.
+func (d *definitions) iterateSeries() iter.Seq2[uint32, seriesDefinition] {
+	return func(yield func(uint32, seriesDefinition) bool) {
+		decoder := seriesDecoder{Decoder: wire.NewDecoder(d.series)}
+		for id := d.from.Series; id < d.to.Series; id++ {
+			if definition, _ := decoder.decodeSeries(); !yield(id, definition) {
+				return
+			}
+		}
+	}
+}
+
+type seriesDecoder struct {
+	wire.Decoder
+	source, nameCount uint32
+}
+
+// decodeSeries returns the next series, and its name if the block has not had it before.
+func (d *seriesDecoder) decodeSeries() (definition seriesDefinition, newName []byte) {
+	zigzag := decodeUint32(&d.Decoder)
+	d.source += zigzag>>1 ^ -(zigzag & 1)
+	reference := decodeUint32(&d.Decoder)
+	if reference == 0 {
+		newName = d.Bytes()
+		d.nameCount++
+		reference = d.nameCount
+	}
+	return seriesDefinition{d.source, reference - 1}, newName
+}
+
 func decodeDefinitions(encoded []byte) (decoded definitions, err error) {
-	decoder := wire.NewDecoder(encoded)
-	if decoded.from, decoded.to, err = decodeHeader(&decoder); err != nil {
+	decoder := seriesDecoder{Decoder: wire.NewDecoder(encoded)}
+	decoded.from, decoded.to, err = decodeHeader(&decoder.Decoder)
+	if err != nil {
 		return decoded, err
 	}
+	decoded.keys = encoded[len(encoded)-decoder.Len():]
 	for id := decoded.from.Sources; id < decoded.to.Sources && decoder.Err() == nil; id++ {
-		decoded.keys = append(decoded.keys, decoder.Bytes())
+		decoder.Bytes()
 	}
-	var source uint32
+	decoded.series = encoded[len(encoded)-decoder.Len():]
 	for id := decoded.from.Series; id < decoded.to.Series && decoder.Err() == nil; id++ {
-		zigzag := decodeUint32(&decoder)
-		source += zigzag>>1 ^ -(zigzag & 1)
-		reference := decodeUint32(&decoder)
-		if reference == 0 {
-			decoded.names = append(decoded.names, decoder.Bytes())
-			reference = uint32(len(decoded.names))
+		definition, newName := decoder.decodeSeries()
+		if int(decoder.nameCount) > len(decoded.names) {
+			decoded.names = append(decoded.names, newName)
 		}
-		if source >= decoded.to.Sources || int(reference) > len(decoded.names) {
+		if definition.source >= decoded.to.Sources || definition.name >= decoder.nameCount {
 			return decoded, fmt.Errorf("%w: series %d refers to source %d of %d and name %d of %d",
-				ErrInvalidDefinitions, id, source, decoded.to.Sources, reference, len(decoded.names))
+				ErrInvalidDefinitions, id, definition.source, decoded.to.Sources, definition.name+1, decoder.nameCount)
 		}
-		decoded.series = append(decoded.series, seriesDefinition{source, reference - 1})
 	}
 	if decoder.Err() != nil || decoder.Len() > 0 {
 		return decoded, fmt.Errorf("%w: %d bytes do not hold exactly %+v to %+v", ErrInvalidDefinitions, len(encoded), decoded.from, decoded.to)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
 )
 
 // Selection is a non-empty, ascending list of fields of one source.
@@ -50,29 +51,16 @@ func (c *Catalog) Select(selectors [][]*labels.Matcher, visit func(Selection) bo
 		c.selectSeries(selectors[0], visit)
 		return
 	}
-	var series []uint64 // source<<32 | field
+	var union series.Set
 	for _, matchers := range selectors {
+		var matched series.Set
 		c.selectSeries(matchers, func(selection Selection) bool {
-			for _, field := range selection.Fields {
-				series = append(series, uint64(selection.Source)<<32|uint64(field))
-			}
+			matched = matched.AddFields(selection.Source, selection.Fields)
 			return true
 		})
-		if len(series) > 2*c.SeriesCount() { // Bounds the memory of overlapping selectors.
-			series = sortUnique(series)
-		}
+		union = union.Union(matched)
 	}
-	series = sortUnique(series)
-	var fields []row.FieldIndex
-	for index, current := range series {
-		fields = append(fields, row.FieldIndex(current))
-		if index+1 == len(series) || series[index+1]>>32 != current>>32 {
-			if !visit(Selection{row.SourceID(current >> 32), fields}) {
-				return
-			}
-			fields = fields[:0]
-		}
-	}
+	c.VisitSet(union, visit)
 }
 
 // VisitLabelNames visits the name of every label in use, row.FieldLabel included, in no particular order.
@@ -102,44 +90,27 @@ func (c *Catalog) VisitLabelValues(name string, visit func(value string)) {
 // other matchers against each of those sources.
 func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection) bool) {
 	// A source that is being defined may lack index entries, and one defined later is not needed.
-	sourceLimit := row.SourceID(c.indexedSourceCount.Load())
+	slotCount := uint32(len(c.listVisibleSources()))
 	best := c.chooseCandidates(matchers)
 	if best.count == 0 {
 		return
 	}
-	filter := seriesFilter{catalog: c}
-	for _, matcher := range matchers {
-		if matcher.Name == row.FieldLabel {
-			filter.nameMatchers = append(filter.nameMatchers, matcher)
-		} else if matcher != best.matcher && !c.acceptsEverySource(matcher) {
-			filter.labelMatchers = append(filter.labelMatchers, matcher)
-		}
-	}
-	filter.prepare()
-	visitSource := func(source row.SourceID) bool {
-		if source >= sourceLimit {
-			return false
-		}
-		fields := filter.matchFields(source)
-		return len(fields) == 0 || visit(Selection{source, fields})
-	}
+	filter := c.newFilter(matchers, best.matcher)
 	if best.matcher == nil {
-		for source := range row.SourceID(best.count) {
-			if !visitSource(source) {
+		for slot := range slotCount {
+			if !filter.visitSlot(slot, visit) {
 				return
 			}
 		}
 		return
 	}
-	sources := make([]uint32, 0, best.count)
+	slots := make([]uint32, 0, best.count)
 	for _, list := range best.lists {
-		sources = best.postings.appendValues(sources, list)
+		slots = best.postings.appendValues(slots, list)
 	}
-	for _, source := range sortUnique(sources) {
-		if !visitSource(row.SourceID(source)) {
-			return
-		}
-	}
+	slots = sortUnique(slots)
+	end, _ := slices.BinarySearch(slots, slotCount)
+	filter.visitSlots(slots[:end], visit)
 }
 
 // acceptsEverySource recognizes the common test that a label is absent, such as _bucket="", where no source has it.
@@ -157,7 +128,7 @@ type candidates struct {
 }
 
 func (c *Catalog) chooseCandidates(matchers []*labels.Matcher) candidates {
-	best := candidates{count: c.SourceCount()}
+	best := candidates{count: c.sourceIDs.len()}
 	// Literals go first: the fewer sources they leave, the fewer patterns are worth a scan of their label's values.
 	for _, literalPass := range [...]bool{true, false} {
 		for _, matcher := range matchers {
@@ -263,7 +234,21 @@ const (
 	nameRejected
 )
 
-func (f *seriesFilter) prepare() {
+// newFilter returns a filter for sources that are known to satisfy the matcher satisfied, which may be nil.
+func (c *Catalog) newFilter(matchers []*labels.Matcher, satisfied *labels.Matcher) *seriesFilter {
+	f := &seriesFilter{catalog: c}
+	f.prepare(matchers, satisfied)
+	return f
+}
+
+func (f *seriesFilter) prepare(matchers []*labels.Matcher, satisfied *labels.Matcher) {
+	for _, matcher := range matchers {
+		if matcher.Name == row.FieldLabel {
+			f.nameMatchers = append(f.nameMatchers, matcher)
+		} else if matcher != satisfied && !f.catalog.acceptsEverySource(matcher) {
+			f.labelMatchers = append(f.labelMatchers, matcher)
+		}
+	}
 	f.labelValues = make([][]byte, len(f.labelMatchers))
 	for _, matcher := range f.nameMatchers {
 		if literals := ListLiterals(matcher); literals != nil {
@@ -275,40 +260,55 @@ func (f *seriesFilter) prepare() {
 	}
 }
 
-func (f *seriesFilter) matchFields(source row.SourceID) []row.FieldIndex {
-	f.fields = f.fields[:0]
-	if !f.matchLabels(source) {
-		return nil
+func (f *seriesFilter) visitSlots(slots []uint32, visit func(Selection) bool) {
+	for _, slot := range slots {
+		if !f.visitSlot(slot, visit) {
+			return
+		}
 	}
+}
+
+// visitSlot visits the matching fields of one source, if it has any, and reports whether to continue.
+func (f *seriesFilter) visitSlot(slot uint32, visit func(Selection) bool) bool {
+	source := *f.catalog.sourceIDs.at(int(slot))
+	if f.catalog.dropped.FindCoverage(source) == series.AllFields || !f.matchLabels(slot) {
+		return true
+	}
+	fields := f.catalog.removeDropped(&f.fields, source, f.matchFields(slot))
+	return len(fields) == 0 || visit(Selection{source, fields})
+}
+
+func (f *seriesFilter) matchFields(slot uint32) []row.FieldIndex {
+	f.fields = f.fields[:0]
 	if f.hasLiteralNames {
 		for _, nameID := range f.literalNames {
-			if field, ok := f.catalog.findField(source, nameID); ok {
+			if field, ok := f.catalog.findField(slot, nameID); ok {
 				f.fields = append(f.fields, field)
 			}
 		}
 		slices.Sort(f.fields)
 		return f.fields
 	}
+	nameIDs := f.catalog.fields.list(slot)
 	if len(f.nameMatchers) == 0 {
-		return ListFields(f.catalog.FieldCount(source))
+		return ListFields(len(nameIDs))
 	}
-	nameIDs := f.catalog.nameIDsOf(source)
 	f.fields = slices.Grow(f.fields, len(nameIDs))
 	for field, nameID := range nameIDs {
-		if f.matchNameCached(nameID) {
+		if nameID != droppedName && f.matchNameCached(nameID) {
 			f.fields = append(f.fields, row.FieldIndex(field))
 		}
 	}
 	return f.fields
 }
 
-func (f *seriesFilter) matchLabels(source row.SourceID) bool {
+func (f *seriesFilter) matchLabels(slot uint32) bool {
 	if len(f.labelMatchers) == 0 {
 		return true
 	}
 	clear(f.labelValues)
 	// A malformed key matches by its readable labels, as in the index.
-	_ = row.VisitLabels(f.catalog.SourceKey(source), func(name, value []byte) {
+	_ = row.VisitLabels(f.catalog.sourceKeys.bytesOf(slot), func(name, value []byte) {
 		for index, matcher := range f.labelMatchers {
 			if matcher.Name == string(name) {
 				f.labelValues[index] = value
@@ -346,7 +346,7 @@ func (f *seriesFilter) matchName(nameID uint32) bool {
 	return true
 }
 
-func sortUnique[T uint32 | uint64](values []T) []T {
+func sortUnique(values []uint32) []uint32 {
 	slices.Sort(values)
 	return slices.Compact(values)
 }

@@ -56,7 +56,7 @@ func appendDefinitions(resolution []byte, definitions *catalog.Catalog, named ro
 	for len(names) > 0 {
 		var name []byte
 		name, names = row.NextName(names)
-		fields = append(fields, definitions.DefineField(source, name))
+		fields = append(fields, definitions.DefineFields(nil, source, row.AppendName(nil, name))[0])
 	}
 	return row.AppendResolution(resolution, source, fields)
 }

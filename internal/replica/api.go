@@ -57,6 +57,7 @@ const (
 	SeriesLimit = frame.SeriesLimit
 	Invalid     = frame.Invalid
 	Expired     = frame.Expired
+	Dropped     = frame.Dropped
 )
 
 // ReadResult is one shard's snapshot, which the caller releases, or an error.

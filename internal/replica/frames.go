@@ -73,6 +73,11 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			if decoder.Err() == nil {
 				h.router.HandleRoute(from, shard, route)
 			}
+		case frame.KindSeriesMemory:
+			freeBytes := decoder.Uvarint()
+			if decoder.Err() == nil {
+				h.handleSeriesMemory(from, freeBytes)
+			}
 		default:
 			decoder.Fail()
 		}

@@ -35,6 +35,7 @@ type group struct {
 	earlierCommit uint64
 	waiters       []waiter
 	deferral      deferral
+	deletions     deletionQueue
 	reads         []pendingRead
 	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
 	proposedFloor int64
@@ -97,6 +98,7 @@ func (h *Host) advanceGroup(g *group) {
 	if len(g.deferral.proposals) > 0 {
 		h.resumeProposals(g)
 	}
+	h.advanceDeletions(g)
 	if len(g.reads) > 0 {
 		g.serveConfirmedReads()
 	}

@@ -99,14 +99,17 @@ type Host struct {
 	proposalSequences map[uint64]uint64
 	scratchMessage    consensus.Message
 
-	persistence    persistence
-	maintenance    maintenance
-	transfers      transfers
-	removals       removals
-	health         leaderHealth
-	lookupCount    int
-	placementReads placementReads
-	readStates     readStateTable
+	persistence  persistence
+	maintenance  maintenance
+	transfers    transfers
+	removals     removals
+	health       leaderHealth
+	lookupCount  int
+	seriesMemory seriesMemory
+	// isResolvingDeletion is set while the first pass of any deletion runs.
+	isResolvingDeletion bool
+	placementReads      placementReads
+	readStates          readStateTable
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
 }

@@ -82,6 +82,7 @@ func (h *Host) tickMaintenance() {
 	h.startFlushes()
 	if h.now%heartbeatTicks == 0 {
 		h.startMerges()
+		h.reportSeriesMemory()
 	}
 	if h.now%ticksPerSecond == 0 {
 		h.startScrub()

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -31,6 +31,8 @@ type proposal struct {
 	data []byte
 	// checkedThrough is the last index of the segments that a disk lookup has searched.
 	checkedThrough uint64
+	// reservedBytes is the memory that the series which data defines may take.
+	reservedBytes int64
 }
 
 // validateCommands fails decoder if a command entry lacks its request ID or its command.
@@ -51,7 +53,8 @@ type waiter struct {
 	key    row.BatchKey
 	hasKey bool
 	// isOriginal is false for a copy of an entry at or before index, whose resolution is not the copy's.
-	isOriginal bool
+	isOriginal    bool
+	reservedBytes int64 // Its part of seriesMemory.reservedBytes.
 }
 
 // handleProposal filters and appends a proposal. A ready leader has applied an entry
@@ -76,6 +79,8 @@ func (h *Host) handleProposal(p *proposal) {
 		h.handleBatch(g, p)
 	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, Invalid, []byte("the command is empty"))
+	case store.IsDeletion(p.data[RequestIDBytes:]) && h.options.Format == nil: // Until ingest resends dropped series.
+		h.queueDeletion(g, p)
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})
 	}
@@ -86,6 +91,7 @@ func (h *Host) answer(g *group, p *proposal, outcome Outcome, detail []byte) {
 }
 
 func (h *Host) answerWaiter(g *group, w *waiter, outcome Outcome, detail []byte) {
+	h.seriesMemory.reservedBytes -= w.reservedBytes
 	h.outbox.AddResult(w.origin, g.shard, &frame.Result{Attempt: w.attempt, Outcome: outcome, Route: g.route(), Detail: detail})
 }
 
@@ -139,25 +145,20 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
 		return
 	}
-	var refusedRows []int
-	if err == nil && (header.HasNamedRows || header.Untrusted) {
-		refusedRows, err = g.store.CheckBatch(command, h.seriesLimit(g))
+	if err == nil {
+		err = g.store.CheckIDs(header, rows, g.deletions.pendingDrops)
 	}
 	switch {
+	case errors.Is(err, store.ErrDroppedSeries):
+		h.answer(g, p, Dropped, nil)
 	case err != nil:
 		h.answer(g, p, Invalid, []byte(err.Error()))
-	case len(refusedRows) > 0:
-		h.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
+	case header.HasNamedRows && g.deletions.holdsNamedRows:
+		h.answer(g, p, frame.NotReady, []byte("new series are waiting for a deletion"))
+	case header.HasNamedRows && !h.admitSeries(g, p, rows):
 	case !header.HasID || !h.filterBatchID(g, p, header.Key):
 		h.appendCommand(g, p, header)
 	}
-}
-
-func (h *Host) seriesLimit(g *group) int {
-	if h.options.SeriesLimitPerShard == 0 || g.shard == topology.MetadataShard {
-		return math.MaxInt32
-	}
-	return h.options.SeriesLimitPerShard
 }
 
 // filterBatchID reports whether it has dealt with p, because its ID is known or needs a disk lookup.
@@ -229,7 +230,10 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.unsyncedBytes += len(p.data)
 	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
-	g.waiters = append(g.waiters, waiter{origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true})
+	h.seriesMemory.reservedBytes += p.reservedBytes
+	g.waiters = append(g.waiters, waiter{
+		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
+	})
 	h.queueAdvance(g)
 }
 
@@ -273,4 +277,5 @@ func (h *Host) failWaiters(g *group) {
 		h.answerWaiter(g, &g.waiters[i], Unknown, nil)
 	}
 	g.waiters = nil
+	h.failDeletions(g)
 }

@@ -183,3 +183,20 @@ func (r *Reader) HasBatch(key row.BatchKey) (bool, error) {
 	_, found := slices.BinarySearchFunc(r.batches, target, CompareBatches)
 	return found, nil
 }
+
+// VisitBatches visits the records that are filed under tick.
+func (r *Reader) VisitBatches(tick int64, visit func(Batch)) error {
+	chunk, err := r.tables.searchTable(r.file, r.file.batchTable, Batch{tick: tick}.key())
+	for chunk = max(chunk, 0); err == nil && chunk < r.file.BatchChunkCount(); chunk++ {
+		r.batches, err = r.ReadBatches(r.batches[:0], chunk)
+		for _, batch := range r.batches {
+			if batch.tick > tick {
+				return err
+			}
+			if batch.tick == tick {
+				visit(batch)
+			}
+		}
+	}
+	return err
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -95,7 +96,7 @@ func writeTestSegmentWith(t testing.TB, writer *Writer, sourceCount, batchCount 
 		expected.batches = append(expected.batches, batch)
 	}
 	expected.definitions = []byte("definitions")
-	expected.tombstones = []*Tombstone{{Index: 7, Times: row.AllTime, Floor: math.MinInt64, Series: []SeriesID{0, MakeSeriesID(4, 300)}}}
+	expected.tombstones = []*Tombstone{{Index: 7, Times: row.AllTime, Floor: math.MinInt64, Series: series.Set{{}, {First: series.MakeID(4, 300), Last: series.MakeID(4, 300)}}}}
 	_, err = writer.Finish(expected.definitions, expected.tombstones)
 	requireNoError(t, err)
 	encoded, err = vfs.ReadFile(fileSystem, testPath)

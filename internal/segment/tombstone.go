@@ -3,9 +3,9 @@ package segment
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
 )
 
 // SeriesID identifies a series within its shard. IDs order by source, then by field.
@@ -28,8 +28,15 @@ type Tombstone struct {
 	// Floor is the readings floor at Index. Archived rollups at or above it were computed after the
 	// deletion and are not affected. Below it, Times consists of whole days.
 	Floor  int64
-	Series []SeriesID // Strictly ascending.
+	Series series.Set
+	// Dropped are those of Series that leave the catalog, because they have no data outside Times.
+	Dropped series.Set
+	// HasRanges selects the encoding of cluster format 2. Otherwise Dropped is empty, and Series has only defined IDs.
+	HasRanges bool
 }
+
+// SizeBytes returns the memory of the tombstone.
+func (t *Tombstone) SizeBytes() int64 { return 96 + 16*int64(len(t.Series)+len(t.Dropped)) }
 
 // TimesOf returns the range that the tombstone hides in source. It may be empty.
 func (t *Tombstone) TimesOf(source row.SourceID) row.TimeRange {
@@ -45,27 +52,51 @@ func (t *Tombstone) TimesOf(source row.SourceID) row.TimeRange {
 
 // HasSeries reports whether the tombstone names the field of source.
 func (t *Tombstone) HasSeries(source row.SourceID, field row.FieldIndex) bool {
-	_, found := slices.BinarySearch(t.Series, MakeSeriesID(source, field))
-	return found
+	return t.Series.Contains(source&^ArchiveSource, field)
 }
 
 // HasSource reports whether the tombstone names any field of source.
 func (t *Tombstone) HasSource(source row.SourceID) bool {
-	first := MakeSeriesID(source, 0)
-	index, _ := slices.BinarySearch(t.Series, first)
-	return index < len(t.Series) && t.Series[index]>>32 == first>>32
+	return t.Series.FindCoverage(source&^ArchiveSource) != series.NoField
 }
 
 func appendTombstones(dst []byte, tombstones []*Tombstone) []byte {
 	for _, tombstone := range tombstones {
 		dst = AppendTimeRange(binary.AppendUvarint(dst, tombstone.Index), tombstone.Times)
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, tombstone.Floor), uint64(len(tombstone.Series)))
-		var previous SeriesID
-		for _, series := range tombstone.Series {
-			dst, previous = binary.AppendUvarint(dst, uint64(series-previous)), series
+		dst = binary.AppendVarint(dst, tombstone.Floor)
+		if tombstone.HasRanges {
+			dst = AppendBytes(append(dst, 0), tombstone.Series.Append(nil))
+			dst = AppendBytes(dst, tombstone.Dropped.Append(nil))
+		} else {
+			dst = appendSeriesList(dst, tombstone.Series)
 		}
 	}
 	return dst
+}
+
+func appendSeriesList(dst []byte, set series.Set) []byte {
+	var count, previous series.ID
+	for _, ids := range set {
+		count += ids.Last - ids.First + 1
+	}
+	dst = binary.AppendUvarint(dst, uint64(count))
+	for _, ids := range set {
+		for id := ids.First; id <= ids.Last; id++ {
+			dst = binary.AppendUvarint(dst, uint64(id-previous))
+			previous = id
+		}
+	}
+	return dst
+}
+
+// SeriesSet reads what AppendBytes wrote of an encoded set.
+func (p *Parser) SeriesSet() series.Set {
+	set, isValid := series.Decode(p.Bytes())
+	if !isValid {
+		p.fail()
+		return nil
+	}
+	return set
 }
 
 // ReadTombstones returns the segment's tombstones in log order.
@@ -78,11 +109,16 @@ func (f *File) ReadTombstones() ([]*Tombstone, error) {
 	parser := NewParser(encoded)
 	for parser.remaining() > 0 {
 		tombstone := &Tombstone{Index: parser.Uvarint(), Times: parser.TimeRange(), Floor: parser.Varint()}
-		tombstone.Series = make([]SeriesID, parser.Count())
-		var series int64
-		for i := range tombstone.Series {
-			series += parser.Bounded(math.MaxInt64 - series)
-			tombstone.Series[i] = SeriesID(series)
+		var id series.ID
+		count := parser.Count()
+		for range count {
+			id += series.ID(parser.Bounded(math.MaxInt64 - int64(id)))
+			tombstone.Series = tombstone.Series.Add(series.Range{First: id, Last: id})
+		}
+		if count == 0 {
+			tombstone.HasRanges = true
+			tombstone.Series = parser.SeriesSet()
+			tombstone.Dropped = parser.SeriesSet()
 		}
 		tombstones = append(tombstones, tombstone)
 	}

@@ -65,7 +65,7 @@ func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry 
 		if header, _, err := row.ParseBatch(command); err == nil && header.Epoch != consensus.EpochOf(entry.Term) {
 			s.fail("index %d of shard %d holds source IDs of epoch %d in term %d", index, model.shard, header.Epoch, entry.Term)
 		}
-		committed.request = model.requests[string(command)]
+		committed.request = model.requests[string(store.FindProposedCommand(command))]
 		model.recordApplied(committed.request, index, entry.Term)
 	}
 	s.log("shard %d: node %d applied index %d, term %d, kind %d", model.shard, node, index, entry.Term, entry.Kind)
@@ -109,6 +109,15 @@ func (model *shardModel) mayBeExpired(r *request, ordinals []int) bool {
 	return len(ordinals) > 0 && !slices.ContainsFunc(ordinals, func(ordinal int) bool { return convertSlot(r.lines[ordinal].slot) >= floor })
 }
 
+func (model *shardModel) hasDeletion() bool {
+	for _, sent := range model.requests {
+		if sent.deletion != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
 	s, b := model.s, r.batch
 	isRetention := r.floors.Readings != 0
@@ -134,6 +143,8 @@ func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
 		s.counts["reused batch ID refused"]++
 	case outcome == replica.StaleEpoch && s.forced != nil:
 		s.counts["stale epoch refused"]++
+	case outcome == replica.Dropped && model.hasDeletion():
+		s.counts["dropped series refused"]++
 	case outcome == replica.SeriesLimit && s.settings.seriesLimit > 0 && len(part.RefusedRows) > 0:
 		s.counts["series over the limit refused"]++
 	case outcome == replica.Expired && model.mayBeExpired(r, part.RefusedRows):

@@ -54,7 +54,7 @@ var mutants = []mutant{
 		{"consensus/persistence.go", "if r.log.contains(last) {", "if last.Index <= r.log.lastIndex() {"},
 	}},
 	{"segments are ranked by first index", "simulation.TestReceivedSegmentOutranksTheFollowersOwn", false, []substitution{
-		{"store/version.go", "next := s.newVersion(insertSegment(previous.segments, added))", "next := s.newVersion(insertSegment(previous.segments, added))\n\tif install != nil {\n\t\tnext = s.newVersion(sortByFirst(append(slices.Clip(previous.segments), added)))\n\t}"},
+		{"store/version.go", "segments := insertSegment(previous.segments, added)", "segments := insertSegment(previous.segments, added)\n\tif install != nil {\n\t\tsegments = sortByFirst(append(slices.Clip(previous.segments), added))\n\t}"},
 	}},
 	{"commit notice has no term", "consensus.TestCommitNoticeNamesItsTerm", true, []substitution{
 		{"consensus/follower.go", "r.log.contains(notice)", "notice.Index <= r.log.lastIndex()"},

@@ -113,6 +113,8 @@ func (s *simulation) drawBatch() *batch {
 		first := s.random.IntN(today + 1)
 		return s.newBatch(false, models, &request{deletion: &deletion{s.drawTurbine(), first, min(first+1+s.random.IntN(3), dayCount)}})
 	case s.chance(0.01):
+		return s.newBatch(false, models, &request{deletion: &deletion{s.drawTurbine(), 0, dayCount}})
+	case s.chance(0.01):
 		days := 1 + s.random.Int64N(int64(today/2+1))
 		return s.newBatch(false, models, &request{floors: store.Floors{Readings: days * day, Rollups: s.random.Int64N(days+1) * day}})
 	case s.chance(0.3):
@@ -174,6 +176,8 @@ func (s *simulation) send(b *batch, n *node) {
 				r.model.checkOutcome(r, part)
 				if part.Outcome == replica.StaleEpoch && part.Epoch != cache.epoch {
 					*cache = sourceCache{epoch: part.Epoch}
+				} else if part.Outcome == replica.Dropped {
+					*cache = sourceCache{epoch: cache.epoch}
 				} else if epochs[i] == cache.epoch {
 					s.cacheResolution(cache, named[i], part.Resolution)
 				}
@@ -191,7 +195,11 @@ func (r *request) encode(cache *sourceCache) (command []byte, named []line) {
 	case d != nil:
 		// The second selector matches nothing; it makes the command unique.
 		selectors := []string{fmt.Sprintf(`{turbine="t%d"}`, d.turbine), fmt.Sprintf(`{batch="%d"}`, r.batch.number)}
-		command, err := store.EncodeDeletion(selectors, row.TimeRange{Min: int64(d.firstDay) * day, Max: int64(d.endDay)*day - 1})
+		times := row.TimeRange{Min: int64(d.firstDay) * day, Max: int64(d.endDay)*day - 1}
+		if d.firstDay == 0 && d.endDay == dayCount {
+			times = row.AllTime
+		}
+		command, err := store.EncodeDeletion(selectors, times)
 		if err != nil {
 			panic(err)
 		}
@@ -226,7 +234,7 @@ func (s *simulation) cacheResolution(cache *sourceCache, named []line, resolutio
 			s.fail("a resolution record with %d fields does not fit the named rows %v: %v", len(indexes), named, err)
 		}
 		source := &cache.sources[named[0].turbine]
-		if source.fields == nil {
+		if source.fields == nil || source.id != id {
 			*source = resolvedSource{id, map[string]row.FieldIndex{}}
 		}
 		for i, index := range indexes {

@@ -35,13 +35,8 @@ func (s *Store) FindBatch(key row.BatchKey, checkedThrough uint64) BatchState {
 			return BatchApplied
 		}
 	}
-	for rank, stored := range slices.Backward(s.version.segments) {
-		if stored.Last.Index <= checkedThrough || key.MaxTimestamp > s.version.batchBounds[rank] {
-			break
-		}
-		if stored.MayHoldBatch(key.MaxTimestamp) && !recent.excludes(stored.recentSpan) {
-			return BatchNeedsDisk
-		}
+	if s.mayBeOnDisk(key, recent, checkedThrough) && s.mayBeOnDisk(key, recent, max(checkedThrough, s.lookUpFilter(key).findExcludedIndex(key))) {
+		return BatchNeedsDisk
 	}
 	if recent.conflict {
 		return BatchConflict
@@ -49,17 +44,33 @@ func (s *Store) FindBatch(key row.BatchKey, checkedThrough uint64) BatchState {
 	return BatchAbsent
 }
 
+// mayBeOnDisk requires Store.mutex.
+func (s *Store) mayBeOnDisk(key row.BatchKey, recent recentLookup, checkedThrough uint64) bool {
+	for rank := range s.version.batchTimes.findRanks(key.MaxTimestamp, checkedThrough) {
+		if !recent.excludes(s.version.segments[rank].recentSpan) {
+			return true
+		}
+	}
+	return false
+}
+
 // FindBatchOnDisk looks key up in the segments, which cover the log through checkedThrough.
 func (s *Store) FindBatchOnDisk(key row.BatchKey) (found bool, checkedThrough uint64, err error) {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
 	reader := snapshot.NewReader()
-	for rank, stored := range slices.Backward(snapshot.version.segments) {
-		if stored.MayHoldBatch(key.MaxTimestamp) {
-			if found, err = reader.openSegment(rank).HasBatch(key); found || err != nil {
-				break
-			}
+	ranks := slices.Collect(snapshot.version.batchTimes.findRanks(key.MaxTimestamp, 0))
+	if len(ranks) >= minFilteredSegments {
+		filter, err := s.extendFilter(reader, key)
+		if err != nil {
+			return false, 0, err
 		}
+		if excludedIndex := filter.findExcludedIndex(key); excludedIndex > 0 {
+			return false, excludedIndex, nil
+		}
+	}
+	for i := 0; i < len(ranks) && !found && err == nil; i++ {
+		found, err = reader.openSegment(ranks[i]).HasBatch(key)
 	}
 	return found, snapshot.version.durable.Index, err
 }
@@ -99,6 +110,7 @@ func (s *Store) isRecent(stored *storedSegment) bool {
 }
 
 // loadRecentBatches adds the IDs of a recent segment to the node's table, and sets its recentSpan.
+// It evicts no ID to make room, and so takes bounded time.
 func (s *Store) loadRecentBatches(stored *storedSegment) error {
 	if !stored.HasBatchIDs || !s.isRecent(stored) {
 		return nil
@@ -108,6 +120,9 @@ func (s *Store) loadRecentBatches(stored *storedSegment) error {
 	var batches []segment.Batch
 	span := emptySpan
 	for chunk := range stored.BatchChunkCount() {
+		if s.shared.recent.isFull() {
+			return nil
+		}
 		var err error
 		if batches, err = reader.ReadBatches(batches[:0], chunk); err != nil {
 			return err

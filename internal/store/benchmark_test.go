@@ -189,9 +189,9 @@ func BenchmarkWritePath(b *testing.B) {
 // runQuery benchmarks query on sourceCount sources of the store, from a new snapshot each time.
 func runQuery(b *testing.B, name string, store *Store, sourceCount int, field string, query func(*Reader, catalog.Selection) error) {
 	var selections []catalog.Selection
-	for source := range row.SourceID(store.catalog.SourceCount()) {
-		selection := selectAllFields(store.catalog, source)
-		index, found := store.catalog.LookupField(source, []byte(field))
+	for source := range store.Catalog().Sources() {
+		selection := selectAllFields(store.Catalog(), source)
+		index, found := store.Catalog().LookupField(source, []byte(field))
 		if found {
 			selection.Fields = []row.FieldIndex{index}
 		}

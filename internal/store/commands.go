@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
@@ -18,9 +14,10 @@ import (
 
 // A command starts with its type and its version. Type 1 is row.CommandBatch.
 const (
-	commandDeletion  = 2
-	commandRetention = 3
-	commandVersion   = 1
+	commandDeletion         = 2
+	commandRetention        = 3
+	commandResolvedDeletion = 5
+	commandVersion          = 1
 )
 
 // ErrSplitsRollup refuses a query or a deletion that needs readings of which only rollups are retained.
@@ -70,25 +67,6 @@ func alignDeletion(times row.TimeRange, floor int64) row.TimeRange {
 	return times
 }
 
-var selectorParser = parser.NewParser(parser.Options{})
-
-// EncodeDeletion returns the command that deletes the earlier writes within times to the series that match
-// any of the Prometheus selectors.
-func EncodeDeletion(selectors []string, times row.TimeRange) ([]byte, error) {
-	if len(selectors) == 0 {
-		return nil, errors.New("a deletion needs at least one selector")
-	}
-	command := segment.AppendTimeRange([]byte{commandDeletion, commandVersion}, times)
-	command = binary.AppendUvarint(command, uint64(len(selectors)))
-	for _, selector := range selectors {
-		if _, err := selectorParser.ParseMetricSelector(selector); err != nil {
-			return nil, fmt.Errorf("selector %q: %w", selector, err)
-		}
-		command = segment.AppendBytes(command, []byte(selector))
-	}
-	return command, nil
-}
-
 // EncodeRetention returns the command that raises the floors. Each is rounded down to a day and never
 // decreases; math.MinInt64 leaves it unchanged. The rollups floor does not rise above the readings floor.
 func EncodeRetention(readingsFloor, rollupsFloor int64) []byte {
@@ -125,9 +103,13 @@ func (s *Store) applyMaintenance(index uint64, command []byte) {
 	}
 	switch arguments := segment.NewParser(command[2:]); command[0] {
 	case commandDeletion:
-		s.applyDeletion(index, &arguments)
+		s.applySelectors(index, command)
 	case commandRetention:
 		s.applyRetention(&arguments)
+	case commandResolvedDeletion:
+		if tombstone, _ := decodeResolvedDeletion(command); tombstone != nil {
+			s.addTombstone(index, tombstone)
+		}
 	}
 }
 
@@ -144,32 +126,4 @@ func (s *Store) applyRetention(arguments *segment.Parser) {
 	s.floors = s.floors.Raise(floors)
 	s.floors.Rollups = min(s.floors.Rollups, s.floors.Readings)
 	s.active.sizeBytes += commandOverheadBytes
-}
-
-func (s *Store) applyDeletion(index uint64, arguments *segment.Parser) {
-	tombstone := &segment.Tombstone{Index: index, Times: arguments.TimeRange()}
-	selectors := make([]string, arguments.Count())
-	for i := range selectors {
-		selectors[i] = string(arguments.Bytes())
-	}
-	matchers, err := selectorParser.ParseMetricSelectors(selectors)
-	if err != nil || arguments.Finish("deletion command") != nil {
-		return
-	}
-	s.catalog.Select(matchers, func(selection catalog.Selection) bool {
-		for _, field := range selection.Fields {
-			tombstone.Series = append(tombstone.Series, segment.MakeSeriesID(selection.Source, field))
-		}
-		return true
-	})
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.cache = nil
-	tombstone.Floor = s.floors.Readings
-	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)
-	if len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {
-		s.active.tombstones = append(slices.Clip(s.active.tombstones), memtableTombstone{tombstone, s.active.rowCount})
-		s.active.sizeBytes += int64(8 * len(tombstone.Series))
-	}
 }

@@ -27,6 +27,7 @@ func makeDamageVictim(t *testing.T) ([]testEntry, *memfs.FS) {
 		replica.applyThrough(workload.entries, index)
 		requireNoError(t, replica.flushAll())
 	}
+	replica.Close()
 	return workload.entries, fileSystem
 }
 

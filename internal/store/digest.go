@@ -28,7 +28,7 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 	var digest Digest
 	var selection catalog.Selection
 	reader, names := s.NewReader(), s.Catalog()
-	for source := range row.SourceID(names.SourceCount()) {
+	for source := range names.Sources() {
 		selection.Source, selection.Fields = source, selection.Fields[:0]
 		for field := range row.FieldIndex(names.FieldCount(source)) {
 			selection.Fields = append(selection.Fields, field)

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -42,6 +43,7 @@ type Download struct {
 	// Finish sets these fields.
 	stored      *storedSegment
 	definitions []byte
+	dropped     series.Set
 }
 
 // BeginDownload starts to receive a segment. It continues the last interrupted download if that had the same
@@ -187,7 +189,12 @@ func (d *Download) finishFile() error {
 	if stored.Last.Term != d.descriptor.Last.Term {
 		return fmt.Errorf("%w: the file has term %d, expected %d", ErrCorruption, stored.Last.Term, d.descriptor.Last.Term)
 	}
-	if d.definitions, err = s.readMetadata(stored); err != nil {
+	tombstones, err := s.readMetadata(stored)
+	if err != nil {
+		return err
+	}
+	d.dropped = collectDropped(tombstones)
+	if d.definitions, err = stored.ReadExtent(stored.Definitions); err != nil {
 		return err
 	}
 	s.adoptSegment(stored)

@@ -25,6 +25,7 @@ func (s *Store) Flush() error {
 	s.shared.windows.sweepIfDue()
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
+	defer s.compactCatalog()
 	return s.flushOldest()
 }
 
@@ -52,7 +53,7 @@ func (s *Store) flushOldest() error {
 		return fmt.Errorf("flush log range [%d, %d]: %w", table.first, table.last.Index, err)
 	}
 	defer s.unpinSegment(stored)
-	stored.tombstones, stored.recentSpan, stored.isFast = tombstones, table.batches.span, true
+	stored.recentSpan, stored.isFast = table.batches.span, true
 	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
 	defer failpoint.Reach(failpoint.AfterManifestSwitch)
@@ -90,21 +91,21 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
 	s.shared.resetWriter(writer, file, header, codec.Fast)
 
+	names := s.catalog.Load()
+	sources := slices.Clone(table.sources)
+	slices.Sort(sources)
 	if len(tombstones) == 0 {
-		workspace.partitions.build(&view)
+		workspace.partitions.build(&view, sources)
 		defer workspace.partitions.release()
 	}
-	for source := range row.SourceID(table.chains.capacity()) {
-		if view.findNewestRow(source) == 0 {
-			continue
-		}
+	for ordinal, source := range sources {
 		if len(tombstones) == 0 {
-			transposer.rows.takePartition(&workspace.partitions, source)
+			transposer.rows.takePartition(&workspace.partitions, ordinal)
 		} else {
 			transposer.rows.collect(&view, source, nil, row.AllTime)
 		}
 		writer.BeginSource(source, len(transposer.rows.entries))
-		transposer.begin(view.tombstones, source, s.catalog.FieldCount(source), nil)
+		transposer.begin(view.tombstones, source, names.FieldCount(source), nil)
 		for transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
 			if len(workspace.block.Timestamps) > 0 {
 				writer.WriteBlock(&workspace.block)
@@ -120,7 +121,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 
 	var definitions []byte
 	if table.startMark != table.endMark {
-		definitions = s.catalog.AppendDefinitions(nil, table.startMark, table.endMark)
+		definitions = names.AppendDefinitions(nil, table.startMark, table.endMark, table.definedFields)
 	}
 	failpoint.Reach(failpoint.SegmentWritten)
 	return writer.Finish(definitions, tombstones)

@@ -77,8 +77,8 @@ func FuzzCommand(f *testing.F) {
 		requireNoError(t, replica.Compact(t.Context()))
 		after := replica.Snapshot()
 		defer after.Release()
-		for source := range row.SourceID(replica.catalog.SourceCount()) {
-			requireNoError(t, queryLatest(before.NewReader(), selectAllFields(replica.catalog, source)))
+		for source := range replica.Catalog().Sources() {
+			requireNoError(t, queryLatest(before.NewReader(), selectAllFields(replica.Catalog(), source)))
 		}
 		expected, err := before.Digest(t.Context())
 		requireNoError(t, err)

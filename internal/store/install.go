@@ -25,14 +25,15 @@ func (s *Store) Install(download *Download, applied Position) error {
 	if len(download.definitions) > 0 {
 		if from, _, err := catalog.DefinitionsRange(download.definitions); err != nil {
 			return stored.ReportCorruption(err)
-		} else if !s.catalog.Mark().Covers(from) {
+		} else if mark := s.Catalog().Mark(); !mark.Covers(from) {
 			return fmt.Errorf("the definitions of segment [%d, %d] start at %+v, after the catalog's end %+v",
-				stored.First, stored.Last.Index, from, s.catalog.Mark())
+				stored.First, stored.Last.Index, from, mark)
 		}
 	}
 
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
+	defer s.compactCatalog()
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
 	defer func() { _ = s.removeObsolete() }()
 	for s.Durable().Index+1 < stored.First {
@@ -49,12 +50,18 @@ func (s *Store) Install(download *Download, applied Position) error {
 		return s.commitSegment(stored, nil)
 	}
 	return s.commitSegment(stored, func() (publish func()) {
+		// The drops come first, because the segment may define a dropped name again.
+		names := s.dropSeries(stored.Last.Index, download.dropped)
 		if len(download.definitions) > 0 {
 			// The log assigns the same IDs on every replica, and the file's hash was verified.
-			if err := s.catalog.LoadDefinitions(download.definitions); err != nil {
+			if err := names.LoadDefinitions(download.definitions); err != nil {
 				panic(fmt.Sprintf("%s: segment [%d, %d] contradicts the catalog: %v", s.directory, stored.First, stored.Last.Index, err))
 			}
 		}
-		return func() { s.active, s.cache = newMemtable(s.version.durable.Index+1, s.catalog.Mark()), nil }
+		return func() {
+			s.catalog.Store(names)
+			s.chargeCatalog()
+			s.active, s.cache = newMemtable(s.version.durable.Index+1, names.Mark()), nil
+		}
 	})
 }

@@ -5,8 +5,9 @@ import "sync/atomic"
 const chunkLength = 256
 
 // chunkedList is an array that one goroutine extends while others read it. Its elements never move.
+// A chunk is allocated at its first use, because the source IDs that remain after a deletion are sparse.
 type chunkedList[Element any] struct {
-	chunks atomic.Pointer[[]*[chunkLength]Element]
+	chunks atomic.Pointer[[]atomic.Pointer[[chunkLength]Element]]
 	// The writer keeps the chunk that it used last, which saves two misses of the processor's cache.
 	lastChunk  *[chunkLength]Element
 	lastNumber uint32 // One more than the index of lastChunk, or 0.
@@ -17,17 +18,20 @@ func (l *chunkedList[Element]) extend(index uint32) *Element {
 	if element := l.findRecent(index); element != nil {
 		return element
 	}
-	if index >= l.capacity() {
-		var chunks []*[chunkLength]Element
-		if current := l.chunks.Load(); current != nil {
-			chunks = *current
+	number := int(index / chunkLength)
+	chunks := l.listChunks()
+	if number >= len(chunks) {
+		grown := make([]atomic.Pointer[[chunkLength]Element], max(number+1, 2*len(chunks)))
+		for i := range chunks {
+			grown[i].Store(chunks[i].Load())
 		}
-		for len(chunks) <= int(index/chunkLength) {
-			chunks = append(chunks, new([chunkLength]Element))
-		}
-		l.chunks.Store(&chunks)
+		l.chunks.Store(&grown)
+		chunks = grown
 	}
-	l.lastChunk, l.lastNumber = (*l.chunks.Load())[index/chunkLength], index/chunkLength+1
+	if chunks[number].Load() == nil {
+		chunks[number].Store(new([chunkLength]Element))
+	}
+	l.lastChunk, l.lastNumber = chunks[number].Load(), uint32(number+1)
 	return &l.lastChunk[index%chunkLength]
 }
 
@@ -39,20 +43,33 @@ func (l *chunkedList[Element]) findRecent(index uint32) *Element {
 	return &l.lastChunk[index%chunkLength]
 }
 
-// at returns the element at index, which is below capacity.
+// at returns the element at index, which extend has returned.
 func (l *chunkedList[Element]) at(index uint32) *Element {
-	return &(*l.chunks.Load())[index/chunkLength][index%chunkLength]
+	return &(*l.chunks.Load())[index/chunkLength].Load()[index%chunkLength]
 }
 
 // sliceChunk returns the elements from start on that are in its chunk and below end.
 func (l *chunkedList[Element]) sliceChunk(start, end uint32) []Element {
-	rest := (*l.chunks.Load())[start/chunkLength][start%chunkLength:]
+	rest := (*l.chunks.Load())[start/chunkLength].Load()[start%chunkLength:]
 	return rest[:min(len(rest), int(end-start))]
 }
 
-func (l *chunkedList[Element]) capacity() uint32 {
-	if chunks := l.chunks.Load(); chunks != nil {
-		return uint32(len(*chunks)) * chunkLength
+// find returns the element at index, or nil if extend has not reached its chunk.
+func (l *chunkedList[Element]) find(index uint32) *Element {
+	chunks := l.listChunks()
+	if int(index/chunkLength) >= len(chunks) {
+		return nil
 	}
-	return 0
+	chunk := chunks[index/chunkLength].Load()
+	if chunk == nil {
+		return nil
+	}
+	return &chunk[index%chunkLength]
+}
+
+func (l *chunkedList[Element]) listChunks() []atomic.Pointer[[chunkLength]Element] {
+	if chunks := l.chunks.Load(); chunks != nil {
+		return *chunks
+	}
+	return nil
 }

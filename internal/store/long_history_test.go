@@ -65,7 +65,7 @@ func TestCostsDoNotGrowWithHistory(t *testing.T) {
 	readLastDay := func() {
 		snapshot := store.Snapshot()
 		defer snapshot.Release()
-		requireNoError(t, snapshot.NewReader().Read(selectAllFields(store.catalog, 0), selectDays(dayCount-1, 1),
+		requireNoError(t, snapshot.NewReader().Read(selectAllFields(store.Catalog(), 0), selectDays(dayCount-1, 1),
 			func(row.FieldIndex, []int64, *codec.Column) error { return nil }))
 	}
 	readLastDay()
@@ -188,12 +188,12 @@ func BenchmarkLongHistory(b *testing.B) {
 			opened.Close()
 		}
 	})
-	source, _ := store.catalog.LookupSource(makeSourceKey("t0"))
+	source, _ := store.Catalog().LookupSource(makeSourceKey("t0"))
 	b.Run("last-hour", func(b *testing.B) {
 		times := row.TimeRange{Min: segmentCount * segment.Hour, Max: (segmentCount + 1) * segment.Hour}
 		for b.Loop() {
 			snapshot := store.Snapshot()
-			requireNoError(b, snapshot.NewReader().Read(selectAllFields(store.catalog, source), times,
+			requireNoError(b, snapshot.NewReader().Read(selectAllFields(store.Catalog(), source), times,
 				func(row.FieldIndex, []int64, *codec.Column) error { return nil }))
 			snapshot.Release()
 		}

@@ -9,13 +9,15 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/series"
 )
 
 // The memory that a memtable spends per element, besides the commands' bytes.
 const (
 	commandOverheadBytes = 24
 	rowOverheadBytes     = 24
-	batchOverheadBytes   = 32
+	sourceOverheadBytes  = 40
+	batchOverheadBytes   = 64
 )
 
 // memtable indexes the rows of applied commands, which stay where they are. Each source has a chain of its
@@ -28,11 +30,14 @@ type memtable struct {
 
 	// Store.mutex guards these fields until the seal.
 	commandCount, rowCount uint32
-	sourceCount            int // At most that of the catalog.
+	sourceLimit            uint32 // The IDs below it are defined.
 	sizeBytes              int64
 	times                  row.TimeRange
 	batches                batchSet
 	tombstones             []memtableTombstone
+	sources                []row.SourceID // Those with rows, in the order of their first rows.
+	// definedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
+	definedFields []series.Range
 
 	first       uint64
 	startMark   catalog.Mark
@@ -81,10 +86,10 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 		var encoded row.Row
 		encoded, rest = row.NextRow(rest)
 		source, timestamp := encoded.Source(), encoded.Timestamp()
-		if int(source) >= m.sourceCount {
-			m.sourceCount = names.SourceCount()
+		if uint32(source) >= m.sourceLimit {
+			m.sourceLimit = names.Mark().Sources
 		}
-		if encoded.Named() || int(source) >= m.sourceCount || timestamp < floor {
+		if encoded.Named() || uint32(source) >= m.sourceLimit || timestamp < floor {
 			continue
 		}
 		rowCount++
@@ -95,6 +100,8 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 		previous, maxTimestamp := head.newest.Load(), max(head.maxTimestamp, timestamp)
 		if previous == 0 {
 			maxTimestamp = timestamp
+			m.sources = append(m.sources, source)
+			m.sizeBytes += sourceOverheadBytes
 		}
 		link.command, link.offset, link.previous, link.maxTimestamp = m.commandCount, uint32(offset), previous, maxTimestamp
 		head.rowCount, head.maxTimestamp = head.rowCount+1, maxTimestamp
@@ -119,7 +126,7 @@ func (m *memtable) prefetchSlots(rows []byte) {
 	if link := m.links.findRecent(m.rowCount + 1); link != nil {
 		prefetch(unsafe.Pointer(link), rowCount*int(unsafe.Sizeof(*link)))
 	}
-	if source := row.Row(rows).Source(); int(source) < m.sourceCount {
+	if source := row.Row(rows).Source(); uint32(source) < m.sourceLimit {
 		prefetch(unsafe.Pointer(m.chains.extend(uint32(source))), rowCount*int(unsafe.Sizeof(chain{})))
 	}
 }
@@ -140,10 +147,11 @@ func (m *memtable) view() memtableView {
 
 // findNewestRow returns the number of the source's newest row in the view, or 0.
 func (v *memtableView) findNewestRow(source row.SourceID) uint32 {
-	if uint32(source) >= v.table.chains.capacity() {
+	head := v.table.chains.find(uint32(source))
+	if head == nil {
 		return 0
 	}
-	number := v.table.chains.at(uint32(source)).newest.Load()
+	number := head.newest.Load()
 	for number > v.rowCount {
 		number = v.table.links.at(number).previous
 	}

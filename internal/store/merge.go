@@ -47,8 +47,8 @@ func (s *Store) MergeIdle(ctx context.Context) error {
 func chooseCompactEffort([]*storedSegment) codec.Effort { return codec.Compact }
 
 func (s *Store) updateMergeNeeds(current *version) {
-	current.needsMerge.Store(s.planMerge(current) != nil)
-	current.needsIdleMerge.Store(s.planIdleMerge(current) != nil)
+	current.needsMerge.Store(!current.lacksTombstones && s.planMerge(current) != nil)
+	current.needsIdleMerge.Store(!current.lacksTombstones && s.planIdleMerge(current) != nil)
 }
 
 // Compact merges until the segments are as few as their size limit allows.
@@ -69,7 +69,10 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 		return false, err
 	}
 	snapshot := s.pinDurable()
-	inputs := plan(snapshot.version)
+	var inputs []*storedSegment
+	if !snapshot.version.lacksTombstones {
+		inputs = plan(snapshot.version)
+	}
 	if inputs != nil {
 		if err = s.mergeSegments(ctx, snapshot, inputs, chooseEffort(inputs)); err != nil {
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
@@ -77,6 +80,7 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 	}
 	s.updateMergeNeeds(snapshot.version)
 	snapshot.Release()
+	s.releaseTombstones()
 	return inputs != nil, errors.Join(err, s.removeObsolete())
 }
 
@@ -102,8 +106,12 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		header.PurgedIndex = max(header.PurgedIndex, snapshot.version.durable.Index)
 	}
 	// A tombstone stays until its range expires, even if no older segment exists: a repair can insert one.
-	tombstones := slices.DeleteFunc(collectTombstones(inputs), func(tombstone *segment.Tombstone) bool {
-		return tombstone.Times.Max < header.Floors.Rollups
+	tombstones, err := readTombstones(inputs)
+	if err != nil {
+		return err
+	}
+	tombstones = slices.DeleteFunc(tombstones, func(tombstone *segment.Tombstone) bool {
+		return tombstone.Times.Max < header.Floors.Rollups && len(tombstone.Dropped) == 0
 	})
 	stored, err := s.createSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
 		result, err := job.write(ctx, file, header, tombstones)
@@ -114,7 +122,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		return err
 	}
 	defer s.unpinSegment(stored)
-	stored.tombstones, stored.recentSpan, stored.isFast = tombstones, span, effort == codec.Fast
+	stored.recentSpan, stored.isFast = span, effort == codec.Fast
 	stored.cleanedIndex.Store(snapshot.version.durable.Index)
 	failpoint.Reach(failpoint.BeforeMergeSwitch)
 	defer failpoint.Reach(failpoint.AfterMergeSwitch)

@@ -36,6 +36,8 @@ type testEntry struct {
 type testDeletion struct {
 	series testSeries // An empty name matches all.
 	times  row.TimeRange
+	// dropped lists the series that leave the catalog.
+	dropped []testSeries
 }
 
 // model is the reference: entries replayed into plain maps. It keeps expired readings, for the rollups.
@@ -73,6 +75,14 @@ func (m *model) apply(entry testEntry) {
 			}
 		}
 	}
+	if entry.deletion != nil {
+		for _, series := range entry.deletion.dropped {
+			if readings := m.listReadings(series, row.AllTime, m.floors.Rollups); len(readings) > 0 {
+				panic(fmt.Sprintf("the deletion of %v drops a series with the readings %v", entry.deletion.times, readings))
+			}
+			delete(m.readings, series)
+		}
+	}
 	if entry.floors != nil {
 		m.floors = Floors{max(m.floors.Readings, entry.floors.Readings), max(m.floors.Rollups, entry.floors.Rollups)}
 	}
@@ -98,7 +108,10 @@ func nameSeries(names *catalog.Catalog, source row.SourceID, field row.FieldInde
 func selectAllFields(names *catalog.Catalog, source row.SourceID) catalog.Selection {
 	selection := catalog.Selection{Source: source}
 	for field := range row.FieldIndex(names.FieldCount(source)) {
-		selection.Fields = append(selection.Fields, field)
+		// A later deletion may have let another field take the same name.
+		if first, found := names.LookupField(source, []byte(names.FieldName(source, field))); found && first == field {
+			selection.Fields = append(selection.Fields, field)
+		}
 	}
 	return selection
 }
@@ -222,10 +235,16 @@ func (m *model) checkSummaries(reader *Reader, selection catalog.Selection, time
 // checkAll compares every series with the model, over all time.
 func (m *model) checkAll(snapshot *Snapshot) error {
 	names, reader := snapshot.Catalog(), snapshot.NewReader()
+	for series := range m.readings {
+		source, isSourceKnown := names.LookupSource(makeSourceKey(series.source))
+		if _, isFieldKnown := names.LookupField(source, []byte(series.field)); !isSourceKnown || !isFieldKnown {
+			return fmt.Errorf("the catalog lacks %v", series)
+		}
+	}
 	if names.SeriesCount() < len(m.readings) || snapshot.Floors() != m.floors {
 		return fmt.Errorf("%d series and floors %v, expected %d and %v", names.SeriesCount(), snapshot.Floors(), len(m.readings), m.floors)
 	}
-	for source := range row.SourceID(names.SourceCount()) {
+	for source := range names.Sources() {
 		if err := m.checkReadings(reader, selectAllFields(names, source), row.AllTime); err != nil {
 			return err
 		}
@@ -246,8 +265,9 @@ func (m *model) requireEqual(t testing.TB, store *Store) {
 // checkRandomQueries compares a few random selections, ranges and steps with the model.
 func (m *model) checkRandomQueries(snapshot *Snapshot, workload *workload, random *rand.Rand) error {
 	names, reader := snapshot.Catalog(), snapshot.NewReader()
-	for range min(6, 6*names.SourceCount()) {
-		selection := selectAllFields(names, row.SourceID(random.IntN(names.SourceCount())))
+	sources := slices.Collect(names.Sources())
+	for range min(6, 6*len(sources)) {
+		selection := selectAllFields(names, sources[random.IntN(len(sources))])
 		selection.Fields = slices.DeleteFunc(selection.Fields, func(row.FieldIndex) bool { return random.IntN(2) == 0 })
 		if len(selection.Fields) > 1 && random.IntN(2) == 0 { // One field takes its own, cached paths.
 			selection.Fields = selection.Fields[:1]

@@ -10,8 +10,10 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -33,7 +35,8 @@ type OpenReport struct {
 // Open opens the store in directory, or creates an empty one. If the manifest or a segment that it needs is
 // unreadable, it keeps the intact prefix of the segments and moves the others to the quarantine subdirectory.
 func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenReport, error) {
-	s := &Store{fileSystem: fileSystem, directory: directory, shared: shared, catalog: catalog.New(), floors: segment.NoFloors}
+	s := &Store{fileSystem: fileSystem, directory: directory, shared: shared, floors: segment.NoFloors}
+	s.batchFilters = cache.New[int64, *tickFilter](shared.Memory(), 1)
 	report, err := s.recoverState()
 	if err != nil {
 		return nil, OpenReport{}, fmt.Errorf("open store %s: %w", directory, err)
@@ -70,7 +73,7 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 			stored.Close()
 		}
 	}()
-	intact, err := s.loadSegments(listed, names)
+	intact, tombstones, err := s.loadSegments(listed, names)
 	if err != nil && !errors.Is(err, ErrCorruption) {
 		return report, err
 	}
@@ -83,8 +86,9 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	for _, stored := range intact {
 		s.files[stored.number] = stored.File
 	}
-	s.setVersion(s.newVersion(intact))
-	s.active = newMemtable(s.version.durable.Index+1, s.catalog.Mark())
+	s.setVersion(s.newVersion(intact, pendingTombstones{tombstones: sortTombstones(tombstones)}))
+	s.chargeCatalog()
+	s.active = newMemtable(s.version.durable.Index+1, s.Catalog().Mark())
 	return report, nil
 }
 
@@ -112,56 +116,86 @@ func (s *Store) readManifest(names []string) ([]*storedSegment, error) {
 	return segments, err
 }
 
-// loadSegments returns the usable segments that cover a prefix of the log, and the first damage that it met.
-func (s *Store) loadSegments(listed []*storedSegment, names []string) (intact []*storedSegment, damage error) {
-	// Definitions load without a gap in the order of first indexes.
-	byFirst := sortByFirst(listed)
-	var coveredIndex uint64
-	for i, stored := range byFirst {
-		s.lastFileNumber = max(s.lastFileNumber, stored.number)
-		var err error
-		if _, exists := slices.BinarySearch(names, formatSegmentName(stored.number)); !exists {
-			err = stored.ReportCorruption(errors.New("the file is missing"))
-		} else if stored.First > coveredIndex+1 {
-			err = stored.ReportCorruption(fmt.Errorf("it starts at index %d, after a gap from %d", stored.First, coveredIndex+1))
-		} else {
-			err = s.loadSegment(stored, i >= len(byFirst)-checkedFooterCount)
+// loadSegments returns the usable segments that cover a prefix of the log, their pending tombstones, and the first
+// damage that it met. It also builds their catalog.
+func (s *Store) loadSegments(listed []*storedSegment, names []string) (intact []*storedSegment, pending []*segment.Tombstone, damage error) {
+	for {
+		var dropped series.Set
+		// Definitions load without a gap in the order of first indexes.
+		byFirst := sortByFirst(listed)
+		var coveredIndex uint64
+		pending = nil
+		for i, stored := range byFirst {
+			s.lastFileNumber = max(s.lastFileNumber, stored.number)
+			tombstones, err := s.checkSegment(stored, names, coveredIndex, i >= len(byFirst)-checkedFooterCount)
+			if err == nil {
+				coveredIndex = max(coveredIndex, stored.Last.Index)
+				dropped = dropped.Union(collectDropped(tombstones))
+				pending = append(pending, s.selectPendingTombstones(tombstones, listed)...)
+			} else if !errors.Is(err, ErrCorruption) {
+				return nil, nil, err
+			}
+			damage = cmp.Or(damage, err)
 		}
+		listed = removeDamaged(listed)
+		err := s.loadCatalog(sortByFirst(listed), dropped)
 		if err == nil {
-			coveredIndex = max(coveredIndex, stored.Last.Index)
-		} else if !errors.Is(err, ErrCorruption) {
-			return nil, err
+			return listed, pending, damage
 		}
+		if !errors.Is(err, ErrCorruption) {
+			return nil, nil, err
+		}
+		// The drops of the segments that follow the damaged one no longer count.
+		listed = removeDamaged(listed)
 		damage = cmp.Or(damage, err)
 	}
-	return slices.DeleteFunc(slices.Clone(listed), func(stored *storedSegment) bool { return stored.Damaged() }), damage
 }
 
-func (s *Store) loadSegment(stored *storedSegment, checkFooter bool) error {
+func removeDamaged(segments []*storedSegment) []*storedSegment {
+	return slices.DeleteFunc(slices.Clone(segments), func(stored *storedSegment) bool { return stored.Damaged() })
+}
+
+// checkSegment returns the tombstones of a segment that is usable after those that reach coveredIndex.
+func (s *Store) checkSegment(stored *storedSegment, names []string, coveredIndex uint64, checkFooter bool) ([]*segment.Tombstone, error) {
+	if _, exists := slices.BinarySearch(names, formatSegmentName(stored.number)); !exists {
+		return nil, stored.ReportCorruption(errors.New("the file is missing"))
+	}
+	if stored.First > coveredIndex+1 {
+		return nil, stored.ReportCorruption(fmt.Errorf("it starts at index %d, after a gap from %d", stored.First, coveredIndex+1))
+	}
 	if checkFooter {
 		if _, err := stored.ReadInfo(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	definitions, err := s.readMetadata(stored)
-	if err != nil || len(definitions) == 0 {
-		return err
-	}
-	if err := s.catalog.LoadDefinitions(definitions); err != nil {
-		return stored.ReportCorruption(err)
+	return s.readMetadata(stored)
+}
+
+// loadCatalog never holds a dropped definition in memory.
+func (s *Store) loadCatalog(byFirst []*storedSegment, dropped series.Set) error {
+	names := catalog.New().Drop(dropped)
+	s.catalog.Store(names)
+	for _, stored := range byFirst {
+		definitions, err := stored.ReadExtent(stored.Definitions)
+		if err != nil {
+			return err
+		}
+		if len(definitions) == 0 {
+			continue
+		}
+		if err := names.LoadDefinitions(definitions); err != nil {
+			return stored.ReportCorruption(err)
+		}
 	}
 	return nil
 }
 
-// readMetadata loads the segment's tombstones and recent batch IDs, and returns its definitions.
-func (s *Store) readMetadata(stored *storedSegment) (definitions []byte, err error) {
-	if stored.tombstones, err = stored.ReadTombstones(); err != nil {
-		return nil, err
-	}
+// readMetadata loads the segment's recent batch IDs, and returns its tombstones.
+func (s *Store) readMetadata(stored *storedSegment) ([]*segment.Tombstone, error) {
 	if err := s.loadRecentBatches(stored); err != nil {
 		return nil, err
 	}
-	return stored.ReadExtent(stored.Definitions)
+	return stored.ReadTombstones()
 }
 
 // clearUnusedFiles deletes leftovers of interrupted work. After damage it moves unused segments to a new

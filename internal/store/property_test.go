@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -46,7 +47,7 @@ func TestAnyHistoryEqualsReplay(t *testing.T) {
 		}
 	}
 	t.Log(coverage)
-	for _, name := range []string{"catch-up", "overlapping install", "repair", "archive", "rollups", "purged tombstone", "unreadable", "comparison"} {
+	for _, name := range []string{"catch-up", "overlapping install", "repair", "archive", "rollups", "purged tombstone", "dropped series", "unreadable", "comparison"} {
 		if coverage[name] == 0 && *seedCount >= 100 {
 			t.Errorf("no seed reached the path %q", name)
 		}
@@ -62,6 +63,10 @@ func runScenario(t *testing.T, seed uint64, coverage map[string]int) {
 		options.MergeFanIn, options.UnmergedSegments = 2+random.IntN(3), []int{-1, 1}[random.IntN(2)]
 		options.BlockRows, options.MaxSegmentBytes = []int{1, 7, 50, 0}[random.IntN(4)], []int64{60_000, 0}[random.IntN(2)]
 		options.CacheBytes = []int64{1, 200_000}[random.IntN(2)]
+		if i == 1 { // Its table holds a few batch IDs, and its caches hold the filters.
+			options.Memory = memory.NewBudget(1 << 30)
+			options.Memory.SetLimitBytes(memory.Series, 2000)
+		}
 		if i == 0 { // Its answers come from readings, and must equal those from the others' rollups.
 			options.RollupPolicy = &segment.RollupPolicy{MinReadings: 1e30, MinSourceRows: 1 << 30, MinBlockSpan: 1 << 62}
 		}
@@ -176,9 +181,13 @@ func (s *scenario) compare(m *member) {
 		if stored.ArchiveTimes != segment.NoTime {
 			s.coverage["archive"]++
 		}
-		if len(selectLaterTombstones(m.version.tombstones, stored.Last.Index)) > len(selectLaterTombstones(m.version.tombstones, stored.cleanedIndex.Load())) {
-			s.coverage["purged tombstone"]++
-		}
+	}
+	stored, err := readTombstones(m.version.segments)
+	requireNoError(s.t, err)
+	s.coverage["purged tombstone"] += len(stored) - len(m.version.tombstones)
+	s.coverage["dropped series"] += len(m.snapshot.Catalog().Dropped())
+	if actual := m.snapshot.Catalog().SeriesCount(); actual != len(expected.readings) {
+		s.t.Fatalf("the catalog has %d series, expected %d", actual, len(expected.readings))
 	}
 	for _, opened := range m.snapshot.readers[len(m.snapshot.readers)-1].parts {
 		if opened.reader != nil && opened.index.HasRollups() {
@@ -202,6 +211,10 @@ func (s *scenario) checkConvergence() {
 		s.checkOldSnapshot(m)
 		m.applyThrough(s.workload.entries, len(s.workload.entries))
 		requireNoError(s.t, errors.Join(m.flushAll(), m.mergeAll()))
+		if len(m.version.tombstones) > 0 || m.shared.IsFreeingCatalogs() || m.Catalog().Mark() != s.workload.names.Mark() {
+			s.t.Fatalf("after all merges: %d tombstones in memory, freeing %v, catalog at %+v; expected 0, false, %+v",
+				len(m.version.tombstones), m.shared.IsFreeingCatalogs(), m.Catalog().Mark(), s.workload.names.Mark())
+		}
 		s.compare(m)
 		digest, err := m.snapshot.Digest(context.Background())
 		requireNoError(s.t, err)

@@ -114,6 +114,9 @@ func (r *Reader) addPart(rank int, minTimestamp int64, cleanedIndex uint64) *par
 
 // addSegmentPart returns the current source's part in a segment, or nil if it has nothing within times.
 func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
+	if r.snapshot.version.lacksTombstones {
+		return nil, errLacksTombstones
+	}
 	stored := r.snapshot.version.segments[rank]
 	if mayHold, err := stored.mayHold(r.source, times); !mayHold {
 		return nil, err

@@ -5,21 +5,32 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
-// recentPeriod is the least time for which the reuse of a batch ID with other content is detected.
-const recentPeriod = 10 * time.Minute
+const (
+	// recentPeriod is the least time for which the reuse of a batch ID with other content is detected, memory permitting.
+	recentPeriod = 10 * time.Minute
+	// recentBatchBytes is the most memory of one ID: its slot in a map that has just grown, and its element of loaded.
+	recentBatchBytes = 48
+	// maxGenerationSize limits the time that a start takes to refill the table, whatever the memory limit.
+	maxGenerationSize = 2 << 20
+	// chargeStepCount is the number of IDs that are charged at a time.
+	chargeStepCount = 1024
+)
 
 // recentBatches holds the IDs that any shard of the node applied in the current and the previous generation.
-// A generation lasts recentPeriod or longer. The table also proves that a young segment lacks an ID.
+// A generation lasts recentPeriod or longer, unless it fills up. The table also proves that a young segment lacks
+// an ID; without that proof a lookup reads the segment, so the table's size never affects at-most-once.
 type recentBatches struct {
 	mutex             sync.Mutex
 	now               func() time.Time
 	generation        uint64 // Starts at 1.
 	generationStart   time.Time
-	lastSequence      uint64
+	generationSize    int
+	reservation       memory.Reservation
 	current, previous map[uint64]recentBatch
 	// loaded holds, by tick, the sorted content hashes that load has put into current. Most shards have the
 	// same batches, and walking these lists is much faster than probing current for each.
@@ -27,8 +38,18 @@ type recentBatches struct {
 }
 
 type recentBatch struct {
-	content  uint64
-	sequence uint64 // Orders the first appearances of IDs on this node.
+	content uint32 // The low bits, which suffice to notice reuse.
+	// ordinal is the order of the ID in its generation, from 1, or 0 if an earlier generation has it too.
+	ordinal uint32
+}
+
+// computeSequence orders the first appearances of IDs on this node. It is too small for an ID with the ordinal 0,
+// which only weakens a proof.
+func computeSequence(generation uint64, ordinal uint32) uint64 {
+	if ordinal == 0 {
+		return 0
+	}
+	return generation<<32 | uint64(ordinal)
 }
 
 // recentSpan relates a set of batches to recentBatches. The zero value proves nothing.
@@ -44,21 +65,36 @@ func (s recentSpan) join(other recentSpan) recentSpan {
 // emptySpan is the identity of join.
 var emptySpan = recentSpan{firstGeneration: ^uint64(0) - 1}
 
-func (r *recentBatches) initialize(now func() time.Time) {
+func (r *recentBatches) initialize(now func() time.Time, budget *memory.Budget) {
 	r.now, r.generation, r.generationStart, r.current = now, 1, now(), map[uint64]recentBatch{}
+	limitBytes := budget.LimitBytes(memory.Series) / recentBatchesDivisor
+	r.generationSize = int(max(1, min(limitBytes/(2*recentBatchBytes), maxGenerationSize)))
+	r.reservation = budget.NewReservation(memory.Series)
 }
 
+func (r *recentBatches) isFull() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.current) >= r.generationSize
+}
+
+// expire begins a generation if the current one has ended.
 func (r *recentBatches) expire() {
 	now := r.now()
 	switch age := now.Sub(r.generationStart); {
 	case age >= 2*recentPeriod:
 		r.generation, r.previous = r.generation+2, nil
-	case age >= recentPeriod:
+	case age >= recentPeriod || len(r.current) >= r.generationSize:
 		r.generation, r.previous = r.generation+1, r.current
 	default:
 		return
 	}
 	r.generationStart, r.current, r.loaded = now, map[uint64]recentBatch{}, nil
+	r.chargeMemory()
+}
+
+func (r *recentBatches) chargeMemory() {
+	r.reservation.Resize(recentBatchBytes * int64(len(r.current)+len(r.previous)))
 }
 
 // add records an applied batch, and returns the span of the set that holds only it.
@@ -66,21 +102,23 @@ func (r *recentBatches) add(id, content uint64) recentSpan {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	batch, found := r.current[id]
-	if !found || batch.content != content {
+	if !found || batch.content != uint32(content) {
 		r.expire()
 		batch = r.insert(id, content)
 	}
-	return recentSpan{firstGeneration: r.generation, lastSequence: batch.sequence}
+	return recentSpan{firstGeneration: r.generation, lastSequence: computeSequence(r.generation, batch.ordinal)}
 }
 
 func (r *recentBatches) insert(id, content uint64) recentBatch {
-	batch, found := r.find(id)
-	if !found {
-		r.lastSequence++
-		batch.sequence = r.lastSequence
+	batch, found := r.current[id]
+	if _, isOld := r.previous[id]; !found && !isOld {
+		batch.ordinal = uint32(len(r.current) + 1)
 	}
-	batch.content = content
+	batch.content = uint32(content)
 	r.current[id] = batch
+	if len(r.current)%chargeStepCount == 0 {
+		r.chargeMemory()
+	}
 	return batch
 }
 
@@ -114,15 +152,22 @@ func (r *recentBatches) load(batches []segment.Batch) recentSpan {
 			r.loaded[tick] = contents
 		}
 	}
-	return recentSpan{firstGeneration: firstGeneration, lastSequence: r.lastSequence}
+	return recentSpan{firstGeneration: firstGeneration, lastSequence: computeSequence(r.generation, uint32(len(r.current)))}
 }
 
-func (r *recentBatches) find(id uint64) (recentBatch, bool) {
-	batch, found := r.current[id]
+func (r *recentBatches) find(key row.BatchKey) recentLookup {
+	generation := r.generation
+	batch, found := r.current[key.ID]
 	if !found {
-		batch, found = r.previous[id]
+		generation--
+		batch, found = r.previous[key.ID]
 	}
-	return batch, found
+	if !found {
+		return recentLookup{generation: r.generation, sequence: ^uint64(0)}
+	}
+	return recentLookup{
+		generation: r.generation, sequence: computeSequence(generation, batch.ordinal), conflict: batch.content != uint32(key.Content),
+	}
 }
 
 // recentLookup is what recentBatches knows about one key.
@@ -135,15 +180,12 @@ type recentLookup struct {
 func (r *recentBatches) lookup(key row.BatchKey) recentLookup {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	batch, found := r.find(key.ID)
-	if found && batch.content != key.Content {
+	result := r.find(key)
+	if result.conflict {
 		r.expire()
-		batch, found = r.find(key.ID)
+		result = r.find(key)
 	}
-	if !found {
-		return recentLookup{generation: r.generation, sequence: ^uint64(0)}
-	}
-	return recentLookup{generation: r.generation, sequence: batch.sequence, conflict: batch.content != key.Content}
+	return result
 }
 
 // excludes reports whether the key is certainly not in the set with the given span.

@@ -37,10 +37,12 @@ type Counters struct{ FlushBytes, CompactionBytes, TransferBytes, MalformedBatch
 
 // Shared holds what the stores of one node have in common. It is safe for concurrent use.
 type Shared struct {
-	options SharedOptions
-	cache   *segment.Cache
-	windows windowCache
-	recent  recentBatches
+	options                           SharedOptions
+	cache                             *segment.Cache
+	windows                           windowCache
+	recent                            recentBatches
+	selectors                         selectorCompiler
+	catalogBytes, freeingCatalogCount atomic.Int64
 
 	lastGeneration atomic.Uint64 // See cacheGeneration.id.
 
@@ -105,7 +107,7 @@ func NewShared(options SharedOptions) *Shared {
 		cache:   segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, 8192)),
 		windows: windowCache{capacityBytes: options.Memory.LimitBytes(memory.Caches) / 3, maxSpan: defaultMaxWindowSpan, tailSpan: defaultTailWindowSpan, now: options.Now},
 	}
-	shared.recent.initialize(options.Now)
+	shared.recent.initialize(options.Now, options.Memory)
 	return shared
 }
 

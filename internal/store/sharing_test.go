@@ -32,7 +32,7 @@ func TestSourcesShareTimestamps(t *testing.T) {
 		}
 		command, err := EncodeDeletion([]string{`power{turbine="t0"}`}, row.AllTime)
 		requireNoError(t, err)
-		store.apply(testEntry{command: command, deletion: &testDeletion{powerSeries, row.AllTime}})
+		store.apply(testEntry{command: command, deletion: &testDeletion{series: powerSeries, times: row.AllTime}})
 		store.flush()
 		store.expected.requireEqual(t, openReplica(t, store.fileSystem.Crash(nil), store.options).Store)
 		sizes[areEqual] = store.Stats().SegmentBytes

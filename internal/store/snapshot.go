@@ -16,8 +16,9 @@ import (
 type Snapshot struct {
 	store      *Store
 	version    *version
+	catalog    *catalog.Catalog
 	memtables  []memtableView
-	tombstones []*segment.Tombstone // Of all layers, in log order.
+	tombstones []*segment.Tombstone // The pending ones of all layers, in log order.
 	floors     Floors
 	cache      *cacheGeneration // Nil if the snapshot has no memtables.
 	seals      []sealRecord
@@ -60,7 +61,7 @@ func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	s.snapshotCount++
 	// A received segment can lack data below a floor that this replica has not applied yet.
 	floors = floors.Raise(s.version.purgedFloors)
-	return &Snapshot{store: s, version: s.version, tombstones: s.version.tombstones, floors: Floors(floors)}
+	return &Snapshot{store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, floors: Floors(floors)}
 }
 
 func (s *Snapshot) addMemtable(table *memtable) {
@@ -103,7 +104,7 @@ func (s *Snapshot) isRecent(times row.TimeRange) bool {
 }
 
 // Catalog returns the shard's catalog. It may define series that have no readings in the snapshot.
-func (s *Snapshot) Catalog() *catalog.Catalog { return s.store.catalog }
+func (s *Snapshot) Catalog() *catalog.Catalog { return s.catalog }
 
 // Floors returns the retention floors. Reads hide everything below them.
 func (s *Snapshot) Floors() Floors { return s.floors }

@@ -82,22 +82,23 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 // the processor's cache after the other, whereas those of a list overlap.
 type rowPartitions struct {
 	rows    []*byte  // Each source's in log order.
-	ends    []uint32 // By source: the index after its rows.
+	ends    []uint32 // By ordinal of the source: the index after its rows.
 	indexes []uint32 // By row number: its index in rows.
 	// prefetchedCount is the length of the prefix of rows that has been requested from memory.
 	prefetchedCount int
 }
 
-func (p *rowPartitions) build(view *memtableView) {
-	table, sourceCount := view.table, view.table.chains.capacity()
-	ends := slices.Grow(p.ends[:0], int(sourceCount))[:sourceCount]
+// build lists the rows of sources, which are all that have any.
+func (p *rowPartitions) build(view *memtableView, sources []row.SourceID) {
+	table := view.table
+	ends := slices.Grow(p.ends[:0], len(sources))[:len(sources)]
 	rows := slices.Grow(p.rows[:0], int(view.rowCount))[:view.rowCount]
 	indexes := slices.Grow(p.indexes[:0], int(view.rowCount)+1)[:view.rowCount+1]
 	var total uint32
-	for source := range sourceCount {
-		head := table.chains.at(source)
+	for ordinal, source := range sources {
+		head := table.chains.at(uint32(source))
 		total += head.rowCount
-		ends[source], indexes[head.newest.Load()] = total, total-1
+		ends[ordinal], indexes[head.newest.Load()] = total, total-1
 	}
 	// Going backward, each row tells the previous one of its source its index.
 	var command []byte
@@ -125,12 +126,12 @@ func viewRow(first *byte) row.Row {
 	return unsafe.Slice(first, binary.LittleEndian.Uint32(unsafe.Slice(first, row.HeaderBytes)))
 }
 
-// takePartition copies all rows of source, which has at least one.
-func (s *sourceRows) takePartition(partitions *rowPartitions, source row.SourceID) {
-	end := int(partitions.ends[source])
+// takePartition copies all rows of the source with the given ordinal.
+func (s *sourceRows) takePartition(partitions *rowPartitions, ordinal int) {
+	end := int(partitions.ends[ordinal])
 	rows := partitions.rows[:end]
-	if source > 0 {
-		rows = rows[partitions.ends[source-1]:]
+	if ordinal > 0 {
+		rows = rows[partitions.ends[ordinal-1]:]
 	}
 	entries, total := slices.Grow(s.entries[:0], len(rows))[:len(rows)], 0
 	data := s.buffer[:cap(s.buffer)]

@@ -1,7 +1,7 @@
 // Package store holds one shard's readings: a memtable over the applied log entries, and the segments that
 // a manifest lists. docs/storage.md explains the design.
 //
-// A Store starts no goroutines and is deterministic. Apply, Seal and CheckBatch are called by one goroutine
+// A Store starts no goroutines and is deterministic. Apply, Seal and ReserveSeries are called by one goroutine
 // at a time. Flush, Merge, Compact, Scrub, Install, the download methods, FindBatchOnDisk and the methods of
 // Reader do I/O. All other methods only take a mutex that is never held during I/O.
 package store
@@ -11,7 +11,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -31,13 +33,16 @@ type Store struct {
 	fileSystem vfs.FS
 	directory  string
 	shared     *Shared
-	catalog    *catalog.Catalog
+	// catalog changes under catalogState.mutex. A change that drops series also holds Store.mutex.
+	catalog      atomic.Pointer[catalog.Catalog]
+	batchFilters *cache.Cache[int64, *tickFilter] // By tick.
 
 	// The locks are taken in the order of their declaration.
-	mergeMutex sync.Mutex
-	flushMutex sync.Mutex // Held by Flush and Install, which consume frozen memtables.
-	scrub      scrubState
-	manifest   manifestState
+	mergeMutex   sync.Mutex
+	flushMutex   sync.Mutex // Held by Flush and Install, which consume frozen memtables.
+	scrub        scrubState
+	manifest     manifestState
+	catalogState catalogState
 
 	mutex          sync.Mutex
 	active         *memtable
@@ -63,7 +68,7 @@ func (s *Store) Seal(last Position) {
 		return
 	}
 	last.Membership = slices.Clone(last.Membership)
-	table.last, table.endMark, table.floors = last, s.catalog.Mark(), s.floors
+	table.last, table.endMark, table.floors = last, s.catalog.Load().Mark(), s.floors
 	s.frozen = append(slices.Clip(s.frozen), table)
 	s.recordSeal(table)
 	s.active = newMemtable(last.Index+1, table.endMark)
@@ -121,8 +126,10 @@ func (s *Store) DamagedRanges() []IndexRange {
 
 // Stats describes the size of a store.
 type Stats struct {
-	SegmentCount, FrozenCount, SourceCount, SeriesCount int
-	SegmentBytes, MemtableBytes, FrozenBytes            int64
+	SegmentCount, FrozenCount, SeriesCount int
+	// WidestLabel is the label with the most values.
+	WidestLabel                              catalog.Cardinality
+	SegmentBytes, MemtableBytes, FrozenBytes int64
 	// StoredReadings counts the readings in segments. One that several segments hold counts once for each.
 	StoredReadings int64
 }
@@ -134,8 +141,8 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		SegmentCount:   len(s.version.segments),
 		FrozenCount:    len(s.frozen),
-		SourceCount:    s.catalog.SourceCount(),
-		SeriesCount:    s.catalog.SeriesCount(),
+		WidestLabel:    s.catalog.Load().FindWidestLabel(),
+		SeriesCount:    s.catalog.Load().SeriesCount(),
 		SegmentBytes:   s.version.sizeBytes,
 		MemtableBytes:  s.active.sizeBytes,
 		FrozenBytes:    s.sumFrozenBytes(),
@@ -146,6 +153,12 @@ func (s *Store) Stats() Stats {
 // Close releases the file descriptors. It flushes nothing. Background calls must have returned.
 // Snapshots and pinned segments then fail where they need a file.
 func (s *Store) Close() {
+	s.catalogState.mutex.Lock()
+	s.catalogState.isClosed = true
+	s.setDropIndex(0)
+	s.chargeCatalog()
+	s.catalogState.mutex.Unlock()
+
 	s.mutex.Lock()
 	files := slices.Collect(maps.Values(s.files))
 	s.mutex.Unlock()

@@ -89,7 +89,7 @@ func TestRollupsAnswerWithoutReadingsAndRespectCorrections(t *testing.T) {
 		return func() {
 			snapshot := store.Snapshot()
 			defer snapshot.Release()
-			requireNoError(t, store.expected.checkSummaries(snapshot.NewReader(), selectAllFields(store.catalog, 0), row.AllTime, step))
+			requireNoError(t, store.expected.checkSummaries(snapshot.NewReader(), selectAllFields(store.Catalog(), 0), row.AllTime, step))
 		}
 	}
 	rawReads := store.countReads(summarize(60e9))
@@ -123,15 +123,15 @@ func TestRetentionAndDeletionFreeDisk(t *testing.T) {
 	}
 	command, err := EncodeDeletion([]string{`power{turbine="t1"}`}, row.AllTime)
 	requireNoError(t, err)
-	requireShrink(testEntry{command: command, deletion: &testDeletion{otherSeries, row.AllTime}}, 0.51)
+	requireShrink(testEntry{command: command, deletion: &testDeletion{series: otherSeries, times: row.AllTime}}, 0.51)
 	requireShrink(testEntry{command: EncodeRetention(4*segment.Day+5, math.MinInt64), floors: &Floors{4 * segment.Day, math.MinInt64}}, 0.1)
 
 	snapshot := store.Snapshot()
 	defer snapshot.Release()
 	visit := func(row.FieldIndex, int64, *rollup.Summary) error { return nil }
 	for _, err := range []error{
-		snapshot.NewReader().Summarize(selectAllFields(store.catalog, 0), row.AllTime, 60e9, visit),
-		snapshot.NewReader().Summarize(selectAllFields(store.catalog, 0), row.TimeRange{Min: 1, Max: math.MaxInt64}, 0, visit),
+		snapshot.NewReader().Summarize(selectAllFields(store.Catalog(), 0), row.AllTime, 60e9, visit),
+		snapshot.NewReader().Summarize(selectAllFields(store.Catalog(), 0), row.TimeRange{Min: 1, Max: math.MaxInt64}, 0, visit),
 		snapshot.Floors().CheckDeletion(row.TimeRange{Min: 0, Max: segment.Hour - 1}),
 	} {
 		if !errors.Is(err, ErrSplitsRollup) {
@@ -280,7 +280,7 @@ func TestIrregularShapesSurviveFlushAndMerge(t *testing.T) {
 	}
 }
 
-func TestCheckBatchAndUndefinedIDs(t *testing.T) {
+func TestSeriesLimitAndUndefinedIDs(t *testing.T) {
 	store := newScriptedStore(t, SharedOptions{})
 	store.write(row.BatchHeader{}, testReading{powerSeries, 1, row.IntValue(1)})
 	named := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
@@ -291,16 +291,16 @@ func TestCheckBatchAndUndefinedIDs(t *testing.T) {
 		}
 		named = row.AppendNamedRow(named, makeSourceKey("t0"), 2, fields...)
 	}
-	if refused, err := store.CheckBatch(named, 3); err != nil || !slices.Equal(refused, []int{1, 4}) {
-		t.Fatalf("CheckBatch refused rows %v with error %v, expected rows 1 and 4", refused, err)
+	if refused, _ := store.ReserveSeries(named[row.BatchHeaderBytes:], SeriesBudget{SeriesCount: 2, SizeBytes: 1 << 20}); !slices.Equal(refused, []int{1, 4}) {
+		t.Fatalf("ReserveSeries refused rows %v, expected rows 1 and 4", refused)
 	}
 	untrusted := row.AppendBatchHeader(nil, row.BatchHeader{Untrusted: true})
 	for _, command := range [][]byte{
 		row.AppendRow(slices.Clone(untrusted), 1, 3, row.Field{}),
 		row.AppendRow(slices.Clone(untrusted), 0, 3, row.Field{Index: 1}),
 	} {
-		if _, err := store.CheckBatch(command, 0); err == nil {
-			t.Fatalf("CheckBatch accepted the undefined ID in %x", command)
+		if err := store.CheckIDs(row.BatchHeader{Untrusted: true}, command[row.BatchHeaderBytes:], nil); err == nil {
+			t.Fatalf("CheckIDs accepted the undefined ID in %x", command)
 		}
 		store.apply(testEntry{command: command})
 	}

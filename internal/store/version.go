@@ -22,7 +22,6 @@ type storedSegment struct {
 	number       uint64
 	hash         [16]byte
 	flushSeconds int64 // The Unix time at which its newest entries were flushed.
-	tombstones   []*segment.Tombstone
 	recentSpan   recentSpan
 	isFast       bool // This process wrote the file with codec.Fast.
 	// cleanedIndex is at least Last.Index. No tombstone up to it hides a reading in the file.
@@ -49,10 +48,9 @@ func (s *Store) newSegment(number uint64, file segment.Result, flushSeconds int6
 // version is an immutable list of segments that together cover the log from index 1 without a gap.
 // They ascend by last index, and a later one overwrites an earlier one. Their ranges may overlap.
 type version struct {
-	segments   []*storedSegment
-	tombstones []*segment.Tombstone // Of all segments, in log order.
-	// batchBounds[i] is at least the greatest timestamp of each batch in segments[:i+1].
-	batchBounds []int64
+	segments []*storedSegment
+	pendingTombstones
+	batchTimes batchTimeIndex
 	// timeBounds[i] is the greatest timestamp of the readings and archives in segments[:i+1].
 	timeBounds              []int64
 	durable                 Position
@@ -65,32 +63,22 @@ type version struct {
 	references                 int // Under Store.mutex.
 }
 
-func (s *Store) newVersion(segments []*storedSegment) *version {
-	next := &version{segments: segments, floors: segment.NoFloors, purgedFloors: segment.NoFloors, newestTimestamp: math.MinInt64}
-	batchBound, timeBound := int64(math.MinInt64), int64(math.MinInt64)
+func (s *Store) newVersion(segments []*storedSegment, pending pendingTombstones) *version {
+	next := &version{
+		segments: segments, pendingTombstones: pending, batchTimes: newBatchTimeIndex(segments),
+		floors: segment.NoFloors, purgedFloors: segment.NoFloors, newestTimestamp: math.MinInt64,
+	}
+	timeBound := int64(math.MinInt64)
 	for _, stored := range segments {
-		for _, times := range stored.BatchTimes {
-			batchBound = max(batchBound, times.Max)
-		}
 		timeBound = max(timeBound, stored.Times.Max, stored.ArchiveTimes.Max)
-		next.batchBounds, next.timeBounds = append(next.batchBounds, batchBound), append(next.timeBounds, timeBound)
+		next.timeBounds = append(next.timeBounds, timeBound)
 		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
 		next.purgedFloors, next.purgedIndex = next.purgedFloors.Raise(stored.PurgedFloors), max(next.purgedIndex, stored.PurgedIndex)
 		next.newestTimestamp = max(next.newestTimestamp, stored.Times.Max)
 		next.sizeBytes, next.readingCount = next.sizeBytes+stored.Size, next.readingCount+stored.ReadingCount
 	}
-	next.tombstones = collectTombstones(segments)
 	s.updateMergeNeeds(next)
 	return next
-}
-
-func collectTombstones(segments []*storedSegment) []*segment.Tombstone {
-	var tombstones []*segment.Tombstone
-	for _, stored := range segments {
-		tombstones = append(tombstones, stored.tombstones...)
-	}
-	slices.SortFunc(tombstones, func(left, right *segment.Tombstone) int { return cmp.Compare(left.Index, right.Index) })
-	return slices.CompactFunc(tombstones, func(left, right *segment.Tombstone) bool { return left.Index == right.Index })
 }
 
 // findUncoveredIndex returns the first index from subject.First on that no other intact segment covers.
@@ -123,7 +111,7 @@ func insertSegment(segments []*storedSegment, added *storedSegment) []*storedSeg
 }
 
 // commitSegment durably adds a synced segment to the manifest, and publishes the new version. It drops the
-// frozen memtables that the segment covers. If install is not nil, it runs in between, and returns a function
+// frozen memtables that the segment covers. If install is not nil, it runs in between under catalogState.mutex, and returns a function
 // that runs under Store.mutex with the publication. The caller holds a reference to added.
 func (s *Store) commitSegment(added *storedSegment, install func() (publish func())) error {
 	s.manifest.mutex.Lock()
@@ -132,12 +120,19 @@ func (s *Store) commitSegment(added *storedSegment, install func() (publish func
 	if added.First > previous.durable.Index+1 {
 		panic(fmt.Sprintf("segment [%d, %d] leaves a gap after index %d", added.First, added.Last.Index, previous.durable.Index))
 	}
-	next := s.newVersion(insertSegment(previous.segments, added))
+	segments := insertSegment(previous.segments, added)
+	pending, err := s.updateTombstones(previous, segments, added)
+	if err != nil {
+		return err
+	}
+	next := s.newVersion(segments, pending)
 	if err := s.writeManifest(next.segments); err != nil {
 		return err
 	}
 	publish := func() {}
 	if install != nil {
+		s.catalogState.mutex.Lock()
+		defer s.catalogState.mutex.Unlock()
 		publish = install()
 	}
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,13 +58,15 @@ func (s *scenario) checkWindows(snapshot *Snapshot, index uint64, span int64) er
 			end = entry.readings[0].timestamp
 		}
 	}
-	for source := range row.SourceID(min(2, snapshot.Catalog().SourceCount())) {
+	sources := slices.Collect(snapshot.Catalog().Sources())
+	for _, source := range sources[:min(2, len(sources))] {
 		if selection := selectAllFields(snapshot.Catalog(), source); len(selection.Fields) > 0 && len(selection.Fields) < 10 {
 			if err := expected.checkReadings(reader, selection, row.TimeRange{Min: end - span, Max: math.MaxInt64}); err != nil {
 				return fmt.Errorf("index %d: %w", index, err)
 			}
 		}
-		for field := range row.FieldIndex(min(4, snapshot.Catalog().FieldCount(source))) {
+		fields := selectAllFields(snapshot.Catalog(), source).Fields
+		for _, field := range fields[:min(4, len(fields))] {
 			times := row.TimeRange{Min: end - span>>s.random.IntN(2), Max: []int64{end, end, end + span, math.MaxInt64}[s.random.IntN(4)]}
 			if s.random.IntN(3) == 0 && end > math.MinInt64/2 {
 				times.Min = rollup.BucketStart(end, segment.Day)

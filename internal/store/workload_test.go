@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
 // workload generates a random log. entries[i] has the log index i+1.
@@ -19,7 +20,9 @@ type workload struct {
 	random  *rand.Rand
 	entries []testEntry
 	names   *catalog.Catalog
-	floors  Floors
+	// leader resolves deletions.
+	leader *testReplica
+	floors Floors
 
 	sourceCount, fieldCount int
 	start, now, period      int64
@@ -111,6 +114,9 @@ func (w *workload) makeDeletion() testEntry {
 		deletion.times.Max = segment.LocateBucket(deletion.times.Max, segment.Day).Max
 	}
 	selector := `{turbine!=""`
+	if w.random.IntN(4) == 0 {
+		deletion.times = row.AllTime
+	}
 	if w.random.IntN(4) > 0 {
 		deletion.series.source = fmt.Sprint("t", w.random.IntN(w.sourceCount))
 		selector += fmt.Sprintf(",turbine=%q", deletion.series.source)
@@ -123,7 +129,38 @@ func (w *workload) makeDeletion() testEntry {
 	if err != nil {
 		panic(err)
 	}
+	if w.random.IntN(4) > 0 { // Otherwise a leader of format version 1 logs it.
+		command = w.resolveDeletion(command, deletion)
+	}
 	return testEntry{command: command, deletion: deletion}
+}
+
+// resolveDeletion acts as the leader, whose first pass may precede the last entries.
+func (w *workload) resolveDeletion(command []byte, deletion *testDeletion) []byte {
+	if w.leader == nil {
+		opened, _, err := Open(memfs.New(), testDirectory, NewShared(SharedOptions{}))
+		if err != nil {
+			panic(err)
+		}
+		w.leader = &testReplica{Store: opened}
+	}
+	resolver := w.leader.NewDeletion(command)
+	for _, index := range []int{len(w.entries) - w.random.IntN(min(len(w.entries), 8)+1), len(w.entries)} {
+		w.leader.applyThrough(w.entries, index)
+		if err := resolver.Resolve(context.Background()); err != nil {
+			panic(err)
+		}
+	}
+	w.names.VisitSet(resolver.DroppedSeries(), func(selection catalog.Selection) bool {
+		for _, field := range selection.Fields {
+			deletion.dropped = append(deletion.dropped, nameSeries(w.names, selection.Source, field))
+		}
+		return true
+	})
+	w.names = w.names.Drop(w.names.WidenToSources(resolver.DroppedSeries()))
+	w.leader.Apply(w.leader.applied+1, resolver.Command())
+	w.leader.applied++
+	return resolver.Command()
 }
 
 func (w *workload) makeBatch() testEntry {
@@ -179,7 +216,7 @@ func appendTestRow(dst []byte, names *catalog.Catalog, key []byte, timestamp int
 	source := names.DefineSource(key)
 	numbered := make([]row.Field, len(fields))
 	for i, field := range fields {
-		numbered[i] = row.Field{Index: names.DefineField(source, []byte(field.Name)), Value: field.Value}
+		numbered[i] = row.Field{Index: names.DefineFields(nil, source, row.AppendName(nil, []byte(field.Name)))[0], Value: field.Value}
 	}
 	if names.Mark() != before {
 		return row.AppendNamedRow(dst, key, timestamp, fields...), true

@@ -27,6 +27,7 @@ const (
 	KindResult
 	KindLeaderQuery
 	KindLeaderAnswer
+	KindSeriesMemory // Needs format version 2.
 )
 
 // Header starts a frame.

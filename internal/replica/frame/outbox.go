@@ -118,6 +118,12 @@ func (o *Outbox) AddLeaderAnswer(node topology.NodeID, shard topology.ShardID, r
 	f.data = route.append(f.data)
 }
 
+// AddSeriesMemory tells node how many bytes this node has left for new series.
+func (o *Outbox) AddSeriesMemory(node topology.NodeID, freeBytes uint64) {
+	f := o.beginRecord(node, KindSeriesMemory, 0)
+	f.data = binary.AppendUvarint(f.data, freeBytes)
+}
+
 // QueuedCount returns the number of frames that Flush would send.
 func (o *Outbox) QueuedCount() int { return len(o.queue) }
 

@@ -26,6 +26,7 @@ const (
 	SeriesLimit // Some rows would exceed the series limit.
 	Invalid     // The command is malformed.
 	Expired     // Some rows are older than the retention floor.
+	Dropped     // A deletion has dropped the series of one of its cached IDs.
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

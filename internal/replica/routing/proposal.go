@@ -179,6 +179,8 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 		r.refuse(p, frame.Conflict, "the batch ID was recently used with different content")
 	case frame.StaleEpoch:
 		r.refuse(p, frame.StaleEpoch, "the shard epoch has changed")
+	case frame.Dropped:
+		r.refuse(p, frame.Dropped, "a deletion has removed some of its series")
 	case frame.SeriesLimit:
 		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
 		r.refuse(p, frame.SeriesLimit, "the series limit is reached")

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// seriesReportTicks is how long a leader heeds a follower's report of its free memory for series.
+const seriesReportTicks = 3 * heartbeatTicks
+
+// seriesMemory decides whether new series fit. A follower cannot refuse a committed entry, so the leader decides for
+// all replicas of its shard.
+type seriesMemory struct {
+	// reservedBytes is what the unapplied entries of this node's leaders may define.
+	reservedBytes int64
+	// reports come from the nodes whose catalogs fill over half of their limit.
+	reports map[topology.NodeID]seriesReport
+}
+
+type seriesReport struct {
+	freeBytes int64
+	expiry    uint64
+}
+
+// reportSeriesMemory tells the leaders of this node's replicas how much room is left, once that is scarce.
+func (h *Host) reportSeriesMemory() {
+	usedBytes, limitBytes := h.options.Shared.CatalogMemory()
+	if usedBytes < limitBytes/2 || h.options.Shared.IsFreeingCatalogs() || !h.options.Format.Allows(topology.Format2) {
+		return
+	}
+	reported := []topology.NodeID{0, h.options.Node}
+	for _, g := range h.sortedGroups {
+		if leader := g.leader.Node(); !slices.Contains(reported, leader) {
+			reported = append(reported, leader)
+			h.outbox.AddSeriesMemory(leader, uint64(max(0, limitBytes-usedBytes)))
+		}
+	}
+}
+
+func (h *Host) handleSeriesMemory(from topology.NodeID, freeBytes uint64) {
+	if h.seriesMemory.reports == nil {
+		h.seriesMemory.reports = map[topology.NodeID]seriesReport{}
+	}
+	h.seriesMemory.reports[from] = seriesReport{freeBytes: int64(min(freeBytes, math.MaxInt64)), expiry: h.now + seriesReportTicks}
+}
+
+// findSeriesBudget returns the room for new series in g, without regard to unapplied entries.
+func (h *Host) findSeriesBudget(g *group) store.SeriesBudget {
+	usedBytes, limitBytes := h.options.Shared.CatalogMemory()
+	budget := store.SeriesBudget{SeriesCount: math.MaxInt32, SizeBytes: limitBytes - usedBytes}
+	if h.options.SeriesLimitPerShard > 0 {
+		budget.SeriesCount = h.options.SeriesLimitPerShard - g.store.Catalog().SeriesCount()
+	}
+	if len(h.seriesMemory.reports) > 0 {
+		for _, id := range g.core.Membership().Members() {
+			if report := h.seriesMemory.reports[id.Node()]; h.now < report.expiry {
+				budget.SizeBytes = min(budget.SizeBytes, report.freeBytes)
+			}
+		}
+	}
+	return budget
+}
+
+// admitSeries reports whether all series that rows define fit, and sets p.reservedBytes. Otherwise it answers p.
+func (h *Host) admitSeries(g *group, p *proposal, rows []byte) bool {
+	if g.shard == topology.MetadataShard {
+		return true
+	}
+	budget := h.findSeriesBudget(g)
+	unreserved := budget
+	unreserved.SizeBytes -= h.seriesMemory.reservedBytes
+	refusedRows, reservedBytes := g.store.ReserveSeries(rows, unreserved)
+	if len(refusedRows) == 0 {
+		p.reservedBytes = reservedBytes
+		return true
+	}
+	// A client discards refused lines, so they wait while a deletion is freeing memory, or while only estimates fill it.
+	isTemporary := h.options.Shared.IsFreeingCatalogs()
+	if !isTemporary && unreserved != budget {
+		certainRows, _ := g.store.ReserveSeries(rows, budget)
+		isTemporary = len(certainRows) == 0
+	}
+	if isTemporary {
+		h.answer(g, p, frame.NotReady, []byte("new series are waiting for memory"))
+	} else {
+		h.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
+	}
+	return false
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/series"
+)
+
+// ErrDroppedSeries refuses a batch with the ID of a series that a deletion has dropped. It can be sent again with names.
+var ErrDroppedSeries = errors.New("a deletion has removed the series of a cached ID")
+
+// SeriesBudget is what the new series of a batch may take.
+type SeriesBudget struct {
+	SeriesCount int
+	SizeBytes   int64
+}
+
+// CheckIDs examines a well-formed batch before the leader appends it. It returns ErrDroppedSeries if a numbered row has
+// a series that is dropped or in pendingDrops, and another error if the batch is untrusted and uses an undefined ID.
+func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, pendingDrops series.Set) error {
+	names := s.catalog.Load()
+	if !header.Untrusted && len(names.Dropped()) == 0 && len(pendingDrops) == 0 {
+		return nil
+	}
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var encoded row.Row
+		encoded, rows = row.NextRow(rows)
+		switch {
+		case encoded.Named() && !header.HasNamedRows:
+			return fmt.Errorf("row %d is named, but the batch header declares no named rows", ordinal)
+		case encoded.Named():
+		case hasSeriesOf(encoded, names.Dropped()) || hasSeriesOf(encoded, pendingDrops):
+			return ErrDroppedSeries
+		case !header.Untrusted:
+		case uint32(encoded.Source()) >= names.Mark().Sources:
+			return fmt.Errorf("row %d has the undefined source ID %d", ordinal, encoded.Source())
+		case encoded.FieldLimit() > names.FieldCount(encoded.Source()):
+			return fmt.Errorf("row %d has the undefined field index %d of source %d", ordinal, encoded.FieldLimit()-1, encoded.Source())
+		}
+	}
+	return nil
+}
+
+// hasSeriesOf reports whether a numbered row has a value of a series in set.
+func hasSeriesOf(numbered row.Row, set series.Set) bool {
+	source := numbered.Source()
+	coverage := set.FindCoverage(source)
+	if coverage != series.SomeFields {
+		return coverage == series.AllFields
+	}
+	for cursor := numbered.Values(); cursor.Next(); {
+		if set.Contains(source, cursor.Field) {
+			return true
+		}
+	}
+	return false
+}
+
+// maxCatalogBytesPerRowByte exceeds the catalog's estimates for any named row, over the row's size.
+const maxCatalogBytesPerRowByte = 48
+
+// ReserveSeries returns the ordinals of the well-formed rows whose new series exceed budget, and at least the memory
+// that those of the other rows will take. Rows of known series are never refused.
+func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []int, reservedBytes int64) {
+	reservation := seriesReservation{names: s.catalog.Load(), remaining: budget, sources: map[string]*reservedSource{}, rowNumbers: map[string]*int{}}
+	if !hasSpareIDs(reservation.names.Mark()) {
+		reservation.remaining = SeriesBudget{}
+	}
+	// A new series takes at least a byte of the batch, so most batches are far from the limits and need no lookups.
+	upperBytes := maxCatalogBytesPerRowByte * int64(len(rows))
+	_, limitBytes := s.shared.CatalogMemory()
+	if len(rows) <= reservation.remaining.SeriesCount && upperBytes <= reservation.remaining.SizeBytes-limitBytes/2 {
+		return nil, upperBytes
+	}
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var encoded row.Row
+		encoded, rows = row.NextRow(rows)
+		if encoded.Named() && !reservation.addRow(encoded) {
+			refusedRows = append(refusedRows, ordinal)
+		}
+	}
+	return refusedRows, reservation.sizeBytes
+}
+
+// seriesReservation tracks the series that a batch's accepted rows will define.
+type seriesReservation struct {
+	names     *catalog.Catalog
+	remaining SeriesBudget
+	sizeBytes int64
+	// sources holds, by key, the sources that get new fields.
+	sources map[string]*reservedSource
+	// rowNumbers holds, by field name, the last row that had it as a new field.
+	rowNumbers map[string]*int
+	rowNumber  int
+}
+
+type reservedSource struct {
+	// firstNames are the field names of its first accepted row. newFields is built only if another row differs from them.
+	firstNames []byte
+	newFields  map[string]struct{}
+}
+
+// addRow reports whether the budget admits the new series of a named row, and if so deducts them.
+func (r *seriesReservation) addRow(named row.Row) bool {
+	key, names := named.Names()
+	reserved := r.sources[string(key)]
+	if reserved != nil && bytes.Equal(reserved.firstNames, names) {
+		return true
+	}
+	if reserved != nil && reserved.newFields == nil {
+		reserved.newFields = map[string]struct{}{}
+		reserved.addNames(reserved.firstNames)
+	}
+	cost := r.estimateCost(key, names, reserved)
+	if cost.SeriesCount == 0 {
+		return true
+	}
+	if cost.SeriesCount > r.remaining.SeriesCount || cost.SizeBytes > r.remaining.SizeBytes {
+		return false
+	}
+	r.remaining.SeriesCount -= cost.SeriesCount
+	r.remaining.SizeBytes -= cost.SizeBytes
+	r.sizeBytes += cost.SizeBytes
+	if reserved != nil {
+		reserved.addNames(names)
+	} else {
+		r.sources[string(key)] = &reservedSource{firstNames: names}
+	}
+	return true
+}
+
+func (s *reservedSource) addNames(names []byte) {
+	for len(names) > 0 {
+		var name []byte
+		name, names = row.NextName(names)
+		s.newFields[string(name)] = struct{}{}
+	}
+}
+
+// estimateCost returns what a row adds to the catalog and to reserved, which may be nil. It stops beyond the budget.
+func (r *seriesReservation) estimateCost(key, names []byte, reserved *reservedSource) (cost SeriesBudget) {
+	r.rowNumber++
+	source, isDefined := r.names.LookupSource(key)
+	var newFields map[string]struct{}
+	fieldCount := 0
+	if reserved != nil {
+		newFields = reserved.newFields
+	} else if !isDefined {
+		cost.SizeBytes = catalog.EstimateSourceBytes(key)
+	}
+	if isDefined {
+		fieldCount = r.names.FieldCount(source)
+	}
+	for len(names) > 0 && (cost.SeriesCount == 0 || cost.SeriesCount <= r.remaining.SeriesCount && cost.SizeBytes <= r.remaining.SizeBytes) {
+		var name []byte
+		name, names = row.NextName(names)
+		_, exists := newFields[string(name)]
+		if !exists && isDefined {
+			_, exists = r.names.LookupField(source, name)
+		}
+		if !exists && !r.isRepeated(name) {
+			cost.SizeBytes += seriesOverheadBytes + r.names.EstimateFieldBytes(name, fieldCount+len(newFields)+cost.SeriesCount)
+			cost.SeriesCount++
+		}
+	}
+	return cost
+}
+
+// isRepeated reports whether the current row has had name before.
+func (r *seriesReservation) isRepeated(name []byte) bool {
+	lastNumber := r.rowNumbers[string(name)]
+	if lastNumber == nil {
+		lastNumber = new(int)
+		r.rowNumbers[string(name)] = lastNumber
+	}
+	isRepeated := *lastNumber == r.rowNumber
+	*lastNumber = r.rowNumber
+	return isRepeated
+}
