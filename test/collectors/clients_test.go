@@ -10,9 +10,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	influxdb "github.com/influxdata/influxdb-client-go/v2"
 
@@ -68,40 +68,60 @@ func TestJavaScriptClient(t *testing.T) {
 	})
 }
 
-// It runs the sample configurations with only their URLs replaced.
-func TestTelegraf(t *testing.T) {
-	binary, err := exec.LookPath("telegraf")
-	if err != nil {
-		t.Skip("needs the telegraf command")
+// startTelegraf runs a sample configuration, with only its addresses and the given settings replaced.
+func startTelegraf(t *testing.T, output string, cluster *harness.Cluster, settings map[string]string) (sendLine func(string)) {
+	proxyAddress := ""
+	if output == "influxdb_v2" {
+		proxyAddress = startProxy(t, "haproxy", cluster)
 	}
+	config := readSample(t, "telegraf/"+output+".conf", cluster, proxyAddress)
+	for name, value := range settings {
+		config = regexp.MustCompile(name+` = .*`).ReplaceAllString(config, name+" = "+value)
+	}
+	socketPath := filepath.Join(t.TempDir(), "input")
+	config += fmt.Sprintf("[[inputs.socket_listener]]\nservice_address = %q\n", "unix://"+socketPath)
+	startProcess(t, exec.CommandContext(t.Context(), "telegraf", "--config", writeConfig(t, config)))
+	var connection net.Conn
+	cluster.WaitUntil("Telegraf listens", func() (err error) {
+		connection, err = net.Dial("unix", socketPath)
+		return err
+	})
+	t.Cleanup(func() { connection.Close() })
+	return newLineSender(t, connection)
+}
+
+func TestTelegraf(t *testing.T) {
+	requireCommand(t, "telegraf")
+	requireCommand(t, "haproxy")
 	t.Parallel()
 	for _, output := range []string{"influxdb", "influxdb_v2"} {
 		t.Run(output, func(t *testing.T) {
 			runScenario(t, func(cluster *harness.Cluster, _ *harness.Node) func(string) {
-				sample, err := os.ReadFile("../../deploy/telegraf/" + output + ".conf")
-				if err != nil {
-					t.Fatal(err)
-				}
-				directory := t.TempDir()
-				configPath, socketPath := filepath.Join(directory, "telegraf.conf"), filepath.Join(directory, "input")
-				urlsPattern := regexp.MustCompile(`urls = .*`)
-				if !urlsPattern.Match(sample) {
-					t.Fatal("the sample has no urls to replace")
-				}
-				config := urlsPattern.ReplaceAllString(string(sample), `urls = ["`+strings.Join(cluster.URLs(), `", "`)+`"]`) +
-					fmt.Sprintf("[[inputs.socket_listener]]\nservice_address = %q\n", "unix://"+socketPath)
-				if err := os.WriteFile(configPath, []byte(config), 0o600); err != nil {
-					t.Fatal(err)
-				}
-				startProcess(t, exec.CommandContext(t.Context(), binary, "--config", configPath))
-				var connection net.Conn
-				cluster.WaitUntil("Telegraf listens", func() (err error) {
-					connection, err = net.Dial("unix", socketPath)
+				return startTelegraf(t, output, cluster, nil)
+			})
+		})
+		// After a failed batch Telegraf waits for the next flush. Without flushes, lines arrive only if every batch fails over.
+		t.Run(output+" fails over", func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.Start(t, harness.Options{})
+			sendLine := startTelegraf(t, output, cluster, map[string]string{"flush_interval": `"1h"`, "metric_batch_size": "10"})
+			cluster.Nodes[0].Kill()
+			for _, node := range cluster.Nodes[1:] {
+				cluster.WaitUntil("the other nodes lead all shards", func() error {
+					status, err := node.Status()
+					for _, shard := range status.Shards {
+						if shard.Leader == "" || shard.Leader == cluster.Nodes[0].Name {
+							return fmt.Errorf("shard %d has the leader %q", shard.ID, shard.Leader)
+						}
+					}
 					return err
 				})
-				t.Cleanup(func() { connection.Close() })
-				return newLineSender(t, connection)
-			})
+			}
+			s := &scenario{t: t, cluster: cluster, sendLine: sendLine, start: time.Now()}
+			for range 20 {
+				s.sendLines()
+			}
+			s.requireAllLines("the failure of a node that stays down")
 		})
 	}
 }

@@ -130,8 +130,8 @@ func (c *Cluster) NewNode() *Node {
 		LogPath:          filepath.Join(c.directory, name+".log"),
 		cluster:          c,
 		witnessDirectory: filepath.Join(c.witnessDirectory, name),
-		httpAddress:      c.allocateAddress(),
-		listenAddress:    c.allocateAddress(),
+		httpAddress:      c.AllocateAddress(),
+		listenAddress:    c.AllocateAddress(),
 	}
 	node.URL = "http://" + node.httpAddress
 	if c.options.TLS {
@@ -139,7 +139,7 @@ func (c *Cluster) NewNode() *Node {
 	}
 	node.PeerAddress = node.listenAddress
 	if c.options.Proxies {
-		node.PeerAddress = c.allocateAddress()
+		node.PeerAddress = c.AllocateAddress()
 		c.network.addNode(node)
 	}
 	c.Nodes = append(c.Nodes, node)
@@ -225,7 +225,8 @@ func (n *Node) Run(arguments ...string) (string, error) {
 	return string(stdout), err
 }
 
-func (c *Cluster) allocateAddress() string {
+// AllocateAddress returns a free port on the loopback address of the cluster.
+func (c *Cluster) AllocateAddress() string {
 	c.t.Helper()
 	for range 100 {
 		c.nextPort++

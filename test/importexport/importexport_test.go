@@ -5,6 +5,7 @@ package importexport
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"net/http"
@@ -208,23 +209,63 @@ func TestExportImportsBackExactly(t *testing.T) {
 	}
 }
 
-// startFailingProxy forwards all batches but the one with the given index, for which it answers 503.
-func startFailingProxy(f *fixture, batchIndex string) (proxyURL string) {
+// startProxy forwards each request for which selectStatus returns 0, and answers the others with that status.
+func startProxy(f *fixture, selectStatus func(*http.Request) int) (proxyURL string) {
 	target, err := url.Parse(f.cluster.Nodes[0].URL)
 	if err != nil {
 		f.Fatal(err)
 	}
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		// The cluster status would show the importer the nodes' own addresses.
-		if request.URL.Path == "/api/v1/cluster" || strings.Contains(request.Header.Get("Idempotency-Key"), "-"+batchIndex+"-") {
-			response.WriteHeader(http.StatusServiceUnavailable)
-		} else {
-			proxy.ServeHTTP(response, request)
+		status := selectStatus(request)
+		if request.URL.Path == "/api/v1/cluster" { // It would show the importer the nodes' own addresses.
+			status = http.StatusServiceUnavailable
 		}
+		if status == 0 {
+			proxy.ServeHTTP(response, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body) // An error means that the client has disconnected.
+		response.WriteHeader(status)
 	}))
 	f.Cleanup(server.Close)
 	return server.URL
+}
+
+// startFailingProxy forwards all batches but the one with the given index, for which it answers 503.
+func startFailingProxy(f *fixture, batchIndex string) (proxyURL string) {
+	return startProxy(f, func(request *http.Request) int {
+		if strings.Contains(request.Header.Get("Idempotency-Key"), "-"+batchIndex+"-") {
+			return http.StatusServiceUnavailable
+		}
+		return 0
+	})
+}
+
+// The last block is small enough for the proxy, and corrects a row of the first.
+func TestImportSplitsBatchesThatAreTooLarge(t *testing.T) {
+	const rowCount, start = 70000, 1700000000
+	f := startFixture(t)
+	var content strings.Builder
+	content.WriteString("time,turbine,power\n")
+	for index := range rowCount {
+		fmt.Fprintf(&content, "%d,t0,1\n", start+index)
+	}
+	fmt.Fprintf(&content, "%d,t0,2\n", start)
+	f.writeFile("m.csv", content.String())
+	limitBodies := func(limitBytes int64) string {
+		return startProxy(f, func(request *http.Request) int {
+			if request.ContentLength > limitBytes {
+				return http.StatusRequestEntityTooLarge
+			}
+			return 0
+		})
+	}
+	f.requireFailure("413", "import", "--url", limitBodies(100), "--measurement", "m", "m.csv")
+	f.runCommand("import", "--url", limitBodies(300_000), "m.csv")
+	if readings := f.readReadings("power"); len(readings) != rowCount || readings[0].Value != 2.0 {
+		t.Errorf("actual %d readings, the first %v; expected %d, the first 2", len(readings), readings[0].Value, rowCount)
+	}
 }
 
 // A reading that is corrected between two attempts shows whether its batch was applied twice.

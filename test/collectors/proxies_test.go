@@ -1,0 +1,123 @@
+//go:build linux
+
+package collectors
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+func requireCommand(t *testing.T, name string) {
+	if testing.Short() {
+		t.Skip("starts server processes")
+	}
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skipf("needs the %s command", name)
+	}
+}
+
+func writeConfig(t *testing.T, content string) (path string) {
+	path = filepath.Join(t.TempDir(), "config")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// readSample returns a file of deploy/, with the addresses of cluster and of a proxy.
+func readSample(t *testing.T, name string, cluster *harness.Cluster, proxyAddress string) string {
+	sample, err := os.ReadFile("../../deploy/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replacements := []string{"127.0.0.1:8080", proxyAddress}
+	for index, node := range cluster.Nodes {
+		replacements = append(replacements, fmt.Sprint("127.0.0.1:", 8086+index), strings.TrimPrefix(node.URL, "http://"))
+	}
+	return strings.NewReplacer(replacements...).Replace(string(sample))
+}
+
+// startProxy runs haproxy or nginx with its sample configuration, and returns its address.
+func startProxy(t *testing.T, name string, cluster *harness.Cluster) string {
+	address := cluster.AllocateAddress()
+	var arguments []string
+	if name == "haproxy" {
+		arguments = []string{"-db", "-f", writeConfig(t, "global\n maxconn 200\n nbthread 1\n"+readSample(t, "haproxy.cfg", cluster, address))}
+	} else {
+		config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
+		for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+			config += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
+		}
+		arguments = []string{"-e", "stderr", "-p", t.TempDir(), "-c", writeConfig(t, config+readSample(t, "nginx.conf", cluster, address)+"}")}
+	}
+	startProcess(t, exec.CommandContext(t.Context(), name, arguments...))
+	cluster.WaitUntil(name+" listens", func() error {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
+	return address
+}
+
+func TestProxies(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"haproxy", "nginx"} {
+		t.Run(name, func(t *testing.T) {
+			requireCommand(t, name)
+			t.Parallel()
+			cluster := harness.Start(t, harness.Options{})
+			proxyURL := "http://" + startProxy(t, name, cluster)
+			api := apiclient.New(5 * time.Second) // Telegraf's timeout.
+			const lineCount = 100_000
+			var body []byte
+			for index := range lineCount {
+				body = fmt.Appendf(body, "m,turbine=t%d power=1 %d\n", index%turbineCount, index)
+			}
+			// Round robin would reach a failed node within three requests.
+			requireService := func(event string, query apiclient.Query, writes bool) {
+				t.Helper()
+				cluster.WaitUntil("six requests in a row succeed "+event, func() error {
+					for range 6 {
+						if writes {
+							if result := api.Write(proxyURL, apiclient.WriteRequest{Body: body}); result.Status != http.StatusNoContent {
+								return fmt.Errorf("write: %+v", result)
+							}
+						}
+						if readings, err := api.ReadReadings(proxyURL, query); len(readings) != lineCount/turbineCount {
+							return fmt.Errorf("read %d readings, error: %w", len(readings), err)
+						}
+					}
+					return nil
+				})
+			}
+			query := apiclient.Query{Selector: `power{turbine="t0"}`}
+			requireService("at the start", query, true)
+			cluster.Nodes[0].PauseAndWait()
+			requireService("while a node is paused", query, true)
+			cluster.Nodes[0].Kill()
+			requireService("while a node is down", query, true)
+			cluster.Nodes[1].Kill()
+			cluster.WaitUntil("the last node is not ready", func() error {
+				if cluster.Nodes[2].CheckReady() == nil {
+					return fmt.Errorf("%s is ready", cluster.Nodes[2].Name)
+				}
+				return nil
+			})
+			time.Sleep(3 * time.Second) // Two failed health checks.
+			query.IsFollower = true
+			requireService("while no node is ready", query, false)
+		})
+	}
+}
