@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 const (
@@ -37,6 +39,7 @@ type connection struct {
 	input         *socketReader
 	reader        *bufio.Reader
 	header        http.Header // Of the response; reused.
+	usage         usage
 
 	mutex                       sync.Mutex
 	readDeadline, writeDeadline deadline
@@ -79,6 +82,8 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
 	}
 	c.reader = bufio.NewReader(c.input)
+	c.usage.memory = server.budget.NewReservation(memory.Connections)
+	c.usage.waitStart.Store(time.Now().UnixNano())
 	return c
 }
 
@@ -131,7 +136,8 @@ func (c *connection) serve() {
 		c.setDeadlines(time.Time{}, time.Time{})
 		c.input.restoreWakeUps()
 	}
-	if successor == nil || !c.server.handover.deliver(acceptResult{socket: successor}) {
+	if successor == nil || !c.server.handOver(c, successor) {
+		c.usage.release()
 		c.socket.Close()
 	}
 }
@@ -143,6 +149,9 @@ func (c *connection) serveRequests() (successor net.Conn) {
 		c.setDeadlines(time.Now().Add(timeout), time.Now().Add(timeout))
 		err := encrypted.HandshakeContext(c.server.baseContext)
 		if c.tlsState = new(encrypted.ConnectionState()); err != nil || c.tlsState.NegotiatedProtocol == "h2" {
+			if c.charge(MaxHTTP2HeaderBytes, false) != nil {
+				return nil
+			}
 			return encrypted // net/http gets the same error again, and reports it.
 		}
 	}
@@ -169,7 +178,7 @@ func (c *connection) serveRequests() (successor net.Conn) {
 				continue
 			}
 		}
-		replay := replaySocket{Conn: c.socket, unread: received}
+		replay := replaySocket{Conn: c.socket, owner: c, unread: received}
 		if c.tlsState != nil {
 			return &encryptedReplaySocket{replay, c.tlsState}
 		}
@@ -197,8 +206,10 @@ func isPlainRequest(request *http.Request) bool {
 // serveRequest reports whether the connection can serve another request.
 func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 	ctx, cancel := context.WithCancel(c.server.baseContext)
-	running := &runningRequest{cancel: cancel, body: requestBody{reader: request.Body}}
-	running.body.isComplete.Store(request.ContentLength == 0)
+	running := &runningRequest{cancel: cancel, body: requestBody{reader: request.Body, usage: &c.usage}}
+	if request.ContentLength == 0 {
+		running.body.markComplete()
+	}
 	c.input.expectBytes(request.ContentLength - int64(c.reader.Buffered()))
 	request = request.WithContext(ctx)
 	request.RemoteAddr, request.TLS, request.Body = c.remoteAddress, c.tlsState, &running.body
@@ -217,7 +228,7 @@ func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 		}
 		c.endRequest(running)
 	}()
-	c.server.standard.Handler.ServeHTTP(reply, request)
+	c.server.handler.ServeHTTP(reply, request)
 	isReusable = reply.finish()
 	if !running.body.isComplete.Load() && closeWrite(c.socket) == nil {
 		time.Sleep(lingerTime)
@@ -227,6 +238,7 @@ func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 
 func (c *connection) endRequest(request *runningRequest) {
 	request.cancel()
+	request.body.endRequest()
 	c.mutex.Lock()
 	c.request = nil
 	if request.watchEnded != nil {
@@ -242,13 +254,28 @@ func (c *connection) endRequest(request *runningRequest) {
 type requestBody struct {
 	reader     io.Reader
 	err        error
+	usage      *usage
 	isComplete atomic.Bool
+}
+
+// markComplete protects the connection from eviction until endRequest.
+func (b *requestBody) markComplete() {
+	if !b.isComplete.Swap(true) {
+		b.usage.busyCount.Add(1)
+	}
+}
+
+func (b *requestBody) endRequest() {
+	b.usage.waitStart.Store(time.Now().UnixNano())
+	if b.isComplete.Swap(true) {
+		b.usage.busyCount.Add(-1)
+	}
 }
 
 func (b *requestBody) Read(dst []byte) (count int, err error) {
 	if b.err == nil {
 		if count, b.err = b.reader.Read(dst); b.err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated body.
-			b.isComplete.Store(true)
+			b.markComplete()
 		}
 	}
 	return count, b.err

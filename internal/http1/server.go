@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 const (
@@ -27,29 +29,46 @@ const (
 
 // Server serves one listener.
 type Server struct {
-	standard    *http.Server
-	baseContext context.Context
-	handover    *handoverListener
-	isClosing   atomic.Bool
+	handler http.Handler
+	// net/http serves HTTP/2 with a server of its own, for its lower header limit.
+	standard, http2         *http.Server
+	handover, http2Handover *handoverListener
+	baseContext             context.Context
+	isClosing               atomic.Bool
+
+	budget          *memory.Budget
+	connectionBytes int64
+	evictionMutex   sync.Mutex
+	nextEviction    time.Time
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	handedOver  map[net.Conn]*connection // By the socket that net/http received.
 }
 
 // NewServer returns a server with the Handler, ReadHeaderTimeout, IdleTimeout and ErrorLog of standard, which must all be set.
-// A listener with TLS must come from transport.NewTLSListener.
-func NewServer(listener net.Listener, standard *http.Server) *Server {
-	return &Server{
-		standard: standard, baseContext: context.WithValue(context.Background(), http.ServerContextKey, standard),
-		handover:    &handoverListener{Listener: listener, results: make(chan acceptResult), closed: make(chan struct{})},
-		connections: map[*connection]struct{}{},
+// It takes standard over. A listener with TLS must come from transport.NewTLSListener.
+// Connections and headers are charged to budget, which may be nil.
+func NewServer(listener net.Listener, standard *http.Server, budget *memory.Budget) *Server {
+	s := &Server{
+		handler: standard.Handler, standard: standard, baseContext: context.WithValue(context.Background(), http.ServerContextKey, standard),
+		http2: &http.Server{
+			ReadHeaderTimeout: standard.ReadHeaderTimeout, IdleTimeout: standard.IdleTimeout, ErrorLog: standard.ErrorLog, MaxHeaderBytes: MaxHTTP2HeaderBytes,
+		},
+		handover: newHandoverListener(listener), http2Handover: newHandoverListener(listener),
+		budget: budget, connectionBytes: computeConnectionBytes(budget),
+		connections: map[*connection]struct{}{}, handedOver: map[net.Conn]*connection{},
 	}
+	s.trackHandovers(s.standard)
+	s.trackHandovers(s.http2)
+	return s
 }
 
 // Serve is http.Server.Serve.
 func (s *Server) Serve() error {
 	go s.acceptConnections()
 	go s.sweepConnections()
+	go s.http2.Serve(s.http2Handover) //nolint:errcheck // Its listener fails only once it is closed.
 	return s.standard.Serve(s.handover)
 }
 
@@ -57,21 +76,53 @@ func (s *Server) acceptConnections() {
 	for {
 		socket, err := s.handover.Listener.Accept()
 		if err == nil {
-			accepted := newConnection(s, socket)
-			s.mutex.Lock()
-			s.connections[accepted] = struct{}{}
-			s.mutex.Unlock()
-			go accepted.serve()
+			s.startConnection(socket)
 		} else if !s.handover.deliver(acceptResult{err: err}) { // net/http decides whether to back off or stop.
 			return
 		}
 	}
 }
 
-func (s *Server) listConnections() []*connection {
+func (s *Server) startConnection(socket net.Conn) {
+	accepted := newConnection(s, socket)
+	sizeBytes := s.connectionBytes
+	if _, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		sizeBytes += tlsExtraBytes
+	}
+	if err := accepted.charge(sizeBytes, false); err != nil {
+		refuseConnection(socket, err)
+		return
+	}
+	s.mutex.Lock()
+	s.connections[accepted] = struct{}{}
+	s.mutex.Unlock()
+	go accepted.serve()
+}
+
+func (s *Server) listConnections(includesHandedOver bool) []*connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.connections))
+	listed := slices.Collect(maps.Keys(s.connections))
+	if includesHandedOver {
+		listed = slices.AppendSeq(listed, maps.Values(s.handedOver))
+	}
+	return listed
+}
+
+// handOver passes owner's connection to net/http as successor, and reports whether that has accepted it.
+func (s *Server) handOver(owner *connection, successor net.Conn) bool {
+	s.mutex.Lock()
+	s.handedOver[successor] = owner
+	s.mutex.Unlock()
+	listener := s.handover
+	if _, isHTTP2 := successor.(*tls.Conn); isHTTP2 {
+		listener = s.http2Handover
+	}
+	isAccepted := listener.deliver(acceptResult{socket: successor})
+	if !isAccepted {
+		s.endHandover(successor)
+	}
+	return isAccepted
 }
 
 func (s *Server) removeConnection(removed *connection) {
@@ -87,7 +138,7 @@ func (s *Server) sweepConnections() {
 	for {
 		select {
 		case now := <-ticker.C:
-			for _, current := range s.listConnections() {
+			for _, current := range s.listConnections(false) {
 				current.sweep(now)
 			}
 		case <-s.handover.closed:
@@ -101,12 +152,14 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.isClosing.Store(true)
 	var standard sync.WaitGroup
 	defer standard.Wait()
-	standard.Go(func() {
-		if s.standard.Shutdown(ctx) != nil {
-			s.standard.Close()
-		}
-	})
-	for remaining := s.listConnections(); len(remaining) > 0; remaining = s.listConnections() {
+	for _, server := range []*http.Server{s.standard, s.http2} {
+		standard.Go(func() {
+			if server.Shutdown(ctx) != nil {
+				server.Close()
+			}
+		})
+	}
+	for remaining := s.listConnections(false); len(remaining) > 0; remaining = s.listConnections(false) {
 		isForced := ctx.Err() != nil
 		for _, current := range remaining {
 			current.sweep(time.Now())
@@ -132,6 +185,10 @@ type handoverListener struct {
 	closeOnce sync.Once
 }
 
+func newHandoverListener(listener net.Listener) *handoverListener {
+	return &handoverListener{Listener: listener, results: make(chan acceptResult), closed: make(chan struct{})}
+}
+
 func (l *handoverListener) deliver(result acceptResult) (isDelivered bool) {
 	select {
 	case l.results <- result:
@@ -155,15 +212,21 @@ func (l *handoverListener) Close() error {
 	return l.Listener.Close()
 }
 
-// replaySocket is a connection whose first bytes have already been read.
+// replaySocket is a connection whose first bytes have already been read. It charges headers as they arrive.
 type replaySocket struct {
 	net.Conn
+	owner  *connection
 	unread []byte
 }
 
 func (s *replaySocket) Read(dst []byte) (int, error) {
 	if len(s.unread) == 0 {
-		return s.Conn.Read(dst)
+		count, err := s.Conn.Read(dst)
+		if count > 0 && !s.owner.usage.isInHandler.Load() && s.owner.charge(int64(headerCopyFactor*count), true) != nil {
+			s.Conn.Close()
+			return 0, net.ErrClosed
+		}
+		return count, err
 	}
 	count := copy(dst, s.unread)
 	s.unread = s.unread[count:]

@@ -65,7 +65,7 @@ func listen(t testing.TB) net.Listener {
 }
 
 func startServer(t testing.TB, listener net.Listener, standard *http.Server) *Server {
-	server := NewServer(listener, standard)
+	server := NewServer(listener, standard, nil)
 	go func() { _ = server.Serve() }()
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return server

@@ -13,6 +13,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/console"
 	"github.com/juniper-grid/sensorlog/internal/http1"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
@@ -20,11 +21,12 @@ import (
 // Server is a node's HTTP listener. Until Activate, it serves only the health
 // routes and answers 503 to all else, so that clients keep their batches.
 type Server struct {
-	node    *node.Node
-	access  *accessControl
-	server  *http1.Server
-	handler atomic.Pointer[http.Handler]
-	failure chan error
+	node                     *node.Node
+	access                   *accessControl
+	slowWriters, slowReaders *slowClients
+	server                   *http1.Server
+	handler                  atomic.Pointer[http.Handler]
+	failure                  chan error
 }
 
 // Serve starts serving n, which need not be started, on a TCP listener.
@@ -33,6 +35,8 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		tokens: n.Tokens, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		hostNames: []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
 	}}
+	s.slowWriters = newSlowClients(config.Memory, memory.Writes)
+	s.slowReaders = newSlowClients(config.Memory, memory.Queries)
 	if config.HTTPTLS != nil {
 		listener = transport.NewTLSListener(listener, config.HTTPTLS)
 	}
@@ -47,7 +51,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-	})
+	}, config.Memory)
 	routes := &routeTable{}
 	registerHealthRoutes(routes, n)
 	routes.add("/", rolePublic, func(response http.ResponseWriter, _ *http.Request) {
@@ -81,6 +85,13 @@ func (s *Server) buildRoutes() *routeTable {
 }
 
 func (s *Server) setRoutes(routes *routeTable) {
+	for index, current := range routes.routes {
+		if current.role == roleWrite {
+			routes.routes[index].handler = s.slowWriters.guardWrite(current.handler)
+		} else if current.role != rolePublic {
+			routes.routes[index].handler = s.slowReaders.guardRead(current.handler)
+		}
+	}
 	s.handler.Store(new(s.access.buildHandler(routes)))
 }
 

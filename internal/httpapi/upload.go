@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +21,10 @@ type uploadReader struct {
 	deadline     time.Time
 	stallTimeout time.Duration
 	err          error // Retained, so that discarding the rest does not wait again.
+
+	owner     *slowClients // May be nil.
+	wait      clientWait
+	isAborted atomic.Bool
 }
 
 func newUploadReader(response http.ResponseWriter, body io.ReadCloser, stallTimeout time.Duration) *uploadReader {
@@ -33,7 +39,29 @@ func (r *uploadReader) Read(buffer []byte) (count int, err error) {
 		now := time.Now()
 		// Only a test recorder or a closed connection refuses a deadline.
 		_ = r.controller.SetReadDeadline(now.Add(min(r.stallTimeout, r.deadline.Sub(now))))
-		count, r.err = r.ReadCloser.Read(buffer)
+		if r.isAborted.Load() {
+			r.err = errUploadAborted
+		} else {
+			count, r.err = r.ReadCloser.Read(buffer)
+		}
+		if r.err != nil {
+			r.endWait()
+		}
 	}
 	return count, r.err
+}
+
+var errUploadAborted = fmt.Errorf("the upload has taken longer than the limit of %v while memory is short", minAbortedWait)
+
+// abort makes the current or the next Read fail. Any goroutine may call it before endWait.
+func (r *uploadReader) abort() {
+	r.isAborted.Store(true)
+	_ = r.controller.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
+}
+
+func (r *uploadReader) endWait() {
+	if r.owner != nil {
+		r.owner.endWait(&r.wait)
+		r.owner = nil
+	}
 }

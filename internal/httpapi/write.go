@@ -43,8 +43,7 @@ var writePrecisions = map[string]time.Duration{
 }
 
 // parseWriteRequest collects the parameters that all write endpoints share.
-func parseWriteRequest(response http.ResponseWriter, request *http.Request) (*ingest.Request, error) {
-	request.Body = newUploadReader(response, request.Body, uploadStallTimeout)
+func parseWriteRequest(request *http.Request) (*ingest.Request, error) {
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("the query string is invalid: %v", err)}
@@ -74,7 +73,7 @@ func parseWriteRequest(response http.ResponseWriter, request *http.Request) (*in
 
 func newWriteHandler(write func(*ingest.Request) error) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		parsed, err := parseWriteRequest(response, request)
+		parsed, err := parseWriteRequest(request)
 		if err == nil {
 			err = write(parsed)
 		}
@@ -107,7 +106,7 @@ func newRemoteWriteHandler(writer *ingest.Writer) http.HandlerFunc {
 
 func newBinaryWriteHandler(writer *ingest.Writer) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		parsed, err := parseWriteRequest(response, request)
+		parsed, err := parseWriteRequest(request)
 		var results []byte
 		if err == nil {
 			results, err = writer.WriteBinary(parsed)

@@ -27,7 +27,7 @@ const classificationBytes = 4 << 10
 // firstUploadBytes, and grows by at most uploadGrowthFactor once it is full. While three quarters
 // of the memory stay free, a declared size of up to maxTrustedBytes is allocated at once, which saves copies.
 const (
-	firstUploadBytes   = 64<<10 - paddingBytes - 1
+	firstUploadBytes   = 16<<10 - paddingBytes - 1
 	uploadGrowthFactor = 4
 	maxTrustedBytes    = 16 << 20
 )

@@ -1,6 +1,6 @@
 // Package memory accounts for everything on a node that grows with input.
 //
-// Each Class has a limit of its own, and the limits sum to less than the node's memory limit, so one class
+// Each Class has a limit of its own, and the limits sum to the node's memory limit, so one class
 // never causes a refusal in another. Caches use what the classes leave free, and are evicted when a class grows.
 package memory
 
@@ -32,8 +32,8 @@ var classNames = [classCount]string{"memtables", "series", "routes", "writes", "
 
 func (c Class) String() string { return classNames[c] }
 
-// classPercents are the limits of the classes. Without Caches they sum to less than 100.
-var classPercents = [classCount]int64{Memtables: 36, Series: 25, Routes: 8, Writes: 15, Queries: 10, Connections: 4, Caches: 20}
+// classPercents are the limits of the classes. Without Caches they sum to 100.
+var classPercents = [classCount]int64{Memtables: 36, Series: 25, Routes: 6, Writes: 15, Queries: 10, Connections: 8, Caches: 20}
 
 // targetPercent is the part of the memory limit up to which caches fill it. The rest is the garbage collector's headroom.
 const targetPercent = 70
@@ -59,13 +59,15 @@ type paddedCounter struct {
 // NewBudget divides limitBytes among the classes.
 func NewBudget(limitBytes int64) *Budget { return NewBudgetWithBuffers(limitBytes, limitBytes) }
 
-// NewBudgetWithBuffers is NewBudget, but sizes all classes except Series as for a limit of bufferBytes.
+// NewBudgetWithBuffers is NewBudget, but sizes the classes of buffers and caches as for a limit of bufferBytes.
 func NewBudgetWithBuffers(limitBytes, bufferBytes int64) *Budget {
 	budget := &Budget{targetBytes: limitBytes / 100 * targetPercent}
 	for class := range classCount {
 		budget.SetLimitBytes(class, bufferBytes*classPercents[class]/100)
 	}
-	budget.SetLimitBytes(Series, limitBytes*classPercents[Series]/100)
+	for _, class := range []Class{Series, Routes, Connections} {
+		budget.SetLimitBytes(class, limitBytes*classPercents[class]/100)
+	}
 	return budget
 }
 

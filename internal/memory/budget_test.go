@@ -24,7 +24,7 @@ func TestFullClassRefusesOnlyItsOwnCharges(t *testing.T) {
 		}
 		totalBytes += budget.UsedBytes(class)
 	}
-	if totalBytes+budget.CacheCapacityBytes() > limitBytes {
+	if totalBytes > limitBytes || budget.CacheCapacityBytes() > limitBytes/50 {
 		t.Errorf("full classes hold %d bytes and caches %d, more than the limit of %d", totalBytes, budget.CacheCapacityBytes(), limitBytes)
 	}
 }

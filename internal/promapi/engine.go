@@ -98,6 +98,12 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 		prepared.Close()
 		return nil, fmt.Errorf("label_join or label_replace could build a value longer than the limit of %d bytes", maxLabelBytes)
 	}
+	statement := prepared.Statement().(*parser.EvalStmt)
+	prepared.expansion.inspectNode(statement.Expr, float64(statement.End.UnixMilli()-statement.Start.UnixMilli()), float64(newSchedule(statement).count))
+	if err := prepared.expansion.err; err != nil {
+		prepared.Close()
+		return nil, err
+	}
 	return prepared, nil
 }
 
@@ -116,6 +122,9 @@ func (r *Request) checkLimits() error {
 		return fmt.Errorf("end %v is before start %v", r.End.UTC(), r.Start.UTC())
 	case (r.End.UnixMilli()-r.Start.UnixMilli())/r.Step.Milliseconds() > maxSteps:
 		return fmt.Errorf("step %v gives more than the limit of %d points per series; use a longer step", r.Step, maxSteps)
+	}
+	if err := new(query.RegexpMeter).AddExpression(r.Expression); err != nil {
+		return err
 	}
 	if len(r.Expression) <= maxExpressionTokens {
 		return nil
@@ -139,6 +148,7 @@ type preparedQuery struct {
 	promql.Query
 	owner               *Engine
 	loader              loader
+	expansion           expansion
 	acceptsSourceVector bool
 }
 
@@ -166,6 +176,9 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 	} else if ok && found.windows.Function == query.WindowLatest && q.acceptsSourceVector {
 		return q.loader.loadSourceVector(ctx, found, times.start)
 	}
+	if err := q.chargeExpansion(); err != nil {
+		return &promql.Result{Err: err}
+	}
 	r.outerCall = findInnermostCall(statement.Expr)
 	isHeavy, err := r.rewriteExpression(ctx, statement.Expr, times)
 	if err != nil {
@@ -176,6 +189,9 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 			result.Warnings.Merge(r.annotations)
 			return result
 		}
+	}
+	for _, counter := range q.expansion.valueCounters {
+		defer counter.attach(&q.loader)()
 	}
 	var result *promql.Result
 	run := func() { result = q.Query.Exec(ctx) }

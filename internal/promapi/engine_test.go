@@ -31,6 +31,11 @@ func TestLimitsNameThemselves(t *testing.T) {
 	}{
 		{Request{Expression: "power[1d]", Start: end}, query.ErrLimit, "memory limit of 1048576 bytes"},
 		{Request{Expression: "vector(1)[1d:1s]", Start: end}, query.ErrLimit, "limit of 32768 samples"},
+		{Request{Expression: "max_over_time(vector(1)[1y:1ms])", Start: end}, query.ErrLimit, "31536000001 steps"},
+		{Request{Expression: "max_over_time(max_over_time(vector(1)[1ms:1ms])[290y:290y])", Start: end}, query.ErrLimit, "subqueries have"},
+		{Request{Expression: `count_values("v", power + 1)`, Start: start, End: end, Step: 10 * time.Second}, query.ErrLimit, "count_values creates"},
+		{Request{Expression: `power{turbine=~"` + strings.Repeat("a{999}", 300) + `"}`, Start: end}, query.ErrInvalid, "limit of 262144 characters"},
+		{Request{Expression: `label_replace(power, "a", "", "b", "` + strings.Repeat("a{999}", 300) + `")`, Start: end}, query.ErrInvalid, "regular expressions"},
 		{Request{Expression: "sum(power)", Start: end, MaxSeries: 9}, query.ErrLimit, "max_series = 9"},
 		{Request{Expression: "power", Start: end, Timeout: time.Nanosecond}, query.ErrTimeout, "timeout = 1ns"},
 		{Request{Expression: "power", Start: start, End: end, Step: time.Millisecond}, nil, "limit of 11000 points"},
@@ -45,6 +50,10 @@ func TestLimitsNameThemselves(t *testing.T) {
 				t.Errorf("error = %v, expected %v with %q", err, test.kind, test.expected)
 			}
 		})
+	}
+	fewValues := executeRequest(t, engine, Request{Expression: `count_values("v", power % 3)`, Start: start, End: end, Step: 10 * time.Second})
+	if matrix, err := fewValues.Matrix(); err != nil || len(matrix) != 3 {
+		t.Errorf("count_values of three values returned %d series and the error %v", len(matrix), err)
 	}
 	// The readings exceed the memory limit, so this succeeds only if the shards aggregate and the failed queries released their memory.
 	result := executeRequest(t, engine, Request{Expression: "sum(count_over_time(power[1d]))", Start: end})

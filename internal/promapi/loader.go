@@ -128,6 +128,8 @@ type seriesCollector struct {
 	stepCount int
 	series    []promql.Series
 	ordinal   int
+	// prepaidBytes is what the current series was charged for points that it does not have yet.
+	prepaidBytes int
 
 	runs []seriesRun
 	// The labels of the last run's source, sorted, with an entry for the name at nameIndex.
@@ -162,7 +164,12 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 		c.ordinal = series.Ordinal
 		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
 		addedBytes, addedSamples = addedBytes+seriesBytes+c.labelBytes+2*(len(series.Key)+len(series.Name)), addedSamples+c.stepCount
+		c.prepaidBytes = countPreallocatedBytes(c.stepCount)
+		addedBytes += c.prepaidBytes
 	}
+	usedBytes := min(c.prepaidBytes, pointCount*pointBytes)
+	c.prepaidBytes -= usedBytes
+	addedBytes -= usedBytes
 	c.sampleCount.Add(int64(addedSamples))
 	points := &c.series[len(c.series)-1].Floats
 	*points = slices.Grow(*points, pointCount)

@@ -63,7 +63,11 @@ func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
 			ErrInvalid, len(texts), totalBytes, MaxSelectors, MaxSelectorBytes)
 	}
 	selectors := make([][]*labels.Matcher, len(texts))
+	var patterns RegexpMeter
 	for index, text := range texts {
+		if err := patterns.AddExpression(text); err != nil {
+			return nil, err
+		}
 		matchers, err := selectorParser.ParseMetricSelector(text)
 		if err != nil {
 			return nil, fmt.Errorf("%w: selector %.200q: %w", ErrInvalid, text, err)
