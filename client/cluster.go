@@ -186,10 +186,10 @@ func (c *cluster) routeParts(parts []*part, ignoreLeaders bool) map[*node][]*par
 	c.refreshLeaders(leaderRefreshInterval)
 	view := c.view.Load()
 	findLeader := func(p *part) *node {
-		if ignoreLeaders || int(p.shard) >= len(view.leaders) {
+		if ignoreLeaders || int(p.Shard) >= len(view.leaders) {
 			return nil
 		}
-		return view.leaders[p.shard]
+		return view.leaders[p.Shard]
 	}
 	var primary *node
 	bytesByLeader := map[*node]int{}

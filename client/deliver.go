@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,11 +16,11 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // RefusedRowsError lists the rows of a batch that the cluster will not store,
-// because of its series limit or retention period. All other rows are persisted.
+// because of its limits or its retention period. All other rows are persisted.
 type RefusedRowsError struct {
 	Rows []RefusedRow // Ascending by Index.
 }
@@ -49,18 +47,22 @@ type delivery struct {
 	fingerprint  uint64
 	maxTimestamp int64
 	session      *session
-	parts        []*part // Ascending by shard.
+	// Each row is in one of unsplitRows, parts and refused.
+	unsplitRows []pendingRow
+	parts       []*part // Ascending by destination.
+	refused     []RefusedRow
 }
 
-// part is the rows of one shard. One goroutine at a time uses it.
+// part is the rows of one destination. One goroutine at a time uses it.
 type part struct {
-	shard      topology.ShardID
-	rows       []row.Row // Named.
-	rowIndexes []int
-	sent       binarywrite.Part
+	sharding.Destination
+	directoryEpoch sharding.DirectoryEpoch
+	rows           []pendingRow
+	sent           binarywrite.Part
 
-	isFinished bool
-	refused    []RefusedRow
+	// isStale means that the destination may have changed.
+	isFinished, isStale bool
+	refused             []RefusedRow
 	// err is why the part failed for good if it is finished, and otherwise why its
 	// last attempt failed. Nil for an unfinished part means that it needs no backoff.
 	err error
@@ -123,13 +125,20 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 		return false, err
 	}
 	if d.session == nil || d.session.hash != current.hash {
-		d.splitRows(current)
+		d.beginSession(current)
+	}
+	if slices.ContainsFunc(d.parts, func(p *part) bool { return p.isStale }) {
+		d.joinUnfinishedParts()
+	}
+	if err := d.splitRows(); err != nil {
+		return false, err
 	}
 	var pending []*part
 	for _, p := range d.parts {
 		if !p.isFinished {
-			p.sent.Shard, p.err = p.shard, nil
-			p.sent.Epoch, p.sent.Rows = d.session.shards[p.shard].encodeRows(p.rows)
+			shardEpoch, encoded := d.session.shards[p.Shard].encodeRows(p.rows)
+			p.sent = binarywrite.Part{Destination: p.Destination, Epoch: sharding.JoinEpochs(p.directoryEpoch, shardEpoch), Rows: encoded}
+			p.err = nil
 			pending = append(pending, p)
 		}
 	}
@@ -147,31 +156,10 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 	return isFinished, err
 }
 
-func (d *delivery) splitRows(current *session) {
-	d.session, d.maxTimestamp = current, math.MinInt64
-	partByShard := map[topology.ShardID]*part{}
-	for index, rows := 0, d.rows; len(rows) > 0; index++ {
-		var named row.Row
-		named, rows = row.NextRow(rows)
-		key, _ := named.Names()
-		shard := row.ShardOf(key, current.ShardKey, current.ShardCount)
-		p := partByShard[shard]
-		if p == nil {
-			p = &part{shard: shard}
-			partByShard[shard] = p
-		}
-		p.rows, p.rowIndexes = append(p.rows, named), append(p.rowIndexes, index)
-		d.maxTimestamp = max(d.maxTimestamp, named.Timestamp())
-	}
-	d.parts = slices.SortedFunc(maps.Values(partByShard), compareShards)
-}
-
-func compareShards(first, second *part) int { return cmp.Compare(first.shard, second.shard) }
-
 // maxResultsBytes exceeds the results of any request.
 const maxResultsBytes = 4 * MaxBatchBytes
 
-// sendParts makes one request and updates parts, which ascend by shard.
+// sendParts makes one request and updates parts, which ascend by destination.
 func (d *delivery) sendParts(target *node, parts []*part) {
 	request := binarywrite.Request{ClusterHash: d.session.hash, Fingerprint: d.fingerprint, MaxTimestamp: d.maxTimestamp}
 	sizeBytes := 64
@@ -179,34 +167,43 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 		request.Parts = append(request.Parts, p.sent)
 		sizeBytes += 16 + len(p.sent.Rows)
 	}
-	cluster := d.client.cluster
-	ctx, cancel := context.WithTimeout(cluster.ctx, d.client.config.RequestTimeout)
-	defer cancel()
 	var results []binarywrite.Result
-	err := cluster.call(ctx, target, call{
-		path: binarywrite.Path, contentType: binarywrite.ContentType, batchID: d.id,
-		body: binarywrite.AppendRequest(make([]byte, 0, sizeBytes), &request),
-	}, func(body io.Reader) error {
-		encoded, err := io.ReadAll(io.LimitReader(body, maxResultsBytes))
-		if err == nil {
-			results, err = binarywrite.DecodeResults(encoded)
-		}
+	body := binarywrite.AppendRequest(make([]byte, 0, sizeBytes), &request)
+	err := d.post(target, call{path: binarywrite.Path, batchID: d.id, body: body}, func(encoded []byte) (err error) {
+		results, err = binarywrite.DecodeResults(encoded)
 		if err == nil && len(results) != len(parts) {
 			err = fmt.Errorf("received %d results for %d parts", len(results), len(parts))
 		}
 		return err
 	})
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.StatusCode == http.StatusPreconditionFailed {
-		cluster.session.CompareAndSwap(d.session, nil)
-	}
 	for index, p := range parts {
 		if p.err = err; err == nil {
-			p.applyResult(&results[index], &d.session.shards[p.shard])
+			p.applyResult(&results[index], d.session)
 		}
 	}
 }
 
-func (p *part) applyResult(result *binarywrite.Result, ids *shardIDs) {
+// post makes one binary request. It ends the session if the node belongs to another cluster.
+func (d *delivery) post(target *node, request call, decode func(encoded []byte) error) error {
+	cluster := d.client.cluster
+	ctx, cancel := context.WithTimeout(cluster.ctx, d.client.config.RequestTimeout)
+	defer cancel()
+	request.contentType = binarywrite.ContentType
+	err := cluster.call(ctx, target, request, func(body io.Reader) error {
+		encoded, err := io.ReadAll(io.LimitReader(body, maxResultsBytes))
+		if err != nil {
+			return err
+		}
+		return decode(encoded)
+	})
+	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.StatusCode == http.StatusPreconditionFailed {
+		cluster.session.CompareAndSwap(d.session, nil)
+	}
+	return err
+}
+
+func (p *part) applyResult(result *binarywrite.Result, current *session) {
+	ids := &current.shards[p.Shard]
 	switch result.Outcome {
 	case binarywrite.Committed:
 		p.isFinished = true
@@ -215,6 +212,8 @@ func (p *part) applyResult(result *binarywrite.Result, ids *shardIDs) {
 		}
 	case binarywrite.StaleEpoch:
 		ids.forgetIDs(p.sent.Epoch, result.Epoch)
+		current.routes.forgetRoutes(result.Epoch)
+		p.isStale = true
 	case binarywrite.RowsRefused:
 		p.removeRows(result)
 	case binarywrite.Conflict:
@@ -225,27 +224,28 @@ func (p *part) applyResult(result *binarywrite.Result, ids *shardIDs) {
 		p.isFinished = summary.NamedRowCount == summary.RowCount // Otherwise the next attempt has no cached IDs.
 		fallthrough
 	default:
-		p.err = fmt.Errorf("shard %d: %s", p.shard, result.Reason)
+		p.err = fmt.Errorf("shard %d: %s", p.Shard, result.Reason)
 	}
 }
 
 func (p *part) removeRows(result *binarywrite.Result) {
 	slices.Sort(result.RefusedRows)
 	keptCount := 0
-	for ordinal, named := range p.rows {
+	for ordinal, pending := range p.rows {
 		if _, isRefused := slices.BinarySearch(result.RefusedRows, ordinal); isRefused {
-			p.refused = append(p.refused, RefusedRow{Index: p.rowIndexes[ordinal], Reason: result.Reason})
+			p.refused = append(p.refused, RefusedRow{Index: pending.index, Reason: result.Reason})
 			continue
 		}
-		p.rows[keptCount], p.rowIndexes[keptCount] = named, p.rowIndexes[ordinal]
+		p.rows[keptCount] = pending
 		keptCount++
 	}
-	p.rows, p.rowIndexes, p.isFinished = p.rows[:keptCount], p.rowIndexes[:keptCount], keptCount == 0
+	p.rows = p.rows[:keptCount]
+	p.isFinished = keptCount == 0
 }
 
 // collectErrors returns the result of a batch whose parts are all finished.
 func (d *delivery) collectErrors() error {
-	var refused []RefusedRow
+	refused := d.refused
 	for _, p := range d.parts {
 		if p.err != nil {
 			return p.err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // maxCachedSeries is the number of series of one shard at which its cache starts anew.
@@ -17,9 +18,10 @@ type session struct {
 	binarywrite.Cluster
 	hash   uint64
 	shards []shardIDs
+	routes routeCache
 }
 
-// shardIDs caches the IDs of one shard in one epoch.
+// shardIDs caches the IDs of one shard in one shard epoch.
 type shardIDs struct {
 	mutex   sync.Mutex
 	epoch   uint32
@@ -41,11 +43,12 @@ type sourceIDs struct {
 }
 
 // encodeRows returns the named rows, each in its numbered form if all its names are cached.
-func (s *shardIDs) encodeRows(named []row.Row) (epoch uint32, encoded []byte) {
+func (s *shardIDs) encodeRows(named []pendingRow) (epoch uint32, encoded []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var indexes []row.FieldIndex
-	for _, current := range named {
+	for index := range named {
+		current := named[index].Row
 		key, names := current.Names()
 		source := s.sources[string(key)]
 		if source != nil && source.names.Value() == string(names) {
@@ -73,7 +76,7 @@ func (s *shardIDs) encodeRows(named []row.Row) (epoch uint32, encoded []byte) {
 func (s *shardIDs) learnResolution(part binarywrite.Part, resolution []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if part.Epoch != s.epoch {
+	if sharding.ShardEpochOf(part.Epoch) != s.epoch {
 		return
 	}
 	if s.sources == nil || len(s.fields) > maxCachedSeries {
@@ -119,10 +122,10 @@ func (s *shardIDs) learnRow(named row.Row, id row.SourceID, indexes []row.FieldI
 }
 
 // forgetIDs empties the cache and moves it to newEpoch, unless it has already left usedEpoch.
-func (s *shardIDs) forgetIDs(usedEpoch, newEpoch uint32) {
+func (s *shardIDs) forgetIDs(usedEpoch, newEpoch sharding.Epoch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.epoch == usedEpoch {
-		s.epoch, s.sources, s.nameIDs, s.fields = newEpoch, nil, nil, nil
+	if s.epoch == sharding.ShardEpochOf(usedEpoch) {
+		s.epoch, s.sources, s.nameIDs, s.fields = sharding.ShardEpochOf(newEpoch), nil, nil, nil
 	}
 }

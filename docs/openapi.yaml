@@ -96,6 +96,15 @@ paths:
         "200": {description: One result per shard, content: {application/vnd.sensorlog.rows: {}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/write_binary/routes:
+    post:
+      summary: The shards of a binary writer's turbines. New ones are assigned
+      x-roles: [write]
+      requestBody: {required: true, content: {application/vnd.sensorlog.rows: {}}}
+      responses:
+        "200": {description: One route per key, content: {application/vnd.sensorlog.rows: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /query:
     parameters:
       - {name: q, in: query, required: true, schema: {type: string}, description: "CREATE DATABASE name"}
@@ -460,6 +469,22 @@ paths:
         "200": {description: The affected shards and whether the change was applied, content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/directory:
+    get:
+      summary: The size of the directory that assigns turbines to shards
+      x-roles: [read]
+      responses:
+        "200": {description: "epoch, turbine_count, farm_count, entry_count and entry_limit", content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/directory/rebuild:
+    post:
+      summary: Rebuild the directory from the shards, without the turbines that have no series
+      x-roles: [admin]
+      responses:
+        "200": {description: As for GET /api/v1/directory, content: {application/json: {}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/shards/{id}/verify:
     parameters:
       - {$ref: "#/components/parameters/shard"}
@@ -684,6 +709,7 @@ components:
         cluster_id: {type: string}
         shard_count: {type: integer}
         shard_key: {type: string}
+        locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
     SeriesList:
       type: object
       required: [series]
@@ -706,6 +732,7 @@ components:
         cluster_id: {type: string}
         map_version: {type: integer}
         shard_key: {type: string}
+        locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
         healing_suspended: {type: boolean}
         metadata: {$ref: "#/components/schemas/Shard"}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}

@@ -81,7 +81,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	result, err := directory.Create(ctx, backup.Options{
-		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey,
+		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
 		TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
 			// Rotating the URLs spreads the load, and passes over a node that has stalled.

@@ -20,6 +20,7 @@ type commandLine struct {
 	Token        tokenCommand        `cmd:"" help:"Create, list, rotate and revoke access tokens."`
 	Certificates certificatesCommand `cmd:"" help:"Create the TLS certificates of a cluster's nodes."`
 	Verify       verifyCommand       `cmd:"" help:"Compare the data of each shard's replicas at one log index."`
+	Directory    directoryCommand    `cmd:"" help:"Show or rebuild the directory that assigns turbines to shards."`
 	Retention    retentionCommand    `cmd:"" help:"Show or change how long readings and rollups are kept."`
 	Delete       deleteCommand       `cmd:"" help:"Delete readings by selector and time range, after a preview."`
 	Backup       backupCommand       `cmd:"" help:"Copy a running cluster's data to a directory, incrementally."`

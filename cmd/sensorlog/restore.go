@@ -22,6 +22,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			manifest.Name, len(manifest.Shards), manifest.ShardKey)
 	}
 	c.Shards, c.ShardKey = len(manifest.Shards), manifest.ShardKey
+	if c.LocalityKey != nil && *c.LocalityKey != manifest.LocalityKey {
+		return fmt.Errorf("backup %s has locality key %q, which a restore cannot change; omit --locality-key", manifest.Name, manifest.LocalityKey)
+	}
+	c.LocalityKey = &manifest.LocalityKey
 	c.restore = &node.Restore{Directory: directory, Manifest: manifest}
 	return c.serverCommand.Run(ctx)
 }

@@ -49,14 +49,17 @@ type serverCommand struct {
 
 	serverTLSFlags
 
-	Shards    int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
-	ShardKey  string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
-	Zone      string        `group:"Placement" help:"Failure domain, such as an availability zone or a rack."`
-	Host      string        `group:"Placement" help:"Physical machine (default: the host name)."`
-	HealDelay time.Duration `group:"Placement" default:"5m" help:"Time after which an unreachable node's replicas are rebuilt elsewhere."`
+	Shards      int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
+	ShardKey    string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
+	LocalityKey *string       `group:"Placement" placeholder:"TAG" help:"Tag whose sources are kept on few shards, fixed when the cluster is created. An empty value hashes the shard key instead (default: farm)."`
+	GroupSize   int           `group:"Placement" default:"128" hidden:"" help:"Number of turbines of one farm that are assigned to one shard together."`
+	Zone        string        `group:"Placement" help:"Failure domain, such as an availability zone or a rack."`
+	Host        string        `group:"Placement" help:"Physical machine (default: the host name)."`
+	HealDelay   time.Duration `group:"Placement" default:"5m" help:"Time after which an unreachable node's replicas are rebuilt elsewhere."`
 
 	MemoryLimit    byteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the heap, which sizes all buffers and caches (default: 75% of the machine or cgroup, with buffers sized as for at most 4GiB)."`
 	SeriesLimit    int           `group:"Resources" default:"2000000" help:"Maximum number of series in one shard."`
+	DirectoryLimit int           `group:"Resources" default:"2000000" help:"Maximum number of turbines plus farms' shards in the directory."`
 	CatchUp        string        `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
 	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas."`
 	SealSize       byteSize      `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
@@ -132,6 +135,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		Name: c.Name, Zone: c.Zone, Host: cmp.Or(c.Host, hostName), DataDirectory: c.DataDir, WitnessDirectory: c.WitnessDir,
 		PeerAddress: c.PeerAddress, AdvertisedPeerAddress: c.AdvertisePeerAddress, Seeds: c.Seeds,
 		HTTPAddress: c.HTTPAddress, AdvertisedHTTPAddress: c.AdvertiseHTTPAddress, PeerTLS: peerTLS, HTTPTLS: httpTLS,
+		LocalityKey: c.LocalityKey, GroupSize: c.GroupSize, DirectoryLimit: c.DirectoryLimit,
 		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay, Restore: c.restore,
 		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, Memory: budget,
 		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,

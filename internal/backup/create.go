@@ -28,9 +28,10 @@ const (
 
 // Options describe the cluster that Create copies.
 type Options struct {
-	ClusterID  string
-	ShardCount int
-	ShardKey   string
+	ClusterID   string
+	ShardCount  int
+	ShardKey    string
+	LocalityKey string
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// TrustsPresentFiles skips reading the files of earlier backups that the new one shares.
@@ -61,7 +62,7 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	}
 	manifest := &Manifest{
 		Version: formatVersion, ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
-		ShardKey: options.ShardKey, Shards: make([]Shard, options.ShardCount),
+		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, Shards: make([]Shard, options.ShardCount),
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
 	var copiedBytes atomic.Int64
@@ -75,6 +76,10 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	})
 	if err != nil {
 		return Result{}, err
+	}
+	// A rebuild between two shards' copies may have moved a deleted turbine, which both would then hold.
+	if slices.ContainsFunc(manifest.Shards, func(shard Shard) bool { return shard.DirectoryEpoch != manifest.Shards[0].DirectoryEpoch }) {
+		return Result{}, errors.New("the shards are in different directory epochs; repeat the backup once sensorlog directory rebuild has finished")
 	}
 	encoded, err := manifest.encode()
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
@@ -46,8 +47,9 @@ type Segment struct {
 // Shard is the state of one shard after a prefix of its log.
 // Invariant: Segments ascend by First, and cover the log from index 1 without a gap.
 type Shard struct {
-	Floors   store.Floors `json:"floors"`
-	Segments []Segment    `json:"segments"`
+	Floors         store.Floors            `json:"floors"`
+	DirectoryEpoch sharding.DirectoryEpoch `json:"directory_epoch,omitempty"`
+	Segments       []Segment               `json:"segments"`
 }
 
 func (s Shard) validate() error {
@@ -68,7 +70,9 @@ type Manifest struct {
 	// StartTime precedes the state of every shard.
 	StartTime time.Time `json:"start_time"`
 	ShardKey  string    `json:"shard_key"`
-	Shards    []Shard   `json:"shards"`
+	// LocalityKey is empty for a cluster that hashes the shard key. A restore rebuilds the directory from the shards.
+	LocalityKey string  `json:"locality_key,omitempty"`
+	Shards      []Shard `json:"shards"`
 
 	// Name is unique in the directory. Checksum identifies the contents.
 	Name     string `json:"-"`

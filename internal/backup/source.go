@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -96,38 +97,40 @@ func (s *Source) WriteShard(ctx context.Context, dst io.Writer, shard topology.S
 	return err
 }
 
-// takeDurableSnapshot returns a snapshot whose segments are a prefix of the log with every acknowledged write.
-func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (*store.Snapshot, error) {
+// takeDurableSnapshot returns a snapshot whose segments are a prefix of the log with every acknowledged write,
+// and the directory epoch of that prefix.
+func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (*store.Snapshot, sharding.DirectoryEpoch, error) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	for {
 		// The read proves that this replica has applied every acknowledged write.
 		confirmed := engine.Read(ctx, []topology.ShardID{shard}, true)[0]
 		if confirmed.Err != nil {
-			return nil, confirmed.Err
+			return nil, 0, confirmed.Err
 		}
+		directoryEpoch := confirmed.Snapshot.FindDirectoryEpoch(0)
 		confirmed.Snapshot.Release()
 		if err := engine.Flush(ctx, shard); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		flushed := engine.Read(ctx, []topology.ShardID{shard}, false)[0]
 		if flushed.Err != nil {
-			return nil, flushed.Err
+			return nil, 0, flushed.Err
 		}
 		// A segment from a peer may reflect a deletion that the flush did not reach.
-		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) {
-			return flushed.Snapshot, nil
+		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
+			return flushed.Snapshot, directoryEpoch, nil
 		}
 		flushed.Snapshot.Release()
 	}
 }
 
 func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request peerRequest) error {
-	snapshot, err := takeDurableSnapshot(ctx, engine, request.Shard)
+	snapshot, directoryEpoch, err := takeDurableSnapshot(ctx, engine, request.Shard)
 	if err != nil {
 		return err
 	}
-	listing, pinned := Shard{Floors: snapshot.Floors()}, snapshot.PinSegments()
+	listing, pinned := Shard{Floors: snapshot.Floors(), DirectoryEpoch: directoryEpoch}, snapshot.PinSegments()
 	snapshot.Release()
 	isPresent := map[Hash]bool{}
 	for _, hash := range request.Present {

@@ -4,12 +4,14 @@ package binarywrite
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -25,14 +27,17 @@ const magic = "SLW\x01"
 
 // Cluster is what a client needs to split rows by shard.
 type Cluster struct {
-	ID         string `json:"cluster_id"`
-	ShardCount int    `json:"shard_count"`
-	ShardKey   string `json:"shard_key"`
+	ID string `json:"cluster_id"`
+	sharding.Layout
 }
 
-// Hash identifies the cluster whose source IDs a request uses.
+// Hash identifies the cluster whose source IDs a request uses. A client that ignores the locality key gets another value.
 func (c Cluster) Hash() uint64 {
-	return xxh3.HashString(fmt.Sprintf("%q %d %q", c.ID, c.ShardCount, c.ShardKey))
+	text := fmt.Sprintf("%q %d %q", c.ID, c.ShardCount, c.ShardKey)
+	if c.HasDirectory() {
+		text += fmt.Sprintf(" %q", c.LocalityKey)
+	}
+	return xxh3.HashString(text)
 }
 
 // Request carries some shards' parts of a batch. The batch ID is in the Idempotency-Key header.
@@ -42,14 +47,31 @@ type Request struct {
 	// they are the same in each attempt, whatever the client has cached.
 	Fingerprint  uint64
 	MaxTimestamp int64
-	Parts        []Part // Strictly ascending by shard.
+	Parts        []Part // Strictly ascending by CompareDestinations.
 }
 
-// Part is the rows of one shard.
+// Part is the rows of one destination.
 type Part struct {
-	Shard topology.ShardID
-	Epoch uint32 // The shard epoch of the IDs in Rows.
+	sharding.Destination
+	Epoch sharding.Epoch // That of Destination and of the IDs in Rows.
 	Rows  []byte
+}
+
+func encodeDestination(destination sharding.Destination) uint64 {
+	return uint64(destination.Generation)<<32 | uint64(destination.Shard)
+}
+
+func decodeDestination(decoder *wire.Decoder) sharding.Destination {
+	number := decoder.Uvarint()
+	if number>>32 > sharding.MaxDirectoryEpoch {
+		decoder.Fail()
+	}
+	return sharding.Destination{Shard: topology.ShardID(number), Generation: sharding.DirectoryEpoch(number >> 32)}
+}
+
+// CompareDestinations gives the order of a request's parts.
+func CompareDestinations(first, second sharding.Destination) int {
+	return cmp.Compare(encodeDestination(first), encodeDestination(second))
 }
 
 // AppendRequest appends the encoding of request.
@@ -60,7 +82,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	}
 	dst = wire.AppendUvarints(dst, uint64(len(request.Parts)))
 	for _, part := range request.Parts {
-		dst = wire.AppendBytes(wire.AppendUvarints(dst, uint64(part.Shard), uint64(part.Epoch)), part.Rows)
+		dst = wire.AppendBytes(wire.AppendUvarints(dst, encodeDestination(part.Destination), uint64(part.Epoch)), part.Rows)
 	}
 	return dst
 }
@@ -73,8 +95,8 @@ func DecodeRequest(request *Request, data []byte) error {
 	decoder := openMessage(data)
 	*request = Request{decoder.Uint64(), decoder.Uint64(), int64(decoder.Uint64()), request.Parts[:0]}
 	for index := range readPartCount(&decoder) {
-		part := Part{topology.ShardID(readUint32(&decoder)), readUint32(&decoder), decoder.Bytes()}
-		if len(part.Rows) == 0 || (index > 0 && part.Shard <= request.Parts[index-1].Shard) {
+		part := Part{decodeDestination(&decoder), readUint32(&decoder), decoder.Bytes()}
+		if len(part.Rows) == 0 || (index > 0 && CompareDestinations(part.Destination, request.Parts[index-1].Destination) <= 0) {
 			decoder.Fail()
 			break
 		}
@@ -90,7 +112,7 @@ type Outcome uint8
 const (
 	Committed   Outcome = iota // Persisted on a majority, now or by an earlier attempt.
 	Unavailable                // A temporary failure; send the part again.
-	StaleEpoch                 // Drop the shard's cached IDs, and send the part again with Result.Epoch.
+	StaleEpoch                 // Drop the cached routes and the shard's IDs, and send the rows again in Result.Epoch.
 	RowsRefused                // Send the part again without Result.RefusedRows.
 	Conflict                   // The batch ID was recently used with different content.
 	Invalid                    // The rows have IDs that the shard does not know.

@@ -73,6 +73,7 @@ func (s *Server) buildRoutes() *routeTable {
 	routes := &routeTable{}
 	registerHealthRoutes(routes, s.node)
 	registerClusterRoutes(routes, s.node.Agent)
+	registerDirectoryRoutes(routes, s.node.Router)
 	registerTokenRoutes(routes, s.node.Tokens)
 	registerRetentionRoutes(routes, s.node.Retention)
 	registerBackupRoutes(routes, s.node)

@@ -22,7 +22,8 @@ func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
 		routes.add("POST "+path, roleWrite, newWriteHandler(writer.WriteLines))
 	}
 	routes.add("POST /api/v1/write", roleWrite, newRemoteWriteHandler(writer))
-	routes.add("POST "+binarywrite.Path, roleWrite, newBinaryWriteHandler(writer))
+	routes.add("POST "+binarywrite.Path, roleWrite, newBinaryHandler(writer.WriteBinary))
+	routes.add("POST "+binarywrite.RoutesPath, roleWrite, newBinaryHandler(writer.ResolveRoutes))
 	routes.add("GET "+binarywrite.Path, roleWrite, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, http.StatusOK, writer.Cluster())
 	})
@@ -104,12 +105,12 @@ func newRemoteWriteHandler(writer *ingest.Writer) http.HandlerFunc {
 	}
 }
 
-func newBinaryWriteHandler(writer *ingest.Writer) http.HandlerFunc {
+func newBinaryHandler(answer func(*ingest.Request) ([]byte, error)) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		parsed, err := parseWriteRequest(request)
 		var results []byte
 		if err == nil {
-			results, err = writer.WriteBinary(parsed)
+			results, err = answer(parsed)
 		}
 		if err != nil {
 			sendWriteError(response, request, err)

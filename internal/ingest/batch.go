@@ -8,11 +8,11 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // batch is the state of one request. Parsers append rows in line order to one
-// staging buffer, and splitRows then copies them into one command per shard.
+// staging buffer, and splitRows then copies them into one command per destination.
 type batch struct {
 	reservation
 	rejections
@@ -34,9 +34,13 @@ type batch struct {
 
 	records     []rowRecord
 	namedHashes []sourceHash
-	shards      []shardState       // By shard ID.
-	usedShards  []topology.ShardID // The elements of shards that are not zero.
-	parts       []replica.Part
+	// directoryEpoch is that of every destination.
+	directoryEpoch      sharding.DirectoryEpoch
+	destinations        []destinationState
+	destinationsByShard []destinationIndex // 1 plus the index of a shard's newest state, or 0.
+	demands             sharding.DemandSet
+	unroutedRows        []unroutedRow
+	parts               []replica.Part
 	// These are set from admitParts to endSubmission.
 	shardCharges      []shardCharge
 	hasBusyShard      bool // One has more than its share of the window.
@@ -53,31 +57,12 @@ type batch struct {
 
 // rowRecord describes one row of batch.rows.
 type rowRecord struct {
-	shard        topology.ShardID
+	destination  destinationIndex
+	sizeBytes    uint32
 	line         uint32
 	readingCount uint32
 	hashIndex    int32 // The index in batch.namedHashes, or -1 for a numbered row.
-	next         int32 // The next record of the same shard, or -1.
-}
-
-// shardState describes the rows that a batch has for one shard.
-type shardState struct {
-	isUsed                  bool
-	epoch                   uint32
-	rowCount, namedRowCount int
-	firstRecord, lastRecord int32
-	sizeBytes               int
-	command                 []byte
-}
-
-// useShard returns the state of shard. The first call fixes the epoch of its rows.
-func (b *batch) useShard(shard topology.ShardID) *shardState {
-	state := &b.shards[shard]
-	if !state.isUsed {
-		state.isUsed, state.epoch = true, b.writer.epochs[shard].Load()
-		b.usedShards = append(b.usedShards, shard)
-	}
-	return state
+	next         int32 // The next record of the same destination, or -1.
 }
 
 var errRetention = errors.New("the timestamp is older than the retention period")
@@ -92,27 +77,23 @@ func (b *batch) checkTimestamp(timestamp int64) lineProblem {
 	return lineProblem{}
 }
 
-// addRow accepts extended, which is rows and one more row. useShard must have seen shard.
-func (b *batch) addRow(extended []byte, shard topology.ShardID, line, readingCount int) {
-	state, record := &b.shards[shard], int32(len(b.records))
-	if state.rowCount == 0 {
-		state.firstRecord = record
-	} else {
-		b.records[state.lastRecord].next = record
-	}
-	state.lastRecord = record
-	state.rowCount++
-	state.sizeBytes += len(extended) - len(b.rows)
-	b.records = append(b.records, rowRecord{shard, uint32(line), uint32(readingCount), -1, -1})
+// addRow accepts extended, which is rows and one more row.
+func (b *batch) addRow(extended []byte, destination destinationIndex, line, readingCount int) {
+	b.records = append(b.records, rowRecord{destination, uint32(len(extended) - len(b.rows)), uint32(line), uint32(readingCount), -1, -1})
 	b.readingCount += readingCount
 	b.rows = extended
 }
 
 // addNamedRow is addRow for a named row with the given source key and spelling.
-func (b *batch) addNamedRow(extended, key []byte, hash sourceHash, line, readingCount int) {
-	shard := row.ShardOf(key, b.writer.config.ShardKey, b.writer.config.ShardCount)
-	b.useShard(shard).namedRowCount++
-	b.addRow(extended, shard, line, readingCount)
+func (b *batch) addNamedRow(extended, sourceKey []byte, hash sourceHash, line, readingCount int) {
+	destination := noDestination
+	if key := b.writer.layout.FindKey(sourceKey); key == (sharding.Key{}) {
+		destination = b.useDestination(b.writer.layout.HashSource(sourceKey))
+	} else {
+		demand := b.demands.AddRow(key, readingCount, row.Row(extended[len(b.rows):]).Timestamp())
+		b.unroutedRows = append(b.unroutedRows, unroutedRow{record: int32(len(b.records)), demand: int32(demand)})
+	}
+	b.addRow(extended, destination, line, readingCount)
 	b.records[len(b.records)-1].hashIndex = int32(len(b.namedHashes))
 	b.namedHashes = append(b.namedHashes, hash)
 }
@@ -163,48 +144,12 @@ func (b *batch) hasOnlyOldReadings() bool {
 	return b.readingCount > 0 && b.key.MaxTimestamp < time.Now().Add(-backfillAge).UnixNano()
 }
 
-// splitRows builds parts from rows.
-func (b *batch) splitRows() error {
-	if len(b.rows) >= maxRowsBytes {
-		return errRowsSize
-	}
-	if err := b.chargeBytes(int64(b.recordBytes())); err != nil {
-		return err
-	}
-	commands, err := b.allocateBuffer(len(b.rows) + len(b.usedShards)*row.BatchHeaderBytes)
-	if err != nil {
-		return err
-	}
-	offset := 0
-	for _, shard := range b.usedShards {
-		state := &b.shards[shard]
-		if state.rowCount == 0 {
-			continue
-		}
-		end := offset + row.BatchHeaderBytes + state.sizeBytes
-		state.command = commands[offset : offset+row.BatchHeaderBytes : end]
-		b.putHeader(state.command, state)
-		b.parts = append(b.parts, replica.Part{Shard: shard, Command: commands[offset:end:end]})
-		offset = end
-	}
-	rows := b.rows
-	for index := range b.records {
-		var current row.Row
-		current, rows = row.NextRow(rows)
-		state := &b.shards[b.records[index].shard]
-		state.command = append(state.command, current...)
-	}
-	b.freeBuffer(b.staging)
-	b.rows, b.staging = nil, nil
-	return nil
-}
+// demandBytes is about the memory of one element of batch.demands, with its route.
+const demandBytes = 128
 
 func (b *batch) recordBytes() int {
-	return len(b.records)*int(unsafe.Sizeof(rowRecord{})) + len(b.namedHashes)*int(unsafe.Sizeof(sourceHash{}))
-}
-
-func (b *batch) putHeader(command []byte, state *shardState) {
-	row.PutBatchHeader(command, row.BatchHeader{Key: b.key, HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch})
+	return len(b.records)*int(unsafe.Sizeof(rowRecord{})) + len(b.namedHashes)*int(unsafe.Sizeof(sourceHash{})) +
+		len(b.unroutedRows)*int(unsafe.Sizeof(unroutedRow{})) + b.demands.Len()*demandBytes
 }
 
 // maxPooledBytes is the size of each scratch slice above which a batch is not reused.
@@ -216,15 +161,13 @@ func (b *batch) release() {
 	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), 128*cap(b.resolvedRows), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
 		return
 	}
-	for _, shard := range b.usedShards {
-		b.shards[shard] = shardState{}
-	}
+	b.resetDestinations()
 	clear(b.parts)
 	clear(b.lookup.sources[:])
 	clear(b.binaryParts)
 	b.binaryParts = b.binaryParts[:0]
 	clear(b.parser.tags[:cap(b.parser.tags)])
-	b.records, b.namedHashes, b.usedShards, b.parts = b.records[:0], b.namedHashes[:0], b.usedShards[:0], b.parts[:0]
+	b.records, b.namedHashes, b.parts = b.records[:0], b.namedHashes[:0], b.parts[:0]
 	b.rejections, b.rows, b.staging, b.cache, b.readingCount = rejections{}, nil, nil, nil, 0
 	b.writer.batches.Put(b)
 }

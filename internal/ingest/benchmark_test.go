@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/generator"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // resolvingEngine assigns IDs and discards the values.
@@ -229,7 +230,7 @@ func BenchmarkWriteBinary(b *testing.B) {
 func encodeBinaryParts(writer *Writer, parts []replica.Part) []byte {
 	request := binarywrite.Request{ClusterHash: writer.Cluster().Hash(), MaxTimestamp: math.MaxInt64}
 	for _, part := range parts {
-		request.Parts = append(request.Parts, binarywrite.Part{Shard: part.Shard, Rows: part.Command[row.BatchHeaderBytes:]})
+		request.Parts = append(request.Parts, binarywrite.Part{Destination: sharding.Destination{Shard: part.Shard}, Rows: part.Command[row.BatchHeaderBytes:]})
 	}
 	slices.SortFunc(request.Parts, func(first, second binarywrite.Part) int { return cmp.Compare(first.Shard, second.Shard) })
 	return binarywrite.AppendRequest(nil, &request)

@@ -8,14 +8,15 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 func buildBinaryRequest(writer *Writer) *binarywrite.Request {
 	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
 	return &binarywrite.Request{ClusterHash: writer.Cluster().Hash(), MaxTimestamp: 5, Parts: []binarywrite.Part{{
-		Shard: row.ShardOfValue("t1", writer.config.ShardCount),
-		Rows:  row.AppendNamedRow(nil, key, 5, row.NamedField{Name: "v", Value: row.IntValue(1)}),
+		Destination: sharding.Destination{Shard: row.ShardOfValue("t1", writer.config.ShardCount)},
+		Rows:        row.AppendNamedRow(nil, key, 5, row.NamedField{Name: "v", Value: row.IntValue(1)}),
 	}}}
 }
 

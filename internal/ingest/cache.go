@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -36,17 +37,19 @@ func (n namespace) hashSource(spelling []byte) sourceHash {
 
 // cachedSource is what a line needs to become a numbered row.
 type cachedSource struct {
-	layout *layout // Nil if the source is not cached.
-	id     row.SourceID
-	shard  topology.ShardID
-	epoch  uint32
+	layout      *layout // Nil if the source is not cached.
+	id          row.SourceID
+	destination sharding.Destination
+	epoch       sharding.Epoch
+	// destinationIndex is set by batch.findSources.
+	destinationIndex destinationIndex
 }
 
 // cacheEntry holds one spelling. Writers store target before location, and readers load them in the opposite
 // order. So a reader may pair an old epoch with new IDs, which the leader refuses, but never the reverse.
 type cacheEntry struct {
 	hash     sourceHash
-	location atomic.Uint64 // Shard and epoch.
+	location atomic.Uint64 // Generation, shard (16 bits each) and epoch.
 	target   atomic.Uint64 // Source ID and layout ID.
 }
 
@@ -157,17 +160,18 @@ func (c *sourceCache) readSource(number entryNumber) cachedSource {
 	location := entry.location.Load()
 	target := entry.target.Load()
 	return cachedSource{
-		layout: (*c.layouts.Load())[uint32(target)].Load(),
-		id:     row.SourceID(target >> 32),
-		shard:  topology.ShardID(location >> 32),
-		epoch:  uint32(location),
+		layout:      (*c.layouts.Load())[uint32(target)].Load(),
+		id:          row.SourceID(target >> 32),
+		destination: sharding.Destination{Shard: topology.ShardID(uint16(location >> 32)), Generation: sharding.DirectoryEpoch(location >> 48)},
+		epoch:       uint32(location),
 	}
 }
 
 // storeSource replaces the entry with the given number, or for 0 adds one for hash. The
 // caller holds mutex, and passes on one reference to source.layout.
 func (c *sourceCache) storeSource(number entryNumber, hash sourceHash, source cachedSource) {
-	target, location := uint64(source.id)<<32|uint64(source.layout.id), uint64(source.shard)<<32|uint64(source.epoch)
+	target := uint64(source.id)<<32 | uint64(source.layout.id)
+	location := uint64(source.destination.Generation)<<48 | uint64(source.destination.Shard)<<32 | uint64(source.epoch)
 	if number != 0 {
 		entry := c.locateEntry(number)
 		previous := entry.target.Swap(target)

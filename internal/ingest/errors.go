@@ -77,11 +77,12 @@ const (
 	causeLimit
 	causeRetention
 	causeSeriesLimit
+	causeDirectoryLimit
 	causeCount
 )
 
 var causeNames = [causeCount]string{
-	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit",
+	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit", "directory_limit",
 }
 
 // lineProblem is an unformatted InvalidLine, which costs no allocation.

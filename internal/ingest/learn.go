@@ -8,18 +8,18 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // resolvedRow is a committed named row and the IDs that its shard gave to its names.
 type resolvedRow struct {
-	hashIndex int32
-	hash      sourceHash
-	source    row.SourceID
-	shard     topology.ShardID
-	epoch     uint32
-	names     []byte
-	indexes   []row.FieldIndex
+	hashIndex   int32
+	hash        sourceHash
+	source      row.SourceID
+	destination sharding.Destination
+	epoch       sharding.Epoch
+	names       []byte
+	indexes     []row.FieldIndex
 }
 
 // mergeAmortization bounds the cost of rebuilding a layout to this many names per
@@ -84,7 +84,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) {
 	}
 	if len(c.merger.nodes) > knownCount {
 		merged := c.acquireLayout(c.merger.collectFields())
-		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, shard: first.shard, epoch: first.epoch})
+		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, destination: first.destination, epoch: first.epoch})
 	}
 }
 

@@ -151,7 +151,7 @@ func (p *lineParser) parseCachedLine(current *lookahead, hash sourceHash, source
 		return 0, false
 	}
 	row.PutHeader(scan.output[len(rows):], source.id, timestamp)
-	p.batch.addRow(scan.output, source.shard, p.line, scan.fieldCount)
+	p.batch.addRow(scan.output, source.destinationIndex, p.line, scan.fieldCount)
 	return newline, true
 }
 

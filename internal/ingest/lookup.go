@@ -38,8 +38,11 @@ func (b *batch) findSources(count int) {
 			l.mispredictionCount++
 		}
 		source := cache.readSource(l.previous)
-		if source.layout != nil && b.useShard(source.shard).epoch != source.epoch {
-			source.layout = nil
+		if source.layout != nil {
+			source.destinationIndex = b.useDestination(source.destination)
+			if b.destinations[source.destinationIndex].epoch != source.epoch {
+				source.layout = nil
+			}
 		}
 		l.sources[index] = source
 	}

@@ -265,7 +265,7 @@ func (p *remoteParser) parseSample(encoded []byte, source cachedSource, hash sou
 	}
 	value := row.FloatValue(math.Float64frombits(valueBits))
 	if source.layout != nil {
-		b.addRow(row.AppendRow(b.rows, source.id, timestamp, row.Field{Index: source.layout.indexes[0], Value: value}), source.shard, p.ordinal, 1)
+		b.addRow(row.AppendRow(b.rows, source.id, timestamp, row.Field{Index: source.layout.indexes[0], Value: value}), source.destinationIndex, p.ordinal, 1)
 		return nil
 	}
 	output := row.AppendName(row.BeginNamedRow(b.rows, p.key), p.name)

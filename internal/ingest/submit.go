@@ -69,9 +69,6 @@ func (b *batch) submitParts() error {
 		retries := pending[:0]
 		for index := range pending {
 			part := &pending[index]
-			if part.Outcome == replica.StaleEpoch {
-				b.writer.epochs[part.Shard].Store(part.Epoch)
-			}
 			switch {
 			case !b.revisePart(part):
 				tally.addPart(part)
@@ -93,6 +90,8 @@ func (b *batch) writeParts(parts []replica.Part) {
 	for index := range parts {
 		if parts[index].Outcome == replica.Committed {
 			committedBytes += int64(len(parts[index].Command))
+		} else if parts[index].Outcome == replica.StaleEpoch {
+			b.writer.router.ObserveEpoch(parts[index].Shard, parts[index].Epoch)
 		}
 	}
 	b.flow.window.endWrite(write, now, committedBytes, b.flow.queue.IsShedding(admission.LiveWrite))
@@ -111,18 +110,17 @@ func (b *batch) revisePart(part *replica.Part) (revised bool) {
 	if part.Outcome != replica.StaleEpoch && part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired {
 		return false
 	}
-	state := &b.shards[part.Shard]
+	state := b.findState(part)
 	switch {
 	case time.Now().After(b.deadline):
 		part.Reason = "the request timed out"
 		return false
 	case part.Outcome != replica.StaleEpoch && len(part.RefusedRows) > 0:
 		b.removeRefusedRows(part, state)
-	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount:
-		state.epoch = part.Epoch
+	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount && b.renewEpoch(part, state):
 	case part.Outcome == replica.StaleEpoch:
 		// The text is gone, so the client must send it again; that attempt will carry names.
-		part.Reason = "its source IDs changed in a restore or a forced recovery"
+		part.Reason = "its cached routes and source IDs are from before a forced recovery or a rebuild of the directory"
 		return false
 	default:
 		return false
@@ -142,7 +140,7 @@ func describeRefusal(outcome replica.Outcome) lineProblem {
 }
 
 // removeRefusedRows compacts the command of part, and reports the lines that it removes.
-func (b *batch) removeRefusedRows(part *replica.Part, state *shardState) {
+func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 	slices.Sort(part.RefusedRows)
 	kept, rows := part.Command[:row.BatchHeaderBytes], part.Command[row.BatchHeaderBytes:]
 	link := &state.firstRecord
@@ -194,7 +192,7 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 // appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.
 func (b *batch) appendResolvedRows(part *replica.Part) bool {
 	rows, resolution := part.Command[row.BatchHeaderBytes:], part.Resolution
-	state := &b.shards[part.Shard]
+	state := b.findState(part)
 	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
 		var current row.Row
 		if current, rows = row.NextRow(rows); !current.Named() {
@@ -207,7 +205,7 @@ func (b *batch) appendResolvedRows(part *replica.Part) bool {
 			return false
 		}
 		_, names := current.Names()
-		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, part.Shard, state.epoch, names, indexes[start:]})
+		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, state.Destination, state.epoch, names, indexes[start:]})
 		b.resolvedIndexes, resolution = indexes, rest
 	}
 	return len(resolution) == 0

@@ -21,9 +21,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // The limits on a request. Package row has those on names and strings.
@@ -67,7 +69,9 @@ type Config struct {
 	ClusterID  string
 	ShardCount int
 	ShardKey   string
-	Engine     Engine
+	// Router must have that ShardCount and ShardKey. Default: one that hashes ShardKey.
+	Router *directory.Router
+	Engine Engine
 	// Queue is the node's. Default: one of its own.
 	Queue *admission.Queue
 	// Memory is the node's budget, for requests in flight and for the source cache, which needs about 55 bytes per source.
@@ -84,7 +88,8 @@ type Writer struct {
 	flow              *flowControl
 	cache             atomic.Pointer[sourceCache]
 	chargedCacheBytes atomic.Int64
-	epochs            []atomic.Uint32 // The last epoch that each shard reported.
+	router            *directory.Router
+	layout            sharding.Layout
 	batches           sync.Pool
 	rejectionLog      rejectionLog
 	metrics           *metrics
@@ -95,14 +100,18 @@ func NewWriter(config Config) *Writer {
 	if config.Queue == nil {
 		config.Queue = admission.NewQueue(admission.CountCores())
 	}
+	if config.Router == nil {
+		config.Router = directory.NewRouter(directory.Config{Layout: sharding.Layout{ShardCount: config.ShardCount, ShardKey: config.ShardKey}})
+	}
 	writer := &Writer{
 		config: config,
 		flow:   newFlowControl(config),
-		epochs: make([]atomic.Uint32, config.ShardCount),
+		router: config.Router,
+		layout: config.Router.Layout(),
 	}
 	writer.cache.Store(newSourceCache(config.Memory.LimitBytes(memory.Routes)))
 	writer.batches.New = func() any {
-		created := &batch{writer: writer, shards: make([]shardState, config.ShardCount)}
+		created := &batch{writer: writer, destinationsByShard: make([]destinationIndex, config.ShardCount)}
 		created.flow = writer.flow
 		created.parser.batch = created
 		return created
@@ -192,6 +201,7 @@ func (b *batch) beginRequest(request *Request) error {
 		b.key.ID = xxh3.HashString(request.BatchID)
 	}
 	b.cache, b.retentionFloor = b.writer.cache.Load(), math.MinInt64
+	b.directoryEpoch = b.writer.router.DirectoryEpoch()
 	if b.writer.config.RetentionFloor != nil {
 		b.retentionFloor = b.writer.config.RetentionFloor()
 	}

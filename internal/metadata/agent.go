@@ -22,8 +22,9 @@ import (
 
 // Defaults of a new cluster.
 const (
-	DefaultShardCount = 120
-	DefaultShardKey   = "turbine"
+	DefaultShardCount  = 120
+	DefaultShardKey    = "turbine"
+	DefaultLocalityKey = "farm"
 )
 
 // ErrRemoved reports that the node is no longer a member of its cluster.
@@ -38,6 +39,8 @@ type Config struct {
 	// ShardCount and ShardKey must match the cluster's. Zero values accept any.
 	ShardCount int
 	ShardKey   string
+	// LocalityKey must match too, unless it is nil. An empty value means that the shard key is hashed.
+	LocalityKey *string
 	// Origin must match the cluster's too. The zero value accepts any, except in a founding node.
 	Origin Origin
 	// HealDelay is how long a node is unreachable before its replicas are rebuilt.
@@ -186,6 +189,9 @@ func (a *Agent) checkSettings(clusterMap *Map) error {
 	}
 	if key := a.config.ShardKey; key != "" && key != clusterMap.ShardKey {
 		return refusef("--shard-key is %q, but cluster %s was created with %q", key, clusterMap.ClusterID, clusterMap.ShardKey)
+	}
+	if key := a.config.LocalityKey; key != nil && *key != clusterMap.LocalityKey {
+		return refusef("--locality-key is %q, but cluster %s was created with %q", *key, clusterMap.ClusterID, clusterMap.LocalityKey)
 	}
 	if backup := a.config.Origin.Backup; backup != "" && backup != clusterMap.RestoredBackup {
 		return refusef("cluster %s exists and was not created from backup %s; a restore needs new nodes with empty data directories",

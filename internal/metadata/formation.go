@@ -172,8 +172,36 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	first := newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey))
 	first.RestoredBackup, first.Records = a.config.Origin.Backup, a.config.Origin.Records
 	first.FormatVersion = format
+	localityKey, err := chooseLocalityKey(answers, first)
+	if err != nil {
+		return nil, err
+	}
+	first.LocalityKey = localityKey
 	first.seal()
 	return first, nil
+}
+
+// chooseLocalityKey returns the founders' --locality-key, or the default where that can be used.
+func chooseLocalityKey(answers []*helloReply, first *Map) (string, error) {
+	var chosen *string
+	for _, answer := range answers {
+		chosen = cmp.Or(chosen, answer.LocalityKey)
+		if answer.LocalityKey != nil && *answer.LocalityKey != *chosen {
+			return "", fmt.Errorf("founding node %q has --locality-key %q, and another has %q", answer.Node.Name, *answer.LocalityKey, *chosen)
+		}
+	}
+	supportsDirectory := first.FormatVersion >= topology.Format2
+	switch {
+	case chosen == nil && supportsDirectory && first.ShardKey != DefaultLocalityKey:
+		return DefaultLocalityKey, nil
+	case chosen == nil || *chosen == "":
+		return "", nil
+	case *chosen == first.ShardKey:
+		return "", refusef("--locality-key and --shard-key are both %q, expected different tags or an empty --locality-key", *chosen)
+	case !supportsDirectory:
+		return "", fmt.Errorf("--locality-key is %q, but a founding node runs a release without it", *chosen)
+	}
+	return *chosen, nil
 }
 
 func (a *Agent) hashSeeds() uint64 { return xxh3.HashString(strings.Join(a.config.Seeds, ",")) }

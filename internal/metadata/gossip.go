@@ -38,10 +38,11 @@ type helloReply struct {
 	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
 	SupportedFormat topology.FormatVersion `json:"supported_format,omitempty"`
 	// A node that is not a member reports its flags.
-	SeedsHash  uint64 `json:"seeds_hash,omitempty"`
-	ShardCount int    `json:"shard_count,omitempty"`
-	ShardKey   string `json:"shard_key,omitempty"`
-	Backup     string `json:"backup,omitempty"`
+	SeedsHash   uint64  `json:"seeds_hash,omitempty"`
+	ShardCount  int     `json:"shard_count,omitempty"`
+	ShardKey    string  `json:"shard_key,omitempty"`
+	LocalityKey *string `json:"locality_key,omitempty"`
+	Backup      string  `json:"backup,omitempty"`
 	// A member reports its cluster.
 	ClusterID string `json:"cluster_id,omitempty"`
 	Map       []byte `json:"map,omitempty"`
@@ -57,6 +58,7 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 			a.pollCount++
 		}
 		reply.SeedsHash, reply.ShardCount, reply.ShardKey = a.hashSeeds(), a.config.ShardCount, a.config.ShardKey
+		reply.LocalityKey = a.config.LocalityKey
 		reply.Backup = a.config.Origin.Backup
 		return reply, nil
 	}

@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -111,12 +112,14 @@ func (g *Group) replicaOn(node topology.NodeID) topology.ReplicaID {
 
 // Map is one version of the cluster's metadata. A published Map is immutable.
 type Map struct {
-	ClusterID  string          `json:"cluster_id"`
-	Version    uint64          `json:"version"`
-	ShardCount int             `json:"shard_count"`
-	ShardKey   string          `json:"shard_key"`
-	NextNodeID topology.NodeID `json:"next_node_id"`
-	Nodes      []Node          `json:"nodes"` // Ascending by ID.
+	ClusterID  string `json:"cluster_id"`
+	Version    uint64 `json:"version"`
+	ShardCount int    `json:"shard_count"`
+	ShardKey   string `json:"shard_key"`
+	// LocalityKey is empty in a cluster that hashes the shard key.
+	LocalityKey string          `json:"locality_key,omitempty"`
+	NextNodeID  topology.NodeID `json:"next_node_id"`
+	Nodes       []Node          `json:"nodes"` // Ascending by ID.
 	// Groups holds the data shards in order, then the metadata group.
 	Groups []Group `json:"groups"`
 	// Records holds small named values that every node needs. See Agent.UpdateRecord.
@@ -127,6 +130,11 @@ type Map struct {
 	FormatVersion topology.FormatVersion `json:"-"`
 
 	encoded []byte
+}
+
+// Layout returns the settings that select a source's shard.
+func (m *Map) Layout() sharding.Layout {
+	return sharding.Layout{ShardCount: m.ShardCount, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey}
 }
 
 // Node returns the node with the given ID, or nil.

@@ -9,12 +9,14 @@ import (
 
 // Status is the body of GET /api/v1/cluster.
 type Status struct {
-	ClusterID  string        `json:"cluster_id"`
-	MapVersion uint64        `json:"map_version"`
-	ShardKey   string        `json:"shard_key"`
-	Nodes      []NodeStatus  `json:"nodes"`
-	Shards     []ShardStatus `json:"shards"`
-	Metadata   ShardStatus   `json:"metadata"`
+	ClusterID  string `json:"cluster_id"`
+	MapVersion uint64 `json:"map_version"`
+	ShardKey   string `json:"shard_key"`
+	// LocalityKey is empty in a cluster that hashes the shard key.
+	LocalityKey string        `json:"locality_key"`
+	Nodes       []NodeStatus  `json:"nodes"`
+	Shards      []ShardStatus `json:"shards"`
+	Metadata    ShardStatus   `json:"metadata"`
 	// FormatVersion is the cluster's. It is zero from a release that has only version 1.
 	FormatVersion topology.FormatVersion `json:"format_version"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
@@ -95,7 +97,7 @@ func (a *Agent) CollectStatus(ctx context.Context) Status {
 
 func (s *survey) buildStatus() Status {
 	m := s.clusterMap
-	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, FormatVersion: m.FormatVersion}
+	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
 	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
 	for shard := range m.ShardCount {
 		shardStatus := s.buildShardStatus(&m.Groups[shard])

@@ -18,6 +18,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
@@ -44,17 +45,20 @@ type Config struct {
 	// Restore is nil unless the cluster is created from a backup.
 	Restore *Restore
 	// ShardCount and ShardKey are zero for the cluster's values, or the defaults in a new cluster.
-	ShardCount             int
-	ShardKey               string
-	HealDelay              time.Duration
-	CatchUp                replica.CatchUp
-	EntryRetentionBytes    int64
-	SealBytes              int64
-	TransferBytesPerSecond int64
-	MaxBatchDelay          time.Duration
-	SeriesLimitPerShard    int
-	Memory                 *memory.Budget
-	Logger                 *slog.Logger
+	ShardCount int
+	ShardKey   string
+	// LocalityKey is nil for the cluster's value, or the default. GroupSize and DirectoryLimit are zero for the defaults.
+	LocalityKey               *string
+	GroupSize, DirectoryLimit int
+	HealDelay                 time.Duration
+	CatchUp                   replica.CatchUp
+	EntryRetentionBytes       int64
+	SealBytes                 int64
+	TransferBytesPerSecond    int64
+	MaxBatchDelay             time.Duration
+	SeriesLimitPerShard       int
+	Memory                    *memory.Budget
+	Logger                    *slog.Logger
 }
 
 // Node is one server. Its lifecycle is Open, Start, Run, Stop and Close.
@@ -64,6 +68,7 @@ type Node struct {
 	Tokens   *security.TokenStore
 	// Start sets the remaining exported fields.
 	Engine    *replica.Engine
+	Router    *directory.Router
 	Writer    *ingest.Writer
 	Queries   *query.Service
 	Retention *retention.Service
@@ -102,7 +107,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.closers = append(n.closers, n.transport)
 	n.Agent, err = metadata.NewAgent(metadata.Config{
-		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, HealDelay: config.HealDelay,
+		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey, HealDelay: config.HealDelay,
 		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
 		Origin: config.Restore.describeOrigin(),
 	})
@@ -163,14 +168,21 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Agent.Attach(n.Engine)
 	queue := admission.NewQueue(admission.CountCores())
 	n.Registry.MustRegister(queue)
+	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
+	n.Router = directory.Start(directory.Config{
+		Layout: clusterMap.Layout(), IsRestored: clusterMap.RestoredBackup != "",
+		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Logger: config.Logger,
+	}, directory.NodeConfig{
+		Node: id, Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, NodeCount: func() int { return len(n.Agent.Map().Nodes) },
+	})
 	n.Writer = ingest.NewWriter(ingest.Config{
-		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Engine: n.Engine,
+		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry,
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{
-		ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Node: id, Engine: n.Engine, Transport: n.transport,
-		Placement: func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) },
+		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,
+		Placement: findShardNodes,
 		Queue:     queue, Memory: config.Memory, Registerer: n.Registry,
 	})
 	n.Retention = retention.NewService(retention.Config{

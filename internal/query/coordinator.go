@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -45,7 +46,8 @@ type coordinator struct {
 	// decoded before, so that an unreachable shard fails a query before its first byte.
 	barrier        chan struct{}
 	openBarrier    func()
-	mutex          sync.Mutex // Guards the next two fields.
+	mutex          sync.Mutex // Guards the next three fields.
+	hasOpenedEarly bool
 	unreachedCount int
 	seriesCount    int
 
@@ -62,7 +64,7 @@ type attempt struct {
 }
 
 // coordinate runs p to its end. finish, if not nil, runs after the last page.
-func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
+func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.ReadPlan, decoder *pageDecoder, finish func(*coordinator) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
@@ -71,7 +73,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	} else {
 		defer timeout.AfterFunc(p.Timeout, expire).Stop()
 	}
-	shards := p.ListShards(s.config.ShardKey, s.config.ShardCount)
+	shards := visited.Shards
 	c := &coordinator{
 		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.openAccount(p), decoder: decoder,
 		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
@@ -79,8 +81,8 @@ func (s *Service) coordinate(ctx context.Context, p *plan, decoder *pageDecoder,
 	c.pacer.account = c.account
 	c.pacer.slot.MayBlock = true
 	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
-	first := attempt{assignment: assignment{shards: shards, linearizable: p.Consistency == ConsistencyLeader}}
-	if first.linearizable && p.prefersOwnReplicas(len(shards)) {
+	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader}}
+	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
 	}
 	if first.confirmed != nil {
@@ -153,6 +155,9 @@ func (c *coordinator) acquireStream() bool {
 	case c.streams <- struct{}{}:
 		return true
 	default:
+		c.mutex.Lock()
+		c.hasOpenedEarly = true
+		c.mutex.Unlock()
 		c.openBarrier()
 	}
 	select {
@@ -254,10 +259,13 @@ func (s *stream) run() {
 }
 
 func (s *stream) writeHeader(answer header) error {
+	if len(answer.refuted) > 0 {
+		return s.discardPlan(answer.refuted)
+	}
 	if len(answer.refusedShards) > 0 {
 		// A replica that is recovering or gone is bypassed through a leader read.
 		refused := s.attempt
-		refused.assignment = assignment{linearizable: true}
+		refused.assignment = assignment{linearizable: true, conditions: s.conditions}
 		var accepted []topology.ShardID
 		for _, shard := range s.shards {
 			if slices.Contains(answer.refusedShards, shard) {
@@ -301,6 +309,9 @@ func (s *stream) deliverPage(page []byte, unfinished bool) error {
 	select {
 	case <-s.barrier:
 	case <-s.ctx.Done():
+	}
+	if s.ctx.Err() != nil { // The decoder may serve another plan.
+		return context.Cause(s.ctx)
 	}
 	s.hasDelivered = true
 	s.output.lock()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/timeout"
@@ -34,6 +35,8 @@ type header struct {
 	refusedShards []topology.ShardID // The node does not answer for these.
 	reason        string             // Why it refused the first of them.
 	seriesCount   int                // The matching series of the other shards.
+	// refuted lists the conditions that do not hold. If there is one, no page follows.
+	refuted []directory.Condition
 }
 
 // resultSink receives a node's answer: one header, then pages. Calls never overlap.
@@ -117,6 +120,9 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 		} else if answer.refusedShards = append(answer.refusedShards, assigned.shards[index]); answer.reason == "" {
 			answer.reason = result.Err.Error()
 		}
+	}
+	if refuted := checkConditions(assigned, results); len(refuted) > 0 {
+		return sink.writeHeader(header{refuted: refuted})
 	}
 	first := newWorker(ctx, e)
 	var err error

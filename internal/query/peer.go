@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -96,7 +97,7 @@ type frameWriter struct {
 
 func (w *frameWriter) writeHeader(answer header) error {
 	payload := wire.AppendUvarints(appendShards(nil, answer.refusedShards), uint64(answer.seriesCount))
-	if err := w.writeFrame(frameHeader, appendStrings(payload, answer.reason)); err != nil {
+	if err := w.writeFrame(frameHeader, directory.AppendConditions(appendStrings(payload, answer.reason), answer.refuted)); err != nil {
 		return err
 	}
 	if len(answer.refusedShards) > 0 {
@@ -194,6 +195,9 @@ func readAnswer(source io.Reader, sink resultSink, onHeader func()) error {
 		case frameType == frameHeader && !hasHeader:
 			decoder := wire.NewDecoder(payload)
 			answer := header{refusedShards: decodeShards(&decoder), seriesCount: int(decoder.Uvarint()), reason: string(decoder.Bytes())}
+			if decoder.Len() > 0 {
+				answer.refuted = directory.DecodeConditions(&decoder)
+			}
 			if err = decoder.Err(); err == nil {
 				hasHeader = true
 				onHeader()

@@ -3,12 +3,11 @@ package query
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -81,46 +80,12 @@ func (p *plan) prepare() (err error) {
 	return err
 }
 
-// ListShards returns the shards that may hold a matching series.
-func (r Request) ListShards(shardKey string, shardCount int) []topology.ShardID {
-	var shards []topology.ShardID
-	for _, matchers := range r.Selectors {
-		values := findShardKeyValues(matchers, shardKey)
-		if values == nil {
-			shards = nil
-			break
-		}
-		for _, value := range values {
-			shards = append(shards, row.ShardOfValue(value, shardCount))
-		}
-	}
-	if shards != nil {
-		slices.Sort(shards)
-		return slices.Compact(shards)
-	}
-	shards = make([]topology.ShardID, shardCount)
-	for index := range shards {
-		shards[index] = topology.ShardID(index)
-	}
-	return shards
-}
-
-// findShardKeyValues returns the non-empty values to which matchers restrict shardKey, or nil.
-func findShardKeyValues(matchers []*labels.Matcher, shardKey string) []string {
-	for _, matcher := range matchers {
-		if matcher.Name == shardKey && shardKey != row.FieldLabel && !matcher.Matches("") {
-			if literals := catalog.ListLiterals(matcher); literals != nil {
-				return literals
-			}
-		}
-	}
-	return nil
-}
-
 // assignment is the part of a query that one node executes.
 type assignment struct {
 	shards       []topology.ShardID
 	linearizable bool
+	// conditions may concern other shards too.
+	conditions []directory.Condition
 	// confirmed holds the shards' snapshots if the coordinator has taken them on its own node. The execution releases them.
 	confirmed []replica.ReadResult
 }
@@ -148,7 +113,7 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	if windows.Function == WindowCall {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
-	return wire.AppendUvarints(dst, uint64(p.now))
+	return directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
 }
 
 func appendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
@@ -203,6 +168,7 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 	}
 	if decoder.Len() > 0 {
 		p.now = readInt64()
+		assigned.conditions = directory.DecodeConditions(&decoder)
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

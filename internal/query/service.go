@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -42,11 +43,10 @@ type Transport interface {
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	ShardCount int
-	ShardKey   string
-	Node       topology.NodeID
-	Engine     Engine
-	Transport  Transport
+	Router    *directory.Router
+	Node      topology.NodeID
+	Engine    Engine
+	Transport Transport
 	// Placement returns the nodes that hold a replica of shard.
 	Placement func(shard topology.ShardID) []topology.NodeID
 	Queue     *admission.Queue
@@ -188,7 +188,7 @@ func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish
 		err = p.prepare()
 	}
 	if err == nil {
-		err = s.coordinate(ctx, p, decoder, finish)
+		err = s.visitShards(ctx, p, decoder, finish)
 	}
 	s.metrics.durations.WithLabelValues(operationNames[p.operation]).Observe(time.Since(start).Seconds())
 	if err != nil {

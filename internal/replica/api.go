@@ -65,7 +65,9 @@ type ReadResult struct {
 	Snapshot *store.Snapshot
 	// Index is the last entry that Snapshot reflects.
 	Index uint64
-	Err   error
+	// Term is the replica's when it took Snapshot.
+	Term uint64
+	Err  error
 }
 
 // Change is one step of a membership change.

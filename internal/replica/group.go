@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -39,6 +40,8 @@ type group struct {
 	reads         []pendingRead
 	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
 	proposedFloor int64
+	// proposedDirectoryEpoch is the greatest directory epoch of any command that this replica has appended.
+	proposedDirectoryEpoch sharding.DirectoryEpoch
 
 	// sealedIndex ends the last frozen memtable or segment; durableIndex ends the last segment.
 	sealedIndex, durableIndex uint64

@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -75,6 +76,7 @@ func (h *Host) handleProposal(p *proposal) {
 	case !g.core.IsReady() || g.transfer.isInstalling:
 		h.answer(g, p, frame.NotReady, nil)
 	case p.IsResend && h.answerResend(g, p):
+	case h.refuseStaleEpoch(g, p):
 	case row.IsBatch(p.data[RequestIDBytes:]):
 		h.handleBatch(g, p)
 	case len(p.data) == RequestIDBytes:
@@ -133,13 +135,24 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
 	}
 }
 
+// refuseStaleEpoch reports whether it has refused p because it is of another shard epoch, or of an earlier
+// directory epoch than the log. A command of a later directory epoch raises the shard's.
+func (h *Host) refuseStaleEpoch(g *group, p *proposal) bool {
+	epoch, hasEpoch := store.ParseEpoch(p.data[RequestIDBytes:])
+	if !hasEpoch {
+		return false
+	}
+	directoryEpoch := g.store.FindDirectoryEpoch(max(sharding.DirectoryEpochOf(epoch), g.proposedDirectoryEpoch))
+	if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {
+		return false
+	}
+	h.answer(g, p, StaleEpoch, frame.EncodeDirectoryEpoch(directoryEpoch))
+	return true
+}
+
 func (h *Host) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
 	header, rows, err := row.ParseCheckedBatch(command)
-	if err == nil && header.Epoch != consensus.EpochOf(g.term) {
-		h.answer(g, p, StaleEpoch, nil)
-		return
-	}
 	// Retention and the series limit come first, so that the retry of a trimmed batch is told of its refused rows again.
 	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
 		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
@@ -229,6 +242,8 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.unsentBytes += len(p.data)
 	h.unsyncedBytes += len(p.data)
 	g.proposedFloor = max(g.proposedFloor, store.ParseReadingsFloor(p.data[RequestIDBytes:]))
+	epoch, _ := store.ParseEpoch(p.data[RequestIDBytes:])
+	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
 	h.seriesMemory.reservedBytes += p.reservedBytes
 	g.waiters = append(g.waiters, waiter{

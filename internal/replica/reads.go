@@ -110,5 +110,5 @@ func (g *group) takeSnapshot() ReadResult {
 		snapshot.Release()
 		return ReadResult{Err: ErrRecovering}
 	}
-	return ReadResult{Snapshot: snapshot, Index: index}
+	return ReadResult{Snapshot: snapshot, Index: index, Term: g.core.Term()}
 }

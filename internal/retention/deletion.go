@@ -77,8 +77,7 @@ func (s *Service) Delete(deletion Deletion) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
-	clusterMap := s.config.Cluster.Map()
-	err = s.writeCommand(request.ListShards(clusterMap.ShardKey, clusterMap.ShardCount), command)
+	err = s.writeCommand(s.config.Queries.ListCurrentShards(request), command)
 	s.config.Logger.Info("deletion", "selectors", deletion.Selectors, "min_timestamp", deletion.Range.Min, "max_timestamp", deletion.Range.Max, "error", err)
 	if err != nil {
 		return fmt.Errorf("the deletion may be incomplete, so repeat it: %w", err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // Apply applies the committed command at index, which exceeds that of every earlier call. It retains command,
@@ -23,6 +24,7 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 		s.shared.options.Logger.Error("skipped a malformed log entry", "directory", s.directory, "index", index, "error", err)
 		return nil
 	}
+	s.raiseDirectoryEpoch(sharding.DirectoryEpochOf(header.Epoch))
 	if header.HasNamedRows {
 		rows, resolution = s.resolveNames(rows)
 	}

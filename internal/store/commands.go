@@ -104,6 +104,8 @@ func (s *Store) applyMaintenance(index uint64, command []byte) {
 	switch arguments := segment.NewParser(command[2:]); command[0] {
 	case commandDeletion:
 		s.applySelectors(index, command)
+	case commandMarkers:
+		s.applyMarkers(command)
 	case commandRetention:
 		s.applyRetention(&arguments)
 	case commandResolvedDeletion:

@@ -33,6 +33,14 @@ func getLedgerTime(batch int) time.Time { return ledgerStart.Add(time.Duration(b
 // formatGroup returns a turbine name that package load also uses, so that its volume reaches the group's shard.
 func formatGroup(group int) string { return fmt.Sprintf("t%d", group) }
 
+// formatFarm gives each farm a few of any consecutive groups.
+func formatFarm(measurement string, group int) string {
+	if measurement == "cell" {
+		return fmt.Sprint("f", group%5)
+	}
+	return fmt.Sprint("f", group%4)
+}
+
 // computeCellValue returns the value that a batch writes to a cell.
 func computeCellValue(batch int32, cell int) any {
 	random := rand.New(rand.NewPCG(uint64(batch), uint64(cell)))
@@ -66,7 +74,9 @@ func visitLines(seed uint64, batch *Batch, visit func(measurement string, tags m
 	const overwritten = int64(-1) // Loses to a later field or line of the same batch.
 	for _, part := range batch.Parts {
 		visitLine := func(measurement, unit string, timestamp time.Time, fields ...field) {
-			visit(measurement, map[string]string{"run": fmt.Sprint(seed), "site": "test", "turbine": formatGroup(part.Group), "unit": unit}, timestamp, fields)
+			visit(measurement, map[string]string{
+				"farm": formatFarm(measurement, part.Group), "run": fmt.Sprint(seed), "site": "test", "turbine": formatGroup(part.Group), "unit": unit,
+			}, timestamp, fields)
 		}
 		number := field{"batch", int64(batch.Number)}
 		for cell := range cellCount {
@@ -111,13 +121,16 @@ func encodeBatch(seed uint64, batch *Batch) []byte {
 	return encoder.Bytes()
 }
 
-func formatSelector(seed uint64, measurement string, group int) string {
+func formatSelector(seed uint64, measurement string, group int, isByFarm bool) string {
+	if isByFarm { // A matcher that accepts the empty string selects no shard.
+		return fmt.Sprintf(`{_measurement=%q,run="%d",site="test",farm=%q,turbine=~"%s|"}`, measurement, seed, formatFarm(measurement, group), formatGroup(group))
+	}
 	return fmt.Sprintf(`{_measurement=%q,run="%d",site="test",turbine=%q}`, measurement, seed, formatGroup(group))
 }
 
 // executeRead sends the request that read describes and fills in the answer.
 func executeRead(client *apiclient.Client, history *History, read *Read) error {
-	query := apiclient.Query{Selector: formatSelector(history.Seed, "ledger", read.Group), IsFollower: read.IsFollower}
+	query := apiclient.Query{Selector: formatSelector(history.Seed, "ledger", read.Group, read.IsByFarm), IsFollower: read.IsFollower}
 	readReadings, decode := client.ReadReadings, decodeLedger
 	switch read.Kind {
 	case ReadCounts:
@@ -127,7 +140,7 @@ func executeRead(client *apiclient.Client, history *History, read *Read) error {
 		}
 		return decodeCounts(history, read, counts)
 	case ReadCells:
-		query.Selector, decode = formatSelector(history.Seed, "cell", read.Group), decodeCells
+		query.Selector, decode = formatSelector(history.Seed, "cell", read.Group, read.IsByFarm), decodeCells
 	case ReadLedger:
 		query.Start = getLedgerTime(read.FirstBatch)
 	case ReadLatest:

@@ -3,7 +3,7 @@
 // only the public HTTP API and the public Go client.
 //
 // The data is divided into groups. A group has one shard key value, so it lies
-// in one shard. It consists of:
+// in one shard. Its cells and its ledger are in different farms. It consists of:
 //
 //   - cells, which batches overwrite. A cell is two fields at one timestamp: the
 //     number of the batch, and a value of any type derived from that number.
@@ -103,6 +103,8 @@ type Read struct {
 	Group      int
 	FirstBatch int
 	IsFollower bool
+	// IsByFarm means that the selector restricts the farm, so that the farm's list of shards is used.
+	IsByFarm bool
 	// These apply to ReadCounts. IsStepped asks for groups by time bucket, which nodes cache.
 	UsesPromQL, IsStepped bool
 	// IsFinal marks the last reads of a run, made after all writes and faults.
@@ -129,7 +131,7 @@ type cells [cellCount]int32
 func (r *Read) hasAnswer() bool { return r.Unavailable == "" && r.Malformed == "" }
 
 func (r *Read) String() string {
-	return fmt.Sprintf("%s read of group %d (follower=%t) from %s during %v", r.Kind, r.Group, r.IsFollower, r.URL, r.Interval)
+	return fmt.Sprintf("%s read of group %d (follower=%t, by farm=%t) from %s during %v", r.Kind, r.Group, r.IsFollower, r.IsByFarm, r.URL, r.Interval)
 }
 
 func (w *Write) String() string {

@@ -37,6 +37,8 @@ type Options struct {
 	GroupCount          int    // Default 16.
 	OperationsPerSecond int    // Default 300. An operation is one to several requests.
 	ChecksLatency       bool   // See History.
+	// GroupInterval, unless zero, is the time after which each further group is first used.
+	GroupInterval time.Duration
 }
 
 // lane is the reads or the writes of one group through one node.
@@ -95,6 +97,10 @@ func Start(options Options) (*Recorder, error) {
 			}
 			// Of 16 groups, the first receives 18% of the bursts and the last 4%.
 			group := int(float64(r.history.GroupCount) * math.Pow(random.Float64(), 1.6))
+			if options.GroupInterval > 0 {
+				newest := min(int(r.Now()/options.GroupInterval), r.history.GroupCount-1)
+				group = newest - int(float64(newest+1)*math.Pow(random.Float64(), 4))
+			}
 			operationCount := operationsPerBurst
 			if random.IntN(largeBurstPeriod) == 0 {
 				operationCount = largeBurstOperations
@@ -147,7 +153,7 @@ func (r *Recorder) runOperation(random *rand.Rand, group int) {
 	case percentile < 45:
 		r.resendEarlierBatch(random)
 	default:
-		read := Read{Group: group, IsFollower: random.IntN(3) == 0}
+		read := Read{Group: group, IsFollower: random.IntN(3) == 0, IsByFarm: random.IntN(2) == 0}
 		read.Kind = []ReadKind{ReadCells, ReadCells, ReadCells, ReadCells, ReadLedger, ReadLedger, ReadLatest, ReadCounts}[random.IntN(8)]
 		read.UsesPromQL = read.Kind == ReadCounts && random.IntN(2) == 0
 		read.IsStepped = read.Kind == ReadCounts && random.IntN(2) == 0
@@ -228,7 +234,7 @@ func (r *Recorder) deleteRange(random *rand.Rand, group int) {
 	r.callNode(random, nil, []Part{{Group: group}}, true, func(url string) {
 		deletion.URL, deletion.Call = url, r.Now()
 		deletion.Result = r.client.Delete(url, apiclient.Query{
-			Selector: deletableField + formatSelector(r.history.Seed, "ledger", group),
+			Selector: deletableField + formatSelector(r.history.Seed, "ledger", group, deletion.FirstBatch%2 == 0),
 			Start:    getLedgerTime(deletion.FirstBatch), End: getLedgerTime(deletion.EndBatch),
 		})
 		deletion.Return = r.Now()
@@ -301,7 +307,9 @@ func (r *Recorder) sendBatch(random *rand.Rand, batch *Batch) (write Write, isSe
 }
 
 func (r *Recorder) readCells(random *rand.Rand, group int) {
-	r.callNode(random, nil, []Part{{Group: group}}, false, func(url string) { r.recordRead(Read{URL: url, Kind: ReadCells, Group: group}) })
+	r.callNode(random, nil, []Part{{Group: group}}, false, func(url string) {
+		r.recordRead(Read{URL: url, Kind: ReadCells, Group: group, IsByFarm: random.IntN(2) == 0})
+	})
 }
 
 func (r *Recorder) recordRead(read Read) {
@@ -323,7 +331,7 @@ func (r *Recorder) recordRead(read Read) {
 func (r *Recorder) RecordCopy(client *apiclient.Client, url string, backupInterval Interval) error {
 	for group := range r.history.GroupCount {
 		for _, kind := range []ReadKind{ReadLedger, ReadCells} {
-			read := Read{Interval: backupInterval, URL: url, Kind: kind, Group: group}
+			read := Read{Interval: backupInterval, URL: url, Kind: kind, Group: group, IsByFarm: group%2 == 0}
 			if err := executeRead(client, &r.history, &read); err != nil {
 				return err
 			}
@@ -366,6 +374,7 @@ func (r *Recorder) Finish(timeout time.Duration) *History {
 				first = len(r.history.Reads)
 				for _, url := range r.urls {
 					r.recordRead(Read{URL: url, Kind: kind, Group: group})
+					r.recordRead(Read{URL: url, Kind: kind, Group: group, IsByFarm: true})
 					r.recordRead(Read{URL: url, Kind: kind, Group: group, IsFollower: true})
 				}
 				reads := r.history.Reads[first:]

@@ -12,10 +12,12 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -73,7 +75,8 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		budget := memory.NewBudget(8 * options.MemoryBytes)
 		budget.SetLimitBytes(memory.Queries, options.MemoryBytes)
 		config := query.Config{
-			ShardCount: options.ShardCount, ShardKey: ShardKey, Node: node, Engine: engine{c, node}, Transport: listener,
+			Router: directory.NewRouter(directory.Config{Layout: sharding.Layout{ShardCount: options.ShardCount, ShardKey: ShardKey}}),
+			Node:   node, Engine: engine{c, node}, Transport: listener,
 			Placement: c.ListReplicas, Queue: admission.NewQueue(admission.CountCores()), Memory: budget,
 		}
 		if options.WrapTransport != nil {

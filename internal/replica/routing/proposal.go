@@ -140,7 +140,7 @@ func (r *Router) HandleResult(from topology.NodeID, shard topology.ShardID, resu
 		return
 	}
 	part := p.part
-	part.Epoch = consensus.EpochOf(result.Route.Term)
+	part.Epoch = result.Epoch()
 	if result.Outcome == frame.Committed {
 		if len(result.Detail) > 0 {
 			part.Resolution = slices.Clone(result.Detail)

@@ -1,0 +1,98 @@
+// Package directory assigns turbines (values of the shard key) to shards so that a farm (a value of the locality key)
+// stays on few of them. docs/sharding.md has the protocol and its safety argument.
+//
+// Every node has a Router, which caches the assignments, and a Server, which makes them while the node leads the
+// metadata group. All blocking goes through an Environment, so that the simulation runs the same code under a seed.
+package directory
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// DefaultEntryLimit is the default of Config.EntryLimit. An entry takes up to 150 bytes of memory on one node.
+const DefaultEntryLimit = 2_000_000
+
+// Errors of the Router. After any of them the same call may succeed later.
+var (
+	errNoLeader   = errors.New("the metadata group has no reachable leader")
+	errRebuilding = errors.New("the directory is being rebuilt, which needs a leader for every shard")
+	errLoading    = errors.New("the directory is being loaded")
+)
+
+// Environment is the node on which a Router and a Server run.
+type Environment interface {
+	Now() time.Time
+	Sleep(duration time.Duration)
+	// Go starts task concurrently.
+	Go(task func())
+	// Acquire sends to semaphore, and reports false if that is not possible before deadline.
+	Acquire(semaphore chan<- struct{}, deadline time.Time) bool
+	// Write and Read are those of replica.Engine.
+	Write(parts []replica.Part, deadline time.Time)
+	Read(shard topology.ShardID, isLinearizable bool, deadline time.Time) replica.ReadResult
+	// FindLeader returns zero if no leader answers before deadline. With refresh it ignores the cached leader.
+	FindLeader(shard topology.ShardID, refresh bool, deadline time.Time) topology.NodeID
+	// Call returns the result of Server.HandleCall on node, which may be this one.
+	Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error)
+	// ListReplicaNodes returns the nodes that hold shard.
+	ListReplicaNodes(shard topology.ShardID) []topology.NodeID
+	CountNodes() int
+}
+
+// Config configures a Router and a Server.
+type Config struct {
+	sharding.Layout
+	// Environment is unused without a directory.
+	Environment Environment
+	// IsRestored means that the cluster was created from a backup, so its shards were never empty.
+	IsRestored bool
+	// EntryLimit bounds the number of turbines plus the lengths of all farms' lists. Zero means DefaultEntryLimit.
+	EntryLimit int
+	// GroupSize is the number of turbines of one farm that are placed together. Zero means DefaultGroupSize.
+	GroupSize int
+	Logger    *slog.Logger
+}
+
+// maxConcurrentShards bounds the calls of one operation on all shards.
+const maxConcurrentShards = 32
+
+// forEachShard calls visit for each shard, concurrently, and returns the error of the least shard that has one.
+func (c *Config) forEachShard(visit func(shard topology.ShardID) error) error {
+	acquire := func(semaphore chan struct{}) {
+		for isAcquired := false; !isAcquired; {
+			isAcquired = c.Environment.Acquire(semaphore, c.Environment.Now().Add(time.Minute))
+		}
+	}
+	semaphore := make(chan struct{}, maxConcurrentShards)
+	failures := make([]error, c.ShardCount)
+	for _, shard := range c.ListShards() {
+		acquire(semaphore)
+		c.Environment.Go(func() {
+			failures[shard] = visit(shard)
+			<-semaphore
+		})
+	}
+	for range maxConcurrentShards {
+		acquire(semaphore)
+	}
+	for _, err := range failures {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// limitDeadline returns the earlier of deadline and the end of timeout.
+func (c *Config) limitDeadline(deadline time.Time, timeout time.Duration) time.Time {
+	if limit := c.Environment.Now().Add(timeout); limit.Before(deadline) {
+		return limit
+	}
+	return deadline
+}

@@ -1,0 +1,95 @@
+package directory
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
+)
+
+const callPath = "/directory"
+
+// NodeConfig holds the parts of a real node that Start uses.
+type NodeConfig struct {
+	Node      topology.NodeID
+	Engine    *replica.Engine
+	Transport *transport.Transport
+	// Placement returns the nodes that hold a shard.
+	Placement func(topology.ShardID) []topology.NodeID
+	NodeCount func() int
+}
+
+// Start serves other nodes' calls, and returns the node's Router. It sets config.Environment.
+func Start(config Config, node NodeConfig) *Router {
+	environment := &nodeEnvironment{NodeConfig: node}
+	config.Environment = environment
+	environment.server = NewServer(config)
+	node.Transport.HandleExchange(callPath, func(_ context.Context, request []byte, reply *transport.Reply) {
+		_, _ = reply.Write(environment.server.HandleCall(request)) // A failed write ends the connection.
+	})
+	return NewRouter(config)
+}
+
+// nodeEnvironment is the Environment of real goroutines, sockets and time.
+type nodeEnvironment struct {
+	NodeConfig
+	server *Server
+}
+
+func (*nodeEnvironment) Now() time.Time               { return time.Now() }
+func (*nodeEnvironment) Sleep(duration time.Duration) { time.Sleep(duration) }
+func (*nodeEnvironment) Go(task func())               { go task() }
+func (e *nodeEnvironment) CountNodes() int            { return e.NodeCount() }
+
+func (e *nodeEnvironment) ListReplicaNodes(shard topology.ShardID) []topology.NodeID {
+	return e.Placement(shard)
+}
+
+func (*nodeEnvironment) Acquire(semaphore chan<- struct{}, deadline time.Time) bool {
+	select {
+	case semaphore <- struct{}{}:
+		return true
+	case <-time.After(time.Until(deadline)):
+		return false
+	}
+}
+
+func (e *nodeEnvironment) Write(parts []replica.Part, deadline time.Time) {
+	e.Engine.Write(parts, deadline, false)
+}
+
+func (e *nodeEnvironment) Read(shard topology.ShardID, isLinearizable bool, deadline time.Time) replica.ReadResult {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return e.Engine.Read(ctx, []topology.ShardID{shard}, isLinearizable)[0]
+}
+
+func (e *nodeEnvironment) FindLeader(shard topology.ShardID, refresh bool, deadline time.Time) topology.NodeID {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return e.Engine.FindLeaders(ctx, []topology.ShardID{shard}, refresh)[0]
+}
+
+func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	if node == e.Node {
+		reply := make(chan []byte, 1)
+		go func() { reply <- e.server.HandleCall(request) }()
+		select {
+		case encoded := <-reply:
+			return encoded, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	reply, err := e.Transport.Exchange(ctx, node, callPath, request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Close()
+	return io.ReadAll(reply)
+}

@@ -1,0 +1,245 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+const (
+	// rebuildStepTimeout bounds each step of a rebuild on one shard. It spans an election.
+	rebuildStepTimeout = 5 * time.Second
+	// rebuildRetryDelay separates a failed rebuild from the next.
+	rebuildRetryDelay = 500 * time.Millisecond
+	// rebuildTimeout bounds the wait for a rebuild that an operator has requested.
+	rebuildTimeout = 2 * time.Minute
+	retryInterval  = 25 * time.Millisecond
+)
+
+// checkAvailableLocked returns nil if leader's table may answer. Otherwise it starts a rebuild, unless one is running.
+func (s *Server) checkAvailableLocked(leader *leaderState) error {
+	t := leader.table
+	// A table may lack assignments after a restore or a forced recovery, and is outdated once a rebuild has begun.
+	isComplete := t.metadataEpoch == consensus.EpochOf(leader.term) && (t.epoch > 0 || !s.config.IsRestored)
+	if isComplete && max(t.begunEpoch, s.epochs.loadDirectoryEpoch()) <= t.epoch {
+		return nil
+	}
+	if !leader.isRebuilding && !s.config.Environment.Now().Before(leader.nextRebuildTime) {
+		leader.isRebuilding = true
+		s.config.Environment.Go(func() { _ = s.runRebuild(leader) }) // The next lookup reports the error.
+	}
+	if leader.rebuildErr != nil {
+		return fmt.Errorf("%w: %w", errRebuilding, leader.rebuildErr)
+	}
+	return errRebuilding
+}
+
+// Summary describes the directory.
+type Summary struct {
+	Epoch        sharding.DirectoryEpoch `json:"epoch"`
+	TurbineCount int                     `json:"turbine_count"`
+	FarmCount    int                     `json:"farm_count"`
+	// EntryCount is what EntryLimit bounds.
+	EntryCount int `json:"entry_count"`
+	EntryLimit int `json:"entry_limit"`
+}
+
+// answerSummary describes the directory, after a rebuild if the request asks for one.
+func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]byte, error) {
+	leader, err := s.confirmLeader(deadline)
+	if err != nil {
+		return nil, err
+	}
+	if isRebuildRequested {
+		s.mutex.Lock()
+		wasRebuilding := leader.isRebuilding
+		leader.isRebuilding = true
+		s.mutex.Unlock()
+		if wasRebuilding {
+			return nil, errRebuilding
+		}
+		if err := s.runRebuild(leader); err != nil {
+			return nil, err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := leader.table
+	summary := wire.AppendUvarints(nil, uint64(t.epoch), uint64(len(t.turbines)), uint64(len(t.farms)), uint64(t.entryCount),
+		uint64(cmp.Or(s.config.EntryLimit, DefaultEntryLimit)))
+	return summary, s.checkAvailableLocked(leader)
+}
+
+// runRebuild requires that the caller has set leader.isRebuilding.
+func (s *Server) runRebuild(leader *leaderState) error {
+	err := s.rebuildTable(leader)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	leader.isRebuilding = false
+	leader.rebuildErr = err
+	leader.nextRebuildTime = s.config.Environment.Now().Add(rebuildRetryDelay)
+	if err != nil {
+		s.config.Logger.Warn("cannot rebuild the directory", "error", err)
+		return err
+	}
+	s.config.Logger.Info("rebuilt the directory", "epoch", leader.table.epoch, "turbine_count", len(leader.table.turbines))
+	return nil
+}
+
+// rebuildTable replaces the table with one that holds exactly the turbines that have a series.
+func (s *Server) rebuildTable(leader *leaderState) error {
+	// No epoch is raised unless every shard has a leader, since known turbines are then still written.
+	err := s.config.forEachShard(func(shard topology.ShardID) error {
+		_, err := s.fetchLeaderInventory(shard, 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	epoch, previous, err := s.beginEpoch(leader)
+	if err != nil {
+		return err
+	}
+	inventories := make([]*inventory, s.config.ShardCount)
+	err = s.config.forEachShard(func(shard topology.ShardID) (err error) {
+		inventories[shard], err = s.listShard(shard, epoch, previous)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	rebuilt := newTable(s.config.ShardCount)
+	rebuilt.addRecord(record{kind: recordBegin, epoch: uint32(epoch), number: consensus.EpochOf(leader.term)})
+	for shard, found := range inventories {
+		rebuilt.addInventory(topology.ShardID(shard), found, previous)
+	}
+	return s.replaceTable(leader, rebuilt)
+}
+
+// beginEpoch stops the answers from leader's table. It returns the next epoch, and the turbines of that table.
+func (s *Server) beginEpoch(leader *leaderState) (epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine, err error) {
+	s.mutex.Lock()
+	t := leader.table
+	// The metadata epoch makes the result differ from an epoch that a forced recovery of every group has lost.
+	next := uint32(max(s.epochs.loadDirectoryEpoch(), t.epoch, t.begunEpoch)) + 1 + consensus.EpochOf(leader.term) - t.metadataEpoch
+	if next > sharding.MaxDirectoryEpoch {
+		s.mutex.Unlock()
+		return 0, nil, fmt.Errorf("directory epoch %d exceeds the limit of %d", next, sharding.MaxDirectoryEpoch)
+	}
+	t.addRecord(record{kind: recordRebuild, epoch: next})
+	s.mutex.Unlock()
+	return sharding.DirectoryEpoch(next), t.turbines, s.commitRecords(leader, s.config.Environment.Now().Add(rebuildStepTimeout))
+}
+
+// repeatStep calls step until it succeeds or rebuildStepTimeout has passed.
+func (s *Server) repeatStep(step func(deadline time.Time) error) error {
+	environment := s.config.Environment
+	for deadline := environment.Now().Add(rebuildStepTimeout); ; environment.Sleep(retryInterval) {
+		err := step(deadline)
+		if err == nil || !environment.Now().Before(deadline) {
+			return err
+		}
+	}
+}
+
+// fetchLeaderInventory returns an inventory of shard in minEpoch or later, and records its epoch.
+func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.DirectoryEpoch) (found *inventory, err error) {
+	err = s.repeatStep(func(deadline time.Time) error {
+		node := s.config.Environment.FindLeader(shard, true, deadline)
+		if node == 0 {
+			return fmt.Errorf("shard %d has no reachable leader", shard)
+		}
+		found, err = s.config.fetchInventory(node, shard)
+		if err != nil {
+			return err
+		}
+		s.epochs.observeEpoch(shard, found.epoch)
+		if actual := sharding.DirectoryEpochOf(found.epoch); actual < minEpoch {
+			return fmt.Errorf("shard %d is in directory epoch %d, expected %d", shard, actual, minEpoch)
+		}
+		return nil
+	})
+	return found, err
+}
+
+// listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
+// It then reads the shard's turbines, and records on the shard that they are kept.
+func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine) (*inventory, error) {
+	err := s.repeatStep(func(deadline time.Time) error {
+		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
+		return s.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
+	})
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.fetchLeaderInventory(shard, epoch)
+	if err != nil {
+		return nil, err
+	}
+	if sharding.DirectoryEpochOf(found.epoch) != epoch {
+		return nil, fmt.Errorf("another node has begun a rebuild on shard %d", shard)
+	}
+	var kept []keptTurbine
+	for index := range found.entries {
+		entry := &found.entries[index]
+		// The shard may have lost its last markerRebuild in a forced recovery.
+		if known, isKnown := previous[nameTurbine(entry.key)]; isKnown && known.Shard == shard {
+			entry.generation = max(entry.generation, known.Generation)
+		}
+		kept = append(kept, keptTurbine{nameTurbine(entry.key), entry.generation})
+	}
+	// The inventory's own epoch is used: after a forced recovery since, the shard may hold other turbines.
+	command := store.EncodeMarkers(found.epoch, encodeRebuildMarker(epoch, kept))
+	return found, s.repeatStep(func(deadline time.Time) error {
+		return s.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
+	})
+}
+
+// addInventory adds the turbines and farms of a shard. A turbine without a previous weight weighs as much as its series.
+func (t *table) addInventory(shard topology.ShardID, found *inventory, previous map[sharding.NameHash]turbine) {
+	seriesCounts := map[sharding.NameHash]uint32{}
+	for _, entry := range found.entries {
+		seriesCounts[nameTurbine(entry.key)] += entry.seriesCount
+	}
+	for _, entry := range found.entries {
+		t.listShard(entry.key.Farm, shard)
+		name := nameTurbine(entry.key)
+		if _, isAssigned := t.turbines[name]; isAssigned {
+			continue
+		}
+		if owner := t.farms[entry.key.Farm]; owner != nil && owner.groupShard != shard {
+			t.addRecord(record{kind: recordGroup, key: sharding.Key{Farm: entry.key.Farm}, shard: shard})
+		}
+		weight := max(seriesCounts[name], previous[name].weight, minTurbineWeight)
+		t.addRecord(record{kind: recordTurbine, key: sharding.Key{Turbine: name, Farm: entry.key.Farm}, shard: shard, epoch: uint32(entry.generation), number: weight})
+	}
+}
+
+// replaceTable commits the records of rebuilt in one log entry, and then deletes all earlier ones.
+func (s *Server) replaceTable(leader *leaderState, rebuilt *table) error {
+	deadline := s.config.Environment.Now().Add(rebuildTimeout)
+	if !s.config.Environment.Acquire(leader.commitMutex, deadline) {
+		return errCommitTimeout
+	}
+	firstTimestamp := leader.nextTimestamp
+	s.mutex.Lock()
+	leader.takenBytes += int64(len(leader.table.pending)) // They concern only the markers of the old epoch.
+	leader.table = rebuilt
+	s.mutex.Unlock()
+	<-leader.commitMutex
+	if err := s.commitRecords(leader, deadline); err != nil {
+		return err
+	}
+	command, err := encodeTruncation(firstTimestamp)
+	if err != nil {
+		return err
+	}
+	return s.writeMetadata(leader, command, deadline)
+}

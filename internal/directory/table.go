@@ -1,0 +1,210 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+const (
+	// DefaultGroupSize is the default of Config.GroupSize. journal/shard-assignment.md compares other sizes.
+	DefaultGroupSize = 128
+	// minTurbineWeight is the least load that is counted for a turbine, whose first request may show few of its series.
+	// A group holds GroupSize times this weight.
+	minTurbineWeight = 64
+	// A group closes early once its shard has more than overloadFactor times the mean load and minOverloadGroups groups.
+	overloadFactor    = 1.4
+	minOverloadGroups = 2
+)
+
+// table is the content of the directory. Every change is a record, which applyRecord makes, so a replay gives the same table.
+//
+// Invariant: within one epoch, an assignment never changes, and a farm's list of shards only grows.
+type table struct {
+	epoch sharding.DirectoryEpoch
+	// metadataEpoch is the metadata group's shard epoch when the table was begun. A later one may have lost records.
+	metadataEpoch uint32
+	// begunEpoch is the epoch of the last rebuild that was begun. If it exceeds epoch, the table answers nothing.
+	begunEpoch sharding.DirectoryEpoch
+	turbines   map[sharding.NameHash]turbine
+	farms      map[sharding.NameHash]*farm
+	loads      []uint64 // The sum of the turbines' weights, by shard.
+	totalLoad  uint64
+	entryCount int
+	// pending holds the records that were applied and not yet taken for the log.
+	pending []byte
+}
+
+type turbine struct {
+	sharding.Destination
+	weight uint32
+}
+
+type farm struct {
+	// shards lists every shard that may hold a source of the farm. It is never empty.
+	shards []topology.ShardID
+	// markedCount is the length of shards that the markers on shards[0] stated in markedEpoch.
+	markedCount int
+	markedEpoch sharding.Epoch
+	// The open group is on groupShard, and its turbines weigh groupWeight.
+	groupShard  topology.ShardID
+	groupWeight uint64
+}
+
+func newTable(shardCount int) *table {
+	return &table{turbines: map[sharding.NameHash]turbine{}, farms: map[sharding.NameHash]*farm{}, loads: make([]uint64, shardCount)}
+}
+
+// recordKind values are part of the format in docs/formats/directory.md.
+type recordKind byte
+
+const (
+	// recordBegin empties the table. epoch is the directory epoch, and number the metadata epoch.
+	recordBegin recordKind = iota
+	// recordTurbine assigns key.Turbine to shard, in the open group of key.Farm if that is not zero.
+	// epoch is its generation, and number its weight.
+	recordTurbine
+	// recordListing appends shard to the list of key.Farm.
+	recordListing
+	// recordGroup opens a group of key.Farm on shard.
+	recordGroup
+	// recordMarked says that the first shard of key.Farm has the markers for number shards in epoch.
+	recordMarked
+	// recordRebuild reserves epoch for a rebuild, so that no other leader uses it.
+	recordRebuild
+)
+
+type record struct {
+	kind          recordKind
+	key           sharding.Key
+	shard         topology.ShardID
+	epoch, number uint32
+}
+
+// addRecord applies a new record, and queues it for the log.
+func (t *table) addRecord(r record) {
+	t.applyRecord(r)
+	t.pending = sharding.AppendKey(append(t.pending, byte(r.kind)), r.key)
+	t.pending = wire.AppendUvarints(t.pending, uint64(r.shard), uint64(r.epoch), uint64(r.number))
+}
+
+// replayRecords applies records from the log.
+func (t *table) replayRecords(encoded []byte) error {
+	for decoder := wire.NewDecoder(encoded); decoder.Len() > 0; {
+		r := record{
+			kind: recordKind(decoder.Byte()), key: sharding.DecodeKey(&decoder), shard: topology.ShardID(decoder.Uvarint()),
+			epoch: uint32(decoder.Uvarint()), number: uint32(decoder.Uvarint()),
+		}
+		needsFarm := r.kind == recordGroup || r.kind == recordMarked || r.kind == recordTurbine && r.key.Farm != 0
+		if decoder.Err() != nil || r.kind > recordRebuild || int64(r.shard) >= int64(len(t.loads)) || needsFarm && t.farms[r.key.Farm] == nil {
+			return fmt.Errorf("%w: directory record %+v", wire.ErrMalformed, r)
+		}
+		t.applyRecord(r)
+	}
+	return nil
+}
+
+func (t *table) applyRecord(r record) {
+	owner := t.farms[r.key.Farm]
+	switch r.kind {
+	case recordBegin:
+		*t = *newTable(len(t.loads))
+		t.epoch = sharding.DirectoryEpoch(r.epoch)
+		t.metadataEpoch = r.number
+	case recordTurbine:
+		t.turbines[r.key.Turbine] = turbine{sharding.Destination{Shard: r.shard, Generation: sharding.DirectoryEpoch(r.epoch)}, r.number}
+		t.loads[r.shard] += uint64(r.number)
+		t.totalLoad += uint64(r.number)
+		t.entryCount++
+		if owner != nil {
+			owner.groupWeight += uint64(r.number)
+		}
+	case recordListing:
+		if owner == nil {
+			owner = &farm{groupShard: r.shard}
+			t.farms[r.key.Farm] = owner
+		}
+		owner.shards = append(owner.shards, r.shard)
+		t.entryCount++
+	case recordRebuild:
+		t.begunEpoch = sharding.DirectoryEpoch(r.epoch)
+	case recordGroup:
+		owner.groupShard = r.shard
+		owner.groupWeight = 0
+	case recordMarked:
+		owner.markedCount = max(owner.markedCount, int(r.number))
+		owner.markedEpoch = max(owner.markedEpoch, r.epoch)
+	}
+}
+
+// findDestination returns where the sources of key are written, if they have been assigned.
+func (t *table) findDestination(key sharding.Key) (destination sharding.Destination, found bool) {
+	known, found := t.turbines[nameTurbine(key)]
+	return known.Destination, found
+}
+
+// nameTurbine returns the name under which the sources of key are assigned. Those with a farm and no turbine count as one turbine.
+func nameTurbine(key sharding.Key) sharding.NameHash {
+	if key.Turbine == 0 {
+		return max(^key.Farm, 1)
+	}
+	return key.Turbine
+}
+
+// assignKey gives demand a destination, and puts that shard on its farm's list. It changes nothing and
+// reports false if that needs a new entry and the table is full.
+func (t *table) assignKey(demand sharding.Demand, config *Config) (destination sharding.Destination, ok bool) {
+	destination, isAssigned := t.findDestination(demand.Key)
+	if isAssigned && t.isListed(demand.Farm, destination.Shard) {
+		return destination, true
+	}
+	if t.entryCount >= cmp.Or(config.EntryLimit, DefaultEntryLimit) {
+		return destination, false
+	}
+	if !isAssigned {
+		destination = t.assignTurbine(demand, uint64(cmp.Or(config.GroupSize, DefaultGroupSize))*minTurbineWeight)
+	}
+	t.listShard(demand.Farm, destination.Shard)
+	return destination, true
+}
+
+func (t *table) isListed(name sharding.NameHash, shard topology.ShardID) bool {
+	return name == 0 || t.farms[name] != nil && slices.Contains(t.farms[name].shards, shard)
+}
+
+func (t *table) listShard(name sharding.NameHash, shard topology.ShardID) {
+	if !t.isListed(name, shard) {
+		t.addRecord(record{kind: recordListing, key: sharding.Key{Farm: name}, shard: shard})
+	}
+}
+
+func (t *table) assignTurbine(demand sharding.Demand, groupCapacity uint64) sharding.Destination {
+	// The upper limit keeps one wrong estimate from closing a shard for good.
+	weight := min(max(uint64(demand.Weight), minTurbineWeight), groupCapacity)
+	assigned := record{kind: recordTurbine, key: demand.Key, epoch: uint32(t.epoch), number: uint32(weight)}
+	owner := t.farms[demand.Farm]
+	switch {
+	case demand.Turbine == 0 && owner != nil:
+		assigned.shard = owner.shards[0]
+	case owner != nil && owner.groupWeight+weight <= groupCapacity && !t.isOverloaded(owner.groupShard, groupCapacity):
+		assigned.shard = owner.groupShard
+	default:
+		assigned.shard = topology.ShardID(slices.Index(t.loads, slices.Min(t.loads)))
+		if demand.Farm != 0 {
+			t.listShard(demand.Farm, assigned.shard)
+			t.addRecord(record{kind: recordGroup, key: sharding.Key{Farm: demand.Farm}, shard: assigned.shard})
+		}
+	}
+	assigned.key.Turbine = nameTurbine(demand.Key)
+	t.addRecord(assigned)
+	return sharding.Destination{Shard: assigned.shard, Generation: t.epoch}
+}
+
+func (t *table) isOverloaded(shard topology.ShardID, groupCapacity uint64) bool {
+	meanLoad := float64(t.totalLoad) / float64(len(t.loads))
+	return t.loads[shard] > minOverloadGroups*groupCapacity && float64(t.loads[shard]) > overloadFactor*meanLoad
+}

@@ -1,0 +1,63 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// maxPlanCount is the number of outdated plans after which a query visits all shards.
+const maxPlanCount = 3
+
+// errOutdatedPlan means that a shard has refuted the query's list of shards, before any page was decoded.
+var errOutdatedPlan = errors.New("the list of shards is outdated")
+
+// ListCurrentShards returns shards that hold every acknowledged reading that request matches.
+func (s *Service) ListCurrentShards(request Request) []topology.ShardID {
+	return s.config.Router.ListCurrentShards(request.Selectors)
+}
+
+// visitShards runs p on the shards that its selectors need.
+func (s *Service) visitShards(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
+	for range maxPlanCount {
+		err := s.coordinate(ctx, p, s.config.Router.PlanRead(p.Selectors), decoder, finish)
+		if !errors.Is(err, errOutdatedPlan) {
+			return err
+		}
+	}
+	return s.coordinate(ctx, p, directory.ReadPlan{Shards: s.config.Router.Layout().ListShards()}, decoder, finish)
+}
+
+// checkConditions returns the conditions of assigned that results refute.
+func checkConditions(assigned assignment, results []replica.ReadResult) (refuted []directory.Condition) {
+	for _, condition := range assigned.conditions {
+		index := slices.Index(assigned.shards, condition.Shard)
+		if index < 0 || results[index].Err != nil {
+			continue
+		}
+		if failed, ok := condition.Check(&results[index]); !ok {
+			refuted = append(refuted, failed)
+		}
+	}
+	return refuted
+}
+
+// discardPlan ends the query's execution, and returns the cause.
+func (c *coordinator) discardPlan(refuted []directory.Condition) error {
+	for _, condition := range refuted {
+		c.service.config.Router.DiscardCondition(condition)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := errOutdatedPlan
+	if c.hasOpenedEarly {
+		err = fmt.Errorf("%w: shard %d reported in mid-stream that %s", ErrUnavailable, refuted[0].Shard, errOutdatedPlan.Error())
+	}
+	c.cancel(err)
+	return err
+}

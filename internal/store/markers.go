@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
+)
+
+// A marker is a byte string in a shard's grow-only set. Package directory defines their meaning.
+//
+// The catalog holds each as a source without fields, so segments, transfers and backups carry it. Its key starts
+// with a padded length, which no valid source key has: it has no labels, and no selector matches it.
+const (
+	markerPrefix      = "\x80\x00m"
+	epochMarkerPrefix = "\x80\x00e"
+)
+
+const (
+	commandMarkers           = 4
+	markersCommandHeaderSize = 6
+)
+
+// EncodeMarkers returns the command that adds markers. Like a batch, it is refused unless epoch is current.
+func EncodeMarkers(epoch sharding.Epoch, markers ...[]byte) []byte {
+	command := binary.LittleEndian.AppendUint32([]byte{commandMarkers, commandVersion}, epoch)
+	command = binary.AppendUvarint(command, uint64(len(markers)))
+	for _, marker := range markers {
+		command = segment.AppendBytes(command, marker)
+	}
+	return command
+}
+
+// ParseEpoch returns the epoch of a batch or of a result of EncodeMarkers. Other commands have none.
+func ParseEpoch(command []byte) (epoch sharding.Epoch, hasEpoch bool) {
+	if row.IsBatch(command) {
+		header, _, err := row.ParseBatch(command)
+		return header.Epoch, err == nil
+	}
+	if len(command) < markersCommandHeaderSize || command[0] != commandMarkers || command[1] != commandVersion {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint32(command[2:]), true
+}
+
+func (s *Store) applyMarkers(command []byte) {
+	epoch, hasEpoch := ParseEpoch(command)
+	if !hasEpoch {
+		return
+	}
+	arguments := segment.NewParser(command[markersCommandHeaderSize:])
+	keys := make([][]byte, arguments.Count())
+	for index := range keys {
+		keys[index] = append([]byte(markerPrefix), arguments.Bytes()...)
+	}
+	if arguments.Finish("markers command") != nil {
+		return
+	}
+	s.raiseDirectoryEpoch(sharding.DirectoryEpochOf(epoch))
+	for _, key := range keys {
+		s.Catalog().DefineSource(key)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.active.sizeBytes += commandOverheadBytes + int64(len(command))
+}
+
+func encodeEpochMarker(epoch sharding.DirectoryEpoch) (key [len(epochMarkerPrefix) + 2]byte) {
+	binary.LittleEndian.PutUint16(key[copy(key[:], epochMarkerPrefix):], uint16(epoch))
+	return key
+}
+
+func hasReachedEpoch(definitions *catalog.Catalog, epoch sharding.DirectoryEpoch) bool {
+	if epoch == 0 {
+		return true
+	}
+	key := encodeEpochMarker(epoch)
+	_, found := definitions.LookupSource(key[:])
+	return found
+}
+
+// raiseDirectoryEpoch defines the markers of all epochs up to epoch, ascending.
+func (s *Store) raiseDirectoryEpoch(epoch sharding.DirectoryEpoch) {
+	if hasReachedEpoch(s.Catalog(), epoch) {
+		return
+	}
+	for previous := range epoch {
+		key := encodeEpochMarker(previous + 1)
+		s.Catalog().DefineSource(key[:])
+	}
+}
+
+func findDirectoryEpoch(definitions *catalog.Catalog, minEpoch sharding.DirectoryEpoch) sharding.DirectoryEpoch {
+	epoch := minEpoch
+	for epoch < sharding.MaxDirectoryEpoch && hasReachedEpoch(definitions, epoch+1) {
+		epoch++
+	}
+	return epoch
+}
+
+// FindDirectoryEpoch returns the greatest directory epoch of any applied command, or minEpoch if that is greater.
+func (s *Store) FindDirectoryEpoch(minEpoch sharding.DirectoryEpoch) sharding.DirectoryEpoch {
+	return findDirectoryEpoch(s.Catalog(), minEpoch)
+}
+
+// FindDirectoryEpoch is like Store.FindDirectoryEpoch. Like the catalog, it may reflect entries after the snapshot.
+func (s *Snapshot) FindDirectoryEpoch(minEpoch sharding.DirectoryEpoch) sharding.DirectoryEpoch {
+	return findDirectoryEpoch(s.Catalog(), minEpoch)
+}
+
+// HasMarker reports whether marker was added, at the snapshot or since.
+func (s *Snapshot) HasMarker(marker []byte) bool {
+	var buffer [64]byte
+	_, found := s.Catalog().LookupSource(append(append(buffer[:0], markerPrefix...), marker...))
+	return found
+}
+
+// Markers yields the markers in the order in which they were added.
+func (s *Snapshot) Markers() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		definitions := s.Catalog()
+		for source := range definitions.Sources() {
+			marker, isMarker := bytes.CutPrefix(definitions.SourceKey(source), []byte(markerPrefix))
+			if isMarker && !yield(marker) {
+				return
+			}
+		}
+	}
+}
