@@ -10,7 +10,7 @@ and a few sources of thousands. Apply defines series under the node's event lock
 | Shared field layouts (a trie of field sequences) | Ideal for uniform turbines, but fields are numbered in order of first appearance, so missing fields give each source its own path. Not built |
 | **Append-only arrays without pointers, read lock-free** | Chosen. Dictionaries are open-addressing tables over a byte arena, and postings are lists linked backwards through one array |
 
-The postings by field name double as the log of definitions, so a mark is two counts and a segment's definitions need no extra structure.
+The postings by field name at first doubled as the log of definitions; [dropping-series.md](dropping-series.md) says why they no longer do.
 A selector reads the shortest posting list and tests the other matchers on each source's key; no lists are intersected.
 
 `BenchmarkDefine`, one run on a 32-vCPU AMD EPYC machine at low load:

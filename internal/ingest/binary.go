@@ -211,6 +211,7 @@ var binaryOutcomes = [...]binarywrite.Outcome{
 	replica.StaleEpoch:  binarywrite.StaleEpoch,
 	replica.SeriesLimit: binarywrite.RowsRefused,
 	replica.Invalid:     binarywrite.Invalid,
+	replica.Dropped:     binarywrite.StaleEpoch, // The client forgets the shard's IDs, also if the epoch is the same.
 	replica.Expired:     binarywrite.RowsRefused,
 }
 

@@ -112,6 +112,7 @@ type sourceCache struct {
 	layoutsByHash    map[xxh3.Uint128]*layout
 	dictionaryByHash map[xxh3.Uint128]*dictionary
 	merger           layoutMerger
+	keys             [][]byte // The source keys of the entries, in their order, each after its length.
 	limitBytes       int64
 	fullSince        time.Time
 	usedBytes        atomic.Int64

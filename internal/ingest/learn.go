@@ -18,7 +18,7 @@ type resolvedRow struct {
 	source      row.SourceID
 	destination sharding.Destination
 	epoch       sharding.Epoch
-	names       []byte
+	key, names  []byte
 	indexes     []row.FieldIndex
 }
 
@@ -42,7 +42,7 @@ func groupBySpelling(rows []resolvedRow, groups [][]resolvedRow) {
 }
 
 // learnGroups caches the IDs of the non-empty groups, in order. It reports whether the cache
-// has been full for fullCacheLifetime.
+// has been full for fullCacheLifetime, or holds the ID of a dropped source.
 func (c *sourceCache) learnGroups(groups [][]resolvedRow, now time.Time) (expired bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -56,23 +56,29 @@ func (c *sourceCache) learnGroups(groups [][]resolvedRow, now time.Time) (expire
 			}
 			return now.Sub(c.fullSince) >= fullCacheLifetime
 		}
-		c.learnSource(rows)
+		if !c.learnSource(rows) {
+			return true
+		}
 	}
 	return false
 }
 
-// learnSource merges rows, which have one spelling, into the cached layout.
-func (c *sourceCache) learnSource(rows []resolvedRow) {
+// learnSource merges rows, which have one spelling, into the cached layout. It returns false if a deletion has
+// given the source another ID. The entry then stays as it is, because requests in flight may need it for nameRows.
+func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 	first := &rows[0]
 	number := c.findNumber(first.hash)
 	c.merger.reset()
 	if cached := c.readSource(number); cached.layout != nil && cached.epoch == first.epoch {
+		if cached.id != first.source {
+			return false
+		}
 		valueCount := 0
 		for index := range rows {
 			valueCount += len(rows[index].indexes)
 		}
 		if rand.IntN(len(cached.layout.indexes)) >= valueCount*mergeAmortization {
-			return
+			return true
 		}
 		c.merger.addLayout(cached.layout)
 	}
@@ -85,7 +91,11 @@ func (c *sourceCache) learnSource(rows []resolvedRow) {
 	if len(c.merger.nodes) > knownCount {
 		merged := c.acquireLayout(c.merger.collectFields())
 		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, destination: first.destination, epoch: first.epoch})
+		if number == 0 {
+			c.appendKey(first.key)
+		}
 	}
+	return true
 }
 
 // layoutMerger keeps the fields of one source in a linked list, in line order.

@@ -31,7 +31,7 @@ func (t *outcomeTally) addPart(part *replica.Part) {
 		keepFirst(&t.conflict, part)
 	case replica.Invalid:
 		keepFirst(&t.invalid, part)
-	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit, replica.Expired:
+	case replica.Rejected, replica.StaleEpoch, replica.SeriesLimit, replica.Expired, replica.Dropped:
 		keepFirst(&t.temporary, part)
 	default:
 		t.mayTakeEffect = true
@@ -107,7 +107,11 @@ func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {
 
 // revisePart removes the reason for which part was not appended, if it can.
 func (b *batch) revisePart(part *replica.Part) (revised bool) {
-	if part.Outcome != replica.StaleEpoch && part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired {
+	switch part.Outcome {
+	case replica.Dropped:
+		b.replaceCache()
+	case replica.StaleEpoch, replica.SeriesLimit, replica.Expired:
+	default:
 		return false
 	}
 	state := b.findState(part)
@@ -115,6 +119,7 @@ func (b *batch) revisePart(part *replica.Part) (revised bool) {
 	case time.Now().After(b.deadline):
 		part.Reason = "the request timed out"
 		return false
+	case part.Outcome == replica.Dropped && state.namedRowCount < state.rowCount && b.nameRows(part, state):
 	case part.Outcome != replica.StaleEpoch && len(part.RefusedRows) > 0:
 		b.removeRefusedRows(part, state)
 	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount && b.renewEpoch(part, state):
@@ -129,7 +134,7 @@ func (b *batch) revisePart(part *replica.Part) (revised bool) {
 	return true
 }
 
-var errSeriesLimit = errors.New("a new series would exceed the shard's series limit")
+var errSeriesLimit = errors.New("a new series would exceed the series limit, which --series-limit and --memory-limit set; `sensorlog status` names the tag with the most values")
 
 // describeRefusal returns the problem of the rows that a shard's leader has refused with outcome.
 func describeRefusal(outcome replica.Outcome) lineProblem {
@@ -182,7 +187,7 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 		}
 	}
 	if b.cache.learnGroups(b.resolvedGroups, time.Now()) {
-		b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
+		b.replaceCache()
 	}
 	b.writer.chargeSourceCache()
 	clear(b.resolvedRows)
@@ -204,8 +209,8 @@ func (b *batch) appendResolvedRows(part *replica.Part) bool {
 		if err != nil || len(indexes)-start != int(record.readingCount) {
 			return false
 		}
-		_, names := current.Names()
-		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, state.Destination, state.epoch, names, indexes[start:]})
+		key, names := current.Names()
+		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, state.Destination, state.epoch, key, names, indexes[start:]})
 		b.resolvedIndexes, resolution = indexes, rest
 	}
 	return len(resolution) == 0

@@ -74,7 +74,7 @@ type Config struct {
 	Engine Engine
 	// Queue is the node's. Default: one of its own.
 	Queue *admission.Queue
-	// Memory is the node's budget, for requests in flight and for the source cache, which needs about 55 bytes per source.
+	// Memory is the node's budget, for requests in flight and for the source cache, which needs about 55 bytes and the key per source.
 	Memory *memory.Budget
 	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
 	RetentionFloor func() int64

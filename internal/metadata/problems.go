@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -76,7 +77,25 @@ func (s Status) FindProblems() []Problem {
 	for _, shard := range s.ListGroups() {
 		problems.addShardProblems(shard, s.Metadata.Leader != "")
 	}
+	problems.addSeriesLimit(s.Shards)
 	return problems
+}
+
+// addSeriesLimit names the widest tag of all shards, because one shard can fill the memory of its nodes for the others.
+func (list *problemList) addSeriesLimit(shards []ShardStatus) {
+	for _, shard := range shards {
+		if !shard.IsNearSeriesLimit {
+			continue
+		}
+		widest := slices.MaxFunc(shards, func(left, right ShardStatus) int { return left.WidestTag.ValueCount - right.WidestTag.ValueCount })
+		cause := fmt.Sprintf("values of the tag %q", widest.WidestTag.Name)
+		if widest.WidestTag.Name == row.FieldLabel {
+			cause = "field keys"
+		}
+		list.add("Shards that refuse new series, or soon will", FormatShard(shard.ID), fmt.Sprintf(
+			"Shard %d has %d %s. If they are a mistake, fix the sender and remove them with `sensorlog delete`. Otherwise raise --memory-limit or --series-limit, or add nodes.",
+			widest.ID, widest.WidestTag.ValueCount, cause))
+	}
 }
 
 func (list *problemList) addShardProblems(shard ShardStatus, hasMetadataLeader bool) {

@@ -37,11 +37,13 @@ type replicaReport struct {
 	LastTerm       uint64               `json:"last_term"`
 	DiskBytes      int64                `json:"disk_bytes"`
 	// Only a leader reports the remaining fields.
-	AppliedBytes int64                `json:"applied_bytes,omitempty"`
-	SeriesCount  int64                `json:"series_count,omitempty"`
-	Voters       []topology.ReplicaID `json:"voters,omitempty"`
-	Learners     []topology.ReplicaID `json:"learners,omitempty"`
-	Progress     []memberProgress     `json:"progress,omitempty"`
+	AppliedBytes      int64                `json:"applied_bytes,omitempty"`
+	SeriesCount       int64                `json:"series_count,omitempty"`
+	WidestTag         TagStatus            `json:"widest_tag,omitzero"`
+	IsNearSeriesLimit bool                 `json:"is_near_series_limit,omitempty"`
+	Voters            []topology.ReplicaID `json:"voters,omitempty"`
+	Learners          []topology.ReplicaID `json:"learners,omitempty"`
+	Progress          []memberProgress     `json:"progress,omitempty"`
 }
 
 // memberProgress is a leader's view of one member.
@@ -87,6 +89,8 @@ func newReplicaReport(status replica.Status) replicaReport {
 	}
 	if status.IsLeader {
 		report.AppliedBytes, report.SeriesCount = status.AppliedBytes, int64(status.Store.SeriesCount)
+		report.WidestTag = TagStatus{Name: status.Store.WidestLabel.Label, ValueCount: status.Store.WidestLabel.ValueCount}
+		report.IsNearSeriesLimit = status.IsNearSeriesLimit
 		report.Voters, report.Learners = status.Membership.Voters, status.Membership.Learners
 		report.Progress = []memberProgress{{ID: status.ID, MatchIndex: status.LastIndex}}
 		for _, follower := range status.Followers {

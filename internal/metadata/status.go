@@ -57,9 +57,18 @@ type ShardStatus struct {
 	Replicas    []ReplicaStatus  `json:"replicas"`
 	SeriesCount int64            `json:"series_count"`
 	DiskBytes   int64            `json:"disk_bytes"`
+	// WidestTag is the tag with the most values in the shard.
+	WidestTag         TagStatus `json:"widest_tag,omitzero"`
+	IsNearSeriesLimit bool      `json:"near_series_limit,omitempty"`
 	// MovingFrom and MovingTo name the nodes of a move in progress.
 	MovingFrom string `json:"moving_from,omitempty"`
 	MovingTo   string `json:"moving_to,omitempty"`
+}
+
+// TagStatus is the number of values of a tag. The name __name__ stands for the field keys.
+type TagStatus struct {
+	Name       string `json:"name"`
+	ValueCount int    `json:"value_count"`
 }
 
 // ReplicaState is the condition of a replica in a Status.
@@ -154,6 +163,7 @@ func (s *survey) buildShardStatus(group *Group) ShardStatus {
 		members = orderVoters(group, slices.Concat(leader.Voters, leader.Learners))
 		status.Leader, status.SeriesCount, status.DiskBytes = m.nodeName(leader.ID.Node()), leader.SeriesCount, leader.DiskBytes
 		status.Term, status.CommitIndex = leader.Term, leader.CommitIndex
+		status.WidestTag, status.IsNearSeriesLimit = leader.WidestTag, leader.IsNearSeriesLimit
 	}
 	if group.Move.Add != 0 {
 		status.MovingTo = m.nodeName(group.Move.Add.Node())

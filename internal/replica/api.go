@@ -118,6 +118,8 @@ type Status struct {
 	HasDiverged bool
 	// IsDamaged means that a segment awaits repair from a peer.
 	IsDamaged bool
+	// IsNearSeriesLimit means that new series were refused lately, or that under a tenth of their memory is left.
+	IsNearSeriesLimit bool
 	// Membership is the latest one; it is committed if its index is at most CommitIndex.
 	Membership consensus.Membership
 	// IsMembershipSettled is set on a leader once a replica that Membership excludes may be dropped.

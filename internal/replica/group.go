@@ -37,7 +37,9 @@ type group struct {
 	waiters       []waiter
 	deferral      deferral
 	deletions     deletionQueue
-	reads         []pendingRead
+	// seriesRefusalExpiry is the tick until which the status shows that new series were refused.
+	seriesRefusalExpiry uint64
+	reads               []pendingRead
 	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
 	proposedFloor int64
 	// proposedDirectoryEpoch is the greatest directory epoch of any command that this replica has appended.
@@ -155,7 +157,9 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 		g.appliedBytes, g.applyTick = g.appliedBytes+int64(len(command)), h.now
 		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
-		g.isSealDue = g.isSealDue || !row.IsBatch(command)
+		if !row.IsBatch(command) {
+			g.isSealDue, g.seriesRefusalExpiry = true, 0
+		}
 	case consensus.EntrySeal:
 		h.sealGroup(g)
 		failpoint.Reach(failpoint.SealApplied)

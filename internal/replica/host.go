@@ -228,6 +228,7 @@ func (h *Host) Status() []Status {
 	statuses := make([]Status, len(h.sortedGroups))
 	for i, g := range h.sortedGroups {
 		statuses[i] = g.status()
+		statuses[i].IsNearSeriesLimit = h.isNearSeriesLimit(g)
 	}
 	return statuses
 }

@@ -81,7 +81,7 @@ func (h *Host) handleProposal(p *proposal) {
 		h.handleBatch(g, p)
 	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, Invalid, []byte("the command is empty"))
-	case store.IsDeletion(p.data[RequestIDBytes:]) && h.options.Format == nil: // Until ingest resends dropped series.
+	case store.IsDeletion(p.data[RequestIDBytes:]) && h.options.Format.Allows(topology.Format2):
 		h.queueDeletion(g, p)
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})

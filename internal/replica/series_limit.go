@@ -9,8 +9,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// seriesReportTicks is how long a leader heeds a follower's report of its free memory for series.
-const seriesReportTicks = 3 * heartbeatTicks
+const (
+	// seriesReportTicks is how long a leader heeds a follower's report of its free memory for series.
+	seriesReportTicks = 3 * heartbeatTicks
+	// seriesRefusalTicks is how long a refusal shows in the status, unless a deletion follows.
+	seriesRefusalTicks = 600 * ticksPerSecond
+)
 
 // seriesMemory decides whether new series fit. A follower cannot refuse a committed entry, so the leader decides for
 // all replicas of its shard.
@@ -87,7 +91,14 @@ func (h *Host) admitSeries(g *group, p *proposal, rows []byte) bool {
 	if isTemporary {
 		h.answer(g, p, frame.NotReady, []byte("new series are waiting for memory"))
 	} else {
+		g.seriesRefusalExpiry = h.now + seriesRefusalTicks
 		h.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
 	}
 	return false
+}
+
+// isNearSeriesLimit reports whether g has lately refused a new series, or soon will.
+func (h *Host) isNearSeriesLimit(g *group) bool {
+	_, limitBytes := h.options.Shared.CatalogMemory()
+	return g.shard != topology.MetadataShard && (h.now < g.seriesRefusalExpiry || h.findSeriesBudget(g).SizeBytes < limitBytes/10)
 }

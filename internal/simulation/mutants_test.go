@@ -159,7 +159,7 @@ var mutants = []mutant{
 		{"replica/routing/proposal.go", "if p.isInFlight || p.isUncertain {", "if p.isInFlight {"},
 	}},
 	{"stale source IDs are accepted", "", true, []substitution{
-		{"replica/proposals.go", "header.Epoch != consensus.EpochOf(g.term)", "false"},
+		{"replica/proposals.go", "epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term))", "true"},
 	}},
 	{"lineage is not checked", "consensus.TestRebootedPeerStillDetectsAStaleWitness", true, []substitution{
 		{"consensus/lineage.go", "if m.Lineage < recorded {", "if m.Lineage < recorded && false {"},

@@ -27,7 +27,8 @@ const (
 	KindResult
 	KindLeaderQuery
 	KindLeaderAnswer
-	KindSeriesMemory // Needs format version 2.
+	// KindSeriesMemory needs format version 2. Release 0.2.0 has other uses for 5 to 7.
+	KindSeriesMemory Kind = 8
 )
 
 // Header starts a frame.

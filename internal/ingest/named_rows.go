@@ -1,0 +1,113 @@
+package ingest
+
+import (
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/wire"
+)
+
+// A deletion can drop a series whose IDs are cached. Its leader then refuses the part, whose text is gone by then.
+// So the cache keeps enough to turn numbered rows back into named ones, and the client notices nothing.
+
+const keyChunkBytes = 32 << 10
+
+// appendKey records the source key of the next entry. The caller holds mutex.
+func (c *sourceCache) appendKey(key []byte) {
+	const maxLengthBytes = 4
+	last := len(c.keys) - 1
+	if last < 0 || cap(c.keys[last])-len(c.keys[last]) < maxLengthBytes+len(key) {
+		c.keys = append(c.keys, make([]byte, 0, max(keyChunkBytes, maxLengthBytes+len(key))))
+		last++
+		c.usedBytes.Add(int64(cap(c.keys[last])))
+	}
+	c.keys[last] = wire.AppendBytes(c.keys[last], key)
+}
+
+// sourceNames are the cached names of one source.
+type sourceNames struct {
+	key    []byte
+	fields map[row.FieldIndex]string
+}
+
+// findNames fills in the sources of a destination from all their spellings. It scans the whole cache.
+func (c *sourceCache) findNames(state *destinationState, sources map[row.SourceID]*sourceNames) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var number entryNumber
+	for _, chunk := range c.keys {
+		for decoder := wire.NewDecoder(chunk); decoder.Len() > 0; {
+			number++
+			key, cached := decoder.Bytes(), c.readSource(number)
+			if cached.destination != state.Destination || cached.epoch != state.epoch || sources[cached.id] == nil {
+				continue
+			}
+			names := sources[cached.id]
+			names.key = key
+			for slot, field := range cached.layout.indexes {
+				names.fields[field] = unescapeName(cached.layout.dictionary.name(slot))
+			}
+		}
+	}
+}
+
+// unescapeName reverses appendEscapedName.
+func unescapeName(escaped []byte) string {
+	escaped = escaped[:len(escaped)-1]
+	name := make([]byte, 0, len(escaped))
+	for _, character := range escaped {
+		if character == ',' || character == '=' || character == ' ' {
+			name = name[:len(name)-1]
+		}
+		name = append(name, character)
+	}
+	return string(name)
+}
+
+// nameRows replaces the numbered rows of part with named ones, and reports whether the cache and the memory allow that.
+func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
+	sources := map[row.SourceID]*sourceNames{}
+	for rows := part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if !current.Named() && sources[current.Source()] == nil {
+			sources[current.Source()] = &sourceNames{fields: map[row.FieldIndex]string{}}
+		}
+	}
+	b.cache.findNames(state, sources)
+
+	command := append([]byte(nil), part.Command[:row.BatchHeaderBytes]...)
+	var fields []row.NamedField
+	for rows := part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		chargedBytes := cap(command)
+		if current.Named() {
+			command = append(command, current...)
+		} else {
+			names := sources[current.Source()]
+			fields = fields[:0]
+			for cursor := current.Values(); cursor.Next(); {
+				name, isCached := names.fields[cursor.Field]
+				if !isCached {
+					return false
+				}
+				fields = append(fields, row.NamedField{Name: name, Value: cursor.Value})
+			}
+			command = row.AppendNamedRow(command, names.key, current.Timestamp(), fields...)
+		}
+		if len(command) >= maxRowsBytes || b.chargeBytes(int64(cap(command)-chargedBytes)) != nil {
+			return false
+		}
+	}
+	part.Command, state.namedRowCount = command, state.rowCount
+	b.namedHashes = b.namedHashes[:0] // The new rows have no spelling to learn, and b.cache is being replaced.
+	return true
+}
+
+// replaceCache gives the writer an empty cache, unless it has already replaced that of b.
+func (b *batch) replaceCache() {
+	if b.writer.cache.Load() == b.cache {
+		b.writer.cache.CompareAndSwap(b.cache, newSourceCache(b.cache.limitBytes))
+		b.writer.chargeSourceCache()
+	}
+}
