@@ -236,6 +236,9 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if err := b.splitRows(); err != nil {
 		return err
 	}
+	if sumCommandBytes(b.parts) > MaxAtomicBytes {
+		return b.submitInPieces()
+	}
 	return b.submitParts()
 }
 

@@ -1,0 +1,93 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// One part is one log entry. Replicas copy and apply it under their mutex, and it occupies the connection that carries
+// the heartbeats, so a very large one causes elections (journal/admission.md).
+const (
+	// MaxAtomicBytes is the size of the rows for one shard up to which a text or remote write request is atomic there.
+	MaxAtomicBytes = 16 << 20
+	// pieceBytes is how much of a request with more rows than that, on all shards together, is submitted at a time.
+	pieceBytes = 2 << 20
+)
+
+// remainder is what has not been submitted of one part.
+type remainder struct {
+	state *destinationState
+	// command starts with room for a header: the end of the previous piece.
+	command     []byte
+	firstRecord int32
+	limitBytes  int
+}
+
+// submitInPieces writes a few parts at a time, and divides the oversized ones. Pieces follow each other, so later lines still win.
+// A batch ID promises atomicity, and a retry could be divided differently, so such a request may have no oversized part.
+func (b *batch) submitInPieces() error {
+	remainders := make([]remainder, len(b.parts))
+	for index, part := range b.parts {
+		state := b.findState(&part)
+		remainders[index] = remainder{state, part.Command, state.firstRecord, MaxAtomicBytes}
+		if len(part.Command) <= MaxAtomicBytes {
+			continue
+		}
+		if b.hasID {
+			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d for a batch with an Idempotency-Key; send smaller batches",
+				len(part.Command), part.Shard, MaxAtomicBytes)
+		}
+		remainders[index].limitBytes = pieceBytes
+	}
+	var permanentErr error // A temporary failure outranks it, so the other pieces must still be tried.
+	for isFirst := true; len(remainders) > 0; isFirst = false {
+		if !b.hasID {
+			b.key.ID = rand.Uint64()
+		}
+		b.parts = b.parts[:0]
+		for index := 0; index < len(remainders) && sumCommandBytes(b.parts) < pieceBytes; index++ {
+			b.parts = append(b.parts, b.cutPiece(&remainders[index]))
+		}
+		err := b.submitParts()
+		failure, _ := errors.AsType[*Error](err)
+		switch {
+		case failure == nil || failure.Class != Rejected && failure.Class != Unknown:
+			permanentErr = cmp.Or(permanentErr, err)
+		case isFirst:
+			return err
+		default:
+			return newError(Unknown, "some readings of the request are stored; of the rest: %s", failure.Message)
+		}
+		remainders = slices.DeleteFunc(remainders, func(rest remainder) bool { return len(rest.command) == row.BatchHeaderBytes })
+		b.deadline = time.Now().Add(requestTimeout)
+	}
+	return permanentErr
+}
+
+// cutPiece returns the next rows of rest as a part, and makes their state describe only them.
+func (b *batch) cutPiece(rest *remainder) replica.Part {
+	state := rest.state
+	state.firstRecord = rest.firstRecord
+	state.rowCount = 0
+	state.namedRowCount = 0
+	end := row.BatchHeaderBytes
+	for end < min(len(rest.command), rest.limitBytes) {
+		record := &b.records[rest.firstRecord]
+		end += int(record.sizeBytes)
+		state.rowCount++
+		if record.hashIndex >= 0 {
+			state.namedRowCount++
+		}
+		rest.firstRecord = record.next
+	}
+	piece := rest.command[:end:end]
+	rest.command = rest.command[end-row.BatchHeaderBytes:]
+	b.putHeader(piece, state)
+	return replica.Part{Shard: state.Shard, Command: piece}
+}

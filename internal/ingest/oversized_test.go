@@ -1,0 +1,98 @@
+package ingest
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// formatOversizedBody returns 20 MB for one turbine, whose later lines overwrite earlier ones, and a line for each of ten others.
+func formatOversizedBody() (body string, expected readings) {
+	var text strings.Builder
+	expected = readings{}
+	for line := range 2000 {
+		value := strconv.Itoa(line) + strings.Repeat("x", 10_000)
+		fmt.Fprintf(&text, "m,turbine=large v=%q %d\n", value, line%1500)
+		expected[ingesttest.Reading{Series: "v{_measurement=m,turbine=large}", Timestamp: int64(line % 1500)}] = strconv.Quote(value)
+	}
+	for turbine := range 10 {
+		fmt.Fprintf(&text, "m,turbine=t%d v=1 1\n", turbine)
+		expected[ingesttest.Reading{Series: fmt.Sprintf("v{_measurement=m,turbine=t%d}", turbine), Timestamp: 1}] = "1"
+	}
+	return text.String(), expected
+}
+
+func TestOversizedPartIsWrittenInOrderedPieces(t *testing.T) {
+	body, expected := formatOversizedBody()
+	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+		if len(part.Command) > pieceBytes+20_000 {
+			t.Errorf("a command has %d bytes, expected at most about %d", len(part.Command), pieceBytes)
+		}
+		apply()
+	}}
+	writer := newTestWriter(engine)
+	for range 2 { // With names, and then with the IDs that the pieces returned.
+		engine.ClearReadings()
+		requireWritten(t, writer, newRequest(body))
+		requireReadings(t, engine, expected)
+	}
+	if count := engine.NamedRowCount(); count != 2010 {
+		t.Errorf("%d rows were named, expected the 2010 of the first request", count)
+	}
+	requireNoMemoryHeld(t, writer)
+}
+
+func TestFailedPieceHasUnknownOutcome(t *testing.T) {
+	body, _ := formatOversizedBody()
+	pieceCount := 0
+	writer := newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+		if len(part.Command) >= pieceBytes {
+			pieceCount++
+		}
+		if pieceCount == 3 {
+			part.Outcome = replica.Rejected
+		} else {
+			apply()
+		}
+	}})
+	requireClass(t, writer.WriteLines(newRequest(body)), Unknown)
+	requireNoMemoryHeld(t, writer)
+}
+
+func TestOversizedPartWithBatchIDWritesNothing(t *testing.T) {
+	body, _ := formatOversizedBody()
+	engine := &ingesttest.Engine{}
+	requireClass(t, newTestWriter(engine).WriteLines(newRequestWithID("large", body)), TooLarge)
+	requireReadings(t, engine, nil)
+}
+
+func TestLargeBatchWithIDIsOneCommandPerShard(t *testing.T) {
+	var body strings.Builder
+	expected := readings{}
+	value := strconv.Quote(strings.Repeat("x", 10_000))
+	for turbine := range 2000 {
+		fmt.Fprintf(&body, "m,turbine=t%d v=%s 1\n", turbine, value)
+		expected[ingesttest.Reading{Series: fmt.Sprintf("v{_measurement=m,turbine=t%d}", turbine), Timestamp: 1}] = value
+	}
+	commandCounts := map[topology.ShardID]int{}
+	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+		commandCounts[part.Shard]++
+		apply()
+	}}
+	writer := newTestWriter(engine)
+	requireWritten(t, writer, newRequestWithID("large", body.String()))
+	requireReadings(t, engine, expected)
+	for shard, count := range commandCounts {
+		if count != 1 {
+			t.Errorf("shard %d received %d commands, expected 1", shard, count)
+		}
+	}
+	engine.ClearReadings()
+	requireWritten(t, writer, newRequestWithID("large", body.String()))
+	requireReadings(t, engine, nil)
+}
