@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"sync"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 const (
-	// resultCacheDivisor is the ratio of Config.MemoryBytes to the capacity of the result cache.
-	resultCacheDivisor = 4
 	// maxShardResultBytes bounds the groups of one query and shard that are cached.
 	maxShardResultBytes = 1 << 20
 	// workerMemoryDivisor keeps the two group tables of all workers within a quarter of Config.MemoryBytes,
@@ -23,13 +21,8 @@ const (
 
 // resultCache holds each shard's part of recent grouped aggregates, and each source's part of long ungrouped ones.
 // A repeated query reuses the buckets that
-// precede everything written since, so a year-long panel reads only its last day. Eviction is random.
-type resultCache struct {
-	capacityBytes int64
-	mutex         sync.Mutex
-	results       map[resultKey]*shardResult
-	sizeBytes     int64
-}
+// precede everything written since, so a year-long panel reads only its last day.
+type resultCache = cache.Cache[resultKey, *shardResult]
 
 type resultKey struct {
 	generation uint64       // It identifies the shard too.
@@ -44,35 +37,6 @@ type shardResult struct {
 	groups    []group // Their buckets ascend.
 	series    seriesRecords
 	sizeBytes int64
-}
-
-func (c *resultCache) findResult(key resultKey) *shardResult {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.results[key]
-}
-
-func (c *resultCache) storeResult(key resultKey, result *shardResult) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if previous := c.results[key]; previous != nil {
-		c.sizeBytes -= previous.sizeBytes
-		delete(c.results, key)
-	}
-	if result.sizeBytes > c.capacityBytes {
-		return
-	}
-	if c.results == nil {
-		c.results = map[resultKey]*shardResult{}
-	}
-	for victimKey, victim := range c.results {
-		if c.sizeBytes+result.sizeBytes <= c.capacityBytes {
-			break
-		}
-		c.sizeBytes -= victim.sizeBytes
-		delete(c.results, victimKey)
-	}
-	c.results[key], c.sizeBytes = result, c.sizeBytes+result.sizeBytes
 }
 
 // isCacheable reports whether the query has groups whose buckets depend only on their own readings.
@@ -182,7 +146,7 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	a.shardGroups = recorded
 	defer recorded.memory.release()
 
-	cached := a.service.results.findResult(key)
+	cached, _ := a.service.results.Get(key)
 	reused, missing := a.splitPlan(a.findValidRange(cached))
 	for index := 0; reused.Min <= reused.Max && index < len(cached.groups); index++ {
 		current := &cached.groups[index]
@@ -206,7 +170,7 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	if err := a.releaseShardGroups(); err != nil {
 		return err
 	}
-	a.service.results.storeResult(key, result)
+	a.service.results.Put(key, result, result.sizeBytes)
 	return nil
 }
 

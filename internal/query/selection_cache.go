@@ -2,17 +2,15 @@ package query
 
 import (
 	"encoding/binary"
-	"sync"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 const (
-	// selectionCacheDivisor is the ratio of Config.MemoryBytes to the capacity of the selection cache.
-	selectionCacheDivisor = 16
 	// maxRetainedSelections and maxRetainedFields bound what an execution remembers in order to search each catalog only once.
 	maxRetainedSelections = 16384
 	maxRetainedFields     = 16384
@@ -45,20 +43,8 @@ func readCatalogVersion(snapshot *store.Snapshot) catalogVersion {
 	return catalogVersion{snapshot.Revision().Generation, snapshot.Catalog().SeriesCount()}
 }
 
-// selectionCache holds the matches of recent queries over several shards. Each catalog is cold by the next
-// query of the same selectors, so searching all costs more than reading a farm's values. It is emptied when it is full.
-type selectionCache struct {
-	capacityBytes int64
-	mutex         sync.Mutex
-	matches       map[string]*matchedSeries
-	sizeBytes     int64
-}
-
-func (c *selectionCache) findMatches(key []byte) *matchedSeries {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.matches[string(key)]
-}
+// selectionCache holds the matches of recent queries over several shards, by their selectors.
+type selectionCache = cache.Cache[string, *matchedSeries]
 
 // isCurrent reports whether m, which may be nil, is of the tasks' catalogs.
 func (m *matchedSeries) isCurrent(tasks []shardTask) bool {
@@ -70,34 +56,19 @@ func (m *matchedSeries) isCurrent(tasks []shardTask) bool {
 	return true
 }
 
-func (c *selectionCache) storeMatches(key []byte, matched *matchedSeries) {
-	if matched.sizeBytes += int64(len(key)); matched.sizeBytes > c.capacityBytes/4 {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if previous := c.matches[string(key)]; previous != nil {
-		c.sizeBytes -= previous.sizeBytes
-	}
-	if c.matches == nil || c.sizeBytes+matched.sizeBytes > c.capacityBytes {
-		c.matches, c.sizeBytes = map[string]*matchedSeries{}, 0
-	}
-	c.matches[string(key)], c.sizeBytes = matched, c.sizeBytes+matched.sizeBytes
-}
-
 // matchSeries returns the query's series in the shard of each task.
 func (e *execution) matchSeries(w *worker) (*matchedSeries, error) {
 	if len(e.tasks) <= 1 {
 		return e.searchCatalogs(w, nil)
 	}
 	key := appendSelectors(binary.AppendUvarint(make([]byte, 0, 256), uint64(len(e.tasks))), e.plan.Selectors)
-	cached := e.service.selections.findMatches(key)
+	cached, _ := e.service.selections.Get(string(key))
 	if cached.isCurrent(e.tasks) {
 		return cached, e.plan.checkSeriesCount(cached.seriesCount)
 	}
 	matched, err := e.searchCatalogs(w, cached)
 	if err == nil {
-		e.service.selections.storeMatches(key, matched)
+		e.service.selections.Put(string(key), matched, matched.sizeBytes+int64(len(key)))
 	}
 	return matched, err
 }

@@ -67,7 +67,7 @@ func (a *aggregator) processThroughCache(selection catalog.Selection, compute fu
 	}
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range, series: seriesRecords{}}
 	key := resultKey{generation: result.revision.Generation, query: a.encodeCacheQuery(), source: selection.Source}
-	cached := a.service.results.findResult(key)
+	cached, _ := a.service.results.Get(key)
 	reused, missing := a.splitPlan(a.findValidRange(cached))
 	defer a.recordMemory.release()
 	defer func() { a.recorded, a.sendRecorded = nil, nil }()
@@ -88,7 +88,7 @@ func (a *aggregator) processThroughCache(selection catalog.Selection, compute fu
 	for _, records := range result.series {
 		result.sizeBytes += int64(cap(records) + seriesRecordsBytes)
 	}
-	a.service.results.storeResult(key, result)
+	a.service.results.Put(key, result, result.sizeBytes)
 	return nil
 }
 

@@ -167,8 +167,13 @@ func (w *worker) processSources(task *shardTask) (err error) {
 	if task.selections == nil {
 		return w.selectSources(w.catalog, w.processSource)
 	}
+	if isServed, err := w.aggregateLiveWindow(task); isServed || err != nil {
+		return err
+	}
 	for index := 0; index < len(task.selections) && err == nil; index++ {
-		w.prefetchSources(task, index)
+		if w.plan.operation == operationLatest {
+			w.prefetchLatest(task, index)
+		}
 		err = w.processSource(task.selections[index])
 	}
 	return err

@@ -22,7 +22,6 @@ type flushWorkspace struct {
 
 // Flush writes the oldest frozen memtable, if there is one, as a segment. It can be retried after an error.
 func (s *Store) Flush() error {
-	s.shared.windows.sweepIfDue()
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	defer s.compactCatalog()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unique"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -13,11 +14,9 @@ import (
 const (
 	// A selection uses the cache if it has 1/minCachedFields of its source's fields. One of fewer than
 	// minCachedFields fields does so only while its source has no row in the active memtable.
-	minCachedFields = 4
-	// maxLatestCacheBytes bounds the cache of one store. It is emptied when it is full.
-	maxLatestCacheBytes = 2 << 20
-	latestEntryBytes    = 200
-	latestFieldBytes    = 21
+	minCachedFields  = 4
+	latestEntryBytes = 200
+	latestFieldBytes = 21
 	// Past these limits an entry is rebuilt by a search from the newest row back, which can stop early and drops old text.
 	maxOverwrittenRows      = 4096
 	maxOverwrittenTextBytes = 4 << 10
@@ -40,15 +39,15 @@ type latestEntry struct {
 	idleFlushCount  uint8
 }
 
-func (e *latestEntry) estimateBytes() int {
-	return latestFieldBytes*len(e.timestamps) + cap(e.values.Text)
+func (e *latestEntry) estimateBytes() int64 {
+	return int64(latestEntryBytes + latestFieldBytes*len(e.timestamps) + cap(e.values.Text))
 }
 
 // copyCachedLatest updates the source's entry and copies the selected readings to r.latestRow. It reports
 // false if the entry is newer than the snapshot. A reading after times becomes a placeholder; see searchNewerFields.
 func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRange, fieldCount int) (bool, error) {
-	entries := &r.snapshot.cache.latest
-	position, entry := r.snapshot.locateSource(selection.Source), entries.findEntry(selection.Source, latestEntryBytes, maxLatestCacheBytes)
+	entries, position := r.snapshot.cache.latest, r.snapshot.locateSource(selection.Source)
+	entry := entries.GetOrCreate(selection.Source, latestEntryBytes, func() *latestEntry { return new(latestEntry) })
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
 	if entry.limit.isAfter(position) || len(entry.timestamps) > 0 && entry.floor > r.snapshot.floors.Readings {
@@ -62,7 +61,9 @@ func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRan
 		}
 	}
 	entry.position, entry.idleFlushCount = position, 0
-	entries.addBytes(entry.estimateBytes() - previousBytes)
+	if sizeBytes := entry.estimateBytes(); sizeBytes != previousBytes {
+		cache.Resize(entries, selection.Source, entry, sizeBytes)
+	}
 
 	latest := &r.latestRow
 	if len(selection.Fields) == len(entry.timestamps) && entry.copyCompleteRow(latest, times) {
@@ -158,20 +159,19 @@ func (e *latestEntry) overwriteFields(encoded row.Row) {
 
 // advanceLatestEntries updates the recently used entries whose position is in the memtable that starts at index first.
 func (r *Reader) advanceLatestEntries(first uint64) {
-	entries := &r.snapshot.cache.latest
-	for source, entry := range entries.copyEntries() {
+	entries := r.snapshot.cache.latest
+	for source, entry := range entries.All() {
 		if !entry.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.
 			continue
 		}
 		position := r.snapshot.locateSource(source)
 		if entry.position.first == first && entry.idleFlushCount < maxIdleFlushes && !entry.limit.isAfter(position) &&
 			r.snapshot.Catalog().FieldCount(source) == len(entry.timestamps) {
-			previousBytes := entry.estimateBytes()
 			entry.limit = position
 			if entry.idleFlushCount++; r.overwriteLatest(entry, source) {
 				entry.position = position
 			}
-			entries.addBytes(entry.estimateBytes() - previousBytes)
+			cache.Resize(entries, source, entry, entry.estimateBytes())
 		}
 		entry.mutex.Unlock()
 	}

@@ -39,9 +39,8 @@ type memtable struct {
 	// definedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
 	definedFields []series.Range
 
-	first       uint64
-	startMark   catalog.Mark
-	projections boundedMap[segment.SeriesID, projection]
+	first     uint64
+	startMark catalog.Mark
 
 	// The seal sets these fields.
 	last    Position

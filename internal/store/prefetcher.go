@@ -4,7 +4,6 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 // PrefetchSources is the number of sources that a Prefetcher takes at a time.
@@ -30,7 +29,6 @@ type prefetchItem struct {
 	view      *memtableView
 	selection catalog.Selection
 	entry     *latestEntry
-	window    *window
 	// The rows after last, through number, are still to be loaded.
 	number, last uint32
 	link         *rowLink
@@ -63,7 +61,8 @@ func (p *Prefetcher) PrefetchLatest() {
 	}
 	for i := range items {
 		item := &items[i]
-		if item.entry = item.snapshot.cache.latest.lookUpEntry(item.selection.Source); item.entry != nil {
+		item.entry, _ = item.snapshot.cache.latest.Get(item.selection.Source)
+		if item.entry != nil {
 			prefetchValue(item.entry)
 		}
 	}
@@ -81,43 +80,6 @@ func (p *Prefetcher) PrefetchLatest() {
 		}
 	}
 	p.prefetchRows()
-}
-
-// PrefetchWindows prepares Reader.Summarize for the added sources, which belong to one snapshot.
-func (p *Prefetcher) PrefetchWindows() {
-	items := p.findNewestRows()
-	if len(items) == 0 {
-		return
-	}
-	shard := items[0].snapshot.store.shared.windows.findShard(items[0].snapshot.cache.id)
-	shard.mutex.Lock()
-	for i := range items {
-		item := &items[i]
-		if item.window = shard.windows[segment.MakeSeriesID(item.selection.Source, item.selection.Fields[0])]; item.window != nil {
-			prefetchValue(item.window)
-		}
-	}
-	shard.mutex.Unlock()
-	for i := range items {
-		item := &items[i]
-		if w := item.window; w == nil {
-			item.last = item.number
-		} else if w.mutex.TryLock() {
-			count := len(w.timestamps)
-			start := min(w.lastStart, count)
-			w.prefetchReadings(start, min(count, max(start, w.coreStart)))
-			w.prefetchReadings(max(w.coreEnd, count-minCoreReadings, 0), count)
-			item.startAfter(w.position)
-			w.mutex.Unlock()
-		}
-	}
-	p.prefetchRows()
-}
-
-func (w *window) prefetchReadings(start, end int) {
-	prefetchSlice(w.timestamps[start:end])
-	prefetchSlice(w.values.Kinds[start:end])
-	prefetchSlice(w.values.Bits[start:end])
 }
 
 // findNewestRows selects the newest row of each source.

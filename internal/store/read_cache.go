@@ -1,11 +1,10 @@
 package store
 
 import (
-	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -14,10 +13,19 @@ import (
 
 // cacheGeneration is the cached state of a store between two such events.
 type cacheGeneration struct {
-	id     uint64 // Unique within the node. Windows are filed under it.
-	latest boundedMap[row.SourceID, latestEntry]
+	id      uint64 // Unique within the node.
+	latest  *cache.Cache[row.SourceID, *latestEntry]
+	windows *cache.Cache[windowKey, *windowEntry]
 	// newestOrdinal is the greatest Snapshot.ordinal that IsOutdated has seen.
 	newestOrdinal atomic.Uint64
+}
+
+func newCacheGeneration(shared *Shared) *cacheGeneration {
+	return &cacheGeneration{
+		id:      shared.lastGeneration.Add(1),
+		latest:  cache.New[row.SourceID, *latestEntry](shared.options.Memory, 1),
+		windows: cache.New[windowKey, *windowEntry](shared.options.Memory, 1),
+	}
 }
 
 // IsOutdated reports whether a later snapshot with more rows has had this call. Its reader moves cache
@@ -40,49 +48,6 @@ type searchPosition struct {
 
 func (p searchPosition) isAfter(other searchPosition) bool {
 	return p.first > other.first || p.first == other.first && p.rowCount > other.rowCount
-}
-
-// boundedMap holds cache entries, which have their own locks. It is emptied when it is full.
-type boundedMap[Key comparable, Entry any] struct {
-	mutex     sync.Mutex
-	entries   map[Key]*Entry
-	sizeBytes int
-}
-
-// findEntry returns the entry of key. A new one is charged with entryBytes.
-func (m *boundedMap[Key, Entry]) findEntry(key Key, entryBytes, capacityBytes int) *Entry {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.entries == nil || m.sizeBytes > capacityBytes {
-		m.entries, m.sizeBytes = map[Key]*Entry{}, 0
-	}
-	entry := m.entries[key]
-	if entry == nil {
-		entry = new(Entry)
-		m.entries[key], m.sizeBytes = entry, m.sizeBytes+entryBytes
-	}
-	return entry
-}
-
-// lookUpEntry returns the entry of key, or nil.
-func (m *boundedMap[Key, Entry]) lookUpEntry(key Key) *Entry {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.entries[key]
-}
-
-func (m *boundedMap[Key, Entry]) addBytes(count int) {
-	if count != 0 {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.sizeBytes += count
-	}
-}
-
-func (m *boundedMap[Key, Entry]) copyEntries() map[Key]*Entry {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return maps.Clone(m.entries)
 }
 
 // listMemtablesFrom returns the memtable of position and all later ones, or nil if that one has been flushed.

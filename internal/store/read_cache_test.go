@@ -24,12 +24,12 @@ import (
 // stay in use for long. Rows are late, repeated and corrected, and memtables are sealed and flushed.
 func TestDashboardsEqualModel(t *testing.T) {
 	const period, fieldCount = int64(time.Second), 5
-	var coreCount, olderCount, advancedCount int
+	var advancedCount int
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 		requireNoError(t, err)
-		store.shared.windows.tailSpan = 50 * period
+		store.shared.tailWindowSpan = 50 * period
 		expected, now, fieldPercent := newModel(), 20_000*segment.Day-100*period, []int{100, 70}[seed%2]
 		for index := uint64(1); index <= 700; index++ {
 			timestamp := now - random.Int64N(150)*period
@@ -62,13 +62,12 @@ func TestDashboardsEqualModel(t *testing.T) {
 			}
 			snapshot := store.Snapshot()
 			reader, first := snapshot.NewReader(), catalog.Selection{Fields: []row.FieldIndex{0}}
-			for _, w := range store.shared.windows.findShard(snapshot.cache.id).windows {
-				if len(snapshot.version.segments) > 0 && snapshot.listMemtablesFrom(w.position) == nil {
-					t.Fatalf("seed %d, index %d: a flush left a window at %+v", seed, index, w.position)
-				}
-				coreCount, advancedCount = coreCount+min(1, w.coreEnd), advancedCount+min(1, len(snapshot.version.segments))
-				if w.hasOlder {
-					olderCount++
+			for _, entry := range snapshot.cache.windows.All() {
+				if entry.table != nil && len(snapshot.version.segments) > 0 {
+					advancedCount++
+					if snapshot.listMemtablesFrom(entry.position) == nil {
+						t.Fatalf("seed %d, index %d: a flush left a window at %+v", seed, index, entry.position)
+					}
 				}
 			}
 			end, today := now-random.Int64N(2)*period, segment.LocateBucket(now, segment.Day)
@@ -84,8 +83,8 @@ func TestDashboardsEqualModel(t *testing.T) {
 		}
 		store.Close()
 	}
-	if coreCount == 0 || olderCount == 0 || advancedCount == 0 {
-		t.Errorf("%d windows had a core, %d an older summary and %d had passed a flush, expected some of each", coreCount, olderCount, advancedCount)
+	if advancedCount == 0 {
+		t.Error("no window has passed a flush, expected some")
 	}
 }
 
@@ -96,7 +95,7 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 	requireNoError(t, err)
 	defer store.Close()
-	store.shared.windows.tailSpan = span * 1e9
+	store.shared.tailWindowSpan = span * 1e9
 	var tasks sync.WaitGroup
 	var isDone atomic.Bool
 	var checkCount atomic.Int64
@@ -118,10 +117,8 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 		var prefetcher Prefetcher
 		for source := range row.SourceID(sourceCount) {
 			all := selectAllFields(snapshot.Catalog(), source)
-			for _, prefetch := range []func(){prefetcher.PrefetchLatest, prefetcher.PrefetchWindows} {
-				prefetcher.AddSource(snapshot, all)
-				prefetch()
-			}
+			prefetcher.AddSource(snapshot, all)
+			prefetcher.PrefetchLatest()
 			latest, err := reader.FindLatestRow(all, row.AllTime, math.MaxInt64)
 			if err != nil {
 				return err

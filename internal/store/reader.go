@@ -34,14 +34,16 @@ type Reader struct {
 	headers    headerCache
 	transposer transposer
 
-	active, idle    []*cursor
-	collector       collector
-	summarizer      summarizer
-	latest          latestSearch
-	latestRow       LatestRow
-	newRows         []rowEntry
-	olderSummarizer summarizer
-	windows         *shardWindows // Nil until first used.
+	active, idle []*cursor
+	collector    collector
+	summarizer   summarizer
+	latest       latestSearch
+	latestRow    LatestRow
+	newRows      []rowEntry
+
+	prefixSummarizer summarizer
+	windowRows       []newWindowRow
+	windowResult     WindowResult
 }
 
 // part is the data of the current source in one layer.
@@ -64,7 +66,7 @@ func (r *Reader) detach() {
 		}
 	}
 	r.headers.trim()
-	r.snapshot, r.archiveReader, r.windows, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil, nil
+	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
 }
 
 func (r *Reader) openSegment(rank int) *segment.Reader {
@@ -156,9 +158,7 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, fir
 			fields = nil
 		}
 		rows := &r.transposer.rows
-		if len(fields) != 1 || !rows.collectCached(view, r.source, fields, times) {
-			rows.collect(view, r.source, fields, times)
-		}
+		rows.collect(view, r.source, fields, times)
 		if len(rows.entries) == 0 {
 			continue
 		}

@@ -37,9 +37,10 @@ type Counters struct{ FlushBytes, CompactionBytes, TransferBytes, MalformedBatch
 
 // Shared holds what the stores of one node have in common. It is safe for concurrent use.
 type Shared struct {
-	options                           SharedOptions
-	cache                             *segment.Cache
-	windows                           windowCache
+	options SharedOptions
+	cache   *segment.Cache
+	// maxWindowSpan is the longest range that a window holds. tailWindowSpan is what it holds of a longer, growing bucket.
+	maxWindowSpan, tailWindowSpan     int64
 	recent                            recentBatches
 	selectors                         selectorCompiler
 	catalogBytes, freeingCatalogCount atomic.Int64
@@ -103,9 +104,9 @@ func NewShared(options SharedOptions) *Shared {
 		options.Memory.SetLimitBytes(memory.Caches, cmp.Or(options.CacheBytes, 64<<20))
 	}
 	shared := &Shared{
-		options: options,
-		cache:   segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, 8192)),
-		windows: windowCache{capacityBytes: options.Memory.LimitBytes(memory.Caches) / 3, maxSpan: defaultMaxWindowSpan, tailSpan: defaultTailWindowSpan, now: options.Now},
+		options:       options,
+		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, 8192)),
+		maxWindowSpan: defaultMaxWindowSpan, tailWindowSpan: defaultTailWindowSpan,
 	}
 	shared.recent.initialize(options.Now, options.Memory)
 	return shared

@@ -37,7 +37,7 @@ func (s *Store) Snapshot() *Snapshot {
 	defer s.mutex.Unlock()
 	snapshot := s.newSnapshot(s.floors)
 	if s.cache == nil {
-		s.cache = &cacheGeneration{id: s.shared.lastGeneration.Add(1)}
+		s.cache = newCacheGeneration(s.shared)
 	}
 	snapshot.cache, snapshot.seals, snapshot.memtables = s.cache, s.seals, snapshot.memtableArray[:0]
 	for _, table := range s.frozen {

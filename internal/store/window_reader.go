@@ -1,28 +1,97 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/window"
 )
 
-// maxWindowTimestamp bounds the magnitude of a cached range's edges, so that adding a span cannot overflow.
-const maxWindowTimestamp = 1 << 61
+const (
+	defaultMaxWindowSpan  = int64(75 * time.Minute)
+	defaultTailWindowSpan = int64(5 * time.Minute)
+	// maxWindowTimestamp bounds the magnitude of a cached range's start, so that adding a span cannot overflow.
+	maxWindowTimestamp = 1 << 61
+	// maxWindowFields bounds the selected fields of one source, each of which costs a search of every new row.
+	maxWindowFields = 4
+	// maxWindowSummaries bounds the buckets of all groups in a WindowResult.
+	maxWindowSummaries = 1 << 14
+	// maxWindowIdleTime is how long flushes keep an unused window current, and how long a refused one is not built again.
+	maxWindowIdleTime = 2 * time.Minute
+	// windowSampleCount is the number of series from which the rate and the newest timestamp of all are estimated.
+	windowSampleCount = 9
+)
 
-// windowRequest is a range that a window is to serve.
-type windowRequest struct {
-	selection catalog.Selection
-	times     row.TimeRange
-	// isSingleBucket means that the result is one summary.
-	isSingleBucket bool
-	// isGrowing marks a long bucket with a fixed start, such as today. The window holds only its tail.
-	isGrowing bool
+// WindowQuery asks for the buckets of some groups of series over a recent range, as a dashboard does repeatedly.
+type WindowQuery struct {
+	// Key identifies the selectors and the grouping. Queries with one Key share a window.
+	Key        string
+	Selections []catalog.Selection
+	// AppendGroup appends the name of the series' group. If it is nil, each series is a group, in the order of Selections.
+	AppendGroup func(dst []byte, source row.SourceID, field row.FieldIndex) []byte
+	Times       row.TimeRange
+	// LocateBucket returns the bucket of a timestamp.
+	LocateBucket func(timestamp int64) row.TimeRange
+	// AcceptsLaterState allows an answer as of a later snapshot that another reader has taken.
+	AcceptsLaterState bool
+}
+
+// WindowResult holds the summary of group g in the bucket b at Summaries[b*GroupCount+g]. The buckets ascend, and may be empty.
+type WindowResult struct {
+	GroupCount int
+	GroupNames []string // Nil without WindowQuery.AppendGroup. It must not be modified.
+	Summaries  []rollup.Summary
+}
+
+type windowKey struct {
+	query  string
+	series segment.SeriesID // Of a window for Reader.Summarize.
+}
+
+// windowEntry is a cached window.Table. The next query adds the rows after its position.
+type windowEntry struct {
+	mutex sync.Mutex
+	table *window.Table // Nil if it was refused or is not built yet.
+	// series has the table's series. Those of one source are consecutive.
+	series     []segment.SeriesID
+	groupCount int
+	groupNames []string
+	position   searchPosition
+	// lag is the greatest distance so far from the live edge back to what a query needed.
+	lag                int64
+	lastUse, refusedAt time.Time
+}
+
+func (e *windowEntry) estimateBytes(key windowKey) int64 {
+	sizeBytes := 256 + len(key.query) + 8*cap(e.series)
+	for _, name := range e.groupNames {
+		sizeBytes += 16 + len(name)
+	}
+	if e.table != nil {
+		sizeBytes += e.table.SizeBytes()
+	}
+	return int64(sizeBytes)
+}
+
+func (e *windowEntry) hasSeries(selections []catalog.Selection) bool {
+	series := e.series
+	for _, selection := range selections {
+		for _, field := range selection.Fields {
+			if len(series) == 0 || series[0] != segment.MakeSeriesID(selection.Source, field) {
+				return false
+			}
+			series = series[1:]
+		}
+	}
+	return len(series) == 0
 }
 
 // isRoundTimestamp reports whether a range that starts at timestamp is likely to be repeated with the same start.
@@ -31,172 +100,192 @@ func isRoundTimestamp(timestamp int64) bool {
 	return timestamp-rollup.BucketStart(timestamp, segment.TenMinutes) <= int64(time.Millisecond)
 }
 
-// summarizeWindow sends one field's readings within times to output through the window cache, if that is possible.
-// times must not start below the readings floor.
+// SummarizeWindow answers query from the window cache, or returns nil if that does not suit it. The result is valid until the reader's next call.
+func (r *Reader) SummarizeWindow(query *WindowQuery) (*WindowResult, error) {
+	return r.summarizeThroughWindow(windowKey{query: query.Key}, query)
+}
+
+// summarizeWindow sends one field's summaries within times to output through the window cache, if that is possible.
 func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRange, output *summarizer) (isServed bool, err error) {
-	if r.snapshot.cache == nil || times.Min > times.Max || times.Min < -maxWindowTimestamp {
-		return false, nil
-	}
-	cache, isRound := &r.snapshot.store.shared.windows, isRoundTimestamp(times.Min)
-	if isRound || uint64(times.Max-times.Min) > uint64(cache.maxSpan) { // The end may be far in the future.
-		times.Max = min(times.Max, max(times.Min, r.snapshot.findNewestTimestamp()))
-	}
-	if times.Max > maxWindowTimestamp {
-		return false, nil
-	}
-	request := windowRequest{selection: selection, times: times, isSingleBucket: output.step == 0 || times.Max <= segment.LocateBucket(times.Min, output.step).Max}
-	request.isGrowing = isRound && request.isSingleBucket && times.Max-times.Min > cache.tailSpan
-	if !request.isGrowing && times.Max-times.Min > cache.maxSpan {
-		return false, nil
-	}
-	if r.windows == nil {
-		r.windows = cache.findShard(r.snapshot.cache.id)
-	}
-	w := cache.findWindow(r.windows, segment.MakeSeriesID(selection.Source, selection.Fields[0]), r.snapshot.isRecent(times))
-	if w == nil {
-		cache.sweepIfDue()
-		return false, nil
-	}
-	var summary rollup.Summary
-	switch isServed, err = r.readWindow(w, &request, &summary); {
-	case !isServed || err != nil:
+	query := WindowQuery{Selections: []catalog.Selection{selection}, Times: times, LocateBucket: func(timestamp int64) row.TimeRange {
+		if output.step == 0 {
+			return row.AllTime
+		}
+		return segment.LocateBucket(timestamp, output.step)
+	}}
+	result, err := r.summarizeThroughWindow(windowKey{series: segment.MakeSeriesID(selection.Source, selection.Fields[0])}, &query)
+	if result == nil {
 		return false, err
-	case !request.isSingleBucket:
-		return true, output.addReadings(r.collector.timestamps, &r.collector.values, 0, len(r.collector.timestamps))
 	}
-	err = output.enterBucket(times.Min)
-	output.summary = summary
+	_, err = output.addSummaries(slices.DeleteFunc(result.Summaries, func(summary rollup.Summary) bool { return summary.Count == 0 }))
 	return true, err
 }
 
-// readWindow brings w up to date. It adds a single bucket to summary. It copies the readings of
-// several to r.collector, because their visitor must not run under the lock.
-func (r *Reader) readWindow(w *window, request *windowRequest, summary *rollup.Summary) (isServed bool, err error) {
-	cache, position, times := &r.snapshot.store.shared.windows, r.snapshot.locateSource(request.selection.Source), request.times
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	span := times.Max - times.Min + 1
-	if request.isGrowing {
-		span = cmp.Or(w.span, cache.tailSpan)
+// suitsWindow makes the checks that need no entry.
+func (s *Snapshot) suitsWindow(query *WindowQuery) bool {
+	times := query.Times
+	if s.cache == nil || times.Min > times.Max || times.Min < max(s.floors.Readings, -maxWindowTimestamp) || times.Min > maxWindowTimestamp {
+		return false
 	}
-	if w.isEvicted || w.position.isAfter(position) || w.rejectedSpan != 0 && span >= w.rejectedSpan ||
-		request.isGrowing && w.times != segment.NoTime && times.Max < w.times.Min {
-		return false, nil
+	reach := times.Min + s.store.shared.maxWindowSpan
+	if isRoundTimestamp(times.Min) {
+		reach = max(reach, query.LocateBucket(times.Min).Max)
 	}
-	defer cache.chargeWindow(w)
-	w.isUsed, w.span = true, max(w.span, span)
-	if err = r.updateWindow(w, request, span, position); errors.Is(err, errWindowFull) {
-		w.reject(w.span)
-		return false, nil
+	if !s.isRecent(row.TimeRange{Min: times.Min, Max: min(times.Max, reach)}) {
+		return false
 	}
-	if err == nil && times.Min < w.times.Min {
-		err = r.updateOlderSummary(w, request)
-		*summary = w.older
+	seriesCount := 0
+	for _, selection := range query.Selections {
+		if len(selection.Fields) > maxWindowFields {
+			return false
+		}
+		seriesCount += len(selection.Fields)
+	}
+	return seriesCount > 0 && seriesCount <= window.MaxSeries
+}
+
+func (r *Reader) summarizeThroughWindow(key windowKey, query *WindowQuery) (*WindowResult, error) {
+	if !r.snapshot.suitsWindow(query) {
+		return nil, nil
+	}
+	windows, now := r.snapshot.cache.windows, r.snapshot.store.shared.options.Now()
+	entry := windows.GetOrCreate(key, 0, func() *windowEntry { return new(windowEntry) })
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	defer func() { cache.Resize(windows, key, entry, entry.estimateBytes(key)) }()
+	if !entry.refusedAt.IsZero() && now.Sub(entry.refusedAt) < maxWindowIdleTime {
+		return nil, nil
+	}
+	entry.lastUse = now
+	isCovered, err := r.prepareWindow(entry, query)
+	if errors.Is(err, errWindowFull) {
+		entry.table = nil
+		entry.refusedAt = now
+		return nil, nil
 	}
 	if err != nil {
-		w.reject(w.rejectedSpan)
+		entry.table = nil
+	}
+	if !isCovered || err != nil {
+		return nil, err
+	}
+	return r.readBuckets(entry, query)
+}
+
+// prepareWindow reports whether it has made the entry's table and its prefixes cover query.
+func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovered bool, err error) {
+	isAhead := entry.position.isAfter(r.snapshot.Revision().position)
+	switch {
+	case entry.table != nil && isAhead && !(query.AcceptsLaterState && entry.hasSeries(query.Selections) && entry.table.Start() <= query.Times.Min):
+		return false, nil
+	case entry.table != nil && isAhead:
+		return true, nil
+	case entry.table == nil || !entry.hasSeries(query.Selections):
+		entry.setSeries(query.Selections)
+	default:
+		r.advanceWindow(entry)
+	}
+	edge, err := r.findLiveEdge(entry, query.Times)
+	if err != nil {
 		return false, err
 	}
-	start, end := w.findRange(times)
-	if request.isSingleBucket {
-		w.summarizeRange(summary, start, end)
-		return true, nil
+	first, isSuitable := r.snapshot.store.shared.chooseWindowStart(query, edge)
+	if !isSuitable {
+		return false, nil
 	}
-	r.collector.clear()
-	r.collector.timestamps = append(r.collector.timestamps, w.timestamps[start:end]...)
-	r.collector.values.AppendRange(&w.values, start, end)
-	return true, nil
+	// The margin serves queries whose ranges differ a little.
+	lag := max(0, edge-first)
+	lag += lag / 32
+	if entry.table == nil || first == query.Times.Min && entry.table.Start() > first {
+		entry.lag = lag
+		err = r.buildWindow(entry, query, min(first, edge-lag))
+	} else {
+		entry.lag = max(entry.lag, lag)
+		entry.table.DropBefore(min(first, edge-entry.lag))
+	}
+	if err != nil {
+		return false, err
+	}
+	// A prefix must lie within the first bucket.
+	start := entry.table.Start()
+	return start <= query.Times.Min || start-1 <= min(query.Times.Max, query.LocateBucket(query.Times.Min).Max), nil
 }
 
-// updateWindow makes w cover the request, or the last span of a growing one, as of the snapshot, in which the source is at position.
-func (r *Reader) updateWindow(w *window, request *windowRequest, span int64, position searchPosition) (err error) {
-	times, floor := request.times, r.snapshot.floors.Readings
-	slidingEnd, isUsable := times.Max, w.times.Contains(times.Min)
-	if request.isGrowing {
-		// The end may stem from another source's wrong clock, so the window follows its own readings.
-		slidingEnd, isUsable = w.times.Min, w.times.Overlaps(times)
-		if count := len(w.timestamps); count > 0 {
-			slidingEnd = min(times.Max, w.timestamps[count-1])
-		}
+// chooseWindowStart returns the timestamp from which query needs single readings. A long first
+// bucket with a round start, such as today, needs only those that late rows are likely to touch.
+func (s *Shared) chooseWindowStart(query *WindowQuery, edge int64) (first int64, isSuitable bool) {
+	first = query.Times.Min
+	if tailStart := edge - s.tailWindowSpan; tailStart > first && isRoundTimestamp(first) &&
+		tailStart <= min(query.Times.Max, query.LocateBucket(first).Max) {
+		return tailStart, true
 	}
-	// The margin serves queries whose ranges differ a little. Dropping readings in bulk amortizes the move.
-	if first := slidingEnd - w.span - w.span/32; !isUsable {
-		w.clearReadings()
-		first = max(floor, times.Max-span+1-span/32)
-		w.times, w.position = row.TimeRange{Min: first, Max: first - 1}, position
-	} else if w.times.Min < floor || w.times.Min < first-w.span/16 {
-		w.dropBefore(min(max(floor, first), w.times.Max))
-	}
-	if w.position != position {
-		if views := r.snapshot.listMemtablesFrom(w.position); views != nil {
-			err = r.addNewRows(w, request.selection.Source, request.selection.Fields[0], views)
-		} else { // Laying a layer over a state that already has part of it is harmless.
-			w.hasOlder, err = false, r.readLayers(request.selection, w.times, w.position.first, w.setReadings)
-		}
-	}
-	if w.position = position; err == nil && times.Max > w.times.Max {
-		added := row.TimeRange{Min: w.times.Max + 1, Max: times.Max + span}
-		w.times.Max, err = added.Max, r.readLayers(request.selection, added, 0, w.setReadings)
-	}
-	return err
+	return first, edge-first <= s.maxWindowSpan
 }
 
-// updateOlderSummary makes w.older start where the request does.
-func (r *Reader) updateOlderSummary(w *window, request *windowRequest) error {
-	if w.hasOlder && w.olderStart == request.times.Min {
-		return nil
+// findLiveEdge estimates the newest timestamp of the entry's series, from times.Min on. It
+// takes a median, so that a few wrong clocks and silent sensors have no effect.
+func (r *Reader) findLiveEdge(entry *windowEntry, times row.TimeRange) (int64, error) {
+	samples := make([]int64, 0, windowSampleCount)
+	for series := range entry.listSamples() {
+		newest := int64(math.MinInt64)
+		if entry.table != nil {
+			newest = entry.table.NewestTimestamp(series)
+		} else {
+			err := r.Latest(entry.selectSeries(series), row.TimeRange{Min: times.Min, Max: math.MaxInt64},
+				func(_ row.FieldIndex, timestamp int64, _ row.Value) error {
+					newest = timestamp
+					return nil
+				})
+			if err != nil {
+				return 0, err
+			}
+		}
+		if newest >= times.Min {
+			samples = append(samples, newest)
+		}
 	}
-	times, output := row.TimeRange{Min: request.times.Min, Max: w.times.Min - 1}, &r.olderSummarizer
+	if len(samples) == 0 {
+		return min(max(times.Min, r.snapshot.findNewestTimestamp()), times.Max, 2*maxWindowTimestamp-1), nil
+	}
+	slices.Sort(samples)
+	return min(samples[(len(samples)-1)/2], 2*maxWindowTimestamp-1), nil
+}
+
+// readBuckets returns nil if there are too many.
+func (r *Reader) readBuckets(entry *windowEntry, query *WindowQuery) (*WindowResult, error) {
+	result, table, times := &r.windowResult, entry.table, query.Times
+	*result = WindowResult{GroupCount: entry.groupCount, GroupNames: entry.groupNames, Summaries: result.Summaries[:0]}
+	for from := times.Min; ; {
+		count := len(result.Summaries)
+		if count > 0 && count+entry.groupCount > maxWindowSummaries {
+			return nil, nil
+		}
+		result.Summaries = append(result.Summaries, make([]rollup.Summary, entry.groupCount)...)
+		summaries := result.Summaries[count:]
+		if from < table.Start() {
+			err := table.SummarizePrefix(summaries, from, func(series int, times row.TimeRange) (rollup.Summary, error) {
+				return r.summarizeSeries(entry.selectSeries(series), times)
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		last := min(query.LocateBucket(from).Max, times.Max)
+		table.Summarize(summaries, row.TimeRange{Min: max(from, table.Start()), Max: last})
+		if last == times.Max || last >= table.FindLastTimestamp() {
+			return result, nil
+		}
+		from = last + 1
+	}
+}
+
+// summarizeSeries reads one series from the layers. times must not start below the readings floor.
+func (r *Reader) summarizeSeries(selection catalog.Selection, times row.TimeRange) (rollup.Summary, error) {
+	output := &r.prefixSummarizer
 	*output = summarizer{bucket: row.AllTime}
-	err := r.loadParts(request.selection, times, 0)
+	err := r.loadParts(selection, times, 0)
 	if err == nil {
-		err = r.mergeField(request.selection.Fields[0], times, output)
+		err = r.mergeField(selection.Fields[0], times, output)
 	}
-	w.hasOlder, w.olderStart, w.older = err == nil, times.Min, output.summary
-	return err
-}
-
-// addNewRows applies the source's rows after w.position. views starts with the memtable of that position.
-func (r *Reader) addNewRows(w *window, source row.SourceID, field row.FieldIndex, views []memtableView) error {
-	last := w.position.rowCount
-	for i := range views {
-		view := &views[i]
-		r.newRows, _ = view.listNewRows(r.newRows, view.findNewestRow(source), last, math.MaxInt)
-		for _, added := range r.newRows {
-			isOlder := w.hasOlder && w.olderStart <= added.timestamp && added.timestamp < w.times.Min
-			if !isOlder && !w.times.Contains(added.timestamp) {
-				continue
-			}
-			switch value, found := view.readRow(view.table.links.at(added.number)).Find(field); {
-			case !found:
-			case isOlder:
-				w.addOlderReading(added.timestamp, value)
-			default:
-				if err := w.setReading(added.timestamp, value.Kind, value.Bits); err != nil {
-					return err
-				}
-			}
-		}
-		last = 0
-	}
-	return nil
-}
-
-// advanceWindows updates the windows whose position is in the memtable that starts at index first.
-func (r *Reader) advanceWindows(first uint64) {
-	cache := &r.snapshot.store.shared.windows
-	for series, w := range cache.findShard(r.snapshot.cache.id).copyWindows() {
-		if !w.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.
-			continue
-		}
-		source, field := series.Split()
-		if views := r.snapshot.listMemtablesFrom(w.position); w.position.first == first && views != nil && !w.isEvicted && w.times != segment.NoTime {
-			if r.addNewRows(w, source, field, views) != nil {
-				w.reject(w.span)
-			}
-			w.position = r.snapshot.locateSource(source)
-			cache.chargeWindow(w)
-		}
-		w.mutex.Unlock()
-	}
+	return output.summary, err
 }
