@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
 
 const (
@@ -35,6 +36,25 @@ type answerStream struct {
 
 	spool        *os.File // Unlinked.
 	spooledBytes int64
+}
+
+// serveAnswer sends what produce writes, an error status, or, once bytes have been sent, an aborted response.
+// Requests with equal paths and parameters that arrive together share one call of produce.
+func serveAnswer(response http.ResponseWriter, request *http.Request, service *query.Service, contentType string, produce func(format.Sink) error) {
+	answer := &answerStream{response: response, request: request, contentType: contentType}
+	defer answer.discardSpool()
+	if err := request.ParseForm(); err != nil {
+		writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
+		return
+	}
+	key := request.URL.EscapedPath() + "?" + request.URL.RawQuery
+	if len(request.PostForm) > 0 {
+		key += " " + request.PostForm.Encode()
+	}
+	if err := service.ShareAnswer(request.Context(), key, answer.writePiece, produce); err != nil {
+		answer.abortIfStarted(err)
+		writeQueryError(response, err)
+	}
 }
 
 // writePiece implements format.Sink.

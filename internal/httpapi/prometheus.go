@@ -18,6 +18,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/promapi"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -42,11 +43,11 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
 		"query_exemplars":  serveConstant([]string{}),
 	} {
 		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request) {
-			writer := newPrometheusWriter(response, request)
-			defer writer.release()
-			if err := serve(request, &prometheusParameters{newReadParameters(request)}, writer); err != nil {
-				writer.writeFailure(err)
-			}
+			serveAnswer(response, request, service, "application/json", func(sink format.Sink) error {
+				writer := newPrometheusWriter(sink)
+				defer writer.release()
+				return serve(request, &prometheusParameters{newReadParameters(request)}, writer)
+			})
 		})
 		routes.add("GET /api/v1/"+path, roleRead, handler)
 		routes.add("POST /api/v1/"+path, roleRead, handler)

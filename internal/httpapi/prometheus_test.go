@@ -92,7 +92,7 @@ func TestPrometheusSeriesAreStreamedUpToTheLimit(t *testing.T) {
 }
 
 func TestPrometheusPointsMatchStrconv(t *testing.T) {
-	random, writer := rand.New(rand.NewPCG(1, 0)), newPrometheusWriter(nil, nil)
+	random, writer := rand.New(rand.NewPCG(1, 0)), newPrometheusWriter(nil)
 	defer writer.release()
 	for range 200_000 {
 		millisecond := random.Int64N(2e12)>>random.IntN(40) - 1000
@@ -136,16 +136,17 @@ func TestSourceVectorEqualsEngine(t *testing.T) {
 	}
 }
 
-func TestAbortedPrometheusAnswerIsLogged(t *testing.T) {
+func TestAbortedAnswerIsLogged(t *testing.T) {
 	var logged strings.Builder
 	ctx := context.WithValue(t.Context(), http.ServerContextKey, &http.Server{ErrorLog: log.New(&logged, "", 0)})
-	writer := newPrometheusWriter(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
-	defer writer.release()
-	writer.sendBuffer(false)
+	cluster, _ := startReadServer(t)
 	defer func() {
 		if recovered, _ := recover().(error); !errors.Is(recovered, http.ErrAbortHandler) || !strings.Contains(logged.String(), "shard 7") {
 			t.Errorf("panic = %v, log = %q; expected an abort and its cause", recovered, logged.String())
 		}
 	}()
-	writer.writeFailure(errors.New("shard 7 failed"))
+	serveAnswer(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), cluster.Services[0], "text/plain",
+		func(sink func([]byte, bool) error) error {
+			return errors.Join(sink([]byte("x"), false), errors.New("shard 7 failed"))
+		})
 }

@@ -2,9 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
-	"net/http"
-	"slices"
 	"strconv"
 
 	jsoniter "github.com/json-iterator/go"
@@ -24,7 +21,7 @@ const prometheusChunkBytes = 256 << 10
 // prometheusWriter streams a success response of the Prometheus HTTP API. The caller writes the value of "data".
 type prometheusWriter struct {
 	*jsoniter.Stream
-	answer answerStream
+	sink format.Sink
 	// pacer, unless nil, makes the formatting of each chunk after the first take turns with queries, until ctx ends.
 	pacer *query.OutputPacer
 	ctx   context.Context
@@ -33,15 +30,13 @@ type prometheusWriter struct {
 	prefixValue   int64
 }
 
-func newPrometheusWriter(response http.ResponseWriter, request *http.Request) *prometheusWriter {
-	writer := &prometheusWriter{Stream: jsoniter.ConfigCompatibleWithStandardLibrary.BorrowStream(nil)}
-	writer.answer = answerStream{response: response, request: request, contentType: "application/json"}
+func newPrometheusWriter(sink format.Sink) *prometheusWriter {
+	writer := &prometheusWriter{Stream: jsoniter.ConfigCompatibleWithStandardLibrary.BorrowStream(nil), sink: sink}
 	writer.WriteRaw(`{"status":"success","data":`)
 	return writer
 }
 
 func (w *prometheusWriter) release() {
-	w.answer.discardSpool()
 	jsoniter.ConfigCompatibleWithStandardLibrary.ReturnStream(w.Stream)
 }
 
@@ -68,7 +63,7 @@ func (w *prometheusWriter) sendChunk() {
 
 func (w *prometheusWriter) sendBuffer(isLast bool) {
 	if w.Error == nil {
-		w.Error = w.answer.writePiece(w.Buffer(), isLast)
+		w.Error = w.sink(w.Buffer(), isLast)
 	}
 	w.SetBuffer(w.Buffer()[:0])
 }
@@ -91,19 +86,6 @@ func (w *prometheusWriter) finish(warnings, infos []string) error {
 type evaluationError struct{ error }
 
 func (e *evaluationError) Unwrap() error { return e.error }
-
-var serviceErrors = []error{query.ErrInvalid, query.ErrLimit, query.ErrOverloaded, query.ErrUnavailable, query.ErrTimeout}
-
-// writeFailure sends an error status, or aborts the response once bytes have been sent.
-func (w *prometheusWriter) writeFailure(err error) {
-	w.answer.abortIfStarted(err)
-	_, isEvaluation := errors.AsType[*evaluationError](err)
-	if isEvaluation && !slices.ContainsFunc(serviceErrors, func(kind error) bool { return errors.Is(err, kind) }) {
-		writeError(w.answer.response, http.StatusUnprocessableEntity, "execution", err.Error())
-	} else {
-		writeQueryError(w.answer.response, err)
-	}
-}
 
 func (w *prometheusWriter) writeValue(value parser.Value) {
 	w.WriteRaw(`{"resultType":"` + string(value.Type()) + `","result":`)

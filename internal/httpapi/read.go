@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,18 +42,23 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
 	} {
 		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request) {
-			parameters := newReadParameters(request)
-			call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
-			if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
-				call.request.Range.Max = parameters.now.Add(clockSlack).UnixNano() - 1
-			}
-			outputFormat := parameters.parseFormat()
-			endpoint.prepare(service, parameters, call)
-			if parameters.err != nil {
-				writeQueryError(response, parameters.err)
+			outputFormat, err := format.Lookup(cmp.Or(request.FormValue("format"), "json"))
+			if err != nil {
+				writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 				return
 			}
-			serveRead(response, request, service, call, outputFormat)
+			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink) error {
+				parameters := newReadParameters(request)
+				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
+				if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
+					call.request.Range.Max = parameters.now.Add(clockSlack).UnixNano() - 1
+				}
+				endpoint.prepare(service, parameters, call)
+				if parameters.err != nil {
+					return parameters.err
+				}
+				return call.writeAnswer(request.Context(), service, outputFormat, sink)
+			})
 		})
 		names := slices.Concat(commonReadParameters, endpoint.parameterNames)
 		routes.addNative("GET "+endpoint.path, roleRead, names, handler)
@@ -138,19 +144,17 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 	}
 }
 
-// serveRead sends a complete result, an error status, or, once bytes have been sent, an aborted response.
-func serveRead(response http.ResponseWriter, request *http.Request, service *query.Service, call *readCall, outputFormat format.Format) {
-	answer := &answerStream{response: response, request: request, contentType: outputFormat.ContentType}
-	defer answer.discardSpool()
-	err := call.writeResult(request.Context(), service, outputFormat, answer.writePiece)
-	if errors.Is(err, format.ErrUnknownLabel) && !answer.hasStarted {
-		answer.discardSpool()
-		err = call.writeResult(request.Context(), service, outputFormat, answer.writePiece)
+// writeAnswer repeats the query once if a new label appears before its first piece.
+func (c *readCall) writeAnswer(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) error {
+	hasStarted := false
+	err := c.writeResult(ctx, service, outputFormat, func(data []byte, isLast bool) error {
+		hasStarted = true
+		return sink(data, isLast)
+	})
+	if errors.Is(err, format.ErrUnknownLabel) && !hasStarted {
+		return c.writeResult(ctx, service, outputFormat, sink)
 	}
-	if err != nil {
-		answer.abortIfStarted(err)
-		writeQueryError(response, err)
-	}
+	return err
 }
 
 func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {
@@ -194,6 +198,8 @@ func writeQueryError(response http.ResponseWriter, err error) {
 		status, code = http.StatusUnprocessableEntity, "execution"
 	case errors.Is(err, query.ErrTimeout):
 		code = "timeout"
+	case errors.As(err, new(*evaluationError)) && !errors.Is(err, query.ErrOverloaded) && !errors.Is(err, query.ErrUnavailable):
+		status, code = http.StatusUnprocessableEntity, "execution"
 	}
 	writeError(response, status, code, err.Error())
 }

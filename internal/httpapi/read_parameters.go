@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -76,14 +75,6 @@ func (p *readParameters) parseRequest() query.Request {
 
 func (p *readParameters) parsePrecision() int64 {
 	return parseChoice(p, "precision", readPrecisions, "ns, us, ms or s")
-}
-
-func (p *readParameters) parseFormat() format.Format {
-	outputFormat, err := format.Lookup(cmp.Or(p.get("format"), "json"))
-	if err != nil {
-		p.fail("%v", err)
-	}
-	return outputFormat
 }
 
 // parseRange converts the half-open [start, end) to a closed range.

@@ -32,13 +32,14 @@ const (
 )
 
 // coordinator runs one query: it assigns the shards to nodes, retries those
-// that fail, and passes every shard's pages to the decoder exactly once.
+// that fail, and passes every shard's pages to consumePage exactly once.
 type coordinator struct {
 	service *Service
 	plan    *plan
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	account *account
+	relay   *relayOutput // Nil on the node that received the query.
 	tasks   sync.WaitGroup
 	streams chan struct{} // Semaphore of maxStreams.
 
@@ -52,7 +53,7 @@ type coordinator struct {
 	seriesCount    int
 
 	outputMutex sync.Mutex // Guards the next two fields.
-	decoder     *pageDecoder
+	consumePage func(page []byte, unfinished bool) error
 	pacer       pacer
 }
 
@@ -61,6 +62,17 @@ type attempt struct {
 	assignment
 	failureCount int
 	deadline     time.Time // Set at the first failure.
+}
+
+func (s *Service) newCoordinator(ctx context.Context, cancel context.CancelCauseFunc, p *plan, shardCount int) *coordinator {
+	c := &coordinator{
+		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.openAccount(p),
+		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: shardCount,
+	}
+	c.pacer.account = c.account
+	c.pacer.slot.MayBlock = true
+	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
+	return c
 }
 
 // coordinate runs p to its end. finish, if not nil, runs after the last page.
@@ -74,21 +86,20 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 		defer timeout.AfterFunc(p.Timeout, expire).Stop()
 	}
 	shards := visited.Shards
-	c := &coordinator{
-		service: s, plan: p, ctx: ctx, cancel: cancel, account: s.openAccount(p), decoder: decoder,
-		streams: make(chan struct{}, maxStreams), barrier: make(chan struct{}), unreachedCount: len(shards),
-	}
-	c.pacer.account = c.account
-	c.pacer.slot.MayBlock = true
-	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
+	c := s.newCoordinator(ctx, cancel, p, len(shards))
+	c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
 	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader}}
 	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
 	}
-	if first.confirmed != nil {
+	switch {
+	case first.confirmed != nil:
 		c.streams <- struct{}{}
 		(&stream{coordinator: c, attempt: first, node: s.config.Node}).run()
-	} else {
+	// Relays would only copy raw readings, and they check no conditions.
+	case first.linearizable && len(first.conditions) == 0 && p.operation != operationReadings:
+		c.dispatchThroughTree(first)
+	default:
 		c.dispatch(first)
 	}
 	c.tasks.Wait()
@@ -170,6 +181,11 @@ func (c *coordinator) acquireStream() bool {
 
 // retry dispatches the shards of failed again, or fails the query once their time is up.
 func (c *coordinator) retry(failed attempt, cause error) {
+	if c.relay != nil {
+		c.refuseShards(failed.shards, cause)
+		return
+	}
+	failed.isRelayed = false
 	if failed.failureCount++; failed.failureCount == 1 {
 		failed.deadline = time.Now().Add(c.service.retryTimeout)
 	} else if time.Now().After(failed.deadline) {
@@ -315,7 +331,7 @@ func (s *stream) deliverPage(page []byte, unfinished bool) error {
 	}
 	s.hasDelivered = true
 	s.output.lock()
-	if err := s.pacer.runPaced(s.ctx, func() error { return s.decoder.decodePage(page) }); err != nil {
+	if err := s.pacer.runPaced(s.ctx, func() error { return s.consumePage(page, unfinished) }); err != nil {
 		s.cancel(err)
 		return err
 	}

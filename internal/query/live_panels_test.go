@@ -23,7 +23,7 @@ func TestLivePanelsMatchModel(t *testing.T) {
 			now := origin + tick*period
 			for turbine := range 8 + tick/40 {
 				key := querytest.MakeKey("farm", fmt.Sprint("f", turbine%3), "turbine", fmt.Sprint("t", turbine))
-				timestamp, reading := now+turbine, row.FloatValue(float64(random.IntN(3))+float64(turbine)/10)
+				timestamp, reading := now+turbine*1e6, row.FloatValue(float64(random.IntN(3))+float64(turbine)/10)
 				switch random.IntN(40) {
 				case 0, 1, 2, 3, 4, 5:
 					timestamp -= random.Int64N(90) * period

@@ -54,15 +54,27 @@ type peerError struct {
 func (e peerError) Error() string { return e.message }
 func (e peerError) Unwrap() error { return e.kind }
 
-// servePeer executes the part of a query that another node assigned to this one.
-func (s *Service) servePeer(ctx context.Context, request []byte, response *transport.Reply) {
+// peerExecutor runs the part of a query that another node assigned to this one.
+type peerExecutor func(ctx context.Context, p *plan, assigned assignment, sink resultSink) error
+
+func (s *Service) executeShards(ctx context.Context, p *plan, assigned assignment, sink resultSink) error {
+	return s.execute(ctx, p, assigned, s.openAccount(p), sink)
+}
+
+func (s *Service) newPeerHandler(path string, execute peerExecutor) transport.ExchangeHandler {
+	return func(ctx context.Context, request []byte, response *transport.Reply) {
+		s.servePeer(ctx, path, execute, request, response)
+	}
+}
+
+func (s *Service) servePeer(ctx context.Context, path string, execute peerExecutor, request []byte, response *transport.Reply) {
 	writer := &frameWriter{response: response}
 	writer.mutex.Lock() // After a pause, the timer can fire before the assignment.
 	writer.keepalive = timeout.AfterFunc(keepaliveInterval, writer.sendKeepalive)
 	writer.mutex.Unlock()
 	defer writer.close()
 	// A failed write means that the coordinator is gone.
-	if err := s.executeForPeer(ctx, request, writer); err == nil {
+	if err := s.executeForPeer(ctx, path, execute, request, writer); err == nil {
 		_ = writer.writeFrame(frameEnd, nil)
 	} else {
 		code := max(0, slices.IndexFunc(peerErrors, func(kind error) bool { return errors.Is(err, kind) }))
@@ -70,7 +82,7 @@ func (s *Service) servePeer(ctx context.Context, request []byte, response *trans
 	}
 }
 
-func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *frameWriter) error {
+func (s *Service) executeForPeer(ctx context.Context, path string, execute peerExecutor, request []byte, writer *frameWriter) error {
 	if err := s.config.Queue.AdmitForPeer(admission.Dashboard); err != nil {
 		return wrapOverload(err)
 	}
@@ -84,10 +96,18 @@ func (s *Service) executeForPeer(ctx context.Context, request []byte, writer *fr
 	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	defer timeout.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
-	return s.execute(ctx, p, assigned, s.openAccount(p), writer)
+	if p.aggregation.Grouping == nil { // Its answer is as large as its input, so sharing would save little and hold much.
+		return execute(ctx, p, assigned, frameSink(writer.sendFrame))
+	}
+	return s.sharedFrames.run(ctx, s, path+string(request), writer.sendFrame, func(sink pieceSink[byte]) error {
+		return execute(ctx, p, assigned, frameSink(sink))
+	})
 }
 
-// frameWriter is the resultSink of a query that another node coordinates.
+// frameSink is the resultSink of a query that another node coordinates.
+type frameSink pieceSink[byte]
+
+// frameWriter sends the frames of one answer.
 type frameWriter struct {
 	response  *transport.Reply
 	mutex     sync.Mutex
@@ -95,22 +115,25 @@ type frameWriter struct {
 	isClosed  bool
 }
 
-func (w *frameWriter) writeHeader(answer header) error {
+func (send frameSink) writeHeader(answer header) error {
 	payload := wire.AppendUvarints(appendShards(nil, answer.refusedShards), uint64(answer.seriesCount))
-	if err := w.writeFrame(frameHeader, directory.AppendConditions(appendStrings(payload, answer.reason), answer.refuted)); err != nil {
-		return err
-	}
-	if len(answer.refusedShards) > 0 {
-		w.sendKeepalive() // Flushes, so that the retry starts at once.
-	}
-	return nil
+	return send(directory.AppendConditions(appendStrings(payload, answer.reason), answer.refuted), frameHeader)
 }
 
-func (w *frameWriter) writePage(page []byte, unfinished bool) error {
+func (send frameSink) writePage(page []byte, unfinished bool) error {
 	if unfinished {
-		return w.writeFrame(frameUnfinishedPage, page)
+		return send(page, frameUnfinishedPage)
 	}
-	return w.writeFrame(framePage, page)
+	return send(page, framePage)
+}
+
+// sendFrame flushes a header that refuses shards, so that their retry starts at once.
+func (w *frameWriter) sendFrame(payload []byte, frameType byte) error {
+	err := w.writeFrame(frameType, payload)
+	if frameType == frameHeader && payload[0] != 0 {
+		w.sendKeepalive()
+	}
+	return err
 }
 
 func (w *frameWriter) writeFrame(frameType byte, payload []byte) error {
@@ -150,7 +173,11 @@ func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, a
 	defer cancel(nil)
 	source := &idleReader{timeout: headerIdleTimeout, timer: timeout.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
 	defer source.timer.Stop()
-	body, err := s.config.Transport.Exchange(ctx, node, peerPath, appendRequest(make([]byte, 0, 256), p, assigned))
+	path := peerPath
+	if assigned.isRelayed {
+		path = relayPath
+	}
+	body, err := s.config.Transport.Exchange(ctx, node, path, appendRequest(make([]byte, 0, 256), p, assigned))
 	if err == nil {
 		defer body.Close()
 		source.reader = body

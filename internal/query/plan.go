@@ -84,6 +84,7 @@ func (p *plan) prepare() (err error) {
 type assignment struct {
 	shards       []topology.ShardID
 	linearizable bool
+	isRelayed    bool // The node coordinates the shards in turn; see tree.go.
 	// conditions may concern other shards too.
 	conditions []directory.Condition
 	// confirmed holds the shards' snapshots if the coordinator has taken them on its own node. The execution releases them.

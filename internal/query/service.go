@@ -21,12 +21,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
+
+const cachePartitionCount = 16
 
 // Engine is the part of replica.Engine that queries use.
 type Engine interface {
@@ -61,21 +64,24 @@ type Service struct {
 	retryTimeout                time.Duration
 	memory                      memoryBudget
 	pinned                      pinnedMemtables
-	results                     resultCache
-	selections                  selectionCache
+	results                     *resultCache
+	selections                  *selectionCache
+	sharedAnswers               sharingTable[bool]
+	sharedFrames                sharingTable[byte]
 	queryCount, largeQueryCount atomic.Int64
 	metrics                     struct {
-		durations *prometheus.HistogramVec
-		failures  *prometheus.CounterVec
-		retries   prometheus.Counter
+		durations     *prometheus.HistogramVec
+		failures      *prometheus.CounterVec
+		retries       prometheus.Counter
+		sharedAnswers prometheus.Counter
 	}
 }
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{config.Memory, config.Memory.LimitBytes(memory.Queries)}}
-	s.results.capacityBytes = s.memory.limitBytes / resultCacheDivisor
-	s.selections.capacityBytes = s.memory.limitBytes / selectionCacheDivisor
+	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
+	s.selections = cache.New[string, *matchedSeries](config.Memory, cachePartitionCount)
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",
@@ -87,11 +93,15 @@ func NewService(config Config) *Service {
 	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
 	})
+	s.metrics.sharedAnswers = factory.NewCounter(prometheus.CounterOpts{
+		Name: "sensorlog_query_shared_answers_total", Help: "Queries of clients and nodes that were answered by one execution with equal ones.",
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
 		func() float64 { return float64(s.queryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups, label sets and the flushed memtables that queries still read."},
 		func() float64 { return float64(s.memory.readUsedBytes()) })
-	config.Transport.HandleExchange(peerPath, s.servePeer)
+	config.Transport.HandleExchange(peerPath, s.newPeerHandler(peerPath, s.executeShards))
+	config.Transport.HandleExchange(relayPath, s.newPeerHandler(relayPath, s.relayBranch))
 	return s
 }
 

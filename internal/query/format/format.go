@@ -75,7 +75,7 @@ func NewLatestVisitor(writer Writer) query.LatestVisitor {
 }
 
 // A Sink receives the bytes of a result, in pieces of at least 256 KiB but for the last.
-type Sink func(data []byte, isLast bool) error
+type Sink = func(data []byte, isLast bool) error
 
 // Format is one output format.
 type Format struct {

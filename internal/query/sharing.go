@@ -1,0 +1,212 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/memory"
+)
+
+// Equal queries that arrive while one of them computes form a batch, which then runs once. That execution
+// starts after every member has arrived, so its answer is linearizable for each. No query joins a running execution.
+
+const (
+	// maxSharingDelay bounds how long a batch waits for the executions before it.
+	maxSharingDelay = 100 * time.Millisecond
+	// streamingBytes is the output from which an execution may be waiting for its client, and so holds up no batch.
+	streamingBytes = 64 << 10
+	// maxSharedBytes bounds a recorded answer. The members of a batch with a longer one run separately.
+	maxSharedBytes = 32 << 20
+)
+
+// A pieceSink receives the consecutive pieces of an answer. data is valid only during the call.
+type pieceSink[Tag any] = func(data []byte, tag Tag) error
+
+// sharingTable holds the running executions by the encoding of their query.
+type sharingTable[Tag any] struct {
+	mutex   sync.Mutex
+	queries map[string]*sharedQuery[Tag]
+}
+
+type sharedQuery[Tag any] struct {
+	computingCount int
+	next           *queryBatch[Tag] // Nil unless a query waits.
+}
+
+// queryBatch is one execution for several queries. Its first member runs it.
+type queryBatch[Tag any] struct {
+	mayStart    chan struct{} // Has capacity 1.
+	memberCount atomic.Int64  // Of those that may still read pieces.
+
+	finished chan struct{} // Closed once the fields below are final.
+	// isRecorded means that pieces and err are the outcome for all members.
+	isRecorded bool
+	pieces     []answerPiece[Tag]
+	err        error
+	memory     memory.Reservation
+}
+
+type answerPiece[Tag any] struct {
+	data []byte
+	tag  Tag
+}
+
+// ShareAnswer passes to sink what produce writes, either in this call or in a later one with an equal key.
+// So key must determine the answer, and produce must read the clock itself.
+func (s *Service) ShareAnswer(ctx context.Context, key string, sink func(data []byte, isLast bool) error,
+	produce func(sink func(data []byte, isLast bool) error) error,
+) error {
+	return s.sharedAnswers.run(ctx, s, key, sink, produce)
+}
+
+func (t *sharingTable[Tag]) run(ctx context.Context, service *Service, key string, sink pieceSink[Tag], produce func(pieceSink[Tag]) error) error {
+	shared, batch, isFirst := t.joinQuery(key)
+	if batch == nil {
+		return t.runAlone(key, shared, sink, produce)
+	}
+	defer batch.leave()
+	if isFirst {
+		t.waitForStart(ctx, shared, batch)
+		if batch.memberCount.Load() == 1 {
+			return t.runAlone(key, shared, sink, produce)
+		}
+		batch.memory = service.config.Memory.NewReservation(memory.Queries)
+		if err := t.recordAnswer(ctx, service, key, shared, batch, sink, produce); !batch.isRecorded {
+			return err
+		}
+	}
+	select {
+	case <-batch.finished:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if !batch.isRecorded {
+		return produce(sink)
+	}
+	if batch.err != nil {
+		return batch.err
+	}
+	service.metrics.sharedAnswers.Inc()
+	output := service.NewOutputPacer()
+	for _, piece := range batch.pieces {
+		if err := output.pacer.runPaced(ctx, func() error { return sink(piece.data, piece.tag) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinQuery returns no batch if the caller computes at once.
+func (t *sharingTable[Tag]) joinQuery(key string) (shared *sharedQuery[Tag], batch *queryBatch[Tag], isFirst bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	shared = t.queries[key]
+	if shared == nil {
+		if t.queries == nil {
+			t.queries = map[string]*sharedQuery[Tag]{}
+		}
+		shared = &sharedQuery[Tag]{computingCount: 1}
+		t.queries[key] = shared
+		return shared, nil, true
+	}
+	isFirst = shared.next == nil
+	if isFirst {
+		shared.next = &queryBatch[Tag]{mayStart: make(chan struct{}, 1), finished: make(chan struct{})}
+	}
+	shared.next.memberCount.Add(1)
+	return shared, shared.next, isFirst
+}
+
+// waitForStart closes batch to new members, and counts it as computing.
+func (t *sharingTable[Tag]) waitForStart(ctx context.Context, shared *sharedQuery[Tag], batch *queryBatch[Tag]) {
+	timer := time.NewTimer(maxSharingDelay)
+	defer timer.Stop()
+	select {
+	case <-batch.mayStart:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	shared.next = nil
+	shared.computingCount++
+}
+
+func (t *sharingTable[Tag]) endComputing(key string, shared *sharedQuery[Tag]) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	shared.computingCount--
+	switch {
+	case shared.computingCount > 0:
+	case shared.next == nil:
+		delete(t.queries, key)
+	default:
+		shared.next.mayStart <- struct{}{} // No other execution starts before the batch does.
+	}
+}
+
+// runAlone streams the answer.
+func (t *sharingTable[Tag]) runAlone(key string, shared *sharedQuery[Tag], sink pieceSink[Tag], produce func(pieceSink[Tag]) error) error {
+	var sentBytes int
+	defer func() {
+		if sentBytes < streamingBytes {
+			t.endComputing(key, shared)
+		}
+	}()
+	return produce(func(data []byte, tag Tag) error {
+		if sentBytes < streamingBytes && sentBytes+len(data) >= streamingBytes {
+			t.endComputing(key, shared)
+		}
+		sentBytes += len(data)
+		return sink(data, tag)
+	})
+}
+
+// recordAnswer runs the batch. If the answer does not fit, it dismisses the other members and streams to sink.
+func (t *sharingTable[Tag]) recordAnswer(ctx context.Context, service *Service, key string, shared *sharedQuery[Tag], batch *queryBatch[Tag],
+	sink pieceSink[Tag], produce func(pieceSink[Tag]) error,
+) error {
+	isRecording := true
+	endRecording := func() {
+		if isRecording {
+			isRecording = false
+			close(batch.finished)
+			t.endComputing(key, shared)
+		}
+	}
+	defer endRecording()
+	err := produce(func(data []byte, tag Tag) error {
+		// Slow clients keep recorded answers, which must leave memory for other queries.
+		if isRecording && batch.memory.SizeBytes()+int64(len(data)) <= maxSharedBytes &&
+			service.memory.readUsedBytes()+int64(len(data)) <= service.memory.limitBytes/4 {
+			batch.memory.Resize(batch.memory.SizeBytes() + int64(len(data)))
+			batch.pieces = append(batch.pieces, answerPiece[Tag]{bytes.Clone(data), tag})
+			return nil
+		}
+		endRecording()
+		for _, piece := range batch.pieces {
+			if err := sink(piece.data, piece.tag); err != nil {
+				return err
+			}
+		}
+		batch.pieces = nil
+		batch.memory.Release()
+		return sink(data, tag)
+	})
+	if isRecording && ctx.Err() == nil {
+		batch.isRecorded = true
+		batch.err = err
+	} else if isRecording {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (b *queryBatch[Tag]) leave() {
+	if b.memberCount.Add(-1) == 0 && b.memory.SizeBytes() > 0 {
+		b.memory.Release()
+	}
+}
