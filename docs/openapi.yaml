@@ -459,6 +459,15 @@ paths:
         "200": {description: The recovering shards and whether the change was applied, content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/vouch:
+    parameters:
+      - {$ref: "#/components/parameters/confirm"}
+    post:
+      summary: Declare the disks of all reachable nodes current, as after a power loss
+      x-roles: [admin]
+      responses:
+        "200": {description: "Each node's waiting shards, the refusals, and whether the change was applied", content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/force-recovery:
     parameters:
       - {$ref: "#/components/parameters/confirm"}
@@ -727,13 +736,25 @@ components:
             additionalProperties: {type: array, items: {nullable: true}}
     Cluster:
       type: object
-      required: [cluster_id, nodes, shards, metadata]
+      required: [cluster_id, health, problems, nodes, shards, metadata]
       properties:
         cluster_id: {type: string}
         map_version: {type: integer}
         shard_key: {type: string}
         locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
         healing_suspended: {type: boolean}
+        health: {type: string, enum: [healthy, degraded, unavailable], description: "Unavailable with a critical problem, degraded with a warning"}
+        problems:
+          type: array
+          items:
+            type: object
+            required: [severity, condition, subjects, remedy]
+            properties:
+              severity: {type: string, enum: [notice, warning, critical]}
+              condition: {type: string}
+              subjects: {type: array, items: {type: string}, description: Node names or shard numbers}
+              remedy: {type: string}
+        stale_nodes: {type: array, items: {type: string}, description: Nodes that have stopped after a split of the cluster}
         metadata: {$ref: "#/components/schemas/Shard"}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         nodes:
@@ -747,7 +768,7 @@ components:
               peer_address: {type: string}
               zone: {type: string}
               host: {type: string}
-              state: {type: string, enum: [up, down, dead, draining, drained, leaving]}
+              state: {type: string, enum: [up, down, dead, draining, drained, leaving, stale]}
               reachable: {type: boolean}
               replica_count: {type: integer}
               leader_count: {type: integer}
@@ -761,8 +782,9 @@ components:
         leader: {type: string, description: Empty without a leader}
         term: {type: integer}
         commit_index: {type: integer}
-        series_count: {type: integer}
-        disk_bytes: {type: integer}
+        series_count: {type: integer, nullable: true, description: Null without a leader}
+        disk_bytes: {type: integer, nullable: true, description: Null without a leader}
+        move_wait: {type: object, description: Why a repair or move cannot proceed, properties: {reason: {type: string}, remedy: {type: string}}}
         moving_from: {type: string}
         moving_to: {type: string}
         replicas:
@@ -772,8 +794,9 @@ components:
             required: [node, state, match_index]
             properties:
               node: {type: string}
-              state: {type: string, enum: [leader, follower, catching-up, learner, recovering, damaged, down, missing]}
-              match_index: {type: integer}
+              state: {type: string, enum: [leader, follower, catching-up, learner, recovering, damaged, diverged, down, missing]}
+              match_index: {type: integer, nullable: true, description: Null without a leader and until the replica has answered it}
+              lag: {type: integer, nullable: true, description: The committed entries after match_index}
               applied_index: {type: integer}
               awaited_nodes: {type: array, items: {type: string}}
     Token:

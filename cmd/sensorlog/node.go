@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ type nodeCommand struct {
 	Drain         nodeDrainCommand         `cmd:"" help:"Move all replicas off a node. It stays a member and keeps serving clients."`
 	Remove        nodeRemoveCommand        `cmd:"" help:"Drain a node, running or not, and delete it from the cluster. Its process then exits."`
 	Activate      nodeActivateCommand      `cmd:"" help:"Cancel a drain, so that the node receives replicas again."`
-	Vouch         nodeVouchCommand         `cmd:"" help:"Declare a rebooted node's disk current, so that it need not wait for a peer that is down."`
+	Vouch         nodeVouchCommand         `cmd:"" help:"Declare the disks of rebooted nodes current, so that they need not wait for nodes that are down."`
 	ForceRecovery nodeForceRecoveryCommand `cmd:"" help:"Restart the shards that have lost their majority. Acknowledged writes may be lost."`
 }
 
@@ -110,30 +111,6 @@ func (c *nodeActivateCommand) Run(ctx context.Context) error {
 
 var errNotConfirmed = errors.New("nothing was changed; repeat the command with --confirm to proceed")
 
-type nodeVouchCommand struct {
-	nodeFlags
-	Confirm bool `help:"Proceed. Without it, the command only lists the recovering replicas."`
-}
-
-func (c *nodeVouchCommand) Run(ctx context.Context) error {
-	var result metadata.VouchResult
-	if err := c.post(ctx, fmt.Sprintf("vouch?confirm=%t", c.Confirm), &result); err != nil {
-		return err
-	}
-	switch {
-	case len(result.Shards) == 0:
-		fmt.Printf("No replica on %s is recovering.\n", c.Node)
-	case result.Applied:
-		fmt.Printf("Vouched for %d replicas on %s: shards %s.\n", len(result.Shards), c.Node, formatList(result.Shards))
-	default:
-		fmt.Printf("%d replicas on %s are recovering: shards %s.\n", len(result.Shards), c.Node, formatList(result.Shards))
-		fmt.Println("Vouch only if this disk is the one that the node last ran on. If it was replaced, restored from a")
-		fmt.Println("snapshot or damaged, vouching can lose acknowledged writes.")
-		return errNotConfirmed
-	}
-	return nil
-}
-
 type nodeForceRecoveryCommand struct {
 	clientFlags
 	Confirm bool `help:"Proceed. Without it, the command only states what may be lost."`
@@ -154,7 +131,8 @@ func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
 			unrecoverable = append(unrecoverable, shard.Shard)
 			fmt.Printf("shard %s: no replica is reachable (%s)\n", shard.Shard, formatList(shard.LostNodes))
 		} else {
-			fmt.Printf("shard %s: keeps the log of %s through index %d; gives up %s\n", shard.Shard, shard.Node, shard.LastIndex, formatList(shard.LostNodes))
+			fmt.Printf("shard %s: keeps the log of %s through index %d; gives up %s\n",
+				shard.Shard, shard.Node, shard.LastIndex, cmp.Or(formatList(shard.LostNodes), "what that log lacks"))
 		}
 	}
 	fmt.Println("\nEvery write that only the given-up replicas hold is lost, even if it was acknowledged. Writes whose")

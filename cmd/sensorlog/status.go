@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,21 +21,52 @@ import (
 type statusCommand struct {
 	clientFlags
 	// These flags have their own variables, since SENSORLOG_SHARDS and SENSORLOG_JSON belong to other commands.
-	Shards bool `env:"SENSORLOG_STATUS_SHARDS" help:"List every shard."`
-	JSON   bool `env:"SENSORLOG_STATUS_JSON" help:"Print the body of /api/v1/cluster."`
+	Shards        bool          `env:"SENSORLOG_STATUS_SHARDS" help:"List every shard."`
+	JSON          bool          `env:"SENSORLOG_STATUS_JSON" help:"Print the body of /api/v1/cluster."`
+	Check         bool          `env:"SENSORLOG_STATUS_CHECK" help:"Exit with status 1 unless the cluster is healthy."`
+	Wait          time.Duration `env:"SENSORLOG_STATUS_WAIT" placeholder:"DURATION" help:"Like --check, but first wait up to this long for a healthy cluster."`
+	AllowDegraded bool          `env:"SENSORLOG_STATUS_ALLOW_DEGRADED" help:"Like --check, but require only that every shard has a leader."`
 }
 
+// statusPollInterval is the time between the requests of --wait.
+const statusPollInterval = 250 * time.Millisecond
+
 func (c *statusCommand) Run(ctx context.Context) error {
-	status, err := c.fetchStatus(ctx)
-	if err != nil {
-		return err
+	deadline := time.Now().Add(c.Wait)
+	for {
+		status, err := c.fetchStatus(ctx)
+		if err == nil {
+			if status.Health == "" { // The node runs the previous release.
+				status.Diagnose()
+			}
+			err = c.checkHealth(status.Health)
+			if err == nil || !time.Now().Before(deadline) {
+				return errors.Join(c.printStatus(status), err)
+			}
+		} else if !time.Now().Before(deadline) {
+			return err
+		}
+		if err := sleep(ctx, statusPollInterval); err != nil {
+			return err
+		}
 	}
+}
+
+func (c *statusCommand) checkHealth(health metadata.Health) error {
+	isChecked := c.Check || c.Wait > 0 || c.AllowDegraded
+	if !isChecked || health == metadata.Healthy || health == metadata.Degraded && c.AllowDegraded {
+		return nil
+	}
+	return fmt.Errorf("the cluster is %s", health)
+}
+
+func (c *statusCommand) printStatus(status metadata.Status) error {
 	if c.JSON {
 		encoder := json.NewEncoder(os.Stdout)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(status)
 	}
-	fmt.Printf("Cluster %s: %s\n%s\n\n", status.ClusterID, status.Summarize(), describeFormat(status))
+	fmt.Printf("Cluster %s: %s; %s\n%s\n\n", status.ClusterID, status.Summarize(), status.Health, describeFormat(status))
 	if err := printNodes(os.Stdout, status); err != nil {
 		return err
 	}
@@ -42,7 +75,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, problem := range status.FindProblems() {
+	for _, problem := range status.Problems {
 		fmt.Printf("\n%s: %s\n  %s\n", problem.Condition, formatList(problem.Subjects), problem.Remedy)
 	}
 	return nil
@@ -86,10 +119,22 @@ func printShards(output io.Writer, status metadata.Status) error {
 	for _, shard := range status.ListGroups() {
 		var replicas []string
 		for _, replica := range shard.Replicas {
-			replicas = append(replicas, fmt.Sprintf("%s (%s, %d)", replica.Node, replica.State, replica.MatchIndex))
+			replicas = append(replicas, fmt.Sprintf("%s (%s, %s)", replica.Node, replica.State, formatOptional(replica.MatchIndex)))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%s\n", metadata.FormatShard(shard.ID), cmp.Or(shard.Leader, "-"), shard.Term,
-			shard.CommitIndex, shard.SeriesCount, humanize.IBytes(uint64(shard.DiskBytes)), strings.Join(replicas, "  "))
+		diskSize := "?"
+		if shard.DiskBytes != nil {
+			diskSize = humanize.IBytes(uint64(*shard.DiskBytes))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", metadata.FormatShard(shard.ID), cmp.Or(shard.Leader, "-"), shard.Term,
+			shard.CommitIndex, formatOptional(shard.SeriesCount), diskSize, strings.Join(replicas, "  "))
 	}
 	return table.Flush()
+}
+
+// formatOptional prints a question mark for an unknown value.
+func formatOptional[Value any](value *Value) string {
+	if value == nil {
+		return "?"
+	}
+	return fmt.Sprint(*value)
 }

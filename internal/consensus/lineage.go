@@ -92,10 +92,10 @@ func (r *Replica) handleDistrust(m *Message) {
 	if m.Nonce != r.hard.Lineage {
 		return
 	}
-	loss := LossSuperseded
-	// A former member may remember a lineage that an interrupted rebuild drew, and that the completed one never had to exceed.
-	if r.confirmation == nil && !r.Membership().Contains(m.From) {
-		loss = LossUnproven
+	// A late poll or a former member may bring up a lineage that an interrupted rebuild drew. That is no evidence against a disk.
+	loss := LossUnproven
+	if r.confirmation != nil || r.awaitsOnlyTokenHolder() || r.recovery != nil && r.Membership().Contains(m.From) {
+		loss = LossSuperseded
 	}
 	r.hard.Lineage = max(r.hard.Lineage, m.Epoch)
 	r.startRecovery(loss)

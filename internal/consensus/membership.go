@@ -184,6 +184,9 @@ func (r *Replica) ForceRecovery() {
 	r.becomeFollower(uint64(EpochOf(r.hard.Term)+1)<<epochShift, 0)
 	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
 	r.hasDiverged = false
+	if r.shutdown != nil {
+		r.shutdown = &shutdown{isDone: true}
+	}
 	r.endRecovery()
 	r.campaign(false)
 }

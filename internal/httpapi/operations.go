@@ -45,6 +45,10 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent) {
 		result, err := agent.Vouch(request.Context(), request.PathValue("name"), request.FormValue("confirm") == "true")
 		writeResult(response, result, err)
 	})
+	routes.addNative("POST /api/v1/vouch", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
+		result, err := agent.VouchAll(request.Context(), request.FormValue("confirm") == "true")
+		writeResult(response, result, err)
+	})
 	routes.addNative("POST /api/v1/force-recovery", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		result, err := agent.ForceRecovery(request.Context(), request.FormValue("confirm") == "true")
 		writeResult(response, result, err)

@@ -72,6 +72,8 @@ type Agent struct {
 	// waitReason says what Bootstrap waits for.
 	waitReason atomic.Pointer[string]
 	removed    chan struct{}
+	// stale is closed once the node is known to be on the stale side of a split.
+	stale chan struct{}
 
 	// mutex serializes changes of the identity, the map and the peer addresses.
 	mutex sync.Mutex
@@ -81,6 +83,9 @@ type Agent struct {
 	announced   map[topology.NodeID]string
 	subscribers []func(*Map)
 	isRemoved   bool
+	// staleNodes is keyed by peer address. presentAncestry is set once stale is closed.
+	staleNodes      map[string]staleNode
+	presentAncestry ancestry
 
 	// replicaMutex makes checking the map atomic with creating or dropping a replica.
 	replicaMutex sync.Mutex
@@ -99,7 +104,13 @@ type Agent struct {
 // NewAgent loads the data directory's identity, if it has one, and serves peers' calls.
 func NewAgent(config Config) (*Agent, error) {
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
-	a := &Agent{config: config, nonce: rand.Text(), removed: make(chan struct{}), announced: map[topology.NodeID]string{}}
+	a := &Agent{
+		config: config, nonce: rand.Text(), removed: make(chan struct{}), stale: make(chan struct{}),
+		announced: map[topology.NodeID]string{}, staleNodes: map[string]staleNode{},
+	}
+	if err := checkStaleFile(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
 	stored, err := loadIdentity(config.FS, config.Directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -123,6 +134,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
 	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
+	config.Transport.SetPeerCheck(config.Self.PeerAddress, a.checkPeer)
 	for _, register := range a.registrations {
 		register()
 	}
@@ -175,6 +187,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	goroutines.Go(func() { failure <- a.runGossip(ctx) })
 	goroutines.Go(func() { a.registerLocation(ctx) })
 	goroutines.Go(func() { a.runControllers(ctx) })
+	goroutines.Go(func() { a.stopWhenStale(ctx) })
 	select {
 	case err := <-failure:
 		return err
@@ -229,7 +242,7 @@ func (a *Agent) install(next *Map) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	current := a.Map()
-	if a.isRemoved || next.ClusterID != current.ClusterID || next.Version <= current.Version {
+	if a.isRemoved || next.ClusterID != current.ClusterID || !a.compareAncestryLocked(next.describeAncestry()) || next.Version <= current.Version {
 		return
 	}
 	if next.Node(a.NodeID()) == nil {

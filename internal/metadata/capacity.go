@@ -8,6 +8,8 @@ const (
 	balanceMargin = 0.75
 	// reservedDiskBytes is the free space that is never available to segments.
 	reservedDiskBytes = 256 << 20
+	// maxMergeRoomBytes bounds the space for a new replica's merges. A merge that finds none is retried, and loses nothing.
+	maxMergeRoomBytes = 1 << 30
 	// A node receives replicas for the sake of load up to lowDiskUtilization. Above highDiskUtilization it
 	// moves replicas to nodes that stay below the former, or diskUtilizationMargin below itself.
 	lowDiskUtilization    = 0.7
@@ -37,8 +39,16 @@ func (d diskUse) computeUtilization(addedBytes int64) float64 {
 	return float64(d.segmentBytes+addedBytes+reservedDiskBytes) / float64(max(d.capacityBytes, 1))
 }
 
-// canHold reports whether a replica fits, with as much again for its merges.
-func (d diskUse) canHold(replicaBytes int64) bool { return d.computeUtilization(2*replicaBytes) <= 1 }
+func (d diskUse) computeFreeBytes() int64 { return d.capacityBytes - d.segmentBytes }
+
+// computeRequiredBytes returns the free space that a node needs to receive a replica.
+func computeRequiredBytes(replicaBytes int64) int64 {
+	return replicaBytes + min(replicaBytes/4, maxMergeRoomBytes) + reservedDiskBytes
+}
+
+func (d diskUse) canHold(replicaBytes int64) bool {
+	return d.computeFreeBytes() >= computeRequiredBytes(replicaBytes)
+}
 
 // nodeLoad is a node's capacity, and its share of the replicas and preferred leaders once all moves have finished.
 type nodeLoad struct {

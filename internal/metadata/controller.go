@@ -77,7 +77,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
 		}
 		if err := c.run(termCtx); err != nil && termCtx.Err() == nil {
-			c.logger.Warn("cannot read the cluster map from the metadata group", "error", err)
+			c.logger.Warn("cannot start the controller", "error", err)
 		}
 		cancel()
 		watcher.Wait()
@@ -108,6 +108,13 @@ func (c *controller) run(ctx context.Context) error {
 	if consensus.EpochOf(c.term) > 0 {
 		// A forced recovery may have lost versions that other nodes have cached.
 		c.synchronizeMaps(ctx, a.runSurvey(ctx, a.Map(), a.Map().listNodeIDs()))
+	}
+	err = c.update(func(next *Map) error {
+		next.beginTimeline(consensus.EpochOf(c.term), time.Now())
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	a.controller.Store(c)
 	defer c.workers.Wait()

@@ -218,6 +218,9 @@ func (a *Agent) joinThrough(ctx context.Context, address string) (helloReply, er
 	if reply.ClusterID == "" {
 		return reply, fmt.Errorf("seed %s is not a member of a cluster yet", address)
 	}
+	if reply.IsStale {
+		return reply, fmt.Errorf("seed %s is on the stale side of a split; list a node of the present cluster in --seeds", address)
+	}
 	clusterMap, err := decodeMap(reply.Map)
 	if err == nil {
 		err = a.checkSettings(clusterMap)

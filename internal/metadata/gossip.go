@@ -30,6 +30,9 @@ type helloRequest struct {
 	MapVersion  uint64          `json:"map_version,omitempty"`
 	NodeID      topology.NodeID `json:"node_id,omitempty"`
 	PeerAddress string          `json:"peer_address,omitempty"`
+	Name        string          `json:"name,omitempty"`
+	Ancestry    ancestry        `json:"ancestry,omitzero"`
+	IsStale     bool            `json:"is_stale,omitempty"`
 }
 
 type helloReply struct {
@@ -44,8 +47,10 @@ type helloReply struct {
 	LocalityKey *string `json:"locality_key,omitempty"`
 	Backup      string  `json:"backup,omitempty"`
 	// A member reports its cluster.
-	ClusterID string `json:"cluster_id,omitempty"`
-	Map       []byte `json:"map,omitempty"`
+	ClusterID string   `json:"cluster_id,omitempty"`
+	Map       []byte   `json:"map,omitempty"`
+	Ancestry  ancestry `json:"ancestry,omitzero"`
+	IsStale   bool     `json:"is_stale,omitempty"`
 }
 
 func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply, error) {
@@ -63,11 +68,14 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		return reply, nil
 	}
 	reply.ClusterID, reply.Node.ID = current.ClusterID, a.NodeID()
-	isSameCluster := request.ClusterID == current.ClusterID
-	if isSameCluster {
-		a.learnAddressLocked(request.NodeID, request.PeerAddress)
+	isSameSide := request.ClusterID == "" && a.CheckStale() == nil
+	if request.ClusterID == current.ClusterID {
+		caller := Node{ID: request.NodeID, Name: request.Name, PeerAddress: request.PeerAddress}
+		isSameSide = a.meetPeerLocked(caller, request.Ancestry, request.IsStale)
 	}
-	if request.ExpectsMap && (isSameCluster || request.ClusterID == "") && request.MapVersion < current.Version {
+	reply.Ancestry = a.describeAncestryLocked()
+	reply.IsStale = a.CheckStale() != nil
+	if request.ExpectsMap && isSameSide && request.MapVersion < current.Version {
 		reply.Map = current.encoded
 	}
 	return reply, nil
@@ -104,24 +112,31 @@ func (a *Agent) findAddresses(ids ...topology.NodeID) []string {
 
 // exchangeHello trades addresses with the process at address, and installs its
 // map if that is newer. It returns that process's cluster ID, or "" if it is not a
-// member, is this process, or does not answer.
+// member, is this process, does not answer, or is on the other side of a split.
 func (a *Agent) exchangeHello(ctx context.Context, address string) string {
+	a.mutex.Lock()
 	current := a.Map()
-	reply, err := a.helloProcedure.callAddress(ctx, address, callTimeout, helloRequest{
+	request := helloRequest{
 		ExpectsMap: true, ClusterID: current.ClusterID, MapVersion: current.Version, NodeID: a.NodeID(), PeerAddress: a.config.Self.PeerAddress,
-	})
+		Name: a.config.Self.Name, Ancestry: a.describeAncestryLocked(), IsStale: a.CheckStale() != nil,
+	}
+	a.mutex.Unlock()
+	reply, err := a.helloProcedure.callAddress(ctx, address, callTimeout, request)
 	if err != nil || reply.Nonce == a.nonce {
 		return ""
 	}
-	if reply.ClusterID == current.ClusterID {
-		if reply.Map != nil {
-			if err := a.installEncoded(reply.Map); err != nil {
-				a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
-			}
+	if reply.ClusterID != current.ClusterID {
+		return reply.ClusterID
+	}
+	if reply.Map != nil {
+		if err := a.installEncoded(reply.Map); err != nil {
+			a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
 		}
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.learnAddressLocked(reply.Node.ID, reply.Node.PeerAddress)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.meetPeerLocked(reply.Node, reply.Ancestry, reply.IsStale) {
+		return ""
 	}
 	return reply.ClusterID
 }
@@ -144,7 +159,7 @@ func (a *Agent) checkStoredIdentity(ctx context.Context) error {
 	case <-a.removed:
 		return fmt.Errorf("data directory %s: %w", a.config.Directory, ErrRemoved)
 	default:
-		return nil
+		return a.CheckStale()
 	}
 }
 
@@ -190,6 +205,9 @@ func (a *Agent) runGossip(ctx context.Context) error {
 			if isConfirmed, err = a.compareWithSeeds(ctx); err != nil {
 				return err
 			}
+		}
+		if a.controller.Load() != nil {
+			a.greetFormerSeed(ctx)
 		}
 		nodes := a.Map().Nodes
 		a.exchangeHellos(ctx, a.findAddresses(nodes[rand.N(len(nodes))].ID))

@@ -175,14 +175,7 @@ func (p *planner) chooseTarget(group *Group, replaced topology.ReplicaID, isElig
 // planRepair restores the group's size and moves it off dead and draining nodes.
 // It reports whether such a move is due and possible.
 func (p *planner) planRepair(group *Group) bool {
-	var evicted topology.ReplicaID
-	for _, id := range group.Replicas {
-		node, isDown := p.nodesByID[id.Node()], p.survey.reports[id.Node()] == nil
-		isDead := isDown && node.Dead && !isMassFailure(p.downCount, p.activeCount)
-		if (isDead || node.State != NodeActive) && (evicted == 0 || isDown) {
-			evicted = id
-		}
-	}
+	evicted := p.findEvictedReplica(group)
 	switch size := p.expectedSize(group.Shard); {
 	case len(group.Replicas) > size:
 		p.startMove(group, 0, cmp.Or(p.findLostReplica(group), evicted, p.chooseSurplus(group)))
@@ -200,6 +193,19 @@ func (p *planner) planRepair(group *Group) bool {
 		p.startMove(group, target.ID, evicted)
 	}
 	return target != nil
+}
+
+// findEvictedReplica returns a voter that must leave its dead or draining node, or zero.
+func (p *planner) findEvictedReplica(group *Group) topology.ReplicaID {
+	var evicted topology.ReplicaID
+	for _, id := range group.Replicas {
+		node, isDown := p.nodesByID[id.Node()], p.survey.reports[id.Node()] == nil
+		isDead := isDown && node.Dead && !isMassFailure(p.downCount, p.activeCount)
+		if (isDead || node.State != NodeActive) && (evicted == 0 || isDown) {
+			evicted = id
+		}
+	}
+	return evicted
 }
 
 // findLostReplica returns a voter whose node is not expected to return, or zero.

@@ -9,11 +9,32 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
+// Health sums up a cluster's problems.
+type Health string
+
+// The values of Health.
+const (
+	Healthy     Health = "healthy"
+	Degraded    Health = "degraded"    // Every shard has a leader, and there is a problem of SeverityWarning.
+	Unavailable Health = "unavailable" // There is a problem of SeverityCritical.
+)
+
+// Severity ranks a Problem.
+type Severity string
+
+// The values of Severity.
+const (
+	SeverityNotice   Severity = "notice"   // The cluster tolerates a node's failure as usual.
+	SeverityWarning  Severity = "warning"  // Redundancy is reduced, or the metadata group is down.
+	SeverityCritical Severity = "critical" // Some writes and reads fail.
+)
+
 // Problem is a condition that affects some nodes or shards, and what to do about it.
 type Problem struct {
-	Condition string
-	Subjects  []string
-	Remedy    string
+	Severity  Severity `json:"severity"`
+	Condition string   `json:"condition"`
+	Subjects  []string `json:"subjects"`
+	Remedy    string   `json:"remedy"`
 }
 
 // ListGroups returns the data shards followed by the metadata group.
@@ -30,55 +51,199 @@ func (s Status) CountLeaders() int {
 
 // Summarize describes the cluster in one line.
 func (s Status) Summarize() string {
-	reachableCount, seriesCount := 0, int64(0)
+	reachableCount := 0
 	for _, node := range s.Nodes {
 		if node.IsReachable {
 			reachableCount++
 		}
 	}
-	for _, shard := range s.Shards {
-		seriesCount += shard.SeriesCount
+	series := "an unknown number of"
+	if s.CountLeaders() == len(s.Shards) {
+		var seriesCount int64
+		for _, shard := range s.Shards {
+			if shard.SeriesCount != nil {
+				seriesCount += *shard.SeriesCount
+			}
+		}
+		series = fmt.Sprint(seriesCount)
 	}
-	return fmt.Sprintf("%d/%d nodes up, %d/%d shards have a leader, %d series", reachableCount, len(s.Nodes), s.CountLeaders(), len(s.Shards), seriesCount)
+	return fmt.Sprintf("%d/%d nodes up, %d/%d shards have a leader, %s series", reachableCount, len(s.Nodes), s.CountLeaders(), len(s.Shards), series)
+}
+
+// Diagnose sets Problems and Health from the other fields.
+func (s *Status) Diagnose() {
+	s.Problems = s.FindProblems()
+	s.Health = Healthy
+	for _, problem := range s.Problems {
+		if problem.Severity == SeverityCritical {
+			s.Health = Unavailable
+		} else if problem.Severity == SeverityWarning && s.Health == Healthy {
+			s.Health = Degraded
+		}
+	}
 }
 
 // problemList merges the subjects of equal conditions.
 type problemList []Problem
 
-func (list *problemList) add(condition, subject, remedy string) {
+func (list *problemList) add(severity Severity, condition, subject, remedy string) {
 	index := slices.IndexFunc(*list, func(problem Problem) bool { return problem.Condition == condition })
 	if index < 0 {
-		index, *list = len(*list), append(*list, Problem{Condition: condition, Remedy: remedy})
+		index = len(*list)
+		*list = append(*list, Problem{Severity: severity, Condition: condition, Remedy: remedy})
 	}
 	if problem := &(*list)[index]; !slices.Contains(problem.Subjects, subject) {
 		problem.Subjects = append(problem.Subjects, subject)
 	}
 }
 
-// FindProblems returns everything that differs from a healthy cluster at rest.
+// FindProblems returns everything that differs from a healthy cluster at rest. Remedies that risk no data come first.
 func (s Status) FindProblems() []Problem {
-	var problems problemList
-	for _, node := range s.Nodes {
-		switch {
-		case node.State == NodeDrained:
-			problems.add("Drained nodes", node.Name, "Run `sensorlog node remove NAME`, or `sensorlog node activate NAME` to use one again.")
-		case node.State == NodeDraining || node.State == NodeLeaving:
-			problems.add("Nodes that are moving their replicas away", node.Name, "Wait. If the replica count does not fall, add a node or free disk space.")
-		case node.IsReachable:
-		case s.IsHealingSuspended:
-			problems.add("Unreachable nodes, too many for automatic healing", node.Name,
-				"Restore them or the network. Run `sensorlog node remove NAME` for each that is gone for good.")
-		case node.State == NodeDead:
-			problems.add("Dead nodes", node.Name, "Their replicas are rebuilt on spare nodes, if any. Restart them, or run `sensorlog node remove NAME`.")
-		default:
-			problems.add("Unreachable nodes", node.Name, "Restart them. After --heal-delay their replicas are rebuilt on spare nodes, if any.")
-		}
+	problems := problemList{}
+	for _, name := range s.StaleNodes {
+		problems.add(SeverityWarning, "Stale nodes, stopped after a split of the cluster", name,
+			"They ran on old disks apart from the present cluster, which lacks the writes that they accepted. "+
+				"Send clients to the other nodes, and start these on empty data directories.")
 	}
+	for _, node := range s.Nodes {
+		problems.addNodeProblems(node, s.IsHealingSuspended)
+	}
+	problems.addWaitingRecoveries(s)
+	zones := map[string]string{}
+	for _, node := range s.Nodes {
+		zones[node.Name] = node.Zone
+	}
+	hasSeveralZones := slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Zone != s.Nodes[0].Zone })
 	for _, shard := range s.ListGroups() {
-		problems.addShardProblems(shard, s.Metadata.Leader != "")
+		problems.addShardProblems(shard, len(s.Nodes))
+		if hasSeveralZones {
+			problems.addSharedZone(shard, zones)
+		}
 	}
 	problems.addSeriesLimit(s.Shards)
 	return problems
+}
+
+func (list *problemList) addNodeProblems(node NodeStatus, isHealingSuspended bool) {
+	switch {
+	case node.State == NodeStale:
+	case node.State == NodeDrained:
+		list.add(SeverityNotice, "Drained nodes", node.Name, "Run `sensorlog node remove NAME`, or `sensorlog node activate NAME` to use one again.")
+	case node.State == NodeDraining || node.State == NodeLeaving:
+		severity, condition := SeverityNotice, "Nodes that are moving their replicas away"
+		if !node.IsReachable {
+			severity, condition = SeverityWarning, "Unreachable nodes whose replicas are being rebuilt elsewhere"
+		}
+		list.add(severity, condition, node.Name, "Wait. If the replica count does not fall, add a node or free disk space.")
+	case node.IsReachable:
+	case isHealingSuspended:
+		list.add(SeverityWarning, "Unreachable nodes, too many for automatic healing", node.Name,
+			"Restore them or the network. Run `sensorlog node remove NAME` for each that is gone for good.")
+	case node.State == NodeDead:
+		list.add(SeverityWarning, "Dead nodes", node.Name, "Their replicas are rebuilt on spare nodes, if any. Restart them, or run `sensorlog node remove NAME`.")
+	default:
+		list.add(SeverityWarning, "Unreachable nodes", node.Name, "Restart them. After --heal-delay their replicas are rebuilt on spare nodes, if any.")
+	}
+}
+
+// addWaitingRecoveries lists the replicas that wait for a peer or for the metadata group. One command serves several nodes.
+func (list *problemList) addWaitingRecoveries(s Status) {
+	var vouchableNodes []string
+	for _, shard := range s.ListGroups() {
+		for _, replica := range shard.Replicas {
+			if replica.isWaiting(s, shard) && replica.VouchRefusal == "" && !slices.Contains(vouchableNodes, replica.Node) {
+				vouchableNodes = append(vouchableNodes, replica.Node)
+			}
+		}
+	}
+	var refused problemList
+	for _, shard := range s.ListGroups() {
+		for _, replica := range shard.Replicas {
+			if !replica.isWaiting(s, shard) {
+				continue
+			}
+			awaited := "the nodes of the metadata group"
+			if len(replica.AwaitedNodes) > 0 {
+				awaited = strings.Join(replica.AwaitedNodes, " and ")
+			} else if shard.ID == topology.MetadataShard {
+				awaited = "the unreachable nodes"
+			}
+			name, condition := FormatShard(shard.ID), fmt.Sprintf("Shards that are recovering on %s and wait for %s", replica.Node, awaited)
+			switch {
+			case replica.VouchRefusal != "":
+				refused.add(SeverityWarning, condition, name, fmt.Sprintf("Start %s. Vouching for %s is refused: %s.", awaited, replica.Node, replica.VouchRefusal))
+			case len(vouchableNodes) > 1:
+				list.add(SeverityWarning, "Shards that wait for unreachable nodes after a reboot of several nodes", name,
+					"Start the unreachable nodes. If that is impossible and no disk was replaced or restored, as after a power loss, run `sensorlog node vouch --all`.")
+			default:
+				list.add(SeverityWarning, condition, name,
+					fmt.Sprintf("Start %s. If that is impossible and the disk of %s was neither replaced nor restored, run `sensorlog node vouch %[2]s`.", awaited, replica.Node))
+			}
+		}
+	}
+	*list = append(*list, refused...)
+}
+
+// isWaiting reports whether the replica's recovery needs a peer, or a cluster map that it cannot read now.
+func (r ReplicaStatus) isWaiting(s Status, shard ShardStatus) bool {
+	return r.State == ReplicaRecovering && !r.IsMajorityLost && (len(r.AwaitedNodes) > 0 || s.Metadata.Leader == "" && shard.Leader == "")
+}
+
+func (list *problemList) addShardProblems(shard ShardStatus, nodeCount int) {
+	name := FormatShard(shard.ID)
+	if shard.Leader == "" {
+		severity, condition := SeverityCritical, "Shards without a leader"
+		if shard.ID == topology.MetadataShard {
+			severity, condition = SeverityWarning, "Groups without a leader, so that joins, moves, new turbines and settings wait"
+		}
+		list.add(severity, condition, name,
+			"An election takes a few seconds and a majority. Only if a majority is lost for good, see `sensorlog node force-recovery`.")
+	}
+	switch {
+	case shard.MoveWait != nil:
+		list.add(SeverityWarning, "Shards whose move waits because "+shard.MoveWait.Reason, name, shard.MoveWait.Remedy)
+	case shard.MovingFrom != "" || shard.MovingTo != "":
+		list.add(SeverityNotice, "Shards that are moving", name, "No action is needed.")
+	}
+	if len(shard.Replicas) < ReplicationFactor {
+		severity := SeverityWarning
+		if nodeCount == 1 {
+			severity = SeverityNotice
+		}
+		list.add(severity, fmt.Sprintf("Shards with fewer than %d replicas", ReplicationFactor), name, "Replicas are added as soon as there are nodes with free disk space.")
+	}
+	for _, replica := range shard.Replicas {
+		switch {
+		case replica.IsMajorityLost:
+			list.add(SeverityWarning, "Shards whose majority has empty, old or damaged disks", name,
+				"Acknowledged writes may be lost. Restore one of the current disks, or run `sensorlog node force-recovery`.")
+		case replica.State == ReplicaDiverged:
+			list.add(SeverityWarning, "Shards that have stopped on "+replica.Node+" because their log contradicts the leader's", name,
+				"More than one old disk has returned. Find out which nodes ran on old disks, and start those on empty data directories.")
+		case replica.State == ReplicaRecovering && len(replica.AwaitedNodes) == 0 && shard.Leader != "", replica.State == ReplicaCatchingUp:
+			list.add(SeverityWarning, "Shards that are catching up on "+replica.Node, name, "No action is needed.")
+		case replica.State == ReplicaDamaged:
+			list.add(SeverityWarning, "Shards with damaged files on "+replica.Node, name, "They are repaired from a peer. Check the disk.")
+		case replica.State == ReplicaMissing:
+			list.add(SeverityWarning, "Shards whose replica is missing on "+replica.Node, name, "It is recreated as soon as another replica of the shard is running.")
+		}
+	}
+}
+
+// addSharedZone reports a zone whose failure would take the majority of a shard at rest.
+func (list *problemList) addSharedZone(shard ShardStatus, zones map[string]string) {
+	if shard.MovingFrom != "" || shard.MovingTo != "" {
+		return
+	}
+	replicaCounts := map[string]int{}
+	for _, replica := range shard.Replicas {
+		zone := zones[replica.Node]
+		replicaCounts[zone]++
+		if replicaCounts[zone] > max(1, len(shard.Replicas)/2) {
+			list.add(SeverityNotice, fmt.Sprintf("Shards whose majority shares zone %q", zone), FormatShard(shard.ID),
+				"They stop if that zone fails. Add nodes with free disk space until there are three zones; replicas then move automatically.")
+		}
+	}
 }
 
 // addSeriesLimit names the widest tag of all shards, because one shard can fill the memory of its nodes for the others.
@@ -92,41 +257,8 @@ func (list *problemList) addSeriesLimit(shards []ShardStatus) {
 		if widest.WidestTag.Name == row.FieldLabel {
 			cause = "field keys"
 		}
-		list.add("Shards that refuse new series, or soon will", FormatShard(shard.ID), fmt.Sprintf(
+		list.add(SeverityWarning, "Shards that refuse new series, or soon will", FormatShard(shard.ID), fmt.Sprintf(
 			"Shard %d has %d %s. If they are a mistake, fix the sender and remove them with `sensorlog delete`. Otherwise raise --memory-limit or --series-limit, or add nodes.",
 			widest.ID, widest.WidestTag.ValueCount, cause))
-	}
-}
-
-func (list *problemList) addShardProblems(shard ShardStatus, hasMetadataLeader bool) {
-	name := FormatShard(shard.ID)
-	if shard.Leader == "" {
-		list.add("Shards without a leader", name,
-			"An election takes a few seconds and a majority. If a majority is lost for good, see `sensorlog node force-recovery`.")
-	}
-	if shard.MovingFrom != "" || shard.MovingTo != "" {
-		list.add("Shards that are moving", name, "No action is needed.")
-	} else if len(shard.Replicas) < ReplicationFactor {
-		list.add(fmt.Sprintf("Shards with fewer than %d replicas", ReplicationFactor), name, "Add nodes or free disk space; replicas are then added automatically.")
-	}
-	for _, replica := range shard.Replicas {
-		switch {
-		case replica.IsMajorityLost:
-			list.add("Shards whose majority has empty disks", name,
-				"Acknowledged writes may be lost. Restore one of those disks, or run `sensorlog node force-recovery`.")
-		case replica.State == ReplicaRecovering && len(replica.AwaitedNodes) > 0:
-			peers := strings.Join(replica.AwaitedNodes, " and ")
-			list.add(fmt.Sprintf("Shards that are recovering on %s and wait for %s", replica.Node, peers), name,
-				fmt.Sprintf("Start %s. If that is impossible and the disk of %s was neither replaced nor restored, run `sensorlog node vouch %[2]s`.", peers, replica.Node))
-		case replica.State == ReplicaRecovering && !hasMetadataLeader && shard.ID != topology.MetadataShard:
-			list.add(fmt.Sprintf("Shards that are recovering on %s and may wait for the metadata group", replica.Node), name,
-				fmt.Sprintf("Start the metadata group's nodes. If that is impossible and the disk of %s was neither replaced nor restored, run `sensorlog node vouch %[1]s`.", replica.Node))
-		case replica.State == ReplicaRecovering || replica.State == ReplicaCatchingUp:
-			list.add("Shards that are catching up on "+replica.Node, name, "No action is needed.")
-		case replica.State == ReplicaDamaged:
-			list.add("Shards with damaged files on "+replica.Node, name, "They are repaired from a peer. Check the disk.")
-		case replica.State == ReplicaMissing:
-			list.add("Shards whose replica is missing on "+replica.Node, name, "It is recreated as soon as another replica of the shard is running.")
-		}
 	}
 }

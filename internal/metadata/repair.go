@@ -10,48 +10,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// VouchResult is the body of POST /api/v1/nodes/{name}/vouch.
-type VouchResult struct {
-	// Shards lists the recovering replicas of the node.
-	Shards  []string `json:"shards"`
-	Applied bool     `json:"applied"`
-}
-
-// Vouch ends the recovery of a node's replicas, on the operator's word that its
-// disk holds everything that it ever synced. Unless isConfirmed, it only lists them.
-func (a *Agent) Vouch(ctx context.Context, name string, isConfirmed bool) (VouchResult, error) {
-	current := a.Map()
-	node := current.FindNode(name)
-	if node == nil {
-		return VouchResult{}, refusef("the cluster has no node %q", name)
-	}
-	report, err := a.reportProcedure.call(ctx, node.ID, operationTimeout, struct{}{})
-	if err != nil {
-		return VouchResult{}, fmt.Errorf("node %q: %w", name, err)
-	}
-	result := VouchResult{Shards: []string{}, Applied: isConfirmed}
-	var recovering []replicaReport
-	for _, replica := range report.Replicas {
-		if !replica.IsRecovering {
-			continue
-		}
-		if replica.LastIndex == 0 {
-			return VouchResult{}, refusef("the replica of shard %s on node %q is empty, so its disk is not current; "+
-				"start the other nodes, or use force-recovery", FormatShard(replica.Shard), name)
-		}
-		recovering = append(recovering, replica)
-		result.Shards = append(result.Shards, FormatShard(replica.Shard))
-	}
-	if !isConfirmed {
-		return result, nil
-	}
-	failures := make([]error, len(recovering))
-	forEachConcurrently(recovering, func(index int, replica replicaReport) {
-		_, failures[index] = a.callReplica(ctx, node.ID, current.Group(replica.Shard), operationVouch, replica.ID)
-	})
-	return result, errors.Join(failures...)
-}
-
 // ForcedRecovery describes the forced recovery of one shard.
 type ForcedRecovery struct {
 	Shard string `json:"shard"`
@@ -91,7 +49,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 }
 
 // planForcedRecovery selects the groups without a leader or a healthy majority
-// that have an absent or emptied member.
+// that have a member that is absent or has lost data.
 func planForcedRecovery(observed *survey) []ForcedRecovery {
 	m := observed.clusterMap
 	recoveries := []ForcedRecovery{}
@@ -107,12 +65,15 @@ func planForcedRecovery(observed *survey) []ForcedRecovery {
 				newest = report
 			}
 		}
+		isMajorityLost := false
 		for _, id := range group.members() {
-			if report := observed.findReplica(group.Shard, id); report == nil || report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0 {
+			report := observed.findReplica(group.Shard, id)
+			if report == nil || report != newest && (report.HasLostData || report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0) {
 				recovery.LostNodes = append(recovery.LostNodes, m.nodeName(id.Node()))
 			}
+			isMajorityLost = isMajorityLost || report != nil && report.IsMajorityLost
 		}
-		if len(recovery.LostNodes) == 0 || observed.countHealthy(group) > len(group.members())/2 {
+		if len(recovery.LostNodes) == 0 && !isMajorityLost || observed.countHealthy(group) > len(group.members())/2 {
 			continue
 		}
 		if newest != nil {

@@ -15,6 +15,9 @@ type nodeReport struct {
 	MapVersion uint64          `json:"map_version"`
 	FreeBytes  int64           `json:"free_bytes"`
 	Replicas   []replicaReport `json:"replicas"`
+	// IsStale means that the node is on the stale side of a split. StaleNodes names such nodes that it has met, by peer address.
+	IsStale    bool              `json:"is_stale,omitempty"`
+	StaleNodes map[string]string `json:"stale_nodes,omitempty"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
 	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
@@ -29,6 +32,10 @@ type replicaReport struct {
 	IsRecovering   bool                 `json:"is_recovering,omitempty"`
 	IsDamaged      bool                 `json:"is_damaged,omitempty"`
 	IsMajorityLost bool                 `json:"is_majority_lost,omitempty"`
+	IsPolling      bool                 `json:"is_polling,omitempty"`
+	HasLostData    bool                 `json:"has_lost_data,omitempty"`
+	HasDiverged    bool                 `json:"has_diverged,omitempty"`
+	VouchRefusal   string               `json:"vouch_refusal,omitempty"`
 	AwaitedPeers   []topology.ReplicaID `json:"awaited_peers,omitempty"`
 	Term           uint64               `json:"term"`
 	CommitIndex    uint64               `json:"commit_index"`
@@ -57,6 +64,9 @@ func (r *replicaReport) logEnd() consensus.Position {
 	return consensus.Position{Index: r.LastIndex, Term: r.LastTerm}
 }
 
+// isPolling also works for a report of the previous release.
+func (r *replicaReport) isPolling() bool { return r.IsPolling || len(r.AwaitedPeers) > 0 }
+
 func (r *replicaReport) findProgress(id topology.ReplicaID) memberProgress {
 	index := slices.IndexFunc(r.Progress, func(progress memberProgress) bool { return progress.ID == id })
 	if index < 0 {
@@ -74,6 +84,8 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory)
 	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: admission.CountCores()}
 	report.SupportedFormat = topology.NewestFormat
+	report.IsStale = a.CheckStale() != nil
+	report.StaleNodes = a.listStaleNodes()
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
 	}
@@ -83,9 +95,12 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 func newReplicaReport(status replica.Status) replicaReport {
 	report := replicaReport{
 		Shard: status.Shard, ID: status.ID, IsLeader: status.IsLeader, IsRecovering: status.IsRecovering, IsDamaged: status.IsDamaged,
-		IsMajorityLost: status.IsMajorityLost,
-		AwaitedPeers:   status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+		IsMajorityLost: status.IsMajorityLost, IsPolling: status.IsPolling, HasLostData: status.HasLostData, HasDiverged: status.HasDiverged,
+		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes,
+	}
+	if status.VouchRefusal != nil {
+		report.VouchRefusal = status.VouchRefusal.Error()
 	}
 	if status.IsLeader {
 		report.AppliedBytes, report.SeriesCount = status.AppliedBytes, int64(status.Store.SeriesCount)

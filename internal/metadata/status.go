@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -21,6 +22,10 @@ type Status struct {
 	FormatVersion topology.FormatVersion `json:"format_version"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
 	IsHealingSuspended bool `json:"healing_suspended"`
+	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.
+	StaleNodes []string  `json:"stale_nodes,omitempty"`
+	Health     Health    `json:"health"`
+	Problems   []Problem `json:"problems"`
 }
 
 // States of a node in a Status, besides NodeDraining and NodeLeaving.
@@ -29,6 +34,7 @@ const (
 	NodeDown    NodeState = "down"
 	NodeDead    NodeState = "dead"
 	NodeDrained NodeState = "drained"
+	NodeStale   NodeState = "stale"
 )
 
 // NodeStatus describes one node. Sizes are zero if it is not reachable.
@@ -55,14 +61,16 @@ type ShardStatus struct {
 	Term        uint64           `json:"term"`
 	CommitIndex uint64           `json:"commit_index"`
 	Replicas    []ReplicaStatus  `json:"replicas"`
-	SeriesCount int64            `json:"series_count"`
-	DiskBytes   int64            `json:"disk_bytes"`
+	// SeriesCount and DiskBytes are nil without a leader.
+	SeriesCount *int64 `json:"series_count"`
+	DiskBytes   *int64 `json:"disk_bytes"`
 	// WidestTag is the tag with the most values in the shard.
 	WidestTag         TagStatus `json:"widest_tag,omitzero"`
 	IsNearSeriesLimit bool      `json:"near_series_limit,omitempty"`
 	// MovingFrom and MovingTo name the nodes of a move in progress.
-	MovingFrom string `json:"moving_from,omitempty"`
-	MovingTo   string `json:"moving_to,omitempty"`
+	MovingFrom string    `json:"moving_from,omitempty"`
+	MovingTo   string    `json:"moving_to,omitempty"`
+	MoveWait   *MoveWait `json:"move_wait,omitempty"`
 }
 
 // TagStatus is the number of values of a tag. The name __name__ stands for the field keys.
@@ -82,6 +90,7 @@ const (
 	ReplicaLearner    ReplicaState = "learner"
 	ReplicaRecovering ReplicaState = "recovering"
 	ReplicaDamaged    ReplicaState = "damaged"
+	ReplicaDiverged   ReplicaState = "diverged"
 	ReplicaDown       ReplicaState = "down"
 	ReplicaMissing    ReplicaState = "missing"
 )
@@ -90,13 +99,18 @@ const (
 type ReplicaStatus struct {
 	Node  string       `json:"node"`
 	State ReplicaState `json:"state"`
-	// MatchIndex is the last index that the leader knows to be on the replica's disk.
-	MatchIndex   uint64 `json:"match_index"`
-	AppliedIndex uint64 `json:"applied_index"`
+	// MatchIndex is the last index that the leader knows to be on the replica's disk, and Lag the number of committed
+	// entries after it. Both are nil without a leader, and until the replica has answered that leader.
+	MatchIndex *uint64 `json:"match_index"`
+	Lag        *uint64 `json:"lag"`
+	// AppliedIndex is nil if the replica does not answer.
+	AppliedIndex *uint64 `json:"applied_index"`
 	// AwaitedNodes names the nodes whose report a recovering replica still needs.
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
-	// IsMajorityLost means that the replica's recovery waits for the operator, because most voters have empty disks.
+	// IsMajorityLost means that the replica's recovery waits for the operator, because most voters have lost data.
 	IsMajorityLost bool `json:"is_majority_lost,omitempty"`
+	// VouchRefusal says why the operator cannot vouch for a recovering replica.
+	VouchRefusal string `json:"vouch_refusal,omitempty"`
 }
 
 // CollectStatus asks every node for its replicas. It works without the metadata group.
@@ -108,8 +122,9 @@ func (s *survey) buildStatus() Status {
 	m := s.clusterMap
 	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
 	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
+	repairPlanner := newPlanner(s, planConstraints{})
 	for shard := range m.ShardCount {
-		shardStatus := s.buildShardStatus(&m.Groups[shard])
+		shardStatus := s.buildShardStatus(&m.Groups[shard], repairPlanner)
 		status.Shards = append(status.Shards, shardStatus)
 		leaderCounts[shardStatus.Leader]++
 		for _, replica := range shardStatus.Replicas {
@@ -117,7 +132,7 @@ func (s *survey) buildStatus() Status {
 		}
 	}
 	metadataGroup := m.Group(topology.MetadataShard)
-	status.Metadata = s.buildShardStatus(metadataGroup)
+	status.Metadata = s.buildShardStatus(metadataGroup, repairPlanner)
 	activeCount, downCount := 0, 0
 	for _, node := range m.Nodes {
 		report := s.reports[node.ID]
@@ -133,6 +148,8 @@ func (s *survey) buildStatus() Status {
 			}
 		}
 		switch {
+		case s.staleNodes[node.PeerAddress] == node.Name:
+			nodeStatus.State = NodeStale
 		case node.State == NodeDraining && nodeStatus.ReplicaCount == 0 && metadataGroup.replicaOn(node.ID) == 0:
 			nodeStatus.State = NodeDrained
 		case node.State != NodeActive:
@@ -152,16 +169,21 @@ func (s *survey) buildStatus() Status {
 		status.Nodes = append(status.Nodes, nodeStatus)
 	}
 	status.IsHealingSuspended = isMassFailure(downCount, activeCount)
+	status.StaleNodes = slices.Compact(slices.Sorted(maps.Values(s.staleNodes)))
+	status.Diagnose()
 	return status
 }
 
-func (s *survey) buildShardStatus(group *Group) ShardStatus {
+func (s *survey) buildShardStatus(group *Group, repairPlanner *planner) ShardStatus {
 	m := s.clusterMap
 	status := ShardStatus{ID: group.Shard}
 	members, leader := group.members(), s.findLeader(group.Shard)
 	if leader != nil {
 		members = orderVoters(group, slices.Concat(leader.Voters, leader.Learners))
-		status.Leader, status.SeriesCount, status.DiskBytes = m.nodeName(leader.ID.Node()), leader.SeriesCount, leader.DiskBytes
+		status.Leader = m.nodeName(leader.ID.Node())
+		status.SeriesCount = new(leader.SeriesCount)
+		status.DiskBytes = new(leader.DiskBytes)
+		status.MoveWait = repairPlanner.explainWait(group)
 		status.Term, status.CommitIndex = leader.Term, leader.CommitIndex
 		status.WidestTag, status.IsNearSeriesLimit = leader.WidestTag, leader.IsNearSeriesLimit
 	}
@@ -174,7 +196,11 @@ func (s *survey) buildShardStatus(group *Group) ShardStatus {
 	for _, id := range members {
 		replica := ReplicaStatus{Node: m.nodeName(id.Node()), State: s.classifyReplica(group.Shard, id, leader)}
 		if report := s.findReplica(group.Shard, id); report != nil {
-			replica.AppliedIndex, replica.IsMajorityLost = report.AppliedIndex, report.IsMajorityLost
+			replica.AppliedIndex = new(report.AppliedIndex)
+			replica.IsMajorityLost = report.IsMajorityLost
+			if report.IsRecovering {
+				replica.VouchRefusal = report.findVouchRefusal(false)
+			}
 			for _, awaited := range report.AwaitedPeers {
 				replica.AwaitedNodes = append(replica.AwaitedNodes, m.nodeName(awaited.Node()))
 			}
@@ -182,8 +208,10 @@ func (s *survey) buildShardStatus(group *Group) ShardStatus {
 				status.Term, status.CommitIndex = max(status.Term, report.Term), max(status.CommitIndex, report.CommitIndex)
 			}
 		}
-		if leader != nil {
-			replica.MatchIndex = leader.findProgress(id).MatchIndex
+		if leader != nil && leader.findProgress(id).MatchIndex > 0 {
+			matchIndex := leader.findProgress(id).MatchIndex
+			replica.MatchIndex = &matchIndex
+			replica.Lag = new(leader.CommitIndex - min(leader.CommitIndex, matchIndex))
 		}
 		status.Replicas = append(status.Replicas, replica)
 	}
@@ -197,6 +225,8 @@ func (s *survey) classifyReplica(shard topology.ShardID, id topology.ReplicaID, 
 		return ReplicaMissing
 	case report == nil:
 		return ReplicaDown
+	case report.HasDiverged:
+		return ReplicaDiverged
 	case report.IsRecovering:
 		return ReplicaRecovering
 	case report.IsDamaged:

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,12 +18,26 @@ type survey struct {
 	reports map[topology.NodeID]*nodeReport
 	// replicas lists the reported replicas of each shard, members or not.
 	replicas map[topology.ShardID][]*replicaReport
+	// staleNodes names the nodes on the stale side of a split, members or not, by peer address. They count as unreachable.
+	staleNodes map[string]string
 }
 
 func newSurvey(clusterMap *Map, reports map[topology.NodeID]*nodeReport) *survey {
-	s := &survey{clusterMap, reports, map[topology.ShardID][]*replicaReport{}}
+	s := &survey{clusterMap, reports, map[topology.ShardID][]*replicaReport{}, map[string]string{}}
+	for _, report := range reports {
+		if report != nil {
+			maps.Copy(s.staleNodes, report.StaleNodes)
+		}
+	}
 	for _, node := range clusterMap.Nodes {
-		if report := reports[node.ID]; report != nil {
+		report := reports[node.ID]
+		switch {
+		case report == nil:
+		case report.IsStale:
+			s.staleNodes[node.PeerAddress] = node.Name
+			delete(reports, node.ID)
+		default:
+			delete(s.staleNodes, node.PeerAddress)
 			for index := range report.Replicas {
 				replica := &report.Replicas[index]
 				s.replicas[replica.Shard] = append(s.replicas[replica.Shard], replica)
@@ -97,7 +112,7 @@ func (s *survey) isMissing(shard topology.ShardID, id topology.ReplicaID) bool {
 // isHealthy reports whether the replica answered and can vote.
 func (s *survey) isHealthy(shard topology.ShardID, id topology.ReplicaID) bool {
 	report := s.findReplica(shard, id)
-	return report != nil && !report.IsRecovering
+	return report != nil && !report.IsRecovering && !report.HasDiverged
 }
 
 func (s *survey) countHealthy(group *Group) int {

@@ -32,7 +32,13 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if !n.isStarted.Load() {
 		return errors.New(n.Agent.WaitReason())
 	}
+	if err := n.Agent.CheckStale(); err != nil {
+		return err
+	}
 	for _, status := range n.Engine.Status() {
+		if status.HasDiverged {
+			return fmt.Errorf("the replica of shard %s has stopped; see sensorlog status", metadata.FormatShard(status.Shard))
+		}
 		if status.IsRecovering {
 			return fmt.Errorf("the replica of shard %s is recovering; see sensorlog status", metadata.FormatShard(status.Shard))
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ const (
 	supportedHeader = "Sensorlog-Supported-Version"
 	clusterHeader   = "Sensorlog-Cluster"
 	fromHeader      = "Sensorlog-From"
+	addressHeader   = "Sensorlog-From-Address"
 	toHeader        = "Sensorlog-To"
 	instanceHeader  = "Sensorlog-Instance"
 	checksumHeader  = "Sensorlog-Checksum"
@@ -75,15 +77,38 @@ func (transport *Transport) checkSupportedFormat(supported topology.FormatVersio
 	return nil
 }
 
+// Caller is the origin of a connection or call. Address is its advertised one, and empty from release 0.2.0.
+type Caller struct {
+	Node    topology.NodeID
+	Address string
+}
+
+// PeerCheck admits or refuses a connection or call that a node of this cluster makes to path. It may block briefly.
+type PeerCheck func(ctx context.Context, caller Caller, path string) error
+
+type peerAdmission struct {
+	advertisedAddress string
+	check             PeerCheck
+}
+
+// SetPeerCheck sets the PeerCheck of later connections and calls, and the address that the checks of other nodes see.
+func (transport *Transport) SetPeerCheck(advertisedAddress string, check PeerCheck) {
+	transport.admission.Store(&peerAdmission{advertisedAddress, check})
+}
+
 // buildHeader returns the header of a request to the given node.
 func (transport *Transport) buildHeader(local identity, to topology.NodeID) http.Header {
-	return http.Header{
+	header := http.Header{
 		versionHeader:   {formatVersion(transport.format.Version())},
 		supportedHeader: {formatVersion(topology.NewestFormat)},
 		clusterHeader:   {local.clusterID},
 		fromHeader:      {formatNode(local.node)},
 		toHeader:        {formatNode(to)},
 	}
+	if admission := transport.admission.Load(); admission != nil {
+		header.Set(addressHeader, admission.advertisedAddress)
+	}
+	return header
 }
 
 // checkProtocol verifies that request comes from a node whose format versions are compatible with this node's.
@@ -116,6 +141,9 @@ func (transport *Transport) checkRequest(local identity, request *http.Request) 
 	}
 	if ParseCaller(request) == 0 {
 		return fmt.Errorf("request has invalid sender node ID %q", request.Header.Get(fromHeader))
+	}
+	if admission := transport.admission.Load(); admission != nil {
+		return admission.check(request.Context(), Caller{ParseCaller(request), request.Header.Get(addressHeader)}, request.URL.Path)
 	}
 	return nil
 }

@@ -73,9 +73,10 @@ type Transport struct {
 	// firstDials paces the first frame connection to each peer.
 	firstDials *rate.Limiter
 
-	identity atomic.Pointer[identity]
-	format   topology.ClusterFormat
-	receiver atomic.Pointer[Receiver]
+	identity  atomic.Pointer[identity]
+	format    topology.ClusterFormat
+	receiver  atomic.Pointer[Receiver]
+	admission atomic.Pointer[peerAdmission]
 
 	lifetime   context.Context // Canceled by Close.
 	cancel     context.CancelFunc

@@ -1,0 +1,149 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/transport"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+const (
+	// staleFileName marks a data directory that ran on the stale side of a split.
+	staleFileName = "stale"
+	// staleNodeRetention is how long the status lists a stale node after the last contact.
+	staleNodeRetention = 10 * time.Minute
+)
+
+// ErrStale reports that the node belongs to the stale side of a split cluster.
+var ErrStale = errors.New("this node ran on an old disk, with other such nodes, apart from the present cluster; " +
+	"writes that they accepted are not in that cluster; start it on an empty data directory to join again")
+
+// staleNode is a process on the stale side of a split.
+type staleNode struct {
+	name        string
+	lastContact time.Time
+}
+
+// CheckStale returns ErrStale once the node has stopped its replicas because of a split.
+func (a *Agent) CheckStale() error {
+	select {
+	case <-a.stale:
+		return ErrStale
+	default:
+		return nil
+	}
+}
+
+func checkStaleFile(fileSystem vfs.FS, directory string) error {
+	_, err := vfs.ReadFile(fileSystem, filepath.Join(directory, staleFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = ErrStale
+	}
+	return fmt.Errorf("data directory %s: %w", directory, err)
+}
+
+// describeAncestryLocked returns what this node shows to others. A stale node passes on the map that outranks its own.
+func (a *Agent) describeAncestryLocked() ancestry {
+	if a.CheckStale() != nil {
+		return a.presentAncestry
+	}
+	return a.Map().describeAncestry()
+}
+
+// compareAncestryLocked reports whether other is on this node's side of any split. It marks this node if that side is the stale one.
+func (a *Agent) compareAncestryLocked(other ancestry) bool {
+	if a.CheckStale() != nil {
+		return false
+	}
+	own := a.Map().describeAncestry()
+	if own.isStaleForkOf(other) {
+		a.config.Logger.Error("the cluster has split, and this node is on the stale side; its replicas stop",
+			"map_version", own.Version, "present_map_version", other.Version)
+		// Without the file, the next start finds the split again.
+		if err := vfs.WriteFileAtomically(a.config.FS, filepath.Join(a.config.Directory, staleFileName), []byte(ErrStale.Error()+"\n")); err != nil {
+			a.config.Logger.Warn("cannot mark the data directory as stale", "error", err)
+		}
+		a.presentAncestry = other
+		close(a.stale)
+	}
+	return !own.isForkedFrom(other)
+}
+
+// meetPeerLocked takes what a member of the cluster says about itself in a hello, and reports whether both are on one side.
+func (a *Agent) meetPeerLocked(peer Node, other ancestry, isPeerStale bool) bool {
+	isSameSide := a.compareAncestryLocked(other)
+	if isPeerStale || !isSameSide && a.CheckStale() == nil {
+		a.staleNodes[peer.PeerAddress] = staleNode{peer.Name, time.Now()}
+		return false
+	}
+	if isSameSide {
+		delete(a.staleNodes, peer.PeerAddress)
+		a.learnAddressLocked(peer.ID, peer.PeerAddress)
+	}
+	return isSameSide
+}
+
+// listStaleNodes returns the names of the stale nodes that this node has met recently, by peer address.
+func (a *Agent) listStaleNodes() map[string]string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.DeleteFunc(a.staleNodes, func(_ string, node staleNode) bool { return time.Since(node.lastContact) > staleNodeRetention })
+	names := map[string]string{}
+	for address, node := range a.staleNodes {
+		names[address] = node.name
+	}
+	return names
+}
+
+// stopWhenStale stops the replicas of a stale node and tells its peers. The process goes on answering status requests.
+func (a *Agent) stopWhenStale(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-a.stale:
+	}
+	stopCtx, cancel := context.WithCancel(ctx)
+	cancel()                          // No handover: the other replicas are stale too.
+	_ = a.engine.Load().Stop(stopCtx) // The error says that the files close in the background.
+	a.exchangeHellos(ctx, a.findAddresses(a.Map().listNodeIDs()...))
+}
+
+// checkPeer admits a connection or call from another node. The two sides of a split must exchange nothing but their maps.
+// The present side's nodes are absent from the stale side's map, or dead in it, so maps are compared with such nodes first.
+func (a *Agent) checkPeer(ctx context.Context, caller transport.Caller, path string) error {
+	if path == a.pushProcedure.path || path == a.reportProcedure.path {
+		return nil
+	}
+	current := a.Map()
+	if current == nil {
+		return errStarting
+	}
+	node := current.Node(caller.Node)
+	isUnexpected := caller.Node >= current.NextNodeID || node != nil && node.Dead && node.ID != a.NodeID()
+	if isUnexpected && caller.Address != "" && a.exchangeHello(ctx, caller.Address) != current.ClusterID {
+		return fmt.Errorf("node %d is not a live member in cluster map version %d, and has no map that agrees with it", caller.Node, current.Version)
+	}
+	return a.CheckStale()
+}
+
+// greetFormerSeed contacts a seed that is no longer a member. Old disks may have brought it back.
+func (a *Agent) greetFormerSeed(ctx context.Context) {
+	current := a.Map()
+	formerSeeds := slices.DeleteFunc(slices.Clone(a.config.Seeds), func(seed string) bool {
+		return slices.ContainsFunc(current.Nodes, func(node Node) bool { return node.PeerAddress == seed })
+	})
+	if len(formerSeeds) > 0 {
+		a.exchangeHello(ctx, formerSeeds[rand.N(len(formerSeeds))])
+	}
+}

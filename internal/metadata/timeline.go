@@ -1,0 +1,91 @@
+package metadata
+
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// maxTimelineCount bounds Map.Timelines. A fork before the oldest one shows once either side's version has passed it.
+	maxTimelineCount = 64
+	// epochVersionShift gives each forced recovery of the metadata group map versions above those of the earlier epochs.
+	epochVersionShift = 32
+)
+
+// Timeline is the run of map versions that one controller wrote. Nodes that resume from old
+// disks elect a controller of their own, so their map has a timeline that the present one lacks.
+type Timeline struct {
+	ID           string `json:"id"`
+	FirstVersion uint64 `json:"first_version"`
+	// StartTime is in Unix milliseconds. It only breaks ties.
+	StartTime int64 `json:"start_time"`
+}
+
+// beginTimeline starts the timeline of a controller in the given epoch of the metadata group.
+func (m *Map) beginTimeline(epoch uint32, now time.Time) {
+	m.Version = max(m.Version, uint64(epoch)<<epochVersionShift)
+	kept := m.Timelines[max(0, len(m.Timelines)+1-maxTimelineCount):]
+	m.Timelines = append(slices.Clip(kept), Timeline{ID: rand.Text()[:12], FirstVersion: m.Version, StartTime: now.UnixMilli()})
+}
+
+// ancestry is the part of a map that tells whether another map precedes it, follows it or has forked from it.
+type ancestry struct {
+	Version   uint64     `json:"version"`
+	Timelines []Timeline `json:"timelines"`
+	// MetadataVersion is the version of the metadata group's last change.
+	MetadataVersion uint64 `json:"metadata_version"`
+}
+
+func (m *Map) describeAncestry() ancestry {
+	return ancestry{m.Version, m.Timelines, m.Group(topology.MetadataShard).Version}
+}
+
+// isForkedFrom reports whether it is certain that neither map precedes the other. A forced recovery is no fork: its versions outrank the others.
+func (a ancestry) isForkedFrom(other ancestry) bool {
+	older, newer := a, other
+	if older.Version > newer.Version {
+		older, newer = newer, older
+	}
+	if len(older.Timelines) == 0 || older.Version>>epochVersionShift != newer.Version>>epochVersionShift {
+		return false
+	}
+	for _, timeline := range slices.Backward(newer.Timelines) {
+		if timeline.FirstVersion <= older.Version {
+			return timeline.ID != older.Timelines[len(older.Timelines)-1].ID
+		}
+	}
+	return false
+}
+
+// findBranch returns the first timeline after the last one that other shares. Without one, it starts after the map's version.
+func (a ancestry) findBranch(other ancestry) Timeline {
+	branch := Timeline{FirstVersion: a.Version + 1}
+	for _, timeline := range slices.Backward(a.Timelines) {
+		if slices.Contains(other.Timelines, timeline) {
+			break
+		}
+		branch = timeline
+	}
+	return branch
+}
+
+// isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it left
+// their shared versions earlier, or else its metadata group has not moved since, or else it began later.
+func (a ancestry) isStaleForkOf(other ancestry) bool {
+	if !a.isForkedFrom(other) {
+		return false
+	}
+	ownBranch, otherBranch := a.findBranch(other), other.findBranch(a)
+	if ownBranch.FirstVersion != otherBranch.FirstVersion {
+		return ownBranch.FirstVersion < otherBranch.FirstVersion
+	}
+	hasOwnMoved, hasOtherMoved := a.MetadataVersion >= ownBranch.FirstVersion, other.MetadataVersion >= otherBranch.FirstVersion
+	if hasOwnMoved != hasOtherMoved {
+		return hasOtherMoved
+	}
+	return cmp.Or(cmp.Compare(ownBranch.StartTime, otherBranch.StartTime), cmp.Compare(ownBranch.ID, otherBranch.ID)) > 0
+}
