@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -214,11 +213,10 @@ func (c *sourceCache) acquireLayout(merged *mergedFields) *layout {
 	shared := c.layoutsByHash[hash]
 	if shared == nil {
 		shared = &layout{
-			dictionary:   c.acquireDictionary(merged),
-			indexes:      append([]row.FieldIndex(nil), merged.indexes...),
-			isSequential: slices.IsSorted(merged.indexes) && int(merged.indexes[len(merged.indexes)-1]) == len(merged.indexes)-1,
-			id:           c.layoutCount,
-			hash:         hash,
+			dictionary: c.acquireDictionary(merged),
+			indexes:    append([]row.FieldIndex(nil), merged.indexes...),
+			id:         c.layoutCount,
+			hash:       hash,
 		}
 		c.layoutsByHash[hash] = shared
 		c.registerLayout(shared)

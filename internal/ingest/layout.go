@@ -12,12 +12,11 @@ import (
 // layout maps the field names of a source to its field indexes. It is immutable
 // but for references, and shared by all sources with the same names and indexes.
 type layout struct {
-	dictionary   *dictionary
-	indexes      []row.FieldIndex // One per slot of dictionary.
-	isSequential bool             // Each slot equals its field index, so consecutive slots need no jump.
-	id           uint32
-	hash         xxh3.Uint128
-	references   int // Guarded by sourceCache.mutex.
+	dictionary *dictionary
+	indexes    []row.FieldIndex // One per slot of dictionary.
+	id         uint32
+	hash       xxh3.Uint128
+	references int // Guarded by sourceCache.mutex.
 }
 
 func (l *layout) sizeBytes() int64 { return int64(128 + 4*len(l.indexes)) }

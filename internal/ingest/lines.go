@@ -25,7 +25,6 @@ type lineParser struct {
 
 	lookaheads   [lookaheadLines]lookahead
 	scan         fieldScan
-	template     templateScan
 	previousHash sourceHash
 	// previousEnd is the text from the last value to the newline of an earlier valid line, whose timestamp is previousTimestamp.
 	previousEnd       string
@@ -41,7 +40,7 @@ type lineParser struct {
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
 // lookahead is a line that is yet to be parsed. batch.lookup has its source, at the same index.
-type lookahead struct{ start, prefixEnd, newline int }
+type lookahead struct{ start, prefixEnd int }
 
 // lookaheadBytes limits one round of lookups, so that its text is still cached when it is parsed.
 const lookaheadBytes = 64 << 10
@@ -83,8 +82,7 @@ func (p *lineParser) lookUpSources(position int) (count int) {
 		next.start = text.skipSpaces(position)
 		next.prefixEnd = text.findPrefixEnd(next.start)
 		lookup.hashes[count] = p.namespace.hashSource(text[next.start:next.prefixEnd])
-		next.newline = text.findNewline(next.prefixEnd)
-		position = next.newline + 1
+		position = text.findNewline(next.prefixEnd) + 1
 	}
 	p.batch.findSources(count)
 	if position-start > count*wideLineBytes {
@@ -134,7 +132,7 @@ func (p *lineParser) parseCachedLine(current *lookahead, hash sourceHash, source
 	scan.output = slices.Grow(rows, row.HeaderBytes)[:len(rows)+row.HeaderBytes]
 	scan.dictionary, scan.indexes = known.dictionary, known.indexes
 	scan.nextField, scan.fieldCount = 0, 0
-	for isFinished := p.template.scanLine(scan, known, current.newline); !isFinished && !scan.scanCommonFields(); {
+	for !scan.scanCommonFields() {
 		if !p.scanAnyField() || scan.fieldCount > MaxLineFields {
 			return 0, false
 		}

@@ -4,11 +4,6 @@ package ingest
 
 import "unsafe"
 
-// templateScan has no kernel in this build; see template_amd64.go.
-type templateScan struct{}
-
-func (*templateScan) scanLine(*fieldScan, *layout, int) bool { return false }
-
 // prefetchLines does nothing in this build.
 func prefetchLines(unsafe.Pointer) {}
 

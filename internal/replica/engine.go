@@ -72,7 +72,7 @@ type Engine struct {
 	memtableMemory                        memory.Reservation // Guarded by mutex.
 	startedWriteBytes, finishedWriteBytes atomic.Int64
 	clock                                 clock
-	alarm                                 *alarm
+	alarm                                 *time.Timer
 	readBackoff                           nodeBackoff
 
 	mutex     sync.Mutex
@@ -93,11 +93,7 @@ func Start(config Config) (*Engine, error) {
 		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format}),
 		node:   config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
-	alarm, err := newAlarm()
-	if err != nil {
-		return nil, err
-	}
-	e.alarm = alarm
+	e.alarm = time.NewTimer(TickInterval)
 	e.clock = clock{start: time.Now()}
 	e.ticks.due = e.clock.now() + TickInterval
 	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)
@@ -118,7 +114,6 @@ func Start(config Config) (*Engine, error) {
 	e.host, e.isStopped = host, err != nil
 	e.mutex.Unlock()
 	if err != nil {
-		alarm.close()
 		return nil, err
 	}
 	if config.Registerer != nil {
@@ -127,7 +122,7 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
 	config.Transport.HandleExchange(readStatePath, e.serveReadStates)
 	config.Transport.SetReceiver((*engineEnvironment)(e))
-	e.jobs.Go(func() { alarm.run(e.handleAlarm) })
+	e.jobs.Go(e.runAlarm)
 	return e, nil
 }
 
@@ -161,7 +156,6 @@ func (e *Engine) Stop(ctx context.Context) error {
 	if !isFirstCall {
 		return nil
 	}
-	e.alarm.close()
 	finished := make(chan error, 1)
 	go func() {
 		e.jobs.Wait()

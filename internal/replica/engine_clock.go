@@ -61,12 +61,19 @@ func (e *Engine) emitOutputs() {
 	}
 	if due != e.alarmDue {
 		e.alarmDue = due
-		e.alarm.set(due - now)
+		e.alarm.Reset(due - now)
 	}
 }
 
-func (e *Engine) handleAlarm() {
-	e.update(func() { e.alarmDue = 0 })
+func (e *Engine) runAlarm() {
+	for {
+		select {
+		case <-e.alarm.C:
+			e.update(func() { e.alarmDue = 0 })
+		case <-e.stopped:
+			return
+		}
+	}
 }
 
 // advanceClock drops the ticks that a paused process has missed.

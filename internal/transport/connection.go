@@ -102,7 +102,7 @@ func (link *connection) flushQueue() {
 // receiveFrames delivers frames until the connection fails, or until the peer
 // retires it, in which case the result is nil.
 func (link *connection) receiveFrames() error {
-	reader := frameReader{source: newSocketReader(link.socket)}
+	reader := frameReader{source: link.socket}
 	for {
 		stream, payload, err := reader.readFrame()
 		if err != nil {

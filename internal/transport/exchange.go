@@ -76,7 +76,7 @@ func (transport *Transport) HandleExchange(path string, handler ExchangeHandler)
 		if transport.confirmUpgrade(socket) != nil {
 			return
 		}
-		requests := frameReader{source: newSocketReader(socket)}
+		requests := frameReader{source: socket}
 		for {
 			_, body, err := requests.readFrame()
 			if err != nil || self != *transport.identity.Load() || !reply.answerRequest(ctx, handler, body) {
@@ -100,7 +100,6 @@ func (reply *Reply) answerRequest(ctx context.Context, handler ExchangeHandler, 
 type exchangeConnection struct {
 	route     upgradeRoute
 	socket    net.Conn
-	reader    io.Reader
 	idleSince time.Time
 }
 
@@ -119,7 +118,7 @@ func (transport *Transport) Exchange(ctx context.Context, node topology.NodeID, 
 		}
 	}
 	reply := &exchangeReader{ctx: ctx, remote: remote, link: link, pooled: exchangeBuffers.Get().(*[]byte)}
-	reply.frames = frameReader{source: link.reader, buffer: (*reply.pooled)[:cap(*reply.pooled)]}
+	reply.frames = frameReader{source: link.socket, buffer: (*reply.pooled)[:cap(*reply.pooled)]}
 	reply.stopClosing = context.AfterFunc(ctx, link.close)
 	if _, reply.err = link.socket.Write(append(appendFrameHeader((*reply.pooled)[:0], replyStream, body), body...)); reply.err != nil {
 		reply.Close()
@@ -142,7 +141,7 @@ func (transport *Transport) dialExchange(ctx context.Context, node topology.Node
 		plain.Close()
 		return nil, errors.Join(ctx.Err(), err)
 	}
-	return &exchangeConnection{route: route, socket: socket, reader: newSocketReader(socket)}, nil
+	return &exchangeConnection{route: route, socket: socket}, nil
 }
 
 func (link *exchangeConnection) close() { unwrapSocket(link.socket).Close() }

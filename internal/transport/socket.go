@@ -3,10 +3,11 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // unwrapSocket returns the TCP connection below an optional TLS layer.
@@ -46,25 +47,20 @@ type directWriter struct {
 	count   int
 }
 
-// findRawSocket returns nil if socket uses TLS.
-func findRawSocket(socket net.Conn) syscall.RawConn {
-	if plain, ok := socket.(*net.TCPConn); ok {
-		if raw, err := plain.SyscallConn(); err == nil {
-			return raw
-		}
-	}
-	return nil
-}
-
 // newDirectWriter returns nil if socket uses TLS.
 func newDirectWriter(socket net.Conn) *directWriter {
-	raw := findRawSocket(socket)
-	if raw == nil {
+	plain, isPlain := socket.(*net.TCPConn)
+	if !isPlain {
+		return nil
+	}
+	raw, err := plain.SyscallConn()
+	if err != nil {
 		return nil
 	}
 	writer := &directWriter{raw: raw}
 	writer.write = func(descriptor uintptr) bool {
-		writer.count = writeNonblocking(descriptor, &writer.buffers)
+		count, _ := unix.Writev(int(descriptor), writer.buffers[:])
+		writer.count = max(0, count)
 		return true
 	}
 	return writer
@@ -77,41 +73,4 @@ func (writer *directWriter) tryWrite(header, payload []byte) int {
 	_ = writer.raw.Write(writer.write)
 	writer.buffers = [2][]byte{}
 	return writer.count
-}
-
-// directReader is the io.Reader of a socket without TLS.
-type directReader struct {
-	raw   syscall.RawConn
-	read  func(descriptor uintptr) bool // Built once, so that Read does not allocate.
-	dst   []byte
-	count int
-	err   error
-}
-
-func newSocketReader(socket net.Conn) io.Reader {
-	raw := findRawSocket(socket)
-	if raw == nil {
-		return socket
-	}
-	reader := &directReader{raw: raw}
-	reader.read = func(descriptor uintptr) bool {
-		reader.count, reader.err = readNonblocking(descriptor, reader.dst)
-		return !errors.Is(reader.err, syscall.EAGAIN)
-	}
-	return reader
-}
-
-func (reader *directReader) Read(dst []byte) (int, error) {
-	reader.dst = dst
-	switch err := reader.raw.Read(reader.read); {
-	case err != nil:
-		return 0, err
-	case errors.Is(reader.err, syscall.EINTR):
-		return 0, nil
-	case reader.err != nil:
-		return 0, reader.err
-	case reader.count == 0:
-		return 0, io.EOF
-	}
-	return reader.count, nil
 }

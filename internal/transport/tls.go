@@ -36,7 +36,8 @@ type recordSocket struct {
 }
 
 func newRecordSocket(plain *net.TCPConn) *recordSocket {
-	socket := &recordSocket{TCPConn: plain, raw: findRawSocket(plain), direct: newDirectWriter(plain)}
+	raw, _ := plain.SyscallConn() // It fails only for a nil connection.
+	socket := &recordSocket{TCPConn: plain, raw: raw, direct: newDirectWriter(plain)}
 	socket.fill = socket.fillBuffer
 	return socket
 }
@@ -44,7 +45,7 @@ func newRecordSocket(plain *net.TCPConn) *recordSocket {
 // fillBuffer returns false if the socket has nothing to read.
 func (s *recordSocket) fillBuffer(descriptor uintptr) bool {
 	buffer := recordBuffers.Get().(*recordBuffer)
-	count, err := readNonblocking(descriptor, buffer[:])
+	count, err := syscall.Read(int(descriptor), buffer[:])
 	if count > 0 {
 		s.readBuffer, s.unread = buffer, buffer[:count]
 		return true
