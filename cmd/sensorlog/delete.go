@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/retention"
@@ -10,14 +11,26 @@ import (
 type deleteCommand struct {
 	clientFlags
 	Selectors []string `arg:"" name:"selector" sep:"none" help:"Series selectors, such as 'power{turbine=\"t00412\"}'."`
-	Start     *string  `help:"Start of the range: RFC 3339, Unix seconds, or now-1h (default: unbounded)."`
+	Start     *string  `help:"Start of the range: a date with --time-zone, RFC 3339, Unix seconds, or now-1h (default: unbounded)."`
 	End       *string  `help:"End of the range, exclusive (default: unbounded)."`
+	TimeZone  string   `help:"IANA time zone of dates in --start and --end."`
 	Confirm   bool     `env:"-" help:"Delete. Without it, the command only shows what it would delete."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
 	form := buildRemovalForm(c.Confirm, map[string]*string{"start": c.Start, "end": c.End})
 	form["match[]"] = c.Selectors
+	location, err := loadTimeZone(c.TimeZone)
+	if err != nil {
+		return err
+	}
+	hasLocalBounds, err := resolveLocalBounds(form, location)
+	if err != nil {
+		return err
+	}
+	if hasLocalBounds != (c.TimeZone != "") {
+		return errors.New("--time-zone is required for a --start or --end without an offset, and applies to nothing else")
+	}
 	var preview struct {
 		retention.Preview
 		Warning string `json:"warning"`

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -22,56 +21,40 @@ import (
 )
 
 type exportCommand struct {
-	clientFlags
-	Selectors   []string `arg:"" name:"selector" sep:"none" help:"Series selectors. '{__name__!=\"\"}' selects everything."`
-	Output      string   `short:"o" default:"-" placeholder:"FILE" help:"Output file (default: standard output). .gz and .zst compress it."`
-	Force       bool     `help:"Replace an existing output file."`
-	Format      string   `enum:"auto,csv,line,parquet" default:"auto" help:"One of ${enum}. auto follows the extension (.parquet, .lp), and otherwise is csv."`
-	Start       string   `help:"Start of the range: RFC 3339, Unix seconds, or now-1h."`
-	End         string   `help:"End of the range, exclusive."`
-	Consistency string   `enum:"leader,follower" default:"leader" help:"leader is linearizable; follower may be stale."`
-
-	Step      string  `group:"Aggregates" help:"Bucket length: a duration such as 10m, or day, week, month or year."`
-	Functions string  `group:"Aggregates" help:"Functions, as in 'query aggregate' (default: count,mean,min,max)."`
-	GroupBy   *string `group:"Aggregates" help:"Labels to combine series by, comma-separated. '' combines all."`
-	TimeZone  string  `group:"Aggregates" help:"IANA time zone of calendar steps (default: UTC)."`
+	readFlags
+	aggregateFlags
+	Output string `short:"o" default:"-" placeholder:"FILE" help:"Output file (default: standard output). .gz and .zst compress it."`
+	Force  bool   `help:"Replace an existing output file."`
+	Format string `enum:"auto,csv,line,parquet" default:"auto" help:"One of ${enum}. auto follows the extension (.parquet, .lp), and otherwise is csv."`
 }
 
 func (*exportCommand) Help() string {
 	return `Examples:
 
   sensorlog export '{farm="f003"}' --start 2024-01-01T00:00:00Z -o f003.parquet
-  sensorlog export 'power{farm="f003"}' --step 10m --functions mean,max -o power.csv.gz`
+  sensorlog export 'power{farm="f003"}' --step 10m --functions mean,max -o power.csv.gz
+  sensorlog export '{turbine="t00412"}' --start 2024-04-01 --time-zone Europe/Paris --timestamps rfc3339 --wide -o t00412.csv`
 }
 
-func (c *exportCommand) buildQuery() (path string, form url.Values) {
+func (c *exportCommand) startExport(ctx context.Context) (*readResult, error) {
 	format := c.Format
 	if format == "auto" {
 		name := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(c.Output), ".gz"), ".zst")
 		format = cmp.Or(map[string]string{".parquet": "parquet", ".lp": "line", ".line": "line"}[filepath.Ext(name)], "csv")
 	}
-	form = url.Values{
-		"match[]": c.Selectors, "start": {c.Start}, "end": {c.End}, "consistency": {c.Consistency}, "format": {format},
-		"timeout": {"24h"}, "max_series": {strconv.Itoa(math.MaxInt32)},
+	c.Timeout = cmp.Or(c.Timeout, "24h")
+	c.MaxSeries = cmp.Or(c.MaxSeries, strconv.Itoa(math.MaxInt32))
+	if c.aggregateFlags == (aggregateFlags{}) {
+		return c.openResult(ctx, "readings", url.Values{}, format)
 	}
-	if c.Step+c.Functions+c.TimeZone == "" && c.GroupBy == nil {
-		return "/api/v1/readings", form
-	}
-	form.Set("step", c.Step)
-	form.Set("functions", cmp.Or(c.Functions, "count,mean,min,max"))
-	form.Set("time_zone", c.TimeZone)
-	if c.GroupBy != nil {
-		form.Set("group_by", *c.GroupBy)
-	}
-	return "/api/v1/aggregate", form
+	return c.openResult(ctx, "aggregate", c.buildForm(), format)
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
 	if info, err := os.Lstat(c.Output); c.Output != "-" && err == nil && (!c.Force || !info.Mode().IsRegular()) {
 		return fmt.Errorf("%s exists; --force replaces a regular file", c.Output)
 	}
-	path, form := c.buildQuery()
-	body, err := c.sendRequest(ctx, http.MethodPost, path, form, 0)
+	body, err := c.startExport(ctx)
 	if err != nil {
 		return err
 	}
@@ -97,7 +80,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 }
 
 // copyResult compresses as the output's extension says.
-func (c *exportCommand) copyResult(destination *os.File, body io.Reader) (err error) {
+func (c *exportCommand) copyResult(destination *os.File, body *readResult) (err error) {
 	var compressor io.WriteCloser
 	output := bufio.NewWriterSize(destination, 1<<20)
 	switch strings.ToLower(filepath.Ext(c.Output)) {
@@ -117,8 +100,8 @@ func (c *exportCommand) copyResult(destination *os.File, body io.Reader) (err er
 		defer bar.Close()
 		progress = bar
 	}
-	if _, err = io.Copy(io.MultiWriter(output, progress), body); err != nil {
-		return fmt.Errorf("the export is incomplete: %w", err)
+	if err = body.copyTo(io.MultiWriter(output, progress)); err != nil {
+		return err
 	}
 	if err = output.Flush(); err == nil && compressor != nil {
 		err = compressor.Close()

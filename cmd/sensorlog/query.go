@@ -23,17 +23,23 @@ type queryCommand struct {
 	Gaps      gapsCommand      `cmd:"" help:"Show the intervals without readings."`
 }
 
-// queryFlags are the flags of every kind of query.
-type queryFlags struct {
+// readFlags are the flags of export and of every kind of query.
+type readFlags struct {
 	clientFlags
-	Selectors   []string `arg:"" name:"selector" sep:"none" help:"Series selectors, such as 'power{turbine=\"t00412\"}'."`
-	Start       string   `help:"Start of the range: RFC 3339, Unix seconds, or now-1h."`
+	Selectors   []string `arg:"" name:"selector" sep:"none" help:"Series selectors, such as 'power{turbine=\"t00412\"}'. '{__name__!=\"\"}' selects everything."`
+	Start       string   `help:"Start of the range: 2014-04-01, '2014-04-01 06:00', RFC 3339, Unix seconds, or now-1h."`
 	End         string   `help:"End of the range, exclusive."`
+	TimeZone    string   `help:"IANA time zone of dates in --start and --end, of readable timestamps and of calendar steps (default: UTC)."`
 	Consistency string   `enum:"leader,follower" default:"leader" help:"leader is linearizable; follower may be stale."`
-	Format      string   `enum:"table,json,csv,line,parquet" default:"table" help:"One of ${enum}."`
-	TimeZone    string   `help:"IANA time zone of a table's times and of calendar steps (default: UTC)."`
-	Timeout     string   `help:"Time limit (default: 5m)."`
-	MaxSeries   string   `help:"Limit on the matching series (default: 5000000)."`
+	Timeout     string   `help:"Time limit (default: 5m; for export 24h)."`
+	MaxSeries   string   `help:"Limit on the matching series (default: 5000000; for export none)."`
+	Timestamps  string   `group:"CSV" enum:"unix,rfc3339" default:"unix" help:"Unix nanoseconds, or readable times in --time-zone: one of ${enum}."`
+	Wide        bool     `group:"CSV" help:"One row per source and time, and one column per sensor."`
+}
+
+type queryFlags struct {
+	readFlags
+	Format string `enum:"table,json,csv,line,parquet" default:"table" help:"One of ${enum}."`
 }
 
 type latestCommand struct {
@@ -60,75 +66,121 @@ func (c *gapsCommand) Run(ctx context.Context) error {
 	return c.runQuery(ctx, "gaps", url.Values{"max_gap": {c.MaxGap}})
 }
 
+// aggregateFlags are empty unless given, so the server's defaults apply.
+type aggregateFlags struct {
+	Step          string  `group:"Aggregates" help:"Bucket length: a duration such as 10m, or day, week, month or year. Default: one bucket."`
+	Offset        string  `group:"Aggregates" help:"Shift of the buckets from the Unix epoch."`
+	Functions     string  `group:"Aggregates" help:"Any of count, sum, min, max, mean, stddev, first, last, circular_mean, time_weighted_mean, integral, coverage (default: count,mean,min,max)."`
+	GroupBy       *string `group:"Aggregates" help:"Labels to combine series by, comma-separated. '' combines all."`
+	MaxGap        string  `group:"Aggregates" help:"Longest time that one reading covers in the time-weighted functions."`
+	Interpolation string  `group:"Aggregates" help:"Value between two readings: previous (the default) or linear."`
+	IntegralUnit  string  `group:"Aggregates" help:"Time unit of integral. The default, 1h, turns kW into kWh."`
+}
+
+func (f aggregateFlags) buildForm() url.Values {
+	form := url.Values{
+		"step": {f.Step}, "offset": {f.Offset}, "functions": {f.Functions},
+		"max_gap": {f.MaxGap}, "interpolation": {f.Interpolation}, "integral_unit": {f.IntegralUnit},
+	}
+	if f.GroupBy != nil {
+		form.Set("group_by", *f.GroupBy)
+	}
+	return form
+}
+
 type aggregateCommand struct {
 	queryFlags
-	Step          string  `help:"Bucket length: a duration such as 10m, or day, week, month or year. Default: one bucket."`
-	Offset        string  `help:"Shift of the buckets from the Unix epoch."`
-	Functions     string  `default:"count,mean,min,max" help:"Any of count, sum, min, max, mean, stddev, first, last, circular_mean, time_weighted_mean, integral, coverage."`
-	GroupBy       *string `help:"Labels to combine series by, comma-separated. '' combines all."`
-	MaxGap        string  `help:"Longest time that one reading covers in the time-weighted functions."`
-	Interpolation string  `enum:"previous,linear" default:"previous" help:"Value between two readings: one of ${enum}."`
-	IntegralUnit  string  `default:"1h" help:"Time unit of integral; 1h turns kW into kWh."`
+	aggregateFlags
 }
 
 func (c *aggregateCommand) Run(ctx context.Context) error {
-	form := url.Values{
-		"step": {c.Step}, "offset": {c.Offset}, "functions": {c.Functions},
-		"max_gap": {c.MaxGap}, "interpolation": {c.Interpolation}, "integral_unit": {c.IntegralUnit},
-	}
-	if c.TimeZone != "" && !c.usesZoneForDisplayOnly() {
-		form.Set("time_zone", c.TimeZone) // The server refuses it unless the step is a calendar unit.
-	}
-	if c.GroupBy != nil {
-		form.Set("group_by", *c.GroupBy)
-	}
-	return c.runQuery(ctx, "aggregate", form)
+	return c.runQuery(ctx, "aggregate", c.buildForm())
 }
 
-// usesZoneForDisplayOnly reports whether a table shows the times of buckets that are the same in the zone as in UTC.
-func (c *aggregateCommand) usesZoneForDisplayOnly() bool {
-	if c.Format != "table" || c.Step == "" {
-		return c.Format == "table"
-	}
-	step, stepErr := model.ParseDuration(c.Step)
-	location, zoneErr := time.LoadLocation(c.TimeZone)
-	if stepErr != nil || zoneErr != nil || step == 0 {
-		return false
+// dependsOnZone reports whether buckets of step may start at other times in location than in UTC.
+func dependsOnZone(step string, location *time.Location) bool {
+	duration, err := model.ParseDuration(step)
+	if err != nil || duration == 0 {
+		return step != ""
 	}
 	_, offsetSeconds := time.Now().In(location).Zone()
-	return time.Hour%time.Duration(step) == 0 && time.Duration(offsetSeconds)*time.Second%time.Duration(step) == 0
+	return time.Hour%time.Duration(duration) != 0 || time.Duration(offsetSeconds)*time.Second%time.Duration(duration) != 0
 }
 
-func (f *queryFlags) runQuery(ctx context.Context, endpoint string, form url.Values) error {
-	location, err := time.LoadLocation(f.TimeZone)
-	if err != nil {
-		return fmt.Errorf("--time-zone: %w", err)
-	}
-	if f.TimeZone != "" && f.Format != "table" && !form.Has("time_zone") {
-		return fmt.Errorf("--time-zone does not apply to --format %s, which has Unix timestamps", f.Format)
+// completeForm adds the flags to form. It refuses those that would have no effect.
+func (f *readFlags) completeForm(form url.Values, outputFormat string, location *time.Location) error {
+	if outputFormat != "csv" && (f.Wide || f.Timestamps != "unix") {
+		return fmt.Errorf("--wide and --timestamps apply to --format csv, not to %s", outputFormat)
 	}
 	form["match[]"] = f.Selectors
 	for name, value := range map[string]string{
-		"start": f.Start, "end": f.End, "consistency": f.Consistency, "format": f.Format, "timeout": f.Timeout, "max_series": f.MaxSeries,
+		"start": f.Start, "end": f.End, "consistency": f.Consistency, "format": outputFormat, "timeout": f.Timeout, "max_series": f.MaxSeries,
 	} {
 		form.Set(name, value)
 	}
-	if f.Format == "table" {
+	if outputFormat == "table" {
 		form.Set("format", "csv")
 	}
-	body, err := f.sendRequest(ctx, http.MethodPost, "/api/v1/"+endpoint, form, 0)
+	hasLocalBounds, err := resolveLocalBounds(form, location)
+	isZoneApplied := hasLocalBounds || outputFormat == "table" || f.Timestamps != "unix"
+	switch step := form.Get("step"); {
+	case err != nil || f.TimeZone == "":
+		return err
+	case dependsOnZone(step, location), step != "" && !isZoneApplied:
+		form.Set("time_zone", f.TimeZone) // The server refuses it unless the step is a calendar unit.
+	case !isZoneApplied:
+		return fmt.Errorf("--time-zone does not apply to --format %s, which has Unix timestamps; see --timestamps", outputFormat)
+	}
+	return nil
+}
+
+// openResult starts a read. The caller closes the result.
+func (f *readFlags) openResult(ctx context.Context, endpoint string, form url.Values, outputFormat string) (*readResult, error) {
+	location, err := loadTimeZone(f.TimeZone)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.completeForm(form, outputFormat, location); err != nil {
+		return nil, err
+	}
+	result := &readResult{location: location, layout: format.CSVLayout{IsWide: f.Wide}}
+	if f.Timestamps != "unix" {
+		result.layout.Location = location
+	}
+	result.ReadCloser, err = f.sendRequest(ctx, http.MethodPost, "/api/v1/"+endpoint, form, 0)
+	return result, err
+}
+
+// readResult is the body of an answer, and how to present it.
+type readResult struct {
+	io.ReadCloser
+	location *time.Location
+	layout   format.CSVLayout
+}
+
+func (r *readResult) copyTo(destination io.Writer) (err error) {
+	if r.layout == (format.CSVLayout{}) {
+		_, err = io.Copy(destination, r.ReadCloser)
+	} else {
+		err = format.ReshapeCSV(destination, r, r.layout)
+	}
+	if err != nil {
+		return fmt.Errorf("the result is incomplete: %w", err)
+	}
+	return nil
+}
+
+func (f *queryFlags) runQuery(ctx context.Context, endpoint string, form url.Values) error {
+	result, err := f.openResult(ctx, endpoint, form, f.Format)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
+	defer result.Close()
 	if f.Format != "table" {
-		if _, err = io.Copy(os.Stdout, body); err != nil {
-			return fmt.Errorf("the result is incomplete: %w", err)
-		}
-		return nil
+		return result.copyTo(os.Stdout)
 	}
 	output := bufio.NewWriter(os.Stdout)
-	rowCount, err := format.RenderTable(output, body, location)
+	rowCount, err := format.RenderTable(output, result, result.location)
 	if err == nil && rowCount == 0 {
 		fmt.Fprintln(os.Stderr, "No rows.")
 	}

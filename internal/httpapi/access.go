@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -20,6 +21,7 @@ const refusedUploadTimeout = 2 * time.Second
 // accessControl decides whether a request may reach its route.
 type accessControl struct {
 	tokens *security.TokenStore
+	logger *slog.Logger // Receives the audit log.
 	// isLoopback says that the listener accepts local connections only.
 	isLoopback bool
 	// hostNames holds the lowercase names under which the node is known to be reached.
@@ -41,6 +43,9 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 			if refusal := a.checkRequest(request, route.role); refusal != nil {
 				sendRefusal(response, request, refusal)
 				return
+			}
+			if route.role == roleAdmin {
+				request = a.attachAuditLogger(request)
 			}
 			route.handler(response, request)
 		})

@@ -55,7 +55,7 @@ type accessFixture struct {
 func newAccessFixture(t testing.TB) accessFixture {
 	n := startSingleNode(t)
 	fixture := accessFixture{
-		accessControl: &accessControl{tokens: n.Tokens, isLoopback: true, hostNames: []string{"n1.example.com"}},
+		accessControl: &accessControl{tokens: n.Tokens, logger: slog.New(slog.DiscardHandler), isLoopback: true, hostNames: []string{"n1.example.com"}},
 		routes:        (&Server{node: n}).buildRoutes(),
 	}
 	for index := range fixture.routes.routes {

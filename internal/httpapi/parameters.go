@@ -25,7 +25,7 @@ func (table *routeTable) addNative(pattern string, required role, parameterNames
 			writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 			return
 		}
-		handler(response, request)
+		serveAudited(response, request, handler)
 	})
 }
 

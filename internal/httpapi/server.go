@@ -32,7 +32,7 @@ type Server struct {
 // Serve starts serving n, which need not be started, on a TCP listener.
 func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	s := &Server{node: n, failure: make(chan error, 1), access: &accessControl{
-		tokens: n.Tokens, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		tokens: n.Tokens, logger: config.Logger, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		hostNames: []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
 	}}
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)

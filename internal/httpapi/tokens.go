@@ -34,7 +34,7 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 			return
 		}
 		issued, err := tokens.Create(request.Context(), roles, description)
-		writeResult(response, issued, err)
+		writeIssuedToken(response, issued, err)
 	})
 	routes.addNative("POST /api/v1/tokens/{id}/rotate", roleAdmin, []string{"overlap"}, func(response http.ResponseWriter, request *http.Request) {
 		overlap, err := model.ParseDuration(cmp.Or(request.FormValue("overlap"), defaultOverlap))
@@ -43,9 +43,16 @@ func registerTokenRoutes(routes *routeTable, tokens *security.TokenStore) {
 			return
 		}
 		issued, err := tokens.Rotate(request.Context(), request.PathValue("id"), time.Duration(overlap))
-		writeResult(response, issued, err)
+		writeIssuedToken(response, issued, err)
 	})
 	routes.addNative("DELETE /api/v1/tokens/{id}", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {
 		writeResult(response, struct{}{}, tokens.Revoke(request.Context(), request.PathValue("id")))
 	})
+}
+
+func writeIssuedToken(response http.ResponseWriter, issued security.IssuedToken, err error) {
+	if err == nil {
+		response.Header().Set("Location", "/api/v1/tokens/"+issued.ID)
+	}
+	writeResult(response, issued, err)
 }

@@ -97,7 +97,7 @@ func (p *planner) planTimes() (err error) {
 	switch {
 	case declared.isTimestamp:
 		times.unit, times.isLocal = time.Nanosecond, declared.isLocal
-	case p.isExport || current.dateCount < current.numberCount && times.layout == "":
+	case p.isExport && current.dateCount == 0, current.dateCount < current.numberCount && times.layout == "":
 		unitName, err := selectUnit(p.listCells(p.timeColumn), p.options.Precision, p.isExport)
 		if err != nil {
 			return fmt.Errorf("column %q: %w", current.header, err)

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -83,16 +84,12 @@ func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, er
 	if !strings.HasPrefix(secret, secretPrefix) || len(secret) > maxSecretBytes {
 		return 0, ErrInvalidToken
 	}
-	var input [maxSecretBytes]byte
-	var key [2 * sha256.Size]byte
-	hash := sha256.Sum256(append(input[:0], secret...))
-	hex.Encode(key[:], hash[:])
-	token := s.index.Load().byHash[string(key[:])]
+	token := s.FindToken(secret)
 	if token == nil {
 		// The token may be newer than this node's map, and clients discard their data on 401.
-		err := s.awaitRefresh(ctx)
-		index := s.index.Load()
-		if token, err = index.byHash[string(key[:])], errors.Join(err, index.err); token == nil && err != nil {
+		err := errors.Join(s.awaitRefresh(ctx), s.index.Load().err)
+		token = s.FindToken(secret)
+		if token == nil && err != nil {
 			return 0, fmt.Errorf("this node cannot check the token yet: %w", err)
 		}
 	}
@@ -101,6 +98,20 @@ func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, er
 	}
 	return token.Roles, nil
 }
+
+// FindToken returns the token of a secret if this node knows it, and otherwise nil. It may have expired.
+func (s *TokenStore) FindToken(secret string) *Token {
+	var input [maxSecretBytes]byte
+	var key [2 * sha256.Size]byte
+	hash := sha256.Sum256(append(input[:0], secret...))
+	hex.Encode(key[:], hash[:])
+	return s.index.Load().byHash[string(key[:])]
+}
+
+var secretPattern = regexp.MustCompile(secretPrefix + `\w+`)
+
+// RedactSecrets hides the secrets in text that is to be logged.
+func RedactSecrets(text string) string { return secretPattern.ReplaceAllString(text, secretPrefix+"...") }
 
 // awaitRefresh returns nil once the index has every change that was committed before the call.
 func (s *TokenStore) awaitRefresh(ctx context.Context) error {
