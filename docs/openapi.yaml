@@ -405,11 +405,12 @@ paths:
       - {$ref: "#/components/parameters/shard"}
       - {name: cluster_id, in: query, schema: {type: string}, description: "Refuse the request in any other cluster"}
       - {name: present, in: query, schema: {type: string}, description: "Space-separated hashes of the files that the backup already has"}
+      - {name: upload, in: query, schema: {type: string}, description: "JSON that names a bucket, to which the leader then uploads the files; see docs/formats/backup.md. Send it in a form body"}
     post:
       summary: Stream the segments of one shard
       x-roles: [admin]
       responses:
-        "200": {description: The files of the shard, content: {application/x-tar: {}}}
+        "200": {description: The files of the shard, content: {application/x-tar: {}, application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster:
     get:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,28 +18,13 @@ import (
 	"golang.org/x/term"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
-	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 type backupCommand struct {
-	Create backupCreateCommand `cmd:"" default:"withargs" help:"Add a backup to a directory (the default)."`
+	Create backupCreateCommand `cmd:"" default:"withargs" help:"Add a backup to a directory or a bucket (the default)."`
 	List   backupListCommand   `cmd:"" help:"List the backups in a directory."`
 	Verify backupVerifyCommand `cmd:"" help:"Check every file of a backup against its checksum."`
-}
-
-// backupDirectoryFlags name a directory of backups.
-type backupDirectoryFlags struct {
-	Directory   string `arg:"" type:"path" help:"Directory of backups on this machine."`
-	Concurrency int    `default:"4" help:"Shards that are processed at once."`
-}
-
-func (f backupDirectoryFlags) openDirectory() (backup.Directory, error) {
-	if f.Concurrency < 1 {
-		return backup.Directory{}, fmt.Errorf("--concurrency is %d, expected at least 1", f.Concurrency)
-	}
-	return backup.Directory{FS: vfs.OS, Path: f.Directory, Concurrency: f.Concurrency}, nil
 }
 
 // backupSelectionFlags name one backup.
@@ -47,8 +33,8 @@ type backupSelectionFlags struct {
 	Backup string `placeholder:"NAME" help:"Name of the backup, as shown by sensorlog backup list (default: the newest)."`
 }
 
-func (f backupSelectionFlags) readManifest() (directory backup.Directory, manifest *backup.Manifest, err error) {
-	if directory, err = f.openDirectory(); err == nil {
+func (f backupSelectionFlags) readManifest(ctx context.Context) (directory backup.Directory, manifest *backup.Manifest, err error) {
+	if directory, err = f.openDirectory(ctx); err == nil {
 		manifest, err = directory.ReadManifest(f.Backup)
 	}
 	return directory, manifest, err
@@ -62,7 +48,7 @@ type backupCreateCommand struct {
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context) error {
-	directory, err := c.openDirectory()
+	directory, err := c.openDirectory(ctx)
 	if err != nil {
 		return err
 	}
@@ -73,28 +59,37 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lock, err := node.LockDirectory(c.Directory, "backup directory")
+	unlock, err := lockBackupDirectory(&directory)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer unlock()
+	var upload []byte
+	if c.isBucket() {
+		if upload, err = json.Marshal(backup.Upload{Bucket: c.buildS3Config(), TrustsPresentFiles: !c.Recheck}); err != nil {
+			return err
+		}
+	}
 	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	result, err := directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
-		TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
+		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
 			// Rotating the URLs spreads the load, and passes over a node that has stalled.
 			flags, first := c.clientFlags, (int(shard)+attempt)%len(c.URL)
 			flags.URL = slices.Concat(c.URL[first:], c.URL[:first])
 			form := url.Values{"cluster_id": {status.ClusterID}, "present": {strings.Trim(fmt.Sprint(present), "[]")}}
+			if upload != nil {
+				form.Set("upload", string(upload))
+			}
 			return flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/backup", shard), form, 0)
 		},
 	})
 	if err != nil {
 		return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
 	}
-	fmt.Printf("%s; copied %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)))
+	fmt.Printf("%s; copied %s to %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)), directory)
 	if c.Keep == nil {
 		return nil
 	}
@@ -112,8 +107,8 @@ func describeBackup(manifest *backup.Manifest) string {
 
 type backupListCommand struct{ backupDirectoryFlags }
 
-func (c *backupListCommand) Run(context.Context) error {
-	directory, err := c.openDirectory()
+func (c *backupListCommand) Run(ctx context.Context) error {
+	directory, err := c.openDirectory(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,13 +125,13 @@ func (c *backupListCommand) Run(context.Context) error {
 type backupVerifyCommand struct{ backupSelectionFlags }
 
 func (c *backupVerifyCommand) Run(ctx context.Context) error {
-	directory, manifest, err := c.readManifest()
+	directory, manifest, err := c.readManifest(ctx)
 	if err != nil {
 		return err
 	}
 	if err := directory.Verify(ctx, manifest); err != nil {
 		return fmt.Errorf("backup %s cannot be restored: %w", manifest.Name, err)
 	}
-	fmt.Printf("%s; every file is intact\n", describeBackup(manifest))
+	fmt.Printf("%s; every file is intact in %s\n", describeBackup(manifest), directory)
 	return nil
 }

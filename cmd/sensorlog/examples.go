@@ -75,7 +75,10 @@ func (*deleteCommand) Help() string {
 }
 
 func (*backupCommand) Help() string {
-	return formatExamples("sensorlog backup /mnt/backups --keep 7", "sensorlog backup list /mnt/backups", "sensorlog backup verify /mnt/backups")
+	return formatExamples(
+		"sensorlog backup /mnt/backups --keep 7", "sensorlog backup list /mnt/backups", "sensorlog backup verify /mnt/backups",
+		"AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... sensorlog backup s3://backups/wind --s3-endpoint https://s3.example.com",
+	)
 }
 
 func (*restoreCommand) Help() string {

@@ -13,7 +13,7 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	directory, manifest, err := c.readManifest()
+	directory, manifest, err := c.readManifest(ctx)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/s3"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -34,6 +35,8 @@ type Options struct {
 	LocalityKey string
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
+	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
+	IsUploadedByNodes bool
 	// TrustsPresentFiles skips reading the files of earlier backups that the new one shares.
 	TrustsPresentFiles bool
 	RetryDelay         time.Duration
@@ -83,9 +86,20 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	}
 	encoded, err := manifest.encode()
 	if err == nil {
-		err = vfs.WriteFileAtomically(d.FS, filepath.Join(d.Path, manifest.Name+manifestSuffix), encoded)
+		err = d.writeManifest(ctx, filepath.Join(d.Path, manifest.Name+manifestSuffix), encoded)
 	}
 	return Result{manifest, copiedBytes.Load()}, err
+}
+
+func (d Directory) writeManifest(ctx context.Context, path string, encoded []byte) error {
+	bucket, isBucket := d.FS.(*s3.FS)
+	if !isBucket {
+		return vfs.WriteFileAtomically(d.FS, path, encoded)
+	}
+	return bucket.Upload(ctx, path, int64(len(encoded)), func(dst io.Writer) error {
+		_, err := dst.Write(encoded)
+		return err
+	})
 }
 
 // shardReceiver copies one shard.
@@ -102,14 +116,16 @@ func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
 	if err := r.FS.MkdirAll(r.locateShard(r.shard)); err != nil {
 		return Shard{}, err
 	}
-	if r.present, err = r.listSegments(r.shard); err != nil {
-		return Shard{}, err
+	if !r.options.IsUploadedByNodes {
+		if r.present, err = r.listSegments(r.shard); err != nil {
+			return Shard{}, err
+		}
 	}
 	r.intact = map[Hash]bool{}
 	for attempt, failureCount := 0, 0; ; attempt++ {
 		previousBytes := r.copiedBytes
 		listing, err := r.receiveStream(ctx, attempt)
-		if err == nil {
+		if err == nil && !r.options.IsUploadedByNodes {
 			err = r.checkPresentFiles(ctx, listing)
 		}
 		if err == nil {
@@ -140,10 +156,14 @@ func (r *shardReceiver) receiveStream(ctx context.Context, attempt int) (listing
 		return Shard{}, err
 	}
 	defer stream.Close()
-	archive := tar.NewReader(io.TeeReader(stream, writerFunc(func([]byte) error {
+	watched := io.TeeReader(stream, writerFunc(func([]byte) error {
 		watchdog.Reset(stallTimeout)
 		return nil
-	})))
+	}))
+	if r.options.IsUploadedByNodes {
+		return r.readUploadResult(watched)
+	}
+	archive := tar.NewReader(watched)
 	if err := advanceToEntry(archive, listingName); err != nil {
 		return Shard{}, err
 	}
@@ -179,6 +199,9 @@ func advanceToEntry(archive *tar.Reader, expectedName string) error {
 
 // writeSegment gives a file its name only once it is verified and synced.
 func (r *shardReceiver) writeSegment(ctx context.Context, src io.Reader, listed Segment) error {
+	if bucket, isBucket := r.FS.(*s3.FS); isBucket {
+		return bucket.Upload(ctx, r.locateSegment(r.shard, listed.Hash), listed.SizeBytes, func(dst io.Writer) error { return copyVerified(ctx, dst, src, listed) })
+	}
 	path := filepath.Join(r.locateShard(r.shard), incomingName)
 	file, err := r.FS.Create(path)
 	if err != nil {

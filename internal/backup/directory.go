@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/juniper-grid/sensorlog/internal/s3"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -29,10 +29,18 @@ const (
 
 // Directory holds backups, which share their segment files. Create and Prune need exclusive access.
 type Directory struct {
-	FS   vfs.FS
+	FS   vfs.FS // Possibly an *s3.FS.
 	Path string
 	// Concurrency is the number of shards that are processed at once; at least 1.
 	Concurrency int
+}
+
+// String returns the path, or the URL of a bucket.
+func (d Directory) String() string {
+	if bucket, isBucket := d.FS.(*s3.FS); isBucket {
+		return bucket.FormatURL(d.Path)
+	}
+	return d.Path
 }
 
 func (d Directory) locateShard(shard topology.ShardID) string {
@@ -88,11 +96,11 @@ func (d Directory) ReadManifest(name string) (*Manifest, error) {
 	case err != nil:
 		return nil, err
 	case len(names) == 0:
-		return nil, fmt.Errorf("%s holds no complete backup", d.Path)
+		return nil, fmt.Errorf("%s holds no complete backup", d)
 	case name == "":
 		name = names[len(names)-1]
 	case !slices.Contains(names, name):
-		return nil, fmt.Errorf("%s has no backup %q; its newest is %s", d.Path, name, names[len(names)-1])
+		return nil, fmt.Errorf("%s has no backup %q; its newest is %s", d, name, names[len(names)-1])
 	}
 	encoded, err := vfs.ReadFile(d.FS, filepath.Join(d.Path, name+manifestSuffix))
 	if err != nil {
@@ -100,7 +108,7 @@ func (d Directory) ReadManifest(name string) (*Manifest, error) {
 	}
 	manifest, err := decodeManifest(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("backup %s in %s: %w", name, d.Path, err)
+		return nil, fmt.Errorf("backup %s in %s: %w", name, d, err)
 	}
 	manifest.Name = name
 	return manifest, nil
@@ -199,11 +207,17 @@ func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
 	if err := d.FS.SyncDirectory(d.Path); err != nil {
 		return nil, err
 	}
-	for shard := topology.ShardID(0); ; shard++ {
-		hashes, err := d.listSegments(shard)
-		if errors.Is(err, fs.ErrNotExist) {
-			return removedNames, nil
+	shardNames, err := d.FS.List(filepath.Join(d.Path, segmentsDirectory))
+	if err != nil {
+		return nil, err
+	}
+	for _, shardName := range shardNames {
+		id, err := strconv.Atoi(shardName)
+		if err != nil {
+			continue
 		}
+		shard := topology.ShardID(id)
+		hashes, err := d.listSegments(shard)
 		for hash := range hashes {
 			if path := d.locateSegment(shard, hash); !usedPaths[path] {
 				err = errors.Join(err, d.FS.Remove(path))
@@ -213,4 +227,5 @@ func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
 			return nil, err
 		}
 	}
+	return removedNames, nil
 }

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -36,28 +38,36 @@ type Engine interface {
 
 // Source is the server side of a backup. It keeps no state between requests.
 type Source struct {
-	engine Engine
-	peers  *transport.Transport
+	engine      Engine
+	peers       *transport.Transport
+	uploadSlots *semaphore.Weighted
 }
 
 type peerRequest struct {
 	Shard   topology.ShardID `json:"shard"`
 	Present []Hash           `json:"present"`
+	Upload  *Upload          `json:"upload,omitempty"`
 }
 
 // NewSource returns a Source, and registers it with peers for the requests of other nodes.
 func NewSource(engine Engine, peers *transport.Transport) *Source {
+	source := &Source{engine: engine, peers: peers, uploadSlots: semaphore.NewWeighted(maxUploadCount)}
 	peers.Handle(peerPath, http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
 		var request peerRequest
 		err := json.NewDecoder(httpRequest.Body).Decode(&request)
 		if err == nil {
-			err = StreamResponse(response, func(dst io.Writer) error { return writeLocalShard(httpRequest.Context(), dst, engine, request) })
+			err = StreamResponse(response, func(dst io.Writer) error {
+				if request.Upload != nil {
+					return source.serveUpload(httpRequest.Context(), dst, request.Shard, *request.Upload)
+				}
+				return writeLocalShard(httpRequest.Context(), dst, engine, request)
+			})
 		}
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
-	return &Source{engine, peers}
+	return source
 }
 
 // StreamResponse returns the error of write if nothing was sent yet, and otherwise aborts the response.
@@ -67,6 +77,7 @@ func StreamResponse(response http.ResponseWriter, write func(io.Writer) error) e
 		hasStarted = true
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Without support, the end of the request still stops it.
 		_, err := response.Write(data)
+		_ = controller.Flush() // Heartbeats must not wait in a buffer. The next write reports a failure.
 		return err
 	}))
 	if err != nil && hasStarted {
@@ -76,15 +87,15 @@ func StreamResponse(response http.ResponseWriter, write func(io.Writer) error) e
 }
 
 // WriteShard writes a tar stream from the shard's leader: its listing, and the segments that are not present.
-// They hold every write that was acknowledged before the call.
-func (s *Source) WriteShard(ctx context.Context, dst io.Writer, shard topology.ShardID, present []Hash) error {
+// They hold every write that was acknowledged before the call. With upload, the leader sends those to a bucket, and dst gets an uploadResult.
+func (s *Source) WriteShard(ctx context.Context, dst io.Writer, shard topology.ShardID, present []Hash, upload *Upload) error {
 	leaderCtx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	leader := s.engine.FindLeaders(leaderCtx, []topology.ShardID{shard}, true)[0]
 	if leader == 0 {
 		return fmt.Errorf("shard %d has no reachable leader", shard)
 	}
-	body, err := json.Marshal(peerRequest{shard, present})
+	body, err := json.Marshal(peerRequest{shard, present, upload})
 	if err != nil {
 		return err
 	}

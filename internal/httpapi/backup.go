@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -12,7 +13,7 @@ import (
 )
 
 func registerBackupRoutes(routes *routeTable, n *node.Node) {
-	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "present"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "present", "upload"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters, shardCount := newReadParameters(request), n.Agent.Map().ShardCount
 		shard, err := strconv.Atoi(request.PathValue("id"))
 		if err != nil || shard < 0 || shard >= shardCount {
@@ -29,10 +30,18 @@ func registerBackupRoutes(routes *routeTable, n *node.Node) {
 			}
 			present = append(present, hash)
 		}
+		var upload *backup.Upload
+		contentType := "application/x-tar"
+		if encoded := parameters.get("upload"); encoded != "" {
+			contentType = "application/json"
+			if err := json.Unmarshal([]byte(encoded), &upload); err != nil {
+				parameters.fail("upload: %v", err)
+			}
+		}
 		if err = parameters.err; err == nil {
-			response.Header().Set("Content-Type", "application/x-tar")
+			response.Header().Set("Content-Type", contentType)
 			err = backup.StreamResponse(response, func(dst io.Writer) error {
-				return n.Backups.WriteShard(request.Context(), dst, topology.ShardID(shard), present)
+				return n.Backups.WriteShard(request.Context(), dst, topology.ShardID(shard), present, upload)
 			})
 		}
 		if err != nil {

@@ -111,7 +111,9 @@ func (s *TokenStore) FindToken(secret string) *Token {
 var secretPattern = regexp.MustCompile(secretPrefix + `\w+`)
 
 // RedactSecrets hides the secrets in text that is to be logged.
-func RedactSecrets(text string) string { return secretPattern.ReplaceAllString(text, secretPrefix+"...") }
+func RedactSecrets(text string) string {
+	return secretPattern.ReplaceAllString(text, secretPrefix+"...")
+}
 
 // awaitRefresh returns nil once the index has every change that was committed before the call.
 func (s *TokenStore) awaitRefresh(ctx context.Context) error {

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/s3"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// bucketLease is how long the lock of a crashed backup command lasts.
+const bucketLease = time.Minute
+
+// remotePattern matches a URL, or a location like host:path or remote:bucket.
+var remotePattern = regexp.MustCompile(`^[A-Za-z][^/:]*:`)
+
+// backupDirectoryFlags name a directory of backups.
+type backupDirectoryFlags struct {
+	Directory   string `arg:"" help:"Directory of backups on this machine, or s3://BUCKET/PREFIX."`
+	Concurrency int    `default:"4" help:"Shards that are processed at once."`
+	S3Endpoint  string `name:"s3-endpoint" env:"SENSORLOG_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"S3-compatible server (default: Amazon S3). The keys come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN."`
+	S3Region    string `name:"s3-region" env:"SENSORLOG_S3_REGION,AWS_REGION,AWS_DEFAULT_REGION" placeholder:"NAME" help:"Region of the bucket (default: as the server reports)."`
+}
+
+func (f backupDirectoryFlags) isBucket() bool { return strings.HasPrefix(f.Directory, "s3://") }
+
+func (f backupDirectoryFlags) buildS3Config() s3.Config {
+	return s3.Config{
+		URL: f.Directory, Endpoint: f.S3Endpoint, Region: f.S3Region,
+		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	}
+}
+
+func (f backupDirectoryFlags) openDirectory(ctx context.Context) (backup.Directory, error) {
+	switch {
+	case f.Concurrency < 1:
+		return backup.Directory{}, fmt.Errorf("--concurrency is %d, expected at least 1", f.Concurrency)
+	case f.isBucket():
+		bucket, err := s3.New(ctx, f.buildS3Config())
+		if err != nil {
+			return backup.Directory{}, err
+		}
+		return backup.Directory{FS: bucket, Path: bucket.Root, Concurrency: f.Concurrency}, nil
+	case remotePattern.MatchString(f.Directory):
+		return backup.Directory{}, fmt.Errorf("the location %q is not supported, expected a directory or s3://BUCKET/PREFIX; for a directory of that name, start with ./", f.Directory)
+	}
+	return backup.Directory{FS: vfs.OS, Path: kong.ExpandPath(f.Directory), Concurrency: f.Concurrency}, nil
+}
+
+// lockBackupDirectory excludes other backup commands. A bucket's lock can expire, so it replaces directory.FS with one that then fails.
+func lockBackupDirectory(directory *backup.Directory) (unlock func(), err error) {
+	if bucket, isBucket := directory.FS.(*s3.FS); isBucket {
+		directory.FS, unlock, err = bucket.Lock(bucketLease)
+		return unlock, err
+	}
+	lock, err := node.LockDirectory(directory.Path, "backup directory")
+	if err != nil {
+		return nil, err
+	}
+	return func() { lock.Close() }, nil
+}
