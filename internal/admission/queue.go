@@ -30,6 +30,8 @@ const (
 	Evaluation
 	// Query is not a slice: the node that receives a query holds one of these slots until it has answered.
 	Query
+	// LongQuery replaces Query for a long range. Its few slots let the memory of each show before more start.
+	LongQuery
 	priorityCount
 )
 
@@ -86,7 +88,7 @@ func NewQueue(coreCount int) *Queue {
 	}
 	slotCounts := [priorityCount]int{
 		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: max(1, coreCount/2), Backfill: max(1, coreCount/2), Evaluation: max(1, coreCount/4),
-		Query: 4 * minQueriesPerCore * coreCount,
+		Query: 4 * minQueriesPerCore * coreCount, LongQuery: min(4+2*coreCount, 16),
 	}
 	for priority := range priorityCount {
 		q.classes[priority].policy = policies[priority]

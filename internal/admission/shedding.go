@@ -41,6 +41,7 @@ var policies = func() [priorityCount]policy {
 		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration},
 		Evaluation: {name: "evaluation", burstDelay: 30 * time.Second, targetDelay: 5 * time.Second, isRoundRobin: true},
 		Query:      {name: "query", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, lease: 200 * time.Millisecond},
+		LongQuery:  {name: "long_query", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, lease: 50 * time.Millisecond},
 	}
 	for index := range all {
 		current := &all[index]

@@ -42,8 +42,11 @@ func registerPrometheusRoutes(routes *routeTable, service *query.Service) {
 		"rules":            serveConstant(map[string][]string{"groups": {}}),
 		"query_exemplars":  serveConstant([]string{}),
 	} {
-		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request) {
+		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
 			serveAnswer(response, request, service, "application/json", func(sink format.Sink) error {
+				if err := ticket.ChargePatterns(slices.Concat(request.Form["query"], request.Form["match[]"])); err != nil {
+					return err
+				}
 				writer := newPrometheusWriter(sink)
 				defer writer.release()
 				return serve(request, &prometheusParameters{newReadParameters(request)}, writer)

@@ -27,6 +27,7 @@ type readCall struct {
 	request  query.Request
 	table    format.Table
 	grouping *query.Grouping
+	isLatest bool // Its cost does not depend on its range.
 	run      func(context.Context, format.Writer) error
 }
 
@@ -41,7 +42,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 		{"/api/v1/gaps", prepareGaps, []string{"max_gap"}},
 		{"/api/v1/aggregate", prepareAggregate, []string{"step", "offset", "time_zone", "functions", "group_by", "max_gap", "interpolation", "integral_unit"}},
 	} {
-		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request) {
+		handler := admitQuery(service, func(response http.ResponseWriter, request *http.Request, ticket *query.Ticket) {
 			outputFormat, err := format.Lookup(cmp.Or(request.FormValue("format"), "json"))
 			if err != nil {
 				writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
@@ -49,6 +50,9 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 			}
 			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink) error {
 				parameters := newReadParameters(request)
+				if err := ticket.ChargePatterns(parameters.form["match[]"]); err != nil {
+					return err
+				}
 				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
 				if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
 					call.request.Range.Max = parameters.now.Add(clockSlack).UnixNano() - 1
@@ -56,6 +60,9 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 				endpoint.prepare(service, parameters, call)
 				if parameters.err != nil {
 					return parameters.err
+				}
+				if err := call.admit(request.Context(), ticket, outputFormat); err != nil {
+					return err
 				}
 				return call.writeAnswer(request.Context(), service, outputFormat, sink)
 			})
@@ -67,7 +74,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 }
 
 // admitQuery runs handler once the node has time for another query.
-func admitQuery(service *query.Service, handler http.HandlerFunc) http.HandlerFunc {
+func admitQuery(service *query.Service, handler func(http.ResponseWriter, *http.Request, *query.Ticket)) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		ticket, err := service.Admit(request.Context())
 		if err != nil {
@@ -75,7 +82,7 @@ func admitQuery(service *query.Service, handler http.HandlerFunc) http.HandlerFu
 			return
 		}
 		defer ticket.Release()
-		handler(response, request)
+		handler(response, request, ticket)
 	}
 }
 
@@ -86,6 +93,7 @@ func prepareReadings(service *query.Service, _ *readParameters, call *readCall) 
 }
 
 func prepareLatest(service *query.Service, parameters *readParameters, call *readCall) {
+	call.isLatest = true
 	reference := call.request.Range.Max
 	if parameters.get("end") == "" {
 		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(clockSlack).UnixNano()-1
@@ -142,6 +150,16 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 			return writer.WriteRows(series, timestamps, columns)
 		})
 	}
+}
+
+// admit waits until the node has memory for the call.
+func (c *readCall) admit(ctx context.Context, ticket *query.Ticket, outputFormat format.Format) error {
+	if !c.isLatest {
+		if err := ticket.AdmitRange(ctx, c.request); err != nil {
+			return err
+		}
+	}
+	return ticket.ChargeBuffers(outputFormat.BufferBytes)
 }
 
 // writeAnswer repeats the query once if a new label appears before its first piece.

@@ -48,6 +48,8 @@ type Budget struct {
 	usedBytes   [classCount]paddedCounter
 	refusals    [classCount]error
 	evictors    evictorSet
+	// unchargedBytes is the live heap that no class accounts for.
+	unchargedBytes atomic.Int64
 }
 
 // paddedCounter has a cache line of its own.
@@ -120,6 +122,27 @@ func (b *Budget) Release(class Class, sizeBytes int64) {
 	if b != nil {
 		b.usedBytes[class].Add(-sizeBytes)
 	}
+}
+
+// RecordLiveHeap tells the budget the true size of the heap. Caches then also yield to what its estimates miss.
+func (b *Budget) RecordLiveHeap(liveBytes int64) {
+	for class := range classCount {
+		liveBytes -= b.usedBytes[class].Load()
+	}
+	b.unchargedBytes.Store(max(0, liveBytes))
+	b.evictUnlessBusy()
+}
+
+// IsNearlyFull reports whether the heap is past its target even without caches.
+func (b *Budget) IsNearlyFull() bool { return b != nil && b.computeFreeBytes() < 0 }
+
+// computeFreeBytes returns what is left for caches.
+func (b *Budget) computeFreeBytes() int64 {
+	freeBytes := b.targetBytes - b.unchargedBytes.Load()
+	for class := range Caches {
+		freeBytes -= b.usedBytes[class].Load()
+	}
+	return freeBytes
 }
 
 // Reservation is what one owner has charged to one class. It is not safe for concurrent use. The zero value has no limit.

@@ -62,12 +62,8 @@ func (b *Budget) CacheCapacityBytes() int64 {
 	if b == nil {
 		return capacityBytes
 	}
-	freeBytes := b.targetBytes
-	for class := range Caches {
-		freeBytes -= b.usedBytes[class].Load()
-	}
 	// With no cache at all, each read of a segment would fetch and verify its index pages again.
-	return min(capacityBytes, max(freeBytes, capacityBytes/16))
+	return min(capacityBytes, max(b.computeFreeBytes(), capacityBytes/16))
 }
 
 func (b *Budget) computeExcessCacheBytes() int64 {

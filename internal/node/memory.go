@@ -3,7 +3,9 @@ package node
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -26,7 +28,7 @@ const (
 
 // ballast is never touched, so it occupies no physical memory. It keeps cycles
 // rare while the live heap is still small.
-var ballast []byte //nolint:unused // Only the garbage collector reads it.
+var ballast []byte
 
 // ConfigureMemory sets the garbage collector's targets for the process, unless
 // GOMEMLIMIT or GOGC do. limitBytes zero selects the default. It returns the value for Config.Memory.
@@ -53,7 +55,19 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 		ballast = make([]byte, ballastBytes)
 	}
 	go prefault() // After the ballast, which must not count as growth.
-	return memory.NewBudgetWithBuffers(limitBytes, bufferBytes), nil
+	budget := memory.NewBudgetWithBuffers(limitBytes, bufferBytes)
+	watchLiveHeap(budget)
+	return budget, nil
+}
+
+// watchLiveHeap reports the live heap to budget after each garbage collection.
+func watchLiveHeap(budget *memory.Budget) {
+	runtime.AddCleanup(new(*byte), func(budget *memory.Budget) {
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(samples)
+		budget.RecordLiveHeap(int64(samples[0].Value.Uint64()) - int64(len(ballast)))
+		watchLiveHeap(budget)
+	}, budget)
 }
 
 // FindDefaultMemoryLimit returns a share of the cgroup's memory, or else of the machine's.

@@ -230,6 +230,7 @@ type stream struct {
 	heldPages               []heldPage
 	heldBytes               int
 	output                  seriesLock
+	buffers                 bufferCharge
 }
 
 type heldPage struct {
@@ -239,20 +240,17 @@ type heldPage struct {
 
 func (s *stream) run() {
 	s.output.mutex = &s.outputMutex
+	s.buffers.account = s.account
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			s.cancel(reportPanic(recovered))
 		}
 		s.output.unlock()
+		s.buffers.release()
 		<-s.streams
 	}()
-	var err error
 	isLocal := s.node == s.service.config.Node
-	if isLocal {
-		err = s.service.execute(s.ctx, s.plan, s.assignment, s.account, s)
-	} else {
-		err = s.service.callPeer(s.ctx, s.node, s.plan, s.assignment, s)
-	}
+	err := s.readAnswer(isLocal)
 	if err == nil {
 		err = s.deliverHeldPages()
 	}
@@ -272,6 +270,20 @@ func (s *stream) run() {
 			s.retry(s.attempt, fmt.Errorf("node %d: %w", s.node, err))
 		}
 	}
+}
+
+func (s *stream) readAnswer(isLocal bool) error {
+	if isLocal {
+		// The execution owns the snapshots of s.confirmed, so it must run. A refusal ends it through the context.
+		if err := s.buffers.resize(baseBufferBytes); err != nil {
+			s.cancel(err)
+		}
+		return s.service.execute(s.ctx, s.plan, s.assignment, s.account, s)
+	}
+	if err := s.buffers.resize(baseBufferBytes + exchangeBufferBytes); err != nil {
+		return err
+	}
+	return s.service.callPeer(s.ctx, s.node, s.plan, s.assignment, s)
 }
 
 func (s *stream) writeHeader(answer header) error {
@@ -302,6 +314,11 @@ func (s *stream) writePage(page []byte, unfinished bool) error {
 	if s.heldBytes += len(page); s.heldBytes <= maxHeldBytes {
 		s.heldPages = append(s.heldPages, heldPage{append(acquireBuffer(), page...), unfinished})
 		return nil
+	}
+	if !s.hasDelivered {
+		if err := s.buffers.grow(streamingBufferBytes); err != nil {
+			return err
+		}
 	}
 	if err := s.deliverHeldPages(); err != nil {
 		return err

@@ -130,13 +130,6 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 		return err
 	}
 	e.seriesCount = answer.seriesCount
-	// A limit refuses a query before the header, never in mid-stream.
-	if len(e.tasks) > 0 && p.isLarge(answer.seriesCount) {
-		defer s.largeQueryCount.Add(-1)
-		if err = admitQuery(&s.largeQueryCount, maxLargeQueries, "large"); err != nil {
-			return err
-		}
-	}
 	if err = sink.writeHeader(answer); err != nil {
 		return err
 	}
@@ -228,7 +221,7 @@ func (e *execution) releaseSnapshots() {
 
 // startHelpers adds workers for the remaining shards, once.
 func (e *execution) startHelpers(ctx context.Context) {
-	if e.hasHelpers.Swap(true) {
+	if !e.service.memory.hasSpareMemory() || e.hasHelpers.Swap(true) {
 		return
 	}
 	e.taskMutex.Lock()

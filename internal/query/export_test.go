@@ -4,17 +4,23 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
-func (s *Service) ExhaustLargeQueries() { s.largeQueryCount.Add(maxLargeQueries) }
+// ExhaustMemory charges the whole limit for queries, as running ones would, until release is called.
+func (s *Service) ExhaustMemory() (release func()) {
+	buffers := &bufferCharge{account: s.openAccount(&plan{})}
+	_ = buffers.resize(int(s.memory.limitBytes))
+	return buffers.release
+}
 
 // CountResources returns zeros while no query runs.
 func (s *Service) CountResources() [4]int64 {
 	dashboardCount, _ := s.config.Queue.CountSlots(admission.Dashboard)
 	scanCount, _ := s.config.Queue.CountSlots(admission.Scan)
-	return [4]int64{s.queryCount.Load(), s.largeQueryCount.Load(), int64(dashboardCount + scanCount), s.memory.readUsedBytes()}
+	return [4]int64{s.queryCount.Load(), s.memory.bufferBytes.Load(), int64(dashboardCount + scanCount), s.config.Memory.UsedBytes(memory.Queries) - s.memory.bufferBytes.Load()}
 }
 
 const PinCheckInterval = pinCheckInterval

@@ -4,40 +4,21 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
-const (
-	// maxQueries bounds the queries that a node coordinates, plus those that it executes for its peers.
-	maxQueries = 4096
-	// maxLargeQueries bounds those of them that read more than largeSeriesCount series or largeSpan of time on the node.
-	maxLargeQueries  = 256
-	largeSeriesCount = 1000
-	largeSpan        = 24 * time.Hour
-)
-
-// isLarge reports whether p, on seriesCount series, may hold its buffers for long.
-func (p *plan) isLarge(seriesCount int) bool {
-	return seriesCount > largeSeriesCount || p.operation != operationLatest && uint64(p.Range.Max-p.Range.Min) > uint64(largeSpan)
-}
-
-// admitQuery increments count, also if it fails.
-func admitQuery(count *atomic.Int64, limit int64, description string) error {
-	if count.Add(1) > limit {
-		return fmt.Errorf("%w: the limit of %d %s queries per node is reached", ErrOverloaded, limit, description)
-	}
-	return nil
-}
-
-// memoryBudget bounds what a node's queries retain: groups and label sets. Streaming buffers have fixed sizes.
+// memoryBudget is the memory of a node's queries: the results that they retain, such as groups and label sets, and their buffers.
 type memoryBudget struct {
-	node       *memory.Budget
-	limitBytes int64
+	node        *memory.Budget
+	limitBytes  int64
+	bufferBytes atomic.Int64
 }
 
-func (b *memoryBudget) readUsedBytes() int64 { return b.node.UsedBytes(memory.Queries) }
+// readUsedBytes returns what results must reckon with. Buffers count only up to half of the limit, so a lone query can always have its share.
+func (b *memoryBudget) readUsedBytes() int64 {
+	return b.node.UsedBytes(memory.Queries) - max(0, b.bufferBytes.Load()-b.limitBytes/2)
+}
 
 // addBytes records growth or shrinkage, and returns the used bytes.
 func (b *memoryBudget) addBytes(growthBytes int64) int64 {

@@ -58,7 +58,12 @@ func (e peerError) Unwrap() error { return e.kind }
 type peerExecutor func(ctx context.Context, p *plan, assigned assignment, sink resultSink) error
 
 func (s *Service) executeShards(ctx context.Context, p *plan, assigned assignment, sink resultSink) error {
-	return s.execute(ctx, p, assigned, s.openAccount(p), sink)
+	buffers := bufferCharge{account: s.openAccount(p)}
+	defer buffers.release()
+	if err := buffers.resize(baseBufferBytes + p.estimatePeerBytes()); err != nil {
+		return err
+	}
+	return s.execute(ctx, p, assigned, buffers.account, sink)
 }
 
 func (s *Service) newPeerHandler(path string, execute peerExecutor) transport.ExchangeHandler {
@@ -90,10 +95,8 @@ func (s *Service) executeForPeer(ctx context.Context, path string, execute peerE
 	if err != nil {
 		return err
 	}
+	s.queryCount.Add(1)
 	defer s.queryCount.Add(-1)
-	if err := admitQuery(&s.queryCount, maxQueries, "concurrent"); err != nil {
-		return err
-	}
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	defer timeout.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
 	if p.aggregation.Grouping == nil { // Its answer is as large as its input, so sharing would save little and hold much.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
@@ -13,33 +14,7 @@ const (
 	dashboardBudget = 25 * time.Millisecond
 	// latestDashboardBudget replaces it for latest readings: a large farm's live panel must not queue behind scans.
 	latestDashboardBudget = 500 * time.Millisecond
-	// maxRefusalDelay bounds the pacing of refusals.
-	maxRefusalDelay = 50 * time.Millisecond
 )
-
-// Ticket is the permission to run a client's query.
-type Ticket struct {
-	slot    admission.Slot
-	account admission.Account
-}
-
-// Release must follow the answer.
-func (t *Ticket) Release() { t.slot.Release() }
-
-// Admit waits until the node has time for a client's new query, or returns ErrOverloaded. Call it before any work on the request.
-func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
-	queue := s.config.Queue
-	if err := queue.Admit(admission.Query); err != nil {
-		s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
-		queue.PaceRefusal(maxRefusalDelay)
-		return nil, wrapOverload(err)
-	}
-	ticket := &Ticket{slot: admission.Slot{MayBlock: true}}
-	if err := queue.Acquire(ctx, &ticket.slot, &ticket.account, admission.Query, time.Time{}); err != nil {
-		return nil, err
-	}
-	return ticket, nil
-}
 
 // wrapOverload turns a refusal of the admission queue or the memory budget into ErrOverloaded.
 func wrapOverload(err error) error {
@@ -49,15 +24,17 @@ func wrapOverload(err error) error {
 	return fmt.Errorf("%w: %w", ErrOverloaded, err)
 }
 
-// account is the computing time of one query on one node.
+// account is the computing time and the buffers of one query on one node.
 type account struct {
 	admission.Account
-	queue  *admission.Queue
-	budget time.Duration
+	queue       *admission.Queue
+	budget      time.Duration
+	memory      *memoryBudget
+	bufferBytes atomic.Int64
 }
 
 func (s *Service) openAccount(p *plan) *account {
-	opened := &account{queue: s.config.Queue, budget: dashboardBudget}
+	opened := &account{queue: s.config.Queue, budget: dashboardBudget, memory: &s.memory}
 	if p.operation == operationLatest {
 		opened.budget = latestDashboardBudget
 	}

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// The result cache takes ungrouped queries of more than largeSpan, on at most largeSeriesCount series of a node.
+	largeSpan        = 24 * time.Hour
+	largeSeriesCount = 1000
 	// maxCachedBuckets bounds the expected buckets of one source that the result cache takes.
 	maxCachedBuckets = 64 << 10
 	// maxRecordBytes estimates the transient memory per bucket with all functions.

@@ -60,16 +60,16 @@ type Config struct {
 
 // Service runs queries. It is safe for concurrent use.
 type Service struct {
-	config                      Config
-	retryTimeout                time.Duration
-	memory                      memoryBudget
-	pinned                      pinnedMemtables
-	results                     *resultCache
-	selections                  *selectionCache
-	sharedAnswers               sharingTable[bool]
-	sharedFrames                sharingTable[byte]
-	queryCount, largeQueryCount atomic.Int64
-	metrics                     struct {
+	config        Config
+	retryTimeout  time.Duration
+	memory        memoryBudget
+	pinned        pinnedMemtables
+	results       *resultCache
+	selections    *selectionCache
+	sharedAnswers sharingTable[bool]
+	sharedFrames  sharingTable[byte]
+	queryCount    atomic.Int64
+	metrics       struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
 		retries       prometheus.Counter
@@ -79,7 +79,8 @@ type Service struct {
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
-	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{config.Memory, config.Memory.LimitBytes(memory.Queries)}}
+	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{node: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Queries)}}
+	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
 	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
 	s.selections = cache.New[string, *matchedSeries](config.Memory, cachePartitionCount)
 	factory := promauto.With(config.Registerer)
@@ -98,8 +99,8 @@ func NewService(config Config) *Service {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
 		func() float64 { return float64(s.queryCount.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of groups, label sets and the flushed memtables that queries still read."},
-		func() float64 { return float64(s.memory.readUsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of buffers, groups, label sets and the flushed memtables that queries still read."},
+		func() float64 { return float64(config.Memory.UsedBytes(memory.Queries)) })
 	config.Transport.HandleExchange(peerPath, s.newPeerHandler(peerPath, s.executeShards))
 	config.Transport.HandleExchange(relayPath, s.newPeerHandler(relayPath, s.relayBranch))
 	return s
@@ -193,10 +194,9 @@ func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish
 	start := time.Now()
 	decoder.decoderBuffers = decoderBuffersPool.Get().(*decoderBuffers)
 	defer decoderBuffersPool.Put(decoder.decoderBuffers)
+	s.queryCount.Add(1)
 	defer s.queryCount.Add(-1)
-	if err = admitQuery(&s.queryCount, maxQueries, "concurrent"); err == nil {
-		err = p.prepare()
-	}
+	err = p.prepare()
 	if err == nil {
 		err = s.visitShards(ctx, p, decoder, finish)
 	}

@@ -251,16 +251,21 @@ func TestLimitsAreNamed(t *testing.T) {
 	}), context.Canceled, "")
 }
 
-func TestLargeQueryIsRefusedBeforeFirstSeries(t *testing.T) {
-	cluster := querytest.NewCluster(t, threeNodes)
+func TestFullMemoryRefusesLargeQueriesAndServesSmallOnes(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
 	written, request := writeLongSeries(cluster), makeRequest(t, `log`)
-	cluster.Services[1].ExhaustLargeQueries()
-	err := cluster.Services[0].Readings(t.Context(), request, func(*query.Series, []int64, *codec.Column) error { return errors.New("visited a series") })
-	if !errors.Is(err, query.ErrOverloaded) || !strings.Contains(err.Error(), "256 large queries") {
-		t.Errorf("Readings returned %v, expected ErrOverloaded for large queries", err)
+	service := cluster.Services[0]
+	release := service.ExhaustMemory()
+	err := service.Readings(t.Context(), request, func(*query.Series, []int64, *codec.Column) error { return errors.New("visited a series") })
+	if !errors.Is(err, query.ErrOverloaded) || !strings.Contains(err.Error(), "--memory-limit") {
+		t.Errorf("Readings returned %v, expected ErrOverloaded that names the limit", err)
 	}
-	request.Range = row.TimeRange{Min: origin, Max: origin + hour}
-	requireCompleteReadings(t, cluster.Services[0], written, request)
+	if err := service.Latest(t.Context(), makeRequest(t, `power`), func(*query.LatestReadings) error { return nil }); err != nil {
+		t.Errorf("Latest returned %v", err)
+	}
+	release()
+	requireCompleteReadings(t, service, written, request)
+	waitUntilIdle(t, cluster)
 }
 
 func TestFollowerReadPassesUnreachableReplicas(t *testing.T) {

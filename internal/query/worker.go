@@ -27,6 +27,7 @@ type worker struct {
 	ctx     context.Context
 	pacer   pacer
 	cost    int
+	buffers bufferCharge
 	encoder pageEncoder
 	output  seriesLock
 
@@ -45,6 +46,7 @@ type worker struct {
 func newWorker(ctx context.Context, owner *execution) *worker {
 	w := &worker{execution: owner, plan: owner.plan, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
 	w.encoder.emit = w.emitPage
+	w.buffers.account = owner.account
 	switch owner.plan.operation {
 	case operationAggregate:
 		w.aggregator = newAggregator(w)
@@ -88,6 +90,7 @@ func (w *worker) close(err *error) {
 	}
 	w.pacer.pause()
 	w.output.unlock()
+	w.buffers.release()
 	if w.aggregator != nil {
 		w.aggregator.releaseMemory()
 	}
@@ -97,6 +100,9 @@ func (w *worker) emitPage(page []byte, unfinished bool) error {
 	w.pacer.pause()
 	if w.snapshot != nil {
 		w.startPinWatch()
+	}
+	if err := w.measureBuffers(); err != nil {
+		return err
 	}
 	w.output.lock()
 	if w.ctx.Err() != nil {
@@ -134,6 +140,9 @@ func (w *worker) endSliceIfDue() error {
 		return nil
 	}
 	w.pacer.pause()
+	if err := w.measureBuffers(); err != nil {
+		return err
+	}
 	return w.pacer.resume(w.ctx)
 }
 

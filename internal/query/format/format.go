@@ -81,14 +81,15 @@ type Sink = func(data []byte, isLast bool) error
 type Format struct {
 	Name, ContentType string
 	NeedsLabelNames   bool // The format has one column per label.
+	BufferBytes       int  // The memory of a writer, beyond its output buffer.
 	newWriter         func(*output, Table) Writer
 }
 
 var formats = []Format{
-	{"json", "application/json", false, newJSONWriter},
-	{"csv", "text/csv; charset=utf-8", true, newCSVWriter},
-	{"line", "text/plain; charset=utf-8", false, newLineWriter},
-	{"parquet", "application/vnd.apache.parquet", true, newParquetWriter},
+	{"json", "application/json", false, 0, newJSONWriter},
+	{"csv", "text/csv; charset=utf-8", true, 0, newCSVWriter},
+	{"line", "text/plain; charset=utf-8", false, 0, newLineWriter},
+	{"parquet", "application/vnd.apache.parquet", true, 4 << 20, newParquetWriter},
 }
 
 // Lookup returns the format with the given name.

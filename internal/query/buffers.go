@@ -1,0 +1,88 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/memory"
+)
+
+// Estimates of the buffers of a query's parts. A worker also measures its store.Reader.
+const (
+	baseBufferBytes      = 32 << 10
+	exchangeBufferBytes  = 256 << 10 // At each end of a request to another node.
+	streamingBufferBytes = 768 << 10 // The held pages of a stream, and the output of its coordinator.
+	aggregatorBytes      = 512 << 10
+)
+
+const (
+	// minBufferLimitBytes is the least memory in which a few queries can run together.
+	minBufferLimitBytes = 8 << 20
+	// A query with at most smallBufferBytes may exceed the limit by a quarter, so that scans cannot keep dashboards out.
+	smallBufferBytes = 1 << 20
+)
+
+// bufferCharge is the memory of one part of a query, which one goroutine owns. The owner must release it.
+type bufferCharge struct {
+	account   *account
+	sizeBytes int64
+}
+
+// resize records the part's current size. It refuses growth beyond the limit, unless this query is what fills it.
+func (c *bufferCharge) resize(sizeBytes int) error {
+	growthBytes := int64(sizeBytes) - c.sizeBytes
+	if growthBytes == 0 {
+		return nil
+	}
+	c.sizeBytes += growthBytes
+	budget := c.account.memory
+	queryBytes := c.account.bufferBytes.Add(growthBytes)
+	budget.bufferBytes.Add(growthBytes)
+	budget.node.ForceCharge(memory.Queries, growthBytes)
+	usedBytes := budget.node.UsedBytes(memory.Queries)
+	limitBytes := max(budget.limitBytes, minBufferLimitBytes)
+	if queryBytes <= smallBufferBytes {
+		limitBytes += limitBytes / 4
+	}
+	if growthBytes < 0 || usedBytes <= limitBytes || usedBytes-queryBytes <= limitBytes/2 {
+		return nil
+	}
+	return fmt.Errorf("%w: running queries fill their memory limit of %s on a node, a share of --memory-limit", ErrOverloaded, humanize.IBytes(uint64(budget.limitBytes)))
+}
+
+func (c *bufferCharge) grow(growthBytes int) error { return c.resize(int(c.sizeBytes) + growthBytes) }
+
+func (c *bufferCharge) release() { _ = c.resize(0) } // Shrinking never fails.
+
+// hasSpareMemory reports whether more long queries, or more workers, may start. One may always run.
+func (b *memoryBudget) hasSpareMemory() bool {
+	usedBytes := b.node.UsedBytes(memory.Queries)
+	return usedBytes < minBufferLimitBytes/2 || usedBytes < b.limitBytes/2 && !b.node.IsNearlyFull()
+}
+
+// measureBuffers charges the worker's current buffers. Reading the latest values needs none.
+func (w *worker) measureBuffers() error {
+	if w.snapshot == nil || w.reader == nil || w.plan.operation == operationLatest {
+		return nil
+	}
+	sizeBytes := w.reader.EstimateBytes()
+	if w.aggregator != nil {
+		sizeBytes += aggregatorBytes
+	}
+	return w.buffers.resize(sizeBytes)
+}
+
+// estimatePeerBytes returns the memory of executing p for another node, apart from the workers.
+func (p *plan) estimatePeerBytes() int {
+	var patterns RegexpMeter
+	for _, matchers := range p.Selectors {
+		for _, matcher := range matchers {
+			if matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp {
+				_ = patterns.AddMatcher(matcher.Value) // The coordinator has checked the limit.
+			}
+		}
+	}
+	return exchangeBufferBytes + patterns.MemoryBytes()
+}

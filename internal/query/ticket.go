@@ -1,0 +1,80 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+)
+
+const (
+	// maxRefusalDelay bounds the pacing of refusals.
+	maxRefusalDelay = 50 * time.Millisecond
+	// longSpan is the range from which a query may hold megabytes for a long time.
+	longSpan = 2 * time.Hour
+	// maxLongQueryWait is how long such a query waits for memory.
+	maxLongQueryWait = 2 * time.Second
+)
+
+// Ticket is the permission to run a client's query. One goroutine owns it.
+type Ticket struct {
+	service *Service
+	slot    admission.Slot
+	account account
+	buffers bufferCharge
+}
+
+// Admit waits until the node has time for a client's new query, or returns ErrOverloaded. Call it before any work on the request.
+func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
+	queue := s.config.Queue
+	if err := queue.Admit(admission.Query); err != nil {
+		s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
+		queue.PaceRefusal(maxRefusalDelay)
+		return nil, wrapOverload(err)
+	}
+	ticket := &Ticket{service: s, slot: admission.Slot{MayBlock: true}, account: account{memory: &s.memory}}
+	ticket.buffers.account = &ticket.account
+	if err := queue.Acquire(ctx, &ticket.slot, &ticket.account.Account, admission.Query, time.Time{}); err != nil {
+		return nil, err
+	}
+	return ticket, nil
+}
+
+// ChargePatterns must precede the parsing of selectors or PromQL expressions, which compiles their regular expressions.
+func (t *Ticket) ChargePatterns(texts []string) error {
+	var patterns RegexpMeter
+	for _, text := range texts {
+		if err := patterns.AddExpression(text); err != nil {
+			return err
+		}
+	}
+	return t.ChargeBuffers(patterns.MemoryBytes())
+}
+
+// ChargeBuffers accounts for memory that the caller holds until Release.
+func (t *Ticket) ChargeBuffers(sizeBytes int) error { return t.buffers.grow(sizeBytes) }
+
+// AdmitRange makes a query of a long range wait for memory, without keeping short ones out meanwhile.
+func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
+	if request.Range.Min > request.Range.Max || uint64(request.Range.Max-request.Range.Min) <= uint64(longSpan) {
+		return nil
+	}
+	queue := t.service.config.Queue
+	t.slot.Release()
+	err := errors.Join(queue.Admit(admission.Scan), queue.Admit(admission.LongQuery))
+	if err == nil {
+		err = queue.Acquire(ctx, &t.slot, &t.account.Account, admission.LongQuery, time.Now().Add(maxLongQueryWait))
+	}
+	if !errors.Is(err, admission.ErrOverloaded) {
+		return err
+	}
+	t.service.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
+	return wrapOverload(err)
+}
+
+// Release must follow the answer.
+func (t *Ticket) Release() {
+	t.buffers.release()
+	t.slot.Release()
+}
