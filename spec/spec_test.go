@@ -1,4 +1,4 @@
-// Package spec runs the Spin models of the log and of membership change within small bounds.
+// Package spec runs the Spin models of the log, of membership change and of restarts within small bounds.
 package spec
 
 import (
@@ -43,6 +43,10 @@ func TestModelsHoldWithinSmallBounds(t *testing.T) {
 		"membership",
 		"membership MAX_TERM=2 MAX_ENTRIES=3 MIN_VOTERS=3",
 		"membership MIN_VOTERS=3 SKIP_PLACEMENT", // One move needs no placement.
+		"restart MOVES=1 VOUCHES=1",
+		"restart TOKENS=1 VOUCHES=1 CHECK_AVAILABILITY",
+		"restart DEMOTION=1 VOUCHES=1",
+		"restart TWO_LOSSES=1 FAULTY_COUNT=2 MAX_STARTS=2",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			report := checkModel(t, arguments)
@@ -70,6 +74,17 @@ func TestBrokenVariantsYieldCounterexamples(t *testing.T) {
 		"SKIP_PLACEMENT":           "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
 		"AWAIT_VOTERS_ONLY":        "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
 		"AWAIT_COMMITTED_ONLY":     "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
+		"OMIT_MEMBER_LINEAGES":     "restart MOVES=1 SKIP_READS",
+		"VOUCH_ON_ANY_MACHINE":     "restart VOUCHES=1 SKIP_READS",
+		"VOUCH_WITHOUT_REPORT":     "restart VOUCHES=1 SKIP_READS",
+		"READ_UNCONFIRMED":         "restart",
+		"WITNESS_ON_VOLUME":        "restart SKIP_READS",
+		"IGNORE_PROVEN_LOSS":       "restart TWO_LOSSES=1 FAULTY_COUNT=2 MAX_STARTS=1",
+		"WITNESS_SKIPS_HOLDER":     "restart TOKENS=1",
+		"POLL_KEEPS_TOKEN":         "restart TOKENS=1",
+		"RESTART_KEEPS_LINEAGE":    "restart TOKENS=1",
+		"VOUCH_BYPASSES_HOLDER":    "restart TOKENS=1 VOUCHES=1",
+		"CHECK_AVAILABILITY":       "restart DEMOTION=1",
 	} {
 		t.Run(variant, func(t *testing.T) {
 			if report := checkModel(t, bounds+" "+variant); !strings.Contains(report, "assertion violated") {

@@ -47,7 +47,7 @@ func (r *Replica) CampaignSoon() {
 }
 
 func (r *Replica) canCampaign() bool {
-	return r.recovery == nil && !r.config.IsUnfitToLead && r.Membership().IsVoter(r.id)
+	return r.recovery == nil && !r.config.IsCampaignDisabled && r.Membership().IsVoter(r.id)
 }
 
 func (r *Replica) startPreVote() {

@@ -15,8 +15,9 @@ type Write struct {
 
 // Receipt identifies a Write when it has become durable.
 type Receipt struct {
-	Last Position
-	term uint64
+	Last         Position
+	term         uint64
+	isRecovering bool
 }
 
 // HasWrite reports whether TakeWrite has data or messages to return.
@@ -34,7 +35,7 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 		Previous: r.log.position(r.log.unwritten - 1),
 		Entries:  r.log.slice(r.log.unwritten-1, last.Index),
 		Commit:   r.commit,
-		Receipt:  Receipt{Last: last, term: r.hard.Term},
+		Receipt:  Receipt{Last: last, term: r.hard.Term, isRecovering: r.hard.Recovering},
 	}
 	if r.hardChanged {
 		write.HardState = &r.hard
@@ -61,6 +62,7 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 // HandleSynced records that the Write with this receipt is durable.
 func (r *Replica) HandleSynced(receipt Receipt) {
 	r.syncedTerm = receipt.term
+	r.isDiskRecovering = receipt.isRecovering
 	if r.log.contains(receipt.Last) {
 		r.log.synced = max(r.log.synced, min(receipt.Last.Index, r.log.unwritten-1))
 	}

@@ -41,6 +41,9 @@ type report struct {
 // IsRecovering reports whether this replica must not serve reads.
 func (r *Replica) IsRecovering() bool { return r.recovery != nil }
 
+// IsRecoveryDurable reports whether the replica is not recovering, and would not be after a restart.
+func (r *Replica) IsRecoveryDurable() bool { return r.recovery == nil && !r.isDiskRecovering }
+
 // IsPolling reports whether a recovering replica still waits for reports.
 func (r *Replica) IsPolling() bool { return r.recovery != nil && r.recovery.isPolling }
 

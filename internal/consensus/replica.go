@@ -17,9 +17,11 @@ type Replica struct {
 	hard        HardState
 	hardChanged bool
 	syncedTerm  uint64
-	log         entryLog
-	commit      uint64
-	applied     uint64
+	// isDiskRecovering is the synced value of hard.Recovering.
+	isDiskRecovering bool
+	log              entryLog
+	commit           uint64
+	applied          uint64
 
 	role   Role
 	leader topology.ReplicaID

@@ -80,8 +80,8 @@ type Config struct {
 	// SegmentGapBytes is the smallest gap for which a segment is considered
 	// while the entries are still available. Zero means never.
 	SegmentGapBytes int64
-	// IsUnfitToLead prevents campaigns while the node's disk fails or the node shuts down.
-	IsUnfitToLead bool
+	// IsCampaignDisabled prevents campaigns while the node's disk fails or the node shuts down.
+	IsCampaignDisabled bool
 	// DeclinesTransfers tells leaders that this node has been failing or slow recently.
 	DeclinesTransfers bool
 	// Machine identifies the machine that the process runs on.

@@ -88,8 +88,8 @@ type Agent struct {
 	presentAncestry ancestry
 
 	// replicaMutex makes checking the map atomic with creating or dropping a replica.
-	replicaMutex sync.Mutex
-	surveyCache  surveyCache
+	replicaMutex     sync.Mutex
+	observationCache observationCache
 
 	registrations    []func()
 	helloProcedure   *procedure[helloRequest, helloReply]

@@ -19,7 +19,7 @@ func TestLoadFollowsCores(t *testing.T) {
 	model := newPlanModel(t, newTestMap(9, 1, 1, 120))
 	model.coreCounts = map[topology.NodeID]int{1: 8, 2: 8, 3: 8, 4: 2, 5: 2, 6: 2, 7: 2, 8: 2, 9: 2}
 	model.converge()
-	for _, node := range newPlanner(model.buildSurvey(), planConstraints{}).nodes {
+	for _, node := range newPlanner(model.buildObservation(), planConstraints{}).nodes {
 		if expected := 10 * node.coreCount; math.Abs(node.replicaLoad-expected) > 3 || math.Abs(node.leaderLoad-expected/3) > 3 {
 			t.Errorf("node %d has %v replicas and %v leaders, expected %v and a third of that", node.ID, node.replicaLoad, node.leaderLoad, expected)
 		}
@@ -29,7 +29,7 @@ func TestLoadFollowsCores(t *testing.T) {
 func TestCoresAreIgnoredWhileOneNodeReportsNone(t *testing.T) {
 	model := newPlanModel(t, newTestMap(6, 1, 1, 120))
 	model.coreCounts[1] = 16
-	observed := model.buildSurvey()
+	observed := model.buildObservation()
 	observed.reports[2].CoreCount = 0
 	if decision := computePlan(observed, planConstraints{}); len(decision.moves)+len(decision.leaders) > 0 {
 		t.Fatalf("plan = %+v, expected no change", decision)
@@ -47,7 +47,7 @@ func TestUnequalDisksFillTogether(t *testing.T) {
 		if moveCount += model.converge(); model.countReplicas(1) > previousCount {
 			t.Fatalf("with the cluster %d%% full, the smallest node received a replica", percent)
 		}
-		for id, report := range model.buildSurvey().reports {
+		for id, report := range model.buildObservation().reports {
 			if actual, limit := measureDisk(report).computeUtilization(0), max(highDiskUtilization, float64(percent)/100+0.08); actual > limit {
 				t.Fatalf("with the cluster %d%% full, node %d has utilization %.2f, expected at most %.2f", percent, id, actual, limit)
 			}
@@ -63,7 +63,7 @@ func TestFullNodeIsEmptiedOnlyAfterDelay(t *testing.T) {
 	model.diskBytes[2] = 1 << 20
 	c, start := &controller{agent: &Agent{config: Config{HealDelay: time.Hour}}}, time.Now()
 	for _, elapsed := range []time.Duration{0, 59 * time.Second, time.Minute} {
-		observed := model.buildSurvey()
+		observed := model.buildObservation()
 		moves := computePlan(observed, planConstraints{fullNodes: c.trackFullNodes(observed, start.Add(elapsed))}).moves
 		if expected := elapsed == time.Minute; len(moves) > 0 != expected {
 			t.Fatalf("after %v: moves = %+v", elapsed, moves)
@@ -100,7 +100,7 @@ func TestWeightsFollowHotShardsAndIgnoreFluctuations(t *testing.T) {
 	runForOneHour := func() (moveCount int) {
 		for range 360 {
 			now = now.Add(10 * time.Second)
-			observed := model.buildSurvey()
+			observed := model.buildObservation()
 			for shard := range topology.ShardID(24) {
 				rate := 1e5 * random.ExpFloat64()
 				if isHot(shard) {
@@ -123,7 +123,7 @@ func TestWeightsFollowHotShardsAndIgnoreFluctuations(t *testing.T) {
 		t.Errorf("%d moves in the second hour, expected at most 1", moveCount)
 	}
 	tracker = weightTracker{}
-	if changes := tracker.computeChanges(model.buildSurvey(), now); len(changes) > 0 {
+	if changes := tracker.computeChanges(model.buildObservation(), now); len(changes) > 0 {
 		t.Errorf("a new controller changes weights %v before it has measured", changes)
 	}
 }
@@ -139,7 +139,7 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 		group.Move.Add = topology.NewReplicaID(4, generation)
 		for second := range 1000 {
 			now, commitIndex = now.Add(time.Second), commitIndex+10
-			observed := model.buildSurvey()
+			observed := model.buildObservation()
 			leader := observed.findLeader(0)
 			leader.CommitIndex, leader.Progress = commitIndex, []memberProgress{{ID: group.Move.Add, MatchIndex: commitIndex - 5000 + uint64(min(second, gainSeconds))}}
 			if monitor.observe(observed, now); monitor.isStalled(group) {

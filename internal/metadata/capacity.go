@@ -76,7 +76,7 @@ func (n *nodeLoad) canAcceptLoad(demand replicaDemand) bool {
 
 // setCapacities takes each node's disk and cores from its report. While any node
 // runs a version that reports no cores, all count as equal.
-func (l *layout) setCapacities(observed *survey) {
+func (l *layout) setCapacities(observed *observation) {
 	areCoresKnown := true
 	for _, report := range observed.reports {
 		areCoresKnown = areCoresKnown && report.CoreCount > 0

@@ -26,8 +26,8 @@ type controller struct {
 	agent  *Agent
 	term   uint64
 	logger *slog.Logger
-	// surveyDue and pushDue wake the survey and push loops.
-	surveyDue, pushDue chan struct{}
+	// reconcileDue and pushDue wake the reconciliation and push loops.
+	reconcileDue, pushDue chan struct{}
 
 	// updateMutex serializes updates.
 	updateMutex sync.Mutex
@@ -39,15 +39,15 @@ type controller struct {
 	mutex sync.Mutex
 	// busyShards holds the shards that have a worker, each with the worker's planned move.
 	busyShards map[topology.ShardID]*plannedMove
-	// downSince holds, for each unreachable node, when it first missed a survey.
+	// downSince holds, for each unreachable node, when it first missed a request for its report.
 	downSince map[topology.NodeID]time.Time
 	moves     *moveMonitor
 
-	latestSurvey atomic.Pointer[survey]
-	workers      sync.WaitGroup
+	latestObservation atomic.Pointer[observation]
+	workers           sync.WaitGroup
 	// lastSuccessors maps a shard to the replica that a worker last asked to lead it.
 	lastSuccessors sync.Map
-	// Only runRound uses the remaining fields.
+	// Only reconcile uses the remaining fields.
 	weights weightTracker
 	// fullSince holds, for each nearly full node, when it became so.
 	fullSince map[topology.NodeID]time.Time
@@ -72,7 +72,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 		})
 		c := &controller{
 			agent: a, term: term, logger: a.config.Logger.With("controller_term", term),
-			surveyDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
+			reconcileDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
 			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{},
 			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
 		}
@@ -107,7 +107,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.logger.Info("controller started", "map_version", a.Map().Version)
 	if consensus.EpochOf(c.term) > 0 {
 		// A forced recovery may have lost versions that other nodes have cached.
-		c.synchronizeMaps(ctx, a.runSurvey(ctx, a.Map(), a.Map().listNodeIDs()))
+		c.synchronizeMaps(ctx, a.observeNodes(ctx, a.Map(), a.Map().listNodeIDs()))
 	}
 	err = c.update(func(next *Map) error {
 		next.beginTimeline(consensus.EpochOf(c.term), time.Now())
@@ -121,7 +121,7 @@ func (c *controller) run(ctx context.Context) error {
 	defer a.controller.Store(nil)
 	c.workers.Go(func() { c.runPushes(ctx) })
 	for {
-		c.runRound(ctx)
+		c.reconcile(ctx)
 		current := a.Map()
 		interval := time.After(current.scaleInterval(time.Second, 15*time.Millisecond))
 		if !sleep(ctx, current.scaleInterval(20*time.Millisecond, 3*time.Millisecond)) {
@@ -131,25 +131,25 @@ func (c *controller) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-interval:
-		case <-c.surveyDue:
+		case <-c.reconcileDue:
 		}
 	}
 }
 
-// runRound surveys the nodes and starts whatever work the survey calls for.
-func (c *controller) runRound(ctx context.Context) {
-	// A shard whose worker ends during the survey is described inconsistently by
-	// the survey's map and reports, so it waits for the next round.
+// reconcile collects the nodes' reports and starts whatever work the observation calls for.
+func (c *controller) reconcile(ctx context.Context) {
+	// A shard whose worker ends during the observation is described inconsistently by
+	// the observation's map and reports, so it waits for the next call.
 	c.mutex.Lock()
 	busyShards := maps.Clone(c.busyShards)
 	c.mutex.Unlock()
 	clusterMap := c.agent.Map()
-	observed := c.agent.runSurvey(ctx, clusterMap, clusterMap.listNodeIDs())
+	observed := c.agent.observeNodes(ctx, clusterMap, clusterMap.listNodeIDs())
 	if ctx.Err() != nil {
 		return
 	}
 	c.workers.Go(func() { c.synchronizeMaps(ctx, observed) })
-	c.latestSurvey.Store(observed)
+	c.latestObservation.Store(observed)
 	c.trackDownNodes(observed)
 	now := time.Now()
 	c.mutex.Lock()
@@ -207,7 +207,7 @@ func (c *controller) startWorker(ctx context.Context, worker *groupWorker) {
 		delete(c.busyShards, worker.shard)
 		c.mutex.Unlock()
 		if err == nil {
-			notify(c.surveyDue)
+			notify(c.reconcileDue)
 		} else if ctx.Err() == nil {
 			c.logger.Info("membership change will be retried", "shard", FormatShard(worker.shard), "error", err)
 		}
@@ -228,7 +228,7 @@ func (c *controller) update(change func(next *Map) error) error {
 	if err := next.validate(); err != nil {
 		return err
 	}
-	next.seal()
+	next.encode()
 	c.lastVersion = next.Version
 	if err := writeStoredMap(c.agent.engine.Load(), c.term, next); err != nil {
 		return err
@@ -258,7 +258,7 @@ func (c *controller) runPushes(ctx context.Context) {
 }
 
 // synchronizeMaps sends the map to the nodes that a push has missed, and fetches a newer one.
-func (c *controller) synchronizeMaps(ctx context.Context, observed *survey) {
+func (c *controller) synchronizeMaps(ctx context.Context, observed *observation) {
 	var stale []topology.NodeID
 	for id, report := range observed.reports {
 		if report.MapVersion < observed.clusterMap.Version {
@@ -270,7 +270,7 @@ func (c *controller) synchronizeMaps(ctx context.Context, observed *survey) {
 	c.agent.pushMap(ctx, c.agent.Map().encoded, stale)
 }
 
-func (c *controller) trackDownNodes(observed *survey) {
+func (c *controller) trackDownNodes(observed *observation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	downSince := map[topology.NodeID]time.Time{}
@@ -283,7 +283,7 @@ func (c *controller) trackDownNodes(observed *survey) {
 }
 
 // trackFullNodes returns the nodes that have been nearly full for longer than a merge or another program's temporary file lasts.
-func (c *controller) trackFullNodes(observed *survey, now time.Time) map[topology.NodeID]bool {
+func (c *controller) trackFullNodes(observed *observation, now time.Time) map[topology.NodeID]bool {
 	fullSince, fullNodes := map[topology.NodeID]time.Time{}, map[topology.NodeID]bool{}
 	for id, report := range observed.reports {
 		if measureDisk(report).computeUtilization(0) > highDiskUtilization {
@@ -302,7 +302,7 @@ func (c *controller) isMoveStalled(group *Group) bool {
 	return c.moves.isStalled(group)
 }
 
-// measureDowntime returns for how long the node has missed every survey.
+// measureDowntime returns for how long the node has missed every request for its report.
 func (c *controller) measureDowntime(id topology.NodeID) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

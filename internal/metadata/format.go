@@ -25,7 +25,7 @@ func parseSupportedFormat(stated topology.FormatVersion) topology.FormatVersion 
 
 // raiseFormat sets next.FormatVersion to the greatest version that every node of next has reported to
 // support, and reports whether that is an increase. An unreachable node prevents an increase.
-func raiseFormat(next *Map, observed *survey) bool {
+func raiseFormat(next *Map, observed *observation) bool {
 	supported := topology.NewestFormat
 	for _, node := range next.Nodes {
 		report := observed.reports[node.ID]

@@ -22,7 +22,7 @@ func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
 	} {
 		next := newMap("cluster", []Node{{Name: "a"}, {Name: "b"}}, 1, "turbine")
 		next.FormatVersion = test.initial
-		isRaised := raiseFormat(next, newSurvey(next, map[topology.NodeID]*nodeReport{1: upgraded, 2: test.secondReport}))
+		isRaised := raiseFormat(next, newObservation(next, map[topology.NodeID]*nodeReport{1: upgraded, 2: test.secondReport}))
 		if next.FormatVersion != test.expected || isRaised != (test.expected != test.initial) {
 			t.Errorf("%s: version = %d and isRaised = %t, expected version %d", name, next.FormatVersion, isRaised, test.expected)
 		}
@@ -35,7 +35,7 @@ func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
 	for name, version := range map[string]topology.FormatVersion{identityFileName: topology.Format1, mapFileName: topology.NewestFormat + 1} {
 		clusterMap := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 		clusterMap.FormatVersion = version
-		clusterMap.seal()
+		clusterMap.encode()
 		if err := (identity{1, clusterMap}).write(vfs.OS, directory, name); err != nil {
 			t.Fatal(err)
 		}

@@ -177,7 +177,7 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 		return nil, err
 	}
 	first.LocalityKey = localityKey
-	first.seal()
+	first.encode()
 	return first, nil
 }
 

@@ -238,7 +238,7 @@ func TestPushReachesEveryRunningNode(t *testing.T) {
 	}
 	next := machines[0].agent.Map().clone()
 	next.Version++
-	next.seal()
+	next.encode()
 	machines[0].agent.pushMap(t.Context(), next.encoded, next.listNodeIDs())
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

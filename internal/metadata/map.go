@@ -58,7 +58,7 @@ func (n Node) withLocation(other Node) Node {
 	return n
 }
 
-// isLost reports whether the node is not expected to return, given whether it missed the last survey.
+// isLost reports whether the node is not expected to return, given whether it missed the last request for its report.
 func (n Node) isLost(isDown bool) bool { return isDown && (n.Dead || n.State != NodeActive) }
 
 // Move is a membership change in progress. Add becomes a voter before Remove
@@ -227,8 +227,8 @@ func (m *Map) clone() *Map {
 	return &copied
 }
 
-// seal stores the encoded form. It is the last step before a map is published.
-func (m *Map) seal() {
+// encode stores the encoded form. It is the last step before a map is published.
+func (m *Map) encode() {
 	buffer := bytes.NewBuffer([]byte{byte(m.FormatVersion)})
 	writer := gzip.NewWriter(buffer)
 	if err := errors.Join(json.NewEncoder(writer).Encode(m), writer.Close()); err != nil {
@@ -237,7 +237,7 @@ func (m *Map) seal() {
 	m.encoded = buffer.Bytes()
 }
 
-// decodeMap parses and validates the output of seal. It retains encoded.
+// decodeMap parses and validates the output of encode. It retains encoded.
 func decodeMap(encoded []byte) (*Map, error) {
 	if len(encoded) == 0 || encoded[0] == 0 {
 		return nil, errors.New("cluster map does not start with a format version")

@@ -14,11 +14,11 @@ func (a *Agent) registerMetrics(registerer prometheus.Registerer) {
 			return 0
 		}))
 	}
-	// addSurveyGauge is zero except on the controller.
-	addSurveyGauge := func(name, help string, measure func(*survey) int) {
+	// addObservationGauge is zero except on the controller.
+	addObservationGauge := func(name, help string, measure func(*observation) int) {
 		addGauge(name, help+" Zero except on the controller.", func(*Map) float64 {
-			if c := a.controller.Load(); c != nil && c.latestSurvey.Load() != nil {
-				return float64(measure(c.latestSurvey.Load()))
+			if c := a.controller.Load(); c != nil && c.latestObservation.Load() != nil {
+				return float64(measure(c.latestObservation.Load()))
 			}
 			return 0
 		})
@@ -32,14 +32,14 @@ func (a *Agent) registerMetrics(registerer prometheus.Registerer) {
 		freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory) // An unreadable volume has no free space.
 		return float64(freeBytes)
 	})
-	addSurveyGauge("sensorlog_cluster_controller", "1 on the controller.", func(*survey) int { return 1 })
-	addSurveyGauge("sensorlog_cluster_unreachable_nodes", "Nodes that missed the last survey.", func(s *survey) int {
+	addObservationGauge("sensorlog_cluster_controller", "1 on the controller.", func(*observation) int { return 1 })
+	addObservationGauge("sensorlog_cluster_unreachable_nodes", "Nodes that missed the last request for its report.", func(s *observation) int {
 		return len(s.clusterMap.Nodes) - len(s.reports)
 	})
-	addSurveyGauge("sensorlog_cluster_leaderless_shards", "Shards without a reachable leader.", func(s *survey) int {
+	addObservationGauge("sensorlog_cluster_leaderless_shards", "Shards without a reachable leader.", func(s *observation) int {
 		return s.clusterMap.countGroups(func(group *Group) bool { return s.findLeader(group.Shard) == nil })
 	})
-	addSurveyGauge("sensorlog_cluster_degraded_shards", "Shards with fewer than 3 reachable voting replicas.", func(s *survey) int {
+	addObservationGauge("sensorlog_cluster_degraded_shards", "Shards with fewer than 3 reachable voting replicas.", func(s *observation) int {
 		return s.clusterMap.countGroups(func(group *Group) bool { return s.countHealthy(group) < ReplicationFactor })
 	})
 }

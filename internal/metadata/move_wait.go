@@ -19,8 +19,8 @@ type MoveWait struct {
 func (p *planner) explainWait(group *Group) *MoveWait {
 	if group.Move != (Move{}) {
 		for _, id := range group.members() {
-			if id != group.Move.Remove && p.survey.reports[id.Node()] == nil {
-				name := p.survey.clusterMap.nodeName(id.Node())
+			if id != group.Move.Remove && p.observed.reports[id.Node()] == nil {
+				name := p.observed.clusterMap.nodeName(id.Node())
 				return &MoveWait{name + " is unreachable", fmt.Sprintf("Start %s. Otherwise it is replaced after --heal-delay.", name)}
 			}
 		}
@@ -40,7 +40,7 @@ func (p *planner) explainWait(group *Group) *MoveWait {
 	if roomiest == nil {
 		return &MoveWait{"no spare node is reachable", "Add a node, or start one that is down."}
 	}
-	shardBytes := p.survey.measureShardBytes(group.Shard)
+	shardBytes := p.observed.measureShardBytes(group.Shard)
 	if roomiest.disk.canHold(shardBytes) {
 		return nil // The move starts once the ones before it have ended.
 	}

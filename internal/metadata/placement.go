@@ -134,7 +134,7 @@ func newMap(clusterID string, founders []Node, shardCount int, shardKey string) 
 		group.Replicas = preferLeader(group.Replicas, topology.NewReplicaID(leader.ID, 0))
 		m.Groups = append(m.Groups, group)
 	}
-	m.seal()
+	m.encode()
 	return m
 }
 

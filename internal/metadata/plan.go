@@ -25,13 +25,13 @@ type plannedMove struct {
 	groupVersion uint64
 }
 
-// plan is the planner's decision for one survey.
+// plan is the planner's decision for one observation.
 type plan struct {
 	moves   []plannedMove
 	leaders map[topology.ShardID]topology.ReplicaID // New preferred leaders.
 }
 
-// planConstraints holds what the controller knows beyond one survey.
+// planConstraints holds what the controller knows beyond one observation.
 type planConstraints struct {
 	// busyShards holds the shards that have a worker, each with the move that the worker was started for, if any.
 	busyShards map[topology.ShardID]*plannedMove
@@ -45,11 +45,11 @@ type planConstraints struct {
 type planner struct {
 	*layout
 	planConstraints
-	survey *survey
+	observed *observation
 	// incoming and outgoing count the moves in progress and the planned ones.
 	incoming, outgoing map[topology.NodeID]int
 	moving             map[topology.ShardID]bool
-	// targets lists the active nodes that answered the survey.
+	// targets lists the active nodes that reported.
 	targets []*nodeLoad
 	// downCount is the number of active nodes that did not, and deadCount those past the heal delay.
 	downCount, deadCount int
@@ -62,7 +62,7 @@ func isMassFailure(downCount, activeCount int) bool { return downCount > max(1, 
 
 // computePlan returns the next moves: repairs first, least redundant shard first,
 // and balancing only while no repair is due.
-func computePlan(observed *survey, constraints planConstraints) plan {
+func computePlan(observed *observation, constraints planConstraints) plan {
 	p, clusterMap := newPlanner(observed, constraints), observed.clusterMap
 	for shard, move := range p.busyShards {
 		p.moving[shard] = true
@@ -93,10 +93,10 @@ func computePlan(observed *survey, constraints planConstraints) plan {
 	return p.result
 }
 
-func newPlanner(observed *survey, constraints planConstraints) *planner {
+func newPlanner(observed *observation, constraints planConstraints) *planner {
 	clusterMap := observed.clusterMap
 	p := &planner{
-		layout: newLayout(clusterMap.Nodes), planConstraints: constraints, survey: observed,
+		layout: newLayout(clusterMap.Nodes), planConstraints: constraints, observed: observed,
 		incoming: map[topology.NodeID]int{}, outgoing: map[topology.NodeID]int{}, moving: map[topology.ShardID]bool{},
 		result: plan{leaders: map[topology.ShardID]topology.ReplicaID{}},
 	}
@@ -128,7 +128,7 @@ func newPlanner(observed *survey, constraints planConstraints) *planner {
 }
 
 func (p *planner) measureDemand(shard topology.ShardID) replicaDemand {
-	return replicaDemand{p.survey.clusterMap.Group(shard).computeWeight(), p.survey.measureShardBytes(shard)}
+	return replicaDemand{p.observed.clusterMap.Group(shard).computeWeight(), p.observed.measureShardBytes(shard)}
 }
 
 func (p *planner) accountForMove(move plannedMove) {
@@ -141,7 +141,7 @@ func (p *planner) accountForMove(move plannedMove) {
 		p.nodesByID[move.target].addReplica(demand)
 		// A move that waits for an election or for the removal transfers nothing, and must not delay other shards.
 		isOnTarget := func(id topology.ReplicaID) bool { return id.Node() == move.target }
-		if leader := p.survey.findLeader(move.shard); leader != nil && !slices.ContainsFunc(leader.Voters, isOnTarget) {
+		if leader := p.observed.findLeader(move.shard); leader != nil && !slices.ContainsFunc(leader.Voters, isOnTarget) {
 			p.incoming[move.target]++
 			p.outgoing[leader.ID.Node()]++
 		}
@@ -152,7 +152,7 @@ func (p *planner) accountForMove(move plannedMove) {
 // move then waits: a worse target would only have to be corrected later.
 func (p *planner) startMove(group *Group, target topology.NodeID, remove topology.ReplicaID) {
 	move := plannedMove{group.Shard, target, remove, group.Version}
-	source := p.survey.findLeader(move.shard).ID.Node()
+	source := p.observed.findLeader(move.shard).ID.Node()
 	factor := 1
 	if len(group.Replicas) == 1 {
 		factor = soleReplicaMoveFactor
@@ -199,7 +199,7 @@ func (p *planner) planRepair(group *Group) bool {
 func (p *planner) findEvictedReplica(group *Group) topology.ReplicaID {
 	var evicted topology.ReplicaID
 	for _, id := range group.Replicas {
-		node, isDown := p.nodesByID[id.Node()], p.survey.reports[id.Node()] == nil
+		node, isDown := p.nodesByID[id.Node()], p.observed.reports[id.Node()] == nil
 		isDead := isDown && node.Dead && !isMassFailure(p.downCount, p.activeCount)
 		if (isDead || node.State != NodeActive) && (evicted == 0 || isDown) {
 			evicted = id
@@ -211,7 +211,7 @@ func (p *planner) findEvictedReplica(group *Group) topology.ReplicaID {
 // findLostReplica returns a voter whose node is not expected to return, or zero.
 func (p *planner) findLostReplica(group *Group) topology.ReplicaID {
 	for _, id := range group.Replicas {
-		if p.nodesByID[id.Node()].isLost(p.survey.reports[id.Node()] == nil) {
+		if p.nodesByID[id.Node()].isLost(p.observed.reports[id.Node()] == nil) {
 			return id
 		}
 	}
@@ -222,7 +222,7 @@ func (p *planner) findLostReplica(group *Group) topology.ReplicaID {
 // else the one with the most conflicts, else the one on the most loaded node.
 func (p *planner) chooseSurplus(group *Group) topology.ReplicaID {
 	for _, id := range group.Replicas {
-		if !p.survey.isHealthy(group.Shard, id) {
+		if !p.observed.isHealthy(group.Shard, id) {
 			return id
 		}
 	}

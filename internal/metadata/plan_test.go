@@ -35,7 +35,7 @@ func (model *planModel) markDead(nodes ...topology.NodeID) {
 	}
 }
 
-func (model *planModel) buildSurvey() *survey {
+func (model *planModel) buildObservation() *observation {
 	reports := map[topology.NodeID]*nodeReport{}
 	for _, node := range model.clusterMap.Nodes {
 		if !model.down[node.ID] {
@@ -51,11 +51,11 @@ func (model *planModel) buildSurvey() *survey {
 			report.Replicas = append(report.Replicas, replicaReport{Shard: group.Shard, ID: id, IsLeader: isLeader, Voters: group.Replicas, DiskBytes: model.shardBytes[group.Shard]})
 		}
 	}
-	return newSurvey(model.clusterMap, reports)
+	return newObservation(model.clusterMap, reports)
 }
 
 func (model *planModel) computePlan() plan {
-	observed := model.buildSurvey()
+	observed := model.buildObservation()
 	// With a heal delay of zero, a node counts as nearly full at once.
 	model.constraints.fullNodes = (&controller{agent: &Agent{}}).trackFullNodes(observed, time.Now())
 	return computePlan(observed, model.constraints)
@@ -153,7 +153,7 @@ func TestMoveIsNotPlannedTwiceBeforeItIsRecorded(t *testing.T) {
 	model.clusterMap.addNode(newTestNode(3, 1, 1))
 	busyShards := map[topology.ShardID]*plannedMove{}
 	for range 10 {
-		for _, move := range computePlan(model.buildSurvey(), planConstraints{busyShards: busyShards}).moves {
+		for _, move := range computePlan(model.buildObservation(), planConstraints{busyShards: busyShards}).moves {
 			busyShards[move.shard] = &move
 		}
 	}
@@ -225,7 +225,7 @@ func TestHeavyShardsAreSpread(t *testing.T) {
 		}
 	}
 	model.converge()
-	loads := newPlanner(model.buildSurvey(), planConstraints{}).nodes
+	loads := newPlanner(model.buildObservation(), planConstraints{}).nodes
 	for _, node := range loads {
 		if node.replicaLoad < 20 || node.replicaLoad > 28 {
 			t.Errorf("node %d has load %v, expected about the mean of 24", node.ID, node.replicaLoad)
@@ -241,7 +241,7 @@ func TestDrainIsRefusedWithoutMajorityOrSpareNode(t *testing.T) {
 	}{{3, nil, true}, {4, nil, false}, {4, []topology.NodeID{1}, false}, {4, []topology.NodeID{2}, true}, {9, []topology.NodeID{1, 2}, true}, {9, []topology.NodeID{8, 9}, false}} {
 		model := newPlanModel(t, newTestMap(test.nodeCount, 1, 1, 12))
 		model.markDead(test.down...)
-		if err := setNodeState(model.clusterMap, model.buildSurvey(), "n1", NodeDraining); isRefusal(err) != test.isRefused {
+		if err := setNodeState(model.clusterMap, model.buildObservation(), "n1", NodeDraining); isRefusal(err) != test.isRefused {
 			t.Errorf("%+v: error = %v", test, err)
 		}
 	}
@@ -265,7 +265,7 @@ func TestForcedRecoveryKeepsTheNewestLog(t *testing.T) {
 			reports[report.ID.Node()] = &nodeReport{Replicas: []replicaReport{report}}
 		}
 		var actual ForcedRecovery
-		if first := planForcedRecovery(newSurvey(clusterMap, reports))[0]; first.Shard == "0" {
+		if first := planForcedRecovery(newObservation(clusterMap, reports))[0]; first.Shard == "0" {
 			actual = first
 		}
 		if actual.Node != test.expectedNode || !slices.Equal(actual.LostNodes, test.expectedLost) {
@@ -276,7 +276,7 @@ func TestForcedRecoveryKeepsTheNewestLog(t *testing.T) {
 
 func BenchmarkPlanForThousandNodes(b *testing.B) {
 	model := newPlanModel(nil, newTestMap(1000, 3, 1, 1000))
-	observed := model.buildSurvey()
+	observed := model.buildObservation()
 	for b.Loop() {
 		computePlan(observed, planConstraints{})
 	}

@@ -34,7 +34,7 @@ type ForcedRecoveryResult struct {
 // reachable replica. Unless isConfirmed, it only says what it would do.
 func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedRecoveryResult, error) {
 	current := a.Map()
-	result := ForcedRecoveryResult{Shards: planForcedRecovery(a.runSurvey(ctx, current, current.listNodeIDs())), Applied: isConfirmed}
+	result := ForcedRecoveryResult{Shards: planForcedRecovery(a.observeNodes(ctx, current, current.listNodeIDs())), Applied: isConfirmed}
 	if !isConfirmed {
 		return result, nil
 	}
@@ -50,7 +50,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 
 // planForcedRecovery selects the groups without a leader or a healthy majority
 // that have a member that is absent or has lost data.
-func planForcedRecovery(observed *survey) []ForcedRecovery {
+func planForcedRecovery(observed *observation) []ForcedRecovery {
 	m := observed.clusterMap
 	recoveries := []ForcedRecovery{}
 	for index := range m.Groups {

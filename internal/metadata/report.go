@@ -10,7 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// nodeReport is a node's answer to a survey.
+// nodeReport is a node's description of itself.
 type nodeReport struct {
 	MapVersion uint64          `json:"map_version"`
 	FreeBytes  int64           `json:"free_bytes"`

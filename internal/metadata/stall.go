@@ -38,7 +38,7 @@ func newMoveMonitor(timeout time.Duration) *moveMonitor {
 	return &moveMonitor{timeout, map[topology.ShardID]*learnerProgress{}, map[topology.NodeID]time.Time{}}
 }
 
-func (m *moveMonitor) observe(observed *survey, now time.Time) {
+func (m *moveMonitor) observe(observed *observation, now time.Time) {
 	for index := range observed.clusterMap.Groups {
 		if group := &observed.clusterMap.Groups[index]; group.Move.Add != 0 {
 			m.observeLearner(group, observed.findLeader(group.Shard), now)

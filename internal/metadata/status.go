@@ -115,10 +115,10 @@ type ReplicaStatus struct {
 
 // CollectStatus asks every node for its replicas. It works without the metadata group.
 func (a *Agent) CollectStatus(ctx context.Context) Status {
-	return a.loadRecentSurvey(ctx).buildStatus()
+	return a.loadRecentObservation(ctx).buildStatus()
 }
 
-func (s *survey) buildStatus() Status {
+func (s *observation) buildStatus() Status {
 	m := s.clusterMap
 	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
 	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
@@ -174,7 +174,7 @@ func (s *survey) buildStatus() Status {
 	return status
 }
 
-func (s *survey) buildShardStatus(group *Group, repairPlanner *planner) ShardStatus {
+func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) ShardStatus {
 	m := s.clusterMap
 	status := ShardStatus{ID: group.Shard}
 	members, leader := group.members(), s.findLeader(group.Shard)
@@ -218,7 +218,7 @@ func (s *survey) buildShardStatus(group *Group, repairPlanner *planner) ShardSta
 	return status
 }
 
-func (s *survey) classifyReplica(shard topology.ShardID, id topology.ReplicaID, leader *replicaReport) ReplicaState {
+func (s *observation) classifyReplica(shard topology.ShardID, id topology.ReplicaID, leader *replicaReport) ReplicaState {
 	report := s.findReplica(shard, id)
 	switch {
 	case s.isMissing(shard, id):

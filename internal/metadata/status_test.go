@@ -8,8 +8,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// observeHealing returns the survey of one shard of 494 MiB whose third node is dead, beside a spare node.
-func observeHealing(spareFreeBytes int64, zones ...string) *survey {
+// observeHealing returns the observation of one shard of 494 MiB whose third node is dead, beside a spare node.
+func observeHealing(spareFreeBytes int64, zones ...string) *observation {
 	var nodes []Node
 	for index, name := range []string{"n1", "n2", "n3", "n4"} {
 		nodes = append(nodes, Node{Name: name, Host: name, Zone: zones[index]})
@@ -28,7 +28,7 @@ func observeHealing(spareFreeBytes int64, zones ...string) *survey {
 			reports[id].Replicas = append(reports[id].Replicas, report)
 		}
 	}
-	return newSurvey(clusterMap, reports)
+	return newObservation(clusterMap, reports)
 }
 
 func findProblem(status Status, condition string) *Problem {

@@ -99,9 +99,9 @@ func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) (update
 	if c == nil {
 		return updateReply{}, errNotController
 	}
-	var observed *survey
+	var observed *observation
 	if request.SetState != nil {
-		observed = a.runSurvey(ctx, a.Map(), a.Map().listNodeIDs())
+		observed = a.observeNodes(ctx, a.Map(), a.Map().listNodeIDs())
 	}
 	// A request that changes nothing is written too: only a commit proves that this controller's map is current.
 	err := c.update(func(next *Map) error {
@@ -123,7 +123,7 @@ func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) (update
 	if err != nil && !isConflict {
 		return updateReply{}, err
 	}
-	notify(c.surveyDue)
+	notify(c.reconcileDue)
 	return updateReply{a.Map().encoded, isConflict}, nil
 }
 
@@ -150,7 +150,7 @@ func swapRecord(next *Map, swap recordSwap) error {
 }
 
 // setNodeState refuses to drain or remove a node unless all of its replicas can be rebuilt elsewhere.
-func setNodeState(next *Map, observed *survey, name string, state NodeState) error {
+func setNodeState(next *Map, observed *observation, name string, state NodeState) error {
 	node := next.FindNode(name)
 	if node == nil {
 		return refusef("the cluster has no node %q", name)

@@ -105,7 +105,7 @@ func (a *Agent) Vouch(ctx context.Context, name string, isConfirmed bool) (Vouch
 // VouchAll is Vouch for every reachable node with a replica that waits for a peer or for the metadata group.
 func (a *Agent) VouchAll(ctx context.Context, isConfirmed bool) (VouchAllResult, error) {
 	current := a.Map()
-	observed := a.runSurvey(ctx, current, current.listNodeIDs())
+	observed := a.observeNodes(ctx, current, current.listNodeIDs())
 	result := VouchAllResult{Nodes: []VouchResult{}, UnreachableNodes: []string{}, Applied: isConfirmed}
 	for _, node := range current.Nodes {
 		report := observed.reports[node.ID]

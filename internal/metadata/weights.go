@@ -26,7 +26,7 @@ type weightTracker struct {
 	nextChange time.Time
 }
 
-// shardLoad tracks a shard's size and write rate across surveys.
+// shardLoad tracks a shard's size and write rate across observations.
 type shardLoad struct {
 	leader                  topology.ReplicaID
 	time                    time.Time
@@ -46,9 +46,9 @@ func (l *shardLoad) observe(leader *replicaReport, now time.Time) {
 
 func (l *shardLoad) computeRate() float64 { return l.writtenBytes / max(l.observedSeconds, 1) }
 
-// computeChanges records a survey and returns the weights that the map should replace. Weights
+// computeChanges records an observation and returns the weights that the map should replace. Weights
 // have a mean of 1: a quarter is fixed, a quarter follows the shard's size, and half its write rate.
-func (t *weightTracker) computeChanges(observed *survey, now time.Time) map[topology.ShardID]float64 {
+func (t *weightTracker) computeChanges(observed *observation, now time.Time) map[topology.ShardID]float64 {
 	if t.loads == nil {
 		t.loads, t.nextChange = map[topology.ShardID]shardLoad{}, now.Add(weightInterval)
 	}

@@ -26,7 +26,7 @@ type groupWorker struct {
 	orphans []topology.ReplicaID
 }
 
-// run returns nil once the group is settled. After an error the next survey starts a new worker.
+// run returns nil once the group is settled. After an error the next observation starts a new worker.
 func (w *groupWorker) run(ctx context.Context) error {
 	if w.planned != nil {
 		if err := w.beginMove(ctx); err != nil {
@@ -40,7 +40,7 @@ func (w *groupWorker) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isSettled, err := w.step(ctx, group, leader)
+		isSettled, err := w.applyNextChange(ctx, group, leader)
 		if errors.Is(err, consensus.ErrLearnerBehind) {
 			sleep(ctx, delay)
 			delay = min(delay*5/4, time.Second) // The learner is promoted at most a quarter late.
@@ -52,7 +52,7 @@ func (w *groupWorker) run(ctx context.Context) error {
 }
 
 // describeGroup returns the leader's report. It follows a change of leader, because
-// the next survey of a large cluster is many seconds away.
+// the next observation of a large cluster is many seconds away.
 func (w *groupWorker) describeGroup(ctx context.Context, group *Group) (*replicaReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -90,8 +90,8 @@ func (w *groupWorker) beginMove(ctx context.Context) error {
 	return w.updateGroup(group, func(next *Group) { next.Move = move })
 }
 
-// step makes one change toward a settled group, given the leader's report.
-func (w *groupWorker) step(ctx context.Context, group *Group, leader *replicaReport) (isSettled bool, err error) {
+// applyNextChange makes one change toward a settled group, given the leader's report.
+func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader *replicaReport) (isSettled bool, err error) {
 	add, remove := group.Move.Add, group.Move.Remove
 	for _, learner := range leader.Learners {
 		if learner != add {

@@ -41,12 +41,12 @@ func (f *leaderHealth) hasDiskFailed(now uint64) bool { return now < f.diskHealt
 
 func (h *Host) isUnhealthyLeader() bool {
 	m := &h.maintenance
-	return h.config.IsUnfitToLead || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.health.slowScore >= slowScoreLimit
+	return h.config.IsCampaignDisabled || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.health.slowScore >= slowScoreLimit
 }
 
 func (h *Host) tickLeaderHealth() {
 	f := &h.health
-	if h.config.IsUnfitToLead || h.maintenance.hasFlushFailed {
+	if h.config.IsCampaignDisabled || h.maintenance.hasFlushFailed {
 		f.diskHealthyTick = h.now + diskBackoffTicks
 	}
 	if h.now%slowSyncSampleTicks == 0 {

@@ -71,7 +71,7 @@ func (h *Host) handOver(g *group) bool {
 
 // HandOverLeadership starts to move every leadership away for good. It returns the number of transfers in progress.
 func (h *Host) HandOverLeadership() int {
-	h.isStopping, h.config.IsUnfitToLead = true, true
+	h.isStopping, h.config.IsCampaignDisabled = true, true
 	count := 0
 	for _, g := range h.sortedGroups {
 		if g.isLeader() && h.handOver(g) {

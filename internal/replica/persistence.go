@@ -225,7 +225,7 @@ func (h *Host) tickPersistence() {
 		p.retryTick = 0
 		h.writeFrame()
 	}
-	h.config.IsUnfitToLead = h.isStopping || p.failure != nil || h.syncAge() > stallTicks
+	h.config.IsCampaignDisabled = h.isStopping || p.failure != nil || h.syncAge() > stallTicks
 	if h.now%heartbeatTicks == 0 {
 		h.releaseWALFiles()
 	}

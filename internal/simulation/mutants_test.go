@@ -170,6 +170,36 @@ var mutants = []mutant{
 	{"late poll lowers a lineage", "consensus.TestLatePollDoesNotRevalidateAStaleWitness", false, []substitution{
 		{"consensus/lineage.go", "\trecorded := r.recordLineage(", "\tif m.Kind == MessagePoll {\n\t\tr.hard.PeerLineages = slices.DeleteFunc(r.hard.PeerLineages, func(peer Lineage) bool { return peer.Replica == m.From })\n\t}\n\trecorded := r.recordLineage("},
 	}},
+	{"membership carries no lineages", "consensus.TestVoterThatJoinsLaterDetectsAStaleWitness", false, []substitution{
+		{"consensus/membership.go", "next.Lineages = r.listMemberLineages(next)", ""},
+	}},
+	{"vouch ignores the machine", "consensus.TestVouchIsRefusedOnAnotherMachine", false, []substitution{
+		{"consensus/vouch.go", "r.hard.Machine != r.config.Machine", "false"},
+	}},
+	{"vouch needs no report", "consensus.TestVouchWaitsForAPeersReport", false, []substitution{
+		{"consensus/recovery.go", " || !r.hasMajorityOfReports()", ""},
+	}},
+	{"vouch bypasses the token holder", "consensus.TestValidWitnessAndVouchAwaitTheTokenHolder", false, []substitution{
+		{"consensus/vouch.go", "case r.TokenHolder() != 0:", "case false:"},
+	}},
+	{"empty peer confirms a restart", "consensus.TestRestartedReplicaIsUnconfirmedUntilAPeerAnswers", false, []substitution{
+		{"consensus/lineage.go", " && m.Term > 0", ""},
+	}},
+	{"proven loss does not count", "consensus.TestMajorityOfDisksKnownToBeOldWaitsForTheOperator", false, []substitution{
+		{"consensus/recovery.go", "report.hasLostData || ", ""},
+	}},
+	{"valid witness skips the token holder", "consensus.TestValidWitnessAndVouchAwaitTheTokenHolder", false, []substitution{
+		{"consensus/replica.go", "case r.hard.OwnToken != Token{}:", "case false:"},
+	}},
+	{"token is never void", "consensus.TestTokenEndsTheRecoveryOnce", false, []substitution{
+		{"consensus/token.go", "\t\t\tr.hard.PeerTokens = r.listTokensOfOthers(owner.Replica)\n", ""},
+	}},
+	{"recovering holder keeps its tokens", "consensus.TestRecoveringHolderDiscardsItsTokens", false, []substitution{
+		{"consensus/recovery.go", "r.hard.PeerTokens = nil", ""},
+	}},
+	{"restart with a token keeps its lineage", "consensus.TestLateTokenMessageIsRefused", false, []substitution{
+		{"consensus/token.go", "r.hard.Lineage++", ""},
+	}},
 	{"poll trusts an uncommitted removal", "consensus.TestUncommittedRemovalDoesNotShortenThePoll", false, []substitution{
 		{"consensus/recovery.go", "memberships = append(memberships, report.latest)", "memberships = []Membership{report.latest}"},
 	}},

@@ -11,8 +11,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// survey holds the reports that the nodes of one map gave at about one time.
-type survey struct {
+// observation holds the reports that the nodes of one map gave at about one time.
+type observation struct {
 	clusterMap *Map
 	// reports lacks the nodes that did not answer.
 	reports map[topology.NodeID]*nodeReport
@@ -22,8 +22,8 @@ type survey struct {
 	staleNodes map[string]string
 }
 
-func newSurvey(clusterMap *Map, reports map[topology.NodeID]*nodeReport) *survey {
-	s := &survey{clusterMap, reports, map[topology.ShardID][]*replicaReport{}, map[string]string{}}
+func newObservation(clusterMap *Map, reports map[topology.NodeID]*nodeReport) *observation {
+	s := &observation{clusterMap, reports, map[topology.ShardID][]*replicaReport{}, map[string]string{}}
 	for _, report := range reports {
 		if report != nil {
 			maps.Copy(s.staleNodes, report.StaleNodes)
@@ -47,8 +47,8 @@ func newSurvey(clusterMap *Map, reports map[topology.NodeID]*nodeReport) *survey
 	return s
 }
 
-// runSurvey asks the given nodes of clusterMap for their reports.
-func (a *Agent) runSurvey(ctx context.Context, clusterMap *Map, nodes []topology.NodeID) *survey {
+// observeNodes asks the given nodes of clusterMap for their reports.
+func (a *Agent) observeNodes(ctx context.Context, clusterMap *Map, nodes []topology.NodeID) *observation {
 	var mutex sync.Mutex
 	reports := map[topology.NodeID]*nodeReport{}
 	timeout := clusterMap.scaleInterval(callTimeout, 2*time.Millisecond)
@@ -59,33 +59,33 @@ func (a *Agent) runSurvey(ctx context.Context, clusterMap *Map, nodes []topology
 			reports[node] = report
 		}
 	})
-	return newSurvey(clusterMap, reports)
+	return newObservation(clusterMap, reports)
 }
 
-// surveyCache lets concurrent status requests share a survey.
-type surveyCache struct {
+// observationCache lets concurrent status requests share an observation.
+type observationCache struct {
 	mutex     sync.Mutex
-	latest    *survey
+	latest    *observation
 	startTime time.Time
 }
 
-// loadRecentSurvey returns a survey of all nodes. In a small cluster it started after
+// loadRecentObservation returns an observation of all nodes. In a small cluster it started after
 // this call did; in a large one it may be a few seconds older.
-func (a *Agent) loadRecentSurvey(ctx context.Context) *survey {
+func (a *Agent) loadRecentObservation(ctx context.Context) *observation {
 	oldestStart := time.Now().Add(-5 * time.Millisecond * time.Duration(max(0, len(a.Map().Nodes)-50)))
-	cache := &a.surveyCache
+	cache := &a.observationCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.startTime.Before(oldestStart) {
 		current := a.Map()
 		cache.startTime = time.Now()
-		cache.latest = a.runSurvey(context.WithoutCancel(ctx), current, current.listNodeIDs())
+		cache.latest = a.observeNodes(context.WithoutCancel(ctx), current, current.listNodeIDs())
 	}
 	return cache.latest
 }
 
 // findReplica returns the report of one replica, or nil.
-func (s *survey) findReplica(shard topology.ShardID, id topology.ReplicaID) *replicaReport {
+func (s *observation) findReplica(shard topology.ShardID, id topology.ReplicaID) *replicaReport {
 	index := slices.IndexFunc(s.replicas[shard], func(report *replicaReport) bool { return report.ID == id })
 	if index < 0 {
 		return nil
@@ -94,7 +94,7 @@ func (s *survey) findReplica(shard topology.ShardID, id topology.ReplicaID) *rep
 }
 
 // findLeader returns the report of the leader with the greatest term, or nil.
-func (s *survey) findLeader(shard topology.ShardID) *replicaReport {
+func (s *observation) findLeader(shard topology.ShardID) *replicaReport {
 	var leader *replicaReport
 	for _, report := range s.replicas[shard] {
 		if report.IsLeader && consensus.EpochOf(report.Term) >= s.clusterMap.Group(shard).Epoch && (leader == nil || report.Term > leader.Term) {
@@ -105,17 +105,17 @@ func (s *survey) findLeader(shard topology.ShardID) *replicaReport {
 }
 
 // isMissing reports whether the replica's node answered and does not have it.
-func (s *survey) isMissing(shard topology.ShardID, id topology.ReplicaID) bool {
+func (s *observation) isMissing(shard topology.ShardID, id topology.ReplicaID) bool {
 	return s.reports[id.Node()] != nil && s.findReplica(shard, id) == nil
 }
 
 // isHealthy reports whether the replica answered and can vote.
-func (s *survey) isHealthy(shard topology.ShardID, id topology.ReplicaID) bool {
+func (s *observation) isHealthy(shard topology.ShardID, id topology.ReplicaID) bool {
 	report := s.findReplica(shard, id)
 	return report != nil && !report.IsRecovering && !report.HasDiverged
 }
 
-func (s *survey) countHealthy(group *Group) int {
+func (s *observation) countHealthy(group *Group) int {
 	count := 0
 	for _, id := range group.Replicas {
 		if s.isHealthy(group.Shard, id) {
@@ -126,7 +126,7 @@ func (s *survey) countHealthy(group *Group) int {
 }
 
 // measureShardBytes returns the size of the shard's largest reported replica.
-func (s *survey) measureShardBytes(shard topology.ShardID) (largest int64) {
+func (s *observation) measureShardBytes(shard topology.ShardID) (largest int64) {
 	for _, report := range s.replicas[shard] {
 		largest = max(largest, report.DiskBytes)
 	}
@@ -134,7 +134,7 @@ func (s *survey) measureShardBytes(shard topology.ShardID) (largest int64) {
 }
 
 // findOrphans returns the reported replicas that the map does not list.
-func (s *survey) findOrphans(group *Group) []topology.ReplicaID {
+func (s *observation) findOrphans(group *Group) []topology.ReplicaID {
 	var orphans []topology.ReplicaID
 	for _, report := range s.replicas[group.Shard] {
 		if !slices.Contains(group.members(), report.ID) {
