@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -35,17 +36,19 @@ func (h *Hash) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Segment describes the file that covers the log indexes [First, Last].
+// Segment describes the file that covers the log indexes [First, Last]. If First is 0, it is instead a file of
+// final rollups, computed at the index Last.
 type Segment struct {
-	First        uint64 `json:"first"`
-	Last         uint64 `json:"last"`
-	SizeBytes    int64  `json:"size_bytes"`
-	Hash         Hash   `json:"hash"`
-	FlushSeconds int64  `json:"flush_seconds"`
+	First        uint64        `json:"first"`
+	Last         uint64        `json:"last"`
+	SizeBytes    int64         `json:"size_bytes"`
+	Hash         Hash          `json:"hash"`
+	FlushSeconds int64         `json:"flush_seconds"`
+	Days         row.TimeRange `json:"days,omitzero"` // Of rollups.
 }
 
 // Shard is the state of one shard after a prefix of its log.
-// Invariant: Segments ascend by First, and cover the log from index 1 without a gap.
+// Invariant: Segments ascend by First, so rollups precede the others, which cover the log from index 1 without a gap.
 type Shard struct {
 	Floors         store.Floors            `json:"floors"`
 	DirectoryEpoch sharding.DirectoryEpoch `json:"directory_epoch,omitempty"`
@@ -55,6 +58,9 @@ type Shard struct {
 func (s Shard) validate() error {
 	var coveredIndex uint64
 	for _, listed := range s.Segments {
+		if listed.First == 0 && coveredIndex == 0 && listed.SizeBytes > 0 {
+			continue
+		}
 		if listed.First == 0 || listed.First > min(listed.Last, coveredIndex+1) || listed.SizeBytes <= 0 {
 			return fmt.Errorf("segment [%d, %d] of %d bytes cannot follow index %d", listed.First, listed.Last, listed.SizeBytes, coveredIndex)
 		}

@@ -43,6 +43,12 @@ func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[
 		}
 		defer restored.Close()
 		for _, listed := range manifest.Shards[shard].Segments {
+			if listed.First == 0 {
+				if err := d.installRollups(ctx, restored, shard, listed); err != nil {
+					return err
+				}
+				continue
+			}
 			if listed.Last <= restored.Durable().Index {
 				continue
 			}
@@ -53,6 +59,36 @@ func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[
 		}
 		return nil
 	})
+}
+
+// installRollups installs a file of final rollups, unless an earlier attempt has reached the segments.
+func (d Directory) installRollups(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment) error {
+	if restored.Durable().Index > 0 {
+		return nil
+	}
+	descriptor := store.Descriptor{
+		Last: store.Position{Index: listed.Last}, Days: listed.Days, Files: []store.FileInfo{{Size: listed.SizeBytes, Hash: listed.Hash}},
+	}
+	if err := installFile(restored, descriptor, func(dst io.Writer) error { return d.readSegment(ctx, shard, listed, dst) }); err != nil {
+		return fmt.Errorf("installing the rollups %v: %w", listed.Hash, err)
+	}
+	return nil
+}
+
+// installFile installs the file whose contents write produces.
+func installFile(restored *store.Store, descriptor store.Descriptor, write func(io.Writer) error) error {
+	download, err := restored.BeginDownload(descriptor)
+	if err != nil {
+		return err
+	}
+	defer download.Close()
+	if err := write(writerFunc(download.Write)); err != nil {
+		return err
+	}
+	if err := download.Finish(); err != nil {
+		return err
+	}
+	return restored.Install(download, restored.Durable())
 }
 
 // installSegment reads the file twice, because a download needs the hash of the changed file in advance.
@@ -79,21 +115,11 @@ func (d Directory) installSegment(ctx context.Context, restored *store.Store, sh
 	if err := writeChanged(hasher); err != nil {
 		return err
 	}
-	download, err := restored.BeginDownload(store.Descriptor{
+	descriptor := store.Descriptor{
 		First: listed.First, Last: last, FlushSeconds: listed.FlushSeconds,
 		Files: []store.FileInfo{{Size: keptBytes + int64(len(tail)), Hash: hasher.Sum128().Bytes()}},
-	})
-	if err != nil {
-		return err
 	}
-	defer download.Close()
-	if err = writeChanged(writerFunc(download.Write)); err == nil {
-		err = download.Finish()
-	}
-	if err == nil {
-		err = restored.Install(download, restored.Durable())
-	}
-	if err != nil {
+	if err := installFile(restored, descriptor, writeChanged); err != nil {
 		return fmt.Errorf("installing segment [%d, %d]: %w", listed.First, listed.Last, err)
 	}
 	return nil

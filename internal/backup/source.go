@@ -141,7 +141,13 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 	if err != nil {
 		return err
 	}
-	listing, pinned := Shard{Floors: snapshot.Floors(), DirectoryEpoch: directoryEpoch}, snapshot.PinSegments()
+	listing := Shard{Floors: snapshot.Floors(), DirectoryEpoch: directoryEpoch}
+	pinned, err := snapshot.PinRollups()
+	if err != nil {
+		snapshot.Release()
+		return err
+	}
+	pinned = append(pinned, snapshot.PinSegments()...)
 	snapshot.Release()
 	isPresent := map[Hash]bool{}
 	for _, hash := range request.Present {
@@ -152,7 +158,7 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 		descriptor := pin.Descriptor()
 		listing.Segments = append(listing.Segments, Segment{
 			First: descriptor.First, Last: descriptor.Last.Index, SizeBytes: descriptor.Bytes(),
-			Hash: descriptor.Files[0].Hash, FlushSeconds: descriptor.FlushSeconds,
+			Hash: descriptor.Files[0].Hash, FlushSeconds: descriptor.FlushSeconds, Days: descriptor.Days,
 		})
 	}
 	encoded, err := json.Marshal(listing)

@@ -13,6 +13,8 @@ const (
 	MergeWritten         = "merge-written" // Before the file is synced.
 	BeforeMergeSwitch    = "before-merge-switch"
 	AfterMergeSwitch     = "after-merge-switch"
+	BeforeRollupSwitch   = "before-rollup-switch"
+	AfterRollupSwitch    = "after-rollup-switch"
 	BeforeWALRelease     = "before-wal-release"
 	ChunkSent            = "chunk-sent"
 	ChunkReceived        = "chunk-received"

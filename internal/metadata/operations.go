@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -142,9 +144,25 @@ func (a *Agent) collectDigests(ctx context.Context, shard topology.ShardID) (Ver
 		if digest.Err != nil {
 			result.Error = digest.Err.Error()
 		} else {
-			result.Digest = fmt.Sprintf("%016x over %d readings", digest.Digest.Sum, digest.Digest.ReadingCount)
+			result.Digest = fmt.Sprintf("%016x over %d readings", digest.Digest.Sum, digest.Digest.ReadingCount) +
+				formatExpiredDigest(digest.Digest.Expired, digests.Replicas)
 		}
 		verification.Replicas = append(verification.Replicas, result)
 	}
 	return verification, err
+}
+
+// formatExpiredDigest gives equal texts to digests that differ only by rounding. It returns "" if there are no
+// expired readings, or if a replica of an earlier release cannot report them.
+func formatExpiredDigest(own store.ExpiredDigest, replicas []replica.ReplicaDigest) string {
+	for _, other := range replicas {
+		if other.Err == nil && !other.Digest.Expired.IsKnown {
+			return ""
+		}
+	}
+	index := slices.IndexFunc(replicas, func(other replica.ReplicaDigest) bool { return other.Err == nil && other.Digest.Expired.Matches(own) })
+	if own.BucketCount == 0 || index < 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %016x/%v over %d rollups", own.Sum, replicas[index].Digest.Expired.Means, own.BucketCount)
 }

@@ -14,7 +14,7 @@ import (
 // Function is an aggregate of a bucket.
 type Function uint8
 
-// The functions. Those from FunctionCircularMean on read every reading, never rollups.
+// The functions.
 const (
 	FunctionCount Function = iota
 	FunctionSum
@@ -44,11 +44,14 @@ const (
 	partIntegral
 )
 
-// listOmittedFields returns the fields of a stored summary that none of the parts needs.
+// listOmittedFields returns the fields of a rollup record that none of the parts needs.
 func (needed parts) listOmittedFields() rollup.Fields {
 	omitted := rollup.AllFields
-	for index, field := range [...]rollup.Fields{rollup.FieldSum, rollup.FieldM2, rollup.FieldMin, rollup.FieldMax, rollup.FieldFirst, rollup.FieldLast} {
-		if needed&(partSum<<index) != 0 {
+	for users, field := range map[parts]rollup.Fields{
+		partSum: rollup.FieldSum, partM2: rollup.FieldM2, partDirection: rollup.FieldDirections, partIntegral: rollup.FieldIntegrals,
+		partMin | partMax | partFirst | partLast | partIntegral: rollup.FieldReadings,
+	} {
+		if needed&users != 0 {
 			omitted &^= field
 		}
 	}
@@ -243,8 +246,7 @@ func (b *Bucket) mergeBucket(other *Bucket, needed parts) {
 }
 
 func (b *Bucket) addDirection(degrees float64) {
-	// Reducing to [-180, 180] first makes the sines of 359 and 1 cancel exactly.
-	sine, cosine := math.Sincos((degrees - 360*math.Round(degrees/360)) * (math.Pi / 180))
+	sine, cosine := rollup.ComputeDirection(degrees)
 	b.SineSum += sine
 	b.CosineSum += cosine
 }

@@ -36,6 +36,7 @@ type aggregator struct {
 	previousTimestamp int64
 	previousValue     float64
 	floats            []float64 // The values of the current chunk.
+	refusal           refusal   // Why the last record was refused.
 
 	pointMemory reservation // Of a callEvaluator.
 
@@ -62,7 +63,11 @@ func newAggregator(owner *worker) *aggregator {
 	a.recentStart = time.Now().UnixNano() - 2*int64(maxDashboardSpan)
 	a.pointMemory.budget, a.recordMemory.budget = &owner.service.memory, &owner.service.memory
 	a.cacheableBuckets = a.countCacheableBuckets()
-	a.scanner = store.Scanner{VisitReadings: a.addReadings, VisitSummaries: a.addSummaries, MaxWidth: a.chooseRollupWidth(), Omitted: p.parts.listOmittedFields()}
+	a.scanner = store.Scanner{VisitReadings: a.addReadings, VisitRecords: a.addRecords, MaxWidth: a.chooseRollupWidth(), Omitted: p.parts.listOmittedFields()}
+	if p.parts&(partDirection|partIntegral) != 0 {
+		a.scanner.VisitReadings = a.addEachReading
+		a.scanner.VisitRecords = a.addEachRecord
+	}
 	return a
 }
 
@@ -72,7 +77,7 @@ func (a *aggregator) releaseMemory() {
 }
 
 // chooseRollupWidth returns the widest level of which some rollups lie within one bucket.
-// The choice affects speed only, since addSummaries refuses a summary that straddles two buckets.
+// The choice affects speed only, since addRecords refuses a record that straddles two buckets.
 func (a *aggregator) chooseRollupWidth() int64 {
 	switch a.locator.Calendar {
 	case CalendarNone:
@@ -112,25 +117,14 @@ func (a *aggregator) computeBuckets(selection catalog.Selection) (err error) {
 	times, bucketing := a.plan.Range, &a.locator.Bucketing
 	switch {
 	case a.plan.parts&(partDirection|partIntegral) != 0:
-		// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
-		if a.plan.parts&partIntegral != 0 {
-			times.Min = addClamped(times.Min, -int64(a.plan.aggregation.MaxGap))
-			if a.plan.aggregation.Linear {
-				times.Max = addClamped(times.Max, int64(a.plan.aggregation.MaxGap))
-			}
-		}
-		if err = a.checkReadingsRetained(); err == nil {
-			err = a.reader.Read(selection, times, a.addEachReading)
-		}
+		err = a.scanEach(selection)
 	// Summarize keeps the short and recent ranges that dashboards repeat in a cache.
 	case *bucketing == Bucketing{} || a.locator.locate(times.Min).Max >= times.Max:
 		err = a.reader.Summarize(selection, times, 0, a.addSummary)
 	case bucketing.Step > 0 && bucketing.Offset == 0 && (uint64(times.Max-times.Min) <= maxDashboardSpan || times.Max == row.AllTime.Max && times.Min > a.recentStart):
 		err = a.reader.Summarize(selection, times, bucketing.Step, a.addSummary)
 	default:
-		if bucketing.Step%segment.TenMinutes != 0 || bucketing.Offset%segment.TenMinutes != 0 {
-			err = a.checkReadingsRetained()
-		}
+		err = a.checkStepRetained()
 		if err == nil {
 			err = a.reader.Scan(selection, times, &a.scanner)
 		}
@@ -151,6 +145,14 @@ func (a *aggregator) finishBuckets() error {
 	}
 	a.hasPrevious = false
 	return a.flushBuckets()
+}
+
+// checkStepRetained refuses buckets of a fixed step that split rollups where only those are left.
+func (a *aggregator) checkStepRetained() error {
+	if a.locator.Step%segment.TenMinutes != 0 || a.locator.Offset%segment.TenMinutes != 0 {
+		return a.checkReadingsRetained()
+	}
+	return nil
 }
 
 // checkReadingsRetained refuses a query that needs readings where only rollups are left.
@@ -260,13 +262,13 @@ func (a *aggregator) addSummary(field row.FieldIndex, _ int64, summary *rollup.S
 	return a.charge(bucketCost)
 }
 
-// addSummaries takes the leading summaries that each lie within one bucket.
-func (a *aggregator) addSummaries(field row.FieldIndex, summaries []rollup.Summary) (count int, err error) {
+// addRecords takes the leading records that each lie within one bucket.
+func (a *aggregator) addRecords(field row.FieldIndex, records []rollup.Record) (count int, err error) {
 	if err = a.switchField(field); err != nil {
 		return 0, err
 	}
-	for needed := a.plan.parts; count < len(summaries); count++ {
-		summary := &summaries[count]
+	for needed := a.plan.parts; count < len(records); count++ {
+		summary := &records[count].Summary
 		bucket, err := a.openBucket(summary.FirstTimestamp)
 		if err != nil {
 			return count, err
@@ -307,109 +309,4 @@ func countThrough(timestamps []int64, last int64) int {
 	}
 	_, count := segment.FindRows(timestamps[low:min(high, len(timestamps))], row.TimeRange{Min: math.MinInt64, Max: last})
 	return low + count
-}
-
-// addEachReading is addReadings for the functions that no summary holds. It also takes readings outside the range.
-func (a *aggregator) addEachReading(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
-	if err := a.switchField(field); err != nil {
-		return err
-	}
-	needsIntegral, needsDirection := a.plan.parts&partIntegral != 0, a.plan.parts&partDirection != 0
-	a.floats = values.AppendFloats(a.floats[:0])
-	for start := 0; start < len(timestamps); start++ {
-		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
-			continue
-		}
-		if needsIntegral {
-			if err := a.integrateAcrossBuckets(timestamps[start], a.floats[start]); err != nil {
-				return err
-			}
-		}
-		if !a.plan.Range.Contains(timestamps[start]) {
-			continue
-		}
-		bucket, err := a.openBucket(timestamps[start])
-		if err != nil {
-			return err
-		}
-		end := start + countThrough(timestamps[start:], min(a.bounds.Max, a.plan.Range.Max))
-		bucket.AddColumn(timestamps, values, start, end)
-		for index := start; index < end && needsDirection; index++ {
-			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
-				bucket.addDirection(a.floats[index])
-			}
-		}
-		if needsIntegral {
-			a.integrateWithinBucket(bucket, timestamps, values, start+1, end)
-		}
-		start = end - 1
-	}
-	return a.charge(len(timestamps))
-}
-
-// measureCoverage returns the nanoseconds from origin on that a reading at origin covers, if the next one is at next.
-func (p *plan) measureCoverage(origin, next int64) uint64 {
-	maxGap := uint64(p.aggregation.MaxGap)
-	switch {
-	case p.aggregation.Linear && uint64(next-origin) <= maxGap:
-		return uint64(next - origin)
-	case p.aggregation.Linear || origin >= p.now:
-		return 0
-	default:
-		return min(uint64(min(next, p.now)-origin), maxGap)
-	}
-}
-
-// integrateWithinBucket adds the intervals that end at the readings [start, end), all of which lie in bucket.
-func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
-	isLinear := a.plan.aggregation.Linear
-	firstTimestamp, firstValue := a.previousTimestamp, a.previousValue
-	var coveredNanoseconds uint64
-	bucket.integrate(func(scale float64) (integral float64) {
-		origin, originValue, covered := firstTimestamp, firstValue, uint64(0)
-		for index := start; index < end; index++ {
-			if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
-				continue
-			}
-			if duration := a.plan.measureCoverage(origin, timestamps[index]); duration > 0 {
-				if originValue *= scale; isLinear {
-					originValue = (originValue + a.floats[index]*scale) / 2
-				}
-				integral += originValue * float64(int64(duration))
-				covered += duration
-			}
-			origin, originValue = timestamps[index], a.floats[index]
-		}
-		a.previousTimestamp, a.previousValue, coveredNanoseconds = origin, originValue, covered
-		return integral / 1e9
-	})
-	bucket.CoveredNanoseconds += float64(coveredNanoseconds)
-}
-
-// integrateAcrossBuckets spreads the interval from the previous reading to this one over its buckets.
-func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) error {
-	origin, originValue, hasOrigin := a.previousTimestamp, a.previousValue, a.hasPrevious
-	a.previousTimestamp, a.previousValue, a.hasPrevious = timestamp, value, true
-	covered := a.plan.measureCoverage(origin, timestamp)
-	if !hasOrigin || covered == 0 {
-		return nil
-	}
-	last := min(origin+int64(covered)-1, a.plan.Range.Max)
-	for first := max(origin, a.plan.Range.Min); first <= last; {
-		bucket, err := a.openBucket(first)
-		if err != nil {
-			return err
-		}
-		duration := min(last, a.bounds.Max) - first + 1
-		bucket.integrate(func(scale float64) float64 {
-			mean := originValue * scale
-			if a.plan.aggregation.Linear {
-				mean += (value*scale - mean) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
-			}
-			return mean * float64(duration) / 1e9
-		})
-		bucket.CoveredNanoseconds += float64(duration)
-		first += duration
-	}
-	return nil
 }

@@ -65,13 +65,13 @@ func (p *pane) raiseMagnitude(magnitude float64) {
 	}
 }
 
-// addSummaries adds the leading summaries that lie within one pane, or that do so without their first reading.
-func (w *windower) addSummaries(field row.FieldIndex, summaries []rollup.Summary) (count int, err error) {
+// addRecords adds the leading records that lie within one pane, or that do so without their first reading.
+func (w *windower) addRecords(field row.FieldIndex, records []rollup.Record) (count int, err error) {
 	if err = w.beginSeries(field); err != nil {
 		return 0, err
 	}
-	for ; count < len(summaries); count++ {
-		summary := &summaries[count]
+	for ; count < len(records); count++ {
+		summary := &records[count].Summary
 		if current := w.openPane(summary.FirstTimestamp); summary.LastTimestamp <= current.lastTimestamp {
 			w.addToPane(current, summary)
 		} else if !w.splitAtEdge(current, summary) {
@@ -82,6 +82,7 @@ func (w *windower) addSummaries(field row.FieldIndex, summaries []rollup.Summary
 }
 
 // splitAtEdge adds a summary whose first reading is on an edge, if that is exact: it begins a bucket, but it ends a window.
+// Only the archives of earlier releases need this. Rollup files keep such a reading apart.
 func (w *windower) splitAtEdge(current *pane, summary *rollup.Summary) bool {
 	if !w.isAligned || summary.FirstTimestamp <= current.lastTimestamp-nanosecondsPerMillisecond {
 		return false

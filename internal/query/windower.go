@@ -16,11 +16,13 @@ import (
 // omittedFields lists, for the functions that use rollups, the fields of a summary that they do not read.
 var omittedFields = map[WindowFunction]rollup.Fields{
 	WindowCount: rollup.AllFields, WindowPresent: rollup.AllFields,
-	WindowSum: rollup.FieldM2 | rollup.FieldLast, WindowMean: rollup.FieldM2 | rollup.FieldLast,
-	WindowMin: rollup.FieldSum | rollup.FieldLast, WindowMax: rollup.FieldSum | rollup.FieldLast,
-	WindowStddev: rollup.FieldLast, WindowVariance: rollup.FieldLast,
-	WindowLast: rollup.AllFields &^ (rollup.FieldFirst | rollup.FieldLast),
+	WindowSum: nativeFields | rollup.FieldM2, WindowMean: nativeFields | rollup.FieldM2,
+	WindowMin: nativeFields, WindowMax: nativeFields, WindowStddev: nativeFields, WindowVariance: nativeFields,
+	WindowLast: rollup.AllFields &^ rollup.FieldReadings,
 }
+
+// nativeFields are those that no PromQL function reads.
+const nativeFields = rollup.FieldIntegrals | rollup.FieldDirections
 
 // windower evaluates a plan's Windows for a worker's series. It summarizes
 // each pane once, and then slides the windows over the panes.
@@ -58,7 +60,7 @@ func newWindower(owner *aggregator) *windower {
 	}
 	w.isAligned = alignment%(segment.TenMinutes/nanosecondsPerMillisecond) == 0 &&
 		owner.plan.Range.Min > math.MinInt64+segment.TenMinutes && owner.plan.Range.Max < math.MaxInt64-segment.TenMinutes
-	w.scanner.VisitSummaries, w.scanner.Omitted = w.addSummaries, omitted
+	w.scanner.VisitRecords, w.scanner.Omitted = w.addRecords, omitted
 	w.scanner.MaxWidth = chooseRollupWidth(longestPane, alignment, nanosecondsPerMillisecond)
 	return w
 }
@@ -75,7 +77,7 @@ func (w *windower) evaluateSource(selection catalog.Selection) error {
 func (w *windower) computeWindows(selection catalog.Selection) (err error) {
 	w.selectGroup(selection.Source)
 	windows, times := &w.plan.windows, w.plan.Range
-	if w.scanner.VisitSummaries == nil {
+	if w.scanner.VisitRecords == nil {
 		if err = w.checkReadingsRetained(); err != nil {
 			return err
 		}
@@ -83,7 +85,7 @@ func (w *windower) computeWindows(selection catalog.Selection) (err error) {
 	switch {
 	case w.function == WindowLatest && windows.Count == 1:
 		err = w.reader.Latest(selection, times, w.addLatest)
-	case w.scanner.VisitSummaries == nil:
+	case w.scanner.VisitRecords == nil:
 		err = w.reader.Scan(selection, times, &w.scanner)
 	case w.isAligned && (windows.Count > 1 || times.Min < w.snapshot.Floors().Readings):
 		// Windows are one millisecond later than buckets, so the last window takes a part of one more bucket.

@@ -20,6 +20,7 @@ const (
 	callDescribe byte = iota
 	callRead
 	callDigest
+	callDescribeRollups byte = 7
 )
 
 // leaseTicks is how long a segment stays pinned without a read, so that an absent follower pins nothing.
@@ -57,6 +58,8 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 		return nil, ErrNoReplica
 	case kind == callDescribe && len(arguments) == 1:
 		return h.prepareDescribe(g, arguments[0])
+	case kind == callDescribeRollups && len(arguments) == 1:
+		return h.prepareDescribeRollups(g, int64(arguments[0]))
 	case kind == callRead && len(arguments) == 5:
 		return h.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:
@@ -65,9 +68,9 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	return nil, wire.ErrMalformed
 }
 
-func (h *Host) findLease(g *group, first, last uint64) *lease {
+func (h *Host) findLease(g *group, key [2]uint64) *lease {
 	for _, l := range h.transfers.leases {
-		if descriptor := l.pinned.Descriptor(); l.group == g && descriptor.First == first && descriptor.Last.Index == last {
+		if l.group == g && l.pinned.Descriptor().Key() == key {
 			l.expiry = h.now + leaseTicks
 			return l
 		}
@@ -84,19 +87,35 @@ func (h *Host) prepareDescribe(g *group, index uint64) (Reply, error) {
 	if pinned == nil {
 		return nil, fmt.Errorf("no intact segment of shard %d covers index %d", g.shard, index)
 	}
+	return h.leaseFile(g, pinned), nil
+}
+
+func (h *Host) prepareDescribeRollups(g *group, timestamp int64) (Reply, error) {
+	if g.core.IsPolling() {
+		return nil, ErrRecovering
+	}
+	pinned := g.store.PinRollups(timestamp)
+	if pinned == nil {
+		return nil, fmt.Errorf("no intact final rollups of shard %d cover timestamp %d", g.shard, timestamp)
+	}
+	return h.leaseFile(g, pinned), nil
+}
+
+// leaseFile keeps a file pinned for the reads that follow, and returns the reply that describes it.
+func (h *Host) leaseFile(g *group, pinned *store.PinnedSegment) Reply {
 	descriptor := pinned.Descriptor()
-	if l := h.findLease(g, descriptor.First, descriptor.Last.Index); l != nil {
+	if l := h.findLease(g, descriptor.Key()); l != nil {
 		l.pinned.Release() // A repair or a rewrite may have replaced the file under the same range.
 		l.pinned = pinned
 	} else {
 		h.transfers.leases = append(h.transfers.leases, &lease{group: g, pinned: pinned, expiry: h.now + leaseTicks})
 	}
 	reply := wire.AppendBytes(binary.AppendUvarint(nil, g.core.Term()), descriptor.Encode(nil))
-	return func(context.Context) ([]byte, error) { return reply, nil }, nil
+	return func(context.Context) ([]byte, error) { return reply, nil }
 }
 
 func (h *Host) prepareRead(g *group, first, last, file, offset, size uint64) (Reply, error) {
-	l := h.findLease(g, first, last)
+	l := h.findLease(g, [2]uint64{first, last})
 	if l == nil {
 		return nil, fmt.Errorf("the lease of segment [%d, %d] of shard %d has expired", first, last, g.shard)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -81,6 +82,7 @@ func (g *group) prepareDigest(index uint64) (Reply, error) {
 	return func(ctx context.Context) ([]byte, error) {
 		defer snapshot.Release()
 		digest, err := snapshot.Digest(ctx)
-		return wire.AppendUvarints(nil, digest.ReadingCount, digest.Sum), err
+		expired := digest.Expired
+		return wire.AppendUvarints(nil, digest.ReadingCount, digest.Sum, expired.BucketCount, expired.Sum, math.Float64bits(expired.Means)), err
 	}, nil
 }

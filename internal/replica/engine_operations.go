@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -144,6 +145,11 @@ func (e *Engine) fetchDigest(ctx context.Context, node topology.NodeID, shard to
 		if len(reply) > 0 {
 			decoder := wire.NewDecoder(reply)
 			digest := store.Digest{ReadingCount: decoder.Uvarint(), Sum: decoder.Uvarint()}
+			if decoder.Len() > 0 {
+				digest.Expired = store.ExpiredDigest{
+					IsKnown: true, BucketCount: decoder.Uvarint(), Sum: decoder.Uvarint(), Means: math.Float64frombits(decoder.Uvarint()),
+				}
+			}
 			return digest, decoder.Err()
 		}
 	}

@@ -184,7 +184,7 @@ func (g *group) status() Status {
 		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
 		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsMajorityLost: core.IsMajorityLost(),
 		IsPolling: core.IsPolling(), HasLostData: core.DataLoss() != consensus.LossUnproven, VouchRefusal: core.CheckVouch(), HasDiverged: core.HasDiverged(),
-		IsDamaged:  len(g.store.DamagedRanges()) > 0,
+		IsDamaged:  g.store.NeedsRepair(),
 		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),
 		Followers: core.Followers(), Store: g.store.Stats(),
 	}

@@ -51,6 +51,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		map[string]int64{"entry": counters.ReceivedEntryBytes, "segment": counters.ReceivedSegmentBytes})
 	emitKinds(counter, "disk_written_bytes_total", "Bytes written to the data directory.", map[string]int64{
 		"wal": usage.WALWrittenBytes, "flush": written.FlushBytes, "compaction": written.CompactionBytes, "transfer": written.TransferBytes,
+		"rollup": written.RollupBytes,
 	})
 	emitKinds(counter, "segments_created_total", "Segments by origin.",
 		map[string]int64{"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs})

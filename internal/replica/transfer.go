@@ -41,7 +41,7 @@ type groupTransfer struct {
 	repairCount int
 }
 
-// download fetches and installs the segment that covers one index.
+// download fetches and installs the segment that covers one index, and the final rollups that it needs first.
 type download struct {
 	group              *group
 	from               topology.NodeID
@@ -50,6 +50,12 @@ type download struct {
 	ctx                context.Context
 	cancel             context.CancelFunc
 
+	receivedFile
+	// waiting is the finished segment, while the current file holds rollups that it needs.
+	waiting receivedFile
+}
+
+type receivedFile struct {
 	senderTerm uint64
 	descriptor store.Descriptor
 	file       *store.Download
@@ -127,7 +133,8 @@ func (h *Host) startOfferedDownload(g *group) bool {
 		return false
 	}
 	t.offerExpiry = 0
-	h.startDownload(&download{group: g, from: t.offer.From.Node(), index: g.core.Applied() + 1, isUrgent: t.offer.IsUrgent})
+	d := &download{group: g, from: t.offer.From.Node(), index: g.core.Applied() + 1, isUrgent: t.offer.IsUrgent}
+	h.startDownload(d, encodeCall(callDescribe, g.shard, d.index))
 	return true
 }
 
@@ -138,35 +145,48 @@ func (h *Host) startRepair(g *group) {
 		return
 	}
 	damaged := g.store.DamagedRanges()
-	if len(damaged) == 0 {
+	timestamp, lacksRollups := g.store.FindMissingRollups()
+	if len(damaged) == 0 && !lacksRollups {
 		return
 	}
 	peers := slices.DeleteFunc(g.core.Membership().Members(), func(id topology.ReplicaID) bool { return id == g.core.ID() })
 	if len(peers) == 0 {
 		return
 	}
+	t.repairCount++
+	d := &download{group: g, from: peers[t.repairCount%len(peers)].Node(), isRepair: true}
+	// With both kinds of damage, each gets a round of all peers in turn.
+	if lacksRollups && (len(damaged) == 0 || t.repairCount/len(peers)%2 == 0) {
+		h.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
+		return
+	}
 	if t.repairIndex < damaged[0].First || t.repairIndex > damaged[0].Last {
 		t.repairIndex = damaged[0].First
 	}
-	t.repairCount++
-	h.startDownload(&download{group: g, from: peers[t.repairCount%len(peers)].Node(), index: t.repairIndex, isRepair: true})
+	d.index = t.repairIndex
+	h.startDownload(d, encodeCall(callDescribe, g.shard, d.index))
 }
 
-func (h *Host) startDownload(d *download) {
+func (h *Host) startDownload(d *download, describeCall []byte) {
 	g := d.group
 	d.ctx, d.cancel = context.WithCancel(h.ctx)
 	g.transfer.download = d
 	g.jobCount++
 	h.transfers.count++
+	h.fetchFile(d, describeCall)
+}
+
+// fetchFile receives and installs the file that the sender describes in reply to describeCall.
+func (h *Host) fetchFile(d *download, describeCall []byte) {
 	h.runDownloadStep(d, func() error {
-		reply, err := h.callSender(d, encodeCall(callDescribe, g.shard, d.index))
+		reply, err := h.callSender(d, describeCall)
 		if err != nil {
 			return err
 		}
 		decoder := wire.NewDecoder(reply)
 		d.senderTerm = decoder.Uvarint()
 		if d.descriptor, err = store.DecodeDescriptor(decoder.Bytes()); err == nil {
-			d.file, err = g.store.BeginDownload(d.descriptor)
+			d.file, err = d.group.store.BeginDownload(d.descriptor)
 		}
 		return err
 	}, h.fetchChunk)
@@ -205,7 +225,8 @@ func (h *Host) fetchChunk(d *download) {
 		h.transfers.budgetBytes -= size
 	}
 	h.runDownloadStep(d, func() error {
-		chunk, err := h.callSender(d, encodeCall(callRead, d.group.shard, d.descriptor.First, d.descriptor.Last.Index, uint64(file), uint64(offset), uint64(size)))
+		key := d.descriptor.Key()
+		chunk, err := h.callSender(d, encodeCall(callRead, d.group.shard, key[0], key[1], uint64(file), uint64(offset), uint64(size)))
 		if err != nil {
 			return err
 		}
@@ -223,6 +244,10 @@ func (h *Host) fetchChunk(d *download) {
 // install checks the conditions for the segment and suspends apply, so that they still hold when the manifest switches.
 func (h *Host) install(d *download) {
 	g := d.group
+	if d.descriptor.IsRollup() {
+		h.installRollups(d)
+		return
+	}
 	if !d.isRepair && d.descriptor.Last.Index <= g.core.Applied() {
 		h.endDownload(d, nil)
 		return
@@ -230,6 +255,12 @@ func (h *Host) install(d *download) {
 	if !g.core.CanInstall(d.descriptor.First, d.senderTerm) {
 		h.endDownload(d, fmt.Errorf("segment [%d, %d] from term %d does not fit applied index %d in term %d",
 			d.descriptor.First, d.descriptor.Last.Index, d.senderTerm, g.core.Applied(), g.core.Term()))
+		return
+	}
+	if timestamp, isNeeded := d.file.FindNeededRollups(); isNeeded {
+		d.waiting = d.receivedFile
+		d.receivedFile = receivedFile{}
+		h.fetchFile(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
 		return
 	}
 	g.transfer.isInstalling = true
@@ -259,6 +290,28 @@ func (h *Host) install(d *download) {
 	})
 }
 
+// installRollups installs a final rollup file, and then returns to the segment that needed it, if any.
+func (h *Host) installRollups(d *download) {
+	g := d.group
+	if !g.core.CanInstall(1, d.senderTerm) { // They leave no gap in the log, but the sender's term must fit.
+		h.endDownload(d, fmt.Errorf("rollups from term %d do not fit term %d", d.senderTerm, g.core.Term()))
+		return
+	}
+	h.runDownloadStep(d, func() error {
+		defer d.file.Close()
+		return g.store.Install(d.file, store.Position{})
+	}, func(d *download) {
+		if d.waiting.file == nil {
+			h.counters.Repairs++
+			h.endDownload(d, nil)
+			return
+		}
+		d.receivedFile = d.waiting
+		d.waiting = receivedFile{}
+		h.install(d)
+	})
+}
+
 func (h *Host) endDownload(d *download, err error) {
 	g := d.group
 	if err != nil && d.ctx.Err() == nil {
@@ -267,8 +320,10 @@ func (h *Host) endDownload(d *download, err error) {
 	}
 	d.cancel()
 	h.env.Run(func() {
-		if d.file != nil {
-			d.file.Close()
+		for _, file := range []*store.Download{d.file, d.waiting.file} {
+			if file != nil {
+				file.Close()
+			}
 		}
 	}, func() {
 		g.transfer.download = nil

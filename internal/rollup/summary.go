@@ -30,9 +30,6 @@ type Summary struct {
 // underflows is below the rounding error of the readings that require it.
 const OverflowScale = 0x1p-560
 
-// maxSafeMagnitude bounds the readings whose sum and M2 cannot overflow.
-const maxSafeMagnitude = 1e140
-
 // IsFinite reports whether number is neither infinite nor NaN.
 func IsFinite(number float64) bool { return number-number == 0 }
 
@@ -55,12 +52,6 @@ func (s *Summary) Total() float64 { return s.unscale(s.Sum) }
 
 // Variance returns the population variance, or NaN if s is empty.
 func (s *Summary) Variance() float64 { return s.unscale(s.unscale(s.M2 / float64(s.Count))) }
-
-// MayHaveOverflowed reports whether a decoded summary may lack a Sum or M2 that its readings would give.
-// The encoding does not scale them.
-func (s *Summary) MayHaveOverflowed() bool {
-	return !IsFinite(s.Sum+s.M2) && max(-s.Min.Float64(), s.Max.Float64()) > maxSafeMagnitude
-}
 
 // Mean returns the arithmetic mean, or NaN if s is empty.
 func (s *Summary) Mean() float64 { return s.unscale(s.Sum / float64(s.Count)) }

@@ -103,17 +103,7 @@ func extendRanges(ranges []row.TimeRange, tick int64) []row.TimeRange {
 		ranges[last].Max = times.Max
 		return ranges
 	}
-	if ranges = append(ranges, times); len(ranges) <= maxBatchRanges {
-		return ranges
-	}
-	smallest := 1
-	for i := 2; i < len(ranges); i++ {
-		if uint64(ranges[i].Min-ranges[i-1].Max) < uint64(ranges[smallest].Min-ranges[smallest-1].Max) {
-			smallest = i
-		}
-	}
-	ranges[smallest-1].Max = ranges[smallest].Max
-	return slices.Delete(ranges, smallest, smallest+1)
+	return TimeSet(append(ranges, times)).limitRanges(maxBatchRanges)
 }
 
 func (w *Writer) writeBatchChunk() {

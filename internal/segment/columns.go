@@ -7,7 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// Blocks and rollup tables are column sets. All numbers are varints:
+// A block is a column set. All numbers are varints:
 //
 //	| header_length | row_count | timestamps_length | entries | timestamps | columns |
 //
@@ -65,7 +65,7 @@ type columnEntry struct {
 	end    int64 // The offset after the column.
 }
 
-// ColumnSet is the decoded header of a block or a rollup table.
+// ColumnSet is the decoded header of a block.
 type ColumnSet struct {
 	rowCount      int
 	timestamps    Extent
@@ -133,7 +133,7 @@ func (s *ColumnSet) locateColumn(index int) Extent {
 	return Extent{Offset: start, Length: s.entries[index].end - start}
 }
 
-// ReadColumnSet decodes the header of the block or rollup table at extent. It may omit the columns after lastField.
+// ReadColumnSet decodes the header of the block at extent. It may omit the columns after lastField.
 func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.FieldIndex) error {
 	// One read should fetch a small block up to the last column needed, if columns have a typical size.
 	prefix := Extent{Offset: extent.Offset, Length: min(extent.Length, headerGuessBytes+(int64(lastField)+1)*columnGuessBytes)}

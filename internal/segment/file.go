@@ -21,11 +21,12 @@ import (
 const (
 	formatVersion        = 1
 	sharingFormatVersion = 2 // Some block refers to the timestamps of another.
+	rollupsFormatVersion = 3 // The info has the fields of Header.HasRollupState.
 	trailerMagic         = "SLOGSEGM"
 	trailerBytes         = 8 + len(trailerMagic)
 )
 
-// File is a segment on disk. It opens its descriptor on demand, and is safe for concurrent use.
+// File is a segment or a rollup file on disk. It opens its descriptor on demand, and is safe for concurrent use.
 type File struct {
 	Info
 	Size int64 // In bytes, with the page checksums.
@@ -47,6 +48,9 @@ func NewFile(cache *Cache, fileSystem vfs.FS, path string, size int64, info Info
 	return &File{Info: info, Size: size, cache: cache, fileSystem: fileSystem, path: path, id: cache.lastFileID.Add(1)}
 }
 
+// Path returns the path of the file.
+func (f *File) Path() string { return f.path }
+
 // Damaged reports whether any read of the file has found corruption.
 func (f *File) Damaged() bool { return f.damaged.Load() }
 
@@ -54,9 +58,9 @@ func (f *File) Damaged() bool { return f.damaged.Load() }
 func (f *File) ReportCorruption(cause error) error {
 	f.damaged.Store(true)
 	if errors.Is(cause, ErrCorruption) {
-		return fmt.Errorf("segment %s: %w", f.path, cause)
+		return fmt.Errorf("file %s: %w", f.path, cause)
 	}
-	return fmt.Errorf("segment %s: %w: %w", f.path, ErrCorruption, cause)
+	return fmt.Errorf("file %s: %w: %w", f.path, ErrCorruption, cause)
 }
 
 // Close releases the descriptor. A later read opens it again.
@@ -160,21 +164,34 @@ func (f *File) ReadInfo() (Info, error) {
 	return info, err
 }
 
-func (f *File) readFooter() (_ Info, version uint32, err error) {
+// readTrailer returns the encoded info that precedes the trailer, and the format version.
+func (f *File) readTrailer(magic string, maxVersion uint32) (info []byte, version uint32, err error) {
 	var buffer window
 	trailerOffset := computePayloadSize(f.Size) - int64(trailerBytes)
 	trailer, err := buffer.read(f, Extent{Offset: trailerOffset, Length: int64(trailerBytes)})
 	if err != nil {
-		return Info{}, 0, err
+		return nil, 0, err
 	}
-	if string(trailer[8:]) != trailerMagic {
-		return Info{}, 0, f.ReportCorruption(fmt.Errorf("magic is %q, expected %q", trailer[8:], trailerMagic))
+	if string(trailer[8:]) != magic {
+		return nil, 0, f.ReportCorruption(fmt.Errorf("magic is %q, expected %q", trailer[8:], magic))
 	}
-	if version = binary.LittleEndian.Uint32(trailer[4:]); version != formatVersion && version != sharingFormatVersion {
-		return Info{}, 0, fmt.Errorf("segment %s: %w %d, expected at most %d", f.path, ErrUnsupportedVersion, version, sharingFormatVersion)
+	version = binary.LittleEndian.Uint32(trailer[4:])
+	if version == 0 || version > maxVersion {
+		return nil, 0, fmt.Errorf("file %s: %w %d, expected at most %d", f.path, ErrUnsupportedVersion, version, maxVersion)
 	}
 	length := int64(binary.LittleEndian.Uint32(trailer))
-	encoded, err := buffer.read(f, Extent{Offset: trailerOffset - length, Length: length})
+	info, err = buffer.read(f, Extent{Offset: trailerOffset - length, Length: length})
+	return info, version, err
+}
+
+// appendTrailer appends the trailer to dst, in which the info begins at infoStart.
+func appendTrailer(dst []byte, infoStart int, version uint32, magic string) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(dst)-infoStart))
+	return append(binary.LittleEndian.AppendUint32(dst, version), magic...)
+}
+
+func (f *File) readFooter() (_ Info, version uint32, err error) {
+	encoded, version, err := f.readTrailer(trailerMagic, rollupsFormatVersion)
 	if err != nil {
 		return Info{}, 0, err
 	}
@@ -192,8 +209,9 @@ func (f *File) readFooter() (_ Info, version uint32, err error) {
 
 // window holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
 type window struct {
-	useCache       bool
-	readaheadBytes int64 // The least size of a read from the file.
+	useCache        bool
+	readaheadBytes  int64 // The least size of a read from the file.
+	adaptsReadahead bool
 
 	offset  int64
 	payload []byte
@@ -221,7 +239,20 @@ func (w *window) contains(extent Extent) bool {
 	return extent.Offset >= w.offset && extent.end() <= w.offset+int64(len(w.payload))
 }
 
+// adaptReadahead doubles the readahead if extent starts in the window or soon after it, and otherwise ends it.
+func (w *window) adaptReadahead(extent Extent) {
+	const maxSkippedBytes, maxReadaheadBytes = 4 * pageBytes, 64 << 10
+	if len(w.payload) > 0 && extent.Offset >= w.offset && extent.Offset <= w.offset+int64(len(w.payload))+maxSkippedBytes {
+		w.readaheadBytes = min(2*int64(len(w.payload)), maxReadaheadBytes)
+	} else {
+		w.readaheadBytes = 0
+	}
+}
+
 func (w *window) load(file *File, extent Extent) (err error) {
+	if w.adaptsReadahead {
+		w.adaptReadahead(extent)
+	}
 	end := min(extent.Offset+max(extent.Length, w.readaheadBytes), computePayloadSize(file.Size))
 	page, endPage := extent.Offset/pagePayloadBytes, (end+pagePayloadBytes-1)/pagePayloadBytes
 	w.offset, w.payload = page*pagePayloadBytes, w.payload[:0]

@@ -1,6 +1,6 @@
 // Package segment reads and writes segment files. A segment is the immutable net effect of a range of
-// log entries: readings by source and time, their rollups, definitions, tombstones and batch IDs.
-// docs/formats/segment.md has the layout.
+// log entries: readings by source and time, definitions, tombstones and batch IDs. Rollup files share its
+// pages and its source directory. docs/formats/segment.md and rollup.md have the layouts.
 package segment
 
 import (
@@ -10,6 +10,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -20,7 +21,7 @@ var ErrCorruption = errors.New("corrupt data")
 var ErrUnsupportedVersion = errors.New("unsupported format version")
 
 // ArchiveSource is set in the ID of a source that holds, instead of readings, the rollups that replace
-// the expired readings of the source without this bit.
+// the expired readings of the source without this bit. Only earlier releases wrote such sources.
 const ArchiveSource row.SourceID = 1 << 31
 
 // The bucket widths of the rollups, in nanoseconds.
@@ -43,6 +44,9 @@ var NoTime = row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
 func Union(left, right row.TimeRange) row.TimeRange {
 	return row.TimeRange{Min: min(left.Min, right.Min), Max: max(left.Max, right.Max)}
 }
+
+// LocateBucket returns the epoch-aligned bucket of the given width that contains timestamp.
+func LocateBucket(timestamp, width int64) row.TimeRange { return rollup.LocateBucket(timestamp, width) }
 
 // Indexes store time in ticks of 2^tickShift nanoseconds, about a second, and round bounds outward.
 const tickShift = 30

@@ -11,7 +11,7 @@ import (
 const sourcesPerChunk = 32
 
 // In a source's index, an element is length<<elementKindBits | kind, where kind is 0 for a block, or one
-// more than the level of a rollup table.
+// more than the level of a rollup table. Only earlier releases wrote such tables, and readers skip them.
 const elementKindBits = 2
 
 // SourceEntry locates one source's data.
@@ -19,7 +19,7 @@ type SourceEntry struct {
 	Source row.SourceID
 	Times  row.TimeRange // Rounded outward.
 
-	data       Extent // The blocks and rollup tables. The index follows.
+	data       Extent // The blocks, which the index follows. In a rollup file, the list of chunks.
 	indexBytes int64  // Zero if data is a single block.
 }
 
@@ -29,21 +29,14 @@ type BlockEntry struct {
 	Times row.TimeRange // Rounded outward, so those of neighbors may overlap.
 }
 
-// Group is a run of a source's blocks and the rollups of exactly their readings.
-type Group struct {
-	FirstBlock, EndBlock int
-	Tables               [LevelCount]Extent // Of zero length where the level is absent.
-}
-
 type lastBlock struct {
 	field row.FieldIndex
 	block int
 }
 
-// SourceIndex lists one source's blocks and rollups.
+// SourceIndex lists one source's blocks.
 type SourceIndex struct {
 	Blocks []BlockEntry
-	Groups []Group // They partition Blocks.
 
 	lastBlocks []lastBlock // Ascending by field. Empty if there is no stored index.
 }
@@ -62,68 +55,33 @@ func (x *SourceIndex) CountBlocks(field row.FieldIndex) int {
 	return x.lastBlocks[index].block + 1
 }
 
-// HasRollups reports whether any group has a rollup table.
-func (x *SourceIndex) HasRollups() bool {
-	return len(x.Groups) > 1 || len(x.Groups) == 1 && x.Groups[0].Tables != [LevelCount]Extent{}
-}
-
-// closeGroup adds a group without rollups for the blocks before endBlock that have no group yet.
-func (x *SourceIndex) closeGroup(endBlock int) {
-	firstBlock := 0
-	if len(x.Groups) > 0 {
-		firstBlock = x.Groups[len(x.Groups)-1].EndBlock
-	}
-	if firstBlock < endBlock {
-		x.Groups = append(x.Groups, Group{FirstBlock: firstBlock, EndBlock: endBlock})
-	}
-}
-
 // ReadIndex decodes the index of a source.
 func (r *Reader) ReadIndex(dst *SourceIndex, entry SourceEntry) error {
-	return r.readIndex(dst, entry, &r.indexes, 0)
-}
-
-// ReadIndexWithRollups is ReadIndex for a scan of rollups. It bypasses the cache, which a scan of the fleet
-// would flood, and fetches the source's last rollup table with the same read if that table is small.
-func (r *Reader) ReadIndexWithRollups(dst *SourceIndex, entry SourceEntry) error {
-	return r.readIndex(dst, entry, &r.data, min(entry.data.Length, pagePayloadBytes))
-}
-
-func (r *Reader) readIndex(dst *SourceIndex, entry SourceEntry, input *window, precedingBytes int64) error {
-	dst.Blocks, dst.Groups, dst.lastBlocks = dst.Blocks[:0], dst.Groups[:0], dst.lastBlocks[:0]
+	dst.Blocks, dst.lastBlocks = dst.Blocks[:0], dst.lastBlocks[:0]
 	if entry.indexBytes == 0 {
 		dst.Blocks = append(dst.Blocks, BlockEntry{Extent: entry.data, Times: entry.Times})
-		dst.closeGroup(1)
 		return nil
 	}
-	encoded, err := input.read(r.file, Extent{Offset: entry.data.end() - precedingBytes, Length: precedingBytes + entry.indexBytes})
+	encoded, err := r.indexes.read(r.file, Extent{Offset: entry.data.end(), Length: entry.indexBytes})
 	if err != nil {
 		return err
 	}
-	parser := NewParser(encoded[precedingBytes:])
-	offset, base, groupedBlocks := entry.data.Offset, toTick(entry.Times.Min), 0
+	parser := NewParser(encoded)
+	offset, base, followsBlock := entry.data.Offset, toTick(entry.Times.Min), false
 	for offset < entry.data.end() && !parser.failed {
 		element := parser.Bounded(maxFileBytes)
 		extent := Extent{Offset: offset, Length: element >> elementKindBits}
 		offset = extent.end()
-		kind := element & (1<<elementKindBits - 1)
-		if kind == 0 {
+		isBlock := element&(1<<elementKindBits-1) == 0
+		if isBlock {
 			times := parser.ticks(base)
-			dst.Blocks, base = append(dst.Blocks, BlockEntry{Extent: extent, Times: times}), toTick(times.Max)
-			continue
+			dst.Blocks = append(dst.Blocks, BlockEntry{Extent: extent, Times: times})
+			base = toTick(times.Max)
+		} else if followsBlock {
+			parser.Uvarint() // The number of blocks that the table summarizes.
 		}
-		if groupedBlocks < len(dst.Blocks) { // The first table of a group.
-			dst.closeGroup(len(dst.Blocks) - 1 - int(parser.Bounded(int64(len(dst.Blocks)-groupedBlocks-1))))
-			dst.closeGroup(len(dst.Blocks))
-			groupedBlocks = len(dst.Blocks)
-		}
-		if len(dst.Groups) == 0 {
-			parser.fail()
-			break
-		}
-		dst.Groups[len(dst.Groups)-1].Tables[kind-1] = extent
+		followsBlock = isBlock
 	}
-	dst.closeGroup(len(dst.Blocks))
 	for field := int64(0); parser.remaining() > 0; field++ {
 		field += parser.Bounded(row.MaxFieldIndex - field)
 		block := len(dst.Blocks) - 1 - int(parser.Bounded(int64(len(dst.Blocks)-1)))

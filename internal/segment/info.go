@@ -53,7 +53,23 @@ type Header struct {
 	PurgedFloors Floors
 	// PurgedIndex is 0, or at least the index of every deletion or floor after Last for which data was left out.
 	PurgedIndex uint64
+	// Directions is the declaration of directions in force at Last, or empty.
+	Directions string
+
+	finalFloor uint64 // FinalFloor minus math.MinInt64.
 }
+
+// FinalFloor returns the timestamp below which readings were left out because final rollup files replace them,
+// or math.MinInt64. A store needs those files before it can hold the segment.
+func (h *Header) FinalFloor() int64 { return int64(h.finalFloor) + math.MinInt64 }
+
+// RaiseFinalFloor raises FinalFloor to at least floor.
+func (h *Header) RaiseFinalFloor(floor int64) {
+	h.finalFloor = max(h.finalFloor, uint64(floor-math.MinInt64))
+}
+
+// HasRollupState reports whether the header has a field that needs format version 3.
+func (h *Header) HasRollupState() bool { return h.finalFloor != 0 || h.Directions != "" }
 
 // Info describes a segment. It is the file's footer, and the manifest holds a copy.
 type Info struct {
@@ -94,7 +110,10 @@ func (info *Info) Append(dst []byte) []byte {
 	for _, times := range info.BatchTimes {
 		dst, base = appendTicks(dst, times, base), toTick(times.Max)
 	}
-	dst = binary.AppendUvarint(dst, toFlag(info.HasBatchIDs))
+	dst = binary.AppendUvarint(dst, toFlag(info.HasBatchIDs)|toFlag(info.HasRollupState())<<1)
+	if info.HasRollupState() {
+		dst = AppendBytes(binary.AppendVarint(dst, info.FinalFloor()), []byte(info.Directions))
+	}
 	for _, extent := range info.listExtents() {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(extent.Offset)), uint64(extent.Length))
 	}
@@ -125,7 +144,12 @@ func (p *Parser) Info() Info {
 		times := p.ticks(base)
 		info.BatchTimes, base = append(info.BatchTimes, times), toTick(times.Max)
 	}
-	info.HasBatchIDs = p.Bounded(1) == 1
+	flags := p.Bounded(3)
+	info.HasBatchIDs = flags&1 != 0
+	if flags&2 != 0 {
+		info.RaiseFinalFloor(p.Varint())
+		info.Directions = string(p.Bytes())
+	}
 	for _, extent := range info.listExtents() {
 		*extent = Extent{Offset: p.Bounded(maxFileBytes), Length: p.Bounded(maxFileBytes)}
 	}

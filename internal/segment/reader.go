@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -20,8 +19,6 @@ const (
 // Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
 type Decoder struct {
 	values    codec.Decoder
-	summaries rollup.Decoder
-	starts    []int64
 	columnSet ColumnSet
 	series    []byte
 }
@@ -34,6 +31,8 @@ const (
 	RandomAccess Access = iota
 	// SequentialAccess reads ahead, and bypasses the cache.
 	SequentialAccess
+	// RollupAccess caches only the source directory, and reads ahead while its reads are close together.
+	RollupAccess
 )
 
 // Reader decodes the parts of one file on one goroutine. Malformed data marks the file as damaged.
@@ -56,12 +55,17 @@ type Reader struct {
 // Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.
 func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
 	r.file, r.decoder, r.sources, r.sharedTimestamps = file, decoder, r.sources[:0], r.sharedTimestamps[:0]
-	random := access == RandomAccess
+	random := access != SequentialAccess
 	for _, index := range [...]*window{&r.tables, &r.chunks, &r.indexes, &r.shared} {
 		*index = window{useCache: random, payload: index.payload[:0]}
 	}
 	if r.data = (window{payload: r.data.payload[:0]}); !random {
 		r.data.readaheadBytes = scanReadaheadBytes
+	}
+	if access == RollupAccess {
+		r.indexes.useCache = false
+		r.indexes.adaptsReadahead = true
+		r.data.adaptsReadahead = true
 	}
 }
 
@@ -209,16 +213,4 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 		}
 	}
 	return nil
-}
-
-// ReadSummaries stores the ascending summaries of one column of a rollup table in dst's memory, and returns
-// them. There are none if the field has readings but lacks this level.
-func (r *Reader) ReadSummaries(dst []rollup.Summary, table *ColumnSet, index int, omitted rollup.Fields) ([]rollup.Summary, error) {
-	encoded, err := r.readColumnBytes(table, index)
-	if len(encoded) == 0 {
-		return dst[:0], err
-	}
-	r.decoder.summaries.Omitted = omitted
-	r.decoder.starts, dst, err = DecodeSummaryList(&r.decoder.summaries, r.decoder.starts[:0], dst[:0], encoded)
-	return dst, r.checkDecoding(err)
 }

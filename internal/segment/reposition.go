@@ -32,7 +32,5 @@ func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err
 
 // appendFooter appends info and the trailer.
 func appendFooter(dst []byte, info *Info, version uint32) []byte {
-	footer := info.Append(dst)
-	footer = binary.LittleEndian.AppendUint32(footer, uint32(len(footer)-len(dst)))
-	return append(binary.LittleEndian.AppendUint32(footer, version), trailerMagic...)
+	return appendTrailer(info.Append(dst), len(dst), version, trailerMagic)
 }

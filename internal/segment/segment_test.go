@@ -3,12 +3,10 @@ package segment
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"math"
 	"os"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -18,8 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
-
-var rewriteGolden = flag.Bool("rewrite", false, "rewrite the golden segment")
 
 const (
 	testPath   = "/test.segment"
@@ -37,11 +33,10 @@ func requireNoError(t testing.TB, err error) {
 
 // contents is everything that a segment holds, in comparable form.
 type contents struct {
-	readings     []string
-	summaryCount int
-	batches      []Batch
-	definitions  []byte
-	tombstones   []*Tombstone
+	readings    []string
+	batches     []Batch
+	definitions []byte
+	tombstones  []*Tombstone
 }
 
 func (c *contents) addBlock(source row.SourceID, block *Block) {
@@ -68,7 +63,7 @@ func makeTestBlock(number int) *Block {
 	return block
 }
 
-// writeTestSegment writes sources with one block and with several, which have rollups.
+// writeTestSegment writes sources with one block and with several.
 func writeTestSegment(t testing.TB, sourceCount, batchCount int) (encoded []byte, expected contents) {
 	return writeTestSegmentWith(t, new(Writer), sourceCount, batchCount)
 }
@@ -77,10 +72,10 @@ func writeTestSegmentWith(t testing.TB, writer *Writer, sourceCount, batchCount 
 	fileSystem := memfs.New()
 	file, err := fileSystem.Create(testPath)
 	requireNoError(t, err)
-	writer.Reset(file, testHeader, codec.Compact, &RollupPolicy{MinSourceRows: 20, MinBlockSpan: Day, MinReadings: 1, MaxGroupSummaries: 10})
+	writer.Reset(file, testHeader, codec.Compact)
 	for i := range sourceCount {
 		source, blockCount := row.SourceID(3*i+1), 1+i%2*4
-		writer.BeginSource(source, 12*blockCount)
+		writer.BeginSource(source)
 		for number := range blockCount {
 			writer.WriteBlock(makeTestBlock(number))
 			expected.addBlock(source, makeTestBlock(number))
@@ -146,26 +141,12 @@ func (c *contents) readSource(reader *Reader, entry SourceEntry) error {
 	if err := reader.ReadIndex(&index, entry); err != nil {
 		return err
 	}
-	for _, group := range index.Groups {
-		for _, entryOfBlock := range index.Blocks[group.FirstBlock:group.EndBlock] {
-			var block Block
-			if err := reader.ReadBlock(&block, entryOfBlock.Extent); err != nil {
-				return err
-			}
-			c.addBlock(entry.Source, &block)
+	for _, entryOfBlock := range index.Blocks {
+		var block Block
+		if err := reader.ReadBlock(&block, entryOfBlock.Extent); err != nil {
+			return err
 		}
-		for _, extent := range slices.DeleteFunc(group.Tables[:], func(extent Extent) bool { return extent.Length == 0 }) {
-			var table ColumnSet
-			if err := reader.ReadColumnSet(&table, extent, row.MaxFieldIndex); err != nil {
-				return err
-			}
-			for column := range table.entries {
-				summaries, err := reader.ReadSummaries(nil, &table, column, 0)
-				if c.summaryCount += len(summaries); err != nil {
-					return err
-				}
-			}
-		}
+		c.addBlock(entry.Source, &block)
 	}
 	return nil
 }
@@ -176,8 +157,8 @@ func requireContents(t *testing.T, encoded []byte, expected contents) *File {
 	requireNoError(t, err)
 	actual, err := readContents(file)
 	requireNoError(t, err)
-	if expected.summaryCount = actual.summaryCount; actual.summaryCount == 0 || !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("contents = %+v, expected %+v with summaries", actual, expected)
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("contents = %+v, expected %+v", actual, expected)
 	}
 	return file
 }
@@ -203,18 +184,16 @@ func TestRoundTripAndLookups(t *testing.T) {
 	}
 }
 
+// The golden file has rollup tables between its blocks, which readers skip.
 func TestVersion1StaysReadable(t *testing.T) {
-	encoded, expected := writeTestSegment(t, 4, 20)
-	if *rewriteGolden {
-		requireNoError(t, os.WriteFile(goldenPath, encoded, 0o644))
-	}
+	_, expected := writeTestSegment(t, 4, 20)
 	golden, err := os.ReadFile(goldenPath)
 	requireNoError(t, err)
 	requireContents(t, golden, expected)
 }
 
 func TestEveryFlippedByteIsDetected(t *testing.T) {
-	encoded, _ := writeTestSegment(t, 6, 20)
+	encoded, _ := writeTestSegment(t, 24, 20)
 	if len(encoded) <= pageBytes {
 		t.Fatalf("the segment has only %d bytes, expected several pages", len(encoded))
 	}

@@ -19,9 +19,6 @@ func TestSharedTimestampsRoundTripAndSaveSpace(t *testing.T) {
 	if len(encoded) >= len(plain) {
 		t.Fatalf("the file has %d bytes, expected fewer than the %d without sharing", len(encoded), len(plain))
 	}
-	if *rewriteGolden {
-		requireNoError(t, os.WriteFile(sharingGoldenPath, encoded, 0o600))
-	}
 	golden, err := os.ReadFile(sharingGoldenPath)
 	requireNoError(t, err)
 	requireContents(t, golden, expected)
@@ -50,11 +47,9 @@ func TestWellCompressedTimestampsAreShared(t *testing.T) {
 	file, err := memfs.New().Create(testPath)
 	requireNoError(t, err)
 	writer := Writer{SharesTimestamps: true}
-	writer.Reset(file, testHeader, codec.Compact, &DefaultRollupPolicy)
+	writer.Reset(file, testHeader, codec.Compact)
 	for source := range row.SourceID(20) {
-		writer.BeginSource(source, 1)
-		writer.WriteBlock(block)
-		writer.EndSource()
+		writer.BeginSource(source)
 	}
 	if result, err := writer.Finish(nil, nil); err != nil || result.Size > 2*MaxBlockRows {
 		t.Fatalf("the file has %d bytes and the error is %v, expected at most %d and none", result.Size, err, 2*MaxBlockRows)

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -19,29 +18,24 @@ type Writer struct {
 	// SharesTimestamps lets a block refer to the equal timestamps of an earlier one, which needs format version 2.
 	SharesTimestamps bool
 
-	info               Info
-	policy             *RollupPolicy
-	pages              pageWriter
-	encoder            codec.Encoder
-	summaryEncoder     rollup.Encoder
-	block, rollupTable columnSetBuilder
-	columnBytes        []int
-	directory          directoryWriter
-	batches            batchWriter
-	sampler            timeSampler
-	scratch            []byte
+	info      Info
+	pages     pageWriter
+	encoder   codec.Encoder
+	block     columnSetBuilder
+	directory directoryWriter
+	batches   batchWriter
+	sampler   timeSampler
+	scratch   []byte
 	// recentTimestamps holds, by a block's ordinal within its source, the timestamps that were written last.
 	recentTimestamps [32]encodedTimestamps
 	version          uint32
 
 	// The current source.
 	entry                    SourceEntry
-	expectedRows             int
 	index                    []byte
-	blockCount, elementCount int
+	blockCount               int
 	baseTick                 int64
 	lastBlocks, mergedBlocks []lastBlock
-	rollups                  rollupGroup
 }
 
 type encodedTimestamps struct {
@@ -58,9 +52,13 @@ type Result struct {
 }
 
 // Reset starts a segment in the empty file.
-func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort, policy *RollupPolicy) {
+func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort) {
 	w.info = Info{Header: header, Times: NoTime, ArchiveTimes: NoTime}
-	w.policy, w.encoder.Effort, w.version = policy, effort, formatVersion
+	w.encoder.Effort = effort
+	w.version = formatVersion
+	if header.HasRollupState() {
+		w.version = rollupsFormatVersion
+	}
 	for i := range w.recentTimestamps {
 		w.recentTimestamps[i].timestamps = w.recentTimestamps[i].timestamps[:0]
 	}
@@ -68,37 +66,30 @@ func (w *Writer) Reset(file vfs.File, header Header, effort codec.Effort, policy
 	w.directory = directoryWriter{chunks: w.directory.chunks[:0], table: w.directory.table[:0]}
 	w.batches = batchWriter{pending: w.batches.pending[:0], table: w.batches.table[:0]}
 	w.sampler = timeSampler{samples: w.sampler.samples[:0], stride: 1}
-	w.rollups.reset()
 }
 
 // Err returns the first write error. Finish returns it too.
 func (w *Writer) Err() error { return w.pages.err }
 
-// BeginSource starts the blocks of source. expectedRows is an estimate that guides the choice of rollups.
-func (w *Writer) BeginSource(source row.SourceID, expectedRows int) {
+// BeginSource starts the blocks of source.
+func (w *Writer) BeginSource(source row.SourceID) {
 	w.entry = SourceEntry{Source: source, Times: NoTime, data: Extent{Offset: w.pages.offset}}
-	w.expectedRows, w.index, w.lastBlocks = expectedRows, w.index[:0], w.lastBlocks[:0]
-	w.blockCount, w.elementCount = 0, 0
+	w.index, w.lastBlocks = w.index[:0], w.lastBlocks[:0]
+	w.blockCount = 0
 }
 
 // WriteBlock writes a block that has 1 to MaxBlockRows timestamps, all greater than those of the source's
 // previous block, and no empty column.
 func (w *Writer) WriteBlock(block *Block) {
 	times := row.TimeRange{Min: block.Timestamps[0], Max: block.Timestamps[len(block.Timestamps)-1]}
-	summarize := false
 	if w.entry.Source&ArchiveSource == 0 {
 		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(block.CountValues())
-		summarize = w.policy.admitsBlock(block, w.expectedRows)
 	} else {
 		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
-	}
-	if !summarize || w.rollups.summaryCount >= w.policy.MaxGroupSummaries || w.rollups.longestCount >= maxColumnSummaries {
-		w.writeRollups()
 	}
 
 	set, recent := &w.block, &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
 	isShared := w.beginBlock(block, recent)
-	w.columnBytes = w.columnBytes[:0]
 	var positions []uint16 // Of the previous sparse column. Fields that are sampled together have the same.
 	var presence []byte
 	for i := range block.Columns {
@@ -112,11 +103,6 @@ func (w *Writer) WriteBlock(block *Block) {
 		}
 		set.body = w.encoder.AppendValues(set.body, &column.Values)
 		set.endColumn(column.Field, sparse)
-		w.columnBytes = append(w.columnBytes, len(set.body)-start)
-	}
-
-	if summarize {
-		w.rollups.addBlock(block, w.columnBytes, w.policy)
 	}
 
 	length := set.writeTo(&w.pages)
@@ -131,7 +117,6 @@ func (w *Writer) WriteBlock(block *Block) {
 	w.sampler.add(block.Timestamps, length)
 	w.recordLastBlocks(block)
 	w.blockCount++
-	w.elementCount++
 }
 
 // beginBlock starts a block at the current offset, and reports whether it refers to the timestamps of recent.
@@ -145,7 +130,7 @@ func (w *Writer) beginBlock(block *Block, recent *encodedTimestamps) (isShared b
 		recent.encoded = w.encoder.AppendTimestamps(recent.encoded[:0], block.Timestamps)
 	} else if w.SharesTimestamps && length >= minSharedBytes && length*maxCellsPerSharedByte >= rowCount*len(block.Columns) {
 		w.block.beginShared(rowCount, w.pages.offset, Extent{Offset: recent.offset, Length: int64(length)})
-		w.version = sharingFormatVersion
+		w.version = max(w.version, sharingFormatVersion)
 		return true
 	}
 	w.block.begin(rowCount, recent.encoded)
@@ -177,9 +162,8 @@ func (w *Writer) EndSource() {
 	if w.blockCount == 0 {
 		return
 	}
-	w.writeRollups()
 	w.entry.data.Length = w.pages.offset - w.entry.data.Offset
-	if w.elementCount > 1 {
+	if w.blockCount > 1 {
 		var nextField row.FieldIndex
 		for _, last := range w.lastBlocks {
 			w.index = binary.AppendUvarint(w.index, uint64(last.field-nextField))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -62,9 +61,6 @@ type node struct {
 
 var errInjected = errors.New("injected failure")
 
-// eagerRollups gives the simulation's few readings rollups.
-var eagerRollups = segment.RollupPolicy{MinSourceRows: 1, MinReadings: 1, AmpleReadings: 1, MaxGroupSummaries: 16}
-
 func newNode(s *simulation, id topology.NodeID) *node {
 	return &node{s: s, id: id, disk: memfs.New(), witness: &wal.MemoryWitness{}, machine: 1, view: s.view}
 }
@@ -115,7 +111,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64, MaxSpareFiles: pick(s, 1, 8)},
 		// Replicas merge differently, so the same indexes have different shapes.
 		Shared: store.NewShared(store.SharedOptions{
-			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), RollupPolicy: pick(s, nil, &eagerRollups),
+			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), MinRollupRows: pick(s, 0, 1),
 			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: cmp.Or(s.settings.unmergedSegments, pick(s, -1, 1, 2)), BlockRows: pick(s, 4, 64),
 			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },
 		}),

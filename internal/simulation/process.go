@@ -158,7 +158,7 @@ func (p *process) checkDiskOperation(operation memfs.Operation, path string) err
 	}
 	if operation != memfs.OperationOpen {
 		isSegmentData := operation == memfs.OperationWrite || operation == memfs.OperationSync
-		p.suspendJob(!isSegmentData || strings.Contains(path, "MANIFEST"))
+		p.suspendJob(!isSegmentData || strings.Contains(path, "MANIFEST") || strings.Contains(path, "ROLLUPS"))
 	}
 	if p.countDownToCrash() {
 		return errInjected

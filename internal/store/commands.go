@@ -112,6 +112,8 @@ func (s *Store) applyMaintenance(index uint64, command []byte) {
 		if tombstone, _ := decodeResolvedDeletion(command); tombstone != nil {
 			s.addTombstone(index, tombstone)
 		}
+	case commandDirections:
+		s.applyDirections(Directions(command[2:]))
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -64,8 +66,16 @@ func (s *faultScript) checkRecovery(t *testing.T, crashed *memfs.FS, minIndex ui
 	expected := replayIntoModel(s.entries[:recovered.applied])
 	expected.requireEqual(t, recovered.Store)
 	requireNoError(t, recovered.checkBatchIDs(s.entries, expected.floors.Readings))
-	if actual := len(crashed.ListFiles(testDirectory)); actual > recovered.Stats().SegmentCount+1 {
-		t.Fatalf("%d files remain for %d segments", actual, recovered.Stats().SegmentCount)
+	requireNoLeftovers(t, crashed, recovered.Store)
+}
+
+func requireNoLeftovers(t *testing.T, fileSystem *memfs.FS, store *Store) {
+	t.Helper()
+	files := slices.DeleteFunc(fileSystem.ListFiles(testDirectory), func(file memfs.FileInfo) bool {
+		return path.Base(file.Path) == manifestName || path.Base(file.Path) == rollupManifestName
+	})
+	if len(files) != len(store.version.files) {
+		t.Fatalf("the files %v remain, expected the %d listed ones", files, len(store.version.files))
 	}
 }
 

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"sort"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
@@ -30,44 +28,24 @@ type cursor struct {
 	values                *codec.Column
 	position              int
 
-	useRollups bool
-	omitted    rollup.Fields
-	group      int
-	levels     [segment.LevelCount]rollupLevel
-
-	header, tableHeader blockHeader
-	column              segment.Column
-	slowValues          codec.Column // Aliases memory of a blockHeader.
-	timestampBuffer     []int64
-}
-
-// rollupLevel holds the summaries of one level in the cursor's group.
-type rollupLevel struct {
-	enabled bool
-	group   int              // The group that is loaded, or -1.
-	usable  bool             // False if the field lacks this level in the group.
-	pending []rollup.Summary // Those that the cursor has not passed.
-	buffer  []rollup.Summary
+	header          blockHeader
+	column          segment.Column
+	slowValues      codec.Column // Aliases memory of a blockHeader.
+	timestampBuffer []int64
 }
 
 func (c *cursor) reset(reader *Reader, source *part, field row.FieldIndex, times row.TimeRange, output sink) {
 	c.reader, c.part, c.field, c.times, c.output = reader, source, field, times, output
 	c.deleted = reader.appendDeleted(c.deleted[:0], field, source.cleanedIndex)
-	c.done, c.nextBlock, c.timestamps, c.position, c.useRollups, c.group = false, 0, nil, 0, false, 0
+	c.done = false
+	c.nextBlock = 0
+	c.timestamps = nil
+	c.position = 0
 	if source.reader == nil {
 		c.blockCount = len(source.blocks)
 		return
 	}
 	c.blockCount = source.index.CountBlocks(field)
-	if !source.index.HasRollups() || output == nil {
-		return
-	}
-	var maxWidth int64
-	maxWidth, c.omitted = output.selectRollups()
-	for level, width := range segment.LevelWidths {
-		enabled := width <= maxWidth && uint64(times.Max-times.Min) >= uint64(width-1)
-		c.levels[level].enabled, c.levels[level].group, c.useRollups = enabled, -1, c.useRollups || enabled
-	}
 }
 
 // maxCachedBlockBytes limits the blocks whose columns are cached. Only a source's sole block qualifies, as in
@@ -101,17 +79,17 @@ func (c *cursor) setColumn(column *segment.Column, timestamps []int64) {
 	c.timestamps, c.values = column.SelectTimestamps(timestamps, &c.timestampBuffer), &column.Values
 }
 
-// seekReading moves to the first reading from the given timestamp on, in the blocks before endBlock.
-func (c *cursor) seekReading(from int64, endBlock int) (found bool, err error) {
+// seekReading moves to the first reading from the given timestamp on.
+func (c *cursor) seekReading(from int64) (found bool, err error) {
 	for len(c.timestamps) == 0 || c.timestamps[len(c.timestamps)-1] < from {
-		if c.part.reader != nil && c.nextBlock < endBlock {
-			blocks := c.part.index.Blocks[c.nextBlock:endBlock]
+		if c.part.reader != nil && c.nextBlock < c.blockCount {
+			blocks := c.part.index.Blocks[c.nextBlock:c.blockCount]
 			skipped := sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Max >= from })
 			if c.nextBlock += skipped; skipped < len(blocks) && blocks[skipped].Times.Min > c.times.Max {
 				return false, nil
 			}
 		}
-		if c.nextBlock >= endBlock {
+		if c.nextBlock >= c.blockCount {
 			return false, nil
 		}
 		c.nextBlock++
@@ -127,76 +105,12 @@ func (c *cursor) seekReading(from int64, endBlock int) (found bool, err error) {
 	return true, nil
 }
 
-// seekSummaries returns a level's summaries in the current group that end at from or later.
-func (c *cursor) seekSummaries(levelIndex int, from int64) (pending []rollup.Summary, usable bool, err error) {
-	level := &c.levels[levelIndex]
-	extent := c.part.index.Groups[c.group].Tables[levelIndex]
-	if !level.enabled || extent.Length == 0 {
-		return nil, false, nil
-	}
-	if level.group != c.group {
-		header, err := c.reader.headers.load(c.part, extent, c.field, &c.tableHeader)
-		if err != nil {
-			return nil, false, err
-		}
-		level.group, level.usable, level.pending = c.group, true, nil
-		if index, found := header.columns.FindField(c.field); found {
-			if level.buffer, err = c.part.reader.ReadSummaries(level.buffer, &header.columns, index, c.omitted); err != nil {
-				return nil, false, err
-			}
-			level.usable, level.pending = len(level.buffer) > 0, level.buffer
-			for i := range level.buffer {
-				level.usable = level.usable && !level.buffer[i].MayHaveOverflowed()
-			}
-		}
-	}
-	for len(level.pending) > 0 && level.pending[0].LastTimestamp < from {
-		level.pending = level.pending[1:]
-	}
-	return level.pending, level.usable, nil
-}
-
-func (c *cursor) overlapsDeletion(summary *rollup.Summary) bool {
-	return slices.ContainsFunc(c.deleted, row.TimeRange{Min: summary.FirstTimestamp, Max: summary.LastTimestamp}.Overlaps)
-}
-
-// seekInGroup finds the first reading from the given timestamp on, with the coarsest data that is exact.
-func (c *cursor) seekInGroup(from int64) (found bool, err error) {
-	for level := range c.levels {
-		pending, usable, err := c.seekSummaries(level, from)
-		if err != nil || usable && len(pending) == 0 {
-			return false, err
-		}
-		if usable && pending[0].FirstTimestamp >= from && !c.overlapsDeletion(&pending[0]) {
-			c.head = pending[0].FirstTimestamp
-			return true, nil
-		}
-	}
-	group := &c.part.index.Groups[c.group]
-	c.nextBlock = max(c.nextBlock, group.FirstBlock)
-	return c.seekReading(from, min(group.EndBlock, c.blockCount))
-}
-
 // seek sets head to the first reading from the given timestamp on, or sets done.
-func (c *cursor) seek(from int64) (err error) {
+func (c *cursor) seek(from int64) error {
 	if c.output != nil {
 		from = c.output.findNext(from)
 	}
-	found := false
-	if !c.useRollups {
-		found, err = c.seekReading(from, c.blockCount)
-	}
-	for index := &c.part.index; c.useRollups && c.group < len(index.Groups); c.group++ {
-		group := &index.Groups[c.group]
-		if group.FirstBlock >= c.blockCount || index.Blocks[group.FirstBlock].Times.Min > c.times.Max {
-			break
-		}
-		if index.Blocks[group.EndBlock-1].Times.Max >= from {
-			if found, err = c.seekInGroup(from); found || err != nil {
-				break
-			}
-		}
-	}
+	found, err := c.seekReading(from)
 	c.done = !found || c.head > c.times.Max
 	return err
 }
@@ -212,15 +126,6 @@ func (c *cursor) seekAfter(timestamp int64) error {
 // skipOverwritten skips the readings that newer, which has the same head, overwrites without interruption.
 func (c *cursor) skipOverwritten(newer *cursor) error {
 	last := c.head
-	for _, tied := range [...]*cursor{c, newer} {
-		if tied.useRollups { // head may stem from a summary.
-			if found, err := tied.seekReading(last, tied.blockCount); err != nil {
-				return err
-			} else if !found || tied.head != last {
-				return tied.part.reader.File().ReportCorruption(fmt.Errorf("a rollup starts at %d, where no reading is", last))
-			}
-		}
-	}
 	own, other := c.timestamps[c.position:], newer.timestamps[newer.position:]
 	for i := 1; i < min(len(own), len(other)) && own[i] == other[i]; i++ {
 		last = own[i]
@@ -228,72 +133,19 @@ func (c *cursor) skipOverwritten(newer *cursor) error {
 	return c.seekAfter(last)
 }
 
-// sendNext passes on the coarsest run of summaries that starts at head, ends by limit and is accepted. Without
-// one, it passes on readings until a summary can fit again. It returns the last timestamp that it covered.
-func (c *cursor) sendNext(limit int64) (last int64, err error) {
-	for level := 0; c.useRollups && level < len(c.levels); level++ {
-		pending, usable, err := c.seekSummaries(level, c.head)
-		if err != nil {
-			return 0, err
-		}
-		if !usable || len(pending) == 0 {
-			continue
-		}
-		if count := c.countSendable(pending, limit); count > 0 {
-			if count, err = c.output.addSummaries(pending[:count]); err != nil {
-				return 0, err
-			} else if count > 0 {
-				c.levels[level].pending = pending[count:]
-				return pending[count-1].LastTimestamp, nil
-			}
-		}
-		limit = min(limit, pending[0].LastTimestamp)
-	}
-	return c.sendReadings(limit)
-}
-
-// countSendable returns the number of leading summaries that cover exactly the readings from head to at most limit.
-func (c *cursor) countSendable(summaries []rollup.Summary, limit int64) int {
-	if summaries[0].FirstTimestamp != c.head {
-		return 0
-	}
-	for _, deleted := range c.deleted {
-		if deleted.Max >= c.head && deleted.Min <= limit {
-			if deleted.Min <= c.head {
-				return 0
-			}
-			limit = deleted.Min - 1
-		}
-	}
-	if summaries[len(summaries)-1].LastTimestamp <= limit {
-		return len(summaries)
-	}
-	return sort.Search(len(summaries), func(i int) bool { return summaries[i].LastTimestamp > limit })
-}
-
 // send passes everything from head through limit to the output.
 func (c *cursor) send(limit int64) error {
 	for !c.done && c.head <= limit {
-		last, err := c.sendNext(limit)
+		start := c.position
+		_, count := segment.FindRows(c.timestamps[start:], row.TimeRange{Min: math.MinInt64, Max: limit})
+		c.position = min(start+count, len(c.timestamps)-1)
+		err := c.output.addReadings(c.timestamps, c.values, start, start+count)
 		if err == nil {
-			err = c.seekAfter(last)
+			err = c.seekAfter(c.timestamps[start+count-1])
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// sendReadings passes on the current block's readings from head through limit, and returns the last timestamp.
-func (c *cursor) sendReadings(limit int64) (last int64, err error) {
-	if c.useRollups { // head may stem from a summary.
-		if found, err := c.seekReading(c.head, c.blockCount); !found || c.head > limit {
-			return limit, err
-		}
-	}
-	start := c.position
-	_, count := segment.FindRows(c.timestamps[start:], row.TimeRange{Min: math.MinInt64, Max: limit})
-	c.position = min(start+count, len(c.timestamps)-1)
-	return c.timestamps[start+count-1], c.output.addReadings(c.timestamps, c.values, start, start+count)
 }

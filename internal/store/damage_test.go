@@ -133,7 +133,7 @@ func TestNewerManifestVersionIsRefused(t *testing.T) {
 	name := path.Join(testDirectory, manifestName)
 	encoded, err := vfs.ReadFile(fileSystem, name)
 	requireNoError(t, err)
-	encoded[len(manifestMagic)] = baseManifestVersion + 1
+	encoded[len(manifestMagic)] = rollupsManifestVersion + 1
 	requireNoError(t, vfs.WriteFileAtomically(fileSystem, name, appendManifestChecksum(encoded[:len(encoded)-4])))
 	if _, _, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions())); !errors.Is(err, segment.ErrUnsupportedVersion) {
 		t.Fatalf("Open returned %v, expected an unsupported version", err)

@@ -200,7 +200,10 @@ func (s *Store) addTombstone(index uint64, tombstone *segment.Tombstone) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.catalog.Store(names)
+	previous := s.catalog.Swap(names)
+	if previous != names && s.active.catalogBeforeDrop == nil {
+		s.active.catalogBeforeDrop = previous
+	}
 	s.cache = nil
 	tombstone.Index, tombstone.Floor = index, s.floors.Readings
 	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 // Digest is a checksum of a set of readings. It depends on their names, timestamps, types and values, but not
@@ -16,16 +18,44 @@ import (
 type Digest struct {
 	ReadingCount uint64
 	Sum          uint64 // Of one hash per reading.
+	Expired      ExpiredDigest
 }
 
-// Add returns the digest of the union of two disjoint sets.
+// ExpiredDigest is a checksum of the 10-minute rollups between the retention floors.
+type ExpiredDigest struct {
+	IsKnown     bool // False for a node of an earlier release.
+	BucketCount uint64
+	Sum         uint64 // Of one hash per bucket, over the fields that have no rounding error.
+	// Means is a weighted sum of each bucket's mean over its greatest magnitude.
+	Means float64
+}
+
+// Matches reports whether the digests are equal, up to the rounding of sums.
+func (d ExpiredDigest) Matches(other ExpiredDigest) bool {
+	const tolerancePerBucket = 1e-12
+	return d.BucketCount == other.BucketCount && d.Sum == other.Sum && math.Abs(d.Means-other.Means) <= tolerancePerBucket*float64(d.BucketCount)
+}
+
+func (d *ExpiredDigest) addBucket(seriesHash uint64, summary *rollup.Summary) {
+	hash := hashReading(seriesHash+summary.Count, summary.FirstTimestamp, summary.First.Value())
+	for _, number := range [...]rollup.Number{summary.Min, summary.Max, summary.Last} {
+		hash = hashReading(hash, summary.LastTimestamp, number.Value())
+	}
+	d.BucketCount++
+	d.Sum += hash
+	if mean := summary.Mean() / max(-summary.Min.Float64(), summary.Max.Float64()); rollup.IsFinite(mean) {
+		d.Means += mean * float64(int64(hash)) / math.MaxInt64
+	}
+}
+
+// Add returns the digest of the readings of two disjoint sets.
 func (d Digest) Add(other Digest) Digest {
 	return Digest{ReadingCount: d.ReadingCount + other.ReadingCount, Sum: d.Sum + other.Sum}
 }
 
-// Digest reads every retained reading of the snapshot.
+// Digest reads every retained reading of the snapshot, and the rollups of the expired ones.
 func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
-	var digest Digest
+	digest := Digest{Expired: ExpiredDigest{IsKnown: true}}
 	var selection catalog.Selection
 	reader, names := s.NewReader(), s.Catalog()
 	for source := range names.Sources() {
@@ -42,6 +72,12 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 			digest.ReadingCount += uint64(len(timestamps))
 			return ctx.Err()
 		})
+		if expired := s.floors.clipArchived(row.AllTime); err == nil && expired.Min <= expired.Max {
+			err = reader.Summarize(selection, expired, segment.TenMinutes, func(field row.FieldIndex, _ int64, summary *rollup.Summary) error {
+				digest.Expired.addBucket(xxh3.HashStringSeed(names.FieldName(source, field), sourceHash), summary)
+				return ctx.Err()
+			})
+		}
 		if err != nil {
 			return Digest{}, err
 		}

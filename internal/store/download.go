@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -30,7 +32,7 @@ type partialDownload struct {
 	closedAt time.Time
 }
 
-// Download receives a segment's file. It is used by one goroutine at a time.
+// Download receives a segment or a final rollup file. It is used by one goroutine at a time.
 type Download struct {
 	store      *Store
 	descriptor Descriptor
@@ -41,7 +43,9 @@ type Download struct {
 	receivedBytes, syncedBytes int64
 
 	// Finish sets these fields.
+	finished    *storedFile // That of stored or of rollup.
 	stored      *storedSegment
+	rollup      *storedRollup
 	definitions []byte
 	dropped     series.Set
 }
@@ -49,7 +53,7 @@ type Download struct {
 // BeginDownload starts to receive a segment. It continues the last interrupted download if that had the same
 // content, whichever replica sent it. The caller must close the result.
 func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
-	if len(descriptor.Files) != 1 || descriptor.First == 0 || descriptor.First > descriptor.Last.Index {
+	if len(descriptor.Files) != 1 || descriptor.First > descriptor.Last.Index || descriptor.IsRollup() && !isFinalRange(descriptor.Days) {
 		return nil, fmt.Errorf("invalid descriptor of log range [%d, %d] with %d files",
 			descriptor.First, descriptor.Last.Index, len(descriptor.Files))
 	}
@@ -60,7 +64,7 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 		}
 		download.discard()
 	}
-	number, err := s.allocateFileNumber()
+	number, err := download.allocateNumber()
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +73,17 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 		return nil, err
 	}
 	return download, nil
+}
+
+func isFinalRange(days row.TimeRange) bool {
+	return days.Min <= days.Max && days.Max < math.MaxInt64 && isAligned(days, segment.Day)
+}
+
+func (d *Download) allocateNumber() (uint64, error) {
+	if d.descriptor.IsRollup() {
+		return d.store.allocateRollupNumber()
+	}
+	return d.store.allocateFileNumber()
 }
 
 func (s *Store) swapPartial(next partialDownload) (previous partialDownload) {
@@ -143,7 +158,7 @@ func (d *Download) Write(data []byte) error {
 
 // Finish verifies the file and makes it durable. After an error, the download can only be closed.
 func (d *Download) Finish() error {
-	if d.stored != nil {
+	if d.finished != nil {
 		return nil
 	}
 	if d.file == nil {
@@ -168,17 +183,45 @@ func (d *Download) finishFile() error {
 	if d.file = nil; err != nil {
 		return err
 	}
-	number, err := s.allocateFileNumber()
+	number, err := d.allocateNumber()
 	if err != nil {
 		return err
 	}
-	if err := s.fileSystem.Rename(d.path, s.locateSegment(number)); err != nil {
+	path, load := s.locateSegment(number), d.loadSegment
+	if d.descriptor.IsRollup() {
+		path, load = s.locateRollup(number), d.loadRollup
+	}
+	if err := s.fileSystem.Rename(d.path, path); err != nil {
 		return err
 	}
-	d.path = s.locateSegment(number)
+	d.path = path
 	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 		return err
 	}
+	if err := load(number); err != nil {
+		return err
+	}
+	s.adoptFile(d.finished)
+	return nil
+}
+
+func (d *Download) loadRollup(number uint64) error {
+	header := segment.RollupHeader{Level: segment.LevelFinal, Index: d.descriptor.Last.Index, Days: d.descriptor.Days}
+	result := segment.RollupResult{Info: segment.RollupInfo{RollupHeader: header}, Size: d.descriptor.Bytes(), Hash: d.descriptor.Files[0].Hash}
+	received := d.store.newRollup(number, result)
+	defer received.Close()
+	info, err := received.ReadRollupInfo(header)
+	if err != nil {
+		return err
+	}
+	result.Info = info
+	d.rollup = d.store.newRollup(number, result)
+	d.finished = &d.rollup.storedFile
+	return nil
+}
+
+func (d *Download) loadSegment(number uint64) (err error) {
+	s, expected := d.store, d.descriptor.Files[0]
 	result := segment.Result{Size: expected.Size, Hash: expected.Hash}
 	result.Info.Header = segment.Header{First: d.descriptor.First, Last: d.descriptor.Last}
 	stored := s.newSegment(number, result, d.descriptor.FlushSeconds)
@@ -197,17 +240,31 @@ func (d *Download) finishFile() error {
 	if d.definitions, err = stored.ReadExtent(stored.Definitions); err != nil {
 		return err
 	}
-	s.adoptSegment(stored)
 	d.stored = stored
+	d.finished = &stored.storedFile
 	return nil
+}
+
+// FindNeededRollups reports whether the finished segment lacks readings for which the store has no final rollups
+// yet. Install then refuses it until the sender's file for timestamp is installed.
+func (d *Download) FindNeededRollups() (timestamp int64, isNeeded bool) {
+	if d.stored == nil {
+		return 0, false
+	}
+	d.store.mutex.Lock()
+	defer d.store.mutex.Unlock()
+	timestamp = d.store.version.finalFloor
+	return timestamp, timestamp < d.stored.FinalFloor()
 }
 
 // Close ends the download. It keeps an unfinished file for BeginDownload, and drops a finished one that was
 // not installed. It does I/O only if the download is unfinished.
 func (d *Download) Close() {
-	if d.stored != nil {
-		d.store.unpinSegment(d.stored)
+	if d.finished != nil {
+		d.store.unpinFile(d.finished)
+		d.finished = nil
 		d.stored = nil
+		d.rollup = nil
 	}
 	if d.file == nil {
 		return

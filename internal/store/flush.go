@@ -51,7 +51,7 @@ func (s *Store) flushOldest() error {
 	if err != nil {
 		return fmt.Errorf("flush log range [%d, %d]: %w", table.first, table.last.Index, err)
 	}
-	defer s.unpinSegment(stored)
+	defer s.unpinFile(&stored.storedFile)
 	stored.recentSpan, stored.isFast = table.batches.span, true
 	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
@@ -74,8 +74,8 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 		err = s.fileSystem.SyncDirectory(s.directory)
 	}
 	stored := s.newSegment(number, result, flushSeconds)
-	if s.adoptSegment(stored); err != nil {
-		s.unpinSegment(stored)
+	if s.adoptFile(&stored.storedFile); err != nil {
+		s.unpinFile(&stored.storedFile)
 		return nil, err
 	}
 	return stored, nil
@@ -88,6 +88,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 	}()
 	writer, transposer, view := &workspace.writer, &workspace.transposer, table.view()
 	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
+	header.Directions = string(table.directions)
 	s.shared.resetWriter(writer, file, header, codec.Fast)
 
 	names := s.catalog.Load()
@@ -103,7 +104,7 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		} else {
 			transposer.rows.collect(&view, source, nil, row.AllTime)
 		}
-		writer.BeginSource(source, len(transposer.rows.entries))
+		writer.BeginSource(source)
 		transposer.begin(view.tombstones, source, names.FieldCount(source), nil)
 		for transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
 			if len(workspace.block.Timestamps) > 0 {

@@ -20,7 +20,7 @@ const (
 	minRowsPerSlowByte = 2
 )
 
-// blockHeader is the decoded header of a block or a rollup table, and what later fields will need of it.
+// blockHeader is the decoded header of a block, and what later fields will need of it.
 type blockHeader struct {
 	columns    segment.ColumnSet
 	timestamps []int64 // Empty until needed.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 // Install adds a finished download to the store, whose last applied entry is applied. The segment must not
@@ -14,13 +15,21 @@ import (
 // If the segment ends after applied, the store moves to the segment's last index. Otherwise the state does not
 // change, and the segment replaces those that it makes redundant, such as damaged ones. After an error the
 // state is unchanged, although the segment may be present after a restart.
+//
+// A download of final rollups ignores applied, and may run beside Apply and Seal.
 func (s *Store) Install(download *Download, applied Position) error {
+	if download.rollup != nil && download.store == s {
+		return s.installRollups(download.rollup)
+	}
 	stored := download.stored
 	if stored == nil || download.store != s {
 		return errors.New("install needs a finished, open download of this store")
 	}
 	if stored.First > applied.Index+1 {
 		return fmt.Errorf("segment [%d, %d] leaves a gap after the applied index %d", stored.First, stored.Last.Index, applied.Index)
+	}
+	if timestamp, isNeeded := download.FindNeededRollups(); isNeeded {
+		return fmt.Errorf("segment [%d, %d] needs the final rollups of %s", stored.First, stored.Last.Index, formatTimestamp(timestamp))
 	}
 	if len(download.definitions) > 0 {
 		if from, _, err := catalog.DefinitionsRange(download.definitions); err != nil {
@@ -61,7 +70,20 @@ func (s *Store) Install(download *Download, applied Position) error {
 		return func() {
 			s.catalog.Store(names)
 			s.chargeCatalog()
-			s.active, s.cache = newMemtable(s.version.durable.Index+1, names.Mark()), nil
+			s.active = newMemtable(s.version.durable.Index+1, names.Mark())
+			s.cache = nil
+			s.directions = Directions(s.version.directions)
 		}
+	})
+}
+
+// installRollups adds a peer's final file. The days that become final by it may hold writes that this replica has
+// not seen, so their derived rollups are rebuilt.
+func (s *Store) installRollups(added *storedRollup) error {
+	// A failure to delete is reported by Merge, which NeedsMerge then requests.
+	defer func() { _ = s.removeObsolete() }()
+	return s.commitRollups(func(next *rollupSet, current *version) {
+		next.invalid = next.invalid.Add(segment.Intersect(segment.From(current.finalFloor), segment.Before(added.info.Days.Max+1)))
+		next.insertFinal(added)
 	})
 }

@@ -127,6 +127,7 @@ func TestIdleMergeEncodesSingleSegmentDensely(t *testing.T) {
 	store.flush()
 	flushedBytes := store.Stats().SegmentBytes
 	requireNoError(t, store.MergeIdle(t.Context()))
+	requireNoError(t, store.MergeIdle(t.Context())) // It updates the rollups.
 	if actual := store.Stats().SegmentBytes; actual > flushedBytes/2 || store.NeedsIdleMerge() {
 		t.Fatalf("%d of %d bytes remain and NeedsIdleMerge is %t, expected at most half and false", actual, flushedBytes, store.NeedsIdleMerge())
 	}

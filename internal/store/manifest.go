@@ -28,8 +28,10 @@ const (
 	// So a flush does not rewrite the entries of a long history.
 	manifestVersion     = 1
 	baseManifestVersion = 2
-	manifestHeaderBytes = len(manifestMagic) + 4
-	basePrefix          = manifestName + "-"
+	// rollupsManifestVersion is written if an entry needs segment format version 3. It may have a base.
+	rollupsManifestVersion = 3
+	manifestHeaderBytes    = len(manifestMagic) + 4
+	basePrefix             = manifestName + "-"
 	// baseStepSegments is the number of segments by which the base grows.
 	baseStepSegments = 32
 )
@@ -45,6 +47,8 @@ type manifestState struct {
 	// baseName is the base that is known to be intact, or "". baseNames lists every base that may be on disk.
 	baseName  string
 	baseNames []string
+	// hasRollups and areRollupsUncertain are exists and uncertain for the rollup manifest.
+	hasRollups, areRollupsUncertain bool
 }
 
 func (s *Store) locateManifest() string { return filepath.Join(s.directory, manifestName) }
@@ -54,7 +58,10 @@ func formatBaseName(hash []byte) string { return fmt.Sprintf("%s%x", basePrefix,
 // encodeManifest encodes segments, which follow those of the base with baseHash unless that is nil.
 func encodeManifest(baseHash []byte, segments []*storedSegment) []byte {
 	version := uint32(manifestVersion)
-	if baseHash != nil {
+	if slices.ContainsFunc(segments, (*storedSegment).HasRollupState) {
+		version = rollupsManifestVersion
+		baseHash = segment.AppendBytes(nil, baseHash)
+	} else if baseHash != nil {
 		version = baseManifestVersion
 	}
 	encoded := append(binary.LittleEndian.AppendUint32([]byte(manifestMagic), version), baseHash...)
@@ -73,24 +80,37 @@ func appendManifestChecksum(encoded []byte) []byte {
 
 const maxSegmentFileBytes = 1 << 44
 
+// openManifest verifies the magic and the checksum of either manifest, and returns a parser of the rest.
+func openManifest(path string, encoded []byte, magic string) (parser segment.Parser, version uint32, err error) {
+	end := len(encoded) - 4
+	if end < manifestHeaderBytes || !bytes.HasPrefix(encoded, []byte(magic)) ||
+		crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
+		return parser, 0, fmt.Errorf("%w: %s of %d bytes fails its checksum", ErrCorruption, path, len(encoded))
+	}
+	return segment.NewParser(encoded[manifestHeaderBytes:end]), binary.LittleEndian.Uint32(encoded[len(magic):]), nil
+}
+
 // decodeManifest returns the segments of a manifest and of its base, which it reads, and the base's name or "".
 func (s *Store) decodeManifest(encoded []byte) (segments []*storedSegment, baseName string, err error) {
-	end := len(encoded) - 4
-	if end < manifestHeaderBytes || !bytes.HasPrefix(encoded, []byte(manifestMagic)) ||
-		crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
-		return nil, "", fmt.Errorf("%w: %s of %d bytes fails its checksum", ErrCorruption, s.locateManifest(), len(encoded))
+	parser, version, err := openManifest(s.locateManifest(), encoded, manifestMagic)
+	if err != nil {
+		return nil, "", err
 	}
-	parser := segment.NewParser(encoded[manifestHeaderBytes:end])
-	switch version := binary.LittleEndian.Uint32(encoded[len(manifestMagic):]); version {
+	var baseHash []byte
+	switch version {
 	case manifestVersion:
 	case baseManifestVersion:
-		baseName = formatBaseName(parser.Fixed(len(segment.Result{}.Hash)))
+		baseHash = parser.Fixed(len(segment.Result{}.Hash))
+	case rollupsManifestVersion:
+		baseHash = parser.Bytes()
+	default:
+		return nil, "", fmt.Errorf("%s: %w %d, expected at most %d", s.locateManifest(), segment.ErrUnsupportedVersion, version, rollupsManifestVersion)
+	}
+	if len(baseHash) > 0 {
+		baseName = formatBaseName(baseHash)
 		if segments, err = s.readBase(baseName); err != nil {
 			return nil, "", err
 		}
-	default:
-		return nil, "", fmt.Errorf("%s: %w %d, expected %d or %d",
-			s.locateManifest(), segment.ErrUnsupportedVersion, version, manifestVersion, baseManifestVersion)
 	}
 	for range parser.Count() {
 		number, file := parser.Uvarint(), segment.Result{Size: parser.Bounded(maxSegmentFileBytes)}
@@ -175,6 +195,11 @@ func (s *Store) writeManifest(segments []*storedSegment) error {
 func (s *Store) settleManifest() error {
 	s.manifest.mutex.Lock()
 	defer s.manifest.mutex.Unlock()
+	if s.manifest.areRollupsUncertain {
+		if err := s.writeRollupManifest(s.version.rollups); err != nil {
+			return err
+		}
+	}
 	if s.manifest.exists && !s.manifest.uncertain {
 		return nil
 	}

@@ -39,13 +39,17 @@ type memtable struct {
 	// definedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
 	definedFields []series.Range
 
+	// catalogBeforeDrop is the catalog that the first deletion of whole series in the memtable replaced, or nil.
+	catalogBeforeDrop *catalog.Catalog
+
 	first     uint64
 	startMark catalog.Mark
 
 	// The seal sets these fields.
-	last    Position
-	endMark catalog.Mark
-	floors  segment.Floors
+	last       Position
+	endMark    catalog.Mark
+	floors     segment.Floors
+	directions Directions
 }
 
 type rowLink struct {

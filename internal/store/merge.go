@@ -20,13 +20,15 @@ import (
 func (s *Store) NeedsMerge() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.version.needsMerge.Load() || len(s.obsolete) > 0
+	dueSeconds := s.version.updateDueSeconds.Load()
+	return s.version.needsMerge.Load() || len(s.obsolete) > 0 || s.hasDamagedRollups.Load() ||
+		dueSeconds != neverDue && dueSeconds <= s.shared.options.Now().Unix()
 }
 
-// Merge performs one merge, or rewrites one segment without its deleted and expired data. It also deletes
-// the files that are no longer in use.
+// Merge performs one merge, rewrites one file without its deleted and expired data, or brings the rollups
+// forward. It also deletes the files that are no longer in use.
 func (s *Store) Merge(ctx context.Context) error {
-	_, err := s.mergeOnce(ctx, s.planMerge, s.chooseEffort)
+	_, err := s.mergeOnce(ctx, s.planMerge, s.chooseEffort, false)
 	return err
 }
 
@@ -38,42 +40,58 @@ func (s *Store) NeedsIdleMerge() bool {
 }
 
 // MergeIdle performs one merge for a shard whose writes have stopped. It waits for no full tier, spares no
-// segment and uses the dense encoding.
+// segment, uses the dense encoding and delays no update of the rollups.
 func (s *Store) MergeIdle(ctx context.Context) error {
-	_, err := s.mergeOnce(ctx, s.planIdleMerge, chooseCompactEffort)
+	_, err := s.mergeOnce(ctx, s.planIdleMerge, chooseCompactEffort, true)
 	return err
 }
 
 func chooseCompactEffort([]*storedSegment) codec.Effort { return codec.Compact }
 
 func (s *Store) updateMergeNeeds(current *version) {
-	current.needsMerge.Store(!current.lacksTombstones && s.planMerge(current) != nil)
-	current.needsIdleMerge.Store(!current.lacksTombstones && s.planIdleMerge(current) != nil)
+	pending, dueSeconds := s.chooseUpdate(current)
+	current.updateDueSeconds.Store(dueSeconds)
+	current.needsMerge.Store(!current.lacksTombstones && s.planMerge(current) != nil || s.planBeforeMerge(current, nil, false) != nil ||
+		s.planAfterMerges(current, math.MinInt64) != nil)
+	current.needsIdleMerge.Store(pending != nil || !current.lacksTombstones && s.planIdleMerge(current) != nil || s.planBeforeMerge(current, nil, true) != nil)
 }
 
-// Compact merges until the segments are as few as their size limit allows.
+// Compact merges until the segments are as few as their size limit allows, and the rollups reflect them all.
 func (s *Store) Compact(ctx context.Context) error {
 	for {
-		if merged, err := s.mergeOnce(ctx, s.planCompaction, chooseCompactEffort); !merged || err != nil {
+		if merged, err := s.mergeOnce(ctx, s.planCompaction, chooseCompactEffort, true); !merged || err != nil {
 			return err
 		}
 	}
 }
 
 func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegment,
-	chooseEffort func([]*storedSegment) codec.Effort,
+	chooseEffort func([]*storedSegment) codec.Effort, isIdle bool,
 ) (merged bool, err error) {
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
 	if err := s.removeObsolete(); err != nil {
 		return false, err
 	}
+	s.hasDamagedRollups.Store(false)
 	snapshot := s.pinDurable()
 	var inputs []*storedSegment
 	if !snapshot.version.lacksTombstones {
 		inputs = plan(snapshot.version)
 	}
-	if inputs != nil {
+	task := s.planBeforeMerge(snapshot.version, inputs, isIdle)
+	if task == nil && inputs == nil {
+		nowSeconds := s.shared.options.Now().Unix()
+		if isIdle {
+			nowSeconds = neverDue
+		}
+		task = s.planAfterMerges(snapshot.version, nowSeconds)
+	}
+	if task != nil {
+		if err = s.runRollupJob(ctx, snapshot, task); err != nil {
+			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
+		}
+	} else if inputs != nil {
 		if err = s.mergeSegments(ctx, snapshot, inputs, chooseEffort(inputs)); err != nil {
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
@@ -81,7 +99,7 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 	s.updateMergeNeeds(snapshot.version)
 	snapshot.Release()
 	s.releaseTombstones()
-	return inputs != nil, errors.Join(err, s.removeObsolete())
+	return task != nil || inputs != nil, errors.Join(err, s.removeObsolete())
 }
 
 func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*storedSegment, effort codec.Effort) error {
@@ -95,12 +113,17 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		header.First, header.Last = min(header.First, input.First), input.Last
 		header.Floors, header.PurgedFloors = header.Floors.Raise(input.Floors), header.PurgedFloors.Raise(input.PurgedFloors)
 		header.PurgedIndex = max(header.PurgedIndex, input.PurgedIndex)
+		header.Directions = input.Directions
+		header.RaiseFinalFloor(input.FinalFloor())
 		for _, tombstone := range findPendingTombstones(snapshot.version, input) {
 			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
 		}
 		if flushSeconds = max(flushSeconds, input.flushSeconds); len(input.BatchTimes) > 0 {
 			span = span.join(input.recentSpan)
 		}
+	}
+	if job.floors.Readings > job.floors.Rollups {
+		header.RaiseFinalFloor(job.floors.Readings)
 	}
 	if header.Floors.Raise(job.floors) != header.Floors {
 		header.PurgedIndex = max(header.PurgedIndex, snapshot.version.durable.Index)
@@ -121,7 +144,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	if err != nil {
 		return err
 	}
-	defer s.unpinSegment(stored)
+	defer s.unpinFile(&stored.storedFile)
 	stored.recentSpan, stored.isFast = span, effort == codec.Fast
 	stored.cleanedIndex.Store(snapshot.version.durable.Index)
 	failpoint.Reach(failpoint.BeforeMergeSwitch)
@@ -143,7 +166,6 @@ type mergeJob struct {
 	inputs   []*storedSegment
 	floors   segment.Floors
 	effort   codec.Effort
-	archiver archiver
 }
 
 // checkNeeded avoids a rewrite for tombstones that name no source of the input, and a merge that cannot fit.
@@ -161,6 +183,15 @@ func (j *mergeJob) checkNeeded() (bool, error) {
 		}
 		return true, err
 	}
+	isAffected, err := hasDeletedSource(&input.storedFile, pending)
+	if !isAffected && err == nil {
+		input.cleanedIndex.Store(j.snapshot.version.durable.Index)
+	}
+	return isAffected, err
+}
+
+// hasDeletedSource reports whether a source of the file has data in the range of a tombstone that names it.
+func hasDeletedSource(input *storedFile, pending []*segment.Tombstone) (bool, error) {
 	var reader segment.Reader
 	reader.Reset(input.File, nil, segment.SequentialAccess)
 	for chunk := range input.SourceChunkCount() {
@@ -176,7 +207,6 @@ func (j *mergeJob) checkNeeded() (bool, error) {
 			}
 		}
 	}
-	input.cleanedIndex.Store(j.snapshot.version.durable.Index)
 	return false, nil
 }
 
@@ -227,10 +257,9 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 }
 
 func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
-	j.archiver = archiver{snapshot: j.snapshot}
 	merger := &workspace.merger
 	for {
-		source, found := j.archiver.peekSource()
+		source, found := row.SourceID(0), false
 		for _, stream := range streams {
 			if err := stream.loadDirectory(); err != nil {
 				return err
@@ -250,9 +279,6 @@ func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, 
 				}
 				merger.inputs = append(merger.inputs, &stream.input)
 			}
-		}
-		if next, found := j.archiver.peekSource(); found && next == source {
-			merger.inputs = append(merger.inputs, j.archiver.beginSource())
 		}
 		if err := merger.writeSource(ctx, &workspace.writer, source, j.store.shared.options.BlockRows); err != nil {
 			return err
@@ -299,7 +325,7 @@ func (s *segmentStream) countBlocks() int { return len(s.blocks) }
 
 func (s *segmentStream) loadBlock(block *segment.Block) error {
 	entry := s.blocks[0]
-	if s.blocks = s.blocks[1:]; entry.Times.Max < s.job.floors.Rollups {
+	if s.blocks = s.blocks[1:]; entry.Times.Max < s.job.floors.Readings {
 		block.Reset()
 		return nil
 	}
@@ -315,7 +341,7 @@ func (s *segmentStream) loadBlock(block *segment.Block) error {
 			}
 		}
 	}
-	if expiredCount := s.job.archiver.expireRows(s.source, block, s.job.floors); expiredCount > 0 {
+	if expiredCount, _ := slices.BinarySearch(block.Timestamps, s.job.floors.Readings); expiredCount > 0 {
 		for i := range block.Columns {
 			block.Columns[i].RemoveRows(0, expiredCount)
 		}

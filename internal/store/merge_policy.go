@@ -176,26 +176,20 @@ func planCleanup(current *version) []*storedSegment {
 	return nil
 }
 
-// choosePurgeFloors returns the floors that a merge enforces. Archiving reads all segments, so it waits for repair.
+// choosePurgeFloors returns the floors that a merge enforces. Readings stay until final rollups durably replace them.
 func choosePurgeFloors(current *version) segment.Floors {
-	if slices.ContainsFunc(current.segments, func(stored *storedSegment) bool { return stored.Damaged() }) {
-		return segment.NoFloors
-	}
-	return current.floors
+	floors := current.floors
+	floors.Readings = min(floors.Readings, findFinalGap(current.rollups.finals, floors.Rollups, nil))
+	return floors
 }
 
 func hasExpiredData(stored *storedSegment, floors segment.Floors) bool {
-	isExpired := func(timestamp int64) bool {
-		return timestamp < floors.Rollups || stored.PurgedFloors.Readings <= timestamp && timestamp < floors.Readings
+	// PurgedFloors.Readings does not count: below it, earlier releases left archives and sparse readings.
+	if max(stored.FinalFloor(), stored.PurgedFloors.Rollups) >= floors.Readings {
+		return false
 	}
-	expiredCount := 0
-	for _, quantile := range stored.Quantiles {
-		if isExpired(quantile) {
-			expiredCount++
-		}
-	}
-	return stored.PurgedFloors.Raise(floors) != stored.PurgedFloors &&
-		(expiredCount >= minExpiredQuantiles || stored.ReadingCount > 0 && isExpired(stored.Times.Max))
+	expiredCount, _ := slices.BinarySearch(stored.Quantiles, floors.Readings)
+	return expiredCount >= minExpiredQuantiles || stored.ReadingCount > 0 && stored.Times.Max < floors.Readings
 }
 
 // findPendingTombstones returns the durable tombstones that may hide data in the segment.

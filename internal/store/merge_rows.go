@@ -107,16 +107,11 @@ type columnPiece struct {
 }
 
 func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, source row.SourceID, maxRows int) error {
-	expectedRows := 0
 	for _, input := range m.inputs {
 		input.block.Reset()
 		input.nextRow = 0
-		if _, err := input.advance(); err != nil {
-			return err
-		}
-		expectedRows += len(input.block.Timestamps) * (1 + input.loader.countBlocks())
 	}
-	writer.BeginSource(source, expectedRows)
+	writer.BeginSource(source)
 	for {
 		horizon, err := m.advanceInputs()
 		if err != nil {

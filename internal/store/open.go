@@ -57,7 +57,7 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 		return report, err
 	}
 	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimSuffix(name, segmentSuffix), rollupSuffix), 10, 64); err == nil {
 			s.lastFileNumber = max(s.lastFileNumber, number)
 		} else if strings.HasPrefix(name, basePrefix) { // The next write of the manifest deletes unused bases.
 			s.manifest.baseNames = append(s.manifest.baseNames, name)
@@ -73,20 +73,29 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 			stored.Close()
 		}
 	}()
-	intact, tombstones, err := s.loadSegments(listed, names)
+	rollups, lacksRollupManifest, err := s.loadRollups(names)
+	if err != nil {
+		return report, err
+	}
+	intact, tombstones, err := s.loadSegments(listed, names, rollups)
 	if err != nil && !errors.Is(err, ErrCorruption) {
 		return report, err
 	}
 	report.Cause = cmp.Or(report.Cause, err)
 	report.Damaged = report.Cause != nil
-	if err := s.clearUnusedFiles(names, intact, report.Damaged); err != nil {
+	rollups, hasDroppedRollups := fitRollups(rollups, intact, report.Damaged)
+	s.manifest.areRollupsUncertain = hasDroppedRollups
+	current := s.newVersion(intact, rollups, pendingTombstones{tombstones: sortTombstones(tombstones)})
+	isSuspect := map[string]bool{segmentSuffix: report.Damaged, rollupSuffix: lacksRollupManifest || hasDroppedRollups}
+	if err := s.clearUnusedFiles(names, current.files, isSuspect); err != nil {
 		return report, err
 	}
-	s.files = make(map[uint64]*segment.File, len(intact))
-	for _, stored := range intact {
+	s.files = make(map[uint64]*segment.File, len(current.files))
+	for _, stored := range current.files {
 		s.files[stored.number] = stored.File
 	}
-	s.setVersion(s.newVersion(intact, pendingTombstones{tombstones: sortTombstones(tombstones)}))
+	s.setVersion(current)
+	s.directions = Directions(current.directions)
 	s.chargeCatalog()
 	s.active = newMemtable(s.version.durable.Index+1, s.Catalog().Mark())
 	return report, nil
@@ -118,7 +127,8 @@ func (s *Store) readManifest(names []string) ([]*storedSegment, error) {
 
 // loadSegments returns the usable segments that cover a prefix of the log, their pending tombstones, and the first
 // damage that it met. It also builds their catalog.
-func (s *Store) loadSegments(listed []*storedSegment, names []string) (intact []*storedSegment, pending []*segment.Tombstone, damage error) {
+func (s *Store) loadSegments(listed []*storedSegment, names []string, rollups *rollupSet,
+) (intact []*storedSegment, pending []*segment.Tombstone, damage error) {
 	for {
 		var dropped series.Set
 		// Definitions load without a gap in the order of first indexes.
@@ -131,7 +141,7 @@ func (s *Store) loadSegments(listed []*storedSegment, names []string) (intact []
 			if err == nil {
 				coveredIndex = max(coveredIndex, stored.Last.Index)
 				dropped = dropped.Union(collectDropped(tombstones))
-				pending = append(pending, s.selectPendingTombstones(tombstones, listed)...)
+				pending = append(pending, selectPendingTombstones(tombstones, listed, rollups)...)
 			} else if !errors.Is(err, ErrCorruption) {
 				return nil, nil, err
 			}
@@ -198,20 +208,20 @@ func (s *Store) readMetadata(stored *storedSegment) ([]*segment.Tombstone, error
 	return stored.ReadTombstones()
 }
 
-// clearUnusedFiles deletes leftovers of interrupted work. After damage it moves unused segments to a new
+// clearUnusedFiles deletes leftovers of interrupted work. It moves unused files with a suspect extension to a new
 // numbered directory in quarantine instead, because they might be the last copy of their data.
-func (s *Store) clearUnusedFiles(names []string, used []*storedSegment, damaged bool) error {
+func (s *Store) clearUnusedFiles(names []string, used []*storedFile, isSuspect map[string]bool) error {
 	usedNames := make(map[string]bool, len(used))
 	for _, stored := range used {
-		usedNames[formatSegmentName(stored.number)] = true
+		usedNames[filepath.Base(stored.Path())] = true
 	}
 	var quarantined []string
 	for _, name := range names {
 		switch extension := filepath.Ext(name); {
 		case usedNames[name]:
-		case extension == segmentSuffix && damaged:
+		case isSuspect[extension]:
 			quarantined = append(quarantined, name)
-		case extension == segmentSuffix, extension == partialSuffix, extension == vfs.TemporarySuffix:
+		case extension == segmentSuffix, extension == rollupSuffix, extension == partialSuffix, extension == vfs.TemporarySuffix:
 			if err := s.removeFile(filepath.Join(s.directory, name)); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,7 +48,8 @@ func TestAnyHistoryEqualsReplay(t *testing.T) {
 		}
 	}
 	t.Log(coverage)
-	for _, name := range []string{"catch-up", "overlapping install", "repair", "archive", "rollups", "purged tombstone", "dropped series", "unreadable", "comparison"} {
+	for _, name := range []string{"catch-up", "overlapping install", "repair", "final rollups", "hour rollups", "10-minute rollups", "stale rollups",
+		"invalid rollups", "rebuilt rollups", "repaired rollups", "lost rollup manifest", "purged tombstone", "dropped series", "unreadable", "comparison"} {
 		if coverage[name] == 0 && *seedCount >= 100 {
 			t.Errorf("no seed reached the path %q", name)
 		}
@@ -67,9 +69,7 @@ func runScenario(t *testing.T, seed uint64, coverage map[string]int) {
 			options.Memory = memory.NewBudget(1 << 30)
 			options.Memory.SetLimitBytes(memory.Series, 2000)
 		}
-		if i == 0 { // Its answers come from readings, and must equal those from the others' rollups.
-			options.RollupPolicy = &segment.RollupPolicy{MinReadings: 1e30, MinSourceRows: 1 << 30, MinBlockSpan: 1 << 62}
-		}
+		options.MinRollupRows, options.RollupTileBytes = []int{1, 1, 5, 0}[random.IntN(4)], []int{300, 0}[random.IntN(2)]
 		fileSystem := memfs.New()
 		s.members = append(s.members, &member{testReplica: openReplica(t, fileSystem, options), fileSystem: fileSystem})
 	}
@@ -91,8 +91,12 @@ func (s *scenario) runStep(m *member) {
 		m.Seal(makePosition(m.applied))
 	case choice < 48:
 		requireNoError(s.t, m.Flush())
-	case choice < 62:
+	case choice < 58:
 		requireNoError(s.t, m.flushAll())
+	case choice < 60:
+		s.damageRollups(m)
+	case choice < 63:
+		requireNoError(s.t, m.mergeAll())
 	case choice < 70:
 		requireNoError(s.t, m.Merge(context.Background()))
 	case choice < 71:
@@ -162,6 +166,43 @@ func (s *scenario) damageAndRepair(m *member) {
 	s.coverage["repair"]++
 }
 
+// damageRollups damages or deletes a rollup file or their manifest. It repairs final rollups, and leaves the others to Merge.
+func (s *scenario) damageRollups(m *member) {
+	files, finalFloor := m.version.rollups.listFiles(), m.version.finalFloor
+	index := slices.IndexFunc(s.members, func(other *member) bool { return other != m && other.version.finalFloor >= finalFloor })
+	if len(files) == 0 || index < 0 {
+		return
+	}
+	s.checkOldSnapshot(m)
+	switch damaged := files[s.random.IntN(len(files))]; s.random.IntN(4) {
+	case 0:
+		requireNoError(s.t, m.fileSystem.FlipBits(m.locateRollupManifest(), 14, 0x10))
+		m.Close()
+		m.testReplica = openReplica(s.t, m.fileSystem, m.options)
+		s.coverage["lost rollup manifest"]++
+	case 1:
+		requireNoError(s.t, m.removeFile(damaged.Path()))
+		requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
+	default:
+		if damaged.Damaged() {
+			return
+		}
+		requireNoError(s.t, m.fileSystem.FlipBits(damaged.Path(), s.random.Int64N(damaged.Size), 0x10))
+		if damaged.info.Level != segment.LevelFinal && m.applied >= m.version.purgedIndex {
+			s.compare(m) // A query may be the first to find it.
+		}
+		requireNoError(s.t, errors.Join(m.Scrub(1<<40), m.Scrub(1<<40)))
+	}
+	for timestamp, isMissing := m.FindMissingRollups(); isMissing; timestamp, isMissing = m.FindMissingRollups() {
+		requireNoError(s.t, m.installRollupsFrom(s.members[index].Store, timestamp))
+		s.coverage["repaired rollups"]++
+	}
+	if s.random.IntN(2) == 0 {
+		requireNoError(s.t, m.mergeAll())
+		s.coverage["rebuilt rollups"]++
+	}
+}
+
 func (s *scenario) compare(m *member) {
 	entries := s.workload.entries
 	m.snapshot, m.snapshotIndex = m.Snapshot(), m.applied
@@ -178,8 +219,8 @@ func (s *scenario) compare(m *member) {
 
 	s.coverage["comparison"]++
 	for _, stored := range m.version.segments {
-		if stored.ArchiveTimes != segment.NoTime {
-			s.coverage["archive"]++
+		if stored.FinalFloor() > m.version.floors.Rollups {
+			s.coverage["final rollups"]++
 		}
 	}
 	stored, err := readTombstones(m.version.segments)
@@ -189,10 +230,12 @@ func (s *scenario) compare(m *member) {
 	if actual := m.snapshot.Catalog().SeriesCount(); actual != len(expected.readings) {
 		s.t.Fatalf("the catalog has %d series, expected %d", actual, len(expected.readings))
 	}
-	for _, opened := range m.snapshot.readers[len(m.snapshot.readers)-1].parts {
-		if opened.reader != nil && opened.index.HasRollups() {
-			s.coverage["rollups"]++
-		}
+	rollups := m.version.rollups
+	s.coverage["hour rollups"] += len(rollups.derived[segment.LevelHour])
+	s.coverage["10-minute rollups"] += len(rollups.derived[segment.LevelTenMinutes])
+	s.coverage["invalid rollups"] += len(rollups.invalid)
+	if rollups.index > 0 && rollups.index < m.applied {
+		s.coverage["stale rollups"]++
 	}
 }
 
@@ -223,15 +266,17 @@ func (s *scenario) checkConvergence() {
 
 		fileCount := 0
 		for _, file := range m.fileSystem.ListFiles(testDirectory) {
-			if path.Base(file.Path) != manifestName {
+			if name := path.Base(file.Path); name != manifestName && name != rollupManifestName && !strings.Contains(file.Path, quarantineName) {
 				fileCount++
 			}
 		}
-		if m.Close(); fileCount != m.Stats().SegmentCount || m.fileSystem.OpenFileCount() != 0 {
-			s.t.Fatalf("%d files for %d segments, and %d open files", fileCount, m.Stats().SegmentCount, m.fileSystem.OpenFileCount())
+		if m.Close(); fileCount != len(m.version.files) || m.fileSystem.OpenFileCount() != 0 {
+			s.t.Fatalf("%d files on disk, %d listed, and %d open", fileCount, len(m.version.files), m.fileSystem.OpenFileCount())
 		}
 	}
-	if len(slices.Compact(slices.Clone(digests))) != 1 {
+	if slices.ContainsFunc(digests, func(digest Digest) bool {
+		return digest.Add(Digest{}) != digests[0].Add(Digest{}) || !digest.Expired.Matches(digests[0].Expired)
+	}) {
 		s.t.Fatalf("digests differ: %v", digests)
 	}
 }

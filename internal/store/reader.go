@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
@@ -20,19 +21,37 @@ const (
 // Reader reads a snapshot on one goroutine. The arguments of a visitor are valid only during the call, and
 // a visitor must not use the same reader. An error from a visitor ends the read and is returned.
 type Reader struct {
-	snapshot       *Snapshot
-	decoder        segment.Decoder
-	segmentReaders []*segment.Reader // By rank; nil until first used.
-	archiveReader  *Reader
-
-	isScanningRollups bool
+	snapshot         *Snapshot
+	decoder          segment.Decoder
+	segmentReaders   []*segment.Reader // By rank; nil until first used.
+	archiveReader    *Reader
+	archiveDecoder   *rollup.ArchiveDecoder  // Nil until first used.
+	overlappingRanks map[row.TimeRange][]int // See listOverlappingRanks.
 
 	// The current source.
 	source     row.SourceID
 	tombstones []*segment.Tombstone // Those that name the source.
-	parts      []*part              // Ascending by minTimestamp. Those past the length are kept for reuse.
+	parts      []*part              // Ascending by times.Min. Those past the length are kept for reuse.
 	headers    headerCache
 	transposer transposer
+	// The segments below lazyRankCount become parts only once readings of their times are needed. That has
+	// happened for lazyTimes, and has given the parts with lazyRanks.
+	lazyRankCount int
+	lazyTimes     segment.TimeSet
+	lazyRanks     map[int]bool
+	// The merge of parts continues, with the cursors in active, if the next one has this field and output, and
+	// starts after mergedTimes. No merge of the source goes beyond mergeEnd.
+	mergedField  row.FieldIndex
+	mergedOutput sink
+	mergedTimes  row.TimeRange
+	mergeEnd     int64
+
+	rollups         rollupCursors
+	walkers         [segment.LevelCount]levelWalker
+	stale           [segment.LevelCount]segment.TimeSet // The whole buckets whose derived records are outdated.
+	timestampHeader blockHeader
+	hidden          hiddenSink
+	expiredRecords  []rollup.Record
 
 	active, idle []*cursor
 	collector    collector
@@ -48,8 +67,9 @@ type Reader struct {
 
 // part is the data of the current source in one layer.
 type part struct {
-	rank         int
-	minTimestamp int64
+	rank     int
+	times    row.TimeRange // It contains the readings.
+	isMerged bool          // The current merge has opened a cursor on it.
 	// cleanedIndex is the log index after which tombstones apply to the part.
 	cleanedIndex uint64
 
@@ -66,6 +86,13 @@ func (r *Reader) detach() {
 		}
 	}
 	r.headers.trim()
+	r.rollups.detach()
+	clear(r.overlappingRanks)
+	r.mergedOutput = nil
+	r.hidden.scanner = nil
+	for level := range r.walkers {
+		r.walkers[level].scanner = nil
+	}
 	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
 }
 
@@ -86,6 +113,11 @@ func (r *Reader) openSegment(rank int) *segment.Reader {
 func (r *Reader) beginSource(selection catalog.Selection) {
 	r.source, r.parts, r.tombstones = selection.Source, r.parts[:0], r.tombstones[:0]
 	r.headers.reset(selection.Fields)
+	r.lazyRankCount = 0
+	r.lazyTimes = r.lazyTimes[:0]
+	clear(r.lazyRanks)
+	r.mergedOutput = nil
+	r.mergeEnd = math.MaxInt64
 	for _, tombstone := range r.snapshot.tombstones {
 		if tombstone.HasSource(selection.Source) {
 			r.tombstones = append(r.tombstones, tombstone)
@@ -103,13 +135,16 @@ func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleane
 	return dst
 }
 
-func (r *Reader) addPart(rank int, minTimestamp int64, cleanedIndex uint64) *part {
+func (r *Reader) addPart(rank int, times row.TimeRange, cleanedIndex uint64) *part {
 	count := len(r.parts)
 	if r.parts = slices.Grow(r.parts, 1)[:count+1]; r.parts[count] == nil {
 		r.parts[count] = new(part)
 	}
 	added := r.parts[count]
-	added.rank, added.minTimestamp, added.cleanedIndex = rank, minTimestamp, cleanedIndex
+	added.rank = rank
+	added.times = times
+	added.cleanedIndex = cleanedIndex
+	added.isMerged = false
 	added.reader, added.blocks = nil, added.blocks[:0]
 	return added
 }
@@ -128,10 +163,13 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 	if !found || !entry.Times.Overlaps(times) {
 		return nil, err
 	}
-	added := r.addPart(rank, entry.Times.Min, stored.cleanedIndex.Load())
+	added := r.addPart(rank, entry.Times, stored.cleanedIndex.Load())
 	added.reader = reader
-	if r.isScanningRollups {
-		return added, reader.ReadIndexWithRollups(&added.index, entry)
+	if rank < r.lazyRankCount {
+		if r.lazyRanks == nil {
+			r.lazyRanks = map[int]bool{}
+		}
+		r.lazyRanks[rank] = true
 	}
 	return added, reader.ReadIndex(&added.index, entry)
 }
@@ -140,10 +178,8 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
 	r.beginSource(selection)
 	segmentCount := len(r.snapshot.version.segments)
-	for rank := r.snapshot.version.findFirstRank(times.Min); rank < segmentCount; rank++ {
-		if r.snapshot.version.segments[rank].Last.Index < firstIndex {
-			continue
-		}
+	r.mergeEnd = times.Max
+	for rank := max(r.snapshot.version.findFirstRank(times.Min), r.snapshot.version.findRankAfter(max(firstIndex, 1)-1)); rank < segmentCount; rank++ {
 		if _, err := r.addSegmentPart(rank, times); err != nil {
 			return err
 		}
@@ -163,7 +199,7 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, fir
 			continue
 		}
 		r.transposer.begin(view.tombstones, r.source, fieldCount, fields)
-		added := r.addPart(segmentCount+i, rows.entries[0].timestamp, view.lastIndex)
+		added := r.addPart(segmentCount+i, segment.From(rows.entries[0].timestamp), view.lastIndex)
 		for {
 			count := len(added.blocks)
 			added.blocks = slices.Grow(added.blocks, 1)
@@ -173,45 +209,110 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, fir
 			added.blocks = added.blocks[:count+1]
 		}
 	}
-	slices.SortFunc(r.parts, func(left, right *part) int { return cmp.Compare(left.minTimestamp, right.minTimestamp) })
+	r.sortParts()
 	return nil
+}
+
+func (r *Reader) sortParts() {
+	slices.SortFunc(r.parts, func(left, right *part) int { return cmp.Compare(left.times.Min, right.times.Min) })
+}
+
+// addMissingParts adds the parts within times of the segments below lazyRankCount.
+func (r *Reader) addMissingParts(times row.TimeRange) error {
+	if r.lazyRankCount == 0 || times.Min > times.Max || r.lazyTimes.Covers(times) {
+		return nil
+	}
+	for _, rank := range r.listOverlappingRanks(times) {
+		if rank >= r.lazyRankCount || r.lazyRanks[rank] {
+			continue
+		}
+		if _, err := r.addSegmentPart(rank, times); err != nil {
+			return err
+		}
+	}
+	r.lazyTimes = r.lazyTimes.Add(times)
+	r.sortParts()
+	return nil
+}
+
+// listOverlappingRanks returns the segments whose readings span some of the days of times. It remembers them, because
+// a year has thousands of segments, and the sources of a query tend to need the same days.
+func (r *Reader) listOverlappingRanks(times row.TimeRange) []int {
+	const maxRememberedRanges = 1024
+	days, current := segment.Widen(times, segment.Day), r.snapshot.version
+	ranks, isKnown := r.overlappingRanks[days]
+	if isKnown {
+		return ranks
+	}
+	for rank := current.findFirstRank(days.Min); rank < len(current.segments); rank++ {
+		if current.segments[rank].Times.Overlaps(days) {
+			ranks = append(ranks, rank)
+		}
+	}
+	if r.overlappingRanks == nil || len(r.overlappingRanks) == maxRememberedRanges {
+		r.overlappingRanks = map[row.TimeRange][]int{}
+	}
+	r.overlappingRanks[days] = ranks
+	return ranks
 }
 
 // sink receives the data of one series in ascending order.
 type sink interface {
 	addReadings(timestamps []int64, values *codec.Column, start, end int) error
-	// selectRollups returns the widest level that can be of use, or 0, and the fields that are of no use.
-	selectRollups() (maxWidth int64, omitted rollup.Fields)
-	// addSummaries takes the leading summaries that can stand for their readings, and returns their number.
-	addSummaries(summaries []rollup.Summary) (int, error)
 	// findNext is Scanner.FindNext.
 	findNext(from int64) int64
 }
 
-// mergeField sends the field's data within times from all parts to output. A part sends, as readings or as
-// summaries, everything before the next reading of any other part. So a summary is used only if no other
-// part has a reading within its span.
-func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output sink) error {
+// beginMerge moves the cursors of the last merge to times if it can be continued, which keeps their decoded blocks.
+// Otherwise it closes them.
+func (r *Reader) beginMerge(field row.FieldIndex, times row.TimeRange, output sink) error {
+	isContinued := output == r.mergedOutput && field == r.mergedField && times.Min > r.mergedTimes.Max
+	r.mergedField = field
+	r.mergedOutput = output
+	r.mergedTimes = times
+	if !isContinued {
+		r.idle, r.active = append(r.idle, r.active...), r.active[:0]
+		for _, source := range r.parts {
+			source.isMerged = false
+		}
+	}
+	for len(r.active) > 0 && r.active[len(r.active)-1].head < times.Min {
+		behind := r.active[len(r.active)-1]
+		r.active = r.active[:len(r.active)-1]
+		err := behind.seek(times.Min)
+		if r.requeue(behind); err != nil {
+			return err
+		}
+	}
+	return r.addMissingParts(times)
+}
+
+// mergeField sends the field's readings within times from all parts to output. A part sends everything before
+// the next reading of any other part.
+func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output sink) (err error) {
 	if times.Min > times.Max {
 		return nil
 	}
-	r.idle, r.active = append(r.idle, r.active...), r.active[:0]
-	for pending := r.parts; ; {
+	err = r.beginMerge(field, times, output)
+	for pending := r.parts; err == nil; {
 		// active descends by head. Of equal heads, the greatest rank is last.
 		limit := times.Max
 		if count := len(r.active); count > 1 {
-			limit = r.active[count-2].head
+			limit = min(limit, r.active[count-2].head)
 		}
 		var next *cursor
-		var err error
 		switch count := len(r.active); {
-		case len(pending) > 0 && pending[0].minTimestamp <= limit:
-			next, pending = r.openCursor(pending[0], field, times, output), pending[1:]
+		case len(pending) > 0 && (pending[0].isMerged || pending[0].times.Max < times.Min):
+			pending = pending[1:]
+			continue
+		case len(pending) > 0 && pending[0].times.Min <= limit:
+			pending[0].isMerged = true
+			next = r.openCursor(pending[0], field, row.TimeRange{Min: times.Min, Max: r.mergeEnd}, output)
 			err = next.seek(times.Min)
-		case count == 0:
+		case count == 0 || r.active[count-1].head > times.Max:
 			return nil
-		case count == 1:
-			next, r.active = r.active[0], r.active[:0]
+		case count == 1 || r.active[count-2].head > times.Max:
+			next, r.active = r.active[count-1], r.active[:count-1]
 			err = next.send(limit)
 		case r.active[count-1].head < limit:
 			next, r.active = r.active[count-1], r.active[:count-1]
@@ -221,10 +322,10 @@ func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output si
 			r.active = r.active[:count-1]
 			err = next.skipOverwritten(r.active[count-2])
 		}
-		if r.requeue(next); err != nil {
-			return err
-		}
+		r.requeue(next)
 	}
+	r.mergedOutput = nil
+	return err
 }
 
 func (r *Reader) openCursor(source *part, field row.FieldIndex, times row.TimeRange, output sink) *cursor {
@@ -291,9 +392,7 @@ type collector struct {
 	values     codec.Column
 }
 
-func (*collector) selectRollups() (int64, rollup.Fields)      { return 0, 0 }
-func (*collector) addSummaries([]rollup.Summary) (int, error) { return 0, nil }
-func (*collector) findNext(from int64) int64                  { return from }
+func (*collector) findNext(from int64) int64 { return from }
 
 func (c *collector) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
 	c.timestamps = append(c.timestamps, timestamps[start:end]...)

@@ -10,17 +10,18 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
-// Scanner receives series, field by field and in ascending order, as the coarsest mix of summaries and
+// Scanner receives series, field by field and in ascending order, as the coarsest mix of rollup records and
 // readings that it accepts. So its buckets may have any edges.
 type Scanner struct {
 	// VisitReadings receives the readings at the indexes [start, end).
 	VisitReadings func(field row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error
-	// VisitSummaries returns the length of the prefix that it has consumed. The readings of the next summary
-	// are then offered at a finer level. If it is nil, the scan sees nothing below the readings floor.
-	VisitSummaries func(field row.FieldIndex, summaries []rollup.Summary) (int, error)
-	// MaxWidth is the widest rollup level, in nanoseconds, that VisitSummaries can use.
+	// VisitRecords returns the length of the prefix that it has consumed. The others are offered again, and the
+	// first of a call that consumes none is offered at a finer level. If it is nil, the scan sees nothing below
+	// the readings floor.
+	VisitRecords func(field row.FieldIndex, records []rollup.Record) (int, error)
+	// MaxWidth is the widest rollup level, in nanoseconds, that VisitRecords can use.
 	MaxWidth int64
-	// Omitted lists the fields of the summaries that may be left zero.
+	// Omitted lists the fields of the records that may be left zero.
 	Omitted rollup.Fields
 	// FindNext, unless nil, returns the least timestamp from the given one on that is of use. The scanner must
 	// discard the data that it receives for the timestamps in between, which may have been overwritten.
@@ -30,37 +31,88 @@ type Scanner struct {
 }
 
 // Scan passes the selection's data within times to scanner. Where only rollups are retained, the edges of times
-// must be multiples of 10 minutes and scanner must accept summaries of that width, or the error is an ErrSplitsRollup.
+// must be multiples of 10 minutes and scanner must accept records of that width, or the error is an ErrSplitsRollup.
 func (r *Reader) Scan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) error {
+	if r.snapshot.version.lacksTombstones {
+		return errLacksTombstones
+	}
 	floors := r.snapshot.floors
-	if scanner.VisitSummaries == nil {
+	if scanner.VisitRecords == nil {
 		times.Min = max(times.Min, floors.Readings)
 	}
-	if archived := floors.clipArchived(times); archived.Min <= archived.Max && !isAligned(archived, segment.TenMinutes) {
-		return floors.ReportSplitRollup()
-	}
-	r.isScanningRollups = scanner.MaxWidth > 0
-	err := r.loadParts(selection, row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}, 0)
-	if r.isScanningRollups = false; err != nil {
+	if err := floors.CheckAggregate(times); err != nil {
 		return err
 	}
-	for _, scanner.field = range selection.Fields {
-		if err := r.sendField(scanner.field, times, scanner); err != nil {
-			return err
+	times.Min = max(times.Min, floors.Rollups)
+	usesRollups, err := r.beginScan(selection, times, scanner)
+	for i := 0; i < len(selection.Fields) && err == nil; i++ {
+		scanner.field = selection.Fields[i]
+		if usesRollups {
+			err = r.sendThroughRollups(times, scanner)
+		} else {
+			err = r.sendBase(times, scanner)
 		}
 	}
-	return nil
+	return err
 }
 
-// sendField is mergeField with the archive and the retention floors.
-func (r *Reader) sendField(field row.FieldIndex, times row.TimeRange, output sink) error {
-	floors := r.snapshot.floors
-	if archived := floors.clipArchived(times); archived.Min <= archived.Max {
-		if err := r.sendArchived(field, archived, output); err != nil {
+// beginScan loads the layers that the derived rollups do not reflect, and reports whether those rollups are of use.
+func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, scanner *Scanner) (usesRollups bool, err error) {
+	current := r.snapshot.version
+	usesRollups = scanner.VisitRecords != nil && scanner.MaxWidth >= segment.TenMinutes && times.Min <= times.Max &&
+		uint64(times.Max-times.Min) >= uint64(segment.TenMinutes-1) && times.Min <= current.newestRollupTimestamp
+	if !usesRollups {
+		return false, r.loadParts(selection, segment.Intersect(times, segment.From(current.finalFloor)), 0)
+	}
+	// Writes outside times do not matter, because only records within it are offered.
+	if err := r.loadParts(selection, segment.Intersect(times, segment.From(current.finalFloor)), current.rollups.index+1); err != nil {
+		return false, err
+	}
+	r.lazyRankCount = current.findRankAfter(current.rollups.index)
+	return true, r.findStaleBuckets(times)
+}
+
+// sendThroughRollups sends the scanner's field within times, from the derived rollups on the days where they are valid.
+func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error {
+	for _, invalid := range r.snapshot.version.rollups.invalid.SkipTo(times.Min) {
+		if valid := segment.Intersect(times, segment.Before(invalid.Min)); valid.Min <= valid.Max {
+			if err := r.walkLevel(segment.LevelDay, 0, valid, scanner); err != nil {
+				return err
+			}
+		}
+		if err := r.sendBase(segment.Intersect(times, invalid), scanner); err != nil {
 			return err
 		}
+		times = segment.Intersect(times, segment.After(invalid.Max))
 	}
-	return r.mergeField(field, row.TimeRange{Min: max(times.Min, floors.Readings), Max: times.Max}, output)
+	if times.Min > times.Max {
+		return nil
+	}
+	return r.walkLevel(segment.LevelDay, 0, times, scanner)
+}
+
+// sendBase sends the scanner's field within times without the derived rollups.
+func (r *Reader) sendBase(times row.TimeRange, scanner *Scanner) error {
+	readingsFloor, finalFloor := r.snapshot.floors.Readings, r.snapshot.version.finalFloor
+	if times.Min < readingsFloor {
+		if err := r.sendFinal(segment.Intersect(times, segment.Before(finalFloor)), scanner); err != nil {
+			return err
+		}
+		hidden := segment.Intersect(times, row.TimeRange{Min: finalFloor, Max: readingsFloor - 1})
+		if err := r.sendHidden(hidden, scanner); err != nil {
+			return err
+		}
+		times.Min = readingsFloor
+	}
+	return r.mergeField(scanner.field, times, scanner)
+}
+
+// CheckAggregate returns an ErrSplitsRollup if an edge of times lies within a bucket of which only the rollup is retained.
+func (f Floors) CheckAggregate(times row.TimeRange) error {
+	if !isAligned(f.clipArchived(times), segment.TenMinutes) {
+		return f.ReportSplitRollup()
+	}
+	return nil
 }
 
 // ReportSplitRollup returns the error for a query whose buckets split the rollups below the readings floor.
@@ -70,14 +122,6 @@ func (f Floors) ReportSplitRollup() error {
 
 func (s *Scanner) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
 	return s.VisitReadings(s.field, timestamps, values, start, end)
-}
-
-func (s *Scanner) selectRollups() (maxWidth int64, omitted rollup.Fields) {
-	return s.MaxWidth, s.Omitted
-}
-
-func (s *Scanner) addSummaries(summaries []rollup.Summary) (int, error) {
-	return s.VisitSummaries(s.field, summaries)
 }
 
 func (s *Scanner) findNext(from int64) int64 {

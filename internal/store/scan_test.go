@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -44,9 +45,12 @@ func (m *model) checkScan(reader *Reader, selection catalog.Selection, times row
 			}
 			return nil
 		},
-		VisitSummaries: func(field row.FieldIndex, summaries []rollup.Summary) (count int, _ error) {
+		VisitRecords: func(field row.FieldIndex, summaries []rollup.Record) (count int, _ error) {
 			for ; count < len(summaries) && findStart(summaries[count].FirstTimestamp) == findStart(summaries[count].LastTimestamp); count++ {
-				openBucket(&actual, field, summaries[count].FirstTimestamp).Merge(&summaries[count])
+				openBucket(&actual, field, summaries[count].FirstTimestamp).Merge(&summaries[count].Summary)
+				if err := m.checkRecord(nameSeries(reader.snapshot.Catalog(), selection.Source, field), &summaries[count]); err != nil {
+					return count, err
+				}
 			}
 			return count, nil
 		},
@@ -63,4 +67,30 @@ func (m *model) checkScan(reader *Reader, selection catalog.Selection, times row
 		err = fmt.Errorf("Scan(%v, %v) by %d from %d, skipsOdd %v: buckets = %+v, expected %+v", selection, times, step, offset, skipsOdd, actual, expected)
 	}
 	return err
+}
+
+// checkRecord compares the gap, the integrals and the directions of a record with those of the model's readings.
+func (m *model) checkRecord(series testSeries, actual *rollup.Record) error {
+	expected := rollup.Record{HasIntegrals: true}
+	for _, reading := range m.listReadings(series, actual.Times(), math.MinInt64) {
+		if !rollup.IsNumeric(reading.value.Kind, reading.value.Bits) {
+			continue
+		}
+		value := reading.value.Float64()
+		if gap := reading.timestamp - expected.LastTimestamp; expected.Count > 0 {
+			expected.LongestGap = max(expected.LongestGap, gap)
+			expected.HeldIntegral += expected.Last.Float64() * float64(gap) / 1e9
+			expected.LinearIntegral += (expected.Last.Float64() + value) / 2 * float64(gap) / 1e9
+		}
+		expected.Add(reading.timestamp, reading.value)
+		expected.SineSum += math.Sin(value * math.Pi / 180)
+		expected.CosineSum += math.Cos(value * math.Pi / 180)
+	}
+	seconds := float64(expected.LastTimestamp-expected.FirstTimestamp) / 1e9
+	if actual.Count != expected.Count || !actual.HasIntegrals || actual.LongestGap != expected.LongestGap ||
+		math.Abs(actual.HeldIntegral-expected.HeldIntegral)+math.Abs(actual.LinearIntegral-expected.LinearIntegral) > 1e-9*seconds ||
+		actual.HasDirections && math.Abs(actual.SineSum-expected.SineSum)+math.Abs(actual.CosineSum-expected.CosineSum) > 1e-9 {
+		return fmt.Errorf("record of %v = %+v, expected %+v", series, *actual, expected)
+	}
+	return nil
 }

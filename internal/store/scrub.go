@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -11,15 +12,16 @@ import (
 
 const scrubReadBytes = 256 << 10
 
-// scrubState is the position of Scrub, which visits the segments by ascending file number.
+// scrubState is the position of Scrub, which visits the files by ascending file number.
 type scrubState struct {
 	mutex  sync.Mutex
 	number uint64
 	offset int64
 }
 
-// Scrub verifies about the next maxBytes of the segments, and stops early at the end of a pass. A segment
-// that fails appears in DamagedRanges, which is no error. After each pass it rewrites a damaged manifest.
+// Scrub verifies about the next maxBytes of the files, and stops early at the end of a pass. A file that fails
+// is no error: it appears in DamagedRanges or FindMissingRollups, or Merge rebuilds it.
+// After each pass it rewrites a damaged manifest.
 func (s *Store) Scrub(maxBytes int64) error {
 	state := &s.scrub
 	state.mutex.Lock()
@@ -29,10 +31,10 @@ func (s *Store) Scrub(maxBytes int64) error {
 	}
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
-	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.version.sizeBytes)))
+	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.version.sizeBytes+snapshot.version.rollupBytes)))
 	for maxBytes > 0 {
-		var next *storedSegment
-		for _, stored := range snapshot.version.segments {
+		var next *storedFile
+		for _, stored := range snapshot.version.files {
 			if stored.number >= state.number && !stored.Damaged() && (next == nil || stored.number < next.number) {
 				next = stored
 			}
@@ -51,6 +53,9 @@ func (s *Store) Scrub(maxBytes int64) error {
 		if err != nil && !errors.Is(err, ErrCorruption) {
 			return err
 		}
+		if err != nil && filepath.Ext(next.Path()) == rollupSuffix {
+			s.hasDamagedRollups.Store(true)
+		}
 		if maxBytes, state.offset = maxBytes-int64(size), state.offset+int64(size); state.offset == next.Size {
 			state.number, state.offset = state.number+1, 0
 		}
@@ -61,8 +66,8 @@ func (s *Store) Scrub(maxBytes int64) error {
 func (s *Store) repairManifest() error {
 	s.manifest.mutex.Lock()
 	defer s.manifest.mutex.Unlock()
-	if len(s.version.segments) == 0 {
-		return nil
+	if err := s.repairRollupManifest(); err != nil || len(s.version.segments) == 0 {
+		return err
 	}
 	encoded, err := vfs.ReadFile(s.fileSystem, s.locateManifest())
 	if err == nil {

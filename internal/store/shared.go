@@ -28,12 +28,15 @@ type SharedOptions struct {
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
 	MaxSegmentBytes  int64 // The greatest total size of a merge's inputs. Default 1 GiB.
 	BlockRows        int   // The greatest number of timestamps in a block. Default and limit 8,192.
-	// RollupPolicy defaults to segment.DefaultRollupPolicy.
-	RollupPolicy *segment.RollupPolicy
+	// MinRollupRows is the mean number of a source's rows per bucket from which a level finer than days is stored.
+	// It also scales the amount of new data that makes an update due. Default 48.
+	MinRollupRows int
+	// RollupTileBytes is the size of the tiles in which merged rollup files order chunks by field name. Default 8 MiB.
+	RollupTileBytes int
 }
 
 // Counters are the bytes that a node's stores have written, by cause, and the batches that they skipped.
-type Counters struct{ FlushBytes, CompactionBytes, TransferBytes, MalformedBatches int64 }
+type Counters struct{ FlushBytes, CompactionBytes, RollupBytes, TransferBytes, MalformedBatches int64 }
 
 // Shared holds what the stores of one node have in common. It is safe for concurrent use.
 type Shared struct {
@@ -50,7 +53,7 @@ type Shared struct {
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
 
-	flushBytes, compactionBytes, transferBytes, malformedBatches atomic.Int64
+	flushBytes, compactionBytes, rollupBytes, transferBytes, malformedBatches atomic.Int64
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -98,7 +101,8 @@ func NewShared(options SharedOptions) *Shared {
 	options.UnmergedSegments = max(0, cmp.Or(options.UnmergedSegments, 4))
 	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, 1<<30)
 	options.BlockRows = min(segment.MaxBlockRows, cmp.Or(options.BlockRows, segment.MaxBlockRows))
-	options.RollupPolicy = cmp.Or(options.RollupPolicy, &segment.DefaultRollupPolicy)
+	options.MinRollupRows = cmp.Or(options.MinRollupRows, 48)
+	options.RollupTileBytes = cmp.Or(options.RollupTileBytes, 8<<20)
 	if options.Memory == nil {
 		options.Memory = memory.NewBudget(1 << 40)
 		options.Memory.SetLimitBytes(memory.Caches, cmp.Or(options.CacheBytes, 64<<20))
@@ -115,7 +119,7 @@ func NewShared(options SharedOptions) *Shared {
 // resetWriter starts a segment with the node's settings.
 func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segment.Header, effort codec.Effort) {
 	writer.SharesTimestamps = true
-	writer.Reset(file, header, effort, s.options.RollupPolicy)
+	writer.Reset(file, header, effort)
 }
 
 // Memory returns the node's budget.
@@ -126,6 +130,7 @@ func (s *Shared) Counters() Counters {
 	return Counters{
 		FlushBytes:       s.flushBytes.Load(),
 		CompactionBytes:  s.compactionBytes.Load(),
+		RollupBytes:      s.rollupBytes.Load(),
 		TransferBytes:    s.transferBytes.Load(),
 		MalformedBatches: s.malformedBatches.Load(),
 	}

@@ -20,6 +20,7 @@ type Snapshot struct {
 	memtables  []memtableView
 	tombstones []*segment.Tombstone // The pending ones of all layers, in log order.
 	floors     Floors
+	directions Directions
 	cache      *cacheGeneration // Nil if the snapshot has no memtables.
 	seals      []sealRecord
 	// ordinal grows with the rows of a store. It affects speed only.
@@ -52,7 +53,14 @@ func (s *Store) Snapshot() *Snapshot {
 func (s *Store) pinDurable() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.newSnapshot(s.version.floors)
+	snapshot := s.newSnapshot(s.version.floors)
+	for _, table := range append(slices.Clip(s.frozen), s.active) {
+		if table.catalogBeforeDrop != nil {
+			snapshot.catalog = table.catalogBeforeDrop
+			break
+		}
+	}
+	return snapshot
 }
 
 // newSnapshot requires Store.mutex.
@@ -61,7 +69,7 @@ func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	s.snapshotCount++
 	// A received segment can lack data below a floor that this replica has not applied yet.
 	floors = floors.Raise(s.version.purgedFloors)
-	return &Snapshot{store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, floors: Floors(floors)}
+	return &Snapshot{store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, floors: Floors(floors), directions: s.directions}
 }
 
 func (s *Snapshot) addMemtable(table *memtable) {
@@ -127,6 +135,23 @@ func (s *Snapshot) PinSegments() []*PinnedSegment {
 		pinned[rank] = s.store.pinSegment(stored)
 	}
 	return pinned
+}
+
+// PinRollups returns the snapshot's final rollup files, by ascending days. They must be installed before the
+// segments. The caller must release each.
+func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {
+	if timestamp, isMissing := s.version.findMissingFinal(); isMissing {
+		return nil, s.store.reportMissingRollups(timestamp)
+	}
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	var pinned []*PinnedSegment
+	for _, stored := range s.version.rollups.finals {
+		if !stored.Damaged() {
+			pinned = append(pinned, s.store.pinRollup(stored))
+		}
+	}
+	return pinned, nil
 }
 
 // NewReader returns a reader for one goroutine. It is valid until Release, which recycles its memory.

@@ -44,16 +44,20 @@ type Store struct {
 	manifest     manifestState
 	catalogState catalogState
 
+	// hasDamagedRollups requests a Merge, after a read has found a damaged derived rollup file.
+	hasDamagedRollups atomic.Bool
+
 	mutex          sync.Mutex
 	active         *memtable
 	frozen         []*memtable // Oldest first, and all newer than version.durable. Never modified in place.
 	version        *version
 	floors         segment.Floors   // In force at the last applied entry.
+	directions     Directions       // Likewise.
 	cache          *cacheGeneration // Nil until the next snapshot.
 	seals          []sealRecord     // Oldest first. Never modified in place.
 	lastFileNumber uint64
-	files          map[uint64]*segment.File // By number: every segment on disk, also those that only snapshots and pins use.
-	obsolete       []*storedSegment         // Unreferenced, and still on disk.
+	files          map[uint64]*segment.File // By number: every file on disk, also those that only snapshots and pins use.
+	obsolete       []*storedFile            // Unreferenced, and still on disk.
 	partial        partialDownload
 	snapshotCount  int // Of unreleased snapshots.
 }
@@ -69,6 +73,7 @@ func (s *Store) Seal(last Position) {
 	}
 	last.Membership = slices.Clone(last.Membership)
 	table.last, table.endMark, table.floors = last, s.catalog.Load().Mark(), s.floors
+	table.directions = s.directions
 	s.frozen = append(slices.Clip(s.frozen), table)
 	s.recordSeal(table)
 	s.active = newMemtable(last.Index+1, table.endMark)
@@ -124,6 +129,12 @@ func (s *Store) DamagedRanges() []IndexRange {
 	return ranges
 }
 
+// NeedsRepair reports whether the store lacks data that only a peer can supply.
+func (s *Store) NeedsRepair() bool {
+	_, lacksRollups := s.FindMissingRollups()
+	return lacksRollups || len(s.DamagedRanges()) > 0
+}
+
 // Stats describes the size of a store.
 type Stats struct {
 	SegmentCount, FrozenCount, SeriesCount int
@@ -131,7 +142,9 @@ type Stats struct {
 	WidestLabel                              catalog.Cardinality
 	SegmentBytes, MemtableBytes, FrozenBytes int64
 	// StoredReadings counts the readings in segments. One that several segments hold counts once for each.
-	StoredReadings int64
+	StoredReadings  int64
+	RollupFileCount int
+	RollupBytes     int64
 }
 
 // Stats returns the current sizes.
@@ -139,14 +152,16 @@ func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Stats{
-		SegmentCount:   len(s.version.segments),
-		FrozenCount:    len(s.frozen),
-		WidestLabel:    s.catalog.Load().FindWidestLabel(),
-		SeriesCount:    s.catalog.Load().SeriesCount(),
-		SegmentBytes:   s.version.sizeBytes,
-		MemtableBytes:  s.active.sizeBytes,
-		FrozenBytes:    s.sumFrozenBytes(),
-		StoredReadings: s.version.readingCount,
+		SegmentCount:    len(s.version.segments),
+		FrozenCount:     len(s.frozen),
+		WidestLabel:     s.catalog.Load().FindWidestLabel(),
+		SeriesCount:     s.catalog.Load().SeriesCount(),
+		SegmentBytes:    s.version.sizeBytes,
+		MemtableBytes:   s.active.sizeBytes,
+		FrozenBytes:     s.sumFrozenBytes(),
+		StoredReadings:  s.version.readingCount,
+		RollupFileCount: len(s.version.files) - len(s.version.segments),
+		RollupBytes:     s.version.rollupBytes,
 	}
 }
 

@@ -316,7 +316,7 @@ func TestDigestDependsOnReadingsAlone(t *testing.T) {
 		defer snapshot.Release()
 		digest, err := snapshot.Digest(t.Context())
 		requireNoError(t, err)
-		return digest
+		return Digest{}.Add(digest)
 	}
 	first, second := testReading{powerSeries, 1, row.FloatValue(1.5)}, testReading{testSeries{"t1", "speed"}, 2, row.IntValue(0)}
 	expected := computeDigest(first, second)

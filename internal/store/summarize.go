@@ -30,11 +30,8 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 		return floors.ReportSplitRollup()
 	}
 	output := &r.summarizer
-	*output = summarizer{step: step, visit: visit, bucket: segment.NoTime}
-	if step == 0 {
-		output.bucket = row.TimeRange{Min: times.Min, Max: math.MaxInt64}
-	}
-	retained := row.TimeRange{Min: max(times.Min, floors.Rollups), Max: times.Max}
+	output.reset(times.Min, step, visit)
+	whole := times
 	times.Min = max(times.Min, floors.Readings)
 	if len(selection.Fields) == 1 && archived.Min > archived.Max {
 		output.field = selection.Fields[0]
@@ -44,27 +41,51 @@ func (r *Reader) Summarize(selection catalog.Selection, times row.TimeRange, ste
 			return output.flush()
 		}
 	}
-	if err := r.loadParts(selection, retained, 0); err != nil {
+	if err := r.Scan(selection, whole, &output.scanner); err != nil {
 		return err
 	}
-	for _, output.field = range selection.Fields {
-		if err := r.sendField(output.field, retained, output); err != nil {
-			return err
-		}
-		if err := output.flush(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return output.flush()
 }
 
-// summarizer is the sink that aggregates into buckets.
+// summarizer aggregates into buckets.
 type summarizer struct {
 	field   row.FieldIndex
 	step    int64
 	visit   func(field row.FieldIndex, bucketStart int64, summary *rollup.Summary) error
 	bucket  row.TimeRange
 	summary rollup.Summary
+	scanner Scanner // It passes everything to the summarizer.
+}
+
+// reset starts buckets that are step wide, or one that starts at start if step is 0.
+func (s *summarizer) reset(start, step int64, visit func(field row.FieldIndex, bucketStart int64, summary *rollup.Summary) error) {
+	if s.scanner.VisitReadings == nil {
+		s.scanner = Scanner{VisitReadings: s.visitReadings, VisitRecords: s.visitRecords, Omitted: rollup.FieldIntegrals | rollup.FieldDirections}
+	}
+	s.scanner.MaxWidth = cmp.Or(step, math.MaxInt64)
+	s.step = step
+	s.visit = visit
+	s.summary = rollup.Summary{}
+	s.bucket = segment.NoTime
+	if step == 0 {
+		s.bucket = segment.From(start)
+	}
+}
+
+func (s *summarizer) enterField(field row.FieldIndex) error {
+	if field == s.field {
+		return nil
+	}
+	err := s.flush()
+	s.field = field
+	return err
+}
+
+func (s *summarizer) visitReadings(field row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+	if err := s.enterField(field); err != nil {
+		return err
+	}
+	return s.addReadings(timestamps, values, start, end)
 }
 
 // enterBucket makes the bucket of timestamp the current one.
@@ -86,21 +107,27 @@ func (s *summarizer) flush() error {
 	return err
 }
 
-func (s *summarizer) selectRollups() (maxWidth int64, omitted rollup.Fields) {
-	return cmp.Or(s.step, math.MaxInt64), 0
+func (s *summarizer) visitRecords(field row.FieldIndex, records []rollup.Record) (count int, err error) {
+	if err := s.enterField(field); err != nil {
+		return 0, err
+	}
+	for ; count < len(records); count++ {
+		isAdded, err := s.addSummary(&records[count].Summary)
+		if !isAdded || err != nil {
+			return count, err
+		}
+	}
+	return count, nil
 }
 
-func (*summarizer) findNext(from int64) int64 { return from }
-
-func (s *summarizer) addSummaries(summaries []rollup.Summary) (count int, err error) {
-	for ; count < len(summaries) && err == nil; count++ {
-		summary := &summaries[count]
-		if err = s.enterBucket(summary.FirstTimestamp); summary.LastTimestamp > s.bucket.Max {
-			break
-		}
-		s.summary.Merge(summary)
+// addSummary adds a summary if it lies within one bucket.
+func (s *summarizer) addSummary(summary *rollup.Summary) (isAdded bool, err error) {
+	err = s.enterBucket(summary.FirstTimestamp)
+	if summary.LastTimestamp > s.bucket.Max {
+		return false, err
 	}
-	return count, err
+	s.summary.Merge(summary)
+	return true, err
 }
 
 func (s *summarizer) addReadings(timestamps []int64, values *codec.Column, start, end int) error {

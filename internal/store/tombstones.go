@@ -12,11 +12,20 @@ import (
 // A tombstone stays in its segment's file, for a follower that was away and for an older segment that a repair
 // inserts. It is in memory, and costs reads anything, only while it is pending.
 
-// isTombstonePending reports whether tombstone may hide data of segments.
-func (s *Store) isTombstonePending(tombstone *segment.Tombstone, segments []*storedSegment) bool {
-	return slices.ContainsFunc(segments, func(stored *storedSegment) bool {
+// isTombstonePending reports whether tombstone may hide data of segments or rollups, or the rollups have yet to
+// recompute the buckets that it cuts.
+func isTombstonePending(tombstone *segment.Tombstone, segments []*storedSegment, rollups *rollupSet) bool {
+	return rollups.isCutBy(tombstone) || slices.ContainsFunc(segments, func(stored *storedSegment) bool {
 		return stored.cleanedIndex.Load() < tombstone.Index && overlapsSegment(tombstone, stored)
+	}) || slices.ContainsFunc(rollups.listFiles(), func(stored *storedRollup) bool {
+		return stored.cleanedIndex.Load() < tombstone.Index && stored.info.Times.Overlaps(tombstone.Times)
 	})
+}
+
+// isCutBy reports whether tombstone may cover part of a derived record that has not been recomputed since.
+func (r *rollupSet) isCutBy(tombstone *segment.Tombstone) bool {
+	return tombstone.Index > r.index && !isAligned(tombstone.Times, segment.Day) &&
+		slices.ContainsFunc(r.derived[segment.LevelDay], func(stored *storedRollup) bool { return stored.info.Times.Overlaps(tombstone.Times) })
 }
 
 func overlapsSegment(tombstone *segment.Tombstone, stored *storedSegment) bool {
@@ -24,9 +33,9 @@ func overlapsSegment(tombstone *segment.Tombstone, stored *storedSegment) bool {
 }
 
 // selectPendingTombstones returns a new list of those of tombstones that are pending.
-func (s *Store) selectPendingTombstones(tombstones []*segment.Tombstone, segments []*storedSegment) (pending []*segment.Tombstone) {
+func selectPendingTombstones(tombstones []*segment.Tombstone, segments []*storedSegment, rollups *rollupSet) (pending []*segment.Tombstone) {
 	for _, tombstone := range tombstones {
-		if s.isTombstonePending(tombstone, segments) {
+		if isTombstonePending(tombstone, segments, rollups) {
 			pending = append(pending, tombstone)
 		}
 	}
@@ -60,12 +69,13 @@ type pendingTombstones struct {
 	lacksTombstones bool
 }
 
-// updateTombstones returns the pending tombstones of segments, which are those of previous after the insertion of added.
-// It reads the tombstones of added, and those that can apply to it.
-func (s *Store) updateTombstones(previous *version, segments []*storedSegment, added *storedSegment) (pendingTombstones, error) {
-	updated := pendingTombstones{tombstones: s.selectPendingTombstones(previous.tombstones, segments)}
+// updateTombstones returns the pending tombstones of segments and rollups, which are those of previous with new files.
+// It reads the tombstones of the segment added, which may be nil, and those after the new files' cleanedIndex.
+func updateTombstones(previous *version, segments []*storedSegment, rollups *rollupSet, added *storedSegment, cleanedIndex uint64,
+) (pendingTombstones, error) {
+	updated := pendingTombstones{tombstones: selectPendingTombstones(previous.tombstones, segments, rollups)}
 	for _, stored := range segments {
-		if stored != added && stored.Last.Index <= added.cleanedIndex.Load() && !previous.lacksTombstones {
+		if stored != added && stored.Last.Index <= cleanedIndex && !previous.lacksTombstones {
 			continue
 		}
 		read, err := stored.ReadTombstones()
@@ -74,7 +84,7 @@ func (s *Store) updateTombstones(previous *version, segments []*storedSegment, a
 		} else if err != nil {
 			return updated, err
 		}
-		updated.tombstones = append(updated.tombstones, s.selectPendingTombstones(read, segments)...)
+		updated.tombstones = append(updated.tombstones, selectPendingTombstones(read, segments, rollups)...)
 	}
 	updated.tombstones = sortTombstones(updated.tombstones)
 	return updated, nil
@@ -85,11 +95,11 @@ func (s *Store) releaseTombstones() {
 	s.manifest.mutex.Lock()
 	defer s.manifest.mutex.Unlock()
 	previous := s.version
-	pending := pendingTombstones{s.selectPendingTombstones(previous.tombstones, previous.segments), previous.lacksTombstones}
+	pending := pendingTombstones{selectPendingTombstones(previous.tombstones, previous.segments, previous.rollups), previous.lacksTombstones}
 	if len(pending.tombstones) == len(previous.tombstones) {
 		return
 	}
-	next := s.newVersion(previous.segments, pending)
+	next := s.newVersion(previous.segments, previous.rollups, pending)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setVersion(next)

@@ -4,10 +4,15 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
-const descriptorVersion = 1
+// The first byte of a descriptor.
+const (
+	segmentDescriptor = 1
+	rollupDescriptor  = 2
+)
 
 // FileInfo identifies a file by its content.
 type FileInfo struct {
@@ -15,13 +20,26 @@ type FileInfo struct {
 	Hash [16]byte // XXH3-128.
 }
 
-// Descriptor identifies a segment between replicas.
+// Descriptor identifies a segment or a final rollup file between replicas. The latter has a First of 0, and
+// its log index in Last.
 type Descriptor struct {
 	First uint64
 	Last  Position
 	Files []FileInfo // Always one in this format version.
 	// FlushSeconds is the Unix time at which the segment's newest entries were flushed.
 	FlushSeconds int64
+	Days         row.TimeRange // Of a rollup file.
+}
+
+// IsRollup reports whether d describes a final rollup file.
+func (d Descriptor) IsRollup() bool { return d.First == 0 }
+
+// Key returns two numbers that identify the file among those of one replica.
+func (d Descriptor) Key() [2]uint64 {
+	if d.IsRollup() {
+		return [2]uint64{0, binary.LittleEndian.Uint64(d.Files[0].Hash[:])}
+	}
+	return [2]uint64{d.First, d.Last.Index}
 }
 
 // Bytes returns the total size of the files.
@@ -34,7 +52,12 @@ func (d Descriptor) Bytes() (total int64) {
 
 // Encode appends the encoding of d to dst.
 func (d Descriptor) Encode(dst []byte) []byte {
-	dst = d.Last.Append(binary.AppendUvarint(append(dst, descriptorVersion), d.First))
+	if d.IsRollup() {
+		dst = segment.AppendTimeRange(append(dst, rollupDescriptor), d.Days)
+	} else {
+		dst = binary.AppendUvarint(append(dst, segmentDescriptor), d.First)
+	}
+	dst = d.Last.Append(dst)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, d.FlushSeconds), uint64(len(d.Files)))
 	for _, file := range d.Files {
 		dst = append(binary.AppendUvarint(dst, uint64(file.Size)), file.Hash[:]...)
@@ -45,10 +68,17 @@ func (d Descriptor) Encode(dst []byte) []byte {
 // DecodeDescriptor decodes exactly what Descriptor.Encode appended.
 func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 	parser := segment.NewParser(encoded)
-	if version := parser.Uvarint(); version != descriptorVersion {
-		return Descriptor{}, fmt.Errorf("segment descriptor: %w %d, expected %d", segment.ErrUnsupportedVersion, version, descriptorVersion)
+	var descriptor Descriptor
+	switch kind := parser.Uvarint(); kind {
+	case segmentDescriptor:
+		descriptor.First = parser.Uvarint()
+	case rollupDescriptor:
+		descriptor.Days = parser.TimeRange()
+	default:
+		return Descriptor{}, fmt.Errorf("segment descriptor: %w %d, expected at most %d", segment.ErrUnsupportedVersion, kind, rollupDescriptor)
 	}
-	descriptor := Descriptor{First: parser.Uvarint(), Last: parser.Position(), FlushSeconds: parser.Varint()}
+	descriptor.Last = parser.Position()
+	descriptor.FlushSeconds = parser.Varint()
 	for range parser.Bounded(1) {
 		file := FileInfo{Size: parser.Bounded(maxSegmentFileBytes)}
 		copy(file.Hash[:], parser.Fixed(len(file.Hash)))
@@ -57,10 +87,11 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 	return descriptor, parser.Finish("segment descriptor")
 }
 
-// PinnedSegment keeps a segment's file readable while merges replace it.
+// PinnedSegment keeps a segment or a final rollup file readable while merges replace it.
 type PinnedSegment struct {
-	store  *Store
-	stored *storedSegment
+	store      *Store
+	stored     *storedFile
+	descriptor Descriptor
 }
 
 // PinSegment returns the intact segment that covers index and reaches furthest, or nil.
@@ -75,19 +106,34 @@ func (s *Store) PinSegment(index uint64) *PinnedSegment {
 	return nil
 }
 
-// pinSegment requires Store.mutex.
-func (s *Store) pinSegment(stored *storedSegment) *PinnedSegment {
-	stored.references++
-	return &PinnedSegment{store: s, stored: stored}
+// PinRollups returns the intact final rollup file that covers timestamp and reaches furthest, or nil.
+func (s *Store) PinRollups(timestamp int64) *PinnedSegment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stored := s.version.rollups.findFinal(timestamp); stored != nil {
+		return s.pinRollup(stored)
+	}
+	return nil
 }
 
-// Descriptor describes the segment.
-func (p *PinnedSegment) Descriptor() Descriptor {
-	return Descriptor{
-		First: p.stored.First, Last: p.stored.Last, FlushSeconds: p.stored.flushSeconds,
-		Files: []FileInfo{{Size: p.stored.Size, Hash: p.stored.hash}},
-	}
+// pinSegment requires Store.mutex.
+func (s *Store) pinSegment(stored *storedSegment) *PinnedSegment {
+	return s.pinFile(&stored.storedFile, Descriptor{First: stored.First, Last: stored.Last, FlushSeconds: stored.flushSeconds})
 }
+
+// pinRollup requires Store.mutex.
+func (s *Store) pinRollup(stored *storedRollup) *PinnedSegment {
+	return s.pinFile(&stored.storedFile, Descriptor{Last: Position{Index: stored.info.Index}, Days: stored.info.Days})
+}
+
+func (s *Store) pinFile(stored *storedFile, descriptor Descriptor) *PinnedSegment {
+	stored.references++
+	descriptor.Files = []FileInfo{{Size: stored.Size, Hash: stored.hash}}
+	return &PinnedSegment{store: s, stored: stored, descriptor: descriptor}
+}
+
+// Descriptor describes the file. The result must not be modified.
+func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
 
 // ReadFile copies verified bytes of a file from offset to dst, and returns their number. That is less than
 // len(dst) only at the end of the file, which is no error. It is safe for concurrent use.
@@ -101,7 +147,7 @@ func (p *PinnedSegment) ReadFile(file int, offset int64, dst []byte) (int, error
 // Release unpins the segment. Further calls do nothing.
 func (p *PinnedSegment) Release() {
 	if p.store != nil {
-		p.store.unpinSegment(p.stored)
+		p.store.unpinFile(p.stored)
 		p.store = nil
 	}
 }

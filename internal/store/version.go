@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -16,18 +17,23 @@ import (
 
 const segmentSuffix = ".segment"
 
+// storedFile is what segments and rollup files have in common.
+type storedFile struct {
+	*segment.File
+	number uint64
+	hash   [16]byte
+	// cleanedIndex is at least Last.Index. No tombstone up to it hides data in the file.
+	cleanedIndex atomic.Uint64
+	references   int // Versions and pins, under Store.mutex.
+}
+
 // storedSegment is a segment file and what this replica knows about it.
 type storedSegment struct {
-	*segment.File
-	number       uint64
-	hash         [16]byte
+	storedFile
 	flushSeconds int64 // The Unix time at which its newest entries were flushed.
 	recentSpan   recentSpan
-	isFast       bool // This process wrote the file with codec.Fast.
-	// cleanedIndex is at least Last.Index. No tombstone up to it hides a reading in the file.
-	cleanedIndex atomic.Uint64
+	isFast       bool                           // This process wrote the file with codec.Fast.
 	outliers     atomic.Pointer[[]row.SourceID] // See findOutliers.
-	references   int                            // Versions and pins, under Store.mutex.
 }
 
 func formatSegmentName(number uint64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
@@ -37,10 +43,10 @@ func (s *Store) locateSegment(number uint64) string {
 }
 
 func (s *Store) newSegment(number uint64, file segment.Result, flushSeconds int64) *storedSegment {
-	stored := &storedSegment{
-		File:   segment.NewFile(s.shared.cache, s.fileSystem, s.locateSegment(number), file.Size, file.Info),
-		number: number, hash: file.Hash, flushSeconds: flushSeconds,
-	}
+	stored := &storedSegment{flushSeconds: flushSeconds}
+	stored.File = segment.NewFile(s.shared.cache, s.fileSystem, s.locateSegment(number), file.Size, file.Info)
+	stored.number = number
+	stored.hash = file.Hash
 	stored.cleanedIndex.Store(stored.Last.Index)
 	return stored
 }
@@ -49,6 +55,8 @@ func (s *Store) newSegment(number uint64, file segment.Result, flushSeconds int6
 // They ascend by last index, and a later one overwrites an earlier one. Their ranges may overlap.
 type version struct {
 	segments []*storedSegment
+	rollups  *rollupSet
+	files    []*storedFile // Of segments and rollups.
 	pendingTombstones
 	batchTimes batchTimeIndex
 	// timeBounds[i] is the greatest timestamp of the readings and archives in segments[:i+1].
@@ -58,12 +66,19 @@ type version struct {
 	purgedIndex             uint64
 	sizeBytes, readingCount int64
 	newestTimestamp         int64
+	directions              string // In force at durable.
+	// finalFloor is the timestamp below which final rollups have replaced the readings.
+	finalFloor                         int64
+	rollupBytes, newestRollupTimestamp int64
+	hasArchives                        bool
+	pendingArchiveTimes                segment.TimeSet // Of the segments that the derived rollups may not reflect.
 
 	needsMerge, needsIdleMerge atomic.Bool
-	references                 int // Under Store.mutex.
+	updateDueSeconds           atomic.Int64 // The Unix time at which the rollups need an update.
+	references                 int          // Under Store.mutex.
 }
 
-func (s *Store) newVersion(segments []*storedSegment, pending pendingTombstones) *version {
+func (s *Store) newVersion(segments []*storedSegment, rollups *rollupSet, pending pendingTombstones) *version {
 	next := &version{
 		segments: segments, pendingTombstones: pending, batchTimes: newBatchTimeIndex(segments),
 		floors: segment.NoFloors, purgedFloors: segment.NoFloors, newestTimestamp: math.MinInt64,
@@ -77,8 +92,38 @@ func (s *Store) newVersion(segments []*storedSegment, pending pendingTombstones)
 		next.newestTimestamp = max(next.newestTimestamp, stored.Times.Max)
 		next.sizeBytes, next.readingCount = next.sizeBytes+stored.Size, next.readingCount+stored.ReadingCount
 	}
+	next.addRollups(rollups)
 	s.updateMergeNeeds(next)
 	return next
+}
+
+// addRollups completes a version whose segments are set.
+func (v *version) addRollups(rollups *rollupSet) {
+	v.rollups = rollups
+	v.finalFloor = rollups.findFinalEnd()
+	v.newestRollupTimestamp = math.MinInt64
+	for _, stored := range v.segments {
+		v.files = append(v.files, &stored.storedFile)
+		v.directions = stored.Directions
+		v.finalFloor = max(v.finalFloor, stored.FinalFloor())
+		v.hasArchives = v.hasArchives || stored.ArchiveTimes != segment.NoTime
+		if stored.Last.Index > rollups.index {
+			v.pendingArchiveTimes = v.pendingArchiveTimes.Add(stored.ArchiveTimes)
+		}
+	}
+	for _, stored := range rollups.listFiles() {
+		v.files = append(v.files, &stored.storedFile)
+		v.rollupBytes += stored.Size
+		v.newestRollupTimestamp = max(v.newestRollupTimestamp, stored.info.Times.Bounds().Max)
+		// A received file reflects the sender's state.
+		v.purgedIndex = max(v.purgedIndex, stored.info.Index)
+	}
+	v.purgedFloors.Readings = max(v.purgedFloors.Readings, v.finalFloor)
+}
+
+// findRankAfter returns the rank of the first segment that ends after index.
+func (v *version) findRankAfter(index uint64) int {
+	return sort.Search(len(v.segments), func(rank int) bool { return v.segments[rank].Last.Index > index })
 }
 
 // findUncoveredIndex returns the first index from subject.First on that no other intact segment covers.
@@ -121,11 +166,11 @@ func (s *Store) commitSegment(added *storedSegment, install func() (publish func
 		panic(fmt.Sprintf("segment [%d, %d] leaves a gap after index %d", added.First, added.Last.Index, previous.durable.Index))
 	}
 	segments := insertSegment(previous.segments, added)
-	pending, err := s.updateTombstones(previous, segments, added)
+	pending, err := updateTombstones(previous, segments, previous.rollups, added, added.cleanedIndex.Load())
 	if err != nil {
 		return err
 	}
-	next := s.newVersion(segments, pending)
+	next := s.newVersion(segments, previous.rollups, pending)
 	if err := s.writeManifest(next.segments); err != nil {
 		return err
 	}
@@ -149,7 +194,7 @@ func (s *Store) commitSegment(added *storedSegment, install func() (publish func
 
 // setVersion requires Store.mutex.
 func (s *Store) setVersion(next *version) {
-	for _, stored := range next.segments {
+	for _, stored := range next.files {
 		stored.references++
 	}
 	s.version, next.references, s.floors = next, 1, s.floors.Raise(next.floors)
@@ -158,31 +203,31 @@ func (s *Store) setVersion(next *version) {
 // releaseVersion requires Store.mutex.
 func (s *Store) releaseVersion(released *version) {
 	if released.references--; released.references == 0 {
-		for _, stored := range released.segments {
-			s.releaseSegment(stored)
+		for _, stored := range released.files {
+			s.releaseFile(stored)
 		}
 	}
 }
 
-// releaseSegment requires Store.mutex.
-func (s *Store) releaseSegment(stored *storedSegment) {
+// releaseFile requires Store.mutex.
+func (s *Store) releaseFile(stored *storedFile) {
 	if stored.references--; stored.references == 0 {
 		s.obsolete = append(s.obsolete, stored)
 	}
 }
 
-// adoptSegment gives a new segment its first reference, which belongs to the caller.
-func (s *Store) adoptSegment(stored *storedSegment) {
+// adoptFile gives a new file its first reference, which belongs to the caller.
+func (s *Store) adoptFile(stored *storedFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stored.references, s.files[stored.number] = 1, stored.File
 }
 
-// unpinSegment drops a reference that no version holds.
-func (s *Store) unpinSegment(stored *storedSegment) {
+// unpinFile drops a reference that no version holds.
+func (s *Store) unpinFile(stored *storedFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.releaseSegment(stored)
+	s.releaseFile(stored)
 }
 
 // removeObsolete deletes the files that nothing refers to. After an error they remain for the next call.
@@ -197,7 +242,7 @@ func (s *Store) removeObsolete() error {
 	err := s.settleManifest()
 	for err == nil && len(obsolete) > 0 {
 		obsolete[0].Retire()
-		if err = s.removeFile(s.locateSegment(obsolete[0].number)); err == nil {
+		if err = s.removeFile(obsolete[0].Path()); err == nil {
 			s.mutex.Lock()
 			delete(s.files, obsolete[0].number)
 			s.mutex.Unlock()

@@ -117,7 +117,11 @@ func (r *Reader) summarizeWindow(selection catalog.Selection, times row.TimeRang
 	if result == nil {
 		return false, err
 	}
-	_, err = output.addSummaries(slices.DeleteFunc(result.Summaries, func(summary rollup.Summary) bool { return summary.Count == 0 }))
+	for i := 0; i < len(result.Summaries) && err == nil; i++ {
+		if result.Summaries[i].Count > 0 {
+			_, err = output.addSummary(&result.Summaries[i])
+		}
+	}
 	return true, err
 }
 
@@ -282,10 +286,7 @@ func (r *Reader) readBuckets(entry *windowEntry, query *WindowQuery) (*WindowRes
 // summarizeSeries reads one series from the layers. times must not start below the readings floor.
 func (r *Reader) summarizeSeries(selection catalog.Selection, times row.TimeRange) (rollup.Summary, error) {
 	output := &r.prefixSummarizer
-	*output = summarizer{bucket: row.AllTime}
-	err := r.loadParts(selection, times, 0)
-	if err == nil {
-		err = r.mergeField(selection.Fields[0], times, output)
-	}
+	output.reset(times.Min, 0, nil)
+	err := r.Scan(selection, times, &output.scanner)
 	return output.summary, err
 }

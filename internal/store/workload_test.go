@@ -90,6 +90,8 @@ func (w *workload) appendEntry() {
 		entry = w.makeDeletion()
 	case w.maintenance && choice < 8:
 		entry = w.makeRetention(min(w.now, w.drawTimestamp(w.random)))
+	case w.maintenance && choice < 9:
+		entry = w.makeDirections()
 	case choice < 95: // Otherwise the entry belongs to the consensus layer.
 		entry = w.makeBatch()
 	}
@@ -103,6 +105,15 @@ func (w *workload) makeRetention(timestamp int64) testEntry {
 	}
 	w.floors = Floors(segment.Floors(w.floors).Raise(segment.Floors(floors)))
 	return testEntry{command: EncodeRetention(floors.Readings, floors.Rollups), floors: &floors}
+}
+
+// makeDirections declares the field f0, f1 or none.
+func (w *workload) makeDirections() testEntry {
+	directions, err := NewDirections([][]string{nil, {"f0"}, {"f0", `{__name__="f1"}`}}[w.random.IntN(3)])
+	if err != nil {
+		panic(err)
+	}
+	return testEntry{command: EncodeDirections(directions)}
 }
 
 func (w *workload) makeDeletion() testEntry {
@@ -224,9 +235,6 @@ func appendTestRow(dst []byte, names *catalog.Catalog, key []byte, timestamp int
 	return row.AppendRow(dst, source, timestamp, numbered...), false
 }
 
-// eagerRollups writes rollups for a handful of readings.
-var eagerRollups = segment.RollupPolicy{MinReadings: 1.5, MaxGroupSummaries: 40}
-
 // testReplica is a store and the position of its caller in the log.
 type testReplica struct {
 	*Store
@@ -241,7 +249,7 @@ var testStartTime = time.Unix(1_800_000_000, 0)
 func makeSmallOptions() SharedOptions {
 	return SharedOptions{
 		Now: func() time.Time { return testStartTime }, MergeFanIn: 3, UnmergedSegments: -1, BlockRows: 16,
-		RollupPolicy: &eagerRollups, CacheBytes: 1, MaxOpenFiles: 3,
+		MinRollupRows: 1, CacheBytes: 1, MaxOpenFiles: 3,
 	}
 }
 
@@ -303,6 +311,19 @@ func (r *testReplica) installFrom(sender *Store, index uint64) error {
 	if pinned == nil {
 		return fmt.Errorf("the sender has no segment with index %d", index)
 	}
+	return r.installPinned(sender, pinned)
+}
+
+// installRollupsFrom installs the sender's final rollups that cover timestamp.
+func (r *testReplica) installRollupsFrom(sender *Store, timestamp int64) error {
+	pinned := sender.PinRollups(timestamp)
+	if pinned == nil {
+		return fmt.Errorf("the sender has no final rollups of timestamp %d", timestamp)
+	}
+	return r.installPinned(sender, pinned)
+}
+
+func (r *testReplica) installPinned(sender *Store, pinned *PinnedSegment) error {
 	defer pinned.Release()
 	descriptor, err := DecodeDescriptor(pinned.Descriptor().Encode(nil))
 	if err != nil {
@@ -321,7 +342,12 @@ func (r *testReplica) installFrom(sender *Store, index uint64) error {
 	if err := download.Finish(); err != nil {
 		return err
 	}
-	if err := r.Install(download, makePosition(r.applied)); err != nil {
+	for timestamp, isNeeded := download.FindNeededRollups(); isNeeded; timestamp, isNeeded = download.FindNeededRollups() {
+		if err := r.installRollupsFrom(sender, timestamp); err != nil {
+			return err
+		}
+	}
+	if err := r.Install(download, makePosition(r.applied)); err != nil || descriptor.IsRollup() {
 		return err
 	}
 	r.applied = max(r.applied, descriptor.Last.Index)
