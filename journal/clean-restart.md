@@ -1,0 +1,51 @@
+# Restarts without an operator
+
+## Problem
+
+With one of three nodes dead, a clean reboot of a second stopped all 120 shards until someone vouched for it. After a power loss with 3 of 12 machines missing, it took seven commands.
+Routine vouching teaches operators to affirm what they have not checked.
+
+## A reboot beside a dead peer
+
+`spec/restart.pml` has both designs.
+
+| | Shutdown token | Demoting the dead voter |
+|---|---|---|
+| Safety, one replica restarting four times, with vouching | No violation in 4,794,120 states | No violation in 1,808,182 states |
+| Two nodes that never restarted can always commit | Holds | Violated after 10 states: the demoted node returns, one of the two voters dies |
+| Covers a crash | No | Yes, once the demotion has committed |
+| Extra dependency | The holder, from the stop until the next start | Both voters, for the whole outage |
+| Touches | One replica and its holder | The controller, the planner, the placement read and every poll |
+
+Both are safe in the model. Demotion gives up the promise that any two intact replicas are a majority, for as long as the outage lasts, and its second failure needs a forced recovery. The token is built.
+The demotion exists only in the model.
+
+The token is a random value in the replica's last write, instead of a sync's sequence number: a disk that has it is at least that new. It reuses the poll. Each condition answers a counterexample:
+
+| Without this rule | Execution |
+|---|---|
+| A start with a valid witness awaits the holder | The replica commits with the third node. A copy of its disk from the shutdown then redeems the token, and elects a leader with the holder |
+| Any higher lineage voids the token | The replica is rebuilt and commits. The copy redeems the token |
+| A vouch does not bypass the holder | As the first. The way out is a forced recovery, which removes the holder |
+| Each start raises the lineage | A late token message is stored after the holder has voided it |
+| A recovering holder discards its tokens | The holder's old disk has a token that was already redeemed |
+
+Two more rules come from reasoning alone. A replica whose own token is outstanding gives only provisional reports, because it could be rolled back and forget them. Staying silent instead deadlocks
+when three replicas name each other in a cycle. And only a group of exactly three voters uses tokens: with four, the holder could be removed, and keep a valid token, while the owner is down.
+
+The cost: if the holder dies for good between the stop and the start, and the third node returns, the two need `node force-recovery`. That loses nothing if both disks are current. Stopping
+a whole cluster one node at a time has the same effect on the second node.
+
+## Power loss
+
+`node vouch --all` is one command. **Shards whose three replicas are all back still wait for the metadata group.** The counterexample: a shard moves from {A, B, C} to {A, D, E}. A, B and C return on
+disks from before the moves, which is one lost disk, since B and C were removed. D and E are the missing machines. Nothing on the three disks distinguishes that from a plain power loss
+(`SKIP_PLACEMENT` in the membership model, and `TestFormerVotersOnOldDisksElectNoLeader`).
+
+Asking the nodes that are back for their cached maps does not help in general. A change of five metadata voters is certain to be on four, one of which may have lost its disk. So two silent nodes can
+be tolerated, as they already are, and three may be exactly those that know.
+
+## Room for a replica
+
+Healing required twice the shard's size, and said nothing. A merge needs room for its output only, fails harmlessly without it, and a third copy matters more than a merge. The rule is now the size, a quarter of it
+but at most 1 GiB, and 256 MiB: 874 MiB for the 494 MiB shard that stayed at two copies beside 1,000 MiB. `status` runs the planner's own test, so the two cannot disagree.
