@@ -23,6 +23,8 @@ type group struct {
 
 	isQueuedForAdvance, isQueuedForSend, isQueuedForSync bool
 	isDropped                                            bool
+	// isNew means that CreateReplica has made the replica in this process.
+	isNew bool
 	// dropSyncCount is the WAL frame that holds the drop record.
 	dropSyncCount uint64
 	jobCount      int
@@ -182,7 +184,7 @@ func (g *group) status() Status {
 		Shard: g.shard, ID: core.ID(), IsLeader: g.isLeader(), Leader: core.Leader(), Term: core.Term(),
 		CommitIndex: core.Commit(), AppliedIndex: core.Applied(), LastIndex: core.LastIndex(), DurableIndex: g.durableIndex,
 		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
-		IsRecovering: core.IsRecovering(), AwaitedPeers: core.AwaitedPeers(), IsMajorityLost: core.IsMajorityLost(),
+		IsRecovering: !core.IsRecoveryDurable(), AwaitedPeers: core.AwaitedPeers(), IsMajorityLost: core.IsMajorityLost(),
 		IsPolling: core.IsPolling(), HasLostData: core.DataLoss() != consensus.LossUnproven, VouchRefusal: core.CheckVouch(), HasDiverged: core.HasDiverged(),
 		IsDamaged:  g.store.NeedsRepair(),
 		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),

@@ -77,10 +77,11 @@ func (h *Host) recreateGroup(shard topology.ShardID, id topology.ReplicaID) *gro
 
 // CreateReplica makes an empty replica under an ID that has never been used, so
 // it has promised nothing and needs no recovery. The caller waits for the Condition
-// before it passes the ID on. Repeating the call after that returns the same unused replica.
+// before it passes the ID on. Repeating the call in the same process returns the same unused replica.
 func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, Condition, error) {
 	if g := h.groups.find(shard); g != nil {
-		if g.core.LastIndex() > 0 || g.core.IsRecovering() || len(g.founding.Voters) > 0 {
+		// A replica from an earlier process may be a stale copy of one that was used.
+		if !g.isNew || g.core.LastIndex() > 0 || g.core.IsRecovering() {
 			return g.core.ID(), nil, ErrReplicaExists
 		}
 		return g.core.ID(), h.AwaitSync(), nil
@@ -94,7 +95,9 @@ func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, Condit
 	// A new directory takes several syncs, which must not delay the node's writes.
 	h.env.Run(func() { opened, report, err = store.Open(h.options.FS, directory, h.options.Shared) }, func() {
 		if err == nil && h.groups.find(shard) == nil {
-			h.startGroup(h.newGroup(key, opened, report), false)
+			created := h.newGroup(key, opened, report)
+			created.group.isNew = true
+			h.startGroup(created, false)
 			condition = h.AwaitSync()
 			return
 		}
