@@ -21,6 +21,8 @@ const (
 	// MaxDefaultBudgetBytes caps the default size of buffers and caches. The series
 	// index may still grow up to the memory limit.
 	MaxDefaultBudgetBytes = 4 << 30
+	// programBytes is the resident part of the executable, which the runtime does not count.
+	programBytes = 32 << 20
 	// gcPercent is below Go's default: the heap is mostly free of pointers, so a
 	// cycle is cheap and the headroom would be wasted.
 	gcPercent = 50
@@ -48,7 +50,7 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 	ballastBytes := bufferBytes / 16
 	prefault := adviseHugePages(bufferBytes - ballastBytes) // The kernel refuses one mapping of all its memory.
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(limitBytes)
+		debug.SetMemoryLimit(limitBytes - min(programBytes, limitBytes/8))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
