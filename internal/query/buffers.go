@@ -56,10 +56,18 @@ func (c *bufferCharge) grow(growthBytes int) error { return c.resize(int(c.sizeB
 
 func (c *bufferCharge) release() { _ = c.resize(0) } // Shrinking never fails.
 
-// hasSpareMemory reports whether more long queries, or more workers, may start. One may always run.
+// hasSpareMemory reports whether more long queries may start. One may always run.
 func (b *memoryBudget) hasSpareMemory() bool {
 	usedBytes := b.node.UsedBytes(memory.Queries)
 	return usedBytes < minBufferLimitBytes/2 || usedBytes < b.limitBytes/2 && !b.node.IsNearlyFull()
+}
+
+// countAffordableWorkers returns the helpers of workerBytes each that fit in half of the spare memory.
+func (b *memoryBudget) countAffordableWorkers(workerBytes int64) int {
+	if b.node.IsNearlyFull() {
+		return 0
+	}
+	return int((b.limitBytes/2 - b.node.UsedBytes(memory.Queries)) / 2 / max(workerBytes, aggregatorBytes))
 }
 
 // measureBuffers charges the worker's current buffers. Reading the latest values needs none.

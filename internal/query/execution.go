@@ -219,14 +219,15 @@ func (e *execution) releaseSnapshots() {
 	e.stopPinWatch()
 }
 
-// startHelpers adds workers for the remaining shards, once.
-func (e *execution) startHelpers(ctx context.Context) {
-	if !e.service.memory.hasSpareMemory() || e.hasHelpers.Swap(true) {
+// startHelpers adds workers for the remaining shards, once. Each is expected to need workerBytes.
+func (e *execution) startHelpers(ctx context.Context, workerBytes int64) {
+	affordableCount := e.service.memory.countAffordableWorkers(workerBytes)
+	if affordableCount <= 0 || e.hasHelpers.Swap(true) {
 		return
 	}
 	e.taskMutex.Lock()
 	defer e.taskMutex.Unlock()
-	for range min(len(e.tasks)-e.nextTask, e.account.queue.SlotCount(admission.Scan)-1, maxWorkers-1) {
+	for range min(len(e.tasks)-e.nextTask, e.account.queue.SlotCount(admission.Scan)-1, maxWorkers-1, affordableCount) {
 		e.helpers.Go(func() { _ = newWorker(ctx, e).run() }) // A worker's error is the cause of ctx.
 	}
 }

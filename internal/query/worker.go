@@ -104,6 +104,7 @@ func (w *worker) emitPage(page []byte, unfinished bool) error {
 	if err := w.measureBuffers(); err != nil {
 		return err
 	}
+	w.startHelpersIfDue()
 	w.output.lock()
 	if w.ctx.Err() != nil {
 		return context.Cause(w.ctx)
@@ -127,23 +128,27 @@ func (w *worker) charge(cost int) error {
 
 func (w *worker) endSliceIfDue() error {
 	w.cost = 0
-	elapsed := w.pacer.slot.Elapsed()
-	threshold := parallelThreshold
-	if w.plan.operation == operationLatest {
-		threshold = latestParallelThreshold
-	}
-	if w.snapshot != nil && elapsed+w.account.ServiceTime() > threshold {
-		w.startPinWatch()
-		w.startHelpers(w.ctx)
-	}
-	if elapsed < admission.SliceDuration {
+	if w.pacer.slot.Elapsed() < admission.SliceDuration {
 		return nil
 	}
 	w.pacer.pause()
 	if err := w.measureBuffers(); err != nil {
 		return err
 	}
+	w.startHelpersIfDue()
 	return w.pacer.resume(w.ctx)
+}
+
+// startHelpersIfDue runs between two slices.
+func (w *worker) startHelpersIfDue() {
+	threshold := parallelThreshold
+	if w.plan.operation == operationLatest {
+		threshold = latestParallelThreshold
+	}
+	if w.snapshot != nil && w.account.ServiceTime() >= threshold {
+		w.startPinWatch()
+		w.startHelpers(w.ctx, w.buffers.sizeBytes)
+	}
 }
 
 // selectSources passes the query's series in one catalog to visit, source by source.

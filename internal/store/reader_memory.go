@@ -1,7 +1,19 @@
 package store
 
-// cursorBytes estimates a cursor's buffers beside its decoded readings.
-const cursorBytes = 4 << 10
+import "github.com/juniper-grid/sensorlog/internal/memory"
+
+const (
+	// cursorBytes estimates a cursor's buffers beside its decoded readings.
+	cursorBytes = 4 << 10
+	// idleReaderDivisor is the ratio of the memory for queries to the largest reader that is reused. An idle one is not charged.
+	idleReaderDivisor = 32
+)
+
+func (s *Shared) recycleReader(reader *Reader) {
+	if len(reader.parts) == 0 || int64(reader.EstimateBytes()) <= s.Memory().LimitBytes(memory.Queries)/idleReaderDivisor {
+		readers.Put(reader)
+	}
+}
 
 // EstimateBytes returns the memory of the reader's buffers. They grow with the rows of the sources that it has read.
 func (r *Reader) EstimateBytes() int {

@@ -173,7 +173,7 @@ func (s *Snapshot) Release() {
 	}
 	for _, reader := range s.readers {
 		reader.detach()
-		readers.Put(reader)
+		s.store.shared.recycleReader(reader)
 	}
 	s.readers, s.released = nil, true
 	s.store.mutex.Lock()
