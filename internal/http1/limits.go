@@ -97,6 +97,16 @@ func (c *connection) charge(sizeBytes int64, isHeader bool) error {
 	return c.usage.grow(sizeBytes, isHeader)
 }
 
+// chargeHeader accounts for byteCount more bytes of a header. Large ones together arrive at one
+// limit per second, or the copies of evicted ones would pile up faster than they are collected.
+func (c *connection) chargeHeader(byteCount int) error {
+	if c.usage.readSizeBytes() > c.server.connectionBytes+largeHeaderBytes/2 {
+		now := time.Now()
+		time.Sleep(c.server.largeHeaderRate.ReserveN(now, min(byteCount, http.DefaultMaxHeaderBytes)).DelayFrom(now))
+	}
+	return c.charge(int64(headerCopyFactor*byteCount), true)
+}
+
 // evictConnections closes the idle connections and unfinished requests that have held the most memory for the longest time.
 func (s *Server) evictConnections() {
 	s.evictionMutex.Lock()

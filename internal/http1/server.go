@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
@@ -38,6 +40,7 @@ type Server struct {
 
 	budget          *memory.Budget
 	connectionBytes int64
+	largeHeaderRate *rate.Limiter
 	evictionMutex   sync.Mutex
 	nextEviction    time.Time
 
@@ -57,7 +60,8 @@ func NewServer(listener net.Listener, standard *http.Server, budget *memory.Budg
 		},
 		handover: newHandoverListener(listener), http2Handover: newHandoverListener(listener),
 		budget: budget, connectionBytes: computeConnectionBytes(budget),
-		connections: map[*connection]struct{}{}, handedOver: map[net.Conn]*connection{},
+		largeHeaderRate: rate.NewLimiter(rate.Limit(budget.LimitBytes(memory.Connections)), http.DefaultMaxHeaderBytes),
+		connections:     map[*connection]struct{}{}, handedOver: map[net.Conn]*connection{},
 	}
 	s.trackHandovers(s.standard)
 	s.trackHandovers(s.http2)
@@ -222,7 +226,7 @@ type replaySocket struct {
 func (s *replaySocket) Read(dst []byte) (int, error) {
 	if len(s.unread) == 0 {
 		count, err := s.Conn.Read(dst)
-		if count > 0 && !s.owner.usage.isInHandler.Load() && s.owner.charge(int64(headerCopyFactor*count), true) != nil {
+		if count > 0 && !s.owner.usage.isInHandler.Load() && s.owner.chargeHeader(count) != nil {
 			s.Conn.Close()
 			return 0, net.ErrClosed
 		}

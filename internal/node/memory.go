@@ -48,7 +48,8 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 			humanize.IBytes(uint64(limitBytes)), humanize.IBytes(machineBytes))
 	}
 	ballastBytes := bufferBytes / 16
-	prefault := adviseHugePages(bufferBytes - ballastBytes) // The kernel refuses one mapping of all its memory.
+	// A huge page stays resident while any of it is in use, which the runtime does not count. So the top of the heap gets none.
+	prefault := adviseHugePages(max(bufferBytes/2, bufferBytes-ballastBytes-8*programBytes))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes - min(programBytes, limitBytes/8))
 	}

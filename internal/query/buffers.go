@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,10 +12,11 @@ import (
 
 // Estimates of the buffers of a query's parts. A worker also measures its store.Reader.
 const (
-	baseBufferBytes      = 32 << 10
-	exchangeBufferBytes  = 256 << 10 // At each end of a request to another node.
-	streamingBufferBytes = 768 << 10 // The held pages of a stream, and the output of its coordinator.
-	aggregatorBytes      = 512 << 10
+	baseBufferBytes        = 32 << 10
+	exchangeBufferBytes    = 256 << 10 // At each end of a request to another node.
+	streamingBufferBytes   = 768 << 10 // The held pages of a stream, and the output of its coordinator.
+	initialLongWorkerBytes = 4 << 20
+	aggregatorBytes        = 512 << 10
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 	minBufferLimitBytes = 8 << 20
 	// A query with at most smallBufferBytes may exceed the limit by a quarter, so that scans cannot keep dashboards out.
 	smallBufferBytes = 1 << 20
+	// A worker that reads a long range waits for its memory.
+	maxWorkerWait      = 500 * time.Millisecond
+	workerPollInterval = 5 * time.Millisecond
 )
 
 // bufferCharge is the memory of one part of a query, which one goroutine owns. The owner must release it.
@@ -70,6 +75,23 @@ func (b *memoryBudget) countAffordableWorkers(workerBytes int64) int {
 	return int((b.limitBytes/2 - b.node.UsedBytes(memory.Queries)) / 2 / max(workerBytes, aggregatorBytes))
 }
 
+// reserveBuffers charges what recent workers needed for a long range, before this one allocates it.
+func (w *worker) reserveBuffers() error {
+	if !w.plan.hasLongRange() || w.plan.operation == operationLatest || w.plan.operation >= operationSeries {
+		return nil
+	}
+	w.hasEstimate = true
+	deadline := time.Now().Add(maxWorkerWait)
+	for {
+		err := w.buffers.resize(int(w.service.memory.longWorkerBytes.Load()))
+		if err == nil || w.ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+		w.buffers.release()
+		time.Sleep(workerPollInterval)
+	}
+}
+
 // measureBuffers charges the worker's current buffers. Reading the latest values needs none.
 func (w *worker) measureBuffers() error {
 	if w.snapshot == nil || w.reader == nil || w.plan.operation == operationLatest {
@@ -78,6 +100,11 @@ func (w *worker) measureBuffers() error {
 	sizeBytes := w.reader.EstimateBytes()
 	if w.aggregator != nil {
 		sizeBytes += aggregatorBytes
+	}
+	if w.hasEstimate {
+		w.hasEstimate = false
+		average := &w.service.memory.longWorkerBytes
+		average.Store((3*average.Load() + int64(sizeBytes)) / 4) // A lost update is harmless.
 	}
 	return w.buffers.resize(sizeBytes)
 }

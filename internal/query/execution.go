@@ -130,6 +130,13 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 		return err
 	}
 	e.seriesCount = answer.seriesCount
+	// A refusal before the header reaches the client as a status, not as an aborted answer.
+	defer first.buffers.release()
+	if len(e.tasks) > 0 {
+		if err = first.reserveBuffers(); err != nil {
+			return err
+		}
+	}
 	if err = sink.writeHeader(answer); err != nil {
 		return err
 	}

@@ -13,6 +13,8 @@ type memoryBudget struct {
 	node        *memory.Budget
 	limitBytes  int64
 	bufferBytes atomic.Int64
+	// longWorkerBytes is the moving average of the buffers of a worker that reads a long range.
+	longWorkerBytes atomic.Int64
 }
 
 // readUsedBytes returns what results must reckon with. Buffers count only up to half of the limit, so a lone query can always have its share.

@@ -55,9 +55,13 @@ func (t *Ticket) ChargePatterns(texts []string) error {
 // ChargeBuffers accounts for memory that the caller holds until Release.
 func (t *Ticket) ChargeBuffers(sizeBytes int) error { return t.buffers.grow(sizeBytes) }
 
+func (r *Request) hasLongRange() bool {
+	return r.Range.Min <= r.Range.Max && uint64(r.Range.Max-r.Range.Min) > uint64(longSpan)
+}
+
 // AdmitRange makes a query of a long range wait for memory, without keeping short ones out meanwhile.
 func (t *Ticket) AdmitRange(ctx context.Context, request Request) error {
-	if request.Range.Min > request.Range.Max || uint64(request.Range.Max-request.Range.Min) <= uint64(longSpan) {
+	if !request.hasLongRange() {
 		return nil
 	}
 	queue := t.service.config.Queue

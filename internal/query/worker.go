@@ -28,8 +28,10 @@ type worker struct {
 	pacer   pacer
 	cost    int
 	buffers bufferCharge
-	encoder pageEncoder
-	output  seriesLock
+	// hasEstimate means that buffers holds the result of reserveBuffers, not a measurement.
+	hasEstimate bool
+	encoder     pageEncoder
+	output      seriesLock
 
 	snapshot *store.Snapshot
 	catalog  *catalog.Catalog
@@ -69,8 +71,14 @@ func (w *worker) run() (err error) {
 		if err = w.processShard(task); err != nil {
 			return err
 		}
+		if w.hasEstimate {
+			err = w.measureBuffers()
+		}
 		w.releaseTask(task)
 		w.snapshot = nil
+		if err != nil {
+			return err
+		}
 	}
 	if w.aggregator != nil {
 		if err = w.aggregator.flushGroups(); err != nil {
