@@ -52,7 +52,7 @@ type serverCommand struct {
 	Shards      int           `group:"Placement" help:"Number of shards, fixed when the cluster is created (default: 120)."`
 	ShardKey    string        `group:"Placement" help:"Tag that selects a source's shard, fixed when the cluster is created (default: turbine)."`
 	LocalityKey *string       `group:"Placement" placeholder:"TAG" help:"Tag whose sources are kept on few shards, fixed when the cluster is created. An empty value hashes the shard key instead (default: farm)."`
-	GroupSize   int           `group:"Placement" default:"128" hidden:"" help:"Number of turbines of one farm that are assigned to one shard together."`
+	GroupSize   int           `group:"Placement" default:"112" help:"Most turbines of one farm that are assigned to one shard together. A smaller value spreads a small fleet over more machines."`
 	Zone        string        `group:"Placement" help:"Failure domain, such as an availability zone or a rack."`
 	Host        string        `group:"Placement" help:"Physical machine (default: the host name)."`
 	HealDelay   time.Duration `group:"Placement" default:"5m" help:"Time after which an unreachable node's replicas are rebuilt elsewhere."`

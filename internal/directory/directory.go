@@ -22,6 +22,7 @@ const DefaultEntryLimit = 2_000_000
 var (
 	errNoLeader   = errors.New("the metadata group has no reachable leader")
 	errRebuilding = errors.New("the directory is being rebuilt, which needs a leader for every shard")
+	errStaleEpoch = errors.New("a shard is in a later epoch")
 	errLoading    = errors.New("the directory is being loaded")
 )
 
@@ -33,6 +34,8 @@ type Environment interface {
 	Go(task func())
 	// Acquire sends to semaphore, and reports false if that is not possible before deadline.
 	Acquire(semaphore chan<- struct{}, deadline time.Time) bool
+	// Wait reports whether done is closed before deadline.
+	Wait(done <-chan struct{}, deadline time.Time) bool
 	// Write and Read are those of replica.Engine.
 	Write(parts []replica.Part, deadline time.Time)
 	Read(shard topology.ShardID, isLinearizable bool, deadline time.Time) replica.ReadResult
@@ -42,7 +45,8 @@ type Environment interface {
 	Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error)
 	// ListReplicaNodes returns the nodes that hold shard.
 	ListReplicaNodes(shard topology.ShardID) []topology.NodeID
-	CountNodes() int
+	// ListNodes returns the cluster's nodes, ascending.
+	ListNodes() []topology.NodeID
 }
 
 // Config configures a Router and a Server.
@@ -50,6 +54,9 @@ type Config struct {
 	sharding.Layout
 	// Environment is unused without a directory.
 	Environment Environment
+	Node        topology.NodeID
+	// MaxDirectNodes, unless zero, replaces maxDirectNodes. Tests use it.
+	MaxDirectNodes int
 	// IsRestored means that the cluster was created from a backup, so its shards were never empty.
 	IsRestored bool
 	// EntryLimit bounds the number of turbines plus the lengths of all farms' lists. Zero means DefaultEntryLimit.

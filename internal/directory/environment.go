@@ -14,35 +14,37 @@ const callPath = "/directory"
 
 // NodeConfig holds the parts of a real node that Start uses.
 type NodeConfig struct {
-	Node      topology.NodeID
 	Engine    *replica.Engine
 	Transport *transport.Transport
 	// Placement returns the nodes that hold a shard.
 	Placement func(topology.ShardID) []topology.NodeID
-	NodeCount func() int
+	// Nodes returns the cluster's nodes, ascending.
+	Nodes func() []topology.NodeID
 }
 
 // Start serves other nodes' calls, and returns the node's Router. It sets config.Environment.
 func Start(config Config, node NodeConfig) *Router {
-	environment := &nodeEnvironment{NodeConfig: node}
+	environment := &nodeEnvironment{NodeConfig: node, node: config.Node}
 	config.Environment = environment
-	environment.server = NewServer(config)
+	router := NewRouter(config)
+	environment.server = NewServer(router)
 	node.Transport.HandleExchange(callPath, func(_ context.Context, request []byte, reply *transport.Reply) {
 		_, _ = reply.Write(environment.server.HandleCall(request)) // A failed write ends the connection.
 	})
-	return NewRouter(config)
+	return router
 }
 
 // nodeEnvironment is the Environment of real goroutines, sockets and time.
 type nodeEnvironment struct {
 	NodeConfig
+	node   topology.NodeID
 	server *Server
 }
 
-func (*nodeEnvironment) Now() time.Time               { return time.Now() }
-func (*nodeEnvironment) Sleep(duration time.Duration) { time.Sleep(duration) }
-func (*nodeEnvironment) Go(task func())               { go task() }
-func (e *nodeEnvironment) CountNodes() int            { return e.NodeCount() }
+func (*nodeEnvironment) Now() time.Time                 { return time.Now() }
+func (*nodeEnvironment) Sleep(duration time.Duration)   { time.Sleep(duration) }
+func (*nodeEnvironment) Go(task func())                 { go task() }
+func (e *nodeEnvironment) ListNodes() []topology.NodeID { return e.Nodes() }
 
 func (e *nodeEnvironment) ListReplicaNodes(shard topology.ShardID) []topology.NodeID {
 	return e.Placement(shard)
@@ -51,6 +53,15 @@ func (e *nodeEnvironment) ListReplicaNodes(shard topology.ShardID) []topology.No
 func (*nodeEnvironment) Acquire(semaphore chan<- struct{}, deadline time.Time) bool {
 	select {
 	case semaphore <- struct{}{}:
+		return true
+	case <-time.After(time.Until(deadline)):
+		return false
+	}
+}
+
+func (*nodeEnvironment) Wait(done <-chan struct{}, deadline time.Time) bool {
+	select {
+	case <-done:
 		return true
 	case <-time.After(time.Until(deadline)):
 		return false
@@ -76,7 +87,7 @@ func (e *nodeEnvironment) FindLeader(shard topology.ShardID, refresh bool, deadl
 func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	if node == e.Node {
+	if node == e.node {
 		reply := make(chan []byte, 1)
 		go func() { reply <- e.server.HandleCall(request) }()
 		select {

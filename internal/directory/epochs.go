@@ -32,6 +32,13 @@ func (t epochTable) observeEpoch(shard topology.ShardID, epoch sharding.Epoch) {
 	raiseValue(&t.shardEpochs[shard], sharding.ShardEpochOf(epoch))
 }
 
+func (t epochTable) observeRequest(request *lookupRequest) {
+	t.observeDirectoryEpoch(request.directoryEpoch)
+	for _, known := range request.shardEpochs {
+		t.observeEpoch(known.shard, known.epoch)
+	}
+}
+
 func (t epochTable) loadDirectoryEpoch() sharding.DirectoryEpoch {
 	return sharding.DirectoryEpoch(t.directoryEpoch.Load())
 }

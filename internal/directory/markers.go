@@ -1,9 +1,15 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -38,21 +44,75 @@ func (m farmMark) listMarkers() [][]byte {
 	return markers
 }
 
-// markSet holds at most one mark per farm. The zero value is empty.
-type markSet struct {
-	marks []farmMark
-	farms map[sharding.NameHash]bool
+func (l farmList) describeMark(name sharding.NameHash) farmMark {
+	return farmMark{farm: name, firstShard: l.shards[0], shardCount: len(l.shards), epoch: l.epoch}
 }
 
-func (s *markSet) addMark(mark farmMark) {
-	if s.farms[mark.farm] {
-		return
+// writeMarkers writes the marks in reply, and then caches the answers that needed them. The asking node does
+// this, not the directory's leader: an unavailable shard then delays only its own farms, and the leader contacts no shard.
+func (r *Router) writeMarkers(request *lookupRequest, reply *lookupReply, deadline time.Time) error {
+	var required, optional []farmMark
+	for index := range reply.routes {
+		switch answer := &reply.routes[index]; {
+		case answer.needsMark():
+			required = append(required, answer.mark)
+		case answer.mark.shardCount > 0:
+			optional = append(optional, answer.mark)
+		}
 	}
-	if s.farms == nil {
-		s.farms = map[sharding.NameHash]bool{}
+	for index, answer := range reply.lists {
+		if answer.needsMark {
+			required = append(required, answer.describeMark(request.farms[index].name))
+		}
 	}
-	s.farms[mark.farm] = true
-	s.marks = append(s.marks, mark)
+	if len(optional) > 0 {
+		// The mark of a farm on one shard serves only reads. The first of them repeats a write that fails here.
+		r.config.Environment.Go(func() { _ = r.writeMarks(optional, deadline) })
+	}
+	if len(required) == 0 {
+		return nil
+	}
+	if err := r.writeMarks(required, deadline); err != nil {
+		return fmt.Errorf("a farm's first shard has not recorded the farm's shards: %w", err)
+	}
+	for index := range reply.routes {
+		reply.routes[index].mark = farmMark{}
+	}
+	for index := range reply.lists {
+		reply.lists[index].needsMark = false
+	}
+	r.storeReply(request, reply)
+	return nil
+}
+
+// writeMarks returns nil once the markers of all marks have committed. It reorders marks.
+func (r *Router) writeMarks(marks []farmMark, deadline time.Time) error {
+	slices.SortStableFunc(marks, func(first, second farmMark) int { return cmp.Compare(first.farm, second.farm) })
+	marks = slices.Compact(marks)
+	parts := make([]replica.Part, len(marks))
+	for index, mark := range marks {
+		parts[index] = replica.Part{Shard: mark.firstShard, Command: store.EncodeMarkers(mark.epoch, mark.listMarkers()...)}
+	}
+	if err := r.writeParts(parts, deadline); err != nil {
+		return err
+	}
+	// If the report is lost, another node only writes the markers again.
+	r.chooseCaller().addLookup(&lookupRequest{written: marks}, deadline)
+	return nil
+}
+
+// writeParts writes to data shards, and records the epochs of those that refuse.
+func (r *Router) writeParts(parts []replica.Part, deadline time.Time) (err error) {
+	r.config.Environment.Write(parts, deadline)
+	for _, part := range parts {
+		if part.Outcome == replica.StaleEpoch {
+			r.ObserveEpoch(part.Shard, part.Epoch)
+			err = fmt.Errorf("%w: shard %d", errStaleEpoch, part.Shard)
+		} else if part.Outcome != replica.Committed && err == nil {
+			err = fmt.Errorf("shard %d: %s", part.Shard, part.Reason)
+		}
+	}
+	return err
 }
 
 // keptTurbine is an element of a markerRebuild.

@@ -19,6 +19,7 @@ const (
 	callLookup byte = iota
 	callInventory
 	callSummary
+	callRelayedLookup
 )
 
 // Reply statuses.
@@ -26,6 +27,7 @@ const (
 	statusOK byte = iota
 	statusFailed
 	statusRebuilding
+	statusNoLeader
 )
 
 // shardEpoch is the number of forced recoveries of a shard.
@@ -34,16 +36,25 @@ type shardEpoch struct {
 	epoch uint32
 }
 
+// farmQuery asks for a farm's list. A cached one that is shorter than minShardCount is known to be outdated.
+type farmQuery struct {
+	name          sharding.NameHash
+	minShardCount int
+}
+
 // lookupRequest asks for the routes of keys and the lists of farms.
 type lookupRequest struct {
-	// isAssigning means that a write follows, so unknown keys get a shard.
-	isAssigning bool
-	demands     []sharding.Demand
-	farms       []sharding.NameHash
+	// A demand with a Weight precedes a write, so it gets a shard if it has none.
+	demands []sharding.Demand
+	farms   []farmQuery
+	// written reports marks that have committed, so that other nodes need not write them.
+	written []farmMark
 	// directoryEpoch and shardEpochs are the greatest that the sender knows. Shard epochs of zero are left out.
 	directoryEpoch sharding.DirectoryEpoch
 	shardEpochs    []shardEpoch
 }
+
+func (r *lookupRequest) countKeys() int { return len(r.demands) + len(r.farms) + len(r.written) }
 
 // farmList is a farm's shards. It is complete for as long as shards[0] is in epoch and lacks the marker of a longer list.
 type farmList struct {
@@ -51,18 +62,45 @@ type farmList struct {
 	epoch  sharding.Epoch
 }
 
+// routeAnswer is a route, and the mark of its farm unless that has a shardCount of zero.
+type routeAnswer struct {
+	sharding.Route
+	mark farmMark
+}
+
+// needsMark reports whether a.mark must commit before the route is used. A reader that has cached the farm's list
+// must be able to notice that it has grown, before the new shard stores a source.
+func (a *routeAnswer) needsMark() bool { return a.mark.shardCount > 0 && a.mark.firstShard != a.Shard }
+
+// listAnswer is a list. With needsMark, its first shard may lack its markers, which must commit before a leader read uses it.
+type listAnswer struct {
+	farmList
+	needsMark bool
+}
+
 // lookupReply answers the elements of a lookupRequest in order.
 type lookupReply struct {
 	epoch  sharding.DirectoryEpoch
-	routes []sharding.Route
-	lists  []farmList
+	routes []routeAnswer
+	lists  []listAnswer
 }
 
-func (r *lookupRequest) encode() []byte {
-	encoded := sharding.AppendDemands(wire.AppendBool([]byte{callVersion, callLookup}, r.isAssigning), r.demands)
-	encoded = wire.AppendUvarints(encoded, uint64(len(r.farms)))
-	for _, name := range r.farms {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(name))
+func (r *lookupReply) listRoutes() []sharding.Route {
+	routes := make([]sharding.Route, len(r.routes))
+	for index := range routes {
+		routes[index] = r.routes[index].Route
+	}
+	return routes
+}
+
+func (r *lookupRequest) encode(kind byte) []byte {
+	encoded := wire.AppendUvarints(sharding.AppendDemands([]byte{callVersion, kind}, r.demands), uint64(len(r.farms)))
+	for _, query := range r.farms {
+		encoded = wire.AppendUvarints(binary.LittleEndian.AppendUint64(encoded, uint64(query.name)), uint64(query.minShardCount))
+	}
+	encoded = wire.AppendUvarints(encoded, uint64(len(r.written)))
+	for _, mark := range r.written {
+		encoded = appendMark(binary.LittleEndian.AppendUint64(encoded, uint64(mark.farm)), mark)
 	}
 	encoded = wire.AppendUvarints(encoded, uint64(r.directoryEpoch), uint64(len(r.shardEpochs)))
 	for _, known := range r.shardEpochs {
@@ -72,9 +110,12 @@ func (r *lookupRequest) encode() []byte {
 }
 
 func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
-	request := &lookupRequest{isAssigning: decoder.Bool(), demands: sharding.DecodeDemands(decoder)}
+	request := &lookupRequest{demands: sharding.DecodeDemands(decoder)}
 	for range decoder.Count() {
-		request.farms = append(request.farms, sharding.NameHash(decoder.Uint64()))
+		request.farms = append(request.farms, farmQuery{sharding.NameHash(decoder.Uint64()), int(decoder.Uvarint())})
+	}
+	for range decoder.Count() {
+		request.written = append(request.written, decodeMark(decoder, sharding.NameHash(decoder.Uint64()), shardCount))
 	}
 	request.directoryEpoch = sharding.DirectoryEpoch(decoder.Uvarint())
 	for range decoder.Count() {
@@ -83,6 +124,17 @@ func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
 	return request
 }
 
+func appendMark(dst []byte, mark farmMark) []byte {
+	return wire.AppendUvarints(dst, uint64(mark.firstShard), uint64(mark.shardCount), uint64(mark.epoch))
+}
+
+func decodeMark(decoder *wire.Decoder, name sharding.NameHash, shardCount int) farmMark {
+	return farmMark{
+		farm: name, firstShard: decodeShard(decoder, shardCount), shardCount: int(decodeShard(decoder, shardCount+1)), epoch: sharding.Epoch(decoder.Uvarint()),
+	}
+}
+
+// decodeShard reads a number below shardCount.
 func decodeShard(decoder *wire.Decoder, shardCount int) topology.ShardID {
 	shard := decoder.Uvarint()
 	if shard >= uint64(shardCount) {
@@ -93,10 +145,13 @@ func decodeShard(decoder *wire.Decoder, shardCount int) topology.ShardID {
 }
 
 func (r *lookupReply) encode() []byte {
-	encoded := sharding.AppendRoutes(wire.AppendUvarints(nil, uint64(r.epoch)), r.routes)
-	for _, list := range r.lists {
-		encoded = wire.AppendUvarints(encoded, uint64(list.epoch), uint64(len(list.shards)))
-		for _, shard := range list.shards {
+	encoded := sharding.AppendRoutes(wire.AppendUvarints(nil, uint64(r.epoch)), r.listRoutes())
+	for _, answer := range r.routes {
+		encoded = appendMark(encoded, answer.mark)
+	}
+	for _, answer := range r.lists {
+		encoded = wire.AppendUvarints(wire.AppendBool(encoded, answer.needsMark), uint64(answer.epoch), uint64(len(answer.shards)))
+		for _, shard := range answer.shards {
 			encoded = wire.AppendUvarints(encoded, uint64(shard))
 		}
 	}
@@ -105,16 +160,20 @@ func (r *lookupReply) encode() []byte {
 
 func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (*lookupReply, error) {
 	decoder := wire.NewDecoder(encoded)
-	reply := &lookupReply{epoch: sharding.DirectoryEpoch(decoder.Uvarint()), routes: sharding.DecodeRoutes(&decoder, shardCount)}
-	for range request.farms {
-		list := farmList{epoch: sharding.Epoch(decoder.Uvarint())}
-		for range decoder.Count() {
-			list.shards = append(list.shards, decodeShard(&decoder, shardCount))
-		}
-		reply.lists = append(reply.lists, list)
+	reply := &lookupReply{epoch: sharding.DirectoryEpoch(decoder.Uvarint())}
+	routes := sharding.DecodeRoutes(&decoder, shardCount)
+	if len(routes) != len(request.demands) {
+		return nil, fmt.Errorf("%w: %d routes for %d keys", wire.ErrMalformed, len(routes), len(request.demands))
 	}
-	if len(reply.routes) != len(request.demands) {
-		decoder.Fail()
+	for index, route := range routes {
+		reply.routes = append(reply.routes, routeAnswer{route, decodeMark(&decoder, request.demands[index].Farm, shardCount)})
+	}
+	for range request.farms {
+		answer := listAnswer{needsMark: decoder.Bool(), farmList: farmList{epoch: sharding.Epoch(decoder.Uvarint())}}
+		for range decoder.Count() {
+			answer.shards = append(answer.shards, decodeShard(&decoder, shardCount))
+		}
+		reply.lists = append(reply.lists, answer)
 	}
 	return reply, decoder.Err()
 }
@@ -126,6 +185,8 @@ func encodeReply(payload []byte, err error) []byte {
 		return append([]byte{statusOK}, payload...)
 	case errors.Is(err, errRebuilding):
 		return append([]byte{statusRebuilding}, err.Error()...)
+	case errors.Is(err, errNoLeader):
+		return append([]byte{statusNoLeader}, err.Error()...)
 	}
 	return append([]byte{statusFailed}, err.Error()...)
 }
@@ -139,7 +200,7 @@ type remoteError struct {
 func (e *remoteError) Error() string { return e.message }
 
 func (e *remoteError) Is(target error) bool {
-	return e.status == statusRebuilding && target == errRebuilding
+	return e.status == statusRebuilding && target == errRebuilding || e.status == statusNoLeader && target == errNoLeader
 }
 
 // callNode returns the payload of node's reply to request.

@@ -28,9 +28,9 @@ type outage struct {
 
 // recordAvailability accounts for the result of a call, and starts a scan if one is due.
 // A slow directory causes none, since that would add load to an overloaded cluster.
-func (r *Router) recordAvailability(err error) {
+func (r *Router) recordAvailability(callTime time.Time, err error) {
 	environment := r.config.Environment
-	now, nodeCount := environment.Now(), time.Duration(environment.CountNodes())
+	now, nodeCount := environment.Now(), time.Duration(len(environment.ListNodes()))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch o := &r.outage; {
@@ -38,7 +38,7 @@ func (r *Router) recordAvailability(err error) {
 		o.startTime = time.Time{}
 	case !errors.Is(err, errNoLeader) && !errors.Is(err, errRebuilding):
 	case o.startTime.IsZero():
-		o.startTime = now
+		o.startTime = callTime
 	case !o.isScanning && now.Sub(o.startTime) >= scanDelay+nodeCount*scanDelayPerNode && !now.Before(o.nextScanTime):
 		o.isScanning = true
 		environment.Go(func() {
@@ -49,6 +49,13 @@ func (r *Router) recordAvailability(err error) {
 			o.nextScanTime = environment.Now().Add(scanInterval + nodeCount*scanIntervalPerNode)
 		})
 	}
+}
+
+// isDirectoryDown reports whether the last answer was that the directory has no leader or is being rebuilt.
+func (r *Router) isDirectoryDown() bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return !r.outage.startTime.IsZero()
 }
 
 // hasScannedRecently reports whether the directory is down, and waiting would not lead to another scan soon.

@@ -35,24 +35,35 @@ type ReadPlan struct {
 }
 
 // PlanRead returns the shards for a read. If a Condition fails, the caller passes it to DiscardCondition and plans again.
-func (r *Router) PlanRead(selectors [][]*labels.Matcher) ReadPlan {
-	return r.planSelectors(selectors, func(request lookupRequest) (*lookupReply, error) {
+//
+// Without the directory it returns all shards, which is always right. If the directory of a large cluster is
+// merely slow, that would add to the overload, so it returns an error.
+func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (ReadPlan, error) {
+	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
 		deadline := r.config.Environment.Now().Add(planTimeout)
 		if r.hasScannedRecently() {
 			deadline = r.config.limitDeadline(deadline, retryInterval)
 		}
-		return r.resolve(request, deadline)
+		return r.resolve(request, isLinearizable, deadline)
 	})
+	if err != nil && (r.isDirectoryDown() || len(r.config.Environment.ListNodes()) <= maxDirectNodes) {
+		return ReadPlan{Shards: r.config.ListShards()}, nil
+	}
+	return plan, err
 }
 
 // ListCurrentShards returns shards that hold every matching reading that was acknowledged before the call. It uses no cache.
 func (r *Router) ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID {
-	return r.planSelectors(selectors, func(request lookupRequest) (*lookupReply, error) {
-		return r.fetchReply(request, true, r.config.Environment.Now().Add(planTimeout))
-	}).Shards
+	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
+		return r.leaderCaller.fetchReply(request, r.config.Environment.Now().Add(planTimeout))
+	})
+	if err != nil {
+		return r.config.ListShards()
+	}
+	return plan.Shards
 }
 
-func (r *Router) planSelectors(selectors [][]*labels.Matcher, resolve func(lookupRequest) (*lookupReply, error)) (plan ReadPlan) {
+func (r *Router) planSelectors(selectors [][]*labels.Matcher, resolve func(*lookupRequest) (*lookupReply, error)) (plan ReadPlan, err error) {
 	layout := r.config.Layout
 	turbines, farms, isNarrow := findNames(selectors, layout)
 	switch {
@@ -68,20 +79,20 @@ func (r *Router) planSelectors(selectors [][]*labels.Matcher, resolve func(looku
 			request.demands = append(request.demands, sharding.Demand{Key: sharding.Key{Turbine: sharding.HashName([]byte(name))}})
 		}
 		for _, name := range farms {
-			request.farms = append(request.farms, sharding.HashName([]byte(name)))
+			request.farms = append(request.farms, farmQuery{name: sharding.HashName([]byte(name))})
 		}
-		reply, err := resolve(request)
+		reply, err := resolve(&request)
 		if err != nil {
-			return ReadPlan{Shards: layout.ListShards()} // That is always right.
+			return ReadPlan{}, err
 		}
 		plan = buildPlan(request.farms, reply)
 	}
 	slices.Sort(plan.Shards)
 	plan.Shards = slices.Compact(plan.Shards)
-	return plan
+	return plan, nil
 }
 
-func buildPlan(farms []sharding.NameHash, reply *lookupReply) (plan ReadPlan) {
+func buildPlan(farms []farmQuery, reply *lookupReply) (plan ReadPlan) {
 	for _, route := range reply.routes {
 		if route.Shard != sharding.NoShard && !slices.Contains(plan.Shards, route.Shard) {
 			plan.Shards = append(plan.Shards, route.Shard)
@@ -91,7 +102,7 @@ func buildPlan(farms []sharding.NameHash, reply *lookupReply) (plan ReadPlan) {
 	for index, list := range reply.lists {
 		if len(list.shards) > 0 {
 			plan.Shards = append(plan.Shards, list.shards...)
-			plan.Conditions = append(plan.Conditions, Condition{Shard: list.shards[0], Epoch: list.epoch, Farm: farms[index], ShardCount: len(list.shards)})
+			plan.Conditions = append(plan.Conditions, Condition{Shard: list.shards[0], Epoch: list.epoch, Farm: farms[index].name, ShardCount: len(list.shards)})
 		}
 	}
 	return plan
@@ -144,8 +155,9 @@ func (r *Router) DiscardCondition(failed Condition) {
 	r.ObserveEpoch(failed.Shard, failed.Epoch)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.lists[failed.Farm].shards) <= failed.ShardCount {
-		delete(r.lists, failed.Farm)
+	if list, found := r.lists[failed.Farm]; found && list.epoch == failed.Epoch && len(list.shards) <= failed.ShardCount {
+		list.isRefuted = true
+		r.lists[failed.Farm] = list
 	}
 }
 

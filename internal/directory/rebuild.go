@@ -174,7 +174,7 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine) (*inventory, error) {
 	err := s.repeatStep(func(deadline time.Time) error {
 		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
-		return s.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
+		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
 	})
 	if err != nil {
 		return nil, err
@@ -198,7 +198,7 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	// The inventory's own epoch is used: after a forced recovery since, the shard may hold other turbines.
 	command := store.EncodeMarkers(found.epoch, encodeRebuildMarker(epoch, kept))
 	return found, s.repeatStep(func(deadline time.Time) error {
-		return s.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
+		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
 	})
 }
 

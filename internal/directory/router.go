@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,33 +13,38 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-const (
-	// leaderSearchTimeout is how long one attempt waits for the metadata group to have a leader.
-	leaderSearchTimeout = 200 * time.Millisecond
-	// callTimeout is how long one attempt waits for that leader, which may be paused.
-	callTimeout = 1200 * time.Millisecond
-	// maxCachedKeys is the number of routes, and of lists, at which the cache starts anew. A route takes about 50 bytes.
-	maxCachedKeys = 1 << 20
-)
+// maxCachedKeys is the number of routes, and of lists, at which the cache starts anew. A route takes about 50 bytes.
+const maxCachedKeys = 1 << 20
 
 // Router finds the shards of sources, from its cache if it can. It is safe for concurrent use.
 type Router struct {
-	config Config
-	epochs epochTable
+	config                    Config
+	epochs                    epochTable
+	leaderCaller, relayCaller caller
 
 	mutex sync.RWMutex
-	// An element of routes or lists is valid only while its epoch is the one in epochs.
+	// An element of routes or lists is valid only while its epoch is the one in epochs. Its markers have been written.
 	routes map[sharding.Key]sharding.Route
-	lists  map[sharding.NameHash]farmList
+	lists  map[sharding.NameHash]cachedList
 	outage outage
+}
+
+type cachedList struct {
+	farmList
+	// isRefuted means that the first shard has the marker of a longer list.
+	isRefuted bool
 }
 
 // NewRouter returns a Router. It starts no goroutines.
 func NewRouter(config Config) *Router {
-	return &Router{
+	r := &Router{
 		config: config, epochs: newEpochTable(config.ShardCount),
-		routes: map[sharding.Key]sharding.Route{}, lists: map[sharding.NameHash]farmList{},
+		routes: map[sharding.Key]sharding.Route{}, lists: map[sharding.NameHash]cachedList{},
 	}
+	r.leaderCaller.router = r
+	r.relayCaller.router = r
+	r.relayCaller.usesRelay = true
+	return r
 }
 
 // Layout returns the cluster's layout.
@@ -59,64 +65,117 @@ func (r *Router) ObserveEpoch(shard topology.ShardID, epoch sharding.Epoch) {
 // ResolveRoutes returns the route of each demand, after assigning those that are new. All are of the returned
 // directory epoch. A route has sharding.NoShard if the directory is full. Only unknown keys wait for the directory.
 func (r *Router) ResolveRoutes(demands []sharding.Demand, deadline time.Time) ([]sharding.Route, sharding.DirectoryEpoch, error) {
-	reply, err := r.resolve(lookupRequest{isAssigning: true, demands: demands}, deadline)
+	request := &lookupRequest{demands: slices.Clone(demands)}
+	for index := range request.demands {
+		request.demands[index].Weight = max(request.demands[index].Weight, 1)
+	}
+	reply, err := r.resolve(request, true, deadline)
 	if err != nil {
 		return nil, 0, err
 	}
-	return reply.routes, reply.epoch, nil
+	return reply.listRoutes(), reply.epoch, nil
 }
 
 // FindCachedRoutes is like ResolveRoutes, but reports false instead of waiting.
 func (r *Router) FindCachedRoutes(demands []sharding.Demand) (routes []sharding.Route, epoch sharding.DirectoryEpoch, ok bool) {
 	reply, missing := r.searchCache(&lookupRequest{demands: demands})
-	return reply.routes, reply.epoch, len(missing.demands) == 0
+	return reply.listRoutes(), reply.epoch, missing.countKeys() == 0
 }
 
 // RefreshEpoch asks the directory for its epoch, and returns the greatest that the node has then seen.
 func (r *Router) RefreshEpoch(deadline time.Time) sharding.DirectoryEpoch {
 	if r.config.HasDirectory() {
-		_, _ = r.fetchReply(lookupRequest{}, false, deadline) // After an error the epoch is unchanged, or a scan raises it.
+		_, _ = r.leaderCaller.fetchReply(&lookupRequest{}, deadline) // After an error the epoch is unchanged, or a scan raises it.
 	}
 	return r.DirectoryEpoch()
 }
 
+// chooseCaller returns the caller for the node's own lookups.
+func (r *Router) chooseCaller() *caller {
+	nodes := r.config.Environment.ListNodes()
+	if len(nodes) <= cmp.Or(r.config.MaxDirectNodes, maxDirectNodes) || findRelay(nodes, r.config.Node, 0) == r.config.Node {
+		return &r.leaderCaller
+	}
+	return &r.relayCaller
+}
+
 // resolve answers request from the cache, and asks the directory for the rest, until deadline.
-func (r *Router) resolve(request lookupRequest, deadline time.Time) (*lookupReply, error) {
-	environment := r.config.Environment
+// With needsMarkers it also writes the markers without which the answers must not be used.
+func (r *Router) resolve(request *lookupRequest, needsMarkers bool, deadline time.Time) (*lookupReply, error) {
 	var lastErr error
 	for {
-		reply, missing := r.searchCache(&request)
-		if len(missing.demands)+len(missing.farms) == 0 {
+		reply, missing := r.searchCache(request)
+		if missing.countKeys() == 0 {
 			return reply, nil
 		}
-		if lastErr != nil && !environment.Now().Before(deadline) {
+		if lastErr != nil && !r.config.Environment.Now().Before(deadline) {
 			return nil, lastErr
 		}
-		fetched, err := r.fetchReply(missing, lastErr != nil, deadline)
+		reply, err := r.completeReply(reply, missing, r.chooseCaller(), deadline)
 		if err != nil {
-			lastErr = err
-			environment.Sleep(retryInterval)
+			if lastErr == nil || !errors.Is(err, errLookupTimeout) {
+				lastErr = fmt.Errorf("the directory is unavailable: %w", err)
+			}
 			continue
 		}
-		// A reply of another epoch cannot be combined with the cached routes, unless there are none.
-		if len(missing.demands) == len(request.demands) && len(missing.farms) == len(request.farms) {
-			return fetched, nil
-		}
-		if fetched.epoch == reply.epoch {
-			reply.fillGaps(fetched)
+		if !needsMarkers {
 			return reply, nil
 		}
-		lastErr = errStaleEpoch
+		lastErr = r.writeMarkers(request, reply, deadline)
+		if !errors.Is(lastErr, errStaleEpoch) {
+			return reply, lastErr
+		}
 	}
 }
 
+// completeReply fills the gaps in a result of searchCache, in one attempt.
+func (r *Router) completeReply(cached *lookupReply, missing *lookupRequest, via *caller, deadline time.Time) (*lookupReply, error) {
+	fetched, err := via.fetchReply(missing, deadline)
+	if err != nil {
+		return nil, err
+	}
+	if len(missing.demands) == len(cached.routes) && len(missing.farms) == len(cached.lists) {
+		return fetched, nil
+	}
+	if fetched.epoch != cached.epoch {
+		return nil, errStaleEpoch
+	}
+	for index := range cached.routes {
+		if cached.routes[index].Shard == sharding.NoShard {
+			cached.routes[index] = fetched.routes[0]
+			fetched.routes = fetched.routes[1:]
+		}
+	}
+	for index := range cached.lists {
+		if len(cached.lists[index].shards) == 0 {
+			cached.lists[index] = fetched.lists[0]
+			fetched.lists = fetched.lists[1:]
+		}
+	}
+	return cached, nil
+}
+
+// relayLookup answers another node's lookup from the cache, and with one call of the leader.
+func (r *Router) relayLookup(request *lookupRequest, deadline time.Time) (*lookupReply, error) {
+	r.epochs.observeRequest(request)
+	reply, missing := r.searchCache(request)
+	missing.written = request.written
+	if len(missing.demands)+len(missing.farms) > 0 {
+		return r.completeReply(reply, missing, &r.leaderCaller, deadline)
+	}
+	if len(missing.written) > 0 {
+		r.leaderCaller.addLookup(missing, deadline)
+	}
+	return reply, nil
+}
+
 // searchCache returns a reply with sharding.NoShard and empty lists for what is not cached, and the request for that.
-func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missing lookupRequest) {
-	reply = &lookupReply{epoch: r.DirectoryEpoch(), routes: make([]sharding.Route, len(request.demands)), lists: make([]farmList, len(request.farms))}
+func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missing *lookupRequest) {
+	reply = &lookupReply{epoch: r.DirectoryEpoch(), routes: make([]routeAnswer, len(request.demands)), lists: make([]listAnswer, len(request.farms))}
+	missing = &lookupRequest{}
 	isCurrent := func(shard topology.ShardID, epoch sharding.Epoch) bool {
 		return epoch == r.LoadEpoch(shard) && sharding.DirectoryEpochOf(epoch) == reply.epoch
 	}
-	missing.isAssigning = request.isAssigning
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for index, demand := range request.demands {
@@ -125,62 +184,38 @@ func (r *Router) searchCache(request *lookupRequest) (reply *lookupReply, missin
 			route.Shard = sharding.NoShard
 			missing.demands = append(missing.demands, demand)
 		}
-		reply.routes[index] = route
+		reply.routes[index].Route = route
 	}
-	for index, name := range request.farms {
-		if list, found := r.lists[name]; found && isCurrent(list.shards[0], list.epoch) {
-			reply.lists[index] = list
+	for index, query := range request.farms {
+		list, found := r.lists[query.name]
+		isValid := found && isCurrent(list.shards[0], list.epoch)
+		if isValid && list.isRefuted {
+			query.minShardCount = max(query.minShardCount, len(list.shards)+1)
+		}
+		if isValid && len(list.shards) >= query.minShardCount {
+			reply.lists[index].farmList = list.farmList
 		} else {
-			missing.farms = append(missing.farms, name)
+			missing.farms = append(missing.farms, query)
 		}
 	}
 	return reply, missing
 }
 
-// fillGaps completes a result of searchCache with the reply to its request.
-func (r *lookupReply) fillGaps(fetched *lookupReply) {
-	routes, lists := fetched.routes, fetched.lists
-	for index := range r.routes {
-		if r.routes[index].Shard == sharding.NoShard {
-			r.routes[index] = routes[0]
-			routes = routes[1:]
-		}
-	}
-	for index := range r.lists {
-		if len(r.lists[index].shards) == 0 {
-			r.lists[index] = lists[0]
-			lists = lists[1:]
-		}
-	}
-}
-
-// fetchReply makes one call of the directory, and caches its answers. Absence is never cached.
-func (r *Router) fetchReply(request lookupRequest, isRetry bool, deadline time.Time) (*lookupReply, error) {
-	request.directoryEpoch = r.DirectoryEpoch()
-	request.shardEpochs = r.epochs.listShardEpochs()
-	encoded, err := r.callLeader(request.encode(), isRetry, r.config.limitDeadline(deadline, callTimeout))
-	r.recordAvailability(err)
-	if err != nil {
-		return nil, fmt.Errorf("the directory is unavailable: %w", err)
-	}
-	reply, err := decodeLookupReply(encoded, &request, r.config.ShardCount)
-	if err != nil {
-		return nil, err
-	}
+// storeReply caches the answers that need no marker. Absence is never cached.
+func (r *Router) storeReply(request *lookupRequest, reply *lookupReply) {
 	r.epochs.observeDirectoryEpoch(reply.epoch)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, route := range reply.routes {
-		if route.Shard != sharding.NoShard {
-			r.storeRouteLocked(request.demands[index].Key, route)
+	for index, answer := range reply.routes {
+		if answer.Shard != sharding.NoShard && !answer.needsMark() {
+			r.storeRouteLocked(request.demands[index].Key, answer.Route)
 		}
 	}
-	for index, list := range reply.lists {
-		if len(list.shards) > 0 {
-			r.storeListLocked(request.farms[index], list)
+	for index, answer := range reply.lists {
+		if len(answer.shards) > 0 && !answer.needsMark {
+			r.storeListLocked(request.farms[index].name, answer.farmList)
 		}
 	}
-	return reply, nil
 }
 
 func (r *Router) callLeader(request []byte, refresh bool, deadline time.Time) ([]byte, error) {
@@ -205,10 +240,12 @@ func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 	if len(r.lists) >= maxCachedKeys {
-		r.lists = map[sharding.NameHash]farmList{}
+		r.lists = map[sharding.NameHash]cachedList{}
 	}
 	r.ObserveEpoch(list.shards[0], list.epoch)
-	r.lists[name] = farmList{shards: slices.Clip(list.shards), epoch: list.epoch}
+	if known := r.lists[name]; known.epoch != list.epoch || len(known.shards) < len(list.shards) {
+		r.lists[name] = cachedList{farmList: farmList{shards: slices.Clip(list.shards), epoch: list.epoch}}
+	}
 }
 
 // ErrNoDirectory is the error of directory operations in a cluster that hashes the shard key.

@@ -3,13 +3,10 @@ package directory
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
-	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -18,15 +15,14 @@ import (
 const lookupTimeout = 2 * time.Second
 
 var (
-	errStaleEpoch    = errors.New("a shard is in a later epoch")
 	errTermEnded     = errors.New("this node no longer leads the metadata group")
 	errCommitTimeout = errors.New("timed out while waiting for the commit of earlier assignments")
 )
 
 // Server answers the calls of all nodes' Routers. It is safe for concurrent use.
 type Server struct {
-	config Config
-	// epochs holds the epochs that senders and shards have reported.
+	config    Config
+	router    *Router
 	epochs    epochTable
 	loadMutex chan struct{}
 
@@ -51,9 +47,9 @@ type leaderState struct {
 	takenBytes, committedBytes int64
 }
 
-// NewServer returns a Server. It starts no goroutines.
-func NewServer(config Config) *Server {
-	return &Server{config: config, epochs: newEpochTable(config.ShardCount), loadMutex: make(chan struct{}, 1)}
+// NewServer returns the Server of router's node. It starts no goroutines.
+func NewServer(router *Router) *Server {
+	return &Server{config: router.config, router: router, epochs: router.epochs, loadMutex: make(chan struct{}, 1)}
 }
 
 // HandleCall returns the reply to the request of an Environment.Call.
@@ -67,12 +63,21 @@ func (s *Server) answerCall(request []byte) ([]byte, error) {
 		return nil, fmt.Errorf("directory call has version %d, expected %d", version, callVersion)
 	}
 	deadline := s.config.Environment.Now().Add(lookupTimeout)
-	switch decoder.Byte() {
-	case callLookup:
-		lookup := decodeLookupRequest(&decoder, s.config.ShardCount)
-		if decoder.Err() == nil {
-			return s.answerLookup(lookup, deadline)
+	switch kind := decoder.Byte(); kind {
+	case callLookup, callRelayedLookup:
+		lookUp := s.answerLookup
+		if kind == callRelayedLookup {
+			lookUp = s.router.relayLookup
 		}
+		lookup := decodeLookupRequest(&decoder, s.config.ShardCount)
+		if decoder.Err() != nil {
+			break
+		}
+		reply, err := lookUp(lookup, deadline)
+		if err != nil {
+			return nil, err
+		}
+		return reply.encode(), nil
 	case callInventory:
 		shard := decodeShard(&decoder, s.config.ShardCount)
 		if decoder.Err() == nil {
@@ -116,34 +121,8 @@ func (s *Server) confirmLeader(deadline time.Time) (*leaderState, error) {
 	return leader, nil
 }
 
-func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) ([]byte, error) {
-	s.epochs.observeDirectoryEpoch(request.directoryEpoch)
-	for _, known := range request.shardEpochs {
-		s.epochs.observeEpoch(known.shard, known.epoch)
-	}
-	for {
-		reply, err := s.runLookup(request, deadline)
-		if err == nil {
-			return reply.encode(), nil
-		}
-		if !errors.Is(err, errStaleEpoch) || !s.config.Environment.Now().Before(deadline) {
-			return nil, err
-		}
-	}
-}
-
-// lookup is the work on one lookupRequest.
-type lookup struct {
-	table *table
-	// shardEpochs was read before the leadership was confirmed. So table has every shard that was
-	// listed before those epochs began, and markers written in them are complete.
-	shardEpochs []shardEpoch
-	reply       lookupReply
-	// The markers of requiredMarks are written before the reply, and those of optionalMarks after it.
-	requiredMarks, optionalMarks markSet
-}
-
-func (s *Server) runLookup(request *lookupRequest, deadline time.Time) (*lookupReply, error) {
+func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*lookupReply, error) {
+	s.epochs.observeRequest(request)
 	l := &lookup{shardEpochs: s.epochs.listShardEpochs()}
 	leader, err := s.confirmLeader(deadline)
 	if err != nil {
@@ -155,74 +134,9 @@ func (s *Server) runLookup(request *lookupRequest, deadline time.Time) (*lookupR
 		return nil, err
 	}
 	l.table = leader.table
-	l.answerRequest(request, &s.config)
+	reply := l.answerRequest(request, &s.config)
 	s.mutex.Unlock()
-	if err := s.commitRecords(leader, deadline); err != nil {
-		return nil, err
-	}
-	if len(l.optionalMarks.marks) > 0 {
-		// A read of the farm repeats a write that fails here.
-		s.config.Environment.Go(func() { _ = s.writeMarks(leader, l.table, l.optionalMarks.marks, deadline) })
-	}
-	return &l.reply, s.writeMarks(leader, l.table, l.requiredMarks.marks, deadline)
-}
-
-func (l *lookup) findEpoch(shard topology.ShardID) sharding.Epoch {
-	index, found := slices.BinarySearchFunc(l.shardEpochs, shard, func(known shardEpoch, shard topology.ShardID) int {
-		return int(known.shard) - int(shard)
-	})
-	if !found {
-		return sharding.JoinEpochs(l.table.epoch, 0)
-	}
-	return sharding.JoinEpochs(l.table.epoch, l.shardEpochs[index].epoch)
-}
-
-func (l *lookup) answerRequest(request *lookupRequest, config *Config) {
-	l.reply.epoch = l.table.epoch
-	for _, demand := range request.demands {
-		destination, found := l.table.findDestination(demand.Key)
-		if request.isAssigning {
-			destination, found = l.table.assignKey(demand, config)
-		}
-		if !found {
-			l.reply.routes = append(l.reply.routes, sharding.Route{Destination: sharding.Destination{Shard: sharding.NoShard}})
-			continue
-		}
-		l.reply.routes = append(l.reply.routes, sharding.Route{Destination: destination, Epoch: l.findEpoch(destination.Shard)})
-	}
-	for index, demand := range request.demands {
-		owner := l.table.farms[demand.Farm]
-		if owner == nil {
-			continue
-		}
-		// A reader that has cached the list must be able to notice that it has grown, before the new shard stores a source.
-		ordinal := slices.Index(owner.shards, l.reply.routes[index].Shard)
-		if ordinal >= max(owner.markedCount, 1) {
-			l.requiredMarks.addMark(l.describeMark(demand.Farm))
-		} else if owner.markedCount == 0 {
-			l.optionalMarks.addMark(l.describeMark(demand.Farm))
-		}
-	}
-	for _, name := range request.farms {
-		l.reply.lists = append(l.reply.lists, l.listFarm(name))
-	}
-}
-
-func (l *lookup) listFarm(name sharding.NameHash) farmList {
-	owner := l.table.farms[name]
-	if owner == nil {
-		return farmList{}
-	}
-	mark := l.describeMark(name)
-	if owner.markedCount < mark.shardCount || owner.markedEpoch != mark.epoch {
-		l.requiredMarks.addMark(mark)
-	}
-	return farmList{shards: slices.Clip(owner.shards), epoch: mark.epoch}
-}
-
-func (l *lookup) describeMark(name sharding.NameHash) farmMark {
-	shards := l.table.farms[name].shards
-	return farmMark{farm: name, firstShard: shards[0], shardCount: len(shards), epoch: l.findEpoch(shards[0])}
+	return reply, s.commitRecords(leader, deadline)
 }
 
 // commitRecords returns nil once every record that was added before the call has committed.
@@ -266,40 +180,4 @@ func (s *Server) writeMetadata(leader *leaderState, command []byte, deadline tim
 		return fmt.Errorf("the metadata group has not committed the assignments: %s", parts[0].Reason)
 	}
 	return nil
-}
-
-// writeMarks returns nil once the first shard of each farm has committed the markers of its mark.
-func (s *Server) writeMarks(leader *leaderState, marked *table, marks []farmMark, deadline time.Time) error {
-	if len(marks) == 0 {
-		return nil
-	}
-	parts := make([]replica.Part, len(marks))
-	for index, mark := range marks {
-		parts[index] = replica.Part{Shard: mark.firstShard, Command: store.EncodeMarkers(mark.epoch, mark.listMarkers()...)}
-	}
-	err := s.writeParts(parts, deadline)
-	s.mutex.Lock()
-	for index, mark := range marks {
-		if parts[index].Outcome == replica.Committed && leader.table == marked {
-			marked.addRecord(record{kind: recordMarked, key: sharding.Key{Farm: mark.farm}, epoch: mark.epoch, number: uint32(mark.shardCount)})
-		}
-	}
-	s.mutex.Unlock()
-	// Without these records, a later leader only writes the markers again.
-	s.config.Environment.Go(func() { _ = s.commitRecords(leader, deadline) })
-	return err
-}
-
-// writeParts writes to data shards, and records the epochs of those that refuse.
-func (s *Server) writeParts(parts []replica.Part, deadline time.Time) (err error) {
-	s.config.Environment.Write(parts, deadline)
-	for _, part := range parts {
-		if part.Outcome == replica.StaleEpoch {
-			s.epochs.observeEpoch(part.Shard, part.Epoch)
-			err = fmt.Errorf("%w: shard %d", errStaleEpoch, part.Shard)
-		} else if part.Outcome != replica.Committed && err == nil {
-			err = fmt.Errorf("shard %d: %s", part.Shard, part.Reason)
-		}
-	}
-	return err
 }

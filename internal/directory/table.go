@@ -12,12 +12,13 @@ import (
 
 const (
 	// DefaultGroupSize is the default of Config.GroupSize. journal/shard-assignment.md compares other sizes.
-	DefaultGroupSize = 128
+	DefaultGroupSize = 112
 	// minTurbineWeight is the least load that is counted for a turbine, whose first request may show few of its series.
-	// A group holds GroupSize times this weight.
-	minTurbineWeight = 64
+	minTurbineWeight = 32
+	// A group is full at GroupSize turbines, or at GroupSize times standardTurbineWeight.
+	standardTurbineWeight = 64
 	// A group closes early once its shard has more than overloadFactor times the mean load and minOverloadGroups groups.
-	overloadFactor    = 1.4
+	overloadFactor    = 1.3
 	minOverloadGroups = 2
 )
 
@@ -50,9 +51,10 @@ type farm struct {
 	// markedCount is the length of shards that the markers on shards[0] stated in markedEpoch.
 	markedCount int
 	markedEpoch sharding.Epoch
-	// The open group is on groupShard, and its turbines weigh groupWeight.
-	groupShard  topology.ShardID
-	groupWeight uint64
+	// The open group is on groupShard, and its groupTurbineCount turbines weigh groupWeight.
+	groupShard        topology.ShardID
+	groupWeight       uint64
+	groupTurbineCount int
 }
 
 func newTable(shardCount int) *table {
@@ -122,6 +124,7 @@ func (t *table) applyRecord(r record) {
 		t.entryCount++
 		if owner != nil {
 			owner.groupWeight += uint64(r.number)
+			owner.groupTurbineCount++
 		}
 	case recordListing:
 		if owner == nil {
@@ -135,6 +138,7 @@ func (t *table) applyRecord(r record) {
 	case recordGroup:
 		owner.groupShard = r.shard
 		owner.groupWeight = 0
+		owner.groupTurbineCount = 0
 	case recordMarked:
 		owner.markedCount = max(owner.markedCount, int(r.number))
 		owner.markedEpoch = max(owner.markedEpoch, r.epoch)
@@ -166,7 +170,7 @@ func (t *table) assignKey(demand sharding.Demand, config *Config) (destination s
 		return destination, false
 	}
 	if !isAssigned {
-		destination = t.assignTurbine(demand, uint64(cmp.Or(config.GroupSize, DefaultGroupSize))*minTurbineWeight)
+		destination = t.assignTurbine(demand, cmp.Or(config.GroupSize, DefaultGroupSize))
 	}
 	t.listShard(demand.Farm, destination.Shard)
 	return destination, true
@@ -182,7 +186,8 @@ func (t *table) listShard(name sharding.NameHash, shard topology.ShardID) {
 	}
 }
 
-func (t *table) assignTurbine(demand sharding.Demand, groupCapacity uint64) sharding.Destination {
+func (t *table) assignTurbine(demand sharding.Demand, groupSize int) sharding.Destination {
+	groupCapacity := uint64(groupSize) * standardTurbineWeight
 	// The upper limit keeps one wrong estimate from closing a shard for good.
 	weight := min(max(uint64(demand.Weight), minTurbineWeight), groupCapacity)
 	assigned := record{kind: recordTurbine, key: demand.Key, epoch: uint32(t.epoch), number: uint32(weight)}
@@ -190,7 +195,7 @@ func (t *table) assignTurbine(demand sharding.Demand, groupCapacity uint64) shar
 	switch {
 	case demand.Turbine == 0 && owner != nil:
 		assigned.shard = owner.shards[0]
-	case owner != nil && owner.groupWeight+weight <= groupCapacity && !t.isOverloaded(owner.groupShard, groupCapacity):
+	case owner != nil && owner.groupTurbineCount < groupSize && owner.groupWeight+weight <= groupCapacity && !t.isOverloaded(owner.groupShard, groupCapacity):
 		assigned.shard = owner.groupShard
 	default:
 		assigned.shard = topology.ShardID(slices.Index(t.loads, slices.Min(t.loads)))

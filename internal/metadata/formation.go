@@ -181,7 +181,7 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	return first, nil
 }
 
-// chooseLocalityKey returns the founders' --locality-key, or the default where that can be used.
+// chooseLocalityKey returns the founders' --locality-key, or the default where that can be used and there is a choice of shards.
 func chooseLocalityKey(answers []*helloReply, first *Map) (string, error) {
 	var chosen *string
 	for _, answer := range answers {
@@ -192,7 +192,7 @@ func chooseLocalityKey(answers []*helloReply, first *Map) (string, error) {
 	}
 	supportsDirectory := first.FormatVersion >= topology.Format2
 	switch {
-	case chosen == nil && supportsDirectory && first.ShardKey != DefaultLocalityKey:
+	case chosen == nil && supportsDirectory && first.ShardCount > 1 && first.ShardKey != DefaultLocalityKey:
 		return DefaultLocalityKey, nil
 	case chosen == nil || *chosen == "":
 		return "", nil

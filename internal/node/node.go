@@ -170,10 +170,10 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Registry.MustRegister(queue)
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
 	n.Router = directory.Start(directory.Config{
-		Layout: clusterMap.Layout(), IsRestored: clusterMap.RestoredBackup != "",
+		Layout: clusterMap.Layout(), Node: id, IsRestored: clusterMap.RestoredBackup != "",
 		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Logger: config.Logger,
 	}, directory.NodeConfig{
-		Node: id, Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, NodeCount: func() int { return len(n.Agent.Map().Nodes) },
+		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: n.listNodeIDs,
 	})
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
@@ -216,4 +216,13 @@ func (n *Node) Close() error {
 		err = errors.Join(err, closer.Close())
 	}
 	return err
+}
+
+func (n *Node) listNodeIDs() []topology.NodeID {
+	nodes := n.Agent.Map().Nodes
+	ids := make([]topology.NodeID, len(nodes))
+	for index := range nodes {
+		ids[index] = nodes[index].ID
+	}
+	return ids
 }

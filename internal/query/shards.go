@@ -25,7 +25,11 @@ func (s *Service) ListCurrentShards(request Request) []topology.ShardID {
 // visitShards runs p on the shards that its selectors need.
 func (s *Service) visitShards(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
 	for range maxPlanCount {
-		err := s.coordinate(ctx, p, s.config.Router.PlanRead(p.Selectors), decoder, finish)
+		visited, err := s.config.Router.PlanRead(p.Selectors, p.Consistency == ConsistencyLeader)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		err = s.coordinate(ctx, p, visited, decoder, finish)
 		if !errors.Is(err, errOutdatedPlan) {
 			return err
 		}

@@ -139,6 +139,10 @@ func (p *process) ReadPlacement(_ context.Context, _ bool, done func(replica.Pla
 			return
 		}
 		s.record("placement read", p.node.id)
+		if s.observer != nil {
+			done(s.observer.lookUpPlacement)
+			return
+		}
 		placements := make([]consensus.Placement, len(s.shards))
 		for i, model := range s.shards {
 			placements[i] = model.buildPlacement()

@@ -104,7 +104,9 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),
 		ObserveEntry: func(shard topology.ShardID, index uint64, entry *consensus.Entry) {
-			if !n.isAbandoned {
+			if s.observer != nil {
+				s.observer.observeEntry(shard, index, entry)
+			} else if !n.isAbandoned {
 				s.shards[shard].observeEntry(n.id, index, entry)
 			}
 		},

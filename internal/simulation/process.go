@@ -77,7 +77,7 @@ func (p *process) apply(input func()) {
 	if count := p.host.Counters().LeaderStarts; count != p.leaderStarts {
 		p.leaderStarts = count
 		for _, status := range p.host.Status() {
-			if status.IsLeader {
+			if status.IsLeader && s.observer == nil {
 				s.shards[status.Shard].checkLeader(status)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -57,6 +58,14 @@ type simulation struct {
 	move      *move
 	forced    *forcedRecovery
 	batches   []*batch
+	// observer, if set, takes the place of shards.
+	observer groupObserver
+}
+
+// groupObserver is a model of all groups together, for a run whose workload spans them.
+type groupObserver interface {
+	observeEntry(shard topology.ShardID, index uint64, entry *consensus.Entry)
+	lookUpPlacement(shard topology.ShardID) consensus.Placement
 }
 
 // settings vary between seeds, so that each run stresses a different mix.
