@@ -7,7 +7,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
-	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -159,7 +158,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 		g.appliedBytes, g.applyTick = g.appliedBytes+int64(len(command)), h.now
 		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
-		if !row.IsBatch(command) {
+		if !store.IsWrite(command) {
 			g.isSealDue, g.seriesRefusalExpiry = true, 0
 		}
 	case consensus.EntrySeal:

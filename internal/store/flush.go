@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -98,7 +99,11 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		workspace.partitions.build(&view, sources)
 		defer workspace.partitions.release()
 	}
+	dropped := collectDropped(tombstones)
 	for ordinal, source := range sources {
+		if dropped.FindCoverage(source) == series.AllFields {
+			continue
+		}
 		if len(tombstones) == 0 {
 			transposer.rows.takePartition(&workspace.partitions, ordinal)
 		} else {

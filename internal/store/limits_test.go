@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,28 @@ func TestDeletingSeriesFreesTheirMemoryAlsoAfterAStart(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A flush replaces the catalog on another goroutine than the one that defines sources.
+func TestDefinitionsSurviveConcurrentCompactions(t *testing.T) {
+	replica := openReplica(t, memfs.New(), SharedOptions{})
+	sourceCount := 0
+	for round := range 200 {
+		replica.applyNext(encodeNamedRows(row.BatchHeader{}, 1, "junk"))
+		replica.deleteSeries(t, `{turbine="junk"}`, row.AllTime)
+		replica.Seal(makePosition(replica.applied))
+		flushed := make(chan error, 1)
+		go func() { flushed <- replica.Flush() }()
+		for number := 0; len(flushed) == 0 && number < 100; number++ {
+			replica.applyNext(EncodeMarkers(0, fmt.Append(nil, round, "-", number)))
+			replica.applyNext(encodeNamedRows(row.BatchHeader{}, 1, fmt.Sprint(round, "-", number)))
+			sourceCount += 2
+		}
+		requireNoError(t, <-flushed)
+	}
+	if actual := len(slices.Collect(replica.Catalog().Sources())); actual != sourceCount {
+		t.Fatalf("the catalog has %d sources, expected %d", actual, sourceCount)
 	}
 }
 

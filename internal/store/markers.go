@@ -62,11 +62,24 @@ func (s *Store) applyMarkers(command []byte) {
 	}
 	s.raiseDirectoryEpoch(sharding.DirectoryEpochOf(epoch))
 	for _, key := range keys {
-		s.Catalog().DefineSource(key)
+		s.defineMarker(key)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.active.sizeBytes += commandOverheadBytes + int64(len(command))
+}
+
+// defineMarker excludes the end of a compaction, which would otherwise lose the marker and reuse its ID.
+func (s *Store) defineMarker(key []byte) {
+	s.catalogState.mutex.Lock()
+	defer s.catalogState.mutex.Unlock()
+	s.Catalog().DefineSource(key)
+	s.chargeCatalog()
+}
+
+// IsWrite reports whether command only adds rows or markers.
+func IsWrite(command []byte) bool {
+	return row.IsBatch(command) || len(command) > 0 && command[0] == commandMarkers
 }
 
 func encodeEpochMarker(epoch sharding.DirectoryEpoch) (key [len(epochMarkerPrefix) + 2]byte) {
@@ -90,7 +103,7 @@ func (s *Store) raiseDirectoryEpoch(epoch sharding.DirectoryEpoch) {
 	}
 	for previous := range epoch {
 		key := encodeEpochMarker(previous + 1)
-		s.Catalog().DefineSource(key[:])
+		s.defineMarker(key[:])
 	}
 }
 
