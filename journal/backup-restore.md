@@ -51,3 +51,20 @@ The data is too small to show a throughput limit.
 
 The p99 acknowledgment latency per second was 35 to 40 ms during the first backup, and 31 to 46 ms before it. A leader change
 copies data again because replicas merge at different times, and because a backup's flush cuts only on the leader.
+
+## S3-compatible storage
+
+`backup s3://bucket/x` wrote a local directory named `s3:`, and verified it.
+
+| Option | Verdict |
+|---|---|
+| The command relays every file to the bucket | One machine's network bounds the cluster's backup |
+| Presigned URLs, so that nodes never see the keys | The leader must pin its files across several requests, and each part of a large file needs a URL |
+| Keys in every node's configuration | Rotation needs a restart |
+| The keys travel with each shard's request (chosen) | The leader runs the existing receiver on its own stream, with the bucket as its directory. Deduplication, verification and repair are the same code |
+
+The library is minio-go, with static credentials only, so nothing asks a metadata service. It completes an object with its last byte, before the stream's hash is known, so the upload withholds that byte until the hash matches.
+The lock writes an object and lists the others, which needs no conditional writes and compares only the server's timestamps. A holder that is paused past its lease can still finish one deletion when it wakes.
+
+Three nodes and SeaweedFS on one loaded machine, 120 shards, 94 MiB, single runs: 2.7 s to the bucket against 0.6 s to a local directory, with 0.13 CPU seconds in the command; 0.9 s without changes; 0.5 s to verify; 4.0 s from starting `restore` to ready.
+Amazon S3 itself was not tried.

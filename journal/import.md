@@ -87,3 +87,17 @@ Still not detectable: an integer column with an arbitrary name, in a wide table 
 Events that share a second, as a quarter of Kelmarsh's do, stay under the factor of 1.5, and are reported as overwritten.
 
 230 variants of four samples then gave no silent misreading: the differences were names and strings stored as spelled, and added columns.
+
+The first pass runs on one core. Dry runs on four cores, three each, old and new alternately, wall seconds (CPU seconds):
+
+| File | Before | After |
+|---|---|---|
+| La Haute Borne, 1.9 MB | 0.08 to 0.09 | 0.13 to 0.14 |
+| Wide, 229 MB, 32 million readings | 0.79 to 0.99 (2.0 to 2.1) | 1.59 to 1.66 (2.7 to 3.0) |
+| Long with a detected tag, 126 MB, 5 million readings | 0.77 to 0.85 (1.9 to 2.4) | 1.65 to 1.97 (2.9 to 3.3) |
+
+## Splitting on 413
+
+Resending only the refused block in parts would be wrong: later blocks may already be stored, and its rows would then overwrite their corrections. So the importer waits for all pending blocks, and
+sends all of them again in order, a quarter the size and under new IDs. The size is saved first, so that a resumed import uses the same IDs.
+Through nginx's default limit of 1 MiB, 6.4 million readings met 12 refusals and took 1.3 s.

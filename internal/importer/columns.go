@@ -259,7 +259,7 @@ func (p *planner) assignExportRoles() error {
 			current.name = ""
 		}
 	}
-	if p.options.Tags != nil || p.options.Strings != nil || p.options.Numbers != nil || p.options.TimeColumns != nil || p.options.FieldColumn+p.options.ValueColumn != "" {
+	if len(p.options.Tags) > 0 || p.options.Strings != nil || p.options.Numbers != nil || p.options.TimeColumns != nil || p.options.FieldColumn+p.options.ValueColumn != "" {
 		return errors.New("an export states the use of each column; only --ignore and --rename apply to them")
 	}
 	return nil

@@ -376,3 +376,12 @@ func TestImportAndWriteGiveTheSameSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestLineExportRefusesNamesThatItWouldChange(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("m.csv", "_measurement,turbine,time,power\nm,\"a\tb\",1700000000,1\nm,a\\,1700000000,1\n#1,c,1700000000,1\n")
+	f.runCommand("import", "m.csv")
+	for _, turbine := range []string{"a\tb", `a\`, "c"} {
+		f.requireFailure("use the format csv or parquet", "export", fmt.Sprintf("{turbine=%q}", turbine), "--format", "line")
+	}
+}

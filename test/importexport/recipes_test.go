@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +33,7 @@ func TestRecipes(t *testing.T) {
 	for _, recipe := range recipes {
 		command := exec.CommandContext(t.Context(), "bash", "-e", "-o", "pipefail", "-c", recipe[1])
 		command.Dir = f.directory
-		command.Env = append(f.newCommand().Env, "PATH="+f.directory+":"+os.Getenv("PATH"))
+		command.Env = slices.Concat(f.newCommand().Env, []string{"PATH=" + f.directory + ":" + os.Getenv("PATH")})
 		command.Stderr = t.Output()
 		if actual, err := command.Output(); err != nil || string(actual) != recipe[2] {
 			t.Errorf("%s\nreturned %v and printed\n%s\nexpected\n%s", recipe[1], err, actual, recipe[2])

@@ -89,7 +89,9 @@ func TestBackupInBucket(t *testing.T) {
 	t.Run("the lock of a crashed command expires", func(t *testing.T) { checkLockExpiry(t, source, bucket) })
 
 	node := source.Nodes[0]
+	requireWrite(t, source, node, buildDay("power", 20))
 	requireWrite(t, source, node, buildDay("power", 3))
+	requireOutput(t, node, "", "retention", "set", "--readings", formatPeriod(10), "--confirm")
 	requireOutput(t, node, "to "+bucketURL, "backup", bucketURL)
 	requireOutput(t, node, "000002-", "backup", bucketURL)
 
@@ -128,6 +130,9 @@ func TestBackupInBucket(t *testing.T) {
 	}
 	waitUntilAllReady(cluster)
 	requireDigests(t, cluster.Nodes[0], expectedDigests)
+	if actual, expected := countAggregated(t, cluster.Nodes[0], "power"), 3*turbineCount*readingsPerDay; actual != expected {
+		t.Errorf("aggregates count %d readings, expected %d with those that have expired into rollups", actual, expected)
+	}
 }
 
 func checkUploads(t *testing.T, bucket *s3.FS) {

@@ -2,6 +2,8 @@ package format
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -12,12 +14,11 @@ import (
 const absentMeasurement = "_"
 
 // escapes maps a character to the one that follows a backslash in its place, or to 0.
-// Line protocol cannot express a control character in a name; those are escaped to keep the line whole.
 type escapes [256]byte
 
 var (
-	measurementEscapes = escapes{',': ',', ' ': ' ', '\n': 'n', '\r': 'r', '\t': 't'}
-	nameEscapes        = escapes{',': ',', ' ': ' ', '=': '=', '\n': 'n', '\r': 'r', '\t': 't'}
+	measurementEscapes = escapes{',': ',', ' ': ' '}
+	nameEscapes        = escapes{',': ',', ' ': ' ', '=': '='}
 	stringEscapes      = escapes{'"': '"', '\\': '\\'} // A string holds control characters as they are.
 )
 
@@ -36,7 +37,9 @@ func newLineWriter(destination *output, table Table) Writer {
 
 func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error {
 	if series.Ordinal != w.ordinal {
-		w.beginSeries(series)
+		if err := w.beginSeries(series); err != nil {
+			return err
+		}
 	}
 	for index, timestamp := range timestamps {
 		line, separator := w.buffer, byte(' ')
@@ -73,23 +76,42 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 	return nil
 }
 
-func (w *lineWriter) beginSeries(series *query.Series) {
+// checkLineName fails for a name or tag value that line protocol would turn into another.
+func checkLineName(text []byte, isMeasurement bool) error {
+	isExpressible := !bytes.HasSuffix(text, []byte{'\\'}) && (!isMeasurement || !bytes.HasPrefix(text, []byte{'#'}))
+	for _, character := range text {
+		isExpressible = isExpressible && character >= ' ' && character != 0x7f
+	}
+	if !isExpressible {
+		return fmt.Errorf("%w: line protocol cannot express the name %.64q; use the format csv or parquet", query.ErrInvalid, text)
+	}
+	return nil
+}
+
+func (w *lineWriter) beginSeries(series *query.Series) error {
+	if err := checkLineName(series.Name, false); err != nil {
+		return err
+	}
 	w.ordinal, w.fieldPrefix = series.Ordinal, appendEscaped(w.fieldPrefix[:0], series.Name, &nameEscapes)
 	if len(w.table.Columns) > 0 && len(series.Name) > 0 {
 		w.fieldPrefix = append(w.fieldPrefix, '_')
 	}
 	if len(w.prefix) > 0 && bytes.Equal(w.key, series.Key) {
-		return
+		return nil
 	}
 	w.key = append(w.key[:0], series.Key...)
 	if w.prefix = appendEscaped(w.prefix[:0], row.FindLabel(w.key, row.MeasurementLabel), &measurementEscapes); len(w.prefix) == 0 {
 		w.prefix = append(w.prefix, absentMeasurement...)
 	}
 	for name, value, rest, ok := row.CutLabel(w.key); ok; name, value, rest, ok = row.CutLabel(rest) {
+		if err := cmp.Or(checkLineName(name, false), checkLineName(value, string(name) == row.MeasurementLabel)); err != nil {
+			return err
+		}
 		if string(name) != row.MeasurementLabel {
 			w.prefix = appendEscaped(append(appendEscaped(append(w.prefix, ','), name, &nameEscapes), '='), value, &nameEscapes)
 		}
 	}
+	return nil
 }
 
 func appendEscaped(dst, text []byte, table *escapes) []byte {
