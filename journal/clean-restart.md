@@ -28,9 +28,9 @@ The token is a random value in the replica's last write, instead of a sync's seq
 | Any higher lineage voids the token | The replica is rebuilt and commits. The copy redeems the token |
 | A vouch does not bypass the holder | As the first. The way out is a forced recovery, which removes the holder |
 | Each start raises the lineage | A late token message is stored after the holder has voided it |
-| A recovering holder discards its tokens | The holder's old disk has a token that was already redeemed |
 
-Two more rules come from reasoning alone. A replica whose own token is outstanding gives only provisional reports, because it could be rolled back and forget them. Staying silent instead deadlocks
+Three more rules come from reasoning alone. A recovering holder discards its tokens, since its old disk may have one that was redeemed. Its own poll voids those as well, and a search without the rule
+found nothing before it ran out of memory at 55.9 million states; the rule stays because it is one line. A replica whose own token is outstanding gives only provisional reports, because it could be rolled back and forget them. Staying silent instead deadlocks
 when three replicas name each other in a cycle. And only a group of exactly three voters uses tokens: with four, the holder could be removed, and keep a valid token, while the owner is down.
 
 The cost: if the holder dies for good between the stop and the start, and the third node returns, the two need `node force-recovery`. That loses nothing if both disks are current. Stopping

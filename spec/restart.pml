@@ -114,9 +114,7 @@ inline start_recovery(r) {
 	raise_lineage(r);
 	disk[r].is_recovering = 1; process[r].awaits_holder = 0; process[r].is_stopped = 0;
 	process[r].reported = 0; process[r].reported_lost = 0; process[r].saw_current = 0;
-#ifndef HOLDER_KEEPS_TOKENS
 	for (i : 0 .. FAULTY_COUNT - 1) { disk[r].held_token[i] = 0 }
-#endif
 	skip
 }
 
@@ -168,9 +166,7 @@ inline commit(leader, follower, next_voters) {
 
 inline collect_report(r, p) {
 	if
-#ifndef TRUST_PROVISIONAL_REPORT
-	:: disk[p].holder != NOBODY
-#endif
+	:: disk[p].holder != NOBODY /* The report is provisional. */
 	:: else ->
 		process[r].reported = process[r].reported | BIT(p);
 		process[r].reported_lost = process[r].reported_lost & ~BIT(p) | disk[p].has_lost_data << p;

@@ -139,6 +139,7 @@ func TestTokenEndsTheRecoveryOnce(t *testing.T) {
 	disk := c.stop(B, A)
 	c.restore(B, disk)
 	c.requireProgress(A, B)
+	disk.HardState.Lineage += 1 << 40 // Its next lineage may happen to exceed the record.
 	c.restore(B, disk)
 	c.requireNoLeader(A, B)
 	c.requireProgress(A, B, C)

@@ -254,7 +254,7 @@ func TestVouchedReplicaStaysTrustedWhenItsPeerReturns(t *testing.T) {
 	c.reboot(B)
 	c.run(A, B)
 	c.dropMessages()
-	c.nodes[B].Vouch()
+	c.vouch(B)
 	c.requireProgress(A, B)
 	c.tick(6, A, B, C)
 	c.requireProgress(B, C)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxTimelineCount bounds Map.Timelines. A fork before the oldest one shows once either side's version has passed it.
-	maxTimelineCount = 64
+	// maxTimelineCount bounds Map.Timelines. A fork before the oldest one goes unnoticed.
+	maxTimelineCount = 256
 	// epochVersionShift gives each forced recovery of the metadata group map versions above those of the earlier epochs.
 	epochVersionShift = 32
 )
