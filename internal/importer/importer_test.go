@@ -309,6 +309,8 @@ func FuzzText(f *testing.F) {
 	for _, content := range []string{
 		cleanCSV, editClean(",", ";", ".", ","), replaceTimes("1709287200.5", "3/13/24 2:10 PM"), "m,a=b s=\"x\",v=1i 1\n",
 		"__name__,a,timestamp,value,type\nv,b,1,NaN(0x7ff0000000000002),float\n", "Date,Time,tag,value\n1 Mar 2024,10:00,a,1\n",
+		"#group,false,true,false,true\n#datatype,dateTime:RFC3339,string,long,string\n#default,,m,,\n,_time,_measurement,_value,_field\n,2024-03-01T10:00Z,,1,p\n",
+		"time,x,id,code\n1709287200,a,1,\"010\"\n1709287200,b,2,\"1E5\"\n",
 	} {
 		f.Add(content)
 	}
