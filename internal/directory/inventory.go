@@ -3,6 +3,8 @@ package directory
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,7 +26,7 @@ type inventory struct {
 	marks []farmMark
 }
 
-// inventoryEntry describes the sources with one key.
+// inventoryEntry describes the sources with one key. With a seriesCount of 0, it is a turbine whose series were all deleted.
 type inventoryEntry struct {
 	key         sharding.Key
 	generation  sharding.DirectoryEpoch
@@ -45,30 +47,37 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 	for marker := range snapshot.Markers() {
 		found.addMarker(marker, generations)
 	}
-	indexes := map[sharding.Key]int{}
+	indexes, hasSeries := map[sharding.Key]int{}, map[sharding.NameHash]bool{}
 	snapshot.Catalog().Select([][]*labels.Matcher{nil}, func(selection catalog.Selection) bool {
 		key := s.config.FindKey(snapshot.Catalog().SourceKey(selection.Source))
 		if key == (sharding.Key{}) {
 			return true
 		}
 		if _, isListed := indexes[key]; !isListed {
-			generation, isKept := generations[nameTurbine(key)]
+			generation, isKept := generations[key.NameTurbine()]
 			if !isKept {
 				generation = found.rebuiltEpoch
 			}
+			hasSeries[key.NameTurbine()] = true
 			indexes[key] = len(found.entries)
 			found.entries = append(found.entries, inventoryEntry{key: key, generation: generation})
 		}
 		found.entries[indexes[key]].seriesCount += uint32(len(selection.Fields))
 		return true
 	})
+	for _, name := range slices.Sorted(maps.Keys(generations)) {
+		if !hasSeries[name] {
+			found.entries = append(found.entries, inventoryEntry{key: sharding.Key{Turbine: name}, generation: generations[name]})
+		}
+	}
 	if epoch := snapshot.FindDirectoryEpoch(0); epoch != sharding.DirectoryEpochOf(found.epoch) {
 		return nil, fmt.Errorf("the directory epoch rose to %d while the catalog was read", epoch)
 	}
 	return found.encode(), nil
 }
 
-// addMarker accounts for the next marker of the shard. generations holds the turbines of the last markerRebuild.
+// addMarker accounts for the next marker of the shard. generations holds the turbines of the last markerRebuild
+// and of each later markerDropped.
 func (v *inventory) addMarker(marker []byte, generations map[sharding.NameHash]sharding.DirectoryEpoch) {
 	decoder := wire.NewDecoder(marker)
 	switch decoder.Byte() {
@@ -76,6 +85,13 @@ func (v *inventory) addMarker(marker []byte, generations map[sharding.NameHash]s
 		mark := farmMark{farm: sharding.NameHash(decoder.Uint64()), epoch: sharding.Epoch(decoder.Uvarint()), shardCount: int(decoder.Uvarint())}
 		if mark.epoch == v.epoch {
 			v.marks = append(v.marks, mark)
+		}
+	case markerDropped:
+		for decoder.Uint64(); decoder.Len() > 0; {
+			name := sharding.NameHash(decoder.Uint64())
+			if _, isKept := generations[name]; !isKept {
+				generations[name] = v.rebuiltEpoch
+			}
 		}
 	case markerRebuild:
 		v.rebuiltEpoch = sharding.DirectoryEpoch(decoder.Uvarint())

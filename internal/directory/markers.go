@@ -20,6 +20,7 @@ const (
 	markerFarm byte = iota
 	// markerRebuild lists the turbines that a rebuild kept on this shard. Any other was assigned in the rebuild's epoch.
 	markerRebuild
+	markerDropped = store.MarkerDropped
 )
 
 // farmMark is the length of a farm's list, as its first shard is to record it.

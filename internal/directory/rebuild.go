@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -33,7 +34,7 @@ func (s *Server) checkAvailableLocked(leader *leaderState) error {
 	}
 	if !leader.isRebuilding && !s.config.Environment.Now().Before(leader.nextRebuildTime) {
 		leader.isRebuilding = true
-		s.config.Environment.Go(func() { _ = s.runRebuild(leader) }) // The next lookup reports the error.
+		s.config.Environment.Go(func() { _ = s.runRebuild(leader, false) }) // The next lookup reports the error.
 	}
 	if leader.rebuildErr != nil {
 		return fmt.Errorf("%w: %w", errRebuilding, leader.rebuildErr)
@@ -65,7 +66,7 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 		if wasRebuilding {
 			return nil, errRebuilding
 		}
-		if err := s.runRebuild(leader); err != nil {
+		if err := s.runRebuild(leader, true); err != nil {
 			return nil, err
 		}
 	}
@@ -78,8 +79,8 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 }
 
 // runRebuild requires that the caller has set leader.isRebuilding.
-func (s *Server) runRebuild(leader *leaderState) error {
-	err := s.rebuildTable(leader)
+func (s *Server) runRebuild(leader *leaderState, dropsDeleted bool) error {
+	err := s.rebuildTable(leader, dropsDeleted)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	leader.isRebuilding = false
@@ -93,8 +94,9 @@ func (s *Server) runRebuild(leader *leaderState) error {
 	return nil
 }
 
-// rebuildTable replaces the table with one that holds exactly the turbines that have a series.
-func (s *Server) rebuildTable(leader *leaderState) error {
+// rebuildTable replaces the table with one of the turbines that the shards have stored. With dropsDeleted it leaves
+// out those without a series. The retry of a batch from before their deletion is then no longer recognized.
+func (s *Server) rebuildTable(leader *leaderState, dropsDeleted bool) error {
 	// No epoch is raised unless every shard has a leader, since known turbines are then still written.
 	err := s.config.forEachShard(func(shard topology.ShardID) error {
 		_, err := s.fetchLeaderInventory(shard, 0)
@@ -109,7 +111,7 @@ func (s *Server) rebuildTable(leader *leaderState) error {
 	}
 	inventories := make([]*inventory, s.config.ShardCount)
 	err = s.config.forEachShard(func(shard topology.ShardID) (err error) {
-		inventories[shard], err = s.listShard(shard, epoch, previous)
+		inventories[shard], err = s.listShard(shard, epoch, previous, dropsDeleted)
 		return err
 	})
 	if err != nil {
@@ -117,8 +119,12 @@ func (s *Server) rebuildTable(leader *leaderState) error {
 	}
 	rebuilt := newTable(s.config.ShardCount)
 	rebuilt.addRecord(record{kind: recordBegin, epoch: uint32(epoch), number: consensus.EpochOf(leader.term)})
-	for shard, found := range inventories {
-		rebuilt.addInventory(topology.ShardID(shard), found, previous)
+	// A shard that has lost a rebuild in a forced recovery may list a deleted turbine that has series elsewhere.
+	for _, isDeleted := range []bool{false, true} {
+		for shard, found := range inventories {
+			entries := slices.DeleteFunc(slices.Clone(found.entries), func(entry inventoryEntry) bool { return isDeleted != (entry.seriesCount == 0) })
+			rebuilt.addEntries(topology.ShardID(shard), entries, previous)
+		}
 	}
 	return s.replaceTable(leader, rebuilt)
 }
@@ -171,7 +177,7 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
 // It then reads the shard's turbines, and records on the shard that they are kept.
-func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine) (*inventory, error) {
+func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine, dropsDeleted bool) (*inventory, error) {
 	err := s.repeatStep(func(deadline time.Time) error {
 		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
@@ -186,14 +192,15 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	if sharding.DirectoryEpochOf(found.epoch) != epoch {
 		return nil, fmt.Errorf("another node has begun a rebuild on shard %d", shard)
 	}
+	found.entries = slices.DeleteFunc(found.entries, func(entry inventoryEntry) bool { return dropsDeleted && entry.seriesCount == 0 })
 	var kept []keptTurbine
 	for index := range found.entries {
 		entry := &found.entries[index]
 		// The shard may have lost its last markerRebuild in a forced recovery.
-		if known, isKnown := previous[nameTurbine(entry.key)]; isKnown && known.Shard == shard {
+		if known, isKnown := previous[entry.key.NameTurbine()]; isKnown && known.Shard == shard {
 			entry.generation = max(entry.generation, known.Generation)
 		}
-		kept = append(kept, keptTurbine{nameTurbine(entry.key), entry.generation})
+		kept = append(kept, keptTurbine{entry.key.NameTurbine(), entry.generation})
 	}
 	// The inventory's own epoch is used: after a forced recovery since, the shard may hold other turbines.
 	command := store.EncodeMarkers(found.epoch, encodeRebuildMarker(epoch, kept))
@@ -202,15 +209,15 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	})
 }
 
-// addInventory adds the turbines and farms of a shard. A turbine without a previous weight weighs as much as its series.
-func (t *table) addInventory(shard topology.ShardID, found *inventory, previous map[sharding.NameHash]turbine) {
+// addEntries adds the turbines and farms of a shard. A turbine without a previous weight weighs as much as its series.
+func (t *table) addEntries(shard topology.ShardID, entries []inventoryEntry, previous map[sharding.NameHash]turbine) {
 	seriesCounts := map[sharding.NameHash]uint32{}
-	for _, entry := range found.entries {
-		seriesCounts[nameTurbine(entry.key)] += entry.seriesCount
+	for _, entry := range entries {
+		seriesCounts[entry.key.NameTurbine()] += entry.seriesCount
 	}
-	for _, entry := range found.entries {
+	for _, entry := range entries {
 		t.listShard(entry.key.Farm, shard)
-		name := nameTurbine(entry.key)
+		name := entry.key.NameTurbine()
 		if _, isAssigned := t.turbines[name]; isAssigned {
 			continue
 		}

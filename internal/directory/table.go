@@ -147,16 +147,8 @@ func (t *table) applyRecord(r record) {
 
 // findDestination returns where the sources of key are written, if they have been assigned.
 func (t *table) findDestination(key sharding.Key) (destination sharding.Destination, found bool) {
-	known, found := t.turbines[nameTurbine(key)]
+	known, found := t.turbines[key.NameTurbine()]
 	return known.Destination, found
-}
-
-// nameTurbine returns the name under which the sources of key are assigned. Those with a farm and no turbine count as one turbine.
-func nameTurbine(key sharding.Key) sharding.NameHash {
-	if key.Turbine == 0 {
-		return max(^key.Farm, 1)
-	}
-	return key.Turbine
 }
 
 // assignKey gives demand a destination, and puts that shard on its farm's list. It changes nothing and
@@ -204,7 +196,7 @@ func (t *table) assignTurbine(demand sharding.Demand, groupSize int) sharding.De
 			t.addRecord(record{kind: recordGroup, key: sharding.Key{Farm: demand.Farm}, shard: assigned.shard})
 		}
 	}
-	assigned.key.Turbine = nameTurbine(demand.Key)
+	assigned.key.Turbine = demand.NameTurbine()
 	t.addRecord(assigned)
 	return sharding.Destination{Shard: assigned.shard, Generation: t.epoch}
 }

@@ -47,6 +47,15 @@ func HashName(value []byte) NameHash {
 // Key holds a source's values of the shard key (Turbine) and of the locality key (Farm).
 type Key struct{ Turbine, Farm NameHash }
 
+// NameTurbine returns the name under which the sources of a non-zero key are assigned.
+// Those with a farm and no turbine count as one turbine.
+func (k Key) NameTurbine() NameHash {
+	if k.Turbine == 0 {
+		return max(^k.Farm, 1)
+	}
+	return k.Turbine
+}
+
 // FindKey returns the Key of a source key. The zero Key means that row.ShardOf gives the source's shard.
 func (l Layout) FindKey(sourceKey []byte) Key {
 	if !l.HasDirectory() {

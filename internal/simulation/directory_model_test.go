@@ -16,7 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -35,6 +34,8 @@ type directoryModel struct {
 	recoveryTime   time.Duration
 	lastLeaderTime time.Duration
 	rebuildCount   int
+	// isRebuildRequested means that an operator may have had deleted turbines dropped from the directory.
+	isRebuildRequested bool
 }
 
 type entryPosition struct {
@@ -141,33 +142,35 @@ func (r *directoryRun) encodeUpload(u *upload) string {
 }
 
 func (r *directoryRun) sendUpload(u *upload) {
-	r.startTask(func(f *frontend) {
-		if u.attemptCount > 0 && !u.isFinal {
-			if u.rebuildCount < r.rebuildCount {
-				r.counts["retry after a rebuild"]++
-			}
-			storedCount := len(slices.DeleteFunc(slices.Clone(u.readings), func(reading *fleetReading) bool { return !reading.turbine.isStored }))
-			if storedCount > 0 && storedCount < len(u.readings) {
-				r.counts["retry after a partial assignment"]++
-			}
+	r.startTask(func(f *frontend) { r.writeUpload(f, u) })
+}
+
+func (r *directoryRun) writeUpload(f *frontend, u *upload) {
+	if u.attemptCount > 0 && !u.isFinal {
+		if u.rebuildCount < r.rebuildCount {
+			r.counts["retry after a rebuild"]++
 		}
-		u.attemptCount++
-		u.rebuildCount = r.rebuildCount
-		callTime, body := r.now, r.encodeUpload(u)
-		isCold := f.startTime > r.findLastLeaderTime()
-		err := f.writer.WriteLines(&ingest.Request{Body: strings.NewReader(body), ContentLength: int64(len(body)), BatchID: u.id})
-		r.log("%s through node %d: %v\n%s", u.id, f.process.node.id, err, body)
-		failure, _ := errors.AsType[*ingest.Error](err)
-		switch {
-		case err == nil || failure.Class == ingest.Invalid && len(failure.Lines) > 0:
-			if isCold && f.startTime > r.findLastLeaderTime() {
-				r.counts["write without the directory after a restart"]++
-			}
-			r.recordAcknowledgment(u, failure, callTime)
-		case failure.Class != ingest.Rejected && failure.Class != ingest.Unknown:
-			r.fail("%s got %v, expected success or a temporary failure", u.id, err)
+		storedCount := len(slices.DeleteFunc(slices.Clone(u.readings), func(reading *fleetReading) bool { return !reading.turbine.isStored }))
+		if storedCount > 0 && storedCount < len(u.readings) {
+			r.counts["retry after a partial assignment"]++
 		}
-	})
+	}
+	u.attemptCount++
+	u.rebuildCount = r.rebuildCount
+	callTime, body := r.now, r.encodeUpload(u)
+	isCold := f.startTime > r.findLastLeaderTime()
+	err := f.writer.WriteLines(&ingest.Request{Body: strings.NewReader(body), ContentLength: int64(len(body)), BatchID: u.id})
+	r.log("%s through node %d: %v\n%s", u.id, f.process.node.id, err, body)
+	failure, _ := errors.AsType[*ingest.Error](err)
+	switch {
+	case err == nil || failure.Class == ingest.Invalid && len(failure.Lines) > 0:
+		if isCold && f.startTime > r.findLastLeaderTime() {
+			r.counts["write without the directory after a restart"]++
+		}
+		r.recordAcknowledgment(u, failure, callTime)
+	case failure.Class != ingest.Rejected && failure.Class != ingest.Unknown:
+		r.fail("%s got %v, expected success or a temporary failure", u.id, err)
+	}
 }
 
 // findLastLeaderTime returns the last time at which the model saw the metadata group with a leader.
@@ -222,7 +225,7 @@ func (r *directoryRun) observeEntry(shard topology.ShardID, index uint64, entry 
 		current, rows = row.NextRow(rows)
 		reading := r.readings[current.Timestamp()-r.startTime.Add(time.Minute).UnixNano()]
 		turbine := reading.turbine
-		if reading.appliedTime != 0 && !r.mayBeLost(reading) && !(reading.mayBeDeleted() && isAfterRebuild(entry)) {
+		if reading.appliedTime != 0 && !r.mayBeLost(reading) && !(reading.mayBeDeleted() && r.isRebuildRequested) {
 			r.fail("reading %d of turbine %q is applied at %+v, and before at %+v", reading.number, turbine.name, position, reading.position)
 		}
 		reading.appliedTime = r.now
@@ -239,11 +242,6 @@ func (r *directoryRun) observeEntry(shard topology.ShardID, index uint64, entry 
 		turbine.isStored = true
 		turbine.shard = shard
 	}
-}
-
-func isAfterRebuild(entry *consensus.Entry) bool {
-	epoch, _ := store.ParseEpoch(entry.Data[replica.RequestIDBytes:])
-	return sharding.DirectoryEpochOf(epoch) > 0
 }
 
 func buildSelector(name, value string) [][]*labels.Matcher {
@@ -280,6 +278,7 @@ func (r *directoryRun) startDeletion() {
 
 func (r *directoryRun) startRebuild() {
 	r.startTask(func(f *frontend) {
+		r.isRebuildRequested = true
 		if summary, err := f.router.Summarize(true); err == nil {
 			r.rebuildCount++
 			r.record("directory rebuilt", summary)

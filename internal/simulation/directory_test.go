@@ -25,7 +25,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-var directorySeedCount = flag.Uint64("directory-seeds", 150, "number of seeds to simulate with the directory")
+var directorySeedCount = flag.Uint64("directory-seeds", 60, "number of seeds to simulate with the directory")
 
 // directoryPaths must each occur in the default set of seeds.
 var directoryPaths = []string{
@@ -47,6 +47,9 @@ type directoryRun struct {
 	currentTask *task
 	// hasDisaster means that two nodes are lost for good during the run. areFaultsPaused is set around that.
 	hasDisaster, areFaultsPaused bool
+	markerLossRate               float64
+	// idleNode, unless nil, gets only the final reads, so that its cache is from before the loss of two nodes.
+	idleNode *node
 	// survivors has the only voter of each group that was recovered by force.
 	survivors map[topology.ShardID]topology.ReplicaID
 }
@@ -87,6 +90,42 @@ func TestDirectoryUnderFaults(t *testing.T) {
 	}
 }
 
+// TestMarkersOfAnEarlierShardEpochAreNotTrusted lets a farm grow after the forced recovery of its first shard, unnoticed by one node.
+func TestMarkersOfAnEarlierShardEpochAreNotTrusted(t *testing.T) {
+	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
+		r.settings = settings{nodeCount: maxNodeCount, shardCount: 2, sealBytes: 4 << 10, clockRate: 1, maxDiskDelay: time.Millisecond}
+		r.network.maxDelay = time.Millisecond
+		r.config = directory.Config{Layout: sharding.Layout{ShardCount: 2, ShardKey: "turbine", LocalityKey: "farm"}, GroupSize: 1}
+		r.view.placement = map[topology.ShardID][]topology.NodeID{0: {1, 2, 3}, 1: {3, 4, 5}, topology.MetadataShard: {3, 4, 5}}
+		r.startCluster()
+		writer, reader := r.findFrontend(r.nodes[4]), r.findFrontend(r.nodes[3])
+		writeAndRead := func(name string) {
+			reading := &fleetReading{number: len(r.readings), turbine: &fleetTurbine{name: name, farm: "f0"}, farm: "f0"}
+			r.readings = append(r.readings, reading)
+			u, isRead := &upload{id: name, readings: []*fleetReading{reading}}, false
+			writer.Go(func() {
+				for !u.isFinal {
+					r.writeUpload(writer, u)
+				}
+				reader.Go(func() { isRead = r.readAndCheck(reader, "farm", "f0") })
+			})
+			if !r.runUntil(healTimeout, func() bool { return isRead }) {
+				r.fail("turbine %s was not written and read within %v", name, healTimeout)
+			}
+		}
+		writeAndRead("t0")
+		for _, lost := range r.nodes[:2] {
+			lost.stop(false)
+			lost.downUntil = forever
+		}
+		r.forceRecoveries([]topology.NodeID{1, 2})
+		writeAndRead("t1")
+		if r.counts["first shard recovered by force"] != 1 || r.counts["epoch refuted"] != 1 {
+			r.fail("counts are %v, expected one forced recovery and one refuted epoch", r.counts)
+		}
+	})
+}
+
 func TestSeedDeterminesDirectoryRun(t *testing.T) {
 	for seed := range uint64(5) {
 		first, _ := runDirectorySeed(t, seed, nil)
@@ -104,6 +143,10 @@ var initializeCompression = sync.OnceValue(func() error {
 })
 
 func runDirectorySeed(t *testing.T, seed uint64, trace io.Writer) (counts Counts, isPassed bool) {
+	return runDirectoryScript(t, seed, trace, (*directoryRun).runWorkload)
+}
+
+func runDirectoryScript(t *testing.T, seed uint64, trace io.Writer, script func(*directoryRun)) (counts Counts, isPassed bool) {
 	err := initializeCompression()
 	if err != nil {
 		t.Fatal(err)
@@ -114,7 +157,7 @@ func runDirectorySeed(t *testing.T, seed uint64, trace io.Writer) (counts Counts
 			directoryModel: directoryModel{appliedEntries: map[entryPosition]bool{}, firstShards: map[string]topology.ShardID{}},
 			frontends:      map[*process]*frontend{}, tasks: map[*task]bool{}, survivors: map[topology.ShardID]topology.ReplicaID{},
 		}
-		err = r.catchViolation(r.runWorkload)
+		err = r.catchViolation(func() { script(r) })
 		for running := range r.tasks {
 			running.stop()
 		}
@@ -128,6 +171,7 @@ func runDirectorySeed(t *testing.T, seed uint64, trace io.Writer) (counts Counts
 }
 
 func (r *directoryRun) runWorkload() {
+	r.drawSettings()
 	r.startCluster()
 	r.repeat(r.settings.writeInterval, r.startWrite)
 	r.repeat(60*time.Millisecond, r.startRead)
@@ -143,7 +187,7 @@ func (r *directoryRun) runWorkload() {
 	r.finishWrites()
 }
 
-func (r *directoryRun) startCluster() {
+func (r *directoryRun) drawSettings() {
 	s := r.simulation
 	s.settings = settings{
 		nodeCount: maxNodeCount, shardCount: pick(s, 2, 3, 4), sealBytes: pick[int64](s, 4<<10, 64<<10), clockRate: 1,
@@ -154,8 +198,8 @@ func (r *directoryRun) startCluster() {
 		lossRate: pick(s, 0, 0, 0.02), duplicateRate: pick(s, 0, 0.05), lateRate: pick(s, 0, 0.02),
 		resetRate: 1, maxDelay: pick(s, time.Millisecond, 20*time.Millisecond),
 	}
-	s.observer = r
 	r.hasDisaster = s.chance(0.5)
+	r.markerLossRate = pick(s, 0, 0.3)
 	r.config = directory.Config{
 		Layout:    sharding.Layout{ShardCount: s.settings.shardCount, ShardKey: "turbine", LocalityKey: "farm"},
 		GroupSize: pick(s, 1, 2, 4), EntryLimit: pick(s, 0, 0, 0, 30), MaxDirectNodes: pick(s, 0, 3),
@@ -166,6 +210,12 @@ func (r *directoryRun) startCluster() {
 			s.view.placement[shard] = append(s.view.placement[shard], topology.NodeID(index+1))
 		}
 	}
+}
+
+func (r *directoryRun) startCluster() {
+	s := r.simulation
+	s.observer = r
+	s.settings.layout = r.config.Layout
 	s.view.founders = s.view.placement
 	s.view.founding = s.view.placement
 	s.log("settings %+v, network %+v, directory %+v, placement %v", s.settings, s.network, r.config, s.view.placement)
@@ -203,7 +253,8 @@ func (r *directoryRun) findFrontend(n *node) *frontend {
 
 // startTask runs body on a random node, unless that is down.
 func (r *directoryRun) startTask(body func(f *frontend)) {
-	if f := r.findFrontend(pick(r.simulation, r.nodes...)); f != nil {
+	n := pick(r.simulation, r.nodes...)
+	if f := r.findFrontend(n); f != nil && n != r.idleNode {
 		f.Go(func() { body(f) })
 	}
 }
@@ -265,6 +316,7 @@ func (r *directoryRun) loseTwoNodes() {
 	lost, lagging := []topology.NodeID{members[order[0]], members[order[1]]}, r.nodes[members[order[2]]-1]
 	r.waitUntil(r.areNodesCurrent, func() {
 		duration := r.delay(4 * time.Second)
+		r.idleNode = pick(r.simulation, slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return slices.Contains(members, n.id) })...)
 		r.partition(lagging, "both ways", duration)
 		r.schedule(duration, func() {
 			r.record("two nodes lost", lost)

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -35,13 +36,15 @@ func TestMutantsAreDetected(t *testing.T) {
 	if os.Getenv("SENSORLOG_TEST_MUTANTS") == "" {
 		t.Skip("set SENSORLOG_TEST_MUTANTS=1 to build and run the mutants, which takes minutes")
 	}
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, directoryMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, m.substitutions)
 			if packageName, test, ok := strings.Cut(m.script, "."); ok {
 				if output := runMutant(t, overlay, packageName, test); !strings.Contains(output, "--- FAIL: "+test) {
 					t.Errorf("%s did not fail:\n%s", m.script, output)
+				} else if failure := seedFailure.FindString(output); failure != "" {
+					t.Logf("%s: %s", m.name, failure)
 				}
 			}
 			if m.isFoundBySeeds {
@@ -63,7 +66,7 @@ func TestMutantsAreDetected(t *testing.T) {
 
 // TestMutantsMatchTheSource fails as soon as an edit makes a mutant inapplicable.
 func TestMutantsMatchTheSource(t *testing.T) {
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, directoryMutants) {
 		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.substitutions) })
 	}
 }

@@ -113,6 +113,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64, MaxSpareFiles: pick(s, 1, 8)},
 		// Replicas merge differently, so the same indexes have different shapes.
 		Shared: store.NewShared(store.SharedOptions{
+			Layout:     s.settings.layout,
 			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), MinRollupRows: pick(s, 0, 1),
 			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: cmp.Or(s.settings.unmergedSegments, pick(s, -1, 1, 2)), BlockRows: pick(s, 4, 64),
 			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },

@@ -14,6 +14,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -73,6 +74,7 @@ type settings struct {
 	nodeCount, shardCount        int
 	catchUp                      replica.CatchUp
 	sealBytes                    int64
+	layout                       sharding.Layout
 	seriesLimit                  int
 	writeInterval, faultInterval time.Duration
 	maxDiskDelay                 time.Duration

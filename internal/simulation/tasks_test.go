@@ -8,11 +8,13 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // taskPollInterval is how often a task checks a condition that has no event.
-const taskPollInterval = 2 * time.Millisecond
+const taskPollInterval = 5 * time.Millisecond
 
 var errTaskEnded = errors.New("the run has ended")
 
@@ -117,6 +119,12 @@ func (f *frontend) Acquire(semaphore chan<- struct{}, deadline time.Time) bool {
 }
 
 func (f *frontend) Write(parts []replica.Part, deadline time.Time) {
+	// Markers usually share a frame with the rows that follow them, so the network alone rarely loses only the markers.
+	isMarkers := len(parts) > 0 && store.IsWrite(parts[0].Command) && !row.IsBatch(parts[0].Command)
+	if isMarkers && !f.run.isHealed && f.run.chance(f.run.markerLossRate) {
+		f.Sleep(f.run.delay(time.Second))
+		return
+	}
 	f.await(forever, func(finish func()) {
 		f.process.startWrite(&replica.Write{Parts: parts, Done: finish}, max(time.Until(deadline), time.Millisecond))
 	})

@@ -109,7 +109,8 @@ func (s *Store) applyMaintenance(index uint64, command []byte) {
 	case commandRetention:
 		s.applyRetention(&arguments)
 	case commandResolvedDeletion:
-		if tombstone, _ := decodeResolvedDeletion(command); tombstone != nil {
+		if tombstone, _, droppedTurbines := decodeResolvedDeletion(command); tombstone != nil {
+			s.markDroppedTurbines(index, droppedTurbines)
 			s.addTombstone(index, tombstone)
 		}
 	case commandDirections:

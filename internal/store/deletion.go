@@ -127,7 +127,8 @@ func (d *Deletion) Resolve(ctx context.Context) error {
 	command := segment.AppendTimeRange([]byte{commandResolvedDeletion, commandVersion}, d.times)
 	command = segment.AppendBytes(command, names.WidenToSources(d.resolver.Matched).Append(nil))
 	command = segment.AppendBytes(command, names.WidenToSources(d.dropped).Append(nil))
-	d.command = segment.AppendBytes(command, d.proposed)
+	command = segment.AppendBytes(command, d.proposed)
+	d.command = segment.AppendBytes(command, encodeDroppedTurbines(d.store.shared.options.Layout, names, d.dropped))
 	return nil
 }
 
@@ -163,22 +164,23 @@ func findSeriesWithin(ctx context.Context, snapshot *Snapshot, candidates series
 }
 
 // decodeResolvedDeletion returns a nil tombstone if command is malformed.
-func decodeResolvedDeletion(command []byte) (tombstone *segment.Tombstone, proposed []byte) {
+func decodeResolvedDeletion(command []byte) (tombstone *segment.Tombstone, proposed, droppedTurbines []byte) {
 	if len(command) < 2 || command[0] != commandResolvedDeletion || command[1] != commandVersion {
-		return nil, nil
+		return nil, nil, nil
 	}
 	arguments := segment.NewParser(command[2:])
 	tombstone = &segment.Tombstone{Times: arguments.TimeRange(), Series: arguments.SeriesSet(), Dropped: arguments.SeriesSet(), HasRanges: true}
 	proposed = arguments.Bytes()
+	droppedTurbines = arguments.Bytes()
 	if arguments.Finish("resolved deletion") != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return tombstone, proposed
+	return tombstone, proposed, droppedTurbines
 }
 
 // FindProposedCommand returns the command from which a Deletion made command, or else command itself.
 func FindProposedCommand(command []byte) []byte {
-	if tombstone, proposed := decodeResolvedDeletion(command); tombstone != nil {
+	if tombstone, proposed, _ := decodeResolvedDeletion(command); tombstone != nil {
 		return proposed
 	}
 	return command

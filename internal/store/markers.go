@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
@@ -53,20 +54,17 @@ func (s *Store) applyMarkers(command []byte) {
 		return
 	}
 	arguments := segment.NewParser(command[markersCommandHeaderSize:])
-	keys := make([][]byte, arguments.Count())
-	for index := range keys {
-		keys[index] = append([]byte(markerPrefix), arguments.Bytes()...)
+	markers := make([][]byte, arguments.Count())
+	for index := range markers {
+		markers[index] = arguments.Bytes()
 	}
 	if arguments.Finish("markers command") != nil {
 		return
 	}
 	s.raiseDirectoryEpoch(sharding.DirectoryEpochOf(epoch))
-	for _, key := range keys {
-		s.defineMarker(key)
+	for _, marker := range markers {
+		s.defineMarker(append([]byte(markerPrefix), marker...))
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.active.sizeBytes += commandOverheadBytes + int64(len(command))
 }
 
 // defineMarker excludes the end of a compaction, which would otherwise lose the marker and reuse its ID.
@@ -75,11 +73,42 @@ func (s *Store) defineMarker(key []byte) {
 	defer s.catalogState.mutex.Unlock()
 	s.Catalog().DefineSource(key)
 	s.chargeCatalog()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.active.sizeBytes += commandOverheadBytes + int64(len(key))
 }
 
 // IsWrite reports whether command only adds rows or markers.
 func IsWrite(command []byte) bool {
 	return row.IsBatch(command) || len(command) > 0 && command[0] == commandMarkers
+}
+
+// MarkerDropped starts the marker of a deletion that drops series from the catalog. The deletion's index and the
+// names of their turbines follow, in 8 bytes each. The shard still knows their batch IDs, so they must keep their shard.
+const MarkerDropped = 2
+
+// encodeDroppedTurbines returns the distinct names of the turbines of dropped, or nothing without a directory.
+func encodeDroppedTurbines(layout sharding.Layout, definitions *catalog.Catalog, dropped series.Set) (encoded []byte) {
+	if !layout.HasDirectory() {
+		return nil
+	}
+	isListed := map[sharding.NameHash]bool{}
+	definitions.VisitSet(dropped, func(selection catalog.Selection) bool {
+		key := layout.FindKey(definitions.SourceKey(selection.Source))
+		if name := key.NameTurbine(); key != (sharding.Key{}) && !isListed[name] {
+			isListed[name] = true
+			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(name))
+		}
+		return true
+	})
+	return encoded
+}
+
+func (s *Store) markDroppedTurbines(index uint64, names []byte) {
+	if len(names) > 0 {
+		key := binary.LittleEndian.AppendUint64(append([]byte(markerPrefix), MarkerDropped), index)
+		s.defineMarker(append(key, names...))
+	}
 }
 
 func encodeEpochMarker(epoch sharding.DirectoryEpoch) (key [len(epochMarkerPrefix) + 2]byte) {

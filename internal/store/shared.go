@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -23,6 +24,8 @@ type SharedOptions struct {
 	Logger       *slog.Logger     // Default: none.
 	// Format limits the file formats that the stores write. Default: the newest.
 	Format *topology.ClusterFormat
+	// Layout names the turbines whose series a deletion drops. Default: no directory.
+	Layout sharding.Layout
 
 	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
