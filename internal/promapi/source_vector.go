@@ -36,12 +36,13 @@ func (v SourceVector) String() string { return fmt.Sprint(v.Sources, " @", v.Mil
 // loadSourceVector evaluates a selector at the given instant.
 func (l *loader) loadSourceVector(ctx context.Context, found leaf, millisecond int64) *promql.Result {
 	vector := SourceVector{Millisecond: millisecond}
-	var names []string
-	var namesOrdinal int
+	namesByOrdinal := map[int][]string{}
 	err := l.service.LatestInWindow(ctx, l.buildRequest(found.selector.LabelMatchers), found.windows, func(readings *query.LatestReadings) error {
 		addedBytes := seriesBytes + len(readings.Key) + sampleBytes*len(readings.Names)
-		if readings.NamesOrdinal != namesOrdinal {
-			namesOrdinal, names = readings.NamesOrdinal, make([]string, len(readings.Names))
+		names := namesByOrdinal[readings.NamesOrdinal]
+		if names == nil {
+			names = make([]string, len(readings.Names))
+			namesByOrdinal[readings.NamesOrdinal] = names
 			for index, name := range readings.Names {
 				names[index], addedBytes = string(name), addedBytes+len(name)
 			}

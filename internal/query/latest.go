@@ -15,13 +15,15 @@ import (
 // latestReadingBytes is the size of a timestamp, a kind and a value in a page.
 const latestReadingBytes = 17
 
+// RecentNameLists is the number of consecutive values of LatestReadings.NamesOrdinal that can recur. A farm mixes a few turbine models.
+const RecentNameLists = 8
+
 // LatestReadings holds one reading for each of some series of a source. Dashboards
 // ask for thousands of them at a time, so they travel by source and not by series.
 type LatestReadings struct {
 	FirstOrdinal int // The Series.Ordinal of Names[0].
 	Key          []byte
 	Names        [][]byte
-	NameList     []byte  // Holds Names, each after its length.
 	NamesOrdinal int     // Positive. Within one result, calls with the same value have the same Names.
 	Timestamps   []int64 // Parallel to Names, like Values.
 	Values       codec.Column
@@ -88,21 +90,36 @@ func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestR
 	return e.emitPage(false)
 }
 
+// nameList is a decoded recordNames.
+type nameList struct {
+	encoded []byte
+	names   [][]byte // They point into encoded.
+}
+
 func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
-	latest, list := &d.latest, decoder.Bytes()
-	if string(list) == string(latest.NameList) && d.namesOrdinal > 0 {
-		return
+	encoded := decoder.Bytes()
+	for ordinal := d.namesOrdinal; ordinal > max(0, d.namesOrdinal-RecentNameLists); ordinal-- {
+		if recent := &d.nameLists[ordinal%RecentNameLists]; bytes.Equal(recent.encoded, encoded) {
+			d.latest.Names = recent.names
+			d.latest.NamesOrdinal = ordinal
+			return
+		}
 	}
-	latest.NameList, latest.Names = append(latest.NameList[:0], list...), latest.Names[:0]
 	d.namesOrdinal++
-	for rest := latest.NameList; len(rest) > 0; {
+	list := &d.nameLists[d.namesOrdinal%RecentNameLists]
+	list.encoded = append(list.encoded[:0], encoded...)
+	list.names = list.names[:0]
+	for rest := list.encoded; len(rest) > 0; {
 		length, size := binary.Uvarint(rest)
 		if size <= 0 || length > uint64(len(rest)-size) {
 			decoder.Fail()
 			return
 		}
-		latest.Names, rest = append(latest.Names, rest[size:size+int(length)]), rest[size+int(length):]
+		list.names = append(list.names, rest[size:size+int(length)])
+		rest = rest[size+int(length):]
 	}
+	d.latest.Names = list.names
+	d.latest.NamesOrdinal = d.namesOrdinal
 }
 
 func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
@@ -111,7 +128,8 @@ func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
 		decoder.Fail()
 		return
 	}
-	latest.FirstOrdinal, latest.NamesOrdinal, latest.Key = d.series.Ordinal+1, d.namesOrdinal, d.series.Key
+	latest.FirstOrdinal = d.series.Ordinal + 1
+	latest.Key = d.series.Key
 	latest.Timestamps = decodeWords(latest.Timestamps, decoder, timestampCount)
 	if len(latest.Timestamps) == 1 {
 		timestamps := slices.Grow(latest.Timestamps, count)[:count]

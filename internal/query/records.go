@@ -212,7 +212,7 @@ type pageDecoder struct {
 	visitLatest   LatestVisitor
 
 	series       Series
-	namesOrdinal int // Of the last recordNames; 0 before the first.
+	namesOrdinal int // The greatest LatestReadings.NamesOrdinal so far; 0 before the first.
 	*decoderBuffers
 }
 
@@ -222,6 +222,7 @@ type decoderBuffers struct {
 	values     codec.Column
 	buckets    []Bucket
 	latest     LatestReadings
+	nameLists  [RecentNameLists]nameList // By ordinal, modulo their number.
 }
 
 var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) }}

@@ -73,7 +73,7 @@ type Engine struct {
 	startedWriteBytes, finishedWriteBytes atomic.Int64
 	clock                                 clock
 	alarm                                 *time.Timer
-	readBackoff                           nodeBackoff
+	readPeers                             readPeers
 
 	mutex     sync.Mutex
 	host      *Host

@@ -17,8 +17,12 @@ import (
 // An exchange is like a call, on an upgraded connection that the calling goroutine reads and writes itself.
 // That saves the headers and the goroutine hand-offs of net/http, which cost more than a small query.
 
-// exchangeFlushBytes is the size from which a reply's buffer is sent as a frame.
-const exchangeFlushBytes = 128 << 10
+const (
+	// exchangeFlushBytes is the size from which a reply's buffer is sent as a frame.
+	exchangeFlushBytes = 128 << 10
+	// maxExchangeDials bounds the connections for exchanges that are being opened to one peer.
+	maxExchangeDials = 2
+)
 
 var exchangeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, 2*exchangeFlushBytes)) }}
 
@@ -110,13 +114,11 @@ func (transport *Transport) Exchange(ctx context.Context, node topology.NodeID, 
 		return nil, fmt.Errorf("request body of %d bytes exceeds limit %d", len(body), MaxFrameBytes)
 	}
 	remote := transport.findPeer(node)
-	route, link := remote.takeExchangeConnection(path)
-	if link == nil {
-		var err error
-		if link, err = transport.dialExchange(ctx, node, route); err != nil {
-			return nil, fmt.Errorf("exchange %s with node %d at %q: %w", path, node, route.address, err)
-		}
+	link, err := remote.acquireExchangeConnection(ctx, path)
+	if err != nil {
+		return nil, err
 	}
+	route := link.route
 	reply := &exchangeReader{ctx: ctx, remote: remote, link: link, pooled: exchangeBuffers.Get().(*[]byte)}
 	reply.frames = frameReader{source: link.socket, buffer: (*reply.pooled)[:cap(*reply.pooled)]}
 	reply.stopClosing = context.AfterFunc(ctx, link.close)
@@ -146,18 +148,64 @@ func (transport *Transport) dialExchange(ctx context.Context, node topology.Node
 
 func (link *exchangeConnection) close() { unwrapSocket(link.socket).Close() }
 
-// takeExchangeConnection returns the current route for path, and its most recently used idle connection, if any.
-func (remote *peer) takeExchangeConnection(path string) (upgradeRoute, *exchangeConnection) {
+// acquireExchangeConnection returns the most recently used idle connection for path, or a new one. A slow peer
+// completes dials slowly, so limiting those in progress keeps a backlog of exchanges from flooding it with connections.
+func (remote *peer) acquireExchangeConnection(ctx context.Context, path string) (*exchangeConnection, error) {
+	for {
+		route, link, changed := remote.takeExchangeConnection(path)
+		if link != nil {
+			return link, nil
+		}
+		if changed == nil {
+			return remote.completeExchangeDial(ctx, route)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("exchange %s with node %d at %q: waiting for a connection: %w", path, remote.node, route.address, ctx.Err())
+		}
+	}
+}
+
+// takeExchangeConnection returns an idle connection, or a channel to wait on, or neither if the caller must dial.
+func (remote *peer) takeExchangeConnection(path string) (upgradeRoute, *exchangeConnection, chan struct{}) {
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	route := upgradeRoute{*remote.transport.identity.Load(), remote.address, path}
 	for index, link := range slices.Backward(remote.idleExchanges) {
 		if link.route == route {
 			remote.idleExchanges = slices.Delete(remote.idleExchanges, index, index+1)
-			return route, link
+			return route, link, nil
 		}
 	}
-	return route, nil
+	if remote.exchangeDialCount < maxExchangeDials {
+		remote.exchangeDialCount++
+		return route, nil, nil
+	}
+	if remote.exchangesChanged == nil {
+		remote.exchangesChanged = make(chan struct{})
+	}
+	return route, nil, remote.exchangesChanged
+}
+
+func (remote *peer) completeExchangeDial(ctx context.Context, route upgradeRoute) (*exchangeConnection, error) {
+	link, err := remote.transport.dialExchange(ctx, remote.node, route)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	remote.exchangeDialCount--
+	remote.wakeExchangeWaitersLocked()
+	if err != nil {
+		return nil, fmt.Errorf("exchange %s with node %d at %q: %w", route.path, remote.node, route.address, err)
+	}
+	return link, nil
+}
+
+// wakeExchangeWaitersLocked wakes all, since they may wait for different paths.
+func (remote *peer) wakeExchangeWaitersLocked() {
+	if remote.exchangesChanged != nil {
+		close(remote.exchangesChanged)
+		remote.exchangesChanged = nil
+	}
 }
 
 func (remote *peer) keepExchangeConnection(link *exchangeConnection) {
@@ -168,6 +216,7 @@ func (remote *peer) keepExchangeConnection(link *exchangeConnection) {
 		return
 	}
 	link.idleSince, remote.idleExchanges = time.Now(), append(remote.idleExchanges, link)
+	remote.wakeExchangeWaitersLocked()
 }
 
 // closeIdleExchanges closes the connections that have been idle for at least minIdle.

@@ -51,7 +51,8 @@ func newJSONWriter(destination *output, table Table) Writer {
 	if len(w.columns) == 0 {
 		w.columns = []pendingColumn{{opening: `],"values":[`}}
 	}
-	w.columns[0].text, w.latest.namesOrdinal = w.firstColumnText[:0], 0
+	w.columns[0].text = w.firstColumnText[:0]
+	w.latest.reset()
 	w.buffer = append(w.buffer, `{"series":[`...)
 	return w
 }

@@ -2,7 +2,6 @@ package format
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -13,15 +12,12 @@ import (
 const (
 	timestampTextBytes = 32
 	timestampHintBits  = 6
-	// maxOpeningBytes bounds openingCache.
-	maxOpeningBytes = 4 << 20
 )
 
 // latestScratch is the memory of jsonWriter.writeLatest that successive results reuse.
 type latestScratch struct {
-	namesOrdinal int // Of openings; 0 at the start of a result.
-	openings     *openings
-	block        latestBlock
+	openings [query.RecentNameLists]openings
+	block    latestBlock
 
 	// timestamps has the texts of recent timestamps. hints maps the hash of one to an index that may hold it.
 	timestamps     [2 * blockValues]timestampText
@@ -45,43 +41,29 @@ type timestampText struct {
 	text      [timestampTextBytes]byte
 }
 
-// openings holds the opening of each name of a list. It is immutable.
+// openings holds the opening of each name of a list.
 type openings struct {
-	text []byte
-	ends []uint32
+	namesOrdinal int // 0 at the start of a result.
+	text         []byte
+	ends         []uint32
 }
 
-// openingCache holds the openings of recent lists of names, of which each turbine model has one. It is emptied when it is full.
-var openingCache struct {
-	mutex     sync.Mutex
-	byNames   map[string]*openings
-	sizeBytes int
-}
-
-func findOpenings(readings *query.LatestReadings) *openings {
-	const entryBytes = 128
-	cache, names := &openingCache, readings.NameList
-	cache.mutex.Lock()
-	cached := cache.byNames[string(names)]
-	cache.mutex.Unlock()
-	if cached != nil {
-		return cached
-	}
+func (o *openings) setNames(readings *query.LatestReadings) {
 	const prefix = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
-	text, ends := make([]byte, 0, len(names)+(len(prefix)+1)*len(readings.Names)+copyBlockBytes), make([]uint32, len(readings.Names))
-	for index, name := range readings.Names {
+	text, ends := o.text[:0], o.ends[:0]
+	for _, name := range readings.Names {
 		text = AppendJSONString(append(text, prefix...), name)
-		ends[index] = uint32(len(text))
+		ends = append(ends, uint32(len(text)))
 	}
-	built := &openings{slices.Grow(text, copyBlockBytes), ends}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if cache.byNames == nil || cache.sizeBytes > maxOpeningBytes {
-		cache.byNames, cache.sizeBytes = map[string]*openings{}, 0
+	*o = openings{readings.NamesOrdinal, slices.Grow(text, copyBlockBytes), ends}
+}
+
+// reset starts a result, whose precision may differ from the last one's.
+func (s *latestScratch) reset() {
+	s.timestampCount = 0
+	for index := range s.openings {
+		s.openings[index].namesOrdinal = 0
 	}
-	cache.byNames[string(names)] = built
-	cache.sizeBytes += entryBytes + len(names) + cap(built.text) + 4*len(ends)
-	return built
 }
 
 // setTimestamps fills s.block.timestamps.
@@ -124,18 +106,16 @@ func (b *latestBlock) appendSeries(dst []byte) []byte {
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 	scratch, block := &w.latest, &w.latest.block
-	if scratch.namesOrdinal == 0 { // The precision may have changed.
-		scratch.timestampCount = 0
-	}
-	if readings.NamesOrdinal != scratch.namesOrdinal {
-		scratch.namesOrdinal, scratch.openings = readings.NamesOrdinal, findOpenings(readings)
+	names := &scratch.openings[readings.NamesOrdinal%query.RecentNameLists]
+	if names.namesOrdinal != readings.NamesOrdinal {
+		names.setNames(readings)
 	}
 	w.setKey(readings.Key)
 	block.labels = slices.Grow(append(append(block.labels[:0], w.keyText...), `},"timestamps":[`...), copyBlockBytes)
-	if block.openings, block.openingStart = scratch.openings.text, 0; readings.FirstOrdinal == 1 {
+	if block.openings, block.openingStart = names.text, 0; readings.FirstOrdinal == 1 {
 		block.openingStart = len(",\n")
 	}
-	for start, ends := 0, scratch.openings.ends; start < len(ends); start += blockValues {
+	for start, ends := 0, names.ends; start < len(ends); start += blockValues {
 		end := min(start+blockValues, len(ends))
 		block.openingEnds = ends[start:end]
 		scratch.setTimestamps(readings.Timestamps[start:end], &w.table)

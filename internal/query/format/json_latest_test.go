@@ -33,7 +33,7 @@ func TestLatestEqualsRows(t *testing.T) {
 			prefix := awkwardTexts[random.IntN(len(awkwardTexts))]
 			for index := range 1 + random.IntN(300) {
 				name := []byte(prefix + strings.Repeat("x", index%100))
-				readings.Names, readings.NameList = append(readings.Names, name), append(append(readings.NameList, byte(len(name))), name...)
+				readings.Names = append(readings.Names, name)
 				readings.Timestamps = append(readings.Timestamps, []int64{0, math.MinInt64, 1.7e18, 1.7e18 + random.Int64N(1e9)}[random.IntN(4)])
 				readings.Values.Append(convertValue(values[random.IntN(len(values))].value))
 				ordinal++
