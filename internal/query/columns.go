@@ -52,9 +52,9 @@ func decodeWords[Word int64 | uint64](dst []Word, decoder *wire.Decoder, count i
 }
 
 // appendColumn appends the kinds of the values [start, end), their bits, and then the text of each string.
-func appendColumn(dst []byte, values *codec.Column, start, end int) []byte {
+func appendColumn(dst []byte, values *codec.Column, start, end int, packing wordPacking) []byte {
 	kinds := viewBytes(values.Kinds[start:end])
-	dst = appendWords(append(dst, kinds...), values.Bits[start:end])
+	dst = appendPacked(append(dst, kinds...), values.Bits[start:end], packing)
 	hasStrings := !areNumbers(kinds)
 	for index := start; index < end && hasStrings; index++ {
 		if values.Kinds[index] == row.KindString {
@@ -65,10 +65,11 @@ func appendColumn(dst []byte, values *codec.Column, start, end int) []byte {
 }
 
 // decodeColumn replaces the contents of dst with count values.
-func decodeColumn(dst *codec.Column, decoder *wire.Decoder, count int) {
+func decodeColumn(dst *codec.Column, decoder *wire.Decoder, count int, packing wordPacking) {
 	dst.Reset()
 	kinds := decoder.FixedBytes(count)
-	if dst.Bits = decodeWords(dst.Bits, decoder, count); decoder.Err() != nil {
+	dst.Bits = decodePacked(dst.Bits, decoder, count, packing)
+	if decoder.Err() != nil {
 		return
 	}
 	dst.Kinds = slices.Grow(dst.Kinds, count)[:count]

@@ -60,6 +60,7 @@ type coordinator struct {
 // attempt is one try at some shards.
 type attempt struct {
 	assignment
+	maySpread    bool // Any replica may answer; see spreadOverReplicas.
 	failureCount int
 	deadline     time.Time // Set at the first failure.
 }
@@ -92,6 +93,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
 	}
+	first.maySpread = first.linearizable && len(shards) <= maxOwnReadingShards && p.prefersOwnReplicas(len(shards))
 	switch {
 	case first.confirmed != nil:
 		c.streams <- struct{}{}
@@ -144,6 +146,11 @@ func (c *coordinator) dispatch(current attempt) {
 // chooseNodes returns the node to ask for each shard of current, or 0.
 func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
 	config := &c.service.config
+	if current.maySpread {
+		if nodes := c.service.spreadOverReplicas(current.shards); nodes != nil {
+			return nodes
+		}
+	}
 	if current.linearizable {
 		ctx, cancel := timeout.WithTimeout(c.ctx, leaderSearchTimeout)
 		defer cancel()
@@ -186,6 +193,7 @@ func (c *coordinator) retry(failed attempt, cause error) {
 		return
 	}
 	failed.isRelayed = false
+	failed.maySpread = false
 	if failed.failureCount++; failed.failureCount == 1 {
 		failed.deadline = time.Now().Add(c.service.retryTimeout)
 	} else if time.Now().After(failed.deadline) {
@@ -261,6 +269,7 @@ func (s *stream) run() {
 	case s.hasDelivered:
 		s.cancel(fmt.Errorf("%w: node %d failed in mid-stream: %s", ErrUnavailable, s.node, err.Error()))
 	default:
+		s.service.avoided.avoidNode(s.node, failureAvoidance)
 		if s.hasHeader {
 			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
 		}
@@ -292,6 +301,7 @@ func (s *stream) writeHeader(answer header) error {
 	}
 	if len(answer.refusedShards) > 0 {
 		// A replica that is recovering or gone is bypassed through a leader read.
+		s.service.avoided.avoidNode(s.node, refusalAvoidance)
 		refused := s.attempt
 		refused.assignment = assignment{linearizable: true, conditions: s.conditions}
 		var accepted []topology.ShardID

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -111,6 +112,11 @@ func FuzzReadAnswer(f *testing.F) {
 	latest := store.LatestRow{Timestamps: []int64{1}}
 	latest.Values.Append(row.IntValue(1))
 	_ = encoder.appendLatest("\x01f", &latest, 0, 1)
+	encoder.isPacked = true
+	for _, names := range []catalog.NameList{"\x01a", "\x01b", "\x01a"} {
+		_ = encoder.appendLatest(names, &latest, 0, 1)
+	}
+	_ = encoder.appendReading(2, row.IntValue(-1))
 	_ = encoder.emitPage(false)
 	_ = writeFrame(&answer, frameEnd, nil)
 	f.Add(answer.Bytes())

@@ -77,14 +77,16 @@ func (w *worker) appendLatestRow(latest *store.LatestRow) (err error) {
 func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestRow, start, end int) error {
 	page := wire.AppendBytes(append(e.page, recordSource), e.key)
 	if names != e.names {
-		page, e.names = appendStrings(append(page, recordNames), string(names)), names
+		page = e.appendNames(page, names)
 	}
 	timestamps := latest.Timestamps[start:end]
 	if bytes.Equal(viewBytes(timestamps[1:]), viewBytes(timestamps[:len(timestamps)-1])) {
 		timestamps = timestamps[:1]
 	}
-	page = appendWords(binary.AppendUvarint(append(page, recordLatest), uint64(len(timestamps))), timestamps)
-	if e.page = appendColumn(page, &latest.Values, start, end); len(e.page) < pageBytes {
+	layout := chooseLatestLayout(e.isPacked)
+	page = appendPacked(binary.AppendUvarint(append(page, layout.record), uint64(len(timestamps))), timestamps, layout.timestamps)
+	e.page = appendColumn(page, &latest.Values, start, end, layout.values)
+	if len(e.page) < pageBytes {
 		return nil
 	}
 	return e.emitPage(false)
@@ -96,8 +98,7 @@ type nameList struct {
 	names   [][]byte // They point into encoded.
 }
 
-func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
-	encoded := decoder.Bytes()
+func (d *pageDecoder) decodeNames(decoder *wire.Decoder, encoded []byte) {
 	for ordinal := d.namesOrdinal; ordinal > max(0, d.namesOrdinal-RecentNameLists); ordinal-- {
 		if recent := &d.nameLists[ordinal%RecentNameLists]; bytes.Equal(recent.encoded, encoded) {
 			d.latest.Names = recent.names
@@ -122,7 +123,7 @@ func (d *pageDecoder) decodeNames(decoder *wire.Decoder) {
 	d.latest.NamesOrdinal = d.namesOrdinal
 }
 
-func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
+func (d *pageDecoder) decodeLatest(decoder *wire.Decoder, layout recordLayout) {
 	latest, count, timestampCount := &d.latest, len(d.latest.Names), decoder.Count()
 	if d.namesOrdinal == 0 || count == 0 || timestampCount != 1 && timestampCount != count {
 		decoder.Fail()
@@ -130,7 +131,7 @@ func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
 	}
 	latest.FirstOrdinal = d.series.Ordinal + 1
 	latest.Key = d.series.Key
-	latest.Timestamps = decodeWords(latest.Timestamps, decoder, timestampCount)
+	latest.Timestamps = decodePacked(latest.Timestamps, decoder, timestampCount, layout.timestamps)
 	if len(latest.Timestamps) == 1 {
 		timestamps := slices.Grow(latest.Timestamps, count)[:count]
 		for index := range timestamps {
@@ -138,6 +139,6 @@ func (d *pageDecoder) decodeLatest(decoder *wire.Decoder) {
 		}
 		latest.Timestamps = timestamps
 	}
-	decodeColumn(&latest.Values, decoder, count)
+	decodeColumn(&latest.Values, decoder, count, layout.values)
 	d.series.Ordinal += count
 }

@@ -43,6 +43,8 @@ type plan struct {
 	labelName    string        // operationLabelValues.
 	// now is the coordinator's clock, for the operations that depend on it, and otherwise 0.
 	now int64
+	// packsPages is set for a coordinator on another node.
+	packsPages bool
 
 	// Set by prepare.
 	parts    parts
@@ -114,7 +116,8 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	if windows.Function == WindowCall {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
-	return directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
+	dst = directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
+	return wire.AppendBool(dst, true) // It accepts packed pages.
 }
 
 func appendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
@@ -170,6 +173,7 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 	if decoder.Len() > 0 {
 		p.now = readInt64()
 		assigned.conditions = directory.DecodeConditions(&decoder)
+		p.packsPages = decoder.Bool()
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -15,15 +15,18 @@ import (
 // A result travels from the shards to the coordinator in pages of records, also
 // within one node. docs/formats/query.md has the layout.
 const (
-	recordSource        = iota // The key of the series that follow in this page.
-	recordSeries               // The name of a new series.
-	recordResumed              // The name of the series that the previous page left unfinished.
-	recordReadings             // A chunk of the current series.
-	recordBuckets              // A chunk of the current series.
-	recordText                 // A label name or value.
-	recordLatest               // One reading for each of some series of the current source, which have the current names.
-	recordNames                // The names of the series in the recordLatest that follow in this page.
-	recordScaledBuckets        // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
+	recordSource         = iota // The key of the series that follow in this page.
+	recordSeries                // The name of a new series.
+	recordResumed               // The name of the series that the previous page left unfinished.
+	recordReadings              // A chunk of the current series.
+	recordBuckets               // A chunk of the current series.
+	recordText                  // A label name or value.
+	recordLatest                // One reading for each of some series of the current source, which have the current names.
+	recordNames                 // The names of the series in the recordLatest that follow in this page.
+	recordScaledBuckets         // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
+	recordPackedReadings        // Like recordReadings; see packing.go.
+	recordPackedLatest          // Like recordLatest.
+	recordEarlierNames          // The index of a recordNames of this page, whose names become current.
 )
 
 const (
@@ -46,13 +49,15 @@ func releaseBuffer(buffer []byte) {
 
 // pageEncoder builds pages. If unfinished is set, the next page resumes the last series of this one.
 type pageEncoder struct {
-	emit   func(page []byte, unfinished bool) error
-	page   []byte
-	single codec.Column // Scratch memory of appendReading.
+	emit     func(page []byte, unfinished bool) error
+	page     []byte
+	isPacked bool
+	single   codec.Column // Scratch memory of appendReading.
 
 	key                        []byte
 	name                       string
-	names                      catalog.NameList // Of the last recordNames in the page.
+	names                      catalog.NameList   // Of the last recordNames in the page.
+	pageNames                  []catalog.NameList // The first of them, if the page is packed.
 	isKeyInPage, isSeriesBegun bool
 	hasUnfinishedSeries        bool
 }
@@ -88,7 +93,9 @@ func (e *pageEncoder) beginRecord() error {
 func (e *pageEncoder) emitPage(unfinished bool) error {
 	page := e.page
 	e.page, e.isKeyInPage, e.hasUnfinishedSeries = e.page[:0], false, unfinished
-	if e.names = ""; len(page) == 0 {
+	e.names = ""
+	e.pageNames = e.pageNames[:0]
+	if len(page) == 0 {
 		return nil
 	}
 	return e.emit(page, unfinished)
@@ -119,8 +126,10 @@ func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) e
 				end = index + 1
 			}
 		}
-		page := appendWords(binary.AppendUvarint(append(e.page, recordReadings), uint64(end-start)), timestamps[start:end])
-		e.page, start = appendColumn(page, values, start, end), end
+		layout := chooseReadingsLayout(e.isPacked)
+		page := appendPacked(binary.AppendUvarint(append(e.page, layout.record), uint64(end-start)), timestamps[start:end], layout.timestamps)
+		e.page = appendColumn(page, values, start, end, layout.values)
+		start = end
 	}
 	return nil
 }
@@ -229,6 +238,7 @@ var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) 
 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
 	decoder := wire.NewDecoder(page)
+	pageNames := make([][]byte, 0, RecentNameLists)
 	for decoder.Len() > 0 && err == nil {
 		switch record := decoder.Byte(); {
 		case record == recordSource:
@@ -240,8 +250,8 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			if d.series.Name = decoder.Bytes(); d.visitSeries != nil && decoder.Err() == nil {
 				err = d.visitSeries(&d.series)
 			}
-		case record == recordReadings && d.visitReadings != nil:
-			if d.decodeReadings(&decoder); decoder.Err() == nil {
+		case (record == recordReadings || record == recordPackedReadings) && d.visitReadings != nil:
+			if d.decodeReadings(&decoder, chooseReadingsLayout(record == recordPackedReadings)); decoder.Err() == nil {
 				err = d.visitReadings(&d.series, d.timestamps, &d.values)
 			}
 		case (record == recordBuckets || record == recordScaledBuckets) && d.visitBuckets != nil:
@@ -249,9 +259,19 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 				err = d.visitBuckets(&d.series, d.buckets)
 			}
 		case record == recordNames:
-			d.decodeNames(&decoder)
-		case record == recordLatest && d.visitLatest != nil:
-			if d.decodeLatest(&decoder); decoder.Err() == nil {
+			encoded := decoder.Bytes()
+			if len(pageNames) < RecentNameLists {
+				pageNames = append(pageNames, encoded)
+			}
+			d.decodeNames(&decoder, encoded)
+		case record == recordEarlierNames:
+			if index := int(decoder.Byte()); index < len(pageNames) {
+				d.decodeNames(&decoder, pageNames[index])
+			} else {
+				decoder.Fail()
+			}
+		case (record == recordLatest || record == recordPackedLatest) && d.visitLatest != nil:
+			if d.decodeLatest(&decoder, chooseLatestLayout(record == recordPackedLatest)); decoder.Err() == nil {
 				err = d.visitLatest(&d.latest)
 			}
 		case record == recordText && d.visitText != nil:
@@ -268,10 +288,10 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 	return decoder.Err()
 }
 
-func (d *pageDecoder) decodeReadings(decoder *wire.Decoder) {
+func (d *pageDecoder) decodeReadings(decoder *wire.Decoder, layout recordLayout) {
 	count := decodeChunkLength(decoder, codec.MaxBlockValues)
-	d.timestamps = decodeWords(d.timestamps, decoder, count)
-	decodeColumn(&d.values, decoder, count)
+	d.timestamps = decodePacked(d.timestamps, decoder, count, layout.timestamps)
+	decodeColumn(&d.values, decoder, count, layout.values)
 }
 
 func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {

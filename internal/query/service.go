@@ -66,6 +66,7 @@ type Service struct {
 	pinned        pinnedMemtables
 	results       *resultCache
 	selections    *selectionCache
+	avoided       avoidedNodes
 	sharedAnswers sharingTable[bool]
 	sharedFrames  sharingTable[byte]
 	queryCount    atomic.Int64

@@ -48,6 +48,7 @@ type worker struct {
 func newWorker(ctx context.Context, owner *execution) *worker {
 	w := &worker{execution: owner, plan: owner.plan, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
 	w.encoder.emit = w.emitPage
+	w.encoder.isPacked = owner.plan.packsPages
 	w.buffers.account = owner.account
 	switch owner.plan.operation {
 	case operationAggregate:
