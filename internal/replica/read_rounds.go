@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -26,8 +25,6 @@ const (
 	peerReadBackoff = time.Second
 )
 
-var xHold, _ = time.ParseDuration(os.Getenv("HOLD"))
-
 var errPeerExcluded = errors.New("the previous read state exchange has failed")
 
 // readRound is one read state exchange with a peer, for all reads that arrived before its request was sent.
@@ -35,7 +32,6 @@ type readRound struct {
 	node   topology.NodeID
 	shards []topology.ShardID // Distinct. readPeers.mutex guards it until the round starts.
 	body   io.ReadCloser
-	start  time.Time
 
 	done  chan struct{} // Nil if the round belongs to one read. Closed once reply and err are final.
 	reply []byte
@@ -52,7 +48,6 @@ func (r *readRound) addShard(shard topology.ShardID) int {
 }
 
 func (r *readRound) sendRequest(ctx context.Context, network *transport.Transport) {
-	r.start = time.Now()
 	if r.err == nil {
 		r.body, r.err = network.Exchange(ctx, r.node, readStatePath, EncodeReadStateRequest(make([]byte, 0, 8+2*len(r.shards)), r.shards))
 	}
@@ -200,14 +195,6 @@ func (e *Engine) runRounds(rounds ...*readRound) {
 		round.receiveReply()
 		if round.done != nil {
 			close(round.done)
-		}
-		if xHold > 0 {
-			time.AfterFunc(xHold-time.Since(round.start), func() {
-				if next := e.readPeers.finishRound(round); next != nil {
-					e.runRounds(next)
-				}
-			})
-			continue
 		}
 		if next := e.readPeers.finishRound(round); next != nil {
 			go e.runRounds(next)
