@@ -61,9 +61,13 @@ type Queue struct {
 	classes [priorityCount]class
 	// overdueCount is the number of goroutines that still compute after their lease.
 	overdueCount int
-	lastSample   cpuSample
-	timer        *time.Timer
-	timerDue     time.Duration // Zero while timer is stopped.
+	lastSample   loadSample
+	// foregroundRate is the moving average of the live writes and queries per second.
+	foregroundRate float64
+	// backgroundCores bounds the time of the slices of Scan, and of Backfill.
+	backgroundCores float64
+	timer           *time.Timer
+	timerDue        time.Duration // Zero while timer is stopped.
 }
 
 // class is the state of one priority.
@@ -75,7 +79,9 @@ type class struct {
 	waiters              waiterHeap
 	waiterCount          atomic.Int64
 	// guaranteedFrom is the time from which the priority may take a slot ahead of higher ones.
-	guaranteedFrom time.Duration
+	guaranteedFrom           time.Duration
+	pausedUntil              time.Duration
+	requestCount, sliceCount int64
 	overload
 }
 
@@ -84,7 +90,7 @@ func NewQueue(coreCount int) *Queue {
 	q := &Queue{
 		origin: time.Now(), coreCount: coreCount, readSlotCount: max(1, min(coreCount-coreCount/4, runtime.GOMAXPROCS(0)-1)),
 		refusals:    rate.NewLimiter(rate.Limit(coreCount*refusalsPerCore), coreCount*refusalsPerCore/4),
-		readCPUTime: readProcessCPUTime, lastSample: cpuSample{cpuTime: readProcessCPUTime()},
+		readCPUTime: readProcessCPUTime, lastSample: loadSample{cpuTime: readProcessCPUTime()}, backgroundCores: float64(coreCount),
 	}
 	slotCounts := [priorityCount]int{
 		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: max(1, coreCount/2), Backfill: max(1, coreCount/2), Evaluation: max(1, coreCount/4),
@@ -182,8 +188,8 @@ func (q *Queue) Acquire(ctx context.Context, slot *Slot, account *Account, prior
 	slot.account = account
 	slot.priority = priority
 	slot.since = now
-	if priority == Query {
-		q.adjustQueryLimit(now)
+	if priority == Query || c.isBackground {
+		q.adjustLimits(now)
 	}
 	if len(c.waiters) == 0 && q.canStart(priority, now) {
 		q.grantSlot(slot, now)
@@ -253,6 +259,9 @@ func (s *Slot) Release() {
 	s.account.service.Add(int64(service))
 	c.unattributedService += service
 	c.guaranteedFrom = min(max(c.guaranteedFrom, now-maxGuaranteeSkew)+c.guaranteeDivisor*service, now+maxGuaranteeSkew)
+	if c.isBackground {
+		q.paceBackground(c, service, now)
+	}
 	switch s.state {
 	case stateHeld:
 		c.heldCount--
@@ -268,7 +277,7 @@ func (s *Slot) Release() {
 // canStart reports whether the first waiter of priority may take a slot.
 func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 	c := &q.classes[priority]
-	if c.heldCount >= c.slotCount || c.isOpen != nil && !c.isOpen() {
+	if c.heldCount >= c.slotCount || now < c.pausedUntil || c.isOpen != nil && !c.isOpen() {
 		return false
 	}
 	// A write does not wait for the slice of a query, which will not get its next one.
@@ -276,7 +285,7 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 		return true
 	}
 	for higher := range priority {
-		if len(q.classes[higher].waiters) > 0 {
+		if len(q.classes[higher].waiters) > 0 && now >= q.classes[higher].pausedUntil {
 			return false
 		}
 	}
@@ -288,11 +297,13 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	c := &q.classes[slot.priority]
 	if !slot.account.hasStarted[slot.priority] {
 		slot.account.hasStarted[slot.priority] = true
+		c.requestCount++
 		c.recordRequest(slot.since, now)
 	}
 	slot.state = stateHeld
 	slot.since = now
 	c.heldCount++
+	c.sliceCount++
 	if c.lease > 0 {
 		c.leases = append(c.leases, slot)
 	}
@@ -341,7 +352,7 @@ func (q *Queue) handleTimer() {
 	defer q.mutex.Unlock()
 	q.timerDue = 0
 	now := q.readClock()
-	q.adjustQueryLimit(now)
+	q.adjustLimits(now)
 	q.dispatch(now)
 }
 

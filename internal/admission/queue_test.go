@@ -19,6 +19,7 @@ type load struct {
 	requestsPerSecond float64
 	sliceCount        int
 	sliceDuration     time.Duration // Default: a millisecond.
+	cpuPerSlice       time.Duration // What the process reports, inside and outside the slice.
 
 	mutex        sync.Mutex
 	latencies    []time.Duration // Of the requests that finished while the load was offered.
@@ -32,6 +33,10 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 	var slot Slot
 	var account Account
 	err := q.Admit(l.priority)
+	if l.priority == Backfill && err == nil { // Its timestamps are not known at first.
+		err = q.Acquire(context.Background(), &slot, &account, LiveWrite, time.Time{})
+		slot.Release()
+	}
 	for index := 0; index < l.sliceCount && err == nil; index++ {
 		err = q.Acquire(context.Background(), &slot, &account, l.priority, time.Time{})
 		time.Sleep(cmp.Or(l.sliceDuration, time.Millisecond))
@@ -50,6 +55,13 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 func offerLoads(t *testing.T, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewQueue(1)
+		q.lastSample = loadSample{}
+		q.readCPUTime = func() (total time.Duration) {
+			for _, current := range loads {
+				total += time.Duration(q.classes[current.priority].sliceCount) * current.cpuPerSlice
+			}
+			return total
+		}
 		end := time.Now().Add(loadDuration)
 		var requests sync.WaitGroup
 		for index, current := range loads {
@@ -196,7 +208,7 @@ func TestQueriesInFlightAreFewOnlyWhileTheCoreIsSaturated(t *testing.T) {
 	for utilization, expectedLimit := range map[float64]int{0.5: maxQueriesPerCore, 1: minQueriesPerCore} {
 		synctest.Test(t, func(t *testing.T) {
 			q := NewQueue(1)
-			q.lastSample = cpuSample{}
+			q.lastSample = loadSample{}
 			q.readCPUTime = func() time.Duration { return time.Duration(utilization * float64(q.readClock())) }
 			// Each query waits for 100 ms, as if for a distant peer.
 			queries := &load{priority: Query, requestsPerSecond: 1000, sliceCount: 1, sliceDuration: 100 * time.Millisecond}
@@ -210,5 +222,17 @@ func TestQueriesInFlightAreFewOnlyWhileTheCoreIsSaturated(t *testing.T) {
 			}
 			requireIdle(t, q)
 		})
+	}
+}
+
+func TestBackfillLeavesIdleTimeOnlyForOtherWork(t *testing.T) {
+	for _, queryRate := range []float64{0.1, 100} {
+		backfill := &load{priority: Backfill, requestsPerSecond: 2000, sliceCount: 1, cpuPerSlice: 3 * time.Millisecond}
+		queries := &load{priority: Query, requestsPerSecond: queryRate, sliceCount: 1}
+		offerLoads(t, backfill, queries)
+		utilization := 3 * backfill.computeShare()
+		if queries.refusalCount > 0 || queryRate < 1 && utilization < 1 || queryRate > 1 && (utilization < 0.5 || utilization > busyUtilization) {
+			t.Errorf("beside %v queries per second, of which %d were refused, backfill used %.2f of the core", queryRate, queries.refusalCount, utilization)
+		}
 	}
 }

@@ -29,6 +29,7 @@ type policy struct {
 	guaranteeDivisor time.Duration
 	// lease is the time after which a slot no longer counts as held, or zero.
 	lease        time.Duration
+	isBackground bool
 	isRoundRobin bool
 	refusal      error
 }
@@ -37,8 +38,8 @@ var policies = func() [priorityCount]policy {
 	all := [priorityCount]policy{
 		LiveWrite:  {name: "live_write", burstDelay: 1700 * time.Millisecond, targetDelay: 30 * time.Millisecond},
 		Dashboard:  {name: "dashboard", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, guaranteeDivisor: 8, lease: leaseDuration},
-		Scan:       {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isRoundRobin: true},
-		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration},
+		Scan:       {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isBackground: true, isRoundRobin: true},
+		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isBackground: true},
 		Evaluation: {name: "evaluation", burstDelay: 30 * time.Second, targetDelay: 5 * time.Second, isRoundRobin: true},
 		Query:      {name: "query", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, lease: 200 * time.Millisecond},
 		LongQuery:  {name: "long_query", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, lease: 50 * time.Millisecond},
