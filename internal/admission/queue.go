@@ -53,9 +53,10 @@ type Queue struct {
 	origin    time.Time // All other times are durations since origin.
 	coreCount int
 	// readSlotCount bounds the slots of all priorities but LiveWrite. It leaves a processor that polls the network.
-	readSlotCount int
-	refusals      *rate.Limiter
-	readCPUTime   func() time.Duration
+	readSlotCount  int
+	refusals       *rate.Limiter
+	liveWriteCount atomic.Int64
+	readCPUTime    func() time.Duration
 
 	mutex   sync.Mutex
 	classes [priorityCount]class
@@ -79,9 +80,9 @@ type class struct {
 	waiters              waiterHeap
 	waiterCount          atomic.Int64
 	// guaranteedFrom is the time from which the priority may take a slot ahead of higher ones.
-	guaranteedFrom           time.Duration
-	pausedUntil              time.Duration
-	requestCount, sliceCount int64
+	guaranteedFrom time.Duration
+	pausedUntil    time.Duration
+	sliceCount     int64
 	overload
 }
 
@@ -297,7 +298,6 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	c := &q.classes[slot.priority]
 	if !slot.account.hasStarted[slot.priority] {
 		slot.account.hasStarted[slot.priority] = true
-		c.requestCount++
 		c.recordRequest(slot.since, now)
 	}
 	slot.state = stateHeld

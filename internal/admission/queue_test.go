@@ -33,10 +33,6 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 	var slot Slot
 	var account Account
 	err := q.Admit(l.priority)
-	if l.priority == Backfill && err == nil { // Its timestamps are not known at first.
-		err = q.Acquire(context.Background(), &slot, &account, LiveWrite, time.Time{})
-		slot.Release()
-	}
 	for index := 0; index < l.sliceCount && err == nil; index++ {
 		err = q.Acquire(context.Background(), &slot, &account, l.priority, time.Time{})
 		time.Sleep(cmp.Or(l.sliceDuration, time.Millisecond))

@@ -35,11 +35,13 @@ func readProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// RecordLiveWrite counts a write that has turned out not to be backfill. Its slices do not tell, since every write starts as a live one.
+func (q *Queue) RecordLiveWrite() { q.liveWriteCount.Add(1) }
+
 func (q *Queue) takeSample(now time.Duration) loadSample {
 	return loadSample{
 		clock: now, cpuTime: q.readCPUTime(),
-		// Backfill starts as a live write, until its timestamps are known.
-		foregroundCount: q.classes[LiveWrite].requestCount - q.classes[Backfill].requestCount + q.classes[Query].requestCount,
+		foregroundCount: q.liveWriteCount.Load() + q.classes[Query].sliceCount,
 		backgroundCount: q.classes[Scan].sliceCount + q.classes[Backfill].sliceCount,
 	}
 }

@@ -21,8 +21,8 @@ const (
 
 const (
 	// minBufferLimitBytes is the least memory in which a few queries can run together.
-	minBufferLimitBytes = 8 << 20
-	// A query with at most smallBufferBytes may exceed the limit by a quarter, so that scans cannot keep dashboards out.
+	minBufferLimitBytes = 24 << 20
+	// A query with at most smallBufferBytes may exceed the limit by three quarters, so that scans cannot keep dashboards out.
 	smallBufferBytes = 1 << 20
 	// A worker that reads a long range waits for its memory.
 	maxWorkerWait      = 500 * time.Millisecond
@@ -33,6 +33,8 @@ const (
 type bufferCharge struct {
 	account   *account
 	sizeBytes int64
+	// isRunning lets the part exceed the limit by half. Aborting it would waste its work, and its answer may have begun.
+	isRunning bool
 }
 
 // resize records the part's current size. It refuses growth beyond the limit, unless this query is what fills it.
@@ -49,7 +51,9 @@ func (c *bufferCharge) resize(sizeBytes int) error {
 	usedBytes := budget.node.UsedBytes(memory.Queries)
 	limitBytes := max(budget.limitBytes, minBufferLimitBytes)
 	if queryBytes <= smallBufferBytes {
-		limitBytes += limitBytes / 4
+		limitBytes += limitBytes * 3 / 4
+	} else if c.isRunning {
+		limitBytes += limitBytes / 2
 	}
 	if growthBytes < 0 || usedBytes <= limitBytes || usedBytes-queryBytes <= limitBytes/2 {
 		return nil
@@ -57,7 +61,11 @@ func (c *bufferCharge) resize(sizeBytes int) error {
 	return fmt.Errorf("%w: running queries fill their memory limit of %s on a node, a share of --memory-limit", ErrOverloaded, humanize.IBytes(uint64(budget.limitBytes)))
 }
 
-func (c *bufferCharge) grow(growthBytes int) error { return c.resize(int(c.sizeBytes) + growthBytes) }
+// grow is resize for a part that has begun its work.
+func (c *bufferCharge) grow(growthBytes int) error {
+	c.isRunning = true
+	return c.resize(int(c.sizeBytes) + growthBytes)
+}
 
 func (c *bufferCharge) release() { _ = c.resize(0) } // Shrinking never fails.
 
@@ -106,6 +114,7 @@ func (w *worker) measureBuffers() error {
 		average := &w.service.memory.longWorkerBytes
 		average.Store((3*average.Load() + int64(sizeBytes)) / 4) // A lost update is harmless.
 	}
+	w.buffers.isRunning = true
 	return w.buffers.resize(sizeBytes)
 }
 

@@ -9,10 +9,10 @@ import (
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
-// ExhaustMemory charges the whole limit for queries, as running ones would, until release is called.
+// ExhaustMemory charges all that running queries may use, until release is called.
 func (s *Service) ExhaustMemory() (release func()) {
 	buffers := &bufferCharge{account: s.openAccount(&plan{})}
-	_ = buffers.resize(int(s.memory.limitBytes))
+	_ = buffers.resize(int(s.memory.limitBytes * 3 / 2))
 	return buffers.release
 }
 

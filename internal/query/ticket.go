@@ -53,7 +53,9 @@ func (t *Ticket) ChargePatterns(texts []string) error {
 }
 
 // ChargeBuffers accounts for memory that the caller holds until Release.
-func (t *Ticket) ChargeBuffers(sizeBytes int) error { return t.buffers.grow(sizeBytes) }
+func (t *Ticket) ChargeBuffers(sizeBytes int) error {
+	return t.buffers.resize(int(t.buffers.sizeBytes) + sizeBytes)
+}
 
 func (r *Request) hasLongRange() bool {
 	return r.Range.Min <= r.Range.Max && uint64(r.Range.Max-r.Range.Min) > uint64(longSpan)
