@@ -92,7 +92,7 @@ function showView() {
 async function probeRepeatedly() {
   for (;;) {
     try {
-      const response = await fetch("ready", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLISECONDS), cache: "no-store" });
+      const response = await fetch("ready", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLISECONDS), cache: "no-store", credentials: "omit" });
       const body = await response.json().catch(() => ({}));
       showError(nodeBanner, response.ok ? "" : `The node is not ready: ${body.message ?? `HTTP status ${response.status}`}`);
     } catch {
