@@ -10,12 +10,13 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// DefaultEntryLimit is the default of Config.EntryLimit. An entry takes up to 150 bytes of memory on one node.
+// DefaultEntryLimit is the default of Config.EntryLimit.
 const DefaultEntryLimit = 2_000_000
 
 // Errors of the Router. After any of them the same call may succeed later.
@@ -63,7 +64,9 @@ type Config struct {
 	EntryLimit int
 	// GroupSize is the number of turbines of one farm that are placed together. Zero means DefaultGroupSize.
 	GroupSize int
-	Logger    *slog.Logger
+	// Memory is charged for the cached routes, and for the table on the leader. Nil means no budget.
+	Memory *memory.Budget
+	Logger *slog.Logger
 }
 
 // maxConcurrentShards bounds the calls of one operation on all shards.

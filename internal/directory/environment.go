@@ -5,6 +5,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -19,12 +22,17 @@ type NodeConfig struct {
 	// Placement returns the nodes that hold a shard.
 	Placement func(topology.ShardID) []topology.NodeID
 	// Nodes returns the cluster's nodes, ascending.
-	Nodes func() []topology.NodeID
+	Nodes      func() []topology.NodeID
+	Registerer prometheus.Registerer
 }
 
 // Start serves other nodes' calls, and returns the node's Router. It sets config.Environment.
 func Start(config Config, node NodeConfig) *Router {
 	environment := &nodeEnvironment{NodeConfig: node, node: config.Node}
+	environment.callDurations = promauto.With(node.Registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "sensorlog_directory_call_duration_seconds", Help: "Duration of this node's calls for turbines and farms that it has not cached.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
+	}, []string{"result"})
 	config.Environment = environment
 	router := NewRouter(config)
 	environment.server = NewServer(router)
@@ -37,8 +45,9 @@ func Start(config Config, node NodeConfig) *Router {
 // nodeEnvironment is the Environment of real goroutines, sockets and time.
 type nodeEnvironment struct {
 	NodeConfig
-	node   topology.NodeID
-	server *Server
+	node          topology.NodeID
+	server        *Server
+	callDurations *prometheus.HistogramVec
 }
 
 func (*nodeEnvironment) Now() time.Time                 { return time.Now() }
@@ -85,6 +94,16 @@ func (e *nodeEnvironment) FindLeader(shard topology.ShardID, refresh bool, deadl
 }
 
 func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
+	startTime, result := time.Now(), "ok"
+	reply, err := e.sendCall(node, request, deadline)
+	if err != nil || len(reply) == 0 || reply[0] != statusOK {
+		result = "failed"
+	}
+	e.callDurations.WithLabelValues(result).Observe(time.Since(startTime).Seconds())
+	return reply, err
+}
+
+func (e *nodeEnvironment) sendCall(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	if node == e.node {

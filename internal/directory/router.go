@@ -8,13 +8,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-// maxCachedKeys is the number of routes, and of lists, at which the cache starts anew. A route takes about 50 bytes.
+// maxCachedKeys is the number of routes, and of lists, at which the cache starts anew.
 const maxCachedKeys = 1 << 20
+
+// The approximate memory of one element of a map, with its share of the unused slots.
+const (
+	routeBytes = 56
+	listBytes  = 112
+)
 
 // Router finds the shards of sources, from its cache if it can. It is safe for concurrent use.
 type Router struct {
@@ -27,6 +34,7 @@ type Router struct {
 	routes map[sharding.Key]sharding.Route
 	lists  map[sharding.NameHash]cachedList
 	outage outage
+	charge memory.Reservation
 }
 
 type cachedList struct {
@@ -41,6 +49,7 @@ func NewRouter(config Config) *Router {
 		config: config, epochs: newEpochTable(config.ShardCount),
 		routes: map[sharding.Key]sharding.Route{}, lists: map[sharding.NameHash]cachedList{},
 	}
+	r.charge = config.Memory.NewReservation(memory.Routes)
 	r.leaderCaller.router = r
 	r.relayCaller.router = r
 	r.relayCaller.usesRelay = true
@@ -231,6 +240,7 @@ func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 	if len(r.routes) >= maxCachedKeys {
 		r.routes = map[sharding.Key]sharding.Route{}
 	}
+	defer r.chargeCacheLocked()
 	r.ObserveEpoch(route.Shard, route.Epoch)
 	r.routes[key] = route
 	if key.Turbine != 0 {
@@ -238,10 +248,15 @@ func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 	}
 }
 
+func (r *Router) chargeCacheLocked() {
+	r.charge.Resize(int64(len(r.routes)*routeBytes + len(r.lists)*listBytes))
+}
+
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 	if len(r.lists) >= maxCachedKeys {
 		r.lists = map[sharding.NameHash]cachedList{}
 	}
+	defer r.chargeCacheLocked()
 	r.ObserveEpoch(list.shards[0], list.epoch)
 	if known := r.lists[name]; known.epoch != list.epoch || len(known.shards) < len(list.shards) {
 		r.lists[name] = cachedList{farmList: farmList{shards: slices.Clip(list.shards), epoch: list.epoch}}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -28,6 +29,7 @@ type Server struct {
 
 	mutex  sync.Mutex // Guards leader and its fields.
 	leader *leaderState
+	charge memory.Reservation
 }
 
 // leaderState is the directory in one term in which this node leads the metadata group.
@@ -49,7 +51,10 @@ type leaderState struct {
 
 // NewServer returns the Server of router's node. It starts no goroutines.
 func NewServer(router *Router) *Server {
-	return &Server{config: router.config, router: router, epochs: router.epochs, loadMutex: make(chan struct{}, 1)}
+	return &Server{
+		config: router.config, router: router, epochs: router.epochs, loadMutex: make(chan struct{}, 1),
+		charge: router.config.Memory.NewReservation(memory.Routes),
+	}
 }
 
 // HandleCall returns the reply to the request of an Environment.Call.
@@ -135,6 +140,7 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 	}
 	l.table = leader.table
 	reply := l.answerRequest(request, &s.config)
+	s.charge.Resize(int64(len(l.table.turbines)*routeBytes + len(l.table.farms)*listBytes))
 	s.mutex.Unlock()
 	return reply, s.commitRecords(leader, deadline)
 }

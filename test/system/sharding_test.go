@@ -2,7 +2,9 @@ package system
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	goclient "github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
@@ -168,6 +171,39 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	requireValues(t, cluster, second, `{turbine=~"t0|t1|t2|t3"}`, 4, 2)
 	writeUntilAcknowledged(cluster, first, "all", formatFarmLines("north", 0, 9, 4))
 	requireValues(t, cluster, second, `{_measurement="scada"}`, 9, 4)
+}
+
+// TestGoClientFollowsTheDirectory keeps one client through a full directory and a rebuild that reassigns a turbine.
+func TestGoClientFollowsTheDirectory(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Flags: []string{"--directory-limit", "8"}})
+	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs()})
+	requireNoError(t, err)
+	defer writer.Close()
+	write := func(farm string, first, end int, value int64) error {
+		var batch goclient.Batch
+		for turbine := first; turbine < end; turbine++ {
+			source, err := goclient.NewSource("", "scada", map[string]string{"farm": farm, "turbine": fmt.Sprint("t", turbine)})
+			requireNoError(t, err)
+			requireNoError(t, batch.Add(source, time.Unix(1700000000, 0), goclient.Int("power", value)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+		defer cancel()
+		return writer.Write(ctx, &batch)
+	}
+	requireNoError(t, write("north", 0, 3, 1))
+	requireNoError(t, write("south", 3, 6, 1))
+	refusal, _ := errors.AsType[*goclient.RefusedRowsError](write("south", 3, 7, 2))
+	if refusal == nil || len(refusal.Rows) != 1 || refusal.Rows[0].Index != 3 {
+		t.Fatalf("a full directory gave %v, expected the refusal of row 3", refusal)
+	}
+	requireValues(t, cluster, cluster.Nodes[0], `{farm="south"}`, 3, 2)
+	requireCommand(t, cluster.Nodes[1], "delete", `{farm="south"}`, "--confirm")
+	requireCommand(t, cluster.Nodes[1], "directory", "rebuild")
+	writeUntilAcknowledged(cluster, cluster.Nodes[2], "moved", formatFarmLines("north", 3, 4, 3))
+	requireNoError(t, write("south", 3, 5, 4))
+	requireValues(t, cluster, cluster.Nodes[0], `{farm="south",turbine="t3"}`, 1, 4)
+	requireValues(t, cluster, cluster.Nodes[1], `{farm="south"}`, 2, 4)
 }
 
 func TestForcedRecoveryRebuildsTheDirectory(t *testing.T) {
