@@ -154,7 +154,7 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	n.Engine, err = replica.Start(replica.Config{
-		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(),
+		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(),
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine:   identifyMachine(config.Host),
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
@@ -171,9 +171,9 @@ func (n *Node) Start(ctx context.Context) error {
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
 	n.Router = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, IsRestored: clusterMap.RestoredBackup != "",
-		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Logger: config.Logger,
+		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
 	}, directory.NodeConfig{
-		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: n.listNodeIDs,
+		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: n.listNodeIDs, Registerer: n.Registry,
 	})
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,

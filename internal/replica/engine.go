@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -38,6 +39,7 @@ type Config struct {
 	Directory                   string
 	Witness                     wal.Witness
 	Format                      *topology.ClusterFormat
+	Layout                      sharding.Layout
 	Machine                     uint64
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
@@ -90,7 +92,7 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format}),
+		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format, Layout: config.Layout}),
 		node:   config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	e.alarm = time.NewTimer(TickInterval)
