@@ -403,6 +403,7 @@ paths:
   /api/v1/shards/{id}/backup:
     parameters:
       - {$ref: "#/components/parameters/shard"}
+      - {name: locality_key, in: query, schema: {type: string}, description: "Must be the cluster's, if it has one"}
       - {name: cluster_id, in: query, schema: {type: string}, description: "Refuse the request in any other cluster"}
       - {name: present, in: query, schema: {type: string}, description: "Space-separated hashes of the files that the backup already has"}
       - {name: upload, in: query, schema: {type: string}, description: "JSON that names a bucket, to which the leader then uploads the files; see docs/formats/backup.md. Send it in a form body"}

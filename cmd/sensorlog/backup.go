@@ -80,6 +80,9 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 			flags, first := c.clientFlags, (int(shard)+attempt)%len(c.URL)
 			flags.URL = slices.Concat(c.URL[first:], c.URL[:first])
 			form := url.Values{"cluster_id": {status.ClusterID}, "present": {strings.Trim(fmt.Sprint(present), "[]")}}
+			if status.LocalityKey != "" {
+				form.Set("locality_key", status.LocalityKey)
+			}
 			if upload != nil {
 				form.Set("upload", string(upload))
 			}

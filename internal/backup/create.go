@@ -64,7 +64,7 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 		sequence += parseSequence(names[len(names)-1])
 	}
 	manifest := &Manifest{
-		Version: formatVersion, ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
+		Version: selectVersion(options.LocalityKey), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, Shards: make([]Shard, options.ShardCount),
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))

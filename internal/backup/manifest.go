@@ -17,7 +17,13 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
-const formatVersion = 1
+// selectVersion returns the manifest's format version. A release that ignores the locality key must not restore such a backup.
+func selectVersion(localityKey string) int {
+	if localityKey == "" {
+		return 1
+	}
+	return 2
+}
 
 // Hash is the XXH3-128 of a file. Its text is hexadecimal.
 type Hash [16]byte
@@ -120,8 +126,8 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(document, m); err != nil {
 		return nil, err
 	}
-	if m.Version != formatVersion || len(m.Shards) == 0 {
-		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d", m.Version, len(m.Shards), formatVersion)
+	if m.Version != selectVersion(m.LocalityKey) || len(m.Shards) == 0 {
+		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d", m.Version, len(m.Shards), selectVersion(m.LocalityKey))
 	}
 	for id, shard := range m.Shards {
 		if err := shard.validate(); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 func registerBackupRoutes(routes *routeTable, n *node.Node) {
-	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "present", "upload"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "locality_key", "present", "upload"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters, shardCount := newReadParameters(request), n.Agent.Map().ShardCount
 		shard, err := strconv.Atoi(request.PathValue("id"))
 		if err != nil || shard < 0 || shard >= shardCount {
@@ -21,6 +21,10 @@ func registerBackupRoutes(routes *routeTable, n *node.Node) {
 		}
 		if expected, actual := parameters.get("cluster_id"), n.Agent.Map().ClusterID; expected != "" && expected != actual {
 			parameters.fail("this node belongs to cluster %s, not %.50q", actual, expected)
+		}
+		// A client that ignores the locality key would write a backup whose restore looks for turbines by hash.
+		if actual, expected := parameters.get("locality_key"), n.Agent.Map().LocalityKey; actual != expected {
+			parameters.fail("locality_key is %.50q, expected %q; use the sensorlog command of the cluster's release", actual, expected)
 		}
 		var present []backup.Hash
 		for digits := range strings.FieldsSeq(parameters.get("present")) {
