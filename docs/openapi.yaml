@@ -383,6 +383,7 @@ paths:
       parameters:
         - {name: readings, in: query, schema: {type: string}, description: "Retention period of readings"}
         - {name: rollups, in: query, schema: {type: string}, description: "Retention period of rollups"}
+        - {name: directions, in: query, schema: {type: array, items: {type: string}}, description: "Selectors of the series whose circular means outlast their readings, or none"}
         - {$ref: "#/components/parameters/confirm"}
       responses:
         "200": {description: The policies and whether they were applied, content: {application/json: {}}}

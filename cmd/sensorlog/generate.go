@@ -13,18 +13,19 @@ import (
 
 // workloadFlags select the synthetic fleet of generate and bench.
 type workloadFlags struct {
-	Profile          string        `default:"fleet" enum:"tidy,fleet,narrow,reconnect,vibration,history" help:"Workload: ${enum}."`
+	Profile          string        `default:"fleet" enum:"tidy,fleet,narrow,reconnect,vibration,history,shard" help:"Workload: ${enum}."`
 	Seed             uint64        `default:"1" help:"Seed of the fleet's layout and values."`
-	Turbines         int           `help:"Number of turbines (default: 30000, or 40 for vibration)."`
+	Turbines         int           `help:"Number of turbines (default: 30000; 40 for vibration, 250 for shard)."`
 	GatewayTurbines  int           `help:"Split each live gateway into gateways of at most this many turbines, for smaller requests."`
 	Start            time.Time     `help:"RFC 3339 time at which live data begins, and backlog and history end (default: now)."`
 	Partitions       int           `default:"1" help:"Number of processes that share the fleet. Give all of them the same --start."`
 	Partition        int           `help:"This process's share of the farms, from 0."`
 	Backlog          time.Duration `default:"4h" help:"reconnect: length of the outage."`
 	BacklogFarms     int           `default:"4" help:"reconnect: farms that upload a backlog."`
-	HistoryDays      int           `default:"365" help:"history: length in days."`
+	HistoryDays      int           `default:"365" help:"history, shard: length in days."`
 	FullRateTurbines int           `default:"2" help:"history: turbines with sensors at 2 Hz."`
 	FullRateSensors  int           `default:"2" help:"history: sensors at 2 Hz on each of those, up to 67."`
+	RateDivisor      int           `default:"1200" help:"shard: factor on every sample period; 1 gives the real rates."`
 }
 
 // Validate refuses a zero on the command line, which the generator would replace with its default.
@@ -32,6 +33,7 @@ func (f workloadFlags) Validate() error {
 	for name, value := range map[string]int{
 		"partitions": f.Partitions, "backlog": int(f.Backlog), "backlog-farms": f.BacklogFarms,
 		"history-days": f.HistoryDays, "full-rate-turbines": f.FullRateTurbines, "full-rate-sensors": f.FullRateSensors,
+		"rate-divisor": f.RateDivisor,
 	} {
 		if value == 0 {
 			return fmt.Errorf("--%s is 0, expected a positive value", name)
@@ -47,7 +49,7 @@ func (f workloadFlags) buildFleet() (*generator.Fleet, error) {
 	return generator.New(generator.Config{
 		Profile: f.Profile, Seed: f.Seed, Turbines: f.Turbines, GatewayTurbines: f.GatewayTurbines, Start: f.Start,
 		Partition: f.Partition, PartitionCount: f.Partitions, Backlog: f.Backlog, BacklogFarms: f.BacklogFarms,
-		HistoryDays: f.HistoryDays, FullRateTurbines: f.FullRateTurbines, FullRateSensors: f.FullRateSensors,
+		HistoryDays: f.HistoryDays, FullRateTurbines: f.FullRateTurbines, FullRateSensors: f.FullRateSensors, RateDivisor: f.RateDivisor,
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/retention"
@@ -14,7 +15,7 @@ import (
 
 type retentionCommand struct {
 	Show retentionShowCommand `cmd:"" default:"withargs" help:"Show how long readings and rollups are kept (the default)."`
-	Set  retentionSetCommand  `cmd:"" help:"Change the periods."`
+	Set  retentionSetCommand  `cmd:"" help:"Change the periods or the directions."`
 }
 
 type retentionShowCommand struct{ clientFlags }
@@ -30,14 +31,16 @@ func (c *retentionShowCommand) Run(ctx context.Context) error {
 
 type retentionSetCommand struct {
 	clientFlags
-	Readings *string `placeholder:"PERIOD" help:"How long readings are kept: forever, or a period such as 90d or 2y (default: unchanged)."`
-	Rollups  *string `placeholder:"PERIOD" help:"How long their 10-minute summaries are kept; at least as long as readings (default: unchanged)."`
-	Confirm  bool    `env:"-" help:"Proceed even if data expires at once. Without it, the command only shows such a change."`
+	Readings   *string  `placeholder:"PERIOD" help:"How long readings are kept: forever, or a period such as 90d or 2y (default: unchanged)."`
+	Rollups    *string  `placeholder:"PERIOD" help:"How long their 10-minute summaries are kept; at least as long as readings (default: unchanged)."`
+	Directions []string `sep:"none" placeholder:"SELECTOR" help:"Series of angles, besides those named like a direction, whose circular means must outlast their readings. Repeat it for several; none clears the list (default: unchanged)."`
+	Confirm    bool     `env:"-" help:"Proceed even if data expires at once. Without it, the command only shows such a change."`
 }
 
 func (c *retentionSetCommand) Run(ctx context.Context) error {
 	var status retention.Status
 	form := buildRemovalForm(c.Confirm, map[string]*string{"readings": c.Readings, "rollups": c.Rollups})
+	form["directions"] = c.Directions
 	if err := c.postForm(ctx, "/api/v1/retention", form, operationTimeout, &status); err != nil {
 		return err
 	}
@@ -60,6 +63,10 @@ func printRetention(status retention.Status) {
 	}
 	printPolicy("readings:", status.Readings)
 	printPolicy("rollups:", status.Rollups)
+	if status.Readings.Period != retention.Forever {
+		fmt.Println("circular_mean of expired readings is kept only for:", strings.Join(status.Directions, " "))
+		fmt.Println("Declare other series of angles with retention set --directions before their readings expire.")
+	}
 	if status.Warning != "" {
 		fmt.Println("warning: ", status.Warning)
 	}

@@ -63,6 +63,7 @@ type serverCommand struct {
 	CatchUp        string        `group:"Resources" default:"auto" enum:"auto,entries" help:"How a lagging replica catches up: auto chooses between segments and entries; entries is plain Raft."`
 	EntryRetention byteSize      `group:"Resources" default:"1GiB" help:"With --catch-up entries, the entries kept in memory for lagging replicas."`
 	SealSize       byteSize      `group:"Resources" placeholder:"SIZE" help:"Size at which a shard's memtable becomes a segment (default: derived from --memory-limit)."`
+	ScaleDown      int           `group:"Resources" default:"1" hidden:"" help:"For measurements with the shard profile: divides the size of merged segments, and the rows that justify a rollup."`
 	BatchDelay     time.Duration `group:"Resources" default:"25ms" help:"Longest wait of a write for concurrent ones, to share messages and syncs with them. 0 gives the lowest latency, at about three times the CPU."`
 	TransferRate   byteSize      `group:"Resources" default:"256MiB" help:"Bytes per second at which this node receives segments that no write waits for."`
 	WitnessDir     string        `group:"Resources" default:"/dev/shm" type:"path" help:"Directory on tmpfs for the evidence that the data directory is not an old copy."`
@@ -138,7 +139,7 @@ func (c *serverCommand) buildConfig(ctx context.Context) (node.Config, error) {
 		LocalityKey: c.LocalityKey, GroupSize: c.GroupSize, DirectoryLimit: c.DirectoryLimit,
 		ShardCount: c.Shards, ShardKey: c.ShardKey, HealDelay: c.HealDelay, Restore: c.restore,
 		CatchUp: catchUp, EntryRetentionBytes: int64(c.EntryRetention), SeriesLimitPerShard: c.SeriesLimit, Memory: budget,
-		SealBytes: int64(c.SealSize), TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,
+		SealBytes: int64(c.SealSize), ScaleDown: c.ScaleDown, TransferBytesPerSecond: int64(c.TransferRate), MaxBatchDelay: c.BatchDelay,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", c.Name),
 	}, errors.Join(tlsErr, memoryErr, hostErr)
 }

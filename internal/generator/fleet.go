@@ -22,13 +22,13 @@ import (
 )
 
 // Profiles lists the values of Config.Profile.
-var Profiles = []string{"tidy", "fleet", "narrow", "reconnect", "vibration", "history"}
+var Profiles = []string{"tidy", "fleet", "narrow", "reconnect", "vibration", "history", "shard"}
 
 // Config selects a workload. A zero field selects its default.
 type Config struct {
 	Profile  string // Default: "fleet".
 	Seed     uint64
-	Turbines int       // Default: 30,000, or 40 for the vibration profile.
+	Turbines int       // Default: 30,000; 40 for the vibration profile, and 250 for the shard profile.
 	Start    time.Time // When live data begins, and backlog and history end. Default: 2026-01-01 UTC.
 
 	// GatewayTurbines, unless zero, splits each live gateway into gateways of at most this many turbines.
@@ -41,9 +41,10 @@ type Config struct {
 	Backlog      time.Duration // Reconnect profile: length of the outage. Default: 4 hours.
 	BacklogFarms int           // Reconnect profile: farms that upload a backlog. Default: 4.
 
-	HistoryDays      int // History profile. Default: 365.
+	HistoryDays      int // History and shard profiles. Default: 365.
 	FullRateTurbines int // History profile: turbines that have 2 Hz sensors. Default: 2.
 	FullRateSensors  int // History profile: 2 Hz sensors on each of those. Default: 2.
+	RateDivisor      int // Shard profile: the factor on every sample period. Default: 1,200.
 }
 
 // Fleet is the immutable description of one partition of a workload.
@@ -117,7 +118,11 @@ func applyDefaults(config Config) Config {
 	if config.Profile == "vibration" {
 		config.Turbines = cmp.Or(config.Turbines, 40)
 	}
+	if config.Profile == "shard" {
+		config.Turbines = cmp.Or(config.Turbines, 250)
+	}
 	config.Turbines = cmp.Or(config.Turbines, 30000)
+	config.RateDivisor = cmp.Or(config.RateDivisor, 1200)
 	if config.Start.IsZero() {
 		config.Start = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	}
@@ -146,6 +151,7 @@ func validateConfig(config Config) error {
 		{"backlog in seconds", int(config.Backlog / time.Second), 1, 366 * 86400},
 		{"backlog farm count", config.BacklogFarms, 1, 10_000},
 		{"history length in days", config.HistoryDays, 1, 3660},
+		{"rate divisor", config.RateDivisor, 1, 100_000},
 		{"full-rate turbine count", config.FullRateTurbines, 1, standardFarmSize},
 		{"full-rate sensor count", config.FullRateSensors, 1, len(standardSensors)},
 	} {

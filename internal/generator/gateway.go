@@ -19,6 +19,8 @@ type Gateway struct {
 
 	name        string
 	newestFirst bool
+	// excludedClassCount is the number of the longest classes of delay that no packet has.
+	excludedClassCount int
 }
 
 // Route says which batches carry a packet.
@@ -67,7 +69,7 @@ func (g *Gateway) Route(turbine *Turbine, tick int64) Route {
 	if draw >= lateRate+repeatRate+correctionRate {
 		return Route{FirstTick: tick, RepeatTick: -1}
 	}
-	laterTick := tick + computeDelay(turbine, int(hash>>32)%len(minimumDelays))
+	laterTick := tick + computeDelay(turbine, int(hash>>32)%(len(minimumDelays)-g.excludedClassCount))
 	switch {
 	case g.IsBackfill() && laterTick >= g.TickCount:
 		return Route{FirstTick: tick, RepeatTick: -1}
@@ -83,7 +85,7 @@ func (g *Gateway) Route(turbine *Turbine, tick int64) Route {
 func (g *Gateway) Fill(batch *Batch, tick int64) {
 	batch.Reset()
 	for _, turbine := range g.Turbines {
-		for class := len(minimumDelays) - 1; class >= 0; class-- {
+		for class := len(minimumDelays) - g.excludedClassCount - 1; class >= 0; class-- {
 			earlierTick := tick - computeDelay(turbine, class)
 			if earlierTick < 0 {
 				continue

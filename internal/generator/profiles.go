@@ -39,6 +39,8 @@ func (b *fleetBuilder) buildProfile() {
 		b.buildVibration()
 	case "history":
 		b.buildHistory()
+	case "shard":
+		b.buildShard()
 	}
 	identity := b.config
 	identity.Partition, identity.PartitionCount, identity.Start = 0, 0, identity.Start.UTC()
@@ -175,5 +177,34 @@ func (b *fleetBuilder) buildHistory() {
 	for b.turbineCount < b.config.Turbines {
 		farm = b.addFarm(standardFarmSize, func(int) *model { return oneSensor })
 		addGateways(farm, farm.Turbines, standardFarmSize, day)
+	}
+}
+
+// buildShard gives the turbines of the fleet profile a history in time order, with every sample period times
+// RateDivisor. Late packets stay late by minutes, as at the full rate.
+func (b *fleetBuilder) buildShard() {
+	const minInterval, maxDelay = 10 * time.Second, 45 * time.Minute
+	b.buildIrregular()
+	divisor := time.Duration(b.config.RateDivisor)
+	interval := max(minInterval, standardPeriod*divisor)
+	tickCount := max(int64(time.Duration(b.config.HistoryDays)*24*time.Hour/interval), 1)
+	excludedClassCount := 0
+	for _, delay := range minimumDelays[1:] {
+		if 2*time.Duration(delay)*interval > maxDelay {
+			excludedClassCount++
+		}
+	}
+	isScaled := map[*model]bool{}
+	for _, farm := range b.farms {
+		for _, turbine := range farm.Turbines {
+			for i := 0; i < len(turbine.model.groups) && !isScaled[turbine.model]; i++ {
+				turbine.model.groups[i].period *= divisor
+			}
+			isScaled[turbine.model] = true
+		}
+		farm.Gateways = []*Gateway{{
+			Turbines: farm.Turbines, Interval: interval, Origin: b.config.Start.UnixNano() - tickCount*int64(interval),
+			TickCount: tickCount, excludedClassCount: excludedClassCount,
+		}}
 	}
 }

@@ -31,7 +31,8 @@ type readCall struct {
 	run      func(context.Context, format.Writer) error
 }
 
-func registerReadRoutes(routes *routeTable, service *query.Service) {
+// registerReadRoutes takes a function that returns the readings floor of retention.
+func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsFloor func() int64) {
 	for _, endpoint := range []struct {
 		path           string
 		prepare        func(*query.Service, *readParameters, *readCall)
@@ -50,6 +51,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service) {
 			}
 			serveAnswer(response, request, service, outputFormat.ContentType, func(sink format.Sink) error {
 				parameters := newReadParameters(request)
+				parameters.readingsFloor = getReadingsFloor()
 				if err := ticket.ChargePatterns(parameters.form["match[]"]); err != nil {
 					return err
 				}
@@ -121,6 +123,7 @@ func prepareGaps(service *query.Service, parameters *readParameters, call *readC
 func prepareAggregate(service *query.Service, parameters *readParameters, call *readCall) {
 	aggregation := parameters.parseAggregation()
 	call.grouping = aggregation.Grouping
+	parameters.alignRelativeEdges(&call.request.Range)
 	for _, function := range aggregation.Functions {
 		column := format.Column{Name: function.String()}
 		if function == query.FunctionCount {

@@ -15,13 +15,15 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
 // readParameters parses the form of a read request. It keeps the first error, which wraps query.ErrInvalid.
 type readParameters struct {
-	form url.Values
-	now  time.Time
-	err  error
+	form          url.Values
+	now           time.Time
+	err           error
+	readingsFloor int64 // Set for reads only.
 }
 
 func newReadParameters(request *http.Request) *readParameters {
@@ -97,6 +99,17 @@ func (p *readParameters) parseRange() row.TimeRange {
 		times.Max = query.ClampTime(end.Add(-1))
 	}
 	return times
+}
+
+// alignRelativeEdges moves an edge such as now-365d back to the start of its rollup, where only that is retained.
+// The client cannot choose a multiple of 10 minutes with that syntax.
+func (p *readParameters) alignRelativeEdges(times *row.TimeRange) {
+	if strings.HasPrefix(p.get("start"), "now") && times.Min < p.readingsFloor {
+		times.Min = segment.LocateBucket(times.Min, segment.TenMinutes).Min
+	}
+	if strings.HasPrefix(p.get("end"), "now") && times.Max < p.readingsFloor {
+		times.Max = segment.Before(segment.LocateBucket(times.Max+1, segment.TenMinutes).Min).Max
+	}
 }
 
 func (p *readParameters) parseTime(name string) (instant time.Time, ok bool) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/retention"
+	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 // deletionCountTimeout bounds how long a confirmed deletion waits for the count of what it removes.
@@ -16,15 +17,17 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
 	routes.addNative("GET /api/v1/retention", roleRead, nil, func(response http.ResponseWriter, request *http.Request) {
 		writeJSON(response, http.StatusOK, service.Describe(request.Context()))
 	})
-	routes.addNative("POST /api/v1/retention", roleAdmin, []string{"readings", "rollups", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/retention", roleAdmin, []string{"readings", "rollups", "directions", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
 		isConfirmed := parameters.parseConfirmation()
-		readings, rollups := parameters.parsePeriod("readings"), parameters.parsePeriod("rollups")
+		change := retention.Change{
+			Readings: parameters.parsePeriod("readings"), Rollups: parameters.parsePeriod("rollups"), Directions: parameters.parseDirections(),
+		}
 		if parameters.err != nil {
 			writeQueryError(response, parameters.err)
 			return
 		}
-		status, err := service.Update(request.Context(), readings, rollups, isConfirmed)
+		status, err := service.Update(request.Context(), change, isConfirmed)
 		writeResult(response, status, err)
 	})
 	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
@@ -91,4 +94,20 @@ func (p *readParameters) parsePeriod(name string) *retention.Period {
 		p.fail("%s: %v", name, err)
 	}
 	return &period
+}
+
+// parseDirections returns nil if the parameter is missing. The sole value "none" declares no selector.
+func (p *readParameters) parseDirections() *store.Directions {
+	selectors, isPresent := p.form["directions"]
+	if !isPresent {
+		return nil
+	}
+	if slices.Equal(selectors, []string{"none"}) {
+		selectors = nil
+	}
+	directions, err := store.NewDirections(selectors)
+	if err != nil {
+		p.fail("directions: %v", err)
+	}
+	return &directions
 }

@@ -78,7 +78,7 @@ func (s *Server) buildRoutes() *routeTable {
 	registerRetentionRoutes(routes, s.node.Retention)
 	registerBackupRoutes(routes, s.node)
 	registerWriteRoutes(routes, s.node.Writer)
-	registerReadRoutes(routes, s.node.Queries)
+	registerReadRoutes(routes, s.node.Queries, s.node.Retention.ReadingsFloor)
 	registerPrometheusRoutes(routes, s.node.Queries)
 	routes.add("GET /{$}", rolePublic, console.ServeFile)
 	routes.add("GET /static/", rolePublic, console.ServeFile)

@@ -160,9 +160,13 @@ func formatExpiredDigest(own store.ExpiredDigest, replicas []replica.ReplicaDige
 			return ""
 		}
 	}
-	index := slices.IndexFunc(replicas, func(other replica.ReplicaDigest) bool { return other.Err == nil && other.Digest.Expired.Matches(own) })
-	if own.BucketCount == 0 || index < 0 {
+	if own.BucketCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf(", %016x/%v over %d rollups", own.Sum, replicas[index].Digest.Expired.Means, own.BucketCount)
+	text := fmt.Sprintf(", %016x over %d rollups", own.Sum, own.BucketCount)
+	first := replicas[slices.IndexFunc(replicas, func(other replica.ReplicaDigest) bool { return other.Err == nil })].Digest.Expired
+	if first.Sum == own.Sum && !first.Matches(own) {
+		text += ", with other sums"
+	}
+	return text
 }

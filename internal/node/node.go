@@ -54,6 +54,7 @@ type Config struct {
 	CatchUp                   replica.CatchUp
 	EntryRetentionBytes       int64
 	SealBytes                 int64
+	ScaleDown                 int // See store.SharedOptions.
 	TransferBytesPerSecond    int64
 	MaxBatchDelay             time.Duration
 	SeriesLimitPerShard       int
@@ -159,7 +160,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Machine:   identifyMachine(config.Host),
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
-		SealBytes: config.SealBytes, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
+		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
 		Memory: config.Memory, Logger: config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {
@@ -187,6 +188,7 @@ func (n *Node) Start(ctx context.Context) error {
 	})
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
+		Format: n.Agent.Format(),
 	})
 	n.Backups = backup.NewSource(n.Engine, n.transport)
 	n.isStarted.Store(true)

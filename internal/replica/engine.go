@@ -50,6 +50,7 @@ type Config struct {
 	EntryRetentionBytes int64
 	Memory              *memory.Budget
 	SealBytes           int64
+	ScaleDown           int // See store.SharedOptions.
 	// TransferBytesPerSecond defaults to 256 MiB.
 	TransferBytesPerSecond int64
 	SeriesLimitPerShard    int
@@ -92,7 +93,7 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format, Layout: config.Layout}),
+		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout}),
 		node:   config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	e.alarm = time.NewTimer(TickInterval)

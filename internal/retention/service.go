@@ -45,6 +45,7 @@ type Config struct {
 	Engine    Engine
 	Queries   *query.Service
 	ReadClock ClockReader
+	Format    *topology.ClusterFormat
 	Logger    *slog.Logger
 }
 
@@ -82,12 +83,25 @@ func (s *Service) Describe(ctx context.Context) Status {
 
 var errNotConfirmed = errors.New("the change removes data and is not confirmed")
 
-// Update sets the periods that are not nil. Unless isConfirmed, it only describes a change that raises a floor.
-func (s *Service) Update(ctx context.Context, readings, rollups *Period, isConfirmed bool) (Status, error) {
+// Change holds the settings that an update replaces. The others are nil.
+type Change struct {
+	Readings, Rollups *Period
+	Directions        *store.Directions
+}
+
+// Update applies change. Unless isConfirmed, it only describes a change that raises a floor.
+func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (Status, error) {
+	if change.Directions != nil && !s.config.Format.Allows(topology.Format2) {
+		return Status{}, &metadata.RefusalError{Message: "directions can be declared once every node has been upgraded"}
+	}
 	var next settings
 	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
 		next = previous
-		next.Readings, next.Rollups = *cmp.Or(readings, &previous.Readings), *cmp.Or(rollups, &previous.Rollups)
+		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
+		if change.Directions != nil {
+			next.Directions = *change.Directions
+			next.HasDirections = true
+		}
 		if next.Rollups != Forever && (next.Readings == Forever || next.Readings > next.Rollups) {
 			return next, &metadata.RefusalError{Message: fmt.Sprintf(
 				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
@@ -102,11 +116,11 @@ func (s *Service) Update(ctx context.Context, readings, rollups *Period, isConfi
 	if errors.Is(err, errNotConfirmed) {
 		status.Applied = false
 		return status, nil
-	} else if err != nil || next.Floors == defaultSettings.Floors {
+	} else if err != nil || next.Floors == defaultSettings.Floors && !next.HasDirections {
 		return status, err
 	}
-	if err := s.writeCommand(s.listShards(), store.EncodeRetention(next.Floors.Readings, next.Floors.Rollups)); err != nil {
-		status.Warning = fmt.Sprintf("%v; they apply the floors once they have a leader", err)
+	if err := s.writeSettings(s.listShards(), next); err != nil {
+		status.Warning = fmt.Sprintf("%v; they apply the settings once they have a leader", err)
 	}
 	return status, nil
 }
@@ -186,21 +200,33 @@ func (s *Service) advanceFloors(ctx context.Context) error {
 	return s.updateSettings(ctx, func(previous settings) (settings, error) { return s.planAdvance(ctx, previous) })
 }
 
-// logFloors writes the record's floors to the led shards that lack them.
+// logFloors writes the record's floors and directions to the led shards that lack them.
 func (s *Service) logFloors(ctx context.Context) error {
-	floors := s.current.Load().Floors
+	current := *s.current.Load()
+	floors := current.Floors
 	shards, _ := s.listLedShards()
 	var lagging []topology.ShardID
 	for index, result := range s.config.Engine.Read(ctx, shards, false) {
 		if result.Err != nil {
 			continue
 		}
-		if logged := result.Snapshot.Floors(); logged.Readings < floors.Readings || logged.Rollups < floors.Rollups {
+		logged := result.Snapshot.Floors()
+		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || current.HasDirections && result.Snapshot.Directions() != current.Directions {
 			lagging = append(lagging, shards[index])
 		}
 		result.Snapshot.Release()
 	}
-	return s.writeCommand(lagging, store.EncodeRetention(floors.Readings, floors.Rollups))
+	return s.writeSettings(lagging, current)
+}
+
+// writeSettings logs the directions before the floors, so that no reading expires under an earlier declaration.
+func (s *Service) writeSettings(shards []topology.ShardID, current settings) error {
+	if current.HasDirections {
+		if err := s.writeCommand(shards, store.EncodeDirections(current.Directions)); err != nil {
+			return err
+		}
+	}
+	return s.writeCommand(shards, store.EncodeRetention(current.Floors.Readings, current.Floors.Rollups))
 }
 
 func (s *Service) listShards() []topology.ShardID {

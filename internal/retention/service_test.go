@@ -84,7 +84,7 @@ func (c *testCluster) Write(parts []replica.Part, _ time.Time, _ bool) {
 
 func (c *testCluster) setPeriod(t *testing.T, days int) Status {
 	t.Helper()
-	status, err := c.service.Update(t.Context(), new(Period(days)*Period(day)), nil, true)
+	status, err := c.service.Update(t.Context(), Change{Readings: new(Period(days) * Period(day))}, true)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -140,13 +140,13 @@ func TestConfirmationResumesAfterLongOutage(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.setPeriod(t, 10)
 	c.clocks[0] = noon.Add(30 * day)
-	if status, err := c.service.Update(t.Context(), nil, nil, false); err != nil || status.Applied {
+	if status, err := c.service.Update(t.Context(), Change{}, false); err != nil || status.Applied {
 		t.Fatalf("unconfirmed update: status %+v, error %v; expected a preview", status, err)
 	}
 	if err := c.requireFloor(t, -10); err == nil {
 		t.Fatal("a step of 30 days was not refused")
 	}
-	if _, err := c.service.Update(t.Context(), nil, nil, true); err != nil {
+	if _, err := c.service.Update(t.Context(), Change{}, true); err != nil {
 		t.Fatal(err)
 	}
 	if err := c.requireFloor(t, 20); err != nil {

@@ -73,6 +73,9 @@ type settings struct {
 	Readings Period       `json:"readings"`
 	Rollups  Period       `json:"rollups"`
 	Floors   store.Floors `json:"floors"`
+	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs, such as those of a backup.
+	Directions    store.Directions `json:"directions,omitempty"`
+	HasDirections bool             `json:"has_directions,omitempty"`
 }
 
 var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}
@@ -129,13 +132,18 @@ type Policy struct {
 type Status struct {
 	Readings Policy `json:"readings"`
 	Rollups  Policy `json:"rollups"`
+	// Directions selects the series whose circular means outlast their readings.
+	Directions []string `json:"directions"`
 	// Applied is false for a change that removes data and was not confirmed.
 	Applied bool   `json:"applied"`
 	Warning string `json:"warning,omitempty"`
 }
 
 func (s settings) describe() Status {
-	return Status{Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups), Applied: true}
+	return Status{
+		Readings: describePolicy(s.Readings, s.Floors.Readings), Rollups: describePolicy(s.Rollups, s.Floors.Rollups),
+		Directions: append([]string{store.DefaultDirections}, s.Directions.ListSelectors()...), Applied: true,
+	}
 }
 
 func describePolicy(period Period, floor int64) Policy {

@@ -156,6 +156,12 @@ func (p *process) checkDiskOperation(operation memfs.Operation, path string) err
 	if operation == memfs.OperationRead {
 		return nil
 	}
+	if operation == memfs.OperationSync && strings.HasSuffix(path, ".rollup") {
+		n.s.counts["rollup file written"]++
+	}
+	if operation == memfs.OperationRename && strings.Contains(path, ".rollup") {
+		n.s.counts["final rollups received"]++
+	}
 	if operation != memfs.OperationOpen {
 		isSegmentData := operation == memfs.OperationWrite || operation == memfs.OperationSync
 		p.suspendJob(!isSegmentData || strings.Contains(path, "MANIFEST") || strings.Contains(path, "ROLLUPS"))

@@ -80,13 +80,16 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 		inputs = plan(snapshot.version)
 	}
 	task := s.planBeforeMerge(snapshot.version, inputs, isIdle)
-	if task == nil && inputs == nil {
+	// A backlog of merges takes turns with the rollups, once those lack a segment that merges no further.
+	pending := snapshot.version.listPendingSegments()
+	if task == nil && (inputs == nil || s.hasMergedLast && len(pending) > 0 && s.isFull(pending[0])) {
 		nowSeconds := s.shared.options.Now().Unix()
 		if isIdle {
 			nowSeconds = neverDue
 		}
 		task = s.planAfterMerges(snapshot.version, nowSeconds)
 	}
+	s.hasMergedLast = task == nil
 	if task != nil {
 		if err = s.runRollupJob(ctx, snapshot, task); err != nil {
 			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)

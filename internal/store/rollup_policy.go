@@ -17,9 +17,7 @@ const (
 	liveUpdateDelay     = 3600
 	backfillUpdateDelay = 10
 
-	// A rollup file of MaxSegmentBytes/fullRollupDivisor is merged no further.
-	fullRollupDivisor = 16
-	rollupFanIn       = 4
+	rollupFanIn = 4
 	// Files of less size count as equal, so that tiny ones merge away.
 	minRollupWeight = 16 << 10
 
@@ -30,7 +28,7 @@ const (
 type rollupTask func(*rollupJob) error
 
 // computeRollupJobBytes returns the bytes of segments that one job reads, unless a single segment or day has more.
-func (s *Store) computeRollupJobBytes() int64 { return s.shared.options.MaxSegmentBytes / 4 }
+func (s *Store) computeRollupJobBytes() int64 { return 4 * s.shared.options.FullRollupBytes }
 
 // canWriteRollups reports whether the segments and the final rollups are intact, and hold a prefix of the log.
 func (v *version) canWriteRollups() bool {
@@ -130,7 +128,7 @@ func declareDirections(next *rollupSet, current *version) {
 	}
 }
 
-// planAfterMerges returns the task that is due when no segments need a merge, or nil. It takes an update that is
+// planAfterMerges returns the task that is due when it is not the turn of a merge of segments, or nil. It takes an update that is
 // due by nowSeconds.
 func (s *Store) planAfterMerges(current *version, nowSeconds int64) rollupTask {
 	if !current.canWriteRollups() {
@@ -188,7 +186,7 @@ func findPendingRollupTombstones(current *version, stored *storedRollup) (pendin
 // chooseRollupMerge returns neighbors among files that are worth merging, or nil: the most at the end of a run of
 // files that are not full, of which the oldest does not outweigh the others. A run that a full file follows merges whole.
 func (s *Store) chooseRollupMerge(files []*storedRollup, isIdle bool) (inputs []*storedRollup) {
-	fullBytes := s.shared.options.MaxSegmentBytes / fullRollupDivisor
+	fullBytes := s.shared.options.FullRollupBytes
 	minCount, minGrowth := rollupFanIn, 2.0
 	if isIdle {
 		minCount, minGrowth = 2, 0.5

@@ -36,6 +36,11 @@ type SharedOptions struct {
 	MinRollupRows int
 	// RollupTileBytes is the size of the tiles in which merged rollup files order chunks by field name. Default 8 MiB.
 	RollupTileBytes int
+	// FullRollupBytes is the size from which a rollup file is merged no further. Default: MaxSegmentBytes/16.
+	FullRollupBytes int64
+	// ScaleDown divides MaxSegmentBytes and MinRollupRows, but not FullRollupBytes. Data at that fraction of the real
+	// rates then has the real numbers of segments and rollups, which only measurements need: see journal/rollup-files.md.
+	ScaleDown int
 }
 
 // Counters are the bytes that a node's stores have written, by cause, and the batches that they skipped.
@@ -105,6 +110,11 @@ func NewShared(options SharedOptions) *Shared {
 	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, 1<<30)
 	options.BlockRows = min(segment.MaxBlockRows, cmp.Or(options.BlockRows, segment.MaxBlockRows))
 	options.MinRollupRows = cmp.Or(options.MinRollupRows, 48)
+	options.FullRollupBytes = cmp.Or(options.FullRollupBytes, options.MaxSegmentBytes/16)
+	if options.ScaleDown > 1 {
+		options.MaxSegmentBytes /= int64(options.ScaleDown)
+		options.MinRollupRows = max(1, options.MinRollupRows/options.ScaleDown)
+	}
 	options.RollupTileBytes = cmp.Or(options.RollupTileBytes, 8<<20)
 	if options.Memory == nil {
 		options.Memory = memory.NewBudget(1 << 40)
