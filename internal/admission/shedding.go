@@ -13,7 +13,7 @@ const (
 	// peerDelayFactor lets a queue grow further before it refuses work that other nodes have already begun.
 	peerDelayFactor = 4
 	// A refusal costs up to 0.15 ms, mostly to receive the body. Beyond refusalsPerCore per second, refusals wait.
-	refusalsPerCore = 1500
+	refusalsPerCore = 4000
 )
 
 // ErrOverloaded is wrapped by every refusal of a Queue.
