@@ -788,6 +788,8 @@ components:
         series_count: {type: integer, nullable: true, description: Null without a leader}
         disk_bytes: {type: integer, nullable: true, description: Null without a leader}
         move_wait: {type: object, description: Why a repair or move cannot proceed, properties: {reason: {type: string}, remedy: {type: string}}}
+        widest_tag: {type: object, description: The tag with the most values, properties: {name: {type: string}, value_count: {type: integer}}}
+        near_series_limit: {type: boolean, description: "New series are refused, or soon will be"}
         moving_from: {type: string}
         moving_to: {type: string}
         replicas:

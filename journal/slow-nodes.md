@@ -23,4 +23,4 @@ The first fix (decline for 10 s after a failure) failed one run in four, because
 Left: a slow node still costs about 3 s of high latency at each attempt to lead.
 
 **Rule 1 is weaker than it reads,** as the later capped runs showed (docs/performance.md). With the network capped at about the live rate, the node took leadership in all three runs while it still lacked tens of thousands of entries, and the p99 reached 5 to 7.5 s.
-The probable cause: each leader node judges only the shards that it leads, and TCP can favor one leader's connection. Not tried: letting the follower decline while it downloads, and returning leadership a few shards at a time.
+The probable cause: each leader node judges only the shards that it leads, and TCP can favor one leader's connection. [taking-leadership-back.md](taking-leadership-back.md) has the fix.

@@ -73,6 +73,8 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			if decoder.Err() == nil {
 				h.router.HandleRoute(from, shard, route)
 			}
+		case frame.KindLagNotice:
+			h.health.caughtUpTick = h.now + settleTicks
 		case frame.KindSeriesMemory:
 			freeBytes := decoder.Uvarint()
 			if decoder.Err() == nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -30,9 +31,12 @@ const (
 type leaderHealth struct {
 	// The backoffs end at these ticks.
 	diskHealthyTick, fastTick uint64
-	slowScore                 uint64
-	slowBackoffTicks          uint64
-	slowSyncCount             int
+	// caughtUpTick follows the last notice of any leader that this node lags.
+	caughtUpTick     uint64
+	returnCursor     int
+	slowScore        uint64
+	slowBackoffTicks uint64
+	slowSyncCount    int
 	// lagTicks holds, for each node, the last tick at which a voter on it was behind a local leader.
 	lagTicks map[topology.NodeID]uint64
 }
@@ -74,7 +78,7 @@ func (h *Host) tickLeaderHealth() {
 		f.fastTick = h.now + f.slowBackoffTicks
 	}
 	// When every node is overloaded, all decline, and leadership stays where it is.
-	h.config.DeclinesTransfers = f.hasDiskFailed(h.now) || h.now < f.fastTick || f.slowScore >= slowScoreLimit/2
+	h.config.DeclinesTransfers = f.hasDiskFailed(h.now) || h.now < max(f.fastTick, f.caughtUpTick) || f.slowScore >= slowScoreLimit/2
 	if h.now%lagCheckTicks == 0 {
 		h.recordLaggingPeers()
 	}
@@ -99,10 +103,20 @@ func (h *Host) recordLaggingPeers() {
 		if g.isLeader() && g.core.SlowestMatch() < g.earlierCommit {
 			for _, follower := range g.core.Followers() {
 				if follower.MatchIndex < g.earlierCommit && g.core.Membership().IsVoter(follower.ID) {
-					h.health.lagTicks[follower.ID.Node()] = h.now
+					h.recordLaggingPeer(follower)
 				}
 			}
 		}
 		g.earlierCommit = g.core.Commit()
 	}
+}
+
+// recordLaggingPeer also tells the peer, which then declines transfers. Another leader may see it keep up, because
+// a full network link can favor one connection, and the follower itself cannot see what is queued for it.
+func (h *Host) recordLaggingPeer(follower consensus.FollowerStatus) {
+	node := follower.ID.Node()
+	if h.health.lagTicks[node] != h.now && follower.State != "unreachable" && h.options.Format.Allows(topology.Format2) {
+		h.outbox.AddLagNotice(node)
+	}
+	h.health.lagTicks[node] = h.now
 }

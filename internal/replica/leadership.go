@@ -11,6 +11,8 @@ import (
 const (
 	// settleTicks is how long the preferred leader must have kept up, in all shards, before it leads again.
 	settleTicks = 3 * ticksPerSecond
+	// returnTicks is the time between two shards that a node returns, so that it notices when their load is too much.
+	returnTicks = heartbeatTicks
 	// earlyCampaignTicks is how long after its start the preferred leader campaigns without waiting for a timeout.
 	earlyCampaignTicks = electionTicks
 )
@@ -32,15 +34,22 @@ func (h *Host) tickLeadership() {
 			g.core.StepDown()
 		case isUnhealthy:
 			h.handOver(g)
-		case h.now%ticksPerSecond == 0 && h.preferredLeader(g) != h.options.Node && !h.health.hasDiskFailed(h.now):
-			for _, follower := range g.core.Followers() {
-				if follower.ID.Node() == h.preferredLeader(g) && follower.CurrentTicks >= settleTicks &&
-					!follower.DeclinesTransfers && h.now >= h.health.lagTicks[follower.ID.Node()]+settleTicks {
-					g.core.TransferLeadership(follower.ID)
-				}
-			}
 		}
 	}
+	if h.now%returnTicks == 0 && !isUnhealthy && !h.health.hasDiskFailed(h.now) {
+		h.findNextGroup(&h.health.returnCursor, h.returnLeadership)
+	}
+}
+
+// returnLeadership reports whether it has begun to transfer g to its preferred leader.
+func (h *Host) returnLeadership(g *group) bool {
+	preferred := h.preferredLeader(g)
+	if !g.isLeader() || preferred == h.options.Node || h.now < h.health.lagTicks[preferred]+settleTicks {
+		return false
+	}
+	return slices.ContainsFunc(g.core.Followers(), func(follower consensus.FollowerStatus) bool {
+		return follower.ID.Node() == preferred && follower.CurrentTicks >= settleTicks && !follower.DeclinesTransfers && g.core.TransferLeadership(follower.ID)
+	})
 }
 
 func (h *Host) preferredLeader(g *group) topology.NodeID {

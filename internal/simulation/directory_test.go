@@ -341,7 +341,9 @@ func (r *directoryRun) waitUntil(isDone func() bool, next func()) {
 
 func (r *directoryRun) areNodesCurrent() bool {
 	return !slices.ContainsFunc(r.nodes, func(n *node) bool {
-		return n.process == nil || r.now < n.pausedUntil || slices.ContainsFunc(n.process.host.Status(), func(status replica.Status) bool { return status.IsRecovering })
+		return n.process == nil || r.now < n.pausedUntil || slices.ContainsFunc(n.process.host.Status(), func(status replica.Status) bool {
+			return status.IsRecovering || status.LastIndex == 0 // A first election needs every founder.
+		})
 	})
 }
 

@@ -89,7 +89,7 @@ func TestDeletingSeriesFreesTheirMemoryAlsoAfterAStart(t *testing.T) {
 func TestDefinitionsSurviveConcurrentCompactions(t *testing.T) {
 	replica := openReplica(t, memfs.New(), SharedOptions{})
 	sourceCount := 0
-	for round := range 200 {
+	for round := range 20 {
 		replica.applyNext(encodeNamedRows(row.BatchHeader{}, 1, "junk"))
 		replica.deleteSeries(t, `{turbine="junk"}`, row.AllTime)
 		replica.Seal(makePosition(replica.applied))

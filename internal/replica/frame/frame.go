@@ -27,8 +27,9 @@ const (
 	KindResult
 	KindLeaderQuery
 	KindLeaderAnswer
-	// KindSeriesMemory needs format version 2. Release 0.2.0 has other uses for 5 to 7.
+	// The further kinds need format version 2. Release 0.2.0 has other uses for 5 to 7.
 	KindSeriesMemory Kind = 8
+	KindLagNotice    Kind = 9
 )
 
 // Header starts a frame.

@@ -124,6 +124,9 @@ func (o *Outbox) AddSeriesMemory(node topology.NodeID, freeBytes uint64) {
 	f.data = binary.AppendUvarint(f.data, freeBytes)
 }
 
+// AddLagNotice tells node that one of its voters is behind a leader on this node.
+func (o *Outbox) AddLagNotice(node topology.NodeID) { o.beginRecord(node, KindLagNotice, 0) }
+
 // QueuedCount returns the number of frames that Flush would send.
 func (o *Outbox) QueuedCount() int { return len(o.queue) }
 
