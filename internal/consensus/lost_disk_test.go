@@ -35,6 +35,17 @@ func (c *testCluster) stop(id topology.ReplicaID, peers ...topology.ReplicaID) D
 	return c.copyDisk(id)
 }
 
+// requireNoRedemption reboots B on disk, which has a token, and requires that A alone does not end its recovery.
+func (c *testCluster) requireNoRedemption(disk DurableState) {
+	c.t.Helper()
+	disk.HardState.Lineage += 1 << 40 // Its next lineage may happen to exceed the record.
+	c.restore(B, disk)
+	c.tick(10*electionTicks, A, B)
+	if !c.nodes[B].IsPolling() {
+		c.t.Fatalf("replica %v has ended its poll without a report from %v", B, C)
+	}
+}
+
 func TestVoterThatJoinsLaterDetectsAStaleWitness(t *testing.T) {
 	for _, catchUp := range []string{"entries", "segment"} {
 		c := newCluster(t)
@@ -46,6 +57,7 @@ func TestVoterThatJoinsLaterDetectsAStaleWitness(t *testing.T) {
 		if catchUp == "segment" {
 			c.install(D, A)
 		}
+		c.commit(A, C, D) // A confirms D, which therefore never hears from B.
 		for _, change := range []Change{{Promote, D}, {Remove, C}} {
 			c.commit(A, B, C, D)
 			c.proposeChange(A, change.Kind, change.Replica)
@@ -93,7 +105,8 @@ func TestVouchWaitsForAPeersReport(t *testing.T) {
 func TestRestartedReplicaIsUnconfirmedUntilAPeerAnswers(t *testing.T) {
 	c := newCluster(t)
 	c.start(B, c.copyDisk(B))
-	c.wipe(A)
+	// The lineage exceeds B's record by chance, so that A does not learn of its loss.
+	c.restore(A, DurableState{HardState: HardState{Lineage: 1 << 40}, Membership: c.nodes[B].Membership()})
 	c.tick(electionTicks, A, B)
 	if c.nodes[B].IsConfirmed() {
 		t.Fatal("a peer with an empty disk confirmed the replica")
@@ -139,9 +152,7 @@ func TestTokenEndsTheRecoveryOnce(t *testing.T) {
 	disk := c.stop(B, A)
 	c.restore(B, disk)
 	c.requireProgress(A, B)
-	disk.HardState.Lineage += 1 << 40 // Its next lineage may happen to exceed the record.
-	c.restore(B, disk)
-	c.requireNoLeader(A, B)
+	c.requireNoRedemption(disk)
 	c.requireProgress(A, B, C)
 }
 
@@ -159,8 +170,7 @@ func TestValidWitnessAndVouchAwaitTheTokenHolder(t *testing.T) {
 	c.requireNoLeader(B, C)
 	c.requireVouchRefusal(B, ErrTokenHeld)
 	c.requireProgress(A, B)
-	c.restore(B, disk)
-	c.requireNoLeader(A, B)
+	c.requireNoRedemption(disk)
 }
 
 func TestPollOfAnEmptyDiskVoidsTheToken(t *testing.T) {
@@ -168,9 +178,7 @@ func TestPollOfAnEmptyDiskVoidsTheToken(t *testing.T) {
 	disk := c.stop(B, A)
 	c.wipe(B)
 	c.requireProgress(A, B, C)
-	disk.HardState.Lineage += 1 << 40 // Its next lineage may happen to exceed the record.
-	c.restore(B, disk)
-	c.requireNoLeader(A, B)
+	c.requireNoRedemption(disk)
 }
 
 func TestRecoveringHolderDiscardsItsTokens(t *testing.T) {
@@ -196,8 +204,7 @@ func TestLateTokenMessageIsRefused(t *testing.T) {
 	c.start(B, disk)
 	c.requireProgress(A, B)
 	c.nodes[A].HandleMessage(&late[0])
-	c.restore(B, disk)
-	c.requireNoLeader(A, B)
+	c.requireNoRedemption(disk)
 }
 
 func TestReplicasThatHoldEachOthersTokensRestart(t *testing.T) {

@@ -204,7 +204,6 @@ func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
 	n.s.record("stale witness", n.id)
 	n.witness = old.witness
 	n.machine = old.machine
-	n.hasHadStaleWitness = true
 }
 
 func (n *node) wipeDisk() {
@@ -285,11 +284,24 @@ func (n *node) hasRecovered() bool {
 			continue
 		}
 		status, ok := n.findStatus(model.shard)
-		if !ok || status.IsRecovering || status.IsDamaged || !model.membership.Contains(status.ID) {
+		if !ok || status.IsRecovering || status.IsDamaged || !model.membership.Contains(status.ID) || !n.canServeRead(model) {
 			return false
 		}
 	}
-	return n.process != nil && !n.hasHadStaleWitness
+	return n.process != nil
+}
+
+// canServeRead reports whether the node's replica answers a follower read, so that a stale witness would have been noticed.
+func (n *node) canServeRead(model *shardModel) (canServe bool) {
+	n.withProcess(func(host *replica.Host) {
+		host.StartRead(&replica.Read{Shards: []topology.ShardID{model.shard}, Done: func(results []replica.ReadResult) {
+			canServe = results[0].Err == nil
+			if canServe {
+				results[0].Snapshot.Release()
+			}
+		}})
+	})
+	return canServe
 }
 
 // heal ends every fault.

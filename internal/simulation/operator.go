@@ -6,7 +6,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const forever = 24 * time.Hour
@@ -93,19 +92,12 @@ func (s *simulation) loseMajority() {
 	model := s.shards[0]
 	survivor := s.nodes[pick(s, model.membership.Voters...).Node()-1]
 	// A replica whose segments are ahead of its log shows no prefix of the log, so the model could not follow it.
-	var status replica.Status
-	survivor.withProcess(func(host *replica.Host) {
-		host.StartRead(&replica.Read{Shards: []topology.ShardID{model.shard}, Done: func(results []replica.ReadResult) {
-			if results[0].Err == nil {
-				results[0].Snapshot.Release()
-				status, _ = survivor.findStatus(model.shard)
-			}
-		}})
-	})
+	isReadable := survivor.canServeRead(model)
+	status, _ := survivor.findStatus(model.shard)
 	if s.isHealed {
 		return
 	}
-	if !model.membership.IsVoter(status.ID) || !s.forceRecovery(survivor) {
+	if !isReadable || !model.membership.IsVoter(status.ID) || !s.forceRecovery(survivor) {
 		s.schedule(100*time.Millisecond, s.loseMajority)
 		return
 	}
