@@ -204,6 +204,7 @@ func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
 	n.s.record("stale witness", n.id)
 	n.witness = old.witness
 	n.machine = old.machine
+	n.hasHadStaleWitness = true
 }
 
 func (n *node) wipeDisk() {
@@ -219,6 +220,7 @@ func (s *simulation) chooseImpaired(preferred *node) *node {
 	case s.settings.hasCorruption:
 		s.impaired = s.nodes[0]
 	case s.impaired == nil || s.impaired.hasRecovered():
+		s.mayCountTwoLosses = s.mayCountTwoLosses || s.impaired != nil && s.impaired != preferred && s.impaired.hasHadStaleWitness
 		s.impaired = preferred
 	}
 	return s.impaired

@@ -45,7 +45,7 @@ type node struct {
 
 	// hasLostData means that the disk was replaced or corrupted at some time.
 	hasLostData bool
-	// hasHadStaleWitness means that the node may lack data without knowing it.
+	// hasHadStaleWitness means that a peer may have recorded the lineage of an abandoned copy of the disk.
 	hasHadStaleWitness bool
 	// isAbandoned means that the node's replica belongs to the epoch before a forced recovery.
 	isAbandoned bool

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
 // majorityTimeout is how long two healthy replicas may take to commit after the third has died.
@@ -21,6 +23,14 @@ func (s *simulation) checkProgress() {
 		}
 		s.awaitConvergence(model)
 	}
+}
+
+// waitsForOperator lets the recoveries run, and reports whether a replica has found its majority lost.
+func (s *simulation) waitsForOperator() bool {
+	s.runFor(majorityTimeout)
+	return slices.ContainsFunc(s.nodes, func(n *node) bool {
+		return n.process != nil && slices.ContainsFunc(n.process.host.Status(), func(status replica.Status) bool { return status.IsMajorityLost })
+	})
 }
 
 // checkProgressWithMajority kills one voter for good and restarts another, which must rejoin without it.

@@ -54,6 +54,8 @@ type simulation struct {
 	isHealed bool
 	// impaired is the node whose disk has lost data that it has not yet recovered.
 	impaired *node
+	// mayCountTwoLosses means that a disk was lost after another had returned with a stale witness, which a peer may notice only later.
+	mayCountTwoLosses bool
 	// suspended is the job inside whose disk operation or call the current events run.
 	suspended *job
 	move      *move
@@ -111,6 +113,10 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		}
 		s.runFor(faultDuration)
 		s.heal()
+		if s.mayCountTwoLosses && s.waitsForOperator() {
+			s.record("superseded disk counted as a second loss")
+			return
+		}
 		s.checkProgress()
 		s.checkProgressWithMajority()
 	})
@@ -157,7 +163,7 @@ func (s *simulation) drawSettings() {
 	}
 	s.settings.hasMoves = s.settings.nodeCount > 3
 	s.settings.hasStaleWitnesses = s.chance(0.5)
-	s.settings.hasForcedRecovery = s.settings.shardCount == 1 && !s.settings.hasCorruption && !s.settings.hasStaleWitnesses && s.chance(0.2)
+	s.settings.hasForcedRecovery = s.settings.shardCount == 1 && !s.settings.hasCorruption && s.chance(0.2)
 	// Half of the seeds leave out some faults and stress others, which reaches deeper than an even mix.
 	isUneven := s.chance(0.5)
 	for _, fault := range faults {

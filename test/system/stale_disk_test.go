@@ -197,3 +197,22 @@ func TestStaleSideOfASplitStops(t *testing.T) {
 		})
 	}
 }
+
+func TestSingleNodeBehindItsWitnessWaitsForOperator(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1})
+	node := cluster.Nodes[0]
+	requireWrite(t, node, "", formatFleetLines(1), http.StatusNoContent)
+	diskCopy := node.CopyDisk()
+	requireWrite(t, node, "", formatFleetLines(2), http.StatusNoContent)
+	node.RestoreDisk(diskCopy)
+	node.Start()
+	waitForStatusText(cluster, node, "majority has empty, old or damaged disks")
+	requireNoService(t, node)
+	_, err := node.Run("node", "force-recovery", "--confirm")
+	requireNoError(t, err)
+	requireFleetValueOnAllNodes(cluster, 1)
+	writeUntilAcknowledged(cluster, node, "after", formatFleetLines(3))
+	_, err = node.Run("status", "--wait", "80s")
+	requireNoError(t, err)
+}
