@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
@@ -40,61 +39,11 @@ const (
 	flagScaled     = 1 << 7
 )
 
-// maxDerivationError bounds the relative difference between an integral and its derivation from the sum. It is
-// below the rounding error that the integral itself may have.
-const maxDerivationError = 1e-14
-
 var timeUnits = [...]uint64{1e9, 1e6, 1e3, 1}
 
 // ChunkEncoder encodes chunks. The zero value is ready; it is not safe for concurrent use.
 type ChunkEncoder struct {
 	streams [streamCount]numberWriter
-}
-
-// numberWriter appends numbers, each relative to the previous one if they have the same kind.
-type numberWriter struct {
-	data     []byte
-	previous Number
-}
-
-func zigzag(number int64) uint64 { return uint64(number<<1) ^ uint64(number>>63) }
-
-func unzigzag(number uint64) int64 { return int64(number>>1) ^ -int64(number&1) }
-
-func (w *numberWriter) putUvarint(number uint64) { w.data = binary.AppendUvarint(w.data, number) }
-
-func (w *numberWriter) putFloat(number float64) {
-	w.putNumber(Number{row.KindFloat64, math.Float64bits(number)})
-}
-
-// putNumber keeps the type and the value of number. A float may change to a shorter kind.
-func (w *numberWriter) putNumber(number Number) {
-	if number.Kind.Type() == row.TypeFloat && (number.Kind != w.previous.Kind || number.Kind == row.KindFloat64) {
-		number = convertFloat(number.Float64(), w.previous.Kind)
-	}
-	delta := zigzag(int64(number.Bits - w.previous.Bits))
-	switch {
-	case number.Kind == w.previous.Kind && delta < 1<<55:
-		w.putUvarint(delta << 1)
-	case number.Kind == row.KindFloat64:
-		w.data = binary.LittleEndian.AppendUint64(append(w.data, byte(number.Kind)<<1|1), number.Bits)
-	default:
-		w.data = binary.AppendUvarint(append(w.data, byte(number.Kind)<<1|1), zigzag(int64(number.Bits)))
-	}
-	w.previous = number
-}
-
-// convertFloat returns a compact form of value, in the preferred kind if that is exact.
-func convertFloat(value float64, preferred row.Kind) Number {
-	if preferred <= row.MaxScale {
-		mantissa := math.RoundToEven(value * row.PowersOfTen[preferred])
-		decimal := Number{preferred, uint64(int64(mantissa))}
-		if math.Abs(mantissa) <= 1e12 && math.Float64bits(decimal.Float64()) == math.Float64bits(value) {
-			return decimal
-		}
-	}
-	kind, bits := row.CompactFloat(value)
-	return Number{kind, bits}
 }
 
 // chooseTimeUnit returns the index of the greatest unit that divides all intervals of records.
@@ -197,41 +146,19 @@ func (e *ChunkEncoder) putValues(record *Record, flags byte, unit uint64) {
 	for _, number := range [...]Number{record.First, record.Min, record.Max, record.Last} {
 		e.streams[streamReadings].putNumber(number)
 	}
-	e.streams[streamM2].putFloat(record.M2)
+	power := findDecimalPower(e.streams[streamReadings].previous.Kind)
+	e.streams[streamM2].putPredicted(record.M2, record.predictM2(power))
 	if flags&(flagIntegrals|flagRegular) == flagIntegrals {
 		integrals := &e.streams[streamIntegrals]
 		integrals.putUvarint(uint64(record.LongestGap) / unit)
-		integrals.putFloat(record.HeldIntegral)
-		integrals.putFloat(record.LinearIntegral)
+		held := integrals.putPredicted(record.HeldIntegral, record.predictHeldIntegral(power, unit))
+		integrals.putPredicted(record.LinearIntegral, record.predictLinearIntegral(held, power, unit))
 	}
 	if record.HasDirections {
 		e.streams[streamDirections].putFloat(record.SineSum)
 		e.streams[streamDirections].putFloat(record.CosineSum)
 	}
 }
-
-// numberReader reads what a numberWriter wrote.
-type numberReader struct {
-	wire.Decoder
-	previous Number
-}
-
-func (r *numberReader) readNumber() Number {
-	header := r.Uvarint()
-	switch kind := row.Kind(header >> 1); {
-	case header&1 == 0:
-		r.previous.Bits += uint64(unzigzag(header >> 1))
-	case header>>1 >= uint64(row.KindString):
-		r.Fail()
-	case kind == row.KindFloat64:
-		r.previous = Number{kind, r.Uint64()}
-	default:
-		r.previous = Number{kind, uint64(unzigzag(r.Uvarint()))}
-	}
-	return r.previous
-}
-
-func (r *numberReader) readFloat() float64 { return r.readNumber().Float64() }
 
 // chunkDecoder is the state of DecodeChunk.
 type chunkDecoder struct {
@@ -314,8 +241,9 @@ func (d *chunkDecoder) readValues(record *Record, flags byte) {
 		record.Max = readings.readNumber()
 		record.Last = readings.readNumber()
 	}
+	power := findDecimalPower(d.streams[streamReadings].previous.Kind)
 	if d.needed&FieldM2 != 0 {
-		record.M2 = d.streams[streamM2].readFloat()
+		record.M2 = d.streams[streamM2].readPredicted(record.predictM2(power))
 	}
 	record.HasIntegrals = d.needed&FieldIntegrals != 0 && flags&flagIntegrals != 0
 	switch {
@@ -328,8 +256,8 @@ func (d *chunkDecoder) readValues(record *Record, flags byte) {
 	default:
 		integrals := &d.streams[streamIntegrals]
 		record.LongestGap = int64(integrals.Uvarint() * d.unit)
-		record.HeldIntegral = integrals.readFloat()
-		record.LinearIntegral = integrals.readFloat()
+		record.HeldIntegral = integrals.readPredicted(record.predictHeldIntegral(power, d.unit))
+		record.LinearIntegral = integrals.readPredicted(record.predictLinearIntegral(record.HeldIntegral, power, d.unit))
 	}
 	record.HasDirections = d.needed&FieldDirections != 0 && flags&flagDirections != 0
 	if record.HasDirections {

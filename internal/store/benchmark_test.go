@@ -48,8 +48,8 @@ type shardLoader struct {
 	index    uint64
 	now      int64
 
-	readingCount, batchCount        int64
-	applyTime, flushTime, mergeTime time.Duration
+	readingCount, batchCount                    int64
+	applyTime, flushTime, mergeTime, rollupTime time.Duration
 }
 
 func newShardLoader(b *testing.B, config generator.Config) *shardLoader {
@@ -141,7 +141,13 @@ func (l *shardLoader) load(b *testing.B, memtableCount int) {
 		l.store.Seal(Position{Index: l.index, Term: 1})
 		measureTime(&l.flushTime, func() { requireNoError(b, l.store.Flush()) })
 		for l.store.NeedsMerge() {
-			measureTime(&l.mergeTime, func() { requireNoError(b, l.store.Merge(context.Background())) })
+			var elapsed time.Duration
+			measureTime(&elapsed, func() { requireNoError(b, l.store.Merge(context.Background())) })
+			if l.store.hasMergedLast {
+				l.mergeTime += elapsed
+			} else {
+				l.rollupTime += elapsed
+			}
 		}
 	}
 }
@@ -174,11 +180,17 @@ func BenchmarkWritePath(b *testing.B) {
 			b.ReportMetric(float64(counters.FlushBytes)/readings, "flush-B")
 			b.ReportMetric(float64(counters.CompactionBytes)/readings/mergedShare, "merge-B")
 
+			if covered := float64(loader.store.version.rollups.index) / float64(loader.index) * readings; covered > 0 {
+				b.ReportMetric(float64(loader.rollupTime)/covered, "rollup-ns")
+				b.ReportMetric(float64(counters.RollupBytes)/covered, "rollup-written-B")
+			}
+
 			var compactionTime time.Duration
 			loader.now += int64(time.Hour) // Batch IDs are no longer recent.
 			measureTime(&compactionTime, func() { requireNoError(b, loader.store.Compact(context.Background())) })
 			b.ReportMetric(float64(compactionTime)/readings, "compact-ns")
 			b.ReportMetric(float64(loader.store.Stats().SegmentBytes)/float64(loader.store.Stats().StoredReadings), "final-B")
+			b.ReportMetric(float64(loader.store.Stats().RollupBytes)/float64(loader.store.Stats().StoredReadings), "rollup-B")
 			if loader.fleet.BatchIDs {
 				b.ReportMetric(readings/float64(loader.batchCount), "readings/batch")
 			}
@@ -292,22 +304,4 @@ func BenchmarkOpenWithRecentBatches(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(readProcessTime()-start)/float64(b.N*shardCount)/1e6, "cpu-ms/shard")
-}
-
-// BenchmarkFullShardQueries reads 10 days of one turbine in the shape that a shard of 250 turbines has: a full
-// segment every two hours, each overlapping its neighbors by late readings.
-func BenchmarkFullShardQueries(b *testing.B) {
-	loader := newShardLoader(b, generator.Config{Profile: "tidy", Seed: 1, Turbines: 1})
-	for loader.applyCommands(1); loader.store.Stats().SegmentCount < 120; {
-		for end := loader.now + 2*segment.Hour; loader.now < end; {
-			for _, command := range loader.generateCommands(16 << 10) {
-				loader.index++
-				loader.store.Apply(loader.index, command)
-			}
-		}
-		loader.store.Seal(Position{Index: loader.index, Term: 1})
-		requireNoError(b, loader.store.Flush())
-	}
-	runQuery(b, "by-day", loader.store, 1, generator.PrimarySensor, querySummaries(row.AllTime, segment.Day))
-	runQuery(b, "all-fields-by-day", loader.store, 1, "", querySummaries(row.AllTime, segment.Day))
 }
