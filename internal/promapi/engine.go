@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
-	"github.com/juniper-grid/sensorlog/internal/timeout"
 )
 
 const (
@@ -157,7 +156,7 @@ func (q *preparedQuery) Exec(ctx context.Context) *promql.Result {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	delay := q.loader.template.Timeout
-	defer timeout.AfterFunc(delay, func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", query.ErrTimeout, delay)) }).Stop()
+	defer time.AfterFunc(delay, func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", query.ErrTimeout, delay)) }).Stop()
 	result := q.evaluate(ctx)
 	if _, isTooLarge := errors.AsType[promql.ErrTooManySamples](result.Err); isTooLarge {
 		result.Err = fmt.Errorf("%w: the evaluation needs more than the limit of %d samples in memory; use a longer step or fewer series, or raise --memory-limit",

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
-	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -24,8 +23,6 @@ const (
 	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
 	defaultRetryTimeout = 5 * time.Second
-	// minCoarseTimeout is the query timeout from which timeout.Resolution is negligible.
-	minCoarseTimeout    = 20 * timeout.Resolution
 	leaderSearchTimeout = time.Second
 	minBackoff          = 5 * time.Millisecond
 	maxBackoff          = 200 * time.Millisecond
@@ -81,11 +78,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
-	if p.Timeout < minCoarseTimeout {
-		defer time.AfterFunc(p.Timeout, expire).Stop()
-	} else {
-		defer timeout.AfterFunc(p.Timeout, expire).Stop()
-	}
+	defer time.AfterFunc(p.Timeout, expire).Stop()
 	shards := visited.Shards
 	c := s.newCoordinator(ctx, cancel, p, len(shards))
 	c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
@@ -152,7 +145,7 @@ func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
 		}
 	}
 	if current.linearizable {
-		ctx, cancel := timeout.WithTimeout(c.ctx, leaderSearchTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, leaderSearchTimeout)
 		defer cancel()
 		return config.Engine.FindLeaders(ctx, current.shards, current.failureCount > 0)
 	}

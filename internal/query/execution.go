@@ -16,7 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
-	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -102,7 +101,7 @@ func (s *Service) readShards(ctx context.Context, assigned assignment) []replica
 			return results
 		}
 	}
-	ctx, cancel := timeout.WithTimeout(ctx, confirmationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	return s.config.Engine.Read(ctx, assigned.shards, assigned.linearizable)
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/directory"
-	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -75,7 +74,7 @@ func (s *Service) newPeerHandler(path string, execute peerExecutor) transport.Ex
 func (s *Service) servePeer(ctx context.Context, path string, execute peerExecutor, request []byte, response *transport.Reply) {
 	writer := &frameWriter{response: response}
 	writer.mutex.Lock() // After a pause, the timer can fire before the assignment.
-	writer.keepalive = timeout.AfterFunc(keepaliveInterval, writer.sendKeepalive)
+	writer.keepalive = time.AfterFunc(keepaliveInterval, writer.sendKeepalive)
 	writer.mutex.Unlock()
 	defer writer.close()
 	// A failed write means that the coordinator is gone.
@@ -98,7 +97,7 @@ func (s *Service) executeForPeer(ctx context.Context, path string, execute peerE
 	s.queryCount.Add(1)
 	defer s.queryCount.Add(-1)
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
-	defer timeout.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
+	defer time.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
 	if p.aggregation.Grouping == nil { // Its answer is as large as its input, so sharing would save little and hold much.
 		return execute(ctx, p, assigned, frameSink(writer.sendFrame))
 	}
@@ -114,7 +113,7 @@ type frameSink pieceSink[byte]
 type frameWriter struct {
 	response  *transport.Reply
 	mutex     sync.Mutex
-	keepalive *timeout.Timer
+	keepalive *time.Timer
 	isClosed  bool
 }
 
@@ -174,7 +173,7 @@ var errPeerSilent = errors.New("no data or keepalive within the idle timeout")
 func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, assigned assignment, sink resultSink) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	source := &idleReader{timeout: headerIdleTimeout, timer: timeout.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
+	source := &idleReader{timeout: headerIdleTimeout, timer: time.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
 	defer source.timer.Stop()
 	path := peerPath
 	if assigned.isRelayed {
@@ -195,7 +194,7 @@ func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, a
 // idleReader runs timer only during a Read, so that a slow sink does not count against the peer.
 type idleReader struct {
 	reader  io.Reader
-	timer   *timeout.Timer
+	timer   *time.Timer
 	timeout time.Duration
 }
 

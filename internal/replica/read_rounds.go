@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/timeout"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
@@ -186,7 +185,7 @@ func (p *readPeers) excludeNode(node topology.NodeID) {
 
 // runRounds sends all requests before it reads the first reply. No read can cancel a round, since that would close its connection.
 func (e *Engine) runRounds(rounds ...*readRound) {
-	ctx, cancel := timeout.WithTimeout(context.Background(), readStateTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), readStateTimeout)
 	defer cancel()
 	for _, round := range rounds {
 		round.sendRequest(ctx, e.transport)
@@ -235,7 +234,7 @@ func (e *Engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) [
 	if states == nil {
 		return nil
 	}
-	attempt, cancel := timeout.WithTimeout(ctx, applyTimeout)
+	attempt, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
 	results := e.awaitRead(attempt, &Read{Shards: shards, PeerStates: states})
 	if !slices.ContainsFunc(results, func(result ReadResult) bool { return result.Err != nil }) {
