@@ -11,10 +11,10 @@ import (
 
 const (
 	// An update has a fixed cost per series. It is due once the new segments hold this many times MinRollupRows
-	// readings per series, which is about half an hour at 2 Hz, or else after a delay.
-	updateRowsFactor = 64
+	// readings per series, which is about an hour at 2 Hz, or else after a delay.
+	updateRowsFactor = 128
 	// The delays, in seconds, for new segments that span less than a day, and for a backfill.
-	liveUpdateDelay     = 3600
+	liveUpdateDelay     = 5400
 	backfillUpdateDelay = 10
 
 	rollupFanIn = 4
