@@ -69,7 +69,7 @@ finish_phases() {
 restart_cold() {
 	stop_servers
 	sync -f "$data_directory"
-	find "$data_directory" -name '*.segment' -exec dd if={} iflag=nocache count=0 status=none \;
+	find "$data_directory" \( -name '*.segment' -o -name '*.rollup' \) -exec dd if={} iflag=nocache count=0 status=none \;
 	start_sensorlog
 }
 

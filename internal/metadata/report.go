@@ -97,7 +97,7 @@ func newReplicaReport(status replica.Status) replicaReport {
 		Shard: status.Shard, ID: status.ID, IsLeader: status.IsLeader, IsRecovering: status.IsRecovering, IsDamaged: status.IsDamaged,
 		IsMajorityLost: status.IsMajorityLost, IsPolling: status.IsPolling, HasLostData: status.HasLostData, HasDiverged: status.HasDiverged,
 		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
-		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes,
+		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes + status.Store.RollupBytes,
 	}
 	if status.VouchRefusal != nil {
 		report.VouchRefusal = status.VouchRefusal.Error()

@@ -64,7 +64,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emit(counter, "leader_starts_total", "Terms in which a local replica became leader.", counters.LeaderStarts)
 
 	replicas := map[string]int64{"leader": 0, "follower": 0, "recovering": 0}
-	var seriesCount, segmentCount, segmentBytes, readingCount, damagedCount, leaderlessCount, behindCount int64
+	var seriesCount, segmentCount, segmentBytes, rollupBytes, readingCount, damagedCount, leaderlessCount, behindCount int64
 	for _, status := range statuses {
 		switch {
 		case status.IsLeader:
@@ -88,6 +88,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		seriesCount += int64(status.Store.SeriesCount)
 		segmentCount += int64(status.Store.SegmentCount)
 		segmentBytes += status.Store.SegmentBytes
+		rollupBytes += status.Store.RollupBytes
 		readingCount += status.Store.StoredReadings
 	}
 	emitKinds(gauge, "replicas", "Local replicas by state.", replicas)
@@ -97,6 +98,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emit(gauge, "series", "Series in the local replicas.", seriesCount)
 	emit(gauge, "segments", "Segment files of the local replicas.", segmentCount)
 	emit(gauge, "segment_bytes", "Size of the local segment files.", segmentBytes)
+	emit(gauge, "rollup_bytes", "Size of the local rollup files.", rollupBytes)
 	emit(gauge, "segment_readings", "Readings in the local segment files, overwritten ones included until they are merged.", readingCount)
 	emit(gauge, "memtable_bytes", "Memory of memtables and unapplied entries.", usage.MemtableBytes)
 	emit(gauge, "wal_bytes", "Size of the write-ahead log files that are still needed.", usage.WALBytes)
