@@ -27,8 +27,8 @@ resumed from a version that the present side had passed, so the side that left t
 cluster is stopped; it goes to the side whose metadata group has moved, which a split requires, and only then to the clock. A forced recovery of the metadata group
 jumps to a higher range of versions and is no fork. Otherwise a node that had merely cached a lost version would be stopped.
 
-Nodes compare maps before they admit a peer that their own map lacks or lists as dead, which is what the present side looks like to the stale one. Comparing with every peer would
-cost a round trip for each of a million pairs. A stale node keeps its process for `status`, and stops its replicas.
+Each handshake and call names the sender's timeline. Nodes compare maps before they admit a peer on an unknown one, or one that their own map lacks or lists as dead. The last two conditions
+alone were the first version, and missed a node that both sides know as alive. Comparing with every peer would cost a round trip for each of a million pairs. A stale node keeps its process for `status`, and stops its replicas.
 
 ## What failed
 

@@ -134,7 +134,6 @@ func NewAgent(config Config) (*Agent, error) {
 	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
 	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
-	config.Transport.SetPeerCheck(config.Self.PeerAddress, a.checkPeer)
 	for _, register := range a.registrations {
 		register()
 	}
@@ -232,6 +231,7 @@ func (a *Agent) publishLocked(next *Map) {
 	}
 	a.config.Transport.RaiseFormat(next.FormatVersion)
 	a.current.Store(next)
+	a.config.Transport.SetPeerCheck(transport.Caller{Address: a.config.Self.PeerAddress, MapID: next.formatID()}, a.checkPeer)
 	for _, observe := range a.subscribers {
 		observe(next)
 	}

@@ -120,19 +120,16 @@ func (a *Agent) stopWhenStale(ctx context.Context) {
 }
 
 // checkPeer admits a connection or call from another node. The two sides of a split must exchange nothing but their maps.
-// The present side's nodes are absent from the stale side's map, or dead in it, so maps are compared with such nodes first.
+// So maps are compared first if the caller's may have forked, or if this node's map does not expect the caller and may be outdated.
 func (a *Agent) checkPeer(ctx context.Context, caller transport.Caller, path string) error {
 	if path == a.pushProcedure.path || path == a.reportProcedure.path {
 		return nil
 	}
 	current := a.Map()
-	if current == nil {
-		return errStarting
-	}
 	node := current.Node(caller.Node)
-	isUnexpected := caller.Node >= current.NextNodeID || node != nil && node.Dead && node.ID != a.NodeID()
+	isUnexpected := caller.Node >= current.NextNodeID || node != nil && node.Dead && node.ID != a.NodeID() || !current.isOnTimelineOf(caller.MapID)
 	if isUnexpected && caller.Address != "" && a.exchangeHello(ctx, caller.Address) != current.ClusterID {
-		return fmt.Errorf("node %d is not a live member in cluster map version %d, and has no map that agrees with it", caller.Node, current.Version)
+		return fmt.Errorf("node %d has not shown a cluster map that agrees with version %d", caller.Node, current.Version)
 	}
 	return a.CheckStale()
 }

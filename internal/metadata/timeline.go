@@ -3,7 +3,10 @@ package metadata
 import (
 	"cmp"
 	"crypto/rand"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -32,6 +35,18 @@ func (m *Map) beginTimeline(epoch uint32, now time.Time) {
 	m.Timelines = append(slices.Clip(kept), Timeline{ID: rand.Text()[:12], FirstVersion: m.Version, StartTime: now.UnixMilli()})
 }
 
+// formatID returns the map's version and last timeline.
+func (m *Map) formatID() string {
+	return fmt.Sprintf("%d/%s", m.Version, m.describeAncestry().findTimeline(m.Version))
+}
+
+// isOnTimelineOf reports whether the map with otherID is an earlier version of m, or a later one from the same controller.
+func (m *Map) isOnTimelineOf(otherID string) bool {
+	versionText, timeline, _ := strings.Cut(otherID, "/")
+	version, err := strconv.ParseUint(versionText, 10, 64)
+	return err == nil && m.describeAncestry().findTimeline(version) == timeline
+}
+
 // ancestry is the part of a map that tells whether another map precedes it, follows it or has forked from it.
 type ancestry struct {
 	Version   uint64     `json:"version"`
@@ -50,15 +65,21 @@ func (a ancestry) isForkedFrom(other ancestry) bool {
 	if older.Version > newer.Version {
 		older, newer = newer, older
 	}
-	if len(older.Timelines) == 0 || older.Version>>epochVersionShift != newer.Version>>epochVersionShift {
+	if older.Version>>epochVersionShift != newer.Version>>epochVersionShift {
 		return false
 	}
-	for _, timeline := range slices.Backward(newer.Timelines) {
-		if timeline.FirstVersion <= older.Version {
-			return timeline.ID != older.Timelines[len(older.Timelines)-1].ID
+	actual, expected := older.findTimeline(older.Version), newer.findTimeline(older.Version)
+	return actual != "" && expected != "" && actual != expected
+}
+
+// findTimeline returns the ID of the last timeline that began at or before version, or "".
+func (a ancestry) findTimeline(version uint64) string {
+	for _, timeline := range slices.Backward(a.Timelines) {
+		if timeline.FirstVersion <= version {
+			return timeline.ID
 		}
 	}
-	return false
+	return ""
 }
 
 // findBranch returns the first timeline after the last one that other shares. Without one, it starts after the map's version.

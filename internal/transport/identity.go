@@ -16,6 +16,7 @@ const (
 	clusterHeader   = "Sensorlog-Cluster"
 	fromHeader      = "Sensorlog-From"
 	addressHeader   = "Sensorlog-From-Address"
+	mapHeader       = "Sensorlog-Map"
 	toHeader        = "Sensorlog-To"
 	instanceHeader  = "Sensorlog-Instance"
 	checksumHeader  = "Sensorlog-Checksum"
@@ -77,23 +78,24 @@ func (transport *Transport) checkSupportedFormat(supported topology.FormatVersio
 	return nil
 }
 
-// Caller is the origin of a connection or call. Address is its advertised one, and empty from release 0.2.0.
+// Caller is the origin of a connection or call. Release 0.2.0 states only its Node.
 type Caller struct {
-	Node    topology.NodeID
-	Address string
+	Node topology.NodeID
+	// Address is the advertised one. MapID identifies the caller's cluster map.
+	Address, MapID string
 }
 
 // PeerCheck admits or refuses a connection or call that a node of this cluster makes to path. It may block briefly.
 type PeerCheck func(ctx context.Context, caller Caller, path string) error
 
 type peerAdmission struct {
-	advertisedAddress string
-	check             PeerCheck
+	self  Caller
+	check PeerCheck
 }
 
-// SetPeerCheck sets the PeerCheck of later connections and calls, and the address that the checks of other nodes see.
-func (transport *Transport) SetPeerCheck(advertisedAddress string, check PeerCheck) {
-	transport.admission.Store(&peerAdmission{advertisedAddress, check})
+// SetPeerCheck sets the PeerCheck of later connections and calls, and the Address and MapID that the checks of other nodes see.
+func (transport *Transport) SetPeerCheck(self Caller, check PeerCheck) {
+	transport.admission.Store(&peerAdmission{self, check})
 }
 
 // buildHeader returns the header of a request to the given node.
@@ -106,7 +108,8 @@ func (transport *Transport) buildHeader(local identity, to topology.NodeID) http
 		toHeader:        {formatNode(to)},
 	}
 	if admission := transport.admission.Load(); admission != nil {
-		header.Set(addressHeader, admission.advertisedAddress)
+		header.Set(addressHeader, admission.self.Address)
+		header.Set(mapHeader, admission.self.MapID)
 	}
 	return header
 }
@@ -143,7 +146,8 @@ func (transport *Transport) checkRequest(local identity, request *http.Request) 
 		return fmt.Errorf("request has invalid sender node ID %q", request.Header.Get(fromHeader))
 	}
 	if admission := transport.admission.Load(); admission != nil {
-		return admission.check(request.Context(), Caller{ParseCaller(request), request.Header.Get(addressHeader)}, request.URL.Path)
+		caller := Caller{ParseCaller(request), request.Header.Get(addressHeader), request.Header.Get(mapHeader)}
+		return admission.check(request.Context(), caller, request.URL.Path)
 	}
 	return nil
 }
