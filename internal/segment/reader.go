@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ const (
 
 // Decoder holds the scratch memory of decoding. Readers on one goroutine may share it.
 type Decoder struct {
+	presence  decodedPresence
 	values    codec.Decoder
 	columnSet ColumnSet
 	series    []byte
@@ -132,8 +134,8 @@ func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, ro
 	dst.Values.Reset()
 	count := rowCount
 	if entry.sparse {
-		var consumed int
-		if dst.Sparse, consumed, err = r.decoder.values.DecodePresence(dst.Sparse, encoded, rowCount); err != nil {
+		consumed, err := r.decodePresence(dst, encoded, rowCount)
+		if err != nil {
 			return r.file.ReportCorruption(err)
 		}
 		count, encoded = len(dst.Sparse), encoded[consumed:]
@@ -142,6 +144,24 @@ func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, ro
 		return r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
 	}
 	return r.checkDecoding(r.decoder.values.DecodeValues(&dst.Values, encoded, count))
+}
+
+// decodedPresence is the presence set that was decoded last. Fields that are sampled together have the same.
+type decodedPresence struct {
+	encoded   []byte
+	rowCount  int
+	positions []uint16
+}
+
+// decodePresence sets dst.Sparse from the start of encoded, and returns the length of the set's encoding.
+func (r *Reader) decodePresence(dst *Column, encoded []byte, rowCount int) (consumed int, err error) {
+	last := &r.decoder.presence
+	if rowCount != last.rowCount || len(last.encoded) == 0 || !bytes.HasPrefix(encoded, last.encoded) {
+		last.positions, consumed, err = r.decoder.values.DecodePresence(last.positions[:0], encoded, rowCount)
+		last.encoded, last.rowCount = append(last.encoded[:0], encoded[:consumed]...), rowCount
+	}
+	dst.Sparse = append(dst.Sparse[:0], last.positions...)
+	return len(last.encoded), err
 }
 
 // ReadSeries decodes one field of the block at extent into column, and stores the block's timestamps in dst's

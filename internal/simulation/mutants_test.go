@@ -226,6 +226,24 @@ var mutants = []mutant{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
 		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
 	}},
+	{"row of a dropped series is appended", "", true, []substitution{
+		{"store/check.go", "hasSeriesOf(encoded, names.Dropped()) || ", ""},
+	}},
+	{"row follows an unapplied drop", "simulation.TestWritesDuringADeletionFollowTheLog", false, []substitution{
+		{"store/check.go", " || hasSeriesOf(encoded, pendingDrops)", ""},
+	}},
+	{"series is defined during the last pass of a deletion", "simulation.TestWritesDuringADeletionFollowTheLog", false, []substitution{
+		{"replica/proposals.go", "header.HasNamedRows && g.deletions.holdsNamedRows", "false"},
+	}},
+	{"last pass of a deletion precedes logged writes", "simulation.TestWritesDuringADeletionFollowTheLog", false, []substitution{
+		{"replica/deletions.go", "first.cancel != nil || !isBarrierApplied", "first.cancel != nil"},
+	}},
+	{"install ignores drops", "", true, []substitution{
+		{"store/download.go", "d.dropped = collectDropped(tombstones)", "_ = tombstones"},
+	}},
+	{"leader ignores the memory of followers", "simulation.TestLeaderRefusesSeriesThatAFollowerCannotHold", false, []substitution{
+		{"replica/series_limit.go", "h.now < report.expiry", "false"},
+	}},
 	{"leader waits for a discarded deletion", "simulation.TestForcedRecoveryInMidCatchUpServesLeaderReads", false, []substitution{
 		{"replica/reads.go", " && !g.core.HasAppliedAllCommitted()", ""},
 	}},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -97,6 +98,11 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 			founding[shard] = n.view.founders[shard]
 		}
 	}
+	var budget *memory.Budget
+	if n.id == s.settings.nodeWithoutSeriesMemory {
+		budget = memory.NewBudget(1 << 30)
+		budget.SetLimitBytes(memory.Series, 1000)
+	}
 	return replica.HostOptions{
 		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Machine: n.machine,
 		Placement: n.view.placement, FoundingReplicas: founding,
@@ -113,7 +119,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		WAL: wal.Options{FileBytes: 2 * s.settings.sealBytes, BlockBytes: 64, MaxSpareFiles: pick(s, 1, 8)},
 		// Replicas merge differently, so the same indexes have different shapes.
 		Shared: store.NewShared(store.SharedOptions{
-			Layout:     s.settings.layout,
+			Layout: s.settings.layout, Memory: budget,
 			CacheBytes: pick[int64](s, 1, 1<<20), MaxOpenFiles: pick(s, 0, 0, 2), MinRollupRows: pick(s, 0, 1),
 			MergeFanIn: pick(s, 2, 3, 6), UnmergedSegments: cmp.Or(s.settings.unmergedSegments, pick(s, -1, 1, 2)), BlockRows: pick(s, 4, 64),
 			Now: func() time.Time { return time.Unix(1_700_000_000, 0).Add(s.now * time.Duration(s.settings.clockRate)) },

@@ -77,6 +77,7 @@ type settings struct {
 	catchUp                      replica.CatchUp
 	sealBytes                    int64
 	layout                       sharding.Layout
+	nodeWithoutSeriesMemory      topology.NodeID
 	seriesLimit                  int
 	writeInterval, faultInterval time.Duration
 	maxDiskDelay                 time.Duration

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -139,6 +140,9 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 	tombstones = slices.DeleteFunc(tombstones, func(tombstone *segment.Tombstone) bool {
 		return tombstone.Times.Max < header.Floors.Rollups && len(tombstone.Dropped) == 0
 	})
+	for _, tombstone := range tombstones { // A list of every series would slow each start.
+		tombstone.HasRanges = tombstone.HasRanges || s.shared.options.Format.Allows(topology.Format2)
+	}
 	stored, err := s.createSegment(flushSeconds, func(file vfs.File) (segment.Result, error) {
 		result, err := job.write(ctx, file, header, tombstones)
 		s.shared.compactionBytes.Add(result.Size)
