@@ -21,7 +21,7 @@ func adviseHugePages(sizeBytes int64) (prefault func()) {
 
 // adviseNewRange returns the address of the range, which keeps nothing alive.
 func adviseNewRange(sizeBytes int64) uintptr {
-	heap := make([]byte, sizeBytes)
+	heap := allocateUntouched(sizeBytes)
 	// The advice fails only on a kernel without transparent huge pages.
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
 	return uintptr(unsafe.Pointer(&heap[0]))

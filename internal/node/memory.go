@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
+	"unsafe"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -55,12 +57,20 @@ func ConfigureMemory(limitBytes int64) (*memory.Budget, error) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
-		ballast = make([]byte, ballastBytes)
+		ballast = allocateUntouched(ballastBytes)
 	}
 	go prefault() // After the ballast, which must not count as growth.
 	budget := memory.NewBudgetWithBuffers(limitBytes, bufferBytes)
 	watchLiveHeap(budget)
 	return budget, nil
+}
+
+// allocateUntouched returns heap memory that is not resident. make would clear all of it if its first page had been used before.
+func allocateUntouched(sizeBytes int64) []byte {
+	var builder strings.Builder
+	builder.Grow(int(sizeBytes))
+	builder.WriteByte(0) // The data of an empty string has no address.
+	return unsafe.Slice(unsafe.StringData(builder.String()), sizeBytes)
 }
 
 // watchLiveHeap reports the live heap to budget after each garbage collection.
