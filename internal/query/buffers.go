@@ -24,8 +24,10 @@ const (
 	minBufferLimitBytes = 24 << 20
 	// A query with at most smallBufferBytes may exceed the limit by three quarters, so that scans cannot keep dashboards out.
 	smallBufferBytes = 1 << 20
+	// Up to maxUnrefusedQueries queries that have begun are never aborted, however large their sources are for the node.
+	maxUnrefusedQueries = 4
 	// A worker that reads a long range waits for its memory.
-	maxWorkerWait      = 500 * time.Millisecond
+	maxWorkerWait      = 2 * time.Second
 	workerPollInterval = 5 * time.Millisecond
 )
 
@@ -56,6 +58,9 @@ func (c *bufferCharge) resize(sizeBytes int) error {
 		limitBytes += limitBytes / 2
 	}
 	if growthBytes < 0 || usedBytes <= limitBytes || usedBytes-queryBytes <= limitBytes/2 {
+		return nil
+	}
+	if c.isRunning && budget.queryCount.Load() <= maxUnrefusedQueries {
 		return nil
 	}
 	return fmt.Errorf("%w: running queries fill their memory limit of %s on a node, a share of --memory-limit", ErrOverloaded, humanize.IBytes(uint64(budget.limitBytes)))

@@ -13,14 +13,18 @@ func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = time
 func (s *Service) ExhaustMemory() (release func()) {
 	buffers := &bufferCharge{account: s.openAccount(&plan{})}
 	_ = buffers.resize(int(s.memory.limitBytes * 3 / 2))
-	return buffers.release
+	s.memory.queryCount.Add(maxUnrefusedQueries)
+	return func() {
+		buffers.release()
+		s.memory.queryCount.Add(-maxUnrefusedQueries)
+	}
 }
 
 // CountResources returns zeros while no query runs.
 func (s *Service) CountResources() [4]int64 {
 	dashboardCount, _ := s.config.Queue.CountSlots(admission.Dashboard)
 	scanCount, _ := s.config.Queue.CountSlots(admission.Scan)
-	return [4]int64{s.queryCount.Load(), s.memory.bufferBytes.Load(), int64(dashboardCount + scanCount), s.config.Memory.UsedBytes(memory.Queries) - s.memory.bufferBytes.Load()}
+	return [4]int64{s.memory.queryCount.Load(), s.memory.bufferBytes.Load(), int64(dashboardCount + scanCount), s.config.Memory.UsedBytes(memory.Queries) - s.memory.bufferBytes.Load()}
 }
 
 const PinCheckInterval = pinCheckInterval

@@ -13,6 +13,7 @@ type memoryBudget struct {
 	node        *memory.Budget
 	limitBytes  int64
 	bufferBytes atomic.Int64
+	queryCount  atomic.Int64 // Those that the node coordinates or executes for its peers.
 	// longWorkerBytes is the moving average of the buffers of a worker that reads a long range.
 	longWorkerBytes atomic.Int64
 }

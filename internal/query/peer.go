@@ -94,8 +94,8 @@ func (s *Service) executeForPeer(ctx context.Context, path string, execute peerE
 	if err != nil {
 		return err
 	}
-	s.queryCount.Add(1)
-	defer s.queryCount.Add(-1)
+	s.memory.queryCount.Add(1)
+	defer s.memory.queryCount.Add(-1)
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	defer time.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
 	if p.aggregation.Grouping == nil { // Its answer is as large as its input, so sharing would save little and hold much.

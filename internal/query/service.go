@@ -14,7 +14,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,7 +68,6 @@ type Service struct {
 	avoided       avoidedNodes
 	sharedAnswers sharingTable[bool]
 	sharedFrames  sharingTable[byte]
-	queryCount    atomic.Int64
 	metrics       struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
@@ -100,7 +98,7 @@ func NewService(config Config) *Service {
 		Name: "sensorlog_query_shared_answers_total", Help: "Queries of clients and nodes that were answered by one execution with equal ones.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_running", Help: "Queries that this node coordinates or executes."},
-		func() float64 { return float64(s.queryCount.Load()) })
+		func() float64 { return float64(s.memory.queryCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "sensorlog_query_memory_bytes", Help: "Memory of buffers, groups, label sets and the flushed memtables that queries still read."},
 		func() float64 { return float64(config.Memory.UsedBytes(memory.Queries)) })
 	config.Transport.HandleExchange(peerPath, s.newPeerHandler(peerPath, s.executeShards))
@@ -196,8 +194,8 @@ func (s *Service) run(ctx context.Context, p *plan, decoder *pageDecoder, finish
 	start := time.Now()
 	decoder.decoderBuffers = decoderBuffersPool.Get().(*decoderBuffers)
 	defer decoderBuffersPool.Put(decoder.decoderBuffers)
-	s.queryCount.Add(1)
-	defer s.queryCount.Add(-1)
+	s.memory.queryCount.Add(1)
+	defer s.memory.queryCount.Add(-1)
 	err = p.prepare()
 	if err == nil {
 		err = s.visitShards(ctx, p, decoder, finish)
