@@ -55,7 +55,7 @@ wait_until_stable() {
 print_sensorlog_sizes() {
 	local name
 	echo -n "$1"
-	for name in segments segment_readings segment_bytes 'disk_written_bytes_total.kind="flush"' 'disk_written_bytes_total.kind="compaction"'; do
+	for name in segments segment_readings segment_bytes rollup_bytes 'disk_written_bytes_total.kind="flush"' 'disk_written_bytes_total.kind="compaction"'; do
 		echo -n " ${name//[\"]/}=$(sum_metric "sensorlog_${name}[ }]")"
 	done
 	echo
@@ -88,8 +88,8 @@ if [[ $kind == victoria-metrics ]]; then
 	exit
 fi
 
-wait_until_stable 10 sum_metric 'sensorlog_(disk_written_bytes_total.kind="(flush|compaction)"|merge_backlog)'
+wait_until_stable 10 sum_metric 'sensorlog_(disk_written_bytes_total.kind="(flush|compaction|rollup)"|merge_backlog)'
 print_sensorlog_sizes loaded
 sleep 120 # A shard without writes then merges its newest segments.
-wait_until_stable 30 sum_metric 'sensorlog_disk_written_bytes_total.kind="compaction"'
+wait_until_stable 30 sum_metric 'sensorlog_disk_written_bytes_total.kind="(compaction|rollup)"'
 print_sensorlog_sizes merged

@@ -26,9 +26,9 @@ type rollupUpdater struct {
 	rowCount int             // In the parts that touch them.
 	minDepth uint8
 
-	days, dirty, finerDirty segment.TimeSet
-	oldDays, old            []rollup.Record
-	finer, output, scratch  []rollup.Record
+	days, input, dirty, finerDirty segment.TimeSet
+	oldDays, old                   []rollup.Record
+	finer, output, scratch         []rollup.Record
 }
 
 // updateRollups makes the derived rollups exact through the last of inputs, which are the next segments.
@@ -159,15 +159,21 @@ func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error
 	return u.visitBatches(field, func(batch row.TimeRange) error {
 		for batch.Min <= batch.Max {
 			run := segment.LocateBucket(batch.Min, segment.Day)
-			oldDepth := u.findOldDepth(run)
-			for run.Max < batch.Max && u.findOldDepth(segment.LocateBucket(run.Max+1, segment.Day)) == oldDepth {
+			old := u.findOldDay(run)
+			for run.Max < batch.Max && u.findOldDay(segment.LocateBucket(run.Max+1, segment.Day)) == old {
 				run.Max = segment.LocateBucket(run.Max+1, segment.Day).Max
 			}
+			depth := max(old.depth, newDepth)
 			u.dirty = append(u.dirty[:0], run)
-			if oldDepth == finestDepth {
-				u.dirty = append(u.dirty[:0], u.touched.SkipTo(run.Min)...).Clip(run)
+			u.input = append(u.input[:0], run)
+			// The other buckets of a new day belong to later segments, whose own update would repeat them.
+			if old.depth == finestDepth || !old.exists && depth == finestDepth {
+				u.input = append(u.input[:0], u.touched.SkipTo(run.Min)...).Clip(run)
 			}
-			if err := u.recomputeLevels(field, max(oldDepth, newDepth)); err != nil {
+			if old.depth == finestDepth {
+				u.dirty = append(u.dirty[:0], u.input...)
+			}
+			if err := u.recomputeLevels(field, depth); err != nil {
 				return err
 			}
 			batch = segment.Intersect(batch, segment.After(run.Max))
@@ -193,18 +199,25 @@ func (u *rollupUpdater) visitBatches(field row.FieldIndex, visit func(batch row.
 	return nil
 }
 
-func (u *rollupUpdater) findOldDepth(day row.TimeRange) uint8 {
-	if records := selectRecords(u.oldDays, day); len(records) > 0 {
-		return records[0].Depth
-	}
-	return 0
+// storedDay describes the day record of a series.
+type storedDay struct {
+	exists bool
+	depth  uint8
 }
 
-// recomputeLevels writes the records of u.dirty at the level depth, and those of their buckets at the coarser levels.
+func (u *rollupUpdater) findOldDay(day row.TimeRange) storedDay {
+	if records := selectRecords(u.oldDays, day); len(records) > 0 {
+		return storedDay{exists: true, depth: records[0].Depth}
+	}
+	return storedDay{}
+}
+
+// recomputeLevels replaces the records of u.dirty at the level depth with those of the base within u.input, and then
+// those of their buckets at the coarser levels.
 func (u *rollupUpdater) recomputeLevels(field row.FieldIndex, depth uint8) error {
 	collector := &u.collector
 	collector.reset(field, segment.Level(depth).Width(), u.isDirection(field))
-	for _, times := range u.dirty {
+	for _, times := range u.input {
 		if err := u.reader.sendBase(times, &collector.Scanner); err != nil {
 			return err
 		}
@@ -338,6 +351,7 @@ func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.Tim
 		}
 		err = u.visitBatches(field, func(batch row.TimeRange) error {
 			u.dirty = append(u.dirty[:0], batch)
+			u.input = append(u.input[:0], batch)
 			return cmp.Or(u.recomputeLevels(field, depth), u.ctx.Err())
 		})
 		if err != nil {
