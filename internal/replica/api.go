@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/batching"
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/replica/routing"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -131,6 +132,8 @@ type Status struct {
 
 // Counters are a Host's totals since it was opened.
 type Counters struct {
+	Batches batching.Counts
+
 	ReceivedEntryBytes, ReceivedSegmentBytes         int64
 	SentFrames, Syncs, FailedSyncs                   int64
 	Proposals, Duplicates, DiskLookups, Resends      int64

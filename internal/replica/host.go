@@ -198,6 +198,7 @@ func (h *Host) runGroupJob(g *group, work, done func()) {
 func (h *Host) Counters() Counters {
 	counters := h.counters
 	counters.SentFrames = h.outbox.SentCount()
+	counters.Batches = h.scheduler.Counts()
 	counters.Resends = h.router.ResendCount()
 	return counters
 }

@@ -57,6 +57,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		map[string]int64{"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs})
 	emitKinds(counter, "proposals_total", "Shard parts of writes: appended or recognized as duplicates here, looked up on disk, or resent from here.",
 		map[string]int64{"appended": counters.Proposals, "duplicate": counters.Duplicates, "disk_lookup": counters.DiskLookups, "resent": counters.Resends})
+	emitKinds(counter, "write_batches_total", "Groups of writes that left this node together, by what they waited for.",
+		map[string]int64{"immediate": counters.Batches.Immediate, "concurrent": counters.Batches.Concurrent, "aligned": counters.Batches.Aligned})
 	emit(counter, "malformed_entries_total", "Log entries that local replicas skipped because a row was malformed.", written.MalformedBatches)
 	emit(counter, "frames_sent_total", "Replication frames sent to peers.", counters.SentFrames)
 	emit(counter, "wal_syncs_total", "Frames synced to the write-ahead log.", counters.Syncs)

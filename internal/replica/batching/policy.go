@@ -14,6 +14,8 @@ const (
 	lateCredit    = 8
 	initialCredit = 4
 	maxCredit     = 48
+	// One stall of the clients or of a commit affects all writes of a period, so a period changes the credit by at most this.
+	maxPeriodCredit = 12
 	// Arrivals may be evenly spaced, and then miss the last quarter of one or two periods.
 	minTrialPeriods = 3
 	// Without credit, holding is suspended. Each trial afterwards stalls such clients, so the suspension doubles.
@@ -30,7 +32,8 @@ type holdPolicy struct {
 	syncCount, releaseCount int
 	isBusy                  bool
 
-	credit int
+	// periodCredit is the change since the last aligned release.
+	credit, periodCredit int
 	// heldPeriodCount counts the aligned releases since the start of the trial.
 	heldPeriodCount int
 	// lastRelease is the phase from which an arrival's lateness is measured.
@@ -58,6 +61,7 @@ func (p *holdPolicy) updateLoad(now time.Duration) {
 
 func (p *holdPolicy) startTrial() {
 	p.credit = initialCredit
+	p.periodCredit = 0
 	p.heldPeriodCount = 0
 	p.lastRelease = 0
 }
@@ -74,9 +78,9 @@ func (p *holdPolicy) recordArrival(now time.Duration) bool {
 		return false
 	}
 	if (now-p.lastRelease)%p.period >= p.period*3/4 {
-		p.credit += lateCredit
+		p.periodCredit += lateCredit
 	} else {
-		p.credit--
+		p.periodCredit--
 	}
 	return true
 }
@@ -84,6 +88,8 @@ func (p *holdPolicy) recordArrival(now time.Duration) bool {
 func (p *holdPolicy) recordAlignedRelease(now time.Duration) {
 	p.lastRelease = now
 	p.heldPeriodCount++
+	p.credit += min(max(p.periodCredit, -maxPeriodCredit), maxPeriodCredit)
+	p.periodCredit = 0
 	switch {
 	case p.credit >= maxCredit:
 		p.credit, p.suspension = maxCredit, 0

@@ -44,7 +44,18 @@ type Scheduler struct {
 	concurrentUntil time.Duration
 
 	appends, sync barrier
+	counts        Counts
 }
+
+// Counts are the numbers of released batches, by what their writes waited for.
+type Counts struct {
+	Immediate  int64 // Nothing, or only until the batch was full.
+	Concurrent int64 // The previous batch.
+	Aligned    int64 // A multiple of the batch delay.
+}
+
+// Counts returns the totals so far.
+func (s *Scheduler) Counts() Counts { return s.counts }
 
 // NewScheduler returns a Scheduler that holds a write for up to maxDelay. With zero it never starts a delay.
 func NewScheduler(maxDelay time.Duration) Scheduler {
@@ -101,9 +112,15 @@ func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
 	if isBatched {
 		s.appends.arm()
 	}
-	if isBatched && s.isAligned {
+	switch {
+	case !isBatched:
+		s.counts.Immediate++
+	case s.isAligned:
+		s.counts.Aligned++
 		s.lastBoundary = s.releaseDue
 		s.policy.recordAlignedRelease(now)
+	default:
+		s.counts.Concurrent++
 	}
 	s.policy.releaseCount++
 	s.releaseDue, s.heldCount, s.heldBytes = 0, 0, 0

@@ -129,6 +129,23 @@ func newHoldingScheduler() Scheduler {
 	return scheduler
 }
 
+func TestShortStallOfOpenLoopClientsDoesNotSuspendHolding(t *testing.T) {
+	scheduler := newHoldingScheduler()
+	now := findNextMultiple(startTime, testDelay)
+	scheduler.policy.heldPeriodCount = minTrialPeriods
+	for range maxCredit/maxPeriodCredit - 1 {
+		for range 100 {
+			scheduler.AddWrite(now+time.Millisecond, 1, 1)
+		}
+		now += testDelay
+		scheduler.TakeRelease(now)
+	}
+	scheduler.AddWrite(now, 1, 1)
+	if actual := scheduler.ReleaseDue() - now; actual != testDelay {
+		t.Errorf("the next write waits for %v, expected %v", actual, testDelay)
+	}
+}
+
 func TestNodeJoinsThePeerWhoseClockIsAheadOncePerDelay(t *testing.T) {
 	scheduler := newHoldingScheduler()
 	scheduler.AddWrite(startTime, 1, 1)
