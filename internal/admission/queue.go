@@ -40,6 +40,8 @@ const (
 	SliceDuration = 2 * time.Millisecond
 	// leaseDuration is how long a goroutine that blocks, on a disk or a client, keeps others from its slot.
 	leaseDuration = 3 * SliceDuration
+	// sendLeaseDuration replaces it for a slice that may send. Its work is one page, so a longer one is waiting for the network.
+	sendLeaseDuration = SliceDuration
 	// gatePollInterval is the time between two checks of a closed gate.
 	gatePollInterval = time.Millisecond
 	// serviceWeight is how much waiting makes up for one unit of service in the order of a priority's waiters.
@@ -53,16 +55,16 @@ type Queue struct {
 	origin    time.Time // All other times are durations since origin.
 	coreCount int
 	// readSlotCount bounds the slots of all priorities but LiveWrite. It leaves a processor that polls the network.
-	readSlotCount  int
-	refusals       *rate.Limiter
-	liveWriteCount atomic.Int64
-	readCPUTime    func() time.Duration
+	readSlotCount int
+	refusals      *rate.Limiter
+	readCPUTime   func() time.Duration
 
 	mutex   sync.Mutex
 	classes [priorityCount]class
 	// overdueCount is the number of goroutines that still compute after their lease.
 	overdueCount int
 	lastSample   loadSample
+	throttle     throttle
 	// foregroundRate is the moving average of the live writes and queries per second.
 	foregroundRate float64
 	// backgroundCores bounds the time of the slices of Scan, and of Backfill.
@@ -93,6 +95,8 @@ func NewQueue(coreCount int) *Queue {
 		refusals:    rate.NewLimiter(rate.Limit(coreCount*refusalsPerCore), coreCount*refusalsPerCore/4),
 		readCPUTime: readProcessCPUTime, lastSample: loadSample{cpuTime: readProcessCPUTime()}, backgroundCores: float64(coreCount),
 	}
+	q.throttle.readMachineTimes = readMachineTimes
+	q.throttle.queryRate = float64(maxQueryRate * coreCount)
 	slotCounts := [priorityCount]int{
 		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: max(1, coreCount/2), Backfill: max(1, coreCount/2), Evaluation: max(1, coreCount/4),
 		Query: 4 * minQueriesPerCore * coreCount, LongQuery: min(4+2*coreCount, 16),
@@ -259,7 +263,7 @@ func (s *Slot) Release() {
 	}
 	s.account.service.Add(int64(service))
 	c.unattributedService += service
-	c.guaranteedFrom = min(max(c.guaranteedFrom, now-maxGuaranteeSkew)+c.guaranteeDivisor*service, now+maxGuaranteeSkew)
+	c.guaranteedFrom = min(max(c.guaranteedFrom, now-maxGuaranteeSkew)+time.Duration(c.guaranteeDivisor)*service, now+maxGuaranteeSkew)
 	if c.isBackground {
 		q.paceBackground(c, service, now)
 	}
@@ -280,6 +284,9 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 	c := &q.classes[priority]
 	if c.heldCount >= c.slotCount || now < c.pausedUntil || c.isOpen != nil && !c.isOpen() {
 		return false
+	}
+	if priority == Query { // Its own queries get the least rate, however many its peers send.
+		return now >= q.throttle.nextQuery || now-c.lastStart >= time.Second/minQueryRate
 	}
 	// A write does not wait for the slice of a query, which will not get its next one.
 	if priority == LiveWrite || priority >= Evaluation || c.heldCount == 0 && now >= c.guaranteedFrom {
@@ -304,6 +311,9 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	slot.since = now
 	c.heldCount++
 	c.sliceCount++
+	if slot.priority == Query {
+		q.countQuery(now)
+	}
 	if c.lease > 0 {
 		c.leases = append(c.leases, slot)
 	}
@@ -332,7 +342,7 @@ func (q *Queue) dispatch(now time.Duration) {
 		case c.isOpen != nil && c.heldCount < c.slotCount:
 			delay = gatePollInterval
 		case delay == 0:
-			delay = leaseDuration / 2
+			delay = sendLeaseDuration
 		}
 	}
 	// Arming a timer can wake an idle thread, so one that is due soon enough is left alone.
@@ -358,12 +368,16 @@ func (q *Queue) handleTimer() {
 
 // expireLeases frees the slots of long slices. Their holders may be computing, so only a few at a time lose theirs.
 func (q *Queue) expireLeases(c *class, now time.Duration) {
-	if len(c.leases) == 0 || now-c.leases[0].since < c.lease {
+	blockedLease := c.lease
+	if c.lease == leaseDuration {
+		blockedLease = sendLeaseDuration
+	}
+	if len(c.leases) == 0 || now-c.leases[0].since < blockedLease {
 		return
 	}
 	c.leases = slices.DeleteFunc(c.leases, func(held *Slot) bool {
 		switch {
-		case now-held.since < c.lease:
+		case now-held.since < blockedLease || !held.MayBlock && now-held.since < c.lease:
 			return false
 		case held.MayBlock:
 			held.state = stateFree

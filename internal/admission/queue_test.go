@@ -232,3 +232,59 @@ func TestBackfillLeavesIdleTimeOnlyForOtherWork(t *testing.T) {
 		}
 	}
 }
+
+// The process uses little of its core, and each query costs the machine 10 ms. Writes are slow once that leaves no idle time.
+func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
+	for _, test := range []struct {
+		name                       string
+		querySeconds               float64
+		isPeer, hasElection        bool
+		minPerSecond, maxPerSecond int
+	}{
+		{"own queries", 0.01, false, false, 25, 65},
+		{"queries of peers", 0.01, true, false, 25, 65},
+		{"slow writes on an idle machine", 0.0001, false, true, 199, 200},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q := NewQueue(1)
+			q.lastSample = loadSample{}
+			q.readCPUTime = func() time.Duration { return q.readClock() / 4 }
+			var machine machineTimes
+			q.throttle.readMachineTimes = func() machineTimes { return machine }
+			var servedCount atomic.Int64
+			var requests sync.WaitGroup
+			var backlogSeconds float64
+			var chargedCount int64
+			const step = 5 * time.Millisecond
+			for range loadDuration / step {
+				requests.Go(func() {
+					var slot Slot
+					defer slot.Release()
+					if test.isPeer && q.AdmitForPeer(Dashboard) == nil ||
+						!test.isPeer && q.Admit(Query) == nil && q.Acquire(t.Context(), &slot, new(Account), Query, time.Time{}) == nil {
+						servedCount.Add(1)
+					}
+				})
+				time.Sleep(step)
+				count := servedCount.Load()
+				backlogSeconds += 0.4*step.Seconds() + float64(count-chargedCount)*test.querySeconds
+				chargedCount = count
+				busySeconds := min(backlogSeconds, step.Seconds())
+				backlogSeconds -= busySeconds
+				q.mutex.Lock()
+				machine = machineTimes{machine.busySeconds + busySeconds, machine.idleSeconds + step.Seconds() - busySeconds}
+				q.mutex.Unlock()
+				latency := time.Duration(backlogSeconds * float64(time.Second))
+				if test.hasElection {
+					latency = time.Second
+				}
+				q.RecordLiveWrite(latency)
+			}
+			perSecond := int(servedCount.Load()) / int(loadDuration.Seconds())
+			if perSecond < test.minPerSecond || perSecond > test.maxPerSecond || backlogSeconds > 0.3 {
+				t.Errorf("%s: %d of 200 queries per second were served, and writes take %.2f s in the end", test.name, perSecond, backlogSeconds)
+			}
+			requests.Wait()
+		})
+	}
+}

@@ -19,6 +19,8 @@ const (
 // ErrOverloaded is wrapped by every refusal of a Queue.
 var ErrOverloaded = errors.New("overloaded")
 
+var errWritesFirst = fmt.Errorf("%w: a node has no idle time and its live writes take longer than the limit of %v, so it serves fewer queries", ErrOverloaded, slowWriteLatency)
+
 // policy holds the constants of one priority.
 type policy struct {
 	name string
@@ -26,7 +28,7 @@ type policy struct {
 	// A longer delay shows an overload, and until that ends the limit is targetDelay.
 	burstDelay, targetDelay time.Duration
 	// The priority gets one of guaranteeDivisor parts of a core's time, however busy the higher ones are.
-	guaranteeDivisor time.Duration
+	guaranteeDivisor int
 	// lease is the time after which a slot no longer counts as held, or zero.
 	lease        time.Duration
 	isBackground bool
@@ -75,10 +77,19 @@ func (o *overload) recordRequest(arrival, now time.Duration) {
 // Admit refuses a new request of priority if the queueing delay is too long. It does not wait.
 func (q *Queue) Admit(priority Priority) error { return q.checkDelay(priority, 1) }
 
-// AdmitForPeer is Admit for a part of a request that a node has admitted already.
-func (q *Queue) AdmitForPeer(priority Priority) error { return q.checkDelay(priority, peerDelayFactor) }
+// AdmitForPeer is Admit for a part of a query that another node has admitted already.
+func (q *Queue) AdmitForPeer(priority Priority) error {
+	if err := q.checkDelay(priority, peerDelayFactor); err != nil {
+		return err
+	}
+	if !q.allowPeerQuery() {
+		q.classes[priority].refusalCount.Add(1)
+		return errWritesFirst
+	}
+	return nil
+}
 
-func (q *Queue) checkDelay(priority Priority, targetFactor time.Duration) error {
+func (q *Queue) checkDelay(priority Priority, targetFactor int) error {
 	c := &q.classes[priority]
 	// A short queue keeps the slots busy, and is no evidence of an overload even after a pause of the process.
 	if c.waiterCount.Load() < int64(4+2*q.coreCount) {
@@ -86,7 +97,7 @@ func (q *Queue) checkDelay(priority Priority, targetFactor time.Duration) error 
 	}
 	limit := c.burstDelay
 	if q.IsShedding(priority) {
-		limit = min(limit, targetFactor*c.targetDelay)
+		limit = min(limit, time.Duration(targetFactor)*c.targetDelay)
 	}
 	if q.estimateDelay(priority) <= limit {
 		return nil

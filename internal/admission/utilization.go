@@ -27,6 +27,7 @@ const (
 type loadSample struct {
 	clock, cpuTime                   time.Duration
 	foregroundCount, backgroundCount int64 // Of requests, and of slices.
+	queryCount                       int64
 }
 
 func readProcessCPUTime() time.Duration {
@@ -35,18 +36,15 @@ func readProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// RecordLiveWrite counts a write that has turned out not to be backfill. Its slices do not tell, since every write starts as a live one.
-func (q *Queue) RecordLiveWrite() { q.liveWriteCount.Add(1) }
-
 func (q *Queue) takeSample(now time.Duration) loadSample {
 	return loadSample{
-		clock: now, cpuTime: q.readCPUTime(),
-		foregroundCount: q.liveWriteCount.Load() + q.classes[Query].sliceCount,
+		clock: now, cpuTime: q.readCPUTime(), queryCount: q.throttle.queryCount,
+		foregroundCount: q.throttle.liveWriteCount.Load() + q.classes[Query].sliceCount,
 		backgroundCount: q.classes[Scan].sliceCount + q.classes[Backfill].sliceCount,
 	}
 }
 
-// adjustLimits sets backgroundCores and the slot count of Query, once per utilizationInterval.
+// adjustLimits sets backgroundCores, and the rate and the slot count of Query, once per utilizationInterval.
 func (q *Queue) adjustLimits(now time.Duration) {
 	previous := q.lastSample
 	elapsed := now - previous.clock
@@ -59,8 +57,10 @@ func (q *Queue) adjustLimits(now time.Duration) {
 	foregroundRate := float64(current.foregroundCount-previous.foregroundCount) / elapsed.Seconds()
 	q.foregroundRate += (foregroundRate - q.foregroundRate) * min(elapsed.Seconds(), 1)
 
+	areWritesStarved := utilization < maxStarvedUtilization && q.areWritesSlow(now) && q.throttle.checkMachineFull(now)
 	canSlowBackground := current.backgroundCount > previous.backgroundCount && q.backgroundCores > minBackgroundCores
-	if utilization >= busyUtilization && q.foregroundRate >= minForegroundRate {
+	q.throttle.adjustRate(areWritesStarved && !canSlowBackground, float64(current.queryCount-previous.queryCount)/elapsed.Seconds(), elapsed, q.coreCount)
+	if areWritesStarved || utilization >= busyUtilization && q.foregroundRate >= minForegroundRate {
 		q.backgroundCores = max(q.backgroundCores*0.7, minBackgroundCores)
 	} else {
 		q.backgroundCores = min(q.backgroundCores*1.1, float64(q.coreCount))

@@ -227,7 +227,7 @@ func (s *replaySocket) Read(dst []byte) (int, error) {
 	if len(s.unread) == 0 {
 		count, err := s.Conn.Read(dst)
 		if count > 0 && !s.owner.usage.isInHandler.Load() && s.owner.chargeHeader(count) != nil {
-			s.Conn.Close()
+			s.Close()
 			return 0, net.ErrClosed
 		}
 		return count, err

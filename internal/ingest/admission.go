@@ -122,8 +122,6 @@ func (b *batch) admitParts() error {
 			return err
 		}
 		defer b.slot.Release()
-	} else {
-		b.flow.queue.RecordLiveWrite()
 	}
 	hasFailedShard := b.chargeShards()
 	// A request for a failed shard may wait until its deadline, and must not hold the turn of all backfill.

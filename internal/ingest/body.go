@@ -58,8 +58,8 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 		// The connection failed or timed out, so the client should send the batch again.
 		return nil, classifyError(err, Rejected, "the request body is incomplete")
 	}
-	received := time.Now()
-	r.deadline = received.Add(requestTimeout - min(received.Sub(start), maxUploadDeduction))
+	r.receiveTime = time.Now()
+	r.deadline = r.receiveTime.Add(requestTimeout - min(r.receiveTime.Sub(start), maxUploadDeduction))
 	if err := r.acquireSlot(); err != nil {
 		return nil, err
 	}

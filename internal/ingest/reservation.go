@@ -13,12 +13,13 @@ import (
 
 // reservation is one request's share of the node's cores and memory.
 type reservation struct {
-	flow      *flowControl
-	slot      admission.Slot
-	account   admission.Account
-	deadline  time.Time
-	buffers   [][]byte
-	usedBytes int64
+	flow    *flowControl
+	slot    admission.Slot
+	account admission.Account
+	// receiveTime is when the body had arrived, or zero.
+	receiveTime, deadline time.Time
+	buffers               [][]byte
+	usedBytes             int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
 	isBackfill       bool
@@ -104,6 +105,10 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 // releaseAll returns every slot, buffer and byte.
 func (r *reservation) releaseAll() {
 	r.slot.Release()
+	if !r.receiveTime.IsZero() && !r.isBackfill {
+		r.flow.queue.RecordLiveWrite(time.Since(r.receiveTime))
+	}
+	r.receiveTime = time.Time{}
 	r.account = admission.Account{}
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])

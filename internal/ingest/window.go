@@ -126,6 +126,6 @@ func (w *commitWindow) computeDelay(slack time.Duration) float64 {
 func (w *commitWindow) resize() {
 	unscaledBytes := max(w.bytesPerSecond*w.computeDelay(windowSlack), float64(w.minBytes))
 	w.sizeBytes.Store(int64(w.scale * unscaledBytes))
-	w.shardBytes.Store(int64(w.shardScale * unscaledBytes))
+	w.shardBytes.Store(int64(max(w.shardScale, w.scale/shardShareDivisor) * unscaledBytes))
 	w.backfillBytes.Store(int64(w.scale * max(w.bytesPerSecond*w.computeDelay(backfillWindowSlack), float64(w.minBytes/2))))
 }

@@ -1,0 +1,117 @@
+package admission
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// On a small virtual machine, sending an answer can cost the kernel and the hypervisor several times what it cost the
+// process, and after the process is done with it. No limit on concurrency sees that. So while live writes are slow and the
+// machine has no idle time, although the process gets only part of it, the rate of queries falls. Slow writes on an
+// idle machine, as during an election, change nothing.
+const (
+	// Writes are slow if more than slowWriteShare of the recent ones took longer than slowWriteLatency.
+	slowWriteLatency = 100 * time.Millisecond
+	slowWriteShare   = 0.1
+	// slowWriteMemory is how long that holds after the last write.
+	slowWriteMemory = 2 * time.Second
+	// Above maxStarvedUtilization the process itself fills the cores, and slots suffice to put writes first.
+	maxStarvedUtilization = 0.7
+	// machineInterval is ten times the resolution of the kernel's figures.
+	machineInterval = 100 * time.Millisecond
+	// The rate stays between these, in queries per second and core. At the upper one there is no limit.
+	minQueryRate = 20
+	maxQueryRate = 20_000
+	// maxQueryBurst is the unused rate that is saved up, and maxPeerDebt what other nodes' queries may use in advance.
+	maxQueryBurst = 100 * time.Millisecond
+	maxPeerDebt   = 300 * time.Millisecond
+)
+
+type machineTimes struct{ busySeconds, idleSeconds float64 }
+
+// throttle limits the rate of a node's own queries and of its peers' together. Queue.mutex guards all but the atomics.
+type throttle struct {
+	liveWriteCount atomic.Int64
+	slowShare      atomic.Uint64 // The bits of a moving average.
+	lastWrite      atomic.Int64
+
+	readMachineTimes func() machineTimes
+	machine          machineTimes
+	machineClock     time.Duration
+	isMachineFull    bool
+
+	queryRate, recentRate float64 // The limit, and a moving average of the queries admitted.
+	queryCount            int64
+	// nextQuery is the time from which the rate allows another query.
+	nextQuery time.Duration
+}
+
+// RecordLiveWrite notes the end of a write that has turned out not to be backfill, and the time since its body arrived.
+func (q *Queue) RecordLiveWrite(latency time.Duration) {
+	t := &q.throttle
+	t.liveWriteCount.Add(1)
+	t.lastWrite.Store(int64(q.readClock()))
+	share := math.Float64frombits(t.slowShare.Load()) * 15 / 16
+	if latency > slowWriteLatency {
+		share += 1.0 / 16
+	} else if share < slowWriteShare/100 {
+		share = 0
+	}
+	t.slowShare.Store(math.Float64bits(share)) // A lost update is harmless.
+}
+
+func (q *Queue) areWritesSlow(now time.Duration) bool {
+	waiters := q.classes[LiveWrite].waiters
+	if q.IsShedding(LiveWrite) || len(waiters) > 0 && now-waiters[0].order > slowWriteLatency/2 {
+		return true
+	}
+	t := &q.throttle
+	return math.Float64frombits(t.slowShare.Load()) > slowWriteShare && now-time.Duration(t.lastWrite.Load()) < slowWriteMemory
+}
+
+// checkMachineFull reports whether the machine has had no idle time since a recent call.
+func (t *throttle) checkMachineFull(now time.Duration) bool {
+	elapsed := now - t.machineClock
+	if elapsed >= machineInterval {
+		current := t.readMachineTimes()
+		busySeconds := current.busySeconds - t.machine.busySeconds
+		idleSeconds := current.idleSeconds - t.machine.idleSeconds
+		t.isMachineFull = elapsed < slowWriteMemory && busySeconds > 0 && busySeconds >= 0.85*(busySeconds+idleSeconds)
+		t.machine = current
+		t.machineClock = now
+	}
+	return t.isMachineFull
+}
+
+// adjustRate runs once per sample. areWritesStarved means that they are slow for lack of CPU time.
+func (t *throttle) adjustRate(areWritesStarved bool, observedRate float64, elapsed time.Duration, coreCount int) {
+	t.recentRate += (observedRate - t.recentRate) * min(2*elapsed.Seconds(), 1)
+	if areWritesStarved {
+		t.queryRate = max(min(t.queryRate, 2*t.recentRate)*0.8, float64(minQueryRate*coreCount))
+	} else { // It triples in a second.
+		t.queryRate = min(t.queryRate*math.Pow(3, min(elapsed.Seconds(), 10)), float64(maxQueryRate*coreCount))
+	}
+}
+
+// countQuery uses up one query's share of the rate.
+func (q *Queue) countQuery(now time.Duration) {
+	t := &q.throttle
+	t.queryCount++
+	if t.queryRate < float64(maxQueryRate*q.coreCount) {
+		t.nextQuery = max(t.nextQuery, now-maxQueryBurst) + time.Duration(float64(time.Second)/t.queryRate)
+	}
+}
+
+// allowPeerQuery counts a query of another node, unless the rate is used up.
+func (q *Queue) allowPeerQuery() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.readClock()
+	q.adjustLimits(now)
+	isAllowed := q.throttle.nextQuery-now < maxPeerDebt
+	if isAllowed {
+		q.countQuery(now)
+	}
+	return isAllowed
+}
