@@ -1,0 +1,75 @@
+# One memory budget and one cache type
+
+## Problem
+
+Memtables, write requests and query results each had a limit. Everything else had none, or a constant that ignored `--memory-limit`: eleven caches with six eviction policies,
+the buffers of queries, connections, headers, forms, compiled patterns and the PromQL engine's own allocations. Each of those could kill a node.
+
+## The budget
+
+| Option | Result |
+|---|---|
+| One pool, with priorities between its users | Not built. A query that holds memory cannot give it back at once, so a write would be refused because of a query |
+| A limit per class, which sum to 100% (chosen) | One class never causes a refusal in another. A node with few series cannot lend their 25% to queries |
+| Refusing by the heap's size alone | Known only after a collection, too late for a burst. Kept as a correction: the live heap that no class accounts for shrinks the caches and holds back long queries |
+
+Caches have no share of their own. They get what is left below 70% of the limit, at most 20%.
+
+## The cache
+
+All caches of a node act as one: a victim cache is drawn by size, then an entry at random, and an entry that was read since it was last drawn is spared once.
+LRU and CLOCK have no hits on a cyclic scan that does not fit, and gateways and dashboards are such scans; that is why two of the old caches refused new entries when full.
+The tests require hits on at least 30% of a cycle of 1.25 times the capacity, and that 100 entries in use outlast a scan of 25 times the capacity.
+An unreachable cache returns its memory through a cleanup, so a shard's caches need no lifecycle.
+
+The source cache of `ingest` stays apart, in the class `routes`: it is read without a lock once per line, and its entries are ordered for prefetching.
+
+## Query buffers
+
+`test/overload` drove this, with three nodes of 256 MiB on 20 shared cores. Each figure is the highest resident memory of a node in one run of the same mix.
+
+| Version | Peak, MiB |
+|---|---|
+| Connections, forms and patterns charged; buffers not | 3,487 |
+| Workers report the real size of their reader after each slice; long ranges wait where they enter | 298 |
+| The runtime's limit leaves 32 MiB for the executable; helpers start only if they fit; large idle readers are dropped | 303 |
+| Huge pages only for the lower half of a small heap; a worker is first charged what recent ones needed | 317, from headers; 214 on the nodes without them |
+| Large headers arrive at one limit per second | 211 |
+
+- **Wrong guess:** that a buffer's size follows from the range and the series count. The largest was a source's transposed memtable rows, 7 MB for two hours, which no plan shows.
+  An estimate high enough for an unbounded range would refuse the many small queries that name no range.
+- **Measuring after the slice is too late on many cores.** Fifteen workers each allocated 7 MB before the first was charged. Hence the charge in advance.
+- **The first limits were too strict.** At 64 MiB, four concurrent verification reads got 503 or were aborted, in two fault tests. Buffers now have at least 24 MiB,
+  a query that has begun may exceed the share by half, and up to four are never aborted.
+- Under an overload of long reads, some answers that have begun are still aborted in place of a 503.
+
+## Slow clients
+
+Refusing new connections at the limit would let 1,345 unfinished headers keep every gateway out. So the limit closes the connection with the greatest product of memory and waiting time.
+Uploads and blocked answers hold memory of other classes, and are aborted in the same way once half of their class is in use.
+
+Lowering the header limit to 64 KiB would have been simpler, but selectors of up to 1 MiB are documented, also for GET. HTTP/1.1 headers are charged as they arrive.
+`net/http` offers no such hook for HTTP/2, which therefore has the lower limit. Evicted headers are garbage, and 300 clients produced it faster than the collector freed it; that needed the rate.
+
+## Patterns and PromQL
+
+Compiling a pattern cannot be interrupted, so patterns are measured first, from their text and then from their syntax tree. The estimate against the bytes that parsing a selector allocates, in MiB:
+
+| Pattern | Estimate | Allocated | Retained |
+|---|---|---|---|
+| `[a-z]{1000}`, 30 times | 7.4 | 8.8 | 1.3 |
+| `(.*a){500}`, 10 times | 60 | 6.7 | 1.1 |
+| `\pL`, 500 times | 20 | 38 | 8.6 |
+| 20,000 names in parentheses | 34 | 55 | 7.3 |
+| `[a-p][a-p]` and 100,000 letters | 24 | 86 | 31 |
+
+Operators are overcharged on purpose, because they also cost time for each label value.
+
+`count_values` gives each new series room for up to 5,000 points. A bound from the number of input samples would refuse its ordinary use, a few states on many turbines.
+So a pass-through function is put around its argument after parsing, and charges each distinct group and value before the engine creates the series.
+The steps of subqueries are known from the syntax tree.
+
+## Found on the way
+
+One idle node in about ten had its whole memory limit resident right after the start (731 MiB of 1 GiB; 3.7 GB of 4 GiB). `make` clears an entire span if its first page has been used before,
+and the huge page range is one span. It now comes from `strings.Builder`, which does not clear.
