@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,30 +146,6 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	return err
 }
 
-// countSeries counts the matching series, so that the series limit refuses a
-// query before its first byte. It drops the snapshots that have none.
-func (e *execution) countSeries(w *worker) (total int, err error) {
-	if e.plan.Range.Min > e.plan.Range.Max {
-		e.releaseSnapshots()
-	}
-	if e.plan.operation >= operationSeries {
-		return 0, nil
-	}
-	matched, err := e.matchSeries(w)
-	if err != nil {
-		return 0, err
-	}
-	for index := range e.tasks {
-		task, shard := &e.tasks[index], &matched.shards[index]
-		if task.selections, task.version = shard.selections, shard.version; shard.seriesCount == 0 {
-			task.snapshot.Release()
-			task.snapshot = nil
-		}
-	}
-	e.tasks = slices.DeleteFunc(e.tasks, func(task shardTask) bool { return task.snapshot == nil })
-	return matched.seriesCount, nil
-}
-
 func (p *plan) checkSeriesCount(count int) error {
 	if count > p.MaxSeries {
 		return fmt.Errorf("%w: the selectors match more than max_series = %d series", ErrLimit, p.MaxSeries)
@@ -211,6 +186,7 @@ func (e *execution) releaseTask(task *shardTask) {
 	defer e.taskMutex.Unlock()
 	task.snapshot.Release()
 	task.snapshot = nil
+	task.selections = nil
 }
 
 func (e *execution) releaseSnapshots() {

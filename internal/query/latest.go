@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
@@ -50,7 +49,7 @@ func (w *worker) copyLatest(selection catalog.Selection) error {
 	if w.plan.listsSilentSeries() {
 		return w.listSilentSeries(selection)
 	}
-	latest, err := w.reader.FindLatestRow(selection, w.plan.Range, math.MaxInt64)
+	latest, err := w.reader.FindLatestRow(selection, w.plan.Range)
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,17 @@ import (
 func (w *worker) aggregateLiveWindow(task *shardTask) (isServed bool, err error) {
 	a, p := w.aggregator, w.plan
 	switch {
-	case a == nil || len(task.selections) < 2 || p.parts&(partDirection|partIntegral) != 0:
+	case a == nil || p.parts&(partDirection|partIntegral) != 0:
 		return false, nil
 	case p.operation == operationWindows && (p.windows.Count > 1 || p.windows.Function < WindowCount || p.windows.Function > WindowLast):
+		return false, nil
+	}
+	if task.selections == nil { // The execution could not retain those of all shards. They are dropped with the task.
+		if _, err := new(selectionList).searchCatalog(w, task, maxRetainedSelections); err != nil {
+			return false, err
+		}
+	}
+	if len(task.selections) < 2 {
 		return false, nil
 	}
 	// A part of the plan must agree with the other parts, and with the revision that the result cache records.

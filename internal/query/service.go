@@ -64,7 +64,6 @@ type Service struct {
 	memory        memoryBudget
 	pinned        pinnedMemtables
 	results       *resultCache
-	selections    *selectionCache
 	avoided       avoidedNodes
 	sharedAnswers sharingTable[bool]
 	sharedFrames  sharingTable[byte]
@@ -82,7 +81,6 @@ func NewService(config Config) *Service {
 	s.memory.longWorkerBytes.Store(initialLongWorkerBytes)
 	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
 	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
-	s.selections = cache.New[string, *matchedSeries](config.Memory, cachePartitionCount)
 	factory := promauto.With(config.Registerer)
 	s.metrics.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_query_duration_seconds", Help: "Duration of the queries that this node coordinated.",

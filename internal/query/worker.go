@@ -37,8 +37,6 @@ type worker struct {
 	catalog  *catalog.Catalog
 	reader   *store.Reader
 	source   row.SourceID
-	// prefetchedCount is the number of sources, from the current one on, that prefetchLatest has covered.
-	prefetchedCount int
 
 	aggregator *aggregator
 	windower   *windower
@@ -187,16 +185,14 @@ func (w *worker) processShard(task *shardTask) error {
 }
 
 func (w *worker) processSources(task *shardTask) (err error) {
+	isServed, err := w.aggregateLiveWindow(task)
+	if isServed || err != nil {
+		return err
+	}
 	if task.selections == nil {
 		return w.selectSources(w.catalog, w.processSource)
 	}
-	if isServed, err := w.aggregateLiveWindow(task); isServed || err != nil {
-		return err
-	}
 	for index := 0; index < len(task.selections) && err == nil; index++ {
-		if w.plan.operation == operationLatest {
-			w.prefetchLatest(task, index)
-		}
 		err = w.processSource(task.selections[index])
 	}
 	return err

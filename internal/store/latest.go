@@ -91,33 +91,16 @@ func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	return err
 }
 
-// FindLatestRow returns what Latest visits, without the readings after the timestamp newest. The result
-// is valid until the reader's next call, and must not be modified.
-func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange, newest int64) (*LatestRow, error) {
+// FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
+func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*LatestRow, error) {
 	latest, err := r.findLatest(selection, times)
 	if err != nil {
 		return nil, err
-	}
-	if newest < times.Max {
-		latest.dropAfter(newest)
 	}
 	if latest.Names == "" && len(latest.Fields) > 0 {
 		latest.Names = r.snapshot.Catalog().ListNames(selection.Source, latest.Fields)
 	}
 	return latest, nil
-}
-
-func (l *LatestRow) dropAfter(newest int64) {
-	count := 0
-	for i, timestamp := range l.Timestamps {
-		if timestamp <= newest {
-			l.Fields[count], l.Timestamps[count] = l.Fields[i], timestamp
-			l.Values.Kinds[count], l.Values.Bits[count] = l.Values.Kinds[i], l.Values.Bits[i]
-			count++
-		}
-	}
-	l.Fields, l.Names, l.Timestamps = l.Fields[:count], "", l.Timestamps[:count]
-	l.Values.Kinds, l.Values.Bits = l.Values.Kinds[:count], l.Values.Bits[:count]
 }
 
 func (l *LatestRow) reset() {

@@ -166,7 +166,7 @@ func (m *model) checkReadings(reader *Reader, selection catalog.Selection, times
 }
 
 func checkLatestRow(reader *Reader, selection catalog.Selection, times row.TimeRange, expected []testReading) error {
-	latest, err := reader.FindLatestRow(selection, times, math.MaxInt64)
+	latest, err := reader.FindLatestRow(selection, times)
 	if err != nil {
 		return err
 	}

@@ -114,12 +114,9 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 		snapshot := store.Snapshot()
 		defer snapshot.Release()
 		reader, newest := snapshot.NewReader(), int64(0)
-		var prefetcher Prefetcher
 		for source := range row.SourceID(sourceCount) {
 			all := selectAllFields(snapshot.Catalog(), source)
-			prefetcher.AddSource(snapshot, all)
-			prefetcher.PrefetchLatest()
-			latest, err := reader.FindLatestRow(all, row.AllTime, math.MaxInt64)
+			latest, err := reader.FindLatestRow(all, row.AllTime)
 			if err != nil {
 				return err
 			}

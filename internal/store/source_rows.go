@@ -57,6 +57,7 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 		entries, number = append(entries, rowEntry{number: number}), link.previous
 	}
 	slices.Reverse(entries)
+	view.prefetchRows(entries)
 	view.loadTimestamps(entries)
 	data, candidates := s.buffer[:0], entries
 	entries = entries[:0]

@@ -1,0 +1,82 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+// maxRetainedSelections bounds the sources, and their fields, that an execution remembers in order to search each catalog only once.
+const maxRetainedSelections = 16384
+
+// catalogVersion identifies a store and the definitions of its catalog, which only grow.
+type catalogVersion struct {
+	generation  uint64
+	seriesCount int
+}
+
+func readCatalogVersion(snapshot *store.Snapshot) catalogVersion {
+	return catalogVersion{snapshot.Revision().Generation, snapshot.Catalog().SeriesCount()}
+}
+
+// selectionList retains the selections of some shards, up to maxRetainedSelections.
+type selectionList struct {
+	retainedCount int
+	fields        []row.FieldIndex
+	scratch       []catalog.Selection
+}
+
+// searchCatalog counts the matching series of a task, up to maxCount + 1. It sets the task's selections if they fit.
+func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) (seriesCount int, err error) {
+	task.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
+	selections, isRetained := l.scratch[:0], true
+	task.snapshot.Catalog().Select(w.plan.Selectors, func(selection catalog.Selection) bool {
+		isRetained = isRetained && l.retainedCount+len(selections) < maxRetainedSelections && len(l.fields) < maxRetainedSelections
+		if isRetained {
+			selections = append(selections, selection.Retain(&l.fields))
+		}
+		seriesCount += len(selection.Fields)
+		return seriesCount <= maxCount
+	})
+	l.scratch = selections
+	if isRetained && seriesCount <= maxCount {
+		task.selections = slices.Clone(selections)
+		l.retainedCount += len(selections)
+	}
+	return seriesCount, w.charge(seriesCost + task.snapshot.Catalog().SourceCount()/8)
+}
+
+// countSeries counts the matching series, so that the series limit refuses a
+// query before its first byte. It drops the snapshots that have none.
+func (e *execution) countSeries(w *worker) (total int, err error) {
+	if e.plan.Range.Min > e.plan.Range.Max {
+		e.releaseSnapshots()
+	}
+	if e.plan.operation >= operationSeries {
+		return 0, nil
+	}
+	defer w.close(&err)
+	if err = w.pacer.resume(w.ctx); err != nil {
+		return 0, err
+	}
+	var list selectionList
+	for index := range e.tasks {
+		task := &e.tasks[index]
+		seriesCount, err := list.searchCatalog(w, task, e.plan.MaxSeries-total)
+		if err != nil {
+			return 0, err
+		}
+		total += seriesCount
+		if err := e.plan.checkSeriesCount(total); err != nil {
+			return 0, err
+		}
+		if seriesCount == 0 {
+			task.snapshot.Release()
+			task.snapshot = nil
+		}
+	}
+	e.tasks = slices.DeleteFunc(e.tasks, func(task shardTask) bool { return task.snapshot == nil })
+	return total, nil
+}

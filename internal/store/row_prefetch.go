@@ -1,0 +1,27 @@
+package store
+
+import "unsafe"
+
+const prefetchedRowBytes = 256
+
+func prefetchSlice(data []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(data)), len(data)) }
+
+// prefetchRows takes the first rows of a list, whose links are loaded.
+func (v *memtableView) prefetchRows(entries []rowEntry) {
+	const limit = 256
+	if entries = entries[:min(len(entries), limit)]; len(entries) < 2 {
+		return
+	}
+	for _, entry := range entries {
+		prefetch(unsafe.Pointer(v.table.commands.at(v.table.links.at(entry.number).command)), 1)
+	}
+	for _, entry := range entries {
+		prefetchSlice(v.locateRow(v.table.links.at(entry.number), prefetchedRowBytes))
+	}
+}
+
+// locateRow returns up to sizeBytes from the start of a row, without reading it.
+func (v *memtableView) locateRow(link *rowLink, sizeBytes int) []byte {
+	rest := (*v.table.commands.at(link.command))[link.offset:]
+	return rest[:min(len(rest), sizeBytes)]
+}
