@@ -1,5 +1,7 @@
 # One log entry per shard and wave
 
+Removed once a farm stayed on one or two shards: [batching.md](batching.md).
+
 ## Problem
 
 A `tidy` request has 100 rows for 68 shards. Each part became an attempt, a proposal, a log entry on three replicas, a waiter and a result, for about 300 bytes of rows.

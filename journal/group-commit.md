@@ -1,5 +1,7 @@
 # Group commit: at once, or after a delay
 
+[batching.md](batching.md) has replaced the waves and steps described here.
+
 Setup unless stated: three nodes and the generator on one 8-vCPU virtual machine, `tidy` at 4.1 M readings/s, open loop, 15 to 20 s measured. Machines of
 this kind differ by up to 30% and have up to 15% steal, so only pairs from one machine are compared. These are single runs; docs/performance.md has repeats.
 

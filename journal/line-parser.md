@@ -70,7 +70,7 @@ On a cluster, descending timestamps cost the same as ascending ones, and a cache
   890 to 990 against 400 to 450 on `fleet`, 1,940 to 2,030 against 700 to 820 on `narrow`. It is plain Go, and `GOAMD64=v3` gained nothing. The library still gets whatever it declines.
 - **Templates.** A line with consecutive fields of its layout needs no search. One AVX-512 pass removes the values and compares the rest with the names, and a second converts four values
   at a time. Both versions on one vCPU at the same time, `tidy`: 38, 40, 39 → 22, 24, 25. `fleet` lines miss fields and have long floats, so the kernel backs off there, at no measurable cost.
-  The first version required all of a source's fields, and never matched `vibration`, whose sources send two kinds of lines.
+  The first version required all of a source's fields, and never matched `vibration`, whose sources send two kinds of lines. The kernel was later removed: [runtime-tricks.md](runtime-tricks.md).
 - **Failed:** scalar arithmetic for up to 8 digits in the AVX2 loop, which has a shorter dependency chain: 46.8, 47.6, 48.4 → 46.5, 48.1, 48.6 in the same kind of test.
 
 ## Left

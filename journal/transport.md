@@ -22,6 +22,8 @@ with the last data, so it stays. What matters is waking threads: an ordinary Go 
 if the process was idle. That explanation comes from the runtime's design and was not traced. A busy node, or one that makes
 other system calls at the same time, should gain less. TLS connections still use the first variant.
 
+The raw calls were later removed: [runtime-tricks.md](runtime-tricks.md).
+
 Both directions share a connection so that a reply carries the TCP acknowledgment. This was not measured against one
 connection per direction.
 

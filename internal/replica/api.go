@@ -41,12 +41,14 @@ const (
 	CatchUpEntries
 )
 
-// The types of writes. Package routing describes them.
-type (
-	Write   = routing.Write
-	Part    = routing.Part
-	Outcome = frame.Outcome
-)
+// Write is a request's commands on their way to their shards' leaders.
+type Write = routing.Write
+
+// Part is one shard's share of a write.
+type Part = routing.Part
+
+// Outcome is the result of a Part.
+type Outcome = frame.Outcome
 
 // The final outcomes of a Part. Package frame describes them.
 const (

@@ -53,8 +53,8 @@ func (g *group) releaseDigestSnapshot() {
 	g.digest = digestSnapshot{}
 }
 
-// proposeDigest logs a digest entry and lists the replicas that will apply it.
-func (h *Host) proposeDigest(shard topology.ShardID) (digests ShardDigests, condition Condition, err error) {
+// ProposeDigest logs a digest entry and lists the replicas that will apply it.
+func (h *Host) ProposeDigest(shard topology.ShardID) (digests ShardDigests, condition Condition, err error) {
 	err = h.withGroup(shard, func(g *group) error {
 		if !g.core.IsReady() {
 			return ErrNotLeader

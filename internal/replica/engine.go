@@ -221,7 +221,8 @@ func (e *Engine) serveCall(response http.ResponseWriter, request *http.Request) 
 func (e *Engine) callLocally(ctx context.Context, request []byte) ([]byte, error) {
 	var reply Reply
 	err := ErrStopped
-	if e.update(func() { reply, err = e.host.PrepareCall(request) }); err != nil {
+	e.update(func() { reply, err = e.host.PrepareCall(request) })
+	if err != nil {
 		return nil, err
 	}
 	return reply(ctx)
@@ -257,7 +258,8 @@ func (env *engineEnvironment) ReadPlacement(ctx context.Context, isForMetadata b
 	var lookup PlacementLookup
 	env.Run(func() {
 		var err error
-		if lookup, err = env.readPlacement(ctx, isForMetadata); err != nil && ctx.Err() == nil {
+		lookup, err = env.readPlacement(ctx, isForMetadata)
+		if err != nil && ctx.Err() == nil {
 			env.logger.Warn("cannot read the placement for a recovery", "error", err)
 		}
 	}, func() { done(lookup) })
@@ -265,7 +267,8 @@ func (env *engineEnvironment) ReadPlacement(ctx context.Context, isForMetadata b
 
 func (env *engineEnvironment) HandleFrame(from topology.NodeID, frame []byte) {
 	var err error
-	if (*Engine)(env).update(func() { err = env.host.HandleFrame(from, frame) }); err != nil {
+	(*Engine)(env).update(func() { err = env.host.HandleFrame(from, frame) })
+	if err != nil {
 		env.logger.Error("cannot decode a frame", "from", from, "size_bytes", len(frame), "error", err)
 	}
 }

@@ -19,7 +19,8 @@ const digestWait = 10 * time.Second
 func (e *Engine) await(ctx context.Context, condition Condition) error {
 	for interval := 250 * time.Microsecond; ; interval = min(2*interval, TickInterval) {
 		isDone, err := false, ErrStopped
-		if e.update(func() { isDone, err = condition() }); isDone || err != nil {
+		e.update(func() { isDone, err = condition() })
+		if isDone || err != nil {
 			return err
 		}
 		select {
@@ -34,7 +35,8 @@ func (e *Engine) await(ctx context.Context, condition Condition) error {
 func (e *Engine) perform(ctx context.Context, start func() (Condition, error)) error {
 	var condition Condition
 	err := ErrStopped
-	if e.update(func() { condition, err = start() }); err != nil {
+	e.update(func() { condition, err = start() })
+	if err != nil {
 		return err
 	}
 	return e.await(ctx, condition)
@@ -122,7 +124,7 @@ func (e *Engine) Flush(ctx context.Context, shard topology.ShardID) error {
 // Digest returns every member's digest at one new index. It must run on the shard's leader.
 func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests ShardDigests, err error) {
 	if err := e.perform(ctx, func() (condition Condition, err error) {
-		digests, condition, err = e.host.proposeDigest(shard)
+		digests, condition, err = e.host.ProposeDigest(shard)
 		return condition, err
 	}); err != nil {
 		return ShardDigests{}, err

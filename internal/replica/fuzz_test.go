@@ -87,7 +87,7 @@ func newHostPair(t testing.TB) *hostPair {
 			pair.hosts[1].groups.find(0).core.ProposeSeal()
 		}
 	}
-	if _, _, err := pair.hosts[1].proposeDigest(0); err != nil {
+	if _, _, err := pair.hosts[1].ProposeDigest(0); err != nil {
 		t.Fatal(err)
 	}
 	pair.runTicks(1)

@@ -191,7 +191,8 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 		previous := consensus.Position{Index: decoder.Uvarint(), Term: decoder.Uvarint()}
 		commit := decoder.Uvarint()
 		r.entries = consensus.DecodeEntries(&decoder, r.entries[:0])
-		if validateCommands(&decoder, r.entries); decoder.Err() == nil {
+		validateCommands(&decoder, r.entries)
+		if decoder.Err() == nil {
 			replayed.replayEntries(file, previous, r.entries, commit)
 		}
 	}

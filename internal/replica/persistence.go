@@ -155,7 +155,8 @@ func (h *Host) writeFrame() {
 	var err error
 	h.env.Run(func() {
 		failpoint.Stall()
-		if position, err = p.log.Append(p.frame); err == nil {
+		position, err = p.log.Append(p.frame)
+		if err == nil {
 			h.options.Witness.Store(h.options.WAL.Incarnation, position.Sequence)
 		}
 	}, func() {

@@ -76,7 +76,8 @@ func (read *Read) complete(slot int, result ReadResult) {
 }
 
 func (read *Read) decrement() {
-	if read.pendingCount--; read.pendingCount == 0 {
+	read.pendingCount--
+	if read.pendingCount == 0 {
 		read.Done(read.results)
 	}
 }

@@ -185,7 +185,8 @@ func (h *Host) fetchFile(d *download, describeCall []byte) {
 		}
 		decoder := wire.NewDecoder(reply)
 		d.senderTerm = decoder.Uvarint()
-		if d.descriptor, err = store.DecodeDescriptor(decoder.Bytes()); err == nil {
+		d.descriptor, err = store.DecodeDescriptor(decoder.Bytes())
+		if err == nil {
 			d.file, err = d.group.store.BeginDownload(d.descriptor)
 		}
 		return err
@@ -202,7 +203,8 @@ func (h *Host) callSender(d *download, request []byte) ([]byte, error) {
 func (h *Host) runDownloadStep(d *download, work func() error, next func(*download)) {
 	var err error
 	h.env.Run(func() { err = work() }, func() {
-		if err = errors.Join(err, d.ctx.Err()); err != nil {
+		err = errors.Join(err, d.ctx.Err())
+		if err != nil {
 			h.endDownload(d, err)
 		} else {
 			next(d)

@@ -3,7 +3,7 @@
 // A frame or a sync costs as much CPU time as thousands of readings. So a busy node holds new writes until
 // its clock reaches a multiple of the batch delay, and all nodes release theirs at the same time. A leader then
 // waits briefly for the proposals of its peers, and a follower for their entries, so that one frame per peer and
-// one sync serve the whole cluster's batch. journal/group-commit.md has the measurements.
+// one sync serve the whole cluster's batch. journal/batching.md has the measurements.
 //
 // The package does no I/O and reads no clock. Nothing in it affects correctness.
 package batching

@@ -30,7 +30,7 @@ func runLoad(duration time.Duration, openRate float64, clientCount int, thinkTim
 	scheduler, random := NewScheduler(testDelay), rand.New(rand.NewPCG(1, 0))
 	var result loadResult
 	var held, inFlight []write
-	clientTimes := make([]time.Duration, clientCount)
+	clientTimes := slices.Repeat([]time.Duration{startTime}, clientCount)
 	for now := startTime; now < startTime+duration; now += resolution {
 		add := func(hasClient bool) {
 			held = append(held, write{arrival: now, hasClient: hasClient})

@@ -1,0 +1,44 @@
+# Batching for writes with one or two parts
+
+This replaces the design in [group-commit.md](group-commit.md), whose reasons for holding writes at all still apply. The last commit with relays, rounds, combined writes and the earlier pacer is the parent of 4f9d642.
+
+## Problem
+
+- Two sequential clients on an idle cluster had a median of 25 ms. Holding began whenever two writes overlapped, and stopped only after a sample of 24 writes per node.
+- Beyond a few nodes the batches did not coincide, which three more mechanisms made up for: step delays by the number of writers, rounds for nodes outside a replica set, and relays.
+- All of it lived in the real-time driver, so no deterministic test covered code that every write passes.
+
+Shard assignment changes the arithmetic. `fleet` at 4.1 M/s is 500 requests a second, and so about 800 parts instead of 35,000. On 48 nodes a link carries less than one part a second.
+A relay or a round can only merge frames that are on one link within one delay, and a combined entry only parts for one shard within one batch; neither happens any more. They were removed on this
+arithmetic, without a run of both. Clusters that keep the hash layout lose what scale.md and combined-writes.md measured: 8% on three nodes, and up to a third of the peak on 48.
+
+## Design
+
+| Question | Answer | Not chosen |
+|---|---|---|
+| When does a held batch leave? | At a multiple of the delay on the wall clock, or with a peer's batch that is up to half a delay earlier | Following peers alone, which aligned three nodes but not many. Holding at the leader, which makes every small request a frame and a wake-up |
+| Who waits for whom afterwards? | A frame says whether it belongs to a batch. Only then does the receiver wait, until the peers of the last three batches have arrived | Gossiping counts of writes in flight: stale counts make two clients look like four |
+| When is holding worth it? | From two syncs per delay on, until fewer than 0.6 | A threshold on concurrency: evenly spaced gateways never overlap while commits take 2 ms |
+| Are the clients waiting for their answers? | A running score of arrivals in the last quarter of a period. A node starts without holding, and needs evidence to continue a trial | The second detector, which released a batch at the recent peak of concurrency. It was not timed alone; the next row replaces it |
+| And if they are? | From four concurrent writes on, one batch per commit | A fixed 1 ms, below |
+
+## Measurements
+
+Three nodes of three cores on a busy 32-vCPU machine, single runs unless stated, million readings per server CPU second.
+
+| | Result |
+|---|---|
+| Two sequential clients | Median 1.3 ms, p99 2.5 ms |
+| 32 sequential clients with 700 readings per request: a fixed 1 ms; one batch per commit | 1.33; 1.60, at 3.7; 4.4 M/s. Frames per node fell from 4,400 to 3,100 a second |
+| The same with 12 clients | 0.80; 1.06, both at 1.7 M/s |
+| `tidy` at 4.1 M/s | 47 syncs and 360 frames per node and second; the floor is 40 and 320 |
+| 24 nodes, `fleet` at 4.1 M/s | 40 to 51 syncs and 150 to 240 frames per node and second, for about 100 entries |
+| A delay of 50 ms, with 1,000 dashboards, three side-by-side runs | `tidy` 4, 5 and 7% more, `fleet` -2 to 2%, and 20 to 25 ms more on the p99. Not adopted |
+
+## Failures
+
+- **A trial of one period** never succeeded on some nodes under `tidy`: 264 syncs a second, and 3.9 instead of 5.6. Its gateways are evenly spaced and repeat every 500 ms, and so did the trials,
+  which met the same gap each time. A model with Poisson arrivals had passed. A trial now lasts three periods, and the trials drift through the phases.
+- **A score per write** let one stall of the clients end the holding, when a period had 50 writes: 165 syncs a second on `narrow` instead of 57. A period now changes the score by a quarter of its range at most.
+
+Both were invisible in the latency, which got better. `sensorlog_write_batches_total` now shows the mode.
