@@ -38,10 +38,17 @@ alone were the first version, and missed a node that both sides know as alive. C
   The process test of the first case hung. The handshake now names the caller's address, and the check fetches its map.
 - **Every refused lineage counted as a lost disk.** In 2 of 260,000 seeds a late poll of an interrupted rebuild condemned the finished one, and with one real loss the group waited for an operator.
   A running, confirmed replica now only recovers again.
-- **A replica reported its recovery before that was durable.** A crash in between, followed by the loss of another disk, looked like two lost disks (1 of 200,000 seeds). The status now waits for the sync.
+- **A replica reported its recovery before that was durable.** A crash in between, followed by the loss of another disk, looked like two lost disks. The status now waits for the sync.
 - **A stale disk with a valid witness held the predecessor of the node's replica,** and never gave way, because only recovering replicas read the cluster map. Now any replica does so when
   peers address another one on its node.
-- **A stale disk offered an unused replica ID that another copy had already used and dropped** (1 of 150,000 seeds). Only the process that created a replica offers it again.
+- **A stale disk offered an unused replica ID that another copy had already used and dropped**. Only the process that created a replica offers it again.
+- **Four new scripts passed without their rules,** which the mutants showed. Two required that no leader is elected while the old one simply stayed, and two were saved by another rule.
+  Counting proven losses also hid the removal of the placement read, so the former voters now reboot too.
+
+## Result
+
+60,000 seeds pass, now with further disk losses and forced recoveries after a stale witness. In 7 of them a copy's abandoned poll made an intact disk count as lost beside a really lost one,
+and the group waited for an operator. The simulation accepts that wait in this case only. Telling a used lineage from an abandoned one would need another durable flag per peer.
 
 ## Cost
 

@@ -78,8 +78,8 @@ func (r *replay) run() error {
 	}
 	h.persistence.log, h.persistence.areDropsDue = log, len(h.removals.tombstones) > 0
 	incarnation, sequence, hasWitness := h.options.Witness.Load()
-	isCurrent := hasWitness && !recovery.Damaged && recovery.Incarnation == incarnation && recovery.Sequence >= sequence
 	hasLostData := recovery.Damaged || hasWitness && recovery.Sequence < sequence
+	isCurrent := hasWitness && !hasLostData && recovery.Incarnation == incarnation
 	if hasLostData {
 		h.options.Logger.Error("the data directory lacks synced writes; its replicas count as lost until they have recovered from their peers",
 			"is_wal_damaged", recovery.Damaged, "wal_sequence", recovery.Sequence, "witness_sequence", sequence)

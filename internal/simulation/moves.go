@@ -200,11 +200,13 @@ func (s *simulation) restoreVotersAfterMoves() {
 // restoreFormerVoters returns the removed nodes and impaired to their copies, and isolates the voters that have joined since.
 func (s *simulation) restoreFormerVoters(model *shardModel, copies map[*node]diskCopy, removed []*node, impaired *node) {
 	s.record("former voters restored", model.shard)
+	isRebooted := s.chance(0.8) // Otherwise the witnesses show that the disks are old.
 	for _, n := range s.nodes {
 		switch {
 		case copies[n].disk == nil && model.membership.FindOnNode(n.id) != 0:
 			s.partition(n, "both ways", s.delay(6*time.Second))
 		case copies[n].disk != nil && (n == impaired || slices.Contains(removed, n)):
+			n.stop(isRebooted)
 			n.restoreDisk(copies[n], false)
 			s.schedule(s.delay(100*time.Millisecond), n.start)
 		}

@@ -38,6 +38,7 @@ func TestFormerVotersOnOldDisksElectNoLeader(t *testing.T) {
 		s.setIsolated(d, true)
 		s.setIsolated(e, true)
 		for _, n := range founders {
+			n.stop(true) // A witness would show that the disks are old.
 			n.restoreDisk(n.copies[0], false)
 			n.start()
 		}

@@ -41,7 +41,7 @@ var mutants = []mutant{
 		{"replica/open.go", "recovery.Incarnation == incarnation", "(incarnation != 0)"},
 	}},
 	{"witness has no sequence number", "simulation.TestDiskBehindItsWitnessRecovers", true, []substitution{
-		{"replica/open.go", "recovery.Sequence >= sequence", "true"},
+		{"replica/open.go", "recovery.Sequence < sequence", "false"},
 	}},
 	{"grant for an earlier process counts", "consensus.TestGrantForAnEarlierProcessIsNotCounted", false, []substitution{
 		{"consensus/election.go", "m.Nonce == r.ballot.nonce", "m.Kind == MessageVoteResponse == (r.role == Candidate)"},
