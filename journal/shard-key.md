@@ -1,5 +1,7 @@
 # Shard key: turbine, farm, or a farm over four shards
 
+This compares hash keys. New clusters now use a directory instead (shard-assignment.md).
+
 With `turbine`, a farm's request has about 68 parts of 1.5 rows. With `farm` it has one. The third variant (commit 7662115, `--shard-key farm+turbine`) has four.
 
 Three nodes on one 8-vCPU virtual machine, 4.1 M/s, 25 s, 2 MiB seal; the two figures are from two machines. Readings per CPU second:

@@ -30,7 +30,7 @@ type outage struct {
 // A slow directory causes none, since that would add load to an overloaded cluster.
 func (r *Router) recordAvailability(callTime time.Time, err error) {
 	environment := r.config.Environment
-	now, nodeCount := environment.Now(), time.Duration(len(environment.ListNodes()))
+	now, nodeCount := environment.Now(), len(environment.ListNodes())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch o := &r.outage; {
@@ -39,14 +39,14 @@ func (r *Router) recordAvailability(callTime time.Time, err error) {
 	case !errors.Is(err, errNoLeader) && !errors.Is(err, errRebuilding):
 	case o.startTime.IsZero():
 		o.startTime = callTime
-	case !o.isScanning && now.Sub(o.startTime) >= scanDelay+nodeCount*scanDelayPerNode && !now.Before(o.nextScanTime):
+	case !o.isScanning && now.Sub(o.startTime) >= scanDelay+time.Duration(nodeCount)*scanDelayPerNode && !now.Before(o.nextScanTime):
 		o.isScanning = true
 		environment.Go(func() {
 			r.scanShards()
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			o.isScanning = false
-			o.nextScanTime = environment.Now().Add(scanInterval + nodeCount*scanIntervalPerNode)
+			o.nextScanTime = environment.Now().Add(scanInterval + time.Duration(nodeCount)*scanIntervalPerNode)
 		})
 	}
 }

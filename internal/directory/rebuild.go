@@ -17,6 +17,8 @@ import (
 const (
 	// rebuildStepTimeout bounds each step of a rebuild on one shard. It spans an election.
 	rebuildStepTimeout = 5 * time.Second
+	// rebuildAttemptTimeout lets a step, which is idempotent, be repeated after a lost message.
+	rebuildAttemptTimeout = 1500 * time.Millisecond
 	// rebuildRetryDelay separates a failed rebuild from the next.
 	rebuildRetryDelay = 500 * time.Millisecond
 	// rebuildTimeout bounds the wait for a rebuild that an operator has requested.
@@ -100,6 +102,9 @@ func (s *Server) rebuildTable(leader *leaderState, dropsDeleted bool) error {
 	// No epoch is raised unless every shard has a leader, since known turbines are then still written.
 	err := s.config.forEachShard(func(shard topology.ShardID) error {
 		_, err := s.fetchLeaderInventory(shard, 0)
+		if err == nil && dropsDeleted {
+			_, err = s.listLiveTurbines(shard, 0)
+		}
 		return err
 	})
 	if err != nil {
@@ -148,7 +153,7 @@ func (s *Server) beginEpoch(leader *leaderState) (epoch sharding.DirectoryEpoch,
 func (s *Server) repeatStep(step func(deadline time.Time) error) error {
 	environment := s.config.Environment
 	for deadline := environment.Now().Add(rebuildStepTimeout); ; environment.Sleep(retryInterval) {
-		err := step(deadline)
+		err := step(environment.Now().Add(rebuildAttemptTimeout))
 		if err == nil || !environment.Now().Before(deadline) {
 			return err
 		}
@@ -175,6 +180,31 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 	return found, err
 }
 
+// listLiveTurbines returns the turbines that have a series on any replica of shard, once each has reached minEpoch.
+// A forced recovery from a replica without the deletion would bring a reassigned turbine back on a second shard.
+func (s *Server) listLiveTurbines(shard topology.ShardID, minEpoch sharding.DirectoryEpoch) (map[sharding.NameHash]bool, error) {
+	isLive := map[sharding.NameHash]bool{}
+	for _, node := range s.config.Environment.ListReplicaNodes(shard) {
+		var found *inventory
+		err := s.repeatStep(func(time.Time) (err error) {
+			found, err = s.config.fetchInventory(node, shard)
+			if err == nil && sharding.DirectoryEpochOf(found.epoch) < minEpoch {
+				return fmt.Errorf("shard %d on node %d has not reached directory epoch %d", shard, node, minEpoch)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("freeing deleted turbines needs every replica: %w", err)
+		}
+		for _, entry := range found.entries {
+			if entry.seriesCount > 0 {
+				isLive[entry.key.NameTurbine()] = true
+			}
+		}
+	}
+	return isLive, nil
+}
+
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
 // It then reads the shard's turbines, and records on the shard that they are kept.
 func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine, dropsDeleted bool) (*inventory, error) {
@@ -192,7 +222,13 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	if sharding.DirectoryEpochOf(found.epoch) != epoch {
 		return nil, fmt.Errorf("another node has begun a rebuild on shard %d", shard)
 	}
-	found.entries = slices.DeleteFunc(found.entries, func(entry inventoryEntry) bool { return dropsDeleted && entry.seriesCount == 0 })
+	if dropsDeleted {
+		isLive, err := s.listLiveTurbines(shard, epoch)
+		if err != nil {
+			return nil, err
+		}
+		found.entries = slices.DeleteFunc(found.entries, func(entry inventoryEntry) bool { return entry.seriesCount == 0 && !isLive[entry.key.NameTurbine()] })
+	}
 	var kept []keptTurbine
 	for index := range found.entries {
 		entry := &found.entries[index]

@@ -88,10 +88,11 @@ func (b *batch) writeParts(parts []replica.Part) {
 	now := time.Now()
 	var committedBytes int64
 	for index := range parts {
-		if parts[index].Outcome == replica.Committed {
-			committedBytes += int64(len(parts[index].Command))
-		} else if parts[index].Outcome == replica.StaleEpoch {
-			b.writer.router.ObserveEpoch(parts[index].Shard, parts[index].Epoch)
+		switch part := &parts[index]; part.Outcome {
+		case replica.Committed:
+			committedBytes += int64(len(part.Command))
+		case replica.StaleEpoch:
+			b.writer.router.ObserveEpoch(part.Shard, part.Epoch)
 		}
 	}
 	b.flow.window.endWrite(write, now, committedBytes, b.flow.queue.IsShedding(admission.LiveWrite))

@@ -225,7 +225,7 @@ func (r *directoryRun) observeEntry(shard topology.ShardID, index uint64, entry 
 		current, rows = row.NextRow(rows)
 		reading := r.readings[current.Timestamp()-r.startTime.Add(time.Minute).UnixNano()]
 		turbine := reading.turbine
-		if reading.appliedTime != 0 && !r.mayBeLost(reading) && !(reading.mayBeDeleted() && r.isRebuildRequested) {
+		if reading.appliedTime != 0 && !r.mayBeLost(reading) && (!reading.mayBeDeleted() || !r.isRebuildRequested) {
 			r.fail("reading %d of turbine %q is applied at %+v, and before at %+v", reading.number, turbine.name, position, reading.position)
 		}
 		reading.appliedTime = r.now
@@ -250,30 +250,31 @@ func buildSelector(name, value string) [][]*labels.Matcher {
 
 func (r *directoryRun) startDeletion() {
 	turbine := r.drawTurbine()
-	if turbine.name == "" {
+	if turbine.name != "" {
+		r.startTask(func(f *frontend) { r.deleteTurbine(f, turbine) })
+	}
+}
+
+func (r *directoryRun) deleteTurbine(f *frontend, turbine *fleetTurbine) {
+	turbine.deletionCount++
+	turbine.openDeletionCount++
+	callTime := r.now
+	command, err := store.EncodeDeletion([]string{fmt.Sprintf("{turbine=%q}", turbine.name)}, row.AllTime)
+	if err != nil {
+		panic(err)
+	}
+	var parts []replica.Part
+	for _, shard := range f.router.ListCurrentShards(buildSelector("turbine", turbine.name)) {
+		parts = append(parts, replica.Part{Shard: shard, Command: command})
+	}
+	f.Write(parts, time.Now().Add(writeTimeout))
+	if slices.ContainsFunc(parts, func(part replica.Part) bool { return part.Outcome != replica.Committed }) {
 		return
 	}
-	r.startTask(func(f *frontend) {
-		turbine.deletionCount++
-		turbine.openDeletionCount++
-		callTime := r.now
-		command, err := store.EncodeDeletion([]string{fmt.Sprintf("{turbine=%q}", turbine.name)}, row.AllTime)
-		if err != nil {
-			panic(err)
-		}
-		var parts []replica.Part
-		for _, shard := range f.router.ListCurrentShards(buildSelector("turbine", turbine.name)) {
-			parts = append(parts, replica.Part{Shard: shard, Command: command})
-		}
-		f.Write(parts, time.Now().Add(writeTimeout))
-		if slices.ContainsFunc(parts, func(part replica.Part) bool { return part.Outcome != replica.Committed }) {
-			return
-		}
-		r.record("turbine deleted", turbine.name, len(parts))
-		turbine.openDeletionCount--
-		turbine.lastDeletionTime = r.now
-		turbine.deletedBefore = max(turbine.deletedBefore, callTime)
-	})
+	r.record("turbine deleted", turbine.name, len(parts))
+	turbine.openDeletionCount--
+	turbine.lastDeletionTime = r.now
+	turbine.deletedBefore = max(turbine.deletedBefore, callTime)
 }
 
 func (r *directoryRun) startRebuild() {

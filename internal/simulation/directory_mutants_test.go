@@ -33,6 +33,9 @@ var directoryMutants = []mutant{
 		{"directory/inventory.go", "generation = found.rebuiltEpoch", "generation = 0"},
 		{"directory/inventory.go", "generations[name] = v.rebuiltEpoch", "generations[name] = 0"},
 	}},
+	{"turbine is freed although a replica lacks its deletion", "simulation.TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion", false, []substitution{
+		{"directory/rebuild.go", "range s.config.Environment.ListReplicaNodes(shard) {", "range s.config.Environment.ListReplicaNodes(shard)[:0] {"},
+	}},
 	{"automatic rebuild drops deleted turbines", directoryTest, false, []substitution{
 		{"directory/rebuild.go", "s.runRebuild(leader, false)", "s.runRebuild(leader, true)"},
 	}},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,39 +91,83 @@ func TestDirectoryUnderFaults(t *testing.T) {
 	}
 }
 
+// startScriptedCluster places shard 0 on nodes 1 to 3, and all other groups on nodes 3 to 5. Each turbine is a group.
+func (r *directoryRun) startScriptedCluster() {
+	r.settings = settings{nodeCount: maxNodeCount, shardCount: 2, sealBytes: 4 << 10, clockRate: 1, maxDiskDelay: time.Millisecond}
+	r.network.maxDelay = time.Millisecond
+	r.config = directory.Config{Layout: sharding.Layout{ShardCount: 2, ShardKey: "turbine", LocalityKey: "farm"}, GroupSize: 1}
+	r.view.placement = map[topology.ShardID][]topology.NodeID{0: {1, 2, 3}, 1: {5, 4, 3}, topology.MetadataShard: {5, 3, 4}}
+	r.startCluster()
+}
+
+// runTask runs body on a node, and waits for its end.
+func (r *directoryRun) runTask(id topology.NodeID, body func(f *frontend)) {
+	f, isDone := r.findFrontend(r.nodes[id-1]), false
+	f.Go(func() {
+		body(f)
+		isDone = true
+	})
+	if !r.runUntil(healTimeout, func() bool { return isDone }) {
+		r.fail("a task on node %d did not end within %v", id, healTimeout)
+	}
+}
+
+// writeAndRead writes a reading of turbine through node 5, and reads its farm through node 4.
+func (r *directoryRun) writeAndRead(turbine *fleetTurbine) {
+	reading := &fleetReading{number: len(r.readings), turbine: turbine, farm: turbine.farm}
+	r.readings = append(r.readings, reading)
+	u := &upload{id: strconv.Itoa(reading.number), readings: []*fleetReading{reading}}
+	r.runTask(5, func(f *frontend) {
+		for !u.isFinal {
+			r.writeUpload(f, u)
+		}
+	})
+	r.runTask(4, func(f *frontend) {
+		for !r.readAndCheck(f, "farm", turbine.farm) {
+			f.Sleep(taskPollInterval)
+		}
+	})
+}
+
+func (r *directoryRun) loseFirstTwoNodes() {
+	for _, lost := range r.nodes[:2] {
+		lost.stop(false)
+		lost.downUntil = forever
+	}
+	r.forceRecoveries([]topology.NodeID{1, 2})
+}
+
 // TestMarkersOfAnEarlierShardEpochAreNotTrusted lets a farm grow after the forced recovery of its first shard, unnoticed by one node.
 func TestMarkersOfAnEarlierShardEpochAreNotTrusted(t *testing.T) {
 	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
-		r.settings = settings{nodeCount: maxNodeCount, shardCount: 2, sealBytes: 4 << 10, clockRate: 1, maxDiskDelay: time.Millisecond}
-		r.network.maxDelay = time.Millisecond
-		r.config = directory.Config{Layout: sharding.Layout{ShardCount: 2, ShardKey: "turbine", LocalityKey: "farm"}, GroupSize: 1}
-		r.view.placement = map[topology.ShardID][]topology.NodeID{0: {1, 2, 3}, 1: {3, 4, 5}, topology.MetadataShard: {3, 4, 5}}
-		r.startCluster()
-		writer, reader := r.findFrontend(r.nodes[4]), r.findFrontend(r.nodes[3])
-		writeAndRead := func(name string) {
-			reading := &fleetReading{number: len(r.readings), turbine: &fleetTurbine{name: name, farm: "f0"}, farm: "f0"}
-			r.readings = append(r.readings, reading)
-			u, isRead := &upload{id: name, readings: []*fleetReading{reading}}, false
-			writer.Go(func() {
-				for !u.isFinal {
-					r.writeUpload(writer, u)
-				}
-				reader.Go(func() { isRead = r.readAndCheck(reader, "farm", "f0") })
-			})
-			if !r.runUntil(healTimeout, func() bool { return isRead }) {
-				r.fail("turbine %s was not written and read within %v", name, healTimeout)
-			}
-		}
-		writeAndRead("t0")
-		for _, lost := range r.nodes[:2] {
-			lost.stop(false)
-			lost.downUntil = forever
-		}
-		r.forceRecoveries([]topology.NodeID{1, 2})
-		writeAndRead("t1")
+		r.startScriptedCluster()
+		r.writeAndRead(&fleetTurbine{name: "t0", farm: "f0"})
+		r.loseFirstTwoNodes()
+		r.writeAndRead(&fleetTurbine{name: "t1", farm: "f0"})
 		if r.counts["first shard recovered by force"] != 1 || r.counts["epoch refuted"] != 1 {
 			r.fail("counts are %v, expected one forced recovery and one refuted epoch", r.counts)
 		}
+	})
+}
+
+// TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion forces a recovery from a replica that has missed a deletion and a rebuild.
+func TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion(t *testing.T) {
+	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
+		r.startScriptedCluster()
+		deleted := &fleetTurbine{name: "t0", farm: "f0"}
+		r.writeAndRead(deleted)
+		r.runFor(time.Second)
+		r.cutLinks(forever, [][2]topology.NodeID{{1, 3}, {3, 1}, {2, 3}, {3, 2}})
+		r.runTask(5, func(f *frontend) {
+			r.deleteTurbine(f, deleted)
+			_, _ = f.router.Summarize(true) // It cannot succeed.
+		})
+		r.writeAndRead(&fleetTurbine{name: "t1", farm: "f1"})
+		r.writeAndRead(deleted)
+		r.loseFirstTwoNodes()
+		r.writeAndRead(deleted)
+		r.runFor(5 * time.Second)
+		r.checkTurbinesHaveOneShard()
 	})
 }
 

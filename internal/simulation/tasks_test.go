@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
@@ -104,7 +105,10 @@ func (f *frontend) Wait(done <-chan struct{}, deadline time.Time) bool {
 }
 
 func (f *frontend) ListReplicaNodes(shard topology.ShardID) []topology.NodeID {
-	return f.process.node.view.placement[shard]
+	// The controller would have replaced the replicas of lost nodes.
+	return slices.DeleteFunc(slices.Clone(f.process.node.view.placement[shard]), func(id topology.NodeID) bool {
+		return f.run.recoveryTime > 0 && f.run.nodes[id-1].downUntil == forever
+	})
 }
 
 func (f *frontend) Acquire(semaphore chan<- struct{}, deadline time.Time) bool {

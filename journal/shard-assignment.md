@@ -1,0 +1,64 @@
+# Shard assignment: a directory instead of a hash
+
+## The problem
+
+On 48 one-core machines, `fleet` at 4.1 M readings/s with 1,000 dashboards fell to 1.6 M/s with `turbine` as the hash key, and to 2.8 M/s with `farm`. Without dashboards both carried it.
+One key scatters a farm's batches and panels over 50 to 70 shards, and the other sends a turbine's panel to all 120. No hash narrows both, so the choice has to be remembered. docs/sharding.md describes the result.
+
+## Where the first design was changed
+
+| First design | Built | Why |
+|---|---|---|
+| A group of its own | Records in the metadata group | No new placement, formation or recovery code. Both are off the path of known turbines |
+| Names as keys | 64-bit hashes | A collision only puts two turbines on one shard, or merges two farms' lists. Entries have a fixed size |
+| The first shard keeps a copy of the farm's list | It keeps only the length, as a catalog source without fields | The list only grows, so "is there a longer one" is one lookup in a grow-only set. Segments, transfers and backups carry it with no format change |
+| A separate epoch on each request | The high half of the existing shard epoch | The source cache, the Go client and the leader's check already handled a changed epoch |
+| Deletions carry the epoch | They do not | Data never moves, so a list from a leader read covers every earlier write |
+| A backup copies the directory last | A restore rebuilds it from the shards | One mechanism for restore, forced recovery and reclaiming. A backup fails if its shards are in different epochs |
+| A restarted node needs its cache on disk | It reads the catalogs while the directory is down | That also serves turbines that the node has never seen |
+| Catalogs record each turbine's epoch | A rebuild records the turbines that it kept; any other is of the rebuild's epoch | Nothing is added to the write path. Deriving it from the order of source IDs fails once a deletion frees a turbine's oldest source |
+| 128 turbines, closing at 1.4 times the mean | 112 and 1.3 | See Placement |
+
+## Faults in the rules and in the first code
+
+1. **One request, one epoch** (reasoning). Resolving every line first is not enough. A retry with one cached route from before a rebuild and one fresh route commits (shard, new generation) for half of its turbines.
+   The next retry adds the other, and is taken for a duplicate. A node now refuses a request whose routes span epochs, and the client splits all unfinished rows again.
+2. **Markers after a forced recovery** (reasoning). A deposed leader could renew a farm's markers with a short list. The leader now reads the known shard epochs before it confirms its leadership.
+3. **A restore brought deleted readings back** (an existing lifecycle test). The rebuild dropped a deleted turbine; a gateway's retry then got a new generation, whose ID no shard knew.
+   Wrong guess: that a rebuild may always forget a turbine without series. A deletion now records the names, and only an operator's rebuild drops them. That one still has this effect, and the docs say so.
+4. **A turbine on two shards** (simulation, 2 of 830 seeds). A turbine was deleted, reclaimed and reassigned; a forced recovery then chose a replica without the deletion. Reclaiming now needs the deletion on every replica.
+5. **A rebuild that never ended** (simulation, 3 of 930 seeds). One lost proposal used a step's whole timeout. Steps now repeat.
+6. **Markers were defined outside the catalog's mutex** (review), so a concurrent compaction could lose one.
+7. **An earlier release's `backup` command omitted the locality key** (reasoning), and its restore would have looked for turbines by hash. Nodes now refuse it.
+
+Known and left: a line that a full directory refused for its *farm* keeps its turbine's generation. If the 400 is lost, and room is made before the retry, the shard takes the retry for a duplicate. The series limit has the same gap.
+
+## The collapse of an empty cluster
+
+The first version (d180cb6) made one call per request, each on its own connection, and the leader wrote the markers. On one machine that worked. On 48 one-core machines an empty cluster carried 0.1 M/s for two minutes:
+the leader had 700 calls in flight, spent its core on accepting connections that timed out after 1.2 s, and lost its leadership ten times. With warm caches the same load ran at 4.0 M/s.
+
+b9cb7c7 changed three things together, so their separate gains are not known: one shared and paced call per node; √N relays above 16 nodes; and markers written by the asking node.
+The last is needed by the first, since otherwise one unavailable first shard would fail everyone's shared call. In the simulation, a node whose relays were all dead never got an answer; its last relay is now itself.
+Not built: sending assignments ahead of demand. In a large cluster each node's first read of a turbine therefore costs a call.
+
+## Placement
+
+`go test ./internal/directory -v -run Placement` assigns each generated fleet from its first requests, and judges the result by the true rates. Shards per batch; heaviest shard over the mean. 120 shards, and 1,000 in the last row.
+
+| Fleet | Hash of `turbine` | Hash of `farm` | Groups of 64 | **112** | 128 | 256 |
+|---|---|---|---|---|---|---|
+| fleet | 50.38; 1.17 | 1.00; 6.99 | 2.40; 1.25 | 1.68; 1.30 | 1.54; 1.47 | 1.18; 1.89 |
+| fleet, seed 2 | 54.91; 1.18 | 1.00; 5.56 | 2.62; 1.38 | 1.75; 1.48 | 1.62; 1.56 | 1.19; 1.84 |
+| fleet, seed 3 | 47.97; 1.15 | 1.00; 6.70 | 2.29; 1.27 | 1.63; 1.33 | 1.54; 1.53 | 1.15; 1.78 |
+| fleet in random order | 50.38; 1.17 | 1.00; 6.99 | 2.47; 1.33 | 1.79; 1.65 | 1.62; 1.52 | 1.18; 2.89 |
+| a tenth in one farm | 50.38; 1.17 | 1.00; 13.20 | 2.50; 1.30 | 1.78; 1.37 | 1.65; 1.45 | 1.27; 1.74 |
+| tidy | 67.85; 1.15 | 1.00; 3.20 | 2.00; 1.13 | 1.13; 1.21 | 1.13; 1.21 | 1.00; 1.20 |
+| narrow | 13.52; 1.15 | 1.00; 3.20 | 1.58; 1.16 | 1.36; 1.29 | 1.30; 1.30 | 1.00; 1.20 |
+| vibration | 1.00; 12.98 | 1.00; 17.73 | 1.00; 8.86 | 1.00; 8.86 | 1.00; 8.86 | 1.00; 8.86 |
+| 2,000 turbines | 49.89; 1.85 | 1.00; 22.54 | 1.98; 5.62 | 1.53; 9.65 | 1.37; 11.06 | 1.03; 21.27 |
+| 300,000 turbines | 94.34; 1.21 | 1.00; 6.92 | 2.37; 1.31 | 1.65; 1.48 | 1.55; 1.45 | 1.18; 2.28 |
+
+With 128, a factor of 1.4 and a least weight of 64, `fleet` had an imbalance of 1.47 to 1.70, above the target of 1.5. A group of 128 is half of a shard's share, so the last groups alone can give 1.5.
+Tried on top: a least weight of 32 (1.52 to 1.56) or 16 (1.41 to 1.51); a factor of 1.2 (about the same, and `tidy` splits more farms); counting distinct series (1.41 to 1.61); a rate estimate with one more sample step (no gain).
+With the true rates as weights, every `fleet` case gives 1.27 to 1.30. So the rest is the error of estimating a rate from one request, and the miss in random order (1.65) needs measured load. 112 still holds a farm of 100 whole.
