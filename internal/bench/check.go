@@ -98,7 +98,8 @@ func (c *checker) run(ctx context.Context, ledgers []ledger) (*CheckResult, erro
 	began := time.Now()
 	period := c.computePeriod(func(gateway *generator.Gateway) int64 { return int64(len(ledgers[gateway.Index].states)) })
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(4, min(runtime.GOMAXPROCS(0), 16)))
+	// On many nodes the check waits for round trips, so the client's cores are no limit.
+	group.SetLimit(max(4, min(runtime.GOMAXPROCS(0), 16), min(len(c.client.URLs), 48)))
 	random := rand.New(rand.NewPCG(c.config.Fleet.Config.Seed, 1))
 	sampleRanks := random.Perm(len(c.turbines))
 	for index, turbine := range c.turbines {
