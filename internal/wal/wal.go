@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	defaultFileBytes     = 64 << 20
-	defaultMaxSpareFiles = 8
+	defaultFileBytes = 64 << 20
+	// defaultMaxSpareFiles holds the whole log of a node. A catch-up releases it at once, and
+	// removing a file would delay an Append by about 15 ms (journal/catch-up.md).
+	defaultMaxSpareFiles = 24
 	// maxWriteBytes bounds the write buffer. A larger frame takes several writes.
 	maxWriteBytes = 4 << 20
 )
@@ -32,7 +34,7 @@ type Options struct {
 	FileBytes int64
 	// Incarnation is stored in every frame. Draw it at random for each Open.
 	Incarnation uint64
-	// MaxSpareFiles is the number of released files kept for reuse. Default: 8.
+	// MaxSpareFiles is the number of released files kept for reuse. Default: 24.
 	MaxSpareFiles int
 	// BlockBytes is the alignment of frames: a power of two from 64 to 4096.
 	// Only an in-memory file system accepts less than the default of 4096.
