@@ -39,3 +39,20 @@ A smaller gap would cut every replica's segments smaller for the sake of one slo
 
 **Failed: suspending entries** (commit a56996a). The leader stopped sending to a follower that stayed 1.2 s behind without gaining, and sealed at a gap that doubled from 256 KiB. At 50 Mbit/s it changed little: by the
 time a shard is judged slow, its whole window is queued. It did lower the plateau at the live rate, but the lag also rose at times without a saturated link, apparently when the follower lacked CPU. A decision per peer instead of per shard was not built.
+
+## The latency peak at the end of a catch-up
+
+With farms on few shards, `fleet` at 10 M/s was current 3.2 s after a 48 s pause, but one or two seconds at the end had a p99 of 100 to 280 ms, against 40 to 50 before. Entries had no such peak.
+
+**Wrong guess:** the leaders' flushes, which run in the seconds before it. Timing each append showed the release of WAL files instead. The seals on demand free the whole log within seconds, and the files
+beyond the eight spare ones were removed inside `Append`: 26 to 59 ms per release, on both leaders at once, on ext4 with `discard`. A log now keeps up to 24 spare files, which is its usual size, so it takes no more space than at its peak.
+
+Three nodes with three cores each on one machine and disk, `ABSENCE=pause:48 BEFORE=20 AFTER=18 bench/catch-up.sh`, not alternated:
+
+| | p99 before; during; worst second after the return, in ms |
+|---|---|
+| 8 spare files, `fleet` twice and `tidy` | 52, 91, 202; 39, 61, 184; 44, 47, 279 |
+| 24 spare files, `fleet` twice | 37, 39, 45; 38, 35, 40 |
+
+**CPU.** The script subtracts the rate before the pause, which includes the warm-up, and gives negative costs. Against the rate after the catch-up, segments cost the follower 1.5 to 2.9 s and the leaders 3.4 to 3.9 s,
+in four runs. Entries cost 11.2 and 3.1 s, in one. That is 0.37 to 0.46 times. Most of the leaders' share is flushes that were due within a minute anyway.

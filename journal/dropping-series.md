@@ -38,3 +38,16 @@ A deletion drops the series that have no data outside its range. IDs are never r
 listed a source twice, under its old and its new ID. Beyond the 128th field, a lookup by name would have missed the old readings. A catalog now fixes its sources when it is superseded.
 
 **Left.** Dropped definitions stay in segment files, at about 2 bytes per series plus the key, and a start still parses them. Series whose readings have all expired are not dropped.
+
+## Measured
+
+Three nodes with `--memory-limit 3GiB` and 30,000 turbines, on a machine with a load of about 100. One run each. A line has 67 fields.
+
+| | Before | After |
+|---|---|---|
+| Lines with a fresh tag value | 3.5 GiB resident after about 2.2 million | Refused after 805,000, at 1.1 GiB. No write of a known series failed |
+| Start on the data that the earlier release left | | 16 s, at a peak of 2.1 to 2.9 GiB. After the deletion: 24 MB of series, and a start in 4 s at 0.4 GiB |
+| Slowest write during a deletion with 1,000 regular expressions | 3.4 s | 0.27 s |
+| The same with one of 10 KB | 7.2 s and 503s; the deletion failed | 0.07 s; it took 7.9 s, its count included |
+
+Markers of the directory were at first defined without the catalog's mutex, so a compaction could have lost one. Reading the code found that; `TestDefinitionsSurviveConcurrentCompactions` now covers it.

@@ -1,11 +1,14 @@
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
@@ -30,11 +33,11 @@ func requireStoredOnce(t *testing.T, node *harness.Node, body string) {
 
 func TestUniqueTagIsRefusedNamedAndDeleted(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Nodes: 3, Shards: 4, MemoryLimit: "128MiB"})
-	first, client := cluster.Nodes[0], apiclient.New(harness.Timeout)
+	first, api := cluster.Nodes[0], apiclient.New(harness.Timeout)
 	writeBatch(t, cluster, first, 0)
 	writer := startStrictWriter(t, cluster.URLs()...)
 	for sequence := 0; ; sequence++ {
-		result := client.Write(cluster.Nodes[sequence%3].URL, buildUniqueTagBatch(sequence))
+		result := api.Write(cluster.Nodes[sequence%3].URL, buildUniqueTagBatch(sequence))
 		if result.Status == http.StatusBadRequest && strings.Contains(result.Message, "--memory-limit") {
 			break
 		}
@@ -80,7 +83,7 @@ func TestUniqueTagIsRefusedNamedAndDeleted(t *testing.T) {
 // Every node has cached the IDs of the series that a deletion drops. No write may fail or be lost because of that.
 func TestDeletedSeriesCanBeWrittenAgainAtOnce(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Nodes: 3, Shards: 4})
-	client := apiclient.New(harness.Timeout)
+	api := apiclient.New(harness.Timeout)
 	writeBatch(t, cluster, cluster.Nodes[0], 0)
 	writer := startStrictWriter(t, cluster.URLs()...)
 	for round, selector := range []string{`{_measurement="mast"}`, `{_measurement="mast",__name__="a b"}`, `{_measurement="mast"}`} {
@@ -93,10 +96,34 @@ func TestDeletedSeriesCanBeWrittenAgainAtOnce(t *testing.T) {
 		for index, node := range cluster.Nodes {
 			requireStoredOnce(t, node, fmt.Sprintf(`mast,turbine=t1 a\ b=%d,c=%d %d`, round, round+10, 2+index))
 		}
-		readings, err := client.ReadReadings(cluster.Nodes[1].URL, apiclient.Query{Selector: `{__name__="a b"}`})
+		readings, err := api.ReadReadings(cluster.Nodes[1].URL, apiclient.Query{Selector: `{__name__="a b"}`})
 		if err != nil || len(readings) != 3 || readings[0].Timestamp != 2 || readings[0].Value != float64(round) || readings[2].Value != float64(round) {
 			t.Fatalf("after deleting %s: readings %+v and error %v, expected the value %d at 2, 3 and 4", selector, readings, err, round)
 		}
 	}
 	writer.finishAndCheck(cluster.Nodes[0])
+}
+
+func TestGoClientWritesADeletedSeriesAgain(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Nodes: 3, Shards: 4})
+	connection, err := client.New(client.Config{URLs: cluster.URLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	source, err := client.NewSource("", "mast", map[string]string{"farm": "f1", "turbine": "t1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for round := range int64(4) {
+		var batch client.Batch
+		if err := errors.Join(batch.Add(source, time.Unix(round, 0), client.Int("round", round)), connection.Write(t.Context(), &batch)); err != nil {
+			t.Fatal(err)
+		}
+		readings, err := apiclient.New(harness.Timeout).ReadReadings(cluster.Nodes[1].URL, apiclient.Query{Selector: "round"})
+		if err != nil || len(readings) != 1 || readings[0].Value != round {
+			t.Fatalf("readings %+v and error %v, expected only the value %d", readings, err, round)
+		}
+		requireSuccess(t, cluster.Nodes[0], "delete", "--confirm", "round")
+	}
 }
