@@ -38,7 +38,7 @@ The source cache of `ingest` stays apart, in the class `routes`: it is read with
 
 - **Wrong guess:** that a buffer's size follows from the range and the series count. The largest was a source's transposed memtable rows, 7 MB for two hours, which no plan shows.
   An estimate high enough for an unbounded range would refuse the many small queries that name no range.
-- **Measuring after the slice is too late on many cores.** Fifteen workers each allocated 7 MB before the first was charged. Hence the charge in advance.
+- **Measuring after the slice is too late on many cores.** The heap profile had 130 MB of readers under a limit of 25 MB. Hence the charge in advance.
 - **The first limits were too strict.** At 64 MiB, four concurrent verification reads got 503 or were aborted, in two fault tests. Buffers now have at least 24 MiB,
   a query that has begun may exceed the share by half, and up to four are never aborted.
 - Under an overload of long reads, some answers that have begun are still aborted in place of a 503.

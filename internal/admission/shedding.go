@@ -12,8 +12,9 @@ const (
 	SheddingDuration = time.Second
 	// peerDelayFactor lets a queue grow further before it refuses work that other nodes have already begun.
 	peerDelayFactor = 4
-	// A refusal costs up to 0.15 ms, mostly to receive the body. Beyond refusalsPerCore per second, refusals wait.
+	// A refusal costs up to 0.15 ms, mostly to receive the body. Beyond refusalsPerCore per second, refusals wait for up to maxRefusalDelay.
 	refusalsPerCore = 4000
+	maxRefusalDelay = 50 * time.Millisecond
 )
 
 // ErrOverloaded is wrapped by every refusal of a Queue.
@@ -138,13 +139,13 @@ func (q *Queue) IsShedding(priority Priority) bool {
 	return shedUntil != 0 && int64(q.readClock()) < shedUntil
 }
 
-// PaceRefusal sleeps for up to maxDelay if there are many refusals, which slows clients that retry at once.
-func (q *Queue) PaceRefusal(maxDelay time.Duration) {
+// PaceRefusal sleeps briefly if there are many refusals, which slows clients that retry at once.
+func (q *Queue) PaceRefusal() {
 	now := time.Now()
 	turn := q.refusals.ReserveN(now, 1)
 	delay := turn.DelayFrom(now)
-	if delay > maxDelay {
+	if delay > maxRefusalDelay {
 		turn.CancelAt(now)
 	}
-	time.Sleep(min(delay, maxDelay))
+	time.Sleep(min(delay, maxRefusalDelay))
 }

@@ -16,8 +16,6 @@ const (
 	minCommitTime = 2 * time.Second
 	// minQueueTime is how long a request may wait in a queue even after a slow upload.
 	minQueueTime = 250 * time.Millisecond
-	// maxRefusalDelay is how long after its arrival a request is refused at the latest, while refusals are paced.
-	maxRefusalDelay = 250 * time.Millisecond
 )
 
 // flowControl connects writes to the node's admission queue and memory budget. The queue's

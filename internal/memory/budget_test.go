@@ -41,3 +41,17 @@ func TestResizeExceedsTheLimitAndReleaseRestoresIt(t *testing.T) {
 		t.Errorf("%d bytes are charged after Release", usedBytes)
 	}
 }
+
+func TestUnchargedHeapShrinksTheCaches(t *testing.T) {
+	budget := NewBudget(1000 << 20)
+	budget.ForceCharge(Memtables, 300<<20)
+	for _, test := range []struct {
+		liveMiB, expectedMiB int64
+		isNearlyFull         bool
+	}{{100, 200, false}, {600, 100, false}, {800, 12, true}} {
+		budget.RecordLiveHeap(test.liveMiB << 20)
+		if actualMiB := budget.CacheCapacityBytes() >> 20; actualMiB != test.expectedMiB || budget.IsNearlyFull() != test.isNearlyFull {
+			t.Errorf("with a live heap of %d MiB, caches may hold %d MiB, expected %d; IsNearlyFull = %v", test.liveMiB, actualMiB, test.expectedMiB, budget.IsNearlyFull())
+		}
+	}
+}

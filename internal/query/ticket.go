@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxRefusalDelay bounds the pacing of refusals.
-	maxRefusalDelay = 50 * time.Millisecond
 	// longSpan is the range from which a query may hold megabytes for a long time.
 	longSpan = 2 * time.Hour
 	// maxLongQueryWait is how long such a query waits for memory.
@@ -30,7 +28,7 @@ func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
 	queue := s.config.Queue
 	if err := queue.Admit(admission.Query); err != nil {
 		s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
-		queue.PaceRefusal(maxRefusalDelay)
+		queue.PaceRefusal()
 		return nil, wrapOverload(err)
 	}
 	ticket := &Ticket{service: s, slot: admission.Slot{MayBlock: true}, account: account{memory: &s.memory}}
