@@ -19,6 +19,7 @@ func readMachineTimes() (times machineTimes) {
 	for index, core := range statistics.CPU {
 		if allowed.IsSet(int(index)) {
 			times.busySeconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
+			times.kernelSeconds += core.System + core.IRQ + core.SoftIRQ + core.Steal
 			times.idleSeconds += core.Idle + core.Iowait
 		}
 	}

@@ -286,7 +286,7 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 		return false
 	}
 	if priority == Query { // Its own queries get the least rate, however many its peers send.
-		return now >= q.throttle.nextQuery || now-c.lastStart >= time.Second/minQueryRate
+		return now >= q.throttle.nextQuery || now-c.lastStart >= time.Second/backlogQueryRate
 	}
 	// A write does not wait for the slice of a query, which will not get its next one.
 	if priority == LiveWrite || priority >= Evaluation || c.heldCount == 0 && now >= c.guaranteedFrom {

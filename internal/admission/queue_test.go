@@ -260,7 +260,7 @@ func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 				requests.Go(func() {
 					var slot Slot
 					defer slot.Release()
-					if test.isPeer && q.AdmitForPeer(Dashboard) == nil ||
+					if test.isPeer && q.AdmitForPeer(Dashboard, 0) == nil ||
 						!test.isPeer && q.Admit(Query) == nil && q.Acquire(t.Context(), &slot, new(Account), Query, time.Time{}) == nil {
 						servedCount.Add(1)
 					}
@@ -272,7 +272,7 @@ func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 				busySeconds := min(backlogSeconds, step.Seconds())
 				backlogSeconds -= busySeconds
 				q.mutex.Lock()
-				machine = machineTimes{machine.busySeconds + busySeconds, machine.idleSeconds + step.Seconds() - busySeconds}
+				machine = machineTimes{machine.busySeconds + busySeconds, machine.idleSeconds + step.Seconds() - busySeconds, 0}
 				q.mutex.Unlock()
 				latency := time.Duration(backlogSeconds * float64(time.Second))
 				if test.hasElection {
@@ -285,6 +285,26 @@ func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 				t.Errorf("%s: %d of 200 queries per second were served, and writes take %.2f s in the end", test.name, perSecond, backlogSeconds)
 			}
 			requests.Wait()
+		})
+	}
+}
+
+func TestWriteRefusalsAreHeldOnlyWhileTheKernelFillsTheMachine(t *testing.T) {
+	for kernelShare, expectedDelay := range map[float64]time.Duration{0.3: 0, 0.7: maxHeldRefusal} {
+		synctest.Test(t, func(t *testing.T) {
+			q := NewQueue(1)
+			q.lastSample = loadSample{}
+			q.readCPUTime = func() time.Duration { return q.readClock() / 4 }
+			q.throttle.readMachineTimes = func() machineTimes {
+				return machineTimes{busySeconds: q.readClock().Seconds(), kernelSeconds: kernelShare * q.readClock().Seconds()}
+			}
+			time.Sleep(machineInterval)
+			q.StartShedding(LiveWrite)
+			start := time.Now()
+			q.PaceWriteRefusal(start)
+			if delay := time.Since(start); delay != expectedDelay {
+				t.Errorf("with %v of the time in the kernel, a refusal took %v, expected %v", kernelShare, delay, expectedDelay)
+			}
 		})
 	}
 }

@@ -10,8 +10,8 @@ import (
 const (
 	// SheddingDuration is how long a priority keeps its queue short after a refusal.
 	SheddingDuration = time.Second
-	// peerDelayFactor lets a queue grow further before it refuses work that other nodes have already begun.
-	peerDelayFactor = 4
+	// peerFactor lets a queue grow further before it refuses work that other nodes have already begun.
+	peerFactor = 4
 	// A refusal costs up to 0.15 ms, mostly to receive the body. Beyond refusalsPerCore per second, refusals wait for up to maxRefusalDelay.
 	refusalsPerCore = 4000
 	maxRefusalDelay = 50 * time.Millisecond
@@ -78,12 +78,12 @@ func (o *overload) recordRequest(arrival, now time.Duration) {
 // Admit refuses a new request of priority if the queueing delay is too long. It does not wait.
 func (q *Queue) Admit(priority Priority) error { return q.checkDelay(priority, 1) }
 
-// AdmitForPeer is Admit for a part of a query that another node has admitted already.
-func (q *Queue) AdmitForPeer(priority Priority) error {
-	if err := q.checkDelay(priority, peerDelayFactor); err != nil {
+// AdmitForPeer is Admit for a part of a query that another node has admitted already, while runningCount others run here.
+func (q *Queue) AdmitForPeer(priority Priority, runningCount int) error {
+	if err := q.checkDelay(priority, peerFactor); err != nil {
 		return err
 	}
-	if !q.allowPeerQuery() {
+	if !q.allowPeerQuery(runningCount) {
 		q.classes[priority].refusalCount.Add(1)
 		return errWritesFirst
 	}

@@ -23,23 +23,33 @@ const (
 	// The rate stays between these, in queries per second and core. At the upper one there is no limit.
 	minQueryRate = 20
 	maxQueryRate = 20_000
+	// backlogQueryRate replaces minQueryRate for a second after a write has taken backlogLatency.
+	backlogQueryRate = 4
+	backlogLatency   = 500 * time.Millisecond
+	// On such a machine the body of a refused write costs nearly as much as an accepted one, and clients retry at
+	// once. So while the kernel takes kernelBoundShare of the time, a refusal waits until maxHeldRefusal after the arrival.
+	kernelBoundShare = 0.55
+	maxHeldRefusal   = 3500 * time.Millisecond
 	// maxQueryBurst is the unused rate that is saved up, and maxPeerDebt what other nodes' queries may use in advance.
 	maxQueryBurst = 100 * time.Millisecond
 	maxPeerDebt   = 300 * time.Millisecond
 )
 
-type machineTimes struct{ busySeconds, idleSeconds float64 }
+// machineTimes are totals. kernelSeconds is the part of busySeconds that the kernel and the hypervisor take.
+type machineTimes struct{ busySeconds, idleSeconds, kernelSeconds float64 }
 
 // throttle limits the rate of a node's own queries and of its peers' together. Queue.mutex guards all but the atomics.
 type throttle struct {
 	liveWriteCount atomic.Int64
 	slowShare      atomic.Uint64 // The bits of a moving average.
 	lastWrite      atomic.Int64
+	backlogUntil   atomic.Int64
 
 	readMachineTimes func() machineTimes
 	machine          machineTimes
 	machineClock     time.Duration
 	isMachineFull    bool
+	kernelBoundUntil time.Duration
 
 	queryRate, recentRate float64 // The limit, and a moving average of the queries admitted.
 	queryCount            int64
@@ -52,6 +62,9 @@ func (q *Queue) RecordLiveWrite(latency time.Duration) {
 	t := &q.throttle
 	t.liveWriteCount.Add(1)
 	t.lastWrite.Store(int64(q.readClock()))
+	if latency > backlogLatency {
+		t.backlogUntil.Store(t.lastWrite.Load() + int64(time.Second))
+	}
 	share := math.Float64frombits(t.slowShare.Load()) * 15 / 16
 	if latency > slowWriteLatency {
 		share += 1.0 / 16
@@ -78,6 +91,9 @@ func (t *throttle) checkMachineFull(now time.Duration) bool {
 		busySeconds := current.busySeconds - t.machine.busySeconds
 		idleSeconds := current.idleSeconds - t.machine.idleSeconds
 		t.isMachineFull = elapsed < slowWriteMemory && busySeconds > 0 && busySeconds >= 0.85*(busySeconds+idleSeconds)
+		if t.isMachineFull && current.kernelSeconds-t.machine.kernelSeconds >= kernelBoundShare*busySeconds {
+			t.kernelBoundUntil = now + slowWriteMemory
+		}
 		t.machine = current
 		t.machineClock = now
 	}
@@ -85,12 +101,29 @@ func (t *throttle) checkMachineFull(now time.Duration) bool {
 }
 
 // adjustRate runs once per sample. areWritesStarved means that they are slow for lack of CPU time.
-func (t *throttle) adjustRate(areWritesStarved bool, observedRate float64, elapsed time.Duration, coreCount int) {
+func (t *throttle) adjustRate(areWritesStarved bool, observedRate float64, now, elapsed time.Duration, coreCount int) {
 	t.recentRate += (observedRate - t.recentRate) * min(2*elapsed.Seconds(), 1)
-	if areWritesStarved {
-		t.queryRate = max(min(t.queryRate, 2*t.recentRate)*0.8, float64(minQueryRate*coreCount))
-	} else { // It triples in a second.
+	switch {
+	case areWritesStarved && int64(now) < t.backlogUntil.Load():
+		t.queryRate = max(min(t.queryRate, t.recentRate)*0.5, float64(backlogQueryRate*coreCount))
+	case areWritesStarved:
+		t.queryRate = max(min(t.queryRate, 2*t.recentRate)*0.8, min(t.queryRate, float64(minQueryRate*coreCount)))
+	default: // It triples in a second.
 		t.queryRate = min(t.queryRate*math.Pow(3, min(elapsed.Seconds(), 10)), float64(maxQueryRate*coreCount))
+	}
+}
+
+// PaceWriteRefusal is PaceRefusal for a write that arrived at start.
+func (q *Queue) PaceWriteRefusal(start time.Time) {
+	q.mutex.Lock()
+	now := q.readClock()
+	q.adjustLimits(now)
+	isKernelBound := now < q.throttle.kernelBoundUntil
+	q.mutex.Unlock()
+	if isKernelBound {
+		time.Sleep(maxHeldRefusal - time.Since(start))
+	} else {
+		q.PaceRefusal()
 	}
 }
 
@@ -103,13 +136,14 @@ func (q *Queue) countQuery(now time.Duration) {
 	}
 }
 
-// allowPeerQuery counts a query of another node, unless the rate is used up.
-func (q *Queue) allowPeerQuery() bool {
+// allowPeerQuery counts a query of another node, unless the rate is used up. Its coordinator may have time to
+// spare and send any number, so while writes are slow the limit on queries in flight applies too, with room for a fan-out.
+func (q *Queue) allowPeerQuery(runningCount int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.readClock()
 	q.adjustLimits(now)
-	isAllowed := q.throttle.nextQuery-now < maxPeerDebt
+	isAllowed := q.throttle.nextQuery-now < maxPeerDebt && (runningCount < peerFactor*q.classes[Query].slotCount || !q.areWritesSlow(now))
 	if isAllowed {
 		q.countQuery(now)
 	}

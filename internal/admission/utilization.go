@@ -59,7 +59,7 @@ func (q *Queue) adjustLimits(now time.Duration) {
 
 	areWritesStarved := utilization < maxStarvedUtilization && q.areWritesSlow(now) && q.throttle.checkMachineFull(now)
 	canSlowBackground := current.backgroundCount > previous.backgroundCount && q.backgroundCores > minBackgroundCores
-	q.throttle.adjustRate(areWritesStarved && !canSlowBackground, float64(current.queryCount-previous.queryCount)/elapsed.Seconds(), elapsed, q.coreCount)
+	q.throttle.adjustRate(areWritesStarved && !canSlowBackground, float64(current.queryCount-previous.queryCount)/elapsed.Seconds(), now, elapsed, q.coreCount)
 	if areWritesStarved || utilization >= busyUtilization && q.foregroundRate >= minForegroundRate {
 		q.backgroundCores = max(q.backgroundCores*0.7, minBackgroundCores)
 	} else {

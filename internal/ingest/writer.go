@@ -160,7 +160,7 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 	err := w.runRequest(protocol, request, write)
 	failure, _ := errors.AsType[*Error](err)
 	if failure != nil && failure.Class == Rejected {
-		w.flow.queue.PaceRefusal()
+		w.flow.queue.PaceWriteRefusal(start)
 	}
 	w.metrics.countRequest(protocol, failure, time.Since(start))
 	return err

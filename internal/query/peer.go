@@ -87,7 +87,7 @@ func (s *Service) servePeer(ctx context.Context, path string, execute peerExecut
 }
 
 func (s *Service) executeForPeer(ctx context.Context, path string, execute peerExecutor, request []byte, writer *frameWriter) error {
-	if err := s.config.Queue.AdmitForPeer(admission.Dashboard); err != nil {
+	if err := s.config.Queue.AdmitForPeer(admission.Dashboard, int(s.memory.queryCount.Load())); err != nil {
 		return wrapOverload(err)
 	}
 	p, assigned, err := decodeRequest(request)
