@@ -65,7 +65,7 @@ func (e *testEngine) FindLeaders(context.Context, []topology.ShardID, bool) []to
 }
 
 func (e *testEngine) Read(context.Context, []topology.ShardID, bool) []replica.ReadResult {
-	return []replica.ReadResult{{Snapshot: e.store.Snapshot(), Index: e.lastIndex}}
+	return []replica.ReadResult{{Snapshot: e.store.Snapshot(), Index: topology.LogIndex(e.lastIndex)}}
 }
 
 func (e *testEngine) Flush(context.Context, topology.ShardID) (err error) {

@@ -27,7 +27,9 @@ type testNode struct {
 	isSyncHeld bool
 }
 
-func (*testNode) FindSegment(uint64) (last uint64, sizeBytes int64, ok bool) { return 0, 0, false }
+func (*testNode) FindSegment(topology.LogIndex) (last topology.LogIndex, sizeBytes int64, ok bool) {
+	return 0, 0, false
+}
 
 // testCluster runs scripts. Nothing happens unless the script asks for it, and a message stays in flight until
 // its sender and receiver run together. After each step it checks Raft's invariants.
@@ -42,15 +44,15 @@ type testCluster struct {
 	isHeld func(*Message) bool
 	// delivered lists every message that has arrived, so that a script can repeat one.
 	delivered      []Message
-	committedTerms []uint64
-	leaders        map[uint64]topology.ReplicaID
-	lastLeaderTerm uint64
+	committedTerms []topology.Term
+	leaders        map[topology.Term]topology.ReplicaID
+	lastLeaderTerm topology.Term
 }
 
 // newCluster returns a new group that A leads.
 func newCluster(t *testing.T) *testCluster {
 	c := &testCluster{
-		t: t, nodes: map[topology.ReplicaID]*testNode{}, leaders: map[uint64]topology.ReplicaID{},
+		t: t, nodes: map[topology.ReplicaID]*testNode{}, leaders: map[topology.Term]topology.ReplicaID{},
 		config: Config{HeartbeatTicks: 2, ElectionTicks: electionTicks, WindowBytes: 1 << 20, Random: rand.New(rand.NewPCG(1, 1))},
 	}
 	for _, id := range []topology.ReplicaID{A, B, C} {
@@ -135,7 +137,7 @@ func (c *testCluster) checkInvariants(n *testNode) {
 		if other := c.leaders[n.Term()]; other != 0 && other != n.id {
 			c.t.Fatalf("replicas %v and %v both lead term %d", other, n.id, n.Term())
 		}
-		if count := uint64(len(c.committedTerms)); n.Term() > c.lastLeaderTerm && count > n.Base().Index &&
+		if count := topology.LogIndex(len(c.committedTerms)); n.Term() > c.lastLeaderTerm && count > n.Base().Index &&
 			!n.log.contains(Position{Index: count, Term: c.committedTerms[count-1]}) {
 			c.t.Fatalf("replica %v leads term %d without committed index %d", n.id, n.Term(), count)
 		}
@@ -143,7 +145,7 @@ func (c *testCluster) checkInvariants(n *testNode) {
 	}
 	for index := max(n.Base().Index, 1); index <= max(n.Commit(), n.Applied()); index++ {
 		term := n.log.position(index).Term
-		if index > uint64(len(c.committedTerms)) {
+		if index > topology.LogIndex(len(c.committedTerms)) {
 			c.committedTerms = append(c.committedTerms, term)
 		} else if expected := c.committedTerms[index-1]; term != expected {
 			c.t.Fatalf("replica %v committed index %d of term %d, expected term %d", n.id, index, term, expected)
@@ -216,12 +218,12 @@ func (c *testCluster) elect(candidate topology.ReplicaID, voters ...topology.Rep
 	}
 }
 
-func (c *testCluster) propose(leader topology.ReplicaID) uint64 {
+func (c *testCluster) propose(leader topology.ReplicaID) topology.LogIndex {
 	return c.nodes[leader].Propose(EntryCommand, []byte("command"))
 }
 
 // commit commits a new entry with followers. The other messages in flight are lost.
-func (c *testCluster) commit(leader topology.ReplicaID, followers ...topology.ReplicaID) uint64 {
+func (c *testCluster) commit(leader topology.ReplicaID, followers ...topology.ReplicaID) topology.LogIndex {
 	c.t.Helper()
 	index := c.propose(leader)
 	c.tick(4, append(followers, leader)...)

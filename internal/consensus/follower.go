@@ -7,7 +7,7 @@ import "github.com/juniper-grid/sensorlog/internal/topology"
 type acknowledgment struct {
 	isPending bool
 	leader    topology.ReplicaID
-	index     uint64
+	index     topology.LogIndex
 	epoch     uint64
 }
 
@@ -107,6 +107,6 @@ func (r *Replica) handleCommitNotice(notice Position) {
 	}
 }
 
-func (r *Replica) acknowledge(index, epoch uint64) {
+func (r *Replica) acknowledge(index topology.LogIndex, epoch uint64) {
 	r.acknowledgment = acknowledgment{isPending: true, leader: r.leader, index: max(index, r.acknowledgment.index), epoch: epoch}
 }

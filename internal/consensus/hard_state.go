@@ -26,7 +26,7 @@ const (
 
 // HardState is what a replica persists besides its log.
 type HardState struct {
-	Term uint64
+	Term topology.Term
 	Vote topology.ReplicaID
 	// Recovering is set while the disk may lack something that the replica promised.
 	Recovering bool
@@ -66,13 +66,13 @@ func (h *HardState) Append(dst []byte) []byte {
 		pairs = append(pairs, Lineage{attributePeerTokenOwner, uint64(token.Replica)}, Lineage{attributePeerTokenValue, token.Value})
 	}
 	dst = wire.AppendBool(dst, h.Recovering)
-	dst = wire.AppendUvarints(dst, h.Term, uint64(h.Vote), h.Lineage)
+	dst = wire.AppendUvarints(dst, uint64(h.Term), uint64(h.Vote), h.Lineage)
 	return appendLineages(dst, append(pairs, h.PeerLineages...))
 }
 
 // DecodeHardState reads a value written by HardState.Append.
 func DecodeHardState(decoder *wire.Decoder) HardState {
-	h := HardState{Recovering: decoder.Bool(), Term: decoder.Uvarint(), Vote: topology.ReplicaID(decoder.Uvarint()), Lineage: decoder.Uvarint()}
+	h := HardState{Recovering: decoder.Bool(), Term: topology.Term(decoder.Uvarint()), Vote: topology.ReplicaID(decoder.Uvarint()), Lineage: decoder.Uvarint()}
 	var tokenOwner topology.ReplicaID
 	for _, pair := range decodeLineages(decoder) {
 		switch pair.Replica {

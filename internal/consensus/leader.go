@@ -10,7 +10,7 @@ import (
 type leadership struct {
 	followers []*progress
 	// firstIndex is the index of this term's first entry.
-	firstIndex uint64
+	firstIndex topology.LogIndex
 	// lastEpoch is the greatest progress epoch of this term.
 	lastEpoch uint64
 	// readRound numbers heartbeat rounds; isHeartbeatDue starts the next one
@@ -18,9 +18,9 @@ type leadership struct {
 	readRound                 uint64
 	isHeartbeatDue, isReadDue bool
 	// sealIndex is the last seal entry of this term.
-	sealIndex uint64
+	sealIndex topology.LogIndex
 	// barrierIndex is the entry whose append told the followers that the last membership entry has committed.
-	barrierIndex uint64
+	barrierIndex topology.LogIndex
 
 	transferTarget   topology.ReplicaID
 	transferDeadline uint64
@@ -68,7 +68,7 @@ func (r *Replica) IsReady() bool {
 }
 
 // Propose appends a copy of data and returns its index. It requires IsReady.
-func (r *Replica) Propose(kind EntryKind, data []byte) uint64 {
+func (r *Replica) Propose(kind EntryKind, data []byte) topology.LogIndex {
 	r.log.append(Entry{Term: r.hard.Term, Kind: kind, Data: data})
 	return r.log.lastIndex()
 }
@@ -82,16 +82,16 @@ func (r *Replica) ProposeSeal() {
 
 // advanceCommit commits what a majority has persisted, within the leader's own synced prefix.
 func (r *Replica) advanceCommit() {
-	index := min(r.log.synced, r.findMajorityValue(r.log.synced, func(p *progress) uint64 { return p.match }))
+	index := min(r.log.synced, findMajorityValue(r, r.log.synced, func(p *progress) topology.LogIndex { return p.match }))
 	if index > r.commit && index >= r.leadership.firstIndex {
 		r.commit = index
 	}
 }
 
 // findMajorityValue returns the greatest value that a majority of the voters has reached.
-func (r *Replica) findMajorityValue(own uint64, valueOf func(*progress) uint64) uint64 {
+func findMajorityValue[Value ~uint64](r *Replica, own Value, valueOf func(*progress) Value) Value {
 	voters := r.log.memberships[len(r.log.memberships)-1].Voters
-	var buffer [8]uint64
+	var buffer [8]Value
 	values := append(buffer[:0], own)
 	for _, follower := range r.leadership.followers {
 		if slices.Contains(voters, follower.id) {
@@ -118,7 +118,7 @@ func (r *Replica) ConfirmedReadRound() uint64 {
 	if !r.HasAppliedAllCommitted() {
 		return 0
 	}
-	return r.findMajorityValue(r.leadership.readRound, func(p *progress) uint64 { return p.readRound })
+	return findMajorityValue(r, r.leadership.readRound, func(p *progress) uint64 { return p.readRound })
 }
 
 func (r *Replica) isActive(follower *progress) bool {

@@ -1,6 +1,10 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
 
 // EntryOverheadBytes is the memory of an Entry besides its data.
 const EntryOverheadBytes = 48
@@ -18,27 +22,29 @@ type entryLog struct {
 	memberships []Membership
 	arena       Arena
 	// unwritten is the first index that TakeWrite has not returned.
-	unwritten uint64
+	unwritten topology.LogIndex
 	// synced is the last index of the prefix that is durable.
-	synced uint64
+	synced topology.LogIndex
 }
 
-func (l *entryLog) lastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
+func (l *entryLog) lastIndex() topology.LogIndex {
+	return l.base.Index + topology.LogIndex(len(l.entries))
+}
 
 func (l *entryLog) last() Position { return l.position(l.lastIndex()) }
 
 // position requires base.Index <= index <= lastIndex().
-func (l *entryLog) position(index uint64) Position {
+func (l *entryLog) position(index topology.LogIndex) Position {
 	if index == l.base.Index {
 		return l.base
 	}
 	return Position{Index: index, Term: l.entry(index).Term}
 }
 
-func (l *entryLog) entry(index uint64) *Entry { return &l.entries[index-l.base.Index-1] }
+func (l *entryLog) entry(index topology.LogIndex) *Entry { return &l.entries[index-l.base.Index-1] }
 
 // slice returns the entries in (after, through].
-func (l *entryLog) slice(after, through uint64) []Entry {
+func (l *entryLog) slice(after, through topology.LogIndex) []Entry {
 	return l.entries[after-l.base.Index : through-l.base.Index]
 }
 
@@ -46,7 +52,7 @@ func (l *entryLog) contains(p Position) bool {
 	return p.Index >= l.base.Index && p.Index <= l.lastIndex() && l.position(p.Index) == p
 }
 
-func (l *entryLog) offset(index uint64) int64 {
+func (l *entryLog) offset(index topology.LogIndex) int64 {
 	if index <= l.base.Index {
 		return l.baseOffset
 	}
@@ -54,7 +60,7 @@ func (l *entryLog) offset(index uint64) int64 {
 }
 
 // sizeBytes returns the size of the entries in (after, through] that are in memory.
-func (l *entryLog) sizeBytes(after, through uint64) int64 {
+func (l *entryLog) sizeBytes(after, through topology.LogIndex) int64 {
 	if through <= after {
 		return 0
 	}
@@ -79,7 +85,7 @@ func (l *entryLog) appendOwned(entry Entry) {
 }
 
 // truncate removes the entries after index.
-func (l *entryLog) truncate(index uint64) {
+func (l *entryLog) truncate(index topology.LogIndex) {
 	l.entries = l.entries[:index-l.base.Index]
 	l.memberships = l.memberships[:l.findMembership(index)+1]
 	l.unwritten = min(l.unwritten, index+1)
@@ -87,7 +93,7 @@ func (l *entryLog) truncate(index uint64) {
 }
 
 // findMembership returns the element of memberships that is in effect at index.
-func (l *entryLog) findMembership(index uint64) int {
+func (l *entryLog) findMembership(index topology.LogIndex) int {
 	i := len(l.memberships) - 1
 	for i > 0 && l.memberships[i].Position.Index > index {
 		i--
@@ -96,7 +102,7 @@ func (l *entryLog) findMembership(index uint64) int {
 }
 
 // compact removes the entries through index, which durable segments cover.
-func (l *entryLog) compact(index uint64) {
+func (l *entryLog) compact(index topology.LogIndex) {
 	if index > l.lastIndex() {
 		panic(fmt.Sprintf("compaction index %d exceeds last index %d", index, l.lastIndex()))
 	}

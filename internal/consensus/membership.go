@@ -47,7 +47,7 @@ func (m Membership) majority() int { return len(m.Voters)/2 + 1 }
 
 // Append appends the encoding of m, without its lineages, to dst.
 func (m Membership) Append(dst []byte) []byte {
-	dst = wire.AppendUvarints(dst, m.Position.Index, m.Position.Term)
+	dst = wire.AppendUvarints(dst, uint64(m.Position.Index), uint64(m.Position.Term))
 	for _, ids := range [][]topology.ReplicaID{m.Voters, m.Learners} {
 		dst = binary.AppendUvarint(dst, uint64(len(ids)))
 		for _, id := range ids {
@@ -109,7 +109,7 @@ type Change struct {
 
 // ProposeChange appends a membership entry and returns its index. If the
 // committed membership already reflects change, it returns that entry's index.
-func (r *Replica) ProposeChange(change Change) (uint64, error) {
+func (r *Replica) ProposeChange(change Change) (topology.LogIndex, error) {
 	if !r.IsReady() {
 		return 0, ErrNotLeader
 	}
@@ -168,7 +168,7 @@ func (r *Replica) IsMembershipSettled() bool {
 	return r.role == Leader && r.applied >= max(r.Membership().Position.Index, r.leadership.firstIndex, r.leadership.barrierIndex)
 }
 
-func (r *Replica) appendMembership(next Membership) uint64 {
+func (r *Replica) appendMembership(next Membership) topology.LogIndex {
 	next.Position = Position{Index: r.log.lastIndex() + 1, Term: r.hard.Term}
 	next.Lineages = r.listMemberLineages(next)
 	r.log.append(Entry{Term: r.hard.Term, Kind: EntryMembership, Data: next.Marshal()})
@@ -181,7 +181,7 @@ func (r *Replica) appendMembership(next Membership) uint64 {
 // ForceRecovery makes this replica the only voter of a new shard epoch. Entries
 // that only other replicas hold are lost, including acknowledged ones.
 func (r *Replica) ForceRecovery() {
-	r.becomeFollower(uint64(EpochOf(r.hard.Term)+1)<<epochShift, 0)
+	r.becomeFollower(topology.Term(EpochOf(r.hard.Term)+1)<<epochShift, 0)
 	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
 	r.hasDiverged = false
 	if r.shutdown != nil {

@@ -60,7 +60,7 @@ type Message struct {
 	Kind     MessageKind
 	Flag     bool
 	From, To topology.ReplicaID
-	Term     uint64
+	Term     topology.Term
 	Lineage  uint64
 	Position Position
 	// Commit is the leader's commit notice. In a response, its Index is the follower's applied index.
@@ -75,8 +75,8 @@ type Message struct {
 // left out, because the connection supplies them.
 func (m *Message) Append(dst []byte) []byte {
 	dst = wire.AppendBool(append(dst, byte(m.Kind)), m.Flag)
-	dst = wire.AppendUvarints(dst, uint64(m.From>>32), uint64(m.To>>32), m.Term, m.Lineage,
-		m.Position.Index, m.Position.Term, m.Commit.Index, m.Commit.Term, m.Epoch, m.Nonce)
+	dst = wire.AppendUvarints(dst, uint64(m.From>>32), uint64(m.To>>32), uint64(m.Term), m.Lineage,
+		uint64(m.Position.Index), uint64(m.Position.Term), uint64(m.Commit.Index), uint64(m.Commit.Term), m.Epoch, m.Nonce)
 	switch m.Kind {
 	case MessageAppend:
 		dst = AppendEntries(dst, m.Entries)
@@ -92,7 +92,7 @@ func (m *Message) Decode(decoder *wire.Decoder, from, to topology.NodeID) {
 	m.Kind, m.Flag = MessageKind(decoder.Byte()), decoder.Bool()
 	m.From = topology.NewReplicaID(from, uint32(decoder.Uvarint()))
 	m.To = topology.NewReplicaID(to, uint32(decoder.Uvarint()))
-	m.Term, m.Lineage = decoder.Uvarint(), decoder.Uvarint()
+	m.Term, m.Lineage = topology.Term(decoder.Uvarint()), decoder.Uvarint()
 	m.Position, m.Commit = decodePosition(decoder), decodePosition(decoder)
 	m.Epoch, m.Nonce = decoder.Uvarint(), decoder.Uvarint()
 	m.Entries, m.Memberships = m.Entries[:0], nil
@@ -107,14 +107,14 @@ func (m *Message) Decode(decoder *wire.Decoder, from, to topology.NodeID) {
 }
 
 func decodePosition(decoder *wire.Decoder) Position {
-	return Position{Index: decoder.Uvarint(), Term: decoder.Uvarint()}
+	return Position{Index: topology.LogIndex(decoder.Uvarint()), Term: topology.Term(decoder.Uvarint())}
 }
 
 // AppendEntries appends the encoding of entries to dst.
 func AppendEntries(dst []byte, entries []Entry) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(entries)))
 	for i := range entries {
-		dst = binary.AppendUvarint(append(dst, byte(entries[i].Kind)), entries[i].Term)
+		dst = binary.AppendUvarint(append(dst, byte(entries[i].Kind)), uint64(entries[i].Term))
 		dst = wire.AppendBytes(dst, entries[i].Data)
 	}
 	return dst
@@ -123,7 +123,7 @@ func AppendEntries(dst []byte, entries []Entry) []byte {
 // DecodeEntries appends entries written by AppendEntries to dst. Their data aliases the decoder's buffer.
 func DecodeEntries(decoder *wire.Decoder, dst []Entry) []Entry {
 	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
-		entry := Entry{Kind: EntryKind(decoder.Byte()), Term: decoder.Uvarint(), Data: decoder.Bytes()}
+		entry := Entry{Kind: EntryKind(decoder.Byte()), Term: topology.Term(decoder.Uvarint()), Data: decoder.Bytes()}
 		if entry.Kind >= entryKindCount || entry.Kind == EntryMembership && !isValidMembership(entry.Data) {
 			decoder.Fail()
 		}

@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/juniper-grid/sensorlog/internal/topology"
+
 // In a group of two or three voters, the leader and one other voter are a majority. If both were in the
 // leader's term at some time after a read arrived, no later leader had been elected before that arrival, so
 // the leader's commit index covers every acknowledged write. That is the ReadIndex round without its messages:
@@ -7,9 +9,9 @@ package consensus
 
 // ReadState is what one replica contributes to the confirmation of a read. The zero value confirms nothing.
 type ReadState struct {
-	Term uint64
+	Term topology.Term
 	// Commit is the commit index of a leader that has committed an entry of Term, and otherwise 0.
-	Commit uint64
+	Commit topology.LogIndex
 	// Voters holds, from a leader, its responsive voters with the lineages that it has recorded.
 	// From any other replica it holds that replica.
 	Voters [2]Lineage
@@ -47,7 +49,7 @@ func (r *Replica) ReadState() ReadState {
 
 // ConfirmRead takes the ReadState that another replica had after a read arrived. If the two replicas confirm the
 // read and this one holds the committed entries, it returns the index from which the applied state may serve it.
-func (r *Replica) ConfirmRead(peer *ReadState) (index uint64, ok bool) {
+func (r *Replica) ConfirmRead(peer *ReadState) (index topology.LogIndex, ok bool) {
 	own := r.ReadState()
 	leader, voter := peer, &own
 	if own.Commit != 0 {

@@ -7,7 +7,7 @@ import (
 )
 
 // requirePeerRead checks the index at which reader may serve a read with the present state of peer. 0 means a refusal.
-func (c *testCluster) requirePeerRead(reader, peer topology.ReplicaID, expected uint64) {
+func (c *testCluster) requirePeerRead(reader, peer topology.ReplicaID, expected topology.LogIndex) {
 	c.t.Helper()
 	state := c.nodes[peer].ReadState()
 	if index, ok := c.nodes[reader].ConfirmRead(&state); ok != (expected != 0) || ok && index != expected {

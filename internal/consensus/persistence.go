@@ -1,6 +1,10 @@
 package consensus
 
-import "sort"
+import (
+	"sort"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
 
 // Write is the data to persist atomically. It says that the log consists of the
 // prefix through Previous, followed by Entries.
@@ -9,14 +13,14 @@ type Write struct {
 	HardState *HardState
 	Previous  Position
 	Entries   []Entry
-	Commit    uint64
+	Commit    topology.LogIndex
 	Receipt   Receipt
 }
 
 // Receipt identifies a Write when it has become durable.
 type Receipt struct {
 	Last         Position
-	term         uint64
+	term         topology.Term
 	isRecovering bool
 }
 
@@ -74,22 +78,22 @@ func (r *Replica) HandleSynced(receipt Receipt) {
 }
 
 // RewriteAfter makes the next Write hold the hard state and every entry after index.
-func (r *Replica) RewriteAfter(index uint64) {
+func (r *Replica) RewriteAfter(index topology.LogIndex) {
 	r.hardChanged = true
 	r.log.unwritten = min(r.log.unwritten, max(index, r.log.base.Index)+1)
 }
 
 // Compact frees the entries through index, which durable segments must cover,
 // except for the last keepBytes of them.
-func (r *Replica) Compact(index uint64, keepBytes int64) {
+func (r *Replica) Compact(index topology.LogIndex, keepBytes int64) {
 	index = min(index, r.applied)
 	base := r.log.base.Index
 	if index <= base {
 		return
 	}
-	count := sort.Search(int(index-base), func(i int) bool { return r.log.sizeBytes(base+uint64(i), index) <= keepBytes })
+	count := sort.Search(int(index-base), func(i int) bool { return r.log.sizeBytes(base+topology.LogIndex(i), index) <= keepBytes })
 	if count > 0 {
-		r.log.compact(base + uint64(count))
+		r.log.compact(base + topology.LogIndex(count))
 	}
 }
 
@@ -97,7 +101,7 @@ func (r *Replica) Compact(index uint64, keepBytes int64) {
 // replica in senderTerm, may be laid over the applied state. The sender's term
 // must be durable here first, or an earlier leader could be acknowledged for it.
 // A segment of an earlier epoch may hold entries that a forced recovery discarded.
-func (r *Replica) CanInstall(first, senderTerm uint64) bool {
+func (r *Replica) CanInstall(first topology.LogIndex, senderTerm topology.Term) bool {
 	return first-1 <= r.applied && senderTerm <= r.syncedTerm && EpochOf(senderTerm) == EpochOf(r.hard.Term)
 }
 

@@ -29,8 +29,8 @@ type progress struct {
 	id    topology.ReplicaID
 	state replicationState
 	// match is the end of the follower's durable matching prefix; next is the first unsent index.
-	match, next uint64
-	applied     uint64
+	match, next topology.LogIndex
+	applied     topology.LogIndex
 	// epoch changes whenever earlier responses become meaningless. Responses echo it.
 	epoch                          uint64
 	readRound                      uint64
@@ -42,7 +42,7 @@ type progress struct {
 // FollowerStatus is a leader's view of one follower.
 type FollowerStatus struct {
 	ID         topology.ReplicaID
-	MatchIndex uint64
+	MatchIndex topology.LogIndex
 	// State is "current", "lagging", "catching-up" (by segments), "recovering" or "unreachable".
 	State string
 	// CurrentTicks is how long the follower has been current without interruption.
@@ -80,7 +80,7 @@ func (r *Replica) IsFollowerCurrent(id topology.ReplicaID) bool {
 }
 
 // SlowestMatch returns the lowest match index of the followers, or the last index without any.
-func (r *Replica) SlowestMatch() uint64 {
+func (r *Replica) SlowestMatch() topology.LogIndex {
 	slowest := r.log.lastIndex()
 	for _, follower := range r.leadership.followers {
 		slowest = min(slowest, follower.match)
@@ -150,7 +150,7 @@ func (r *Replica) sendEntries(p *progress) {
 		return
 	}
 	if r.log.sizeBytes(previous, last) > room {
-		last = p.next + uint64(sort.Search(int(last-p.next), func(i int) bool { return r.log.sizeBytes(previous, p.next+uint64(i)) >= room }))
+		last = p.next + topology.LogIndex(sort.Search(int(last-p.next), func(i int) bool { return r.log.sizeBytes(previous, p.next+topology.LogIndex(i)) >= room }))
 	}
 	if p.match == previous {
 		p.lastAdvance = r.now
@@ -207,7 +207,7 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 	}
 }
 
-func (r *Replica) handleRejection(p *progress, hint uint64) {
+func (r *Replica) handleRejection(p *progress, hint topology.LogIndex) {
 	p.next, p.match = hint+1, min(p.match, hint)
 	r.restartReplication(p, stateProbing)
 	if p.next > r.log.base.Index {

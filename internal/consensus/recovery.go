@@ -32,7 +32,7 @@ type recovery struct {
 // report is one peer's answer to a poll.
 type report struct {
 	from                      topology.ReplicaID
-	term                      uint64
+	term                      topology.Term
 	last, commit              Position
 	committed, latest         Membership
 	isRecovering, hasLostData bool

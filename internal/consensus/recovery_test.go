@@ -327,7 +327,7 @@ func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
 	for range 4 {
 		c.runHolding(MessageAppend, A, D)
 		for _, m := range c.takeMessages(MessageAppend) {
-			m.Entries = m.Entries[:min(uint64(len(m.Entries)), index-1-min(index-1, m.Position.Index))]
+			m.Entries = m.Entries[:min(topology.LogIndex(len(m.Entries)), index-1-min(index-1, m.Position.Index))]
 			if m.To == D && (len(m.Entries) > 0 || c.nodes[D].LastIndex() == 0) {
 				c.nodes[D].HandleMessage(&m)
 			}

@@ -16,12 +16,12 @@ type Replica struct {
 
 	hard        HardState
 	hardChanged bool
-	syncedTerm  uint64
+	syncedTerm  topology.Term
 	// isDiskRecovering is the synced value of hard.Recovering.
 	isDiskRecovering bool
 	log              entryLog
-	commit           uint64
-	applied          uint64
+	commit           topology.LogIndex
+	applied          topology.LogIndex
 
 	role   Role
 	leader topology.ReplicaID
@@ -80,7 +80,7 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 func (r *Replica) ID() topology.ReplicaID { return r.id }
 
 // Term returns the current term.
-func (r *Replica) Term() uint64 { return r.hard.Term }
+func (r *Replica) Term() topology.Term { return r.hard.Term }
 
 // Role returns the role in the current term.
 func (r *Replica) Role() Role { return r.role }
@@ -89,26 +89,30 @@ func (r *Replica) Role() Role { return r.role }
 func (r *Replica) Leader() topology.ReplicaID { return r.leader }
 
 // Commit returns the highest index known to be committed.
-func (r *Replica) Commit() uint64 { return r.commit }
+func (r *Replica) Commit() topology.LogIndex { return r.commit }
 
 // Applied returns the last index that NextCommitted returned or a segment covered.
-func (r *Replica) Applied() uint64 { return r.applied }
+func (r *Replica) Applied() topology.LogIndex { return r.applied }
 
 // Base returns the last entry that is no longer in memory.
 func (r *Replica) Base() Position { return r.log.base }
 
 // LastIndex returns the index of the last logical entry.
-func (r *Replica) LastIndex() uint64 { return r.log.lastIndex() }
+func (r *Replica) LastIndex() topology.LogIndex { return r.log.lastIndex() }
 
 // LastTerm returns the term of the last logical entry.
-func (r *Replica) LastTerm() uint64 { return r.log.last().Term }
+func (r *Replica) LastTerm() topology.Term { return r.log.last().Term }
 
 // Entries returns the entries after index, which must be at least Base().Index.
 // The slice is valid until the next call that changes the log.
-func (r *Replica) Entries(after uint64) []Entry { return r.log.slice(after, r.log.lastIndex()) }
+func (r *Replica) Entries(after topology.LogIndex) []Entry {
+	return r.log.slice(after, r.log.lastIndex())
+}
 
 // BytesAfter returns the memory of the entries after index.
-func (r *Replica) BytesAfter(index uint64) int64 { return r.log.sizeBytes(index, r.log.lastIndex()) }
+func (r *Replica) BytesAfter(index topology.LogIndex) int64 {
+	return r.log.sizeBytes(index, r.log.lastIndex())
+}
 
 // Membership returns the latest membership in the log, committed or not.
 func (r *Replica) Membership() Membership { return r.log.memberships[len(r.log.memberships)-1] }
@@ -223,7 +227,7 @@ func (r *Replica) reconcileTerm(m *Message, isFromLeader bool) bool {
 	return true
 }
 
-func (r *Replica) becomeFollower(term uint64, leader topology.ReplicaID) {
+func (r *Replica) becomeFollower(term topology.Term, leader topology.ReplicaID) {
 	if term > r.hard.Term {
 		r.hard.Term, r.hard.Vote, r.hardChanged = term, 0, true
 		r.acknowledgment = acknowledgment{}

@@ -10,10 +10,15 @@ package consensus
 import (
 	"errors"
 	"math/rand/v2"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Position identifies a logical entry. The zero value precedes every entry.
-type Position struct{ Index, Term uint64 }
+type Position struct {
+	Index topology.LogIndex
+	Term  topology.Term
+}
 
 // IsOlderThan compares two log ends as elections do: by term, then by index.
 func (p Position) IsOlderThan(other Position) bool {
@@ -24,7 +29,7 @@ func (p Position) IsOlderThan(other Position) bool {
 const epochShift = 40
 
 // EpochOf returns the shard epoch of a term. Only a forced recovery changes it.
-func EpochOf(term uint64) uint32 { return uint32(term >> epochShift) }
+func EpochOf(term topology.Term) uint32 { return uint32(term >> epochShift) }
 
 // EntryKind says how an entry's data is interpreted.
 type EntryKind uint8
@@ -41,7 +46,7 @@ const (
 
 // Entry is the log element that covers one index.
 type Entry struct {
-	Term uint64
+	Term topology.Term
 	Data []byte
 	Kind EntryKind
 	// endOffset is the size of the log through this entry, counted from an arbitrary origin.
@@ -66,7 +71,7 @@ func (r Role) String() string {
 // SegmentIndex describes the durable segments that stand for the log's committed prefix.
 type SegmentIndex interface {
 	// FindSegment returns the last index and size of the segment that covers index.
-	FindSegment(index uint64) (last uint64, sizeBytes int64, ok bool)
+	FindSegment(index topology.LogIndex) (last topology.LogIndex, sizeBytes int64, ok bool)
 }
 
 // Config holds the parameters of a Replica. The caller may change them
@@ -97,7 +102,7 @@ type DurableState struct {
 	Membership Membership
 	// Entries follow Base without a gap.
 	Entries []Entry
-	Commit  uint64
+	Commit  topology.LogIndex
 }
 
 // Errors of proposals and membership changes.

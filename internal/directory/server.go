@@ -34,7 +34,7 @@ type Server struct {
 
 // leaderState is the directory in one term in which this node leads the metadata group.
 type leaderState struct {
-	term            uint64
+	term            topology.Term
 	table           *table
 	isRebuilding    bool
 	rebuildErr      error

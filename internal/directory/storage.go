@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // The metadata group stores the table's records as the string readings of one series. Their timestamps count from 0.
@@ -47,7 +48,7 @@ func loadTable(snapshot *store.Snapshot, shardCount int) (loaded *table, nextTim
 }
 
 // encodeRecords returns the command that stores records from timestamp on. Applying it twice changes nothing.
-func encodeRecords(records []byte, timestamp int64, term uint64) (command []byte, nextTimestamp int64) {
+func encodeRecords(records []byte, timestamp int64, term topology.Term) (command []byte, nextTimestamp int64) {
 	command = row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true, Epoch: consensus.EpochOf(term)})
 	for len(records) > 0 {
 		size := min(len(records), maxChunkBytes)

@@ -133,7 +133,7 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 	model.clusterMap.addNode(newTestNode(3, 1, 1))
 	model.clusterMap.addNode(newTestNode(4, 1, 1))
 	group, monitor, now := model.clusterMap.Group(0), newMoveMonitor(time.Minute), time.Now()
-	commitIndex := uint64(10000)
+	commitIndex := topology.LogIndex(10000)
 	// countSecondsUntilStall lets the learner gain on its leader for gainSeconds, and then only keep its distance.
 	countSecondsUntilStall := func(generation uint32, gainSeconds int) int {
 		group.Move.Add = topology.NewReplicaID(4, generation)
@@ -141,7 +141,7 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 			now, commitIndex = now.Add(time.Second), commitIndex+10
 			observed := model.buildObservation()
 			leader := observed.findLeader(0)
-			leader.CommitIndex, leader.Progress = commitIndex, []memberProgress{{ID: group.Move.Add, MatchIndex: commitIndex - 5000 + uint64(min(second, gainSeconds))}}
+			leader.CommitIndex, leader.Progress = commitIndex, []memberProgress{{ID: group.Move.Add, MatchIndex: commitIndex - 5000 + topology.LogIndex(min(second, gainSeconds))}}
 			if monitor.observe(observed, now); monitor.isStalled(group) {
 				return second
 			}

@@ -24,7 +24,7 @@ var errUnchanged = errors.New("the cluster map is unchanged")
 // All that a successor needs is in the map, so it may stop at any point.
 type controller struct {
 	agent  *Agent
-	term   uint64
+	term   topology.Term
 	logger *slog.Logger
 	// reconcileDue and pushDue wake the reconciliation and push loops.
 	reconcileDue, pushDue chan struct{}
@@ -85,7 +85,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 }
 
 // findControllerTerm returns the term in which this node leads the metadata group, or zero.
-func (a *Agent) findControllerTerm() uint64 {
+func (a *Agent) findControllerTerm() topology.Term {
 	if a.Map().Group(topology.MetadataShard).replicaOn(a.NodeID()) == 0 {
 		return 0
 	}

@@ -15,8 +15,8 @@ type ForcedRecovery struct {
 	Shard string `json:"shard"`
 	// Node holds the newest reachable log, which ends at LastIndex. It is empty if
 	// no replica is reachable, and the shard is then left as it is.
-	Node      string `json:"node"`
-	LastIndex uint64 `json:"last_index"`
+	Node      string            `json:"node"`
+	LastIndex topology.LogIndex `json:"last_index"`
 	// LostNodes hold the replicas that are given up, with whatever only they have.
 	LostNodes []string `json:"lost_nodes"`
 
@@ -87,8 +87,8 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 // Verification is the body of POST /api/v1/shards/{id}/verify: each replica's
 // logical digest at one log index.
 type Verification struct {
-	Index    uint64          `json:"index"`
-	Replicas []ReplicaDigest `json:"replicas"`
+	Index    topology.LogIndex `json:"index"`
+	Replicas []ReplicaDigest   `json:"replicas"`
 }
 
 // ReplicaDigest is one replica's part of a Verification. It has a Digest or an Error.

@@ -37,11 +37,11 @@ type replicaReport struct {
 	HasDiverged    bool                 `json:"has_diverged,omitempty"`
 	VouchRefusal   string               `json:"vouch_refusal,omitempty"`
 	AwaitedPeers   []topology.ReplicaID `json:"awaited_peers,omitempty"`
-	Term           uint64               `json:"term"`
-	CommitIndex    uint64               `json:"commit_index"`
-	AppliedIndex   uint64               `json:"applied_index"`
-	LastIndex      uint64               `json:"last_index"`
-	LastTerm       uint64               `json:"last_term"`
+	Term           topology.Term        `json:"term"`
+	CommitIndex    topology.LogIndex    `json:"commit_index"`
+	AppliedIndex   topology.LogIndex    `json:"applied_index"`
+	LastIndex      topology.LogIndex    `json:"last_index"`
+	LastTerm       topology.Term        `json:"last_term"`
 	DiskBytes      int64                `json:"disk_bytes"`
 	// Only a leader reports the remaining fields.
 	AppliedBytes      int64                `json:"applied_bytes,omitempty"`
@@ -56,7 +56,7 @@ type replicaReport struct {
 // memberProgress is a leader's view of one member.
 type memberProgress struct {
 	ID         topology.ReplicaID `json:"id"`
-	MatchIndex uint64             `json:"match_index"`
+	MatchIndex topology.LogIndex  `json:"match_index"`
 	IsBehind   bool               `json:"is_behind,omitempty"`
 }
 

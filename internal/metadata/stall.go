@@ -58,7 +58,7 @@ func (m *moveMonitor) observeLearner(group *Group, leader *replicaReport, now ti
 	timeout := m.timeout << progress.doublings
 	if leader == nil || slices.Contains(leader.Voters, id) { // The move does not wait for its learner.
 		progress.deadline = now.Add(timeout)
-	} else if lag := leader.CommitIndex - min(leader.CommitIndex, leader.findProgress(id).MatchIndex); lag < progress.leastLag {
+	} else if lag := uint64(leader.CommitIndex - min(leader.CommitIndex, leader.findProgress(id).MatchIndex)); lag < progress.leastLag {
 		progress.leastLag, progress.deadline = lag, now.Add(timeout)
 	} else if !progress.isStalled && !now.Before(progress.deadline) {
 		progress.isStalled, m.avoidedUntil[id.Node()] = true, now.Add(timeout)

@@ -56,11 +56,11 @@ type NodeStatus struct {
 
 // ShardStatus describes one group. Leader is empty if no reachable replica leads it.
 type ShardStatus struct {
-	ID          topology.ShardID `json:"id"`
-	Leader      string           `json:"leader"`
-	Term        uint64           `json:"term"`
-	CommitIndex uint64           `json:"commit_index"`
-	Replicas    []ReplicaStatus  `json:"replicas"`
+	ID          topology.ShardID  `json:"id"`
+	Leader      string            `json:"leader"`
+	Term        topology.Term     `json:"term"`
+	CommitIndex topology.LogIndex `json:"commit_index"`
+	Replicas    []ReplicaStatus   `json:"replicas"`
 	// SeriesCount and DiskBytes are nil without a leader.
 	SeriesCount *int64 `json:"series_count"`
 	DiskBytes   *int64 `json:"disk_bytes"`
@@ -101,10 +101,10 @@ type ReplicaStatus struct {
 	State ReplicaState `json:"state"`
 	// MatchIndex is the last index that the leader knows to be on the replica's disk, and Lag the number of committed
 	// entries after it. Both are nil without a leader, and until the replica has answered that leader.
-	MatchIndex *uint64 `json:"match_index"`
-	Lag        *uint64 `json:"lag"`
+	MatchIndex *topology.LogIndex `json:"match_index"`
+	Lag        *uint64            `json:"lag"`
 	// AppliedIndex is nil if the replica does not answer.
-	AppliedIndex *uint64 `json:"applied_index"`
+	AppliedIndex *topology.LogIndex `json:"applied_index"`
 	// AwaitedNodes names the nodes whose report a recovering replica still needs.
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
 	// IsMajorityLost means that the replica's recovery waits for the operator, because most voters have lost data.
@@ -211,7 +211,7 @@ func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) Sha
 		if leader != nil && leader.findProgress(id).MatchIndex > 0 {
 			matchIndex := leader.findProgress(id).MatchIndex
 			replica.MatchIndex = &matchIndex
-			replica.Lag = new(leader.CommitIndex - min(leader.CommitIndex, matchIndex))
+			replica.Lag = new(uint64(leader.CommitIndex - min(leader.CommitIndex, matchIndex)))
 		}
 		status.Replicas = append(status.Replicas, replica)
 	}

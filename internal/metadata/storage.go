@@ -38,7 +38,7 @@ func readStoredMap(ctx context.Context, engine *replica.Engine) (*Map, error) {
 }
 
 // writeStoredMap commits next if the local replica leads the metadata group in term.
-func writeStoredMap(engine *replica.Engine, term uint64, next *Map) error {
+func writeStoredMap(engine *replica.Engine, term topology.Term, next *Map) error {
 	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true, Epoch: consensus.EpochOf(term)})
 	command = row.AppendNamedRow(command, mapSourceKey, 0, row.NamedField{Name: "map", Value: row.StringValue(next.encoded)})
 	parts := []replica.Part{{Shard: topology.MetadataShard, Command: command, Term: term}}

@@ -67,9 +67,9 @@ const (
 type ReadResult struct {
 	Snapshot *store.Snapshot
 	// Index is the last entry that Snapshot reflects.
-	Index uint64
+	Index topology.LogIndex
 	// Term is the replica's when it took Snapshot.
-	Term uint64
+	Term topology.Term
 	Err  error
 }
 
@@ -100,10 +100,10 @@ type Status struct {
 	ID       topology.ReplicaID
 	IsLeader bool
 	Leader   topology.ReplicaID
-	Term     uint64
+	Term     topology.Term
 	// DurableIndex is the last index that segments cover.
-	CommitIndex, AppliedIndex, LastIndex, DurableIndex uint64
-	LastTerm                                           uint64
+	CommitIndex, AppliedIndex, LastIndex, DurableIndex topology.LogIndex
+	LastTerm                                           topology.Term
 	// AppliedBytes is the size of the commands applied since the node started.
 	AppliedBytes int64
 	IsRecovering bool

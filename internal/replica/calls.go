@@ -57,13 +57,13 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	case g == nil:
 		return nil, ErrNoReplica
 	case kind == callDescribe && len(arguments) == 1:
-		return h.prepareDescribe(g, arguments[0])
+		return h.prepareDescribe(g, topology.LogIndex(arguments[0]))
 	case kind == callDescribeRollups && len(arguments) == 1:
 		return h.prepareDescribeRollups(g, int64(arguments[0]))
 	case kind == callRead && len(arguments) == 5:
 		return h.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:
-		return g.prepareDigest(arguments[0])
+		return g.prepareDigest(topology.LogIndex(arguments[0]))
 	}
 	return nil, wire.ErrMalformed
 }
@@ -78,12 +78,12 @@ func (h *Host) findLease(g *group, key [2]uint64) *lease {
 	return nil
 }
 
-func (h *Host) prepareDescribe(g *group, index uint64) (Reply, error) {
+func (h *Host) prepareDescribe(g *group, index topology.LogIndex) (Reply, error) {
 	// A recovering replica may have forgotten the term in which its segments were committed.
 	if g.core.IsPolling() {
 		return nil, ErrRecovering
 	}
-	pinned := g.store.PinSegment(index)
+	pinned := g.store.PinSegment(uint64(index))
 	if pinned == nil {
 		return nil, fmt.Errorf("no intact segment of shard %d covers index %d", g.shard, index)
 	}
@@ -110,7 +110,7 @@ func (h *Host) leaseFile(g *group, pinned *store.PinnedSegment) Reply {
 	} else {
 		h.transfers.leases = append(h.transfers.leases, &lease{group: g, pinned: pinned, expiry: h.now + leaseTicks})
 	}
-	reply := wire.AppendBytes(binary.AppendUvarint(nil, g.core.Term()), descriptor.Encode(nil))
+	reply := wire.AppendBytes(binary.AppendUvarint(nil, uint64(g.core.Term())), descriptor.Encode(nil))
 	return func(context.Context) ([]byte, error) { return reply, nil }
 }
 

@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
 
 // A change of leader takes a few round trips, whereas a refused proposal is resent only after whole
 // ticks. So a replica holds the proposals that arrive meanwhile, which to the sender is
@@ -20,7 +24,7 @@ type deferral struct {
 }
 
 // isChangingLeader reports whether the leader of term is this replica and is not ready, or is being succeeded.
-func (g *group) isChangingLeader(term uint64) bool {
+func (g *group) isChangingLeader(term topology.Term) bool {
 	return g.isLeader() && g.core.Term() == term && !g.core.IsReady() || g.core.Leader() == 0 && g.core.Term() == term+1
 }
 

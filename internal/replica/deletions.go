@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -26,7 +27,7 @@ type deletionQueue struct {
 	// pendingDrops are the series that the first deletion may drop, or that the unapplied entry at barrierIndex drops.
 	pendingDrops series.Set
 	// barrierIndex must be applied before the next pass.
-	barrierIndex uint64
+	barrierIndex topology.LogIndex
 }
 
 type queuedDeletion struct {

@@ -16,8 +16,9 @@ const digestTicks = 30 * ticksPerSecond
 
 // digestSnapshot is the state at the last digest entry, until it is asked for.
 type digestSnapshot struct {
-	snapshot      *store.Snapshot
-	index, expiry uint64
+	snapshot *store.Snapshot
+	index    topology.LogIndex
+	expiry   uint64
 }
 
 // ReplicaDigest is one replica's logical digest, or the reason why it has none.
@@ -29,7 +30,7 @@ type ReplicaDigest struct {
 
 // ShardDigests holds the digests of a shard's replicas at one index.
 type ShardDigests struct {
-	Index    uint64
+	Index    topology.LogIndex
 	Replicas []ReplicaDigest
 }
 
@@ -70,7 +71,7 @@ func (h *Host) ProposeDigest(shard topology.ShardID) (digests ShardDigests, cond
 }
 
 // prepareDigest replies with the digest at index, or with nothing if index is not applied yet.
-func (g *group) prepareDigest(index uint64) (Reply, error) {
+func (g *group) prepareDigest(index topology.LogIndex) (Reply, error) {
 	if g.core.Applied() < index {
 		return func(context.Context) ([]byte, error) { return nil, nil }, nil
 	}

@@ -138,9 +138,9 @@ func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests Sh
 	return digests, nil
 }
 
-func (e *Engine) fetchDigest(ctx context.Context, node topology.NodeID, shard topology.ShardID, index uint64) (store.Digest, error) {
+func (e *Engine) fetchDigest(ctx context.Context, node topology.NodeID, shard topology.ShardID, index topology.LogIndex) (store.Digest, error) {
 	for deadline := time.Now().Add(digestWait); time.Now().Before(deadline); time.Sleep(TickInterval) {
-		reply, err := (*engineEnvironment)(e).Call(ctx, node, encodeCall(callDigest, shard, index))
+		reply, err := (*engineEnvironment)(e).Call(ctx, node, encodeCall(callDigest, shard, uint64(index)))
 		if err != nil {
 			return store.Digest{}, err
 		}

@@ -30,11 +30,11 @@ type group struct {
 
 	// leader and term are the values that Advance last saw.
 	leader topology.ReplicaID
-	term   uint64
+	term   topology.Term
 	// startTick is the last tick before the replica could first campaign.
 	startTick uint64
 	// earlierCommit is the commit index at the last check of the followers' lag.
-	earlierCommit uint64
+	earlierCommit topology.LogIndex
 	waiters       []waiter
 	deferral      deferral
 	deletions     deletionQueue
@@ -47,9 +47,9 @@ type group struct {
 	proposedDirectoryEpoch sharding.DirectoryEpoch
 
 	// sealedIndex ends the last frozen memtable or segment; durableIndex ends the last segment.
-	sealedIndex, durableIndex uint64
+	sealedIndex, durableIndex topology.LogIndex
 	// unstaggeredIndex ends the last segment that a catch-up has cut, at about the same time in all shards.
-	unstaggeredIndex      uint64
+	unstaggeredIndex      topology.LogIndex
 	isSealDue             bool
 	isFlushing, isMerging bool
 	// retryTick delays flushes and merges after an error.
@@ -77,14 +77,14 @@ func LocateDirectory(hostDirectory string, shard topology.ShardID, id topology.R
 }
 
 // FindSegment implements consensus.SegmentIndex.
-func (g *group) FindSegment(index uint64) (last uint64, sizeBytes int64, ok bool) {
-	pinned := g.store.PinSegment(index)
+func (g *group) FindSegment(index topology.LogIndex) (last topology.LogIndex, sizeBytes int64, ok bool) {
+	pinned := g.store.PinSegment(uint64(index))
 	if pinned == nil {
 		return 0, 0, false
 	}
 	defer pinned.Release()
 	descriptor := pinned.Descriptor()
-	return descriptor.Last.Index, descriptor.Bytes(), true
+	return topology.LogIndex(descriptor.Last.Index), descriptor.Bytes(), true
 }
 
 func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
@@ -156,7 +156,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 	case consensus.EntryCommand:
 		command := entry.Data[RequestIDBytes:]
 		g.appliedBytes, g.applyTick = g.appliedBytes+int64(len(command)), h.now
-		resolution = g.store.Apply(g.core.Applied(), command)
+		resolution = g.store.Apply(uint64(g.core.Applied()), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
 		if !store.IsWrite(command) {
 			g.isSealDue, g.seriesRefusalExpiry = true, 0
@@ -174,7 +174,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 
 func (g *group) appliedPosition() store.Position {
 	position, membership := g.core.AppliedState()
-	return store.Position{Index: position.Index, Term: position.Term, Membership: membership.Marshal()}
+	return store.Position{Index: uint64(position.Index), Term: uint64(position.Term), Membership: membership.Marshal()}
 }
 
 func (g *group) status() Status {

@@ -63,7 +63,7 @@ type HostOptions struct {
 	MaxBatchDelay time.Duration
 
 	// ObserveEntry, if set, sees every entry that is applied. The simulation checks them.
-	ObserveEntry func(shard topology.ShardID, index uint64, entry *consensus.Entry)
+	ObserveEntry func(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry)
 
 	WAL    wal.Options
 	Shared *store.Shared

@@ -205,7 +205,7 @@ func (h *Host) startScrub() {
 
 func (h *Host) updateDurableIndex(g *group) {
 	// While an install runs, the manifest may be ahead of the log.
-	g.durableIndex = min(g.store.Durable().Index, g.core.Applied())
+	g.durableIndex = min(topology.LogIndex(g.store.Durable().Index), g.core.Applied())
 	h.compactLog(g)
 }
 

@@ -42,7 +42,7 @@ func (h *Host) AwaitSync() Condition {
 }
 
 // awaitEntry returns a Condition that holds once the leader's entry at index has been applied.
-func (g *group) awaitEntry(index uint64) Condition {
+func (g *group) awaitEntry(index topology.LogIndex) Condition {
 	term := g.core.Term()
 	return func() (bool, error) {
 		if g.isDropped || g.core.Term() != term || !g.isLeader() {

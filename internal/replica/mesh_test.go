@@ -72,7 +72,7 @@ func newHostMesh(t testing.TB) *hostMesh {
 				options.FoundingReplicas[shard] = nodes
 			}
 		}
-		options.ObserveEntry = func(shard topology.ShardID, _ uint64, entry *consensus.Entry) {
+		options.ObserveEntry = func(shard topology.ShardID, _ topology.LogIndex, entry *consensus.Entry) {
 			if node == leaderNode && shard == remoteShard && entry.Kind == consensus.EntryCommand {
 				m.appliedCount++
 			}

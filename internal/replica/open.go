@@ -146,7 +146,7 @@ func (h *Host) newGroup(key replicaKey, opened *store.Store, report store.OpenRe
 		h.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", key.shard, "cause", report.Cause)
 	}
 	durable := opened.Durable()
-	g := &group{shard: key.shard, store: opened, sealedIndex: durable.Index, durableIndex: durable.Index, startTick: h.now}
+	g := &group{shard: key.shard, store: opened, sealedIndex: topology.LogIndex(durable.Index), durableIndex: topology.LogIndex(durable.Index), startTick: h.now}
 	if key.id == topology.NewReplicaID(h.options.Node, 0) {
 		for _, node := range h.options.FoundingReplicas[key.shard] {
 			g.founding.Voters = append(g.founding.Voters, topology.NewReplicaID(node, 0))
@@ -158,7 +158,7 @@ func (h *Host) newGroup(key replicaKey, opened *store.Store, report store.OpenRe
 }
 
 func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {
-	return consensus.Position{Index: position.Index, Term: position.Term}, consensus.UnmarshalMembership(position.Membership)
+	return consensus.Position{Index: topology.LogIndex(position.Index), Term: topology.Term(position.Term)}, consensus.UnmarshalMembership(position.Membership)
 }
 
 func (r *replay) replayFrame(file uint64, payload []byte) error {
@@ -188,26 +188,26 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 			replayed.hasState, replayed.group.walUse.stateFile = true, file
 			continue
 		}
-		previous := consensus.Position{Index: decoder.Uvarint(), Term: decoder.Uvarint()}
+		previous := consensus.Position{Index: topology.LogIndex(decoder.Uvarint()), Term: topology.Term(decoder.Uvarint())}
 		commit := decoder.Uvarint()
 		r.entries = consensus.DecodeEntries(&decoder, r.entries[:0])
 		validateCommands(&decoder, r.entries)
 		if decoder.Err() == nil {
-			replayed.replayEntries(file, previous, r.entries, commit)
+			replayed.replayEntries(file, previous, r.entries, topology.LogIndex(commit))
 		}
 	}
 	return decoder.Err()
 }
 
 // replayEntries applies a record that says: the log is the prefix through previous, then entries.
-func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Position, entries []consensus.Entry, commit uint64) {
+func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Position, entries []consensus.Entry, commit topology.LogIndex) {
 	state := &replayed.state
 	base := state.Base
-	lastIndex := previous.Index + uint64(len(entries))
+	lastIndex := previous.Index + topology.LogIndex(len(entries))
 	isComplete := previous.Index <= base.Index
 	if isComplete {
 		state.Entries, replayed.hasGap = state.Entries[:0], false
-		covered := min(base.Index-previous.Index, uint64(len(entries)))
+		covered := min(base.Index-previous.Index, topology.LogIndex(len(entries)))
 		if covered > 0 {
 			previous = consensus.Position{Index: previous.Index + covered, Term: entries[covered-1].Term}
 		}
@@ -217,7 +217,7 @@ func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Pos
 		}
 	} else {
 		keptCount := previous.Index - base.Index
-		if replayed.hasGap = keptCount > uint64(len(state.Entries)) || state.Entries[keptCount-1].Term != previous.Term; replayed.hasGap {
+		if replayed.hasGap = keptCount > topology.LogIndex(len(state.Entries)) || state.Entries[keptCount-1].Term != previous.Term; replayed.hasGap {
 			return
 		}
 		state.Entries = state.Entries[:keptCount]

@@ -68,7 +68,7 @@ func (h *Host) AnswerReadStates(dst, request []byte) ([]byte, error) {
 	} else {
 		for range count {
 			state := table.findState(topology.ShardID(decoder.Uvarint()))
-			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, state.Term), state.Commit)
+			dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(state.Term)), uint64(state.Commit))
 			for _, voter := range &state.Voters {
 				dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, uint64(voter.Replica)), voter.Number)
 			}
@@ -89,7 +89,7 @@ func EncodeReadStateRequest(dst []byte, shards []topology.ShardID) []byte {
 // DecodeReadState returns the state with the given ordinal in a complete reply.
 func DecodeReadState(reply []byte, ordinal int) consensus.ReadState {
 	encoded := (*[readStateBytes]byte)(reply[ordinal*readStateBytes:])
-	state := consensus.ReadState{Term: binary.LittleEndian.Uint64(encoded[:]), Commit: binary.LittleEndian.Uint64(encoded[8:])}
+	state := consensus.ReadState{Term: topology.Term(binary.LittleEndian.Uint64(encoded[:])), Commit: topology.LogIndex(binary.LittleEndian.Uint64(encoded[8:]))}
 	for i := range state.Voters {
 		state.Voters[i].Replica = topology.ReplicaID(binary.LittleEndian.Uint64(encoded[16+16*i:]))
 		state.Voters[i].Number = binary.LittleEndian.Uint64(encoded[24+16*i:])

@@ -40,10 +40,13 @@ type walUse struct {
 	spans []walSpan
 }
 
-type walSpan struct{ file, lastIndex uint64 }
+type walSpan struct {
+	file      uint64
+	lastIndex topology.LogIndex
+}
 
 // recordEntries notes that file holds the log through lastIndex. A complete record starts within the segments.
-func (use *walUse) recordEntries(file, lastIndex uint64, isComplete bool) {
+func (use *walUse) recordEntries(file uint64, lastIndex topology.LogIndex, isComplete bool) {
 	if isComplete {
 		use.spans = use.spans[:0]
 	}
@@ -55,7 +58,7 @@ func (use *walUse) recordEntries(file, lastIndex uint64, isComplete bool) {
 }
 
 // findOldestFile returns the first file that is needed once segments cover durableIndex.
-func (use *walUse) findOldestFile(durableIndex uint64) uint64 {
+func (use *walUse) findOldestFile(durableIndex topology.LogIndex) uint64 {
 	for len(use.spans) > 0 && use.spans[0].lastIndex <= durableIndex {
 		use.spans = slices.Delete(use.spans, 0, 1)
 	}
@@ -140,8 +143,8 @@ func (p *persistence) appendWrite(g *group) {
 	}
 	// Even without entries the record marks the log's end, by which replay detects lost segments.
 	if write.HardState != nil || len(write.Entries) > 0 {
-		p.frame = wire.AppendUvarints(appendWALHeader(p.frame, walEntries, g.shard, g.core.ID()), write.Previous.Index, write.Previous.Term)
-		p.frame = consensus.AppendEntries(binary.AppendUvarint(p.frame, write.Commit), write.Entries)
+		p.frame = wire.AppendUvarints(appendWALHeader(p.frame, walEntries, g.shard, g.core.ID()), uint64(write.Previous.Index), uint64(write.Previous.Term))
+		p.frame = consensus.AppendEntries(binary.AppendUvarint(p.frame, uint64(write.Commit)), write.Entries)
 	}
 	p.writes = append(p.writes, groupWrite{
 		group: g, receipt: write.Receipt, messageEnd: len(p.messages),

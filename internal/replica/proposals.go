@@ -47,9 +47,10 @@ func validateCommands(decoder *wire.Decoder, entries []consensus.Entry) {
 
 // waiter is an attempt that is answered once index has been applied.
 type waiter struct {
-	origin      topology.NodeID
-	attempt     frame.Attempt
-	index, tick uint64
+	origin  topology.NodeID
+	attempt frame.Attempt
+	index   topology.LogIndex
+	tick    uint64
 	// key is set if the entry at index has a batch ID.
 	key    row.BatchKey
 	hasKey bool
@@ -102,7 +103,7 @@ func (h *Host) answerResend(g *group, p *proposal) bool {
 	after := min(max(p.SearchAfter, g.core.Base().Index), g.core.LastIndex())
 	for i, entry := range g.core.Entries(after) {
 		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.RequestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
-			h.answerDuplicate(g, p, after+uint64(i)+1)
+			h.answerDuplicate(g, p, after+topology.LogIndex(i)+1)
 			return true
 		}
 	}
@@ -123,7 +124,7 @@ func isMalformedBatch(command []byte) bool {
 }
 
 // answerDuplicate confirms p once its original, at index, has committed.
-func (h *Host) answerDuplicate(g *group, p *proposal, index uint64) {
+func (h *Host) answerDuplicate(g *group, p *proposal, index topology.LogIndex) {
 	h.counters.Duplicates++
 	switch {
 	case index <= g.core.Applied():

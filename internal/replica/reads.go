@@ -27,9 +27,10 @@ type Read struct {
 
 // pendingRead waits until round is confirmed and index is applied.
 type pendingRead struct {
-	read         *Read
-	slot         int
-	round, index uint64
+	read  *Read
+	slot  int
+	round uint64
+	index topology.LogIndex
 }
 
 // StartRead starts read. A round always ends, since a leader without a majority steps down.
@@ -105,9 +106,9 @@ func (g *group) failReads(err error) {
 func (g *group) takeSnapshot() ReadResult {
 	snapshot := g.store.Snapshot()
 	// An install shows in the store a moment before the log learns of it.
-	index := max(g.core.Applied(), snapshot.DurableIndex())
+	index := max(g.core.Applied(), topology.LogIndex(snapshot.DurableIndex()))
 	// A leader can lack that index only after a forced recovery, which discarded the entry.
-	if index < snapshot.MinReadableIndex() && !g.core.HasAppliedAllCommitted() {
+	if index < topology.LogIndex(snapshot.MinReadableIndex()) && !g.core.HasAppliedAllCommitted() {
 		snapshot.Release()
 		return ReadResult{Err: ErrRecovering}
 	}

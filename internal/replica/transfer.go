@@ -35,9 +35,9 @@ type groupTransfer struct {
 	// isInstalling suspends apply and seal while the store switches its manifest.
 	isInstalling bool
 	// uncertainIndex is the greatest last index of a failed install, whose manifest a restart may bring up.
-	uncertainIndex uint64
+	uncertainIndex topology.LogIndex
 	// repairIndex is the next index of a damaged range to fetch; repairCount rotates the peers.
-	repairIndex uint64
+	repairIndex topology.LogIndex
 	repairCount int
 }
 
@@ -45,7 +45,7 @@ type groupTransfer struct {
 type download struct {
 	group              *group
 	from               topology.NodeID
-	index              uint64
+	index              topology.LogIndex
 	isRepair, isUrgent bool
 	ctx                context.Context
 	cancel             context.CancelFunc
@@ -56,7 +56,7 @@ type download struct {
 }
 
 type receivedFile struct {
-	senderTerm uint64
+	senderTerm topology.Term
 	descriptor store.Descriptor
 	file       *store.Download
 }
@@ -134,7 +134,7 @@ func (h *Host) startOfferedDownload(g *group) bool {
 	}
 	t.offerExpiry = 0
 	d := &download{group: g, from: t.offer.From.Node(), index: g.core.Applied() + 1, isUrgent: t.offer.IsUrgent}
-	h.startDownload(d, encodeCall(callDescribe, g.shard, d.index))
+	h.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
 	return true
 }
 
@@ -160,11 +160,11 @@ func (h *Host) startRepair(g *group) {
 		h.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
 		return
 	}
-	if t.repairIndex < damaged[0].First || t.repairIndex > damaged[0].Last {
-		t.repairIndex = damaged[0].First
+	if t.repairIndex < topology.LogIndex(damaged[0].First) || t.repairIndex > topology.LogIndex(damaged[0].Last) {
+		t.repairIndex = topology.LogIndex(damaged[0].First)
 	}
 	d.index = t.repairIndex
-	h.startDownload(d, encodeCall(callDescribe, g.shard, d.index))
+	h.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
 }
 
 func (h *Host) startDownload(d *download, describeCall []byte) {
@@ -184,7 +184,7 @@ func (h *Host) fetchFile(d *download, describeCall []byte) {
 			return err
 		}
 		decoder := wire.NewDecoder(reply)
-		d.senderTerm = decoder.Uvarint()
+		d.senderTerm = topology.Term(decoder.Uvarint())
 		d.descriptor, err = store.DecodeDescriptor(decoder.Bytes())
 		if err == nil {
 			d.file, err = d.group.store.BeginDownload(d.descriptor)
@@ -250,11 +250,11 @@ func (h *Host) install(d *download) {
 		h.installRollups(d)
 		return
 	}
-	if !d.isRepair && d.descriptor.Last.Index <= g.core.Applied() {
+	if !d.isRepair && topology.LogIndex(d.descriptor.Last.Index) <= g.core.Applied() {
 		h.endDownload(d, nil)
 		return
 	}
-	if !g.core.CanInstall(d.descriptor.First, d.senderTerm) {
+	if !g.core.CanInstall(topology.LogIndex(d.descriptor.First), d.senderTerm) {
 		h.endDownload(d, fmt.Errorf("segment [%d, %d] from term %d does not fit applied index %d in term %d",
 			d.descriptor.First, d.descriptor.Last.Index, d.senderTerm, g.core.Applied(), g.core.Term()))
 		return
@@ -276,15 +276,15 @@ func (h *Host) install(d *download) {
 		g.transfer.isInstalling = false
 		if err == nil {
 			g.core.Install(decodeStorePosition(d.descriptor.Last))
-			g.transfer.repairIndex, g.transfer.offerExpiry = d.descriptor.Last.Index+1, 0
+			g.transfer.repairIndex, g.transfer.offerExpiry = topology.LogIndex(d.descriptor.Last.Index+1), 0
 			if d.isRepair {
 				h.counters.Repairs++
 			} else {
 				h.counters.Installs++
-				g.unstaggeredIndex = d.descriptor.Last.Index
+				g.unstaggeredIndex = topology.LogIndex(d.descriptor.Last.Index)
 			}
 		} else {
-			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, d.descriptor.Last.Index)
+			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, topology.LogIndex(d.descriptor.Last.Index))
 		}
 		h.updateDurableIndex(g) // Even a failed install may have flushed the memtable.
 		g.sealedIndex = max(g.sealedIndex, g.durableIndex)

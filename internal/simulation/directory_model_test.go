@@ -39,8 +39,9 @@ type directoryModel struct {
 }
 
 type entryPosition struct {
-	shard       topology.ShardID
-	index, term uint64
+	shard topology.ShardID
+	index topology.LogIndex
+	term  topology.Term
 }
 
 type fleetTurbine struct {
@@ -213,7 +214,7 @@ func (reading *fleetReading) mayBeDeleted() bool {
 }
 
 // observeEntry checks that no reading is applied twice. A deleted turbine that a rebuild has dropped starts anew.
-func (r *directoryRun) observeEntry(shard topology.ShardID, index uint64, entry *consensus.Entry) {
+func (r *directoryRun) observeEntry(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry) {
 	position := entryPosition{shard, index, entry.Term}
 	if shard == topology.MetadataShard || entry.Kind != consensus.EntryCommand || r.appliedEntries[position] {
 		return

@@ -20,7 +20,7 @@ func (s *simulation) pickVictim() *node {
 
 func (s *simulation) findLeader(shard topology.ShardID) *node {
 	var leader *node
-	var term uint64
+	var term topology.Term
 	for _, n := range s.nodes {
 		if status, ok := n.findStatus(shard); ok && status.IsLeader && status.Term > term {
 			leader, term = n, status.Term

@@ -27,16 +27,16 @@ type shardModel struct {
 	membership consensus.Membership
 	requests   map[string]*request
 	// visibleIndex is the greatest index that an acknowledgment or a leader read has shown to a client.
-	visibleIndex   uint64
+	visibleIndex   topology.LogIndex
 	floor          int64
-	leaders        map[uint64]topology.ReplicaID
-	lastLeaderTerm uint64
+	leaders        map[topology.Term]topology.ReplicaID
+	lastLeaderTerm topology.Term
 	// scratch is the expected state of the read that is being checked.
 	scratch shardState
 }
 
 func newShardModel(s *simulation, shard topology.ShardID, founders []topology.NodeID) *shardModel {
-	model := &shardModel{s: s, shard: shard, requests: map[string]*request{}, leaders: map[uint64]topology.ReplicaID{}}
+	model := &shardModel{s: s, shard: shard, requests: map[string]*request{}, leaders: map[topology.Term]topology.ReplicaID{}}
 	for _, node := range founders {
 		model.membership.Voters = append(model.membership.Voters, topology.NewReplicaID(node, 0))
 	}
@@ -44,15 +44,15 @@ func newShardModel(s *simulation, shard topology.ShardID, founders []topology.No
 }
 
 // observeEntry checks that all replicas apply the same entry at each index, and each request at most once.
-func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry *consensus.Entry) {
+func (model *shardModel) observeEntry(node topology.NodeID, index topology.LogIndex, entry *consensus.Entry) {
 	s := model.s
-	if index <= uint64(len(model.entries)) {
+	if index <= topology.LogIndex(len(model.entries)) {
 		if expected := model.entries[index-1]; expected.Term != entry.Term || !bytes.Equal(expected.Data, entry.Data) {
 			s.fail("shard %d diverged: node %d applied index %d of term %d, another replica that of term %d", model.shard, node, index, entry.Term, expected.Term)
 		}
 		return
 	}
-	if index != uint64(len(model.entries))+1 {
+	if index != topology.LogIndex(len(model.entries))+1 {
 		s.fail("node %d applied index %d of shard %d, but no replica applied index %d", node, index, model.shard, len(model.entries)+1)
 	}
 	committed := committedEntry{Entry: *entry}
@@ -72,7 +72,7 @@ func (model *shardModel) observeEntry(node topology.NodeID, index uint64, entry 
 	model.entries = append(model.entries, committed)
 }
 
-func (model *shardModel) recordApplied(r *request, index, term uint64) {
+func (model *shardModel) recordApplied(r *request, index topology.LogIndex, term topology.Term) {
 	s := model.s
 	if r == nil {
 		s.fail("index %d of shard %d holds a command that no client sent", index, model.shard)
@@ -162,7 +162,7 @@ func (model *shardModel) checkLeader(status replica.Status) {
 	if other, ok := model.leaders[status.Term]; ok && other != status.ID {
 		model.s.fail("replicas %v and %v both lead term %d of shard %d", other, status.ID, status.Term, model.shard)
 	}
-	if status.Term > model.lastLeaderTerm && status.LastIndex <= uint64(len(model.entries)) {
+	if status.Term > model.lastLeaderTerm && status.LastIndex <= topology.LogIndex(len(model.entries)) {
 		model.s.fail("replica %v leads term %d of shard %d with %d of the %d committed entries",
 			status.ID, status.Term, model.shard, status.LastIndex-1, len(model.entries))
 	}

@@ -29,7 +29,7 @@ var mutants = []mutant{
 		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
 	}},
 	{"commit passes the synced index of the leader", "consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
-		{"consensus/leader.go", "min(r.log.synced, r.findMajorityValue(", "min(r.log.lastIndex(), r.findMajorityValue("},
+		{"consensus/leader.go", "min(r.log.synced, findMajorityValue(r, ", "min(r.log.lastIndex(), findMajorityValue(r, "},
 	}},
 	{"recovering replica votes for any log", "consensus.TestReplicaWithAllReportsElectsNoOlderLog", true, []substitution{
 		{"consensus/election.go", "r.recovery == nil || !m.Position.IsOlderThan(r.recovery.floor)", "true"},
@@ -90,7 +90,7 @@ var mutants = []mutant{
 		{"consensus/progress.go", "max(p.readRound, m.Nonce)", "r.leadership.readRound"},
 	}},
 	{"leader reads need no majority", "", true, []substitution{
-		{"consensus/leader.go", "return r.findMajorityValue(r.leadership.readRound, func(p *progress) uint64 { return p.readRound })", "return r.leadership.readRound"},
+		{"consensus/leader.go", "return findMajorityValue(r, r.leadership.readRound, func(p *progress) uint64 { return p.readRound })", "return r.leadership.readRound"},
 	}},
 	{"voter of a later term confirms a read", "", true, []substitution{
 		{"consensus/peer_reads.go", "voter.Term != leader.Term", "voter.Term < leader.Term"},

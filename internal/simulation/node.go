@@ -109,7 +109,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
 		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),
-		ObserveEntry: func(shard topology.ShardID, index uint64, entry *consensus.Entry) {
+		ObserveEntry: func(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry) {
 			if s.observer != nil {
 				s.observer.observeEntry(shard, index, entry)
 			} else if !n.isAbandoned {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const forever = 24 * time.Hour
@@ -163,7 +164,7 @@ func (s *simulation) stepForcedRecovery() {
 }
 
 // truncate forgets the entries after index, which a forced recovery may lose.
-func (model *shardModel) truncate(index uint64) {
+func (model *shardModel) truncate(index topology.LogIndex) {
 	for _, entry := range model.entries[index:] {
 		if entry.request != nil {
 			model.s.counts["write exposed to a forced recovery"]++

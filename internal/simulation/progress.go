@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // majorityTimeout is how long two healthy replicas may take to commit after the third has died.
@@ -68,7 +69,7 @@ func (s *simulation) checkProgressWithMajority() {
 
 // commitProbe sends new writes until one is acknowledged.
 func (s *simulation) commitProbe(model *shardModel, timeout time.Duration) bool {
-	startIndex := uint64(len(model.entries))
+	startIndex := topology.LogIndex(len(model.entries))
 	return s.runUntil(timeout, func() bool {
 		if model.visibleIndex > startIndex {
 			return true
@@ -88,7 +89,7 @@ func (s *simulation) awaitConvergence(model *shardModel) {
 
 func (s *simulation) hasConverged(model *shardModel) bool {
 	for _, id := range model.membership.Voters {
-		if status, _ := s.nodes[id.Node()-1].findStatus(model.shard); status.ID != id || status.AppliedIndex < uint64(len(model.entries)) {
+		if status, _ := s.nodes[id.Node()-1].findStatus(model.shard); status.ID != id || status.AppliedIndex < topology.LogIndex(len(model.entries)) {
 			return false
 		}
 	}

@@ -65,7 +65,7 @@ func (s *simulation) startRead() {
 // read requires the answer to be exactly a committed prefix, which for a linearizable read holds all that was visible before.
 func (s *simulation) read(p *process, plan readPlan, done func(error)) {
 	model, forced := plan.model, s.forced
-	var minIndex uint64
+	var minIndex topology.LogIndex
 	if plan.isLinearizable {
 		minIndex = model.visibleIndex
 	}
@@ -78,7 +78,7 @@ func (s *simulation) read(p *process, plan readPlan, done func(error)) {
 			done(result.Err)
 			return
 		}
-		if result.Index < minIndex && forced == s.forced || result.Index > uint64(len(model.entries)) {
+		if result.Index < minIndex && forced == s.forced || result.Index > topology.LogIndex(len(model.entries)) {
 			s.fail("node %d read shard %d at index %d, expected %d to %d", p.node.id, model.shard, result.Index, minIndex, len(model.entries))
 		}
 		if plan.isLinearizable {
@@ -132,10 +132,10 @@ func describeRead(n *node, plan readPlan) string {
 func (s *simulation) checkSnapshot(n *node, plan readPlan, result replica.ReadResult) error {
 	defer result.Snapshot.Release()
 	model := plan.model
-	if result.Index > uint64(len(model.entries)) { // A forced recovery has truncated the model meanwhile.
+	if result.Index > topology.LogIndex(len(model.entries)) { // A forced recovery has truncated the model meanwhile.
 		return nil
 	}
-	model.replay(&model.scratch, result.Index)
+	model.replay(&model.scratch, uint64(result.Index))
 	queries := []query{readingsQuery, latestQuery, aggregateQuery}
 	if !plan.isThorough {
 		queries = []query{pick(s, readingsQuery, readingsQuery, latestQuery, aggregateQuery)}

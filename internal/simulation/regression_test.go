@@ -52,10 +52,10 @@ func TestReceivedSegmentOutranksTheFollowersOwn(t *testing.T) {
 			}
 		}
 		var expected shardState
-		openStore := func(lastIndex uint64) *store.Store {
+		openStore := func(lastIndex topology.LogIndex) *store.Store {
 			opened, _, err := store.Open(memfs.New(), "/shard", store.NewShared(store.SharedOptions{}))
 			check(err)
-			for index := uint64(1); index <= lastIndex; index++ {
+			for index := uint64(1); topology.LogIndex(index) <= lastIndex; index++ {
 				r := s.newReading(0).requests[0]
 				command, _ := r.encode(&sourceCache{})
 				opened.Apply(index, command)
@@ -201,7 +201,7 @@ func TestInstallSurvivesACrashAtEachOperation(t *testing.T) {
 			s.a.crashCountdown = crashIndex
 			s.setIsolated(s.a, false)
 			s.waitUntil("the node crashes", func() bool {
-				if s.findStatus(s.a).AppliedIndex == uint64(len(s.model.entries)) {
+				if s.findStatus(s.a).AppliedIndex == topology.LogIndex(len(s.model.entries)) {
 					s.writeLines(1)
 				}
 				return !p.isRunning()
@@ -263,16 +263,16 @@ func (s *scenario) fillDisks() {
 	for _, n := range s.nodes {
 		n.disk.SetCapacity(n.disk.UsedBytes())
 	}
-	var index uint64
+	var index topology.LogIndex
 	for i := range 50 {
 		if i == 25 { // Until now, writes could fit in the space that the WAL files already had.
-			index = uint64(len(s.model.entries))
+			index = topology.LogIndex(len(s.model.entries))
 		}
 		s.send(s.newReading(0), s.a)
 		s.runFor(100 * time.Millisecond)
 		s.checkReads(s.a)
 	}
-	if s.counts["write rejected"] == 0 || uint64(len(s.model.entries)) > index {
+	if s.counts["write rejected"] == 0 || topology.LogIndex(len(s.model.entries)) > index {
 		s.fail("%d writes were rejected, and %d entries applied after index %d", s.counts["write rejected"], len(s.model.entries), index)
 	}
 }

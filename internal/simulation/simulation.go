@@ -67,7 +67,7 @@ type simulation struct {
 
 // groupObserver is a model of all groups together, for a run whose workload spans them.
 type groupObserver interface {
-	observeEntry(shard topology.ShardID, index uint64, entry *consensus.Entry)
+	observeEntry(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry)
 	lookUpPlacement(shard topology.ShardID) consensus.Placement
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -40,7 +41,7 @@ type batch struct {
 	// rival has the same ID and shard, and other content.
 	rival *batch
 	// term, if not zero, is the only one that may append the batch.
-	term uint64
+	term topology.Term
 }
 
 // request is a batch's part for one shard. Exactly one of lines, deletion and floors is set.
@@ -52,7 +53,7 @@ type request struct {
 	floors   store.Floors
 
 	// appliedIndex is the committed entry that holds the request, or 0.
-	appliedIndex uint64
+	appliedIndex topology.LogIndex
 	// mayBeLost means that the request was committed, but a forced recovery's survivor had not applied it.
 	mayBeLost bool
 	sendCount int

@@ -69,17 +69,18 @@ func DecodeRecordHeader(decoder *wire.Decoder) (Kind, topology.ShardID) {
 
 // Route is what one replica knows of its group's leader.
 type Route struct {
-	Leader       topology.NodeID
-	Term, Commit uint64
+	Leader topology.NodeID
+	Term   topology.Term
+	Commit topology.LogIndex
 }
 
 func (r Route) append(dst []byte) []byte {
-	return wire.AppendUvarints(dst, uint64(r.Leader), r.Term, r.Commit)
+	return wire.AppendUvarints(dst, uint64(r.Leader), uint64(r.Term), uint64(r.Commit))
 }
 
 // DecodeRoute reads the body of a KindLeaderAnswer record.
 func DecodeRoute(decoder *wire.Decoder) Route {
-	return Route{Leader: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Commit: decoder.Uvarint()}
+	return Route{Leader: topology.NodeID(decoder.Uvarint()), Term: topology.Term(decoder.Uvarint()), Commit: topology.LogIndex(decoder.Uvarint())}
 }
 
 // RequestIDBytes is the prefix of a command entry that identifies the request that proposed it.
@@ -94,15 +95,15 @@ type Attempt struct {
 // Proposal asks the leader of one term to append a command.
 type Proposal struct {
 	Attempt
-	Term uint64
+	Term topology.Term
 	// IsResend means that an earlier attempt may be in the log, after SearchAfter.
 	IsResend, IsBackfill bool
-	SearchAfter          uint64
+	SearchAfter          topology.LogIndex
 }
 
 func (p *Proposal) append(dst, command []byte) []byte {
 	dst = wire.AppendBool(wire.AppendBool(dst, p.IsResend), p.IsBackfill)
-	dst = wire.AppendUvarints(dst, p.Number, p.Term, p.SearchAfter, uint64(RequestIDBytes+len(command)))
+	dst = wire.AppendUvarints(dst, p.Number, uint64(p.Term), uint64(p.SearchAfter), uint64(RequestIDBytes+len(command)))
 	return append(binary.LittleEndian.AppendUint64(dst, p.RequestID), command...)
 }
 
@@ -111,8 +112,8 @@ func DecodeProposal(decoder *wire.Decoder) (p Proposal, entryData []byte) {
 	p.IsResend = decoder.Bool()
 	p.IsBackfill = decoder.Bool()
 	p.Number = decoder.Uvarint()
-	p.Term = decoder.Uvarint()
-	p.SearchAfter = decoder.Uvarint()
+	p.Term = topology.Term(decoder.Uvarint())
+	p.SearchAfter = topology.LogIndex(decoder.Uvarint())
 	entryData = decoder.Bytes()
 	if len(entryData) < RequestIDBytes {
 		decoder.Fail()

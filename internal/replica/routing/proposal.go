@@ -26,11 +26,12 @@ type proposal struct {
 	part  *Part
 	route *route
 	// The last attempt went to node for term, while the node's process was known as incarnation.
-	attempt           frame.Attempt
-	node              topology.NodeID
-	term, incarnation uint64
+	attempt     frame.Attempt
+	node        topology.NodeID
+	term        topology.Term
+	incarnation uint64
 	// searchAfter was committed before the first attempt that may have been appended.
-	searchAfter uint64
+	searchAfter topology.LogIndex
 	// retryTick is the earliest tick for another attempt in the same term.
 	retryTick uint64
 	// isInFlight means that the last attempt has no answer; isUncertain that an earlier one may have been appended.

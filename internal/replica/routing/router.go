@@ -15,7 +15,7 @@ type Part struct {
 	Shard   topology.ShardID
 	Command []byte
 	// Term, if not zero, is the only leader term that may append the command.
-	Term uint64
+	Term topology.Term
 
 	Outcome frame.Outcome
 	Reason  string
