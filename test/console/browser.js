@@ -205,11 +205,12 @@ async function checkCluster() {
   await fetch(`${url}/kill-n3`);
   await waitForText("2 of 3");
   await page.locator(".card", { hasText: "Catch-up" }).getByText("down").nth(7).waitFor();
+  await page.locator(".card", { hasText: "Problems" }).locator("strong", { hasText: "n3" }).first().waitFor();
   await saveScreenshot("cluster");
   await fetch(`${url}/kill-n2`);
   await waitForText("0 of 8");
   assert.match(await page.locator(".figures").innerText(), /Series\s+unknown/);
-  assert.match(await page.locator(".card", { hasText: "Nodes" }).locator("tbody tr").first().innerText(), /unknown/);
+  assert.match(await page.locator("tbody tr").first().innerText(), /unknown/);
   await page.getByRole("alert").getByText("not ready").waitFor();
 }
 

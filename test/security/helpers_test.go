@@ -53,6 +53,7 @@ func startSecureCluster(t *testing.T, options harness.Options) *fixture {
 	}
 	for _, node := range f.Nodes {
 		f.waitForStatus(node, "GET /ready", "", http.StatusOK)
+		f.waitForStatus(node, "OPTIONS /ready", "", http.StatusOK) // The default check of haproxy.
 	}
 	return f
 }

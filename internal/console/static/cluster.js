@@ -6,13 +6,16 @@ import { createBadge, createCard, createElement, createFigures, createNote, upda
 import { Table, createNumberCell } from "./table.js";
 
 /**
- * @typedef {{node: string, state: string, match_index: number, awaited_nodes?: string[]}} Replica
- * @typedef {{id: number, leader: string, term: number, commit_index: number, series_count: number, disk_bytes: number,
+ * @typedef {{node: string, state: string, lag: number | null, awaited_nodes?: string[]}} Replica
+ * @typedef {{id: number, leader: string, term: number, commit_index: number, series_count: number | null, disk_bytes: number | null,
  *   replicas: Replica[], moving_from?: string, moving_to?: string}} Shard
  * @typedef {{name: string, http_address: string, zone: string, state: string, reachable: boolean, replica_count: number,
  *   leader_count: number, disk_bytes: number, free_bytes: number}} ClusterNode
- * @typedef {{nodes: ClusterNode[], shards: Shard[], shard_key: string, locality_key?: string}} Cluster
+ * @typedef {{severity: string, condition: string, subjects: string[] | null, remedy: string}} Problem
+ * @typedef {{nodes: ClusterNode[], shards: Shard[], shard_key: string, locality_key: string, problems: Problem[]}} Cluster
  */
+
+const MAX_SUBJECTS = 20;
 
 /** @param {string} state Of a node or a replica. */
 function rateState(state) {
@@ -25,16 +28,6 @@ function createStateCell(state) {
   return { key: state, create: () => createBadge(state, rateState(state)) };
 }
 
-/**
- * Returns the committed entries that a replica lacks, or null if they are unknown. A new leader has a
- * match_index of 0 for a replica that has not answered it.
- * @param {Shard} shard @param {Replica} replica
- */
-function computeLag(shard, replica) {
-  if (!shard.leader || (!replica.match_index && rateState(replica.state) !== "good")) return null;
-  return Math.max(0, shard.commit_index - replica.match_index);
-}
-
 /** Returns null if any number is. @param {(number | null)[]} numbers */
 function computeKnownSum(numbers) {
   return numbers.reduce((sum, number) => sum === null || number === null ? null : sum + number, 0);
@@ -42,7 +35,7 @@ function computeKnownSum(numbers) {
 
 /** @param {Cluster} cluster */
 export function summarizeCluster({ nodes, shards }) {
-  const seriesCount = computeKnownSum(shards.map((shard) => shard.leader ? shard.series_count : null));
+  const seriesCount = computeKnownSum(shards.map((shard) => shard.series_count));
   return {
     "Nodes reachable": `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`,
     "Series": seriesCount === null ? "unknown" : formatNumber(seriesCount),
@@ -53,10 +46,10 @@ export function summarizeCluster({ nodes, shards }) {
 function createShardCell(shard) {
   const isHealthy = shard.replicas.every((replica) => rateState(replica.state) === "good");
   const title = [
-    shard.leader
+    shard.disk_bytes !== null
       ? `Shard ${shard.id}: term ${shard.term}, commit index ${shard.commit_index}, ${shard.series_count} series, ${formatBytes(shard.disk_bytes)}`
-      : `Shard ${shard.id} has no leader`,
-    ...shard.replicas.map((replica) => `${replica.node}: ${replica.state}, lag ${computeLag(shard, replica) ?? "unknown"}`),
+      : `Shard ${shard.id} is in an unknown state`,
+    ...shard.replicas.map((replica) => `${replica.node}: ${replica.state}, lag ${replica.lag ?? "unknown"}`),
   ].join("\n");
   return createElement("div", { className: `shard ${shard.leader ? isHealthy ? "good" : "warning" : "bad"}`, title },
     createElement("small", {}, String(shard.id)), shard.leader || "none");
@@ -66,7 +59,7 @@ function createShardCell(shard) {
 function buildReplicaRow(shard, replica) {
   const awaited = replica.awaited_nodes ? `waits for ${replica.awaited_nodes.join(", ")}` : "";
   return [
-    String(shard.id), replica.node, createStateCell(replica.state), createNumberCell(computeLag(shard, replica)),
+    String(shard.id), replica.node, createStateCell(replica.state), createNumberCell(replica.lag),
     shard.moving_to === replica.node ? `moving from ${shard.moving_from}` : awaited,
   ];
 }
@@ -75,14 +68,21 @@ function buildReplicaRow(shard, replica) {
 function buildNodeRow(node, replicas) {
   return [
     node.name, createStateCell(node.state), node.http_address, node.zone, createNumberCell(node.replica_count), createNumberCell(node.leader_count),
-    createNumberCell(computeKnownSum(replicas.map(({ shard, replica }) => computeLag(shard, replica)))),
+    createNumberCell(computeKnownSum(replicas.map(({ replica }) => replica.lag))),
     ...[node.disk_bytes, node.free_bytes].map((bytes) => createNumberCell(node.reachable ? bytes : null, formatBytes)),
   ];
+}
+
+/** @param {Problem} problem */
+function createProblemNote({ condition, subjects, remedy }) {
+  const names = subjects?.length ? `: ${subjects.slice(0, MAX_SUBJECTS).join(", ")}${subjects.length > MAX_SUBJECTS ? ", …" : ""}` : "";
+  return createElement("p", {}, createElement("strong", {}, condition + names), createElement("br"), remedy);
 }
 
 /** @returns {import("./page.js").View} */
 export function createClusterView() {
   const figures = createElement("div", { className: "figures" });
+  const problemList = createElement("div");
   const nodeTable = new Table();
   const shardGrid = createElement("div", { className: "shards" });
   const catchUpNote = createNote("");
@@ -101,6 +101,7 @@ export function createClusterView() {
       "Shards with a leader": `${shards.filter((shard) => shard.leader).length} of ${shards.length}`,
       "Replicas not current": formatNumber(behind.length),
     }));
+    updateChildren(problemList, ...cluster.problems.length > 0 ? cluster.problems.map(createProblemNote) : [createNote("None.")]);
     nodeTable.show(["Name", "State", "Address", "Zone", "Replicas", "Leaders", "Lag (entries)", "Segments", "Free"],
       nodes.map((node) => buildNodeRow(node, replicasByNode.get(node.name) ?? [])));
     updateChildren(shardGrid, ...shards.map(createShardCell));
@@ -108,7 +109,7 @@ export function createClusterView() {
     catchUpTable.show(["Shard", "Node", "State", "Lag (entries)", "Note"], behind.map(({ shard, replica }) => buildReplicaRow(shard, replica)));
     return 2000;
   }
-  const element = createElement("div", {}, figures, createCard("Nodes", nodeTable.element),
+  const element = createElement("div", {}, figures, createCard("Problems", problemList), createCard("Nodes", nodeTable.element),
     createCard("Shards and their leaders", shardGrid), createCard("Catch-up", catchUpNote, catchUpTable.element));
   return { element, refresh };
 }
