@@ -61,6 +61,9 @@ type request struct {
 	rejectedCount int
 }
 
+// totalDeletionChance is the share of batches that delete all readings of a turbine, and so drop its series.
+const totalDeletionChance = 0.01
+
 // deletion covers the days from firstDay to before endDay.
 type deletion struct{ turbine, firstDay, endDay int }
 
@@ -113,7 +116,7 @@ func (s *simulation) drawBatch() *batch {
 	case s.chance(0.03):
 		first := s.random.IntN(today + 1)
 		return s.newBatch(false, models, &request{deletion: &deletion{s.drawTurbine(), first, min(first+1+s.random.IntN(3), dayCount)}})
-	case s.chance(0.01):
+	case s.chance(totalDeletionChance):
 		return s.newBatch(false, models, &request{deletion: &deletion{s.drawTurbine(), 0, dayCount}})
 	case s.chance(0.01):
 		days := 1 + s.random.Int64N(int64(today/2+1))
