@@ -112,6 +112,11 @@ func TestSourceVectorEqualsEngine(t *testing.T) {
 	values := []row.Value{
 		row.FloatValue(1.25), row.FloatValue(math.Pi), row.FloatValue(math.NaN()), row.IntValue(-3), row.BoolValue(true),
 		row.StringValue([]byte("text")), row.FloatValue(math.Float64frombits(0x7ff0000000000002)),
+		row.IntValue(1<<53 + 1), row.IntValue(-1 << 53), row.UintValue(math.MaxUint64), row.FloatValue(math.Inf(-1)), row.FloatValue(math.Copysign(0, -1)),
+		row.FloatValue(1e-7), row.FloatValue(0.000001), row.FloatValue(1e21), row.FloatValue(float64(float32(0.1))), row.FloatValue(123456789012.5),
+	}
+	for field := range 300 { // More than one block.
+		cluster.Write(querytest.MakeKey("turbine", "t1"), 50e9, row.NamedField{Name: fmt.Sprint("g", field), Value: values[field%len(values)]})
 	}
 	for range 600 {
 		key := querytest.MakeKey("turbine", fmt.Sprint("t", random.IntN(9)), "Site", `"é"`)

@@ -122,6 +122,8 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 
 func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 	var opening, closing []byte // The text before a series' name, and from there to its value.
+	var values format.SampleTexts
+	quotedNames := map[*string][][]byte{} // By the first of a shared list.
 	w.WriteRaw("[")
 	count := 0
 	for _, source := range vector.Sources {
@@ -137,14 +139,39 @@ func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 		}
 		opening, closing = append(opening, `"`+row.FieldLabel+`":`...), append(closing, `},"value":[`...)
 		closing = append(w.appendTimestamp(closing, vector.Millisecond), ',', '"')
-		for index, name := range source.Names {
+		names := quotedNames[&source.Names[0]]
+		if names == nil {
+			if len(quotedNames) == query.RecentNameLists {
+				clear(quotedNames)
+			}
+			names = quoteNames(source.Names)
+			quotedNames[&source.Names[0]] = names
+		}
+		for start := source.FirstValue; len(names) > 0; {
+			blockLength := values.PrintBlock(vector.Values, start, start+len(names))
 			w.beginItem(count)
-			buffer := append(format.AppendJSONString(append(w.Buffer(), opening...), []byte(name)), closing...)
-			w.SetBuffer(append(format.AppendShortFloat(buffer, source.Values[index]), `"]}`...))
-			count++
+			buffer := w.Buffer()
+			for index, name := range names[:blockLength] {
+				buffer = append(append(append(buffer, opening...), name...), closing...)
+				buffer = append(append(buffer, values.Text(index)...), `"]},`...)
+			}
+			w.SetBuffer(buffer[:len(buffer)-1])
+			count += blockLength
+			start += blockLength
+			names = names[blockLength:]
 		}
 	}
 	w.WriteRaw("]")
+}
+
+func quoteNames(names []string) [][]byte {
+	quoted, text := make([][]byte, len(names)), make([]byte, 0, 32*len(names))
+	for index, name := range names {
+		start := len(text)
+		text = format.AppendJSONString(text, []byte(name))
+		quoted[index] = text[start:]
+	}
+	return quoted
 }
 
 func (w *prometheusWriter) writeLabels(metric labels.Labels) {

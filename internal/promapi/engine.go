@@ -206,5 +206,6 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 // Close releases the query's memory.
 func (q *preparedQuery) Close() {
 	q.Query.Close()
+	q.loader.releaseValues()
 	q.loader.memory.Release()
 }

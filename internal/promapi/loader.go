@@ -36,6 +36,7 @@ type loader struct {
 	labelBytes int
 	// sampleCount estimates the samples that the engine will process.
 	sampleCount atomic.Int64
+	values      *codec.Column // Of a SourceVector.
 }
 
 func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {

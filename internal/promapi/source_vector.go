@@ -3,14 +3,17 @@ package promapi
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -19,13 +22,28 @@ import (
 type SourceVector struct {
 	Millisecond int64
 	Sources     []SourceSamples // Ascending by Key, which can repeat.
+	// Values holds numbers that print like their float64, in the kinds that print fastest.
+	Values *codec.Column
 }
 
 // SourceSamples holds some series of one source.
 type SourceSamples struct {
-	Key    string   // The labels other than the name, as a source key of package row.
-	Names  []string // Sources may share it.
-	Values []float64
+	Key        string   // The labels other than the name, as a source key of package row.
+	Names      []string // Not empty. Sources may share it.
+	FirstValue int      // The index in SourceVector.Values that belongs to Names[0].
+}
+
+// maxPooledValues bounds the columns that valuesPool keeps.
+const maxPooledValues = 1 << 18
+
+var valuesPool = sync.Pool{New: func() any { return new(codec.Column) }}
+
+func (l *loader) releaseValues() {
+	if l.values != nil && cap(l.values.Bits) <= maxPooledValues {
+		l.values.Reset()
+		valuesPool.Put(l.values)
+	}
+	l.values = nil
 }
 
 // Type implements parser.Value.
@@ -35,7 +53,8 @@ func (v SourceVector) String() string { return fmt.Sprint(v.Sources, " @", v.Mil
 
 // loadSourceVector evaluates a selector at the given instant.
 func (l *loader) loadSourceVector(ctx context.Context, found leaf, millisecond int64) *promql.Result {
-	vector := SourceVector{Millisecond: millisecond}
+	l.values = valuesPool.Get().(*codec.Column)
+	vector := SourceVector{Millisecond: millisecond, Values: l.values}
 	namesByOrdinal := map[int][]string{}
 	err := l.service.LatestInWindow(ctx, l.buildRequest(found.selector.LabelMatchers), found.windows, func(readings *query.LatestReadings) error {
 		addedBytes := seriesBytes + len(readings.Key) + sampleBytes*len(readings.Names)
@@ -47,25 +66,11 @@ func (l *loader) loadSourceVector(ctx context.Context, found leaf, millisecond i
 				names[index], addedBytes = string(name), addedBytes+len(name)
 			}
 		}
-		source := SourceSamples{Key: string(readings.Key), Names: names, Values: make([]float64, 0, len(names))}
-		var keptNames []string // Nil until a series is omitted.
-		for index, kind := range readings.Values.Kinds {
-			var number float64
-			if kind != row.KindString {
-				number = row.ToFloat64(kind, readings.Values.Bits[index])
-			}
-			if isOmitted := kind == row.KindString || value.IsStaleNaN(number); !isOmitted {
-				if source.Values = append(source.Values, number); keptNames != nil {
-					keptNames = append(keptNames, names[index])
-				}
-			} else if keptNames == nil {
-				keptNames = append(make([]string, 0, len(names)), names[:index]...)
-			}
+		source := SourceSamples{Key: string(readings.Key), FirstValue: l.values.Len()}
+		source.Names = appendSamples(l.values, &readings.Values, names)
+		if len(source.Names) > 0 {
+			vector.Sources = append(vector.Sources, source)
 		}
-		if keptNames != nil {
-			source.Names = keptNames
-		}
-		vector.Sources = append(vector.Sources, source)
 		return l.memory.Grow(addedBytes)
 	})
 	if err != nil {
@@ -73,4 +78,38 @@ func (l *loader) loadSourceVector(ctx context.Context, found leaf, millisecond i
 	}
 	slices.SortStableFunc(vector.Sources, func(a, b SourceSamples) int { return strings.Compare(a.Key, b.Key) })
 	return &promql.Result{Value: vector}
+}
+
+// appendSamples appends the readings that PromQL sees, and returns their names.
+func appendSamples(dst, readings *codec.Column, names []string) []string {
+	const maxExactInteger = 1 << 53
+	first := dst.Len()
+	dst.Kinds = append(dst.Kinds, readings.Kinds...)
+	dst.Bits = append(dst.Bits, readings.Bits...)
+	kinds, bits := dst.Kinds[first:], dst.Bits[first:]
+	hasOmitted := false
+	for index, kind := range kinds {
+		switch {
+		case kind <= row.MaxScale || kind == row.KindFloat32 || kind == row.KindInt && bits[index]+maxExactInteger <= 2*maxExactInteger:
+		case rollup.IsNumeric(kind, bits[index]):
+			bits[index] = math.Float64bits(row.ToFloat64(kind, bits[index]))
+			kinds[index] = row.KindFloat64
+		default:
+			hasOmitted = true
+		}
+	}
+	if !hasOmitted {
+		return names
+	}
+	keptNames := make([]string, 0, len(names))
+	for index, kind := range kinds {
+		if rollup.IsNumeric(kind, bits[index]) {
+			kinds[len(keptNames)] = kind
+			bits[len(keptNames)] = bits[index]
+			keptNames = append(keptNames, names[index])
+		}
+	}
+	dst.Kinds = dst.Kinds[:first+len(keptNames)]
+	dst.Bits = dst.Bits[:first+len(keptNames)]
+	return keptNames
 }

@@ -77,3 +77,22 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 	}
 	return dst
 }
+
+// SampleTexts prints numbers for the Prometheus HTTP API, a block at a time.
+type SampleTexts struct{ block valueTexts }
+
+// PrintBlock prints the values from start on, up to end or the size of a block, and returns their number.
+func (s *SampleTexts) PrintBlock(column *codec.Column, start, end int) int {
+	end = min(end, start+blockValues)
+	s.block.printValues(column, start, end)
+	return end - start
+}
+
+// Text returns the text of the block's value at index, without quotes.
+func (s *SampleTexts) Text(index int) []byte {
+	text := s.block.text[s.block.offsets[index]:][:s.block.lengths[index]]
+	if text[0] == '"' { // It is not finite.
+		return text[1 : len(text)-1]
+	}
+	return text
+}
