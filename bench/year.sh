@@ -7,6 +7,7 @@
 #   CLIENT          sensorlog binary that generates the load (default: built from this tree)
 #   DAYS            default: 365
 #   RATE_DIVISOR    default: 1200. Segments shrink alike, so their number is that of the real rates
+#   RECENT          first writes this much full-rate data, such as 55m, which no rollup covers yet. Needs RATE_DIVISOR=1
 #   ROUNDS          default: 3
 #   DATA_DIRECTORY  keeps the data for further runs, which then skip the load. A year takes 15 GB
 #
@@ -105,25 +106,33 @@ measure_query() {
 	cold=$(time_query "$@")
 	file_count=$(($(count_open_files) - file_count)) disk_bytes=$(($(read_counter read_bytes) - disk_bytes))
 	warm=$(for _ in {1..9}; do time_query "$@"; done)
-	printf '%-18s %9.1f %9.1f %9.1f %9d %9d %6d\n' "$name" "${cold% *}" "$(sort -n <<<"$warm" | awk 'NR == 5 { print $1 }')" \
+	printf '%-19s %9.1f %9.1f %9.1f %9d %9d %6d\n' "$name" "${cold% *}" "$(sort -n <<<"$warm" | awk 'NR == 5 { print $1 }')" \
 		"$(sort -n <<<"$warm" | awk 'END { print $1 }')" $((disk_bytes >> 10)) "$(sort -nk2 <<<"$warm" | awk 'NR == 1 { print int($2 / 1024) }')" "$file_count"
 	stop_client
 	stop_servers
 }
 
 [[ -d $data_directory/n1 ]] || load_history
+if [[ -n ${RECENT:-} ]]; then
+	"start_${kind//-/_}"
+	start_client --profile fleet --preload "$RECENT" --duration 1s
+	wait "$client_pid" || fail "loading the recent data failed: $(<"$output_directory/client.log")"
+	sleep 10
+	stop_servers
+fi
 for suffix in segment rollup; do
 	find "$data_directory" -name "*.$suffix" -printf '%s\n' | awk -v name=$suffix '{ sum += $1 } END { print name " files: " NR ", " int(sum / 1e6) " MB" }'
 done
 end=$(($(date +%s) / 86400 * 86400))
-native=("start=now-${days}d") promql=("start=$((end - (days - 1) * 86400))" "end=$((end + 86400))" step=1d)
+native=("start=$((end - (days - 1) * 86400))") promql=("start=$((end - (days - 1) * 86400))" "end=$((end + 86400))" step=1d)
 farm='turbine=~"t000[0-9][0-9]",UNIQUE' monthly=(step=month time_zone=Europe/Paris group_by=)
-printf '%-18s %9s %9s %9s %9s %9s %6s\n' query cold_ms warm_ms worst_ms disk_KiB read_KiB files
+printf '%-19s %9s %9s %9s %9s %9s %6s\n' query cold_ms warm_ms worst_ms disk_KiB read_KiB files
 for _ in $(seq "${ROUNDS:-3}"); do
 	if [[ $kind == sensorlog ]]; then
 		measure_query sensor aggregate 'match[]=wind_speed{turbine="t00000",UNIQUE}' "${native[@]}" step=1d
 		measure_query turbine aggregate 'match[]={turbine="t00000",UNIQUE}' "${native[@]}" step=1d
 		measure_query shard-mean aggregate 'match[]=wind_speed{UNIQUE}' "${native[@]}" step=1d functions=mean group_by=
+		measure_query shard-mean-off-grid aggregate 'match[]=wind_speed{UNIQUE}' "start=now-$((days - 1))d" step=1d functions=mean group_by=
 		measure_query farm-energy aggregate "match[]=power{$farm}" "${native[@]}" "${monthly[@]}" functions=integral,coverage "max_gap=$((10 * divisor))m"
 		measure_query farm-direction aggregate "match[]={__name__=~\".*wind_direction\",$farm}" "${native[@]}" "${monthly[@]}" functions=circular_mean
 	fi

@@ -28,7 +28,10 @@ const (
 type rollupTask func(*rollupJob) error
 
 // computeRollupJobBytes returns the bytes of segments that one job reads, unless a single segment or day has more.
-func (s *Store) computeRollupJobBytes() int64 { return 4 * s.shared.options.FullRollupBytes }
+func (s *Store) computeRollupJobBytes() int64 {
+	const maxScaleDown = 32 // A scaled-down job then writes as much as a real one.
+	return 4 * s.shared.options.FullRollupBytes / int64(min(max(s.shared.options.ScaleDown, 1), maxScaleDown))
+}
 
 // canWriteRollups reports whether the segments and the final rollups are intact, and hold a prefix of the log.
 func (v *version) canWriteRollups() bool {
