@@ -139,6 +139,7 @@ for _ in $(seq "${ROUNDS:-3}"); do
 	measure_query promql-sensor query_range 'query=avg_over_time(wind_speed{turbine="t00000",UNIQUE}[1d])' "${promql[@]}"
 	# The name must survive the function, or else the series would be equal.
 	if [[ $kind == sensorlog ]]; then
+		# shellcheck disable=SC2016 # $1 belongs to PromQL.
 		turbine_query='label_replace(avg_over_time({turbine="t00000",UNIQUE}[1d]), "sensor", "$1", "__name__", "(.+)")'
 	else
 		turbine_query='avg_over_time({turbine="t00000",UNIQUE}[1d]) keep_metric_names'

@@ -25,6 +25,6 @@ const (
 // Names lists every step.
 var Names = []string{
 	SealApplied, SegmentWritten, BeforeManifestSwitch, AfterManifestSwitch, BeforeWALRelease,
-	MergeWritten, BeforeMergeSwitch, AfterMergeSwitch,
+	MergeWritten, BeforeMergeSwitch, AfterMergeSwitch, BeforeRollupSwitch, AfterRollupSwitch,
 	ChunkSent, ChunkReceived, BeforeInstall, AfterInstall,
 }

@@ -185,8 +185,7 @@ func (b *fleetBuilder) buildHistory() {
 func (b *fleetBuilder) buildShard() {
 	const minInterval, maxDelay = 10 * time.Second, 45 * time.Minute
 	b.buildIrregular()
-	divisor := time.Duration(b.config.RateDivisor)
-	interval := max(minInterval, standardPeriod*divisor)
+	interval := max(minInterval, standardPeriod*time.Duration(b.config.RateDivisor))
 	tickCount := max(int64(time.Duration(b.config.HistoryDays)*24*time.Hour/interval), 1)
 	excludedClassCount := 0
 	for _, delay := range minimumDelays[1:] {
@@ -198,7 +197,7 @@ func (b *fleetBuilder) buildShard() {
 	for _, farm := range b.farms {
 		for _, turbine := range farm.Turbines {
 			for i := 0; i < len(turbine.model.groups) && !isScaled[turbine.model]; i++ {
-				turbine.model.groups[i].period *= divisor
+				turbine.model.groups[i].period *= time.Duration(b.config.RateDivisor)
 			}
 			isScaled[turbine.model] = true
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -163,4 +164,50 @@ func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
 	if store.listReadFiles(row.AllTime, segment.TenMinutes); store.NeedsRepair() {
 		t.Fatal("the store still needs a repair")
 	}
+}
+
+func TestRollupsForgetOverwrittenAndDeletedNumbers(t *testing.T) {
+	store := newDailyStore(t, 3, nil)
+	var texts []testReading
+	for _, reading := range store.expected.listReadings(powerSeries, row.TimeRange{Min: segment.Day, Max: segment.Day + segment.Hour - 1}, 0) {
+		texts = append(texts, testReading{powerSeries, reading.timestamp, row.StringValue([]byte("fault"))})
+	}
+	store.write(row.BatchHeader{}, texts...)
+	deleted := row.TimeRange{Min: 2*segment.Day + 200e9, Max: 2*segment.Day + 2*segment.Hour + 200e9}
+	command, err := EncodeDeletion([]string{"power"}, deleted)
+	requireNoError(t, err)
+	store.apply(testEntry{command: command, deletion: &testDeletion{series: powerSeries, times: deleted}})
+	store.flush()
+	for _, step := range segment.LevelWidths {
+		if segmentCount, _ := store.listReadFiles(row.AllTime, step); segmentCount != 0 {
+			t.Errorf("a query by %d read %d segments, expected none", step, segmentCount)
+		}
+	}
+}
+
+func TestReceivedRollupsAreNotReadBeforeTheirIndex(t *testing.T) {
+	sender := newDailyStore(t, 3, nil)
+	sender.expireReadings(2)
+	receiver := openReplica(t, memfs.New(), sender.options)
+	requireNoError(t, receiver.installRollupsFrom(sender.Store, 0))
+	snapshot := receiver.Snapshot()
+	defer snapshot.Release()
+	if actual := snapshot.MinReadableIndex(); actual != sender.applied {
+		t.Fatalf("MinReadableIndex = %d, expected %d", actual, sender.applied)
+	}
+}
+
+// After a forced recovery, other entries take the indexes of the lost ones.
+func TestRollupsOfLostSegmentsAreDropped(t *testing.T) {
+	store := newDailyStore(t, 3, nil)
+	requireNoError(t, store.fileSystem.DeleteFile(store.version.segments[2].Path()))
+	reopened, report, err := Open(store.fileSystem, testDirectory, NewShared(store.options))
+	if err != nil || !report.Damaged {
+		t.Fatalf("Open returned %+v and %v, expected damage", report, err)
+	}
+	store.testReplica = &testReplica{Store: reopened, options: store.options, applied: 2}
+	maps.DeleteFunc(store.expected.readings[powerSeries], func(timestamp int64, _ row.Value) bool { return timestamp >= 2*segment.Day })
+	store.write(row.BatchHeader{}, testReading{powerSeries, 1, row.IntValue(-5)})
+	requireNoError(t, store.flushAll())
+	store.expected.requireEqual(t, openReplica(t, store.fileSystem.Crash(nil), store.options).Store)
 }
