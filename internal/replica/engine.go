@@ -75,7 +75,7 @@ type Engine struct {
 	memtableMemory                        memory.Reservation // Guarded by mutex.
 	startedWriteBytes, finishedWriteBytes atomic.Int64
 	clock                                 clock
-	alarm                                 *time.Timer
+	alarm                                 *alarm
 	readPeers                             readPeers
 
 	mutex     sync.Mutex
@@ -96,7 +96,11 @@ func Start(config Config) (*Engine, error) {
 		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout}),
 		node:   config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
-	e.alarm = time.NewTimer(TickInterval)
+	alarm, err := newAlarm()
+	if err != nil {
+		return nil, err
+	}
+	e.alarm = alarm
 	e.clock = clock{start: time.Now()}
 	e.ticks.due = e.clock.now() + TickInterval
 	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)
@@ -117,6 +121,7 @@ func Start(config Config) (*Engine, error) {
 	e.host, e.isStopped = host, err != nil
 	e.mutex.Unlock()
 	if err != nil {
+		alarm.close()
 		return nil, err
 	}
 	if config.Registerer != nil {
@@ -125,7 +130,7 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
 	config.Transport.HandleExchange(readStatePath, e.serveReadStates)
 	config.Transport.SetReceiver((*engineEnvironment)(e))
-	e.jobs.Go(e.runAlarm)
+	e.jobs.Go(func() { alarm.run(e.handleAlarm) })
 	return e, nil
 }
 
@@ -159,6 +164,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 	if !isFirstCall {
 		return nil
 	}
+	e.alarm.close()
 	finished := make(chan error, 1)
 	go func() {
 		e.jobs.Wait()

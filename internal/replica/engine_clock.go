@@ -61,19 +61,12 @@ func (e *Engine) emitOutputs() {
 	}
 	if due != e.alarmDue {
 		e.alarmDue = due
-		e.alarm.Reset(due - now)
+		e.alarm.set(due - now)
 	}
 }
 
-func (e *Engine) runAlarm() {
-	for {
-		select {
-		case <-e.alarm.C:
-			e.update(func() { e.alarmDue = 0 })
-		case <-e.stopped:
-			return
-		}
-	}
+func (e *Engine) handleAlarm() {
+	e.update(func() { e.alarmDue = 0 })
 }
 
 // advanceClock drops the ticks that a paused process has missed.
