@@ -47,10 +47,14 @@ func (w *worker) aggregateLiveWindow(task *shardTask) (isServed bool, err error)
 	case result == nil:
 		return false, err
 	case isGrouped:
-		return true, w.sendWindowGroups(result)
+		err = w.sendWindowGroups(result)
 	default:
-		return true, w.sendWindowSeries(task.selections, result)
+		err = w.sendWindowSeries(task.selections, result)
 	}
+	if err != nil {
+		return true, err
+	}
+	return true, w.endSliceIfDue() // Building a window takes several slices.
 }
 
 // visitWindowBuckets visits the non-empty buckets of one group.

@@ -94,3 +94,33 @@ func countWindows(snapshot *Snapshot) (filledCount, rejectedCount int) {
 	}
 	return filledCount, rejectedCount
 }
+
+func TestWindowAheadOfSnapshotNeedsConsent(t *testing.T) {
+	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
+	requireNoError(t, err)
+	defer store.Close()
+	var snapshots []*Snapshot
+	for index := range int64(2) {
+		header := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		store.Apply(uint64(index+1), row.AppendNamedRow(header, makeSourceKey("t0"), 5e9+index, row.NamedField{Name: "f", Value: row.IntValue(1)}))
+		snapshots = append(snapshots, store.Snapshot())
+		defer snapshots[index].Release()
+	}
+	for _, test := range []struct {
+		snapshot          int
+		acceptsLaterState bool
+		expectedCount     uint64 // 0 means that the window does not answer.
+	}{{0, false, 1}, {1, false, 2}, {0, false, 0}, {0, true, 2}} {
+		result, err := snapshots[test.snapshot].NewReader().SummarizeWindow(&WindowQuery{
+			Selections: []catalog.Selection{{Fields: []row.FieldIndex{0}}}, Times: row.TimeRange{Min: 1e9, Max: 9e9},
+			LocateBucket: func(int64) row.TimeRange { return row.AllTime }, AcceptsLaterState: test.acceptsLaterState,
+		})
+		var count uint64
+		if result != nil {
+			count = result.Summaries[0].Count
+		}
+		if err != nil || count != test.expectedCount {
+			t.Errorf("%+v: count %d, error %v", test, count, err)
+		}
+	}
+}
