@@ -20,7 +20,7 @@ import (
 )
 
 // RefusedRowsError lists the rows of a batch that the cluster will not store,
-// because of its limits or its retention period. All other rows are persisted.
+// because of its series limit or its retention period. All other rows are persisted.
 type RefusedRowsError struct {
 	Rows []RefusedRow // Ascending by Index.
 }

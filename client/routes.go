@@ -46,9 +46,7 @@ func (c *routeCache) storeRoutes(demands []sharding.Demand, fetched binarywrite.
 		c.destinations = map[sharding.Key]sharding.Destination{}
 	}
 	for index, route := range fetched.Routes {
-		if route.Shard != sharding.NoShard {
-			c.destinations[demands[index].Key] = route.Destination
-		}
+		c.destinations[demands[index].Key] = route.Destination
 	}
 }
 
@@ -97,10 +95,6 @@ func (d *delivery) splitRows() error {
 	}
 	partByDestination := map[sharding.Destination]*part{}
 	for _, pending := range d.unsplitRows {
-		if pending.destination.Shard == sharding.NoShard {
-			d.refused = append(d.refused, RefusedRow{Index: pending.index, Reason: sharding.ErrDirectoryFull.Error()})
-			continue
-		}
 		p := partByDestination[pending.destination]
 		if p == nil {
 			p = &part{Destination: pending.destination, directoryEpoch: epoch}
@@ -141,6 +135,9 @@ func (d *delivery) fetchRoutes() (sharding.DirectoryEpoch, error) {
 	var fetched binarywrite.Routes
 	err := d.post(d.client.cluster.selectNode(nil), call{path: binarywrite.RoutesPath, body: request.Encode()}, func(encoded []byte) (err error) {
 		fetched, err = binarywrite.DecodeRoutes(encoded, len(request.Demands), d.session.ShardCount)
+		if slices.ContainsFunc(fetched.Routes, func(route sharding.Route) bool { return route.Shard == sharding.NoShard }) {
+			return sharding.ErrDirectoryFull
+		}
 		return err
 	})
 	if err != nil {

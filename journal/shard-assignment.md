@@ -30,8 +30,8 @@ One key scatters a farm's batches and panels over 50 to 70 shards, and the other
 5. **A rebuild that never ended** (simulation, 3 of 930 seeds). One lost proposal used a step's whole timeout. Steps now repeat.
 6. **Markers were defined outside the catalog's mutex** (review), so a concurrent compaction could lose one.
 7. **An earlier release's `backup` command omitted the locality key** (reasoning), and its restore would have looked for turbines by hash. Nodes now refuse it.
-
-Known and left: a line that a full directory refused for its *farm* keeps its turbine's generation. If the 400 is lost, and room is made before the retry, the shard takes the retry for a duplicate. The series limit has the same gap.
+8. **A 204 for a line that was never stored** (simulation, 2 of 5,000 seeds). A full directory refused one line and the shard stored the others; after room was made, the retry was taken for a duplicate.
+   I had seen this and judged it too rare. Another key for the partial batch would apply lines twice instead. A batch with an ID is now refused whole, with 503. The cost: one wrong name holds back its batch until the operator acts.
 
 ## The collapse of an empty cluster
 
@@ -62,3 +62,29 @@ Not built: sending assignments ahead of demand. In a large cluster each node's f
 With 128, a factor of 1.4 and a least weight of 64, `fleet` had an imbalance of 1.47 to 1.70, above the target of 1.5. A group of 128 is half of a shard's share, so the last groups alone can give 1.5.
 Tried on top: a least weight of 32 (1.52 to 1.56) or 16 (1.41 to 1.51); a factor of 1.2 (about the same, and `tidy` splits more farms); counting distinct series (1.41 to 1.61); a rate estimate with one more sample step (no gain).
 With the true rates as weights, every `fleet` case gives 1.27 to 1.30. So the rest is the error of estimating a rate from one request, and the miss in random order (1.65) needs measured load. 112 still holds a farm of 100 whole.
+
+## What locality costs
+
+`bench/locality.sh`: 24 nodes of one core each on one 32-vCPU machine, 120 shards, no dashboards, 4 M readings/s (`vibration` 1.4 M/s), an empty cluster, 4 s and then 8 s measured. No run had a 503.
+The first figure is of fddfa82, with the data check except in the growth case. Further ones are of 105cf89, without it. The host was contended in the second run of the first three cases. A dash is a run that the time limit cut off.
+
+| Case | Figure | Hash of `turbine` | Hash of `farm` | Groups of 112 | Groups of 56 |
+|---|---|---|---|---|---|
+| `fleet` | Million per CPU second | 1.26, 0.57, 0.81 | 2.18, 1.47, 2.03 | 2.52, 1.62, 1.89 | –, 1.46, 1.99 |
+| | p50, ms | 19, 58, 35 | 4, 14, 8 | 20, 29, 26 | –, 29, 22 |
+| | p99, ms | 38, 155, 90 | 36, 67, 40 | 39, 65, 46 | –, 66, 43 |
+| | p99 in the first second | 65, 230, 105 | 53, 118, 98 | 109, 322, 216 | –, 338, 140 |
+| One farm's backlog | Million readings of it in 12 s | 84, 14, 63 | 91, 44, 80 | 88, 63, 100 | –, 80, 93 |
+| | p99 of live writes | 48, 232, 82 | 43, 79, 49 | 60, 91, 55 | –, 65, 48 |
+| 2,000 turbines | Million per CPU second | 1.35, 0.93, 1.52 | 2.19, 2.37, 2.49 | 2.29, 2.03, 2.29 | 2.04, 1.97, 2.41 |
+| | p99 | 38, 59, 37 | 36, 35, 35 | 113, 37, 36 | 39, 40, 37 |
+| `vibration` | Million per CPU second; p99 | 2.67; 10 | 3.36; 8 | 2.99; 11 | 2.77; 9 |
+| A farm grows tenfold | The same | 1.02; 41 | 1.85; 39 | 1.99; 41 | 1.88; 42 |
+| A tenth in one farm | The same | 1.50; 38 | 2.08; 39 | 2.06; 42 | 1.96; 42 |
+
+- The directory is about as efficient as hashing the farm, and twice as efficient as hashing the turbine on `fleet`.
+- **First writes are slower:** the p99 of the first second is 1.4 to 2.1 times that with the turbine's hash. They wait for a call, a commit and sometimes a marker. It is paid once per turbine, and left.
+- **A backlog is not slower,** against my guess: 5 to 8 M readings/s, or an hour of 100 turbines in 6 to 10 s. The live p99 is 9 to 26 ms above that of `fleet`. An eighth of the farms share the backlog's nodes, so that p99 is the neighbors'; they were not measured apart.
+- **The median is 2 to 5 times that of the farm's hash** on `fleet`. The likely cause is that more nodes hold writes for the batch delay; it was not profiled.
+- **A small fleet is uneven:** 2,000 turbines fill few of 120 shards, and the heaviest has 9.7 times the mean. That is about one group, and no node exceeded 13% of its core. One p99 of 113 ms did not recur.
+- None of the uneven cases came near saturating a node, so they show no loss at this rate, and not where the limit is. Groups of 56 gain nothing clear, and raise the shards per batch above 2.

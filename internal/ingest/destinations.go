@@ -67,6 +67,14 @@ func (b *batch) findRoutes() ([]sharding.Route, sharding.DirectoryEpoch, error) 
 	return routes, epoch, nil
 }
 
+// errDirectoryFull refuses a whole batch that has an ID. If its other rows were stored, a retry after the
+// directory has room again would be taken for a duplicate.
+var errDirectoryFull = newError(Rejected, "%v; nothing was stored, raise --directory-limit or run sensorlog directory rebuild", sharding.ErrDirectoryFull)
+
+func hasRefusal(routes []sharding.Route) bool {
+	return slices.ContainsFunc(routes, func(route sharding.Route) bool { return route.Shard == sharding.NoShard })
+}
+
 // routeRows gives every row its destination, before any part is sent and in one directory epoch. Otherwise a
 // shard could record the batch ID for some of its rows, and take the complete retry for a duplicate.
 func (b *batch) routeRows() error {
@@ -76,6 +84,9 @@ func (b *batch) routeRows() error {
 	routes, epoch, err := b.findRoutes()
 	if err != nil {
 		return err
+	}
+	if b.hasID && hasRefusal(routes) {
+		return errDirectoryFull
 	}
 	if epoch != b.directoryEpoch {
 		if len(b.namedHashes) < len(b.records) {

@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -76,7 +77,7 @@ type upload struct {
 	isFinal  bool
 	// attemptCount and rebuildCount are those after the last attempt began.
 	attemptCount, rebuildCount int
-	// isRefused is set once the directory has refused a line. A client discards the batch then.
+	// isRefused means that an answer was that the directory is full.
 	isRefused bool
 }
 
@@ -104,9 +105,7 @@ func (r *directoryRun) drawTurbine() *fleetTurbine {
 func (r *directoryRun) startWrite() {
 	if count := len(r.uploads); count > 0 && r.chance(0.3) {
 		earlier := r.uploads[count-1-r.random.IntN(pick(r.simulation, min(count, 10), count))]
-		if !earlier.isRefused {
-			r.sendUpload(earlier)
-		}
+		r.sendUpload(earlier)
 		return
 	}
 	u, turbineCount := &upload{id: fmt.Sprint("batch-", len(r.uploads))}, len(r.turbines)
@@ -164,11 +163,14 @@ func (r *directoryRun) writeUpload(f *frontend, u *upload) {
 	r.log("%s through node %d: %v\n%s", u.id, f.process.node.id, err, body)
 	failure, _ := errors.AsType[*ingest.Error](err)
 	switch {
-	case err == nil || failure.Class == ingest.Invalid && len(failure.Lines) > 0:
+	case err == nil:
 		if isCold && f.startTime > r.findLastLeaderTime() {
 			r.counts["write without the directory after a restart"]++
 		}
-		r.recordAcknowledgment(u, failure, callTime)
+		r.recordAcknowledgment(u, callTime)
+	case r.config.EntryLimit != 0 && failure.Class == ingest.Rejected && strings.Contains(failure.Message, sharding.ErrDirectoryFull.Error()):
+		r.counts["batch refused by a full directory"]++
+		u.isRefused = true
 	case failure.Class != ingest.Rejected && failure.Class != ingest.Unknown:
 		r.fail("%s got %v, expected success or a temporary failure", u.id, err)
 	}
@@ -182,17 +184,9 @@ func (r *directoryRun) findLastLeaderTime() time.Duration {
 	return r.lastLeaderTime
 }
 
-func (r *directoryRun) recordAcknowledgment(u *upload, failure *ingest.Error, callTime time.Duration) {
+func (r *directoryRun) recordAcknowledgment(u *upload, callTime time.Duration) {
 	u.isFinal = true
-	for index, reading := range u.readings {
-		if failure != nil && slices.ContainsFunc(failure.Lines, func(line ingest.InvalidLine) bool { return line.Line == index+1 }) {
-			r.counts["line refused by a full directory"]++
-			u.isRefused = true
-			if r.config.EntryLimit == 0 {
-				r.fail("%s got %v without a limit", u.id, failure)
-			}
-			continue
-		}
+	for _, reading := range u.readings {
 		if reading.appliedTime == 0 {
 			r.fail("%s is acknowledged, but no shard has applied its reading %d of turbine %q", u.id, reading.number, reading.turbine.name)
 		}
@@ -424,7 +418,7 @@ func (r *directoryRun) checkAnswer(description string, callTime time.Duration, s
 // finishWrites sends every batch until it has a final answer, and then reads every name through every node.
 func (r *directoryRun) finishWrites() {
 	if !r.runUntil(healTimeout, func() bool {
-		open := slices.DeleteFunc(slices.Clone(r.uploads), func(u *upload) bool { return u.isFinal })
+		open := slices.DeleteFunc(slices.Clone(r.uploads), func(u *upload) bool { return u.isFinal || u.isRefused })
 		for _, u := range open[:min(len(open), 30)] {
 			r.sendUpload(u)
 		}

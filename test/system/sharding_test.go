@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 	"github.com/juniper-grid/sensorlog/test/history"
@@ -160,6 +162,7 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	if !strings.Contains(result.Message, "directory") {
 		t.Errorf("a full directory gave %+v, expected a message that names it", result)
 	}
+	requireWrite(t, second, "all", formatFarmLines("north", 0, 9, 4), http.StatusServiceUnavailable)
 	requireValues(t, cluster, first, `{farm="north"}`, 4, 2)
 	requireValues(t, cluster, first, `{turbine="t4"}`, 1, 1)
 	requireCommand(t, second, "delete", `{farm="wrong"}`, "--confirm")
@@ -177,7 +180,12 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 func TestGoClientFollowsTheDirectory(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Flags: []string{"--directory-limit", "8"}})
-	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs()})
+	var isRefused atomic.Bool
+	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs(), OnError: func(err error) {
+		if errors.Is(err, sharding.ErrDirectoryFull) {
+			isRefused.Store(true)
+		}
+	}})
 	requireNoError(t, err)
 	defer writer.Close()
 	write := func(farm string, first, end int, value int64) error {
@@ -193,17 +201,23 @@ func TestGoClientFollowsTheDirectory(t *testing.T) {
 	}
 	requireNoError(t, write("north", 0, 3, 1))
 	requireNoError(t, write("south", 3, 6, 1))
-	refusal, _ := errors.AsType[*goclient.RefusedRowsError](write("south", 3, 7, 2))
-	if refusal == nil || len(refusal.Rows) != 1 || refusal.Rows[0].Index != 3 {
-		t.Fatalf("a full directory gave %v, expected the refusal of row 3", refusal)
-	}
-	requireValues(t, cluster, cluster.Nodes[0], `{farm="south"}`, 3, 2)
+	refusedResult := make(chan error, 1)
+	go func() { refusedResult <- write("north", 6, 7, 2) }()
+	cluster.WaitUntil("the client reports the full directory", func() error {
+		if !isRefused.Load() {
+			return errors.New("no attempt was refused")
+		}
+		return nil
+	})
+	requireValues(t, cluster, cluster.Nodes[0], `{farm="south"}`, 3, 1)
 	requireCommand(t, cluster.Nodes[1], "delete", `{farm="south"}`, "--confirm")
 	requireCommand(t, cluster.Nodes[1], "directory", "rebuild")
+	requireNoError(t, <-refusedResult)
+	requireValues(t, cluster, cluster.Nodes[0], `{turbine="t6"}`, 1, 2)
 	writeUntilAcknowledged(cluster, cluster.Nodes[2], "moved", formatFarmLines("north", 3, 4, 3))
-	requireNoError(t, write("south", 3, 5, 4))
+	requireNoError(t, write("south", 3, 4, 4))
 	requireValues(t, cluster, cluster.Nodes[0], `{farm="south",turbine="t3"}`, 1, 4)
-	requireValues(t, cluster, cluster.Nodes[1], `{farm="south"}`, 2, 4)
+	requireValues(t, cluster, cluster.Nodes[1], `{farm="south"}`, 1, 4)
 }
 
 func TestForcedRecoveryRebuildsTheDirectory(t *testing.T) {
