@@ -31,11 +31,12 @@ type File struct {
 	Info
 	Size int64 // In bytes, with the page checksums.
 
-	cache      *Cache
-	fileSystem vfs.FS
-	path       string
-	id         uint64
-	damaged    atomic.Bool
+	cache             *Cache
+	fileSystem        vfs.FS
+	path              string
+	id                uint64
+	damaged           atomic.Bool
+	disablesReadahead bool // That of the kernel.
 
 	mutex       sync.RWMutex // Held for reading while handle is in use.
 	handle      vfs.File
@@ -101,6 +102,9 @@ func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 		handle, err := f.fileSystem.Open(f.path)
 		if err != nil {
 			return err
+		}
+		if f.disablesReadahead {
+			vfs.DisableReadahead(handle)
 		}
 		f.handle, f.openElement = handle, f.cache.addOpenFile(f)
 	}

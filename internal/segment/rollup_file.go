@@ -78,7 +78,10 @@ func (h RollupHeader) describePages() Info {
 func NewRollupFile(cache *Cache, fileSystem vfs.FS, path string, size int64, info RollupInfo) *File {
 	pages := info.describePages()
 	pages.sourceTable = info.sourceTable
-	return NewFile(cache, fileSystem, path, size, pages)
+	file := NewFile(cache, fileSystem, path, size, pages)
+	// For one sensor of the fleet by day, the kernel would read five times the bytes, in every shard.
+	file.disablesReadahead = info.Level == LevelDay
+	return file
 }
 
 // ReadRollupInfo decodes the footer of a rollup file, and checks it against expected.

@@ -51,3 +51,10 @@ func (file osFile) Sync() error {
 	}
 	return err
 }
+
+// DisableReadahead stops the kernel from reading more of file than is requested, if it belongs to OS.
+func DisableReadahead(file File) {
+	if opened, isOS := file.(osFile); isOS {
+		_ = unix.Fadvise(int(opened.Fd()), 0, 0, unix.FADV_RANDOM) // It is only a hint.
+	}
+}

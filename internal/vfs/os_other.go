@@ -6,3 +6,6 @@ import "os"
 
 // OpenDirect uses the page cache, because O_DIRECT is not portable.
 func (osFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_WRONLY|os.O_CREATE) }
+
+// DisableReadahead does nothing, because the hint is not portable.
+func DisableReadahead(File) {}
