@@ -237,13 +237,14 @@ func TestBackfillLeavesIdleTimeOnlyForOtherWork(t *testing.T) {
 func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 	for _, test := range []struct {
 		name                       string
-		querySeconds               float64
+		querySeconds, kernelShare  float64
 		isPeer, hasElection        bool
 		minPerSecond, maxPerSecond int
 	}{
-		{"own queries", 0.01, false, false, 25, 65},
-		{"queries of peers", 0.01, true, false, 25, 65},
-		{"slow writes on an idle machine", 0.0001, false, true, 199, 200},
+		{"own queries", 0.01, 0.7, false, false, 25, 65},
+		{"queries of peers", 0.01, 0.7, true, false, 25, 65},
+		{"slow writes on an idle machine", 0.0001, 0.7, false, true, 199, 200},
+		{"other programs fill the machine", 0.00301, 0.2, false, true, 199, 200},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			q := NewQueue(1)
@@ -272,7 +273,7 @@ func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 				busySeconds := min(backlogSeconds, step.Seconds())
 				backlogSeconds -= busySeconds
 				q.mutex.Lock()
-				machine = machineTimes{machine.busySeconds + busySeconds, machine.idleSeconds + step.Seconds() - busySeconds, 0}
+				machine = machineTimes{machine.busySeconds + busySeconds, machine.idleSeconds + step.Seconds() - busySeconds, machine.kernelSeconds + test.kernelShare*busySeconds}
 				q.mutex.Unlock()
 				latency := time.Duration(backlogSeconds * float64(time.Second))
 				if test.hasElection {

@@ -139,13 +139,13 @@ func (q *Queue) IsShedding(priority Priority) bool {
 	return shedUntil != 0 && int64(q.readClock()) < shedUntil
 }
 
-// PaceRefusal sleeps briefly if there are many refusals, which slows clients that retry at once.
-func (q *Queue) PaceRefusal() {
+// paceRefusal sleeps for up to maxDelay if there are many refusals, which slows clients that retry at once.
+func (q *Queue) paceRefusal(maxDelay time.Duration) {
 	now := time.Now()
 	turn := q.refusals.ReserveN(now, 1)
 	delay := turn.DelayFrom(now)
-	if delay > maxRefusalDelay {
+	if delay > maxDelay {
 		turn.CancelAt(now)
 	}
-	time.Sleep(min(delay, maxRefusalDelay))
+	time.Sleep(min(delay, maxDelay))
 }

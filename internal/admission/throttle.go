@@ -8,8 +8,8 @@ import (
 
 // On a small virtual machine, sending an answer can cost the kernel and the hypervisor several times what it cost the
 // process, and after the process is done with it. No limit on concurrency sees that. So while live writes are slow and the
-// machine has no idle time, although the process gets only part of it, the rate of queries falls. Slow writes on an
-// idle machine, as during an election, change nothing.
+// kernel fills the machine, the rate of queries falls. Slow writes on an idle machine, as during an election, change
+// nothing. Neither do other programs that fill it: fewer queries would only give them the time.
 const (
 	// Writes are slow if more than slowWriteShare of the recent ones took longer than slowWriteLatency.
 	slowWriteLatency = 100 * time.Millisecond
@@ -26,10 +26,11 @@ const (
 	// backlogQueryRate replaces minQueryRate for a second after a write has taken backlogLatency.
 	backlogQueryRate = 4
 	backlogLatency   = 500 * time.Millisecond
-	// On such a machine the body of a refused write costs nearly as much as an accepted one, and clients retry at
-	// once. So while the kernel takes kernelBoundShare of the time, a refusal waits until maxHeldRefusal after the arrival.
+	// The kernel fills a machine without idle time if it and the hypervisor take kernelBoundShare.
 	kernelBoundShare = 0.55
-	maxHeldRefusal   = 3500 * time.Millisecond
+	// The body of a refused write then costs nearly as much as an accepted one, and clients retry
+	// at once. So the refusal waits until maxHeldRefusal after the arrival.
+	maxHeldRefusal = 3500 * time.Millisecond
 	// maxQueryBurst is the unused rate that is saved up, and maxPeerDebt what other nodes' queries may use in advance.
 	maxQueryBurst = 100 * time.Millisecond
 	maxPeerDebt   = 300 * time.Millisecond
@@ -43,6 +44,7 @@ type throttle struct {
 	liveWriteCount atomic.Int64
 	slowShare      atomic.Uint64 // The bits of a moving average.
 	lastWrite      atomic.Int64
+	starvedUntil   atomic.Int64
 	backlogUntil   atomic.Int64
 
 	readMachineTimes func() machineTimes
@@ -100,7 +102,7 @@ func (t *throttle) checkMachineFull(now time.Duration) bool {
 	return t.isMachineFull
 }
 
-// adjustRate runs once per sample. areWritesStarved means that they are slow for lack of CPU time.
+// adjustRate runs once per sample. areWritesStarved means that they are slow because the kernel fills the machine.
 func (t *throttle) adjustRate(areWritesStarved bool, observedRate float64, now, elapsed time.Duration, coreCount int) {
 	t.recentRate += (observedRate - t.recentRate) * min(2*elapsed.Seconds(), 1)
 	switch {
@@ -113,7 +115,7 @@ func (t *throttle) adjustRate(areWritesStarved bool, observedRate float64, now, 
 	}
 }
 
-// PaceWriteRefusal is PaceRefusal for a write that arrived at start.
+// PaceWriteRefusal delays the refusal of a write that arrived at start, if there are many or they are costly.
 func (q *Queue) PaceWriteRefusal(start time.Time) {
 	q.mutex.Lock()
 	now := q.readClock()
@@ -123,7 +125,16 @@ func (q *Queue) PaceWriteRefusal(start time.Time) {
 	if isKernelBound {
 		time.Sleep(maxHeldRefusal - time.Since(start))
 	} else {
-		q.PaceRefusal()
+		q.paceRefusal(maxRefusalDelay)
+	}
+}
+
+// PaceQueryRefusal delays the refusal of a query if there are many, and for longer while they take the time of writes.
+func (q *Queue) PaceQueryRefusal() {
+	if int64(q.readClock()) < q.throttle.starvedUntil.Load() {
+		q.paceRefusal(maxHeldRefusal)
+	} else {
+		q.paceRefusal(maxRefusalDelay)
 	}
 }
 

@@ -57,16 +57,23 @@ func (q *Queue) adjustLimits(now time.Duration) {
 	foregroundRate := float64(current.foregroundCount-previous.foregroundCount) / elapsed.Seconds()
 	q.foregroundRate += (foregroundRate - q.foregroundRate) * min(elapsed.Seconds(), 1)
 
-	areWritesStarved := utilization < maxStarvedUtilization && q.areWritesSlow(now) && q.throttle.checkMachineFull(now)
-	canSlowBackground := current.backgroundCount > previous.backgroundCount && q.backgroundCores > minBackgroundCores
-	q.throttle.adjustRate(areWritesStarved && !canSlowBackground, float64(current.queryCount-previous.queryCount)/elapsed.Seconds(), now, elapsed, q.coreCount)
-	if areWritesStarved || utilization >= busyUtilization && q.foregroundRate >= minForegroundRate {
+	areWritesSlow := q.areWritesSlow(now)
+	isSaturated := utilization >= saturatedUtilization || areWritesSlow && q.throttle.checkMachineFull(now)
+	if areWritesSlow && isSaturated {
+		q.throttle.starvedUntil.Store(int64(now + slowWriteMemory))
+	}
+	isKernelBound := areWritesSlow && isSaturated && utilization < maxStarvedUtilization && now < q.throttle.kernelBoundUntil
+	isBusy := (isKernelBound || utilization >= busyUtilization) && q.foregroundRate >= minForegroundRate
+	canSlowBackground := isBusy && current.backgroundCount > previous.backgroundCount && q.backgroundCores > minBackgroundCores
+	queryRate := float64(current.queryCount-previous.queryCount) / elapsed.Seconds()
+	q.throttle.adjustRate(isKernelBound && !canSlowBackground, queryRate, now, elapsed, q.coreCount)
+	if isBusy {
 		q.backgroundCores = max(q.backgroundCores*0.7, minBackgroundCores)
 	} else {
 		q.backgroundCores = min(q.backgroundCores*1.1, float64(q.coreCount))
 	}
 	c := &q.classes[Query]
-	if utilization >= saturatedUtilization && !canSlowBackground || len(q.classes[Dashboard].waiters) > minQueriesPerCore*q.coreCount {
+	if isSaturated && !canSlowBackground || len(q.classes[Dashboard].waiters) > minQueriesPerCore*q.coreCount {
 		c.slotCount = max(c.slotCount/2, minQueriesPerCore*q.coreCount)
 	} else {
 		c.slotCount = min(c.slotCount+c.slotCount/4, maxQueriesPerCore*q.coreCount)
@@ -74,8 +81,9 @@ func (q *Queue) adjustLimits(now time.Duration) {
 }
 
 // paceBackground delays the next slice of c after one that has taken service, to keep c within backgroundCores.
+// A much longer slice than planned was preempted or blocked, and is not charged in full.
 func (q *Queue) paceBackground(c *class, service, now time.Duration) {
 	if q.backgroundCores < float64(c.slotCount) {
-		c.pausedUntil = max(c.pausedUntil, now-service-leaseDuration) + time.Duration(float64(min(service, leaseDuration))/q.backgroundCores)
+		c.pausedUntil = max(c.pausedUntil, now-service-leaseDuration) + time.Duration(float64(min(service, 2*SliceDuration))/q.backgroundCores)
 	}
 }

@@ -28,7 +28,7 @@ func (s *Service) Admit(ctx context.Context) (*Ticket, error) {
 	queue := s.config.Queue
 	if err := queue.Admit(admission.Query); err != nil {
 		s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded]).Inc()
-		queue.PaceRefusal()
+		queue.PaceQueryRefusal()
 		return nil, wrapOverload(err)
 	}
 	ticket := &Ticket{service: s, slot: admission.Slot{MayBlock: true}, account: account{memory: &s.memory}}
