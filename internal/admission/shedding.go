@@ -79,14 +79,17 @@ func (o *overload) recordRequest(arrival, now time.Duration) {
 func (q *Queue) Admit(priority Priority) error { return q.checkDelay(priority, 1) }
 
 // AdmitForPeer is Admit for a part of a query that another node has admitted already, while runningCount others run here.
+// While the rate of queries is limited, it waits for its turn.
 func (q *Queue) AdmitForPeer(priority Priority, runningCount int) error {
 	if err := q.checkDelay(priority, peerFactor); err != nil {
 		return err
 	}
-	if !q.allowPeerQuery(runningCount) {
+	delay, isAllowed := q.reservePeerQuery(runningCount)
+	if !isAllowed {
 		q.classes[priority].refusalCount.Add(1)
 		return errWritesFirst
 	}
+	time.Sleep(delay)
 	return nil
 }
 

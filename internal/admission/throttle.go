@@ -31,9 +31,9 @@ const (
 	// The body of a refused write then costs nearly as much as an accepted one, and clients retry
 	// at once. So the refusal waits until maxHeldRefusal after the arrival.
 	maxHeldRefusal = 3500 * time.Millisecond
-	// maxQueryBurst is the unused rate that is saved up, and maxPeerDebt what other nodes' queries may use in advance.
+	// maxQueryBurst is the unused rate that is saved up, and maxPeerWait how long another node's query waits for its turn.
 	maxQueryBurst = 100 * time.Millisecond
-	maxPeerDebt   = 300 * time.Millisecond
+	maxPeerWait   = time.Second
 )
 
 // machineTimes are totals. kernelSeconds is the part of busySeconds that the kernel and the hypervisor take.
@@ -147,16 +147,17 @@ func (q *Queue) countQuery(now time.Duration) {
 	}
 }
 
-// allowPeerQuery counts a query of another node, unless the rate is used up. Its coordinator may have time to
+// reservePeerQuery returns how long a query of another node must wait for the rate. Its coordinator may have time to
 // spare and send any number, so while writes are slow the limit on queries in flight applies too, with room for a fan-out.
-func (q *Queue) allowPeerQuery(runningCount int) bool {
+func (q *Queue) reservePeerQuery(runningCount int) (delay time.Duration, isAllowed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.readClock()
 	q.adjustLimits(now)
-	isAllowed := q.throttle.nextQuery-now < maxPeerDebt && (runningCount < peerFactor*q.classes[Query].slotCount || !q.areWritesSlow(now))
-	if isAllowed {
-		q.countQuery(now)
+	delay = q.throttle.nextQuery - now
+	if delay >= maxPeerWait || runningCount >= peerFactor*q.classes[Query].slotCount && q.areWritesSlow(now) {
+		return 0, false
 	}
-	return isAllowed
+	q.countQuery(now)
+	return delay, true
 }
