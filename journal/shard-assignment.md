@@ -33,6 +33,8 @@ One key scatters a farm's batches and panels over 50 to 70 shards, and the other
 8. **A 204 for a line that was never stored** (simulation, 2 of 5,000 seeds). A full directory refused one line and the shard stored the others; after room was made, the retry was taken for a duplicate.
    I had seen this and judged it too rare. Another key for the partial batch would apply lines twice instead. A batch with an ID is now refused whole, with 503. The cost: one wrong name holds back its batch until the operator acts.
 
+At 2e54e51, seeds 1,000 to 2,499 pass, and each of the ten mutants in `directory_mutants_test.go` is detected.
+
 ## The collapse of an empty cluster
 
 The first version (d180cb6) made one call per request, each on its own connection, and the leader wrote the markers. On one machine that worked. On 48 one-core machines an empty cluster carried 0.1 M/s for two minutes:
@@ -40,6 +42,7 @@ the leader had 700 calls in flight, spent its core on accepting connections that
 
 b9cb7c7 changed three things together, so their separate gains are not known: one shared and paced call per node; √N relays above 16 nodes; and markers written by the asking node.
 The last is needed by the first, since otherwise one unavailable first shard would fail everyone's shared call. In the simulation, a node whose relays were all dead never got an answer; its last relay is now itself.
+At 2e54e51, 20 nodes on one busy machine assigned and stored 300,000 turbines of one series in 2.6 s, with no failed request.
 Not built: sending assignments ahead of demand. In a large cluster each node's first read of a turbine therefore costs a call.
 
 ## Placement
