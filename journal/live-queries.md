@@ -122,3 +122,5 @@ Expected to gain most next:
 1. Smaller windows. The fleet's five minutes of `fleet` apparently exceed the cache's 5.4% of 4 GiB. A reading takes 17 bytes, of which 8 are a timestamp that is nearly predictable.
 2. No snapshot of a shard whose cached selection is empty, which is 43% of them for a farm of `tidy`.
 3. A source's extent in each segment cached in decoded form, for one sensor's hour.
+
+[dashboard-cost.md](dashboard-cost.md) continues from here.

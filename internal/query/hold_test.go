@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 func TestPreviousValueHoldsUntilMaxGapOrNow(t *testing.T) {
@@ -52,5 +53,28 @@ func TestPreviousValueHoldsUntilMaxGapOrNow(t *testing.T) {
 				t.Errorf("%+v: mean %v over %v hours, error %v", test, mean, hours, err)
 			}
 		}
+	}
+}
+
+func TestExpiredValueHoldsPastReadingsFloor(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	for timestamp, number := range map[int64]int64{origin - 3*hour: 100, origin + 6*hour: 200} {
+		cluster.Write(querytest.MakeKey("turbine", "t0"), timestamp, row.NamedField{Name: "setpoint", Value: row.IntValue(number)})
+	}
+	cluster.ApplyEverywhere(store.EncodeRetention(origin, math.MinInt64))
+	request := makeRequest(t, "setpoint")
+	request.Range = row.TimeRange{Min: origin, Max: origin + day - 1}
+	aggregation := query.Aggregation{Functions: []query.Function{query.FunctionTimeWeightedMean}, MaxGap: 24 * time.Hour}
+	for range 2 {
+		var mean float64
+		err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
+			result, _ := aggregation.Evaluate(query.FunctionTimeWeightedMean, &buckets[0])
+			mean = result.Float64()
+			return nil
+		})
+		if err != nil || mean != 175 {
+			t.Errorf("mean %v with error %v, expected 175", mean, err)
+		}
+		cluster.Compact()
 	}
 }

@@ -180,10 +180,8 @@ func (r *Reader) summarizeThroughWindow(key windowKey, query *WindowQuery) (*Win
 func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovered bool, err error) {
 	isAhead := entry.position.isAfter(r.snapshot.Revision().position)
 	switch {
-	case entry.table != nil && isAhead && !(query.AcceptsLaterState && entry.hasSeries(query.Selections) && entry.table.Start() <= query.Times.Min):
-		return false, nil
 	case entry.table != nil && isAhead:
-		return true, nil
+		return query.AcceptsLaterState && entry.hasSeries(query.Selections) && entry.table.Start() <= query.Times.Min, nil
 	case entry.table == nil || !entry.hasSeries(query.Selections):
 		entry.setSeries(query.Selections)
 	default:
