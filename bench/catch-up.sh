@@ -8,6 +8,7 @@
 #   AFTER    seconds of load after the node returns (default: 30)
 #
 # The environment variables of run.sh apply. A cost is the total over AFTER, less the steady rate before the fault.
+# That rate can include the warm-up, so the last line gives the CPU of all nodes over the rate of the last 8 s.
 set -euo pipefail
 absence=${ABSENCE:-pause:60}
 after_seconds=${AFTER:-30}
@@ -36,6 +37,7 @@ value("unix_time") > start - 9 && value("unix_time") < start - 1 { sample(before
 value("unix_time") > start && value("unix_time") < start + 5 { worst = maximum(worst, value("live_max_ms")) }
 value("unix_time") > end - 1 {
 	sample(after)
+	cpu_seconds[after["seconds"]] = value("node1_cpu_seconds") + value("node2_cpu_seconds") + value("node3_cpu_seconds")
 	if (!converged && value("unix_time") > end) {
 		catch_up_seconds++; p99_during += value("live_p99_ms"); p99_worst = maximum(p99_worst, value("live_p99_ms"))
 		if (value("replica_lag_entries") >= 0 && value("replica_lag_entries") < 5000) converged = value("unix_time") - end
@@ -48,4 +50,7 @@ END {
 	count = split("network MiB,disk MiB,follower CPU s,leader CPU s", names, ",")
 	for (i = 1; i <= count; i++) printf " %.1f %s;", after[names[i]] - before[names[i]] / before["seconds"] * after["seconds"], names[i]
 	print ""
+	for (i = after["seconds"] - 8; i < after["seconds"]; i++) steady_cpu += cpu_seconds[i] / 8
+	for (i = 2; i <= catch_up_seconds + 3; i++) extra_cpu += cpu_seconds[i] - steady_cpu
+	printf "CPU             %.1f s on all nodes, until 2 s after the catch-up\n", extra_cpu
 }' "$OUTPUT_DIRECTORY/series.csv"

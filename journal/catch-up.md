@@ -54,5 +54,9 @@ Three nodes with three cores each on one machine and disk, `ABSENCE=pause:48 BEF
 | 8 spare files, `fleet` twice and `tidy` | 52, 91, 202; 39, 61, 184; 44, 47, 279 |
 | 24 spare files, `fleet` twice | 37, 39, 45; 38, 35, 40 |
 
-**CPU.** The script subtracts the rate before the pause, which includes the warm-up, and gives negative costs. Against the rate after the catch-up, segments cost the follower 1.5 to 2.9 s and the leaders 3.4 to 3.9 s,
-in four runs. Entries cost 11.2 and 3.1 s, in one. That is 0.37 to 0.46 times. Most of the leaders' share is flushes that were due within a minute anyway.
+**CPU.** The rate before the pause includes the warm-up, and subtracting it gave negative costs. So the script now also subtracts the rate of the last 8 s. By that measure all three nodes spent
+3.2, 5.1, 3.8 and 4.2 s on segments, and 13.4 and 19.7 s on entries: 0.16 to 0.38 times. A first estimate from the rate just after the catch-up gave 0.37 to 0.46 against the cheaper run of entries, so the
+margin to 0.4 is within the choice of baseline. Most of the leaders' share is flushes that were due within a minute anyway.
+
+**Longer absences,** one run each of `tidy` with 10,000 turbines on 40 shards at 3.3 M/s, on shared and overloaded cores: after 10 minutes the node was current in 7.2 s, at a p99 of 147 ms against 55 before.
+An empty node took 3.5 s for 5 minutes of data, at 74 ms against 38.

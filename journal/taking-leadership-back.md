@@ -15,4 +15,4 @@ Method: `tidy` with 10,000 turbines on 40 shards, which is about 35 Mbit/s of en
 leader's connection, so that leader sees a current follower. The follower cannot see the other leader's backlog either: heartbeats wait behind it, and a commit notice never passes what was sent.
 Only the starved leader knows, so it now says so every 200 ms. Its notices are late, but they keep coming, and each holds for 3 s.
 
-At 38 Mbit/s the node never became current in 70 s, and never led. Returning shards one at a time was not measured by itself. It lets the lag check stop a return that overloads the link.
+Two later runs of the last version, at 42 and 55 Mbit/s, had a worst p99 of 73 and 61 ms, against 45 before. At 38 Mbit/s the node never became current in 70 s, and never led. Returning shards one at a time was not measured by itself. It lets the lag check stop a return that overloads the link.
