@@ -9,7 +9,7 @@
 #   RATE_DIVISOR    default: 1200. Segments shrink alike, so their number is that of the real rates
 #   RECENT          first writes this much full-rate data, such as 55m, which no rollup covers yet. Needs RATE_DIVISOR=1
 #   ROUNDS          default: 3
-#   DATA_DIRECTORY  keeps the data for further runs, which then skip the load. A year takes 15 GB
+#   DATA_DIRECTORY  keeps the data for further runs, which then skip the load. A year takes 13 GB
 #
 # SERVER_CPUS, CLIENT_CPUS and PORT_BASE are those of run.sh. Each cold query follows a restart with no data file in the
 # page cache. Each query has a new selector, so that no result is cached.

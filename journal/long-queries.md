@@ -63,7 +63,7 @@ above the targets of 50 and 250 ms. At each boundary it reads three levels of ro
 The result cache therefore now holds ungrouped results too, per source, as the records that travel between nodes: 11 bytes per mean instead of a 168-byte bucket. Only the first query pays.
 The cache used to empty itself when full, which would have let turbine panels evict the fleet's year; it now evicts at random.
 
-The first query needs daily rollups that span segments, written when a day is complete and invalidated by late data. That is a new kind of file, and was not built.
+The first query needs daily rollups that span segments, written when a day is complete and invalidated by late data. That is a new kind of file: see [rollup-files.md](rollup-files.md).
 
 ## Overflow
 

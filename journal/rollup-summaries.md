@@ -21,6 +21,8 @@ Single runs on a shared AMD EPYC (Zen 5) at a load average of 20 to 30.
 
 ## Encoding
 
+This is the encoding of the archives in earlier releases; [rollup-files.md](rollup-files.md) has its successor.
+
 The ten fields are ten `Compact` value blocks. The exact integer sum makes `Sum` a short decimal. On buckets of 1,200 uniform random
 decimals, a summary takes 12.3 bytes and 47 to 63 ns to decode. A signal with a moving level takes more, since its extrema vary.
 Not built: predicting one column from another, and storing M2 as an exact integer.
