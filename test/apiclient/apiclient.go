@@ -97,7 +97,12 @@ func (c *Client) WriteRemote(baseURL string, message []byte) WriteResult {
 func (c *Client) Delete(baseURL string, query Query) WriteResult {
 	form := query.encode()
 	form.Set("confirm", "true")
-	request, err := http.NewRequest(http.MethodPost, baseURL+"/api/v1/delete", strings.NewReader(form.Encode()))
+	return c.PostForm(baseURL+"/api/v1/delete", form)
+}
+
+// PostForm sends one request that changes the cluster.
+func (c *Client) PostForm(requestURL string, form url.Values) WriteResult {
+	request, err := http.NewRequest(http.MethodPost, requestURL, strings.NewReader(form.Encode()))
 	if err != nil {
 		return WriteResult{IsUnsent: true, Message: err.Error()}
 	}

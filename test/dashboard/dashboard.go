@@ -2,10 +2,11 @@
 // the value of every answer to the queries of a dashboard with a model, while the writes continue.
 //
 // A farm writes in sequence, so each turbine passes through numbered versions. A leader read must show
-// one version of each turbine, from the last that was acknowledged before the read began to the last
-// that was sent before it ended. A follower read may also show any earlier one.
+// one version of each turbine, from the last that was acknowledged before the read began, or that
+// an earlier leader read showed, to the last that was sent before it ended. A follower read may also show any earlier one.
 //
 // The farms write through line protocol, Prometheus remote write, and the Go client with a spool.
+// Options.Churn selects a second workload, in which turbines and series come and go, and readings expire.
 package dashboard
 
 import (
@@ -36,17 +37,26 @@ type Options struct {
 	Seed             uint64 // Must differ from that of any earlier run on the cluster.
 	SpoolDirectory   string // An empty directory for the Go client.
 	QueriesPerSecond int    // Upper limit; default 100.
+	// Churn selects the workload of churn.go, which sets the cluster's retention period and rebuilds its directory.
+	Churn bool
+	// OmitsReports leaves out the queries of report.go, some of which release 0.2.0 answers differently.
+	OmitsReports bool
 }
 
 // Workload is a running or finished workload.
 type Workload struct {
 	options    Options
+	name       string // The value of the tag "dashboard".
 	client     *apiclient.Client
 	farms      []*farm
 	turbines   []*turbine
 	isStopping atomic.Bool
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
+
+	// floor is no lower than the cluster's readings floor. It starts at firstFloor.
+	floor      atomic.Int64
+	firstFloor int64
 
 	// modelMutex guards the turbines' readings and versions.
 	modelMutex sync.RWMutex
@@ -60,24 +70,58 @@ type Workload struct {
 func Start(options Options) *Workload {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Workload{options: options, client: options.Credentials.NewClient(requestTimeout), cancel: cancel, counts: map[string]int{}}
-	w.addFarm(1, &lineSender{})
-	w.addFarm(2, &spoolSender{})
-	w.addFarm(4, &remoteSender{})
-	w.addFarm(9, &lineSender{})
-	for _, farm := range w.farms {
-		w.workers.Go(func() { w.recordError(farm.run(ctx)) })
+	if options.Churn {
+		w.startChurn(ctx)
+		w.startReaders(ctx, 200, 1, func(random *rand.Rand) string { return pickRandom(random, churnKinds...) })
+		return w
 	}
-	readerCount := readersPerNode * len(options.URLs)
+	w.startLiveFarms(ctx)
+	w.startReaders(ctx, 200, 1, drawKind)
+	if !options.OmitsReports { // They have readers of their own, so that they take nothing from the panels.
+		w.startReaders(ctx, 1200, 0.3, func(random *rand.Rand) string { return pickRandom(random, reportKinds...) })
+	}
+	return w
+}
+
+// startReaders sends rateShare of Options.QueriesPerSecond. stream selects their random numbers.
+func (w *Workload) startReaders(ctx context.Context, stream uint64, rateShare float64, drawKind func(*rand.Rand) string) {
+	urls := w.options.URLs
+	readerCount := readersPerNode * len(urls)
+	meanSeconds := float64(readerCount) / rateShare / float64(cmp.Or(w.options.QueriesPerSecond, 100))
 	for index := range readerCount {
-		random := rand.New(rand.NewPCG(options.Seed, 200+uint64(index)))
+		random := rand.New(rand.NewPCG(w.options.Seed, stream+uint64(index)))
 		w.workers.Go(func() {
-			for ctx.Err() == nil && !w.isStopping.Load() {
-				time.Sleep(time.Duration(2 * random.Float64() * float64(readerCount) / float64(cmp.Or(options.QueriesPerSecond, 100)) * 1e9))
-				w.runQuery(options.URLs[index%len(options.URLs)], w.drawQuery(random, drawKind(random)), random.IntN(5) == 0)
+			for w.isRunning(ctx) {
+				time.Sleep(time.Duration(2 * random.Float64() * meanSeconds * 1e9))
+				w.runQuery(urls[index%len(urls)], w.drawQuery(random, drawKind(random)), random.IntN(5) == 0)
 			}
 		})
 	}
-	return w
+}
+
+func (w *Workload) isRunning(ctx context.Context) bool {
+	return ctx.Err() == nil && !w.isStopping.Load()
+}
+
+// repeatEqualQueries keeps several copies of q in flight on one node, so that it shares their executions.
+// The returned function sends one more copy, which must see what was acknowledged meanwhile, and ends the others.
+func (w *Workload) repeatEqualQueries(baseURL string, q *query) (finish func()) {
+	const copyCount, maxRepeatCount = 4, 12
+	q.kind = "equal_panels"
+	var isFinished atomic.Bool
+	for range copyCount {
+		w.workers.Go(func() {
+			for count := 0; count < maxRepeatCount && !isFinished.Load(); count++ {
+				w.runQuery(baseURL, q, false)
+			}
+		})
+	}
+	return func() {
+		w.workers.Go(func() {
+			w.runQuery(baseURL, q, false)
+			isFinished.Store(true)
+		})
+	}
 }
 
 func (w *Workload) runQuery(baseURL string, q *query, isFollower bool) {
@@ -89,7 +133,7 @@ func (w *Workload) runQuery(baseURL string, q *query, isFollower bool) {
 	switch err := w.checkQuery(w.client, baseURL, q, isFollower, first, w.GetSentVersions); {
 	case errors.Is(err, apiclient.ErrUnavailable):
 		w.increment("query_failed")
-	case errors.Is(err, errTooManyStates):
+	case errors.Is(err, errUnchecked):
 		w.increment("query_unchecked")
 	case err != nil:
 		w.recordError(err)
@@ -139,7 +183,7 @@ type Versions []int
 
 // GetAcknowledgedVersions returns the oldest versions that a read may show if it begins now.
 func (w *Workload) GetAcknowledgedVersions() Versions {
-	return w.collectVersions(func(t *turbine) int { return t.acknowledgedVersion })
+	return w.collectVersions(func(t *turbine) int { return max(t.acknowledgedVersion, int(t.shownVersion.Load())) })
 }
 
 // GetSentVersions returns the newest versions that a read may show if it ends now.
@@ -164,11 +208,11 @@ func (w *Workload) VerifyCopy(client *apiclient.Client, baseURL string, first, l
 func (w *Workload) verifyEachKind(client *apiclient.Client, baseURL string, isFollower bool, first, last Versions) error {
 	random := rand.New(rand.NewPCG(w.options.Seed, 199))
 	queries := []*query{w.buildFullQuery()}
-	for _, kind := range queryKinds {
-		queries = append(queries, w.drawQuery(random, kind.name), w.drawQuery(random, kind.name))
+	for _, kind := range w.QueryKinds() {
+		queries = append(queries, w.drawQuery(random, kind), w.drawQuery(random, kind))
 	}
 	for _, q := range queries {
-		if err := w.checkQuery(client, baseURL, q, isFollower, first, func() Versions { return last }); err != nil && !errors.Is(err, errTooManyStates) {
+		if err := w.checkQuery(client, baseURL, q, isFollower, first, func() Versions { return last }); err != nil && !errors.Is(err, errUnchecked) {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -30,7 +31,8 @@ type farm struct {
 	turbines []*turbine
 	sender   sender
 	random   *rand.Rand
-	urlIndex int
+	// requestCount selects the next node.
+	requestCount atomic.Int64
 	// newestTime is the timestamp of the latest live rows.
 	newestTime int64
 	// activeCount turbines have been written to. The others appear while queries run.
@@ -39,44 +41,81 @@ type farm struct {
 	frozenRanges map[*turbine][]timeRange
 }
 
-func (w *Workload) addFarm(turbineCount int, sender sender) {
+// addFarm names each turbine by turbinePrefix and its index.
+func (w *Workload) addFarm(farmPrefix, turbinePrefix string, turbineCount int, sender sender) *farm {
 	created := &farm{
 		Workload: w, sender: sender, random: rand.New(rand.NewPCG(w.options.Seed, 100+uint64(len(w.farms)))),
 		newestTime: getCurrentTime(), frozenRanges: map[*turbine][]timeRange{},
 	}
 	for range turbineCount {
-		// Package load uses the same names, so that its volume causes seals and merges in these shards.
-		added := &turbine{index: len(w.turbines), name: fmt.Sprintf("t%d", len(w.turbines)), farmName: fmt.Sprintf("dashboard%d", len(w.farms))}
+		added := &turbine{index: len(w.turbines), name: fmt.Sprint(turbinePrefix, len(w.turbines)), farmName: fmt.Sprint(farmPrefix, len(w.farms))}
 		created.turbines, w.turbines = append(created.turbines, added), append(w.turbines, added)
 	}
 	w.farms = append(w.farms, created)
+	return created
+}
+
+func (w *Workload) startLiveFarms(ctx context.Context) {
+	w.name = strconv.FormatUint(w.options.Seed, 10)
+	// Package load uses the same turbine names, so that its volume causes seals and merges in these shards.
+	w.addFarm("dashboard", "t", 1, &lineSender{})
+	w.addFarm("dashboard", "t", 2, &spoolSender{})
+	w.addFarm("dashboard", "t", 4, &remoteSender{})
+	w.addFarm("dashboard", "t", 9, &lineSender{})
+	for _, farm := range w.farms {
+		w.workers.Go(func() { w.recordError(farm.run(ctx, farm.changeLiveData)) })
+	}
 }
 
 func (w *Workload) buildTags(t *turbine) map[string]string {
-	return map[string]string{"dashboard": strconv.FormatUint(w.options.Seed, 10), "farm": t.farmName, "site": "test", "turbine": t.name}
+	return map[string]string{"dashboard": w.name, "farm": t.farmName, "site": "test", "turbine": t.name}
 }
 
-func (f *farm) run(ctx context.Context) (err error) {
+// run repeats change, which returns once its requests are acknowledged.
+func (f *farm) run(ctx context.Context, change func(context.Context) error) (err error) {
 	defer func() { err = errors.Join(err, f.sender.close()) }()
-	for ; err == nil && ctx.Err() == nil && !f.isStopping.Load(); time.Sleep(time.Duration(f.random.IntN(2*timeGrid)) * time.Millisecond) {
-		switch {
-		case f.activeCount == 0 || f.activeCount < len(f.turbines) && f.random.IntN(8) == 0:
-			f.activeCount++
-			for rows := range slices.Chunk(f.buildPastRows(f.turbines[f.activeCount-1]), maxBatchRows) {
-				if err == nil {
-					err = f.sender.sendBatches(ctx, f, func() []row { return f.addToModel(rows) }, 1)
-				}
-			}
-		case f.random.IntN(40) == 0:
-			err = f.deleteRange(ctx)
-		default:
-			err = f.sender.sendBatches(ctx, f, func() []row { return f.addToModel(f.buildLiveRows()) }, 1+f.random.IntN(3))
+	for ; err == nil && f.isRunning(ctx); time.Sleep(time.Duration(f.random.IntN(2*timeGrid)) * time.Millisecond) {
+		finishQueries := func() {}
+		if f.random.IntN(8) == 0 {
+			finishQueries = f.repeatEqualQueries(pickRandom(f.random, f.options.URLs...), f.drawEqualQuery())
 		}
+		err = change(ctx)
 		if err == nil {
 			f.acknowledgeVersions()
 		}
+		finishQueries()
 	}
 	return err
+}
+
+// drawEqualQuery returns a query whose range includes the next rows.
+func (f *farm) drawEqualQuery() *query {
+	if f.options.Churn {
+		return f.buildDailySums(f.turbines, f.floor.Load()-day)
+	}
+	return f.drawPanel(f.random, pickRandom(f.random, "farm_latest", "fleet_mean", "fleet_recent", "fleet_recent", "fleet_by_step"), getCurrentTime()+5*second)
+}
+
+func (f *farm) changeLiveData(ctx context.Context) error {
+	switch {
+	case f.activeCount == 0 || f.activeCount < len(f.turbines) && f.random.IntN(8) == 0:
+		f.activeCount++
+		return f.sendRows(ctx, f.buildPastRows(f.turbines[f.activeCount-1]))
+	case f.random.IntN(40) == 0:
+		return f.deleteLiveRange(ctx)
+	case f.random.IntN(100) == 0:
+		return f.replaceSeries(ctx)
+	}
+	return f.sender.sendBatches(ctx, f, func() []row { return f.addToModel(f.buildLiveRows()) }, 1+f.random.IntN(3))
+}
+
+func (f *farm) sendRows(ctx context.Context, rows []row) error {
+	for chunk := range slices.Chunk(rows, maxBatchRows) {
+		if err := f.sender.sendBatches(ctx, f, func() []row { return f.addToModel(chunk) }, 1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *farm) acknowledgeVersions() {
@@ -156,6 +195,13 @@ func (f *farm) isFrozen(t *turbine, bounds timeRange) bool {
 
 // addToModel makes the rows a new version of their turbines, and returns those that must be sent.
 func (f *farm) addToModel(rows []row) []row {
+	for index, current := range rows {
+		for field, isRetired := range current.turbine.isRetired {
+			if isRetired {
+				rows[index].values[field] = math.NaN()
+			}
+		}
+	}
 	rows = slices.DeleteFunc(rows, func(r row) bool {
 		return f.isFrozen(r.turbine, timeRange{r.time, r.time + 1}) || !slices.ContainsFunc(r.values[:], func(value float64) bool { return !math.IsNaN(value) })
 	})
@@ -174,51 +220,17 @@ func (f *farm) addToModel(rows []row) []row {
 	return rows
 }
 
-// deleteRange deletes from one field or all of a turbine, often its latest readings.
-func (f *farm) deleteRange(ctx context.Context) error {
-	t, fields := f.turbines[f.random.IntN(f.activeCount)], allFields
-	if f.random.IntN(2) == 0 {
-		fields = []int{f.random.IntN(len(fieldNames))}
-	}
-	start := f.drawPastTime()
-	bounds := timeRange{start, min(start+[]int64{5 * second, 30 * second, 10 * minute}[f.random.IntN(3)], f.newestTime+1)}
-	// A frozen range at the newest time would keep the Go client's next batches from overlapping.
-	if _, isPipelined := f.sender.(*spoolSender); isPipelined {
-		bounds.end = min(bounds.end, f.newestTime)
-	}
-	if bounds.start == bounds.end || f.isFrozen(t, bounds) {
-		return nil
-	}
-	f.modelMutex.Lock()
-	t.sentVersion++
-	for _, field := range fields {
-		for _, deleted := range t.listReadings(field, bounds) {
-			t.setValue(field, deleted.time, math.NaN())
-		}
-	}
-	f.modelMutex.Unlock()
-	isAmbiguous, err := f.repeatRequest(ctx, "deletion", http.StatusOK, func(baseURL string) apiclient.WriteResult {
-		return f.client.Delete(baseURL, apiclient.Query{
-			Selector: f.formatSelector([]*turbine{t}, fields), Start: time.UnixMilli(bounds.start), End: time.UnixMilli(bounds.end),
-		})
-	})
-	if isAmbiguous {
-		f.frozenRanges[t] = append(f.frozenRanges[t], bounds)
-	}
-	return err
-}
-
 // repeatRequest tries the nodes in turn. isAmbiguous reports whether a failed attempt may still take effect.
 func (f *farm) repeatRequest(ctx context.Context, kind string, successStatus int, send func(baseURL string) apiclient.WriteResult) (isAmbiguous bool, err error) {
 	for ; ; time.Sleep(20 * time.Millisecond) {
-		f.urlIndex = (f.urlIndex + 1) % len(f.options.URLs)
-		result := send(f.options.URLs[f.urlIndex])
+		baseURL := f.options.URLs[int(f.requestCount.Add(1))%len(f.options.URLs)]
+		result := send(baseURL)
 		if result.Status == successStatus {
 			f.increment(kind)
 			return isAmbiguous, nil
 		}
 		if result.Status != 0 && result.Status != http.StatusServiceUnavailable || ctx.Err() != nil {
-			return false, fmt.Errorf("%s was not acknowledged: %s answered %+v", kind, f.options.URLs[f.urlIndex], result)
+			return false, fmt.Errorf("%s was not acknowledged: %s answered %+v", kind, baseURL, result)
 		}
 		isAmbiguous = isAmbiguous || !result.IsUnsent && result.Outcome != "rejected"
 	}

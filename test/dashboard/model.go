@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 )
 
 // Times are Unix milliseconds, which PromQL and remote write represent exactly.
@@ -25,6 +26,8 @@ const integerField = 2
 
 // timeRange is [start, end).
 type timeRange struct{ start, end int64 }
+
+var allTime = timeRange{math.MinInt64, math.MaxInt64}
 
 type sample struct {
 	time  int64
@@ -48,6 +51,10 @@ type turbine struct {
 	name, farmName                   string
 	series                           [len(fieldNames)][]reading // Ascending by time.
 	sentVersion, acknowledgedVersion int
+	// shownVersion is the oldest version that explains the answer to some leader read.
+	shownVersion atomic.Int64
+	// isRetired marks the fields that a deletion without a response may still remove.
+	isRetired [len(fieldNames)]bool
 }
 
 func (t *turbine) findReading(field int, time int64) (index int, isFound bool) {
@@ -83,53 +90,13 @@ func (t *turbine) listSamples(field, version int, bounds timeRange) (samples []s
 	return samples
 }
 
-func sumValues(samples []sample) (sum float64) {
-	for _, current := range samples {
-		sum += current.value
-	}
-	return sum
-}
-
-func compareValues(a, b sample) int { return cmp.Compare(a.value, b.value) }
-
-// functions reduce at least one sample. Each is a function of the native API and, apart from mean, of PromQL.
-var functions = map[string]func([]sample) float64{
-	"count": func(samples []sample) float64 { return float64(len(samples)) },
-	"sum":   sumValues,
-	"mean":  func(samples []sample) float64 { return sumValues(samples) / float64(len(samples)) },
-	"min":   func(samples []sample) float64 { return slices.MinFunc(samples, compareValues).value },
-	"max":   func(samples []sample) float64 { return slices.MaxFunc(samples, compareValues).value },
-	"last":  func(samples []sample) float64 { return samples[len(samples)-1].value },
-}
-
-// areEqual allows for the order of summation, where the query sums.
-func (q *query) areEqual(a, b sample) bool {
-	tolerance := 0.0
-	if q.function == "sum" || q.function == "mean" {
-		tolerance = 1e-12 * math.Abs(b.value)
-	}
-	return a.time == b.time && math.Abs(a.value-b.value) <= tolerance
-}
-
-func (q *query) computeSeries(t *turbine, field, version int) (expected []sample) {
-	for _, window := range q.windows {
-		switch samples := t.listSamples(field, version, window.timeRange); {
-		case len(samples) == 0:
-		case q.function != "":
-			expected = append(expected, sample{window.label, functions[q.function](samples)})
-		case q.isLatest:
-			expected = samples[len(samples)-1:]
-		default:
-			expected = samples
-		}
-	}
-	return expected
-}
-
 // compareVersion returns the first difference between the answer and one version of a turbine.
 func (q *query) compareVersion(actual answer, t *turbine, version int) error {
 	for _, field := range q.fields {
 		returned, expected := actual[seriesKey{t.name, fieldNames[field]}], q.computeSeries(t, field, version)
+		if q.function == gapFunction && len(returned) == 0 && len(t.listSamples(field, version, allTime)) == 0 {
+			continue // A series without readings may or may not be defined.
+		}
 		index := 0
 		for index < min(len(returned), len(expected)) && q.areEqual(returned[index], expected[index]) {
 			index++
@@ -142,19 +109,33 @@ func (q *query) compareVersion(actual answer, t *turbine, version int) error {
 	return nil
 }
 
+// requireVersion returns nil if the answer shows a version of t from first to last.
+// If isLeaderRead, no later leader read may show an earlier version.
+func (q *query) requireVersion(actual answer, t *turbine, first, last int, isLeaderRead bool) error {
+	for distance := range last - first + 1 {
+		version := last - distance
+		if isLeaderRead {
+			version = first + distance
+		}
+		if q.compareVersion(actual, t, version) != nil {
+			continue
+		}
+		for shown := t.shownVersion.Load(); isLeaderRead && shown < int64(version); shown = t.shownVersion.Load() {
+			t.shownVersion.CompareAndSwap(shown, int64(version))
+		}
+		return nil
+	}
+	return fmt.Errorf("turbine %s shows no version from %d to %d: %w; %w", t.name, first, last, q.compareVersion(actual, t, first), q.compareVersion(actual, t, last))
+}
+
 // compareAnswer returns nil if the answer shows one version from first to last of each turbine, and nothing else.
-func (q *query) compareAnswer(actual answer, first, last Versions) error {
+func (q *query) compareAnswer(actual answer, first, last Versions, isLeaderRead bool) error {
 	if q.isCombined {
 		return q.compareCombined(actual, first, last)
 	}
 	for _, t := range q.turbines {
-		newestErr := q.compareVersion(actual, t, last[t.index])
-		err := newestErr
-		for version := last[t.index] - 1; err != nil && version >= first[t.index]; version-- {
-			err = q.compareVersion(actual, t, version)
-		}
-		if err != nil {
-			return fmt.Errorf("turbine %s shows no version from %d to %d: %w; %w", t.name, first[t.index], last[t.index], err, newestErr)
+		if err := q.requireVersion(actual, t, first[t.index], last[t.index], isLeaderRead); err != nil {
+			return err
 		}
 		for _, field := range q.fields {
 			delete(actual, seriesKey{t.name, fieldNames[field]})
@@ -172,7 +153,7 @@ type fraction struct{ numerator, denominator float64 }
 // maxStateCount bounds the combinations of the turbines' versions that are tried for one mean.
 const maxStateCount = 4096
 
-var errTooManyStates = errors.New("too many writes overlap the query")
+var errUnchecked = errors.New("too many writes, or a new retention floor, overlap the query")
 
 // listMeans returns the mean of a window over all turbines, for each combination of their versions.
 func (q *query) listMeans(bounds timeRange, first, last Versions) ([]fraction, error) {
@@ -188,7 +169,7 @@ func (q *query) listMeans(bounds timeRange, first, last Versions) ([]fraction, e
 			parts = append(parts, part)
 		}
 		if parts = slices.Compact(parts); len(parts)*len(means) > maxStateCount {
-			return nil, errTooManyStates
+			return nil, errUnchecked
 		}
 		for _, part := range parts {
 			for _, mean := range means {

@@ -1,14 +1,12 @@
 package dashboard
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,11 +22,17 @@ var queryKinds = []struct {
 }
 
 // QueryKinds returns the names under which CountOperations counts checked answers.
-func QueryKinds() (names []string) {
+func (w *Workload) QueryKinds() (names []string) {
+	if w.options.Churn {
+		return churnKinds
+	}
 	for _, kind := range queryKinds {
 		names = append(names, kind.name)
 	}
-	return names
+	if w.options.OmitsReports {
+		return names
+	}
+	return append(names, reportKinds...)
 }
 
 func drawKind(random *rand.Rand) string {
@@ -60,6 +64,9 @@ type query struct {
 	isLatest bool
 	// isCombined means one mean over all turbines.
 	isCombined bool
+	// maxGap and isLinear apply to the time-weighted functions, and maxGap also to gaps.
+	maxGap   int64
+	isLinear bool
 }
 
 var allFields = []int{0, 1, 2, 3, 4}
@@ -67,11 +74,11 @@ var allFields = []int{0, 1, 2, 3, 4}
 func getCurrentTime() int64 { return time.Now().UnixMilli() / timeGrid * timeGrid }
 
 func formatTime(milliseconds int64) string {
-	return fmt.Sprintf("%d.%03d", milliseconds/second, milliseconds%second)
+	return strconv.FormatFloat(float64(milliseconds)/float64(second), 'f', 3, 64)
 }
 
 func (w *Workload) formatSelector(turbines []*turbine, fields []int) string {
-	selector := fmt.Sprintf(`{dashboard="%d",_bucket=""`, w.options.Seed)
+	selector := fmt.Sprintf(`{dashboard=%q,_bucket=""`, w.name)
 	if len(fields) == 1 {
 		selector += fmt.Sprintf(",__name__=%q", fieldNames[fields[0]])
 	}
@@ -83,16 +90,29 @@ func (w *Workload) formatSelector(turbines []*turbine, fields []int) string {
 	return selector + "}"
 }
 
-// buildFullQuery asks for every reading.
+// buildFullQuery asks for every reading, or for every day's sum if readings expire.
 func (w *Workload) buildFullQuery() *query {
+	if w.options.Churn {
+		return w.buildDailySums(w.turbines, w.firstFloor)
+	}
 	return &query{
 		endpoint: "readings", parameters: url.Values{"match[]": {w.formatSelector(w.turbines, allFields)}},
-		turbines: w.turbines, fields: allFields, windows: []window{{timeRange: timeRange{0, math.MaxInt64}}},
+		turbines: w.turbines, fields: allFields, windows: []window{{timeRange: allTime}},
 	}
 }
 
-// drawQuery favors a few turbines and fields, so that queries repeat and caches are used.
 func (w *Workload) drawQuery(random *rand.Rand, kind string) *query {
+	switch {
+	case w.options.Churn:
+		return w.drawChurnQuery(random, kind)
+	case slices.Contains(reportKinds, kind):
+		return w.drawReport(random, kind)
+	}
+	return w.drawPanel(random, kind, getCurrentTime())
+}
+
+// drawPanel favors a few turbines and fields, so that queries repeat and caches are used.
+func (w *Workload) drawPanel(random *rand.Rand, kind string, now int64) *query {
 	q := &query{kind: kind, usesPromQL: random.IntN(3) == 0, fields: allFields, turbines: w.turbines}
 	if !strings.HasPrefix(kind, "turbine") && kind != "farm_latest" {
 		q.fields = []int{random.IntN(1 + random.IntN(len(fieldNames)))}
@@ -102,11 +122,11 @@ func (w *Workload) drawQuery(random *rand.Rand, kind string) *query {
 	} else if !strings.HasPrefix(kind, "fleet") {
 		q.turbines = w.turbines[random.IntN(1+random.IntN(len(w.turbines))):][:1]
 	}
-	selector, now := w.formatSelector(q.turbines, q.fields), getCurrentTime()
+	selector := w.formatSelector(q.turbines, q.fields)
 	if random.IntN(8) == 0 { // A panel that looks at the past, or a client whose clock lags.
 		now -= random.Int64N(2*minute/timeGrid) * timeGrid
 	}
-	drawnFunction := slices.Sorted(maps.Keys(functions))[random.IntN(len(functions))]
+	drawnFunction := drawFunction(random)
 	switch kind {
 	case "turbine_latest", "farm_latest":
 		q.setLatest(selector, now, random.IntN(3))
@@ -125,6 +145,14 @@ func (w *Workload) drawQuery(random *rand.Rand, kind string) *query {
 		q.setSteps(selector, now, []int64{day, day, hour, 10 * minute, minute, 10 * second}[random.IntN(6)])
 	}
 	return q
+}
+
+func pickRandom[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawFunction(random *rand.Rand) string {
+	return pickRandom(random, slices.Sorted(maps.Keys(functions))...)
 }
 
 func (q *query) setLatest(selector string, now int64, variant int) {
@@ -149,6 +177,9 @@ func (q *query) formatExpression(selector string, length int64) string {
 	expression := fmt.Sprintf("%s[%dms]", selector, length)
 	if q.function == "" {
 		return expression
+	}
+	if slices.Contains(counterFunctions, q.function) {
+		return fmt.Sprintf("%s(%s)", q.function, expression)
 	}
 	expression = fmt.Sprintf("%s_over_time(%s)", strings.Replace(q.function, "mean", "avg", 1), expression)
 	if q.isCombined {
@@ -211,96 +242,17 @@ func (w *Workload) checkQuery(client *apiclient.Client, baseURL string, q *query
 		return err
 	}
 	endTime, last := time.Now(), getLast()
+	if w.options.Churn && q.function == "" && w.floor.Load() > q.windows[0].start {
+		return errUnchecked
+	}
 	actual, err := q.decodeAnswer(body)
 	if err == nil {
 		w.modelMutex.RLock()
 		defer w.modelMutex.RUnlock()
-		err = q.compareAnswer(actual, first, last)
+		err = q.compareAnswer(actual, first, last, !isFollower && client == w.client)
 	}
 	if err != nil {
 		return fmt.Errorf("wrong answer from %s at %s to %s %v: %w", baseURL, endTime.Format(time.StampMilli), q.endpoint, parameters, err)
 	}
-	return nil
-}
-
-// seriesKey is zero for the series of a combined query.
-type seriesKey struct{ turbine, field string }
-
-type answer map[seriesKey][]sample
-
-// response is the JSON of the native API or of the Prometheus API.
-type response struct {
-	Series []struct {
-		Labels                                   map[string]string
-		Timestamps                               []int64
-		Values, Count, Sum, Mean, Min, Max, Last []float64
-	}
-	Data struct {
-		Result []struct {
-			Metric map[string]string
-			Value  [2]json.Number
-			Values [][2]json.Number
-		}
-	}
-}
-
-func (q *query) decodeAnswer(body []byte) (answer, error) {
-	var decoded response
-	if err := json.Unmarshal(body, &decoded); err != nil {
-		return nil, err
-	}
-	result := answer{}
-	for _, series := range decoded.Series {
-		values := map[string][]float64{
-			"": series.Values, "count": series.Count, "sum": series.Sum, "mean": series.Mean, "min": series.Min, "max": series.Max, "last": series.Last,
-		}[q.function]
-		if len(values) != len(series.Timestamps) {
-			return nil, fmt.Errorf("series %v has %d timestamps and %d values", series.Labels, len(series.Timestamps), len(values))
-		}
-		var samples []sample
-		for index, timestamp := range series.Timestamps {
-			if timestamp%1e6 != 0 {
-				return nil, fmt.Errorf("series %v has timestamp %d, expected whole milliseconds", series.Labels, timestamp)
-			}
-			samples = append(samples, sample{timestamp / 1e6, values[index]})
-		}
-		if err := q.addSeries(result, series.Labels, samples); err != nil {
-			return nil, err
-		}
-	}
-	for _, series := range decoded.Data.Result {
-		if series.Values == nil {
-			series.Values = append(series.Values, series.Value)
-		}
-		var samples []sample
-		for _, point := range series.Values {
-			seconds, timeErr := point[0].Float64()
-			value, valueErr := point[1].Float64()
-			if err := cmp.Or(timeErr, valueErr); err != nil {
-				return nil, err
-			}
-			samples = append(samples, sample{int64(math.Round(seconds * 1000)), value})
-		}
-		if err := q.addSeries(result, series.Metric, samples); err != nil {
-			return nil, err
-		}
-	}
-	return result, nil
-}
-
-func (q *query) addSeries(result answer, labels map[string]string, samples []sample) error {
-	key := seriesKey{labels["turbine"], cmp.Or(labels["__name__"], labels["sensor"])}
-	if !q.isCombined {
-		if key.field == "" && q.usesPromQL && len(q.fields) == 1 { // The function has dropped the name.
-			key.field = fieldNames[q.fields[0]]
-		}
-		if !slices.ContainsFunc(q.turbines, func(t *turbine) bool { return t.name == key.turbine && t.farmName == labels["farm"] }) {
-			return fmt.Errorf("unexpected labels %v", labels)
-		}
-	}
-	if len(samples) == 0 || result[key] != nil {
-		return fmt.Errorf("series %v is empty or repeated", labels)
-	}
-	result[key] = samples
 	return nil
 }

@@ -24,11 +24,16 @@ type sender interface {
 }
 
 // lineSender sends line protocol with batch IDs.
-type lineSender struct{ batchCount int }
+type lineSender struct {
+	batchCount int
+	// lastRequest is the latest batch. isAmbiguous means that one of its attempts may still arrive.
+	lastRequest apiclient.WriteRequest
+	isAmbiguous bool
+}
 
 func (s *lineSender) close() error { return nil }
 
-func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func() []row, _ int) error {
+func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func() []row, _ int) (err error) {
 	s.batchCount++
 	request := apiclient.WriteRequest{BatchID: fmt.Sprintf("%s-%d-%d", f.turbines[0].farmName, f.options.Seed, s.batchCount)}
 	for _, current := range buildBatch() {
@@ -47,8 +52,13 @@ func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func()
 		}
 		request.Body = fmt.Appendf(request.Body, "%s %d\n", line, current.time*1e6)
 	}
-	_, err := f.repeatRequest(ctx, "write_line", http.StatusNoContent, func(baseURL string) apiclient.WriteResult { return f.client.Write(baseURL, request) })
+	s.lastRequest = request
+	s.isAmbiguous, err = f.sendLines(ctx, "write_line", request)
 	return err
+}
+
+func (f *farm) sendLines(ctx context.Context, kind string, request apiclient.WriteRequest) (isAmbiguous bool, err error) {
+	return f.repeatRequest(ctx, kind, http.StatusNoContent, func(baseURL string) apiclient.WriteResult { return f.client.Write(baseURL, request) })
 }
 
 // remoteSender sends Prometheus remote write, without batch IDs as Prometheus does.

@@ -2,6 +2,7 @@ package system
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -14,8 +15,11 @@ import (
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
-func startDashboards(t *testing.T, cluster *harness.Cluster, seed uint64) *dashboard.Workload {
-	dashboards := dashboard.Start(dashboard.Options{URLs: cluster.URLs(), Credentials: cluster.Credentials, Seed: seed, SpoolDirectory: t.TempDir()})
+func startDashboards(t *testing.T, cluster *harness.Cluster, options dashboard.Options) *dashboard.Workload {
+	options.URLs = cluster.URLs()
+	options.Credentials = cluster.Credentials
+	options.SpoolDirectory = t.TempDir()
+	dashboards := dashboard.Start(options)
 	t.Cleanup(dashboards.Abort)
 	return dashboards
 }
@@ -27,7 +31,7 @@ func finishDashboards(t *testing.T, cluster *harness.Cluster, dashboards *dashbo
 	counts := dashboards.CountOperations()
 	t.Logf("dashboard operations: %v", counts)
 	requireNoError(t, err)
-	for _, kind := range append(dashboard.QueryKinds(), "write_line", "write_remote", "write_spooled") {
+	for _, kind := range append(dashboards.QueryKinds(), "equal_panels", "write_line", "write_remote", "write_spooled") {
 		if counts[kind] < 20 {
 			t.Errorf("the dashboards made %d operations of kind %s, too few to check anything", counts[kind], kind)
 		}
@@ -65,6 +69,25 @@ func TestDashboardsFindPlantedBugs(t *testing.T) {
 		{"remote write is dropped", "/api/v1/write?", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			writer.WriteHeader(http.StatusNoContent)
 		}},
+		{"interpolation is ignored", "interpolation=linear", rewriteQuery("=linear", "=previous")},
+		{"rate is instant", "query=rate", rewriteQuery("query=rate", "query=irate")},
+		{"gaps are too long", "/gaps", rewriteQuery("max_gap=", "max_gap=9")},
+		{"CSV is stale", "format=csv", serveStale},
+		{"Parquet omits a turbine", "format=parquet", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
+		{"churn: a farm's list is stale", "farm%3D", rewriteQuery("%7B", url.QueryEscape(`{turbine!~".*2",`))},
+		{"churn: deletion is dropped", "/api/v1/delete", func(http.ResponseWriter, *http.Request, http.Handler) {}},
+		{"churn: batch ID is ignored", "/api/v2/write", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+			request.Header.Del("Idempotency-Key")
+			node.ServeHTTP(writer, request)
+		}},
+		{"churn: rollups expire with the readings", "/api/v1/retention", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+			if period := request.PostFormValue("readings"); period != "" {
+				form := url.Values{"readings": {period}, "rollups": {period}, "confirm": {"true"}}.Encode()
+				request.Body = io.NopCloser(strings.NewReader(form))
+				request.ContentLength = int64(len(form))
+			}
+			node.ServeHTTP(writer, request)
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			node := httputil.NewSingleHostReverseProxy(target)
@@ -76,7 +99,10 @@ func TestDashboardsFindPlantedBugs(t *testing.T) {
 				}
 			}))
 			defer proxy.Close()
-			dashboards := dashboard.Start(dashboard.Options{URLs: []string{proxy.URL}, Seed: uint64(index), SpoolDirectory: t.TempDir(), QueriesPerSecond: 400})
+			dashboards := dashboard.Start(dashboard.Options{
+				URLs: []string{proxy.URL}, Seed: uint64(index), SpoolDirectory: t.TempDir(), QueriesPerSecond: 400,
+				Churn: strings.HasPrefix(test.name, "churn"),
+			})
 			defer dashboards.Abort()
 			cluster.WaitUntil("an answer is reported as wrong", func() error {
 				if counts := dashboards.CountOperations(); counts["query_wrong"] == 0 {

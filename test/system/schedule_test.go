@@ -60,6 +60,7 @@ var faults = []fault{
 		}
 	}},
 	{name: "reboot", inject: func(_ *schedule, node *harness.Node) { node.Reboot() }},
+	{name: "reboot-cleanly-beside-dead", isExclusive: true, inject: (*schedule).rebootBesideDeadPeer},
 	{name: "kill-all", inject: func(s *schedule, _ *harness.Node) {
 		s.cluster.KillAll()
 		s.cluster.StartStoppedNodes()
@@ -181,6 +182,21 @@ func (s *schedule) blockInbound(node *harness.Node) {
 	}
 }
 
+// rebootBesideDeadPeer kills one node, and then stops and reboots two others in turn. Writes must resume without an operator.
+func (s *schedule) rebootBesideDeadPeer(dead *harness.Node) {
+	waitUntilFullyReplicated(s.cluster)
+	s.cluster.WaitUntilReady()
+	dead.Kill()
+	others := s.cluster.Others(dead)
+	for _, index := range s.random.Perm(len(others))[:2] {
+		s.sleepUpTo(2 * time.Second)
+		node := others[index]
+		node.Stop()
+		node.Reboot()
+		s.cluster.WaitUntil(node.Name+" is ready without "+dead.Name, node.CheckReady)
+	}
+}
+
 // loseMajority empties two disks and forces a recovery. The first node stops well before the second,
 // so that every acknowledged write is also on a third, and the recovery must lose nothing.
 func (s *schedule) loseMajority(first *harness.Node) {
@@ -253,28 +269,34 @@ func (s *schedule) runEpisode(first fault) {
 // runSchedule injects every kind of fault once, in an order that the seed determines,
 // shortens the retention periods three times, and takes two backups during the faults. An odd seed also adds, drains and
 // activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches.
-func runSchedule(t *testing.T, seed uint64, nodeCount int) {
+// With hasChurn, the dashboards are those of dashboard.Options.Churn, which set the retention periods themselves.
+func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	runInParallel(t)
 	options := newCompactingOptions()
 	options.Nodes, options.Proxies = nodeCount, true
 	options.TLS, options.Flags = seed%4 < 2, []string{"--batch-delay", []string{"25ms", "25ms", "25ms", "0s", "100ms"}[seed%5]}
+	if hasChurn {
+		options.Flags = append(options.Flags, "--group-size", "2")
+	}
 	t.Logf("options: %+v", options)
 	cluster := harness.Start(t, options)
-	writeExpiringReadings(cluster)
+	if !hasChurn {
+		writeExpiringReadings(cluster)
+	}
 	s := &schedule{
 		workload:         startWorkload(t, cluster, load.Options{Seed: seed, TicksPerBatch: []int{40, 8, 200}[seed/7%3]}),
 		random:           rand.New(rand.NewPCG(seed, 2)),
 		diskCopies:       map[*harness.Node]harness.DiskCopy{},
-		dashboards:       startDashboards(t, cluster, seed),
+		dashboards:       startDashboards(t, cluster, dashboard.Options{Seed: seed, Churn: hasChurn}),
 		retentionCommand: []string{"retention", "set", "--readings", "forever", "--confirm"},
 	}
 	backups := newBackups(s.workload, s.dashboards)
 	const episodesPerPlacementChange = 5
 	for episode, index := range s.random.Perm(len(faults)) {
-		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 {
+		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 && episode/episodesPerPlacementChange < len(placementChanges) {
 			placementChanges[episode/episodesPerPlacementChange](s)
 		}
-		if (episode+1)%episodesPerPlacementChange == 1 && episode > 0 {
+		if (episode+1)%episodesPerPlacementChange == 1 && episode > 0 && !hasChurn {
 			s.retentionCommand = formatRetentionCommand(floorYears[episode/episodesPerPlacementChange-1])
 			s.runUntilSuccess(s.retentionCommand...)
 		}
@@ -286,13 +308,27 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int) {
 	backups.verifyRestores()
 	finishDashboards(t, cluster, s.dashboards)
 	s.finishAndVerify()
-	requireRetainedReadings(cluster, floorYears[len(floorYears)-1])
+	if !hasChurn {
+		requireRetainedReadings(cluster, floorYears[len(floorYears)-1])
+		return
+	}
+	counts := s.dashboards.CountOperations()
+	for _, kind := range []string{"floor_raised", "directory_rebuilt", "series_deletion", "deletion_during_write", "write_repeated"} {
+		if counts[kind] == 0 {
+			t.Errorf("the dashboards made no operation of kind %s", kind)
+		}
+	}
 }
 
 // TestRandomFaults runs one fixed seed. SENSORLOG_TEST_ROUNDS=N runs N new seeds
 // instead, or N consecutive ones from SENSORLOG_TEST_SEED. One seed in three uses five nodes.
-func TestRandomFaults(t *testing.T) {
-	roundCount, firstSeed := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0), 1
+func TestRandomFaults(t *testing.T) { runSeeds(t, 1, false) }
+
+// TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire and the directory is rebuilt.
+func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, 2, true) }
+
+func runSeeds(t *testing.T, firstSeed int, hasChurn bool) {
+	roundCount := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0)
 	if roundCount > 0 {
 		firstSeed = rand.IntN(1e9)
 	}
@@ -300,7 +336,7 @@ func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := firstSeed; seed < firstSeed+max(1, roundCount); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]))
+			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]), hasChurn)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/test/dashboard"
 	"github.com/juniper-grid/sensorlog/test/harness"
 	"github.com/juniper-grid/sensorlog/test/load"
 )
@@ -52,7 +53,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 			options := newCompactingOptions()
 			options.Binary = previousBinary
 			cluster := harness.Start(t, options)
-			w, dashboards := startWorkload(t, cluster, load.Options{}), startDashboards(t, cluster, 0)
+			w, dashboards := startWorkload(t, cluster, load.Options{}), startDashboards(t, cluster, dashboard.Options{OmitsReports: true})
 			backups := newBackups(w, dashboards)
 			waitForIncrease(cluster, cluster.Nodes[0], compactionBytesMetric, 10e6)
 			backups.startBackup()

@@ -26,6 +26,7 @@ type command struct {
 	ReadingsPerSecond   int           `default:"300000" help:"Rate of the background load."`
 	QueriesPerSecond    int           `default:"100" help:"Rate of the dashboard queries."`
 	RecoveryTimeout     time.Duration `default:"3m" help:"Time after each round in which all nodes must return and agree."`
+	Churn               bool          `help:"Let the dashboards add and delete turbines, rebuild the directory, and raise the cluster's readings floor from 1920 on. Use it in one process at a time."`
 	CheckLatency        bool          `help:"Require an answer to each write within 5 s. Omit if faults pause nodes or cut off this client."`
 }
 
@@ -59,7 +60,7 @@ func (c *command) runRound(seed uint64) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(spoolDirectory) }()
-	dashboards := dashboard.Start(dashboard.Options{URLs: c.URL, Seed: seed, SpoolDirectory: spoolDirectory, QueriesPerSecond: c.QueriesPerSecond})
+	dashboards := dashboard.Start(dashboard.Options{URLs: c.URL, Seed: seed, SpoolDirectory: spoolDirectory, QueriesPerSecond: c.QueriesPerSecond, Churn: c.Churn})
 	defer dashboards.Abort()
 	background := load.Start(load.Options{URLs: c.URL, Seed: seed, Farms: (c.Groups + 3) / 4, ReadingsPerSecond: c.ReadingsPerSecond})
 	defer background.Abort()
