@@ -69,12 +69,12 @@ is_cluster_intact() {
 	status=$(curl -fs --max-time 5 "${urls[INDEX]}/api/v1/cluster") && ! grep -qE '"(recovering|missing|damaged|down)"' <<<"$status"
 }
 
-# Segments are immutable, so links suffice for them.
+# Segments and rollup files are immutable, so links suffice for them.
 copy_disk() {
 	kill -STOP "$server_pid"
 	sleep 0.2
 	cp -al "$DATA_DIRECTORY" "$copy_directory"
-	(cd "$DATA_DIRECTORY" && find . -type f ! -name '*.segment' -exec cp --parents --remove-destination -t "$copy_directory" {} +)
+	(cd "$DATA_DIRECTORY" && find . -type f ! -name '*.segment' ! -name '*.rollup' -exec cp --parents --remove-destination -t "$copy_directory" {} +)
 	kill -CONT "$server_pid"
 	sync -f "$copy_directory" # Otherwise a power loss would damage the restored disk a second time.
 }
@@ -84,7 +84,10 @@ inject_fault() {
 	case $1 in
 	pause) kill -STOP "$server_pid" && sleep "$2" && kill -CONT "$server_pid" && return ;;
 	kill) stop_server KILL ;;
-	stop) stop_server TERM || log_event "FAILURE: the server exited with status $? after SIGTERM" ;;
+	stop | clean-reboot)
+		stop_server TERM || log_event "FAILURE: the server exited with status $? after SIGTERM"
+		[[ $1 == stop ]] || rm -rf "$witness_directory"
+		;;
 	reboot) stop_server KILL; rm -rf "$witness_directory" ;;
 	erase) stop_server KILL; rm -rf "$DATA_DIRECTORY" ;;
 	roll-back) copy_disk; sleep "$2"; stop_server KILL; rm -rf "$DATA_DIRECTORY"; mv "$copy_directory" "$DATA_DIRECTORY" ;;
@@ -98,7 +101,7 @@ start_server
 sample_resources >>"$OUTPUT_DIRECTORY/samples.csv" &
 sampler_pid=$!
 trap 'kill "$sampler_pid"; stop_server KILL; rm -rf "$witness_directory"' EXIT
-kinds=(pause pause kill kill stop reboot erase roll-back)
+kinds=(pause pause kill kill stop clean-reboot reboot erase roll-back)
 for ((second = period; second < FAULT_SECONDS; second += period)); do
 	hash=$((0x$(sha256sum <<<"${SEED:-1} $second" | cut -c 1-12)))
 	((hash % ${#urls[@]} == INDEX && EPOCHSECONDS <= LAUNCH_TIME + second)) || continue
