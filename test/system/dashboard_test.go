@@ -72,7 +72,7 @@ func TestDashboardsFindPlantedBugs(t *testing.T) {
 		{"interpolation is ignored", "interpolation=linear", rewriteQuery("=linear", "=previous")},
 		{"rate is instant", "query=rate", rewriteQuery("query=rate", "query=irate")},
 		{"gaps are too long", "/gaps", rewriteQuery("max_gap=", "max_gap=9")},
-		{"CSV is stale", "format=csv", serveStale},
+		{"CSV omits a turbine", "format=csv", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
 		{"Parquet omits a turbine", "format=parquet", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
 		{"churn: a farm's list is stale", "farm%3D", rewriteQuery("%7B", url.QueryEscape(`{turbine!~".*2",`))},
 		{"churn: deletion is dropped", "/api/v1/delete", func(http.ResponseWriter, *http.Request, http.Handler) {}},
