@@ -23,7 +23,13 @@ func (s *scenario) awaitMove() {
 }
 
 // Only a is a current voter, so one disk of the group is lost. Nothing on the three disks shows the moves.
-func TestFormerVotersOnOldDisksElectNoLeader(t *testing.T) {
+func TestFormerVotersOnOldDisksElectNoLeader(t *testing.T) { requireFormerVotersToWait(t, true) }
+
+func TestFormerVotersBehindTheirWitnessesElectNoLeader(t *testing.T) {
+	requireFormerVotersToWait(t, false)
+}
+
+func requireFormerVotersToWait(t *testing.T, isRebooted bool) {
 	runScenarioOnNodes(t, 5, func(s *scenario) {
 		founders := []*node{s.a, s.b, s.c}
 		for _, n := range founders {
@@ -38,7 +44,7 @@ func TestFormerVotersOnOldDisksElectNoLeader(t *testing.T) {
 		s.setIsolated(d, true)
 		s.setIsolated(e, true)
 		for _, n := range founders {
-			n.stop(true) // A witness would show that the disks are old.
+			n.stop(isRebooted)
 			n.restoreDisk(n.copies[0], false)
 			n.start()
 		}

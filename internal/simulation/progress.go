@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -18,7 +17,11 @@ func (s *simulation) checkProgress() {
 	}) {
 		s.fail("a membership change did not end within %v after the faults stopped: %+v", healTimeout, s.move)
 	}
-	for _, model := range s.shards {
+	s.checkShardProgress(s.shards)
+}
+
+func (s *simulation) checkShardProgress(models []*shardModel) {
+	for _, model := range models {
 		if !s.commitProbe(model, healTimeout) {
 			s.fail("shard %d made no progress within %v after the faults stopped", model.shard, healTimeout)
 		}
@@ -26,12 +29,26 @@ func (s *simulation) checkProgress() {
 	}
 }
 
-// waitsForOperator lets the recoveries run, and reports whether a replica has found its majority lost.
-func (s *simulation) waitsForOperator() bool {
+// listRecoverableShards returns all shards but those that count a superseded disk toward a lost majority.
+func (s *simulation) listRecoverableShards() (models []*shardModel) {
+	if !s.mayCountTwoLosses {
+		return s.shards
+	}
 	s.runFor(majorityTimeout)
-	return slices.ContainsFunc(s.nodes, func(n *node) bool {
-		return n.process != nil && slices.ContainsFunc(n.process.host.Status(), func(status replica.Status) bool { return status.IsMajorityLost })
-	})
+	for _, model := range s.shards {
+		var isMajorityLost, hasSupersededDisk bool
+		for _, n := range s.nodes {
+			status, _ := n.findStatus(model.shard)
+			isMajorityLost = isMajorityLost || status.IsMajorityLost
+			hasSupersededDisk = hasSupersededDisk || n.hasHadStaleWitness && status.HasLostData
+		}
+		if isMajorityLost && hasSupersededDisk {
+			s.record("superseded disk counted as a second loss", model.shard)
+		} else {
+			models = append(models, model)
+		}
+	}
+	return models
 }
 
 // checkProgressWithMajority kills one voter for good and restarts another, which must rejoin without it.

@@ -114,8 +114,9 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		}
 		s.runFor(faultDuration)
 		s.heal()
-		if s.mayCountTwoLosses && s.waitsForOperator() {
-			s.record("superseded disk counted as a second loss")
+		recoverable := s.listRecoverableShards()
+		if len(recoverable) < len(s.shards) {
+			s.checkShardProgress(recoverable)
 			return
 		}
 		s.checkProgress()

@@ -12,7 +12,8 @@ const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
 page.setDefaultTimeout(30_000);
 const problems = [];
 page.on("pageerror", (error) => problems.push(error.message));
-page.on("console", (message) => message.type() === "error" && !/status of (400|401|422|503)/.test(message.text()) && problems.push(message.text()));
+let expectedErrors = /status of (400|401|422)/;
+page.on("console", (message) => message.type() === "error" && !expectedErrors.test(message.text()) && problems.push(message.text()));
 page.on("request", (request) => request.url().startsWith(url) || problems.push(`outside request to ${request.url()}`));
 
 const waitForText = (text) => page.getByText(text).filter({ visible: true }).first().waitFor();
@@ -186,6 +187,7 @@ async function checkLatestValues() {
 async function checkPausedNode() {
   await page.goto(`${url}/#view=latest&silent=1h&match=power{turbine="markup"}`);
   await page.locator("td .good").waitFor();
+  expectedErrors = /status of (400|401|422|503)/; // Nodes fail from here on.
   await fetch(`${url}/pause-n1`);
   await page.getByRole("alert").getByText("The node does not answer").waitFor();
   await page.getByRole("alert").getByText("out of date").waitFor();

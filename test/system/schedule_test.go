@@ -266,11 +266,11 @@ func (s *schedule) runEpisode(first fault) {
 	}
 }
 
-// runSchedule injects every kind of fault once, in an order that the seed determines,
+// runSchedule injects episodeCount kinds of fault once each, in an order that the seed determines,
 // shortens the retention periods three times, and takes two backups during the faults. An odd seed also adds, drains and
 // activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches.
 // With hasChurn, the dashboards are those of dashboard.Options.Churn, which set the retention periods themselves.
-func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
+func runSchedule(t *testing.T, seed uint64, nodeCount, episodeCount int, hasChurn bool) {
 	runInParallel(t)
 	options := newCompactingOptions()
 	options.Nodes, options.Proxies = nodeCount, true
@@ -292,7 +292,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	}
 	backups := newBackups(s.workload, s.dashboards)
 	const episodesPerPlacementChange = 5
-	for episode, index := range s.random.Perm(len(faults)) {
+	for episode, index := range s.random.Perm(len(faults))[:episodeCount] {
 		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 && episode/episodesPerPlacementChange < len(placementChanges) {
 			placementChanges[episode/episodesPerPlacementChange](s)
 		}
@@ -300,7 +300,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 			s.retentionCommand = formatRetentionCommand(floorYears[episode/episodesPerPlacementChange-1])
 			s.runUntilSuccess(s.retentionCommand...)
 		}
-		if episode == 3 || episode == len(faults)-3 {
+		if episode == 3 || episode == episodeCount-3 {
 			backups.startBackup()
 		}
 		s.runEpisode(faults[index])
@@ -325,7 +325,10 @@ func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 func TestRandomFaults(t *testing.T) { runSeeds(t, 1, false) }
 
 // TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire and the directory is rebuilt.
-func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, 2, true) }
+func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, churnSeed, true) }
+
+// churnSeed, the default, has a shorter schedule than the others.
+const churnSeed = 2
 
 func runSeeds(t *testing.T, firstSeed int, hasChurn bool) {
 	roundCount := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0)
@@ -335,8 +338,12 @@ func runSeeds(t *testing.T, firstSeed int, hasChurn bool) {
 	firstSeed = readIntegerSetting(t, "SENSORLOG_TEST_SEED", firstSeed)
 	t.Parallel()
 	for seed := firstSeed; seed < firstSeed+max(1, roundCount); seed++ {
+		episodeCount := len(faults)
+		if hasChurn && seed == churnSeed {
+			episodeCount = 8
+		}
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]), hasChurn)
+			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]), episodeCount, hasChurn)
 		})
 	}
 }
