@@ -44,8 +44,7 @@ type coordinator struct {
 	// decoded before, so that an unreachable shard fails a query before its first byte.
 	barrier        chan struct{}
 	openBarrier    func()
-	mutex          sync.Mutex // Guards the next three fields.
-	hasOpenedEarly bool
+	mutex          sync.Mutex // Guards the next two fields.
 	unreachedCount int
 	seriesCount    int
 
@@ -81,7 +80,11 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	defer time.AfterFunc(p.Timeout, expire).Stop()
 	shards := visited.Shards
 	c := s.newCoordinator(ctx, cancel, p, len(shards))
-	c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
+	hasDecoded := false
+	c.consumePage = func(page []byte, _ bool) error {
+		hasDecoded = true
+		return decoder.decodePage(page)
+	}
 	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader}}
 	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
@@ -98,7 +101,11 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 		c.dispatch(first)
 	}
 	c.tasks.Wait()
-	if err := context.Cause(ctx); err != nil || finish == nil {
+	err := context.Cause(ctx)
+	if hasDecoded && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
+		return fmt.Errorf("%w: a shard reported in mid-stream that %s", ErrUnavailable, err.Error())
+	}
+	if err != nil || finish == nil {
 		return err
 	}
 	return finish(c)
@@ -166,9 +173,6 @@ func (c *coordinator) acquireStream() bool {
 	case c.streams <- struct{}{}:
 		return true
 	default:
-		c.mutex.Lock()
-		c.hasOpenedEarly = true
-		c.mutex.Unlock()
 		c.openBarrier()
 	}
 	select {

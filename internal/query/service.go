@@ -21,7 +21,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cache"
-	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -45,7 +44,7 @@ type Transport interface {
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	Router    *directory.Router
+	Router    Router
 	Node      topology.NodeID
 	Engine    Engine
 	Transport Transport

@@ -6,15 +6,26 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
+
+// Router selects the shards of a query. *directory.Router implements it.
+type Router interface {
+	Layout() sharding.Layout
+	PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (directory.ReadPlan, error)
+	DiscardCondition(failed directory.Condition)
+	ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID
+}
 
 // maxPlanCount is the number of outdated plans after which a query visits all shards.
 const maxPlanCount = 3
 
-// errOutdatedPlan means that a shard has refuted the query's list of shards, before any page was decoded.
+// errOutdatedPlan means that a shard has refuted the query's list of shards.
 var errOutdatedPlan = errors.New("the list of shards is outdated")
 
 // ListCurrentShards returns shards that hold every acknowledged reading that request matches.
@@ -56,12 +67,6 @@ func (c *coordinator) discardPlan(refuted []directory.Condition) error {
 	for _, condition := range refuted {
 		c.service.config.Router.DiscardCondition(condition)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	err := errOutdatedPlan
-	if c.hasOpenedEarly {
-		err = fmt.Errorf("%w: shard %d reported in mid-stream that %s", ErrUnavailable, refuted[0].Shard, errOutdatedPlan.Error())
-	}
-	c.cancel(err)
-	return err
+	c.cancel(errOutdatedPlan)
+	return errOutdatedPlan
 }

@@ -35,6 +35,8 @@ type Options struct {
 	MemoryBytes           int64 // Default: 256 MiB.
 	// WrapTransport, if set, lets a test intercept the calls of a node.
 	WrapTransport func(node topology.NodeID, base query.Transport) query.Transport
+	// WrapRouter, if set, lets a test change the plans of all nodes.
+	WrapRouter func(base query.Router) query.Router
 }
 
 // Cluster has one store per shard, which up to three nodes share as their replica.
@@ -81,6 +83,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		}
 		if options.WrapTransport != nil {
 			config.Transport = options.WrapTransport(node, listener)
+		}
+		if options.WrapRouter != nil {
+			config.Router = options.WrapRouter(config.Router)
 		}
 		c.Services[index] = query.NewService(config)
 	}
