@@ -156,6 +156,8 @@ func (c *serverCommand) checkFlags(ctx context.Context) error {
 		return fmt.Errorf("--series-limit is %d, expected at least 1", c.SeriesLimit)
 	case c.HealDelay < 0:
 		return fmt.Errorf("--heal-delay is %v, expected 0 or more", c.HealDelay)
+	case c.BatchDelay < 0 || c.BatchDelay > time.Second:
+		return fmt.Errorf("--batch-delay is %v, expected 0 to 1s", c.BatchDelay)
 	case len(c.Seeds) == 0:
 		return errors.New("--seeds is empty, expected the peer addresses of the founding nodes")
 	}

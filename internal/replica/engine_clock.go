@@ -35,10 +35,10 @@ func (s *tickSchedule) resumeTicks(now time.Duration) {
 	s.idleTickCount = 0
 }
 
-// findLatestTime returns the time of the next tick, unless it can accompany the release of held writes.
-func (s *tickSchedule) findLatestTime(releaseDue time.Duration) time.Duration {
-	if latest := s.due + tickTolerance; releaseDue != 0 && releaseDue <= latest {
-		return latest
+// findLatestTime returns the time of the next tick, unless it accompanies a batch.
+func (s *tickSchedule) findLatestTime(expectsBatch bool) time.Duration {
+	if expectsBatch && !s.isCoalescing() {
+		return s.due + tickTolerance
 	}
 	return s.due
 }
@@ -49,13 +49,12 @@ func (e *Engine) emitOutputs() {
 	if e.host.HasWorkInFlight() {
 		ticks.resumeTicks(now)
 	}
-	releaseDue, isReleasing := e.host.FindRelease(now)
-	if now >= ticks.findLatestTime(releaseDue) || isReleasing && now >= ticks.due-tickTolerance {
+	scheduler := e.host.Scheduler()
+	if now >= ticks.findLatestTime(scheduler.ExpectsBatch()) || scheduler.IsBatchPassing(now) && now >= ticks.due-tickTolerance {
 		e.advanceClock(now)
 	}
 	outputsDue := e.host.EmitOutputs(now)
-	releaseDue, _ = e.host.FindRelease(now)
-	due := ticks.findLatestTime(releaseDue)
+	due := ticks.findLatestTime(scheduler.ExpectsBatch())
 	if outputsDue != 0 {
 		due = min(due, outputsDue)
 	}

@@ -47,10 +47,8 @@ func (h *Host) EmitOutputs(now time.Duration) (due time.Duration) {
 	return plan.Due
 }
 
-// FindRelease returns when the held writes leave at the latest, or zero if there are none, and whether EmitOutputs would release them now.
-func (h *Host) FindRelease(now time.Duration) (due time.Duration, isDue bool) {
-	return h.scheduler.ReleaseDue(), h.scheduler.IsReleaseDue(now)
-}
+// Scheduler returns the batching state, which the caller may only inspect.
+func (h *Host) Scheduler() *batching.Scheduler { return &h.scheduler }
 
 // FinishedWriteBytes returns the total size of the commands that have got an outcome.
 func (h *Host) FinishedWriteBytes() int64 { return h.router.FinishedBytes() }

@@ -115,7 +115,7 @@ func (p *process) startWrite(write *replica.Write, timeout time.Duration) {
 	now := p.readClock()
 	write.Deadline = now + timeout
 	p.host.AddWrite(write, now)
-	switch due, _ := p.host.FindRelease(now); {
+	switch due := p.host.Scheduler().ReleaseDue(); {
 	case due > now+time.Millisecond:
 		p.node.s.counts["write held for the whole batch delay"]++
 	case due > now:

@@ -23,6 +23,8 @@ const (
 	// shortDelay after the previous one has finished, when its clients have returned, and after maxDelay/4 at the latest.
 	minConcurrentWrites = 4
 	shortDelay          = time.Millisecond
+	// maxReplyDelays is the number of consecutive inputs for which replies may wait: those of two leaders, and a timeout.
+	maxReplyDelays = 3
 )
 
 // Scheduler is one node's batching state. Its methods must not be called concurrently.
@@ -43,8 +45,9 @@ type Scheduler struct {
 	// concurrentUntil is maxDelay after the last time that minConcurrentWrites were in progress.
 	concurrentUntil time.Duration
 
-	appends, sync barrier
-	counts        Counts
+	appends, sync     barrier
+	delayedReplyCount int
+	counts            Counts
 }
 
 // Counts are the numbers of released batches, by what their writes waited for.
@@ -94,8 +97,15 @@ func findNextMultiple(after, period time.Duration) time.Duration {
 // ReleaseDue returns when the held writes leave at the latest, or zero if there are none.
 func (s *Scheduler) ReleaseDue() time.Duration { return s.releaseDue }
 
-// IsReleaseDue reports whether TakeRelease would release writes.
-func (s *Scheduler) IsReleaseDue(now time.Duration) bool {
+// ExpectsBatch reports whether a batch will probably pass this node within the batch delay.
+func (s *Scheduler) ExpectsBatch() bool { return s.releaseDue != 0 || s.policy.isBusy }
+
+// IsBatchPassing reports whether a batch is about to leave this node, or has just reached it. Other work can share its wake-up and frames.
+func (s *Scheduler) IsBatchPassing(now time.Duration) bool {
+	return s.isReleaseDue(now) || s.appends.hasArrival || s.sync.hasArrival
+}
+
+func (s *Scheduler) isReleaseDue(now time.Duration) bool {
 	// Joining a peer's batch aligns nodes whose clocks differ.
 	isJoining := s.appends.hasArrival && now >= s.releaseDue-s.maxDelay/2
 	return s.releaseDue != 0 && (now >= s.releaseDue || isJoining || s.heldBytes >= maxBatchBytes)
@@ -103,7 +113,7 @@ func (s *Scheduler) IsReleaseDue(now time.Duration) bool {
 
 // TakeRelease reports whether the held writes must start now, and whether other nodes should expect further proposals with them.
 func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
-	isDue = s.IsReleaseDue(now)
+	isDue = s.isReleaseDue(now)
 	s.appends.hasArrival = false
 	if !isDue {
 		return false, false
@@ -165,9 +175,19 @@ func (s *Scheduler) PlanOutputs(now time.Duration, backlog Backlog) Plan {
 		s.sync.arm()
 	}
 	// This node's own entries are part of the sync, unless it has already waited for too long.
-	if backlog.CanSync && (plan.SendAppends || s.sync.isArmed) {
+	wasSyncArmed := s.sync.isArmed
+	if backlog.CanSync && (plan.SendAppends || wasSyncArmed) {
 		plan.StartSync = s.sync.pass(now, backlog.UnsyncedBytes, plan.SendAppends)
 	}
+	// The replies to heartbeats in a batch wait for the next input, which is usually the end of its sync.
+	mayDelayReplies := backlog.UnsentBytes == 0 && (s.sync.hasArrival || wasSyncArmed && plan.StartSync)
+	if plan.SendAppends && mayDelayReplies && s.delayedReplyCount < maxReplyDelays {
+		plan.SendAppends = false
+		s.delayedReplyCount++
+	} else if plan.SendAppends {
+		s.delayedReplyCount = 0
+	}
+	s.sync.hasArrival = false
 	if plan.StartSync {
 		s.policy.recordSync(now)
 	}

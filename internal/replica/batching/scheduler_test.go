@@ -173,6 +173,28 @@ func TestLargeBatchLeavesAtOnce(t *testing.T) {
 	}
 }
 
+func TestRepliesToABatchWaitOnlyForTheNextInput(t *testing.T) {
+	scheduler := NewScheduler(testDelay)
+	scheduler.RecordEntries(2)
+	if plan := scheduler.PlanOutputs(startTime, Backlog{CanSync: true, UnsyncedBytes: 1}); plan.SendAppends || !plan.StartSync {
+		t.Errorf("plan = %+v, expected only a sync", plan)
+	}
+	if plan := scheduler.PlanOutputs(startTime, Backlog{}); !plan.SendAppends {
+		t.Errorf("plan = %+v while the sync is stalled, expected that messages leave", plan)
+	}
+}
+
+func TestAStreamOfBatchesDoesNotStarveReplies(t *testing.T) {
+	scheduler := NewScheduler(testDelay)
+	for range maxReplyDelays + 1 {
+		scheduler.RecordEntries(2)
+		if scheduler.PlanOutputs(startTime, Backlog{CanSync: true}).SendAppends {
+			return
+		}
+	}
+	t.Errorf("no message left during %d inputs", maxReplyDelays+1)
+}
+
 func TestOutputsWaitForExpectedPeersUntilTheTimeout(t *testing.T) {
 	scheduler, now := NewScheduler(testDelay), startTime
 	backlog := Backlog{CanSync: true, UnsentBytes: 1, UnsyncedBytes: 1}
