@@ -89,12 +89,14 @@ func New(config Config) (*Client, error) {
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 256<<20)
 	c := &Client{config: config, wake: make(chan struct{}, 1), unfinished: map[*Receipt]struct{}{}}
 	var err error
-	if c.cluster, err = newCluster(&c.config); err != nil {
+	c.cluster, err = newCluster(&c.config)
+	if err != nil {
 		return nil, err
 	}
 	var spooled []spoolFile
 	if config.SpoolDirectory != "" {
-		if c.spool, spooled, err = openSpool(config.SpoolDirectory); err != nil {
+		c.spool, spooled, err = openSpool(config.SpoolDirectory)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -199,7 +201,8 @@ func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
 		return ErrClosed
 	}
 	if c.spool != nil {
-		if receipt.spoolName, err = c.spool.appendBatch(id, rows); err != nil {
+		receipt.spoolName, err = c.spool.appendBatch(id, rows)
+		if err != nil {
 			return err
 		}
 	}
@@ -270,8 +273,8 @@ func (c *Client) dequeue() (receipt *Receipt) {
 
 // dispatchBatches starts the queued batches in order, until the Client is closed.
 func (c *Client) dispatchBatches() {
-	window := semaphore.NewWeighted(int64(c.config.MaxInFlight))
-	for window.Acquire(c.ctx, 1) == nil {
+	inFlight := semaphore.NewWeighted(int64(c.config.MaxInFlight))
+	for inFlight.Acquire(c.ctx, 1) == nil {
 		receipt := c.dequeue()
 		for ; receipt == nil; receipt = c.dequeue() {
 			select {
@@ -282,12 +285,12 @@ func (c *Client) dispatchBatches() {
 		}
 		if err := c.loadSpooledBatch(receipt); err != nil {
 			c.finishBatch(receipt, err)
-			window.Release(1)
+			inFlight.Release(1)
 			continue
 		}
 		claims, predecessors := c.overlaps.claimRows(receipt)
 		c.workers.Go(func() {
-			defer window.Release(1)
+			defer inFlight.Release(1)
 			for _, predecessor := range predecessors {
 				<-predecessor.done
 			}

@@ -131,7 +131,8 @@ func TestPipelinedBatchesApplyInCallOrder(t *testing.T) {
 		maxRunning = max(maxRunning, running)
 		mutex.Unlock()
 		time.Sleep(delay)
-		if part.Outcome = replica.Rejected; fault > 0 {
+		part.Outcome = replica.Rejected
+		if fault > 0 {
 			apply()
 		}
 		if fault == 1 {

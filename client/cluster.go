@@ -169,7 +169,8 @@ func (c *cluster) buildView(status *clusterStatus) *leaderView {
 		if member == nil {
 			member = &node{url: address}
 		}
-		if nodeByName[advertised.Name] = member; !slices.Contains(c.seeds, member) {
+		nodeByName[advertised.Name] = member
+		if !slices.Contains(c.seeds, member) {
 			view.nodes = append(view.nodes, member)
 		}
 	}
@@ -195,7 +196,8 @@ func (c *cluster) routeParts(parts []*part, ignoreLeaders bool) map[*node][]*par
 	bytesByLeader := map[*node]int{}
 	for _, p := range parts {
 		if leader := findLeader(p); leader != nil && c.isUsable(leader) {
-			if bytesByLeader[leader] += len(p.sent.Rows); bytesByLeader[leader] > bytesByLeader[primary] {
+			bytesByLeader[leader] += len(p.sent.Rows)
+			if bytesByLeader[leader] > bytesByLeader[primary] {
 				primary = leader
 			}
 		}

@@ -177,7 +177,8 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 		return err
 	})
 	for index, p := range parts {
-		if p.err = err; err == nil {
+		p.err = err
+		if err == nil {
 			p.applyResult(&results[index], d.session)
 		}
 	}

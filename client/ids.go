@@ -84,7 +84,8 @@ func (s *shardIDs) learnResolution(part binarywrite.Part, resolution []byte) {
 	}
 	for rows := part.Rows; len(rows) > 0; {
 		var current row.Row
-		if current, rows = row.NextRow(rows); !current.Named() {
+		current, rows = row.NextRow(rows)
+		if !current.Named() {
 			continue
 		}
 		id, indexes, rest, err := row.NextResolution(resolution, nil)

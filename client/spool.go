@@ -75,7 +75,8 @@ func (s *spool) listBatches() (files []spoolFile, err error) {
 			err = os.Remove(filepath.Join(s.directory, entry.Name()))
 		case "":
 			var info os.FileInfo
-			if info, err = entry.Info(); err == nil {
+			info, err = entry.Info()
+			if err == nil {
 				files = append(files, spoolFile{entry.Name(), info.Size()})
 			}
 		}
@@ -104,7 +105,8 @@ func (s *spool) readBatch(name string) (id string, rows []byte, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	if id, rows, err = decodeSpoolFile(content); err != nil {
+	id, rows, err = decodeSpoolFile(content)
+	if err != nil {
 		return "", nil, fmt.Errorf("%w %s: %w", ErrDamagedSpoolFile, path, err)
 	}
 	return id, rows, nil

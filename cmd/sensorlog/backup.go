@@ -34,7 +34,8 @@ type backupSelectionFlags struct {
 }
 
 func (f backupSelectionFlags) readManifest(ctx context.Context) (directory backup.Directory, manifest *backup.Manifest, err error) {
-	if directory, err = f.openDirectory(ctx); err == nil {
+	directory, err = f.openDirectory(ctx)
+	if err == nil {
 		manifest, err = directory.ReadManifest(f.Backup)
 	}
 	return directory, manifest, err
@@ -66,7 +67,8 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	defer unlock()
 	var upload []byte
 	if c.isBucket() {
-		if upload, err = json.Marshal(backup.Upload{Bucket: c.buildS3Config(), TrustsPresentFiles: !c.Recheck}); err != nil {
+		upload, err = json.Marshal(backup.Upload{Bucket: c.buildS3Config(), TrustsPresentFiles: !c.Recheck})
+		if err != nil {
 			return err
 		}
 	}

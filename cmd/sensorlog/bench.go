@@ -79,7 +79,8 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	series, intervalCount := csv.NewWriter(seriesFile), 0
 	config.OnInterval = func(interval bench.Interval) {
 		names, values := interval.ListColumns()
-		if intervalCount++; intervalCount == 1 {
+		intervalCount++
+		if intervalCount == 1 {
 			_ = series.Write(names) // series.Error reports failures.
 		}
 		_ = series.Write(values)

@@ -53,7 +53,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 		c.MemoryLimit = byteSize(min(node.MaxDefaultBudgetBytes, max(node.MinMemoryLimit, machineLimit/int64(c.Nodes+1))))
 	}
 	if c.DataDir == "" {
-		if c.DataDir, err = os.MkdirTemp("", "sensorlog-dev-"); err != nil {
+		c.DataDir, err = os.MkdirTemp("", "sensorlog-dev-")
+		if err != nil {
 			return err
 		}
 		defer func() { _ = os.RemoveAll(c.DataDir) }()

@@ -87,7 +87,8 @@ func (c *exportCommand) copyResult(destination *os.File, body *readResult) (err 
 	case ".gz":
 		compressor = gzip.NewWriter(destination)
 	case ".zst":
-		if compressor, err = zstd.NewWriter(destination); err != nil {
+		compressor, err = zstd.NewWriter(destination)
+		if err != nil {
 			return err
 		}
 	}

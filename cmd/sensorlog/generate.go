@@ -83,7 +83,8 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	if fleet.TotalRate > 0 {
 		config.Duration = c.Duration
 	}
-	if config.Target, err = c.buildTarget(); err != nil {
+	config.Target, err = c.buildTarget()
+	if err != nil {
 		return err
 	}
 	report, err := bench.Run(ctx, config)

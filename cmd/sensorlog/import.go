@@ -77,7 +77,8 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if bar != nil {
 		_ = bar.Finish()
 	}
-	if summary.Print(os.Stdout); summary.Rejected.Count > 0 {
+	summary.Print(os.Stdout)
+	if summary.Rejected.Count > 0 {
 		return fmt.Errorf("%d rows were rejected; the first is %s", summary.Rejected.Count, summary.Rejected.Examples[0])
 	}
 	return nil
@@ -93,7 +94,8 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 	if err := json.NewDecoder(body).Decode(&cluster); err != nil {
 		return fmt.Errorf("--url is not a sensorlog node: %w", err)
 	}
-	if config.ClusterID, config.StateDirectory = fmt.Sprint(cluster.Hash()), c.StateDirectory; c.StateDirectory == "" {
+	config.ClusterID, config.StateDirectory = fmt.Sprint(cluster.Hash()), c.StateDirectory
+	if c.StateDirectory == "" {
 		cacheDirectory, err := os.UserCacheDir()
 		if err != nil {
 			return fmt.Errorf("%w; give --state-directory", err)

@@ -70,7 +70,8 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 	}
 	firstVersion, lastProgress := status.MapVersion, ""
 	for {
-		if status, err = f.fetchStatus(ctx); err != nil {
+		status, err = f.fetchStatus(ctx)
+		if err != nil {
 			return err
 		}
 		index := slices.IndexFunc(status.Nodes, func(node metadata.NodeStatus) bool { return node.Name == f.Node })

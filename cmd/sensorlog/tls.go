@@ -26,12 +26,14 @@ func (f serverTLSFlags) loadTLSConfigs() (peerConfig, httpConfig *tls.Config, er
 	if f.TLSDir == "" {
 		return nil, nil, nil
 	}
-	if peerConfig, err = security.LoadMemberConfig(f.TLSDir); err != nil {
+	peerConfig, err = security.LoadMemberConfig(f.TLSDir)
+	if err != nil {
 		return nil, nil, fmt.Errorf("--tls-dir: %w", err)
 	}
 	certificate := peerConfig.Certificates[0]
 	if hasOwnCertificate {
-		if certificate, err = tls.LoadX509KeyPair(f.HTTPCertificate, f.HTTPKey); err != nil {
+		certificate, err = tls.LoadX509KeyPair(f.HTTPCertificate, f.HTTPKey)
+		if err != nil {
 			return nil, nil, fmt.Errorf("--http-certificate %s with --http-key %s: %w", f.HTTPCertificate, f.HTTPKey, err)
 		}
 	}

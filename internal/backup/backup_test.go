@@ -147,7 +147,8 @@ func requireRestore(t *testing.T, directory Directory, name string, target vfs.F
 // failFrom fails every operation of fileSystem after the first operationCount.
 func failFrom(fileSystem *memfs.FS, operationCount int) {
 	fileSystem.SetHook(func(memfs.Operation, string) error {
-		if operationCount--; operationCount < 0 {
+		operationCount--
+		if operationCount < 0 {
 			return errors.New("power loss")
 		}
 		return nil

@@ -71,7 +71,8 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	var copiedBytes atomic.Int64
 	err = d.forEachShard(ctx, options.ShardCount, func(ctx context.Context, shard topology.ShardID) (err error) {
 		receiver := &shardReceiver{Directory: d, options: options, shard: shard}
-		if manifest.Shards[shard], err = receiver.receiveShard(ctx); err == nil {
+		manifest.Shards[shard], err = receiver.receiveShard(ctx)
+		if err == nil {
 			copiedBytes.Add(receiver.copiedBytes)
 			options.OnShardDone()
 		}
@@ -117,7 +118,8 @@ func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
 		return Shard{}, err
 	}
 	if !r.options.IsUploadedByNodes {
-		if r.present, err = r.listSegments(r.shard); err != nil {
+		r.present, err = r.listSegments(r.shard)
+		if err != nil {
 			return Shard{}, err
 		}
 	}
@@ -134,7 +136,8 @@ func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
 		if r.copiedBytes > previousBytes {
 			failureCount = 0
 		}
-		if failureCount++; failureCount == maxAttemptCount {
+		failureCount++
+		if failureCount == maxAttemptCount {
 			return Shard{}, err
 		}
 		select {

@@ -96,7 +96,8 @@ func (d Directory) installSegment(ctx context.Context, restored *store.Store, sh
 	info := segment.Info{Header: segment.Header{First: listed.First, Last: last}}
 	original := segment.NewFile(segment.NewCache(memory.NewBudget(chunkBytes), 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
 	keptBytes, tail, err := original.ReplacePosition(last)
-	if original.Close(); err != nil {
+	original.Close()
+	if err != nil {
 		return err
 	}
 	writeChanged := func(dst io.Writer) error {

@@ -345,7 +345,8 @@ func TestPromQLQueriesParseAndCoverEveryKind(t *testing.T) {
 	counts := map[string]int{}
 	for range 50_000 {
 		q := builder.drawQuery(1.8e18)
-		if counts[q.kind]++; counts[q.kind] > 200 {
+		counts[q.kind]++
+		if counts[q.kind] > 200 {
 			continue
 		}
 		if _, err := parser.NewParser(parser.Options{}).ParseExpr(q.parameters.Get("query")); err != nil {

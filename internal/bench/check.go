@@ -144,7 +144,8 @@ func selectWindow(turbine checkedTurbine, period timeRange, position float64) ti
 func (c *checker) reportMismatch(v view, turbine checkedTurbine, format string, arguments ...any) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.result.MismatchCount++; len(c.result.Mismatches) < maximumListedMismatches {
+	c.result.MismatchCount++
+	if len(c.result.Mismatches) < maximumListedMismatches {
 		origin := "leader read"
 		if v.followerURL != "" {
 			origin = "follower read of " + v.followerURL

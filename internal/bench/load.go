@@ -189,14 +189,16 @@ func (l *load) processBatch(ctx context.Context, slot generator.Slot, due time.T
 		return stateAbsent
 	}
 	l.ledgers[gateway.Index].waitForTicks(correctedTicks)
-	if result.due = due; due.IsZero() {
+	result.due = due
+	if due.IsZero() {
 		result.due = time.Now()
 	}
 	if !gateway.IsBackfill() && slot.DueTime() > l.dataTime.Load() {
 		l.dataTime.Store(slot.DueTime())
 	}
 	state, attemptCount := l.sendWithRetries(ctx, request, gateway.Index, result.due)
-	if result.acknowledged = state.isAcknowledged(); result.acknowledged || ctx.Err() == nil {
+	result.acknowledged = state.isAcknowledged()
+	if result.acknowledged || ctx.Err() == nil {
 		l.recorder.recordWrite(result)
 	}
 	if attemptCount == 1 && result.acknowledged { // After a failed attempt the transport may still read the buffer.

@@ -95,7 +95,8 @@ func (m *monitor) sampleUsage(timeout time.Duration) []Usage {
 		group.Go(func() {
 			deltas[index] = newUsage()
 			var current Usage
-			if current, source.err = source.read(ctx); source.err != nil {
+			current, source.err = source.read(ctx)
+			if source.err != nil {
 				return
 			}
 			deltas[index].ResidentBytes, deltas[index].segmentCount, deltas[index].mergeBacklog = current.ResidentBytes, current.segmentCount, current.mergeBacklog

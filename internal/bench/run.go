@@ -88,7 +88,8 @@ func measureLoad(parentCtx context.Context, config *Config, client *httpClient, 
 	writes := newLoad(config, client, abort)
 	var preloaded *PreloadSummary
 	if config.Preload > 0 {
-		if preloaded, err = writes.preload(ctx); err != nil {
+		preloaded, err = writes.preload(ctx)
+		if err != nil {
 			return nil, nil, err
 		}
 	}

@@ -149,7 +149,8 @@ func findCommonFactor(residuals residualCodes) uint64 {
 			continue
 		}
 		previous = code
-		if factor = computeGCD(factor, code>>1+code&1); factor == 1 {
+		factor = computeGCD(factor, code>>1+code&1)
+		if factor == 1 {
 			return 1
 		}
 	}

@@ -208,7 +208,8 @@ func readUnaryCodes(symbols, data []byte) (byteCount int) {
 		for word := loadBits(data, 8*uint64(offset)); word != 0; word &= word - 1 {
 			position := 8*offset + bits.TrailingZeros64(word)
 			symbols[count], next = byte(position-next), position+1
-			if count++; count == len(symbols) {
+			count++
+			if count == len(symbols) {
 				return position/8 + 1
 			}
 		}

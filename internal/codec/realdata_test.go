@@ -110,7 +110,8 @@ func measureParquetColumn(t *testing.T, leaf parquet.Node, values []parquet.Valu
 	}
 	rows := make([]parquet.Row, len(values))
 	for index, value := range values {
-		if rows[index] = (parquet.Row{value.Level(0, 1, 0)}); value.IsNull() {
+		rows[index] = (parquet.Row{value.Level(0, 1, 0)})
+		if value.IsNull() {
 			rows[index][0] = value.Level(0, 0, 0)
 		}
 	}

@@ -141,7 +141,8 @@ var signals = []signal{
 	{"event_codes", 0, func(random *rand.Rand) func() row.Value {
 		var sequence, step int64
 		return func() row.Value {
-			if step = (step + 1) % 8; step == 0 {
+			step = (step + 1) % 8
+			if step == 0 {
 				sequence = random.Int64N(16)
 			}
 			return row.IntValue((sequence*8 + step) * 7919 % 1009)
@@ -170,7 +171,8 @@ func generateExtremeValue(random *rand.Rand, kind row.Kind) row.Value {
 	case kind == row.KindFloat64 && random.IntN(2) == 0:
 		word = specialFloatBits[random.IntN(len(specialFloatBits))]
 	case kind == row.KindFloat32:
-		if word = uint64(uint32(word)); math.IsNaN(row.ToFloat64(kind, word)) {
+		word = uint64(uint32(word))
+		if math.IsNaN(row.ToFloat64(kind, word)) {
 			word = 1 << 31
 		}
 	case kind == row.KindBool:

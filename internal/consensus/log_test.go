@@ -45,7 +45,8 @@ func TestEntryOfAnEarlierTermDoesNotCommitByCount(t *testing.T) {
 		return len(m.Entries) > 0 && m.Position.Index == index && c.nodes[B].LastIndex() == index
 	}
 	c.elect(A, B)
-	if c.isHeld = nil; c.nodes[B].LastIndex() != index {
+	c.isHeld = nil
+	if c.nodes[B].LastIndex() != index {
 		t.Fatalf("B has last index %d, expected %d", c.nodes[B].LastIndex(), index)
 	}
 	c.dropMessages()

@@ -12,7 +12,8 @@ import (
 func (c *testCluster) requireNoLeader(ids ...topology.ReplicaID) {
 	c.t.Helper()
 	term := c.lastLeaderTerm
-	if c.tick(10*electionTicks, ids...); c.lastLeaderTerm != term {
+	c.tick(10*electionTicks, ids...)
+	if c.lastLeaderTerm != term {
 		c.t.Fatalf("%v elected replica %v", ids, c.leaders[c.lastLeaderTerm])
 	}
 }
@@ -67,7 +68,8 @@ func TestGrantForAnEarlierProcessIsNotCounted(t *testing.T) {
 	c.nodes[B].campaign(true)
 	c.run(B)
 	c.dropMessages()
-	if c.elect(C, A); term != c.nodes[C].Term() || term != c.nodes[B].Term() {
+	c.elect(C, A)
+	if term != c.nodes[C].Term() || term != c.nodes[B].Term() {
 		t.Fatalf("B and C are in terms %d and %d, expected term %d of the old request", c.nodes[B].Term(), c.nodes[C].Term(), term)
 	}
 	c.inFlight = grants
@@ -205,7 +207,8 @@ func TestColdStartDoesNotAwaitADeletedReplica(t *testing.T) {
 	c.proposeChange(A, AddLearner, D)
 	c.tick(4, A, B, C, D)
 	c.proposeChange(A, Remove, D)
-	if c.run(A, B, C); !c.nodes[A].IsMembershipSettled() {
+	c.run(A, B, C)
+	if !c.nodes[A].IsMembershipSettled() {
 		t.Fatal("the removal has not settled")
 	}
 	c.reboot(B, C)
@@ -266,7 +269,8 @@ func TestMajorityOfEmptyDisksWaitsForTheOperator(t *testing.T) {
 	current := c.copyDisk(B)
 	c.wipe(A)
 	c.wipe(B)
-	if c.requireNoLeader(A, B, C); !c.nodes[A].IsMajorityLost() {
+	c.requireNoLeader(A, B, C)
+	if !c.nodes[A].IsMajorityLost() {
 		t.Fatal("A does not report the lost majority")
 	}
 	c.restore(B, current)

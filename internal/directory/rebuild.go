@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// rebuildStepTimeout bounds each step of a rebuild on one shard. It spans an election.
-	rebuildStepTimeout = 5 * time.Second
+	// rebuildRetryTimeout bounds the attempts of one call of a rebuild to one shard. It spans an election.
+	rebuildRetryTimeout = 5 * time.Second
 	// rebuildAttemptTimeout lets a step, which is idempotent, be repeated after a lost message.
 	rebuildAttemptTimeout = 1500 * time.Millisecond
 	// rebuildRetryDelay separates a failed rebuild from the next.
@@ -146,14 +146,14 @@ func (s *Server) beginEpoch(leader *leaderState) (epoch sharding.DirectoryEpoch,
 	}
 	t.addRecord(record{kind: recordRebuild, epoch: next})
 	s.mutex.Unlock()
-	return sharding.DirectoryEpoch(next), t.turbines, s.commitRecords(leader, s.config.Environment.Now().Add(rebuildStepTimeout))
+	return sharding.DirectoryEpoch(next), t.turbines, s.commitRecords(leader, s.config.Environment.Now().Add(rebuildRetryTimeout))
 }
 
-// repeatStep calls step until it succeeds or rebuildStepTimeout has passed.
-func (s *Server) repeatStep(step func(deadline time.Time) error) error {
+// retryUntilTimeout calls attempt until it succeeds or rebuildRetryTimeout has passed.
+func (s *Server) retryUntilTimeout(attempt func(deadline time.Time) error) error {
 	environment := s.config.Environment
-	for deadline := environment.Now().Add(rebuildStepTimeout); ; environment.Sleep(retryInterval) {
-		err := step(environment.Now().Add(rebuildAttemptTimeout))
+	for deadline := environment.Now().Add(rebuildRetryTimeout); ; environment.Sleep(retryInterval) {
+		err := attempt(environment.Now().Add(rebuildAttemptTimeout))
 		if err == nil || !environment.Now().Before(deadline) {
 			return err
 		}
@@ -162,7 +162,7 @@ func (s *Server) repeatStep(step func(deadline time.Time) error) error {
 
 // fetchLeaderInventory returns an inventory of shard in minEpoch or later, and records its epoch.
 func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.DirectoryEpoch) (found *inventory, err error) {
-	err = s.repeatStep(func(deadline time.Time) error {
+	err = s.retryUntilTimeout(func(deadline time.Time) error {
 		node := s.config.Environment.FindLeader(shard, true, deadline)
 		if node == 0 {
 			return fmt.Errorf("shard %d has no reachable leader", shard)
@@ -186,7 +186,7 @@ func (s *Server) listLiveTurbines(shard topology.ShardID, minEpoch sharding.Dire
 	isLive := map[sharding.NameHash]bool{}
 	for _, node := range s.config.Environment.ListReplicaNodes(shard) {
 		var found *inventory
-		err := s.repeatStep(func(time.Time) (err error) {
+		err := s.retryUntilTimeout(func(time.Time) (err error) {
 			found, err = s.config.fetchInventory(node, shard)
 			if err == nil && sharding.DirectoryEpochOf(found.epoch) < minEpoch {
 				return fmt.Errorf("shard %d on node %d has not reached directory epoch %d", shard, node, minEpoch)
@@ -208,7 +208,7 @@ func (s *Server) listLiveTurbines(shard topology.ShardID, minEpoch sharding.Dire
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
 // It then reads the shard's turbines, and records on the shard that they are kept.
 func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine, dropsDeleted bool) (*inventory, error) {
-	err := s.repeatStep(func(deadline time.Time) error {
+	err := s.retryUntilTimeout(func(deadline time.Time) error {
 		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
 	})
@@ -240,7 +240,7 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	}
 	// The inventory's own epoch is used: after a forced recovery since, the shard may hold other turbines.
 	command := store.EncodeMarkers(found.epoch, encodeRebuildMarker(epoch, kept))
-	return found, s.repeatStep(func(deadline time.Time) error {
+	return found, s.retryUntilTimeout(func(deadline time.Time) error {
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
 	})
 }

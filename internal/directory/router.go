@@ -274,7 +274,7 @@ func (r *Router) Summarize(rebuild bool) (Summary, error) {
 	}
 	environment := r.config.Environment
 	request := wire.AppendBool([]byte{callVersion, callSummary}, rebuild)
-	for retryDeadline := environment.Now().Add(rebuildStepTimeout); ; environment.Sleep(retryInterval) {
+	for retryDeadline := environment.Now().Add(rebuildRetryTimeout); ; environment.Sleep(retryInterval) {
 		encoded, err := r.callLeader(request, true, environment.Now().Add(rebuildTimeout))
 		if err == nil {
 			decoder := wire.NewDecoder(encoded)

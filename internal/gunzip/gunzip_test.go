@@ -24,7 +24,8 @@ func compressInPieces(t testing.TB, plain []byte, level, pieceBytes int) []byte 
 	}
 	writer.Name = [...]string{"", "name.lp"}[len(plain)%2]
 	for piece := range slices.Chunk(plain, pieceBytes) {
-		if _, _ = writer.Write(piece); len(piece) == pieceBytes { // A bytes.Buffer never fails.
+		_, _ = writer.Write(piece)
+		if len(piece) == pieceBytes { // A bytes.Buffer never fails.
 			_ = writer.Flush()
 		}
 	}

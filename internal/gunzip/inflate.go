@@ -141,11 +141,14 @@ func (d *decoder) decodeSymbols() bool {
 		if current&isLiteral != 0 {
 			// Only the low 6 bits of bitCount count, so whole entries are subtracted.
 			*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
-			if current = d.symbols[bits%(1<<symbolTableBits)]; current&isLiteral != 0 {
+			current = d.symbols[bits%(1<<symbolTableBits)]
+			if current&isLiteral != 0 {
 				*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
-				if current = d.symbols[bits%(1<<symbolTableBits)]; current&isLiteral != 0 {
+				current = d.symbols[bits%(1<<symbolTableBits)]
+				if current&isLiteral != 0 {
 					*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
-					if current = d.symbols[bits%(1<<symbolTableBits)]; current&isLiteral != 0 {
+					current = d.symbols[bits%(1<<symbolTableBits)]
+					if current&isLiteral != 0 {
 						*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
 						continue
 					}
@@ -172,7 +175,8 @@ func (d *decoder) decodeSymbols() bool {
 		// A length takes up to 20 bits, and a distance up to 28.
 		end := out + current.decodeNumber(bits)
 		bits, bitCount = bits>>(current&63), bitCount-uint32(current)
-		if current = d.distances[bits%(1<<distanceTableBits)]; current&isRare != 0 {
+		current = d.distances[bits%(1<<distanceTableBits)]
+		if current&isRare != 0 {
 			if current&isLink != 0 {
 				bits, bitCount = bits>>distanceTableBits, bitCount-distanceTableBits
 				current = d.distances.followLink(current, bits)
@@ -190,7 +194,8 @@ func (d *decoder) decodeSymbols() bool {
 			for target := addressAt(d.output, out); ; target = unsafe.Add(target, 32) {
 				*(*[16]byte)(target) = *(*[16]byte)(unsafe.Add(target, -distance))
 				*(*[16]byte)(unsafe.Add(target, 16)) = *(*[16]byte)(unsafe.Add(target, 16-distance))
-				if out += 32; out >= end {
+				out += 32
+				if out >= end {
 					break
 				}
 			}

@@ -158,7 +158,8 @@ func (f *file) visitBlocks(ctx context.Context, filter rowFilter, visit func(*bl
 			workers.Go(func() error {
 				defer close(state.output)
 				sink := rowSink{ctx: ctx, filter: filter, output: state.output, block: allocateBlock()}
-				if state.err = next.run(&sink); state.err == nil {
+				state.err = next.run(&sink)
+				if state.err == nil {
 					sink.block.endOffset = next.endOffset
 					state.err = sink.flush()
 				}

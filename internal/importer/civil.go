@@ -79,8 +79,10 @@ func (s *timeScanner) readDate(parsed *civilTime) bool {
 				spaceCount++
 			}
 		}
-		if parsed.parts[index], digitCounts[index] = s.readDigits(4); digitCounts[index] == 0 {
-			if parsed.parts[index] = s.readMonthName(); parsed.parts[index] == 0 || monthIndex >= 0 || index == 2 {
+		parsed.parts[index], digitCounts[index] = s.readDigits(4)
+		if digitCounts[index] == 0 {
+			parsed.parts[index] = s.readMonthName()
+			if parsed.parts[index] == 0 || monthIndex >= 0 || index == 2 {
 				return false
 			}
 			monthIndex = index
@@ -108,7 +110,8 @@ func (s *timeScanner) readClock() (clock time.Duration, ok bool) {
 	minute, minuteDigits := s.readDigits(2)
 	second, secondDigits, nanosecond := 0, 0, 0
 	if !hasColon || s.skipByte(':') {
-		if second, secondDigits = s.readDigits(2); secondDigits == 1 || hasColon && secondDigits == 0 {
+		second, secondDigits = s.readDigits(2)
+		if secondDigits == 1 || hasColon && secondDigits == 0 {
 			return 0, false
 		}
 	}
@@ -124,7 +127,8 @@ func (s *timeScanner) readClock() (clock time.Duration, ok bool) {
 		if hour < 1 || hour > 12 {
 			return 0, false
 		}
-		if hour %= 12; isAfternoon {
+		hour %= 12
+		if isAfternoon {
 			hour += 12
 		}
 	}
@@ -144,7 +148,8 @@ func (s *timeScanner) readOffset() (offset time.Duration, ok bool) {
 	hour, hourDigits := s.readDigits(2)
 	s.skipByte(':')
 	minute, minuteDigits := s.readDigits(2)
-	if offset = time.Duration(hour*60+minute) * time.Minute; isNegative {
+	offset = time.Duration(hour*60+minute) * time.Minute
+	if isNegative {
 		offset = -offset
 	}
 	if s.skipByte(' ') {
@@ -165,7 +170,8 @@ func parseCivilTime(text []byte) (parsed civilTime, ok bool) {
 	if !scanner.skipAny("Tt ,_\u00a0") {
 		return parsed, false
 	}
-	if parsed.clock, parsed.hasClock = scanner.readClock(); !parsed.hasClock || len(scanner.rest) == 0 {
+	parsed.clock, parsed.hasClock = scanner.readClock()
+	if !parsed.hasClock || len(scanner.rest) == 0 {
 		return parsed, parsed.hasClock
 	}
 	parsed.offset, parsed.hasOffset = scanner.readOffset()

@@ -291,7 +291,8 @@ func (p *planner) selectLongColumns() error {
 	}
 	p.fieldColumn, p.columns[fields[0]].role = fields[0], roleFieldName
 	value := &p.columns[values[0]]
-	if value.role, value.name = roleLongValue, ""; p.isTyped && !p.sample.types[values[0]].isText {
+	value.role, value.name = roleLongValue, ""
+	if p.isTyped && !p.sample.types[values[0]].isText {
 		value.role = roleTyped
 	}
 	return nil
@@ -376,7 +377,8 @@ func (p *planner) planNumbers() (err error) {
 			}
 		}
 	}
-	if p.numbers, err = evidence.selectFormat(p.options.Decimal, p.sample.isSeparatedByCommas || p.isTyped); p.numbers.decimal == ',' {
+	p.numbers, err = evidence.selectFormat(p.options.Decimal, p.sample.isSeparatedByCommas || p.isTyped)
+	if p.numbers.decimal == ',' {
 		p.description = append(p.description, "decimal separator: comma")
 	}
 	return err
@@ -400,7 +402,8 @@ func (p *planner) assignNames() error {
 		if current.role != roleTag && current.role < roleNumber {
 			continue
 		}
-		if hasValues = hasValues || current.role != roleTag; current.name == "" && current.role != roleTag && p.fieldColumn >= 0 {
+		hasValues = hasValues || current.role != roleTag
+		if current.name == "" && current.role != roleTag && p.fieldColumn >= 0 {
 			continue
 		}
 		if err := row.ValidateFieldName([]byte(current.name)); err != nil || current.role == roleTag && current.name == row.FieldLabel {

@@ -32,7 +32,8 @@ func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
 		var cell []byte
 		if position < len(text) && text[position] == '"' {
 			s.hasQuotes = true
-			if cell, position = s.cutQuotedCell(text, position+1); position < 0 {
+			cell, position = s.cutQuotedCell(text, position+1)
+			if position < 0 {
 				return splitAtLine(text, start), errQuote
 			}
 			if isCode(cell) {
@@ -64,12 +65,14 @@ func (s *csvScanner) cutQuotedCell(text []byte, start int) (cell []byte, end int
 		if index < 0 {
 			return nil, -1
 		}
-		if end += index + 1; end == len(text) || text[end] != '"' {
+		end += index + 1
+		if end == len(text) || text[end] != '"' {
 			break
 		}
 		hasDoubledQuotes = true
 	}
-	if cell = text[start : end-1]; hasDoubledQuotes {
+	cell = text[start : end-1]
+	if hasDoubledQuotes {
 		cell = bytes.ReplaceAll(cell, []byte(`""`), []byte(`"`))
 	}
 	for end < len(text) && text[end] == ' ' && s.separator != ' ' {
@@ -161,7 +164,8 @@ func openCSV(in *input, options *Options, text []byte) (*file, error) {
 	}
 	source := &csvSource{input: in, encoding: options.Encoding, separator: start.separator, firstDataLine: start.firstDataLine}
 	start.visitRecords = source.visitRecords
-	if source.table, err = planTable(in, &start.sample, options); err != nil {
+	source.table, err = planTable(in, &start.sample, options)
+	if err != nil {
 		return nil, err
 	}
 	return &file{input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil

@@ -75,7 +75,8 @@ func (d *duplicateFinder) resolveSeries(current row.Row) []uint32 {
 		indexes = append(indexes, index)
 	}
 	const entryOverhead = 16 // In indexes.
-	if d.cachedIndexCount += len(indexes) + entryOverhead; d.cachedIndexCount > maxCachedIndexes {
+	d.cachedIndexCount += len(indexes) + entryOverhead
+	if d.cachedIndexCount > maxCachedIndexes {
 		clear(d.layouts)
 		d.cachedIndexCount = 0
 	}
@@ -164,14 +165,16 @@ func (d *duplicateFinder) compareRows(rows []byte, lines []int64, path string, i
 				continue
 			}
 			latest := occurrence{hashValue(cursor.Value), line}
-			if candidates[indexes[cursor.Field]] = latest; previous.line == 0 {
+			candidates[indexes[cursor.Field]] = latest
+			if previous.line == 0 {
 				continue
 			}
 			if previous.valueHash == latest.valueHash {
 				summary.RepeatedCount++
 				continue
 			}
-			if summary.ChangedCount++; isChanged {
+			summary.ChangedCount++
+			if isChanged {
 				continue
 			}
 			isChanged = true

@@ -198,7 +198,8 @@ func findFirstDataRecord(records []record) int {
 		if current.isData() {
 			numberCounts = append(numberCounts, current.numberCount)
 			for _, column := range current.dateColumns {
-				if dateCounts[column]++; dateCounts[column] > dateCounts[dateColumn] {
+				dateCounts[column]++
+				if dateCounts[column] > dateCounts[dateColumn] {
 					dateColumn = column
 				}
 			}

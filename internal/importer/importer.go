@@ -169,7 +169,8 @@ func (j *job) processFiles(ctx context.Context) error {
 func (j *job) recordRejections(path string, rejected Findings) {
 	j.summary.Rejected.addFrom(path, rejected)
 	for _, finding := range rejected.Examples {
-		if finding.Path = path; j.OnRejected != nil {
+		finding.Path = path
+		if j.OnRejected != nil {
 			j.OnRejected(finding)
 		}
 	}

@@ -43,7 +43,8 @@ func openInput(path string) (*input, error) {
 	in := &input{path: path, file: os.Stdin}
 	var err error
 	if path != "-" {
-		if in.file, err = os.Open(path); err != nil {
+		in.file, err = os.Open(path)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -113,7 +113,8 @@ func sampleLineProtocol(text []byte) (timestamps []string, isLineProtocol bool) 
 		if text[0] == '#' {
 			return true
 		}
-		if lineCount++; linePattern.Match(text) {
+		lineCount++
+		if linePattern.Match(text) {
 			matchCount++
 			last := string(text[bytes.LastIndexByte(text, ' ')+1:])
 			if _, err := strconv.ParseInt(last, 10, 64); err == nil {
@@ -320,7 +321,8 @@ func parsePlainLineValue(text []byte) (kind row.Kind, bits uint64, ok bool) {
 		kind, bits, ok = parseShortDecimal(digits, '.')
 		return row.KindInt, bits, ok && kind == 0
 	}
-	if kind, bits, ok = parseShortDecimal(text, '.'); ok || len(text) == 0 || text[0] > '9' || text[0] == '/' {
+	kind, bits, ok = parseShortDecimal(text, '.')
+	if ok || len(text) == 0 || text[0] > '9' || text[0] == '/' {
 		return kind, bits, ok
 	}
 	value, err := convertLineValue(lineprotocol.Float, text)

@@ -136,7 +136,8 @@ func formatDecimal(value parquet.Value, toInteger func(parquet.Value) row.Value,
 	if kind := value.Kind(); kind == parquet.Int32 || kind == parquet.Int64 {
 		unscaled.SetInt64(int64(toInteger(value).Bits))
 	} else if encoded := value.ByteArray(); len(encoded) > 0 {
-		if unscaled.SetBytes(encoded); encoded[0] >= 0x80 {
+		unscaled.SetBytes(encoded)
+		if encoded[0] >= 0x80 {
 			unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
 		}
 	}
@@ -170,7 +171,8 @@ func recoverParquetPanic(err *error) {
 func openParquet(in *input, options *Options) (_ *file, err error) {
 	defer recoverParquetPanic(&err)
 	source := &parquetSource{input: in}
-	if source.file, err = parquet.OpenFile(in.file, in.sizeBytes, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true)); err != nil {
+	source.file, err = parquet.OpenFile(in.file, in.sizeBytes, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+	if err != nil {
 		return nil, err
 	}
 	start := sample{}
@@ -195,7 +197,8 @@ func openParquet(in *input, options *Options) (_ *file, err error) {
 	if len(start.rows) == 0 {
 		return nil, errors.New("the file has no rows")
 	}
-	if source.table, err = planTable(in, &start, options); err != nil {
+	source.table, err = planTable(in, &start, options)
+	if err != nil {
 		return nil, err
 	}
 	return &file{input: in, source: source, layout: append([]string{"format: Parquet; lines are row numbers"}, source.table.description...), table: source.table}, nil

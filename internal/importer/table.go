@@ -151,13 +151,15 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 	}
 	var fieldName []byte
 	if c.fieldColumn >= 0 {
-		if fieldName = c.readLabel(&cells[c.fieldColumn]); len(fieldName) == 0 {
+		fieldName = c.readLabel(&cells[c.fieldColumn])
+		if len(fieldName) == 0 {
 			return fmt.Errorf("column %q has no field name", c.columns[c.fieldColumn].header)
 		}
 	}
 	timestamp := candidates.earlier
 	if candidates.later != timestamp {
-		if timestamp, err = c.times.selectTimestamp(candidates, c.history, string(row.AppendName(slices.Clip(c.key), fieldName))); err != nil {
+		timestamp, err = c.times.selectTimestamp(candidates, c.history, string(row.AppendName(slices.Clip(c.key), fieldName)))
+		if err != nil {
 			return fmt.Errorf("time %.64q: %w", c.timeText, err)
 		}
 	}
@@ -184,7 +186,8 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 			missingCount++
 			continue
 		}
-		if c.name = append(append(c.name[:0], fieldName...), current.name...); c.fieldColumn >= 0 {
+		c.name = append(append(c.name[:0], fieldName...), current.name...)
+		if c.fieldColumn >= 0 {
 			if err := checkName(c.name); err != nil {
 				return err
 			}
@@ -236,7 +239,8 @@ func (c *converter) parseTime(cells []row.Value) (parsed instant, err error) {
 	if len(text) > 0 && bytes.Equal(text, c.timeText) {
 		return c.lastTime, nil
 	}
-	if parsed, err = c.times.parseText(text); err != nil {
+	parsed, err = c.times.parseText(text)
+	if err != nil {
 		return parsed, fmt.Errorf("time %.64q: %w", text, err)
 	}
 	c.timeText, c.lastTime = append(c.timeText[:0], text...), parsed

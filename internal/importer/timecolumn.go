@@ -20,7 +20,8 @@ func (p *planner) selectTimeColumn() error {
 	if err != nil {
 		return err
 	}
-	if p.timeColumn = indexes[0]; len(indexes) > 1 {
+	p.timeColumn = indexes[0]
+	if len(indexes) > 1 {
 		p.clockColumn = indexes[1]
 	}
 	for _, index := range indexes {
@@ -108,7 +109,8 @@ func (p *planner) planTimes() (err error) {
 		}
 		description += ", unit " + unitName
 	case times.layout == "":
-		if times.order, err = p.selectDateOrder(); err != nil {
+		times.order, err = p.selectDateOrder()
+		if err != nil {
 			return err
 		}
 		if times.order != "" {
@@ -117,7 +119,8 @@ func (p *planner) planTimes() (err error) {
 	}
 	zoneName, origin := p.findZone()
 	if zoneName != "" {
-		if times.zone, err = loadZone(zoneName); err != nil {
+		times.zone, err = loadZone(zoneName)
+		if err != nil {
 			return fmt.Errorf("%s: %w; give --time-zone", origin, err)
 		}
 		description += fmt.Sprintf(", zone %s (from %s)", zoneName, origin)
@@ -198,7 +201,8 @@ func (p *planner) selectDateOrder() (string, error) {
 			return true
 		}
 		order, first, second := "", parsed.parts[0], parsed.parts[1]
-		if hasShortYears = hasShortYears || parsed.hasShortYear; first > 12 && second <= 12 && !hasShortYears {
+		hasShortYears = hasShortYears || parsed.hasShortYear
+		if first > 12 && second <= 12 && !hasShortYears {
 			order = "dmy"
 		} else if second > 12 && first <= 12 && !hasShortYears {
 			order = "mdy"

@@ -190,7 +190,8 @@ func (f *timeFormat) resolveTime(wall time.Time, isLocal bool) (instant, error) 
 			return time.Duration(seconds) * time.Second
 		}
 		before, after := lookUpOffset(wall.Add(-24*time.Hour)), lookUpOffset(wall.Add(24*time.Hour))
-		if earlier, later = wall.Add(-before), wall.Add(-after); before != after {
+		earlier, later = wall.Add(-before), wall.Add(-after)
+		if before != after {
 			switch isEarlierValid, isLaterValid := lookUpOffset(earlier) == before, lookUpOffset(later) == after; {
 			case !isEarlierValid && !isLaterValid:
 				return instant{}, errSkippedTime

@@ -52,7 +52,8 @@ type pendingBatch struct {
 
 func (u *uploader) sendBlock(ctx context.Context, path string, b *block) error {
 	index := u.blockCount
-	if u.blockCount++; index < u.checkpoint.AcknowledgedCount {
+	u.blockCount++
+	if index < u.checkpoint.AcknowledgedCount {
 		return nil
 	}
 	if len(u.pending) == maxPendingBlocks {

@@ -44,7 +44,8 @@ func TestUnequalDisksFillTogether(t *testing.T) {
 	for percent := int64(1); percent <= 90; percent++ {
 		model.setShardBytes(capacityBytes * percent / 100 / 360)
 		previousCount := model.countReplicas(1)
-		if moveCount += model.converge(); model.countReplicas(1) > previousCount {
+		moveCount += model.converge()
+		if model.countReplicas(1) > previousCount {
 			t.Fatalf("with the cluster %d%% full, the smallest node received a replica", percent)
 		}
 		for id, report := range model.buildObservation().reports {
@@ -69,7 +70,8 @@ func TestFullNodeIsEmptiedOnlyAfterDelay(t *testing.T) {
 			t.Fatalf("after %v: moves = %+v", elapsed, moves)
 		}
 	}
-	if model.converge(); model.countReplicas(2) != 0 {
+	model.converge()
+	if model.countReplicas(2) != 0 {
 		t.Fatalf("the full node has %d replicas", model.countReplicas(2))
 	}
 }
@@ -142,7 +144,8 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 			observed := model.buildObservation()
 			leader := observed.findLeader(0)
 			leader.CommitIndex, leader.Progress = commitIndex, []memberProgress{{ID: group.Move.Add, MatchIndex: commitIndex - 5000 + topology.LogIndex(min(second, gainSeconds))}}
-			if monitor.observe(observed, now); monitor.isStalled(group) {
+			monitor.observe(observed, now)
+			if monitor.isStalled(group) {
 				return second
 			}
 		}
@@ -152,12 +155,14 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 		t.Fatalf("the moves stalled after %d and %d s, expected 360 and 120", first, retry)
 	}
 	group.Move, model.constraints.avoidedNodes = Move{}, monitor.findAvoidedNodes(now)
-	if model.converge(); model.countReplicas(4) != 0 || model.countReplicas(5) == 0 {
+	model.converge()
+	if model.countReplicas(4) != 0 || model.countReplicas(5) == 0 {
 		t.Fatalf("the avoided node has %d replicas, and the other new node %d", model.countReplicas(4), model.countReplicas(5))
 	}
 	model.markDead(1)
 	model.clusterMap.Node(2).State = NodeDraining
-	if model.converge(); model.countReplicas(4) != 13 {
+	model.converge()
+	if model.countReplicas(4) != 13 {
 		t.Errorf("the avoided node has %d replicas, expected all 13, which no other node can take", model.countReplicas(4))
 	}
 	if avoided := monitor.findAvoidedNodes(now.Add(2 * time.Minute)); len(avoided) > 0 {

@@ -105,7 +105,8 @@ func (p *procedure[Request, Reply]) exchange(request Request, send func([]byte) 
 		return result.Reply, err
 	}
 	defer reader.Close()
-	if body, err = io.ReadAll(io.LimitReader(reader, maxDocumentBytes)); err == nil {
+	body, err = io.ReadAll(io.LimitReader(reader, maxDocumentBytes))
+	if err == nil {
 		err = json.Unmarshal(body, &result)
 	}
 	if result.IsRefusal {

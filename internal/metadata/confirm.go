@@ -49,7 +49,8 @@ func (a *Agent) collectMaps(ctx context.Context) error {
 		})
 		var names []string
 		for index, node := range silent {
-			if hasAnswered[node.ID] = isAnswered[index]; !isAnswered[index] {
+			hasAnswered[node.ID] = isAnswered[index]
+			if !isAnswered[index] {
 				names = append(names, node.Name)
 			}
 		}

@@ -65,7 +65,8 @@ func (f *formation) attempt(ctx context.Context) error {
 	a, seeds := f.agent, f.agent.config.Seeds
 	if !f.isCoordinator {
 		reply, err := a.joinThrough(ctx, seeds[0])
-		if f.isCoordinator = reply.Nonce == a.nonce || seeds[0] == a.config.Self.PeerAddress; !f.isCoordinator {
+		f.isCoordinator = reply.Nonce == a.nonce || seeds[0] == a.config.Self.PeerAddress
+		if !f.isCoordinator {
 			if err == nil || isRefusal(err) || len(seeds) == 1 {
 				return err
 			}
@@ -227,7 +228,8 @@ func (a *Agent) joinThrough(ctx context.Context, address string) (helloReply, er
 	}
 	if err == nil && clusterMap.FindNode(a.config.Self.Name) == nil {
 		var encoded []byte
-		if encoded, err = a.joinProcedure.callAddress(ctx, address, operationTimeout, joinRequest{reply.ClusterID, a.config.Self}); err == nil {
+		encoded, err = a.joinProcedure.callAddress(ctx, address, operationTimeout, joinRequest{reply.ClusterID, a.config.Self})
+		if err == nil {
 			clusterMap, err = decodeMap(encoded)
 		}
 	}

@@ -74,7 +74,8 @@ func (m *testMachine) open() {
 	listener := listen(m.t, m.config.Self.PeerAddress)
 	m.config.FS, m.config.Transport, m.config.Registerer = m.disk, listener, prometheus.NewRegistry()
 	var err error
-	if m.agent, err = NewAgent(m.config); err != nil {
+	m.agent, err = NewAgent(m.config)
+	if err != nil {
 		m.t.Fatal(err)
 	}
 	m.stop = func() { listener.Close() }

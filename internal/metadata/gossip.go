@@ -179,7 +179,8 @@ func (a *Agent) compareWithSeeds(ctx context.Context) (isConfirmed bool, err err
 		if clusterID == a.Map().ClusterID {
 			return true, nil
 		}
-		if counts[clusterID]++; clusterID != "" && counts[clusterID] > len(sample)/2 {
+		counts[clusterID]++
+		if clusterID != "" && counts[clusterID] > len(sample)/2 {
 			err = refusef("data directory %s belongs to cluster %s, but the seeds are members of cluster %s",
 				a.config.Directory, a.Map().ClusterID, clusterID)
 		}
@@ -202,7 +203,8 @@ func (a *Agent) runGossip(ctx context.Context) error {
 	for sleep(ctx, gossipInterval/2+rand.N(gossipInterval)) {
 		if !isConfirmed {
 			var err error
-			if isConfirmed, err = a.compareWithSeeds(ctx); err != nil {
+			isConfirmed, err = a.compareWithSeeds(ctx)
+			if err != nil {
 				return err
 			}
 		}

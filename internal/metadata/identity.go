@@ -64,7 +64,8 @@ func loadIdentity(fileSystem vfs.FS, directory string) (identity, error) {
 		encoded, err := vfs.ReadFile(fileSystem, path)
 		if err == nil {
 			var loaded identity
-			if loaded, err = decodeIdentity(encoded); err == nil {
+			loaded, err = decodeIdentity(encoded)
+			if err == nil {
 				newest = loaded
 				continue
 			}

@@ -75,7 +75,8 @@ func (model *planModel) converge() int {
 			group := model.clusterMap.Group(move.shard)
 			group.Move.Remove = move.remove
 			if move.target != 0 {
-				if incoming[move.target]++; incoming[move.target] > maxMovesPerTarget || group.replicaOn(move.target) != 0 {
+				incoming[move.target]++
+				if incoming[move.target] > maxMovesPerTarget || group.replicaOn(move.target) != 0 {
 					model.t.Fatalf("move %+v is number %d to its target, for replicas %v", move, incoming[move.target], group.Replicas)
 				}
 				model.generation++

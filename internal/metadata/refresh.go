@@ -20,7 +20,8 @@ func (a *Agent) RefreshMap(ctx context.Context) error {
 	for isRetry := false; ; isRetry = true {
 		if leader := engine.FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]; leader != 0 {
 			var encoded []byte
-			if encoded, err = a.refreshProcedure.call(ctx, leader, callTimeout, a.Map().Version); err == nil {
+			encoded, err = a.refreshProcedure.call(ctx, leader, callTimeout, a.Map().Version)
+			if err == nil {
 				if encoded == nil {
 					return nil
 				}

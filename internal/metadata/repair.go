@@ -117,7 +117,8 @@ func (a *Agent) VerifyShard(ctx context.Context, shard topology.ShardID) (Verifi
 		cancel()
 		if leader != 0 {
 			var reply replicaReply
-			if reply, err = a.callReplica(ctx, leader, a.Map().Group(shard), operationDigest, 0); err == nil {
+			reply, err = a.callReplica(ctx, leader, a.Map().Group(shard), operationDigest, 0)
+			if err == nil {
 				return reply.Verification, nil
 			}
 		}

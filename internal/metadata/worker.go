@@ -67,7 +67,8 @@ func (w *groupWorker) describeGroup(ctx context.Context, group *Group) (*replica
 		if !sleep(ctx, 25*time.Millisecond) {
 			return nil, err
 		}
-		if w.leader = w.agent.engine.Load().FindLeaders(ctx, []topology.ShardID{w.shard}, true)[0]; w.leader == 0 {
+		w.leader = w.agent.engine.Load().FindLeaders(ctx, []topology.ShardID{w.shard}, true)[0]
+		if w.leader == 0 {
 			return nil, err
 		}
 	}

@@ -89,7 +89,8 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 
 // ParseCheckedBatch is ParseBatch followed by CheckStructure. It returns no rows with an error.
 func ParseCheckedBatch(command []byte) (header BatchHeader, rows []byte, err error) {
-	if header, rows, err = ParseBatch(command); err == nil {
+	header, rows, err = ParseBatch(command)
+	if err == nil {
 		err = CheckStructure(rows)
 	}
 	if err != nil {

@@ -33,7 +33,8 @@ var avx2CheckRules = func() (rules nibbleRules) {
 		bit, rule := byte(1)<<max(index>>4-int(firstRuleTag>>4)+1, 0), max(tag, firstRuleTag|tag&7)-128
 		for lane := 0; lane < 32; lane += 16 {
 			rules.sizes[lane+index&15], rules.laneIndexes[lane+index&15] = byte(1+payloadBytes(tag)), tag&15
-			if rules.highNibbleBits[lane+index>>4] = bit; checkRules.sizes[rule] > 0 && checkRules.probeMasks[rule] == 0 {
+			rules.highNibbleBits[lane+index>>4] = bit
+			if checkRules.sizes[rule] > 0 && checkRules.probeMasks[rule] == 0 {
 				rules.lowNibbleBits[lane+index&15] |= bit
 			}
 		}

@@ -73,7 +73,8 @@ func cutText(data []byte) (text, rest []byte, ok bool) {
 
 // CutLabel splits the first label off a source key. ok is false if key is empty or truncated.
 func CutLabel(key []byte) (name, value, rest []byte, ok bool) {
-	if name, rest, ok = cutText(key); ok {
+	name, rest, ok = cutText(key)
+	if ok {
 		value, rest, ok = cutText(rest)
 	}
 	return name, value, rest, ok

@@ -8,7 +8,8 @@ func (r Row) ScatterNumbers(timestamps []int64, kinds []Kind, bits []uint64) (is
 	kinds, bits = kinds[:len(timestamps)], bits[:len(timestamps)]
 	for offset := HeaderBytes; offset < len(r); {
 		kind, payload, end := readNumber(r, offset)
-		if offset = end; kind >= KindString {
+		offset = end
+		if kind >= KindString {
 			if kind == KindString {
 				return false, false
 			}

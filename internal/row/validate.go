@@ -57,7 +57,8 @@ func Validate(rows []byte) (Summary, error) {
 func CheckStructure(rows []byte) error {
 	for offset := 0; offset < len(rows); {
 		length, _ := measureValidPrefix(rows[offset:], false)
-		if offset += length; offset == len(rows) {
+		offset += length
+		if offset == len(rows) {
 			break
 		}
 		current, _, err := validateRow(rows[offset:], false)
@@ -80,7 +81,8 @@ func validateRow(rows []byte, checksText bool) (current Row, valueCount int, err
 	if offset := int(current.valuesOffset()); offset < HeaderBytes || offset >= len(current) {
 		return nil, 0, fmt.Errorf("values start at offset %d of %d", offset, len(current))
 	}
-	if valueCount, err = validateValues(current, checksText); err == nil && current.Named() {
+	valueCount, err = validateValues(current, checksText)
+	if err == nil && current.Named() {
 		err = validateNames(current, valueCount)
 	}
 	return current, valueCount, err
@@ -117,7 +119,8 @@ func validateValues(current Row, checksText bool) (valueCount int, err error) {
 			jumpEnd = end
 		case KindString:
 			start := end
-			if end += int(payload); checksText && end <= len(current) && (payload > MaxStringBytes || !utf8.Valid(current[start:end])) {
+			end += int(payload)
+			if checksText && end <= len(current) && (payload > MaxStringBytes || !utf8.Valid(current[start:end])) {
 				return 0, fmt.Errorf("string of %d bytes at offset %d is not valid UTF-8 of at most %d bytes", payload, offset, MaxStringBytes)
 			}
 			valueCount++
@@ -158,7 +161,8 @@ func validateNames(current Row, valueCount int) error {
 	nameCount := 0
 	for ; len(names) > 0; nameCount++ {
 		var name []byte
-		if name, names, ok = cutText(names); !ok {
+		name, names, ok = cutText(names)
+		if !ok {
 			return fmt.Errorf("field name %d is truncated", nameCount)
 		}
 		if err := ValidateFieldName(name); err != nil {

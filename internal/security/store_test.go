@@ -33,7 +33,8 @@ func (a *fakeAgent) RefreshMap(context.Context) error {
 	a.group.refreshCount++
 	record, isDown := a.group.record, a.group.isDown
 	a.group.mutex.Unlock()
-	if time.Sleep(10 * time.Millisecond); isDown {
+	time.Sleep(10 * time.Millisecond)
+	if isDown {
 		return errors.New("the metadata group has no leader")
 	}
 	a.observe(&metadata.Map{Records: map[string]string{recordKey: record}})

@@ -133,7 +133,8 @@ func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duratio
 func (s *TokenStore) Revoke(ctx context.Context, id string) error {
 	wasFound := false
 	return s.updateRecord(ctx, func(record *tokenRecord) error {
-		if wasFound = wasFound || record.findToken(id) != nil; !wasFound {
+		wasFound = wasFound || record.findToken(id) != nil
+		if !wasFound {
 			return errUnknownID
 		}
 		record.Tokens = slices.DeleteFunc(record.Tokens, func(token storedToken) bool { return token.ID == id })

@@ -48,15 +48,18 @@ func TestImplementationsAgree(t *testing.T) {
 			case 3:
 				err = system.Rename(first, second)
 			case 4, 5:
-				if file, err = system.OpenReadWrite(first); err == nil {
+				file, err = system.OpenReadWrite(first)
+				if err == nil {
 					_, err = file.WriteAt(bytes.Repeat([]byte{byte(step)}, size), offset)
 				}
 			case 6:
-				if file, err = system.OpenReadWrite(first); err == nil {
+				file, err = system.OpenReadWrite(first)
+				if err == nil {
 					err = file.Truncate(offset)
 				}
 			case 7:
-				if file, err = system.Open(first); err == nil {
+				file, err = system.Open(first)
+				if err == nil {
 					outputs[index] = make([]byte, size)
 					_, err = file.ReadAt(outputs[index], offset)
 				}
@@ -109,13 +112,15 @@ func TestWriteFileAtomicallySurvivesCrashAtEveryOperation(t *testing.T) {
 		requireNoError(t, vfs.WriteFileAtomically(system, "file", []byte("old")))
 		operationCount := 0
 		system.SetHook(func(memfs.Operation, string) error {
-			if operationCount++; operationCount > crashIndex {
+			operationCount++
+			if operationCount > crashIndex {
 				return syscall.EIO
 			}
 			return nil
 		})
 		expected := []string{"updated", "old"}
-		if done = vfs.WriteFileAtomically(system, "file", []byte("updated")) == nil; done {
+		done = vfs.WriteFileAtomically(system, "file", []byte("updated")) == nil
+		if done {
 			expected = expected[:1]
 		}
 		for seed := range uint64(100) {

@@ -50,7 +50,8 @@ func TestArchivesMoveToFinalRollups(t *testing.T) {
 			t.Fatalf("digest = %+v, expected %+v", actual, expected)
 		}
 	}
-	if opened.Close(); finalCount == 0 {
+	opened.Close()
+	if finalCount == 0 {
 		t.Fatal("the migration wrote no final rollups")
 	}
 }

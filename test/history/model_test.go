@@ -40,8 +40,8 @@ func listReads(operations []*operation) []*operation {
 	return slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return current.read == nil })
 }
 
-func TestReductionKeepsTheVerdictOfThePlainModel(t *testing.T) {
-	verdictCounts := map[bool]int{}
+func TestReductionKeepsTheResultOfThePlainModel(t *testing.T) {
+	resultCounts := map[bool]int{}
 	for seed := range uint64(20000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		operations := generateOperations(random, 14, 1+random.IntN(6), 45)
@@ -58,10 +58,10 @@ func TestReductionKeepsTheVerdictOfThePlainModel(t *testing.T) {
 		if err := checkOperations(operations); (err == nil) != expected {
 			t.Fatalf("seed %d: error %v, expected linearizable=%t for %v", seed, err, expected, operations)
 		}
-		verdictCounts[expected]++
+		resultCounts[expected]++
 	}
-	if verdictCounts[false] < 5000 || verdictCounts[true] < 5000 {
-		t.Errorf("verdicts = %v, expected at least 5000 of each", verdictCounts)
+	if resultCounts[false] < 5000 || resultCounts[true] < 5000 {
+		t.Errorf("results = %v, expected at least 5000 of each", resultCounts)
 	}
 }
 

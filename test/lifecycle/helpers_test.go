@@ -62,7 +62,8 @@ func buildLine(field string, value, ageDays int) []byte {
 // sendWrite repeats request while it is answered with 503.
 func sendWrite(cluster *harness.Cluster, node *harness.Node, request apiclient.WriteRequest) (result apiclient.WriteResult) {
 	cluster.WaitUntil("a write is answered", func() error {
-		if result = client.Write(node.URL, request); result.Status == http.StatusServiceUnavailable {
+		result = client.Write(node.URL, request)
+		if result.Status == http.StatusServiceUnavailable {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil

@@ -52,7 +52,8 @@ func TestDevLeavesNoProcess(t *testing.T) {
 			for _, processID := range processIDs {
 				// The command line of an ended process is empty or absent.
 				for commandLine := []byte{0}; len(commandLine) > 0; time.Sleep(10 * time.Millisecond) {
-					if commandLine, _ = os.ReadFile("/proc/" + processID + "/cmdline"); time.Now().After(deadline) {
+					commandLine, _ = os.ReadFile("/proc/" + processID + "/cmdline")
+					if time.Now().After(deadline) {
 						t.Fatalf("process %s is still running", processID)
 					}
 				}

@@ -43,7 +43,8 @@ func TestGrowAndShrinkWithoutFailedWrite(t *testing.T) {
 	requireSuccess(t, survivor, "node", "drain", "n1")
 	for _, node := range founders {
 		requireSuccess(t, node, "node", "remove", node.Name)
-		if waitUntilExited(t, cluster, node); !node.ExitState().Success() {
+		waitUntilExited(t, cluster, node)
+		if !node.ExitState().Success() {
 			t.Fatalf("removed node %s ended with %v", node.Name, node.ExitState())
 		}
 	}
@@ -98,7 +99,8 @@ func TestRemovedNodeIsRefusedAndJoinsAgainWhenEmpty(t *testing.T) {
 	requireSuccess(t, client, "node", "remove", failedNode.Name)
 	waitUntilBalanced(cluster, client, 3)
 	failedNode.StartExpectingExit()
-	if waitUntilExited(t, cluster, failedNode); !strings.Contains(failedNode.ReadLog(), "was removed from the cluster") {
+	waitUntilExited(t, cluster, failedNode)
+	if !strings.Contains(failedNode.ReadLog(), "was removed from the cluster") {
 		t.Fatalf("log of the removed node:\n%s", failedNode.ReadLog())
 	}
 	failedNode.WipeDisk()

@@ -185,7 +185,8 @@ func TestLoopbackClusterWithoutTLS(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if response.Body.Close(); response.StatusCode != expected {
+		response.Body.Close()
+		if response.StatusCode != expected {
 			t.Errorf("POST %s: status %d, expected %d", url, response.StatusCode, expected)
 		}
 	}

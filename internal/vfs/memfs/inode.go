@@ -118,7 +118,8 @@ func subtractRange(records []undoRecord, start, end int) []undoRecord {
 
 // restoreRange reverts the part of [start, end) that lies inside the file.
 func (node *inode) restoreRange(record undoRecord, start, end int) {
-	if end = min(end, len(node.data)); start >= end {
+	end = min(end, len(node.data))
+	if start >= end {
 		return
 	}
 	target := node.data[start:end]

@@ -295,7 +295,8 @@ func (system *FS) MkdirAll(directory string) error {
 				parent.changeEntries(entryChange{addedName: component, node: newDirectory()})
 				parent.syncEntries()
 			}
-			if parent = parent.entries[component]; !parent.isDirectory() {
+			parent = parent.entries[component]
+			if !parent.isDirectory() {
 				return syscall.ENOTDIR
 			}
 		}
