@@ -203,14 +203,11 @@ func (s *Store) addTombstone(index uint64, tombstone *segment.Tombstone) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.catalog.Swap(names)
-	if previous != names && s.active.catalogBeforeDrop == nil {
-		s.active.catalogBeforeDrop = previous
-	}
 	s.cache = nil
 	tombstone.Index, tombstone.Floor = index, s.floors.Readings
 	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)
 	if len(tombstone.Dropped) > 0 || len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {
-		s.active.tombstones = append(slices.Clip(s.active.tombstones), memtableTombstone{tombstone, s.active.rowCount})
+		s.active.tombstones = append(slices.Clip(s.active.tombstones), memtableTombstone{tombstone, s.active.rowCount, previous})
 		s.active.sizeBytes += tombstone.SizeBytes()
 	}
 }

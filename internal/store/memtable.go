@@ -39,9 +39,6 @@ type memtable struct {
 	// definedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
 	definedFields []series.Range
 
-	// catalogBeforeDrop is the catalog that the first deletion of whole series in the memtable replaced, or nil.
-	catalogBeforeDrop *catalog.Catalog
-
 	first     uint64
 	startMark catalog.Mark
 
@@ -71,6 +68,8 @@ type chain struct {
 type memtableTombstone struct {
 	*segment.Tombstone
 	rowCount uint32
+	// previousCatalog is the catalog at the preceding log index, with the series that the tombstone drops.
+	previousCatalog *catalog.Catalog
 }
 
 func newMemtable(first uint64, startMark catalog.Mark) *memtable {

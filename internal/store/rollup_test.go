@@ -211,3 +211,19 @@ func TestRollupsOfLostSegmentsAreDropped(t *testing.T) {
 	requireNoError(t, store.flushAll())
 	store.expected.requireEqual(t, openReplica(t, store.fileSystem.Crash(nil), store.options).Store)
 }
+
+func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
+	sender, receiver := newScriptedStore(t, SharedOptions{}), newScriptedStore(t, SharedOptions{})
+	command, err := EncodeDeletion([]string{`{turbine="t0"}`}, row.AllTime)
+	requireNoError(t, err)
+	for _, store := range []*scriptedStore{sender, receiver} {
+		store.write(row.BatchHeader{}, testReading{powerSeries, 1, row.IntValue(1)})
+		store.apply(testEntry{command: command, deletion: &testDeletion{series: testSeries{source: "t0"}, times: row.AllTime}})
+		store.write(row.BatchHeader{}, testReading{testSeries{"t1", "power"}, 1, row.IntValue(2)})
+		store.apply(testEntry{command: EncodeRetention(segment.Day, math.MinInt64), floors: &Floors{segment.Day, math.MinInt64}})
+	}
+	requireNoError(t, sender.flushAll())
+	receiver.write(row.BatchHeader{}, testReading{testSeries{"t1", "power"}, segment.Day, row.IntValue(3)})
+	requireNoError(t, errors.Join(receiver.installFrom(sender.Store, 1), receiver.mergeAll()))
+	receiver.expected.requireEqual(t, receiver.Store)
+}

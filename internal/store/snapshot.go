@@ -49,15 +49,18 @@ func (s *Store) Snapshot() *Snapshot {
 	return snapshot
 }
 
-// pinDurable returns the state that the segments hold.
+// pinDurable returns the state that the segments hold. Its catalog has all of their series.
 func (s *Store) pinDurable() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshot := s.newSnapshot(s.version.floors)
 	for _, table := range append(slices.Clip(s.frozen), s.active) {
-		if table.catalogBeforeDrop != nil {
-			snapshot.catalog = table.catalogBeforeDrop
-			break
+		for _, tombstone := range table.tombstones {
+			// After a repair, the segments can end within a memtable, and define series that follow its earlier drops.
+			if tombstone.Index > s.version.durable.Index && len(tombstone.Dropped) > 0 {
+				snapshot.catalog = tombstone.previousCatalog
+				return snapshot
+			}
 		}
 	}
 	return snapshot
