@@ -51,13 +51,6 @@ func (r *Router) recordAvailability(callTime time.Time, err error) {
 	}
 }
 
-// isDirectoryDown reports whether the last answer was that the directory has no leader or is being rebuilt.
-func (r *Router) isDirectoryDown() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return !r.outage.startTime.IsZero()
-}
-
 // hasScannedRecently reports whether the directory is down, and waiting would not lead to another scan soon.
 func (r *Router) hasScannedRecently() bool {
 	r.mutex.RLock()

@@ -36,8 +36,8 @@ type ReadPlan struct {
 
 // PlanRead returns the shards for a read. If a Condition fails, the caller passes it to DiscardCondition and plans again.
 //
-// Without the directory it returns all shards, which is always right. If the directory of a large cluster is
-// merely slow, that would add to the overload, so it returns an error.
+// Without the directory it returns all shards, which is always right. A large cluster returns an error instead, until a
+// scan has filled the cache: otherwise one election connects every node to every other (journal/scale-with-dashboards.md).
 func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (ReadPlan, error) {
 	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
 		deadline := r.config.Environment.Now().Add(planTimeout)
@@ -46,7 +46,7 @@ func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (R
 		}
 		return r.resolve(request, isLinearizable, deadline)
 	})
-	if err != nil && (r.isDirectoryDown() || len(r.config.Environment.ListNodes()) <= maxDirectNodes) {
+	if err != nil && (r.hasScannedRecently() || len(r.config.Environment.ListNodes()) <= maxDirectNodes) {
 		return ReadPlan{Shards: r.config.ListShards()}, nil
 	}
 	return plan, err
