@@ -51,8 +51,53 @@ Parsing is a quarter of the cost of backfill, so its low priority did little. It
 
 On twelve one-core virtual machines the process got a quarter of the core, and the kernel, a network tunnel and the hypervisor took the rest. Its utilization never showed an overload,
 and 1,000 dashboards still collapsed ingest from 4.1 to 0.45 M/s. Sending costs there after `write` has returned, so no limit on concurrency sees it either.
-While writes are slow, the node therefore reads the machine's idle time, and without any it lowers the rate of queries. It does so only while the process is below 70%:
-a node that saturates its cores with writes should still give dashboards their eighth.
+While writes are slow, the node therefore reads the machine's times, and if the kernel fills it, lowers the rate of queries.
+
+| Version | On the twelve machines, from a cold start | Elsewhere |
+|---|---|---|
+| The rate falls whenever the machine has no idle time | 96% of the queries were shed, and ingest was still 0.57 M/s. The start's backlog passed 1.7 s, and then 2,000 attempts a second arrived for 490 batches, each costing about 3 ms of network | On a test machine full of other programs, scans starved and two fault tests failed |
+| Only if the kernel and the hypervisor take 55%; refused writes are held for 3.5 s; a peer's query waits for its turn | See [scale.md](scale.md) | |
+
+A node also bounds the queries that it runs for peers while its writes are slow. With one node of one core beside two of three or four, the write p99 was 1.8 s without that (10,000 dashboards) and 53 ms with it (8,000).
+The first of these runs was short of client CPU too, so the pair overstates the gain.
+
+## Results
+
+The command above with `--duration 15s`, five clusters at once on a 32-vCPU machine, old and new alternately. The hypervisor withheld 13 to 33% of the time in the new version's runs, more in each later one.
+2.0 M/s were offered.
+
+| Dashboards | 0.2.0: acknowledged, M/s | Now | Write p99, ms | Queries served per second |
+|---|---|---|---|---|
+| 2,000 | 0.12, 0.01, 0.03 | 2.03, 2.02, 2.01 | 106, 171, 268 | 1,231, 849, 403 |
+| 4,000 | 0.06, 0, 0 | 2.03, 2.01, 2.00 | 94, 220, 328 | 1,133, 689, 338 |
+| 10,000 | 0, 0, 0 | 2.02, 1.95, 1.72 | 133, 329, 582 | 954, 582, 151 |
+| 20,000 | 0, 0, 0 | 1.85, 1.81, 1.58 | 465, 630, 1,761 | 554, 311, 102 |
+| 1,000, with `reconnect` | 0.85, 0.88, 0.88 | 1.99, 1.96, 1.89 | 142, 240, 298 | 873, 580, 283 |
+
+No write was refused. On calmer cores, single runs had a p99 of 67 ms with 10,000 dashboards (2,000 served per second), 125 ms with 25,000 (1,240), and 34 ms with none.
+
+**The targets of 80% served and 100 ms at ten times the capacity are missed.** At 8,300 requests per second and core, the profile has 39% in answering queries and about as much in refusing the others:
+reading the request 6%, writing the refusal 11%, and the rest in parsing, scheduling and allocation. That is about 45 µs per refusal, against 0.9 ms for an average panel.
+80% needs 20 µs, which is about what the two system calls take. Counting backfill's slices twice, to give dashboards more, only caused refusals of backfill.
+
+In the main job (`tidy`, 4 M/s, 1,000 dashboards), the queue takes 0.7% of a node's profile, and 1.5% together with all memory accounting.
+
+After `kill -9` of three nodes of three cores with 4.4 minutes of the full fleet and no page cache, under 4.1 M/s and 1,000 dashboards, the p99 of all queries was under 60 ms from the seventh second,
+and none failed after the tenth. One run.
+
+### Write overload
+
+Recorded `tidy` requests replayed at 100 M/s without retries, to three one-core nodes that can take about 35 M/s. Seconds 5 to 18, alternately.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Goodput, M/s | 14.2, 11.7, 12.6 | 17.5, 20.3, 22.4 |
+| Worst second | 7.1, 6.3, 6.6 | 7.0, 13.7, 14.0 |
+| Median acknowledgment, ms | 476, 567, 433 | 137, 151, 136 |
+| Median refusal, ms | 994, 1,002, 998 | 240, 225, 90 |
+| Requests without an answer | 13,265, 10,791, 7,318 | 0, 0, 0 |
+
+Offering more still lowers goodput: it was 35 M/s at 60 M/s offered. Receiving the refused bodies takes 15% of the core, and sending answers 10%. Refusals waited for up to 250 ms in these runs, and now for 50.
 
 ## One slow shard
 

@@ -41,6 +41,7 @@ The source cache of `ingest` stays apart, in the class `routes`: it is read with
 - **Measuring after the slice is too late on many cores.** The heap profile had 130 MB of readers under a limit of 25 MB. Hence the charge in advance.
 - **The first limits were too strict.** At 64 MiB, four concurrent verification reads got 503 or were aborted, in two fault tests. Buffers now have at least 24 MiB,
   a query that has begun may exceed the share by half, and up to four are never aborted.
+- A third fault test found that running queries, which may exceed their share, kept out every request with a form, `retention set` included. The first 8 KiB of a form are no longer charged.
 - Under an overload of long reads, some answers that have begun are still aborted in place of a 503.
 
 ## Slow clients

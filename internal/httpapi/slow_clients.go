@@ -24,7 +24,8 @@ const (
 	maxFormBytes = 10 << 20
 	// formCopyFactor is the memory per byte of a form, as received and as parsed.
 	formCopyFactor = 4
-	formChunkBytes = 4 << 10
+	// The first formChunkBytes are part of the connection's memory, so queries cannot keep out a panel or an administrator.
+	formChunkBytes = 8 << 10
 )
 
 // slowClients lists the requests that hold memory of one class while they wait for their client to send or to receive.
@@ -122,8 +123,10 @@ func (s *slowClients) receiveForm(response http.ResponseWriter, request *http.Re
 	var form bytes.Buffer
 	for {
 		chunkBytes := int64(max(formChunkBytes, form.Len()/4))
-		if err := reserved.Grow(formCopyFactor * chunkBytes); err != nil {
-			return fmt.Errorf("%w: %w", query.ErrOverloaded, err)
+		if form.Len() > 0 {
+			if err := reserved.Grow(formCopyFactor * chunkBytes); err != nil {
+				return fmt.Errorf("%w: %w", query.ErrOverloaded, err)
+			}
 		}
 		_, err := io.CopyN(&form, reader, chunkBytes)
 		switch {

@@ -83,6 +83,7 @@ func TestFormIsChargedAndLimited(t *testing.T) {
 		expectedStatus int
 		expectedText   string
 	}{
+		{0, 1000, http.StatusOK, ""},
 		{1 << 30, maxFormBytes, http.StatusOK, ""},
 		{1 << 30, maxFormBytes + 1, http.StatusBadRequest, "limit of 10485760 bytes"},
 		{10 << 20, 1 << 20, http.StatusServiceUnavailable, "--memory-limit"},
