@@ -219,17 +219,17 @@ type seriesFilter struct {
 	nameMatchers, labelMatchers []*labels.Matcher
 
 	hasLiteralNames bool
-	literalNames    []uint32      // The accepted name IDs, if hasLiteralNames.
-	verdicts        []nameVerdict // By name ID, filled on demand, otherwise.
+	literalNames    []uint32    // The accepted name IDs, if hasLiteralNames.
+	nameMatches     []nameMatch // By name ID, filled on demand, otherwise.
 
 	labelValues [][]byte // Parallel to labelMatchers.
 	fields      []row.FieldIndex
 }
 
-type nameVerdict uint8
+type nameMatch uint8
 
 const (
-	nameUntested nameVerdict = iota
+	nameUntested nameMatch = iota
 	nameAccepted
 	nameRejected
 )
@@ -324,16 +324,16 @@ func (f *seriesFilter) matchLabels(slot uint32) bool {
 }
 
 func (f *seriesFilter) matchNameCached(nameID uint32) bool {
-	if int(nameID) >= len(f.verdicts) {
-		f.verdicts = append(f.verdicts, make([]nameVerdict, f.catalog.fieldNames.len()-len(f.verdicts))...)
+	if int(nameID) >= len(f.nameMatches) {
+		f.nameMatches = append(f.nameMatches, make([]nameMatch, f.catalog.fieldNames.len()-len(f.nameMatches))...)
 	}
-	if f.verdicts[nameID] == nameUntested {
-		f.verdicts[nameID] = nameRejected
+	if f.nameMatches[nameID] == nameUntested {
+		f.nameMatches[nameID] = nameRejected
 		if f.matchName(nameID) {
-			f.verdicts[nameID] = nameAccepted
+			f.nameMatches[nameID] = nameAccepted
 		}
 	}
-	return f.verdicts[nameID] == nameAccepted
+	return f.nameMatches[nameID] == nameAccepted
 }
 
 func (f *seriesFilter) matchName(nameID uint32) bool {

@@ -121,24 +121,24 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 }
 
 func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
-	var opening, closing []byte // The text before a series' name, and from there to its value.
+	var prefix, suffix []byte // The text before a series' name, and from there to its value.
 	var values format.SampleTexts
 	quotedNames := map[*string][][]byte{} // By the first of a shared list.
 	w.WriteRaw("[")
 	count := 0
 	for _, source := range vector.Sources {
-		opening, closing = append(opening[:0], `{"metric":{`...), closing[:0]
+		prefix, suffix = append(prefix[:0], `{"metric":{`...), suffix[:0]
 		for name, text, rest, ok := row.CutLabel([]byte(source.Key)); ok; name, text, rest, ok = row.CutLabel(rest) {
 			switch {
 			case len(text) == 0:
 			case string(name) < row.FieldLabel:
-				opening = append(format.AppendJSONString(append(format.AppendJSONString(opening, name), ':'), text), ',')
+				prefix = append(format.AppendJSONString(append(format.AppendJSONString(prefix, name), ':'), text), ',')
 			default:
-				closing = format.AppendJSONString(append(format.AppendJSONString(append(closing, ','), name), ':'), text)
+				suffix = format.AppendJSONString(append(format.AppendJSONString(append(suffix, ','), name), ':'), text)
 			}
 		}
-		opening, closing = append(opening, `"`+row.FieldLabel+`":`...), append(closing, `},"value":[`...)
-		closing = append(w.appendTimestamp(closing, vector.Millisecond), ',', '"')
+		prefix, suffix = append(prefix, `"`+row.FieldLabel+`":`...), append(suffix, `},"value":[`...)
+		suffix = append(w.appendTimestamp(suffix, vector.Millisecond), ',', '"')
 		names := quotedNames[&source.Names[0]]
 		if names == nil {
 			if len(quotedNames) == query.RecentNameLists {
@@ -152,7 +152,7 @@ func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 			w.beginItem(count)
 			buffer := w.Buffer()
 			for index, name := range names[:blockLength] {
-				buffer = append(append(append(buffer, opening...), name...), closing...)
+				buffer = append(append(append(buffer, prefix...), name...), suffix...)
 				buffer = append(append(buffer, values.Text(index)...), `"]},`...)
 			}
 			w.SetBuffer(buffer[:len(buffer)-1])

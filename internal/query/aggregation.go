@@ -30,26 +30,26 @@ const (
 	FunctionCoverage
 )
 
-// parts is a set of fields of a Bucket. Count is always present.
-type parts uint8
+// statistics is a set of fields of a Bucket. Count is always present.
+type statistics uint8
 
 const (
-	partSum parts = 1 << iota
-	partM2
-	partMin
-	partMax
-	partFirst
-	partLast
-	partDirection
-	partIntegral
+	statisticSum statistics = 1 << iota
+	statisticM2
+	statisticMin
+	statisticMax
+	statisticFirst
+	statisticLast
+	statisticDirection
+	statisticIntegral
 )
 
-// listOmittedFields returns the fields of a rollup record that none of the parts needs.
-func (needed parts) listOmittedFields() rollup.Fields {
+// listOmittedFields returns the fields of a rollup record that none of the statistics needs.
+func (needed statistics) listOmittedFields() rollup.Fields {
 	omitted := rollup.AllFields
-	for users, field := range map[parts]rollup.Fields{
-		partSum: rollup.FieldSum, partM2: rollup.FieldM2, partDirection: rollup.FieldDirections, partIntegral: rollup.FieldIntegrals,
-		partMin | partMax | partFirst | partLast | partIntegral: rollup.FieldReadings,
+	for users, field := range map[statistics]rollup.Fields{
+		statisticSum: rollup.FieldSum, statisticM2: rollup.FieldM2, statisticDirection: rollup.FieldDirections, statisticIntegral: rollup.FieldIntegrals,
+		statisticMin | statisticMax | statisticFirst | statisticLast | statisticIntegral: rollup.FieldReadings,
 	} {
 		if needed&users != 0 {
 			omitted &^= field
@@ -59,29 +59,31 @@ func (needed parts) listOmittedFields() rollup.Fields {
 }
 
 type functionDefinition struct {
-	name  string
-	parts parts
+	name       string
+	statistics statistics
 }
 
 var functionDefinitions = []functionDefinition{
 	FunctionCount:            {"count", 0},
-	FunctionSum:              {"sum", partSum},
-	FunctionMin:              {"min", partMin},
-	FunctionMax:              {"max", partMax},
-	FunctionMean:             {"mean", partSum},
-	FunctionStddev:           {"stddev", partSum | partM2 | partMin | partMax}, // Summary.Merge reads all four.
-	FunctionFirst:            {"first", partFirst},
-	FunctionLast:             {"last", partLast},
-	FunctionCircularMean:     {"circular_mean", partDirection},
-	FunctionTimeWeightedMean: {"time_weighted_mean", partIntegral},
-	FunctionIntegral:         {"integral", partIntegral},
-	FunctionCoverage:         {"coverage", partIntegral},
+	FunctionSum:              {"sum", statisticSum},
+	FunctionMin:              {"min", statisticMin},
+	FunctionMax:              {"max", statisticMax},
+	FunctionMean:             {"mean", statisticSum},
+	FunctionStddev:           {"stddev", statisticSum | statisticM2 | statisticMin | statisticMax}, // Summary.Merge reads all four.
+	FunctionFirst:            {"first", statisticFirst},
+	FunctionLast:             {"last", statisticLast},
+	FunctionCircularMean:     {"circular_mean", statisticDirection},
+	FunctionTimeWeightedMean: {"time_weighted_mean", statisticIntegral},
+	FunctionIntegral:         {"integral", statisticIntegral},
+	FunctionCoverage:         {"coverage", statisticIntegral},
 }
 
 func (f Function) String() string { return functionDefinitions[f].name }
 
 // IsTimeWeighted reports whether f depends on Aggregation.MaxGap and Aggregation.Linear.
-func (f Function) IsTimeWeighted() bool { return functionDefinitions[f].parts == partIntegral }
+func (f Function) IsTimeWeighted() bool {
+	return functionDefinitions[f].statistics == statisticIntegral
+}
 
 // ListFunctionNames returns the name of each Function, by value.
 func ListFunctionNames() (names []string) {
@@ -125,9 +127,9 @@ type Grouping struct {
 // keepsLabel reports whether groups have the named label.
 func (g *Grouping) keepsLabel(name string) bool { return slices.Contains(g.Labels, name) != g.Without }
 
-func (a *Aggregation) neededParts() (needed parts) {
+func (a *Aggregation) neededStatistics() (needed statistics) {
 	for _, function := range a.Functions {
-		needed |= functionDefinitions[function].parts
+		needed |= functionDefinitions[function].statistics
 	}
 	return needed
 }
@@ -224,19 +226,19 @@ func (b *Bucket) divideIntegral(seconds float64) float64 {
 	return b.Integral / seconds
 }
 
-func (b *Bucket) mergeSummary(other *rollup.Summary, needed parts) {
+func (b *Bucket) mergeSummary(other *rollup.Summary, needed statistics) {
 	switch {
-	case needed&(partM2|partFirst|partLast) != 0:
+	case needed&(statisticM2|statisticFirst|statisticLast) != 0:
 		b.Merge(other)
-	case needed&(partMin|partMax) != 0:
+	case needed&(statisticMin|statisticMax) != 0:
 		b.MergeExtremes(other)
 	default:
 		b.MergeSum(other)
 	}
 }
 
-func (b *Bucket) mergeBucket(other *Bucket, needed parts) {
-	if b.mergeSummary(&other.Summary, needed); needed&(partDirection|partIntegral) == 0 {
+func (b *Bucket) mergeBucket(other *Bucket, needed statistics) {
+	if b.mergeSummary(&other.Summary, needed); needed&(statisticDirection|statisticIntegral) == 0 {
 		return
 	}
 	b.SineSum += other.SineSum

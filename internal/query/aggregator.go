@@ -58,13 +58,13 @@ func newAggregator(owner *worker) *aggregator {
 	a := &aggregator{
 		worker:  owner,
 		locator: bucketLocator{Bucketing: p.aggregation.Bucketing, location: p.location},
-		groups:  groupTable{parts: p.parts, memory: reservation{budget: &owner.service.memory}},
+		groups:  groupTable{statistics: p.statistics, memory: reservation{budget: &owner.service.memory}},
 	}
 	a.recentStart = time.Now().UnixNano() - 2*int64(maxDashboardSpan)
 	a.pointMemory.budget, a.recordMemory.budget = &owner.service.memory, &owner.service.memory
 	a.cacheableBuckets = a.countCacheableBuckets()
-	a.scanner = store.Scanner{VisitReadings: a.addReadings, VisitRecords: a.addRecords, MaxWidth: a.chooseRollupWidth(), Omitted: p.parts.listOmittedFields()}
-	if p.parts&(partDirection|partIntegral) != 0 {
+	a.scanner = store.Scanner{VisitReadings: a.addReadings, VisitRecords: a.addRecords, MaxWidth: a.chooseRollupWidth(), Omitted: p.statistics.listOmittedFields()}
+	if p.statistics&(statisticDirection|statisticIntegral) != 0 {
 		a.scanner.VisitReadings = a.addEachReading
 		a.scanner.VisitRecords = a.addEachRecord
 	}
@@ -109,14 +109,14 @@ func (a *aggregator) selectGroup(source row.SourceID) {
 }
 
 func (a *aggregator) aggregateSource(selection catalog.Selection) error {
-	return a.processThroughCache(selection, a.computeBuckets, func(buckets []Bucket) error { return a.encoder.appendBuckets(buckets, a.plan.parts) })
+	return a.processThroughCache(selection, a.computeBuckets, func(buckets []Bucket) error { return a.encoder.appendBuckets(buckets, a.plan.statistics) })
 }
 
 func (a *aggregator) computeBuckets(selection catalog.Selection) (err error) {
 	a.selectGroup(selection.Source)
 	times, bucketing := a.plan.Range, &a.locator.Bucketing
 	switch {
-	case a.plan.parts&(partDirection|partIntegral) != 0:
+	case a.plan.statistics&(statisticDirection|statisticIntegral) != 0:
 		err = a.scanEach(selection)
 	// Summarize keeps the short and recent ranges that dashboards repeat in a cache.
 	case *bucketing == Bucketing{} || a.locator.locate(times.Min).Max >= times.Max:
@@ -230,7 +230,7 @@ func (a *aggregator) flushBuckets() error {
 	case a.recorded != nil:
 		err = a.recordBuckets(buckets)
 	case a.plan.aggregation.Grouping == nil:
-		err = a.encoder.appendBuckets(buckets, a.plan.parts)
+		err = a.encoder.appendBuckets(buckets, a.plan.statistics)
 	default:
 		err = a.addToGroup(a.groupKey, a.groupName, buckets)
 	}
@@ -245,7 +245,7 @@ func (a *aggregator) flushGroups() error {
 	return a.groups.drain(func(series *Series, buckets []Bucket) error {
 		a.encoder.setSource(series.Key)
 		a.encoder.setSeries(string(series.Name))
-		return a.encoder.appendBuckets(buckets, a.plan.parts)
+		return a.encoder.appendBuckets(buckets, a.plan.statistics)
 	})
 }
 
@@ -258,7 +258,7 @@ func (a *aggregator) addSummary(field row.FieldIndex, _ int64, summary *rollup.S
 	if err != nil {
 		return err
 	}
-	bucket.mergeSummary(summary, a.plan.parts)
+	bucket.mergeSummary(summary, a.plan.statistics)
 	return a.charge(bucketCost)
 }
 
@@ -267,7 +267,7 @@ func (a *aggregator) addRecords(field row.FieldIndex, records []rollup.Record) (
 	if err = a.switchField(field); err != nil {
 		return 0, err
 	}
-	for needed := a.plan.parts; count < len(records); count++ {
+	for needed := a.plan.statistics; count < len(records); count++ {
 		summary := &records[count].Summary
 		bucket, err := a.openBucket(summary.FirstTimestamp)
 		if err != nil {

@@ -19,9 +19,9 @@ const (
 
 // groupTable merges buckets by group. Workers merge series into it, and the coordinator merges their tables.
 type groupTable struct {
-	parts  parts
-	memory reservation
-	groups map[string]*group
+	statistics statistics
+	memory     reservation
+	groups     map[string]*group
 
 	identity []byte // The key of recent in groups.
 	recent   *group
@@ -48,11 +48,11 @@ func (t *groupTable) add(key, name []byte, buckets []Bucket) error {
 		}
 	}
 	previousCount := len(t.recent.buckets)
-	t.recent.merge(buckets, t.parts)
+	t.recent.merge(buckets, t.statistics)
 	return t.memory.grow(addedBytes + (len(t.recent.buckets)-previousCount)*bucketBytes)
 }
 
-func (g *group) merge(buckets []Bucket, needed parts) {
+func (g *group) merge(buckets []Bucket, needed statistics) {
 	target := 0 // Series tend to have the same buckets, so the next one is tried before the map.
 	for index := range buckets {
 		bucket := &buckets[index]

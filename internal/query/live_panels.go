@@ -12,7 +12,7 @@ import (
 func (w *worker) aggregateLiveWindow(task *shardTask) (isServed bool, err error) {
 	a, p := w.aggregator, w.plan
 	switch {
-	case a == nil || p.parts&(partDirection|partIntegral) != 0:
+	case a == nil || p.statistics&(statisticDirection|statisticIntegral) != 0:
 		return false, nil
 	case p.operation == operationWindows && (p.windows.Count > 1 || p.windows.Function < WindowCount || p.windows.Function > WindowLast):
 		return false, nil

@@ -47,8 +47,8 @@ type plan struct {
 	packsPages bool
 
 	// Set by prepare.
-	parts    parts
-	location *time.Location
+	statistics statistics
+	location   *time.Location
 }
 
 // prepare validates p and fills in defaults and derived fields.
@@ -74,8 +74,8 @@ func (p *plan) prepare() (err error) {
 		}
 	}
 	p.Timeout, p.MaxSeries = cmp.Or(p.Timeout, DefaultTimeout), cmp.Or(p.MaxSeries, DefaultMaxSeries)
-	p.parts = p.aggregation.neededParts()
-	if p.now == 0 && (p.parts&partIntegral != 0 || p.listsSilentSeries()) {
+	p.statistics = p.aggregation.neededStatistics()
+	if p.now == 0 && (p.statistics&statisticIntegral != 0 || p.listsSilentSeries()) {
 		p.now = time.Now().UnixNano()
 	}
 	p.location, err = loadZone(p.aggregation.Zone)

@@ -135,7 +135,7 @@ func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) e
 }
 
 // appendBuckets takes 1 to maxChunkBuckets buckets.
-func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
+func (e *pageEncoder) appendBuckets(buckets []Bucket, needed statistics) error {
 	if err := e.beginRecord(); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed parts) error {
 	return nil
 }
 
-func appendBucketRecord(page []byte, buckets []Bucket, needed parts) []byte {
+func appendBucketRecord(page []byte, buckets []Bucket, needed statistics) []byte {
 	record := byte(recordBuckets)
 	for index := range buckets {
 		if buckets[index].IsScaled || buckets[index].isIntegralScaled {
@@ -158,28 +158,28 @@ func appendBucketRecord(page []byte, buckets []Bucket, needed parts) []byte {
 		if record == recordScaledBuckets {
 			page = wire.AppendBool(wire.AppendBool(page, bucket.IsScaled), bucket.isIntegralScaled)
 		}
-		if needed&partSum != 0 {
+		if needed&statisticSum != 0 {
 			page = appendFloats(page, bucket.Sum)
 		}
-		if needed&partM2 != 0 {
+		if needed&statisticM2 != 0 {
 			page = appendFloats(page, bucket.M2)
 		}
-		if needed&partMin != 0 {
+		if needed&statisticMin != 0 {
 			page = appendNumber(page, bucket.Min)
 		}
-		if needed&partMax != 0 {
+		if needed&statisticMax != 0 {
 			page = appendNumber(page, bucket.Max)
 		}
-		if needed&partFirst != 0 {
+		if needed&statisticFirst != 0 {
 			page = binary.AppendVarint(appendNumber(page, bucket.First), bucket.FirstTimestamp-bucket.Start)
 		}
-		if needed&partLast != 0 {
+		if needed&statisticLast != 0 {
 			page = binary.AppendVarint(appendNumber(page, bucket.Last), bucket.LastTimestamp-bucket.Start)
 		}
-		if needed&partDirection != 0 {
+		if needed&statisticDirection != 0 {
 			page = appendFloats(page, bucket.SineSum, bucket.CosineSum)
 		}
-		if needed&partIntegral != 0 {
+		if needed&statisticIntegral != 0 {
 			page = appendFloats(page, bucket.Integral, bucket.CoveredNanoseconds)
 		}
 	}
@@ -296,7 +296,7 @@ func (d *pageDecoder) decodeReadings(decoder *wire.Decoder, layout recordLayout)
 
 func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
 	d.buckets = d.buckets[:0]
-	needed := parts(decoder.Byte())
+	needed := statistics(decoder.Byte())
 	var deltas timestampDeltas
 	for range decodeChunkLength(decoder, maxChunkBuckets) {
 		d.buckets = append(d.buckets, Bucket{Start: deltas.decode(decodeVarint(decoder))})
@@ -304,28 +304,28 @@ func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
 		if bucket.Count = decoder.Uvarint(); hasScales {
 			bucket.IsScaled, bucket.isIntegralScaled = decoder.Bool(), decoder.Bool()
 		}
-		if needed&partSum != 0 {
+		if needed&statisticSum != 0 {
 			bucket.Sum = decodeFloat(decoder)
 		}
-		if needed&partM2 != 0 {
+		if needed&statisticM2 != 0 {
 			bucket.M2 = decodeFloat(decoder)
 		}
-		if needed&partMin != 0 {
+		if needed&statisticMin != 0 {
 			bucket.Min = decodeNumber(decoder)
 		}
-		if needed&partMax != 0 {
+		if needed&statisticMax != 0 {
 			bucket.Max = decodeNumber(decoder)
 		}
-		if needed&partFirst != 0 {
+		if needed&statisticFirst != 0 {
 			bucket.First, bucket.FirstTimestamp = decodeNumber(decoder), bucket.Start+decodeVarint(decoder)
 		}
-		if needed&partLast != 0 {
+		if needed&statisticLast != 0 {
 			bucket.Last, bucket.LastTimestamp = decodeNumber(decoder), bucket.Start+decodeVarint(decoder)
 		}
-		if needed&partDirection != 0 {
+		if needed&statisticDirection != 0 {
 			bucket.SineSum, bucket.CosineSum = decodeFloat(decoder), decodeFloat(decoder)
 		}
-		if needed&partIntegral != 0 {
+		if needed&statisticIntegral != 0 {
 			bucket.Integral, bucket.CoveredNanoseconds = decodeFloat(decoder), decodeFloat(decoder)
 		}
 	}

@@ -42,7 +42,7 @@ type shardResult struct {
 // isCacheable reports whether the query has groups whose buckets depend only on their own readings.
 func (a *aggregator) isCacheable() bool {
 	p := a.plan
-	return p.aggregation.Grouping != nil && p.parts&partIntegral == 0 && (p.aggregation.Bucketing != Bucketing{} || p.windows.Count > 1)
+	return p.aggregation.Grouping != nil && p.statistics&statisticIntegral == 0 && (p.aggregation.Bucketing != Bucketing{} || p.windows.Count > 1)
 }
 
 // findValidRange returns a part of the query's range in which the readings are still those of cached.
@@ -142,7 +142,7 @@ func (a *aggregator) encodeCacheQuery() string {
 func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range}
 	key := resultKey{generation: result.revision.Generation, query: a.encodeCacheQuery()}
-	recorded := &groupTable{parts: a.plan.parts, memory: reservation{budget: &a.service.memory}}
+	recorded := &groupTable{statistics: a.plan.statistics, memory: reservation{budget: &a.service.memory}}
 	a.shardGroups = recorded
 	defer recorded.memory.release()
 

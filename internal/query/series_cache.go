@@ -29,7 +29,7 @@ func (a *aggregator) countCacheableBuckets() int64 {
 	p := a.plan
 	span := uint64(min(p.Range.Max, time.Now().UnixNano()) - p.Range.Min)
 	switch {
-	case p.aggregation.Grouping != nil || p.parts&partIntegral != 0 || span <= uint64(largeSpan) || span > 1<<62:
+	case p.aggregation.Grouping != nil || p.statistics&statisticIntegral != 0 || span <= uint64(largeSpan) || span > 1<<62:
 		return 0
 	case p.operation == operationWindows && p.windows.Function > WindowLatest && p.windows.Count > 1:
 		return int64(p.windows.Count)
@@ -41,17 +41,17 @@ func (a *aggregator) countCacheableBuckets() int64 {
 	return 0
 }
 
-func (a *aggregator) listRecordedParts() parts {
+func (a *aggregator) listRecordedStatistics() statistics {
 	if a.plan.operation == operationWindows {
-		return partSum
+		return statisticSum
 	}
-	return a.plan.parts
+	return a.plan.statistics
 }
 
 // recordBuckets adds buckets to the current series in a.recorded, and passes them to a.sendRecorded if that is set.
 func (a *aggregator) recordBuckets(buckets []Bucket) error {
 	previous := a.recorded[a.field]
-	records := appendBucketRecord(previous, buckets, a.listRecordedParts())
+	records := appendBucketRecord(previous, buckets, a.listRecordedStatistics())
 	a.recorded[a.field] = records
 	if err := a.recordMemory.grow(cap(records) - cap(previous)); err != nil || a.sendRecorded == nil {
 		return err

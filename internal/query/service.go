@@ -140,7 +140,7 @@ func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor)
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	merge := func(series *Series, buckets []Bucket) error {
-		groups.parts = p.parts
+		groups.statistics = p.statistics
 		return groups.add(series.Key, series.Name, buckets)
 	}
 	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {

@@ -40,7 +40,7 @@ func (a *aggregator) scanEach(selection catalog.Selection) error {
 		return err
 	}
 	// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
-	if a.plan.parts&partIntegral != 0 && times.Min <= times.Max {
+	if a.plan.statistics&statisticIntegral != 0 && times.Min <= times.Max {
 		times.Min = addClamped(times.Min, -int64(a.plan.aggregation.MaxGap))
 		if a.plan.aggregation.Linear {
 			times.Max = addClamped(times.Max, int64(a.plan.aggregation.MaxGap))
@@ -68,9 +68,9 @@ func (a *aggregator) checkRecord(record *rollup.Record) refusal {
 	switch {
 	case times.Min < p.Range.Min || times.Max > min(bounds.Max, p.Range.Max):
 		return refusalEdge
-	case p.parts&partDirection != 0 && !record.HasDirections:
+	case p.statistics&statisticDirection != 0 && !record.HasDirections:
 		return refusalNoDirections
-	case p.parts&partIntegral == 0 || record.Count == 1:
+	case p.statistics&statisticIntegral == 0 || record.Count == 1:
 		return refusalNone
 	case !record.HasIntegrals:
 		return refusalNoIntegrals
@@ -96,7 +96,7 @@ func (a *aggregator) addEachRecord(field row.FieldIndex, records []rollup.Record
 				break
 			}
 		}
-		if a.plan.parts&partIntegral != 0 {
+		if a.plan.statistics&statisticIntegral != 0 {
 			if err := a.integrateAcrossBuckets(record.FirstTimestamp, record.First.Float64()); err != nil {
 				return count, err
 			}
@@ -110,17 +110,17 @@ func (a *aggregator) addEachRecord(field row.FieldIndex, records []rollup.Record
 		if err != nil {
 			return count, err
 		}
-		bucket.addRecord(record, a.plan.parts, a.plan.aggregation.Linear)
+		bucket.addRecord(record, a.plan.statistics, a.plan.aggregation.Linear)
 	}
 	return count, a.charge(bucketCost * count)
 }
 
 // addRecord adds the readings of record and the intervals between them.
-func (b *Bucket) addRecord(record *rollup.Record, needed parts, isLinear bool) {
+func (b *Bucket) addRecord(record *rollup.Record, needed statistics, isLinear bool) {
 	b.mergeSummary(&record.Summary, needed)
 	b.SineSum += record.SineSum
 	b.CosineSum += record.CosineSum
-	if needed&partIntegral == 0 || record.Count == 1 {
+	if needed&statisticIntegral == 0 || record.Count == 1 {
 		return
 	}
 	b.CoveredNanoseconds += float64(record.LastTimestamp - record.FirstTimestamp)
@@ -138,7 +138,7 @@ func (a *aggregator) addEachReading(field row.FieldIndex, timestamps []int64, co
 	if err := a.switchField(field); err != nil {
 		return err
 	}
-	needsIntegral, needsDirection := a.plan.parts&partIntegral != 0, a.plan.parts&partDirection != 0
+	needsIntegral, needsDirection := a.plan.statistics&statisticIntegral != 0, a.plan.statistics&statisticDirection != 0
 	a.floats = values.AppendFloats(a.floats[:0])
 	for start := 0; start < len(timestamps); start++ {
 		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {

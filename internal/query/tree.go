@@ -101,7 +101,7 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 		}
 		return sink.writePage(page, unfinished)
 	}
-	groups := groupTable{parts: p.parts, memory: reservation{budget: &s.memory}}
+	groups := groupTable{statistics: p.statistics, memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	if p.aggregation.Grouping != nil {
 		decoder := pageDecoder{decoderBuffers: new(decoderBuffers), visitBuckets: func(series *Series, buckets []Bucket) error {
@@ -115,7 +115,7 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 		return err
 	}
 	encoder := pageEncoder{emit: sink.writePage}
-	err := groups.drain(encoder.newGroupVisitor(p.parts))
+	err := groups.drain(encoder.newGroupVisitor(p.statistics))
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 }
 
 // newGroupVisitor returns a visitor that encodes partial groups. Their receiver merges the chunks of one group.
-func (e *pageEncoder) newGroupVisitor(needed parts) BucketsVisitor {
+func (e *pageEncoder) newGroupVisitor(needed statistics) BucketsVisitor {
 	return func(series *Series, buckets []Bucket) error {
 		e.setSource(series.Key)
 		e.setSeries(string(series.Name))

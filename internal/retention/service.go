@@ -148,18 +148,18 @@ func (s *Service) computeDueFloors(ctx context.Context, current settings) (setti
 
 func (s *Service) planAdvance(ctx context.Context, current settings) (settings, error) {
 	next, err := s.computeDueFloors(ctx, current)
-	return next, cmp.Or(err, current.checkAutomaticStep(next))
+	return next, cmp.Or(err, current.checkAutomaticAdvance(next))
 }
 
 // Run raises the floors of the record and of the shards that this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { s.repeatStep(ctx, advanceInterval, s.advanceFloors) })
-	s.repeatStep(ctx, logInterval, s.logFloors)
+	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
+	s.runPeriodically(ctx, logInterval, s.logFloors)
 	loops.Wait()
 }
 
-func (s *Service) repeatStep(ctx context.Context, interval time.Duration, step func(context.Context) error) {
+func (s *Service) runPeriodically(ctx context.Context, interval time.Duration, task func(context.Context) error) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -169,7 +169,7 @@ func (s *Service) repeatStep(ctx context.Context, interval time.Duration, step f
 		if *s.current.Load() == defaultSettings {
 			continue
 		}
-		if err := step(ctx); err != nil && ctx.Err() == nil {
+		if err := task(ctx); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot raise the retention floors", "error", err)
 		}
 	}

@@ -23,8 +23,8 @@ const (
 	day       = 24 * time.Hour
 	minPeriod = Period(day)
 	maxPeriod = Period(200 * 365 * day)
-	// maxAutomaticStep is the furthest that a floor moves at once without an operator's confirmation.
-	maxAutomaticStep = 7 * day
+	// maxAutomaticAdvance is the furthest that a floor moves at once without an operator's confirmation.
+	maxAutomaticAdvance = 7 * day
 )
 
 // Period is how long data is kept. Its text is "forever" or a Prometheus duration such as 90d.
@@ -111,12 +111,12 @@ func (s settings) raiseFloors(now time.Time) settings {
 	return s
 }
 
-// checkAutomaticStep refuses a step that only a wrong clock or a long outage explains.
-func (s settings) checkAutomaticStep(next settings) error {
-	const limit = int64(maxAutomaticStep)
+// checkAutomaticAdvance refuses an advance that only a wrong clock or a long outage explains.
+func (s settings) checkAutomaticAdvance(next settings) error {
+	const limit = int64(maxAutomaticAdvance)
 	if next.Floors.Readings > s.Floors.Readings+limit || next.Floors.Rollups > s.Floors.Rollups+limit {
 		return fmt.Errorf("retention is suspended: a floor would move by more than %v at once; "+
-			"check the nodes' clocks, then run sensorlog retention set --confirm", model.Duration(maxAutomaticStep))
+			"check the nodes' clocks, then run sensorlog retention set --confirm", model.Duration(maxAutomaticAdvance))
 	}
 	return nil
 }

@@ -158,7 +158,7 @@ func (f *File) ReadVerified(dst []byte, offset int64) (int, error) {
 
 // ReadExtent returns the bytes of extent in new memory.
 func (f *File) ReadExtent(extent Extent) ([]byte, error) {
-	var buffer window
+	var buffer readBuffer
 	return buffer.read(f, extent)
 }
 
@@ -170,7 +170,7 @@ func (f *File) ReadInfo() (Info, error) {
 
 // readTrailer returns the encoded info that precedes the trailer, and the format version.
 func (f *File) readTrailer(magic string, maxVersion uint32) (info []byte, version uint32, err error) {
-	var buffer window
+	var buffer readBuffer
 	trailerOffset := computePayloadSize(f.Size) - int64(trailerBytes)
 	trailer, err := buffer.read(f, Extent{Offset: trailerOffset, Length: int64(trailerBytes)})
 	if err != nil {
@@ -211,8 +211,8 @@ func (f *File) readFooter() (_ Info, version uint32, err error) {
 	return info, version, nil
 }
 
-// window holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
-type window struct {
+// readBuffer holds the payload of the pages of one file that were read last, so that nearby reads need no I/O.
+type readBuffer struct {
 	useCache        bool
 	readaheadBytes  int64 // The least size of a read from the file.
 	adaptsReadahead bool
@@ -222,7 +222,7 @@ type window struct {
 }
 
 // read returns the bytes of extent. They are valid until the next call.
-func (w *window) read(file *File, extent Extent) ([]byte, error) {
+func (b *readBuffer) read(file *File, extent Extent) ([]byte, error) {
 	if extent.Offset < 0 || extent.Length < 0 || extent.end() > computePayloadSize(file.Size) {
 		return nil, file.ReportCorruption(fmt.Errorf("extent of %d bytes at offset %d is outside the file of %d bytes",
 			extent.Length, extent.Offset, file.Size))
@@ -230,53 +230,53 @@ func (w *window) read(file *File, extent Extent) ([]byte, error) {
 	if extent.Length == 0 {
 		return nil, nil
 	}
-	if !w.contains(extent) {
-		if err := w.load(file, extent); err != nil {
-			w.payload = w.payload[:0]
+	if !b.contains(extent) {
+		if err := b.load(file, extent); err != nil {
+			b.payload = b.payload[:0]
 			return nil, err
 		}
 	}
-	return w.payload[extent.Offset-w.offset : extent.end()-w.offset], nil
+	return b.payload[extent.Offset-b.offset : extent.end()-b.offset], nil
 }
 
-func (w *window) contains(extent Extent) bool {
-	return extent.Offset >= w.offset && extent.end() <= w.offset+int64(len(w.payload))
+func (b *readBuffer) contains(extent Extent) bool {
+	return extent.Offset >= b.offset && extent.end() <= b.offset+int64(len(b.payload))
 }
 
-// adaptReadahead doubles the readahead if extent starts in the window or soon after it, and otherwise ends it.
-func (w *window) adaptReadahead(extent Extent) {
+// adaptReadahead doubles the readahead if extent starts in the buffer or soon after it, and otherwise ends it.
+func (b *readBuffer) adaptReadahead(extent Extent) {
 	const maxSkippedBytes, maxReadaheadBytes = 4 * pageBytes, 64 << 10
-	if len(w.payload) > 0 && extent.Offset >= w.offset && extent.Offset <= w.offset+int64(len(w.payload))+maxSkippedBytes {
-		w.readaheadBytes = min(2*int64(len(w.payload)), maxReadaheadBytes)
+	if len(b.payload) > 0 && extent.Offset >= b.offset && extent.Offset <= b.offset+int64(len(b.payload))+maxSkippedBytes {
+		b.readaheadBytes = min(2*int64(len(b.payload)), maxReadaheadBytes)
 	} else {
-		w.readaheadBytes = 0
+		b.readaheadBytes = 0
 	}
 }
 
-func (w *window) load(file *File, extent Extent) (err error) {
-	if w.adaptsReadahead {
-		w.adaptReadahead(extent)
+func (b *readBuffer) load(file *File, extent Extent) (err error) {
+	if b.adaptsReadahead {
+		b.adaptReadahead(extent)
 	}
-	end := min(extent.Offset+max(extent.Length, w.readaheadBytes), computePayloadSize(file.Size))
+	end := min(extent.Offset+max(extent.Length, b.readaheadBytes), computePayloadSize(file.Size))
 	page, endPage := extent.Offset/pagePayloadBytes, (end+pagePayloadBytes-1)/pagePayloadBytes
-	w.offset, w.payload = page*pagePayloadBytes, w.payload[:0]
-	for ; w.useCache && page < endPage; page++ {
+	b.offset, b.payload = page*pagePayloadBytes, b.payload[:0]
+	for ; b.useCache && page < endPage; page++ {
 		payload, found := file.cache.find(makePageKey(file, page))
 		if !found {
 			break
 		}
-		w.payload = append(w.payload, payload...)
+		b.payload = append(b.payload, payload...)
 	}
 	if page == endPage {
 		return nil
 	}
-	start := len(w.payload)
-	if w.payload, err = file.readPages(w.payload, page, endPage); err != nil {
+	start := len(b.payload)
+	if b.payload, err = file.readPages(b.payload, page, endPage); err != nil {
 		return err
 	}
-	w.payload = w.payload[:start+len(stripChecksums(w.payload[start:]))]
-	for ; w.useCache && page < endPage; page, start = page+1, start+pagePayloadBytes {
-		file.cache.insert(makePageKey(file, page), w.payload[start:min(start+pagePayloadBytes, len(w.payload))])
+	b.payload = b.payload[:start+len(stripChecksums(b.payload[start:]))]
+	for ; b.useCache && page < endPage; page, start = page+1, start+pagePayloadBytes {
+		file.cache.insert(makePageKey(file, page), b.payload[start:min(start+pagePayloadBytes, len(b.payload))])
 	}
 	return nil
 }

@@ -42,8 +42,8 @@ type Reader struct {
 	file    *File
 	decoder *Decoder
 
-	tables, chunks, indexes, data window
-	shared                        window // Of timestamps that belong to an earlier block.
+	tables, chunks, indexes, data readBuffer
+	shared                        readBuffer // Of timestamps that belong to an earlier block.
 
 	// The shared timestamps that were decoded last, with SequentialAccess.
 	sharedExtent     Extent
@@ -58,10 +58,10 @@ type Reader struct {
 func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
 	r.file, r.decoder, r.sources, r.sharedTimestamps = file, decoder, r.sources[:0], r.sharedTimestamps[:0]
 	random := access != SequentialAccess
-	for _, index := range [...]*window{&r.tables, &r.chunks, &r.indexes, &r.shared} {
-		*index = window{useCache: random, payload: index.payload[:0]}
+	for _, index := range [...]*readBuffer{&r.tables, &r.chunks, &r.indexes, &r.shared} {
+		*index = readBuffer{useCache: random, payload: index.payload[:0]}
 	}
-	if r.data = (window{payload: r.data.payload[:0]}); !random {
+	if r.data = (readBuffer{payload: r.data.payload[:0]}); !random {
 		r.data.readaheadBytes = scanReadaheadBytes
 	}
 	if access == RollupAccess {
@@ -212,7 +212,7 @@ func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, err
 // ReadBlock replaces the contents of dst with the whole block at extent.
 func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 	dst.Reset()
-	if _, err = r.data.read(r.file, extent); err != nil { // The reads below are served from the window.
+	if _, err = r.data.read(r.file, extent); err != nil { // The reads below are served from the buffer.
 		return err
 	}
 	block := &r.decoder.columnSet

@@ -38,8 +38,8 @@ func (w *pageWriter) writeTable(entries []tableEntry, base int64) Extent {
 func countChunks(table Extent) int { return int(max(0, table.Length/tableEntryBytes-1)) }
 
 // locateChunk returns the first key and the extent of the chunk with the given index.
-func (w *window) locateChunk(file *File, table Extent, index int) (tableKey, Extent, error) {
-	encoded, err := w.read(file, Extent{Offset: table.Offset + int64(index)*tableEntryBytes, Length: 2 * tableEntryBytes})
+func (b *readBuffer) locateChunk(file *File, table Extent, index int) (tableKey, Extent, error) {
+	encoded, err := b.read(file, Extent{Offset: table.Offset + int64(index)*tableEntryBytes, Length: 2 * tableEntryBytes})
 	if err != nil {
 		return tableKey{}, Extent{}, err
 	}
@@ -50,11 +50,11 @@ func (w *window) locateChunk(file *File, table Extent, index int) (tableKey, Ext
 }
 
 // searchTable returns the index of the last chunk whose first key does not exceed key, or -1.
-func (w *window) searchTable(file *File, table Extent, key tableKey) (int, error) {
+func (b *readBuffer) searchTable(file *File, table Extent, key tableKey) (int, error) {
 	low, high := 0, countChunks(table)
 	for low < high {
 		middle := (low + high) / 2
-		first, _, err := w.locateChunk(file, table, middle)
+		first, _, err := b.locateChunk(file, table, middle)
 		if err != nil {
 			return -1, err
 		}

@@ -10,14 +10,14 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
 
-// cursor walks one series in one part. It skips deleted readings, and only moves forward.
+// cursor walks one series in one fragment. It skips deleted readings, and only moves forward.
 type cursor struct {
-	reader  *Reader
-	part    *part
-	field   row.FieldIndex
-	times   row.TimeRange
-	output  sink
-	deleted []row.TimeRange
+	reader   *Reader
+	fragment *fragment
+	field    row.FieldIndex
+	times    row.TimeRange
+	output   sink
+	deleted  []row.TimeRange
 
 	head int64 // The timestamp of the next reading, unless done.
 	done bool
@@ -34,8 +34,8 @@ type cursor struct {
 	timestampBuffer []int64
 }
 
-func (c *cursor) reset(reader *Reader, source *part, field row.FieldIndex, times row.TimeRange, output sink) {
-	c.reader, c.part, c.field, c.times, c.output = reader, source, field, times, output
+func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, times row.TimeRange, output sink) {
+	c.reader, c.fragment, c.field, c.times, c.output = reader, source, field, times, output
 	c.deleted = reader.appendDeleted(c.deleted[:0], field, source.cleanedIndex)
 	c.done = false
 	c.nextBlock = 0
@@ -56,17 +56,17 @@ const maxCachedBlockBytes = 256 << 10
 func (c *cursor) loadBlock(index int) (err error) {
 	c.timestamps, c.position = nil, 0
 	switch {
-	case c.part.reader == nil:
-		if column := c.part.blocks[index].FindColumn(c.field); column != nil {
-			c.setColumn(column, c.part.blocks[index].Timestamps)
+	case c.fragment.reader == nil:
+		if column := c.fragment.blocks[index].FindColumn(c.field); column != nil {
+			c.setColumn(column, c.fragment.blocks[index].Timestamps)
 		}
-	case !c.reader.headers.enabled && len(c.part.index.Blocks) == 1 && c.part.index.Blocks[0].Length <= maxCachedBlockBytes:
-		c.header.timestamps, err = c.part.reader.ReadSeries(c.header.timestamps, &c.column, c.part.index.Blocks[0].Extent, c.field)
+	case !c.reader.headers.enabled && len(c.fragment.index.Blocks) == 1 && c.fragment.index.Blocks[0].Length <= maxCachedBlockBytes:
+		c.header.timestamps, err = c.fragment.reader.ReadSeries(c.header.timestamps, &c.column, c.fragment.index.Blocks[0].Extent, c.field)
 		if len(c.header.timestamps) > 0 && err == nil {
 			c.setColumn(&c.column, c.header.timestamps)
 		}
 	default:
-		err = c.readColumn(c.part.index.Blocks[index].Extent)
+		err = c.readColumn(c.fragment.index.Blocks[index].Extent)
 	}
 	return err
 }
@@ -82,8 +82,8 @@ func (c *cursor) setColumn(column *segment.Column, timestamps []int64) {
 // seekReading moves to the first reading from the given timestamp on.
 func (c *cursor) seekReading(from int64) (found bool, err error) {
 	for len(c.timestamps) == 0 || c.timestamps[len(c.timestamps)-1] < from {
-		if c.part.reader != nil && c.nextBlock < c.blockCount {
-			blocks := c.part.index.Blocks[c.nextBlock:c.blockCount]
+		if c.fragment.reader != nil && c.nextBlock < c.blockCount {
+			blocks := c.fragment.index.Blocks[c.nextBlock:c.blockCount]
 			skipped := sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Max >= from })
 			if c.nextBlock += skipped; skipped < len(blocks) && blocks[skipped].Times.Min > c.times.Max {
 				return false, nil

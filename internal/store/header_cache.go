@@ -74,7 +74,7 @@ func (h *headerCache) trim() {
 
 // load returns the header at extent. It decodes into fallback if the cache is disabled or full. Otherwise it
 // fetches the selected columns from field on with one read, if they are most of those bytes.
-func (h *headerCache) load(source *part, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
+func (h *headerCache) load(source *fragment, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
 	header, key := fallback, headerKey{source.rank, extent.Offset}
 	if h.enabled {
 		if cached := h.byKey[key]; cached != nil {
@@ -104,7 +104,7 @@ func (h *headerCache) load(source *part, extent segment.Extent, field row.FieldI
 // readColumn makes the field's readings in a block the current ones. There may be none.
 func (c *cursor) readColumn(extent segment.Extent) error {
 	cache := &c.reader.headers
-	header, err := cache.load(c.part, extent, c.field, &c.header)
+	header, err := cache.load(c.fragment, extent, c.field, &c.header)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (c *cursor) readColumn(extent segment.Extent) error {
 		}
 	}
 	if len(header.timestamps) == 0 {
-		if header.timestamps, err = c.part.reader.ReadTimestamps(header.timestamps, &header.columns); err != nil {
+		if header.timestamps, err = c.fragment.reader.ReadTimestamps(header.timestamps, &header.columns); err != nil {
 			return err
 		}
 		if header != &c.header {
@@ -128,7 +128,7 @@ func (c *cursor) readColumn(extent segment.Extent) error {
 	if start, end := segment.FindRows(header.timestamps, c.times); start == end {
 		return nil
 	}
-	if err = c.part.reader.ReadColumn(&c.column, &header.columns, index); err == nil {
+	if err = c.fragment.reader.ReadColumn(&c.column, &header.columns, index); err == nil {
 		c.setColumn(&c.column, header.timestamps)
 	}
 	return err
@@ -167,7 +167,7 @@ func (c *cursor) readSlowField(header *blockHeader) (isServed bool, err error) {
 
 // decodeSlowFields decodes the selected fields from the index first on, unless they have values for over half of the rows.
 func (c *cursor) decodeSlowFields(header *blockHeader, first int) (isDecoded bool, err error) {
-	reader, cache := c.part.reader, &c.reader.headers
+	reader, cache := c.fragment.reader, &c.reader.headers
 	if c.header.timestamps, err = reader.ReadTimestamps(c.header.timestamps, &header.columns); err != nil {
 		return false, err
 	}

@@ -205,8 +205,8 @@ func (r *Reader) searchLayers(after searchPosition) error {
 	}
 	segments := r.snapshot.version.segments
 	for rank := len(segments) - 1; rank >= 0 && segments[rank].Last.Index >= after.first && r.snapshot.version.timeBounds[rank] >= open.Min; rank-- {
-		r.parts = r.parts[:0]
-		source, err := r.addSegmentPart(rank, open)
+		r.fragments = r.fragments[:0]
+		source, err := r.addSegmentFragment(rank, open)
 		if source != nil && err == nil {
 			err = r.searchSegment(source)
 			open = search.computeOpenRange()
@@ -263,7 +263,7 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 	return improved
 }
 
-func (r *Reader) searchSegment(source *part) error {
+func (r *Reader) searchSegment(source *fragment) error {
 	search, blocks := &r.latest, source.index.Blocks
 	blocks = blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Min > search.times.Max })]
 	for i, field := range search.fields {

@@ -256,7 +256,7 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 		stream.job, stream.tombstones, bufferBytes = nil, nil, bufferBytes+stream.input.block.SumCapacity()
 	}
 	clear(workspace.merger.inputs[:cap(workspace.merger.inputs)]) // They can refer to the job.
-	clear(workspace.merger.round[:cap(workspace.merger.round)])
+	clear(workspace.merger.pass[:cap(workspace.merger.pass)])
 	clear(workspace.merger.pieces[:cap(workspace.merger.pieces)])
 	defer j.store.shared.mergeWorkspaces.put(workspace, bufferBytes)
 	failpoint.Reach(failpoint.MergeWritten)

@@ -22,11 +22,11 @@ type mergeInput struct {
 	loader      blockLoader
 	block       segment.Block
 	cellsPerRow float64
-	// The rows [startRow, nextRow) of block belong to the current round.
+	// The rows [startRow, nextRow) of block belong to the current pass.
 	startRow, nextRow int
 	outputRows        []uint16 // By row of block: its row in the output block.
-	runLengths        []uint16 // If not empty, it divides the round's rows into runs of consecutive output rows.
-	nextValues        []int    // By column of block: the first value that no round has taken.
+	runLengths        []uint16 // If not empty, it divides the rows of the pass into runs of consecutive output rows.
+	nextValues        []int    // By column of block: the first value that no pass has taken.
 	nextColumn        int
 }
 
@@ -61,7 +61,7 @@ func countCells(values *codec.Column) int {
 	return values.Len() + textBytes/textBytesPerCell
 }
 
-// findRuns sets runLengths for the round, if that pays.
+// findRuns sets runLengths for the pass, if that pays.
 func (in *mergeInput) findRuns() {
 	lengths, rows := in.runLengths[:0], in.outputRows[in.startRow:in.nextRow]
 	for start := 0; start < len(rows) && len(in.block.Columns) > 2; {
@@ -83,7 +83,7 @@ const (
 	sparseRowsPerValue = 128
 )
 
-// rowMerger merges one source's blocks. It works in rounds: a round assigns output rows to the timestamps
+// rowMerger merges one source's blocks. It works in passes: a pass assigns output rows to the timestamps
 // up to the end of an input block or of the output block, and then moves the values field by field.
 type rowMerger struct {
 	inputs    []*mergeInput // Oldest first.
@@ -91,7 +91,7 @@ type rowMerger struct {
 	columns   columnMap
 	cellCount float64
 
-	round     []*mergeInput // The inputs that have rows in the round.
+	pass      []*mergeInput // The inputs that have rows in the pass.
 	heads     []int64
 	pieces    []columnPiece
 	positions []uint16
@@ -99,7 +99,7 @@ type rowMerger struct {
 	bits      [segment.MaxBlockRows]uint64
 }
 
-// columnPiece is the part of an input column that belongs to a round.
+// columnPiece is the part of an input column that belongs to a pass.
 type columnPiece struct {
 	input      *mergeInput
 	column     *segment.Column
@@ -172,13 +172,13 @@ func (m *rowMerger) advanceInputs() (horizon int64, err error) {
 
 // mergeTimestamps appends the union of the inputs' timestamps up to horizon to the output, while it has room.
 func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
-	pending, heads := m.round[:0], m.heads[:0]
+	pending, heads := m.pass[:0], m.heads[:0]
 	for _, input := range m.inputs {
 		if input.startRow = input.nextRow; input.block.Timestamps[input.nextRow] <= horizon {
 			pending, heads = append(pending, input), append(heads, input.block.Timestamps[input.nextRow])
 		}
 	}
-	m.round, m.heads = pending, heads
+	m.pass, m.heads = pending, heads
 	output := m.output.Timestamps
 	for len(pending) > 0 {
 		// Take a run from the input with the least timestamp, up to the least timestamp of the others.
@@ -210,20 +210,20 @@ func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 			pending[least], heads[least], pending, heads = pending[last], heads[last], pending[:last], heads[:last]
 		}
 	}
-	m.output.Timestamps, m.round = output, m.round[:0]
+	m.output.Timestamps, m.pass = output, m.pass[:0]
 	for _, input := range m.inputs {
 		if input.nextColumn = 0; input.nextRow > input.startRow {
 			input.findRuns()
-			m.round = append(m.round, input)
+			m.pass = append(m.pass, input)
 		}
 	}
 }
 
-// mergeColumns moves the values of the round, whose output rows begin at firstRow.
+// mergeColumns moves the values of the pass, whose output rows begin at firstRow.
 func (m *rowMerger) mergeColumns(firstRow int) {
 	for {
 		field := row.FieldIndex(math.MaxUint32)
-		for _, input := range m.round {
+		for _, input := range m.pass {
 			if input.nextColumn < len(input.block.Columns) {
 				field = min(field, input.block.Columns[input.nextColumn].Field)
 			}
@@ -233,7 +233,7 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 		}
 		m.pieces = m.pieces[:0]
 		valueCount := 0
-		for _, input := range m.round {
+		for _, input := range m.pass {
 			index := input.nextColumn
 			if index == len(input.block.Columns) || input.block.Columns[index].Field != field {
 				continue
@@ -256,7 +256,7 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 // mergePieces scatters the pieces by output row, so that newer values overwrite older ones, and appends the result.
 func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int) {
 	endRow, values := len(m.output.Timestamps), &output.Values
-	if len(output.Sparse) == 0 && values.Len() == firstRow && m.coversRound() {
+	if len(output.Sparse) == 0 && values.Len() == firstRow && m.coversPass() {
 		// Every row gets a value, so the output itself takes them.
 		values.Kinds, values.Bits = slices.Grow(values.Kinds, endRow-firstRow)[:endRow], slices.Grow(values.Bits, endRow-firstRow)[:endRow]
 		for i := range m.pieces {
@@ -290,14 +290,14 @@ func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int
 	output.Values.Kinds, output.Values.Bits = kinds, bits
 }
 
-// coversRound reports whether the pieces have a value for every input row of the round.
-func (m *rowMerger) coversRound() bool {
+// coversPass reports whether the pieces have a value for every input row of the pass.
+func (m *rowMerger) coversPass() bool {
 	for i := range m.pieces {
 		if !m.pieces[i].isDense() {
 			return false
 		}
 	}
-	return len(m.pieces) == len(m.round)
+	return len(m.pieces) == len(m.pass)
 }
 
 func (p *columnPiece) isDense() bool { return p.end-p.start == p.input.nextRow-p.input.startRow }

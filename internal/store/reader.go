@@ -31,15 +31,15 @@ type Reader struct {
 	// The current source.
 	source     row.SourceID
 	tombstones []*segment.Tombstone // Those that name the source.
-	parts      []*part              // Ascending by times.Min. Those past the length are kept for reuse.
+	fragments  []*fragment          // Ascending by times.Min. Those past the length are kept for reuse.
 	headers    headerCache
 	transposer transposer
-	// The segments below lazyRankCount become parts only once readings of their times are needed. That has
-	// happened for lazyTimes, and has given the parts with lazyRanks.
+	// The segments below lazyRankCount become fragments only once readings of their times are needed. That has
+	// happened for lazyTimes, and has given the fragments with lazyRanks.
 	lazyRankCount int
 	lazyTimes     segment.TimeSet
 	lazyRanks     map[int]bool
-	// The merge of parts continues, with the cursors in active, if the next one has this field and output, and
+	// The merge of fragments continues, with the cursors in active, if the next one has this field and output, and
 	// starts after mergedTimes. No merge of the source goes beyond mergeEnd.
 	mergedField  row.FieldIndex
 	mergedOutput sink
@@ -65,12 +65,12 @@ type Reader struct {
 	windowResult     WindowResult
 }
 
-// part is the data of the current source in one layer.
-type part struct {
+// fragment is the data of the current source in one layer.
+type fragment struct {
 	rank     int
 	times    row.TimeRange // It contains the readings.
 	isMerged bool          // The current merge has opened a cursor on it.
-	// cleanedIndex is the log index after which tombstones apply to the part.
+	// cleanedIndex is the log index after which tombstones apply to the fragment.
 	cleanedIndex uint64
 
 	reader *segment.Reader // Nil for a memtable.
@@ -111,7 +111,7 @@ func (r *Reader) openSegment(rank int) *segment.Reader {
 }
 
 func (r *Reader) beginSource(selection catalog.Selection) {
-	r.source, r.parts, r.tombstones = selection.Source, r.parts[:0], r.tombstones[:0]
+	r.source, r.fragments, r.tombstones = selection.Source, r.fragments[:0], r.tombstones[:0]
 	r.headers.reset(selection.Fields)
 	r.lazyRankCount = 0
 	r.lazyTimes = r.lazyTimes[:0]
@@ -135,12 +135,12 @@ func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleane
 	return dst
 }
 
-func (r *Reader) addPart(rank int, times row.TimeRange, cleanedIndex uint64) *part {
-	count := len(r.parts)
-	if r.parts = slices.Grow(r.parts, 1)[:count+1]; r.parts[count] == nil {
-		r.parts[count] = new(part)
+func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex uint64) *fragment {
+	count := len(r.fragments)
+	if r.fragments = slices.Grow(r.fragments, 1)[:count+1]; r.fragments[count] == nil {
+		r.fragments[count] = new(fragment)
 	}
-	added := r.parts[count]
+	added := r.fragments[count]
 	added.rank = rank
 	added.times = times
 	added.cleanedIndex = cleanedIndex
@@ -149,8 +149,8 @@ func (r *Reader) addPart(rank int, times row.TimeRange, cleanedIndex uint64) *pa
 	return added
 }
 
-// addSegmentPart returns the current source's part in a segment, or nil if it has nothing within times.
-func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
+// addSegmentFragment returns the current source's fragment in a segment, or nil if it has nothing within times.
+func (r *Reader) addSegmentFragment(rank int, times row.TimeRange) (*fragment, error) {
 	if r.snapshot.version.lacksTombstones {
 		return nil, errLacksTombstones
 	}
@@ -163,7 +163,7 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 	if !found || !entry.Times.Overlaps(times) {
 		return nil, err
 	}
-	added := r.addPart(rank, entry.Times, stored.cleanedIndex.Load())
+	added := r.addFragment(rank, entry.Times, stored.cleanedIndex.Load())
 	added.reader = reader
 	if rank < r.lazyRankCount {
 		if r.lazyRanks == nil {
@@ -174,13 +174,13 @@ func (r *Reader) addSegmentPart(rank int, times row.TimeRange) (*part, error) {
 	return added, reader.ReadIndex(&added.index, entry)
 }
 
-// loadParts finds the selection's data within times in the layers that reach the log index firstIndex.
-func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
+// loadFragments finds the selection's data within times in the layers that reach the log index firstIndex.
+func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
 	r.beginSource(selection)
 	segmentCount := len(r.snapshot.version.segments)
 	r.mergeEnd = times.Max
 	for rank := max(r.snapshot.version.findFirstRank(times.Min), r.snapshot.version.findRankAfter(max(firstIndex, 1)-1)); rank < segmentCount; rank++ {
-		if _, err := r.addSegmentPart(rank, times); err != nil {
+		if _, err := r.addSegmentFragment(rank, times); err != nil {
 			return err
 		}
 	}
@@ -199,7 +199,7 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, fir
 			continue
 		}
 		r.transposer.begin(view.tombstones, r.source, fieldCount, fields)
-		added := r.addPart(segmentCount+i, segment.From(rows.entries[0].timestamp), view.lastIndex)
+		added := r.addFragment(segmentCount+i, segment.From(rows.entries[0].timestamp), view.lastIndex)
 		for {
 			count := len(added.blocks)
 			added.blocks = slices.Grow(added.blocks, 1)
@@ -209,16 +209,16 @@ func (r *Reader) loadParts(selection catalog.Selection, times row.TimeRange, fir
 			added.blocks = added.blocks[:count+1]
 		}
 	}
-	r.sortParts()
+	r.sortFragments()
 	return nil
 }
 
-func (r *Reader) sortParts() {
-	slices.SortFunc(r.parts, func(left, right *part) int { return cmp.Compare(left.times.Min, right.times.Min) })
+func (r *Reader) sortFragments() {
+	slices.SortFunc(r.fragments, func(left, right *fragment) int { return cmp.Compare(left.times.Min, right.times.Min) })
 }
 
-// addMissingParts adds the parts within times of the segments below lazyRankCount.
-func (r *Reader) addMissingParts(times row.TimeRange) error {
+// addMissingFragments adds the fragments within times of the segments below lazyRankCount.
+func (r *Reader) addMissingFragments(times row.TimeRange) error {
 	if r.lazyRankCount == 0 || times.Min > times.Max || r.lazyTimes.Covers(times) {
 		return nil
 	}
@@ -226,12 +226,12 @@ func (r *Reader) addMissingParts(times row.TimeRange) error {
 		if rank >= r.lazyRankCount || r.lazyRanks[rank] {
 			continue
 		}
-		if _, err := r.addSegmentPart(rank, times); err != nil {
+		if _, err := r.addSegmentFragment(rank, times); err != nil {
 			return err
 		}
 	}
 	r.lazyTimes = r.lazyTimes.Add(times)
-	r.sortParts()
+	r.sortFragments()
 	return nil
 }
 
@@ -272,7 +272,7 @@ func (r *Reader) beginMerge(field row.FieldIndex, times row.TimeRange, output si
 	r.mergedTimes = times
 	if !isContinued {
 		r.idle, r.active = append(r.idle, r.active...), r.active[:0]
-		for _, source := range r.parts {
+		for _, source := range r.fragments {
 			source.isMerged = false
 		}
 	}
@@ -284,17 +284,17 @@ func (r *Reader) beginMerge(field row.FieldIndex, times row.TimeRange, output si
 			return err
 		}
 	}
-	return r.addMissingParts(times)
+	return r.addMissingFragments(times)
 }
 
-// mergeField sends the field's readings within times from all parts to output. A part sends everything before
-// the next reading of any other part.
+// mergeField sends the field's readings within times from all fragments to output. A fragment sends everything before
+// the next reading of any other fragment.
 func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output sink) (err error) {
 	if times.Min > times.Max {
 		return nil
 	}
 	err = r.beginMerge(field, times, output)
-	for pending := r.parts; err == nil; {
+	for pending := r.fragments; err == nil; {
 		// active descends by head. Of equal heads, the greatest rank is last.
 		limit := times.Max
 		if count := len(r.active); count > 1 {
@@ -328,7 +328,7 @@ func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output si
 	return err
 }
 
-func (r *Reader) openCursor(source *part, field row.FieldIndex, times row.TimeRange, output sink) *cursor {
+func (r *Reader) openCursor(source *fragment, field row.FieldIndex, times row.TimeRange, output sink) *cursor {
 	var opened *cursor
 	if last := len(r.idle) - 1; last >= 0 {
 		opened, r.idle = r.idle[last], r.idle[:last]
@@ -347,7 +347,7 @@ func (r *Reader) requeue(moved *cursor) {
 	index := len(r.active)
 	for r.active = append(r.active, moved); index > 0; index-- {
 		other := r.active[index-1]
-		if other.head > moved.head || other.head == moved.head && other.part.rank < moved.part.rank {
+		if other.head > moved.head || other.head == moved.head && other.fragment.rank < moved.fragment.rank {
 			break
 		}
 		r.active[index] = other
@@ -367,7 +367,7 @@ func (r *Reader) Read(selection catalog.Selection, times row.TimeRange,
 func (r *Reader) readLayers(selection catalog.Selection, times row.TimeRange, firstIndex uint64,
 	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
 ) error {
-	if err := r.loadParts(selection, times, firstIndex); err != nil || len(r.parts) == 0 {
+	if err := r.loadFragments(selection, times, firstIndex); err != nil || len(r.fragments) == 0 {
 		return err
 	}
 	output := &r.collector

@@ -10,7 +10,7 @@ const (
 )
 
 func (s *Shared) recycleReader(reader *Reader) {
-	if len(reader.parts) == 0 || int64(reader.EstimateBytes()) <= s.Memory().LimitBytes(memory.Queries)/idleReaderDivisor {
+	if len(reader.fragments) == 0 || int64(reader.EstimateBytes()) <= s.Memory().LimitBytes(memory.Queries)/idleReaderDivisor {
 		readers.Put(reader)
 	}
 }
@@ -19,7 +19,7 @@ func (s *Shared) recycleReader(reader *Reader) {
 func (r *Reader) EstimateBytes() int {
 	rows := &r.transposer.rows
 	total := cap(rows.buffer) + 16*(cap(rows.entries)+cap(rows.merged)) + 9*cap(r.transposer.matrix.bits)
-	for _, current := range r.parts[:cap(r.parts)] {
+	for _, current := range r.fragments[:cap(r.fragments)] {
 		if current == nil {
 			continue
 		}

@@ -13,8 +13,8 @@ const (
 	// maxRollupCursors bounds the rollup files whose buffers a reader keeps, and maxIdleRollupCursors those of a recycled one.
 	maxRollupCursors     = 128
 	maxIdleRollupCursors = 24
-	// windowBuckets bounds the buckets of one series that are in memory at a time.
-	windowBuckets = 4096
+	// spanBuckets bounds the buckets of one series that are in memory at a time.
+	spanBuckets = 4096
 )
 
 // rollupCursor is a reader's position in one rollup file.

@@ -33,8 +33,8 @@ func (j *rollupJob) mergeRollups(inputs []*storedRollup) error {
 	copySeries := func(field row.FieldIndex) (err error) {
 		spans, err = j.reader.addChunkTimes(spans[:0], inputs, field, retained)
 		for i := 0; i < len(spans) && err == nil; i++ {
-			err = splitIntoWindows(spans[i], level.Width(), windowBuckets, func(window row.TimeRange) (err error) {
-				records, err = j.reader.loadRecords(records, inputs, field, window, 0)
+			err = splitIntoSpans(spans[i], level.Width(), spanBuckets, func(span row.TimeRange) (err error) {
+				records, err = j.reader.loadRecords(records, inputs, field, span, 0)
 				if err != nil {
 					return err
 				}

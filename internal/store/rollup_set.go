@@ -175,18 +175,18 @@ func (s *Store) FindMissingRollups() (timestamp int64, isMissing bool) {
 	return s.version.findMissingFinal()
 }
 
-// splitIntoWindows calls visit for consecutive parts of times, which consists of whole buckets, that have at most
+// splitIntoSpans calls visit for consecutive parts of times, which consists of whole buckets, that have at most
 // bucketCount buckets each.
-func splitIntoWindows(times row.TimeRange, width, bucketCount int64, visit func(window row.TimeRange) error) error {
+func splitIntoSpans(times row.TimeRange, width, bucketCount int64, visit func(span row.TimeRange) error) error {
 	for times.Min <= times.Max {
-		window := times
+		span := times
 		if uint64(times.Max-times.Min) >= uint64(width*bucketCount) {
-			window.Max = segment.LocateBucket(times.Min+width*(bucketCount-1), width).Max
+			span.Max = segment.LocateBucket(times.Min+width*(bucketCount-1), width).Max
 		}
-		if err := visit(window); err != nil {
+		if err := visit(span); err != nil {
 			return err
 		}
-		times = segment.Intersect(times, segment.After(window.Max))
+		times = segment.Intersect(times, segment.After(span.Max))
 	}
 	return nil
 }

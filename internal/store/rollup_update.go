@@ -13,7 +13,7 @@ import (
 const (
 	// batchDays bounds the days of one series whose records are in memory at a time.
 	batchDays = 32
-	// finalBytesPerReading estimates the size of a final record of a single reading, to judge a series' density.
+	// finalBytesPerReading estimates the size of a final record of a single reading, to compute a series' density.
 	finalBytesPerReading = 4
 	finestDepth          = uint8(segment.LevelTenMinutes)
 )
@@ -22,8 +22,8 @@ const (
 type rollupUpdater struct {
 	*rollupJob
 	// The current source.
-	touched  segment.TimeSet // The 10-minute buckets that may have changed.
-	rowCount int             // In the parts that touch them.
+	modified segment.TimeSet // The 10-minute buckets that may have changed.
+	rowCount int             // In the fragments that modify them.
 	minDepth uint8
 
 	days, input, dirty, finerDirty segment.TimeSet
@@ -40,19 +40,19 @@ func (j *rollupJob) updateRollups(inputs []*storedSegment) error {
 	j.reader.clearStaleBuckets()
 	err := j.visitSources(func(selection catalog.Selection) error {
 		for rank := firstRank; rank < firstRank+len(inputs); rank++ {
-			if _, err := j.reader.addSegmentPart(rank, retained); err != nil {
+			if _, err := j.reader.addSegmentFragment(rank, retained); err != nil {
 				return err
 			}
 		}
-		if err := u.findTouchedBuckets(selection, retained, current.rollups.index+1); err != nil {
+		if err := u.findModifiedBuckets(selection, retained, current.rollups.index+1); err != nil {
 			return err
 		}
 		u.addDeletionEdges()
-		u.touched = u.touched.Clip(retained)
+		u.modified = u.modified.Clip(retained)
 		for _, invalid := range current.rollups.invalid {
-			u.touched = u.touched.Remove(invalid)
+			u.modified = u.modified.Remove(invalid)
 		}
-		u.days = u.days[:0].AddWidened(u.touched, segment.Day)
+		u.days = u.days[:0].AddWidened(u.modified, segment.Day)
 		depth := u.chooseDepth()
 		for i := 0; i < len(selection.Fields) && len(u.days) > 0; i++ {
 			if err := u.updateSeries(selection.Fields[i], depth); err != nil {
@@ -78,14 +78,14 @@ func (r *rollupSet) appendDerived(written []*storedRollup) {
 	}
 }
 
-// findTouchedBuckets sets touched, rowCount and minDepth from the loaded parts, and from the archives of the segments
+// findModifiedBuckets sets modified, rowCount and minDepth from the loaded fragments, and from the archives of the segments
 // that reach firstIndex.
-func (u *rollupUpdater) findTouchedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
-	u.touched = u.touched[:0]
+func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
+	u.modified = u.modified[:0]
 	u.rowCount = 0
 	u.minDepth = 0
 	err := u.reader.visitTimestamps(times, func(timestamps []int64) {
-		u.touched = addBuckets(u.touched, timestamps)
+		u.modified = addBuckets(u.modified, timestamps)
 		u.rowCount += len(timestamps)
 	})
 	if err != nil || !u.snapshot.version.hasArchives {
@@ -93,20 +93,20 @@ func (u *rollupUpdater) findTouchedBuckets(selection catalog.Selection, times ro
 	}
 	archives := u.reader.openArchiveReader()
 	selection.Source |= segment.ArchiveSource
-	if err := archives.loadParts(selection, times, firstIndex); err != nil {
+	if err := archives.loadFragments(selection, times, firstIndex); err != nil {
 		return err
 	}
 	return archives.visitTimestamps(times, func(days []int64) {
 		for _, day := range days {
-			u.touched = u.touched.Add(segment.LocateBucket(day, segment.Day))
+			u.modified = u.modified.Add(segment.LocateBucket(day, segment.Day))
 			u.minDepth = uint8(segment.LevelHour)
 		}
 	})
 }
 
-// visitTimestamps visits the timestamps within times of each block of the loaded parts, which belong to segments.
+// visitTimestamps visits the timestamps within times of each block of the loaded fragments, which belong to segments.
 func (r *Reader) visitTimestamps(times row.TimeRange, visit func(timestamps []int64)) error {
-	for _, source := range r.parts {
+	for _, source := range r.fragments {
 		for _, block := range source.index.Blocks {
 			if !block.Times.Overlaps(times) {
 				continue
@@ -122,16 +122,16 @@ func (r *Reader) visitTimestamps(times row.TimeRange, visit func(timestamps []in
 	return nil
 }
 
-// addDeletionEdges touches the buckets in which a new tombstone may cut a record. The records that it covers
+// addDeletionEdges marks as modified the buckets in which a new tombstone may cut a record. The records that it covers
 // need no update: reads apply it to older files.
 func (u *rollupUpdater) addDeletionEdges() {
 	for _, tombstone := range selectLaterTombstones(u.reader.tombstones, u.snapshot.version.rollups.index) {
 		days := segment.Widen(tombstone.Times, segment.Day)
 		if days.Min != tombstone.Times.Min {
-			u.touched = u.touched.Add(segment.LocateBucket(tombstone.Times.Min, segment.TenMinutes))
+			u.modified = u.modified.Add(segment.LocateBucket(tombstone.Times.Min, segment.TenMinutes))
 		}
 		if days.Max != tombstone.Times.Max {
-			u.touched = u.touched.Add(segment.LocateBucket(tombstone.Times.Max, segment.TenMinutes))
+			u.modified = u.modified.Add(segment.LocateBucket(tombstone.Times.Max, segment.TenMinutes))
 		}
 	}
 }
@@ -146,7 +146,7 @@ func countBuckets(set segment.TimeSet, width int64) (count int) {
 // chooseDepth returns the finest level whose records stand for enough of the current source's rows.
 func (u *rollupUpdater) chooseDepth() uint8 {
 	for level := segment.LevelTenMinutes; level > segment.LevelDay; level-- {
-		u.dirty = u.dirty[:0].AddWidened(u.touched, level.Width())
+		u.dirty = u.dirty[:0].AddWidened(u.modified, level.Width())
 		if u.rowCount >= u.store.shared.options.MinRollupRows*countBuckets(u.dirty, level.Width()) {
 			return uint8(level)
 		}
@@ -154,7 +154,7 @@ func (u *rollupUpdater) chooseDepth() uint8 {
 	return u.minDepth
 }
 
-// updateSeries recomputes the touched buckets of a day that has all levels, and the whole of any other touched day.
+// updateSeries recomputes the modified buckets of a day that has all levels, and the whole of any other modified day.
 func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error {
 	return u.visitBatches(field, func(batch row.TimeRange) error {
 		for batch.Min <= batch.Max {
@@ -168,7 +168,7 @@ func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error
 			u.input = append(u.input[:0], run)
 			// The other buckets of a new day belong to later segments, whose own update would repeat them.
 			if old.depth == finestDepth || !old.exists && depth == finestDepth {
-				u.input = append(u.input[:0], u.touched.SkipTo(run.Min)...).Clip(run)
+				u.input = append(u.input[:0], u.modified.SkipTo(run.Min)...).Clip(run)
 			}
 			if old.depth == finestDepth {
 				u.dirty = append(u.dirty[:0], u.input...)
@@ -185,7 +185,7 @@ func (u *rollupUpdater) updateSeries(field row.FieldIndex, newDepth uint8) error
 // visitBatches visits u.days in parts, for each of which it loads u.oldDays.
 func (u *rollupUpdater) visitBatches(field row.FieldIndex, visit func(batch row.TimeRange) error) error {
 	for _, days := range u.days {
-		err := splitIntoWindows(days, segment.Day, batchDays, func(batch row.TimeRange) (err error) {
+		err := splitIntoSpans(days, segment.Day, batchDays, func(batch row.TimeRange) (err error) {
 			u.oldDays, err = u.reader.loadRecords(u.oldDays, u.snapshot.version.rollups.derived[segment.LevelDay], field, batch, rollup.AllFields)
 			if err != nil {
 				return err
@@ -292,7 +292,7 @@ func hasEveryBucket(records []rollup.Record, times row.TimeRange, width int64) b
 func (u *rollupUpdater) appendMarkers(level segment.Level, field row.FieldIndex, depth uint8, times row.TimeRange) (err error) {
 	if level == segment.LevelDay && depth == finestDepth {
 		// The depth of a day without numbers spares the next update from reading all of its strings.
-		return splitIntoWindows(times, segment.Day, 1, func(day row.TimeRange) error {
+		return splitIntoSpans(times, segment.Day, 1, func(day row.TimeRange) error {
 			u.output = append(u.output, rollup.MakeMarker(day.Min, depth))
 			return nil
 		})
@@ -337,10 +337,10 @@ func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 
 func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.TimeRange) error {
 	unfinished := segment.Intersect(times, segment.From(u.snapshot.version.finalFloor))
-	if err := u.reader.addMissingParts(unfinished); err != nil {
+	if err := u.reader.addMissingFragments(unfinished); err != nil {
 		return err
 	}
-	if err := u.findTouchedBuckets(selection, unfinished, 0); err != nil {
+	if err := u.findModifiedBuckets(selection, unfinished, 0); err != nil {
 		return err
 	}
 	sourceDepth := u.chooseDepth()
@@ -364,7 +364,7 @@ func (u *rollupUpdater) rebuildSource(selection catalog.Selection, times row.Tim
 // findRebuiltDays sets u.days to the days within times on which field has data or derived records, and returns their depth.
 func (u *rollupUpdater) findRebuiltDays(field row.FieldIndex, times row.TimeRange, sourceDepth uint8) (depth uint8, err error) {
 	rollups := u.snapshot.version.rollups
-	u.days = u.days[:0].AddWidened(u.touched, segment.Day)
+	u.days = u.days[:0].AddWidened(u.modified, segment.Day)
 	u.days, err = u.reader.addChunkTimes(u.days, rollups.derived[segment.LevelDay], field, times)
 	if err != nil || times.Min >= u.snapshot.version.finalFloor {
 		return sourceDepth, err

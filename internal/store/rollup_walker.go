@@ -48,9 +48,9 @@ func (r *Reader) walkLevel(level segment.Level, depth uint8, times row.TimeRange
 	buckets := segment.Widen(times, level.Width())
 	var err error
 	if level == segment.LevelDay { // Its size is bounded by the data, and its range may be unbounded.
-		err = w.walkWindow(buckets)
+		err = w.walkSpan(buckets)
 	} else {
-		err = splitIntoWindows(buckets, level.Width(), windowBuckets, w.walkWindow)
+		err = splitIntoSpans(buckets, level.Width(), spanBuckets, w.walkSpan)
 	}
 	if err != nil {
 		return err
@@ -60,16 +60,16 @@ func (r *Reader) walkLevel(level segment.Level, depth uint8, times row.TimeRange
 
 func (w *levelWalker) isOffered(level segment.Level) bool { return level.Width() <= w.scanner.MaxWidth }
 
-func (w *levelWalker) walkWindow(window row.TimeRange) (err error) {
+func (w *levelWalker) walkSpan(span row.TimeRange) (err error) {
 	omitted := w.scanner.Omitted
 	if !w.isOffered(w.level) {
 		omitted = rollup.AllFields
 	}
 	r := w.reader
-	w.records, err = r.loadRecords(w.records, r.snapshot.version.rollups.derived[w.level], w.scanner.field, window, omitted)
+	w.records, err = r.loadRecords(w.records, r.snapshot.version.rollups.derived[w.level], w.scanner.field, span, omitted)
 	if errors.Is(err, ErrCorruption) {
 		r.snapshot.store.hasDamagedRollups.Store(true)
-		return w.deferRange(window, levelBase, 0)
+		return w.deferRange(span, levelBase, 0)
 	}
 	for records := w.records; len(records) > 0 && err == nil; {
 		var count int
@@ -79,7 +79,7 @@ func (w *levelWalker) walkWindow(window row.TimeRange) (err error) {
 	if err != nil {
 		return err
 	}
-	return w.deferStale(window.Max)
+	return w.deferStale(span.Max)
 }
 
 // deferStale defers the stale ranges through last. They have no records, and so no finer ones either.

@@ -62,10 +62,10 @@ func (r *Reader) beginScan(selection catalog.Selection, times row.TimeRange, sca
 	usesRollups = scanner.VisitRecords != nil && scanner.MaxWidth >= segment.TenMinutes && times.Min <= times.Max &&
 		uint64(times.Max-times.Min) >= uint64(segment.TenMinutes-1) && times.Min <= current.newestRollupTimestamp
 	if !usesRollups {
-		return false, r.loadParts(selection, segment.Intersect(times, segment.From(current.finalFloor)), 0)
+		return false, r.loadFragments(selection, segment.Intersect(times, segment.From(current.finalFloor)), 0)
 	}
 	// Writes outside times do not matter, because only records within it are offered.
-	if err := r.loadParts(selection, segment.Intersect(times, segment.From(current.finalFloor)), current.rollups.index+1); err != nil {
+	if err := r.loadFragments(selection, segment.Intersect(times, segment.From(current.finalFloor)), current.rollups.index+1); err != nil {
 		return false, err
 	}
 	r.lazyRankCount = current.findRankAfter(current.rollups.index)

@@ -19,8 +19,8 @@ func addBuckets(set segment.TimeSet, timestamps []int64) segment.TimeSet {
 	return set
 }
 
-// readTimestamps returns the timestamps of a block of a segment's part. They are valid until the next call.
-func (r *Reader) readTimestamps(source *part, block segment.Extent) (_ []int64, err error) {
+// readTimestamps returns the timestamps of a block of a segment's fragment. They are valid until the next call.
+func (r *Reader) readTimestamps(source *fragment, block segment.Extent) (_ []int64, err error) {
 	header := &r.timestampHeader
 	if err = source.reader.ReadColumnSet(&header.columns, block, 0); err != nil {
 		return nil, err
@@ -29,13 +29,13 @@ func (r *Reader) readTimestamps(source *part, block segment.Extent) (_ []int64, 
 	return header.timestamps, err
 }
 
-// findStaleBuckets sets r.stale to a superset of the buckets within times that the loaded parts touch. These are
-// the parts of the layers that the derived rollups do not reflect.
+// findStaleBuckets sets r.stale to a superset of the buckets within times that the loaded fragments touch. These are
+// the fragments of the layers that the derived rollups do not reflect.
 func (r *Reader) findStaleBuckets(times row.TimeRange) error {
 	current := r.snapshot.version
 	days := segment.Widen(times, segment.Day)
 	stale := r.stale[segment.LevelTenMinutes][:0].AddWidened(current.pendingArchiveTimes, segment.Day)
-	for _, source := range r.parts {
+	for _, source := range r.fragments {
 		for i := range source.blocks {
 			stale = addBuckets(stale, source.blocks[i].Timestamps)
 		}

@@ -94,9 +94,9 @@ func (e *windowEntry) hasSeries(selections []catalog.Selection) bool {
 	return len(series) == 0
 }
 
-// isRoundTimestamp reports whether a range that starts at timestamp is likely to be repeated with the same start.
+// isAlignedTimestamp reports whether a range that starts at timestamp is likely to be repeated with the same start.
 // PromQL's windows start one millisecond late.
-func isRoundTimestamp(timestamp int64) bool {
+func isAlignedTimestamp(timestamp int64) bool {
 	return timestamp-rollup.BucketStart(timestamp, segment.TenMinutes) <= int64(time.Millisecond)
 }
 
@@ -132,7 +132,7 @@ func (s *Snapshot) suitsWindow(query *WindowQuery) bool {
 		return false
 	}
 	reach := times.Min + s.store.shared.maxWindowSpan
-	if isRoundTimestamp(times.Min) {
+	if isAlignedTimestamp(times.Min) {
 		reach = max(reach, query.LocateBucket(times.Min).Max)
 	}
 	if !s.isRecent(row.TimeRange{Min: times.Min, Max: min(times.Max, reach)}) {
@@ -214,10 +214,10 @@ func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovere
 }
 
 // chooseWindowStart returns the timestamp from which query needs single readings. A long first
-// bucket with a round start, such as today, needs only those that late rows are likely to touch.
+// bucket with an aligned start, such as today, needs only those that late rows are likely to touch.
 func (s *Shared) chooseWindowStart(query *WindowQuery, edge int64) (first int64, isSuitable bool) {
 	first = query.Times.Min
-	if tailStart := edge - s.tailWindowSpan; tailStart > first && isRoundTimestamp(first) &&
+	if tailStart := edge - s.tailWindowSpan; tailStart > first && isAlignedTimestamp(first) &&
 		tailStart <= min(query.Times.Max, query.LocateBucket(first).Max) {
 		return tailStart, true
 	}

@@ -38,18 +38,18 @@ type jsonScratch struct {
 const maxPendingBytes = 1 << 20
 
 type pendingColumn struct {
-	opening string
-	text    []byte
-	spill   *os.File // Unlinked. Its content precedes text.
+	prefix string
+	text   []byte
+	spill  *os.File // Unlinked. Its content precedes text.
 }
 
 func newJSONWriter(destination *output, table Table) Writer {
 	w := &jsonWriter{output: destination, table: table, jsonScratch: &destination.scratch}
 	for _, column := range table.Columns {
-		w.columns = append(w.columns, pendingColumn{opening: `],"` + column.Name + `":[`})
+		w.columns = append(w.columns, pendingColumn{prefix: `],"` + column.Name + `":[`})
 	}
 	if len(w.columns) == 0 {
-		w.columns = []pendingColumn{{opening: `],"values":[`}}
+		w.columns = []pendingColumn{{prefix: `],"values":[`}}
 	}
 	w.columns[0].text = w.firstColumnText[:0]
 	w.latest.reset()
@@ -153,7 +153,7 @@ func (w *jsonWriter) setKey(key []byte) {
 func (w *jsonWriter) endSeries() error {
 	for index := range w.columns {
 		pending := &w.columns[index]
-		w.buffer = append(w.buffer, pending.opening...)
+		w.buffer = append(w.buffer, pending.prefix...)
 		if pending.spill != nil {
 			if _, err := io.Copy(w.output, io.NewSectionReader(pending.spill, 0, 1<<62)); err != nil {
 				return err

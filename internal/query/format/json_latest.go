@@ -7,7 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// A series with one reading is five pieces of text: an opening that ends with the name, the other labels, the timestamp,
+// A series with one reading is five pieces of text: a prefix that ends with the name, the other labels, the timestamp,
 // the value, and "]}". All but the value repeat, so each is prepared once and then copied.
 const (
 	timestampTextBytes = 32
@@ -16,7 +16,7 @@ const (
 
 // latestScratch is the memory of jsonWriter.writeLatest that successive results reuse.
 type latestScratch struct {
-	openings [query.RecentNameLists]openings
+	prefixes [query.RecentNameLists]prefixes
 	block    latestBlock
 
 	// timestamps has the texts of recent timestamps. hints maps the hash of one to an index that may hold it.
@@ -27,12 +27,12 @@ type latestScratch struct {
 
 // latestBlock holds the pieces of up to blockValues series of one source. Each text has copyBlockBytes of further capacity.
 type latestBlock struct {
-	openings     []byte
-	openingStart int
-	openingEnds  []uint32
-	labels       []byte
-	timestamps   [blockValues]*timestampText
-	values       valueTexts
+	prefixes    []byte
+	prefixStart int
+	prefixEnds  []uint32
+	labels      []byte
+	timestamps  [blockValues]*timestampText
+	values      valueTexts
 }
 
 type timestampText struct {
@@ -41,28 +41,28 @@ type timestampText struct {
 	text      [timestampTextBytes]byte
 }
 
-// openings holds the opening of each name of a list.
-type openings struct {
+// prefixes holds the prefix of each name of a list.
+type prefixes struct {
 	namesOrdinal int // 0 at the start of a result.
 	text         []byte
 	ends         []uint32
 }
 
-func (o *openings) setNames(readings *query.LatestReadings) {
-	const prefix = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
+func (o *prefixes) setNames(readings *query.LatestReadings) {
+	const labelsStart = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
 	text, ends := o.text[:0], o.ends[:0]
 	for _, name := range readings.Names {
-		text = AppendJSONString(append(text, prefix...), name)
+		text = AppendJSONString(append(text, labelsStart...), name)
 		ends = append(ends, uint32(len(text)))
 	}
-	*o = openings{readings.NamesOrdinal, slices.Grow(text, copyBlockBytes), ends}
+	*o = prefixes{readings.NamesOrdinal, slices.Grow(text, copyBlockBytes), ends}
 }
 
 // reset starts a result, whose precision may differ from the last one's.
 func (s *latestScratch) reset() {
 	s.timestampCount = 0
-	for index := range s.openings {
-		s.openings[index].namesOrdinal = 0
+	for index := range s.prefixes {
+		s.prefixes[index].namesOrdinal = 0
 	}
 }
 
@@ -89,15 +89,15 @@ func (s *latestScratch) setTimestamps(timestamps []int64, table *Table) {
 
 // appendSeries appends the pieces of each series in turn.
 func (b *latestBlock) appendSeries(dst []byte) []byte {
-	if count := len(b.openingEnds); hasKernels {
-		openingBytes := int(b.openingEnds[count-1]) - b.openingStart
-		dst = slices.Grow(dst, openingBytes+count*(len(b.labels)+timestampTextBytes+len("]}"))+len(b.values.text)+copyBlockBytes)
+	if count := len(b.prefixEnds); hasKernels {
+		prefixBytes := int(b.prefixEnds[count-1]) - b.prefixStart
+		dst = slices.Grow(dst, prefixBytes+count*(len(b.labels)+timestampTextBytes+len("]}"))+len(b.values.text)+copyBlockBytes)
 		return dst[:len(dst)+joinSeries(&dst[:cap(dst)][len(dst)], b)]
 	}
-	start := b.openingStart
-	for index, end := range b.openingEnds {
+	start := b.prefixStart
+	for index, end := range b.prefixEnds {
 		timestamp := b.timestamps[index]
-		dst = append(append(append(dst, b.openings[start:end]...), b.labels...), timestamp.text[:timestamp.length]...)
+		dst = append(append(append(dst, b.prefixes[start:end]...), b.labels...), timestamp.text[:timestamp.length]...)
 		dst, start = append(append(dst, b.values.text[b.values.offsets[index]:][:b.values.lengths[index]]...), "]}"...), int(end)
 	}
 	return dst
@@ -106,21 +106,21 @@ func (b *latestBlock) appendSeries(dst []byte) []byte {
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 	scratch, block := &w.latest, &w.latest.block
-	names := &scratch.openings[readings.NamesOrdinal%query.RecentNameLists]
+	names := &scratch.prefixes[readings.NamesOrdinal%query.RecentNameLists]
 	if names.namesOrdinal != readings.NamesOrdinal {
 		names.setNames(readings)
 	}
 	w.setKey(readings.Key)
 	block.labels = slices.Grow(append(append(block.labels[:0], w.keyText...), `},"timestamps":[`...), copyBlockBytes)
-	if block.openings, block.openingStart = names.text, 0; readings.FirstOrdinal == 1 {
-		block.openingStart = len(",\n")
+	if block.prefixes, block.prefixStart = names.text, 0; readings.FirstOrdinal == 1 {
+		block.prefixStart = len(",\n")
 	}
 	for start, ends := 0, names.ends; start < len(ends); start += blockValues {
 		end := min(start+blockValues, len(ends))
-		block.openingEnds = ends[start:end]
+		block.prefixEnds = ends[start:end]
 		scratch.setTimestamps(readings.Timestamps[start:end], &w.table)
 		block.values.printValues(&readings.Values, start, end)
-		w.buffer, block.openingStart = block.appendSeries(w.buffer), int(ends[end-1])
+		w.buffer, block.prefixStart = block.appendSeries(w.buffer), int(ends[end-1])
 	}
 	return w.flushIfFull()
 }

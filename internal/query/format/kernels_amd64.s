@@ -156,9 +156,9 @@ loop:                           \
 TEXT ·joinSeries(SB), NOSPLIT, $0-24
 	MOVQ dst+0(FP), DI
 	MOVQ block+8(FP), SI
-	MOVQ latestBlock_openings(SI), R8
-	MOVQ latestBlock_openingEnds(SI), R9
-	MOVQ latestBlock_openingStart(SI), R10
+	MOVQ latestBlock_prefixes(SI), R8
+	MOVQ latestBlock_prefixEnds(SI), R9
+	MOVQ latestBlock_prefixStart(SI), R10
 	MOVQ latestBlock_values+valueTexts_text(SI), R11
 	XORQ DX, DX
 
@@ -168,7 +168,7 @@ next:
 	MOVQ R12, CX
 	SUBQ R10, CX
 	MOVQ R12, R10
-	COPY_PIECE(opening)
+	COPY_PIECE(prefix)
 
 	MOVQ latestBlock_labels(SI), AX
 	MOVQ latestBlock_labels+8(SI), CX
@@ -193,7 +193,7 @@ close:
 	ADDQ $2, DI
 
 	INCQ DX
-	CMPQ DX, latestBlock_openingEnds+8(SI)
+	CMPQ DX, latestBlock_prefixEnds+8(SI)
 	JB   next
 	SUBQ dst+0(FP), DI
 	MOVQ DI, ret+16(FP)

@@ -26,19 +26,19 @@ const (
 
 var errPeerExcluded = errors.New("the previous read state exchange has failed")
 
-// readRound is one read state exchange with a peer, for all reads that arrived before its request was sent.
-type readRound struct {
+// readExchange is one read state exchange with a peer, for all reads that arrived before its request was sent.
+type readExchange struct {
 	node   topology.NodeID
-	shards []topology.ShardID // Distinct. readPeers.mutex guards it until the round starts.
+	shards []topology.ShardID // Distinct. readPeers.mutex guards it until the exchange starts.
 	body   io.ReadCloser
 
-	done  chan struct{} // Nil if the round belongs to one read. Closed once reply and err are final.
+	done  chan struct{} // Nil if the exchange belongs to one read. Closed once reply and err are final.
 	reply []byte
 	err   error
 }
 
-// addShard returns the ordinal of shard in the round.
-func (r *readRound) addShard(shard topology.ShardID) int {
+// addShard returns the ordinal of shard in the exchange.
+func (r *readExchange) addShard(shard topology.ShardID) int {
 	if ordinal := slices.Index(r.shards, shard); ordinal >= 0 {
 		return ordinal
 	}
@@ -46,13 +46,13 @@ func (r *readRound) addShard(shard topology.ShardID) int {
 	return len(r.shards) - 1
 }
 
-func (r *readRound) sendRequest(ctx context.Context, network *transport.Transport) {
+func (r *readExchange) sendRequest(ctx context.Context, network *transport.Transport) {
 	if r.err == nil {
 		r.body, r.err = network.Exchange(ctx, r.node, readStatePath, EncodeReadStateRequest(make([]byte, 0, 8+2*len(r.shards)), r.shards))
 	}
 }
 
-func (r *readRound) receiveReply() {
+func (r *readExchange) receiveReply() {
 	if r.err != nil {
 		return
 	}
@@ -65,7 +65,7 @@ func (r *readRound) receiveReply() {
 	}
 }
 
-// readPeers keeps at most one round in flight per node. The reads that arrive meanwhile share the next.
+// readPeers keeps at most one exchange in flight per node. The reads that arrive meanwhile share the next.
 type readPeers struct {
 	mutex sync.Mutex
 	peers map[topology.NodeID]*readPeer
@@ -73,7 +73,7 @@ type readPeers struct {
 
 type readPeer struct {
 	isBusy        bool
-	next          *readRound
+	next          *readExchange
 	excludedUntil time.Time
 }
 
@@ -96,9 +96,9 @@ func (p *readPeer) isExcluded() bool {
 
 // stateSource is where a read finds the peer's state of one shard.
 type stateSource struct {
-	node    topology.NodeID
-	round   *readRound
-	ordinal int
+	node     topology.NodeID
+	exchange *readExchange
+	ordinal  int
 }
 
 // choosePeers returns, for each shard, the leader, or a voter where the local replica leads. It also returns the distinct nodes.
@@ -131,8 +131,8 @@ func choosePeers(table *readStateTable, shards []topology.ShardID) (sources []st
 	return sources, nodes
 }
 
-// joinRounds fills in sources. It returns the rounds that the caller must run at once, or false if a node is excluded.
-func (p *readPeers) joinRounds(self topology.NodeID, nodes []topology.NodeID, shards []topology.ShardID, sources []stateSource) (own []*readRound, ok bool) {
+// joinExchanges fills in sources. It returns the exchanges that the caller must run at once, or false if a node is excluded.
+func (p *readPeers) joinExchanges(self topology.NodeID, nodes []topology.NodeID, shards []topology.ShardID, sources []stateSource) (own []*readExchange, ok bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.findPeer(self).isExcluded() || slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return p.findPeer(node).isExcluded() }) {
@@ -140,35 +140,35 @@ func (p *readPeers) joinRounds(self topology.NodeID, nodes []topology.NodeID, sh
 	}
 	for _, node := range nodes {
 		peer := p.findPeer(node)
-		round := peer.next
+		exchange := peer.next
 		switch {
 		case !peer.isBusy:
 			peer.isBusy = true
-			round = &readRound{node: node}
-			own = append(own, round)
-		case round == nil:
-			round = &readRound{node: node, done: make(chan struct{})}
-			peer.next = round
+			exchange = &readExchange{node: node}
+			own = append(own, exchange)
+		case exchange == nil:
+			exchange = &readExchange{node: node, done: make(chan struct{})}
+			peer.next = exchange
 		}
 		for slot := range sources {
 			if sources[slot].node == node {
-				sources[slot].round = round
-				sources[slot].ordinal = round.addShard(shards[slot])
+				sources[slot].exchange = exchange
+				sources[slot].ordinal = exchange.addShard(shards[slot])
 			}
 		}
 	}
 	return own, true
 }
 
-// finishRound returns the node's next round, which the caller must run, or nil.
-func (p *readPeers) finishRound(round *readRound) *readRound {
+// finishExchange returns the node's next exchange, which the caller must run, or nil.
+func (p *readPeers) finishExchange(exchange *readExchange) *readExchange {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	peer := p.findPeer(round.node)
+	peer := p.findPeer(exchange.node)
 	next := peer.next
 	peer.next = nil
 	peer.isBusy = next != nil
-	if round.err != nil {
+	if exchange.err != nil {
 		peer.excludedUntil = time.Now().Add(peerReadBackoff)
 		if next != nil {
 			next.err = errPeerExcluded
@@ -183,20 +183,20 @@ func (p *readPeers) excludeNode(node topology.NodeID) {
 	p.findPeer(node).excludedUntil = time.Now().Add(peerReadBackoff)
 }
 
-// runRounds sends all requests before it reads the first reply. No read can cancel a round, since that would close its connection.
-func (e *Engine) runRounds(rounds ...*readRound) {
+// runExchanges sends all requests before it reads the first reply. No read can cancel an exchange, since that would close its connection.
+func (e *Engine) runExchanges(exchanges ...*readExchange) {
 	ctx, cancel := context.WithTimeout(context.Background(), readStateTimeout)
 	defer cancel()
-	for _, round := range rounds {
-		round.sendRequest(ctx, e.transport)
+	for _, exchange := range exchanges {
+		exchange.sendRequest(ctx, e.transport)
 	}
-	for _, round := range rounds {
-		round.receiveReply()
-		if round.done != nil {
-			close(round.done)
+	for _, exchange := range exchanges {
+		exchange.receiveReply()
+		if exchange.done != nil {
+			close(exchange.done)
 		}
-		if next := e.readPeers.finishRound(round); next != nil {
-			go e.runRounds(next)
+		if next := e.readPeers.finishExchange(exchange); next != nil {
+			go e.runExchanges(next)
 		}
 	}
 }
@@ -207,22 +207,22 @@ func (e *Engine) fetchPeerStates(shards []topology.ShardID) []consensus.ReadStat
 	if sources == nil {
 		return nil
 	}
-	own, ok := e.readPeers.joinRounds(e.node, nodes, shards, sources)
+	own, ok := e.readPeers.joinExchanges(e.node, nodes, shards, sources)
 	if !ok {
 		return nil
 	}
 	if len(own) > 0 {
-		e.runRounds(own...)
+		e.runExchanges(own...)
 	}
 	states := make([]consensus.ReadState, len(shards))
 	for slot, source := range sources {
-		if source.round.done != nil {
-			<-source.round.done
+		if source.exchange.done != nil {
+			<-source.exchange.done
 		}
-		if source.round.err != nil {
+		if source.exchange.err != nil {
 			return nil
 		}
-		states[slot] = DecodeReadState(source.round.reply, source.ordinal)
+		states[slot] = DecodeReadState(source.exchange.reply, source.ordinal)
 	}
 	return states
 }
