@@ -115,7 +115,8 @@ func (d *dictionary) lookup(key []byte) (id uint32, ok bool) {
 		if slot == 0 {
 			return 0, false
 		}
-		if id = uint32(slot) - 1; slot>>32 == hash && bytes.Equal(d.bytesOf(id), key) {
+		id = uint32(slot) - 1
+		if slot>>32 == hash && bytes.Equal(d.bytesOf(id), key) {
 			return id, true
 		}
 	}

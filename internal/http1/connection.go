@@ -63,7 +63,8 @@ type deadline struct {
 }
 
 func (d *deadline) set(due time.Time) {
-	if d.due = due; d.isExpired {
+	d.due = due
+	if d.isExpired {
 		d.isExpired, _ = false, d.apply(time.Time{})
 	}
 }
@@ -98,7 +99,8 @@ func (c *connection) sweep(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if request := c.request; request != nil && request.watchEnded == nil {
-		if request.sweepCount++; request.sweepCount > 1 && request.body.isComplete.Load() {
+		request.sweepCount++
+		if request.sweepCount > 1 && request.body.isComplete.Load() {
 			request.watchEnded = make(chan struct{})
 			c.readDeadline.set(time.Time{})
 			go c.watchDisconnect(request)
@@ -148,7 +150,8 @@ func (c *connection) serveRequests() (successor net.Conn) {
 	if encrypted, ok := c.socket.(*tls.Conn); ok {
 		c.setDeadlines(time.Now().Add(timeout), time.Now().Add(timeout))
 		err := encrypted.HandshakeContext(c.server.baseContext)
-		if c.tlsState = new(encrypted.ConnectionState()); err != nil || c.tlsState.NegotiatedProtocol == "h2" {
+		c.tlsState = new(encrypted.ConnectionState())
+		if err != nil || c.tlsState.NegotiatedProtocol == "h2" {
 			if c.charge(MaxHTTP2HeaderBytes, false) != nil {
 				return nil
 			}
@@ -172,7 +175,8 @@ func (c *connection) serveRequests() (successor net.Conn) {
 				if !c.serveRequest(request) {
 					return nil
 				}
-				if skippableBytes = 0; request.Method == http.MethodPost {
+				skippableBytes = 0
+				if request.Method == http.MethodPost {
 					skippableBytes = maxStrayLineBytes
 				}
 				continue
@@ -274,7 +278,8 @@ func (b *requestBody) endRequest() {
 
 func (b *requestBody) Read(dst []byte) (count int, err error) {
 	if b.err == nil {
-		if count, b.err = b.reader.Read(dst); b.err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated body.
+		count, b.err = b.reader.Read(dst)
+		if b.err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated body.
 			b.markComplete()
 		}
 	}

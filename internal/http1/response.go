@@ -70,7 +70,8 @@ func (r *response) Write(data []byte) (int, error) {
 	if r.buffers.body.Len()+len(data) <= bufferBytes {
 		return r.buffers.body.Write(data)
 	}
-	if r.send(data, false); r.err != nil {
+	r.send(data, false)
+	if r.err != nil {
 		return 0, r.err
 	}
 	return len(data), nil

@@ -142,7 +142,8 @@ func TestTLSStateSurvivesTheHandover(t *testing.T) {
 				t.Fatal(err)
 			}
 			body, _ := io.ReadAll(response.Body)
-			if response.Body.Close(); !bytes.HasSuffix(body, []byte("true "+content)) || (response.ProtoMajor == 2) != usesHTTP2 {
+			response.Body.Close()
+			if !bytes.HasSuffix(body, []byte("true "+content)) || (response.ProtoMajor == 2) != usesHTTP2 {
 				t.Fatalf("%s response = %.100q", response.Proto, body)
 			}
 		}
@@ -224,7 +225,8 @@ func TestSmallRequestsFollowLargeOnes(t *testing.T) {
 			t.Fatalf("request %d: %v", index, err)
 		}
 		body, _ := io.ReadAll(response.Body)
-		if response.Body.Close(); bytes.Count(body, []byte{0}) != size {
+		response.Body.Close()
+		if bytes.Count(body, []byte{0}) != size {
 			t.Fatalf("request %d: the response has %d bytes, expected over %d", index, len(body), size)
 		}
 	}
@@ -233,7 +235,8 @@ func TestSmallRequestsFollowLargeOnes(t *testing.T) {
 func TestShutdownFinishesRunningRequests(t *testing.T) {
 	listener, started := listen(t), make(chan struct{})
 	server := startServer(t, listener, newStandardServer(func(response http.ResponseWriter, request *http.Request) {
-		if started <- struct{}{}; request.URL.Path == "/endless" {
+		started <- struct{}{}
+		if request.URL.Path == "/endless" {
 			<-request.Context().Done()
 			panic(http.ErrAbortHandler)
 		}

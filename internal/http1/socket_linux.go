@@ -64,7 +64,8 @@ func (r *socketReader) updateWakeUpBytes(descriptor uintptr) {
 
 // restoreWakeUps precedes the use of the socket by another reader.
 func (r *socketReader) restoreWakeUps() {
-	if r.expectedBytes = 0; r.raw != nil {
+	r.expectedBytes = 0
+	if r.raw != nil {
 		_ = r.raw.Control(r.updateWakeUpBytes) // It fails only on a closed socket.
 	}
 }

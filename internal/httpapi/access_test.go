@@ -86,7 +86,8 @@ func (f accessFixture) requireStatus(t *testing.T, expected int, pattern string,
 	}
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host)
 	response := httptest.NewRecorder()
-	if f.handler.ServeHTTP(response, request); response.Code != expected {
+	f.handler.ServeHTTP(response, request)
+	if response.Code != expected {
 		t.Errorf("%s with %q: status %d, expected %d: %s", pattern, headers, response.Code, expected, response.Body)
 	}
 }

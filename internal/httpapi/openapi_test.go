@@ -83,7 +83,8 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 	} {
 		method, target, _ := strings.Cut(test.call, " ")
 		request, response := httptest.NewRequest(method, target, strings.NewReader(test.body)), httptest.NewRecorder()
-		if mux.ServeHTTP(response, request); response.Code != test.status {
+		mux.ServeHTTP(response, request)
+		if response.Code != test.status {
 			t.Errorf("%s: status %d, expected %d: %s", test.call, response.Code, test.status, response.Body)
 		} else if err := operations[formatOperationKey(request.Pattern)].checkExchange(request, response); err != nil {
 			t.Errorf("%s: %v", test.call, err)

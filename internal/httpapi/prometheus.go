@@ -238,7 +238,8 @@ func (p *prometheusParameters) parseOptions() query.Request {
 func (p *prometheusParameters) parseSelection() query.Request {
 	request := p.parseOptions()
 	var err error
-	if request.Selectors, err = query.ParseSelectors(p.form["match[]"]); p.err == nil {
+	request.Selectors, err = query.ParseSelectors(p.form["match[]"])
+	if p.err == nil {
 		p.err = err
 	}
 	if start, ok := p.parseInstant("start"); ok {

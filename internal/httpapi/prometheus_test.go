@@ -99,7 +99,8 @@ func TestPrometheusPointsMatchStrconv(t *testing.T) {
 		number := math.Copysign(float64(random.Int64()>>random.IntN(64))/math.Pow10(random.IntN(6)), random.NormFloat64())
 		expected := fmt.Sprintf(`[%s,"%s"]`, strconv.FormatFloat(float64(millisecond)/1000, 'f', -1, 64), strconv.FormatFloat(number, 'f', -1, 64))
 		writer.Reset(nil)
-		if writer.writePoints([]promql.FPoint{{T: millisecond, F: number}}); string(writer.Buffer()) != expected {
+		writer.writePoints([]promql.FPoint{{T: millisecond, F: number}})
+		if string(writer.Buffer()) != expected {
 			t.Fatalf("point = %s, expected %s", writer.Buffer(), expected)
 		}
 	}

@@ -180,7 +180,8 @@ func (c *readCall) writeAnswer(ctx context.Context, service *query.Service, outp
 
 func (c *readCall) writeResult(ctx context.Context, service *query.Service, outputFormat format.Format, sink format.Sink) (err error) {
 	if outputFormat.NeedsLabelNames {
-		if c.table.LabelNames, err = c.listLabelNames(ctx, service); err != nil {
+		c.table.LabelNames, err = c.listLabelNames(ctx, service)
+		if err != nil {
 			return err
 		}
 	}

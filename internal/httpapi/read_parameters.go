@@ -60,7 +60,8 @@ var (
 
 func (p *readParameters) parseRequest() query.Request {
 	selectors, err := query.ParseSelectors(p.form["match[]"])
-	if p.err = cmp.Or(p.err, err); len(selectors) == 0 {
+	p.err = cmp.Or(p.err, err)
+	if len(selectors) == 0 {
 		p.fail(`match[] is missing, expected a selector such as power{turbine="t00412"}`)
 	}
 	request := query.Request{
@@ -68,7 +69,8 @@ func (p *readParameters) parseRequest() query.Request {
 		Consistency: parseChoice(p, "consistency", readConsistencies, "leader or follower"),
 	}
 	if text := p.get("max_series"); text != "" {
-		if request.MaxSeries, err = strconv.Atoi(text); err != nil || request.MaxSeries <= 0 {
+		request.MaxSeries, err = strconv.Atoi(text)
+		if err != nil || request.MaxSeries <= 0 {
 			p.fail("max_series is %.50q, expected a positive integer", text)
 		}
 	}
@@ -125,7 +127,8 @@ func (p *readParameters) parseTime(name string) (instant time.Time, ok bool) {
 			return p.now.Add(-time.Duration(duration)), true
 		}
 	}
-	if instant, ok = parseUnixSeconds(text); ok {
+	instant, ok = parseUnixSeconds(text)
+	if ok {
 		return instant, true
 	}
 	// A plus sign that a client did not escape arrives as a space.
@@ -169,8 +172,10 @@ func (p *readParameters) parseDuration(name string) time.Duration {
 // parseList returns the distinct comma-separated items of all occurrences of a parameter.
 func (p *readParameters) parseList(name string) (items []string) {
 	for item := range strings.SplitSeq(strings.Join(p.form[name], ","), ",") {
-		if item = strings.TrimSpace(item); item != "" && !slices.Contains(items, item) {
-			if items = append(items, item); len(items) > maxLabelColumns {
+		item = strings.TrimSpace(item)
+		if item != "" && !slices.Contains(items, item) {
+			items = append(items, item)
+			if len(items) > maxLabelColumns {
 				p.fail("%s has more than the limit of %d items", name, maxLabelColumns)
 				return nil
 			}

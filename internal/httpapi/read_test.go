@@ -208,7 +208,8 @@ func BenchmarkFarmLatest(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		response := discardResponse{httptest.NewRecorder()}
-		if handler(response, httptest.NewRequest(http.MethodGet, `/api/v1/latest?match[]={farm="f001"}`, nil)); response.Code != http.StatusOK {
+		handler(response, httptest.NewRequest(http.MethodGet, `/api/v1/latest?match[]={farm="f001"}`, nil))
+		if response.Code != http.StatusOK {
 			b.Fatalf("status %d", response.Code)
 		}
 	}

@@ -193,7 +193,8 @@ func TestOverloadedShardDoesNotDelayOthers(t *testing.T) {
 		if worst := slices.Max(result.acknowledged); worst > 100*time.Millisecond {
 			t.Errorf("a write to another shard took %v", worst)
 		}
-		if result = <-overloaded; len(result.acknowledged) < 380 || len(result.unknown) > 0 {
+		result = <-overloaded
+		if len(result.acknowledged) < 380 || len(result.unknown) > 0 {
 			t.Errorf("the slow shard acknowledged %d requests and %d timed out, expected about 400 and 0", len(result.acknowledged), len(result.unknown))
 		}
 	})

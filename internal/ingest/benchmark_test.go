@@ -41,7 +41,8 @@ func (e *resolvingEngine) Write(parts []replica.Part, _ time.Time, _ bool) {
 		e.rowBytes += len(rows)
 		for header.HasNamedRows && len(rows) > 0 {
 			var current row.Row
-			if current, rows = row.NextRow(rows); current.Named() {
+			current, rows = row.NextRow(rows)
+			if current.Named() {
 				part.Resolution = appendDefinitions(part.Resolution, e.catalogs[part.Shard], current)
 			}
 		}

@@ -96,7 +96,8 @@ func (b *batch) validatePart(part binarywrite.Part) (checked binaryPart, err err
 	if int64(part.Shard) >= int64(config.ShardCount) {
 		return checked, fmt.Errorf("the cluster has %d shards", config.ShardCount)
 	}
-	if checked.summary, err = row.Validate(part.Rows); err != nil {
+	checked.summary, err = row.Validate(part.Rows)
+	if err != nil {
 		return checked, err
 	}
 	if checked.summary.Times.Max > b.key.MaxTimestamp {
@@ -107,7 +108,8 @@ func (b *batch) validatePart(part binarywrite.Part) (checked binaryPart, err err
 	}
 	for ordinal, rows := 0, part.Rows; len(rows) > 0; ordinal++ {
 		var current row.Row
-		if current, rows = row.NextRow(rows); current.Timestamp() < b.retentionFloor {
+		current, rows = row.NextRow(rows)
+		if current.Timestamp() < b.retentionFloor {
 			checked.expiredRows = append(checked.expiredRows, ordinal)
 		}
 		if !current.Named() {

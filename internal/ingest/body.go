@@ -127,7 +127,8 @@ func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if plain = plain[:statedBytes]; gunzip.Decompress(plain, compressed) {
+		plain = plain[:statedBytes]
+		if gunzip.Decompress(plain, compressed) {
 			return plain, nil
 		}
 		r.freeBuffer(plain)

@@ -145,7 +145,8 @@ func (c *sourceCache) locateEntry(number entryNumber) *cacheEntry {
 func (c *sourceCache) findNumber(hash sourceHash) (number entryNumber) {
 	table, tag := c.selectTable(hash), hash.computeTag()
 	for index := table.findFirstIndex(tag); ; index++ {
-		if index, number = table.findTag(tag, index); number == 0 || c.locateEntry(number).hash == hash {
+		index, number = table.findTag(tag, index)
+		if number == 0 || c.locateEntry(number).hash == hash {
 			return number
 		}
 	}
@@ -179,7 +180,8 @@ func (c *sourceCache) storeSource(number entryNumber, hash sourceHash, source ca
 		c.releaseLayout((*c.layouts.Load())[uint32(previous)].Load())
 		return
 	}
-	if number = entryNumber(c.lastNumber.Load() + 1); number%chunkEntries == 0 {
+	number = entryNumber(c.lastNumber.Load() + 1)
+	if number%chunkEntries == 0 {
 		c.chunks.Store(new(append(*c.chunks.Load(), new(entryChunk)))) // Readers never index beyond their own length.
 		c.usedBytes.Add(int64(unsafe.Sizeof(entryChunk{})))
 	}
@@ -189,7 +191,8 @@ func (c *sourceCache) storeSource(number entryNumber, hash sourceHash, source ca
 	entry.location.Store(location)
 	c.lastNumber.Store(uint32(number))
 	tableIndex := hash.Hi % tableCount
-	if c.entryCounts[tableIndex]++; c.entryCounts[tableIndex]*4 > len(c.selectTable(hash))*3 {
+	c.entryCounts[tableIndex]++
+	if c.entryCounts[tableIndex]*4 > len(c.selectTable(hash))*3 {
 		c.growTable(tableIndex)
 	}
 	c.selectTable(hash).insertSlot(hash.computeTag()<<32 | uint64(number))
@@ -252,14 +255,16 @@ func (c *sourceCache) registerLayout(created *layout) {
 }
 
 func (c *sourceCache) releaseLayout(released *layout) {
-	if released.references--; released.references > 0 {
+	released.references--
+	if released.references > 0 {
 		return
 	}
 	delete(c.layoutsByHash, released.hash)
 	(*c.layouts.Load())[released.id].Store(nil)
 	c.usedBytes.Add(-released.sizeBytes())
 	names := released.dictionary
-	if names.references--; names.references == 0 {
+	names.references--
+	if names.references == 0 {
 		delete(c.dictionaryByHash, names.hash)
 		c.usedBytes.Add(-names.sizeBytes())
 	}

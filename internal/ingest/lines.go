@@ -170,7 +170,8 @@ func (p *lineParser) scanAnyField() (ok bool) {
 	scan := &p.scan
 	slot := scan.slot
 	if slot >= len(scan.indexes) || !bytes.HasPrefix(p.text[scan.position:], scan.dictionary.name(slot)) {
-		if slot = scan.dictionary.findSlot(p.text, scan.position); slot < 0 {
+		slot = scan.dictionary.findSlot(p.text, scan.position)
+		if slot < 0 {
 			return false
 		}
 	}

@@ -103,7 +103,8 @@ func decodeReferenceSource(decoder *lineprotocol.Decoder) (key []byte, ok bool) 
 	tags := map[string]string{row.MeasurementLabel: removeMarkers(string(measurement))}
 	for err == nil {
 		var name, value []byte
-		if name, value, err = decoder.NextTag(); name == nil {
+		name, value, err = decoder.NextTag()
+		if name == nil {
 			break
 		}
 		name = []byte(removeMarkers(string(name)))

@@ -47,18 +47,21 @@ func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, pr
 	for position = text.skipSpaces(position); ; position++ {
 		var name []byte
 		p.unescaped = p.unescaped[:0]
-		if name, position = p.cutToken(position, '='); text.byteAt(position) != '=' {
+		name, position = p.cutToken(position, '=')
+		if text.byteAt(position) != '=' {
 			return 0, lineProblem{cause: causeSyntax, subject: name, err: errField}
 		}
 		if err := row.ValidateFieldName(name); err != nil {
 			return 0, lineProblem{cause: causeName, err: err}
 		}
-		if fieldCount++; fieldCount > MaxLineFields {
+		fieldCount++
+		if fieldCount > MaxLineFields {
 			return 0, lineProblem{cause: causeLimit, err: errFieldCount}
 		}
 		output = row.AppendName(output, name)
 		var err error
-		if p.values, position, err = p.appendValue(p.values, position+1); err != nil {
+		p.values, position, err = p.appendValue(p.values, position+1)
+		if err != nil {
 			return 0, lineProblem{cause: causeValue, subject: name, err: err}
 		}
 		if text.byteAt(position) != ',' {
@@ -87,7 +90,8 @@ func (p *lineParser) parseSource(start int) (end int, problem lineProblem) {
 	p.tags = append(p.tags[:0], tag{measurementLabel, measurement})
 	for text.byteAt(position) == ',' {
 		var name, value []byte
-		if name, position = p.cutToken(position+1, '='); text.byteAt(position) == '=' {
+		name, position = p.cutToken(position+1, '=')
+		if text.byteAt(position) == '=' {
 			value, position = p.cutToken(position+1, '=')
 		}
 		switch {
@@ -201,7 +205,8 @@ func (t paddedText) findClosingQuote(position int) (quote int, isPlain bool) {
 	for isPlain = true; position < len(t); {
 		word := t.wordAt(position)
 		index := bits.TrailingZeros64(markEqual(word, '"')|markEqual(word, '\\')|markEqual(word, '\n')|word&highBits) >> 3
-		if position += index; index == 8 {
+		position += index
+		if index == 8 {
 			continue
 		}
 		switch t.byteAt(position) {

@@ -188,7 +188,8 @@ func (t paddedText) parseRareScalar(start int) (kind row.Kind, payload uint64, e
 		value = row.UintValue(number)
 	default:
 		var number float64
-		if number, err = strconv.ParseFloat(string(token), 64); err == nil && math.IsInf(number, 0) {
+		number, err = strconv.ParseFloat(string(token), 64)
+		if err == nil && math.IsInf(number, 0) {
 			err = errValueSyntax
 		}
 		value = row.FloatValue(number)

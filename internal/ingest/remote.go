@@ -58,7 +58,8 @@ func (r *messageReader) next() bool {
 		return true
 	}
 	var size int
-	if r.number, r.kind, size = protowire.ConsumeTag(r.rest); size >= 0 {
+	r.number, r.kind, size = protowire.ConsumeTag(r.rest)
+	if size >= 0 {
 		r.rest = r.rest[size:]
 		switch r.kind {
 		case protowire.BytesType:
@@ -71,7 +72,8 @@ func (r *messageReader) next() bool {
 			size = protowire.ConsumeFieldValue(r.number, r.kind, r.rest)
 		}
 	}
-	if r.failed = r.failed || size < 0; r.failed {
+	r.failed = r.failed || size < 0
+	if r.failed {
 		return false
 	}
 	r.rest = r.rest[size:]

@@ -201,7 +201,8 @@ func (b *batch) appendResolvedRows(part *replica.Part) bool {
 	state := b.findState(part)
 	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
 		var current row.Row
-		if current, rows = row.NextRow(rows); !current.Named() {
+		current, rows = row.NextRow(rows)
+		if !current.Named() {
 			continue
 		}
 		record := &b.records[next]

@@ -172,7 +172,8 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *b
 	err := b.beginRequest(request)
 	if err == nil {
 		var body []byte
-		if body, err = b.receiveBody(request); err == nil {
+		body, err = b.receiveBody(request)
+		if err == nil {
 			err = write(b, body)
 		}
 	}
@@ -197,7 +198,8 @@ func (b *batch) beginRequest(request *Request) error {
 		b.bucket = append(b.bucket, request.Bucket...)
 	}
 	b.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
-	if b.hasID = request.BatchID != ""; b.hasID {
+	b.hasID = request.BatchID != ""
+	if b.hasID {
 		b.key.ID = xxh3.HashString(request.BatchID)
 	}
 	b.cache, b.retentionFloor = b.writer.cache.Load(), math.MinInt64

@@ -79,7 +79,8 @@ func compress(t testing.TB, encoding string, plain []byte) []byte {
 		return snappy.Encode(nil, plain)
 	case "zstd":
 		var err error
-		if compressor, err = zstd.NewWriter(&output); err != nil {
+		compressor, err = zstd.NewWriter(&output)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -149,7 +150,8 @@ func TestOutcomesCombine(t *testing.T) {
 			if len(attempts) == 0 {
 				part.Outcome = test.first
 			}
-			if attempts[string(part.Command)]++; attempts[string(part.Command)] > 1 {
+			attempts[string(part.Command)]++
+			if attempts[string(part.Command)] > 1 {
 				t.Errorf("shard %d was sent its part again", part.Shard)
 			}
 		}})

@@ -57,7 +57,8 @@ func prefaultHeap(start, sizeBytes uintptr) {
 	}
 	unchangedCount := 0
 	for peakBytes, offset := readHeapBytes(), uintptr(0); offset+prefaultStepBytes <= sizeBytes; {
-		if unchangedCount++; unchangedCount <= idlePollCount {
+		unchangedCount++
+		if unchangedCount <= idlePollCount {
 			time.Sleep(prefaultInterval)
 		} else {
 			time.Sleep(idlePrefaultInterval)

@@ -103,7 +103,8 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, lock)
-	if n.transport, err = transport.Listen(transport.Config{Address: config.PeerAddress, TLS: config.PeerTLS, Logger: config.Logger}); err != nil {
+	n.transport, err = transport.Listen(transport.Config{Address: config.PeerAddress, TLS: config.PeerTLS, Logger: config.Logger})
+	if err != nil {
 		return nil, err
 	}
 	n.closers = append(n.closers, n.transport)
@@ -151,7 +152,8 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	config, clusterMap, id := n.config, n.Agent.Map(), n.Agent.NodeID()
 	var err error
-	if n.witness, err = openWitness(config.WitnessDirectory, clusterMap.ClusterID, id); err != nil {
+	n.witness, err = openWitness(config.WitnessDirectory, clusterMap.ClusterID, id)
+	if err != nil {
 		return err
 	}
 	n.Engine, err = replica.Start(replica.Config{

@@ -45,7 +45,8 @@ func startNodes(t *testing.T, configs []Config) (nodes []*Node, stop func()) {
 		running.Wait()
 	})
 	t.Cleanup(stop)
-	if started.Wait(); t.Failed() {
+	started.Wait()
+	if t.Failed() {
 		t.FailNow()
 	}
 	return nodes, stop

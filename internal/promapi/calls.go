@@ -49,7 +49,8 @@ func (r *rewriter) loadCall(ctx context.Context, node *parser.Call, found leaf) 
 		r.annotateCall(node, series[index].Metric.Get(model.MetricNameLabel))
 	}
 	*node = *buildLookup(found.selector)
-	if found.attachSeries(series); node == r.outerCall {
+	found.attachSeries(series)
+	if node == r.outerCall {
 		r.outerLeaf = loadedLeaf{found, series}
 	}
 	return nil

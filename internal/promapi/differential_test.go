@@ -43,7 +43,8 @@ func (f *fixture) writeSample(series int, millisecond int64, reading row.Value) 
 		timestamp += int64(uint64(millisecond) * 2654435761 % 1e6)
 	}
 	writeReading(f.cluster, f.metrics[series], timestamp, reading)
-	if f.samples[series][millisecond] = math.Float64frombits(value.StaleNaN); reading.Kind != row.KindString {
+	f.samples[series][millisecond] = math.Float64frombits(value.StaleNaN)
+	if reading.Kind != row.KindString {
 		f.samples[series][millisecond] = reading.Float64()
 	}
 }

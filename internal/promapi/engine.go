@@ -93,7 +93,8 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 	if err != nil {
 		return nil, err
 	}
-	if prepared.loader.labelBytes = estimateLabelBytes(prepared.Statement()); prepared.loader.labelBytes > maxLabelBytes {
+	prepared.loader.labelBytes = estimateLabelBytes(prepared.Statement())
+	if prepared.loader.labelBytes > maxLabelBytes {
 		prepared.Close()
 		return nil, fmt.Errorf("label_join or label_replace could build a value longer than the limit of %d bytes", maxLabelBytes)
 	}
@@ -132,7 +133,8 @@ func (r *Request) checkLimits() error {
 	lexer := parser.Lex(r.Expression)
 	for range maxExpressionTokens + 1 {
 		var item parser.Item
-		if lexer.NextItem(&item); item.Typ == parser.EOF || item.Typ == parser.ERROR {
+		lexer.NextItem(&item)
+		if item.Typ == parser.EOF || item.Typ == parser.ERROR {
 			return nil
 		}
 	}

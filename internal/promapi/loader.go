@@ -87,7 +87,8 @@ func (l *loader) loadMatrix(ctx context.Context, found leaf) *promql.Result {
 	}
 	matrix := promql.Matrix(series[:0])
 	for _, loaded := range series {
-		if loaded.Floats = slices.DeleteFunc(loaded.Floats, func(point promql.FPoint) bool { return value.IsStaleNaN(point.F) }); len(loaded.Floats) > 0 {
+		loaded.Floats = slices.DeleteFunc(loaded.Floats, func(point promql.FPoint) bool { return value.IsStaleNaN(point.F) })
+		if len(loaded.Floats) > 0 {
 			matrix = append(matrix, loaded)
 		}
 	}
@@ -183,7 +184,8 @@ func (c *seriesCollector) buildLabels(series *query.Series) labels.Labels {
 		c.runs = append(c.runs, seriesRun{key: string(series.Key), start: len(c.series)})
 		c.labels, c.nameIndex = c.labels[:0], 0
 		for name, text, rest, ok := row.CutLabel(series.Key); ok; name, text, rest, ok = row.CutLabel(rest) {
-			if c.labels = append(c.labels, labels.Label{Name: string(name), Value: string(text)}); string(name) < row.FieldLabel {
+			c.labels = append(c.labels, labels.Label{Name: string(name), Value: string(text)})
+			if string(name) < row.FieldLabel {
 				c.nameIndex++
 			}
 		}
@@ -236,7 +238,8 @@ type lazySeriesSet struct {
 func (s *lazySeriesSet) Next() bool {
 	if s.load != nil {
 		var series []promql.Series
-		if series, s.err = s.load(); s.err == nil {
+		series, s.err = s.load()
+		if s.err == nil {
 			s.remaining = convertSeries(series, false)
 		}
 		s.load = nil

@@ -152,7 +152,8 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 	case *parser.StepInvariantExpr:
 		times.count = min(times.count, 1)
 	case *parser.SubqueryExpr:
-		if times = times.enterSubquery(node); node.Timestamp != nil || times.count == 0 || times.count > query.MaxWindowCount {
+		times = times.enterSubquery(node)
+		if node.Timestamp != nil || times.count == 0 || times.count > query.MaxWindowCount {
 			r.hasUnknownCost = true
 			return
 		}
@@ -182,7 +183,8 @@ func (r *rewriter) matchLeaf(expression parser.Node, times schedule) (found leaf
 		return found, false
 	}
 	selector := found.selector
-	if windows.FirstEnd = times.start; selector.Timestamp != nil {
+	windows.FirstEnd = times.start
+	if selector.Timestamp != nil {
 		windows.FirstEnd, windows.Count = *selector.Timestamp, 1
 	}
 	windows.FirstEnd -= selector.OriginalOffset.Milliseconds()

@@ -21,7 +21,8 @@ func balanceUnion(root *parser.BinaryExpr) {
 		}
 		operands, rest = append(operands, link.RHS), link.LHS
 	}
-	if operands = append(operands, rest); len(operands) >= minBalancedOperands {
+	operands = append(operands, rest)
+	if len(operands) >= minBalancedOperands {
 		slices.Reverse(operands)
 		*root = *buildUnion(operands, root.VectorMatching).(*parser.BinaryExpr)
 	}

@@ -238,7 +238,8 @@ func (b *Bucket) mergeSummary(other *rollup.Summary, needed statistics) {
 }
 
 func (b *Bucket) mergeBucket(other *Bucket, needed statistics) {
-	if b.mergeSummary(&other.Summary, needed); needed&(statisticDirection|statisticIntegral) == 0 {
+	b.mergeSummary(&other.Summary, needed)
+	if needed&(statisticDirection|statisticIntegral) == 0 {
 		return
 	}
 	b.SineSum += other.SineSum

@@ -192,7 +192,8 @@ func (a *aggregator) openBucket(timestamp int64) (*Bucket, error) {
 		a.bounds = a.locator.locate(timestamp)
 		start := a.bounds.Min
 		if a.locator.Bucketing == (Bucketing{}) {
-			if start = a.plan.Range.Min; start == row.AllTime.Min {
+			start = a.plan.Range.Min
+			if start == row.AllTime.Min {
 				start = 0
 			}
 		}

@@ -126,7 +126,8 @@ func (e *callEvaluator) evaluateWindows(endIndex int) error {
 		}
 		e.window[0].Floats, e.helper.Ts = points[:count], end
 		result, _ := e.function(e.scalars, e.window, e.arguments, &e.helper)
-		if e.helper.Out = result[:0]; len(result) > 0 {
+		e.helper.Out = result[:0]
+		if len(result) > 0 {
 			if err := e.emitValue(end, makeFloat(result[0].F)); err != nil {
 				return err
 			}

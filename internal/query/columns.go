@@ -73,7 +73,8 @@ func decodeColumn(dst *codec.Column, decoder *wire.Decoder, count int, packing w
 		return
 	}
 	dst.Kinds = slices.Grow(dst.Kinds, count)[:count]
-	if copy(viewBytes(dst.Kinds), kinds); areNumbers(kinds) {
+	copy(viewBytes(dst.Kinds), kinds)
+	if areNumbers(kinds) {
 		return
 	}
 	for index, encoded := range kinds {

@@ -191,7 +191,8 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	}
 	failed.isRelayed = false
 	failed.maySpread = false
-	if failed.failureCount++; failed.failureCount == 1 {
+	failed.failureCount++
+	if failed.failureCount == 1 {
 		failed.deadline = time.Now().Add(c.service.retryTimeout)
 	} else if time.Now().After(failed.deadline) {
 		c.cancel(fmt.Errorf("%w: shard %d, one of %d that did not answer within %v: %s",
@@ -309,7 +310,8 @@ func (s *stream) writeHeader(answer header) error {
 				accepted = append(accepted, shard)
 			}
 		}
-		if s.shards = accepted; len(refused.shards) > 0 {
+		s.shards = accepted
+		if len(refused.shards) > 0 {
 			s.retry(refused, fmt.Errorf("node %d: %s", s.node, cmp.Or(answer.reason, "refused")))
 		}
 	}
@@ -318,7 +320,8 @@ func (s *stream) writeHeader(answer header) error {
 }
 
 func (s *stream) writePage(page []byte, unfinished bool) error {
-	if s.heldBytes += len(page); s.heldBytes <= maxHeldBytes {
+	s.heldBytes += len(page)
+	if s.heldBytes <= maxHeldBytes {
 		s.heldPages = append(s.heldPages, heldPage{append(acquireBuffer(), page...), unfinished})
 		return nil
 	}

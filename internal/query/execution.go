@@ -124,7 +124,8 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	}
 	first := newWorker(ctx, e)
 	var err error
-	if answer.seriesCount, err = e.countSeries(first); err != nil {
+	answer.seriesCount, err = e.countSeries(first)
+	if err != nil {
 		return err
 	}
 	e.seriesCount = answer.seriesCount
@@ -161,7 +162,8 @@ func (e *execution) takeTask() *shardTask {
 		return nil
 	}
 	task := &e.tasks[e.nextTask]
-	if e.nextTask++; task.snapshot.IsOutdated() {
+	e.nextTask++
+	if task.snapshot.IsOutdated() {
 		task.renewSnapshot()
 	}
 	return task
@@ -174,7 +176,8 @@ func (t *shardTask) renewSnapshot() bool {
 	if renewed == nil {
 		return false
 	}
-	if t.snapshot = renewed; readCatalogVersion(renewed) != t.version {
+	t.snapshot = renewed
+	if readCatalogVersion(renewed) != t.version {
 		t.selections = nil
 	}
 	return true

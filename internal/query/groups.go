@@ -38,7 +38,8 @@ func (t *groupTable) add(key, name []byte, buckets []Bucket) error {
 	addedBytes := 0
 	if t.recent == nil || !bytes.Equal(t.recent.key, key) || !bytes.Equal(t.recent.name, name) {
 		t.identity = append(wire.AppendBytes(t.identity[:0], key), name...)
-		if t.recent = t.groups[string(t.identity)]; t.recent == nil {
+		t.recent = t.groups[string(t.identity)]
+		if t.recent == nil {
 			if t.groups == nil {
 				t.groups = map[string]*group{}
 			}
@@ -61,7 +62,8 @@ func (g *group) merge(buckets []Bucket, needed statistics) {
 			if g.indexes == nil {
 				g.indexes = map[int64]int{g.buckets[0].Start: 0}
 			}
-			if target, found = g.indexes[bucket.Start]; !found {
+			target, found = g.indexes[bucket.Start]
+			if !found {
 				target = len(g.buckets)
 				g.indexes[bucket.Start] = target
 			}

@@ -92,7 +92,8 @@ func FuzzDecodeRequest(f *testing.F) {
 			return
 		}
 		canonical := appendRequest(nil, decoded, assigned)
-		if decoded, assigned, err = decodeRequest(canonical); err != nil || !bytes.Equal(appendRequest(nil, decoded, assigned), canonical) {
+		decoded, assigned, err = decodeRequest(canonical)
+		if err != nil || !bytes.Equal(appendRequest(nil, decoded, assigned), canonical) {
 			t.Fatalf("request %x changes when it is decoded and encoded; error %v", canonical, err)
 		}
 	})

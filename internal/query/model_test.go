@@ -170,7 +170,8 @@ func TestReadsMatchModel(t *testing.T) {
 			names = append(names, series.Labels().String())
 			return nil
 		})
-		if slices.Sort(names); err != nil || !slices.Equal(names, slices.Sorted(maps.Keys(expected))) {
+		slices.Sort(names)
+		if err != nil || !slices.Equal(names, slices.Sorted(maps.Keys(expected))) {
 			t.Fatalf("Series(%v) = %v, %v, expected the keys of %v", request, names, err, expected)
 		}
 	}
@@ -308,7 +309,8 @@ func makeRandomAggregation(random *rand.Rand) (aggregation query.Aggregation) {
 	}
 	functionCount := []int{int(query.FunctionLast), int(query.FunctionLast), int(query.FunctionCoverage)}[random.IntN(3)] + 1
 	for _, function := range random.Perm(functionCount)[:1+random.IntN(3)] {
-		if aggregation.Functions = append(aggregation.Functions, query.Function(function)); function >= int(query.FunctionTimeWeightedMean) {
+		aggregation.Functions = append(aggregation.Functions, query.Function(function))
+		if function >= int(query.FunctionTimeWeightedMean) {
 			aggregation.MaxGap, aggregation.Linear = 10*time.Minute, random.IntN(2) == 0
 		}
 	}
@@ -364,7 +366,8 @@ func TestRepeatedAggregatesMatchModel(t *testing.T) {
 		cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, MemoryBytes: 64 << 20}), model{}
 		written.writeRandomReadings(cluster, random, 1500)
 		request, aggregation := makeRequest(t, `{__name__!=""}`), makeRandomAggregation(random)
-		if aggregation.Grouping = cmp.Or(aggregation.Grouping, &query.Grouping{}); iteration >= 30 {
+		aggregation.Grouping = cmp.Or(aggregation.Grouping, &query.Grouping{})
+		if iteration >= 30 {
 			aggregation.Grouping, request.Range = nil, row.TimeRange{Min: origin, Max: origin + 4*day - 1}
 		}
 		for range 25 {

@@ -177,7 +177,8 @@ func (w *windower) slideWindows() error {
 			for next := high - 1; next > low; next-- {
 				w.mergePanes(&panes[next-1], &panes[next])
 			}
-			if middle = high; tail.Count > 0 {
+			middle = high
+			if tail.Count > 0 {
 				tail = pane{}
 			}
 			err = w.emitWindow(end, &panes[low])
@@ -218,14 +219,16 @@ func (w *windower) emitWindow(end int64, window *pane) (err error) {
 		result = window.Last.Float64()
 	default:
 		divisor := 1.0
-		if result = window.Total(); w.function == WindowMean {
+		result = window.Total()
+		if w.function == WindowMean {
 			result, divisor = window.Mean(), float64(window.Count)
 		}
 		if !isImpreciseSum(window.Total(), window.magnitude) {
 			break
 		}
 		if times := convertWindow(end-w.plan.windows.Length, end); times.Min >= w.snapshot.Floors().Readings {
-			if result, err = w.sumReadings(times, divisor); err != nil {
+			result, err = w.sumReadings(times, divisor)
+			if err != nil {
 				return err
 			}
 		}

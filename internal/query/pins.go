@@ -27,12 +27,14 @@ func (s *Service) exchangePins(released, acquired []store.FlushedMemtable) int64
 	}
 	var addedBytes int64
 	for _, table := range acquired {
-		if pinned.holderCounts[table]++; pinned.holderCounts[table] == 1 {
+		pinned.holderCounts[table]++
+		if pinned.holderCounts[table] == 1 {
 			addedBytes += table.SizeBytes
 		}
 	}
 	for _, table := range released {
-		if pinned.holderCounts[table]--; pinned.holderCounts[table] == 0 {
+		pinned.holderCounts[table]--
+		if pinned.holderCounts[table] == 0 {
 			delete(pinned.holderCounts, table)
 			addedBytes -= table.SizeBytes
 		}
@@ -78,12 +80,14 @@ func (e *execution) checkPins() {
 			continue
 		}
 		previousCount := len(held)
-		if held = task.snapshot.AppendFlushedMemtables(held); len(held) > previousCount && index >= e.nextTask && task.renewSnapshot() {
+		held = task.snapshot.AppendFlushedMemtables(held)
+		if len(held) > previousCount && index >= e.nextTask && task.renewSnapshot() {
 			held = held[:previousCount]
 		}
 	}
 	usedBytes, limitBytes := e.service.exchangePins(e.pins.held, held), e.service.memory.limitBytes
-	if e.pins.held = held; len(held) > 0 && usedBytes > limitBytes {
+	e.pins.held = held
+	if len(held) > 0 && usedBytes > limitBytes {
 		e.cancel(fmt.Errorf("%w: the memory limit of %d bytes for all queries of a node is reached, and this one holds %d flushed memtables",
 			ErrOverloaded, limitBytes, len(held)))
 	}

@@ -17,7 +17,8 @@ func newQuantileFunction(general promql.FunctionCall) promql.FunctionCall {
 	return func(scalars []promql.Vector, window promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		values = values[:0]
 		for _, point := range window[0].Floats {
-			if values = append(values, point.F); math.IsNaN(point.F) {
+			values = append(values, point.F)
+			if math.IsNaN(point.F) {
 				return general(scalars, window, arguments, helper)
 			}
 		}
@@ -39,7 +40,8 @@ func selectRank(values []float64, rank int) {
 		pivot := max(min(first, middle), min(max(first, middle), last))
 		end := partitionBelow(values, pivot)
 		if end == 0 { // The pivot is the minimum, so its copies go first.
-			if end = partitionBelow(values, math.Nextafter(pivot, math.Inf(1))); rank < end {
+			end = partitionBelow(values, math.Nextafter(pivot, math.Inf(1)))
+			if rank < end {
 				return
 			}
 		}

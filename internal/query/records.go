@@ -42,7 +42,8 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 func acquireBuffer() []byte { return *bufferPool.Get().(*[]byte) }
 
 func releaseBuffer(buffer []byte) {
-	if buffer = buffer[:0]; cap(buffer) > 0 && cap(buffer) <= 16*pageBytes {
+	buffer = buffer[:0]
+	if cap(buffer) > 0 && cap(buffer) <= 16*pageBytes {
 		bufferPool.Put(&buffer)
 	}
 }
@@ -122,7 +123,8 @@ func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) e
 		}
 		end := min(len(timestamps), start+codec.MaxBlockValues)
 		for index, textBytes := start, 0; index < end && len(values.Text) > 0; index++ {
-			if textBytes += len(values.Value(index).Text); textBytes >= pageBytes {
+			textBytes += len(values.Value(index).Text)
+			if textBytes >= pageBytes {
 				end = index + 1
 			}
 		}
@@ -247,15 +249,18 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			d.series.Name = decoder.Bytes()
 		case record == recordSeries:
 			d.series.Ordinal++
-			if d.series.Name = decoder.Bytes(); d.visitSeries != nil && decoder.Err() == nil {
+			d.series.Name = decoder.Bytes()
+			if d.visitSeries != nil && decoder.Err() == nil {
 				err = d.visitSeries(&d.series)
 			}
 		case (record == recordReadings || record == recordPackedReadings) && d.visitReadings != nil:
-			if d.decodeReadings(&decoder, chooseReadingsLayout(record == recordPackedReadings)); decoder.Err() == nil {
+			d.decodeReadings(&decoder, chooseReadingsLayout(record == recordPackedReadings))
+			if decoder.Err() == nil {
 				err = d.visitReadings(&d.series, d.timestamps, &d.values)
 			}
 		case (record == recordBuckets || record == recordScaledBuckets) && d.visitBuckets != nil:
-			if d.decodeBuckets(&decoder, record == recordScaledBuckets); decoder.Err() == nil {
+			d.decodeBuckets(&decoder, record == recordScaledBuckets)
+			if decoder.Err() == nil {
 				err = d.visitBuckets(&d.series, d.buckets)
 			}
 		case record == recordNames:
@@ -271,7 +276,8 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 				decoder.Fail()
 			}
 		case (record == recordLatest || record == recordPackedLatest) && d.visitLatest != nil:
-			if d.decodeLatest(&decoder, chooseLatestLayout(record == recordPackedLatest)); decoder.Err() == nil {
+			d.decodeLatest(&decoder, chooseLatestLayout(record == recordPackedLatest))
+			if decoder.Err() == nil {
 				err = d.visitLatest(&d.latest)
 			}
 		case record == recordText && d.visitText != nil:
@@ -301,7 +307,8 @@ func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
 	for range decodeChunkLength(decoder, maxChunkBuckets) {
 		d.buckets = append(d.buckets, Bucket{Start: deltas.decode(decodeVarint(decoder))})
 		bucket := &d.buckets[len(d.buckets)-1]
-		if bucket.Count = decoder.Uvarint(); hasScales {
+		bucket.Count = decoder.Uvarint()
+		if hasScales {
 			bucket.IsScaled, bucket.isIntegralScaled = decoder.Bool(), decoder.Bool()
 		}
 		if needed&statisticSum != 0 {

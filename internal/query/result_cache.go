@@ -66,7 +66,8 @@ func (a *aggregator) splitPlan(valid row.TimeRange) (reused row.TimeRange, missi
 	if whole.operation == operationWindows {
 		return a.splitWindows(valid)
 	}
-	if reused = a.findWholeBuckets(valid); reused.Min > reused.Max {
+	reused = a.findWholeBuckets(valid)
+	if reused.Min > reused.Max {
 		return reused, []*plan{whole}
 	}
 	if whole.Range.Min < reused.Min {

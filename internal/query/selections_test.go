@@ -57,7 +57,8 @@ func TestRenewedShardShowsWholeBatches(t *testing.T) {
 		if readings.Timestamps[0] != int64(len(readings.Names)) {
 			return fmt.Errorf("source %q has %d series at timestamp %d, expected as many as that", readings.Key, len(readings.Names), readings.Timestamps[0])
 		}
-		if renewedCount += len(readings.Names) - 1; readings.FirstOrdinal > 1 {
+		renewedCount += len(readings.Names) - 1
+		if readings.FirstOrdinal > 1 {
 			return nil
 		}
 		writeFleet("log", "alarm")

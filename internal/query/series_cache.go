@@ -100,7 +100,8 @@ func (a *aggregator) computeMissing(selection catalog.Selection, missing []*plan
 	whole := a.plan
 	head, tail = seriesRecords{}, seriesRecords{}
 	for index := 0; index < len(missing) && err == nil; index++ {
-		if a.plan, a.recorded = missing[index], tail; a.plan.Range.Min == whole.Range.Min {
+		a.plan, a.recorded = missing[index], tail
+		if a.plan.Range.Min == whole.Range.Min {
 			a.recorded = head
 		}
 		err = compute(selection)

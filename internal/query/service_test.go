@@ -292,7 +292,8 @@ func TestStalledClientsDoNotBlockOtherQueries(t *testing.T) {
 		queries.Go(func() {
 			visitCount := 0
 			err := service.Readings(t.Context(), makeRequest(t, `log`), func(*query.Series, []int64, *codec.Column) error {
-				if visitCount++; visitCount == 1 {
+				visitCount++
+				if visitCount == 1 {
 					time.Sleep(20 * time.Millisecond) // Makes the query heavy.
 				} else if visitCount == 30 {
 					stalled.Done()

@@ -196,7 +196,8 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 				continue
 			}
 			if duration := a.plan.measureCoverage(origin, timestamps[index]); duration > 0 {
-				if originValue *= scale; isLinear {
+				originValue *= scale
+				if isLinear {
 					originValue = (originValue + a.floats[index]*scale) / 2
 				}
 				integral += originValue * float64(int64(duration))

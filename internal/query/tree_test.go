@@ -92,7 +92,8 @@ func TestTreeCountsEachShardOnce(t *testing.T) {
 	for index := range 15 {
 		requireFleetAnswers(t, cluster.Services[index], written)
 	}
-	if waitUntilIdle(t, cluster); faultCount.Load() == 0 {
+	waitUntilIdle(t, cluster)
+	if faultCount.Load() == 0 {
 		t.Error("no answer was cut, expected some")
 	}
 }

@@ -212,7 +212,8 @@ func (w *windower) flushOutput() error {
 	}
 	err := w.encoder.appendReadings(w.timestamps, &w.values)
 	w.timestamps = w.timestamps[:0]
-	if w.values.Reset(); err != nil {
+	w.values.Reset()
+	if err != nil {
 		return err
 	}
 	return w.charge(count)

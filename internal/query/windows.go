@@ -114,11 +114,13 @@ func (w *Windows) locatePane(millisecond int64) (end int64, isGap bool) {
 	if index == w.Count {
 		return 4 * maxWindowMilliseconds, true
 	}
-	if end = w.computeEnd(index); millisecond <= end-w.Length {
+	end = w.computeEnd(index)
+	if millisecond <= end-w.Length {
 		return end - w.Length, true
 	}
 	if w.Length > w.Step {
-		if index = w.findWindow(millisecond + w.Length); index < w.Count {
+		index = w.findWindow(millisecond + w.Length)
+		if index < w.Count {
 			end = min(end, w.computeEnd(index)-w.Length)
 		}
 	}

@@ -127,7 +127,8 @@ func (w *worker) emitPage(page []byte, unfinished bool) error {
 
 // charge accounts for work that was done. It is where a query is canceled, paced and parallelized.
 func (w *worker) charge(cost int) error {
-	if w.cost += cost; w.cost < clockCheckCost {
+	w.cost += cost
+	if w.cost < clockCheckCost {
 		return nil
 	}
 	return w.endSliceIfDue()
@@ -177,7 +178,8 @@ func (w *worker) processShard(task *shardTask) error {
 	}
 	w.reader = w.snapshot.NewReader()
 	if w.aggregator != nil {
-		if w.aggregator.pieceReader = nil; w.aggregator.isCacheable() {
+		w.aggregator.pieceReader = nil
+		if w.aggregator.isCacheable() {
 			return w.aggregator.aggregateThroughCache(task)
 		}
 	}

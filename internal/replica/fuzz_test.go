@@ -70,7 +70,8 @@ func newHostPair(t testing.TB) *hostPair {
 	pair := &hostPair{}
 	for node := topology.NodeID(1); node <= 2; node++ {
 		var err error
-		if pair.hosts[node], err = OpenHost(newHostOptions(node, memfs.New()), pairEnvironment{pair, node}); err != nil {
+		pair.hosts[node], err = OpenHost(newHostOptions(node, memfs.New()), pairEnvironment{pair, node})
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -80,7 +81,8 @@ func newHostPair(t testing.TB) *hostPair {
 		key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
 		write := &Write{Parts: []Part{{Command: row.AppendNamedRow(command, key, 0, row.NamedField{Name: "power", Value: row.IntValue(1)})}}, Done: func() {}}
 		pair.hosts[1+i%2].StartWrite(write)
-		if pair.runTicks(2); write.Parts[0].Outcome != Committed {
+		pair.runTicks(2)
+		if write.Parts[0].Outcome != Committed {
 			t.Fatalf("write %d has outcome %d: %s", i, write.Parts[0].Outcome, write.Parts[0].Reason)
 		}
 		if i == 1 {
@@ -191,7 +193,8 @@ func replayPayload(t *testing.T, payload []byte) error {
 		t.Fatal(err)
 	}
 	pair := &hostPair{}
-	if pair.hosts[1], err = OpenHost(options, pairEnvironment{pair, 1}); err == nil {
+	pair.hosts[1], err = OpenHost(options, pairEnvironment{pair, 1})
+	if err == nil {
 		pair.runTicks(heartbeatTicks + 1)
 	}
 	return err

@@ -43,7 +43,8 @@ func scatterShard(shard topology.ShardID) float64 {
 func (h *Host) updateLimits() {
 	m, count := &h.maintenance, int64(max(len(h.sortedGroups), 2))
 	// Staggered memtables are half full on average, which leaves half of the budget for frozen ones and bursts.
-	if m.sealBytes = h.options.SealBytes; m.sealBytes == 0 {
+	m.sealBytes = h.options.SealBytes
+	if m.sealBytes == 0 {
 		m.sealBytes = min(h.options.MemoryBytes/count, maxSealBytes)
 	}
 	m.maxWALBytes = m.sealBytes * count * 5 / 4

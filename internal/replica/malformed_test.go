@@ -18,7 +18,8 @@ func TestLeaderRefusesMalformedRows(t *testing.T) {
 	expectedIndex := core.LastIndex()
 	write := &Write{Parts: []Part{{Command: makeTruncatedBatch()}}, Done: func() {}}
 	pair.hosts[2].StartWrite(write)
-	if pair.runTicks(2); write.Parts[0].Outcome != Invalid || core.LastIndex() != expectedIndex {
+	pair.runTicks(2)
+	if write.Parts[0].Outcome != Invalid || core.LastIndex() != expectedIndex {
 		t.Fatalf("outcome is %d and the log ends at %d, expected %d and %d", write.Parts[0].Outcome, core.LastIndex(), Invalid, expectedIndex)
 	}
 }

@@ -212,12 +212,14 @@ func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Pos
 			previous = consensus.Position{Index: previous.Index + covered, Term: entries[covered-1].Term}
 		}
 		replayed.isReplaced = previous != base
-		if entries = entries[covered:]; previous.Index < base.Index {
+		entries = entries[covered:]
+		if previous.Index < base.Index {
 			return
 		}
 	} else {
 		keptCount := previous.Index - base.Index
-		if replayed.hasGap = keptCount > topology.LogIndex(len(state.Entries)) || state.Entries[keptCount-1].Term != previous.Term; replayed.hasGap {
+		replayed.hasGap = keptCount > topology.LogIndex(len(state.Entries)) || state.Entries[keptCount-1].Term != previous.Term
+		if replayed.hasGap {
 			return
 		}
 		state.Entries = state.Entries[:keptCount]

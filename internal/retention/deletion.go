@@ -47,7 +47,8 @@ func (s *Service) PreviewDeletion(ctx context.Context, deletion Deletion) (Previ
 	}
 	preview := Preview{Examples: []string{}}
 	err = s.config.Queries.Series(ctx, request, func(series *query.Series) error {
-		if preview.SeriesCount++; len(preview.Examples) < maxExampleCount {
+		preview.SeriesCount++
+		if len(preview.Examples) < maxExampleCount {
 			preview.Examples = append(preview.Examples, series.Labels().String())
 		}
 		return nil

@@ -107,7 +107,8 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
 		}
 		var err error
-		if next, err = s.computeDueFloors(ctx, next); err == nil && next.Floors != previous.Floors && !isConfirmed {
+		next, err = s.computeDueFloors(ctx, next)
+		if err == nil && next.Floors != previous.Floors && !isConfirmed {
 			err = errNotConfirmed
 		}
 		return next, err

@@ -91,7 +91,8 @@ type batchWriter struct {
 func (w *Writer) AddBatch(batch Batch) {
 	w.info.HasBatchIDs = w.info.HasBatchIDs || batch.HasID
 	w.info.BatchTimes = extendRanges(w.info.BatchTimes, batch.tick)
-	if w.batches.pending = append(w.batches.pending, batch); len(w.batches.pending) == batchesPerChunk {
+	w.batches.pending = append(w.batches.pending, batch)
+	if len(w.batches.pending) == batchesPerChunk {
 		w.writeBatchChunk()
 	}
 }
@@ -121,7 +122,8 @@ func (w *Writer) writeBatchChunk() {
 		encoded = binary.AppendVarint(encoded, first.tick-base)
 		encoded = binary.AppendUvarint(encoded, uint64(count)<<1|toFlag(first.HasID))
 		for _, batch := range pending[:count] {
-			if encoded = binary.LittleEndian.AppendUint64(encoded, batch.Content); batch.HasID {
+			encoded = binary.LittleEndian.AppendUint64(encoded, batch.Content)
+			if batch.HasID {
 				encoded = binary.LittleEndian.AppendUint64(encoded, batch.ID)
 			}
 		}
@@ -167,7 +169,8 @@ func (r *Reader) HasBatch(key row.BatchKey) (bool, error) {
 	if chunk < 0 {
 		return false, err
 	}
-	if r.batches, err = r.ReadBatches(r.batches[:0], chunk); err != nil {
+	r.batches, err = r.ReadBatches(r.batches[:0], chunk)
+	if err != nil {
 		return false, err
 	}
 	_, found := slices.BinarySearchFunc(r.batches, target, CompareBatches)

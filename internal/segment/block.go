@@ -83,7 +83,8 @@ func FindRows(timestamps []int64, times row.TimeRange) (start, end int) {
 	if len(timestamps) > 0 && timestamps[0] < times.Min {
 		start, _ = slices.BinarySearch(timestamps, times.Min)
 	}
-	if end = len(timestamps); end > 0 && timestamps[end-1] > times.Max {
+	end = len(timestamps)
+	if end > 0 && timestamps[end-1] > times.Max {
 		end = start + sort.Search(end-start, func(i int) bool { return timestamps[start+i] > times.Max })
 	}
 	return start, end

@@ -46,7 +46,8 @@ func (b *columnSetBuilder) beginShared(rowCount int, offset int64, timestamps Ex
 // endColumn records the bytes that were appended to body since the last call as the column of field.
 func (b *columnSetBuilder) endColumn(field row.FieldIndex, sparse bool) {
 	entry := uint64(len(b.body)-b.columnStart)<<entryFlagBits | toFlag(sparse)*entrySparse | toFlag(field != b.nextField)
-	if b.header = binary.AppendUvarint(b.header, entry); field != b.nextField {
+	b.header = binary.AppendUvarint(b.header, entry)
+	if field != b.nextField {
 		b.header = binary.AppendUvarint(b.header, uint64(field-b.nextField))
 	}
 	b.columnStart, b.nextField = len(b.body), field+1
@@ -147,7 +148,8 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 	parser := NewParser(encoded)
 	header := Extent{Length: parser.Bounded(extent.Length)}
 	header.Offset = extent.Offset + int64(parser.offset)
-	if encoded, err = r.data.read(r.file, header); err != nil {
+	encoded, err = r.data.read(r.file, header)
+	if err != nil {
 		return err
 	}
 
@@ -172,7 +174,8 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 		end += int64(entry >> entryFlagBits)
 		entries = append(entries, columnEntry{field: row.FieldIndex(field), sparse: entry&entrySparse != 0, end: end})
 	}
-	if dst.entries = entries; end != extent.end() {
+	dst.entries = entries
+	if end != extent.end() {
 		parser.fail()
 	}
 	return r.checkDecoding(parser.Finish("column set header"))

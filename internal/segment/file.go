@@ -150,7 +150,8 @@ func (f *File) ReadVerified(dst []byte, offset int64) (int, error) {
 	buffer := pageBuffers.Get().(*[]byte)
 	defer pageBuffers.Put(buffer)
 	var err error
-	if *buffer, err = f.readPages((*buffer)[:0], firstPage, endPage); err != nil {
+	*buffer, err = f.readPages((*buffer)[:0], firstPage, endPage)
+	if err != nil {
 		return 0, err
 	}
 	return copy(dst[:end-offset], (*buffer)[offset%pageBytes:]), nil
@@ -271,7 +272,8 @@ func (b *readBuffer) load(file *File, extent Extent) (err error) {
 		return nil
 	}
 	start := len(b.payload)
-	if b.payload, err = file.readPages(b.payload, page, endPage); err != nil {
+	b.payload, err = file.readPages(b.payload, page, endPage)
+	if err != nil {
 		return err
 	}
 	b.payload = b.payload[:start+len(stripChecksums(b.payload[start:]))]

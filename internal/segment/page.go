@@ -121,7 +121,8 @@ func (w *pageWriter) finish() error {
 	if len(w.buffer)%pageBytes != 0 {
 		w.endPage()
 	}
-	if w.flush(); w.err != nil {
+	w.flush()
+	if w.err != nil {
 		return w.err
 	}
 	return w.file.Sync()

@@ -61,7 +61,8 @@ func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
 	for _, index := range [...]*readBuffer{&r.tables, &r.chunks, &r.indexes, &r.shared} {
 		*index = readBuffer{useCache: random, payload: index.payload[:0]}
 	}
-	if r.data = (readBuffer{payload: r.data.payload[:0]}); !random {
+	r.data = (readBuffer{payload: r.data.payload[:0]})
+	if !random {
 		r.data.readaheadBytes = scanReadaheadBytes
 	}
 	if access == RollupAccess {
@@ -90,7 +91,8 @@ func (r *Reader) ReadTimestamps(dst []int64, block *ColumnSet) ([]int64, error) 
 	if err != nil {
 		return dst[:0], err
 	}
-	if dst, err = r.decodeTimestamps(dst, encoded, block.rowCount); block.isShared && !r.shared.useCache {
+	dst, err = r.decodeTimestamps(dst, encoded, block.rowCount)
+	if block.isShared && !r.shared.useCache {
 		r.sharedExtent, r.sharedTimestamps = block.timestamps, append(r.sharedTimestamps[:0], dst...)
 	}
 	return dst, err
@@ -107,7 +109,8 @@ func (r *Reader) decodeTimestamps(dst []int64, encoded []byte, rowCount int) (_ 
 	if rowCount == 0 {
 		return dst[:0], r.file.ReportCorruption(errors.New("block has no rows"))
 	}
-	if dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, rowCount); err != nil {
+	dst, err = r.decoder.values.DecodeTimestamps(dst[:0], encoded, rowCount)
+	if err != nil {
 		return dst[:0], r.file.ReportCorruption(err)
 	}
 	previous := dst[0]
@@ -171,7 +174,8 @@ func (r *Reader) ReadSeries(dst []int64, column *Column, extent Extent, field ro
 	key := cacheKey{r.file.id, extent.Offset, uint64(field)}
 	encoded, found := r.file.cache.find(key)
 	if !found {
-		if encoded, err = r.extractSeries(extent, field); err != nil {
+		encoded, err = r.extractSeries(extent, field)
+		if err != nil {
 			return dst[:0], err
 		}
 		r.file.cache.insert(key, encoded)
@@ -181,7 +185,8 @@ func (r *Reader) ReadSeries(dst []int64, column *Column, extent Extent, field ro
 	}
 	parser := NewParser(encoded)
 	rowCount, entry := int(parser.Uvarint()), columnEntry{field: field, sparse: parser.Uvarint() != 0}
-	if dst, err = r.decodeTimestamps(dst, parser.Bytes(), rowCount); err != nil {
+	dst, err = r.decodeTimestamps(dst, parser.Bytes(), rowCount)
+	if err != nil {
 		return dst, err
 	}
 	return dst, r.decodeColumn(column, encoded[parser.offset:], entry, rowCount)
@@ -219,7 +224,8 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
 		return err
 	}
-	if dst.Timestamps, err = r.ReadTimestamps(dst.Timestamps, block); err != nil {
+	dst.Timestamps, err = r.ReadTimestamps(dst.Timestamps, block)
+	if err != nil {
 		return err
 	}
 	valueCount := 0
@@ -228,7 +234,8 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 		if err = r.ReadColumn(column, block, index); err != nil {
 			return err
 		}
-		if valueCount += column.Values.Len(); valueCount > maxBlockValues {
+		valueCount += column.Values.Len()
+		if valueCount > maxBlockValues {
 			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
 		}
 	}

@@ -84,7 +84,8 @@ func writeTestSegmentWith(t testing.TB, writer *Writer, sourceCount, batchCount 
 	}
 	for i := range batchCount {
 		batch := Batch{tick: int64(i/7*i/7 - 3), Content: uint64(i)}
-		if batch.HasID = i%3 == 0; batch.HasID {
+		batch.HasID = i%3 == 0
+		if batch.HasID {
 			batch.ID = ^uint64(i)
 		}
 		writer.AddBatch(batch)
@@ -125,11 +126,13 @@ func readContents(file *File) (actual contents, err error) {
 		}
 	}
 	for chunk := range file.BatchChunkCount() {
-		if actual.batches, err = reader.ReadBatches(actual.batches, chunk); err != nil {
+		actual.batches, err = reader.ReadBatches(actual.batches, chunk)
+		if err != nil {
 			return actual, err
 		}
 	}
-	if actual.tombstones, err = file.ReadTombstones(); err != nil {
+	actual.tombstones, err = file.ReadTombstones()
+	if err != nil {
 		return actual, err
 	}
 	actual.definitions, err = file.ReadExtent(file.Definitions)

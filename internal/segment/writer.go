@@ -204,7 +204,8 @@ func (s *timeSampler) add(timestamps []int64, blockBytes int64) {
 			s.totalBytes += blockBytes
 			return
 		}
-		if s.samples = append(s.samples, timestamps[offset*int64(len(timestamps))/blockBytes]); len(s.samples) == maxTimeSamples {
+		s.samples = append(s.samples, timestamps[offset*int64(len(timestamps))/blockBytes])
+		if len(s.samples) == maxTimeSamples {
 			for i := range maxTimeSamples / 2 {
 				s.samples[i] = s.samples[2*i]
 			}

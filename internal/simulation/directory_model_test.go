@@ -345,7 +345,8 @@ func (r *directoryRun) readShards(f *frontend, plan directory.ReadPlan, selector
 		var failed *directory.Condition
 		if leader == 0 || !f.runOnNode(leader, deadline, func(remote *frontend) {
 			result := remote.Read(shard, true, deadline)
-			if isRead = result.Err == nil; isRead {
+			isRead = result.Err == nil
+			if isRead {
 				failed = r.checkConditions(plan, shard, &result)
 				numbers = r.listReadings(result.Snapshot, selectors)
 				result.Snapshot.Release()

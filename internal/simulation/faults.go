@@ -83,7 +83,8 @@ func (s *simulation) injectFault() {
 	}
 	draw := s.random.IntN(max(total, 1))
 	for i, weight := range s.settings.faultWeights {
-		if draw -= weight; draw < 0 {
+		draw -= weight
+		if draw < 0 {
 			faults[i].inject(n, duration)
 			return
 		}

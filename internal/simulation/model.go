@@ -152,7 +152,8 @@ func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
 	default:
 		s.fail("batch %d is valid, but has outcome %d: %s", b.number, outcome, part.Reason)
 	}
-	if r.rejectedCount++; r.rejectedCount == r.sendCount && r.appliedIndex != 0 && !isRetention {
+	r.rejectedCount++
+	if r.rejectedCount == r.sendCount && r.appliedIndex != 0 && !isRetention {
 		s.fail("batch %d was rejected, but took effect at index %d", b.number, r.appliedIndex)
 	}
 }

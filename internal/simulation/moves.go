@@ -107,7 +107,8 @@ func (s *simulation) createLearner(m *move) {
 	m.target.withProcess(func(host *replica.Host) {
 		if m.creator == m.target.process {
 			var err error
-			if m.isCreated, err = m.isSynced(); err != nil {
+			m.isCreated, err = m.isSynced()
+			if err != nil {
 				m.creator = nil
 			} else if m.isCreated {
 				m.target.isAbandoned = false

@@ -259,7 +259,8 @@ func (q query) compare(snapshot *store.Snapshot, state *shardState) (difference 
 			}
 		}
 		for field := range actual {
-			if expected = q.expect(expected[:0], &state.series[turbine][field], state.floors); !slices.EqualFunc(actual[field], expected, point.isEqual) {
+			expected = q.expect(expected[:0], &state.series[turbine][field], state.floors)
+			if !slices.EqualFunc(actual[field], expected, point.isEqual) {
 				return fmt.Sprintf("field f%d of turbine t%d is %v, expected %v", field, turbine, actual[field], expected), nil
 			}
 			actual[field] = actual[field][:0]

@@ -86,7 +86,8 @@ func TestRetryOfAnUncommittedBatchIsNotAcknowledged(t *testing.T) {
 		b := s.newReading(0)
 		s.send(b, s.a)
 		s.send(b, s.a)
-		if s.runFor(100 * time.Millisecond); s.a.process.host.Counters().Duplicates != 1 {
+		s.runFor(100 * time.Millisecond)
+		if s.a.process.host.Counters().Duplicates != 1 {
 			s.fail("the retry did not meet its original")
 		}
 	})
@@ -153,7 +154,8 @@ func TestSegmentInTransferOutlivesMergesUntilItsLeaseEnds(t *testing.T) {
 		decoder := wire.NewDecoder(reply)
 		decoder.Uvarint()
 		descriptor, _ := store.DecodeDescriptor(decoder.Bytes())
-		if s.writeLines(200); err != nil || s.a.process.host.Counters().Merges == 0 {
+		s.writeLines(200)
+		if err != nil || s.a.process.host.Counters().Merges == 0 {
 			s.fail("the script needs a described segment and a merge; error: %v", err)
 		}
 		arguments := []uint64{descriptor.First, descriptor.Last.Index, 0, 0, uint64(descriptor.Bytes())}
@@ -206,7 +208,8 @@ func TestInstallSurvivesACrashAtEachOperation(t *testing.T) {
 				}
 				return !p.isRunning()
 			})
-			if s.a.start(); s.a.witness == witness && s.findStatus(s.a).IsRecovering {
+			s.a.start()
+			if s.a.witness == witness && s.findStatus(s.a).IsRecovering {
 				s.fail("the replica is recovering after a crash at operation %d that lost nothing", crashIndex)
 			}
 			if status := s.findStatus(s.a); status.DurableIndex > 2 && status.LastTerm < s.model.entries[status.DurableIndex-1].Term {
@@ -221,7 +224,8 @@ func TestLaterWriteWinsWhenAFlushOverlapsAMerge(t *testing.T) {
 		s.settings.suspendRate, s.settings.maxDiskDelay = 0.5, 10*time.Millisecond
 		s.repeat(20*time.Millisecond, func() { s.send(s.newReading(s.random.IntN(slotCount)), s.a) })
 		s.repeat(20*time.Millisecond, s.startRead)
-		if s.runFor(20 * time.Second); s.counts["job overlapped a merge"] == 0 {
+		s.runFor(20 * time.Second)
+		if s.counts["job overlapped a merge"] == 0 {
 			s.fail("no job ran during a merge")
 		}
 	})
@@ -236,7 +240,8 @@ func TestReplicaRebuiltFromSegmentsRecognizesRetries(t *testing.T) {
 		for _, b := range s.batches {
 			s.send(b, s.a)
 		}
-		if s.runFor(time.Second); s.a.process.host.Counters().Duplicates != int64(len(s.batches)) {
+		s.runFor(time.Second)
+		if s.a.process.host.Counters().Duplicates != int64(len(s.batches)) {
 			s.fail("%d of %d retries were recognized", s.a.process.host.Counters().Duplicates, len(s.batches))
 		}
 	})
@@ -374,7 +379,8 @@ func TestDroppedReplicaKeepsItsFilesUntilItsQueriesEnd(t *testing.T) {
 			host.StartRead(&replica.Read{Shards: []topology.ShardID{0}, Done: func(results []replica.ReadResult) { snapshot = results[0].Snapshot }})
 			_ = host.DropReplica(0, s.findStatus(s.c).ID)
 		})
-		if s.runFor(time.Second); len(s.c.disk.ListFiles("/data/shards")) == 0 {
+		s.runFor(time.Second)
+		if len(s.c.disk.ListFiles("/data/shards")) == 0 {
 			s.fail("the replica's files were deleted under an open snapshot")
 		}
 		snapshot.Release()

@@ -113,7 +113,8 @@ func (s *scenario) requireNoElection() {
 	s.setIsolated(s.c, false)
 	s.setIsolated(s.a, true)
 	term := s.model.lastLeaderTerm
-	if s.runFor(5 * time.Second); s.model.lastLeaderTerm != term {
+	s.runFor(5 * time.Second)
+	if s.model.lastLeaderTerm != term {
 		s.fail("a leader of term %d was elected", s.model.lastLeaderTerm)
 	}
 }

@@ -66,7 +66,8 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	startMark := definitions.Mark()
 	for len(rows) > 0 {
 		var encoded row.Row
-		if encoded, rows = row.NextRow(rows); !encoded.Named() {
+		encoded, rows = row.NextRow(rows)
+		if !encoded.Named() {
 			numbered = append(numbered, encoded...)
 			continue
 		}

@@ -124,7 +124,8 @@ func (s *Store) loadRecentBatches(stored *storedSegment) error {
 			return nil
 		}
 		var err error
-		if batches, err = reader.ReadBatches(batches[:0], chunk); err != nil {
+		batches, err = reader.ReadBatches(batches[:0], chunk)
+		if err != nil {
 			return err
 		}
 		span = span.join(s.shared.recent.load(batches))

@@ -259,7 +259,8 @@ func BenchmarkYearQueries(b *testing.B) {
 	for name, turbineCount := range map[string]int{"2Hz": 1, "10m": 250} {
 		b.Run(name, func(b *testing.B) {
 			config := makeShardConfig("history")
-			if config.Turbines, config.FullRateTurbines = turbineCount, 1; turbineCount > 1 {
+			config.Turbines, config.FullRateTurbines = turbineCount, 1
+			if turbineCount > 1 {
 				config.Turbines, config.Partition, config.PartitionCount = 600, 1, 2 // Without the 2 Hz sensors.
 			}
 			loader := newShardLoader(b, config)

@@ -90,7 +90,8 @@ func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int
 	s.mutex.Unlock()
 	for ordinal := 0; len(rows) > 0 && floor != math.MinInt64; ordinal++ {
 		var encoded row.Row
-		if encoded, rows = row.NextRow(rows); encoded.Timestamp() < floor {
+		encoded, rows = row.NextRow(rows)
+		if encoded.Timestamp() < floor {
 			ordinals = append(ordinals, ordinal)
 		}
 	}

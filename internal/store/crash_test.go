@@ -101,7 +101,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	for _, step := range script.listSteps(replica) {
 		requireNoError(t, step())
 	}
-	if t.Logf("crashed at %d operations", crashCount); crashCount < 100 {
+	t.Logf("crashed at %d operations", crashCount)
+	if crashCount < 100 {
 		t.Fatalf("the script has only %d operations", crashCount)
 	}
 }
@@ -116,7 +117,8 @@ func TestFailureOfEveryOperation(t *testing.T) {
 			if checking || operation == memfs.OperationRead && random.IntN(8) > 0 {
 				return nil
 			}
-			if operationCount++; operationCount == failedOperation+1 {
+			operationCount++
+			if operationCount == failedOperation+1 {
 				return syscall.ENOMEM
 			}
 			return nil
@@ -126,7 +128,8 @@ func TestFailureOfEveryOperation(t *testing.T) {
 			if err == nil {
 				continue
 			}
-			if checking = true; !errors.Is(err, syscall.ENOMEM) {
+			checking = true
+			if !errors.Is(err, syscall.ENOMEM) {
 				t.Fatalf("failure of operation %d caused the error %v", failedOperation, err)
 			}
 			replayIntoModel(script.entries[:replica.applied]).requireEqual(t, replica.Store)

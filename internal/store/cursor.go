@@ -85,7 +85,8 @@ func (c *cursor) seekReading(from int64) (found bool, err error) {
 		if c.fragment.reader != nil && c.nextBlock < c.blockCount {
 			blocks := c.fragment.index.Blocks[c.nextBlock:c.blockCount]
 			skipped := sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Max >= from })
-			if c.nextBlock += skipped; skipped < len(blocks) && blocks[skipped].Times.Min > c.times.Max {
+			c.nextBlock += skipped
+			if skipped < len(blocks) && blocks[skipped].Times.Min > c.times.Max {
 				return false, nil
 			}
 		}

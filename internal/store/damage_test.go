@@ -70,7 +70,8 @@ func repairFromPeer(t *testing.T, fileSystem *memfs.FS, entries []testEntry, pee
 	}
 	snapshot.Release()
 
-	if outcome = "at read"; report.Damaged {
+	outcome = "at read"
+	if report.Damaged {
 		outcome = "at open"
 		if _, report, err := Open(fileSystem.Crash(nil), testDirectory, NewShared(makeSmallOptions())); err != nil || !report.Damaged {
 			t.Fatalf("the second Open returned %+v and %v, expected the damage again", report, err)

@@ -59,7 +59,8 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 	}
 	download := &Download{store: s, descriptor: descriptor, hasher: xxh3.New()}
 	if partial := s.swapPartial(partialDownload{}); partial.path != "" {
-		if download.path = partial.path; partial.file == descriptor.Files[0] && download.resume() == nil {
+		download.path = partial.path
+		if partial.file == descriptor.Files[0] && download.resume() == nil {
 			return download, nil
 		}
 		download.discard()
@@ -69,7 +70,8 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 		return nil, err
 	}
 	download.path = filepath.Join(s.directory, fmt.Sprintf("%012d%s", number, partialSuffix))
-	if download.file, err = s.fileSystem.Create(download.path); err != nil {
+	download.file, err = s.fileSystem.Create(download.path)
+	if err != nil {
 		return nil, err
 	}
 	return download, nil
@@ -180,7 +182,8 @@ func (d *Download) finishFile() error {
 		return fmt.Errorf("%w: the file has hash %x, expected %x", ErrCorruption, actual, expected.Hash)
 	}
 	err := errors.Join(d.file.Sync(), d.file.Close())
-	if d.file = nil; err != nil {
+	d.file = nil
+	if err != nil {
 		return err
 	}
 	number, err := d.allocateNumber()
@@ -226,7 +229,8 @@ func (d *Download) loadSegment(number uint64) (err error) {
 	result.Info.Header = segment.Header{First: d.descriptor.First, Last: d.descriptor.Last}
 	stored := s.newSegment(number, result, d.descriptor.FlushSeconds)
 	defer stored.Close()
-	if stored.Info, err = stored.ReadInfo(); err != nil {
+	stored.Info, err = stored.ReadInfo()
+	if err != nil {
 		return err
 	}
 	if stored.Last.Term != d.descriptor.Last.Term {
@@ -237,7 +241,8 @@ func (d *Download) loadSegment(number uint64) (err error) {
 		return err
 	}
 	d.dropped = collectDropped(tombstones)
-	if d.definitions, err = stored.ReadExtent(stored.Definitions); err != nil {
+	d.definitions, err = stored.ReadExtent(stored.Definitions)
+	if err != nil {
 		return err
 	}
 	d.stored = stored

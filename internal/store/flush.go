@@ -75,7 +75,8 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 		err = s.fileSystem.SyncDirectory(s.directory)
 	}
 	stored := s.newSegment(number, result, flushSeconds)
-	if s.adoptFile(&stored.storedFile); err != nil {
+	s.adoptFile(&stored.storedFile)
+	if err != nil {
 		s.unpinFile(&stored.storedFile)
 		return nil, err
 	}

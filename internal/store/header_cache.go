@@ -54,7 +54,8 @@ type headerCache struct {
 func (h *headerCache) reset(fields []row.FieldIndex) {
 	h.fields = append(h.fields[:0], fields...)
 	slices.Sort(h.fields)
-	if h.enabled, h.sizeBytes = len(fields) > 1, 0; h.byKey == nil {
+	h.enabled, h.sizeBytes = len(fields) > 1, 0
+	if h.byKey == nil {
 		h.byKey = map[headerKey]*blockHeader{}
 	}
 	clear(h.byKey)
@@ -65,7 +66,8 @@ func (h *headerCache) trim() {
 	clear(h.byKey)
 	sizeBytes := 0
 	for index, header := range h.storage {
-		if sizeBytes += header.sumCapacity(); sizeBytes > maxIdleHeaderBytes {
+		sizeBytes += header.sumCapacity()
+		if sizeBytes > maxIdleHeaderBytes {
 			h.storage = slices.Delete(h.storage, index, len(h.storage))
 			return
 		}
@@ -118,7 +120,8 @@ func (c *cursor) readColumn(extent segment.Extent) error {
 		}
 	}
 	if len(header.timestamps) == 0 {
-		if header.timestamps, err = c.fragment.reader.ReadTimestamps(header.timestamps, &header.columns); err != nil {
+		header.timestamps, err = c.fragment.reader.ReadTimestamps(header.timestamps, &header.columns)
+		if err != nil {
 			return err
 		}
 		if header != &c.header {
@@ -152,7 +155,8 @@ func (c *cursor) readSlowField(header *blockHeader) (isServed bool, err error) {
 			return false, err
 		}
 	}
-	if current -= header.firstSlowField; current < 0 {
+	current -= header.firstSlowField
+	if current < 0 {
 		return false, nil
 	}
 	start, end := 0, header.slowEnds[current]
@@ -168,7 +172,8 @@ func (c *cursor) readSlowField(header *blockHeader) (isServed bool, err error) {
 // decodeSlowFields decodes the selected fields from the index first on, unless they have values for over half of the rows.
 func (c *cursor) decodeSlowFields(header *blockHeader, first int) (isDecoded bool, err error) {
 	reader, cache := c.fragment.reader, &c.reader.headers
-	if c.header.timestamps, err = reader.ReadTimestamps(c.header.timestamps, &header.columns); err != nil {
+	c.header.timestamps, err = reader.ReadTimestamps(c.header.timestamps, &header.columns)
+	if err != nil {
 		return false, err
 	}
 	header.firstSlowField, header.slowTimestamps = first, header.slowTimestamps[:0]

@@ -64,7 +64,8 @@ func (l *latestSearch) narrowRange(candidate *latestCandidate) row.TimeRange {
 func (l *latestSearch) computeOpenRange() row.TimeRange {
 	open := segment.NoTime
 	for i := range l.candidates {
-		if open = segment.Union(open, l.narrowRange(&l.candidates[i])); open == l.times {
+		open = segment.Union(open, l.narrowRange(&l.candidates[i]))
+		if open == l.times {
 			break
 		}
 	}
@@ -168,7 +169,8 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 			if !candidate.found {
 				continue
 			}
-			if timestamp, kind, bits = candidate.timestamp, candidate.value.Kind, candidate.value.Bits; kind == row.KindString {
+			timestamp, kind, bits = candidate.timestamp, candidate.value.Kind, candidate.value.Bits
+			if kind == row.KindString {
 				bits = values.AppendText(candidate.value.Text)
 			}
 		}
@@ -243,7 +245,8 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 		index := int(values.Field)
 		if index >= len(search.fields) || search.fields[index] != values.Field {
 			var selected bool
-			if index, selected = slices.BinarySearch(search.fields, values.Field); !selected {
+			index, selected = slices.BinarySearch(search.fields, values.Field)
+			if !selected {
 				continue
 			}
 		}

@@ -123,7 +123,8 @@ func (r *Reader) overwriteFromMemtable(entry *latestEntry, view *memtableView, n
 	}
 	if link := view.table.links.at(newest); entry.wasDense && len(entry.values.Text) <= maxOverwrittenTextBytes {
 		if encoded := view.readRow(link); encoded.Timestamp() == link.maxTimestamp {
-			if entry.overwriteFields(encoded); entry.wasDense {
+			entry.overwriteFields(encoded)
+			if entry.wasDense {
 				return true // The row supersedes the memtable's others.
 			}
 		}
@@ -140,13 +141,15 @@ func (r *Reader) overwriteFromMemtable(entry *latestEntry, view *memtableView, n
 
 func (e *latestEntry) overwriteFields(encoded row.Row) {
 	var isFinished bool
-	if isFinished, e.wasDense = encoded.ScatterNumbers(e.timestamps, e.values.Kinds, e.values.Bits); isFinished {
+	isFinished, e.wasDense = encoded.ScatterNumbers(e.timestamps, e.values.Kinds, e.values.Bits)
+	if isFinished {
 		return
 	}
 	timestamp, count, isOrdered := encoded.Timestamp(), 0, true
 	for values := encoded.Values(); values.Next(); count++ {
 		field := int(values.Field)
-		if isOrdered = isOrdered && field == count; field >= len(e.timestamps) || timestamp < e.timestamps[field] {
+		isOrdered = isOrdered && field == count
+		if field >= len(e.timestamps) || timestamp < e.timestamps[field] {
 			continue
 		}
 		e.timestamps[field], e.values.Kinds[field], e.values.Bits[field] = timestamp, values.Value.Kind, values.Value.Bits
@@ -168,7 +171,8 @@ func (r *Reader) advanceLatestEntries(first uint64) {
 		if entry.position.first == first && entry.idleFlushCount < maxIdleFlushes && !entry.limit.isAfter(position) &&
 			r.snapshot.Catalog().FieldCount(source) == len(entry.timestamps) {
 			entry.limit = position
-			if entry.idleFlushCount++; r.overwriteLatest(entry, source) {
+			entry.idleFlushCount++
+			if r.overwriteLatest(entry, source) {
 				entry.position = position
 			}
 			cache.Resize(entries, source, entry, entry.estimateBytes())
@@ -206,7 +210,8 @@ func (e *latestEntry) loadCandidates(search *latestSearch) {
 		}
 		candidate := &search.candidates[field]
 		candidate.isCached, candidate.found, candidate.timestamp = true, timestamp != row.AllTime.Min, timestamp-1
-		if candidate.value.Kind, candidate.value.Bits = kind, e.values.Bits[field]; kind == row.KindString {
+		candidate.value.Kind, candidate.value.Bits = kind, e.values.Bits[field]
+		if kind == row.KindString {
 			candidate.value = search.copyText(e.values.Value(field))
 		}
 	}

@@ -22,7 +22,8 @@ func TestLatestCacheServesSnapshotsInAnyOrder(t *testing.T) {
 		}
 		header := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
 		store.Apply(uint64(generation+1), row.AppendNamedRow(header, makeSourceKey("t0"), row.AllTime.Min, fields...))
-		if snapshots = append(snapshots, store.Snapshot()); generation == 1 {
+		snapshots = append(snapshots, store.Snapshot())
+		if generation == 1 {
 			store.Seal(Position{Index: 2, Term: 1})
 		}
 	}

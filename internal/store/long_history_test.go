@@ -145,7 +145,8 @@ func TestIdleMergeCombinesSegmentsButSparesLargeOnes(t *testing.T) {
 		store.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(day, 1), 4e9)...)
 		store.flush()
 	}
-	if mergeIdle(); len(store.version.segments) != 1 {
+	mergeIdle()
+	if len(store.version.segments) != 1 {
 		t.Fatalf("%d segments remain, expected 1", len(store.version.segments))
 	}
 	large := store.version.segments[0]

@@ -108,7 +108,8 @@ func (s *Store) decodeManifest(encoded []byte) (segments []*storedSegment, baseN
 	}
 	if len(baseHash) > 0 {
 		baseName = formatBaseName(baseHash)
-		if segments, err = s.readBase(baseName); err != nil {
+		segments, err = s.readBase(baseName)
+		if err != nil {
 			return nil, "", err
 		}
 	}
@@ -152,7 +153,8 @@ func (s *Store) writeBase(segments []*storedSegment) (baseHash []byte, rest []*s
 	for count > 0 && !s.isFull(segments[count-1]) {
 		count--
 	}
-	if count -= count % baseStepSegments; count == 0 {
+	count -= count % baseStepSegments
+	if count == 0 {
 		s.manifest.baseName = ""
 		return nil, segments, nil
 	}

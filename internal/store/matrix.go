@@ -122,7 +122,8 @@ const (
 
 var tagLayouts = func() (layouts [256]tagLayout) {
 	for tag := range layouts {
-		if layouts[tag].mask = 1<<(8*(tag&tagSizeMask)) - 1; tag&tagSizeMask == tagSizeMask {
+		layouts[tag].mask = 1<<(8*(tag&tagSizeMask)) - 1
+		if tag&tagSizeMask == tagSizeMask {
 			layouts[tag].mask = math.MaxUint64
 		}
 		if kind := row.Kind(tag >> tagKindShift); kind <= row.MaxScale || kind == row.KindInt {
@@ -171,7 +172,8 @@ func (m *matrix) addRows(rows *sourceRows, entries []rowEntry, timestamps []int6
 // addValues stores the values in data[offset:end] at position. It does what row.Cursor does, without a call per value.
 func (m *matrix) addValues(data []byte, offset, end, position int) bool {
 	for cell := position; ; {
-		if offset, cell = scatterNumbers(m.kinds, m.bits, data[:end], offset, cell, m.stride); offset >= end {
+		offset, cell = scatterNumbers(m.kinds, m.bits, data[:end], offset, cell, m.stride)
+		if offset >= end {
 			return true
 		}
 		tag := data[offset]
@@ -192,7 +194,8 @@ func (m *matrix) addValues(data []byte, offset, end, position int) bool {
 // scatterNumbers stores values until the end of data, a string, a jump, or a cell out of range.
 // data has rowPaddingBytes of capacity past its length, and bits is as long as kinds.
 func scatterNumbers(kinds []row.Kind, bits []uint64, data []byte, offset, cell, stride int) (nextOffset, nextCell int) {
-	if bits = bits[:len(kinds)]; cap(data)-len(data) < rowPaddingBytes {
+	bits = bits[:len(kinds)]
+	if cap(data)-len(data) < rowPaddingBytes {
 		panic("rows lack their padding")
 	}
 	for ; uint(offset) < uint(len(data)) && uint(cell) < uint(len(kinds)); cell += stride {

@@ -100,7 +100,8 @@ func TestAppendPresentKeepsExactlyThePresentCells(t *testing.T) {
 				count, absentPercent := 1+random.IntN(200), random.IntN(120)-10
 				kinds, bits := make([]row.Kind, count), make([]uint64, count)
 				for i := range kinds {
-					if kinds[i], bits[i] = kindAbsent, random.Uint64(); random.IntN(100) >= absentPercent {
+					kinds[i], bits[i] = kindAbsent, random.Uint64()
+					if random.IntN(100) >= absentPercent {
 						kinds[i] = row.Kind(random.IntN(int(row.KindString)))
 						setValue(&expected, firstRow+i, &row.Value{Kind: kinds[i], Bits: bits[i]})
 					}

@@ -122,7 +122,8 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		for _, tombstone := range findPendingTombstones(snapshot.version, input) {
 			header.PurgedIndex = max(header.PurgedIndex, tombstone.Index)
 		}
-		if flushSeconds = max(flushSeconds, input.flushSeconds); len(input.BatchTimes) > 0 {
+		flushSeconds = max(flushSeconds, input.flushSeconds)
+		if len(input.BatchTimes) > 0 {
 			span = span.join(input.recentSpan)
 		}
 	}
@@ -238,7 +239,8 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	var mergedDefinitions []byte
 	if len(definitions) > 0 {
 		var err error
-		if mergedDefinitions, err = catalog.MergeDefinitions(definitions); err != nil {
+		mergedDefinitions, err = catalog.MergeDefinitions(definitions)
+		if err != nil {
 			return segment.Result{}, err
 		}
 	}
@@ -332,7 +334,8 @@ func (s *segmentStream) countBlocks() int { return len(s.blocks) }
 
 func (s *segmentStream) loadBlock(block *segment.Block) error {
 	entry := s.blocks[0]
-	if s.blocks = s.blocks[1:]; entry.Times.Max < s.job.floors.Readings {
+	s.blocks = s.blocks[1:]
+	if entry.Times.Max < s.job.floors.Readings {
 		block.Reset()
 		return nil
 	}

@@ -158,7 +158,8 @@ func chooseInputCount(oldest *storedSegment, fanIn int) int {
 func (s *Store) limitInputs(run []*storedSegment) []*storedSegment {
 	var totalBytes int64
 	for count, stored := range run {
-		if totalBytes += stored.Size; totalBytes > s.shared.options.MaxSegmentBytes || count == 2*s.shared.options.MergeFanIn {
+		totalBytes += stored.Size
+		if totalBytes > s.shared.options.MaxSegmentBytes || count == 2*s.shared.options.MergeFanIn {
 			return run[:count]
 		}
 	}

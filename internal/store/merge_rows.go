@@ -71,7 +71,8 @@ func (in *mergeInput) findRuns() {
 		}
 		lengths, start = append(lengths, uint16(end-start)), end
 	}
-	if in.runLengths = lengths; len(lengths)*minMeanRunLength > len(rows) {
+	in.runLengths = lengths
+	if len(lengths)*minMeanRunLength > len(rows) {
 		in.runLengths = lengths[:0]
 	}
 }
@@ -122,7 +123,8 @@ func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, sou
 			m.columns.finishBlock(&m.output)
 			writer.WriteBlock(&m.output)
 			m.output.Reset()
-			if m.cellCount, rowCount = 0, 0; ctx.Err() != nil || writer.Err() != nil {
+			m.cellCount, rowCount = 0, 0
+			if ctx.Err() != nil || writer.Err() != nil {
 				return cmp.Or(ctx.Err(), writer.Err())
 			}
 		}
@@ -162,7 +164,8 @@ func (m *rowMerger) advanceInputs() (horizon int64, err error) {
 		} else if !hasRows {
 			continue
 		}
-		if remaining = append(remaining, input); input.loader.countBlocks() > 0 {
+		remaining = append(remaining, input)
+		if input.loader.countBlocks() > 0 {
 			horizon = min(horizon, input.block.Timestamps[len(input.block.Timestamps)-1])
 		}
 	}
@@ -174,7 +177,8 @@ func (m *rowMerger) advanceInputs() (horizon int64, err error) {
 func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 	pending, heads := m.pass[:0], m.heads[:0]
 	for _, input := range m.inputs {
-		if input.startRow = input.nextRow; input.block.Timestamps[input.nextRow] <= horizon {
+		input.startRow = input.nextRow
+		if input.block.Timestamps[input.nextRow] <= horizon {
 			pending, heads = append(pending, input), append(heads, input.block.Timestamps[input.nextRow])
 		}
 	}
@@ -203,7 +207,8 @@ func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 			input.outputRows[next], output = uint16(len(output)), append(output, timestamps[next])
 		}
 		m.cellCount += float64(float64(next-input.nextRow) * input.cellsPerRow)
-		if input.nextRow = next; next < len(timestamps) && timestamps[next] <= horizon {
+		input.nextRow = next
+		if next < len(timestamps) && timestamps[next] <= horizon {
 			heads[least] = timestamps[next]
 		} else {
 			last := len(pending) - 1
@@ -212,7 +217,8 @@ func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 	}
 	m.output.Timestamps, m.pass = output, m.pass[:0]
 	for _, input := range m.inputs {
-		if input.nextColumn = 0; input.nextRow > input.startRow {
+		input.nextColumn = 0
+		if input.nextRow > input.startRow {
 			input.findRuns()
 			m.pass = append(m.pass, input)
 		}
@@ -243,7 +249,8 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 			if input.nextRow < len(input.block.Timestamps) {
 				piece.end, _ = slices.BinarySearch(column.Positions(), uint16(input.nextRow))
 			}
-			if input.nextColumn, input.nextValues[index] = index+1, piece.end; piece.start < piece.end {
+			input.nextColumn, input.nextValues[index] = index+1, piece.end
+			if piece.start < piece.end {
 				m.pieces, valueCount = append(m.pieces, piece), valueCount+piece.end-piece.start
 			}
 		}

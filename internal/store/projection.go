@@ -55,7 +55,8 @@ func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int)
 			offset += 1 + size + (size+1)>>3
 		} else {
 			var payload uint64
-			if payload, offset = skipValue(encoded, offset); row.Kind(tag>>tagKindShift) != row.KindString {
+			payload, offset = skipValue(encoded, offset)
+			if row.Kind(tag>>tagKindShift) != row.KindString {
 				ordered, current = ordered && row.FieldIndex(payload) >= current, row.FieldIndex(payload)
 				continue
 			}

@@ -111,7 +111,8 @@ func (s *scenario) runStep(m *member) {
 		s.checkOldSnapshot(m)
 		m.fileSystem = m.fileSystem.Crash(s.random)
 		durable := m.Durable()
-		if m.testReplica = openReplica(s.t, m.fileSystem, m.options); m.applied != durable.Index {
+		m.testReplica = openReplica(s.t, m.fileSystem, m.options)
+		if m.applied != durable.Index {
 			s.t.Fatalf("durable index is %d after a crash, expected %d", m.applied, durable.Index)
 		}
 	case choice < 90:
@@ -270,7 +271,8 @@ func (s *scenario) checkConvergence() {
 				fileCount++
 			}
 		}
-		if m.Close(); fileCount != len(m.version.files) || m.fileSystem.OpenFileCount() != 0 {
+		m.Close()
+		if fileCount != len(m.version.files) || m.fileSystem.OpenFileCount() != 0 {
 			s.t.Fatalf("%d files on disk, %d listed, and %d open", fileCount, len(m.version.files), m.fileSystem.OpenFileCount())
 		}
 	}

@@ -77,7 +77,8 @@ func TestDashboardsEqualModel(t *testing.T) {
 			if seed%4 > 0 {
 				err = errors.Join(err, expected.checkSummaries(reader, first, row.TimeRange{Min: end - 120*period, Max: end}, 0))
 			}
-			if snapshot.Release(); err != nil {
+			snapshot.Release()
+			if err != nil {
 				t.Fatalf("seed %d, index %d: %v", seed, index, err)
 			}
 		}
@@ -120,13 +121,15 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			if newest = cmp.Or(newest, int64(latest.Values.Bits[0])); slices.Min(latest.Values.Bits) != uint64(newest) || slices.Max(latest.Values.Bits) != uint64(newest) {
+			newest = cmp.Or(newest, int64(latest.Values.Bits[0]))
+			if slices.Min(latest.Values.Bits) != uint64(newest) || slices.Max(latest.Values.Bits) != uint64(newest) {
 				return fmt.Errorf("source %d has the latest values %v, expected %d", source, latest.Values.Bits, newest)
 			}
 			for _, first := range []int64{0, max(0, newest-span)} {
 				var actual, expected float64
 				for second := first; second <= newest; second++ {
-					if expected += float64(second); 2*second <= newest {
+					expected += float64(second)
+					if 2*second <= newest {
 						expected += float64(min(2*second+1, newest) - second)
 					}
 				}
@@ -149,7 +152,8 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 			}
 			command = row.AppendNamedRow(command, makeSourceKey(fmt.Sprint("t", source/2)), index>>(source%2)*1e9, fields...)
 		}
-		if store.Apply(uint64(index), command); index%50 == 0 {
+		store.Apply(uint64(index), command)
+		if index%50 == 0 {
 			store.Seal(Position{Index: uint64(index), Term: 1})
 		}
 		if index == 1 {

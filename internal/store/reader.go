@@ -137,7 +137,8 @@ func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleane
 
 func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex uint64) *fragment {
 	count := len(r.fragments)
-	if r.fragments = slices.Grow(r.fragments, 1)[:count+1]; r.fragments[count] == nil {
+	r.fragments = slices.Grow(r.fragments, 1)[:count+1]
+	if r.fragments[count] == nil {
 		r.fragments[count] = new(fragment)
 	}
 	added := r.fragments[count]
@@ -280,7 +281,8 @@ func (r *Reader) beginMerge(field row.FieldIndex, times row.TimeRange, output si
 		behind := r.active[len(r.active)-1]
 		r.active = r.active[:len(r.active)-1]
 		err := behind.seek(times.Min)
-		if r.requeue(behind); err != nil {
+		r.requeue(behind)
+		if err != nil {
 			return err
 		}
 	}
@@ -396,7 +398,8 @@ func (*collector) findNext(from int64) int64 { return from }
 
 func (c *collector) addReadings(timestamps []int64, values *codec.Column, start, end int) error {
 	c.timestamps = append(c.timestamps, timestamps[start:end]...)
-	if c.values.AppendRange(values, start, end); len(c.timestamps) < chunkReadings && len(c.values.Text) < chunkTextBytes {
+	c.values.AppendRange(values, start, end)
+	if len(c.timestamps) < chunkReadings && len(c.values.Text) < chunkTextBytes {
 		return nil
 	}
 	return c.flush()

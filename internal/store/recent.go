@@ -126,7 +126,8 @@ func (r *recentBatches) insert(id, content uint64) recentBatch {
 func (r *recentBatches) load(batches []segment.Batch) recentSpan {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.expire(); r.loaded == nil {
+	r.expire()
+	if r.loaded == nil {
 		r.loaded = map[int64][]uint64{}
 	}
 	firstGeneration := r.generation

@@ -161,7 +161,8 @@ func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
 	}
 	timestamp, _ := store.FindMissingRollups()
 	requireNoError(t, store.installRollupsFrom(peer.Store, timestamp))
-	if store.listReadFiles(row.AllTime, segment.TenMinutes); store.NeedsRepair() {
+	store.listReadFiles(row.AllTime, segment.TenMinutes)
+	if store.NeedsRepair() {
 		t.Fatal("the store still needs a repair")
 	}
 }

@@ -111,7 +111,8 @@ func (w *levelWalker) sendNext(records []rollup.Record) (count int, err error) {
 	if err != nil || first.Count == 0 && !first.IsStale || !first.Times().Overlaps(w.remaining) {
 		return 1, err
 	}
-	if count = w.countSendable(records); count > 0 {
+	count = w.countSendable(records)
+	if count > 0 {
 		if err := w.sendDeferred(); err != nil {
 			return 0, err
 		}

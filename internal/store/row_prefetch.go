@@ -9,7 +9,8 @@ func prefetchSlice(data []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(data)
 // prefetchRows takes the first rows of a list, whose links are loaded.
 func (v *memtableView) prefetchRows(entries []rowEntry) {
 	const limit = 256
-	if entries = entries[:min(len(entries), limit)]; len(entries) < 2 {
+	entries = entries[:min(len(entries), limit)]
+	if len(entries) < 2 {
 		return
 	}
 	for _, entry := range entries {

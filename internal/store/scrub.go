@@ -56,7 +56,8 @@ func (s *Store) Scrub(maxBytes int64) error {
 		if err != nil && filepath.Ext(next.Path()) == rollupSuffix {
 			s.hasDamagedRollups.Store(true)
 		}
-		if maxBytes, state.offset = maxBytes-int64(size), state.offset+int64(size); state.offset == next.Size {
+		maxBytes, state.offset = maxBytes-int64(size), state.offset+int64(size)
+		if state.offset == next.Size {
 			state.number, state.offset = state.number+1, 0
 		}
 	}

@@ -66,7 +66,8 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 			continue
 		}
 		link := view.table.links.at(entry.number)
-		if entry.offset = uint32(len(data)); len(fields) == 0 {
+		entry.offset = uint32(len(data))
+		if len(fields) == 0 {
 			data = append(data, view.readRow(link)...)
 		} else {
 			data = appendProjection(data, link, view.readRow(link), fields)
@@ -155,7 +156,8 @@ func (s *sourceRows) takePartition(partitions *rowPartitions, ordinal int) {
 const prefetchStepRows = 32
 
 func (p *rowPartitions) prefetchThrough(end int) {
-	if end = min(end, len(p.rows)); end > p.prefetchedCount {
+	end = min(end, len(p.rows))
+	if end > p.prefetchedCount {
 		prefetchRows(p.rows[p.prefetchedCount:], end-p.prefetchedCount)
 		p.prefetchedCount = end
 	}
@@ -173,7 +175,8 @@ func (s *sourceRows) sortRows(rows []rowEntry) []rowEntry {
 			rows[index] = rows[index-1]
 		}
 		rows[index] = late
-		if moveBudget -= i - index; moveBudget+8*i < 0 {
+		moveBudget -= i - index
+		if moveBudget+8*i < 0 {
 			return s.mergeRuns(rows)
 		}
 	}

@@ -185,7 +185,8 @@ func TestBatchIDsAcrossRestartMergeAndTime(t *testing.T) {
 		if number%1000 == 0 {
 			key.MaxTimestamp += segment.Day // A gateway with a wrong clock.
 		}
-		if store.write(row.BatchHeader{HasID: true, Key: key}); number%1000 == 999 {
+		store.write(row.BatchHeader{HasID: true, Key: key})
+		if number%1000 == 999 {
 			store.flush()
 		}
 	}
@@ -225,7 +226,8 @@ func TestMergesBoundSegmentCountAndWriteAmplification(t *testing.T) {
 		}
 		store.apply(testEntry{command: command})
 		store.flush()
-		if command = row.AppendBatchHeader(nil, row.BatchHeader{}); store.Stats().SegmentCount > 2*16+4 {
+		command = row.AppendBatchHeader(nil, row.BatchHeader{})
+		if store.Stats().SegmentCount > 2*16+4 {
 			t.Fatalf("%d segments after %d flushes", store.Stats().SegmentCount, flush+1)
 		}
 	}
@@ -263,7 +265,8 @@ func TestIrregularShapesSurviveFlushAndMerge(t *testing.T) {
 			store := newScriptedStore(t, SharedOptions{})
 			var readings []testReading
 			for index := range int64(30_000) {
-				if readings = append(readings, makeReading(index)); len(readings) == 10_000 {
+				readings = append(readings, makeReading(index))
+				if len(readings) == 10_000 {
 					store.flush()
 					store.write(row.BatchHeader{}, readings...)
 					readings = nil
@@ -355,7 +358,8 @@ func TestSnapshotsDuringConcurrentWork(t *testing.T) {
 		})
 	}
 	for index := range len(workload.entries) {
-		if replica.applyThrough(workload.entries, index+1); index%3 == 0 {
+		replica.applyThrough(workload.entries, index+1)
+		if index%3 == 0 {
 			replica.Seal(makePosition(replica.applied))
 		}
 		if index%5 == 0 {

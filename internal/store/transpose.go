@@ -96,7 +96,8 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 		}
 		valueBytes += len(t.rows.readRow(entry)) - row.HeaderBytes
 	}
-	if block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries); len(entries) == 0 {
+	block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries)
+	if len(entries) == 0 {
 		return false
 	}
 	if len(t.tombstones) == 0 && t.fillColumns(block, entries, valueBytes) {
@@ -113,7 +114,8 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 		}
 		t.appendRow(block, entry, position)
 	}
-	if t.columns.finishBlock(block); len(t.tombstones) > 0 {
+	t.columns.finishBlock(block)
+	if len(t.tombstones) > 0 {
 		block.RemoveEmpty()
 	}
 	return true

@@ -202,7 +202,8 @@ func (s *Store) setVersion(next *version) {
 
 // releaseVersion requires Store.mutex.
 func (s *Store) releaseVersion(released *version) {
-	if released.references--; released.references == 0 {
+	released.references--
+	if released.references == 0 {
 		for _, stored := range released.files {
 			s.releaseFile(stored)
 		}
@@ -211,7 +212,8 @@ func (s *Store) releaseVersion(released *version) {
 
 // releaseFile requires Store.mutex.
 func (s *Store) releaseFile(stored *storedFile) {
-	if stored.references--; stored.references == 0 {
+	stored.references--
+	if stored.references == 0 {
 		s.obsolete = append(s.obsolete, stored)
 	}
 }

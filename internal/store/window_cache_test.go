@@ -38,7 +38,8 @@ func TestSlidingWindowsEqualReplay(t *testing.T) {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}
-			if snapshot.Release(); m.snapshot != nil {
+			snapshot.Release()
+			if m.snapshot != nil {
 				if err := s.checkWindows(m.snapshot, m.snapshotIndex, span); err != nil {
 					t.Fatalf("seed %d, older snapshot: %v", seed, err)
 				}

@@ -215,7 +215,8 @@ func (w *workload) makeBatch() testEntry {
 		header.HasNamedRows, header.Key.MaxTimestamp = header.HasNamedRows || named, max(header.Key.MaxTimestamp, timestamp)
 	}
 	row.PutBatchHeader(command, header)
-	if entry.command = command; header.HasID {
+	entry.command = command
+	if header.HasID {
 		entry.batchKey = &header.Key
 	}
 	return entry

@@ -39,7 +39,8 @@ type Reply struct {
 
 // Write buffers data.
 func (reply *Reply) Write(data []byte) (int, error) {
-	if reply.buffer = append(reply.buffer, data...); len(reply.buffer) < exchangeFlushBytes {
+	reply.buffer = append(reply.buffer, data...)
+	if len(reply.buffer) < exchangeFlushBytes {
 		return len(data), nil
 	}
 	return len(data), reply.Flush()
@@ -60,7 +61,8 @@ func (reply *Reply) sendBuffer(isLast bool) error {
 		reply.buffer = appendFrameHeader(reply.buffer, controlStream, nil)
 	}
 	err := WriteCoalesced(reply.socket, reply.buffer)
-	if reply.buffer = reply.buffer[:frameHeaderBytes]; err != nil {
+	reply.buffer = reply.buffer[:frameHeaderBytes]
+	if err != nil {
 		reply.Abort()
 	}
 	return err
@@ -122,7 +124,8 @@ func (transport *Transport) Exchange(ctx context.Context, node topology.NodeID, 
 	reply := &exchangeReader{ctx: ctx, remote: remote, link: link, pooled: exchangeBuffers.Get().(*[]byte)}
 	reply.frames = frameReader{source: link.socket, buffer: (*reply.pooled)[:cap(*reply.pooled)]}
 	reply.stopClosing = context.AfterFunc(ctx, link.close)
-	if _, reply.err = link.socket.Write(append(appendFrameHeader((*reply.pooled)[:0], replyStream, body), body...)); reply.err != nil {
+	_, reply.err = link.socket.Write(append(appendFrameHeader((*reply.pooled)[:0], replyStream, body), body...))
+	if reply.err != nil {
 		reply.Close()
 		return nil, fmt.Errorf("exchange %s with node %d at %q: %w", path, node, route.address, reply.err)
 	}

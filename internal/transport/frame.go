@@ -79,7 +79,8 @@ func (reader *frameReader) fillBuffer(neededBytes int) error {
 		reader.prepareBuffer(neededBytes)
 		count, err := reader.source.Read(reader.buffer[reader.end:])
 		reader.end += count
-		if reader.smallReads++; reader.end > len(reader.buffer)/4 {
+		reader.smallReads++
+		if reader.end > len(reader.buffer)/4 {
 			reader.smallReads = 0
 		}
 		if err != nil && reader.end-reader.start < neededBytes {

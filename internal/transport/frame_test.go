@@ -70,7 +70,8 @@ func FuzzFrameReader(f *testing.F) {
 	f.Add(slices.Concat(binary.LittleEndian.AppendUint32(nil, MaxFrameBytes), make([]byte, 5000)), true)
 	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderBytes), true)
 	f.Fuzz(func(t *testing.T, input []byte, fixChecksum bool) {
-		if input = slices.Clone(input); fixChecksum && len(input) >= frameHeaderBytes {
+		input = slices.Clone(input)
+		if fixChecksum && len(input) >= frameHeaderBytes {
 			binary.LittleEndian.PutUint32(input[12:], computeChecksum(input[:12]))
 		}
 		reader := frameReader{source: iotest.HalfReader(bytes.NewReader(input))}

@@ -89,7 +89,8 @@ func (reply *replyWriter) WriteHeader(statusCode int) {
 }
 
 func (reply *replyWriter) Write(data []byte) (int, error) {
-	if reply.WriteHeader(http.StatusOK); reply.statusCode != http.StatusOK {
+	reply.WriteHeader(http.StatusOK)
+	if reply.statusCode != http.StatusOK {
 		return reply.ResponseWriter.Write(data)
 	}
 	return reply.buffer.Write(data)
@@ -97,7 +98,8 @@ func (reply *replyWriter) Write(data []byte) (int, error) {
 
 // Flush sends what was written so far. The next Write reports an error.
 func (reply *replyWriter) Flush() {
-	if reply.WriteHeader(http.StatusOK); reply.buffer.Flush() == nil {
+	reply.WriteHeader(http.StatusOK)
+	if reply.buffer.Flush() == nil {
 		_ = http.NewResponseController(reply.ResponseWriter).Flush()
 	}
 }
@@ -106,7 +108,8 @@ func (reply *replyWriter) Flush() {
 func (reply *replyWriter) Unwrap() http.ResponseWriter { return reply.ResponseWriter }
 
 func (reply *replyWriter) finishReply() {
-	if reply.WriteHeader(http.StatusOK); reply.statusCode == http.StatusOK && reply.buffer.Flush() == nil {
+	reply.WriteHeader(http.StatusOK)
+	if reply.statusCode == http.StatusOK && reply.buffer.Flush() == nil {
 		// If this write fails, the caller sees a truncated reply.
 		_, _ = reply.ResponseWriter.Write(appendFrameHeader(nil, controlStream, nil))
 	}

@@ -70,10 +70,12 @@ func TestIdentityChangeClosesConnections(t *testing.T) {
 	first, second := startPair(t, Config{})
 	first.Send(2, buildFrame(0, 0))
 	requireAllDelivered(t, second, 1)
-	if second.SetIdentity(testCluster, 2); second.countConnections() != 1 {
+	second.SetIdentity(testCluster, 2)
+	if second.countConnections() != 1 {
 		t.Fatal("setting the same identity closed the connection")
 	}
-	if second.SetIdentity("other", 2); second.countConnections() != 0 {
+	second.SetIdentity("other", 2)
+	if second.countConnections() != 0 {
 		t.Fatal("a connection of the old cluster stayed open")
 	}
 }
@@ -85,7 +87,8 @@ func TestWrongVersionOrChecksumIsRefused(t *testing.T) {
 		request, recorder := httptest.NewRequest(http.MethodPost, "/open", strings.NewReader("body")), httptest.NewRecorder()
 		request.Header.Set(versionHeader, version)
 		request.Header.Set(checksumHeader, formatChecksum([]byte("Body")))
-		if node.routes.ServeHTTP(recorder, request); recorder.Code < 400 || !strings.Contains(recorder.Body.String(), expected) {
+		node.routes.ServeHTTP(recorder, request)
+		if recorder.Code < 400 || !strings.Contains(recorder.Body.String(), expected) {
 			t.Fatalf("reply = %d %q, expected an error that contains %q", recorder.Code, recorder.Body, expected)
 		}
 	}

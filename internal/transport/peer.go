@@ -131,7 +131,8 @@ func (remote *peer) finishConnection(link *connection, err error) {
 	}
 	// A peer that stays down fails ten dials a second: warn once.
 	warn := err != nil && (link.socket != nil || remote.lastWarning != describeCause(err))
-	if remote.lastWarning = ""; err != nil && link.socket == nil {
+	remote.lastWarning = ""
+	if err != nil && link.socket == nil {
 		remote.lastWarning = describeCause(err)
 	}
 	remote.mutex.Unlock()

@@ -72,7 +72,8 @@ func (s *recordSocket) Read(dst []byte) (int, error) {
 		}
 	}
 	count := copy(dst, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+	s.unread = s.unread[count:]
+	if len(s.unread) == 0 {
 		recordBuffers.Put(s.readBuffer)
 		s.readBuffer, s.unread = nil, nil
 	}

@@ -91,7 +91,8 @@ func (state *model) checkRecovery(system *memfs.FS) {
 			state.t.Fatalf("%s: Open failed without an injected error", state.description)
 		}
 		expected := len(state.durable) + appendCount
-		if state.runAppends(log, appendCount); len(state.durable) != expected {
+		state.runAppends(log, appendCount)
+		if len(state.durable) != expected {
 			state.t.Fatalf("%s: Append failed without an injected error", state.description)
 		}
 		system = system.Crash(state.random)
@@ -141,18 +142,21 @@ func TestRandomFaultSequences(t *testing.T) {
 			errorPercent := []int{0, 3, 20}[random.IntN(3)]
 			remainingOperations := random.IntN(150)
 			system.SetHook(func(memfs.Operation, string) error {
-				if remainingOperations--; remainingOperations < 0 || random.IntN(100) < errorPercent {
+				remainingOperations--
+				if remainingOperations < 0 || random.IntN(100) < errorPercent {
 					return syscall.EIO
 				}
 				return nil
 			})
-			if system.SetCapacity(-1); random.IntN(4) == 0 {
+			system.SetCapacity(-1)
+			if random.IntN(4) == 0 {
 				system.SetCapacity(system.UsedBytes() + random.Int64N(1000))
 			}
 			if log := state.openAndCheck(system); log != nil {
 				state.runAppends(log, random.IntN(15))
 			}
-			if system = system.Clone(); random.IntN(2) == 0 {
+			system = system.Clone()
+			if random.IntN(2) == 0 {
 				system = system.Crash(random)
 			}
 		}

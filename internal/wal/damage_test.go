@@ -91,7 +91,8 @@ func FuzzReplay(f *testing.F) {
 	f.Add(uint16(1024), slices.Concat(valid[:40], []byte(strings.Repeat("\xff", 24))), true)
 	f.Fuzz(func(t *testing.T, offset uint16, patch []byte, fixHash bool) {
 		system := original.Clone()
-		if patch = slices.Clone(patch); fixHash && len(patch) >= headerBytes {
+		patch = slices.Clone(patch)
+		if fixHash && len(patch) >= headerBytes {
 			storeHeaderHash(patch)
 		}
 		file, err := system.OpenReadWrite(formatTestPath(4+uint64(offset/1024%3), logSuffix))

@@ -229,7 +229,8 @@ func (c *Client) readLines(endpoint string, query Query) ([]Reading, error) {
 	readings := make([]Reading, 0, bytes.Count(body, []byte{'\n'}))
 	tagSets := map[string]map[string]string{}
 	for decoder := lineprotocol.NewDecoderWithBytes(body); decoder.Next(); {
-		if readings, err = appendLine(readings, decoder, tagSets); err != nil {
+		readings, err = appendLine(readings, decoder, tagSets)
+		if err != nil {
 			return nil, fmt.Errorf("%s for %s: %w", endpoint, query.Selector, err)
 		}
 	}

@@ -168,7 +168,8 @@ func (q *query) listMeans(bounds timeRange, first, last Versions) ([]fraction, e
 			}
 			parts = append(parts, part)
 		}
-		if parts = slices.Compact(parts); len(parts)*len(means) > maxStateCount {
+		parts = slices.Compact(parts)
+		if len(parts)*len(means) > maxStateCount {
 			return nil, errUnchecked
 		}
 		for _, part := range parts {
@@ -203,7 +204,8 @@ func (q *query) compareCombined(actual answer, first, last Versions) (skipped er
 				window, returned, len(means), means[0], means[0].numerator/means[0].denominator, first, last)
 		}
 	}
-	if delete(actual, seriesKey{}); len(remaining) > 0 || len(actual) > 0 {
+	delete(actual, seriesKey{})
+	if len(remaining) > 0 || len(actual) > 0 {
 		return fmt.Errorf("unexpected samples %v and series %v", remaining, actual)
 	}
 	return skipped

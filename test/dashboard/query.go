@@ -139,7 +139,8 @@ func (w *Workload) drawPanel(random *rand.Rand, kind string, now int64) *query {
 		q.function = drawnFunction
 		q.setRange(selector, now, []int64{5 * minute, 5 * minute, 10 * second, 30 * minute}[random.IntN(4)])
 	default:
-		if q.function = drawnFunction; kind == "fleet_by_step" {
+		q.function = drawnFunction
+		if kind == "fleet_by_step" {
 			q.function, q.isCombined = "mean", true
 		}
 		q.setSteps(selector, now, []int64{day, day, hour, 10 * minute, minute, 10 * second}[random.IntN(6)])

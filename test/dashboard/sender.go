@@ -45,7 +45,8 @@ func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func()
 		for field, value := range current.values {
 			if !math.IsNaN(value) {
 				line = fmt.Appendf(line, "%c%s=%s", separator, fieldNames[field], strconv.FormatFloat(value, 'f', -1, 64))
-				if separator = ','; field == integerField {
+				separator = ','
+				if field == integerField {
 					line = append(line, 'i')
 				}
 			}

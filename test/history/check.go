@@ -117,7 +117,8 @@ func Check(history *History) []Violation {
 }
 
 func (c *checker) report(promise Promise, format string, arguments ...any) {
-	if c.counts[promise]++; c.counts[promise] <= 5 {
+	c.counts[promise]++
+	if c.counts[promise] <= 5 {
 		c.violations = append(c.violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}
 }

@@ -45,7 +45,8 @@ func (b *backups) startBackup() {
 			current.interval.Call, current.firstVersions = b.recorder.Now(), b.dashboards.GetAcknowledgedVersions()
 			output, err := node.Run("backup", b.directory, "--url", urls)
 			current.interval.Return, current.lastVersions = b.recorder.Now(), b.dashboards.GetSentVersions()
-			if current.name, current.err = backupNamePattern.FindString(output), err; err == nil {
+			current.name, current.err = backupNamePattern.FindString(output), err
+			if err == nil {
 				return
 			}
 		}

@@ -74,7 +74,8 @@ func TestHistoryWithGrowingFarms(t *testing.T) {
 	findLeader := func() *harness.Node {
 		var leader string
 		cluster.WaitUntil("the metadata group has a leader", func() error {
-			if leader = readJSON[metadata.Status](t, cluster.Nodes[0], "/api/v1/cluster").Metadata.Leader; leader == "" {
+			leader = readJSON[metadata.Status](t, cluster.Nodes[0], "/api/v1/cluster").Metadata.Leader
+			if leader == "" {
 				return fmt.Errorf("no leader after %v", recorder.Now())
 			}
 			return nil

@@ -106,7 +106,8 @@ func (e *Engine) applyPart(part *replica.Part) {
 		part.Outcome = replica.StaleEpoch
 		return
 	}
-	if part.RefusedRows, err = target.checkRows(rows, e.SeriesLimit); err != nil {
+	part.RefusedRows, err = target.checkRows(rows, e.SeriesLimit)
+	if err != nil {
 		part.Outcome, part.Reason = replica.Invalid, err.Error()
 		return
 	}
@@ -141,7 +142,8 @@ func (s *shard) checkRows(rows []byte, seriesLimit int) (refusedRows []int, err 
 	seriesCount := s.seriesCount
 	for ordinal := 0; len(rows) > 0; ordinal++ {
 		var current row.Row
-		if current, rows = row.NextRow(rows); !current.Named() {
+		current, rows = row.NextRow(rows)
+		if !current.Named() {
 			if id := int(current.Source()); id >= len(s.sources) || current.FieldLimit() > len(s.sources[id].series) {
 				return nil, fmt.Errorf("row %d has an unknown source ID or field index", ordinal)
 			}
@@ -152,7 +154,8 @@ func (s *shard) checkRows(rows []byte, seriesLimit int) (refusedRows []int, err 
 		newCount := 0
 		for len(names) > 0 {
 			var name []byte
-			if name, names = row.NextName(names); !isDefined || !s.sources[id].hasField(name) {
+			name, names = row.NextName(names)
+			if !isDefined || !s.sources[id].hasField(name) {
 				newCount++
 			}
 		}
@@ -173,7 +176,8 @@ func (s *source) hasField(name []byte) bool {
 func (e *Engine) applyRows(target *shard, rows []byte) (resolution []byte) {
 	for len(rows) > 0 {
 		var current row.Row
-		if current, rows = row.NextRow(rows); current.Named() {
+		current, rows = row.NextRow(rows)
+		if current.Named() {
 			id, fields := target.defineNames(current)
 			resolution = row.AppendResolution(resolution, id, fields)
 			current = row.AppendResolvedRow(nil, current, id, fields)
@@ -198,7 +202,8 @@ func (s *shard) defineNames(named row.Row) (id row.SourceID, fields []row.FieldI
 	defined := s.sources[id]
 	for len(names) > 0 {
 		var name []byte
-		if name, names = row.NextName(names); !defined.hasField(name) {
+		name, names = row.NextName(names)
+		if !defined.hasField(name) {
 			defined.indexes[string(name)] = row.FieldIndex(len(defined.series))
 			defined.series = append(defined.series, FormatSeries(name, key))
 			s.seriesCount++

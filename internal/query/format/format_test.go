@@ -96,7 +96,8 @@ func parseTypedText(t *testing.T, text, typeName string) (value any) {
 	switch typeName {
 	case "float":
 		var bits uint64
-		if value, err = strconv.ParseFloat(text, 64); err != nil {
+		value, err = strconv.ParseFloat(text, 64)
+		if err != nil {
 			_, err = fmt.Sscanf(text, "NaN(0x%x)", &bits)
 			value = math.Float64frombits(bits)
 		}
@@ -228,7 +229,8 @@ func TestReadingsRoundTrip(t *testing.T) {
 			for index, decoded := range actual {
 				original := expected[index]
 				isEqual := convertValue(decoded.value).Equal(convertValue(original.value))
-				if decoded.value, original.value = nil, nil; !isEqual || decoded != original {
+				decoded.value, original.value = nil, nil
+				if !isEqual || decoded != original {
 					t.Fatalf("reading %d = %#v, expected %#v", index, actual[index], expected[index])
 				}
 			}

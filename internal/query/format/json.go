@@ -68,7 +68,8 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 	for columnIndex := range w.columns {
 		pending := &w.columns[columnIndex]
 		text := w.appendCells(pending.text, columns, columnIndex, !isNewSeries)
-		if pending.text = text; len(text) > maxPendingBytes {
+		pending.text = text
+		if len(text) > maxPendingBytes {
 			if err := pending.spillText(); err != nil {
 				return fmt.Errorf("buffering a long series for format=json (the other formats need no temporary file): %w", err)
 			}
@@ -86,10 +87,12 @@ func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinue
 	// Neighbors share their first 8 of 19 digits for 100 seconds, and their last 8 if the period is in tenths of a second.
 	prefix, prefixText, suffix, suffixText := uint64(0), uint64(0), uint64(0), uint64(asciiZeros)
 	for index, timestamp := range timestamps {
-		if dst[offset] = ','; index > 0 || isContinued {
+		dst[offset] = ','
+		if index > 0 || isContinued {
 			offset++
 		}
-		if timestamp = w.table.scaleTimestamp(timestamp); timestamp < 1e18 {
+		timestamp = w.table.scaleTimestamp(timestamp)
+		if timestamp < 1e18 {
 			offset = len(strconv.AppendInt(dst[:offset], timestamp, 10))
 			continue
 		}
@@ -192,7 +195,8 @@ func (w *jsonWriter) Close() {
 
 func (c *pendingColumn) spillText() (err error) {
 	if c.spill == nil {
-		if c.spill, err = os.CreateTemp("", "sensorlog-query-"); err != nil {
+		c.spill, err = os.CreateTemp("", "sensorlog-query-")
+		if err != nil {
 			return err
 		}
 		if err = os.Remove(c.spill.Name()); err != nil {
@@ -231,7 +235,8 @@ func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column
 // splitShortDecimal recognizes the values that putShortDecimal takes, after their sign. It treats integers like decimals, to save a branch.
 func splitShortDecimal(kind row.Kind, bits uint64) (magnitude uint64, scale uint, ok bool) {
 	sign := uint64(int64(bits) >> 63)
-	if magnitude, scale = bits^sign-sign, uint(kind); kind == row.KindInt {
+	magnitude, scale = bits^sign-sign, uint(kind)
+	if kind == row.KindInt {
 		scale = 0
 	}
 	return magnitude, scale, scale <= 6 && magnitude < 1e8

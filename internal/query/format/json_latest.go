@@ -76,7 +76,8 @@ func (s *latestScratch) setTimestamps(timestamps []int64, table *Table) {
 	for index, timestamp := range timestamps {
 		if current == nil || current.timestamp != timestamp {
 			hint := &s.hints[uint64(timestamp)*goldenRatio>>(64-timestampHintBits)]
-			if current = &s.timestamps[*hint]; int(*hint) >= s.timestampCount || current.timestamp != timestamp {
+			current = &s.timestamps[*hint]
+			if int(*hint) >= s.timestampCount || current.timestamp != timestamp {
 				current, *hint = &s.timestamps[s.timestampCount], uint8(s.timestampCount)
 				s.timestampCount++
 				current.timestamp = timestamp
@@ -112,7 +113,8 @@ func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
 	}
 	w.setKey(readings.Key)
 	block.labels = slices.Grow(append(append(block.labels[:0], w.keyText...), `},"timestamps":[`...), copyBlockBytes)
-	if block.prefixes, block.prefixStart = names.text, 0; readings.FirstOrdinal == 1 {
+	block.prefixes, block.prefixStart = names.text, 0
+	if readings.FirstOrdinal == 1 {
 		block.prefixStart = len(",\n")
 	}
 	for start, ends := 0, names.ends; start < len(ends); start += blockValues {

@@ -33,7 +33,8 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 		clear(lengths)
 	}
 	for index, length := range lengths {
-		if v.offsets[index] = uint32(8 * index); length != 0 {
+		v.offsets[index] = uint32(8 * index)
+		if length != 0 {
 			continue
 		}
 		kind, offset := kinds[index], len(text)
@@ -63,7 +64,8 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 		dst = slices.Grow(dst, len(v.text)+count+8)
 		dst = dst[:cap(dst)]
 		for index, length := range v.lengths[:count] {
-			if dst[offset] = ','; isContinued {
+			dst[offset] = ','
+			if isContinued {
 				offset++
 			}
 			if source := text[v.offsets[index]:]; length <= 8 {

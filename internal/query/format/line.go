@@ -100,7 +100,8 @@ func (w *lineWriter) beginSeries(series *query.Series) error {
 		return nil
 	}
 	w.key = append(w.key[:0], series.Key...)
-	if w.prefix = appendEscaped(w.prefix[:0], row.FindLabel(w.key, row.MeasurementLabel), &measurementEscapes); len(w.prefix) == 0 {
+	w.prefix = appendEscaped(w.prefix[:0], row.FindLabel(w.key, row.MeasurementLabel), &measurementEscapes)
+	if len(w.prefix) == 0 {
 		w.prefix = append(w.prefix, absentMeasurement...)
 	}
 	for name, value, rest, ok := row.CutLabel(w.key); ok; name, value, rest, ok = row.CutLabel(rest) {

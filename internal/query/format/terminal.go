@@ -31,7 +31,8 @@ func RenderTable(destination io.Writer, source io.Reader, location *time.Locatio
 		var records [][]string
 		for len(records) < tableBlockRows && !isComplete {
 			record, err := reader.Read()
-			if isComplete = errors.Is(err, io.EOF); err == nil {
+			isComplete = errors.Is(err, io.EOF)
+			if err == nil {
 				records = append(records, record)
 			} else if !isComplete {
 				return rowCount, fmt.Errorf("the result is incomplete: %w", err)
@@ -62,7 +63,8 @@ func renderCell(column, cell string, location *time.Location) string {
 			return time.Unix(0, timestamp).In(location).Format(time.RFC3339Nano)
 		}
 	}
-	if cell = UnguardText(cell); cell == "" {
+	cell = UnguardText(cell)
+	if cell == "" {
 		return "-"
 	}
 	if strings.ContainsFunc(cell, func(character rune) bool { return !strconv.IsPrint(character) }) {

@@ -15,7 +15,8 @@ func TestProposalTableMatchesAMap(t *testing.T) {
 	for step := range 20000 {
 		if len(unfinished) == 0 || random.IntN(100) < 52 {
 			a := &proposal{}
-			if table.add(a); isUsed[a.attempt.RequestID] {
+			table.add(a)
+			if isUsed[a.attempt.RequestID] {
 				t.Fatalf("step %d: request ID %d was assigned twice", step, a.attempt.RequestID)
 			}
 			unfinished, isUsed[a.attempt.RequestID] = append(unfinished, a), true
@@ -27,7 +28,8 @@ func TestProposalTableMatchesAMap(t *testing.T) {
 		if table.find(a.attempt.RequestID) != a {
 			t.Fatalf("step %d: request ID %d was not found", step, a.attempt.RequestID)
 		}
-		if table.remove(a); table.find(a.attempt.RequestID) != nil {
+		table.remove(a)
+		if table.find(a.attempt.RequestID) != nil {
 			t.Fatalf("step %d: finished request ID %d was found", step, a.attempt.RequestID)
 		}
 		unfinished = slices.Delete(unfinished, index, index+1)
