@@ -56,17 +56,17 @@ While writes are slow, the node therefore reads the machine's times, and if the 
 | Version | On the twelve machines, from a cold start | Elsewhere |
 |---|---|---|
 | The rate falls whenever the machine has no idle time | 96% of the queries were shed, and ingest was still 0.57 M/s. The start's backlog passed 1.7 s, and then 2,000 attempts a second arrived for 490 batches, each costing about 3 ms of network | On a test machine full of other programs, scans starved and two fault tests failed |
-| Only if the kernel and the hypervisor take 55%; refused writes are held for 3.5 s; a peer's query waits for its turn | See [scale.md](scale.md) | |
+| Only if the kernel and the hypervisor take 55%; refused writes are held for 3.5 s; a peer's query waits for its turn | Not measured yet | |
 
 A node also bounds the queries that it runs for peers while its writes are slow. With one node of one core beside two of three or four, the write p99 was 1.8 s without that (10,000 dashboards) and 53 ms with it (8,000).
 The first of these runs was short of client CPU too, so the pair overstates the gain.
 
 ## Results
 
-The command above with `--duration 15s`, five clusters at once on a 32-vCPU machine, old and new alternately. The hypervisor withheld 13 to 33% of the time in the new version's runs, more in each later one.
+The command above with `--duration 15s`, five clusters at once on a 32-vCPU machine, old and new alternately. The hypervisor withheld 13 to 28% of the time in the new version's runs, more in each later one.
 2.0 M/s were offered.
 
-| Dashboards | 0.2.0: acknowledged, M/s | Now | Write p99, ms | Queries served per second |
+| Dashboards | `f3bd1e0`: acknowledged, M/s | Now | Write p99, ms | Queries served per second |
 |---|---|---|---|---|
 | 2,000 | 0.12, 0.01, 0.03 | 2.03, 2.02, 2.01 | 106, 171, 268 | 1,231, 849, 403 |
 | 4,000 | 0.06, 0, 0 | 2.03, 2.01, 2.00 | 94, 220, 328 | 1,133, 689, 338 |
@@ -89,7 +89,7 @@ and none failed after the tenth. One run.
 
 Recorded `tidy` requests replayed at 100 M/s without retries, to three one-core nodes that can take about 35 M/s. Seconds 5 to 18, alternately.
 
-| | 0.2.0 | Now |
+| | `f3bd1e0` | Now |
 |---|---|---|
 | Goodput, M/s | 14.2, 11.7, 12.6 | 17.5, 20.3, 22.4 |
 | Worst second | 7.1, 6.3, 6.6 | 7.0, 13.7, 14.0 |
