@@ -47,3 +47,84 @@ Shedding the queries did not end the collapse. The backlog of the first seconds,
 Then about 2,000 attempts a second arrive for 490 batches. Each refused body still crosses the tunnel, which is most of the cost of an accepted one. A node had refused 500 to 1,150 requests after 18 s, timed out on 130 to 260 and completed 200 to 400.
 
 A wrong guess: that slow nodes handing over their leaderships kept the collapse going. One log had that message, but at 126afd1 each sampled node had started 10 to 12 leaderships, for its share of 10.
+
+e0a2f4f then made a saturated machine hold each refused write for 3.5 s, to slow the retries. It was not run on these machines.
+
+## Peak ingest
+
+4264ea6, closed loop with 8 batches in flight per machine, no dashboards and no finished data check.
+
+| Machines | M readings/s | Server cores per machine | Version 0.2.0 |
+|---|---|---|---|
+| 3; three clusters | 3.84, 3.06, 2.81 | 0.30 to 0.34 | 2.3 |
+| 12; one generator of four cores | 8.07 | 0.25 | 6.8 |
+| 48; six generators | 32.4 | 0.21 | 20.3 |
+
+That is 66% of linear, from 55%, against a target of 80%. The six generators had equal shares of the nodes and of the batches in flight, and reached 2.4 to 7.6 M/s. Six times the best is 93% of linear.
+So the limit is uneven load, probably a large farm on one receiving node, as in scale.md; this run has no profile. The 12-machine figure is about what the best generator reached here, so the client may have limited it.
+
+## 360 machines
+
+2c8db39, 10.3 M/s offered. Formation took about 30 s.
+
+| Run | Write p50; p99 (ms) | Turbine panel p50; p99 (ms) | Data check |
+|---|---|---|---|
+| Empty cluster | 11 to 16; 38 to 54, one generator 138 | 23 to 41; 133 to 169 | 17 to 25 s |
+| Third run, 18 servers killed | 11 to 13; 41 to 54, one generator 109 | 9 to 10; 41 to 54, one generator 154 | 7 to 10 s |
+
+The kill is invisible in the p99 per second. Version 0.2.0 had 111 to 508 ms without dashboards. The same generator was slow in both runs, also before the kill; its cause was not sought.
+Panels are three times as fast in the later run, probably because each node's first panel of a turbine needs a lookup and a connection.
+
+## Shards without a majority
+
+Nodes form sets of three that share all their shards. On 48 machines, two dead servers therefore take 7 or 8 of the 120 shards, and the target's 2 cannot be arranged. They were measured on 360.
+Batches were abandoned after 8 and 6 s, and their share is estimated from the 26 and 24 s in which they failed. The servers were restarted for the data check, which found no mismatch.
+
+| | Batches | Turbine panels | Farm panels |
+|---|---|---|---|
+| Version 0.2.0, 8 of 120 shards, 48 machines | 16% | | |
+| 7 of 120, 48 machines, 4.1 M/s | 92% | 93.8% | 88.2% |
+| 2 of 120, 360 machines, 10.3 M/s | 96% | 98.4% | 92.6% |
+
+On 48 machines the write p50 stayed at 26 to 36 ms. One generator's panels queued for seconds, because its failing panels held all of its dashboards for 6 s each.
+
+**Unexplained:** on 360 machines, the p50 of two generators rose from 15 ms to 1 s within 20 s, and their rates fell by a third. A third lost half of its rate at once. The other three, which share the same shards, stayed at 12 to 16 ms.
+So the delay is in the generators or their receiving nodes, whose servers used at most 16% of a core. A guess: each abandoned batch makes the generator avoid that node and move its farms to the next, whose caches are cold. No goroutine dump was taken.
+
+## A zone is cut off
+
+48 machines, 4264ea6, five generators. Two servers of the zone were killed first, without a 503. The zone was then cut off for 17 s, from the generators too. No batch failed, and the slowest took 5.4 s, one generator's 8.2 s.
+The p99 of a second was back under 300 ms after 11 s. Panels had a p99 of 15 to 26 s: those sent into the zone wait for up to 30 s, and a dashboard has one query in flight.
+One generator had a write p99 of 1 to 3 s already before the cut, for an unknown reason.
+
+## 984 machines
+
+5de98df, 984 shards, 300,000 turbines, 41 M/s offered by ten generators of eight cores.
+
+| | Result |
+|---|---|
+| From the last process start to `/ready` on 30 nodes | 68 to 78 s; version 0.2.0 took 28 s. Many nodes had been waiting for three minutes, so their retries may have backed off. Not repeated |
+| Idle CPU of 30 servers, 10 s | Median 1.1%. Three that were sampled while the load began had 2.4 to 4.5% |
+| Series on the heaviest shard, over the mean | 1.58 |
+| Empty cluster | The full rate from the second second, with a p99 near 60 ms after 6 s. Then a stall from about second 10, with a p99 of up to 12 s, 1,258 abandoned batches and 7% failed turbine panels. Back near 100 ms at second 33, except on one generator |
+| Second run, 49 servers killed in seconds 26 to 33 of 48 | 40.0 M/s, no 503, p99 58 to 127 ms, worst 891 ms. 12 of 38,000 panels failed |
+| Data check | 51 to 81 s. No mismatch in 18 of the 20 million series, in both runs |
+
+The tenth generator's check failed both times on one machine that had stopped answering, and was later reported lost; why is not known. The run's retry timeout was shorter than one query's timeout, so the check tried no other node.
+
+**The stall.** Six nodes were sampled during it. Their servers used a tenth of a core. Each had three or four failed directory calls, of about 1.5 s each. Later, the metadata group was in term 8, and two thirds of the shards were past their first term.
+An ordinary node had 830 connections to peers and was opening 250 more, and 381 of them were inbound. The 3 fleet-wide queries a second pass through the tree, and cannot explain that.
+
+The code can: one answer that the metadata group has no leader marked the directory as down. From then on, a panel of an uncached turbine waited 2.5 s and visited all shards, which dials every node. With 1,000 panels a second and cold caches,
+all nodes did so at once, and this network delays first packets by seconds when many nodes send them. That causes more elections. What caused the first one is not known.
+The generators started up to 8 s apart, and the stall began about when the last one did. The metadata leader also held an HTTP connection to each of the 983 other nodes, and another member to 586, so a new leader's first dials may prolong an outage.
+
+| Option | Verdict |
+|---|---|
+| Above 16 nodes, answer 503 until the node has filled its cache from the shards; at this size that starts after 5.5 s of outage | Built, with a unit test. Not run on these machines |
+| Send the fallback through the query tree | Still 1,000 fleet-wide queries a second |
+| Never fall back | A turbine that is absent from the scan could not be read for the whole outage |
+
+A longer outage still makes every node scan every shard, which opens as many connections. Scanning through the directory's relays would bound that, and is not built.
+
+**A mistake in the method** cost one start. New servers were started while some seeds still ran the previous cluster. They tried to join it, and exited over the differing shard count.

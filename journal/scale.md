@@ -1,6 +1,7 @@
 # From 3 to 981 machines
 
-docs/scale.md has the method and the final figures. All machines have one core, which also runs the network tunnel. Variants ran at the same time on different
+This entry ends with version 0.2.0, whose figures are in docs/scale.md of f3bd1e0; [scale-with-dashboards.md](scale-with-dashboards.md) continues it.
+All machines have one core, which also runs the network tunnel. Variants ran at the same time on different
 sets of 48 machines, once each, so differences under about 20% in latency may be the machines'. Frame and sync counts do not depend on the machine that much.
 
 The first part ends with version 0.1.0. [Relays and rounds](#relays-and-rounds) and the later sections follow from its open limits.
@@ -104,7 +105,7 @@ On two sets of 12 machines, 7 ms per peer with steps of 4 ms gave 7.21 and 6.72 
 
 **What limits 48 machines now.** With 30,000 turbines most machines are 25 to 55% idle. A farm stays with one node, so nodes received 7 to 51 MB/s, and the busiest (9% idle,
 20% steal) stalled its generator. A second generator had only about 61 of its 160 batches in flight; probably its corrections waited for their originals. A larger fleet
-removes both effects, which is why docs/scale.md also has a row with one. The floor for 30,000 turbines is that busiest node: three saturated machines each received about 33 MB/s, replication included.
+removes both effects, which is why a row with one was measured too. The floor for 30,000 turbines is that busiest node: three saturated machines each received about 33 MB/s, replication included.
 
 **Ordering.** A direct frame can overtake a relayed one. Dropping all overtaken proposals, as before, would lose writes at each change of path. Now only a resend on another path
 supersedes a frame, and the leader answers such proposals as uncertain, so that they are resent.
