@@ -48,7 +48,9 @@ Then about 2,000 attempts a second arrive for 490 batches. Each refused body sti
 
 A wrong guess: that slow nodes handing over their leaderships kept the collapse going. One log had that message, but at 126afd1 each sampled node had started 10 to 12 leaderships, for its share of 10.
 
-e0a2f4f then made a saturated machine hold each refused write for 3.5 s, to slow the retries. It was not run on these machines.
+e0a2f4f then made a saturated machine hold each refused write for 3.5 s, to slow the retries, and lowered the query rate sooner. That ended the collapse.
+At 108b930, on other machines, with three generators and no data check, no batch failed and 11 attempts got 503. The backlog was gone after 9 s, with a worst latency of 5.3 s.
+The write p50 was then 49 to 52 ms and the p99 393 to 454 ms, on 3.1 server cores. 73% of the panels were refused. The two changes were not measured apart.
 
 ## Peak ingest
 
