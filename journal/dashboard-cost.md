@@ -72,11 +72,24 @@ Each was switched off by itself, and the profiles compared (shared).
 | Prefetching 32 sources' latest entries | None on `tidy` (0.58 s without, 0.37 and 0.60 with), 0.6% on `fleet`. A farm's rows are now adjacent |
 | The global cache of JSON names | Negative on `fleet`, where it overflowed: 0.67 of 30 s. Eight recent lists per answer take 0.5 |
 
+## Through PromQL
+
+A bare selector now keeps each value's kind, and prints through the native kernel with names quoted once per model. That change was not timed by itself.
+With it, against single-node VictoriaMetrics 1.79 without its cache on the same 9 cores (2,000 turbines of `fleet`, 15 dashboards, one run of 20 s, shared; VictoriaMetrics was saturated at 100 dashboards):
+
+| p50; p99 in ms | sensorlog | VictoriaMetrics |
+|---|---|---|
+| A turbine's latest values | 2.5; 4.4 | 15.2; 36.1 |
+| A farm's | 5.6; 18.3 | 182; 456 |
+| One sensor's raw readings, with only a minute of data | 2.8; 4.6 | 2.9; 10.9 |
+| The fleet mean | 5.0; 7.1 | 28.9; 38.8 |
+
 ## Tests
 
 Eight faults were planted in the windows, the sharing and the relays, such as ignoring a correction, letting a query join a running execution, and dropping a relay's refusals. The tests caught all eight.
 
 ## Left
 
-- On `fleet` with 4 cores per node and the load generator on 4 more, the p99 of a turbine's panel was 16 to 18 ms (quiet), over the 15 required. The cause was not isolated.
-- In a cluster's first minute, about a fifth of the panels ask the directory for a turbine's shard.
+- On `fleet` with 4 cores per node and the load generator on 4 more, the p99 of a turbine's panel was 16 to 18 ms (quiet), over the 15 required.
+  Timers around each stage (shared, under heavy outside load) put most of that tail in the confirmation's round trip, then in directory lookups, and almost none in the admission queue. Why a peer at 30% load answers late was not isolated.
+- In a cluster's first minute, 13 to 20% of the panels ask the directory for a turbine's shard.
