@@ -25,6 +25,7 @@ type batch struct {
 	key            row.BatchKey
 	hasID          bool
 	retentionFloor int64
+	requiredFloor  int64 // See row.Omissions.
 	readingCount   int
 
 	rows    []byte
@@ -72,6 +73,7 @@ var errRetention = errors.New("the timestamp is older than the retention period"
 func (b *batch) checkTimestamp(timestamp int64) lineProblem {
 	b.key.MaxTimestamp = max(b.key.MaxTimestamp, timestamp)
 	if timestamp < b.retentionFloor {
+		b.requiredFloor = max(b.requiredFloor, timestamp+1)
 		return lineProblem{cause: causeRetention, err: errRetention}
 	}
 	return lineProblem{}

@@ -215,6 +215,7 @@ var binaryOutcomes = [...]binarywrite.Outcome{
 	replica.Invalid:     binarywrite.Invalid,
 	replica.Dropped:     binarywrite.StaleEpoch, // The client forgets the shard's IDs, also if the epoch is the same.
 	replica.Expired:     binarywrite.RowsRefused,
+	replica.Omitted:     binarywrite.RowsRefused,
 }
 
 // encodeBinaryResults also leaves in readingCount only the committed readings.

@@ -24,6 +24,7 @@ type destinationState struct {
 	firstRecord, lastRecord int32
 	sizeBytes               int
 	command                 []byte
+	omittedRows             row.Fingerprints
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.
@@ -67,14 +68,6 @@ func (b *batch) findRoutes() ([]sharding.Route, sharding.DirectoryEpoch, error) 
 	return routes, epoch, nil
 }
 
-// errDirectoryFull refuses a whole batch that has an ID. If its other rows were stored, a retry after the
-// directory has room again would be taken for a duplicate.
-var errDirectoryFull = newError(Rejected, "%v; nothing was stored, raise --directory-limit or run sensorlog directory rebuild", sharding.ErrDirectoryFull)
-
-func hasRefusal(routes []sharding.Route) bool {
-	return slices.ContainsFunc(routes, func(route sharding.Route) bool { return route.Shard == sharding.NoShard })
-}
-
 // routeRows gives every row its destination, before any part is sent and in one directory epoch. Otherwise a
 // shard could record the batch ID for some of its rows, and take the complete retry for a duplicate.
 func (b *batch) routeRows() error {
@@ -84,9 +77,6 @@ func (b *batch) routeRows() error {
 	routes, epoch, err := b.findRoutes()
 	if err != nil {
 		return err
-	}
-	if b.hasID && hasRefusal(routes) {
-		return errDirectoryFull
 	}
 	if epoch != b.directoryEpoch {
 		if len(b.namedHashes) < len(b.records) {
@@ -108,7 +98,7 @@ func (b *batch) routeRows() error {
 		state := &b.destinations[record.destination]
 		state.epoch = min(state.epoch, route.Epoch)
 	}
-	return nil
+	return b.omitUnroutedRows()
 }
 
 // addDemands adds the keys of the named rows to batch.demands.

@@ -78,11 +78,12 @@ const (
 	causeRetention
 	causeSeriesLimit
 	causeDirectoryLimit
+	causeEarlierAttempt
 	causeCount
 )
 
 var causeNames = [causeCount]string{
-	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit", "directory_limit",
+	"", "syntax", "name", "value", "timestamp", "missing_timestamp", "size_limit", "retention", "series_limit", "directory_limit", "earlier_attempt",
 }
 
 // lineProblem is an unformatted InvalidLine, which costs no allocation.

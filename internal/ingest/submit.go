@@ -25,7 +25,7 @@ func keepFirst(first **replica.Part, part *replica.Part) {
 
 func (t *outcomeTally) addPart(part *replica.Part) {
 	switch part.Outcome {
-	case replica.Committed:
+	case replica.Committed, replica.Omitted:
 		t.mayTakeEffect = true
 	case replica.Conflict:
 		keepFirst(&t.conflict, part)
@@ -64,12 +64,17 @@ func (b *batch) submitParts() error {
 	defer b.endSubmission()
 	var tally outcomeTally
 	for pending := b.parts; len(pending) > 0; {
+		b.attachOmissions(pending)
 		b.writeParts(pending)
+		detachOmissions(pending)
 		b.learnResolutions(pending)
 		retries := pending[:0]
 		for index := range pending {
 			part := &pending[index]
 			switch {
+			case part.Outcome == replica.Omitted: // The other rows are stored.
+				b.removeRefusedRows(part, b.findState(part))
+				tally.addPart(part)
 			case !b.revisePart(part):
 				tally.addPart(part)
 			case len(part.Command) > row.BatchHeaderBytes:
@@ -139,10 +144,14 @@ var errSeriesLimit = errors.New("a new series would exceed the series limit, whi
 
 // describeRefusal returns the problem of the rows that a shard's leader has refused with outcome.
 func describeRefusal(outcome replica.Outcome) lineProblem {
-	if outcome == replica.Expired {
+	switch outcome {
+	case replica.Expired:
 		return lineProblem{cause: causeRetention, err: errRetention}
+	case replica.Omitted:
+		return lineProblem{cause: causeEarlierAttempt, err: errOmitted}
+	default:
+		return lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}
 	}
-	return lineProblem{cause: causeSeriesLimit, err: errSeriesLimit}
 }
 
 // removeRefusedRows compacts the command of part, and reports the lines that it removes.
@@ -159,6 +168,9 @@ func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 			continue
 		}
 		b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
+		if part.Outcome == replica.SeriesLimit && b.hasID { // A shard's floor never falls, so Expired recurs.
+			state.omittedRows = state.omittedRows.AppendRow(current)
+		}
 		b.readingCount -= int(record.readingCount)
 		*link = record.next
 		state.rowCount--

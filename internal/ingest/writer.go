@@ -26,6 +26,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // The limits on a request. Package row has those on names and strings.
@@ -78,7 +79,9 @@ type Config struct {
 	Memory *memory.Budget
 	// RetentionFloor returns the oldest timestamp that may be written. Nil accepts all.
 	RetentionFloor func() int64
-	Registerer     prometheus.Registerer // Optional.
+	// Format is the cluster's. Nil means the newest.
+	Format     *topology.ClusterFormat
+	Registerer prometheus.Registerer // Optional.
 }
 
 // Writer handles the write requests of one node. It is safe for concurrent use.
@@ -203,6 +206,7 @@ func (b *batch) beginRequest(request *Request) error {
 		b.key.ID = xxh3.HashString(request.BatchID)
 	}
 	b.cache, b.retentionFloor = b.writer.cache.Load(), math.MinInt64
+	b.requiredFloor = math.MinInt64
 	b.directoryEpoch = b.writer.router.DirectoryEpoch()
 	if b.writer.config.RetentionFloor != nil {
 		b.retentionFloor = b.writer.config.RetentionFloor()

@@ -61,6 +61,7 @@ const (
 	Invalid     = frame.Invalid
 	Expired     = frame.Expired
 	Dropped     = frame.Dropped
+	Omitted     = frame.Omitted
 )
 
 // ReadResult is one shard's snapshot, which the caller releases, or an error.

@@ -32,6 +32,8 @@ type proposal struct {
 	data []byte
 	// checkedThrough is the last index of the segments that a disk lookup has searched.
 	checkedThrough uint64
+	// isPartialOnDisk means that a disk lookup has found the batch, with omitted rows.
+	isPartialOnDisk bool
 	// reservedBytes is the memory that the series which data defines may take.
 	reservedBytes int64
 }
@@ -54,6 +56,8 @@ type waiter struct {
 	// key is set if the entry at index has a batch ID.
 	key    row.BatchKey
 	hasKey bool
+	// isPartial means that the entry omits rows of its batch.
+	isPartial bool
 	// isOriginal is false for a copy of an entry at or before index, whose resolution is not the copy's.
 	isOriginal    bool
 	reservedBytes int64 // Its part of seriesMemory.reservedBytes.
@@ -167,6 +171,8 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 		h.answer(g, p, Dropped, nil)
 	case err != nil:
 		h.answer(g, p, Invalid, []byte(err.Error()))
+	case g.lacksFloor(row.ParseOmissions(command).RequiredFloor):
+		h.answer(g, p, frame.NotReady, []byte("the shard has not logged the retention floor yet"))
 	case header.HasNamedRows && g.deletions.holdsNamedRows:
 		h.answer(g, p, frame.NotReady, []byte("new series are waiting for a deletion"))
 	case header.HasNamedRows && !h.admitSeries(g, p, rows):
@@ -175,30 +181,41 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 	}
 }
 
+// lacksFloor reports whether the log of g would still accept a timestamp below floor.
+func (g *group) lacksFloor(floor int64) bool {
+	return floor > g.proposedFloor && floor > g.store.ReadingsFloor()
+}
+
 // filterBatchID reports whether it has dealt with p, because its ID is known or needs a disk lookup.
 func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
-	isConflicting := false
+	if p.isPartialOnDisk {
+		h.lookUpOmittedRows(g, *p, key)
+		return true
+	}
+	isPending := false
 	for i := range g.waiters {
 		if w := &g.waiters[i]; w.hasKey && w.key.ID == key.ID {
-			if w.key.Content == key.Content {
+			if w.key.Content == key.Content && !w.isPartial {
 				h.answerDuplicate(g, p, w.index)
 				return true
 			}
-			isConflicting = true
+			isPending = true
 		}
 	}
 	switch g.store.FindBatch(key, p.checkedThrough) {
 	case store.BatchApplied:
 		h.answerDuplicate(g, p, 0)
+	case store.BatchPartial:
+		h.lookUpOmittedRows(g, *p, key)
 	case store.BatchConflict:
 		h.answer(g, p, Conflict, nil)
 	case store.BatchNeedsDisk:
 		h.lookUpBatch(g, *p, key)
 	default:
-		if !isConflicting {
+		if !isPending {
 			return false
 		}
-		// The other batch may still be truncated, so the conflict is not final yet.
+		// The other batch may still be truncated, so neither a conflict nor its omitted rows are final yet.
 		h.answer(g, p, frame.NotReady, nil)
 	}
 	return true
@@ -206,25 +223,56 @@ func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
 
 // lookUpBatch searches the segments in the background, and then filters p again.
 func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
+	var state store.BatchState
+	h.runLookup(g, &p, func() (err error) {
+		state, p.checkedThrough, err = g.store.FindBatchOnDisk(key)
+		return err
+	}, func() {
+		if state == store.BatchApplied {
+			h.answerDuplicate(g, &p, 0)
+			return
+		}
+		p.isPartialOnDisk = state == store.BatchPartial
+		h.handleProposal(&p)
+	})
+}
+
+// lookUpOmittedRows answers the retry of a batch that was applied without some rows.
+func (h *Host) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
+	names := g.store.Catalog()
+	var ordinals []int
+	h.runLookup(g, &p, func() error {
+		_, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
+		if err == nil {
+			ordinals, err = g.store.FindOmittedRows(key, rows, names)
+		}
+		return err
+	}, func() {
+		if len(ordinals) == 0 {
+			h.answerDuplicate(g, &p, 0)
+			return
+		}
+		h.answer(g, &p, Omitted, frame.EncodeOrdinals(ordinals))
+	})
+}
+
+// runLookup calls search in the background, and then finish. It answers p instead if it cannot, or if search fails.
+func (h *Host) runLookup(g *group, p *proposal, search func() error, finish func()) {
 	if h.lookupCount >= maxLookups {
-		h.answer(g, &p, Rejected, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
+		h.answer(g, p, Rejected, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
 		return
 	}
 	h.lookupCount++
 	h.counters.DiskLookups++
 	p.data = slices.Clone(p.data)
-	var isFound bool
 	var err error
-	h.runGroupJob(g, func() { isFound, p.checkedThrough, err = g.store.FindBatchOnDisk(key) }, func() {
+	h.runGroupJob(g, func() { err = search() }, func() {
 		h.lookupCount--
-		switch {
-		case err != nil:
-			h.answer(g, &p, frame.NotReady, []byte(err.Error()))
-		case isFound:
-			h.answerDuplicate(g, &p, 0)
-		default:
-			h.handleProposal(&p)
+		if err != nil {
+			h.answer(g, p, frame.NotReady, []byte(err.Error()))
+			return
 		}
+		finish()
 	})
 }
 
@@ -249,6 +297,7 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	h.seriesMemory.reservedBytes += p.reservedBytes
 	g.waiters = append(g.waiters, waiter{
 		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
+		isPartial: header.HasID && row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() > 0,
 	})
 	h.queueAdvance(g)
 }

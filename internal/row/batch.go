@@ -17,6 +17,7 @@ const (
 	flagHasID = 1 << iota
 	flagHasNamedRows
 	flagUntrusted
+	flagHasOmissions
 )
 
 // BatchKey identifies a request for at-most-once delivery.
@@ -73,6 +74,10 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 		return header, nil, fmt.Errorf("%w: command of %d bytes is not a batch of version %d",
 			ErrMalformed, len(command), batchVersion)
 	}
+	rows, _, err = splitOmissions(command)
+	if err != nil {
+		return header, nil, err
+	}
 	flags := command[2]
 	return BatchHeader{
 		Key: BatchKey{
@@ -84,7 +89,7 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 		HasNamedRows: flags&flagHasNamedRows != 0,
 		Untrusted:    flags&flagUntrusted != 0,
 		Epoch:        binary.LittleEndian.Uint32(command[4:]),
-	}, command[BatchHeaderBytes:], nil
+	}, rows, nil
 }
 
 // ParseCheckedBatch is ParseBatch followed by CheckStructure. It returns no rows with an error.

@@ -32,7 +32,8 @@ func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
 	s.active.addRows(rows, s.catalog.Load(), s.floors.Readings)
 	if header.HasID {
 		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
-		s.active.sizeBytes += batchOverheadBytes
+		omissionCount := s.active.batches.addOmissions(header.Key, row.ParseOmissions(command).Fingerprints)
+		s.active.sizeBytes += batchOverheadBytes * int64(1+omissionCount)
 	}
 	s.mutex.Unlock()
 	return resolution

@@ -20,6 +20,8 @@ const (
 	BatchConflict
 	// BatchNeedsDisk means that only FindBatchOnDisk can tell.
 	BatchNeedsDisk
+	// BatchPartial means that the batch was applied without the rows that FindOmittedRows returns.
+	BatchPartial
 )
 
 // FindBatch looks key up in memory. checkedThrough is 0, or the index up to which FindBatchOnDisk found nothing.
@@ -28,11 +30,11 @@ func (s *Store) FindBatch(key row.BatchKey, checkedThrough uint64) BatchState {
 	defer s.mutex.Unlock()
 	recent := s.shared.recent.lookup(key)
 	if s.active.batches.contains(key, recent) {
-		return BatchApplied
+		return s.active.batches.findState(key, recent)
 	}
 	for _, table := range s.frozen {
 		if table.batches.contains(key, recent) {
-			return BatchApplied
+			return table.batches.findState(key, recent)
 		}
 	}
 	if s.mayBeOnDisk(key, recent, checkedThrough) && s.mayBeOnDisk(key, recent, max(checkedThrough, s.lookUpFilter(key).findExcludedIndex(key))) {
@@ -55,7 +57,7 @@ func (s *Store) mayBeOnDisk(key row.BatchKey, recent recentLookup, checkedThroug
 }
 
 // FindBatchOnDisk looks key up in the segments, which cover the log through checkedThrough.
-func (s *Store) FindBatchOnDisk(key row.BatchKey) (found bool, checkedThrough uint64, err error) {
+func (s *Store) FindBatchOnDisk(key row.BatchKey) (state BatchState, checkedThrough uint64, err error) {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
 	reader := snapshot.NewReader()
@@ -63,16 +65,16 @@ func (s *Store) FindBatchOnDisk(key row.BatchKey) (found bool, checkedThrough ui
 	if len(ranks) >= minFilteredSegments {
 		filter, err := s.extendFilter(reader, key)
 		if err != nil {
-			return false, 0, err
+			return BatchAbsent, 0, err
 		}
 		if excludedIndex := filter.findExcludedIndex(key); excludedIndex > 0 {
-			return false, excludedIndex, nil
+			return BatchAbsent, excludedIndex, nil
 		}
 	}
-	for i := 0; i < len(ranks) && !found && err == nil; i++ {
-		found, err = reader.openSegment(ranks[i]).HasBatch(key)
+	for i := 0; i < len(ranks) && state == BatchAbsent && err == nil; i++ {
+		state, err = findSegmentBatch(reader.openSegment(ranks[i]), key)
 	}
-	return found, snapshot.version.durable.Index, err
+	return state, snapshot.version.durable.Index, err
 }
 
 // batchSet holds the batch keys of a memtable.

@@ -85,9 +85,7 @@ func ParseReadingsFloor(command []byte) int64 {
 // FindExpiredRows returns the ordinals of the well-formed rows that Apply would drop, now or once
 // the readings floor has risen to pendingFloor.
 func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int) {
-	s.mutex.Lock()
-	floor := max(s.floors.Readings, pendingFloor)
-	s.mutex.Unlock()
+	floor := max(s.ReadingsFloor(), pendingFloor)
 	for ordinal := 0; len(rows) > 0 && floor != math.MinInt64; ordinal++ {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
@@ -96,6 +94,13 @@ func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int
 		}
 	}
 	return ordinals
+}
+
+// ReadingsFloor returns the oldest timestamp that the store accepts.
+func (s *Store) ReadingsFloor() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.floors.Readings
 }
 
 func (s *Store) applyMaintenance(index uint64, command []byte) {

@@ -163,7 +163,10 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	if !strings.Contains(result.Message, "directory") {
 		t.Errorf("a full directory gave %+v, expected a message that names it", result)
 	}
-	requireWrite(t, second, "all", formatFarmLines("north", 0, 9, 4), http.StatusServiceUnavailable)
+	partialBody := formatFarmLines("north", 0, 4, 1) + formatFarmLines("north", 8, 9, 1)
+	requireInvalidLines(t, cluster, second, "partial", partialBody, 5)
+	requireValues(t, cluster, first, `{farm="north"}`, 4, 1)
+	requireWrite(t, second, "", formatFarmLines("north", 0, 4, 2), http.StatusNoContent)
 	requireValues(t, cluster, first, `{farm="north"}`, 4, 2)
 	requireValues(t, cluster, first, `{turbine="t4"}`, 1, 1)
 	requireCommand(t, second, "delete", `{farm="wrong"}`, "--confirm")
@@ -172,6 +175,10 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	writeUntilAcknowledged(cluster, second, "moved", formatFarmLines("north", 4, 6, 3))
 	requireValues(t, cluster, first, `{turbine="t4"}`, 1, 3)
 	writeUntilAcknowledged(cluster, first, "north", formatFarmLines("north", 0, 4, 1))
+	requireValues(t, cluster, second, `{turbine=~"t0|t1|t2|t3"}`, 4, 2)
+	// The rebuild has begun a generation, in which the farm's shard does not know the ID.
+	writeUntilAcknowledged(cluster, first, "partial", partialBody)
+	requireValues(t, cluster, second, `{turbine="t8"}`, 1, 1)
 	requireValues(t, cluster, second, `{turbine=~"t0|t1|t2|t3"}`, 4, 2)
 	writeUntilAcknowledged(cluster, first, "all", formatFarmLines("north", 0, 9, 4))
 	requireValues(t, cluster, second, `{_measurement="scada"}`, 9, 4)

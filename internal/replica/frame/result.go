@@ -27,6 +27,7 @@ const (
 	Invalid     // The command is malformed.
 	Expired     // Some rows are older than the retention floor.
 	Dropped     // A deletion has dropped the series of one of its cached IDs.
+	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows.
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

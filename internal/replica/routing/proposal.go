@@ -188,6 +188,9 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 	case frame.Expired:
 		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
 		r.refuse(p, frame.Expired, "the retention floor has passed some readings")
+	case frame.Omitted:
+		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
+		r.refuse(p, frame.Omitted, "an earlier attempt was stored without some rows")
 	case frame.Invalid:
 		r.refuse(p, frame.Invalid, part.Reason)
 	}

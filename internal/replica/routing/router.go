@@ -23,7 +23,7 @@ type Part struct {
 	Resolution []byte
 	// Epoch is the shard's, as its leader has reported it.
 	Epoch uint32
-	// RefusedRows lists the rows that caused the outcome SeriesLimit or Expired.
+	// RefusedRows lists the rows that caused the outcome SeriesLimit, Expired or Omitted.
 	RefusedRows []int
 }
 

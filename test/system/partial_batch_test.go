@@ -1,0 +1,88 @@
+package system
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// requireInvalidLines writes body until the result is final, and requires status 400 for exactly expectedLines.
+func requireInvalidLines(t *testing.T, cluster *harness.Cluster, node *harness.Node, batchID, body string, expectedLines ...int) {
+	t.Helper()
+	var result apiclient.WriteResult
+	cluster.WaitUntil("the write has a final result", func() error {
+		result = apiclient.New(harness.Timeout).Write(node.URL, apiclient.WriteRequest{Body: []byte(body), BatchID: batchID})
+		if result.Status == 0 || result.Status == http.StatusServiceUnavailable {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	if result.Status != http.StatusBadRequest || !slices.Equal(result.InvalidLines, expectedLines) {
+		t.Fatalf("batch %q to %s: %+v, expected status 400 for the lines %v", batchID, node.Name, result, expectedLines)
+	}
+}
+
+func TestRetryReportsLinesThatTheSeriesLimitRefused(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 3, Shards: 1, Flags: []string{"--series-limit", "4"}})
+	first := cluster.Nodes[0]
+	requireWrite(t, first, "", "m,turbine=t1 known=0i 1\njunk,turbine=t1 a=0i,b=0i,c=0i 1", http.StatusNoContent)
+	// Lines 1 and 2 differ only in their field.
+	const body = "m,turbine=t1 known=1i 1\nm,turbine=t1 new=1i 1\ninvalid\nm,turbine=t2 x=1i,y=1i 1\n"
+	requireInvalidLines(t, cluster, first, "partial", body, 2, 3, 4)
+	requireValues(t, cluster, first, "known", 1, 1)
+	requireWrite(t, first, "", "m,turbine=t1 known=2i 1", http.StatusNoContent)
+	retryOnEachNode := func(event string) {
+		t.Helper()
+		t.Log("retry after", event)
+		for _, node := range cluster.Nodes {
+			requireInvalidLines(t, cluster, node, "partial", body, 2, 3, 4)
+			requireValues(t, cluster, node, "known", 1, 2)
+		}
+	}
+	retryOnEachNode("a correction")
+	requireCommand(t, first, "delete", "--confirm", `{_measurement="junk",__name__="a"}`)
+	retryOnEachNode("room for one of the lines")
+	requireCommand(t, first, "delete", "--confirm", `{_measurement="junk"}`)
+	retryOnEachNode("room for both lines")
+	for _, node := range cluster.Nodes {
+		writeUntilAcknowledged(cluster, node, "", "m,turbine=t1 known=2i,new=2i 1\nm,turbine=t2 y=2i,x=2i 1")
+	}
+	retryOnEachNode("later batches have defined the series")
+
+	for _, node := range cluster.Nodes {
+		node.Stop()
+	}
+	cluster.StartStoppedNodes()
+	cluster.WaitUntilReady()
+	retryOnEachNode("a restart of all nodes")
+	for _, node := range cluster.Nodes {
+		node.WipeDisk()
+		node.Start()
+		cluster.WaitUntilCaughtUp()
+	}
+	retryOnEachNode("every replica was rebuilt")
+	requireValues(t, cluster, first, `{_measurement="m"}`, 4, 2)
+	requireCommand(t, first, "verify")
+}
+
+func TestRetryReportsLinesThatAFullDirectoryRefused(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--directory-limit", "5"}})
+	node := cluster.Nodes[0]
+	requireWrite(t, node, "", formatFarmLines("north", 0, 4, 0), http.StatusNoContent)
+	body := formatFarmLines("north", 0, 5, 1)
+	requireInvalidLines(t, cluster, node, "partial", body, 5)
+	requireValues(t, cluster, node, `{farm="north"}`, 4, 1)
+	node.Stop()
+	node.Flags = []string{"--directory-limit", "100"}
+	node.Start()
+	cluster.WaitUntilReady()
+	writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 0, 5, 2))
+	requireInvalidLines(t, cluster, node, "partial", body, 5)
+	requireValues(t, cluster, node, `{farm="north"}`, 5, 2)
+}
