@@ -16,7 +16,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -167,10 +166,17 @@ func (r *directoryRun) writeUpload(f *frontend, u *upload) {
 		if isCold && f.startTime > r.findLastLeaderTime() {
 			r.counts["write without the directory after a restart"]++
 		}
-		r.recordAcknowledgment(u, callTime)
-	case r.config.EntryLimit != 0 && failure.Class == ingest.Rejected && strings.Contains(failure.Message, sharding.ErrDirectoryFull.Error()):
-		r.counts["batch refused by a full directory"]++
+		u.isFinal = true
+		r.recordAcknowledgment(u, callTime, nil)
+	case r.config.EntryLimit != 0 && failure.Class == ingest.Invalid && len(failure.Lines) > 0:
+		for _, line := range failure.Lines {
+			r.counts["line refused with the cause "+line.Cause]++
+			if line.Cause != "directory_limit" && line.Cause != "earlier_attempt" {
+				r.fail("%s got %+v, expected only lines that a full directory has refused", u.id, line)
+			}
+		}
 		u.isRefused = true
+		r.recordAcknowledgment(u, callTime, failure.Lines)
 	case failure.Class != ingest.Rejected && failure.Class != ingest.Unknown:
 		r.fail("%s got %v, expected success or a temporary failure", u.id, err)
 	}
@@ -184,9 +190,12 @@ func (r *directoryRun) findLastLeaderTime() time.Duration {
 	return r.lastLeaderTime
 }
 
-func (r *directoryRun) recordAcknowledgment(u *upload, callTime time.Duration) {
-	u.isFinal = true
-	for _, reading := range u.readings {
+// recordAcknowledgment checks and records an answer that promises every reading of u except invalidLines.
+func (r *directoryRun) recordAcknowledgment(u *upload, callTime time.Duration, invalidLines []ingest.InvalidLine) {
+	for index, reading := range u.readings {
+		if slices.ContainsFunc(invalidLines, func(line ingest.InvalidLine) bool { return line.Line == index+1 }) {
+			continue
+		}
 		if reading.appliedTime == 0 {
 			r.fail("%s is acknowledged, but no shard has applied its reading %d of turbine %q", u.id, reading.number, reading.turbine.name)
 		}

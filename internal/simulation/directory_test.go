@@ -32,7 +32,7 @@ var directorySeedCount = flag.Uint64("directory-seeds", 60, "number of seeds to 
 var directoryPaths = []string{
 	"new turbine sent to two nodes at once", "turbine under a second farm", "retry after a partial assignment", "retry after a rebuild",
 	"farm list refuted", "epoch refuted", "narrow read", "read of all shards", "read of an unknown name",
-	"write without the directory after a restart", "narrow read without the directory", "batch refused by a full directory",
+	"write without the directory after a restart", "narrow read without the directory", "line refused with the cause directory_limit",
 	"directory rebuilt", "turbine reassigned", "directory recovered by force", "first shard recovered by force", "acknowledged reading lost by force",
 }
 

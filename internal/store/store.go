@@ -2,7 +2,7 @@
 // a manifest lists. docs/storage.md explains the design.
 //
 // A Store starts no goroutines and is deterministic. Apply, Seal and ReserveSeries are called by one goroutine
-// at a time. Flush, Merge, Compact, Scrub, Install, the download methods, FindBatchOnDisk and the methods of
+// at a time. Flush, Merge, Compact, Scrub, Install, the download methods, FindBatchOnDisk, FindOmittedRows and the methods of
 // Reader do I/O. All other methods only take a mutex that is never held during I/O.
 package store
 

@@ -361,9 +361,9 @@ func (r *testReplica) lookUpBatch(key row.BatchKey) (BatchState, error) {
 	if state != BatchNeedsDisk {
 		return state, nil
 	}
-	found, checkedThrough, err := r.FindBatchOnDisk(key)
-	if found || err != nil {
-		return BatchApplied, err
+	state, checkedThrough, err := r.FindBatchOnDisk(key)
+	if state != BatchAbsent || err != nil {
+		return state, err
 	}
 	return r.FindBatch(key, checkedThrough), nil
 }
