@@ -72,7 +72,7 @@ func TestRetryReportsLinesThatTheSeriesLimitRefused(t *testing.T) {
 
 func TestRetryReportsLinesThatAFullDirectoryRefused(t *testing.T) {
 	runInParallel(t)
-	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--directory-limit", "5"}})
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 2, Flags: []string{"--directory-limit", "5"}})
 	node := cluster.Nodes[0]
 	requireWrite(t, node, "", formatFarmLines("north", 0, 4, 0), http.StatusNoContent)
 	body := formatFarmLines("north", 0, 5, 1)
