@@ -31,7 +31,7 @@ One key scatters a farm's batches and panels over 50 to 70 shards, and the other
 6. **Markers were defined outside the catalog's mutex** (review), so a concurrent compaction could lose one.
 7. **An earlier release's `backup` command omitted the locality key** (reasoning), and its restore would have looked for turbines by hash. Nodes now refuse it.
 8. **A 204 for a line that was never stored** (simulation, 2 of 5,000 seeds). A full directory refused one line and the shard stored the others; after room was made, the retry was taken for a duplicate.
-   I had seen this and judged it too rare. Another key for the partial batch would apply lines twice instead. A batch with an ID is now refused whole, with 503. The cost: one wrong name holds back its batch until the operator acts.
+   I had seen this and judged it too rare. Another key for the partial batch would apply lines twice instead. The first fix refused a batch with an ID whole, with 503, so one wrong name held back its batch. Shards now [record the omitted lines](partial-batches.md).
 
 At 2e54e51, seeds 1,000 to 2,499 pass, and each of the ten mutants in `directory_mutants_test.go` is detected.
 
