@@ -123,7 +123,7 @@ Repeated, the shard's mean takes 1.6 ms instead of 31, and a turbine 12.5 instea
 Of 11 faults planted in the store, the tests caught 6 at first. Directed tests now catch 4 more: no marker for a bucket whose numbers became strings, no update after a deletion within a bucket,
 reading a peer's final file before its index, and keeping rollups whose segments were lost. The last one omits the directory sync before the manifest's rename, which the crashable file system did not expose.
 Seed 5013 of the property test then found a loss. Jobs list series from the catalog, and must see those that an unflushed deletion has dropped, so they used the catalog from before a memtable's first drop.
-A repair can make the segments end within that memtable, after the drop and after further definitions, whose series then got no rollups, not even final ones. Jobs now take the catalog from before the first drop that follows the segments.
+A repair can make the segments end within that memtable, after the drop and after further definitions, whose series then got no rollups, not even final ones. Jobs now take the catalog from before the first drop that follows the segments. After that, 7,000 further seeds passed.
 
 The simulation deadlocked at first, because it did not know that a job holds the manifest lock while it writes `ROLLUPS`.
 

@@ -219,7 +219,9 @@ func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
 	requireNoError(t, err)
 	for _, store := range []*scriptedStore{sender, receiver} {
 		store.write(row.BatchHeader{}, testReading{powerSeries, 1, row.IntValue(1)})
-		store.apply(testEntry{command: command, deletion: &testDeletion{series: testSeries{source: "t0"}, times: row.AllTime}})
+		resolver := store.NewDeletion(command)
+		requireNoError(t, resolver.Resolve(t.Context()))
+		store.apply(testEntry{command: resolver.Command(), deletion: &testDeletion{times: row.AllTime, dropped: []testSeries{powerSeries}}})
 		store.write(row.BatchHeader{}, testReading{testSeries{"t1", "power"}, 1, row.IntValue(2)})
 		store.apply(testEntry{command: EncodeRetention(segment.Day, math.MinInt64), floors: &Floors{segment.Day, math.MinInt64}})
 	}
