@@ -87,3 +87,12 @@ func (q *Queue) paceBackground(c *class, service, now time.Duration) {
 		c.pausedUntil = max(c.pausedUntil, now-service-leaseDuration) + time.Duration(float64(min(service, 2*SliceDuration))/q.backgroundCores)
 	}
 }
+
+// NewUnmeteredQueue is NewQueue for a simulation: it takes the process and the machine as idle, so that their load cannot change a run.
+func NewUnmeteredQueue(coreCount int) *Queue {
+	q := NewQueue(coreCount)
+	q.readCPUTime = func() time.Duration { return 0 }
+	q.lastSample = loadSample{}
+	q.throttle.readMachineTimes = func() machineTimes { return machineTimes{} }
+	return q
+}
