@@ -56,7 +56,7 @@ While writes are slow, the node therefore reads the machine's times, and if the 
 | Version | On the twelve machines, from a cold start | Elsewhere |
 |---|---|---|
 | The rate falls whenever the machine has no idle time | 96% of the queries were shed, and ingest was still 0.57 M/s. The start's backlog passed 1.7 s, and then 2,000 attempts a second arrived for 490 batches, each costing about 3 ms of network | On a test machine full of other programs, scans starved and two fault tests failed |
-| Only if the kernel and the hypervisor take 55%; refused writes are held for 3.5 s; a peer's query waits for its turn | Not measured yet | |
+| Only if the kernel and the hypervisor take 55%; refused writes are held for 3.5 s; a peer's query waits for its turn | No collapse, in one run without a data check. The backlog was gone after 9 s, and no batch failed; then a write p99 of 393 to 454 ms, with 73% of the panels refused | |
 
 A node also bounds the queries that it runs for peers while its writes are slow. With one node of one core beside two of three or four, the write p99 was 1.8 s without that (10,000 dashboards) and 53 ms with it (8,000).
 The first of these runs was short of client CPU too, so the pair overstates the gain.
