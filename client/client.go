@@ -329,7 +329,8 @@ func (c *Client) finishBatch(receipt *Receipt, err error) {
 	if err != nil && !errors.Is(err, ErrClosed) && c.config.OnError != nil {
 		c.config.OnError(err)
 	}
-	receipt.err, receipt.rows = err, nil
+	receipt.err = err
+	receipt.rows = nil
 	c.mutex.Lock()
 	delete(c.unfinished, receipt)
 	if err == nil {

@@ -159,7 +159,8 @@ type clusterStatus struct {
 // ping, because it may be unreachable from here.
 func (c *cluster) buildView(status *clusterStatus) *leaderView {
 	view := &leaderView{nodes: slices.Clone(c.seeds)}
-	nodeByURL, nodeByName := map[string]*node{}, map[string]*node{}
+	nodeByURL := map[string]*node{}
+	nodeByName := map[string]*node{}
 	for _, known := range c.view.Load().nodes {
 		nodeByURL[known.url] = known
 	}

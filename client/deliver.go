@@ -218,7 +218,8 @@ func (p *part) applyResult(result *binarywrite.Result, current *session) {
 	case binarywrite.RowsRefused:
 		p.removeRows(result)
 	case binarywrite.Conflict:
-		p.isFinished, p.err = true, ErrConflict
+		p.isFinished = true
+		p.err = ErrConflict
 	case binarywrite.Invalid:
 		ids.forgetIDs(p.sent.Epoch, p.sent.Epoch)
 		summary, _ := row.Validate(p.sent.Rows)

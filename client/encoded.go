@@ -18,6 +18,7 @@ func (b *Batch) AddEncodedRows(rows []byte) error {
 	case len(b.rows)+len(rows) > MaxBatchBytes:
 		return ErrBatchFull
 	}
-	b.rows, b.rowCount = append(b.rows, rows...), b.rowCount+summary.RowCount
+	b.rows = append(b.rows, rows...)
+	b.rowCount = b.rowCount + summary.RowCount
 	return nil
 }

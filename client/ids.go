@@ -127,6 +127,9 @@ func (s *shardIDs) forgetIDs(usedEpoch, newEpoch sharding.Epoch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.epoch == sharding.ShardEpochOf(usedEpoch) {
-		s.epoch, s.sources, s.nameIDs, s.fields = sharding.ShardEpochOf(newEpoch), nil, nil, nil
+		s.epoch = sharding.ShardEpochOf(newEpoch)
+		s.sources = nil
+		s.nameIDs = nil
+		s.fields = nil
 	}
 }

@@ -30,7 +30,8 @@ func (x *overlapIndex) claimRows(receipt *Receipt) (claims map[uint64]row.TimeRa
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		key, _ := current.Names()
-		source, timestamp := xxh3.Hash(key), current.Timestamp()
+		source := xxh3.Hash(key)
+		timestamp := current.Timestamp()
 		times, found := claims[source]
 		if !found {
 			times = row.TimeRange{Min: timestamp, Max: timestamp}

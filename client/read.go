@@ -192,7 +192,8 @@ func readRecords(body io.Reader, visit func(record) (bool, error)) error {
 			return err
 		}
 		if labels == nil || !slices.Equal(labelCells, cells[:labelCount]) {
-			labels, labelCells = Labels{}, cells[:labelCount]
+			labels = Labels{}
+			labelCells = cells[:labelCount]
 			for index, cell := range labelCells {
 				if cell != "" {
 					labels[strings.TrimPrefix(decodeCell(header[index]), "label:")] = decodeCell(cell)

@@ -79,7 +79,8 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
 			// Rotating the URLs spreads the load, and passes over a node that has stalled.
-			flags, first := c.clientFlags, (int(shard)+attempt)%len(c.URL)
+			flags := c.clientFlags
+			first := (int(shard) + attempt) % len(c.URL)
 			flags.URL = slices.Concat(c.URL[first:], c.URL[:first])
 			form := url.Values{"cluster_id": {status.ClusterID}, "present": {strings.Trim(fmt.Sprint(present), "[]")}}
 			if status.LocalityKey != "" {

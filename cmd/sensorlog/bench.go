@@ -76,7 +76,8 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer seriesFile.Close()
-	series, intervalCount := csv.NewWriter(seriesFile), 0
+	series := csv.NewWriter(seriesFile)
+	intervalCount := 0
 	config.OnInterval = func(interval bench.Interval) {
 		names, values := interval.ListColumns()
 		intervalCount++

@@ -94,7 +94,8 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 	if err := json.NewDecoder(body).Decode(&cluster); err != nil {
 		return fmt.Errorf("--url is not a sensorlog node: %w", err)
 	}
-	config.ClusterID, config.StateDirectory = fmt.Sprint(cluster.Hash()), c.StateDirectory
+	config.ClusterID = fmt.Sprint(cluster.Hash())
+	config.StateDirectory = c.StateDirectory
 	if c.StateDirectory == "" {
 		cacheDirectory, err := os.UserCacheDir()
 		if err != nil {

@@ -68,7 +68,8 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 			f.URL = append(f.URL, scheme+"://"+node.HTTPAddress)
 		}
 	}
-	firstVersion, lastProgress := status.MapVersion, ""
+	firstVersion := status.MapVersion
+	lastProgress := ""
 	for {
 		status, err = f.fetchStatus(ctx)
 		if err != nil {

@@ -21,7 +21,8 @@ func (f clientFlags) sendRequest(ctx context.Context, method, path string, form 
 		return nil, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig, transport.DisableKeepAlives = tlsConfig, true
+	transport.TLSClientConfig = tlsConfig
+	transport.DisableKeepAlives = true
 	client := &http.Client{Transport: transport, Timeout: timeout}
 	var failures error
 	for _, baseURL := range f.URL {

@@ -21,7 +21,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("backup %s has %d shards and shard key %q, which a restore cannot change; omit --shards and --shard-key",
 			manifest.Name, len(manifest.Shards), manifest.ShardKey)
 	}
-	c.Shards, c.ShardKey = len(manifest.Shards), manifest.ShardKey
+	c.Shards = len(manifest.Shards)
+	c.ShardKey = manifest.ShardKey
 	if c.LocalityKey != nil && *c.LocalityKey != manifest.LocalityKey {
 		return fmt.Errorf("backup %s has locality key %q, which a restore cannot change; omit --locality-key", manifest.Name, manifest.LocalityKey)
 	}

@@ -103,7 +103,8 @@ func printNodes(output io.Writer, status metadata.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tSTATE\tZONE\tHTTP ADDRESS\tREPLICAS\tLEADERS\tDATA\tFREE")
 	for _, node := range status.Nodes {
-		diskSize, freeSize := "-", "-"
+		diskSize := "-"
+		freeSize := "-"
 		if node.IsReachable {
 			diskSize, freeSize = humanize.IBytes(uint64(node.DiskBytes)), humanize.IBytes(uint64(node.FreeBytes))
 		}

@@ -88,7 +88,8 @@ func formatDigests(shard uint32, result metadata.Verification) string {
 
 // formatMissingDigests returns one line for each node that gave no digest for some shard, with its first error.
 func formatMissingDigests(shards []uint32, results []metadata.Verification) string {
-	shardsByNode, firstErrors := map[string][]string{}, map[string]string{}
+	shardsByNode := map[string][]string{}
+	firstErrors := map[string]string{}
 	for index, result := range results {
 		for _, replica := range result.Replicas {
 			if replica.Digest == "" {

@@ -72,7 +72,8 @@ func NewSource(engine Engine, peers *transport.Transport) *Source {
 
 // StreamResponse returns the error of write if nothing was sent yet, and otherwise aborts the response.
 func StreamResponse(response http.ResponseWriter, write func(io.Writer) error) error {
-	controller, hasStarted := http.NewResponseController(response), false
+	controller := http.NewResponseController(response)
+	hasStarted := false
 	err := write(writerFunc(func(data []byte) error {
 		hasStarted = true
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Without support, the end of the request still stops it.

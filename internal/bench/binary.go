@@ -58,7 +58,9 @@ type binaryRequest struct {
 // Encode returns the size of the rows with their names, which exceeds what is sent.
 func (r *binaryRequest) Encode(batch *generator.Batch, batchID string) int {
 	r.batch.Reset()
-	r.batch.ID, r.receipt, r.err = batchID, nil, nil
+	r.batch.ID = batchID
+	r.receipt = nil
+	r.err = nil
 	for index := 0; index < len(batch.Rows) && r.err == nil; index++ {
 		generated := &batch.Rows[index]
 		r.fields = r.fields[:0]

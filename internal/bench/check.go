@@ -209,7 +209,9 @@ func (c *checker) compareTotals(ctx context.Context, views []view, turbine check
 		}
 		var readingCount int64
 		for index, sensor := range turbine.Sensors() {
-			expected, count, sum := &bounds[index], int64(0), 0.0
+			expected := &bounds[index]
+			count := int64(0)
+			sum := 0.0
 			if series, exists := stored[sensor.Name]; exists {
 				count, sum = series.Count[0], series.Sum[0]
 			}

@@ -101,16 +101,19 @@ func (o *oracle) computeBounds(turbine checkedTurbine, period timeRange) []serie
 				series.magnitude += math.Abs(value)
 				continue
 			}
-			low, high := value, value
+			low := value
+			high := value
 			if alternatives != nil {
 				other := alternatives[index].Value.Float64()
-				low, high = min(low, other), max(high, other)
+				low = min(low, other)
+				high = max(high, other)
 			}
 			if required {
 				series.requiredCount++
 			} else {
 				series.optionalCount++
-				low, high = min(low, 0), max(high, 0)
+				low = min(low, 0)
+				high = max(high, 0)
 			}
 			series.lowOffset += low
 			series.highOffset += high

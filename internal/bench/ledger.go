@@ -79,7 +79,8 @@ type packetExpectation struct {
 // computeExpectation relies on the load's rule that a correction is sent only
 // after the last attempt of its original has returned.
 func (l *ledger) computeExpectation(route generator.Route) packetExpectation {
-	first, repeat := l.lookUp(route.FirstTick), l.lookUp(route.RepeatTick)
+	first := l.lookUp(route.FirstTick)
+	repeat := l.lookUp(route.RepeatTick)
 	expectation := packetExpectation{required: first.isAcknowledged() || repeat.isAcknowledged()}
 	if !route.Corrected {
 		expectation.originalAllowed = first != stateAbsent || repeat != stateAbsent

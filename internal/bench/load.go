@@ -71,11 +71,13 @@ func newLoad(config *Config, client *httpClient, abort context.CancelCauseFunc) 
 
 // preload sends live batches in a closed loop until their data time has caught up with the wall clock.
 func (l *load) preload(ctx context.Context) (*PreloadSummary, error) {
-	began, dataStart := time.Now(), l.launchDataTime
+	began := time.Now()
+	dataStart := l.launchDataTime
 	l.recorder = newRecorder(began)
 	dispatchCtx, cancel := context.WithTimeout(ctx, max(2*l.config.Preload, time.Minute))
 	defer cancel()
-	slots, lastProgress := semaphore.NewWeighted(preloadConcurrency), began
+	slots := semaphore.NewWeighted(preloadConcurrency)
+	lastProgress := began
 	for slots.Acquire(dispatchCtx, 1) == nil {
 		remaining := l.config.Preload + time.Since(began) - time.Duration(l.launchDataTime-dataStart)
 		if remaining <= 0 {

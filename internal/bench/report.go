@@ -82,15 +82,21 @@ func (m *MergeSummary) addSample(nodes []Usage) {
 	for _, node := range nodes {
 		m.MergeCount, m.MergeBytes = m.MergeCount+node.createdSegments["merge"], m.MergeBytes+node.DiskBytes["compaction"]
 		m.FlushCount, m.FlushBytes = m.FlushCount+node.createdSegments["flush"], m.FlushBytes+node.DiskBytes["flush"]
-		segmentCount, backlog, isComplete = segmentCount+node.segmentCount, backlog+node.mergeBacklog, isComplete && node.ResidentBytes > 0
+		segmentCount = segmentCount + node.segmentCount
+		backlog = backlog + node.mergeBacklog
+		isComplete = isComplete && node.ResidentBytes > 0
 	}
 	if !isComplete {
 		return
 	}
 	if !m.hasSample {
-		m.FirstSegments, m.FirstBacklog, m.hasSample = segmentCount, backlog, true
+		m.FirstSegments = segmentCount
+		m.FirstBacklog = backlog
+		m.hasSample = true
 	}
-	m.LastSegments, m.LastBacklog, m.PeakBacklog = segmentCount, backlog, max(m.PeakBacklog, backlog)
+	m.LastSegments = segmentCount
+	m.LastBacklog = backlog
+	m.PeakBacklog = max(m.PeakBacklog, backlog)
 }
 
 // Report is the result of a run.

@@ -144,7 +144,8 @@ func sampleUntilDone(activeCtx context.Context, config *Config, recorder *record
 	servers.sampleUsage(sampleTimeout)
 	for elapsed, active := time.Second, true; active; elapsed += time.Second {
 		active = sleepUntil(activeCtx, config.Launch.Add(elapsed))
-		interval, now := recorder.closeInterval(), time.Now()
+		interval := recorder.closeInterval()
+		now := time.Now()
 		interval.End, interval.UnixTime = now.Sub(config.Launch).Seconds(), float64(now.UnixMilli())/1000
 		if active {
 			interval.Nodes = servers.sampleUsage(sampleTimeout)

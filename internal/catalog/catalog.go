@@ -151,7 +151,8 @@ type NameList string
 
 // ListNames returns the names of defined fields of a source.
 func (c *Catalog) ListNames(source row.SourceID, fields []row.FieldIndex) NameList {
-	nameIDs, list := c.listNameIDs(source), make([]byte, 0, 2048)
+	nameIDs := c.listNameIDs(source)
+	list := make([]byte, 0, 2048)
 	for _, field := range fields {
 		name := c.lookupName(nameIDs[field])
 		list = append(binary.AppendUvarint(list, uint64(len(name))), name...)

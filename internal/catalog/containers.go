@@ -78,7 +78,8 @@ func (d *dictionary) sizeBytes() int64 {
 
 func (d *dictionary) bytesOf(id uint32) []byte {
 	ends := *d.ends.array.Load()
-	start, end := uint32(0), ends[id]
+	start := uint32(0)
+	end := ends[id]
 	if id > 0 && ends[id-1].chunk == end.chunk {
 		start = ends[id-1].offset
 	}
@@ -200,7 +201,8 @@ func (p *postings) add(list, value uint32) {
 		p.linkChunks.append(new([linksPerChunk]link))
 	}
 	added := p.linkAt(p.linkCount)
-	added.first, added.previous = value, uint32(current)
+	added.first = value
+	added.previous = uint32(current)
 	added.count.Store(1)
 	p.linkCount++
 	atomic.StoreUint64(head, (current>>32+1)<<32|uint64(p.linkCount))

@@ -49,7 +49,8 @@ func (x *index) indexLabels(slot uint32) {
 		if ordinal == len(x.previousLabels) {
 			x.previousLabels = append(x.previousLabels, cachedLabel{})
 		}
-		label, encoded := &x.previousLabels[ordinal], key[:len(key)-len(rest)]
+		label := &x.previousLabels[ordinal]
+		encoded := key[:len(key)-len(rest)]
 		if string(label.encoded) != string(encoded) {
 			*label = cachedLabel{encoded: encoded, pair: x.defineLabelPair(name, value)}
 		}

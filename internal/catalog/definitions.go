@@ -80,7 +80,8 @@ func (c *Catalog) checkOverlap(decoded *definitions) error {
 		if id >= mark.Series {
 			break
 		}
-		source, name := row.SourceID(definition.source), decoded.names[definition.name]
+		source := row.SourceID(definition.source)
+		name := decoded.names[definition.name]
 		if _, exists := c.LookupField(source, name); !exists && c.dropped.FindCoverage(source) == series.NoField {
 			return fmt.Errorf("%w: series %d is field %q of source %d, which the catalog lacks", ErrInvalidDefinitions, id, name, source)
 		}
@@ -91,7 +92,8 @@ func (c *Catalog) checkOverlap(decoded *definitions) error {
 // loadFields adds the series from firstSeries on. Consecutive fields of one source are added together.
 func (c *Catalog) loadFields(decoded *definitions, firstSeries uint32) error {
 	nameIDs := make([]uint32, len(decoded.names)) // Each is the name's ID in c plus 1, or 0.
-	source, coverage := row.SourceID(math.MaxUint32), series.AllFields
+	source := row.SourceID(math.MaxUint32)
+	coverage := series.AllFields
 	var slot uint32
 	defer func() { c.addPendingFields(slot) }()
 	for id, definition := range decoded.iterateSeries() {
@@ -138,7 +140,8 @@ func MergeDefinitions(oldestFirst [][]byte) ([]byte, error) {
 		parts[index] = part
 		totalBytes += len(encoded)
 	}
-	encoder, next := newDefinitionsEncoder(make([]byte, 0, totalBytes), from, to), from
+	encoder := newDefinitionsEncoder(make([]byte, 0, totalBytes), from, to)
+	next := from
 	for _, part := range parts {
 		for id, key := range part.iterateKeys() {
 			if id == next.Sources {

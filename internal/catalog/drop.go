@@ -59,7 +59,8 @@ func (c *Compaction) Finish(newest *Catalog) *Catalog {
 
 // copyDefinitions copies the sources and fields that earlier calls have not.
 func (c *Compaction) copyDefinitions() {
-	original, copied := c.original, c.copied
+	original := c.original
+	copied := c.copied
 	sources := original.listSourceIDs()
 	for slot := c.slotCount; slot < len(sources); slot++ {
 		if original.dropped.FindCoverage(sources[slot]) != series.AllFields {

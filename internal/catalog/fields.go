@@ -34,9 +34,11 @@ func (f *fieldRuns) listRun(run uint64) []uint32 {
 // extend appends added to a run. The last run of the array grows in place; any other run that is full moves to
 // the end with twice the room.
 func (f *fieldRuns) extend(slot uint32, added []uint32) {
-	run, capacity := f.runs.at(int(slot)), f.capacities.at(int(slot))
+	run := f.runs.at(int(slot))
+	capacity := f.capacities.at(int(slot))
 	current := atomic.LoadUint64(run)
-	offset, length := int(current>>32), int(uint32(current))
+	offset := int(current >> 32)
+	length := int(uint32(current))
 	newLength := length + len(added)
 	switch {
 	case newLength <= int(*capacity):

@@ -51,7 +51,8 @@ func (r *Resolver) Update(ctx context.Context, c *Catalog) error {
 		}
 		r.Matched = r.Matched.Union(matched)
 	}
-	r.hasRun, r.tested = true, tested
+	r.hasRun = true
+	r.tested = tested
 	return nil
 }
 

@@ -43,7 +43,8 @@ type bitWriter struct {
 
 // writeField writes a value below 2^width, where width is at most maxFieldBits.
 func (w bitWriter) writeField(buffer []byte, value, width uint64) bitWriter {
-	pending, count := w.pending|value<<(w.pendingCount&63), w.pendingCount+width
+	pending := w.pending | value<<(w.pendingCount&63)
+	count := w.pendingCount + width
 	binary.LittleEndian.PutUint64(buffer[w.offset:w.offset+8], pending)
 	return bitWriter{w.offset + int(count>>3), pending >> (count & 56), count & 7}
 }
@@ -68,7 +69,9 @@ type input struct {
 func (in *input) loadInput(src []byte) {
 	var padding [paddingBytes]byte
 	in.data = append(append(in.data[:0], src...), padding[:]...)
-	in.offset, in.end, in.err = 0, len(src), nil
+	in.offset = 0
+	in.end = len(src)
+	in.err = nil
 }
 
 func (in *input) recordError(format string, arguments ...any) {

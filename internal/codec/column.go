@@ -20,7 +20,9 @@ func (c *Column) Len() int { return len(c.Kinds) }
 
 // Reset empties the column and keeps its capacity.
 func (c *Column) Reset() {
-	c.Kinds, c.Bits, c.Text = c.Kinds[:0], c.Bits[:0], c.Text[:0]
+	c.Kinds = c.Kinds[:0]
+	c.Bits = c.Bits[:0]
+	c.Text = c.Text[:0]
 }
 
 // Append appends value, copying its text.
@@ -34,7 +36,8 @@ func (c *Column) Append(value row.Value) {
 
 // Value returns the value at index. The Text of a string aliases c.Text.
 func (c *Column) Value(index int) row.Value {
-	kind, bits := c.Kinds[index], c.Bits[index]
+	kind := c.Kinds[index]
+	bits := c.Bits[index]
 	if kind == row.KindString {
 		return row.Value{Kind: kind, Text: c.resolveText(bits)}
 	}

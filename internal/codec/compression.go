@@ -75,7 +75,8 @@ func hasRepeatingSequences(values []uint64) bool {
 	var successors [256]uint16 // The low bits of a value, inverted so that an empty slot does not match 0.
 	matchCount := 0
 	for index := 2; index < len(values); index++ {
-		value, previous := values[index], values[index-1]
+		value := values[index]
+		previous := values[index-1]
 		successor := &successors[(previous*31+values[index-2])*hashMultiplier>>56]
 		if *successor == ^uint16(value) && value != previous {
 			matchCount++

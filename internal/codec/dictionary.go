@@ -49,7 +49,8 @@ func (e *Encoder) replaceWithDictionary(dst []byte, start int, values []uint64) 
 	maxEntryCount := len(values) / 2
 	slots := e.resetHashSlots(maxEntryCount)
 	entries, ranks := e.arena.words.allocate(maxEntryCount)[:0], e.arena.words.allocate(len(values))
-	least, greatest := int64(values[0]), int64(values[0])
+	least := int64(values[0])
+	greatest := int64(values[0])
 	for index, value := range values {
 		high, low := bits.Mul64(value, hashMultiplier)
 		slot := findSlot(slots, (high^low)>>32, func(entryIndex int) bool { return entries[entryIndex] == value })
@@ -60,14 +61,16 @@ func (e *Encoder) replaceWithDictionary(dst []byte, start int, values []uint64) 
 			}
 			entries = append(entries, value)
 			*slot = uint16(len(entries))
-			least, greatest = min(least, int64(value)), max(greatest, int64(value))
+			least = min(least, int64(value))
+			greatest = max(greatest, int64(value))
 		}
 		ranks[index] = uint64(*slot - 1)
 	}
 	if uint64(greatest-least) < 2*uint64(len(entries)) {
 		return dst // The values are dense: ranks would have almost the same differences.
 	}
-	order, rankOfEntry := e.arena.words.allocate(len(entries)), e.arena.words.allocate(len(entries))
+	order := e.arena.words.allocate(len(entries))
+	rankOfEntry := e.arena.words.allocate(len(entries))
 	for index := range order {
 		order[index] = uint64(index)
 	}

@@ -183,7 +183,9 @@ func (s *modelSearch) tryForm(form floatForm) {
 		size := float64(scale) * bitsPerDigit
 		size += float64(missCount) / float64(len(s.sample)) * (s.binaryBits + exceptionBits - size)
 		if 4*missCount <= len(s.sample) && size < s.bestBits {
-			s.best, s.bestBits, s.hasModel = model, size, true
+			s.best = model
+			s.bestBits = size
+			s.hasModel = true
 		}
 	}
 }

@@ -54,7 +54,8 @@ func (e *Encoder) appendFloats(dst []byte, column *Column, kinds kindSet, depth 
 // alignScales returns the mantissas of a column of decimals at their greatest
 // scale, or nil if one may exceed row.MaxMantissa.
 func (e *Encoder) alignScales(column *Column, kinds kindSet) []uint64 {
-	minScale, maxScale := kinds.minKind(), kinds.maxKind()
+	minScale := kinds.minKind()
+	maxScale := kinds.maxKind()
 	if minScale == maxScale {
 		return column.Bits
 	}
@@ -72,12 +73,14 @@ func (e *Encoder) alignScales(column *Column, kinds kindSet) []uint64 {
 // appendModeledFloats appends floats, the values of column, as mantissas of model.
 // Values that the model does not fit go to the second part of a partition.
 func (e *Encoder) appendModeledFloats(dst []byte, column *Column, floats []float64, model floatModel, depth int) []byte {
-	mantissas, corrections := e.arena.words.allocate(len(floats)), e.arena.words.allocate(len(floats))
+	mantissas := e.arena.words.allocate(len(floats))
+	corrections := e.arena.words.allocate(len(floats))
 	if !model.splitFloats(mantissas, corrections, floats) {
 		return e.appendIntegers(append(dst, model.encodeHeader()), mantissas, 0)
 	}
 	classes := e.arena.words.allocate(len(floats))
-	fitCount, correctionUnion := 0, uint64(0)
+	fitCount := 0
+	correctionUnion := uint64(0)
 	for index, correction := range corrections {
 		classes[index] = 1
 		if isSmallCorrection(correction) {
@@ -163,9 +166,11 @@ func (e *Encoder) appendFloatBits(dst []byte, words []uint64, layout byte, signS
 func isFloat32(value float64) bool { return float64(float32(value)) == value }
 
 func (d *Decoder) readBinaryFloats(column *Column, layout byte) {
-	kind, signShift := row.KindFloat32, 31
+	kind := row.KindFloat32
+	signShift := 31
 	if layout >= layoutFloat64 {
-		kind, signShift = row.KindFloat64, 63
+		kind = row.KindFloat64
+		signShift = 63
 	}
 	fillKinds(column.Kinds, kind)
 	d.readIntegers(column.Bits, 0)

@@ -73,7 +73,9 @@ func (c *prefixCode) assignLengths(leaves []int, minWeight int) bool {
 	for node, leaf := range leaves {
 		weights[node] = max(leaf/symbolCount, minWeight)
 	}
-	nextLeaf, nextInternal, root := 0, len(leaves), 2*len(leaves)-2
+	nextLeaf := 0
+	nextInternal := len(leaves)
+	root := 2*len(leaves) - 2
 	for parent := len(leaves); parent <= root; parent++ {
 		for range 2 {
 			child := nextInternal
@@ -153,7 +155,8 @@ func (d *Decoder) readHuffman(residuals []uint64) {
 		d.huffman = new(huffmanTable)
 	}
 	d.huffman.fillEntries(&code)
-	remainders, quotients := d.readRemainders(len(residuals), shift), d.arena.allocateSymbols(len(residuals))
+	remainders := d.readRemainders(len(residuals), shift)
+	quotients := d.arena.allocateSymbols(len(residuals))
 	d.readBytes(d.huffman.readSymbols(quotients, d.data[d.offset:d.end]))
 	d.joinSplitCodes(residuals, quotients, remainders, shift, huffmanEscape)
 }
@@ -173,7 +176,8 @@ func (t *huffmanTable) fillEntries(code *prefixCode) {
 // readSymbols fills symbols from data, and returns the number of bytes that they
 // take. That exceeds len(data) if data is truncated.
 func (t *huffmanTable) readSymbols(symbols, data []byte) (byteCount uint64) {
-	bitOffset, bitEnd := uint64(0), 8*uint64(len(data))
+	bitOffset := uint64(0)
+	bitEnd := 8 * uint64(len(data))
 	for ; len(symbols) >= 5 && bitOffset <= bitEnd; symbols = symbols[5:] {
 		word := loadBits(data, bitOffset)
 		var lengths uint64 // The low byte is the sum of the lengths.

@@ -98,7 +98,8 @@ func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte
 
 // prefersSparse reports whether listing the nonzero residuals is smaller than coding all.
 func (e *Encoder) prefersSparse(residuals residualCodes) bool {
-	count, zeroCount := len(residuals.codes), len(residuals.codes)-residuals.nonzeroCount
+	count := len(residuals.codes)
+	zeroCount := len(residuals.codes) - residuals.nonzeroCount
 	// A Rice code spends about the mean bit length of the nonzero codes on each zero.
 	const headerBits = 24
 	if e.Effort == Compact && 5*zeroCount >= 3*count+8*headerBits {
@@ -110,7 +111,8 @@ func (e *Encoder) prefersSparse(residuals residualCodes) bool {
 
 func (e *Encoder) appendSparse(dst []byte, residuals residualCodes, depth int) []byte {
 	count := residuals.nonzeroCount
-	gaps, nonzeros := e.arena.words.allocate(count+vectorLanes), e.arena.words.allocate(count)
+	gaps := e.arena.words.allocate(count + vectorLanes)
+	nonzeros := e.arena.words.allocate(count)
 	kernels.findNonzeros(gaps, residuals.codes)
 	var next uint64
 	for ordinal, index := range gaps[:count] {
@@ -123,7 +125,8 @@ func (e *Encoder) appendSparse(dst []byte, residuals residualCodes, depth int) [
 
 func (d *Decoder) readSparse(residuals []uint64, depth int) {
 	count := d.readCount(len(residuals))
-	gaps, nonzeros := d.arena.words.allocate(count), d.arena.words.allocate(count)
+	gaps := d.arena.words.allocate(count)
+	nonzeros := d.arena.words.allocate(count)
 	d.readIntegers(gaps, depth)
 	d.readIntegers(nonzeros, depth)
 	clear(residuals)
@@ -140,7 +143,8 @@ func (d *Decoder) readSparse(residuals []uint64, depth int) {
 // findCommonFactor returns the greatest common divisor of the residuals, or 1
 // if dividing by it would not save its own bytes.
 func findCommonFactor(residuals residualCodes) uint64 {
-	factor, previous := residuals.leastCode>>1+residuals.leastCode&1, residuals.leastCode
+	factor := residuals.leastCode>>1 + residuals.leastCode&1
+	previous := residuals.leastCode
 	if factor == 1 {
 		return 1
 	}
@@ -216,7 +220,8 @@ func (d *Decoder) readIntegers(values []uint64, depth int) {
 		d.readDictionary(values, depth+1)
 		return
 	}
-	p, coder := d.readPrediction(predictor(header>>coderBits)), residualCoder(header&(1<<coderBits-1))
+	p := d.readPrediction(predictor(header >> coderBits))
+	coder := residualCoder(header & (1<<coderBits - 1))
 	residuals := values
 	if p.predictor != predictCenter {
 		values[0], residuals = p.first, values[1:]

@@ -65,7 +65,8 @@ var integerPowersOfTen = [16]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1
 // multiplyMantissas converts decimals to maxScale, which exceeds each scale by
 // less than 16. The union is at least the greatest magnitude in mantissas.
 func multiplyMantissas(products, mantissas []uint64, scales []row.Kind, maxScale row.Kind) (union uint64) {
-	products, scales = products[:len(mantissas)], scales[:len(mantissas)]
+	products = products[:len(mantissas)]
+	scales = scales[:len(mantissas)]
 	for index, mantissa := range mantissas {
 		products[index] = mantissa * integerPowersOfTen[(maxScale-scales[index])&15]
 		union |= mantissa ^ mantissa<<1
@@ -75,7 +76,8 @@ func multiplyMantissas(products, mantissas []uint64, scales []row.Kind, maxScale
 
 // convertFloats applies row.ToFloat64. As a kernel it gets only floatKinds.
 func convertFloats(floats []float64, words []uint64, kinds []row.Kind) {
-	floats, words = floats[:len(kinds)], words[:len(kinds)]
+	floats = floats[:len(kinds)]
+	words = words[:len(kinds)]
 	for index, kind := range kinds {
 		floats[index] = row.ToFloat64(kind, words[index])
 	}
@@ -83,7 +85,8 @@ func convertFloats(floats []float64, words []uint64, kinds []row.Kind) {
 
 // splitDecimals is floatModel.splitFloats for formDecimal.
 func splitDecimals(mantissas, corrections []uint64, floats []float64, power float64) (union uint64) {
-	mantissas, corrections = mantissas[:len(floats)], corrections[:len(floats)]
+	mantissas = mantissas[:len(floats)]
+	corrections = corrections[:len(floats)]
 	for index, value := range floats {
 		mantissa := roundProduct(value, power)
 		correction := math.Float64bits(value) - math.Float64bits(float64(int64(mantissa))/power)
@@ -95,7 +98,8 @@ func splitDecimals(mantissas, corrections []uint64, floats []float64, power floa
 
 // splitFloat32s is floatModel.splitFloats for formFloat32.
 func splitFloat32s(mantissas, corrections []uint64, floats []float64, power, inversePower float64) (union uint64) {
-	mantissas, corrections = mantissas[:len(floats)], corrections[:len(floats)]
+	mantissas = mantissas[:len(floats)]
+	corrections = corrections[:len(floats)]
 	for index, value := range floats {
 		mantissa := roundProduct(value, power)
 		correction := math.Float64bits(value) - math.Float64bits(float64(convertToFloat32(mantissa, inversePower)))
@@ -117,7 +121,8 @@ func expandFloat32s(words []uint64, inversePower float64) {
 // codes may be previous.
 func subtractPredictions(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int, leastCode uint64) {
 	leastCode = math.MaxUint64
-	codes, previous = codes[:len(values)], previous[:len(values)]
+	codes = codes[:len(values)]
+	previous = previous[:len(values)]
 	for index, value := range values {
 		code := encodeZigzag(value - previous[index]&previousMask - offset)
 		codes[index] = code
@@ -203,7 +208,8 @@ func writePrefixCodes(buffer, symbols []byte, code *prefixCode) (byteCount int) 
 // runs of zeros before the ones in data. If data has too few ones, byteCount
 // exceeds len(data). data has paddingBytes and symbols has symbolPadding spare capacity.
 func readUnaryCodes(symbols, data []byte) (byteCount int) {
-	count, next := 0, 0
+	count := 0
+	next := 0
 	for offset := 0; offset < len(data); offset += 8 {
 		for word := loadBits(data, 8*uint64(offset)); word != 0; word &= word - 1 {
 			position := 8*offset + bits.TrailingZeros64(word)
@@ -222,7 +228,8 @@ func readUnaryCodes(symbols, data []byte) (byteCount int) {
 func joinResiduals(residuals []uint64, quotients, remainders []byte, shift uint64) {
 	shift &= 63
 	quotients = quotients[:len(residuals)]
-	mask, bitOffset := uint64(1)<<shift-1, uint64(0)
+	mask := uint64(1)<<shift - 1
+	bitOffset := uint64(0)
 	for index, quotient := range quotients {
 		residuals[index] = decodeZigzag(uint64(quotient)<<shift | loadBits(remainders, bitOffset)&mask)
 		bitOffset += shift

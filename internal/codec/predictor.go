@@ -71,7 +71,9 @@ var predictorSampleBits = [...]uint8{Fast: 3, Compact: 7}
 
 // computeMedians returns the medians of three values from start on, and of the deltas after them.
 func computeMedians(values []uint64, start, step int) (level, delta uint64) {
-	low, middle, high := start, start+step, start+2*step
+	low := start
+	middle := start + step
+	high := start + 2*step
 	return computeMedian(values[low], values[middle], values[high]),
 		computeMedian(values[low+1]-values[low], values[middle+1]-values[middle], values[high+1]-values[high])
 }

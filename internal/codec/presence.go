@@ -24,13 +24,15 @@ func (e *Encoder) AppendPresence(dst []byte, positions []uint16, rowCount int) [
 	}
 	e.arena.reset()
 	// A list holds, for each listed row, the number of unlisted rows since the previous one.
-	mode, gaps := presenceListsPresent, e.arena.words.allocate(min(len(positions), rowCount-len(positions))+1)
+	mode := presenceListsPresent
+	gaps := e.arena.words.allocate(min(len(positions), rowCount-len(positions)) + 1)
 	if 2*len(positions) <= rowCount {
 		gaps = listPresentGaps(gaps, positions)
 	} else {
 		mode, gaps = presenceListsAbsent, listAbsentGaps(gaps, positions)
 	}
-	start, bitmapBytes := len(dst), (rowCount+7)/8
+	start := len(dst)
+	bitmapBytes := (rowCount + 7) / 8
 	dst = e.appendIntegers(appendCount(dst, len(gaps)<<presenceModeBits|mode), gaps, 1)
 	if len(dst)-start <= bitmapBytes {
 		return dst
@@ -42,14 +44,16 @@ func (e *Encoder) AppendPresence(dst []byte, positions []uint16, rowCount int) [
 		if position^previous >= 8 {
 			word = 0
 		}
-		word, previous = word|1<<(position%8), position
+		word = word | 1<<(position%8)
+		previous = position
 		bitmap[position/8] = byte(word)
 	}
 	return dst
 }
 
 func listPresentGaps(gaps []uint64, positions []uint16) []uint64 {
-	gaps, next := gaps[:len(positions)], uint64(0)
+	gaps = gaps[:len(positions)]
+	next := uint64(0)
 	for index, position := range positions {
 		gaps[index], next = uint64(position)-next, uint64(position)+1
 	}
@@ -102,7 +106,8 @@ func (d *Decoder) readPresenceList(dst []uint16, count, mode, rowCount int) []ui
 	d.readIntegers(gaps, 1)
 	var total, union uint64
 	for _, gap := range gaps {
-		total, union = total+gap+1, union|gap
+		total = total + gap + 1
+		union = union | gap
 	}
 	if union >= maxPresenceRows || total > uint64(rowCount) {
 		d.recordError("%d gaps exceed rowCount %d", count, rowCount)

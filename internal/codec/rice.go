@@ -90,7 +90,8 @@ func chooseRiceShift(counts *symbolCounts, countShift uint64) (bestShift uint64,
 			bitCount += count * (quotient + 1 + int(shift))
 		}
 		if shift == countShift || bitCount < bestBits {
-			bestShift, bestBits = shift, bitCount
+			bestShift = shift
+			bestBits = bitCount
 		}
 	}
 	return bestShift, bestBits
@@ -122,7 +123,8 @@ func findSymbol(symbols []byte, start int, symbol byte) int {
 
 // readRice fills residuals with the signed values of Rice codes.
 func (d *Decoder) readRice(residuals []uint64, shift uint64) {
-	remainders, quotients := d.readRemainders(len(residuals), shift), d.arena.allocateSymbols(len(residuals))
+	remainders := d.readRemainders(len(residuals), shift)
+	quotients := d.arena.allocateSymbols(len(residuals))
 	d.readBytes(uint64(kernels.readUnaryCodes(quotients, d.data[d.offset:d.end])))
 	d.joinSplitCodes(residuals, quotients, remainders, shift, riceEscape)
 }

@@ -39,9 +39,11 @@ func (c *Column) SumFloats(start, end int, origin float64) FloatSums {
 func flipNegative(word int64) int64 { return word ^ int64(uint64(word>>63)>>1) }
 
 func sumIntegers(words []uint64, origin int64) (least, greatest, offsets, squares int64) {
-	least, greatest = origin, origin
+	least = origin
+	greatest = origin
 	for _, word := range words {
-		least, greatest = min(least, int64(word)), max(greatest, int64(word))
+		least = min(least, int64(word))
+		greatest = max(greatest, int64(word))
 		offset := int64(word) - origin
 		offsets += offset
 		squares += offset * offset
@@ -51,12 +53,15 @@ func sumIntegers(words []uint64, origin int64) (least, greatest, offsets, square
 
 // sumFloats adds in the order of a vector kernel, so that both round alike.
 func sumFloats(words []uint64, kinds []row.Kind, origin float64) (minKey, maxKey int64, offsets, squares float64) {
-	minKey, maxKey = math.MaxInt64, math.MinInt64
+	minKey = math.MaxInt64
+	maxKey = math.MinInt64
 	var laneOffsets, laneSquares [vectorLanes]float64
 	for index, kind := range kinds {
 		value := row.ToFloat64(kind, words[index])
-		key, offset := flipNegative(int64(math.Float64bits(value))), value-origin
-		minKey, maxKey = min(minKey, key), max(maxKey, key)
+		key := flipNegative(int64(math.Float64bits(value)))
+		offset := value - origin
+		minKey = min(minKey, key)
+		maxKey = max(maxKey, key)
 		laneOffsets[index%vectorLanes] += offset
 		laneSquares[index%vectorLanes] += float64(offset * offset) // The conversion prevents fusing.
 	}

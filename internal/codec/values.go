@@ -102,7 +102,8 @@ func (d *Decoder) DecodeValues(dst *Column, src []byte, count int) error {
 	if err := d.beginBlock(src, count); err != nil {
 		return err
 	}
-	extended, added := *dst, Column{Text: dst.Text}
+	extended := *dst
+	added := Column{Text: dst.Text}
 	extended.Kinds, added.Kinds = extendSlice(dst.Kinds, count)
 	extended.Bits, added.Bits = extendSlice(dst.Bits, count)
 	d.readValues(&added, 0)
@@ -150,7 +151,8 @@ func (d *Decoder) readPartition(column *Column, depth int) {
 		}
 		counts[class]++
 	}
-	kinds, words := d.arena.kinds.allocate(len(classes)), d.arena.words.allocate(len(classes))
+	kinds := d.arena.kinds.allocate(len(classes))
+	words := d.arena.words.allocate(len(classes))
 	start := 0
 	var part Column
 	for class, count := range counts {

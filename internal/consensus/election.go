@@ -60,7 +60,8 @@ func (r *Replica) startPreVote() {
 
 func (r *Replica) campaign(isTransfer bool) {
 	r.becomeFollower(r.hard.Term+1, 0)
-	r.role, r.hard.Vote = Candidate, r.id
+	r.role = Candidate
+	r.hard.Vote = r.id
 	r.requestVotes(Message{Kind: MessageVote, Flag: isTransfer}, r.sendAfterSync)
 }
 
@@ -81,7 +82,8 @@ func (r *Replica) handleVoteRequest(m *Message) {
 	if m.Kind == MessagePreVote {
 		response := Message{Kind: MessagePreVoteResponse, To: m.From, Nonce: m.Nonce}
 		if isCurrent && m.Term > r.hard.Term && !r.hasRecentLeader() {
-			response.Flag, response.Term = true, m.Term
+			response.Flag = true
+			response.Term = m.Term
 			// Yield to this candidate, so that two concurrent pre-votes do not split the vote.
 			if r.role == PreCandidate && (m.From < r.id || m.Position != r.log.last()) {
 				r.role = Follower
@@ -92,7 +94,8 @@ func (r *Replica) handleVoteRequest(m *Message) {
 		return
 	}
 	if isCurrent && (r.hard.Vote == 0 || r.hard.Vote == m.From) {
-		r.hard.Vote, r.hardChanged = m.From, true
+		r.hard.Vote = m.From
+		r.hardChanged = true
 		r.resetElectionDeadline()
 		r.sendAfterSync(Message{Kind: MessageVoteResponse, To: m.From, Nonce: m.Nonce, Flag: true})
 	}

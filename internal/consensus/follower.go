@@ -41,7 +41,9 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 		r.becomeFollower(r.hard.Term, 0)
 		return
 	}
-	r.role, r.leader, r.leaderContact = Follower, m.From, r.now
+	r.role = Follower
+	r.leader = m.From
+	r.leaderContact = r.now
 	if r.electionDeadline < r.now+r.config.ElectionTicks {
 		r.resetElectionDeadline()
 	}

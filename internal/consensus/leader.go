@@ -28,7 +28,8 @@ type leadership struct {
 }
 
 func (r *Replica) becomeLeader() {
-	r.role, r.leader = Leader, r.id
+	r.role = Leader
+	r.leader = r.id
 	r.confirmation = nil // The voters have checked the lineage.
 	r.leadership = leadership{firstIndex: r.log.lastIndex() + 1}
 	r.updateFollowers()
@@ -170,7 +171,9 @@ func (r *Replica) TransferLeadership(target topology.ReplicaID) bool {
 		return false
 	}
 	if l := &r.leadership; l.transferTarget == 0 {
-		l.transferTarget, l.transferDeadline, l.isTimeoutNowSent = target, r.now+r.config.ElectionTicks, false
+		l.transferTarget = target
+		l.transferDeadline = r.now + r.config.ElectionTicks
+		l.isTimeoutNowSent = false
 	}
 	return true
 }

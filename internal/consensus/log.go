@@ -106,7 +106,8 @@ func (l *entryLog) compact(index topology.LogIndex) {
 	if index > l.lastIndex() {
 		panic(fmt.Sprintf("compaction index %d exceeds last index %d", index, l.lastIndex()))
 	}
-	base, baseOffset := l.position(index), l.offset(index)
+	base := l.position(index)
+	baseOffset := l.offset(index)
 	remaining := l.slice(index, l.lastIndex())
 	// The capacity is kept, since the log usually grows to the same length again.
 	count := copy(l.entries, remaining)
@@ -119,12 +120,14 @@ func (l *entryLog) compact(index topology.LogIndex) {
 // reset replaces the whole log by segments that end at base.
 func (l *entryLog) reset(base Position, membership Membership) {
 	l.entries, l.memberships = nil, []Membership{membership}
-	l.unwritten, l.synced = 0, 0
+	l.unwritten = 0
+	l.synced = 0
 	l.setBase(base, 0)
 }
 
 func (l *entryLog) setBase(base Position, offset int64) {
-	l.base, l.baseOffset = base, offset
+	l.base = base
+	l.baseOffset = offset
 	l.unwritten = max(l.unwritten, base.Index+1)
 	l.synced = max(l.synced, base.Index)
 }

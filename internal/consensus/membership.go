@@ -113,7 +113,8 @@ func (r *Replica) ProposeChange(change Change) (topology.LogIndex, error) {
 	if !r.IsReady() {
 		return 0, ErrNotLeader
 	}
-	current, id := r.Membership(), change.Replica
+	current := r.Membership()
+	id := change.Replica
 	if current.Position.Index > r.commit {
 		return 0, ErrChangePending
 	}

@@ -95,7 +95,8 @@ func (m *Message) Decode(decoder *wire.Decoder, from, to topology.NodeID) {
 	m.Term, m.Lineage = topology.Term(decoder.Uvarint()), decoder.Uvarint()
 	m.Position, m.Commit = decodePosition(decoder), decodePosition(decoder)
 	m.Epoch, m.Nonce = decoder.Uvarint(), decoder.Uvarint()
-	m.Entries, m.Memberships = m.Entries[:0], nil
+	m.Entries = m.Entries[:0]
+	m.Memberships = nil
 	switch {
 	case m.Kind == MessageAppend:
 		m.Entries = DecodeEntries(decoder, m.Entries)

@@ -51,9 +51,11 @@ func (r *Replica) ReadState() ReadState {
 // read and this one holds the committed entries, it returns the index from which the applied state may serve it.
 func (r *Replica) ConfirmRead(peer *ReadState) (index topology.LogIndex, ok bool) {
 	own := r.ReadState()
-	leader, voter := peer, &own
+	leader := peer
+	voter := &own
 	if own.Commit != 0 {
-		leader, voter = &own, peer
+		leader = &own
+		voter = peer
 	}
 	id := voter.Voters[0]
 	if leader.Commit == 0 || voter.Commit != 0 || voter.Term != leader.Term || id.Replica == 0 ||

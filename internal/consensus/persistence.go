@@ -44,7 +44,8 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 	if r.hardChanged {
 		write.HardState = &r.hard
 	}
-	r.log.unwritten, r.hardChanged = last.Index+1, false
+	r.log.unwritten = last.Index + 1
+	r.hardChanged = false
 
 	afterSync = append(afterSync, r.messagesAfterSync...)
 	r.messagesAfterSync = r.messagesAfterSync[:0]
@@ -119,7 +120,8 @@ func (r *Replica) Install(last Position, membership Membership) {
 			r.becomeFollower(r.hard.Term, 0)
 		}
 	}
-	r.applied, r.commit = last.Index, max(r.commit, last.Index)
+	r.applied = last.Index
+	r.commit = max(r.commit, last.Index)
 	r.recordMemberLineages()
 	r.RewriteAfter(last.Index)
 	if r.role == Follower && r.leader != 0 {

@@ -64,7 +64,8 @@ func (r *Replica) Followers() []FollowerStatus {
 		case follower.state >= stateSealing:
 			status.State = "catching-up"
 		case r.IsFollowerCurrent(follower.id):
-			status.State, status.CurrentTicks = "current", r.now-follower.currentSince
+			status.State = "current"
+			status.CurrentTicks = r.now - follower.currentSince
 		}
 		statuses[i] = status
 	}
@@ -90,7 +91,10 @@ func (r *Replica) SlowestMatch() topology.LogIndex {
 
 func (r *Replica) restartReplication(p *progress, state replicationState) {
 	r.leadership.lastEpoch++
-	p.state, p.epoch, p.lastAdvance, p.currentSince = state, r.leadership.lastEpoch, r.now, r.now
+	p.state = state
+	p.epoch = r.leadership.lastEpoch
+	p.lastAdvance = r.now
+	p.currentSince = r.now
 }
 
 // replicate queues the appends and heartbeats that are due. Doing so only when
@@ -108,7 +112,8 @@ func (r *Replica) replicate() {
 			r.send(Message{Kind: MessageHeartbeat, To: p.id, Nonce: l.readRound, Epoch: p.epoch, Commit: r.buildCommitNotice(p)})
 		}
 	}
-	l.isHeartbeatDue, l.isReadDue = false, false
+	l.isHeartbeatDue = false
+	l.isReadDue = false
 	r.continueTransfer()
 }
 
@@ -116,7 +121,8 @@ func (r *Replica) replicate() {
 // needs. If one fails, the next periodic heartbeat confirms the read and changes the choice.
 // Ties go by node, so that all groups of a node ask the same peer and share a frame.
 func (r *Replica) isReadConfirmer(p *progress) bool {
-	membership, self := r.Membership(), r.id.Node()
+	membership := r.Membership()
+	self := r.id.Node()
 	rank := 1
 	for _, other := range r.leadership.followers {
 		isBefore := other.readRound > p.readRound || other.readRound == p.readRound && other.id.Node()-self < p.id.Node()-self
@@ -184,7 +190,8 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 	p.applied = max(p.applied, m.Commit.Index)
 	switch {
 	case m.Kind == MessageHeartbeatResponse:
-		p.isRecovering, p.declinesTransfer = m.Flag, m.Position.Index != 0
+		p.isRecovering = m.Flag
+		p.declinesTransfer = m.Position.Index != 0
 		if isPeriodic {
 			r.chooseCatchUp(p)
 			r.resendLostAppends(p)
@@ -195,11 +202,14 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 		index := min(m.Position.Index, r.log.lastIndex())
 		hasAdvanced := index > p.match
 		if hasAdvanced {
-			p.match, p.next, p.lastAdvance = index, max(p.next, index+1), r.now
+			p.match = index
+			p.next = max(p.next, index+1)
+			p.lastAdvance = r.now
 			r.advanceCommit()
 		}
 		if p.state == stateProbing {
-			p.state, p.next = stateStreaming, p.match+1
+			p.state = stateStreaming
+			p.next = p.match + 1
 			r.chooseCatchUp(p)
 		} else if isPeriodic || p.state == stateSegments && hasAdvanced {
 			r.chooseCatchUp(p)
@@ -208,7 +218,8 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 }
 
 func (r *Replica) handleRejection(p *progress, hint topology.LogIndex) {
-	p.next, p.match = hint+1, min(p.match, hint)
+	p.next = hint + 1
+	p.match = min(p.match, hint)
 	r.restartReplication(p, stateProbing)
 	if p.next > r.log.base.Index {
 		r.sendProbe(p)
@@ -247,7 +258,8 @@ func (r *Replica) chooseCatchUp(p *progress) {
 		if !ok && r.hasActiveMajority(r.Membership(), p.id) {
 			// The timeout starts once the seal is proposed.
 			if p.state != stateSealing && r.now >= p.sealDeadline || r.awaitsSealProposal(p) {
-				p.state, p.sealDeadline = stateSealing, r.now+sealWaitElections*r.config.ElectionTicks
+				p.state = stateSealing
+				p.sealDeadline = r.now + sealWaitElections*r.config.ElectionTicks
 			}
 			if p.state == stateSealing && r.now < p.sealDeadline {
 				return
@@ -272,7 +284,8 @@ func (r *Replica) IsSealRequested() bool {
 }
 
 func (r *Replica) offerSegments(p *progress) {
-	p.state, p.sealDeadline = stateSegments, 0
+	p.state = stateSegments
+	p.sealDeadline = 0
 	isUrgent := r.Membership().IsVoter(p.id) && !r.hasActiveMajority(r.Membership(), p.id)
 	r.send(Message{Kind: MessageSegmentOffer, To: p.id, Epoch: p.epoch, Flag: isUrgent, Position: Position{Index: p.applied}})
 }

@@ -92,7 +92,8 @@ func (r *Replica) tickRecovery() {
 		}
 	case !r.hasRecentLeader():
 		// A reporter may have lost the log that it reported, so that none can reach floor.
-		state.nonce, state.nextPoll = r.config.Random.Uint64(), r.now+r.config.ElectionTicks
+		state.nonce = r.config.Random.Uint64()
+		state.nextPoll = r.now + r.config.ElectionTicks
 		for _, previous := range state.reports {
 			r.sendPoll(previous.from)
 		}
@@ -297,7 +298,8 @@ func (r *Replica) evaluateReports() {
 	if lacksReports || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
 		return
 	}
-	term, floor := r.hard.Term, state.reportedCommit
+	term := r.hard.Term
+	floor := state.reportedCommit
 	memberships := r.listReportedMemberships()
 	for _, report := range state.reports {
 		term = max(term, report.term)
@@ -310,7 +312,8 @@ func (r *Replica) evaluateReports() {
 	}
 	if !state.isPolling && floor.IsOlderThan(state.floor) {
 		// The reporters may have been removed and lost data since, so a lower floor needs the evidence of a first poll.
-		state.isPolling, state.isPlacementConfirmed = true, false
+		state.isPolling = true
+		state.isPlacementConfirmed = false
 		r.evaluateReports()
 		return
 	}
@@ -322,8 +325,10 @@ func (r *Replica) evaluateReports() {
 	}
 	if state.isPolling || term > r.hard.Term {
 		r.becomeFollower(term, 0)
-		r.hard.Vote, r.hardChanged = spentVote, true
-		state.isPolling, state.nextPoll = false, r.now+r.config.ElectionTicks
+		r.hard.Vote = spentVote
+		r.hardChanged = true
+		state.isPolling = false
+		state.nextPoll = r.now + r.config.ElectionTicks
 	}
 	r.checkCaughtUp()
 }

@@ -56,10 +56,13 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 		r.log.appendOwned(entry)
 	}
 	last := r.log.last()
-	r.log.synced, r.log.unwritten = last.Index, last.Index+1
-	r.applied, r.commit = state.Base.Index, min(max(state.Commit, state.Base.Index), last.Index)
+	r.log.synced = last.Index
+	r.log.unwritten = last.Index + 1
+	r.applied = state.Base.Index
+	r.commit = min(max(state.Commit, state.Base.Index), last.Index)
 	if r.hard.Term < last.Term { // The segments outlived the WAL.
-		r.hard.Term, r.hard.Vote = last.Term, spentVote
+		r.hard.Term = last.Term
+		r.hard.Vote = spentVote
 	}
 	r.resetElectionDeadline()
 	r.recordMemberLineages()
@@ -229,7 +232,9 @@ func (r *Replica) reconcileTerm(m *Message, isFromLeader bool) bool {
 
 func (r *Replica) becomeFollower(term topology.Term, leader topology.ReplicaID) {
 	if term > r.hard.Term {
-		r.hard.Term, r.hard.Vote, r.hardChanged = term, 0, true
+		r.hard.Term = term
+		r.hard.Vote = 0
+		r.hardChanged = true
 		r.acknowledgment = acknowledgment{}
 	}
 	r.role, r.leader, r.leadership = Follower, leader, leadership{}

@@ -137,7 +137,8 @@ func (g *Gateway) ComputeEnd(tickCount int64) int64 {
 // FindTicks returns the ticks [first, end) whose packets may hold timestamps in [startTime, endTime).
 func (g *Gateway) FindTicks(startTime, endTime int64) (first, end int64) {
 	interval := int64(g.Interval)
-	first, end = max(0, (startTime-int64(maximumJitter)-g.Origin)/interval), max(0, (endTime-g.Origin)/interval+1)
+	first = max(0, (startTime-int64(maximumJitter)-g.Origin)/interval)
+	end = max(0, (endTime-g.Origin)/interval+1)
 	if g.IsBackfill() {
 		end = min(end, g.TickCount)
 	}

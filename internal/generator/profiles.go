@@ -107,7 +107,8 @@ func (b *fleetBuilder) buildIrregular() {
 		// Log-normal sizes: median 50, mean about 100.
 		size := min(max(int(50*math.Exp(1.2*b.random.NormFloat64())), 1), 1000, max(b.config.Turbines/8, 1))
 		extensionSize := size * b.random.IntN(3) / 5
-		original, extension := drawModel(size-extensionSize), drawModel(extensionSize)
+		original := drawModel(size - extensionSize)
+		extension := drawModel(extensionSize)
 		extensionStart := b.turbineCount + size - extensionSize
 		farm := b.addFarm(size, func(turbineIndex int) *model {
 			if turbineIndex < extensionStart {

@@ -27,7 +27,8 @@ func toNormal(hash uint64) float64 {
 func interpolateNoise(key uint64, milliseconds int64, shift uint) float64 {
 	key = hashIndex(key, uint64(shift))
 	position := uint64(milliseconds) + key>>32
-	left, right := toUniform(hashIndex(key, position>>shift)), toUniform(hashIndex(key, position>>shift+1))
+	left := toUniform(hashIndex(key, position>>shift))
+	right := toUniform(hashIndex(key, position>>shift+1))
 	fraction := float64(int64(position&(1<<shift-1))) / float64(int64(1)<<shift)
 	return 2*(left+(right-left)*fraction) - 1
 }
@@ -37,7 +38,8 @@ func interpolateNoise(key uint64, milliseconds int64, shift uint) float64 {
 // hash holds one bit of 64 steps, so a population count sums them.
 func computeWalk(key, sample uint64, stepBits uint8) float64 {
 	sample += key >> 58
-	blockKey, offset := hashIndex(^key, sample>>6), sample&63
+	blockKey := hashIndex(^key, sample>>6)
+	offset := sample & 63
 	var partial, total int
 	for plane := range uint64(stepBits) {
 		steps := hashIndex(blockKey, plane)

@@ -37,7 +37,8 @@ func Decompress(dst, compressed []byte) bool {
 	if len(compressed) < headerBytes+trailerBytes || string(compressed[:3]) != magic || compressed[3]&^(flagText|flagName) != 0 {
 		return false
 	}
-	start, end := headerBytes, len(compressed)-trailerBytes
+	start := headerBytes
+	end := len(compressed) - trailerBytes
 	if compressed[3]&flagName != 0 {
 		nameBytes := bytes.IndexByte(compressed[start:min(end, start+maxNameBytes)], 0)
 		if nameBytes < 0 {

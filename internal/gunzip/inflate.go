@@ -24,7 +24,12 @@ const maxReadAheadBytes = 8
 // inflate reports whether input is one stream that fills output exactly.
 func (d *decoder) inflate(output, input []byte) bool {
 	_, _ = input[:len(input)+PaddingBytes-trailerBytes], output[:len(output)+PaddingBytes]
-	d.input, d.output, d.inputOffset, d.outputOffset, d.bits, d.bitCount = input, output, 0, 0, 0, 0
+	d.input = input
+	d.output = output
+	d.inputOffset = 0
+	d.outputOffset = 0
+	d.bits = 0
+	d.bitCount = 0
 	defer func() { d.input, d.output = nil, nil }()
 	for isLast := false; !isLast; {
 		isLast = d.readBits(1) == 1
@@ -59,19 +64,23 @@ func (d *decoder) readBits(count uint32) int {
 		d.refill()
 	}
 	value := d.bits & (1<<count - 1)
-	d.bits, d.bitCount = d.bits>>count, d.bitCount-count
+	d.bits = d.bits >> count
+	d.bitCount = d.bitCount - count
 	return int(value)
 }
 
 func (d *decoder) copyStoredBlock() bool {
 	d.readBits(d.bitCount % 8)
-	size, complement := d.readBits(16), d.readBits(16)
+	size := d.readBits(16)
+	complement := d.readBits(16)
 	start := d.countConsumedBytes()
 	if size^complement != 0xffff || start+size > len(d.input) || d.outputOffset+size > len(d.output) {
 		return false
 	}
 	d.outputOffset += copy(d.output[d.outputOffset:], d.input[start:start+size])
-	d.inputOffset, d.bits, d.bitCount = start+size, 0, 0
+	d.inputOffset = start + size
+	d.bits = 0
+	d.bitCount = 0
 	return true
 }
 
@@ -105,7 +114,8 @@ func (d *decoder) readTables() bool {
 		d.refill()
 		current := d.symbols[d.bits%(1<<lengthsTableBits)]
 		d.readBits(uint32(current & 63))
-		length, count := uint8(current>>16), 1
+		length := uint8(current >> 16)
+		count := 1
 		switch {
 		case current&isRare != 0, length == 16 && index == 0:
 			return false
@@ -133,10 +143,14 @@ func addressAt(data []byte, offset int) unsafe.Pointer {
 // decodeSymbols decodes up to the end of a block. Each iteration checks both offsets once. It then
 // reads less than 32 bytes of input, and writes less than 48 bytes beyond the output.
 func (d *decoder) decodeSymbols() bool {
-	in, out, bits, bitCount := d.inputOffset, d.outputOffset, d.bits, d.bitCount
+	in := d.inputOffset
+	out := d.outputOffset
+	bits := d.bits
+	bitCount := d.bitCount
 	for in <= len(d.input)+maxReadAheadBytes && out <= len(d.output) {
 		bits |= binary.LittleEndian.Uint64((*[8]byte)(addressAt(d.input, in))[:]) << (bitCount & 63)
-		in, bitCount = in+int(^bitCount>>3&7), bitCount|56
+		in = in + int(^bitCount>>3&7)
+		bitCount = bitCount | 56
 		current := d.symbols[bits%(1<<symbolTableBits)]
 		if current&isLiteral != 0 {
 			// Only the low 6 bits of bitCount count, so whole entries are subtracted.
@@ -155,17 +169,23 @@ func (d *decoder) decodeSymbols() bool {
 				}
 			}
 			bits |= binary.LittleEndian.Uint64((*[8]byte)(addressAt(d.input, in))[:]) << (bitCount & 63)
-			in, bitCount = in+int(^bitCount>>3&7), bitCount|56
+			in = in + int(^bitCount>>3&7)
+			bitCount = bitCount | 56
 		}
 		if current&isRare != 0 {
 			if current&isLink != 0 {
-				bits, bitCount = bits>>symbolTableBits, bitCount-symbolTableBits
+				bits = bits >> symbolTableBits
+				bitCount = bitCount - symbolTableBits
 				current = d.symbols.followLink(current, bits)
 			}
 			if current&(isLiteral|isRare) != 0 {
-				bits, bitCount = bits>>(current&63), bitCount-uint32(current)
+				bits = bits >> (current & 63)
+				bitCount = bitCount - uint32(current)
 				if current&isRare != 0 {
-					d.inputOffset, d.outputOffset, d.bits, d.bitCount = in, out, bits, bitCount&63
+					d.inputOffset = in
+					d.outputOffset = out
+					d.bits = bits
+					d.bitCount = bitCount & 63
 					return current&isBlockEnd != 0 && out <= len(d.output)
 				}
 				*(*byte)(addressAt(d.output, out)), out = byte(current>>16), out+1
@@ -174,11 +194,13 @@ func (d *decoder) decodeSymbols() bool {
 		}
 		// A length takes up to 20 bits, and a distance up to 28.
 		end := out + current.decodeNumber(bits)
-		bits, bitCount = bits>>(current&63), bitCount-uint32(current)
+		bits = bits >> (current & 63)
+		bitCount = bitCount - uint32(current)
 		current = d.distances[bits%(1<<distanceTableBits)]
 		if current&isRare != 0 {
 			if current&isLink != 0 {
-				bits, bitCount = bits>>distanceTableBits, bitCount-distanceTableBits
+				bits = bits >> distanceTableBits
+				bitCount = bitCount - distanceTableBits
 				current = d.distances.followLink(current, bits)
 			}
 			if current&isRare != 0 {
@@ -186,7 +208,8 @@ func (d *decoder) decodeSymbols() bool {
 			}
 		}
 		distance := current.decodeNumber(bits)
-		bits, bitCount = bits>>(current&63), bitCount-uint32(current)
+		bits = bits >> (current & 63)
+		bitCount = bitCount - uint32(current)
 		if distance > out || end > len(d.output) {
 			return false
 		}

@@ -60,7 +60,9 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 	for _, length := range lengths {
 		counts[length&maxCodeBits]++
 	}
-	unusedCodes, usedCount, maxLength := 1, 0, 0
+	unusedCodes := 1
+	usedCount := 0
+	maxLength := 0
 	for length := 1; length <= maxCodeBits; length++ {
 		starts[length], usedCount, unusedCodes = usedCount, usedCount+counts[length], 2*unusedCodes-counts[length]
 		if counts[length] > 0 {
@@ -78,7 +80,8 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 	}
 	// The stream holds codes reversed, so doubling the table adds a bit that the shorter codes ignore.
 	t[0] = isRare
-	code, remaining := 0, sorted[:]
+	code := 0
+	remaining := sorted[:]
 	for length := 1; length <= tableBits; length++ {
 		copy(t[1<<(length-1):1<<length], t[:])
 		for _, symbol := range remaining[:counts[length]] {
@@ -87,12 +90,17 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 		}
 		code, remaining = 2*code, remaining[counts[length]:]
 	}
-	subtableBits, subtable, next, linkedPrefix := maxLength-tableBits, 0, 1<<tableBits, -1
+	subtableBits := maxLength - tableBits
+	subtable := 0
+	next := 1 << tableBits
+	linkedPrefix := -1
 	for length := tableBits + 1; length <= maxLength; length++ {
 		for _, symbol := range remaining[:counts[length]] {
 			reversed := int(bits.Reverse16(uint16(code)) >> (16 - length))
 			if prefix := reversed & (1<<tableBits - 1); prefix != linkedPrefix {
-				linkedPrefix, subtable, next = prefix, next, next+1<<subtableBits
+				linkedPrefix = prefix
+				subtable = next
+				next = next + 1<<subtableBits
 				t[prefix] = entry(subtable<<16|subtableBits<<8|tableBits) | isRare | isLink
 			}
 			for index := reversed >> tableBits; index < 1<<subtableBits; index += 1 << (length - tableBits) {

@@ -216,7 +216,9 @@ func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 	}
 	c.input.expectBytes(request.ContentLength - int64(c.reader.Buffered()))
 	request = request.WithContext(ctx)
-	request.RemoteAddr, request.TLS, request.Body = c.remoteAddress, c.tlsState, &running.body
+	request.RemoteAddr = c.remoteAddress
+	request.TLS = c.tlsState
+	request.Body = &running.body
 	c.mutex.Lock()
 	c.request = running
 	c.readDeadline.set(time.Time{})

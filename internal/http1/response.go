@@ -108,7 +108,8 @@ func (r *response) finish() (isReusable bool) {
 	r.send(nil, true)
 	isReusable = r.err == nil && !r.isClosing && (r.isChunked || !r.allowsBody() || r.writtenBytes == r.declaredBytes)
 	bufferPool.Put(r.buffers)
-	r.buffers, r.err = nil, net.ErrClosed
+	r.buffers = nil
+	r.err = net.ErrClosed
 	return isReusable
 }
 
@@ -117,7 +118,8 @@ func (r *response) send(data []byte, isLast bool) {
 	if r.err != nil {
 		return
 	}
-	prefix, buffered := &r.buffers.prefix, &r.buffers.body
+	prefix := &r.buffers.prefix
+	buffered := &r.buffers.body
 	defer prefix.Reset()
 	defer buffered.Reset()
 	if !r.hasStarted {
@@ -148,7 +150,8 @@ func (r *response) send(data []byte, isLast bool) {
 
 // encodeHeader writes the header to prefix. The body starts with the buffered bytes, or else with data.
 func (r *response) encodeHeader(data []byte) {
-	header, prefix := r.Header(), &r.buffers.prefix
+	header := r.Header()
+	prefix := &r.buffers.prefix
 	r.hasStarted, r.isChunked = true, r.allowsBody() && r.declaredBytes < 0
 	// A client may not read before it has sent everything.
 	r.isClosing = !r.body.drain() || r.connection.server.isClosing.Load() || header.Get("Connection") == "close"

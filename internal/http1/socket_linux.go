@@ -74,7 +74,8 @@ func (r *socketReader) Read(dst []byte) (int, error) {
 	if r.raw == nil {
 		return r.socket.Read(dst)
 	}
-	r.dst, r.count = dst, 0
+	r.dst = dst
+	r.count = 0
 	err := r.raw.Read(r.read)
 	if errors.Is(err, os.ErrDeadlineExceeded) && r.wakeUpBytes > 1 { // A slow upload has made progress without a wake-up.
 		if r.raw.Control(func(descriptor uintptr) { r.read(descriptor) }) == nil && r.count > 0 {

@@ -14,7 +14,8 @@ import (
 
 func registerBackupRoutes(routes *routeTable, n *node.Node) {
 	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "locality_key", "present", "upload"}, func(response http.ResponseWriter, request *http.Request) {
-		parameters, shardCount := newReadParameters(request), n.Agent.Map().ShardCount
+		parameters := newReadParameters(request)
+		shardCount := n.Agent.Map().ShardCount
 		shard, err := strconv.Atoi(request.PathValue("id"))
 		if err != nil || shard < 0 || shard >= shardCount {
 			parameters.fail("shard ID is %.50q, expected 0 to %d", request.PathValue("id"), shardCount-1)

@@ -88,9 +88,12 @@ func (a prometheusAPI) serveRangeQuery(request *http.Request, parameters *promet
 }
 
 func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheusParameters, request promapi.Request, writer *prometheusWriter) error {
-	options, limit := parameters.parseOptions(), parameters.parseCount("limit")
+	options := parameters.parseOptions()
+	limit := parameters.parseCount("limit")
 	request.Expression, request.Lookback = parameters.get("query"), parameters.parseInterval("lookback_delta")
-	request.Timeout, request.Consistency, request.MaxSeries = options.Timeout, options.Consistency, options.MaxSeries
+	request.Timeout = options.Timeout
+	request.Consistency = options.Consistency
+	request.MaxSeries = options.MaxSeries
 	request.AcceptsSourceVector = limit == 0
 	if parameters.err != nil {
 		return parameters.err
@@ -112,7 +115,8 @@ func (a prometheusAPI) evaluateQuery(ctx context.Context, parameters *prometheus
 		result.Value, warnings = truncateResult(value, limit, warnings)
 	}
 	if _, isLive := result.Value.(promapi.SourceVector); !isLive {
-		writer.pacer, writer.ctx = a.service.NewOutputPacer(), ctx
+		writer.pacer = a.service.NewOutputPacer()
+		writer.ctx = ctx
 		defer writer.pacer.Pause()
 	}
 	writer.writeValue(result.Value)
@@ -128,7 +132,8 @@ func truncateResult[List ~[]Item, Item any](items List, limit int, warnings []st
 
 // serveSeries streams its answer, in no particular order, and stops the shards at the limit.
 func (a prometheusAPI) serveSeries(request *http.Request, parameters *prometheusParameters, writer *prometheusWriter) error {
-	selection, limit := parameters.parseSelection(), parameters.parseCount("limit")
+	selection := parameters.parseSelection()
+	limit := parameters.parseCount("limit")
 	if parameters.err != nil {
 		return parameters.err
 	}
@@ -168,7 +173,8 @@ func (a prometheusAPI) serveLabelValues(request *http.Request, parameters *prome
 }
 
 func serveTexts(parameters *prometheusParameters, writer *prometheusWriter, listTexts func(query.Request) ([]string, error)) error {
-	selection, limit := parameters.parseSelection(), parameters.parseCount("limit")
+	selection := parameters.parseSelection()
+	limit := parameters.parseCount("limit")
 	if parameters.err != nil {
 		return parameters.err
 	}

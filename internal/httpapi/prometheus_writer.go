@@ -127,7 +127,8 @@ func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 	w.WriteRaw("[")
 	count := 0
 	for _, source := range vector.Sources {
-		prefix, suffix = append(prefix[:0], `{"metric":{`...), suffix[:0]
+		prefix = append(prefix[:0], `{"metric":{`...)
+		suffix = suffix[:0]
 		for name, text, rest, ok := row.CutLabel([]byte(source.Key)); ok; name, text, rest, ok = row.CutLabel(rest) {
 			switch {
 			case len(text) == 0:
@@ -165,7 +166,8 @@ func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
 }
 
 func quoteNames(names []string) [][]byte {
-	quoted, text := make([][]byte, len(names)), make([]byte, 0, 32*len(names))
+	quoted := make([][]byte, len(names))
+	text := make([]byte, 0, 32*len(names))
 	for index, name := range names {
 		start := len(text)
 		text = format.AppendJSONString(text, []byte(name))

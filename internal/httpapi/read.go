@@ -212,16 +212,20 @@ func (c *readCall) listLabelNames(ctx context.Context, service *query.Service) (
 
 // writeQueryError sends an error of a query.Service, with the error types of the Prometheus API.
 func writeQueryError(response http.ResponseWriter, err error) {
-	status, code := http.StatusServiceUnavailable, "unavailable"
+	status := http.StatusServiceUnavailable
+	code := "unavailable"
 	switch {
 	case errors.Is(err, query.ErrInvalid):
-		status, code = http.StatusBadRequest, "bad_data"
+		status = http.StatusBadRequest
+		code = "bad_data"
 	case errors.Is(err, query.ErrLimit):
-		status, code = http.StatusUnprocessableEntity, "execution"
+		status = http.StatusUnprocessableEntity
+		code = "execution"
 	case errors.Is(err, query.ErrTimeout):
 		code = "timeout"
 	case errors.As(err, new(*evaluationError)) && !errors.Is(err, query.ErrOverloaded) && !errors.Is(err, query.ErrUnavailable):
-		status, code = http.StatusUnprocessableEntity, "execution"
+		status = http.StatusUnprocessableEntity
+		code = "execution"
 	}
 	writeError(response, status, code, err.Error())
 }

@@ -44,7 +44,8 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			// A base URL with a trailing slash gives "//write". ServeMux would redirect it, and clients discard a redirected batch.
 			if strings.HasPrefix(request.URL.Path, "//") {
-				request.URL.Path, request.URL.RawPath = path.Clean(request.URL.Path), ""
+				request.URL.Path = path.Clean(request.URL.Path)
+				request.URL.RawPath = ""
 			}
 			(*s.handler.Load()).ServeHTTP(response, request)
 		}),

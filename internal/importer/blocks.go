@@ -60,7 +60,10 @@ type rowSink struct {
 
 // beginRow starts a row, discarding an unfinished one. It reports whether the filter selects the row.
 func (s *rowSink) beginRow(key []byte, timestamp int64) bool {
-	s.current, s.values, s.fieldCount, s.timestamp = row.BeginNamedRow(s.block.rows, key), s.values[:0], 0, timestamp
+	s.current = row.BeginNamedRow(s.block.rows, key)
+	s.values = s.values[:0]
+	s.fieldCount = 0
+	s.timestamp = timestamp
 	return s.filter == nil || s.filter(key, timestamp)
 }
 
@@ -99,7 +102,8 @@ func (s *rowSink) finishRow(line int64) error {
 	start := len(b.rows)
 	b.rows = append(s.current, s.values...) //nolint:gocritic // current extends rows.
 	row.PutNamedHeader(b.rows[start:], len(s.current)-start, s.timestamp)
-	b.lines, b.readingCount = append(b.lines, line), b.readingCount+s.fieldCount
+	b.lines = append(b.lines, line)
+	b.readingCount = b.readingCount + s.fieldCount
 	b.fieldCounts = append(b.fieldCounts, int32(s.fieldCount))
 	return nil
 }

@@ -31,7 +31,8 @@ func (s *timeScanner) skipByte(character byte) bool {
 // skipAny consumes a run of the given characters, and reports whether there was one.
 func (s *timeScanner) skipAny(characters string) (found bool) {
 	for len(s.rest) > 0 && strings.IndexByte(characters, s.rest[0]) >= 0 {
-		s.rest, found = s.rest[1:], true
+		s.rest = s.rest[1:]
+		found = true
 	}
 	return found
 }
@@ -66,11 +67,13 @@ func (s *timeScanner) readMonthName() int {
 func (s *timeScanner) readDate(parsed *civilTime) bool {
 	if len(s.rest) > 8 && s.rest[8] == 'T' && len(bytes.Trim(s.rest[:8], "0123456789")) == 0 {
 		number, _ := s.readDigits(8)
-		parsed.parts, parsed.order = [3]int{number / 10000, number / 100 % 100, number % 100}, "ymd"
+		parsed.parts = [3]int{number / 10000, number / 100 % 100, number % 100}
+		parsed.order = "ymd"
 		return true
 	}
 	var digitCounts [3]int
-	monthIndex, spaceCount := -1, 0
+	monthIndex := -1
+	spaceCount := 0
 	for index := range parsed.parts {
 		if index > 0 && !s.skipByte('-') && !s.skipByte('/') {
 			if hasPoint, hasSpace := s.skipByte('.'), s.skipAny(" ,"); !hasPoint && !hasSpace {
@@ -91,7 +94,8 @@ func (s *timeScanner) readDate(parsed *civilTime) bool {
 	yearDigitCount := digitCounts[2]
 	switch {
 	case digitCounts[0] == 4 && digitCounts[2] <= 2:
-		parsed.order, yearDigitCount = "ymd", 4
+		parsed.order = "ymd"
+		yearDigitCount = 4
 	case digitCounts[0] > 2:
 		return false
 	case monthIndex == 0:
@@ -108,7 +112,9 @@ func (s *timeScanner) readClock() (clock time.Duration, ok bool) {
 	hour, hourDigits := s.readDigits(2)
 	hasColon := s.skipByte(':')
 	minute, minuteDigits := s.readDigits(2)
-	second, secondDigits, nanosecond := 0, 0, 0
+	second := 0
+	secondDigits := 0
+	nanosecond := 0
 	if !hasColon || s.skipByte(':') {
 		second, secondDigits = s.readDigits(2)
 		if secondDigits == 1 || hasColon && secondDigits == 0 {

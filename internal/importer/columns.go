@@ -227,7 +227,8 @@ func (p *planner) applyIgnored() error {
 		case p.isTyped && p.sample.types[index].isUnsupported:
 			return fmt.Errorf("column %q has a nested or unsupported type; skip it with --ignore", current.header)
 		case current.header == "" && current.presentCount == 0:
-			current.role, p.hasEmptyColumns = roleEmpty, true
+			current.role = roleEmpty
+			p.hasEmptyColumns = true
 		case current.header == "":
 			current.name = fmt.Sprint("column_", index+1)
 		}
@@ -249,7 +250,8 @@ func (p *planner) assignExportRoles() error {
 		case isLabel:
 			current.role, current.name = roleTag, strings.TrimPrefix(current.header, format.LabelPrefix)
 		case current.header == "type":
-			current.role, p.typeColumn = roleValueType, index
+			current.role = roleValueType
+			p.typeColumn = index
 		case p.isTyped:
 			current.role = roleTyped
 		default:
@@ -291,7 +293,8 @@ func (p *planner) selectLongColumns() error {
 	}
 	p.fieldColumn, p.columns[fields[0]].role = fields[0], roleFieldName
 	value := &p.columns[values[0]]
-	value.role, value.name = roleLongValue, ""
+	value.role = roleLongValue
+	value.name = ""
 	if p.isTyped && !p.sample.types[values[0]].isText {
 		value.role = roleTyped
 	}
@@ -396,7 +399,8 @@ func (p *planner) applyRenames() error {
 }
 
 func (p *planner) assignNames() error {
-	indexByName, hasValues := map[string]int{}, false
+	indexByName := map[string]int{}
+	hasValues := false
 	for index := range p.columns {
 		current := &p.columns[index]
 		if current.role != roleTag && current.role < roleNumber {

@@ -22,7 +22,8 @@ type csvScanner struct {
 
 // scanRecord reads the first record of the non-empty text, and returns its size with the terminator.
 func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
-	s.cells, s.hasQuotes = s.cells[:0], false
+	s.cells = s.cells[:0]
+	s.hasQuotes = false
 	s.quotedCodeColumns = s.quotedCodeColumns[:0]
 	for position, separator := 0, s.separator; ; position++ {
 		start := position

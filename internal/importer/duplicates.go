@@ -92,18 +92,22 @@ func (d *duplicateFinder) noteBlock(origin *file, b *block) {
 	for _, line := range b.lines {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		timestamp, indexes := current.Timestamp(), d.resolveSeries(current)
+		timestamp := current.Timestamp()
+		indexes := d.resolveSeries(current)
 		var candidates map[uint32]occurrence
 		for _, series := range indexes {
 			times := &d.ranges[series]
 			switch {
 			case !times.Contains(timestamp):
-				times.Min, times.Max = min(times.Min, timestamp), max(times.Max, timestamp)
+				times.Min = min(times.Min, timestamp)
+				times.Max = max(times.Max, timestamp)
 			case d.candidateWeight >= d.candidateLimit:
 				d.uncheckedCount++
 			default:
 				if candidates == nil {
-					candidates, d.lastFile, d.lastLine = d.defineCandidateRow(current, len(indexes)), origin, line
+					candidates = d.defineCandidateRow(current, len(indexes))
+					d.lastFile = origin
+					d.lastLine = line
 				}
 				d.candidateWeight -= len(candidates)
 				candidates[series] = occurrence{}
@@ -126,7 +130,8 @@ var errSearchComplete = errors.New("the search is complete")
 
 // compareCandidates is the second pass. It fills in the summary's duplicates.
 func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {
-	summary.SeriesCount, summary.UncheckedCount = len(d.ranges), d.uncheckedCount
+	summary.SeriesCount = len(d.ranges)
+	summary.UncheckedCount = d.uncheckedCount
 	isCandidate := func(key []byte, timestamp int64) bool {
 		return d.candidates[hashRow(key, timestamp)] != nil
 	}
@@ -154,7 +159,8 @@ func (d *duplicateFinder) compareRows(rows []byte, lines []int64, path string, i
 	for _, line := range lines {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		indexes, isChanged := d.resolveSeries(current), false
+		indexes := d.resolveSeries(current)
+		isChanged := false
 		key, names := current.Names()
 		candidates := d.candidates[hashRow(key, current.Timestamp())]
 		for cursor := current.Values(); cursor.Next(); {

@@ -43,7 +43,8 @@ func (s *csvStart) describe() string {
 }
 
 func readRecords(text []byte, separator byte, options *Options) (records []record) {
-	scanner, times := csvScanner{separator: separator}, timeFormat{layout: options.TimeLayout}
+	scanner := csvScanner{separator: separator}
+	times := timeFormat{layout: options.TimeLayout}
 	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, err error) bool {
 		current := record{line: line, quotedCodeColumns: slices.Clone(scanner.quotedCodeColumns)}
 		for index, cell := range scanner.cells {
@@ -75,14 +76,17 @@ func selectSeparator(text []byte, options *Options) (separator byte, records []r
 		if bytes.IndexByte(text, candidate) < 0 {
 			continue
 		}
-		parsed, score := readRecords(text, candidate, options), 0
+		parsed := readRecords(text, candidate, options)
+		score := 0
 		for _, current := range parsed {
 			if current.isData() {
 				score += 1 + min(len(current.dateColumns), 1)*maxSampleRecords
 			}
 		}
 		if score > bestScore {
-			separator, records, bestScore = candidate, parsed, score
+			separator = candidate
+			records = parsed
+			bestScore = score
 		}
 	}
 	return separator, records
@@ -112,7 +116,8 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 	header := records[headerIndex]
 	firstData := records[dataIndex]
 	start := &csvStart{separator: separator, headerLine: header.line, firstDataLine: header.line + 1}
-	start.names, start.isSeparatedByCommas = header.cells, separator == ','
+	start.names = header.cells
+	start.isSeparatedByCommas = separator == ','
 	start.names[0] = strings.TrimSpace(strings.TrimLeft(start.names[0], "#"))
 	start.preamble = records[:headerIndex]
 	start.quotedCodeColumns = map[int]bool{}
@@ -122,7 +127,8 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 	}
 	records = records[headerIndex+1:]
 	for unitRowCount := 0; len(records) > 0 && unitRowCount < maxUnitRows && isUnitRow(records[0], len(start.names), isTimeColumn); unitRowCount++ {
-		start.firstDataLine, records = records[0].line+1, records[1:]
+		start.firstDataLine = records[0].line + 1
+		records = records[1:]
 	}
 	for _, current := range append(records, header) {
 		if slices.ContainsFunc(current.cells, func(cell string) bool { return !utf8.ValidString(cell) }) {
@@ -172,8 +178,11 @@ func (p *planner) checkPreamble() error {
 
 // readExportStart returns the start of a file of `sensorlog export`, whose cells are exact.
 func readExportStart(text []byte) *csvStart {
-	start, scanner := &csvStart{separator: ',', headerLine: 1}, csvScanner{separator: ','}
-	start.isExport, start.isSeparatedByCommas, start.firstDataLine = true, true, 2
+	start := &csvStart{separator: ',', headerLine: 1}
+	scanner := csvScanner{separator: ','}
+	start.isExport = true
+	start.isSeparatedByCommas = true
+	start.firstDataLine = 2
 	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, _ error) bool {
 		var cells []string
 		for _, cell := range scanner.cells {
@@ -193,7 +202,8 @@ func readExportStart(text []byte) *csvStart {
 // with data, or -1. A line such as "Exported,2024-01-31" above the header does not.
 func findFirstDataRecord(records []record) int {
 	var numberCounts []int
-	dateCounts, dateColumn := map[int]int{}, -1
+	dateCounts := map[int]int{}
+	dateColumn := -1
 	for _, current := range records {
 		if current.isData() {
 			numberCounts = append(numberCounts, current.numberCount)
@@ -209,7 +219,8 @@ func findFirstDataRecord(records []record) int {
 		return -1
 	}
 	slices.Sort(numberCounts)
-	hasDates, minNumberCount := 2*dateCounts[dateColumn] >= len(numberCounts), min(2, numberCounts[len(numberCounts)/2])
+	hasDates := 2*dateCounts[dateColumn] >= len(numberCounts)
+	minNumberCount := min(2, numberCounts[len(numberCounts)/2])
 	return slices.IndexFunc(records, func(current record) bool {
 		if hasDates {
 			return slices.Contains(current.dateColumns, dateColumn) && current.numberCount >= min(1, minNumberCount)
@@ -223,7 +234,8 @@ func findFirstDataRecord(records []record) int {
 // first wins, because units follow names.
 func selectHeader(records []record, dataIndex int) int {
 	data := records[dataIndex]
-	bestIndex, bestScore := -1, 0
+	bestIndex := -1
+	bestScore := 0
 	for index, candidate := range records[:dataIndex] {
 		if len(candidate.dateColumns) > 0 || candidate.textCount == 0 || 2*len(candidate.cells) <= len(data.cells) {
 			continue
@@ -231,7 +243,8 @@ func selectHeader(records []record, dataIndex int) int {
 		if bestIndex >= 0 && slices.Equal(candidate.cells, records[bestIndex].cells) { // A repeated header.
 			continue
 		}
-		names, bonus := map[string]bool{}, 0
+		names := map[string]bool{}
+		bonus := 0
 		for column, cell := range candidate.cells[:min(len(candidate.cells), len(data.cells))] {
 			if cell == "" {
 				continue
@@ -243,7 +256,8 @@ func selectHeader(records []record, dataIndex int) int {
 		}
 		score := len(names) + bonus
 		if score > bestScore || score == bestScore && bestIndex >= 0 && candidate.line-records[bestIndex].line > int64(index-bestIndex) {
-			bestIndex, bestScore = index, score
+			bestIndex = index
+			bestScore = score
 		}
 	}
 	return bestIndex

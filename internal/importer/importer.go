@@ -97,7 +97,8 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		for _, line := range detected.layout {
 			fmt.Fprintln(config.Log, " ", line)
 		}
-		job.files, job.totalBytes = append(job.files, detected), job.totalBytes+in.sizeBytes
+		job.files = append(job.files, detected)
+		job.totalBytes = job.totalBytes + in.sizeBytes
 	}
 	if err := checkColumnRoles(job.files); err != nil {
 		return nil, err

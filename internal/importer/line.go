@@ -102,13 +102,15 @@ func visitLines(part chunk, visit func(line int64, text []byte) bool) {
 		if text := bytes.TrimSpace(rest[:size]); len(text) > 0 && !bytes.HasPrefix(text, createDatabasePrefix) && !visit(line, text) {
 			return
 		}
-		line, rest = line+countLines(rest[:size]), rest[size:]
+		line = line + countLines(rest[:size])
+		rest = rest[size:]
 	}
 }
 
 // sampleLineProtocol returns the timestamps of the first lines, and whether most lines are line protocol.
 func sampleLineProtocol(text []byte) (timestamps []string, isLineProtocol bool) {
-	lineCount, matchCount := 0, 0
+	lineCount := 0
+	matchCount := 0
 	visitLines(chunk{text: text}, func(_ int64, text []byte) bool {
 		if text[0] == '#' {
 			return true
@@ -358,7 +360,8 @@ func (p *lineParser) buildKey(decoder *lineprotocol.Decoder) error {
 	if err != nil {
 		return err
 	}
-	p.unsorted, p.labels = p.unsorted[:0], p.labels[:0]
+	p.unsorted = p.unsorted[:0]
+	p.labels = p.labels[:0]
 	if string(measurement) != absentMeasurement {
 		p.addLabel([]byte(row.MeasurementLabel), measurement)
 	}

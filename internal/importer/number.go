@@ -35,7 +35,8 @@ func parseShortDecimal(text []byte, decimal byte) (kind row.Kind, bits uint64, o
 	if len(text) == 0 || len(text) > 10 {
 		return 0, 0, false
 	}
-	mantissa, scale := int64(0), 0
+	mantissa := int64(0)
+	scale := 0
 	for index, character := range text {
 		if digit := character - '0'; digit <= 9 {
 			mantissa = 10*mantissa + int64(digit)
@@ -171,9 +172,11 @@ func (e *decimalEvidence) addCell(line int64, cell string) {
 	case pointErr == nil && commaErr == nil:
 		example, e.hasAmbiguousComma = &e.ambiguousExample, e.hasAmbiguousComma || strings.Contains(cell, ",")
 	case pointErr == nil:
-		example, e.pointCount = &e.pointExample, e.pointCount+1
+		example = &e.pointExample
+		e.pointCount = e.pointCount + 1
 	case commaErr == nil:
-		example, e.commaCount = &e.commaExample, e.commaCount+1
+		example = &e.commaExample
+		e.commaCount = e.commaCount + 1
 	}
 	if example != nil && *example == "" {
 		*example = fmt.Sprintf("%.64q on line %d", cell, line)

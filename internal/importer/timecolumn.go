@@ -85,7 +85,8 @@ func (p *planner) listCells(index int) (cells []string) {
 
 // planTimes settles the unit, the date order and the zone of the time column.
 func (p *planner) planTimes() (err error) {
-	current, times := &p.columns[p.timeColumn], &p.times
+	current := &p.columns[p.timeColumn]
+	times := &p.times
 	times.ambiguity = p.options.AmbiguousTime
 	description := fmt.Sprintf("time: %q", current.header)
 	if p.clockColumn >= 0 {
@@ -97,15 +98,19 @@ func (p *planner) planTimes() (err error) {
 	}
 	switch {
 	case declared.isTimestamp:
-		times.unit, times.isLocal = time.Nanosecond, declared.isLocal
+		times.unit = time.Nanosecond
+		times.isLocal = declared.isLocal
 	case p.isExport && current.dateCount == 0, current.dateCount < current.numberCount && times.layout == "":
 		unitName, err := selectUnit(p.listCells(p.timeColumn), p.options.Precision, p.isExport)
 		if err != nil {
 			return fmt.Errorf("column %q: %w", current.header, err)
 		}
-		times.unit, times.isInferred = timeUnits[unitName], p.options.Precision == "" && !p.isExport
+		times.unit = timeUnits[unitName]
+		times.isInferred = p.options.Precision == "" && !p.isExport
 		if unitName == spreadsheetUnit {
-			times.unit, times.isLocal, times.isSerial = 24*time.Hour, true, true
+			times.unit = 24 * time.Hour
+			times.isLocal = true
+			times.isSerial = true
 		}
 		description += ", unit " + unitName
 	case times.layout == "":
@@ -200,7 +205,9 @@ func (p *planner) selectDateOrder() (string, error) {
 		if !isDate || parsed.order != "" {
 			return true
 		}
-		order, first, second := "", parsed.parts[0], parsed.parts[1]
+		order := ""
+		first := parsed.parts[0]
+		second := parsed.parts[1]
 		hasShortYears = hasShortYears || parsed.hasShortYear
 		if first > 12 && second <= 12 && !hasShortYears {
 			order = "dmy"

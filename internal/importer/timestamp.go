@@ -77,7 +77,9 @@ func (f *timeFormat) parseText(text []byte) (instant, error) {
 	if parsed.hasShortYear && f.order == "ymd" && parsed.order == "dmy" { // 24-Jan-31
 		order = f.order
 	}
-	year, month, day := parsed.parts[0], parsed.parts[1], parsed.parts[2]
+	year := parsed.parts[0]
+	month := parsed.parts[1]
+	day := parsed.parts[2]
 	switch order {
 	case "":
 		return instant{}, errDateOrder
@@ -180,7 +182,8 @@ var minTime, maxTime = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
 
 // resolveTime converts a time. If isLocal, its UTC wall clock is read in the zone.
 func (f *timeFormat) resolveTime(wall time.Time, isLocal bool) (instant, error) {
-	earlier, later := wall, wall
+	earlier := wall
+	later := wall
 	if isLocal {
 		if f.zone == nil {
 			return instant{}, errNoZone
@@ -189,7 +192,8 @@ func (f *timeFormat) resolveTime(wall time.Time, isLocal bool) (instant, error) 
 			_, seconds := moment.In(f.zone).Zone()
 			return time.Duration(seconds) * time.Second
 		}
-		before, after := lookUpOffset(wall.Add(-24*time.Hour)), lookUpOffset(wall.Add(24*time.Hour))
+		before := lookUpOffset(wall.Add(-24 * time.Hour))
+		after := lookUpOffset(wall.Add(24 * time.Hour))
 		earlier, later = wall.Add(-before), wall.Add(-after)
 		if before != after {
 			switch isEarlierValid, isLaterValid := lookUpOffset(earlier) == before, lookUpOffset(later) == after; {

@@ -126,7 +126,8 @@ func NewAgent(config Config) (*Agent, error) {
 		}
 		a.setIdentityLocked(stored)
 	}
-	open, member := config.Transport.HandleOpen, config.Transport.Handle
+	open := config.Transport.HandleOpen
+	member := config.Transport.Handle
 	a.helloProcedure = newProcedure(a, open, "/cluster/v1/hello", a.handleHello)
 	a.joinProcedure = newProcedure(a, open, "/cluster/v1/join", a.handleJoin)
 	a.pushProcedure = newProcedure(a, member, "/cluster/v1/push", a.handlePush)

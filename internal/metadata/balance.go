@@ -15,15 +15,18 @@ import (
 // planBalance searches for a target only where one can exist, so a balanced
 // cluster costs one pass over its groups and not groups times nodes.
 func (p *planner) planBalance(groups []*Group) {
-	leastLoadPerCore, mostCores := math.Inf(1), 1.0
+	leastLoadPerCore := math.Inf(1)
+	mostCores := 1.0
 	for _, node := range p.targets {
 		if node.canAcceptLoad(replicaDemand{}) {
-			leastLoadPerCore, mostCores = min(leastLoadPerCore, node.replicaLoad/node.coreCount), max(mostCores, node.coreCount)
+			leastLoadPerCore = min(leastLoadPerCore, node.replicaLoad/node.coreCount)
+			mostCores = max(mostCores, node.coreCount)
 		}
 	}
 	zoneCount, hostCount := countDomains(p.targets)
 	for _, group := range groups {
-		hosts, margin := p.findHosts(group.Replicas, 0), balanceMargin*group.computeWeight()
+		hosts := p.findHosts(group.Replicas, 0)
+		margin := balanceMargin * group.computeWeight()
 		usedZoneCount, usedHostCount := countDomains(hosts)
 		isOverloaded := func(node *nodeLoad) bool {
 			return p.needsDiskRelief(node) || (node.replicaLoad-margin)/node.coreCount > leastLoadPerCore+margin/mostCores
@@ -35,7 +38,8 @@ func (p *planner) planBalance(groups []*Group) {
 }
 
 func countDomains(nodes []*nodeLoad) (zoneCount, hostCount int) {
-	zones, hosts := map[int]bool{}, map[int]bool{}
+	zones := map[int]bool{}
+	hosts := map[int]bool{}
 	for _, node := range nodes {
 		zones[node.zoneIndex], hosts[node.hostIndex] = true, true
 	}

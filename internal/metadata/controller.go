@@ -166,7 +166,9 @@ func (c *controller) reconcile(ctx context.Context) {
 		}
 		for shard, leader := range decision.leaders {
 			if group := next.Group(shard); group.Version == clusterMap.Group(shard).Version {
-				group.Replicas, group.Version, isChanged = preferLeader(group.Replicas, leader), next.Version, true
+				group.Replicas = preferLeader(group.Replicas, leader)
+				group.Version = next.Version
+				isChanged = true
 			}
 		}
 		if !isChanged {
@@ -184,7 +186,8 @@ func (c *controller) reconcile(ctx context.Context) {
 	}
 	for index := range clusterMap.Groups {
 		group := &clusterMap.Groups[index]
-		leader, orphans := observed.findLeader(group.Shard), observed.findOrphans(group)
+		leader := observed.findLeader(group.Shard)
+		orphans := observed.findOrphans(group)
 		if _, isBusy := busyShards[group.Shard]; isBusy || leader == nil {
 			continue
 		}
@@ -284,7 +287,8 @@ func (c *controller) trackDownNodes(observed *observation) {
 
 // trackFullNodes returns the nodes that have been nearly full for longer than a merge or another program's temporary file lasts.
 func (c *controller) trackFullNodes(observed *observation, now time.Time) map[topology.NodeID]bool {
-	fullSince, fullNodes := map[topology.NodeID]time.Time{}, map[topology.NodeID]bool{}
+	fullSince := map[topology.NodeID]time.Time{}
+	fullNodes := map[topology.NodeID]bool{}
 	for id, report := range observed.reports {
 		if measureDisk(report).computeUtilization(0) > highDiskUtilization {
 			fullSince[id] = cmp.Or(c.fullSince[id], now)
@@ -321,7 +325,8 @@ func (c *controller) updateNodes(next *Map) bool {
 		downtime := c.measureDowntime(node.ID)
 		if isDead := downtime > 0 && (node.Dead || downtime >= c.agent.config.HealDelay); isDead != node.Dead {
 			c.logger.Info("node changed state", "node", node.Name, "is_dead", isDead)
-			node.Dead, isChanged = isDead, true
+			node.Dead = isDead
+			isChanged = true
 		}
 	}
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node Node) bool {

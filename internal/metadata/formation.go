@@ -62,7 +62,8 @@ type formation struct {
 
 // attempt returns nil once the node has an identity.
 func (f *formation) attempt(ctx context.Context) error {
-	a, seeds := f.agent, f.agent.config.Seeds
+	a := f.agent
+	seeds := f.agent.config.Seeds
 	if !f.isCoordinator {
 		reply, err := a.joinThrough(ctx, seeds[0])
 		f.isCoordinator = reply.Nonce == a.nonce || seeds[0] == a.config.Self.PeerAddress
@@ -149,7 +150,9 @@ func (f *formation) poll(ctx context.Context, answers []*helloReply) error {
 func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	var founders []Node
 	format := topology.NewestFormat
-	shardCount, shardKey, seedsHash := 0, "", a.hashSeeds()
+	shardCount := 0
+	shardKey := ""
+	seedsHash := a.hashSeeds()
 	for _, answer := range answers {
 		name := answer.Node.Name
 		shardCount, shardKey = cmp.Or(shardCount, answer.ShardCount), cmp.Or(shardKey, answer.ShardKey)
@@ -171,7 +174,8 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	}
 	slices.SortFunc(founders, func(a, b Node) int { return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) })
 	first := newMap(rand.Text(), founders, cmp.Or(shardCount, DefaultShardCount), cmp.Or(shardKey, DefaultShardKey))
-	first.RestoredBackup, first.Records = a.config.Origin.Backup, a.config.Origin.Records
+	first.RestoredBackup = a.config.Origin.Backup
+	first.Records = a.config.Origin.Records
 	first.FormatVersion = format
 	localityKey, err := chooseLocalityKey(answers, first)
 	if err != nil {

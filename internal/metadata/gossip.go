@@ -62,7 +62,9 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		if request.IsPoll {
 			a.pollCount++
 		}
-		reply.SeedsHash, reply.ShardCount, reply.ShardKey = a.hashSeeds(), a.config.ShardCount, a.config.ShardKey
+		reply.SeedsHash = a.hashSeeds()
+		reply.ShardCount = a.config.ShardCount
+		reply.ShardKey = a.config.ShardKey
 		reply.LocalityKey = a.config.LocalityKey
 		reply.Backup = a.config.Origin.Backup
 		return reply, nil

@@ -54,7 +54,10 @@ type Node struct {
 
 // withLocation returns the node with the addresses, zone and host of other.
 func (n Node) withLocation(other Node) Node {
-	n.PeerAddress, n.HTTPAddress, n.Zone, n.Host = other.PeerAddress, other.HTTPAddress, other.Zone, other.Host
+	n.PeerAddress = other.PeerAddress
+	n.HTTPAddress = other.HTTPAddress
+	n.Zone = other.Zone
+	n.Host = other.Host
 	return n
 }
 

@@ -65,7 +65,8 @@ func (a *Agent) callReplica(ctx context.Context, node topology.NodeID, group *Gr
 }
 
 func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (reply replicaReply, err error) {
-	engine, shard := a.engine.Load(), request.Shard
+	engine := a.engine.Load()
+	shard := request.Shard
 	if engine == nil {
 		return reply, errStarting
 	}
@@ -114,7 +115,8 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		err = refusef("unknown replica operation %q", request.Operation)
 	}
 	if errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind) {
-		reply.IsLearnerBehind, err = true, nil
+		reply.IsLearnerBehind = true
+		err = nil
 	}
 	return reply, err
 }

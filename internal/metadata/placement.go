@@ -88,7 +88,8 @@ func chooseNode(candidates, others []*nodeLoad, demand replicaDemand) *nodeLoad 
 		conflicts := countConflicts(node, others)
 		isBetter := best == nil || conflicts < bestConflicts || conflicts == bestConflicts && compareTargets(node, best, demand) < 0
 		if isBetter && !slices.Contains(others, node) {
-			best, bestConflicts = node, conflicts
+			best = node
+			bestConflicts = conflicts
 		}
 	}
 	return best
@@ -140,7 +141,9 @@ func newMap(clusterID string, founders []Node, shardCount int, shardKey string) 
 
 // addNode appends an active node with a never-used ID.
 func (m *Map) addNode(node Node) {
-	node.ID, node.State, node.Dead = m.NextNodeID, NodeActive, false
+	node.ID = m.NextNodeID
+	node.State = NodeActive
+	node.Dead = false
 	m.Nodes = append(m.Nodes, node)
 	m.NextNodeID++
 }

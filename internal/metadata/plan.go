@@ -63,7 +63,8 @@ func isMassFailure(downCount, activeCount int) bool { return downCount > max(1, 
 // computePlan returns the next moves: repairs first, least redundant shard first,
 // and balancing only while no repair is due.
 func computePlan(observed *observation, constraints planConstraints) plan {
-	p, clusterMap := newPlanner(observed, constraints), observed.clusterMap
+	p := newPlanner(observed, constraints)
+	clusterMap := observed.clusterMap
 	for shard, move := range p.busyShards {
 		p.moving[shard] = true
 		// A move that the map does not show yet would otherwise be planned a second time, on another shard.

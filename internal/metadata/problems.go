@@ -130,9 +130,11 @@ func (list *problemList) addNodeProblems(node NodeStatus, isHealingSuspended boo
 	case node.State == NodeDrained:
 		list.add(SeverityNotice, "Drained nodes", node.Name, "Run `sensorlog node remove NAME`, or `sensorlog node activate NAME` to use one again.")
 	case node.State == NodeDraining || node.State == NodeLeaving:
-		severity, condition := SeverityNotice, "Nodes that are moving their replicas away"
+		severity := SeverityNotice
+		condition := "Nodes that are moving their replicas away"
 		if !node.IsReachable {
-			severity, condition = SeverityWarning, "Unreachable nodes whose replicas are being rebuilt elsewhere"
+			severity = SeverityWarning
+			condition = "Unreachable nodes whose replicas are being rebuilt elsewhere"
 		}
 		list.add(severity, condition, node.Name, "Wait. If the replica count does not fall, add a node or free disk space.")
 	case node.IsReachable:
@@ -168,7 +170,8 @@ func (list *problemList) addWaitingRecoveries(s Status) {
 			} else if shard.ID == topology.MetadataShard {
 				awaited = "the unreachable nodes"
 			}
-			name, condition := FormatShard(shard.ID), fmt.Sprintf("Shards that are recovering on %s and wait for %s", replica.Node, awaited)
+			name := FormatShard(shard.ID)
+			condition := fmt.Sprintf("Shards that are recovering on %s and wait for %s", replica.Node, awaited)
 			switch {
 			case replica.VouchRefusal != "":
 				refused.add(SeverityWarning, condition, name, fmt.Sprintf("Start %s. Vouching for %s is refused: %s.", awaited, replica.Node, replica.VouchRefusal))
@@ -192,9 +195,11 @@ func (r ReplicaStatus) isWaiting(s Status, shard ShardStatus) bool {
 func (list *problemList) addShardProblems(shard ShardStatus, nodeCount int) {
 	name := FormatShard(shard.ID)
 	if shard.Leader == "" {
-		severity, condition := SeverityCritical, "Shards without a leader"
+		severity := SeverityCritical
+		condition := "Shards without a leader"
 		if shard.ID == topology.MetadataShard {
-			severity, condition = SeverityWarning, "Groups without a leader, so that joins, moves, new turbines and settings wait"
+			severity = SeverityWarning
+			condition = "Groups without a leader, so that joins, moves, new turbines and settings wait"
 		}
 		list.add(severity, condition, name,
 			"An election takes a few seconds and a majority. Only if a majority is lost for good, see `sensorlog node force-recovery`.")

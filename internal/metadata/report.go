@@ -103,10 +103,12 @@ func newReplicaReport(status replica.Status) replicaReport {
 		report.VouchRefusal = status.VouchRefusal.Error()
 	}
 	if status.IsLeader {
-		report.AppliedBytes, report.SeriesCount = status.AppliedBytes, int64(status.Store.SeriesCount)
+		report.AppliedBytes = status.AppliedBytes
+		report.SeriesCount = int64(status.Store.SeriesCount)
 		report.WidestTag = TagStatus{Name: status.Store.WidestLabel.Label, ValueCount: status.Store.WidestLabel.ValueCount}
 		report.IsNearSeriesLimit = status.IsNearSeriesLimit
-		report.Voters, report.Learners = status.Membership.Voters, status.Membership.Learners
+		report.Voters = status.Membership.Voters
+		report.Learners = status.Membership.Learners
 		report.Progress = []memberProgress{{ID: status.ID, MatchIndex: status.LastIndex}}
 		for _, follower := range status.Followers {
 			report.Progress = append(report.Progress, memberProgress{follower.ID, follower.MatchIndex, follower.State != "current"})

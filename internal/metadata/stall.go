@@ -47,7 +47,8 @@ func (m *moveMonitor) observe(observed *observation, now time.Time) {
 }
 
 func (m *moveMonitor) observeLearner(group *Group, leader *replicaReport, now time.Time) {
-	id, progress := group.Move.Add, m.learners[group.Shard]
+	id := group.Move.Add
+	progress := m.learners[group.Shard]
 	if progress == nil || progress.id != id {
 		next := &learnerProgress{id: id, leastLag: ^uint64(0)}
 		if progress != nil && progress.isStalled {

@@ -121,7 +121,8 @@ func (a *Agent) CollectStatus(ctx context.Context) Status {
 func (s *observation) buildStatus() Status {
 	m := s.clusterMap
 	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
-	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
+	replicaCounts := map[string]int{}
+	leaderCounts := map[string]int{}
 	repairPlanner := newPlanner(s, planConstraints{})
 	for shard := range m.ShardCount {
 		shardStatus := s.buildShardStatus(&m.Groups[shard], repairPlanner)
@@ -133,7 +134,8 @@ func (s *observation) buildStatus() Status {
 	}
 	metadataGroup := m.Group(topology.MetadataShard)
 	status.Metadata = s.buildShardStatus(metadataGroup, repairPlanner)
-	activeCount, downCount := 0, 0
+	activeCount := 0
+	downCount := 0
 	for _, node := range m.Nodes {
 		report := s.reports[node.ID]
 		nodeStatus := NodeStatus{
@@ -177,14 +179,16 @@ func (s *observation) buildStatus() Status {
 func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) ShardStatus {
 	m := s.clusterMap
 	status := ShardStatus{ID: group.Shard}
-	members, leader := group.members(), s.findLeader(group.Shard)
+	members := group.members()
+	leader := s.findLeader(group.Shard)
 	if leader != nil {
 		members = orderVoters(group, slices.Concat(leader.Voters, leader.Learners))
 		status.Leader = m.nodeName(leader.ID.Node())
 		status.SeriesCount = new(leader.SeriesCount)
 		status.DiskBytes = new(leader.DiskBytes)
 		status.MoveWait = repairPlanner.explainWait(group)
-		status.Term, status.CommitIndex = leader.Term, leader.CommitIndex
+		status.Term = leader.Term
+		status.CommitIndex = leader.CommitIndex
 		status.WidestTag, status.IsNearSeriesLimit = leader.WidestTag, leader.IsNearSeriesLimit
 	}
 	if group.Move.Add != 0 {
@@ -205,7 +209,8 @@ func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) Sha
 				replica.AwaitedNodes = append(replica.AwaitedNodes, m.nodeName(awaited.Node()))
 			}
 			if leader == nil {
-				status.Term, status.CommitIndex = max(status.Term, report.Term), max(status.CommitIndex, report.CommitIndex)
+				status.Term = max(status.Term, report.Term)
+				status.CommitIndex = max(status.CommitIndex, report.CommitIndex)
 			}
 		}
 		if leader != nil && leader.findProgress(id).MatchIndex > 0 {

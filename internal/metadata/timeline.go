@@ -61,14 +61,16 @@ func (m *Map) describeAncestry() ancestry {
 
 // isForkedFrom reports whether it is certain that neither map precedes the other. A forced recovery is no fork: its versions outrank the others.
 func (a ancestry) isForkedFrom(other ancestry) bool {
-	older, newer := a, other
+	older := a
+	newer := other
 	if older.Version > newer.Version {
 		older, newer = newer, older
 	}
 	if older.Version>>epochVersionShift != newer.Version>>epochVersionShift {
 		return false
 	}
-	actual, expected := older.findTimeline(older.Version), newer.findTimeline(older.Version)
+	actual := older.findTimeline(older.Version)
+	expected := newer.findTimeline(older.Version)
 	return actual != "" && expected != "" && actual != expected
 }
 
@@ -100,11 +102,13 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
 		return false
 	}
-	ownBranch, otherBranch := a.findBranch(other), other.findBranch(a)
+	ownBranch := a.findBranch(other)
+	otherBranch := other.findBranch(a)
 	if ownBranch.FirstVersion != otherBranch.FirstVersion {
 		return ownBranch.FirstVersion < otherBranch.FirstVersion
 	}
-	hasOwnMoved, hasOtherMoved := a.MetadataVersion >= ownBranch.FirstVersion, other.MetadataVersion >= otherBranch.FirstVersion
+	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion
+	hasOtherMoved := other.MetadataVersion >= otherBranch.FirstVersion
 	if hasOwnMoved != hasOtherMoved {
 		return hasOtherMoved
 	}

@@ -56,7 +56,8 @@ func planVouch(name string, report *nodeReport, isByName bool) VouchResult {
 		if !replica.IsRecovering || !isByName && !replica.isPolling() {
 			continue
 		}
-		shard, reason := FormatShard(replica.Shard), replica.findVouchRefusal(isByName)
+		shard := FormatShard(replica.Shard)
+		reason := replica.findVouchRefusal(isByName)
 		index := slices.IndexFunc(result.Refusals, func(refusal VouchRefusal) bool { return refusal.Reason == reason })
 		switch {
 		case reason == "":

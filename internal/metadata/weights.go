@@ -39,7 +39,8 @@ func (l *shardLoad) observe(leader *replicaReport, now time.Time) {
 	if leader.ID == l.leader && leader.AppliedBytes >= l.appliedBytes {
 		elapsed := now.Sub(l.time).Seconds()
 		decay := math.Exp(-elapsed / loadTimeConstant.Seconds())
-		l.writtenBytes, l.observedSeconds = l.writtenBytes*decay+float64(leader.AppliedBytes-l.appliedBytes), l.observedSeconds*decay+elapsed
+		l.writtenBytes = l.writtenBytes*decay + float64(leader.AppliedBytes-l.appliedBytes)
+		l.observedSeconds = l.observedSeconds*decay + elapsed
 	}
 	l.leader, l.time, l.appliedBytes, l.diskBytes = leader.ID, now, leader.AppliedBytes, leader.DiskBytes
 }

@@ -93,7 +93,8 @@ func (w *groupWorker) beginMove(ctx context.Context) error {
 
 // applyNextChange makes one change toward a settled group, given the leader's report.
 func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader *replicaReport) (isSettled bool, err error) {
-	add, remove := group.Move.Add, group.Move.Remove
+	add := group.Move.Add
+	remove := group.Move.Remove
 	for _, learner := range leader.Learners {
 		if learner != add {
 			return false, w.callLeader(ctx, group, operationRemove, learner)

@@ -67,7 +67,8 @@ func (n *Node) completeRestore(ctx context.Context) error {
 	if isIncomplete, err := n.isRestoreIncomplete(); !isIncomplete {
 		return err
 	}
-	restore, targets := n.config.Restore, map[topology.ShardID]backup.Target{}
+	restore := n.config.Restore
+	targets := map[topology.ShardID]backup.Target{}
 	for shard, founders := range n.Agent.Map().FoundingReplicas(n.Agent.NodeID()) {
 		directory := replica.LocateDirectory(filepath.Join(n.config.DataDirectory, replicaDirectoryName), shard, topology.NewReplicaID(n.Agent.NodeID(), 0))
 		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders}

@@ -47,7 +47,8 @@ func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {
 
 // loadSeries returns the result of windows for each series.
 func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows query.Windows) ([]promql.Series, error) {
-	output, read := seriesCollector{loader: l, stepCount: windows.Count}, l.service.Windows
+	output := seriesCollector{loader: l, stepCount: windows.Count}
+	read := l.service.Windows
 	hasNanoseconds := windows.Function == query.WindowReadings && windows.Count == 1
 	if hasNanoseconds {
 		read = l.service.ReadingsInWindow
@@ -161,11 +162,13 @@ func (c *seriesCollector) sortSeries() []promql.Series {
 
 // reservePoints returns the points of series, with capacity for pointCount more.
 func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*[]promql.FPoint, error) {
-	addedBytes, addedSamples := pointCount*sampleBytes, pointCount
+	addedBytes := pointCount * sampleBytes
+	addedSamples := pointCount
 	if series.Ordinal != c.ordinal {
 		c.ordinal = series.Ordinal
 		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
-		addedBytes, addedSamples = addedBytes+seriesBytes+c.labelBytes+2*(len(series.Key)+len(series.Name)), addedSamples+c.stepCount
+		addedBytes = addedBytes + seriesBytes + c.labelBytes + 2*(len(series.Key)+len(series.Name))
+		addedSamples = addedSamples + c.stepCount
 		c.prepaidBytes = countPreallocatedBytes(c.stepCount)
 		addedBytes += c.prepaidBytes
 	}
@@ -182,7 +185,8 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 func (c *seriesCollector) buildLabels(series *query.Series) labels.Labels {
 	if len(c.runs) == 0 || c.runs[len(c.runs)-1].key != string(series.Key) {
 		c.runs = append(c.runs, seriesRun{key: string(series.Key), start: len(c.series)})
-		c.labels, c.nameIndex = c.labels[:0], 0
+		c.labels = c.labels[:0]
+		c.nameIndex = 0
 		for name, text, rest, ok := row.CutLabel(series.Key); ok; name, text, rest, ok = row.CutLabel(rest) {
 			c.labels = append(c.labels, labels.Label{Name: string(name), Value: string(text)})
 			if string(name) < row.FieldLabel {
@@ -247,7 +251,8 @@ func (s *lazySeriesSet) Next() bool {
 	if len(s.remaining) == 0 {
 		return false
 	}
-	s.current, s.remaining = s.remaining[0], s.remaining[1:]
+	s.current = s.remaining[0]
+	s.remaining = s.remaining[1:]
 	return true
 }
 

@@ -38,7 +38,8 @@ func (q *preparedQuery) relabelSeries(ctx context.Context, statement *parser.Eva
 	if call == nil {
 		return nil
 	}
-	indexed, points := make([]promql.Series, len(loaded.series)), make([]promql.FPoint, len(loaded.series))
+	indexed := make([]promql.Series, len(loaded.series))
+	points := make([]promql.FPoint, len(loaded.series))
 	for index := range indexed {
 		points[index] = promql.FPoint{T: statement.Start.UnixMilli(), F: float64(index)}
 		indexed[index] = promql.Series{Metric: loaded.series[index].Metric, Floats: points[index : index+1]}

@@ -52,11 +52,13 @@ type schedule struct {
 
 // enterSubquery returns the schedule of subquery's expression: the multiples of its step within its ranges.
 func (s schedule) enterSubquery(subquery *parser.SubqueryExpr) schedule {
-	offset, step := subquery.OriginalOffset.Milliseconds(), cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
+	offset := subquery.OriginalOffset.Milliseconds()
+	step := cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
 	if step <= 0 || s.count == 0 {
 		return schedule{}
 	}
-	after, last := s.start-offset-subquery.Range.Milliseconds(), s.start+(s.count-1)*s.step-offset
+	after := s.start - offset - subquery.Range.Milliseconds()
+	last := s.start + (s.count-1)*s.step - offset
 	inner := schedule{start: rollup.BucketStart(after, step) + step, step: step, isInSubquery: true}
 	if inner.start <= last {
 		inner.count = (last-inner.start)/step + 1
@@ -185,7 +187,8 @@ func (r *rewriter) matchLeaf(expression parser.Node, times schedule) (found leaf
 	selector := found.selector
 	windows.FirstEnd = times.start
 	if selector.Timestamp != nil {
-		windows.FirstEnd, windows.Count = *selector.Timestamp, 1
+		windows.FirstEnd = *selector.Timestamp
+		windows.Count = 1
 	}
 	windows.FirstEnd -= selector.OriginalOffset.Milliseconds()
 	found.windows = windows

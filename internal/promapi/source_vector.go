@@ -86,7 +86,8 @@ func appendSamples(dst, readings *codec.Column, names []string) []string {
 	first := dst.Len()
 	dst.Kinds = append(dst.Kinds, readings.Kinds...)
 	dst.Bits = append(dst.Bits, readings.Bits...)
-	kinds, bits := dst.Kinds[first:], dst.Bits[first:]
+	kinds := dst.Kinds[first:]
+	bits := dst.Bits[first:]
 	hasOmitted := false
 	for index, kind := range kinds {
 		switch {

@@ -19,7 +19,8 @@ func balanceUnion(root *parser.BinaryExpr) {
 		if !ok || link.Op != parser.LOR || link.VectorMatching.On || len(link.VectorMatching.MatchingLabels) > 0 {
 			break
 		}
-		operands, rest = append(operands, link.RHS), link.LHS
+		operands = append(operands, link.RHS)
+		rest = link.LHS
 	}
 	operands = append(operands, rest)
 	if len(operands) >= minBalancedOperands {

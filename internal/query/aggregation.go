@@ -201,7 +201,8 @@ type Bucket struct {
 
 func (b *Bucket) addIntegral(integral float64, isScaled bool) {
 	if !b.isIntegralScaled && (isScaled || !rollup.IsFinite(b.Integral+integral)) {
-		b.Integral, b.isIntegralScaled = b.Integral*rollup.OverflowScale, true
+		b.Integral = b.Integral * rollup.OverflowScale
+		b.isIntegralScaled = true
 	}
 	if b.isIntegralScaled && !isScaled {
 		integral *= rollup.OverflowScale

@@ -114,7 +114,8 @@ func (a *aggregator) aggregateSource(selection catalog.Selection) error {
 
 func (a *aggregator) computeBuckets(selection catalog.Selection) (err error) {
 	a.selectGroup(selection.Source)
-	times, bucketing := a.plan.Range, &a.locator.Bucketing
+	times := a.plan.Range
+	bucketing := &a.locator.Bucketing
 	switch {
 	case a.plan.statistics&(statisticDirection|statisticIntegral) != 0:
 		err = a.scanEach(selection)
@@ -304,9 +305,11 @@ func (a *aggregator) addReadings(field row.FieldIndex, timestamps []int64, value
 
 // countThrough returns the number of leading timestamps up to last, in time logarithmic in that number.
 func countThrough(timestamps []int64, last int64) int {
-	low, high := 0, 8
+	low := 0
+	high := 8
 	for high < len(timestamps) && timestamps[high-1] <= last {
-		low, high = high, 4*high
+		low = high
+		high = 4 * high
 	}
 	_, count := segment.FindRows(timestamps[low:min(high, len(timestamps))], row.TimeRange{Min: math.MinInt64, Max: last})
 	return low + count

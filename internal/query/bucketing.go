@@ -73,7 +73,8 @@ func (l *bucketLocator) locate(timestamp int64) row.TimeRange {
 			return row.TimeRange{Min: end + 1, Max: l.previousEnd}
 		}
 		elapsed := floorModulo(floorModulo(timestamp, l.Step)-floorModulo(l.Offset, l.Step), l.Step)
-		l.previousEnd, l.hasPrevious = addClamped(timestamp, l.Step-1-elapsed), true
+		l.previousEnd = addClamped(timestamp, l.Step-1-elapsed)
+		l.hasPrevious = true
 		return row.TimeRange{Min: addClamped(timestamp, -elapsed), Max: l.previousEnd}
 	}
 	if l.Calendar == CalendarNone {
@@ -98,11 +99,15 @@ func (l *bucketLocator) locateInCalendar(timestamp int64) row.TimeRange {
 	case CalendarDay:
 		dayCount = 1
 	case CalendarWeek:
-		day, dayCount = day-(int(local.Weekday())+6)%7, 7
+		day = day - (int(local.Weekday())+6)%7
+		dayCount = 7
 	case CalendarMonth:
-		day, monthCount = 1, 1
+		day = 1
+		monthCount = 1
 	default:
-		month, day, monthCount = time.January, 1, 12
+		month = time.January
+		day = 1
+		monthCount = 12
 	}
 	// A clock that is set back across midnight shows the earlier date again; then this takes two rounds.
 	for date := time.Date(year, month, day, 0, 0, 0, 0, time.UTC); ; {

@@ -82,7 +82,8 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		}
 		points[count], count, previous = promql.FPoint{T: millisecond, F: number}, count+1, millisecond
 		if math.IsNaN(number) && !rollup.IsNumeric(values.Kinds[start+index], values.Bits[start+index]) {
-			count, previous = count-1, math.MinInt64
+			count = count - 1
+			previous = math.MinInt64
 		}
 	}
 	e.points = points[:count]
@@ -105,7 +106,8 @@ func (e *callEvaluator) reservePoints(count int) error {
 		}
 		e.points = make([]promql.FPoint, 0, capacity)
 	}
-	e.points, e.start = append(e.points[:0], kept...), 0
+	e.points = append(e.points[:0], kept...)
+	e.start = 0
 	return nil
 }
 
@@ -140,15 +142,19 @@ func (e *callEvaluator) evaluateWindows(endIndex int) error {
 
 func (e *callEvaluator) finishWindows() error {
 	err := e.evaluateWindows(e.plan.windows.Count)
-	e.points, e.start, e.nextIndex = e.points[:0], 0, 0
+	e.points = e.points[:0]
+	e.start = 0
+	e.nextIndex = 0
 	return err
 }
 
 // countPointsThrough returns the number of leading points up to millisecond, in time logarithmic in that number.
 func countPointsThrough(points []promql.FPoint, millisecond int64) int {
-	low, high := 0, 8
+	low := 0
+	high := 8
 	for high < len(points) && points[high-1].T <= millisecond {
-		low, high = high, 4*high
+		low = high
+		high = 4 * high
 	}
 	return low + sort.Search(min(high, len(points))-low, func(index int) bool { return points[low+index].T > millisecond })
 }

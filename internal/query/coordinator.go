@@ -272,7 +272,8 @@ func (s *stream) run() {
 			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
 		}
 		// Asking the node's own damaged replica again would not help.
-		s.linearizable, s.confirmed = s.linearizable || isLocal, nil
+		s.linearizable = s.linearizable || isLocal
+		s.confirmed = nil
 		if len(s.shards) > 0 {
 			s.retry(s.attempt, fmt.Errorf("node %d: %w", s.node, err))
 		}
@@ -315,7 +316,8 @@ func (s *stream) writeHeader(answer header) error {
 			s.retry(refused, fmt.Errorf("node %d: %s", s.node, cmp.Or(answer.reason, "refused")))
 		}
 	}
-	s.hasHeader, s.matchedCount = true, answer.seriesCount
+	s.hasHeader = true
+	s.matchedCount = answer.seriesCount
 	return s.recordReached(len(s.shards), answer.seriesCount)
 }
 

@@ -200,7 +200,8 @@ func (e *execution) releaseSnapshots() {
 			task.snapshot.Release()
 		}
 	}
-	e.tasks, e.nextTask = nil, 0
+	e.tasks = nil
+	e.nextTask = 0
 	e.stopPinWatch()
 }
 

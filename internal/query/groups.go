@@ -83,7 +83,8 @@ func (t *groupTable) drain(visit BucketsVisitor) error {
 	sorted := slices.SortedFunc(maps.Values(t.groups), func(a, b *group) int {
 		return cmp.Or(compareKeys(a.key, b.key), bytes.Compare(a.name, b.name))
 	})
-	t.groups, t.recent = nil, nil
+	t.groups = nil
+	t.recent = nil
 	for index, current := range sorted {
 		series := Series{Ordinal: index + 1, Key: current.key, Name: current.name}
 		slices.SortFunc(current.buckets, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })
@@ -103,7 +104,8 @@ func compareKeys(a, b []byte) int {
 		if order := cmp.Or(bytes.Compare(aName, bName), bytes.Compare(aValue, bValue)); order != 0 || !ok {
 			return order
 		}
-		a, b = aRest, bRest
+		a = aRest
+		b = bRest
 	}
 	return len(a) - len(b)
 }

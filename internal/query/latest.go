@@ -33,10 +33,13 @@ type LatestVisitor func(*LatestReadings) error
 
 // VisitSeries passes the readings to visit one series at a time.
 func (r *LatestReadings) VisitSeries(visit ReadingsVisitor) error {
-	series, value := Series{Key: r.Key}, codec.Column{Text: r.Values.Text}
+	series := Series{Key: r.Key}
+	value := codec.Column{Text: r.Values.Text}
 	for index, name := range r.Names {
-		series.Ordinal, series.Name = r.FirstOrdinal+index, name
-		value.Kinds, value.Bits = r.Values.Kinds[index:index+1], r.Values.Bits[index:index+1]
+		series.Ordinal = r.FirstOrdinal + index
+		series.Name = name
+		value.Kinds = r.Values.Kinds[index : index+1]
+		value.Bits = r.Values.Bits[index : index+1]
 		if err := visit(&series, r.Timestamps[index:index+1], &value); err != nil {
 			return err
 		}
@@ -57,17 +60,21 @@ func (w *worker) copyLatest(selection catalog.Selection) error {
 }
 
 func (w *worker) appendLatestRow(latest *store.LatestRow) (err error) {
-	names, count := latest.Names, len(latest.Timestamps)
+	names := latest.Names
+	count := len(latest.Timestamps)
 	for start := 0; start < count && err == nil; {
-		end, rest := count, catalog.NameList("")
+		end := count
+		rest := catalog.NameList("")
 		if len(names)+latestReadingBytes*(count-start) > pageBytes || len(latest.Values.Text) > 0 {
-			end, rest = start, names
+			end = start
+			rest = names
 			for size := 0; end < count && size+len(names)-len(rest) < pageBytes; end++ {
 				size, rest = size+latestReadingBytes+len(latest.Values.Value(end).Text), rest.SkipName()
 			}
 		}
 		err = w.encoder.appendLatest(names[:len(names)-len(rest)], latest, start, end)
-		start, names = end, rest
+		start = end
+		names = rest
 	}
 	return err
 }

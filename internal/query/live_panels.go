@@ -10,7 +10,8 @@ import (
 
 // aggregateLiveWindow processes all of a shard's series at once through the store's window cache, if that suits the plan.
 func (w *worker) aggregateLiveWindow(task *shardTask) (isServed bool, err error) {
-	a, p := w.aggregator, w.plan
+	a := w.aggregator
+	p := w.plan
 	switch {
 	case a == nil || p.statistics&(statisticDirection|statisticIntegral) != 0:
 		return false, nil
@@ -88,9 +89,11 @@ func (w *worker) sendWindowGroups(result *store.WindowResult) error {
 
 func (w *worker) sendWindowSeries(selections []catalog.Selection, result *store.WindowResult) error {
 	a := w.aggregator
-	visit, finish := a.addSummary, a.finishBuckets
+	visit := a.addSummary
+	finish := a.finishBuckets
 	if w.windower != nil {
-		visit, finish = w.windower.addWindow, w.windower.finishSeries
+		visit = w.windower.addWindow
+		finish = w.windower.finishSeries
 	}
 	series := 0
 	for _, selection := range selections {

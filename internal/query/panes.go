@@ -121,9 +121,13 @@ func hasExactRest(summary *rollup.Summary, first float64) bool {
 // removeFirstReading returns a stored summary, which has several readings, without its first.
 // isExact reports whether the fields that function, which follows WindowMean, needs are right.
 func removeFirstReading(summary *rollup.Summary, function WindowFunction) (rest rollup.Summary, isExact bool) {
-	first, least, greatest := summary.First.Float64(), summary.Min.Float64(), summary.Max.Float64()
+	first := summary.First.Float64()
+	least := summary.Min.Float64()
+	greatest := summary.Max.Float64()
 	rest = *summary
-	rest.Count, rest.Sum, rest.FirstTimestamp = rest.Count-1, rest.Sum-first, rest.FirstTimestamp+1
+	rest.Count = rest.Count - 1
+	rest.Sum = rest.Sum - first
+	rest.FirstTimestamp = rest.FirstTimestamp + 1
 	isConstant := least == greatest && summary.M2 == 0 // A NaN is in M2 only.
 	switch function {
 	case WindowMin:
@@ -146,7 +150,8 @@ func removeFirstReading(summary *rollup.Summary, function WindowFunction) (rest 
 // merged with its successors up to middle, and tail merges [middle, high). So a
 // window costs a constant number of merges, however many panes it spans.
 func (w *windower) slideWindows() error {
-	windows, panes := &w.plan.windows, w.panes
+	windows := &w.plan.windows
+	panes := w.panes
 	w.panes = panes[:0]
 	var tail pane
 	for index, low, middle, high := 0, 0, 0, 0; low < len(panes); index++ {
@@ -221,7 +226,8 @@ func (w *windower) emitWindow(end int64, window *pane) (err error) {
 		divisor := 1.0
 		result = window.Total()
 		if w.function == WindowMean {
-			result, divisor = window.Mean(), float64(window.Count)
+			result = window.Mean()
+			divisor = float64(window.Count)
 		}
 		if !isImpreciseSum(window.Total(), window.magnitude) {
 			break

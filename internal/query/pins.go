@@ -85,7 +85,8 @@ func (e *execution) checkPins() {
 			held = held[:previousCount]
 		}
 	}
-	usedBytes, limitBytes := e.service.exchangePins(e.pins.held, held), e.service.memory.limitBytes
+	usedBytes := e.service.exchangePins(e.pins.held, held)
+	limitBytes := e.service.memory.limitBytes
 	e.pins.held = held
 	if len(held) > 0 && usedBytes > limitBytes {
 		e.cancel(fmt.Errorf("%w: the memory limit of %d bytes for all queries of a node is reached, and this one holds %d flushed memtables",

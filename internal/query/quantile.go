@@ -36,7 +36,9 @@ func newQuantileFunction(general promql.FunctionCall) promql.FunctionCall {
 func selectRank(values []float64, rank int) {
 	// The bound on the rounds makes the worst case that of sorting.
 	for rounds := 2 * bits.Len(uint(len(values))); rounds > 0 && len(values) > 8; rounds-- {
-		first, middle, last := values[0], values[len(values)/2], values[len(values)-1]
+		first := values[0]
+		middle := values[len(values)/2]
+		last := values[len(values)-1]
 		pivot := max(min(first, middle), min(max(first, middle), last))
 		end := partitionBelow(values, pivot)
 		if end == 0 { // The pivot is the minimum, so its copies go first.
@@ -48,7 +50,8 @@ func selectRank(values []float64, rank int) {
 		if rank < end {
 			values = values[:end]
 		} else {
-			values, rank = values[end:], rank-end
+			values = values[end:]
+			rank = rank - end
 		}
 	}
 	slices.Sort(values)

@@ -87,13 +87,16 @@ func (e *pageEncoder) beginRecord() error {
 		e.page = wire.AppendBytes(append(e.page, recordSource), e.key)
 	}
 	e.page = appendStrings(append(e.page, seriesRecord), e.name)
-	e.isKeyInPage, e.isSeriesBegun = true, true
+	e.isKeyInPage = true
+	e.isSeriesBegun = true
 	return nil
 }
 
 func (e *pageEncoder) emitPage(unfinished bool) error {
 	page := e.page
-	e.page, e.isKeyInPage, e.hasUnfinishedSeries = e.page[:0], false, unfinished
+	e.page = e.page[:0]
+	e.isKeyInPage = false
+	e.hasUnfinishedSeries = unfinished
 	e.names = ""
 	e.pageNames = e.pageNames[:0]
 	if len(page) == 0 {

@@ -83,7 +83,8 @@ func (a *aggregator) splitPlan(valid row.TimeRange) (reused row.TimeRange, missi
 
 // splitWindows is splitPlan for operationWindows.
 func (a *aggregator) splitWindows(valid row.TimeRange) (reused row.TimeRange, missing []*plan) {
-	whole, windows := a.plan, &a.plan.windows
+	whole := a.plan
+	windows := &a.plan.windows
 	computeRange := func(index int) row.TimeRange {
 		return convertWindow(windows.computeEnd(index)-windows.Length, windows.computeEnd(index))
 	}
@@ -110,7 +111,8 @@ func (a *aggregator) findWholeBuckets(valid row.TimeRange) row.TimeRange {
 	if valid.Min >= valid.Max {
 		return segment.NoTime
 	}
-	first, last := a.locator.locate(valid.Min), a.locator.locate(valid.Max)
+	first := a.locator.locate(valid.Min)
+	last := a.locator.locate(valid.Max)
 	if first == last && first != valid {
 		return segment.NoTime
 	}

@@ -31,7 +31,8 @@ type selectionList struct {
 // searchCatalog counts the matching series of a task, up to maxCount + 1. It sets the task's selections if they fit.
 func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) (seriesCount int, err error) {
 	task.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
-	selections, isRetained := l.scratch[:0], true
+	selections := l.scratch[:0]
+	isRetained := true
 	task.snapshot.Catalog().Select(w.plan.Selectors, func(selection catalog.Selection) bool {
 		isRetained = isRetained && l.retainedCount+len(selections) < maxRetainedSelections && len(l.fields) < maxRetainedSelections
 		if isRetained {

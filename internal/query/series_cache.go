@@ -63,7 +63,8 @@ func (a *aggregator) recordBuckets(buckets []Bucket) error {
 // a chunk of the current series. Only the buckets that the result cache lacks are computed.
 // A large query bypasses the cache, because it would displace all other results.
 func (a *aggregator) processThroughCache(selection catalog.Selection, compute func(catalog.Selection) error, send func([]Bucket) error) error {
-	count, memory := a.cacheableBuckets*int64(len(selection.Fields)), &a.service.memory
+	count := a.cacheableBuckets * int64(len(selection.Fields))
+	memory := &a.service.memory
 	if count == 0 || count > maxCachedBuckets || a.seriesCount > largeSeriesCount ||
 		memory.readUsedBytes()+count*maxRecordBytes > memory.limitBytes/2 { // Streaming needs no memory, and so cannot be refused.
 		return compute(selection)
@@ -83,7 +84,8 @@ func (a *aggregator) processThroughCache(selection catalog.Selection, compute fu
 			return a.joinRecords(selection.Fields, [...]seriesRecords{head, cached.series, tail}, reused)
 		}
 	}
-	a.recorded, a.sendRecorded = result.series, send
+	a.recorded = result.series
+	a.sendRecorded = send
 	if err := compute(selection); err != nil {
 		return err
 	}
@@ -100,7 +102,8 @@ func (a *aggregator) computeMissing(selection catalog.Selection, missing []*plan
 	whole := a.plan
 	head, tail = seriesRecords{}, seriesRecords{}
 	for index := 0; index < len(missing) && err == nil; index++ {
-		a.plan, a.recorded = missing[index], tail
+		a.plan = missing[index]
+		a.recorded = tail
 		if a.plan.Range.Min == whole.Range.Min {
 			a.recorded = head
 		}

@@ -168,7 +168,8 @@ func (s *Service) LabelValues(ctx context.Context, request Request, name string)
 
 func (s *Service) collectTexts(ctx context.Context, p *plan) ([]string, error) {
 	const entryBytes = 64
-	texts, reserved := map[string]struct{}{}, reservation{budget: &s.memory}
+	texts := map[string]struct{}{}
+	reserved := reservation{budget: &s.memory}
 	defer reserved.release()
 	err := s.run(ctx, p, &pageDecoder{visitText: func(text []byte) error {
 		if _, isKnown := texts[string(text)]; isKnown {

@@ -293,9 +293,10 @@ func TestStalledClientsDoNotBlockOtherQueries(t *testing.T) {
 			visitCount := 0
 			err := service.Readings(t.Context(), makeRequest(t, `log`), func(*query.Series, []int64, *codec.Column) error {
 				visitCount++
-				if visitCount == 1 {
+				switch visitCount {
+				case 1:
 					time.Sleep(20 * time.Millisecond) // Makes the query heavy.
-				} else if visitCount == 30 {
+				case 30:
 					stalled.Done()
 					<-release
 				}

@@ -35,7 +35,8 @@ var refusalMessages = map[refusal]string{
 
 // scanEach computes the buckets of a query with circular means or time-weighted functions.
 func (a *aggregator) scanEach(selection catalog.Selection) error {
-	floors, times := a.snapshot.Floors(), a.plan.Range
+	floors := a.snapshot.Floors()
+	times := a.plan.Range
 	if err := cmp.Or(floors.CheckAggregate(times), a.checkStepRetained()); err != nil {
 		return err
 	}
@@ -138,7 +139,8 @@ func (a *aggregator) addEachReading(field row.FieldIndex, timestamps []int64, co
 	if err := a.switchField(field); err != nil {
 		return err
 	}
-	needsIntegral, needsDirection := a.plan.statistics&statisticIntegral != 0, a.plan.statistics&statisticDirection != 0
+	needsIntegral := a.plan.statistics&statisticIntegral != 0
+	needsDirection := a.plan.statistics&statisticDirection != 0
 	a.floats = values.AppendFloats(a.floats[:0])
 	for start := 0; start < len(timestamps); start++ {
 		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
@@ -187,10 +189,13 @@ func (p *plan) measureCoverage(origin, next int64) uint64 {
 // integrateWithinBucket adds the intervals that end at the readings [start, end), all of which lie in bucket.
 func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
 	isLinear := a.plan.aggregation.Linear
-	firstTimestamp, firstValue := a.previousTimestamp, a.previousValue
+	firstTimestamp := a.previousTimestamp
+	firstValue := a.previousValue
 	var coveredNanoseconds uint64
 	bucket.integrate(func(scale float64) (integral float64) {
-		origin, originValue, covered := firstTimestamp, firstValue, uint64(0)
+		origin := firstTimestamp
+		originValue := firstValue
+		covered := uint64(0)
 		for index := start; index < end; index++ {
 			if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
 				continue
@@ -205,7 +210,9 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 			}
 			origin, originValue = timestamps[index], a.floats[index]
 		}
-		a.previousTimestamp, a.previousValue, coveredNanoseconds = origin, originValue, covered
+		a.previousTimestamp = origin
+		a.previousValue = originValue
+		coveredNanoseconds = covered
 		return integral / 1e9
 	})
 	bucket.CoveredNanoseconds += float64(coveredNanoseconds)
@@ -213,8 +220,12 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 
 // integrateAcrossBuckets spreads the interval from the previous reading to this one over its buckets.
 func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) error {
-	origin, originValue, hasOrigin := a.previousTimestamp, a.previousValue, a.hasPrevious
-	a.previousTimestamp, a.previousValue, a.hasPrevious = timestamp, value, true
+	origin := a.previousTimestamp
+	originValue := a.previousValue
+	hasOrigin := a.hasPrevious
+	a.previousTimestamp = timestamp
+	a.previousValue = value
+	a.hasPrevious = true
 	covered := a.plan.measureCoverage(origin, timestamp)
 	if !hasOrigin || covered == 0 {
 		return nil

@@ -54,13 +54,15 @@ func newWindower(owner *aggregator) *windower {
 	if !usesRollups {
 		return w
 	}
-	alignment, longestPane := windows.computeAlignment(), windows.Length
+	alignment := windows.computeAlignment()
+	longestPane := windows.Length
 	if windows.Count > 1 {
 		longestPane = min(longestPane, windows.Step)
 	}
 	w.isAligned = alignment%(segment.TenMinutes/nanosecondsPerMillisecond) == 0 &&
 		owner.plan.Range.Min > math.MinInt64+segment.TenMinutes && owner.plan.Range.Max < math.MaxInt64-segment.TenMinutes
-	w.scanner.VisitRecords, w.scanner.Omitted = w.addRecords, omitted
+	w.scanner.VisitRecords = w.addRecords
+	w.scanner.Omitted = omitted
 	w.scanner.MaxWidth = chooseRollupWidth(longestPane, alignment, nanosecondsPerMillisecond)
 	return w
 }
@@ -76,7 +78,8 @@ func (w *windower) evaluateSource(selection catalog.Selection) error {
 
 func (w *windower) computeWindows(selection catalog.Selection) (err error) {
 	w.selectGroup(selection.Source)
-	windows, times := &w.plan.windows, w.plan.Range
+	windows := &w.plan.windows
+	times := w.plan.Range
 	if w.scanner.VisitRecords == nil {
 		if err = w.checkReadingsRetained(); err != nil {
 			return err
@@ -146,7 +149,8 @@ func (w *windower) addLatest(field row.FieldIndex, timestamp int64, reading row.
 		reading = row.Value{Kind: row.KindFloat64, Bits: value.StaleNaN}
 	}
 	current := w.openPane(timestamp)
-	current.Last, current.LastTimestamp = rollup.Number{Kind: reading.Kind, Bits: reading.Bits}, timestamp
+	current.Last = rollup.Number{Kind: reading.Kind, Bits: reading.Bits}
+	current.LastTimestamp = timestamp
 	return nil
 }
 

@@ -93,7 +93,8 @@ func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, e
 // integrateRun sets the gap and the integrals of the leading readings that fit into one record, and returns
 // their number. A NaN ends the run, because it may stand for a value that is not numeric.
 func (b *Builder) integrateRun(record *Record, timestamps []int64, floats []float64) (count int) {
-	limit, maxGap := b.findLimit(timestamps[0]), b.maxGap
+	limit := b.findLimit(timestamps[0])
+	maxGap := b.maxGap
 	floats = floats[:len(timestamps)]
 	var leading, trailing float64 // Of each interval's first and last value, in value-nanoseconds.
 	var longestGap int64

@@ -63,7 +63,8 @@ func chooseTimeUnit(records []Record) (index int) {
 // deriveIntegrals returns the integrals of a record whose readings are LongestGap apart.
 func (r *Record) deriveIntegrals() (held, linear float64) {
 	seconds := float64(r.LongestGap) / 1e9
-	first, last := r.First.Float64(), r.Last.Float64()
+	first := r.First.Float64()
+	last := r.Last.Float64()
 	return (r.Sum - last) * seconds, (r.Sum - (first+last)/2) * seconds
 }
 
@@ -110,7 +111,8 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 		e.streams[i] = numberWriter{data: e.streams[i].data[:0]}
 	}
 	unitIndex := chooseTimeUnit(records)
-	unit, core := timeUnits[unitIndex], &e.streams[streamCore]
+	unit := timeUnits[unitIndex]
+	core := &e.streams[streamCore]
 	end := records[0].FirstTimestamp
 	var previousSpan, previousCount uint64
 	for i := range records {

@@ -32,7 +32,8 @@ func IsNumeric(kind row.Kind, bits uint64) bool {
 // order of their inputs: NaNs first, then by exact numeric value, then by type.
 // Negative zero precedes positive zero.
 func compareNumbers(a, b Number) int {
-	aFloat, bFloat := a.Float64(), b.Float64()
+	aFloat := a.Float64()
+	bFloat := b.Float64()
 	if order := cmp.Compare(aFloat, bFloat); order != 0 {
 		return order
 	}
@@ -63,7 +64,8 @@ func selectExtremum(a, b Number, direction int) Number {
 	if a == b {
 		return a
 	}
-	aFloat, bFloat := a.Float64(), b.Float64()
+	aFloat := a.Float64()
+	bFloat := b.Float64()
 	if aFloat < bFloat || aFloat > bFloat {
 		if aFloat < bFloat == (direction < 0) {
 			return a

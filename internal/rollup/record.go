@@ -60,7 +60,8 @@ func ComputeDirection(degrees float64) (sine, cosine float64) {
 func (r *Record) extend(next *Record) {
 	gap := next.FirstTimestamp - r.LastTimestamp
 	seconds := float64(gap) / 1e9
-	before, after := r.Last.Float64(), next.First.Float64()
+	before := r.Last.Float64()
+	after := next.First.Float64()
 	r.HeldIntegral += before*seconds + next.HeldIntegral
 	r.LinearIntegral += (before+after)/2*seconds + next.LinearIntegral
 	r.LongestGap = max(r.LongestGap, gap, next.LongestGap)

@@ -77,7 +77,8 @@ func (s *Summary) Merge(other *Summary) {
 		*s = *other
 		return
 	}
-	count, otherCount := float64(s.Count), float64(other.Count)
+	count := float64(s.Count)
+	otherCount := float64(other.Count)
 	sum, m2 := mergeMoments(count, s.Sum, s.M2, otherCount, other.Sum, other.M2)
 	if s.IsScaled || other.IsScaled || !IsFinite(sum+m2) {
 		sum, m2 = s.scaleMoments()
@@ -85,7 +86,9 @@ func (s *Summary) Merge(other *Summary) {
 		sum, m2 = mergeMoments(count, sum, m2, otherCount, otherSum, otherM2)
 		s.IsScaled = IsFinite(sum)
 	}
-	s.Sum, s.M2, s.Count = sum, m2, s.Count+other.Count
+	s.Sum = sum
+	s.M2 = m2
+	s.Count = s.Count + other.Count
 	s.Min = selectExtremum(s.Min, other.Min, -1)
 	s.Max = selectExtremum(s.Max, other.Max, 1)
 	if other.FirstTimestamp < s.FirstTimestamp ||
@@ -117,7 +120,8 @@ func (s *Summary) MergeSum(other *Summary) {
 		sum += otherSum
 		s.IsScaled = IsFinite(sum)
 	}
-	s.Sum, s.Count = sum, s.Count+other.Count
+	s.Sum = sum
+	s.Count = s.Count + other.Count
 }
 
 // MergeExtremes is MergeSum for a caller that also needs Min and Max.
@@ -137,7 +141,8 @@ func (s *Summary) SetReading(timestamp int64, number Number) {
 	value := number.Float64()
 	s.Count, s.Sum, s.M2 = 1, value, value*0*value // M2 is NaN if value is not finite.
 	s.Min, s.Max, s.First, s.Last = number, number, number, number
-	s.FirstTimestamp, s.LastTimestamp = timestamp, timestamp
+	s.FirstTimestamp = timestamp
+	s.LastTimestamp = timestamp
 }
 
 // BucketStart returns the greatest multiple of the positive step that does not

@@ -62,7 +62,8 @@ func AppendResolvedRow(dst []byte, named Row, source SourceID, fields []FieldInd
 	builder := BeginRow(dst, source, named.Timestamp())
 	// Values keep their encoding, so each run of consecutive fields is one copy.
 	runStart := int(named.valuesOffset())
-	offset, nextField := runStart, FieldIndex(0)
+	offset := runStart
+	nextField := FieldIndex(0)
 	for _, field := range fields {
 		if field != nextField {
 			builder.buffer = AppendNumber(append(builder.buffer, named[runStart:offset]...), KindJump, uint64(field))

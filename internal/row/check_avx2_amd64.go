@@ -30,7 +30,8 @@ var avx2CheckRules = func() (rules nibbleRules) {
 		tag := byte(index)
 		rules.indexes[index], rules.repeated[index] = tag, [32]byte(bytes.Repeat([]byte{tag}, 32))
 		// The high nibbles below that of firstRuleTag hold only decimals, and share a bit.
-		bit, rule := byte(1)<<max(index>>4-int(firstRuleTag>>4)+1, 0), max(tag, firstRuleTag|tag&7)-128
+		bit := byte(1) << max(index>>4-int(firstRuleTag>>4)+1, 0)
+		rule := max(tag, firstRuleTag|tag&7) - 128
 		for lane := 0; lane < 32; lane += 16 {
 			rules.sizes[lane+index&15], rules.laneIndexes[lane+index&15] = byte(1+payloadBytes(tag)), tag&15
 			rules.highNibbleBits[lane+index>>4] = bit

@@ -126,7 +126,8 @@ func ValidateSourceKey(key []byte) error {
 		case !utf8.Valid(name) || !utf8.Valid(value):
 			return fmt.Errorf("label %.64q or its value is not valid UTF-8", name)
 		}
-		previous, key = name, rest
+		previous = name
+		key = rest
 	}
 	return nil
 }

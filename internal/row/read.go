@@ -71,7 +71,8 @@ func (c *Cursor) Next() bool {
 	c.Value.Kind, c.Value.Bits = kind, toBits(kind, payload)
 	if kind == KindString {
 		end := offset + int(payload)
-		c.Value.Bits, c.Value.Text = 0, c.encoded[offset:end:end]
+		c.Value.Bits = 0
+		c.Value.Text = c.encoded[offset:end:end]
 		offset = end
 	} else if c.Value.Text != nil {
 		c.Value.Text = nil
@@ -105,13 +106,15 @@ func (r Row) Find(field FieldIndex) (value Value, found bool) {
 	foundOffset := 0
 	var current FieldIndex
 	for offset := HeaderBytes; offset < len(r); {
-		start, tag := offset, r[offset]
+		start := offset
+		tag := r[offset]
 		if Kind(tag>>3) < KindString {
 			offset += 1 + payloadBytes(tag)
 		} else {
 			kind, payload, end := readNumber(r, offset)
 			if kind == KindJump {
-				current, offset = FieldIndex(payload), end
+				current = FieldIndex(payload)
+				offset = end
 				continue
 			}
 			offset = end + int(payload)
@@ -140,9 +143,12 @@ func (r Row) FieldLimit() int {
 		}
 		kind, payload, end := readNumber(r, offset)
 		if kind == KindJump {
-			limit, current, offset = max(limit, current), int(payload), end
+			limit = max(limit, current)
+			current = int(payload)
+			offset = end
 		} else {
-			current, offset = current+1, end+int(payload)
+			current = current + 1
+			offset = end + int(payload)
 		}
 	}
 	return max(limit, current)

@@ -4,8 +4,11 @@ package row
 // arrays, unless the timestamp there is greater or the index is out of range. It stops at the first string.
 // It reports whether it reached the row's end, and whether the row has exactly one value per index.
 func (r Row) ScatterNumbers(timestamps []int64, kinds []Kind, bits []uint64) (isFinished, isDense bool) {
-	timestamp, field, hasJump := r.Timestamp(), uint64(0), false
-	kinds, bits = kinds[:len(timestamps)], bits[:len(timestamps)]
+	timestamp := r.Timestamp()
+	field := uint64(0)
+	hasJump := false
+	kinds = kinds[:len(timestamps)]
+	bits = bits[:len(timestamps)]
 	for offset := HeaderBytes; offset < len(r); {
 		kind, payload, end := readNumber(r, offset)
 		offset = end
@@ -13,7 +16,8 @@ func (r Row) ScatterNumbers(timestamps []int64, kinds []Kind, bits []uint64) (is
 			if kind == KindString {
 				return false, false
 			}
-			field, hasJump = payload, true
+			field = payload
+			hasJump = true
 			continue
 		}
 		if field < uint64(len(timestamps)) && timestamps[field] <= timestamp {

@@ -37,7 +37,8 @@ func Validate(rows []byte) (Summary, error) {
 			if err != nil {
 				return Summary{}, fmt.Errorf("%w: row %d: %w", ErrMalformed, summary.RowCount, err)
 			}
-			validBytes, valueCount = len(checked), count
+			validBytes = len(checked)
+			valueCount = count
 		}
 		current, _ := NextRow(rows)
 		summary.RowCount++
@@ -47,7 +48,8 @@ func Validate(rows []byte) (Summary, error) {
 		summary.ReadingCount += valueCount
 		summary.Times.Min = min(summary.Times.Min, current.Timestamp())
 		summary.Times.Max = max(summary.Times.Max, current.Timestamp())
-		rows, validBytes = rows[len(current):], validBytes-len(current)
+		rows = rows[len(current):]
+		validBytes = validBytes - len(current)
 	}
 	return summary, nil
 }
@@ -98,7 +100,8 @@ var uncheckedTags = func() (table [256]bool) {
 }()
 
 func validateValues(current Row, checksText bool) (valueCount int, err error) {
-	offset, jumpEnd := int(current.valuesOffset()), 0
+	offset := int(current.valuesOffset())
+	jumpEnd := 0
 	for offset < len(current) {
 		tag := current[offset]
 		end := offset + 1 + payloadBytes(tag)

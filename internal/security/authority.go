@@ -78,7 +78,8 @@ func IssueCertificates(directory string, nodes [][]string, validity time.Duratio
 }
 
 func openAuthority(directory string) (tls.Certificate, error) {
-	certificatePath, keyPath := filepath.Join(directory, AuthorityCertificateFile), filepath.Join(directory, AuthorityKeyFile)
+	certificatePath := filepath.Join(directory, AuthorityCertificateFile)
+	keyPath := filepath.Join(directory, AuthorityKeyFile)
 	_, certificateErr := os.Stat(certificatePath)
 	_, keyErr := os.Stat(keyPath)
 	if errors.Is(certificateErr, fs.ErrNotExist) && errors.Is(keyErr, fs.ErrNotExist) {

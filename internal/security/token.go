@@ -98,7 +98,8 @@ func generateToken() (secret string, token storedToken) {
 // Create adds a token.
 func (s *TokenStore) Create(ctx context.Context, roles Roles, description string) (IssuedToken, error) {
 	secret, token := generateToken()
-	token.Roles, token.Description = roles, description
+	token.Roles = roles
+	token.Description = description
 	err := s.updateRecord(ctx, func(record *tokenRecord) error {
 		if record.findToken(token.ID) == nil {
 			record.Tokens = append(record.Tokens, token)
@@ -122,7 +123,8 @@ func (s *TokenStore) Rotate(ctx context.Context, id string, overlap time.Duratio
 		if expiry := time.Now().UTC().Add(overlap); previous.ExpiresAt.IsZero() || expiry.Before(previous.ExpiresAt) {
 			previous.ExpiresAt = expiry
 		}
-		token.Roles, token.Description = previous.Roles, previous.Description
+		token.Roles = previous.Roles
+		token.Description = previous.Description
 		record.Tokens = append(record.Tokens, token)
 		return nil
 	})

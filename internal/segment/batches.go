@@ -46,7 +46,8 @@ func CompareBatches(left, right Batch) int {
 // a memtable spans few ticks, so distributing the records leaves almost nothing to compare.
 func SortBatches(dst, batches []Batch) []Batch {
 	dst = append(dst[:0], batches...)
-	firstTick, lastTick := int64(math.MaxInt64), int64(math.MinInt64)
+	firstTick := int64(math.MaxInt64)
+	lastTick := int64(math.MinInt64)
 	for i := range batches {
 		firstTick, lastTick = min(firstTick, batches[i].tick), max(lastTick, batches[i].tick)
 	}
@@ -115,7 +116,8 @@ func (w *Writer) writeBatchChunk() {
 	w.batches.table = append(w.batches.table, tableEntry{key: pending[0].key(), offset: w.pages.offset})
 	encoded := w.scratch[:0]
 	for base := int64(0); len(pending) > 0; {
-		first, count := pending[0], 1
+		first := pending[0]
+		count := 1
 		for count < len(pending) && pending[count].tick == first.tick && pending[count].HasID == first.HasID {
 			count++
 		}
@@ -127,10 +129,12 @@ func (w *Writer) writeBatchChunk() {
 				encoded = binary.LittleEndian.AppendUint64(encoded, batch.ID)
 			}
 		}
-		base, pending = first.tick, pending[count:]
+		base = first.tick
+		pending = pending[count:]
 	}
 	w.pages.write(encoded)
-	w.scratch, w.batches.pending = encoded, w.batches.pending[:0]
+	w.scratch = encoded
+	w.batches.pending = w.batches.pending[:0]
 }
 
 // BatchChunkCount returns the number of chunks of batch records.

@@ -97,7 +97,8 @@ func (b *Block) Reset() { b.Timestamps, b.Columns = b.Timestamps[:0], b.Columns[
 func (b *Block) AddColumn(field row.FieldIndex) *Column {
 	b.Columns = slices.Grow(b.Columns, 1)[:len(b.Columns)+1]
 	column := &b.Columns[len(b.Columns)-1]
-	column.Field, column.Sparse = field, column.Sparse[:0]
+	column.Field = field
+	column.Sparse = column.Sparse[:0]
 	column.Values.Reset()
 	return column
 }
@@ -141,7 +142,8 @@ func (b *Block) RemoveEmpty() {
 			newPositions[position], kept = uint16(len(kept)), append(kept, timestamp)
 		}
 	}
-	b.Timestamps, b.Columns = kept, b.Columns[:columnCount]
+	b.Timestamps = kept
+	b.Columns = b.Columns[:columnCount]
 	for i := range b.Columns {
 		for j, position := range b.Columns[i].Sparse {
 			b.Columns[i].Sparse[j] = newPositions[position]

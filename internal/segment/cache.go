@@ -66,7 +66,8 @@ func (c *Cache) removeOpenFile(element *list.Element) {
 func (c *Cache) closeExcessFiles() {
 	for {
 		c.openMutex.Lock()
-		oldest, excess := c.openFiles.Front(), c.openFiles.Len() > c.maxOpenFiles
+		oldest := c.openFiles.Front()
+		excess := c.openFiles.Len() > c.maxOpenFiles
 		c.openMutex.Unlock()
 		if !excess {
 			return

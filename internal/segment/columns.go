@@ -34,7 +34,9 @@ type columnSetBuilder struct {
 // begin starts a column set that holds its own encoded timestamps.
 func (b *columnSetBuilder) begin(rowCount int, timestamps []byte) {
 	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header[:0], uint64(rowCount)), uint64(len(timestamps)))
-	b.body, b.columnStart, b.nextField = append(b.body[:0], timestamps...), len(timestamps), 0
+	b.body = append(b.body[:0], timestamps...)
+	b.columnStart = len(timestamps)
+	b.nextField = 0
 }
 
 // beginShared starts a block at offset, whose timestamps are at an earlier extent.
@@ -50,7 +52,8 @@ func (b *columnSetBuilder) endColumn(field row.FieldIndex, sparse bool) {
 	if field != b.nextField {
 		b.header = binary.AppendUvarint(b.header, uint64(field-b.nextField))
 	}
-	b.columnStart, b.nextField = len(b.body), field+1
+	b.columnStart = len(b.body)
+	b.nextField = field + 1
 }
 
 func (b *columnSetBuilder) writeTo(pages *pageWriter) (length int64) {
@@ -104,7 +107,8 @@ func (s *ColumnSet) LocateFields(fields []row.FieldIndex) (span Extent, selected
 // Prefetch keeps the bytes of span in set, so that reading a column within it needs no I/O.
 func (r *Reader) Prefetch(set *ColumnSet, span Extent) error {
 	encoded, err := r.data.read(r.file, span)
-	set.prefetched, set.prefetchOffset = append(set.prefetched[:0], encoded...), span.Offset
+	set.prefetched = append(set.prefetched[:0], encoded...)
+	set.prefetchOffset = span.Offset
 	return err
 }
 
@@ -154,14 +158,17 @@ func (r *Reader) ReadColumnSet(dst *ColumnSet, extent Extent, lastField row.Fiel
 	}
 
 	parser = NewParser(encoded)
-	dst.rowCount, dst.prefetched = int(parser.Bounded(MaxBlockRows)), dst.prefetched[:0]
+	dst.rowCount = int(parser.Bounded(MaxBlockRows))
+	dst.prefetched = dst.prefetched[:0]
 	dst.timestamps = Extent{Offset: header.end(), Length: parser.Bounded(extent.Length)}
-	dst.columnsOffset, dst.isShared = dst.timestamps.end(), dst.rowCount > 0 && dst.timestamps.Length == 0
+	dst.columnsOffset = dst.timestamps.end()
+	dst.isShared = dst.rowCount > 0 && dst.timestamps.Length == 0
 	if dst.isShared {
 		distance := parser.Bounded(extent.Offset)
 		dst.timestamps = Extent{Offset: extent.Offset - distance, Length: parser.Bounded(distance)}
 	}
-	entries, end := dst.entries[:0], dst.columnsOffset
+	entries := dst.entries[:0]
+	end := dst.columnsOffset
 	for field := int64(0); parser.remaining() > 0 && end <= extent.end(); field++ {
 		if field > int64(lastField) {
 			dst.entries = entries

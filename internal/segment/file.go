@@ -71,7 +71,8 @@ func (f *File) Close() {
 	if f.handle != nil {
 		_ = f.handle.Close() // A read-only descriptor has nothing to lose.
 		f.cache.removeOpenFile(f.openElement)
-		f.handle, f.openElement = nil, nil
+		f.handle = nil
+		f.openElement = nil
 	}
 }
 
@@ -114,7 +115,8 @@ func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 
 // readPages appends the verified pages [firstPage, endPage) to dst, with their checksums.
 func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
-	start, length := len(dst), int(min(endPage*pageBytes, f.Size)-firstPage*pageBytes)
+	start := len(dst)
+	length := int(min(endPage*pageBytes, f.Size) - firstPage*pageBytes)
 	dst = slices.Grow(dst, length)[:start+length]
 	err := f.readUnverified(dst[start:], firstPage*pageBytes)
 	if err == nil {
@@ -142,7 +144,8 @@ func (f *File) ReadVerified(dst []byte, offset int64) (int, error) {
 	if end == offset {
 		return 0, nil
 	}
-	firstPage, endPage := offset/pageBytes, (end+pageBytes-1)/pageBytes
+	firstPage := offset / pageBytes
+	endPage := (end + pageBytes - 1) / pageBytes
 	if offset%pageBytes == 0 && (end%pageBytes == 0 || end == f.Size) {
 		pages, err := f.readPages(dst[:0], firstPage, endPage)
 		return len(pages), err
@@ -259,8 +262,10 @@ func (b *readBuffer) load(file *File, extent Extent) (err error) {
 		b.adaptReadahead(extent)
 	}
 	end := min(extent.Offset+max(extent.Length, b.readaheadBytes), computePayloadSize(file.Size))
-	page, endPage := extent.Offset/pagePayloadBytes, (end+pagePayloadBytes-1)/pagePayloadBytes
-	b.offset, b.payload = page*pagePayloadBytes, b.payload[:0]
+	page := extent.Offset / pagePayloadBytes
+	endPage := (end + pagePayloadBytes - 1) / pagePayloadBytes
+	b.offset = page * pagePayloadBytes
+	b.payload = b.payload[:0]
 	for ; b.useCache && page < endPage; page++ {
 		payload, found := file.cache.find(makePageKey(file, page))
 		if !found {

@@ -57,7 +57,8 @@ func (x *SourceIndex) CountBlocks(field row.FieldIndex) int {
 
 // ReadIndex decodes the index of a source.
 func (r *Reader) ReadIndex(dst *SourceIndex, entry SourceEntry) error {
-	dst.Blocks, dst.lastBlocks = dst.Blocks[:0], dst.lastBlocks[:0]
+	dst.Blocks = dst.Blocks[:0]
+	dst.lastBlocks = dst.lastBlocks[:0]
 	if entry.indexBytes == 0 {
 		dst.Blocks = append(dst.Blocks, BlockEntry{Extent: entry.data, Times: entry.Times})
 		return nil
@@ -128,7 +129,9 @@ func (r *Reader) ReadSources(chunk int) ([]SourceEntry, error) {
 	}
 	parser := NewParser(encoded)
 	sources := slices.Grow(r.sources, sourcesPerChunk)
-	source, offset, base := row.SourceID(key.major), int64(min(key.minor, maxFileBytes)), int64(0)
+	source := row.SourceID(key.major)
+	offset := int64(min(key.minor, maxFileBytes))
+	base := int64(0)
 	for parser.remaining() > 0 && len(sources) < sourcesPerChunk {
 		source += row.SourceID(parser.Bounded(math.MaxUint32 - int64(source)))
 		entry := SourceEntry{Source: source, data: Extent{Offset: offset, Length: parser.Bounded(maxFileBytes)}}
@@ -138,7 +141,8 @@ func (r *Reader) ReadSources(chunk int) ([]SourceEntry, error) {
 	if err := parser.Finish("source directory"); err != nil {
 		return nil, r.file.ReportCorruption(err)
 	}
-	r.sources, r.sourceChunk = sources, chunk
+	r.sources = sources
+	r.sourceChunk = chunk
 	return sources, nil
 }
 

@@ -43,7 +43,8 @@ func verifyPages(data []byte, salt uint32, firstPage int64) error {
 		if size <= 0 {
 			return fmt.Errorf("%w: page %d has only %d bytes", ErrCorruption, page, len(data))
 		}
-		expected, actual := binary.LittleEndian.Uint32(data[size:]), computeChecksum(data[:size], salt, page)
+		expected := binary.LittleEndian.Uint32(data[size:])
+		actual := computeChecksum(data[:size], salt, page)
 		if actual != expected {
 			return fmt.Errorf("%w: page %d has checksum %08x, expected %08x", ErrCorruption, page, actual, expected)
 		}
@@ -87,7 +88,8 @@ func (w *pageWriter) write(data []byte) Extent {
 	for len(data) > 0 {
 		space := pagePayloadBytes - len(w.buffer)%pageBytes
 		size := min(space, len(data))
-		w.buffer, data = append(w.buffer, data[:size]...), data[size:]
+		w.buffer = append(w.buffer, data[:size]...)
+		data = data[size:]
 		if size == space {
 			w.endPage()
 			if len(w.buffer) == writeBufferBytes {
@@ -106,7 +108,8 @@ func (w *pageWriter) endPage() {
 
 func (w *pageWriter) flush() {
 	if w.err == nil && w.fileBytes-w.syncedBytes >= syncIntervalBytes {
-		w.err, w.syncedBytes = w.file.Sync(), w.fileBytes
+		w.err = w.file.Sync()
+		w.syncedBytes = w.fileBytes
 	}
 	if w.err == nil && len(w.buffer) > 0 {
 		_, w.err = w.file.WriteAt(w.buffer, w.fileBytes)

@@ -56,7 +56,10 @@ type Reader struct {
 
 // Reset directs the reader to file and keeps its buffers. A nil file only drops the reference.
 func (r *Reader) Reset(file *File, decoder *Decoder, access Access) {
-	r.file, r.decoder, r.sources, r.sharedTimestamps = file, decoder, r.sources[:0], r.sharedTimestamps[:0]
+	r.file = file
+	r.decoder = decoder
+	r.sources = r.sources[:0]
+	r.sharedTimestamps = r.sharedTimestamps[:0]
 	random := access != SequentialAccess
 	for _, index := range [...]*readBuffer{&r.tables, &r.chunks, &r.indexes, &r.shared} {
 		*index = readBuffer{useCache: random, payload: index.payload[:0]}
@@ -133,7 +136,8 @@ func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
 }
 
 func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) (err error) {
-	dst.Field, dst.Sparse = entry.field, dst.Sparse[:0]
+	dst.Field = entry.field
+	dst.Sparse = dst.Sparse[:0]
 	dst.Values.Reset()
 	count := rowCount
 	if entry.sparse {
@@ -141,7 +145,8 @@ func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, ro
 		if err != nil {
 			return r.file.ReportCorruption(err)
 		}
-		count, encoded = len(dst.Sparse), encoded[consumed:]
+		count = len(dst.Sparse)
+		encoded = encoded[consumed:]
 	}
 	if count == 0 {
 		return r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
@@ -161,7 +166,8 @@ func (r *Reader) decodePresence(dst *Column, encoded []byte, rowCount int) (cons
 	last := &r.decoder.presence
 	if rowCount != last.rowCount || len(last.encoded) == 0 || !bytes.HasPrefix(encoded, last.encoded) {
 		last.positions, consumed, err = r.decoder.values.DecodePresence(last.positions[:0], encoded, rowCount)
-		last.encoded, last.rowCount = append(last.encoded[:0], encoded[:consumed]...), rowCount
+		last.encoded = append(last.encoded[:0], encoded[:consumed]...)
+		last.rowCount = rowCount
 	}
 	dst.Sparse = append(dst.Sparse[:0], last.positions...)
 	return len(last.encoded), err

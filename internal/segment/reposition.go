@@ -22,7 +22,8 @@ func (f *File) ReplacePosition(last Position) (keptBytes int64, tail []byte, err
 	if err != nil {
 		return 0, nil, err
 	}
-	info.Last, keptBytes = last, page*pageBytes
+	info.Last = last
+	keptBytes = page * pageBytes
 	for chunk := range slices.Chunk(appendFooter(payload, &info, version), pagePayloadBytes) {
 		tail = binary.LittleEndian.AppendUint32(append(tail, chunk...), computeChecksum(chunk, computeSalt(f.First, last.Index), page))
 		page++

@@ -134,7 +134,8 @@ func (r *Reader) ReadChunks(dst []Chunk, entry SourceEntry, level Level) ([]Chun
 	if err != nil {
 		return dst, err
 	}
-	parser, width := NewParser(encoded), level.Width()
+	parser := NewParser(encoded)
+	width := level.Width()
 	var field, first, offset int64
 	for parser.remaining() > 0 {
 		field += parser.Bounded(row.MaxFieldIndex - field)

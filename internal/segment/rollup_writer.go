@@ -75,7 +75,8 @@ func (w *RollupWriter) AddRecords(source row.SourceID, field row.FieldIndex, nam
 	width := w.info.Level.Width()
 	for i := range records {
 		if count := len(w.pending); count > 0 {
-			previous, next := w.pending[count-1].LastTimestamp, records[i].FirstTimestamp
+			previous := w.pending[count-1].LastTimestamp
+			next := records[i].FirstTimestamp
 			if uint64(next-previous) > uint64(maxChunkGap) || count >= chunkRecords && next > LocateBucket(previous, width).Max {
 				w.endChunk()
 			}

@@ -51,7 +51,8 @@ func (b *readBuffer) locateChunk(file *File, table Extent, index int) (tableKey,
 
 // searchTable returns the index of the last chunk whose first key does not exceed key, or -1.
 func (b *readBuffer) searchTable(file *File, table Extent, key tableKey) (int, error) {
-	low, high := 0, countChunks(table)
+	low := 0
+	high := countChunks(table)
 	for low < high {
 		middle := (low + high) / 2
 		first, _, err := b.locateChunk(file, table, middle)

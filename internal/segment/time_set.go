@@ -101,7 +101,8 @@ func (s TimeSet) Remove(times row.TimeRange) TimeSet {
 	if start == end {
 		return s
 	}
-	head, tail := Intersect(s[start], Before(times.Min)), Intersect(s[end-1], After(times.Max))
+	head := Intersect(s[start], Before(times.Min))
+	tail := Intersect(s[end-1], After(times.Max))
 	return slices.Delete(s, start, end).Add(head).Add(tail)
 }
 

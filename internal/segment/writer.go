@@ -74,7 +74,8 @@ func (w *Writer) Err() error { return w.pages.err }
 // BeginSource starts the blocks of source.
 func (w *Writer) BeginSource(source row.SourceID) {
 	w.entry = SourceEntry{Source: source, Times: NoTime, data: Extent{Offset: w.pages.offset}}
-	w.index, w.lastBlocks = w.index[:0], w.lastBlocks[:0]
+	w.index = w.index[:0]
+	w.lastBlocks = w.lastBlocks[:0]
 	w.blockCount = 0
 }
 
@@ -88,18 +89,21 @@ func (w *Writer) WriteBlock(block *Block) {
 		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
 	}
 
-	set, recent := &w.block, &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
+	set := &w.block
+	recent := &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
 	isShared := w.beginBlock(block, recent)
 	var positions []uint16 // Of the previous sparse column. Fields that are sampled together have the same.
 	var presence []byte
 	for i := range block.Columns {
-		column, start := &block.Columns[i], len(set.body)
+		column := &block.Columns[i]
+		start := len(set.body)
 		sparse := column.Values.Len() != len(block.Timestamps)
 		if sparse && bytes.Equal(viewAsBytes(positions), viewAsBytes(column.Positions())) {
 			set.body = append(set.body, presence...)
 		} else if sparse {
 			set.body = w.encoder.AppendPresence(set.body, column.Positions(), len(block.Timestamps))
-			positions, presence = column.Positions(), set.body[start:]
+			positions = column.Positions()
+			presence = set.body[start:]
 		}
 		set.body = w.encoder.AppendValues(set.body, &column.Values)
 		set.endColumn(column.Field, sparse)
@@ -124,7 +128,8 @@ func (w *Writer) WriteBlock(block *Block) {
 func (w *Writer) beginBlock(block *Block, recent *encodedTimestamps) (isShared bool) {
 	// A reference costs a reader one more access, so it must save a good part of the block.
 	const minSharedBytes, maxCellsPerSharedByte = 8, 32
-	rowCount, length := len(block.Timestamps), len(recent.encoded)
+	rowCount := len(block.Timestamps)
+	length := len(recent.encoded)
 	if !bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(block.Timestamps)) {
 		recent.timestamps = append(recent.timestamps[:0], block.Timestamps...)
 		recent.encoded = w.encoder.AppendTimestamps(recent.encoded[:0], block.Timestamps)
@@ -143,7 +148,8 @@ func viewAsBytes[Element uint16 | int64](elements []Element) []byte {
 }
 
 func (w *Writer) recordLastBlocks(block *Block) {
-	merged, previous := w.mergedBlocks[:0], w.lastBlocks
+	merged := w.mergedBlocks[:0]
+	previous := w.lastBlocks
 	for i := range block.Columns {
 		field := block.Columns[i].Field
 		for ; len(previous) > 0 && previous[0].field <= field; previous = previous[1:] {
@@ -154,7 +160,8 @@ func (w *Writer) recordLastBlocks(block *Block) {
 		merged = append(merged, lastBlock{field: field, block: w.blockCount})
 	}
 	merged = append(merged, previous...)
-	w.mergedBlocks, w.lastBlocks = w.lastBlocks, merged
+	w.mergedBlocks = w.lastBlocks
+	w.lastBlocks = merged
 }
 
 // EndSource completes the current source. A source without blocks leaves no trace.
@@ -167,7 +174,8 @@ func (w *Writer) EndSource() {
 		var nextField row.FieldIndex
 		for _, last := range w.lastBlocks {
 			w.index = binary.AppendUvarint(w.index, uint64(last.field-nextField))
-			w.index, nextField = binary.AppendUvarint(w.index, uint64(w.blockCount-1-last.block)), last.field+1
+			w.index = binary.AppendUvarint(w.index, uint64(w.blockCount-1-last.block))
+			nextField = last.field + 1
 		}
 		w.entry.indexBytes = w.pages.write(w.index).Length
 	}
@@ -210,7 +218,8 @@ func (s *timeSampler) add(timestamps []int64, blockBytes int64) {
 				s.samples[i] = s.samples[2*i]
 			}
 			// An odd stride does not resonate with equally sized blocks.
-			s.samples, s.stride = s.samples[:maxTimeSamples/2], 2*s.stride+1
+			s.samples = s.samples[:maxTimeSamples/2]
+			s.stride = 2*s.stride + 1
 		}
 	}
 }

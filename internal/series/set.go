@@ -151,7 +151,8 @@ func Decode(encoded []byte) (Set, bool) {
 	set := slices.Grow(Set(nil), int(count))
 	var previous ID
 	for index := range 2 * count {
-		sourceDelta, field := decoder.Uvarint(), decoder.Uvarint()
+		sourceDelta := decoder.Uvarint()
+		field := decoder.Uvarint()
 		if sourceDelta > uint64(ID(maxID).Source()-previous.Source()) || field > math.MaxUint32 {
 			return nil, false
 		}

@@ -13,7 +13,7 @@ var mutants = []mutant{
 		{"consensus/placement.go", "trustedCount < membership.majority()", "trustedCount < 0"},
 	}},
 	{"repeated poll forgets a reported commit", "consensus.TestRepeatedPollKeepsTheReportedCommit", false, []substitution{
-		{"consensus/recovery.go", "r.hard.Term, state.reportedCommit", "r.hard.Term, Position{}"},
+		{"consensus/recovery.go", "floor := state.reportedCommit", "floor := Position{}"},
 		{"consensus/recovery.go", "!state.isPolling && floor.IsOlderThan(state.floor)", "false"}, // It would await the placement too.
 	}},
 	{"repeated poll lowers the floor without the placement", "consensus.TestLoweringTheFloorNeedsThePlacement", false, []substitution{

@@ -60,7 +60,8 @@ var resolveWorkspaces = sync.Pool{New: func() any { return new(resolveWorkspace)
 func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	workspace := resolveWorkspaces.Get().(*resolveWorkspace)
 	defer resolveWorkspaces.Put(workspace)
-	numbered, resolution = workspace.numbered[:0], workspace.resolution[:0]
+	numbered = workspace.numbered[:0]
+	resolution = workspace.resolution[:0]
 	s.catalogState.mutex.Lock()
 	defer s.catalogState.mutex.Unlock()
 	definitions := s.catalog.Load()
@@ -85,6 +86,7 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	if definitions.Mark() != startMark {
 		s.chargeCatalog()
 	}
-	workspace.numbered, workspace.resolution = numbered, resolution
+	workspace.numbered = numbered
+	workspace.resolution = resolution
 	return append([]byte(nil), numbered...), append([]byte(nil), resolution...)
 }

@@ -114,7 +114,8 @@ func (s *Store) lookUpFilter(key row.BatchKey) *filterState {
 
 // extendFilter returns the filter of the key's tick, after adding the batches of the reader's segments to it.
 func (s *Store) extendFilter(reader *Reader, key row.BatchKey) (*filterState, error) {
-	tick, current := segment.NewBatch(key).Tick(), reader.snapshot.version
+	tick := segment.NewBatch(key).Tick()
+	current := reader.snapshot.version
 	filter := s.batchFilters.GetOrCreate(tick, 0, func() *tickFilter { return new(tickFilter) })
 	filter.mutex.Lock()
 	defer filter.mutex.Unlock()

@@ -148,7 +148,8 @@ type batchStream struct {
 func (b *batchStream) refill() (err error) {
 	for err == nil && len(b.pending) == 0 && b.nextChunk < b.reader.File().BatchChunkCount() {
 		b.buffer, err = b.reader.ReadBatches(b.buffer[:0], b.nextChunk)
-		b.pending, b.nextChunk = b.buffer, b.nextChunk+1
+		b.pending = b.buffer
+		b.nextChunk = b.nextChunk + 1
 	}
 	return err
 }
@@ -179,6 +180,7 @@ func mergeBatches(writer *segment.Writer, streams []*batchStream, floor int64) e
 		}
 		batch.HasID = batch.HasID && least.keepIDs
 		writer.AddBatch(batch)
-		previous, written = batch, true
+		previous = batch
+		written = true
 	}
 }

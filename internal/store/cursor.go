@@ -54,7 +54,8 @@ const maxCachedBlockBytes = 256 << 10
 
 // loadBlock makes the field's readings in a block the current ones. There may be none.
 func (c *cursor) loadBlock(index int) (err error) {
-	c.timestamps, c.position = nil, 0
+	c.timestamps = nil
+	c.position = 0
 	switch {
 	case c.fragment.reader == nil:
 		if column := c.fragment.blocks[index].FindColumn(c.field); column != nil {
@@ -76,7 +77,8 @@ func (c *cursor) setColumn(column *segment.Column, timestamps []int64) {
 	for _, deleted := range c.deleted { // Repeating this on a memtable's block changes nothing.
 		column.RemoveRows(segment.FindRows(timestamps, deleted))
 	}
-	c.timestamps, c.values = column.SelectTimestamps(timestamps, &c.timestampBuffer), &column.Values
+	c.timestamps = column.SelectTimestamps(timestamps, &c.timestampBuffer)
+	c.values = &column.Values
 }
 
 // seekReading moves to the first reading from the given timestamp on.
@@ -127,7 +129,8 @@ func (c *cursor) seekAfter(timestamp int64) error {
 // skipOverwritten skips the readings that newer, which has the same head, overwrites without interruption.
 func (c *cursor) skipOverwritten(newer *cursor) error {
 	last := c.head
-	own, other := c.timestamps[c.position:], newer.timestamps[newer.position:]
+	own := c.timestamps[c.position:]
+	other := newer.timestamps[newer.position:]
 	for i := 1; i < min(len(own), len(other)) && own[i] == other[i]; i++ {
 		last = own[i]
 	}

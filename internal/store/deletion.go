@@ -56,7 +56,8 @@ func (c *selectorCompiler) compileSelectors(selectors []string) ([][]*labels.Mat
 		if err != nil {
 			return nil, err
 		}
-		c.selectors, c.matchers = selectors, matchers
+		c.selectors = selectors
+		c.matchers = matchers
 	}
 	return c.matchers, nil
 }
@@ -204,7 +205,8 @@ func (s *Store) addTombstone(index uint64, tombstone *segment.Tombstone) {
 	defer s.mutex.Unlock()
 	previous := s.catalog.Swap(names)
 	s.cache = nil
-	tombstone.Index, tombstone.Floor = index, s.floors.Readings
+	tombstone.Index = index
+	tombstone.Floor = s.floors.Readings
 	tombstone.Times = alignDeletion(tombstone.Times, tombstone.Floor)
 	if len(tombstone.Dropped) > 0 || len(tombstone.Series) > 0 && tombstone.Times.Min <= tombstone.Times.Max {
 		s.active.tombstones = append(slices.Clip(s.active.tombstones), memtableTombstone{tombstone, s.active.rowCount, previous})

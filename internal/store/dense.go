@@ -16,7 +16,8 @@ const maxDenseFields = 3
 // per sensor a block has about ten rows, and the matrix's fixed costs would dominate. It reports false, and leaves
 // no columns, unless every row has exactly the fields 0 to fieldCount-1 in order.
 func fillDenseColumns(block *segment.Block, rows *sourceRows, entries []rowEntry, fieldCount int) bool {
-	cursors, position := slices.Grow(rows.cursors[:0], len(entries))[:len(entries)], 0
+	cursors := slices.Grow(rows.cursors[:0], len(entries))[:len(entries)]
+	position := 0
 	for i, entry := range entries {
 		if block.Timestamps[position] != entry.timestamp {
 			position++
@@ -25,7 +26,8 @@ func fillDenseColumns(block *segment.Block, rows *sourceRows, entries []rowEntry
 		cursors[i] = rowCursor{offset: uint32(offset), end: uint32(end), position: uint32(position)}
 	}
 	rows.cursors = cursors
-	isDense, rowCount := true, len(block.Timestamps)
+	isDense := true
+	rowCount := len(block.Timestamps)
 	for field := 0; field < fieldCount && isDense; field++ {
 		values := &block.AddColumn(row.FieldIndex(field)).Values
 		values.Kinds, values.Bits = slices.Grow(values.Kinds, rowCount)[:rowCount], slices.Grow(values.Bits, rowCount)[:rowCount]
@@ -58,7 +60,8 @@ func copyRepeatedValue(values *codec.Column, data []byte, cursors []rowCursor) b
 	for i := range cursors {
 		cursors[i].offset = cursors[i].end
 	}
-	reference, bits := values.AppendText(first[2:]), values.Bits[:len(values.Kinds)]
+	reference := values.AppendText(first[2:])
+	bits := values.Bits[:len(values.Kinds)]
 	for position := range values.Kinds {
 		values.Kinds[position], bits[position] = row.KindString, reference
 	}
@@ -67,7 +70,8 @@ func copyRepeatedValue(values *codec.Column, data []byte, cursors []rowCursor) b
 
 // decodeNextValues stores the next value of each row, and reports false if a row has none or a jump.
 func decodeNextValues(values *codec.Column, data []byte, cursors []rowCursor) bool {
-	kinds, bits := values.Kinds, values.Bits[:len(values.Kinds)]
+	kinds := values.Kinds
+	bits := values.Bits[:len(values.Kinds)]
 	for i := range cursors {
 		cursor := &cursors[i]
 		encoded := (*[row.MaxNumberBytes]byte)(data[cursor.offset:][:row.MaxNumberBytes])

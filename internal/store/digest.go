@@ -57,9 +57,11 @@ func (d Digest) Add(other Digest) Digest {
 func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 	digest := Digest{Expired: ExpiredDigest{IsKnown: true}}
 	var selection catalog.Selection
-	reader, names := s.NewReader(), s.Catalog()
+	reader := s.NewReader()
+	names := s.Catalog()
 	for source := range names.Sources() {
-		selection.Source, selection.Fields = source, selection.Fields[:0]
+		selection.Source = source
+		selection.Fields = selection.Fields[:0]
 		for field := range row.FieldIndex(names.FieldCount(source)) {
 			selection.Fields = append(selection.Fields, field)
 		}
@@ -86,7 +88,8 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 }
 
 func hashReading(seriesHash uint64, timestamp int64, value row.Value) uint64 {
-	valueType, bits := value.Type(), value.Bits
+	valueType := value.Type()
+	bits := value.Bits
 	switch valueType {
 	case row.TypeFloat:
 		bits = math.Float64bits(value.Float64())

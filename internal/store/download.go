@@ -126,7 +126,9 @@ func (d *Download) discard() {
 		_ = d.file.Close() // The contents no longer matter.
 	}
 	_ = d.store.removeFile(d.path) // Open deletes the file if this fails.
-	d.file, d.receivedBytes, d.syncedBytes = nil, 0, 0
+	d.file = nil
+	d.receivedBytes = 0
+	d.syncedBytes = 0
 	d.hasher.Reset()
 }
 
@@ -146,7 +148,8 @@ func (d *Download) Write(data []byte) error {
 	}
 	_, err := d.file.WriteAt(data, d.receivedBytes)
 	if err == nil && d.receivedBytes-d.syncedBytes >= downloadSyncBytes {
-		err, d.syncedBytes = d.file.Sync(), d.receivedBytes
+		err = d.file.Sync()
+		d.syncedBytes = d.receivedBytes
 	}
 	if err != nil {
 		d.discard()
@@ -177,7 +180,8 @@ func (d *Download) Finish() error {
 }
 
 func (d *Download) finishFile() error {
-	s, expected := d.store, d.descriptor.Files[0]
+	s := d.store
+	expected := d.descriptor.Files[0]
 	if actual := d.hasher.Sum128().Bytes(); actual != expected.Hash {
 		return fmt.Errorf("%w: the file has hash %x, expected %x", ErrCorruption, actual, expected.Hash)
 	}
@@ -190,9 +194,11 @@ func (d *Download) finishFile() error {
 	if err != nil {
 		return err
 	}
-	path, load := s.locateSegment(number), d.loadSegment
+	path := s.locateSegment(number)
+	load := d.loadSegment
 	if d.descriptor.IsRollup() {
-		path, load = s.locateRollup(number), d.loadRollup
+		path = s.locateRollup(number)
+		load = d.loadRollup
 	}
 	if err := s.fileSystem.Rename(d.path, path); err != nil {
 		return err
@@ -224,7 +230,8 @@ func (d *Download) loadRollup(number uint64) error {
 }
 
 func (d *Download) loadSegment(number uint64) (err error) {
-	s, expected := d.store, d.descriptor.Files[0]
+	s := d.store
+	expected := d.descriptor.Files[0]
 	result := segment.Result{Size: expected.Size, Hash: expected.Hash}
 	result.Info.Header = segment.Header{First: d.descriptor.First, Last: d.descriptor.Last}
 	stored := s.newSegment(number, result, d.descriptor.FlushSeconds)

@@ -53,7 +53,8 @@ func (s *Store) flushOldest() error {
 		return fmt.Errorf("flush log range [%d, %d]: %w", table.first, table.last.Index, err)
 	}
 	defer s.unpinFile(&stored.storedFile)
-	stored.recentSpan, stored.isFast = table.batches.span, true
+	stored.recentSpan = table.batches.span
+	stored.isFast = true
 	s.advanceCaches(table)
 	failpoint.Reach(failpoint.BeforeManifestSwitch)
 	defer failpoint.Reach(failpoint.AfterManifestSwitch)

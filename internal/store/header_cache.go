@@ -54,7 +54,8 @@ type headerCache struct {
 func (h *headerCache) reset(fields []row.FieldIndex) {
 	h.fields = append(h.fields[:0], fields...)
 	slices.Sort(h.fields)
-	h.enabled, h.sizeBytes = len(fields) > 1, 0
+	h.enabled = len(fields) > 1
+	h.sizeBytes = 0
 	if h.byKey == nil {
 		h.byKey = map[headerKey]*blockHeader{}
 	}
@@ -77,7 +78,8 @@ func (h *headerCache) trim() {
 // load returns the header at extent. It decodes into fallback if the cache is disabled or full. Otherwise it
 // fetches the selected columns from field on with one read, if they are most of those bytes.
 func (h *headerCache) load(source *fragment, extent segment.Extent, field row.FieldIndex, fallback *blockHeader) (*blockHeader, error) {
-	header, key := fallback, headerKey{source.rank, extent.Offset}
+	header := fallback
+	key := headerKey{source.rank, extent.Offset}
 	if h.enabled {
 		if cached := h.byKey[key]; cached != nil {
 			return cached, nil
@@ -89,7 +91,8 @@ func (h *headerCache) load(source *fragment, extent segment.Extent, field row.Fi
 			header = h.storage[len(h.byKey)]
 		}
 	}
-	header.timestamps, header.slowEnds = header.timestamps[:0], header.slowEnds[:0]
+	header.timestamps = header.timestamps[:0]
+	header.slowEnds = header.slowEnds[:0]
 	if err := source.reader.ReadColumnSet(&header.columns, extent, h.fields[len(h.fields)-1]); err != nil || header == fallback {
 		return header, err
 	}
@@ -159,13 +162,15 @@ func (c *cursor) readSlowField(header *blockHeader) (isServed bool, err error) {
 	if current < 0 {
 		return false, nil
 	}
-	start, end := 0, header.slowEnds[current]
+	start := 0
+	end := header.slowEnds[current]
 	if current > 0 {
 		start = header.slowEnds[current-1]
 	}
 	all := &header.slowValues
 	c.slowValues = codec.Column{Kinds: all.Kinds[start:end], Bits: all.Bits[start:end], Text: all.Text}
-	c.timestamps, c.values = header.slowTimestamps[start:end], &c.slowValues
+	c.timestamps = header.slowTimestamps[start:end]
+	c.values = &c.slowValues
 	return true, nil
 }
 
@@ -176,7 +181,8 @@ func (c *cursor) decodeSlowFields(header *blockHeader, first int) (isDecoded boo
 	if err != nil {
 		return false, err
 	}
-	header.firstSlowField, header.slowTimestamps = first, header.slowTimestamps[:0]
+	header.firstSlowField = first
+	header.slowTimestamps = header.slowTimestamps[:0]
 	header.slowValues.Reset()
 	for _, field := range cache.fields[first:] {
 		if index, found := header.columns.FindField(field); found {

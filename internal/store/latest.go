@@ -105,7 +105,9 @@ func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange)
 }
 
 func (l *LatestRow) reset() {
-	l.Fields, l.Names, l.Timestamps = l.Fields[:0], "", l.Timestamps[:0]
+	l.Fields = l.Fields[:0]
+	l.Names = ""
+	l.Timestamps = l.Timestamps[:0]
 	l.Values.Reset()
 }
 
@@ -160,16 +162,21 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 	if err := r.searchLayers(searchPosition{}); err != nil {
 		return err
 	}
-	values, count := &latest.Values, 0
+	values := &latest.Values
+	count := 0
 	for index, field := range latest.Fields {
-		timestamp, kind, bits := latest.Timestamps[index], values.Kinds[index], values.Bits[index]
+		timestamp := latest.Timestamps[index]
+		kind := values.Kinds[index]
+		bits := values.Bits[index]
 		if kind == kindAbsent {
 			position, _ := slices.BinarySearch(fields, field)
 			candidate := &search.candidates[position]
 			if !candidate.found {
 				continue
 			}
-			timestamp, kind, bits = candidate.timestamp, candidate.value.Kind, candidate.value.Bits
+			timestamp = candidate.timestamp
+			kind = candidate.value.Kind
+			bits = candidate.value.Bits
 			if kind == row.KindString {
 				bits = values.AppendText(candidate.value.Text)
 			}
@@ -177,14 +184,18 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 		latest.Fields[count], latest.Timestamps[count], values.Kinds[count], values.Bits[count] = field, timestamp, kind, bits
 		count++
 	}
-	latest.Fields, latest.Timestamps, values.Kinds, values.Bits = latest.Fields[:count], latest.Timestamps[:count], values.Kinds[:count], values.Bits[:count]
+	latest.Fields = latest.Fields[:count]
+	latest.Timestamps = latest.Timestamps[:count]
+	values.Kinds = values.Kinds[:count]
+	values.Bits = values.Bits[:count]
 	return nil
 }
 
 // sortByName returns the indexes of selection.Fields in the order of their names. It is valid until the next call.
 func (r *Reader) sortByName(selection catalog.Selection) []row.FieldIndex {
 	r.latest.order = append(r.latest.order[:0], catalog.ListFields(len(selection.Fields))...)
-	index, order := r.snapshot.Catalog(), r.latest.order
+	index := r.snapshot.Catalog()
+	order := r.latest.order
 	slices.SortFunc(order, func(left, right row.FieldIndex) int {
 		return strings.Compare(index.FieldName(selection.Source, selection.Fields[left]), index.FieldName(selection.Source, selection.Fields[right]))
 	})
@@ -267,10 +278,12 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 }
 
 func (r *Reader) searchSegment(source *fragment) error {
-	search, blocks := &r.latest, source.index.Blocks
+	search := &r.latest
+	blocks := source.index.Blocks
 	blocks = blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Times.Min > search.times.Max })]
 	for i, field := range search.fields {
-		candidate, walker := &search.candidates[i], &search.cursor
+		candidate := &search.candidates[i]
+		walker := &search.cursor
 		times := search.narrowRange(candidate)
 		walker.reset(r, source, field, times, nil)
 		for index := min(len(blocks), walker.blockCount) - 1; index >= 0 && blocks[index].Times.Max >= times.Min; index-- {

@@ -60,7 +60,8 @@ func (r *Reader) copyCachedLatest(selection catalog.Selection, times row.TimeRan
 			return false, err
 		}
 	}
-	entry.position, entry.idleFlushCount = position, 0
+	entry.position = position
+	entry.idleFlushCount = 0
 	if sizeBytes := entry.estimateBytes(); sizeBytes != previousBytes {
 		cache.Resize(entries, selection.Source, entry, sizeBytes)
 	}
@@ -93,7 +94,8 @@ func (e *latestEntry) copyCompleteRow(dst *LatestRow, times row.TimeRange) bool 
 	timestamps := slices.Grow(dst.Timestamps, count)[:count]
 	kinds, bits := slices.Grow(dst.Values.Kinds, count)[:count], slices.Grow(dst.Values.Bits, count)[:count]
 	for index, field := range e.sortedFields {
-		timestamp, kind := e.timestamps[field], e.values.Kinds[field]
+		timestamp := e.timestamps[field]
+		kind := e.values.Kinds[field]
 		if kind == kindAbsent || !times.Contains(timestamp) {
 			return false
 		}
@@ -107,7 +109,8 @@ func (e *latestEntry) copyCompleteRow(dst *LatestRow, times row.TimeRange) bool 
 // overwriteLatest applies the source's rows after the entry's position, in place. It reports false unless they are
 // few and all in memtables; it may then have applied some of them. No tombstone follows them.
 func (r *Reader) overwriteLatest(entry *latestEntry, source row.SourceID) bool {
-	views, last := r.snapshot.listMemtablesFrom(entry.position), entry.position.rowCount
+	views := r.snapshot.listMemtablesFrom(entry.position)
+	last := entry.position.rowCount
 	for i := range views {
 		if !r.overwriteFromMemtable(entry, &views[i], views[i].findNewestRow(source), last) {
 			return false
@@ -145,7 +148,9 @@ func (e *latestEntry) overwriteFields(encoded row.Row) {
 	if isFinished {
 		return
 	}
-	timestamp, count, isOrdered := encoded.Timestamp(), 0, true
+	timestamp := encoded.Timestamp()
+	count := 0
+	isOrdered := true
 	for values := encoded.Values(); values.Next(); count++ {
 		field := int(values.Field)
 		isOrdered = isOrdered && field == count
@@ -209,7 +214,9 @@ func (e *latestEntry) loadCandidates(search *latestSearch) {
 			continue
 		}
 		candidate := &search.candidates[field]
-		candidate.isCached, candidate.found, candidate.timestamp = true, timestamp != row.AllTime.Min, timestamp-1
+		candidate.isCached = true
+		candidate.found = timestamp != row.AllTime.Min
+		candidate.timestamp = timestamp - 1
 		candidate.value.Kind, candidate.value.Bits = kind, e.values.Bits[field]
 		if kind == row.KindString {
 			candidate.value = search.copyText(e.values.Value(field))
@@ -223,11 +230,13 @@ func (e *latestEntry) storeCandidates(search *latestSearch) {
 	for field := range search.candidates {
 		candidate := &search.candidates[field]
 		if candidate.isCached {
-			candidate.found, candidate.timestamp = true, candidate.timestamp+1
+			candidate.found = true
+			candidate.timestamp = candidate.timestamp + 1
 		}
 		kind := candidate.value.Kind
 		if !candidate.found {
-			kind, candidate.timestamp = kindAbsent, row.AllTime.Min
+			kind = kindAbsent
+			candidate.timestamp = row.AllTime.Min
 		}
 		e.timestamps = append(e.timestamps, candidate.timestamp)
 		if kind == row.KindString {

@@ -31,7 +31,8 @@ func (l *chunkedList[Element]) extend(index uint32) *Element {
 	if chunks[number].Load() == nil {
 		chunks[number].Store(new([chunkLength]Element))
 	}
-	l.lastChunk, l.lastNumber = chunks[number].Load(), uint32(number+1)
+	l.lastChunk = chunks[number].Load()
+	l.lastNumber = uint32(number + 1)
 	return &l.lastChunk[index%chunkLength]
 }
 

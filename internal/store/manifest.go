@@ -114,11 +114,13 @@ func (s *Store) decodeManifest(encoded []byte) (segments []*storedSegment, baseN
 		}
 	}
 	for range parser.Count() {
-		number, file := parser.Uvarint(), segment.Result{Size: parser.Bounded(maxSegmentFileBytes)}
+		number := parser.Uvarint()
+		file := segment.Result{Size: parser.Bounded(maxSegmentFileBytes)}
 		if copy(file.Hash[:], parser.Fixed(len(file.Hash))) == 0 {
 			break
 		}
-		flushSeconds, cleanedIndex := parser.Varint(), parser.Uvarint()
+		flushSeconds := parser.Varint()
+		cleanedIndex := parser.Uvarint()
 		file.Info = parser.Info()
 		stored := s.newSegment(number, file, flushSeconds)
 		stored.cleanedIndex.Store(cleanedIndex)
@@ -185,7 +187,8 @@ func (s *Store) writeManifest(segments []*storedSegment) error {
 		s.manifest.uncertain = s.manifest.uncertain || readErr != nil || bytes.Equal(visible, encoded)
 		return fmt.Errorf("write %s: %w", s.locateManifest(), err)
 	}
-	s.manifest.exists, s.manifest.uncertain = true, false
+	s.manifest.exists = true
+	s.manifest.uncertain = false
 	// A base that cannot be deleted now stays listed for the next write.
 	s.manifest.baseNames = slices.DeleteFunc(slices.Compact(s.manifest.baseNames), func(name string) bool {
 		return name != s.manifest.baseName && s.removeFile(filepath.Join(s.directory, name)) == nil

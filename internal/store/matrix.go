@@ -37,16 +37,20 @@ func appendPresent(column *segment.Column, kinds []row.Kind, bits []uint64, firs
 		return
 	}
 	column.MakeSparse()
-	next, length := values.Len(), values.Len()+len(kinds)-absentCount
+	next := values.Len()
+	length := values.Len() + len(kinds) - absentCount
 	spare := length - next + compressPaddingCells
 	outputKinds, outputBits := slices.Grow(values.Kinds, spare)[:length], slices.Grow(values.Bits, spare)[:length]
-	positions, rowPositions := slices.Grow(column.Sparse, spare)[:length], segment.AllPositions[firstRow:][:len(kinds)]
+	positions := slices.Grow(column.Sparse, spare)[:length]
+	rowPositions := segment.AllPositions[firstRow:][:len(kinds)]
 	if hasCellKernels && length > next {
 		compressPresent(outputKinds[next:], outputBits[next:], positions[next:], kinds, bits[:len(kinds)], rowPositions)
 	} else {
 		compressPresentPortable(outputKinds[next:], outputBits[next:], positions[next:], kinds, bits, rowPositions)
 	}
-	values.Kinds, values.Bits, column.Sparse = outputKinds, outputBits, positions
+	values.Kinds = outputKinds
+	values.Bits = outputBits
+	column.Sparse = positions
 }
 
 // compressPaddingCells is the spare capacity of its outputs that compressPresent may overwrite.
@@ -100,7 +104,8 @@ type matrix struct {
 // reset prepares for valueBytes of encoded values. It reports false if they would fill too few of the cells.
 func (m *matrix) reset(fieldCount, rowCount, valueBytes int) bool {
 	// With a stride of an odd number of cache lines, the columns spread over all sets of the cache.
-	m.stride, m.hasText = (rowCount+7)&^7|8, false
+	m.stride = (rowCount+7)&^7 | 8
+	m.hasText = false
 	cellCount := fieldCount * m.stride
 	if cellCount > min(maxMatrixCells, 8*valueBytes+4096) {
 		return false
@@ -186,7 +191,8 @@ func (m *matrix) addValues(data []byte, offset, end, position int) bool {
 			return false
 		default:
 			m.kinds[cell], m.bits[cell], m.hasText = textTag, uint64(offset)<<32|payload, true
-			offset, cell = offset+int(payload), cell+m.stride
+			offset = offset + int(payload)
+			cell = cell + m.stride
 		}
 	}
 }
@@ -232,7 +238,8 @@ func decodeCellsPortable(kinds []row.Kind, bits []uint64) {
 func (m *matrix) moveColumns(block *segment.Block, data []byte) {
 	rowCount := len(block.Timestamps)
 	for start := 0; start < len(m.kinds); start += m.stride {
-		kinds, bits := m.kinds[start:start+rowCount], m.bits[start:start+rowCount]
+		kinds := m.kinds[start : start+rowCount]
+		bits := m.bits[start : start+rowCount]
 		if bytes.Equal(viewAsBytes(kinds), absentKinds[:rowCount]) {
 			continue
 		}

@@ -82,12 +82,14 @@ func newMemtable(first uint64, startMark catalog.Mark) *memtable {
 // addRows indexes numbered rows. It skips those of undefined sources and those below floor.
 func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 	*m.commands.extend(m.commandCount) = rows
-	rowCount, times := m.rowCount, m.times
+	rowCount := m.rowCount
+	times := m.times
 	for rest := rows; len(rest) > 0; {
 		offset := len(rows) - len(rest)
 		var encoded row.Row
 		encoded, rest = row.NextRow(rest)
-		source, timestamp := encoded.Source(), encoded.Timestamp()
+		source := encoded.Source()
+		timestamp := encoded.Timestamp()
 		if uint32(source) >= m.sourceLimit {
 			m.sourceLimit = names.Mark().Sources
 		}
@@ -95,18 +97,24 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 			continue
 		}
 		rowCount++
-		head, link := m.chains.findRecent(uint32(source)), m.links.findRecent(rowCount)
+		head := m.chains.findRecent(uint32(source))
+		link := m.links.findRecent(rowCount)
 		if head == nil || link == nil {
 			head, link = m.chains.extend(uint32(source)), m.links.extend(rowCount)
 		}
-		previous, maxTimestamp := head.newest.Load(), max(head.maxTimestamp, timestamp)
+		previous := head.newest.Load()
+		maxTimestamp := max(head.maxTimestamp, timestamp)
 		if previous == 0 {
 			maxTimestamp = timestamp
 			m.sources = append(m.sources, source)
 			m.sizeBytes += sourceOverheadBytes
 		}
-		link.command, link.offset, link.previous, link.maxTimestamp = m.commandCount, uint32(offset), previous, maxTimestamp
-		head.rowCount, head.maxTimestamp = head.rowCount+1, maxTimestamp
+		link.command = m.commandCount
+		link.offset = uint32(offset)
+		link.previous = previous
+		link.maxTimestamp = maxTimestamp
+		head.rowCount = head.rowCount + 1
+		head.maxTimestamp = maxTimestamp
 		storeRelease(&head.newest, rowCount)
 		times = row.TimeRange{Min: min(times.Min, timestamp), Max: max(times.Max, timestamp)}
 	}

@@ -112,7 +112,8 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 		return err
 	}
 	header := segment.Header{First: math.MaxUint64, Floors: segment.NoFloors, PurgedFloors: job.floors}
-	flushSeconds, span := int64(math.MinInt64), emptySpan
+	flushSeconds := int64(math.MinInt64)
+	span := emptySpan
 	for _, input := range inputs {
 		header.First, header.Last = min(header.First, input.First), input.Last
 		header.Floors, header.PurgedFloors = header.Floors.Raise(input.Floors), header.PurgedFloors.Raise(input.PurgedFloors)
@@ -268,13 +269,15 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
 	merger := &workspace.merger
 	for {
-		source, found := row.SourceID(0), false
+		source := row.SourceID(0)
+		found := false
 		for _, stream := range streams {
 			if err := stream.loadDirectory(); err != nil {
 				return err
 			}
 			if len(stream.entries) > 0 && (!found || stream.entries[0].Source < source) {
-				source, found = stream.entries[0].Source, true
+				source = stream.entries[0].Source
+				found = true
 			}
 		}
 		if !found {
@@ -324,7 +327,8 @@ func (s *segmentStream) loadDirectory() (err error) {
 
 func (s *segmentStream) beginSource() error {
 	entry := s.entries[0]
-	s.source, s.entries = entry.Source, s.entries[1:]
+	s.source = entry.Source
+	s.entries = s.entries[1:]
 	err := s.reader.ReadIndex(&s.index, entry)
 	s.blocks = s.index.Blocks
 	return err

@@ -39,13 +39,15 @@ func (in *mergeInput) advance() (bool, error) {
 		if err := in.loader.loadBlock(&in.block); err != nil {
 			return false, err
 		}
-		rowCount, cellCount := len(in.block.Timestamps), 0
+		rowCount := len(in.block.Timestamps)
+		cellCount := 0
 		in.nextValues = in.nextValues[:0]
 		for i := range in.block.Columns {
 			cellCount += countCells(&in.block.Columns[i].Values)
 			in.nextValues = append(in.nextValues, 0)
 		}
-		in.nextRow, in.cellsPerRow = 0, float64(max(1, cellCount))/float64(max(1, rowCount))
+		in.nextRow = 0
+		in.cellsPerRow = float64(max(1, cellCount)) / float64(max(1, rowCount))
 		in.outputRows = slices.Grow(in.outputRows[:0], rowCount)[:rowCount]
 	}
 	return true, nil
@@ -63,13 +65,15 @@ func countCells(values *codec.Column) int {
 
 // findRuns sets runLengths for the pass, if that pays.
 func (in *mergeInput) findRuns() {
-	lengths, rows := in.runLengths[:0], in.outputRows[in.startRow:in.nextRow]
+	lengths := in.runLengths[:0]
+	rows := in.outputRows[in.startRow:in.nextRow]
 	for start := 0; start < len(rows) && len(in.block.Columns) > 2; {
 		end := start + 1
 		for end < len(rows) && rows[end] == rows[end-1]+1 {
 			end++
 		}
-		lengths, start = append(lengths, uint16(end-start)), end
+		lengths = append(lengths, uint16(end-start))
+		start = end
 	}
 	in.runLengths = lengths
 	if len(lengths)*minMeanRunLength > len(rows) {
@@ -123,7 +127,8 @@ func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, sou
 			m.columns.finishBlock(&m.output)
 			writer.WriteBlock(&m.output)
 			m.output.Reset()
-			m.cellCount, rowCount = 0, 0
+			m.cellCount = 0
+			rowCount = 0
 			if ctx.Err() != nil || writer.Err() != nil {
 				return cmp.Or(ctx.Err(), writer.Err())
 			}
@@ -175,18 +180,21 @@ func (m *rowMerger) advanceInputs() (horizon int64, err error) {
 
 // mergeTimestamps appends the union of the inputs' timestamps up to horizon to the output, while it has room.
 func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
-	pending, heads := m.pass[:0], m.heads[:0]
+	pending := m.pass[:0]
+	heads := m.heads[:0]
 	for _, input := range m.inputs {
 		input.startRow = input.nextRow
 		if input.block.Timestamps[input.nextRow] <= horizon {
 			pending, heads = append(pending, input), append(heads, input.block.Timestamps[input.nextRow])
 		}
 	}
-	m.pass, m.heads = pending, heads
+	m.pass = pending
+	m.heads = heads
 	output := m.output.Timestamps
 	for len(pending) > 0 {
 		// Take a run from the input with the least timestamp, up to the least timestamp of the others.
-		least, limit := 0, horizon
+		least := 0
+		limit := horizon
 		for i := 1; i < len(heads); i++ {
 			if heads[i] < heads[least] {
 				least, limit = i, min(limit, heads[least])
@@ -195,7 +203,8 @@ func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 			}
 		}
 		input := pending[least]
-		timestamps, next := input.block.Timestamps, input.nextRow
+		timestamps := input.block.Timestamps
+		next := input.nextRow
 		if len(output) > 0 && output[len(output)-1] == timestamps[next] {
 			input.outputRows[next] = uint16(len(output) - 1)
 			next++
@@ -215,7 +224,8 @@ func (m *rowMerger) mergeTimestamps(horizon int64, maxRows int) {
 			pending[least], heads[least], pending, heads = pending[last], heads[last], pending[:last], heads[:last]
 		}
 	}
-	m.output.Timestamps, m.pass = output, m.pass[:0]
+	m.output.Timestamps = output
+	m.pass = m.pass[:0]
 	for _, input := range m.inputs {
 		input.nextColumn = 0
 		if input.nextRow > input.startRow {
@@ -251,7 +261,8 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 			}
 			input.nextColumn, input.nextValues[index] = index+1, piece.end
 			if piece.start < piece.end {
-				m.pieces, valueCount = append(m.pieces, piece), valueCount+piece.end-piece.start
+				m.pieces = append(m.pieces, piece)
+				valueCount = valueCount + piece.end - piece.start
 			}
 		}
 		if valueCount > 0 {
@@ -262,7 +273,8 @@ func (m *rowMerger) mergeColumns(firstRow int) {
 
 // mergePieces scatters the pieces by output row, so that newer values overwrite older ones, and appends the result.
 func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int) {
-	endRow, values := len(m.output.Timestamps), &output.Values
+	endRow := len(m.output.Timestamps)
+	values := &output.Values
 	if len(output.Sparse) == 0 && values.Len() == firstRow && m.coversPass() {
 		// Every row gets a value, so the output itself takes them.
 		values.Kinds, values.Bits = slices.Grow(values.Kinds, endRow-firstRow)[:endRow], slices.Grow(values.Bits, endRow-firstRow)[:endRow]
@@ -289,12 +301,15 @@ func (m *rowMerger) mergePieces(output *segment.Column, firstRow, valueCount int
 	slices.Sort(positions)
 	positions = slices.Compact(positions)
 	output.MakeSparse()
-	output.Sparse, m.positions = append(output.Sparse, positions...), positions
-	kinds, bits := output.Values.Kinds, output.Values.Bits
+	output.Sparse = append(output.Sparse, positions...)
+	m.positions = positions
+	kinds := output.Values.Kinds
+	bits := output.Values.Bits
 	for _, position := range positions {
 		kinds, bits = append(kinds, m.kinds[position]), append(bits, m.bits[position])
 	}
-	output.Values.Kinds, output.Values.Bits = kinds, bits
+	output.Values.Kinds = kinds
+	output.Values.Bits = bits
 }
 
 // coversPass reports whether the pieces have a value for every input row of the pass.
@@ -311,12 +326,16 @@ func (p *columnPiece) isDense() bool { return p.end-p.start == p.input.nextRow-p
 
 // scatter stores the piece's values by output row, and appends their text to that of output.
 func (p *columnPiece) scatter(outputKinds []row.Kind, outputBits []uint64, output *codec.Column) {
-	input, values := p.input, &p.column.Values
-	positions, kinds, bits := p.column.Positions()[p.start:p.end], values.Kinds[p.start:p.end], values.Bits[p.start:p.end]
+	input := p.input
+	values := &p.column.Values
+	positions := p.column.Positions()[p.start:p.end]
+	kinds := values.Kinds[p.start:p.end]
+	bits := values.Bits[p.start:p.end]
 	if p.isDense() && len(input.runLengths) > 0 {
 		start := 0
 		for _, length := range input.runLengths {
-			target, end := input.outputRows[input.startRow+start], start+int(length)
+			target := input.outputRows[input.startRow+start]
+			end := start + int(length)
 			copy(outputKinds[target:], kinds[start:end])
 			copy(outputBits[target:], bits[start:end])
 			start = end
@@ -343,7 +362,9 @@ func (p *columnPiece) scatter(outputKinds []row.Kind, outputBits []uint64, outpu
 //
 //go:noinline
 func scatterValues(outputKinds []row.Kind, outputBits []uint64, outputRows, positions []uint16, kinds []row.Kind, bits []uint64) {
-	outputBits, kinds, bits = outputBits[:len(outputKinds)], kinds[:len(positions)], bits[:len(positions)]
+	outputBits = outputBits[:len(outputKinds)]
+	kinds = kinds[:len(positions)]
+	bits = bits[:len(positions)]
 	for i, position := range positions {
 		target := outputRows[position]
 		outputKinds[target], outputBits[target] = kinds[i], bits[i]

@@ -6,7 +6,8 @@ import (
 
 // appendProjection appends a row with the values of fields, renumbered from 0, unless encoded has none of them.
 func appendProjection(dst []byte, link *rowLink, encoded row.Row, fields []row.FieldIndex) []byte {
-	start, nextIndex := len(dst), 0
+	start := len(dst)
+	nextIndex := 0
 	dst = append(dst, encoded[:row.HeaderBytes]...)
 	for index, field := range fields {
 		offset := findValue(link, encoded, field)
@@ -17,7 +18,8 @@ func appendProjection(dst []byte, link *rowLink, encoded row.Row, fields []row.F
 			dst = append(dst, byte(row.KindJump)<<tagKindShift|1, byte(index))
 		}
 		_, end := skipValue(encoded, offset)
-		dst, nextIndex = append(dst, encoded[offset:end]...), index+1
+		dst = append(dst, encoded[offset:end]...)
+		nextIndex = index + 1
 	}
 	if nextIndex == 0 {
 		return dst[:start]
@@ -49,7 +51,8 @@ func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int)
 		lastField = field
 	}
 	for offset, current := row.HeaderBytes, row.FieldIndex(0); offset < len(encoded) && current <= lastField; {
-		start, tag := offset, encoded[offset]
+		start := offset
+		tag := encoded[offset]
 		if tag < byte(row.KindString)<<tagKindShift {
 			size := int(tag & tagSizeMask)
 			offset += 1 + size + (size+1)>>3
@@ -57,7 +60,8 @@ func findValue(link *rowLink, encoded row.Row, field row.FieldIndex) (found int)
 			var payload uint64
 			payload, offset = skipValue(encoded, offset)
 			if row.Kind(tag>>tagKindShift) != row.KindString {
-				ordered, current = ordered && row.FieldIndex(payload) >= current, row.FieldIndex(payload)
+				ordered = ordered && row.FieldIndex(payload) >= current
+				current = row.FieldIndex(payload)
 				continue
 			}
 		}

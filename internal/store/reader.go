@@ -111,7 +111,9 @@ func (r *Reader) openSegment(rank int) *segment.Reader {
 }
 
 func (r *Reader) beginSource(selection catalog.Selection) {
-	r.source, r.fragments, r.tombstones = selection.Source, r.fragments[:0], r.tombstones[:0]
+	r.source = selection.Source
+	r.fragments = r.fragments[:0]
+	r.tombstones = r.tombstones[:0]
 	r.headers.reset(selection.Fields)
 	r.lazyRankCount = 0
 	r.lazyTimes = r.lazyTimes[:0]
@@ -146,7 +148,8 @@ func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex uint64)
 	added.times = times
 	added.cleanedIndex = cleanedIndex
 	added.isMerged = false
-	added.reader, added.blocks = nil, added.blocks[:0]
+	added.reader = nil
+	added.blocks = added.blocks[:0]
 	return added
 }
 
@@ -190,7 +193,8 @@ func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange,
 		if view.lastIndex < firstIndex || !view.times.Overlaps(times) || view.findNewestRow(r.source) == 0 {
 			continue
 		}
-		fieldCount, fields := r.snapshot.Catalog().FieldCount(r.source), selection.Fields
+		fieldCount := r.snapshot.Catalog().FieldCount(r.source)
+		fields := selection.Fields
 		if len(fields) > maxLookupFields || 2*len(fields) > fieldCount {
 			fields = nil
 		}
@@ -240,7 +244,8 @@ func (r *Reader) addMissingFragments(times row.TimeRange) error {
 // a year has thousands of segments, and the sources of a query tend to need the same days.
 func (r *Reader) listOverlappingRanks(times row.TimeRange) []int {
 	const maxRememberedRanges = 1024
-	days, current := segment.Widen(times, segment.Day), r.snapshot.version
+	days := segment.Widen(times, segment.Day)
+	current := r.snapshot.version
 	ranks, isKnown := r.overlappingRanks[days]
 	if isKnown {
 		return ranks
@@ -272,7 +277,8 @@ func (r *Reader) beginMerge(field row.FieldIndex, times row.TimeRange, output si
 	r.mergedOutput = output
 	r.mergedTimes = times
 	if !isContinued {
-		r.idle, r.active = append(r.idle, r.active...), r.active[:0]
+		r.idle = append(r.idle, r.active...)
+		r.active = r.active[:0]
 		for _, source := range r.fragments {
 			source.isMerged = false
 		}
@@ -314,10 +320,12 @@ func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output si
 		case count == 0 || r.active[count-1].head > times.Max:
 			return nil
 		case count == 1 || r.active[count-2].head > times.Max:
-			next, r.active = r.active[count-1], r.active[:count-1]
+			next = r.active[count-1]
+			r.active = r.active[:count-1]
 			err = next.send(limit)
 		case r.active[count-1].head < limit:
-			next, r.active = r.active[count-1], r.active[:count-1]
+			next = r.active[count-1]
+			r.active = r.active[:count-1]
 			err = next.send(limit - 1)
 		default: // The reading is overwritten.
 			next, r.active[count-2] = r.active[count-2], r.active[count-1]
@@ -333,7 +341,8 @@ func (r *Reader) mergeField(field row.FieldIndex, times row.TimeRange, output si
 func (r *Reader) openCursor(source *fragment, field row.FieldIndex, times row.TimeRange, output sink) *cursor {
 	var opened *cursor
 	if last := len(r.idle) - 1; last >= 0 {
-		opened, r.idle = r.idle[last], r.idle[:last]
+		opened = r.idle[last]
+		r.idle = r.idle[:last]
 	} else {
 		opened = new(cursor)
 	}

@@ -83,9 +83,11 @@ func (r *recentBatches) expire() {
 	now := r.now()
 	switch age := now.Sub(r.generationStart); {
 	case age >= 2*recentPeriod:
-		r.generation, r.previous = r.generation+2, nil
+		r.generation = r.generation + 2
+		r.previous = nil
 	case age >= recentPeriod || len(r.current) >= r.generationSize:
-		r.generation, r.previous = r.generation+1, r.current
+		r.generation = r.generation + 1
+		r.previous = r.current
 	default:
 		return
 	}

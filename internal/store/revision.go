@@ -46,7 +46,8 @@ func (s *Snapshot) BoundChanges(earlier Revision) row.TimeRange {
 	case current.Generation != earlier.Generation || current.floors != earlier.floors || earlier.position.isAfter(current.position):
 		return row.AllTime
 	}
-	changed, first := s.findActiveView().times, current.position.first
+	changed := s.findActiveView().times
+	first := current.position.first
 	for i := len(s.seals) - 1; i >= 0 && first > earlier.position.first; i-- {
 		changed, first = segment.Union(changed, s.seals[i].times), s.seals[i].first
 	}

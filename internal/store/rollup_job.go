@@ -98,7 +98,8 @@ func (j *rollupJob) writeRecords(level segment.Level, field row.FieldIndex, reco
 			return err
 		}
 	}
-	source, writer := j.reader.source, &j.outputs[level].writer
+	source := j.reader.source
+	writer := &j.outputs[level].writer
 	writer.AddRecords(source, field, xxh3.HashString(j.snapshot.Catalog().FieldName(source, field)), records)
 	return writer.Err()
 }

@@ -75,7 +75,8 @@ func (s *Store) readRollupManifest() (*rollupSet, error) {
 
 // writeRollupManifest requires manifestState.mutex.
 func (s *Store) writeRollupManifest(rollups *rollupSet) error {
-	path, encoded := s.locateRollupManifest(), encodeRollupManifest(rollups)
+	path := s.locateRollupManifest()
+	encoded := encodeRollupManifest(rollups)
 	s.shared.rollupBytes.Add(int64(len(encoded)))
 	if err := vfs.WriteFileAtomically(s.fileSystem, path, encoded); err != nil {
 		// A failure before the rename, as on a full disk, must not stop the deletions that free space.

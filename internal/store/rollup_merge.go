@@ -68,7 +68,8 @@ func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
 	if err := j.beginOutput(segment.LevelFinal, days, 0); err != nil {
 		return err
 	}
-	current, collector := j.snapshot.version, &j.collector
+	current := j.snapshot.version
+	collector := &j.collector
 	times := segment.Intersect(days, segment.From(j.snapshot.floors.Rollups))
 	isReplacement := days.Max < current.finalFloor
 	var complete []rollup.Record

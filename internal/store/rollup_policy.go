@@ -89,7 +89,8 @@ func (s *Store) chooseUpdate(current *version) (inputs []*storedSegment, dueSeco
 
 // makeUpdateTask returns the task that covers the leading inputs, as many as one job admits.
 func (s *Store) makeUpdateTask(inputs []*storedSegment) rollupTask {
-	count, totalBytes := 1, inputs[0].Size
+	count := 1
+	totalBytes := inputs[0].Size
 	for count < len(inputs) && totalBytes+inputs[count].Size <= s.computeRollupJobBytes() {
 		totalBytes += inputs[count].Size
 		count++
@@ -190,9 +191,11 @@ func findPendingRollupTombstones(current *version, stored *storedRollup) (pendin
 // files that are not full, of which the oldest does not outweigh the others. A run that a full file follows merges whole.
 func (s *Store) chooseRollupMerge(files []*storedRollup, isIdle bool) (inputs []*storedRollup) {
 	fullBytes := s.shared.options.FullRollupBytes
-	minCount, minGrowth := rollupFanIn, 2.0
+	minCount := rollupFanIn
+	minGrowth := 2.0
 	if isIdle {
-		minCount, minGrowth = 2, 0.5
+		minCount = 2
+		minGrowth = 0.5
 	}
 	for end := len(files); end > 0 && inputs == nil; {
 		start := end

@@ -93,7 +93,8 @@ func (r *Reader) sendThroughRollups(times row.TimeRange, scanner *Scanner) error
 
 // sendBase sends the scanner's field within times without the derived rollups.
 func (r *Reader) sendBase(times row.TimeRange, scanner *Scanner) error {
-	readingsFloor, finalFloor := r.snapshot.floors.Readings, r.snapshot.version.finalFloor
+	readingsFloor := r.snapshot.floors.Readings
+	finalFloor := r.snapshot.version.finalFloor
 	if times.Min < readingsFloor {
 		if err := r.sendFinal(segment.Intersect(times, segment.Before(finalFloor)), scanner); err != nil {
 			return err

@@ -40,11 +40,13 @@ func (s *Store) Scrub(maxBytes int64) error {
 			}
 		}
 		if next == nil {
-			state.number, state.offset = 0, 0
+			state.number = 0
+			state.offset = 0
 			return s.repairManifest()
 		}
 		if next.number != state.number {
-			state.number, state.offset = next.number, 0
+			state.number = next.number
+			state.offset = 0
 		}
 		if state.offset == 0 {
 			next.Close() // An open descriptor would hide that the file was deleted.
@@ -56,9 +58,11 @@ func (s *Store) Scrub(maxBytes int64) error {
 		if err != nil && filepath.Ext(next.Path()) == rollupSuffix {
 			s.hasDamagedRollups.Store(true)
 		}
-		maxBytes, state.offset = maxBytes-int64(size), state.offset+int64(size)
+		maxBytes = maxBytes - int64(size)
+		state.offset = state.offset + int64(size)
 		if state.offset == next.Size {
-			state.number, state.offset = state.number+1, 0
+			state.number = state.number + 1
+			state.offset = 0
 		}
 	}
 	return nil

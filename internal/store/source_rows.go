@@ -54,12 +54,14 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 		if link.maxTimestamp < times.Min {
 			break
 		}
-		entries, number = append(entries, rowEntry{number: number}), link.previous
+		entries = append(entries, rowEntry{number: number})
+		number = link.previous
 	}
 	slices.Reverse(entries)
 	view.prefetchRows(entries)
 	view.loadTimestamps(entries)
-	data, candidates := s.buffer[:0], entries
+	data := s.buffer[:0]
+	candidates := entries
 	entries = entries[:0]
 	for _, entry := range candidates {
 		if !times.Contains(entry.timestamp) {
@@ -109,7 +111,8 @@ func (p *rowPartitions) build(view *memtableView, sources []row.SourceID) {
 		start := max(1, (end-1)/chunkLength*chunkLength)
 		links := table.links.sliceChunk(start, end)
 		for i := len(links) - 1; i >= 0; i-- {
-			link, index := &links[i], indexes[start+uint32(i)]
+			link := &links[i]
+			index := indexes[start+uint32(i)]
 			if link.command != commandNumber {
 				command, commandNumber = *table.commands.at(link.command), link.command
 			}
@@ -117,7 +120,10 @@ func (p *rowPartitions) build(view *memtableView, sources []row.SourceID) {
 		}
 		end = start
 	}
-	p.rows, p.ends, p.indexes, p.prefetchedCount = rows, ends, indexes, 0
+	p.rows = rows
+	p.ends = ends
+	p.indexes = indexes
+	p.prefetchedCount = 0
 }
 
 // release drops the references to the memtable's commands.
@@ -135,7 +141,8 @@ func (s *sourceRows) takePartition(partitions *rowPartitions, ordinal int) {
 	if ordinal > 0 {
 		rows = rows[partitions.ends[ordinal-1]:]
 	}
-	entries, total := slices.Grow(s.entries[:0], len(rows))[:len(rows)], 0
+	entries := slices.Grow(s.entries[:0], len(rows))[:len(rows)]
+	total := 0
 	data := s.buffer[:cap(s.buffer)]
 	for i, first := range rows {
 		if i%prefetchStepRows == 0 {
@@ -170,7 +177,8 @@ func (s *sourceRows) sortRows(rows []rowEntry) []rowEntry {
 		if rows[i-1].timestamp <= rows[i].timestamp {
 			continue
 		}
-		late, index := rows[i], i
+		late := rows[i]
+		index := i
 		for ; index > 0 && rows[index-1].timestamp > late.timestamp; index-- {
 			rows[index] = rows[index-1]
 		}
@@ -201,9 +209,11 @@ func (s *sourceRows) mergeRuns(rows []rowEntry) []rowEntry {
 			rest = rest[len(left)+len(right):]
 			for len(left) > 0 && len(right) > 0 {
 				if left[0].timestamp <= right[0].timestamp {
-					merged, left = append(merged, left[0]), left[1:]
+					merged = append(merged, left[0])
+					left = left[1:]
 				} else {
-					merged, right = append(merged, right[0]), right[1:]
+					merged = append(merged, right[0])
+					right = right[1:]
 				}
 			}
 			merged = append(append(merged, left...), right...)

@@ -22,7 +22,8 @@ func (s *storedSegment) computeCoreTimes() row.TimeRange {
 	}
 	// In seconds, the margin cannot overflow.
 	const second, maxSeconds = 1e9, math.MaxInt64 / int64(1e9)
-	first, last := s.Quantiles[0]/second, s.Quantiles[len(s.Quantiles)-1]/second
+	first := s.Quantiles[0] / second
+	last := s.Quantiles[len(s.Quantiles)-1] / second
 	margin := (last-first)/2 + segment.Hour/second
 	return row.TimeRange{Min: max(first-margin, -maxSeconds) * second, Max: min(last+margin, maxSeconds) * second}
 }

@@ -74,7 +74,11 @@ func (t *transposer) begin(tombstones []memtableTombstone, source row.SourceID, 
 	if len(fields) > 0 {
 		fieldCount = len(fields)
 	}
-	t.nextRow, t.source, t.fields, t.fieldCount, t.tombstones = 0, source, fields, fieldCount, t.tombstones[:0]
+	t.nextRow = 0
+	t.source = source
+	t.fields = fields
+	t.fieldCount = fieldCount
+	t.tombstones = t.tombstones[:0]
 	for _, tombstone := range tombstones {
 		if tombstone.HasSource(source) {
 			t.tombstones = append(t.tombstones, tombstone)
@@ -85,7 +89,9 @@ func (t *transposer) begin(tombstones []memtableTombstone, source row.SourceID, 
 // fillBlock replaces the contents of block with the next rows, and reports whether any were left.
 func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 	block.Reset()
-	entries, timestamps, valueBytes := t.rows.entries[t.nextRow:], block.Timestamps, 0
+	entries := t.rows.entries[t.nextRow:]
+	timestamps := block.Timestamps
+	valueBytes := 0
 	for i, entry := range entries {
 		if i == 0 || entries[i-1].timestamp != entry.timestamp {
 			if len(timestamps) == maxRows || valueBytes >= maxBlockValueBytes || isLongBlock(timestamps) {
@@ -96,7 +102,8 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 		}
 		valueBytes += len(t.rows.readRow(entry)) - row.HeaderBytes
 	}
-	block.Timestamps, t.nextRow = timestamps, t.nextRow+len(entries)
+	block.Timestamps = timestamps
+	t.nextRow = t.nextRow + len(entries)
 	if len(entries) == 0 {
 		return false
 	}
@@ -155,7 +162,8 @@ func setValue(column *segment.Column, position int, value *row.Value) {
 	values := &column.Values
 	if count := values.Len(); count != position || len(column.Sparse) > 0 {
 		if count > 0 && int(column.Positions()[count-1]) == position {
-			values.Kinds, values.Bits = values.Kinds[:count-1], values.Bits[:count-1]
+			values.Kinds = values.Kinds[:count-1]
+			values.Bits = values.Bits[:count-1]
 		} else {
 			column.MakeSparse()
 			column.Sparse = append(column.Sparse, uint16(position))

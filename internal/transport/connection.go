@@ -85,7 +85,9 @@ func (link *connection) flushQueue() {
 	defer link.peer.mutex.Unlock()
 	for len(link.queue) > 0 {
 		batch := link.queue
-		link.queue, link.spare, link.flushingBytes = link.spare, nil, len(batch)
+		link.queue = link.spare
+		link.spare = nil
+		link.flushingBytes = len(batch)
 		link.peer.mutex.Unlock()
 		err := WriteCoalesced(link.socket, batch)
 		link.peer.mutex.Lock()
@@ -95,7 +97,8 @@ func (link *connection) flushQueue() {
 			link.spare = batch[:0]
 		}
 	}
-	link.flushing, link.flushingBytes = false, 0
+	link.flushing = false
+	link.flushingBytes = 0
 	link.flushed.Broadcast()
 }
 
@@ -154,7 +157,8 @@ func (link *connection) closeLocked(cause error) {
 		return
 	}
 	remote := link.peer
-	link.closeError, link.queue = cause, nil
+	link.closeError = cause
+	link.queue = nil
 	remote.connections = slices.DeleteFunc(remote.connections, func(other *connection) bool { return other == link })
 	if remote.sender == link {
 		remote.sender = nil

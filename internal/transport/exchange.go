@@ -253,6 +253,8 @@ func (reader *exchangeReader) Close() error {
 		reader.remote.closeIdleExchanges(0) // The peer may have restarted, and then all of them are broken.
 	}
 	exchangeBuffers.Put(reader.pooled)
-	reader.pooled, reader.unread, reader.err = nil, nil, net.ErrClosed
+	reader.pooled = nil
+	reader.unread = nil
+	reader.err = net.ErrClosed
 	return nil
 }

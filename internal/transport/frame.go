@@ -56,7 +56,8 @@ func (reader *frameReader) readFrame() (stream uint32, payload []byte, err error
 	if actual, expected := computeChecksum(header[:12]), binary.LittleEndian.Uint32(header[12:]); actual != expected {
 		return 0, nil, fmt.Errorf("%w: frame header has checksum %08x, expected %08x", ErrCorruption, actual, expected)
 	}
-	payloadBytes, expected := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[8:])
+	payloadBytes := binary.LittleEndian.Uint32(header)
+	expected := binary.LittleEndian.Uint32(header[8:])
 	stream = binary.LittleEndian.Uint32(header[4:])
 	if payloadBytes > MaxFrameBytes {
 		return 0, nil, fmt.Errorf("%w: frame of %d bytes exceeds limit %d", ErrCorruption, payloadBytes, MaxFrameBytes)
@@ -66,7 +67,8 @@ func (reader *frameReader) readFrame() (stream uint32, payload []byte, err error
 		return 0, nil, err
 	}
 	frameEnd := reader.start + frameBytes
-	payload, reader.start = reader.buffer[reader.start+frameHeaderBytes:frameEnd:frameEnd], frameEnd
+	payload = reader.buffer[reader.start+frameHeaderBytes : frameEnd : frameEnd]
+	reader.start = frameEnd
 	if actual := computeChecksum(payload); actual != expected {
 		return 0, nil, fmt.Errorf("%w: frame of %d bytes has checksum %08x, expected %08x", ErrCorruption, payloadBytes, actual, expected)
 	}
@@ -92,12 +94,14 @@ func (reader *frameReader) fillBuffer(neededBytes int) error {
 
 // prepareBuffer moves the unparsed bytes to the front and resizes the buffer.
 func (reader *frameReader) prepareBuffer(neededBytes int) {
-	unparsed, size := reader.buffer[reader.start:reader.end], len(reader.buffer)
+	unparsed := reader.buffer[reader.start:reader.end]
+	size := len(reader.buffer)
 	switch {
 	case len(unparsed) == size:
 		size = max(minReadBufferBytes, min(4*size, 2*neededBytes, frameHeaderBytes+MaxFrameBytes))
 	case reader.smallReads >= shrinkAfterReads:
-		size, reader.smallReads = max(minReadBufferBytes, size/2), 0
+		size = max(minReadBufferBytes, size/2)
+		reader.smallReads = 0
 	case reader.start == 0:
 		return
 	}

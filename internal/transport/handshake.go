@@ -32,7 +32,8 @@ const (
 
 // dialAndReceive runs a connection that this node opens.
 func (link *connection) dialAndReceive() error {
-	remote, transport := link.peer, link.peer.transport
+	remote := link.peer
+	transport := link.peer.transport
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: buildTimeoutControl(retransmissionTimeout)}
 	plain, err := dialer.DialContext(transport.lifetime, "tcp", link.dialedAddress)
 	if err != nil {

@@ -104,7 +104,8 @@ func (remote *peer) startConnectionLocked(link *connection, run func() error) bo
 	remote.connections = append(remote.connections, link)
 	if remote.sender == nil {
 		remote.lastStream = max(remote.lastStream+1, controlStream+1)
-		remote.sender, link.stream = link, remote.lastStream
+		remote.sender = link
+		link.stream = remote.lastStream
 	}
 	return true
 }
@@ -167,7 +168,8 @@ func (remote *peer) deliverFrame(link *connection, stream uint32, frame []byte) 
 		if link.closed.Load() { // Possibly by closeOtherInstancesLocked.
 			return errSuperseded
 		}
-		remote.receiveInstance, remote.receiveStream = link.instance, stream
+		remote.receiveInstance = link.instance
+		remote.receiveStream = stream
 	}
 	if int32(stream-remote.receiveStream) < 0 {
 		return errSuperseded

@@ -69,7 +69,8 @@ func newDirectWriter(socket net.Conn) *directWriter {
 // tryWrite returns the number of bytes that the socket took without blocking.
 // An error counts as 0: the write of the queued remainder reports it.
 func (writer *directWriter) tryWrite(header, payload []byte) int {
-	writer.buffers, writer.count = [2][]byte{header, payload}, 0
+	writer.buffers = [2][]byte{header, payload}
+	writer.count = 0
 	_ = writer.raw.Write(writer.write)
 	writer.buffers = [2][]byte{}
 	return writer.count

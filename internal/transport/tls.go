@@ -47,7 +47,8 @@ func (s *recordSocket) fillBuffer(descriptor uintptr) bool {
 	buffer := recordBuffers.Get().(*recordBuffer)
 	count, err := syscall.Read(int(descriptor), buffer[:])
 	if count > 0 {
-		s.readBuffer, s.unread = buffer, buffer[:count]
+		s.readBuffer = buffer
+		s.unread = buffer[:count]
 		return true
 	}
 	recordBuffers.Put(buffer)
@@ -75,7 +76,8 @@ func (s *recordSocket) Read(dst []byte) (int, error) {
 	s.unread = s.unread[count:]
 	if len(s.unread) == 0 {
 		recordBuffers.Put(s.readBuffer)
-		s.readBuffer, s.unread = nil, nil
+		s.readBuffer = nil
+		s.unread = nil
 	}
 	return count, nil
 }

@@ -63,7 +63,8 @@ func (log *Log) recoverState(visit func(file uint64, payload []byte) error) (Rec
 			log.garbageNames = append(log.garbageNames, formatName(number, logSuffix))
 		}
 	}
-	replay.recovery.Incarnation, replay.recovery.Sequence = replay.lastHeader.incarnation, replay.lastHeader.sequence
+	replay.recovery.Incarnation = replay.lastHeader.incarnation
+	replay.recovery.Sequence = replay.lastHeader.sequence
 	// The marker never passes the file of a synced frame.
 	if log.last.File == 0 && log.marker.number > 0 {
 		replay.recovery.Damaged = true
@@ -126,14 +127,17 @@ func (replay *replayer) findChain(numbers []uint64) ([]frameHeader, error) {
 			return nil, err
 		}
 		if len(chain) > 0 && (!ok || number != expected) {
-			replay.recovery.Damaged, chain = true, nil
+			replay.recovery.Damaged = true
+			chain = nil
 		}
 		if ok {
-			chain, expected = append(chain, header), header.previousFile
+			chain = append(chain, header)
+			expected = header.previousFile
 		}
 	}
 	if len(chain) > 0 && expected != 0 && expected >= replay.log.marker.number {
-		replay.recovery.Damaged, chain = true, nil
+		replay.recovery.Damaged = true
+		chain = nil
 	}
 	slices.Reverse(chain)
 	return chain, nil
@@ -165,7 +169,8 @@ func (replay *replayer) readFirstHeader(number uint64) (frameHeader, bool, error
 func (replay *replayer) replayChain(chain []frameHeader) error {
 	for index, first := range chain {
 		// The next file's first frame supersedes a failed frame at the end of this one.
-		isNewest, endSequence := index == len(chain)-1, uint64(math.MaxUint64)
+		isNewest := index == len(chain)-1
+		endSequence := uint64(math.MaxUint64)
 		if !isNewest {
 			endSequence = chain[index+1].sequence
 		}
@@ -196,7 +201,8 @@ func (replay *replayer) replayFile(first frameHeader, endSequence uint64) (uint6
 	if err != nil {
 		return 0, err
 	}
-	sequence, offset := first.sequence, int64(0)
+	sequence := first.sequence
+	offset := int64(0)
 	for ; sequence < endSequence; sequence++ {
 		header, ok, err := replay.readFrame(first, sequence, size-offset)
 		if err != nil {
@@ -208,7 +214,8 @@ func (replay *replayer) replayFile(first frameHeader, endSequence uint64) (uint6
 		if err := replay.visit(first.file, replay.payload); err != nil {
 			return 0, err
 		}
-		replay.lastHeader, replay.lastOffset = header, offset
+		replay.lastHeader = header
+		replay.lastOffset = offset
 		offset += headerBytes + int64(header.payloadBytes) + int64(header.paddingBytes)
 	}
 	return sequence, nil

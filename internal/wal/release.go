@@ -42,7 +42,8 @@ func (log *Log) applyRelease() error {
 			log.marker.exists = !errors.Is(err, fs.ErrNotExist) // The next Append recreates a deleted marker.
 			return err
 		}
-		log.marker.number, log.marker.durable = number, false
+		log.marker.number = number
+		log.marker.durable = false
 	}
 	if !log.marker.durable {
 		if err := log.fs.SyncDirectory(log.directory); err != nil {

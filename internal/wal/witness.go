@@ -41,7 +41,9 @@ func (witness *MemoryWitness) Load() (incarnation, sequence uint64, ok bool) {
 func (witness *MemoryWitness) Store(incarnation, sequence uint64) {
 	witness.mutex.Lock()
 	defer witness.mutex.Unlock()
-	witness.incarnation, witness.sequence, witness.stored = incarnation, sequence, true
+	witness.incarnation = incarnation
+	witness.sequence = sequence
+	witness.stored = true
 }
 
 // Witness file. Store fills the unused slot and then switches the selector with

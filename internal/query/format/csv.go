@@ -44,7 +44,8 @@ func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns 
 		if err := w.table.spreadLabels(w.labelValues, series); err != nil {
 			return err
 		}
-		w.ordinal, w.prefix = series.Ordinal, w.prefix[:0]
+		w.ordinal = series.Ordinal
+		w.prefix = w.prefix[:0]
 		for _, value := range w.labelValues {
 			w.prefix = append(appendCSVText(w.prefix, value), ',')
 		}

@@ -136,7 +136,8 @@ func (o *output) Finish() error { return o.sink(o.buffer, true) }
 
 func (o *output) Close() {
 	if cap(o.buffer) <= 4*flushBytes {
-		o.sink, o.buffer = nil, o.buffer[:0]
+		o.sink = nil
+		o.buffer = o.buffer[:0]
 		outputPool.Put(o)
 	}
 }

@@ -85,7 +85,10 @@ func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinue
 	dst = slices.Grow(dst, maxElementBytes*len(timestamps))
 	dst = dst[:cap(dst)]
 	// Neighbors share their first 8 of 19 digits for 100 seconds, and their last 8 if the period is in tenths of a second.
-	prefix, prefixText, suffix, suffixText := uint64(0), uint64(0), uint64(0), uint64(asciiZeros)
+	prefix := uint64(0)
+	prefixText := uint64(0)
+	suffix := uint64(0)
+	suffixText := uint64(asciiZeros)
 	for index, timestamp := range timestamps {
 		dst[offset] = ','
 		if index > 0 || isContinued {
@@ -147,7 +150,8 @@ func (w *jsonWriter) setKey(key []byte) {
 	if bytes.Equal(w.key, key) {
 		return
 	}
-	w.key, w.keyText = append(w.key[:0], key...), w.keyText[:0]
+	w.key = append(w.key[:0], key...)
+	w.keyText = w.keyText[:0]
 	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
 		w.keyText = AppendJSONString(append(AppendJSONString(append(w.keyText, ','), name), ':'), value)
 	}
@@ -235,7 +239,8 @@ func appendJSONCell(dst []byte, kind row.Kind, bits uint64, column *codec.Column
 // splitShortDecimal recognizes the values that putShortDecimal takes, after their sign. It treats integers like decimals, to save a branch.
 func splitShortDecimal(kind row.Kind, bits uint64) (magnitude uint64, scale uint, ok bool) {
 	sign := uint64(int64(bits) >> 63)
-	magnitude, scale = bits^sign-sign, uint(kind)
+	magnitude = bits ^ sign - sign
+	scale = uint(kind)
 	if kind == row.KindInt {
 		scale = 0
 	}

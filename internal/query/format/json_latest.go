@@ -50,7 +50,8 @@ type prefixes struct {
 
 func (o *prefixes) setNames(readings *query.LatestReadings) {
 	const labelsStart = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
-	text, ends := o.text[:0], o.ends[:0]
+	text := o.text[:0]
+	ends := o.ends[:0]
 	for _, name := range readings.Names {
 		text = AppendJSONString(append(text, labelsStart...), name)
 		ends = append(ends, uint32(len(text)))
@@ -99,21 +100,24 @@ func (b *latestBlock) appendSeries(dst []byte) []byte {
 	for index, end := range b.prefixEnds {
 		timestamp := b.timestamps[index]
 		dst = append(append(append(dst, b.prefixes[start:end]...), b.labels...), timestamp.text[:timestamp.length]...)
-		dst, start = append(append(dst, b.values.text[b.values.offsets[index]:][:b.values.lengths[index]]...), "]}"...), int(end)
+		dst = append(append(dst, b.values.text[b.values.offsets[index]:][:b.values.lengths[index]]...), "]}"...)
+		start = int(end)
 	}
 	return dst
 }
 
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
-	scratch, block := &w.latest, &w.latest.block
+	scratch := &w.latest
+	block := &w.latest.block
 	names := &scratch.prefixes[readings.NamesOrdinal%query.RecentNameLists]
 	if names.namesOrdinal != readings.NamesOrdinal {
 		names.setNames(readings)
 	}
 	w.setKey(readings.Key)
 	block.labels = slices.Grow(append(append(block.labels[:0], w.keyText...), `},"timestamps":[`...), copyBlockBytes)
-	block.prefixes, block.prefixStart = names.text, 0
+	block.prefixes = names.text
+	block.prefixStart = 0
 	if readings.FirstOrdinal == 1 {
 		block.prefixStart = len(",\n")
 	}

@@ -25,8 +25,10 @@ type valueTexts struct {
 
 // printValues takes 1 to blockValues values.
 func (v *valueTexts) printValues(column *codec.Column, start, end int) {
-	kinds, bits := column.Kinds[start:end], column.Bits[start:end]
-	text, lengths := slices.Grow(v.text[:0], 8*blockValues)[:8*len(kinds)], v.lengths[:len(kinds)]
+	kinds := column.Kinds[start:end]
+	bits := column.Bits[start:end]
+	text := slices.Grow(v.text[:0], 8*blockValues)[:8*len(kinds)]
+	lengths := v.lengths[:len(kinds)]
 	if hasKernels && len(kinds) >= laneCount {
 		printShortNumbers(&text[0], &lengths[0], &kinds[0], &bits[0], len(kinds))
 	} else {
@@ -37,7 +39,8 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 		if length != 0 {
 			continue
 		}
-		kind, offset := kinds[index], len(text)
+		kind := kinds[index]
+		offset := len(text)
 		var first, limit int
 		text = slices.Grow(text, numberSlotBytes)[:offset+numberSlotBytes]
 		if magnitude, scale, isShort := splitShortDecimal(kind, bits[index]); isShort {
@@ -60,7 +63,8 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 	for start := 0; start < column.Len(); start += blockValues {
 		count := min(blockValues, column.Len()-start)
 		v.printValues(column, start, start+count)
-		offset, text := len(dst), v.text[:cap(v.text)]
+		offset := len(dst)
+		text := v.text[:cap(v.text)]
 		dst = slices.Grow(dst, len(v.text)+count+8)
 		dst = dst[:cap(dst)]
 		for index, length := range v.lengths[:count] {
@@ -73,7 +77,8 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 			} else {
 				copy(dst[offset:], source[:length])
 			}
-			offset, isContinued = offset+int(length), true
+			offset = offset + int(length)
+			isContinued = true
 		}
 		dst = dst[:offset]
 	}

@@ -42,14 +42,16 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 		}
 	}
 	for index, timestamp := range timestamps {
-		line, separator := w.buffer, byte(' ')
+		line := w.buffer
+		separator := byte(' ')
 		line = append(line, w.prefix...)
 		for column := range columns {
 			kind, bits := w.table.readCell(columns, column, index)
 			if kind == KindMissing {
 				continue
 			}
-			line, separator = append(append(line, separator), w.fieldPrefix...), ','
+			line = append(append(line, separator), w.fieldPrefix...)
+			separator = ','
 			if len(w.table.Columns) > 0 {
 				line = append(line, w.table.Columns[column].Name...)
 			}

@@ -61,7 +61,8 @@ func AppendShortFloat(dst []byte, number float64) []byte {
 
 // putFloat writes the shortest round-trip form of number to slot[start:end]. That is empty for the rare numbers that it cannot print.
 func putFloat(slot *[numberSlotBytes]byte, number float64) (start, end int) {
-	magnitude, word := math.Abs(number), math.Float64bits(number)
+	magnitude := math.Abs(number)
+	word := math.Float64bits(number)
 	if !(magnitude >= 1e-6 && magnitude < 1<<52) || word<<12 == 0 { // The interval that rounds to a power of two is asymmetric.
 		return 0, 0
 	}
@@ -77,16 +78,20 @@ func putFloat(slot *[numberSlotBytes]byte, number float64) (start, end int) {
 // value is exact in 128 bits, with shift bits of fraction. In that unit the spacing is 5^scale, which is odd, so no
 // candidate lies on an end of the interval.
 func findShortestDigits(floatBits uint64) (digits uint64, scale int) {
-	mantissa, fractionBits := floatBits&(1<<52-1)|1<<52, 1075-int(floatBits>>52)
+	mantissa := floatBits&(1<<52-1) | 1<<52
+	fractionBits := 1075 - int(floatBits>>52)
 	scale = fractionBits*1233>>12 + 1 // 1233/4096 approximates log10(2).
-	spacing, shift := powersOfFive[scale], uint(fractionBits-scale)&63
+	spacing := powersOfFive[scale]
+	shift := uint(fractionBits-scale) & 63
 	high, low := bits.Mul64(mantissa, spacing)
-	whole, fraction := high<<1<<(63-shift)|low>>shift, low&(1<<shift-1)
+	whole := high<<1<<(63-shift) | low>>shift
+	fraction := low & (1<<shift - 1)
 	// The comparisons are subtractions whose signs become masks, since branches would be mispredicted.
 	lastDigit := whole % 10
 	distance := lastDigit<<shift + fraction
 	roundsUp := (1<<shift - 2*fraction - whole&1) >> 63 // A tie rounds to even.
-	isBelow, isAbove := uint64(int64(2*distance-spacing)>>63), uint64(int64(2*(10<<shift-distance)-spacing)>>63)
+	isBelow := uint64(int64(2*distance-spacing) >> 63)
+	isAbove := uint64(int64(2*(10<<shift-distance)-spacing) >> 63)
 	return whole - lastDigit + 10&isAbove + (lastDigit+roundsUp)&^(isBelow|isAbove), scale
 }
 
@@ -113,17 +118,20 @@ const numberSlotBytes = 32
 func putLongDecimal(slot *[numberSlotBytes]byte, digits, whole uint64, scale, signLength int) (start, end int) {
 	digits += 9 * whole * powersOfFive[scale] << (scale & 63) // Inserts a zero, which the point replaces.
 	first := uint64(threeDigits[digits/1e16%128])<<40 | asciiZeros
-	second, third := spreadDigits(digits/1e8%1e8), spreadDigits(digits%1e8)
+	second := spreadDigits(digits / 1e8 % 1e8)
+	third := spreadDigits(digits % 1e8)
 	binary.LittleEndian.PutUint64(slot[8:], first)
 	binary.LittleEndian.PutUint64(slot[16:], second)
 	binary.LittleEndian.PutUint64(slot[24:], third)
 	// A count that reaches 64 or 128 bits continues in the next word.
-	leadingBits, trailingBits := bits.TrailingZeros64(first^asciiZeros), bits.LeadingZeros64(third^asciiZeros)
+	leadingBits := bits.TrailingZeros64(first ^ asciiZeros)
+	trailingBits := bits.LeadingZeros64(third ^ asciiZeros)
 	leadingBits += bits.TrailingZeros64(second^asciiZeros) & -(leadingBits >> 6)
 	trailingBits += bits.LeadingZeros64(second^asciiZeros) & -(trailingBits >> 6)
 	trailingBits += bits.LeadingZeros64(first^asciiZeros) & -(trailingBits >> 7)
 	point := numberSlotBytes - 1 - scale
-	start, end = 8+leadingBits>>3, numberSlotBytes-trailingBits>>3
+	start = 8 + leadingBits>>3
+	end = numberSlotBytes - trailingBits>>3
 	start += (point - 1 - start) & ((point - 1 - start) >> 63)
 	slot[point&31], slot[(start-1)&31] = '.', '-'
 	return start - signLength, max(point, end)

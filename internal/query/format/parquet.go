@@ -101,7 +101,8 @@ func (w *parquetWriter) WriteRows(series *query.Series, timestamps []int64, colu
 		w.batch[timeColumn] = append(w.batch[timeColumn], w.convertTimestamp(timestamp).Level(0, 0, w.leafIndexes[timeColumn]))
 	}
 	for column := timeColumn + 1; column < len(w.batch); column++ {
-		cells, ordinal := w.repeatCell(column, parquet.NullValue(), 0, len(timestamps)), column-timeColumn-1
+		cells := w.repeatCell(column, parquet.NullValue(), 0, len(timestamps))
+		ordinal := column - timeColumn - 1
 		source := &columns[min(ordinal, len(columns)-1)]
 		for index, kind := range source.Kinds {
 			if len(w.table.Columns) == 0 && kind.Type() == row.Type(ordinal) {
@@ -176,7 +177,8 @@ func (w *parquetWriter) writeBatch() error {
 	if w.groupRowCount*len(w.batch) < maxRowGroupCells && w.textBytes < maxRowGroupTextBytes {
 		return nil
 	}
-	w.groupRowCount, w.textBytes = 0, 0
+	w.groupRowCount = 0
+	w.textBytes = 0
 	return w.writer.Flush()
 }
 

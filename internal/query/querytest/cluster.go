@@ -56,7 +56,8 @@ type Cluster struct {
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, allowsPeerReads: options.AllowsPeerReads, Services: make([]*query.Service, options.NodeCount)}
-	fileSystem, shared := memfs.New(), store.NewShared(store.SharedOptions{})
+	fileSystem := memfs.New()
+	shared := store.NewShared(store.SharedOptions{})
 	for shard := range options.ShardCount {
 		opened, _, err := store.Open(fileSystem, fmt.Sprint("/shard", shard), shared)
 		c.requireNoError(err)

@@ -125,7 +125,8 @@ func (t *Table) SetReading(series int, timestamp int64, kind row.Kind, valueBits
 		return
 	}
 	t.newest[series] = max(t.newest[series], timestamp)
-	owner, cellIndex := t.findBlock(timestamp>>t.cellShift>>blockShift), int(timestamp>>t.cellShift)&(blockCellCount-1)
+	owner := t.findBlock(timestamp >> t.cellShift >> blockShift)
+	cellIndex := int(timestamp>>t.cellShift) & (blockCellCount - 1)
 	added := reading{key: uint64(timestamp&(1<<t.cellShift-1))<<24 | uint64(series)<<8 | uint64(kind), bits: valueBits}
 	if mayOverwrite && t.overwriteReading(owner, cellIndex, added) {
 		return

@@ -54,7 +54,8 @@ func (handle *file) ReadAt(dst []byte, offset int64) (count int, err error) {
 }
 
 func (handle *file) WriteAt(data []byte, offset int64) (int, error) {
-	system, node := handle.system, handle.node
+	system := handle.system
+	node := handle.node
 	err := system.lockAfterHook(OperationWrite, handle.name)
 	defer system.mutex.Unlock()
 	if err := handle.checkAccess(true, offset); err != nil {
@@ -65,7 +66,8 @@ func (handle *file) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	growth := offset + int64(len(data)-len(node.data))
 	if free := system.countFreeBytes(); growth > free {
-		data, err = data[:max(0, int64(len(data))-(growth-free))], syscall.ENOSPC
+		data = data[:max(0, int64(len(data))-(growth-free))]
+		err = syscall.ENOSPC
 	}
 	if len(data) > 0 {
 		end := int(offset) + len(data)

@@ -68,7 +68,8 @@ func (node *inode) syncEntries() {
 func (node *inode) resizeData(size int) {
 	node.data = node.data[:min(size, len(node.data))]
 	if node.shared {
-		node.data, node.shared = slices.Clone(node.data), false
+		node.data = slices.Clone(node.data)
+		node.shared = false
 	}
 	node.data = append(node.data, make([]byte, size-len(node.data))...)
 }
@@ -103,7 +104,8 @@ func (node *inode) syncData() {
 func subtractRange(records []undoRecord, start, end int) []undoRecord {
 	var parts []undoRecord
 	for _, record := range records {
-		before, after := record, record
+		before := record
+		after := record
 		before.end, after.start = min(record.end, start), max(record.start, end)
 		if before.start < before.end {
 			parts = append(parts, before)

@@ -261,7 +261,8 @@ func (system *FS) Rename(oldName, newName string) error {
 		if err != nil {
 			return err
 		}
-		node, replaced := oldParent.entries[oldBase], newParent.entries[newBase]
+		node := oldParent.entries[oldBase]
+		replaced := newParent.entries[newBase]
 		switch {
 		case node == nil:
 			return syscall.ENOENT
