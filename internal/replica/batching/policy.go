@@ -18,6 +18,9 @@ const (
 	maxPeriodCredit = 12
 	// Arrivals may be evenly spaced, and then miss the last quarter of one or two periods.
 	minTrialPeriods = 3
+	// A trial ends after one period if that has cut the arrivals by throttlingFactor, from at least minThrottledArrivals.
+	throttlingFactor     = 3
+	minThrottledArrivals = 4
 	// Without credit, holding is suspended. Each trial afterwards stalls such clients, so the suspension doubles.
 	minSuspensionPeriods = 20
 	maxSuspensionPeriods = 160
@@ -28,9 +31,11 @@ type holdPolicy struct {
 	period time.Duration
 
 	// The counts are those of the load sample that ends at sampleEnd.
-	sampleEnd               time.Duration
-	syncCount, releaseCount int
-	isBusy                  bool
+	sampleEnd                             time.Duration
+	syncCount, releaseCount, arrivalCount int
+	// lastArrivalCount is that of the previous sample.
+	lastArrivalCount int
+	isBusy           bool
 
 	// periodCredit is the change since the last aligned release.
 	credit, periodCredit int
@@ -56,7 +61,8 @@ func (p *holdPolicy) updateLoad(now time.Duration) {
 		p.startTrial()
 	}
 	p.sampleEnd = findNextMultiple(now, sampleLength)
-	p.syncCount, p.releaseCount = 0, 0
+	p.lastArrivalCount = p.arrivalCount
+	p.syncCount, p.releaseCount, p.arrivalCount = 0, 0, 0
 }
 
 func (p *holdPolicy) startTrial() {
@@ -74,6 +80,7 @@ func (p *holdPolicy) recordSync(now time.Duration) {
 // recordArrival reports whether a write that arrives now is held.
 func (p *holdPolicy) recordArrival(now time.Duration) bool {
 	p.updateLoad(now)
+	p.arrivalCount++
 	if !p.isBusy || now < p.suspendedUntil {
 		return false
 	}
@@ -85,19 +92,28 @@ func (p *holdPolicy) recordArrival(now time.Duration) bool {
 	return true
 }
 
-func (p *holdPolicy) recordAlignedRelease(now time.Duration) {
+// recordAlignedRelease ends a period in which writeCount writes were held.
+func (p *holdPolicy) recordAlignedRelease(now time.Duration, writeCount int) {
+	expectedCount := p.lastArrivalCount / loadPeriods
+	isThrottling := p.heldPeriodCount == 0 && p.periodCredit < 0 && expectedCount >= max(minThrottledArrivals, throttlingFactor*writeCount)
 	p.lastRelease = now
 	p.heldPeriodCount++
 	p.credit += min(max(p.periodCredit, -maxPeriodCredit), maxPeriodCredit)
 	p.periodCredit = 0
 	switch {
+	case isThrottling:
+		p.suspend(now, maxSuspensionPeriods*p.period)
 	case p.credit >= maxCredit:
 		p.credit, p.suspension = maxCredit, 0
 	case p.credit <= 0 && p.heldPeriodCount >= minTrialPeriods:
-		p.suspension = min(max(2*p.suspension, minSuspensionPeriods*p.period), maxSuspensionPeriods*p.period)
-		// The trials of all nodes coincide, and each starts with a whole period.
-		// The additional period keeps them from meeting the same phase of a periodic load each time.
-		p.suspendedUntil = findNextMultiple(now+p.suspension/2, p.suspension+p.period)
-		p.startTrial()
+		p.suspend(now, min(max(2*p.suspension, minSuspensionPeriods*p.period), maxSuspensionPeriods*p.period))
 	}
+}
+
+func (p *holdPolicy) suspend(now, suspension time.Duration) {
+	p.suspension = suspension
+	// The trials of all nodes coincide, and each starts with a whole period.
+	// The additional period keeps them from meeting the same phase of a periodic load each time.
+	p.suspendedUntil = findNextMultiple(now+suspension/2, suspension+p.period)
+	p.startTrial()
 }

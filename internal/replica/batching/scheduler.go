@@ -128,7 +128,7 @@ func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
 	case s.isAligned:
 		s.counts.Aligned++
 		s.lastBoundary = s.releaseDue
-		s.policy.recordAlignedRelease(now)
+		s.policy.recordAlignedRelease(now, s.heldCount)
 	default:
 		s.counts.Concurrent++
 	}

@@ -123,6 +123,15 @@ func TestSequentialClientsAreRarelyHeld(t *testing.T) {
 	}
 }
 
+func TestFastSequentialClientsAreHeldForOnePeriodPerTrial(t *testing.T) {
+	const clientCount, duration = 2, 10 * time.Second
+	waits := runLoad(duration, 0, clientCount, 0).waits
+	heldCount := len(waits) - slices.IndexFunc(waits, func(wait time.Duration) bool { return wait > 0 })
+	if limit := clientCount * int(2+duration/(maxSuspensionPeriods*testDelay)); heldCount > limit {
+		t.Errorf("%d writes were held, expected at most %d", heldCount, limit)
+	}
+}
+
 func newHoldingScheduler() Scheduler {
 	scheduler := NewScheduler(testDelay)
 	scheduler.policy = holdPolicy{period: testDelay, isBusy: true, credit: maxCredit, sampleEnd: 2 * startTime}
