@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // One part is one log entry. Replicas copy and apply it under their mutex, and it occupies the connection that carries
@@ -27,6 +28,8 @@ type remainder struct {
 	command     []byte
 	firstRecord int32
 	limitBytes  int
+	// epoch is that of the rows' source IDs. renewEpoch changes that of state for one piece only.
+	epoch sharding.Epoch
 }
 
 // submitInPieces writes a few parts at a time, and divides the oversized ones. Pieces follow each other, so later lines still win.
@@ -35,7 +38,7 @@ func (b *batch) submitInPieces() error {
 	remainders := make([]remainder, len(b.parts))
 	for index, part := range b.parts {
 		state := b.findState(&part)
-		remainders[index] = remainder{state, part.Command, state.firstRecord, MaxAtomicBytes}
+		remainders[index] = remainder{state, part.Command, state.firstRecord, MaxAtomicBytes, state.epoch}
 		if len(part.Command) <= MaxAtomicBytes {
 			continue
 		}
@@ -73,6 +76,7 @@ func (b *batch) submitInPieces() error {
 // cutPiece returns the next rows of rest as a part, and makes their state describe only them.
 func (b *batch) cutPiece(rest *remainder) replica.Part {
 	state := rest.state
+	state.epoch = rest.epoch
 	state.firstRecord = rest.firstRecord
 	state.rowCount = 0
 	state.namedRowCount = 0

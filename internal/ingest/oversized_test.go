@@ -96,3 +96,22 @@ func TestLargeBatchWithIDIsOneCommandPerShard(t *testing.T) {
 	requireWritten(t, writer, newRequestWithID("large", body.String()))
 	requireReadings(t, engine, nil)
 }
+
+// The first piece has only named rows, and moves to the new epoch. The cached IDs in the last piece must not follow it.
+func TestPieceWithCachedIDsKeepsItsEpoch(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	requireWritten(t, writer, newRequest("cached,turbine=large v=1 1\n"))
+	engine.ChangeEpoch()
+	engine.ClearReadings()
+	body, expected := formatOversizedBody()
+	body += "cached,turbine=large v=2 9000\n"
+	expected[ingesttest.Reading{Series: "v{_measurement=cached,turbine=large}", Timestamp: 9000}] = "2"
+	err := writer.WriteLines(newRequest(body))
+	if value, isFound := engine.Readings()[ingesttest.Reading{Series: "v{_measurement=m,turbine=large}", Timestamp: 9000}]; isFound {
+		t.Fatalf("the value %s of measurement cached was stored in measurement m; the write returned %v", value, err)
+	}
+	requireClass(t, err, Unknown)
+	requireWritten(t, writer, newRequest(body))
+	requireReadings(t, engine, expected)
+}
