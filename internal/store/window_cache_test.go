@@ -125,3 +125,25 @@ func TestWindowAheadOfSnapshotNeedsConsent(t *testing.T) {
 		}
 	}
 }
+
+// A flush advances a window without selecting its series again, so the window is no state of the query.
+func TestWindowThatFlushAdvancedIsNoLaterState(t *testing.T) {
+	store := newScriptedStore(t, SharedOptions{})
+	query := &WindowQuery{
+		Selections: []catalog.Selection{{Fields: []row.FieldIndex{0}}}, Times: row.TimeRange{Min: 1e9, Max: 9e9},
+		LocateBucket: func(int64) row.TimeRange { return row.AllTime }, AcceptsLaterState: true,
+	}
+	store.write(row.BatchHeader{}, testReading{powerSeries, 5e9, row.IntValue(1)})
+	snapshot := store.Snapshot()
+	defer snapshot.Release()
+	reader := snapshot.NewReader()
+	_, err := reader.SummarizeWindow(query)
+	requireNoError(t, err)
+	store.write(row.BatchHeader{}, testReading{testSeries{"t1", "power"}, 6e9, row.IntValue(1)}, testReading{powerSeries, 6e9, row.IntValue(1)})
+	store.flush()
+	result, err := reader.SummarizeWindow(query)
+	requireNoError(t, err)
+	if result != nil && result.Summaries[0].Count != 1 {
+		t.Fatalf("count = %d, expected 1: the answer has part of the second batch, without its new series", result.Summaries[0].Count)
+	}
+}

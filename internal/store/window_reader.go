@@ -65,6 +65,8 @@ type windowEntry struct {
 	groupCount int
 	groupNames []string
 	position   searchPosition
+	// selectedPosition is that of the last query that checked series. A flush advances only position, and adds no new series.
+	selectedPosition searchPosition
 	// lag is the greatest distance so far from the live edge back to what a query needed.
 	lag                int64
 	lastUse, refusedAt time.Time
@@ -178,15 +180,17 @@ func (r *Reader) summarizeThroughWindow(key windowKey, query *WindowQuery) (*Win
 
 // prepareWindow reports whether it has made the entry's table and its prefixes cover query.
 func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovered bool, err error) {
-	isAhead := entry.position.isAfter(r.snapshot.Revision().position)
+	position := r.snapshot.Revision().position
 	switch {
-	case entry.table != nil && isAhead:
-		return query.AcceptsLaterState && entry.hasSeries(query.Selections) && entry.table.Start() <= query.Times.Min, nil
+	case entry.table != nil && entry.position.isAfter(position):
+		isComplete := entry.selectedPosition == entry.position
+		return query.AcceptsLaterState && isComplete && entry.hasSeries(query.Selections) && entry.table.Start() <= query.Times.Min, nil
 	case entry.table == nil || !entry.hasSeries(query.Selections):
 		entry.setSeries(query.Selections)
 	default:
 		r.advanceWindow(entry)
 	}
+	entry.selectedPosition = position
 	edge, err := r.findLiveEdge(entry, query.Times)
 	if err != nil {
 		return false, err
