@@ -230,3 +230,22 @@ func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
 	requireNoError(t, errors.Join(receiver.installFrom(sender.Store, 1), receiver.mergeAll()))
 	receiver.expected.requireEqual(t, receiver.Store)
 }
+
+// A query or Scrub can find the damage after the job was planned.
+func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
+	sender := newDailyStore(t, 3, nil)
+	sender.expireReadings(2)
+	receiver := openReplica(t, memfs.New(), sender.options)
+	for receiver.applied < sender.applied {
+		requireNoError(t, receiver.installFrom(sender.Store, receiver.applied+1))
+	}
+	snapshot := receiver.pinDurable()
+	_ = snapshot.version.rollups.finals[0].ReportCorruption(errors.New("checksum mismatch"))
+	err := receiver.runRollupJob(t.Context(), snapshot, func(j *rollupJob) error { return j.rebuildRollups(snapshot.version.rollups.invalid[0], true) })
+	snapshot.Release()
+	requireNoError(t, errors.Join(receiver.installRollupsFrom(sender.Store, 0), receiver.mergeAll()))
+	sender.expected.requireEqual(t, receiver.Store)
+	if !errors.Is(err, ErrCorruption) {
+		t.Fatalf("the rebuild returned %v, expected ErrCorruption", err)
+	}
+}

@@ -326,6 +326,10 @@ func (j *rollupJob) rebuildRollups(times row.TimeRange, isInvalid bool) error {
 	if err != nil {
 		return err
 	}
+	// findRebuiltDays has skipped the final files in which another reader found damage during the job.
+	if timestamp, isMissing := j.snapshot.version.findMissingFinal(); isMissing {
+		return j.store.reportMissingRollups(timestamp)
+	}
 	return j.commit(func(next *rollupSet, current *version, written []*storedRollup) {
 		next.appendDerived(written)
 		next.undeclared = next.undeclared.Remove(piece)

@@ -143,16 +143,16 @@ func (s *Snapshot) PinSegments() []*PinnedSegment {
 // PinRollups returns the snapshot's final rollup files, by ascending days. They must be installed before the
 // segments. The caller must release each.
 func (s *Snapshot) PinRollups() ([]*PinnedSegment, error) {
+	// The list precedes the check, because a file can become damaged at any moment.
+	intact := slices.DeleteFunc(slices.Clone(s.version.rollups.finals), (*storedRollup).Damaged)
 	if timestamp, isMissing := s.version.findMissingFinal(); isMissing {
 		return nil, s.store.reportMissingRollups(timestamp)
 	}
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
 	var pinned []*PinnedSegment
-	for _, stored := range s.version.rollups.finals {
-		if !stored.Damaged() {
-			pinned = append(pinned, s.store.pinRollup(stored))
-		}
+	for _, stored := range intact {
+		pinned = append(pinned, s.store.pinRollup(stored))
 	}
 	return pinned, nil
 }
