@@ -25,6 +25,9 @@ var directoryMutants = []mutant{
 	{"shard accepts the routes of an earlier directory epoch", directoryTest, false, []substitution{
 		{"replica/proposals.go", "if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {", "if sharding.ShardEpochOf(epoch) == consensus.EpochOf(g.term) {"},
 	}},
+	{"shard stores a batch without a line that its floor still accepts", "simulation.TestRetryReportsALineThatOnlyOneNodeHasExpired", false, []substitution{
+		{"replica/proposals.go", "g.lacksFloor(row.ParseOmissions(command).RequiredFloor)", "false"},
+	}},
 	{"reader ignores the directory epoch", directoryTest, false, []substitution{
 		{"directory/reads.go", "result.Snapshot.FindDirectoryEpoch(sharding.DirectoryEpochOf(c.Epoch))", "sharding.DirectoryEpochOf(c.Epoch)"},
 	}},
