@@ -19,6 +19,6 @@ func (b *Batch) AddEncodedRows(rows []byte) error {
 		return ErrBatchFull
 	}
 	b.rows = append(b.rows, rows...)
-	b.rowCount = b.rowCount + summary.RowCount
+	b.rowCount += summary.RowCount
 	return nil
 }

@@ -82,8 +82,8 @@ func (m *MergeSummary) addSample(nodes []Usage) {
 	for _, node := range nodes {
 		m.MergeCount, m.MergeBytes = m.MergeCount+node.createdSegments["merge"], m.MergeBytes+node.DiskBytes["compaction"]
 		m.FlushCount, m.FlushBytes = m.FlushCount+node.createdSegments["flush"], m.FlushBytes+node.DiskBytes["flush"]
-		segmentCount = segmentCount + node.segmentCount
-		backlog = backlog + node.mergeBacklog
+		segmentCount += node.segmentCount
+		backlog += node.mergeBacklog
 		isComplete = isComplete && node.ResidentBytes > 0
 	}
 	if !isComplete {

@@ -39,8 +39,8 @@ func subtractPredictionsInParts(codes, values, previous []uint64, previousMask, 
 	if sums.unions[0]|sums.unions[1]|sums.unions[2]|sums.unions[3] >= 1<<52 {
 		for _, code := range codes[:count] {
 			length := measureResidual(decodeZigzag(code))
-			nonzeroCount = nonzeroCount + (length+63)>>6
-			totalBits = totalBits + length
+			nonzeroCount += (length + 63) >> 6
+			totalBits += length
 			leastCode = min(leastCode, code-1)
 		}
 		return nonzeroCount, totalBits, leastCode + 1

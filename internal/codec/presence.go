@@ -44,7 +44,7 @@ func (e *Encoder) AppendPresence(dst []byte, positions []uint16, rowCount int) [
 		if position^previous >= 8 {
 			word = 0
 		}
-		word = word | 1<<(position%8)
+		word |= 1 << (position % 8)
 		previous = position
 		bitmap[position/8] = byte(word)
 	}
@@ -107,7 +107,7 @@ func (d *Decoder) readPresenceList(dst []uint16, count, mode, rowCount int) []ui
 	var total, union uint64
 	for _, gap := range gaps {
 		total = total + gap + 1
-		union = union | gap
+		union |= gap
 	}
 	if union >= maxPresenceRows || total > uint64(rowCount) {
 		d.recordError("%d gaps exceed rowCount %d", count, rowCount)

@@ -130,8 +130,8 @@ func drawSensors(random *rand.Rand, count int, namePrefix string) []Sensor {
 		case sensor.process == processState && sensor.gain == 1:
 			sensor.format = formatBoolean
 		case sensor.process == processAnalog && random.IntN(4) == 0:
-			sensor.scale = sensor.scale + 1
-			sensor.noise = sensor.noise * 5
+			sensor.scale++
+			sensor.noise *= 5
 		}
 		sensors = append(sensors, sensor)
 	}

@@ -64,8 +64,8 @@ func (d *decoder) readBits(count uint32) int {
 		d.refill()
 	}
 	value := d.bits & (1<<count - 1)
-	d.bits = d.bits >> count
-	d.bitCount = d.bitCount - count
+	d.bits >>= count
+	d.bitCount -= count
 	return int(value)
 }
 
@@ -149,8 +149,8 @@ func (d *decoder) decodeSymbols() bool {
 	bitCount := d.bitCount
 	for in <= len(d.input)+maxReadAheadBytes && out <= len(d.output) {
 		bits |= binary.LittleEndian.Uint64((*[8]byte)(addressAt(d.input, in))[:]) << (bitCount & 63)
-		in = in + int(^bitCount>>3&7)
-		bitCount = bitCount | 56
+		in += int(^bitCount >> 3 & 7)
+		bitCount |= 56
 		current := d.symbols[bits%(1<<symbolTableBits)]
 		if current&isLiteral != 0 {
 			// Only the low 6 bits of bitCount count, so whole entries are subtracted.
@@ -169,18 +169,18 @@ func (d *decoder) decodeSymbols() bool {
 				}
 			}
 			bits |= binary.LittleEndian.Uint64((*[8]byte)(addressAt(d.input, in))[:]) << (bitCount & 63)
-			in = in + int(^bitCount>>3&7)
-			bitCount = bitCount | 56
+			in += int(^bitCount >> 3 & 7)
+			bitCount |= 56
 		}
 		if current&isRare != 0 {
 			if current&isLink != 0 {
-				bits = bits >> symbolTableBits
-				bitCount = bitCount - symbolTableBits
+				bits >>= symbolTableBits
+				bitCount -= symbolTableBits
 				current = d.symbols.followLink(current, bits)
 			}
 			if current&(isLiteral|isRare) != 0 {
-				bits = bits >> (current & 63)
-				bitCount = bitCount - uint32(current)
+				bits >>= current & 63
+				bitCount -= uint32(current)
 				if current&isRare != 0 {
 					d.inputOffset = in
 					d.outputOffset = out
@@ -194,13 +194,13 @@ func (d *decoder) decodeSymbols() bool {
 		}
 		// A length takes up to 20 bits, and a distance up to 28.
 		end := out + current.decodeNumber(bits)
-		bits = bits >> (current & 63)
-		bitCount = bitCount - uint32(current)
+		bits >>= current & 63
+		bitCount -= uint32(current)
 		current = d.distances[bits%(1<<distanceTableBits)]
 		if current&isRare != 0 {
 			if current&isLink != 0 {
-				bits = bits >> distanceTableBits
-				bitCount = bitCount - distanceTableBits
+				bits >>= distanceTableBits
+				bitCount -= distanceTableBits
 				current = d.distances.followLink(current, bits)
 			}
 			if current&isRare != 0 {
@@ -208,8 +208,8 @@ func (d *decoder) decodeSymbols() bool {
 			}
 		}
 		distance := current.decodeNumber(bits)
-		bits = bits >> (current & 63)
-		bitCount = bitCount - uint32(current)
+		bits >>= current & 63
+		bitCount -= uint32(current)
 		if distance > out || end > len(d.output) {
 			return false
 		}

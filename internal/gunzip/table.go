@@ -100,7 +100,7 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 			if prefix := reversed & (1<<tableBits - 1); prefix != linkedPrefix {
 				linkedPrefix = prefix
 				subtable = next
-				next = next + 1<<subtableBits
+				next += 1 << subtableBits
 				t[prefix] = entry(subtable<<16|subtableBits<<8|tableBits) | isRare | isLink
 			}
 			for index := reversed >> tableBits; index < 1<<subtableBits; index += 1 << (length - tableBits) {

@@ -103,7 +103,7 @@ func (s *rowSink) finishRow(line int64) error {
 	b.rows = append(s.current, s.values...) //nolint:gocritic // current extends rows.
 	row.PutNamedHeader(b.rows[start:], len(s.current)-start, s.timestamp)
 	b.lines = append(b.lines, line)
-	b.readingCount = b.readingCount + s.fieldCount
+	b.readingCount += s.fieldCount
 	b.fieldCounts = append(b.fieldCounts, int32(s.fieldCount))
 	return nil
 }

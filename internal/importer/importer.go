@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 			fmt.Fprintln(config.Log, " ", line)
 		}
 		job.files = append(job.files, detected)
-		job.totalBytes = job.totalBytes + in.sizeBytes
+		job.totalBytes += in.sizeBytes
 	}
 	if err := checkColumnRoles(job.files); err != nil {
 		return nil, err

@@ -102,7 +102,7 @@ func visitLines(part chunk, visit func(line int64, text []byte) bool) {
 		if text := bytes.TrimSpace(rest[:size]); len(text) > 0 && !bytes.HasPrefix(text, createDatabasePrefix) && !visit(line, text) {
 			return
 		}
-		line = line + countLines(rest[:size])
+		line += countLines(rest[:size])
 		rest = rest[size:]
 	}
 }

@@ -173,10 +173,10 @@ func (e *decimalEvidence) addCell(line int64, cell string) {
 		example, e.hasAmbiguousComma = &e.ambiguousExample, e.hasAmbiguousComma || strings.Contains(cell, ",")
 	case pointErr == nil:
 		example = &e.pointExample
-		e.pointCount = e.pointCount + 1
+		e.pointCount++
 	case commaErr == nil:
 		example = &e.commaExample
-		e.commaCount = e.commaCount + 1
+		e.commaCount++
 	}
 	if example != nil && *example == "" {
 		*example = fmt.Sprintf("%.64q on line %d", cell, line)

@@ -168,7 +168,7 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 		c.ordinal = series.Ordinal
 		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
 		addedBytes = addedBytes + seriesBytes + c.labelBytes + 2*(len(series.Key)+len(series.Name))
-		addedSamples = addedSamples + c.stepCount
+		addedSamples += c.stepCount
 		c.prepaidBytes = countPreallocatedBytes(c.stepCount)
 		addedBytes += c.prepaidBytes
 	}

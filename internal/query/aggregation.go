@@ -201,7 +201,7 @@ type Bucket struct {
 
 func (b *Bucket) addIntegral(integral float64, isScaled bool) {
 	if !b.isIntegralScaled && (isScaled || !rollup.IsFinite(b.Integral+integral)) {
-		b.Integral = b.Integral * rollup.OverflowScale
+		b.Integral *= rollup.OverflowScale
 		b.isIntegralScaled = true
 	}
 	if b.isIntegralScaled && !isScaled {

@@ -99,7 +99,7 @@ func (l *bucketLocator) locateInCalendar(timestamp int64) row.TimeRange {
 	case CalendarDay:
 		dayCount = 1
 	case CalendarWeek:
-		day = day - (int(local.Weekday())+6)%7
+		day -= (int(local.Weekday()) + 6) % 7
 		dayCount = 7
 	case CalendarMonth:
 		day = 1

@@ -82,7 +82,7 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		}
 		points[count], count, previous = promql.FPoint{T: millisecond, F: number}, count+1, millisecond
 		if math.IsNaN(number) && !rollup.IsNumeric(values.Kinds[start+index], values.Bits[start+index]) {
-			count = count - 1
+			count--
 			previous = math.MinInt64
 		}
 	}

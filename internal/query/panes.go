@@ -125,9 +125,9 @@ func removeFirstReading(summary *rollup.Summary, function WindowFunction) (rest 
 	least := summary.Min.Float64()
 	greatest := summary.Max.Float64()
 	rest = *summary
-	rest.Count = rest.Count - 1
-	rest.Sum = rest.Sum - first
-	rest.FirstTimestamp = rest.FirstTimestamp + 1
+	rest.Count--
+	rest.Sum -= first
+	rest.FirstTimestamp++
 	isConstant := least == greatest && summary.M2 == 0 // A NaN is in M2 only.
 	switch function {
 	case WindowMin:

@@ -51,7 +51,7 @@ func selectRank(values []float64, rank int) {
 			values = values[:end]
 		} else {
 			values = values[end:]
-			rank = rank - end
+			rank -= end
 		}
 	}
 	slices.Sort(values)

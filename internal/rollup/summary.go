@@ -88,7 +88,7 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	s.Sum = sum
 	s.M2 = m2
-	s.Count = s.Count + other.Count
+	s.Count += other.Count
 	s.Min = selectExtremum(s.Min, other.Min, -1)
 	s.Max = selectExtremum(s.Max, other.Max, 1)
 	if other.FirstTimestamp < s.FirstTimestamp ||
@@ -121,7 +121,7 @@ func (s *Summary) MergeSum(other *Summary) {
 		s.IsScaled = IsFinite(sum)
 	}
 	s.Sum = sum
-	s.Count = s.Count + other.Count
+	s.Count += other.Count
 }
 
 // MergeExtremes is MergeSum for a caller that also needs Min and Max.

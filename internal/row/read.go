@@ -147,7 +147,7 @@ func (r Row) FieldLimit() int {
 			current = int(payload)
 			offset = end
 		} else {
-			current = current + 1
+			current++
 			offset = end + int(payload)
 		}
 	}

@@ -49,7 +49,7 @@ func Validate(rows []byte) (Summary, error) {
 		summary.Times.Min = min(summary.Times.Min, current.Timestamp())
 		summary.Times.Max = max(summary.Times.Max, current.Timestamp())
 		rows = rows[len(current):]
-		validBytes = validBytes - len(current)
+		validBytes -= len(current)
 	}
 	return summary, nil
 }

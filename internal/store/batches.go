@@ -149,7 +149,7 @@ func (b *batchStream) refill() (err error) {
 	for err == nil && len(b.pending) == 0 && b.nextChunk < b.reader.File().BatchChunkCount() {
 		b.buffer, err = b.reader.ReadBatches(b.buffer[:0], b.nextChunk)
 		b.pending = b.buffer
-		b.nextChunk = b.nextChunk + 1
+		b.nextChunk++
 	}
 	return err
 }

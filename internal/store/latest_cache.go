@@ -231,7 +231,7 @@ func (e *latestEntry) storeCandidates(search *latestSearch) {
 		candidate := &search.candidates[field]
 		if candidate.isCached {
 			candidate.found = true
-			candidate.timestamp = candidate.timestamp + 1
+			candidate.timestamp++
 		}
 		kind := candidate.value.Kind
 		if !candidate.found {

@@ -191,8 +191,8 @@ func (m *matrix) addValues(data []byte, offset, end, position int) bool {
 			return false
 		default:
 			m.kinds[cell], m.bits[cell], m.hasText = textTag, uint64(offset)<<32|payload, true
-			offset = offset + int(payload)
-			cell = cell + m.stride
+			offset += int(payload)
+			cell += m.stride
 		}
 	}
 }

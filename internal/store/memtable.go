@@ -113,7 +113,7 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 		link.offset = uint32(offset)
 		link.previous = previous
 		link.maxTimestamp = maxTimestamp
-		head.rowCount = head.rowCount + 1
+		head.rowCount++
 		head.maxTimestamp = maxTimestamp
 		storeRelease(&head.newest, rowCount)
 		times = row.TimeRange{Min: min(times.Min, timestamp), Max: max(times.Max, timestamp)}

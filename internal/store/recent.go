@@ -83,10 +83,10 @@ func (r *recentBatches) expire() {
 	now := r.now()
 	switch age := now.Sub(r.generationStart); {
 	case age >= 2*recentPeriod:
-		r.generation = r.generation + 2
+		r.generation += 2
 		r.previous = nil
 	case age >= recentPeriod || len(r.current) >= r.generationSize:
-		r.generation = r.generation + 1
+		r.generation++
 		r.previous = r.current
 	default:
 		return

@@ -58,10 +58,10 @@ func (s *Store) Scrub(maxBytes int64) error {
 		if err != nil && filepath.Ext(next.Path()) == rollupSuffix {
 			s.hasDamagedRollups.Store(true)
 		}
-		maxBytes = maxBytes - int64(size)
-		state.offset = state.offset + int64(size)
+		maxBytes -= int64(size)
+		state.offset += int64(size)
 		if state.offset == next.Size {
-			state.number = state.number + 1
+			state.number++
 			state.offset = 0
 		}
 	}

@@ -103,7 +103,7 @@ func (t *transposer) fillBlock(block *segment.Block, maxRows int) bool {
 		valueBytes += len(t.rows.readRow(entry)) - row.HeaderBytes
 	}
 	block.Timestamps = timestamps
-	t.nextRow = t.nextRow + len(entries)
+	t.nextRow += len(entries)
 	if len(entries) == 0 {
 		return false
 	}

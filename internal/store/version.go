@@ -90,8 +90,8 @@ func (s *Store) newVersion(segments []*storedSegment, rollups *rollupSet, pendin
 		next.durable, next.floors = stored.Last, next.floors.Raise(stored.Floors)
 		next.purgedFloors, next.purgedIndex = next.purgedFloors.Raise(stored.PurgedFloors), max(next.purgedIndex, stored.PurgedIndex)
 		next.newestTimestamp = max(next.newestTimestamp, stored.Times.Max)
-		next.sizeBytes = next.sizeBytes + stored.Size
-		next.readingCount = next.readingCount + stored.ReadingCount
+		next.sizeBytes += stored.Size
+		next.readingCount += stored.ReadingCount
 	}
 	next.addRollups(rollups)
 	s.updateMergeNeeds(next)

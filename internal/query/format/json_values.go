@@ -77,7 +77,7 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 			} else {
 				copy(dst[offset:], source[:length])
 			}
-			offset = offset + int(length)
+			offset += int(length)
 			isContinued = true
 		}
 		dst = dst[:offset]
