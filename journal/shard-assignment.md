@@ -87,7 +87,27 @@ The first figure is of fddfa82, with the data check except in the growth case. F
 
 - The directory is about as efficient as hashing the farm, and twice as efficient as hashing the turbine on `fleet`.
 - **First writes are slower:** the p99 of the first second is 1.4 to 2.1 times that with the turbine's hash. They wait for a call, a commit and sometimes a marker. It is paid once per turbine, and left.
-- **A backlog is not slower,** against my guess: 5 to 8 M readings/s, or an hour of 100 turbines in 6 to 10 s. The live p99 is 9 to 26 ms above that of `fleet`. An eighth of the farms share the backlog's nodes, so that p99 is the neighbors'; they were not measured apart.
+- **A backlog is not slower than with the turbine's hash** in these runs, against my guess: 5 to 8 M readings/s, or an hour of 100 turbines in 6 to 10 s. The live p99 is 9 to 26 ms above that of `fleet`. The next section has a complete drain.
 - **The median is 2 to 5 times that of the farm's hash** on `fleet`. The likely cause is that more nodes hold writes for the batch delay; it was not profiled.
 - **A small fleet is uneven:** 2,000 turbines fill few of 120 shards, and the heaviest has 9.7 times the mean. That is about one group, and no node exceeded 13% of its core. One p99 of 113 ms did not recur.
 - None of the uneven cases came near saturating a node, so they show no loss at this rate, and not where the limit is. Groups of 56 gain nothing clear, and raise the shards per batch above 2.
+
+## A complete backlog, and its neighbors
+
+At 6d49849: 9 nodes of one core each, 120 shards, `reconnect` with 15,000 turbines at 2.0 M readings/s, no data check. One farm of 83 turbines uploads two hours, 47.8 M readings in 480 batches, 8 at a time.
+A temporary change to the load generator logged each batch with its gateway, and asked the cluster for each gateway's shards. Two runs each, alternately. The processes had cores of their own,
+but the machine had a load of 90 to 180 and one shared disk. No run had a 503. A latency is that of live batches, in ms: those due during the drain, and in parentheses those from 2 s after it.
+
+| | Directory, groups of 112 | Hash of `farm` | Hash of `turbine` |
+|---|---|---|---|
+| Shards of the backlog | 1 | 1 | 57 |
+| Drain time, s | 6.2, 6.5 | 3.2, 2.9 | 5.3, 5.4 |
+| p99 of farms that share a shard with it | 61 (34), 404 (70) | 46 (44), 56 (37) | 91 (107), 66 (44) |
+| Of farms that share only a node | 80 (38), 250 (66) | 46 (41), 47 (39) | None: all share a shard |
+| Of the other farms | 58 (38), 224 (65) | 54 (44), 44 (40) | None |
+
+- **The directory drains half as fast as the farm's hash,** although both use one shard, and a fifth slower than the turbine's hash. The cause was not profiled. With 8 batches in flight the drain time follows their latency,
+  so the higher median above may be the same effect.
+- Under the directory, the p99 of all three classes rises during the drain: 1.5 to 2.1 times in the first run, and 3.4 to 5.8 times in the second. The farms that share nothing rise almost as much as the neighbors.
+  Here they still share the disk and the receiving nodes, so this does not show what separate machines would isolate.
+- The first row of latencies has only 15 to 31 batches under the directory and the farm's hash, so its p99 is their maximum. The other figures have 230 to 1,300.
