@@ -27,7 +27,7 @@ func (w *worker) aggregateLiveWindow(task *shardTask) (isServed bool, err error)
 		return false, nil
 	}
 	// A part of the plan must agree with the other parts, and with the revision that the result cache records.
-	query := store.WindowQuery{Selections: task.selections, Times: p.Range, LocateBucket: a.locator.locate, AcceptsLaterState: a.shardGroups == nil}
+	query := store.WindowQuery{Selections: task.selections, Times: p.Range, LocateBucket: a.locator.locate, AcceptsLaterState: !a.isCacheable()}
 	key := appendSelectors(make([]byte, 0, 128), p.Selectors)
 	grouping := p.aggregation.Grouping
 	isGrouped := p.operation == operationAggregate && grouping != nil
