@@ -50,7 +50,7 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 // offerLoads runs loads against one core, and sorts their latencies.
 func offerLoads(t *testing.T, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(1)
+		q := NewUnmeteredQueue(1)
 		q.lastSample = loadSample{}
 		q.readCPUTime = func() (total time.Duration) {
 			for _, current := range loads {
@@ -147,7 +147,7 @@ func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
 
 func TestClosedGateHoldsRequestsUntilTheirDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(1)
+		q := NewUnmeteredQueue(1)
 		var isOpen atomic.Bool
 		q.SetGate(LiveWrite, isOpen.Load)
 		var slot Slot
@@ -167,7 +167,7 @@ func TestClosedGateHoldsRequestsUntilTheirDeadline(t *testing.T) {
 func TestOnlyBlockedHoldersLoseTheirSlotsWithoutLimit(t *testing.T) {
 	for mayBlock, expectedCount := range map[bool]int{true: 20, false: 3} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewQueue(1)
+			q := NewUnmeteredQueue(1)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			slots := make([]Slot, 20)
@@ -203,7 +203,7 @@ func BenchmarkUncontendedSlice(b *testing.B) {
 func TestQueriesInFlightAreFewOnlyWhileTheCoreIsSaturated(t *testing.T) {
 	for utilization, expectedLimit := range map[float64]int{0.5: maxQueriesPerCore, 1: minQueriesPerCore} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewQueue(1)
+			q := NewUnmeteredQueue(1)
 			q.lastSample = loadSample{}
 			q.readCPUTime = func() time.Duration { return time.Duration(utilization * float64(q.readClock())) }
 			// Each query waits for 100 ms, as if for a distant peer.
@@ -247,7 +247,7 @@ func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 		{"other programs fill the machine", 0.00301, 0.2, false, true, 199, 200},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewQueue(1)
+			q := NewUnmeteredQueue(1)
 			q.lastSample = loadSample{}
 			q.readCPUTime = func() time.Duration { return q.readClock() / 4 }
 			var machine machineTimes
@@ -293,7 +293,7 @@ func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
 func TestWriteRefusalsAreHeldOnlyWhileTheKernelFillsTheMachine(t *testing.T) {
 	for kernelShare, expectedDelay := range map[float64]time.Duration{0.3: 0, 0.7: maxHeldRefusal} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewQueue(1)
+			q := NewUnmeteredQueue(1)
 			q.lastSample = loadSample{}
 			q.readCPUTime = func() time.Duration { return q.readClock() / 4 }
 			q.throttle.readMachineTimes = func() machineTimes {
