@@ -268,6 +268,19 @@ func TestFullMemoryRefusesLargeQueriesAndServesSmallOnes(t *testing.T) {
 	waitUntilIdle(t, cluster)
 }
 
+func TestFullMemoryOfAPeerRefusesALargeQueryBeforeItsFirstSeries(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	written, request := writeLongSeries(cluster), makeRequest(t, `log`)
+	release := cluster.Services[1].ExhaustMemory()
+	err := cluster.Services[0].Readings(t.Context(), request, func(*query.Series, []int64, *codec.Column) error { return errors.New("visited a series") })
+	if !errors.Is(err, query.ErrOverloaded) || !strings.Contains(err.Error(), "--memory-limit") {
+		t.Errorf("Readings returned %v, expected ErrOverloaded that names the limit", err)
+	}
+	release()
+	requireCompleteReadings(t, cluster.Services[0], written, request)
+	waitUntilIdle(t, cluster)
+}
+
 func TestFollowerReadPassesUnreachableReplicas(t *testing.T) {
 	options := querytest.Options{NodeCount: 6, ShardCount: 6}
 	cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, node topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {

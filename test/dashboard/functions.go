@@ -129,6 +129,8 @@ func (q *query) selectWeightedResult(integral, coverage float64) float64 {
 	return integral / coverage
 }
 
+func convertToSeconds(milliseconds int64) float64 { return float64(milliseconds) / float64(second) }
+
 // extrapolateChange follows Prometheus's definitions of rate, increase and delta. bounds is the range (start-1, end-1].
 func (q *query) extrapolateChange(samples []sample, bounds timeRange) float64 {
 	first, last := samples[0], samples[len(samples)-1]
@@ -139,13 +141,14 @@ func (q *query) extrapolateChange(samples []sample, bounds timeRange) float64 {
 			change += previous.value
 		}
 	}
-	sampled := float64(last.time - first.time)
+	// Durations are in seconds as in Prometheus, since rounding decides whether a distance of exactly 1.1 periods is covered.
+	sampled := convertToSeconds(last.time - first.time)
 	period := sampled / float64(len(samples)-1)
 	limitExtrapolation := func(distance int64) float64 {
-		if float64(distance) >= 1.1*period {
+		if convertToSeconds(distance) >= 1.1*period {
 			return period / 2
 		}
-		return float64(distance)
+		return convertToSeconds(distance)
 	}
 	before := limitExtrapolation(first.time - (bounds.start - 1))
 	if isCounter && change > 0 {
@@ -153,7 +156,7 @@ func (q *query) extrapolateChange(samples []sample, bounds timeRange) float64 {
 	}
 	change *= (before + sampled + limitExtrapolation(bounds.end-1-last.time)) / sampled
 	if q.function == "rate" {
-		return change * float64(second) / float64(bounds.end-bounds.start)
+		return change / convertToSeconds(bounds.end-bounds.start)
 	}
 	return change
 }

@@ -74,7 +74,7 @@ var allFields = []int{0, 1, 2, 3, 4}
 func getCurrentTime() int64 { return time.Now().UnixMilli() / timeGrid * timeGrid }
 
 func formatTime(milliseconds int64) string {
-	return strconv.FormatFloat(float64(milliseconds)/float64(second), 'f', 3, 64)
+	return strconv.FormatFloat(convertToSeconds(milliseconds), 'f', 3, 64)
 }
 
 func (w *Workload) formatSelector(turbines []*turbine, fields []int) string {
