@@ -10,7 +10,7 @@ This replaces the design in [group-commit.md](group-commit.md), whose reasons fo
 
 Shard assignment changes the arithmetic. `fleet` at 4.1 M/s is 500 requests a second, and so about 800 parts instead of 35,000. On 48 nodes a link carries less than one part a second.
 A relay or a round can only merge frames that are on one link within one delay, and a combined entry only parts for one shard within one batch; neither happens any more. They were removed on this
-arithmetic, without a run of both. Clusters that keep the hash layout lose what scale.md and combined-writes.md measured: 8% on three nodes, and up to a third of the peak on 48.
+arithmetic, without a run of both. Clusters that keep the hash layout may lose what scale.md and combined-writes.md measured: 8% of `tidy` on three nodes, and up to a third of the peak on 48.
 
 ## Design
 
@@ -34,6 +34,25 @@ Three nodes of three cores on a busy 32-vCPU machine, single runs unless stated,
 | `tidy` at 4.1 M/s | 47 syncs and 360 frames per node and second; the floor is 40 and 320 |
 | 24 nodes, `fleet` at 4.1 M/s | 40 to 51 syncs and 150 to 240 frames per node and second, for about 100 entries |
 | A delay of 50 ms, with 1,000 dashboards, three side-by-side runs | `tidy` 4, 5 and 7% more, `fleet` -2 to 2%, and 20 to 25 ms more on the p99. Not adopted |
+| Ticks and heartbeat replies that share a batch's wake-up and frames, 24 nodes, three side-by-side runs | 4, 10 and 4% more |
+
+Release 0.2.0 against f68b930, alternating on a quiet 32-vCPU machine with three or four clusters at once, `GOMAXPROCS=4`. The gains include shard assignment and all other changes between the two.
+
+| | 0.2.0 | f68b930 |
+|---|---|---|
+| `fleet` at 4.1 M/s, no queries | 3.5, 4.2, 4.2 | 4.6, 5.1, 5.3 |
+| The same with the hash layout | 3.4, 4.2, 4.3 | 3.9, 4.2, 4.1 |
+| In requests of 1,040 readings | 2.4, 2.7, 2.7 | 3.1, 3.5, 3.3 |
+| The same from 32 sequential clients | 2.0, 2.0, 1.9 at 2.7 to 3.2 M/s | 2.5, 2.9, 2.6 at 6.6 to 7.6 M/s |
+| `narrow` at 1 M/s in requests of 340 lines, 200 dashboards | 0.42, 0.47, 0.48 | 0.47, 0.52, 0.51 |
+| `vibration` | 9.5, 9.6, 9.0 | 8.4, 9.3, 8.4. The loss was not investigated |
+| Two sequential clients: median; p99 in ms | 2.3 to 2.4; 9 to 15 | 1.8 to 2.0; 20 to 27 |
+
+This generator does not reproduce the median of 25 ms that two clients had met on 0.2.0. The p99 is the price of the trials. Since 5ccf3a6 a trial ends after one period if the arrivals fall to a third. In the model that leaves one held
+write per client and trial, but a cluster's first seconds did not confirm it: p99 4, 22 and 23 ms before, and 23, 2 and 5 after.
+
+`fleet` at 10 M/s on 5ccf3a6, three runs with the data check: p99 36 to 39 ms from the fifth second of an empty cluster. The worst acknowledgment through the other two nodes was 93 to 102 ms with a node killed, and 708 to 789 ms with one paused.
+A restarted node's own first requests took 0.2 to 1.4 s on a busy machine; in a profile of its first two seconds, half of the CPU time was the first touch of its heap.
 
 ## Failures
 

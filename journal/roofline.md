@@ -65,3 +65,31 @@ The guess after the first table was that fewer entries would gain most. A thread
 1. Cache the printed text of a farm's latest values per source until it changes, or let dashboards ask only for changes.
 2. Keep per-shard partial aggregates for watched windows, so that the fleet mean needs no window cache.
 3. Join the parts that have batch IDs too, which `fleet` and the Go client need.
+
+## After shard assignment
+
+Writes alone now take 140 to 150 ns per `tidy` reading and about 200 on `fleet`. With 1,000 dashboards the totals were 300 and 700, before most of the work on dashboards. So the main number is no longer decided on the write side.
+
+`fleet` in requests of 1,040 readings is the worst write shape: 305 ns per reading, against a target of 250. From a profile of three nodes in seconds 26 to 33, on a busy machine:
+
+| Stage | Share | ns per reading | Floor | Why it is above |
+|---|---|---|---|---|
+| Parse | 12% | 36 | 28 | The parser's own benchmark is the floor |
+| Reading the request, parsing its header, answering | 18% | 55 | 20 (one round trip of 21 µs) | Three reads, one of them empty; `http.ReadRequest` and its allocations are 4% |
+| Other work per request: admission, splitting, submitting | 9% | 28 | about 5 | Cold code after each wake-up |
+| Scheduler | 14% | 42 | 0 | One thread wake-up per request, and about 30 per batch |
+| Frames, consensus and apply, three replicas | 16% | 49 | about 15 | Each entry visits a cold shard |
+| WAL | 2% | 7 | 5 | |
+| Flush, three replicas | 11% | 33 | 19 | |
+| First touch of the heap | 12% | 36 | 0 | Ends when the heap has grown, after about a minute |
+| Rest | 6% | 19 | | |
+
+The floors sum to about 90 ns. Without the heap's growth the figure would be 3.7 million. Nothing else above is both large and removable by itself:
+
+- **Polling idle write connections every few milliseconds** would replace a wake-up per request with one per several, for an estimated 20%. The runtime's poller wakes for every packet, so it needs sockets outside `net`,
+  with their own deadlines, TLS and handover. Not built.
+- **A header parser of our own** would save under 3%.
+- **Two processors instead of four** gain 11%, and hurt dashboards under load (runtime-tricks.md).
+
+24 nodes have 0.57 of the efficiency of 3 with dashboards in three runs (0.78, 0.86, 0.84 against 1.37, 1.52, 1.48 million), and 0.45 to 0.50 without. That was before ticks shared the batches' wake-ups. A node there makes 44 syncs,
+sends 210 frames and switches threads 1,100 times a second for about 100 entries, so the cost is per batch. Only a longer batch delay would lower it much.
