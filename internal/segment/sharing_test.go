@@ -50,6 +50,8 @@ func TestWellCompressedTimestampsAreShared(t *testing.T) {
 	writer.Reset(file, testHeader, codec.Compact)
 	for source := range row.SourceID(20) {
 		writer.BeginSource(source)
+		writer.WriteBlock(block)
+		writer.EndSource()
 	}
 	if result, err := writer.Finish(nil, nil); err != nil || result.Size > 2*MaxBlockRows {
 		t.Fatalf("the file has %d bytes and the error is %v, expected at most %d and none", result.Size, err, 2*MaxBlockRows)

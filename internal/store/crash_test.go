@@ -67,6 +67,17 @@ func (s *faultScript) checkRecovery(t *testing.T, crashed *memfs.FS, minIndex ui
 	expected.requireEqual(t, recovered.Store)
 	requireNoError(t, recovered.checkBatchIDs(s.entries, expected.floors.Readings))
 	requireNoLeftovers(t, crashed, recovered.Store)
+	requireIntactRollups(t, recovered.Store)
+}
+
+// requireIntactRollups fails if a listed rollup file is missing. Queries would hide that while the readings exist.
+func requireIntactRollups(t *testing.T, store *Store) {
+	t.Helper()
+	for _, stored := range store.version.rollups.listFiles() {
+		if stored.Damaged() {
+			t.Fatalf("the listed rollup file %s is missing or damaged", stored.Path())
+		}
+	}
 }
 
 func requireNoLeftovers(t *testing.T, fileSystem *memfs.FS, store *Store) {

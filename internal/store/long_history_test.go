@@ -127,7 +127,11 @@ func TestIdleMergeEncodesSingleSegmentDensely(t *testing.T) {
 	store.flush()
 	flushedBytes := store.Stats().SegmentBytes
 	requireNoError(t, store.MergeIdle(t.Context()))
+	merged := store.version.segments[0]
 	requireNoError(t, store.MergeIdle(t.Context())) // It updates the rollups.
+	if store.version.segments[0] != merged {
+		t.Fatal("the second MergeIdle rewrote the segment, expected only an update of the rollups")
+	}
 	if actual := store.Stats().SegmentBytes; actual > flushedBytes/2 || store.NeedsIdleMerge() {
 		t.Fatalf("%d of %d bytes remain and NeedsIdleMerge is %t, expected at most half and false", actual, flushedBytes, store.NeedsIdleMerge())
 	}

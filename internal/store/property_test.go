@@ -38,6 +38,8 @@ type member struct {
 	// An open snapshot must keep its state, whatever happens to the store.
 	snapshot      *Snapshot
 	snapshotIndex uint64
+	// mayHaveQuarantine means that the store was opened with a damaged rollup manifest.
+	mayHaveQuarantine bool
 }
 
 func TestAnyHistoryEqualsReplay(t *testing.T) {
@@ -49,7 +51,8 @@ func TestAnyHistoryEqualsReplay(t *testing.T) {
 	}
 	t.Log(coverage)
 	for _, name := range []string{"catch-up", "overlapping install", "repair", "final rollups", "hour rollups", "10-minute rollups", "stale rollups",
-		"invalid rollups", "rebuilt rollups", "repaired rollups", "lost rollup manifest", "purged tombstone", "dropped series", "unreadable", "comparison"} {
+		"invalid rollups", "rebuilt rollups", "repaired rollups", "lost rollup manifest", "purged tombstone", "dropped series", "unreadable", "comparison",
+		"comparison without rollups"} {
 		if coverage[name] == 0 && *seedCount >= 100 {
 			t.Errorf("no seed reached the path %q", name)
 		}
@@ -180,6 +183,7 @@ func (s *scenario) damageRollups(m *member) {
 		requireNoError(s.t, m.fileSystem.FlipBits(m.locateRollupManifest(), 14, 0x10))
 		m.Close()
 		m.testReplica = openReplica(s.t, m.fileSystem, m.options)
+		m.mayHaveQuarantine = true
 		s.coverage["lost rollup manifest"]++
 	case 1:
 		requireNoError(s.t, m.removeFile(damaged.Path()))
@@ -219,6 +223,9 @@ func (s *scenario) compare(m *member) {
 	requireNoError(s.t, m.checkBatchIDs(entries, expected.floors.Readings))
 
 	s.coverage["comparison"]++
+	if m == s.members[0] {
+		s.compareWithoutRollups(m)
+	}
 	for _, stored := range m.version.segments {
 		if stored.FinalFloor() > m.version.floors.Rollups {
 			s.coverage["final rollups"]++
@@ -238,6 +245,25 @@ func (s *scenario) compare(m *member) {
 	if rollups.index > 0 && rollups.index < m.applied {
 		s.coverage["stale rollups"]++
 	}
+}
+
+// compareWithoutRollups checks the answers of a copy of m that has no derived rollups, and so reads the readings.
+func (s *scenario) compareWithoutRollups(m *member) {
+	fileSystem := m.fileSystem.Clone()
+	derived := m.version.rollups.listDerived()
+	for _, stored := range derived {
+		requireNoError(s.t, fileSystem.DeleteFile(stored.Path()))
+	}
+	copied := openReplica(s.t, fileSystem, makeSmallOptions())
+	defer copied.Close()
+	snapshot := copied.Snapshot()
+	defer snapshot.Release()
+	if len(derived) == 0 || copied.applied < snapshot.MinReadableIndex() {
+		return
+	}
+	expected := replayIntoModel(s.workload.entries[:copied.applied])
+	requireNoError(s.t, expected.checkRandomQueries(snapshot, s.workload, rand.New(rand.NewPCG(copied.applied, 2))))
+	s.coverage["comparison without rollups"]++
 }
 
 func (s *scenario) checkOldSnapshot(m *member) {
@@ -267,7 +293,8 @@ func (s *scenario) checkConvergence() {
 
 		fileCount := 0
 		for _, file := range m.fileSystem.ListFiles(testDirectory) {
-			if name := path.Base(file.Path); name != manifestName && name != rollupManifestName && !strings.Contains(file.Path, quarantineName) {
+			isQuarantined := m.mayHaveQuarantine && strings.Contains(file.Path, quarantineName) && strings.Contains(file.Path, rollupSuffix)
+			if name := path.Base(file.Path); name != manifestName && name != rollupManifestName && !isQuarantined {
 				fileCount++
 			}
 		}

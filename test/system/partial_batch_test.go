@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/test/apiclient"
@@ -85,4 +86,22 @@ func TestRetryReportsLinesThatAFullDirectoryRefused(t *testing.T) {
 	writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 0, 5, 2))
 	requireInvalidLines(t, cluster, node, "partial", body, 5)
 	requireValues(t, cluster, node, `{farm="north"}`, 5, 2)
+}
+
+// Every part lists every line that the directory has refused, so 8,192 lines and over 32 parts exceed the bound.
+func TestBatchWithTooManyOmissionsIsRefusedWhole(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 40, Flags: []string{"--directory-limit", "5"}})
+	node := cluster.Nodes[0]
+	requireWrite(t, node, "", formatFarmLines("north", 0, 4, 0), http.StatusNoContent)
+	var body strings.Builder
+	body.WriteString(formatFarmLines("north", 0, 4, 1) + strings.Repeat(formatFarmLines("north", 4, 5, 1), 8192))
+	for index := range 400 { // These sources are hashed over the shards.
+		fmt.Fprintf(&body, "mast%d speed=1i 1700000000000000000\n", index)
+	}
+	result := requireWrite(t, node, "excessive", body.String(), http.StatusServiceUnavailable)
+	if !strings.Contains(result.Message, "--directory-limit") {
+		t.Errorf("a full directory gave %+v, expected a message that names --directory-limit", result)
+	}
+	requireValues(t, cluster, node, `{farm="north"}`, 4, 0)
 }
