@@ -239,8 +239,12 @@ func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) erro
 		duration := min(last, a.bounds.Max) - first + 1
 		bucket.integrate(func(scale float64) float64 {
 			mean := originValue * scale
-			if a.plan.aggregation.Linear {
+			switch {
+			case !a.plan.aggregation.Linear:
+			case rollup.IsFinite(mean):
 				mean += (value*scale - mean) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
+			default: // The slope from an infinite originValue would give NaN, unlike an interval within a bucket or a record.
+				mean += value * scale
 			}
 			return mean * float64(duration) / 1e9
 		})
