@@ -128,3 +128,19 @@ A repair can make the segments end within that memtable, after the drop and afte
 The simulation deadlocked at first, because it did not know that a job holds the manifest lock while it writes `ROLLUPS`.
 
 Loading three days at 20 million readings per second showed that a backlog of merges starved the updates. They now take turns.
+
+## Final files after a forced recovery
+
+A replica in mid catch-up holds final files that are ahead of its log. A forced recovery reuses the indexes and series IDs of the lost entries, so a new series showed a lost one's rollups (a count of 3,457 for one reading), and deletions below the file's index did not hide its records.
+
+| Option | |
+|---|---|
+| Move the files to quarantine | Segments that rely on them could no longer be queried below the floor, backed up or sent to a new replica |
+| Rewrite them before the forced recovery | If the command then fails and the old leader returns, the replica lacks rollups for good, and nothing shows it |
+| **Rewrite them when the new epoch's first entry is committed, and before it is applied** | A restart replays that entry, so no further durable state is needed |
+
+Days that no kept segment relies on are dropped, because a new replica would not fetch them and would answer differently. No replica sends a final file that is ahead of its applied index.
+For the days that remain, a kept series keeps what the lost entries wrote to it or deleted from it: the records cannot be separated.
+
+A segment with a purged index ahead of the log has neither fault: it holds only the IDs of its own range, and tombstones apply from its last index on. It shares a third with final files:
+the leader acknowledged writes between the kept log's floor and the higher floor of the received files, and hid them. It now refuses them as expired, and logs the floors again.

@@ -98,6 +98,11 @@ func (h *Host) prepareDescribeRollups(g *group, timestamp int64) (Reply, error) 
 	if pinned == nil {
 		return nil, fmt.Errorf("no intact final rollups of shard %d cover timestamp %d", g.shard, timestamp)
 	}
+	// A forced recovery may discard the entries that such a file reflects.
+	if topology.LogIndex(pinned.Descriptor().Last.Index) > g.core.Applied() {
+		pinned.Release()
+		return nil, ErrRecovering
+	}
 	return h.leaseFile(g, pinned), nil
 }
 

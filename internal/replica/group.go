@@ -97,7 +97,11 @@ func (h *Host) advanceGroup(g *group) {
 	}
 	if !g.transfer.isInstalling {
 		g.prefetchCommitted()
-		for entry := g.core.NextCommitted(); entry != nil; entry = g.core.NextCommitted() {
+		for h.prepareNextEntry(g) {
+			entry := g.core.NextCommitted()
+			if entry == nil {
+				break
+			}
 			h.applyEntry(g, entry)
 		}
 	}

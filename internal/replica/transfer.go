@@ -141,7 +141,7 @@ func (h *Host) startOfferedDownload(g *group) bool {
 // startRepair fetches a peer's segments over a damaged one, from any member in turn.
 func (h *Host) startRepair(g *group) {
 	t := &g.transfer
-	if t.download != nil || h.now < t.retryTick || h.transfers.count >= maxUrgentDownloads {
+	if t.download != nil || t.isInstalling || h.now < t.retryTick || h.transfers.count >= maxUrgentDownloads {
 		return
 	}
 	damaged := g.store.DamagedRanges()

@@ -211,7 +211,7 @@ func (s *Service) logFloors(ctx context.Context) error {
 		if result.Err != nil {
 			continue
 		}
-		logged := result.Snapshot.Floors()
+		logged := result.Snapshot.LoggedFloors()
 		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || current.HasDirections && result.Snapshot.Directions() != current.Directions {
 			lagging = append(lagging, shards[index])
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 // startReplacing starts to move the replica on from to a node that holds none and is not in excluded.
@@ -110,6 +112,52 @@ func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
 			s.fail("the leader cannot be read: %v", err)
 		}
 		s.writeLines(int(purgedIndex)) // Followers can be read only from that index on.
+		s.schedule(moveInterval, s.stepMove)
+	})
+}
+
+// c receives a final rollup file with series of segments that it never gets, and a new series then takes one of their IDs.
+func TestForcedRecoveryTruncatesReceivedRollups(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		writeReading := func(turbine, slot int) {
+			fields := []row.NamedField{{Name: "f0", Value: row.IntValue(int64(turbine))}}
+			s.commit(s.newBatch(true, s.shards, &request{lines: []line{{turbine: turbine, slot: slot, fields: fields}}}))
+		}
+		expireFirstDay := func() { s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: day}})) }
+		s.settings.unmergedSegments = 100
+		s.a.stop(false)
+		s.a.start()
+		s.waitUntil("a leads again", func() bool { return s.findLeader(0) == s.a })
+		s.flush(s.a)
+		s.runFor(time.Second)
+		s.setIsolated(s.c, true)
+		writeReading(5, 0)
+		s.flush(s.a)
+		s.writeLines(30)
+		writeReading(6, 0)
+		expireFirstDay()
+		s.flush(s.a)
+		s.runFor(10 * time.Second) // a writes the final file, and rewrites its segments.
+		s.setIsolated(s.c, false)
+		installCount := s.c.process.host.Counters().Installs
+		s.waitUntil("c has installed a segment", func() bool { return s.c.process.host.Counters().Installs > installCount })
+		lostIndex := len(s.model.entries)
+		for _, n := range []*node{s.a, s.b} {
+			n.wipeDisk()
+			n.isAbandoned, n.downUntil = true, forever
+			s.updatePlacement(0, nil, n.id)
+		}
+		s.waitUntil("the install has ended", func() bool { return s.forceRecovery(s.c) })
+		if len(s.model.entries) >= lostIndex-2 {
+			s.fail("c has %d of %d entries, expected fewer than %d", len(s.model.entries), lostIndex, lostIndex-2)
+		}
+		s.waitUntil("c leads", func() bool { return s.findLeader(0) == s.c })
+		expireFirstDay()
+		for _, turbine := range []int{7, 4, 3, 2} { // One of them gets the ID of turbine 6.
+			writeReading(turbine, slotsPerDay)
+		}
+		s.checkReads(s.c)
+		s.writeLines(lostIndex) // Followers can be read only from that index on.
 		s.schedule(moveInterval, s.stepMove)
 	})
 }

@@ -100,7 +100,8 @@ func (s *Store) FindExpiredRows(rows []byte, pendingFloor int64) (ordinals []int
 func (s *Store) ReadingsFloor() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.floors.Readings
+	// After a forced recovery, received files can hide readings above the floor of the kept log.
+	return max(s.floors.Readings, s.version.purgedFloors.Readings)
 }
 
 func (s *Store) applyMaintenance(index uint64, command []byte) {

@@ -65,6 +65,16 @@ func (j *rollupJob) mergeRollups(inputs []*storedRollup) error {
 // writeFinalRollups writes the final file of the given whole days. It either extends the final files, from readings
 // and derived rollups, or replaces some of them.
 func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
+	if err := j.writeFinalRecords(days); err != nil {
+		return err
+	}
+	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
+		next.insertFinal(written[segment.LevelFinal])
+	})
+}
+
+// writeFinalRecords begins the job's final file, and writes the records of days to it.
+func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 	if err := j.beginOutput(segment.LevelFinal, days, 0); err != nil {
 		return err
 	}
@@ -92,18 +102,12 @@ func (j *rollupJob) writeFinalRollups(days row.TimeRange) error {
 		}
 		return j.writeRecords(segment.LevelFinal, field, collector.builder.Records)
 	}
-	err := j.visitSources(func(selection catalog.Selection) error {
+	return j.visitSources(func(selection catalog.Selection) error {
 		usesRollups, err := j.reader.beginScan(selection, times, &collector.Scanner)
 		for i := 0; i < len(selection.Fields) && err == nil; i++ {
 			err = copySeries(selection.Fields[i], usesRollups)
 		}
 		return err
-	})
-	if err != nil {
-		return err
-	}
-	return j.commit(func(next *rollupSet, _ *version, written []*storedRollup) {
-		next.insertFinal(written[segment.LevelFinal])
 	})
 }
 

@@ -14,15 +14,16 @@ import (
 // Its layers are the segments and then the memtables. A layer's rank is its index in that order, and for
 // equal series and timestamps the greater rank wins.
 type Snapshot struct {
-	store      *Store
-	version    *version
-	catalog    *catalog.Catalog
-	memtables  []memtableView
-	tombstones []*segment.Tombstone // The pending ones of all layers, in log order.
-	floors     Floors
-	directions Directions
-	cache      *cacheGeneration // Nil if the snapshot has no memtables.
-	seals      []sealRecord
+	store        *Store
+	version      *version
+	catalog      *catalog.Catalog
+	memtables    []memtableView
+	tombstones   []*segment.Tombstone // The pending ones of all layers, in log order.
+	floors       Floors
+	loggedFloors Floors
+	directions   Directions
+	cache        *cacheGeneration // Nil if the snapshot has no memtables.
+	seals        []sealRecord
 	// ordinal grows with the rows of a store. It affects speed only.
 	ordinal uint64
 
@@ -71,8 +72,10 @@ func (s *Store) newSnapshot(floors segment.Floors) *Snapshot {
 	s.version.references++
 	s.snapshotCount++
 	// A received segment can lack data below a floor that this replica has not applied yet.
-	floors = floors.Raise(s.version.purgedFloors)
-	return &Snapshot{store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, floors: Floors(floors), directions: s.directions}
+	return &Snapshot{
+		store: s, version: s.version, catalog: s.catalog.Load(), tombstones: s.version.tombstones, directions: s.directions,
+		floors: Floors(floors.Raise(s.version.purgedFloors)), loggedFloors: Floors(floors),
+	}
 }
 
 func (s *Snapshot) addMemtable(table *memtable) {
@@ -119,6 +122,9 @@ func (s *Snapshot) Catalog() *catalog.Catalog { return s.catalog }
 
 // Floors returns the retention floors. Reads hide everything below them.
 func (s *Snapshot) Floors() Floors { return s.floors }
+
+// LoggedFloors returns the floors of the applied entries. After a forced recovery they can be lower than Floors.
+func (s *Snapshot) LoggedFloors() Floors { return s.loggedFloors }
 
 // DurableIndex returns the index through which the snapshot's segments cover the log.
 func (s *Snapshot) DurableIndex() uint64 { return s.version.durable.Index }

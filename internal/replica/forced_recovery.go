@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// isAtForcedRecovery reports whether the next entry to apply is the committed first one of this replica's own forced recovery.
+func (g *group) isAtForcedRecovery() bool {
+	if consensus.EpochOf(g.term) == 0 || g.core.Applied() >= min(g.core.Commit(), g.core.LastIndex()) {
+		return false
+	}
+	next := &g.core.Entries(g.core.Applied())[0]
+	if next.Kind != consensus.EntryMembership {
+		return false
+	}
+	applied, _ := g.core.AppliedState()
+	return consensus.EpochOf(next.Term) > consensus.EpochOf(applied.Term) &&
+		slices.Equal(consensus.UnmarshalMembership(next.Data).Voters, []topology.ReplicaID{g.core.ID()})
+}
+
+// prepareNextEntry reports whether the next committed entry may be applied. The first entry of a forced recovery waits
+// until no final rollup file reflects discarded entries. Before that entry is committed, the files are still valid,
+// and a restart replays it until they are truncated.
+func (h *Host) prepareNextEntry(g *group) (isReady bool) {
+	if !g.isAtForcedRecovery() {
+		return true
+	}
+	if g.transfer.download != nil { // It may be installing a final rollup file.
+		h.cancelTransfer(g)
+		return false
+	}
+	if !g.store.HasRollupsAfter(uint64(g.core.Applied())) {
+		return true
+	}
+	if !g.isMerging && h.now >= g.retryTick && h.ctx.Err() == nil {
+		h.startRollupTruncation(g)
+	}
+	return false
+}
+
+func (h *Host) startRollupTruncation(g *group) {
+	h.options.Logger.Warn("truncating final rollups to the log that the forced recovery kept", "shard", g.shard, "index", g.core.Applied())
+	g.transfer.isInstalling = true
+	g.isMerging = true
+	applied := g.appliedPosition()
+	var err error
+	h.runGroupJob(g, func() { err = g.store.TruncateRollups(h.ctx, applied) }, func() {
+		g.transfer.isInstalling = false
+		g.isMerging = false
+		h.recordJobResult(g, "rollup truncation", &h.counters.Merges, err)
+		h.updateDurableIndex(g)
+		g.sealedIndex = max(g.sealedIndex, g.durableIndex)
+	})
+}
