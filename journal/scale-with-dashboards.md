@@ -130,3 +130,19 @@ The generators started up to 8 s apart, and the stall began about when the last 
 A longer outage still makes every node scan every shard, which opens as many connections. Scanning through the directory's relays would bound that, and is not built.
 
 **A mistake in the method** cost one start. New servers were started while some seeds still ran the previous cluster. They tried to join it, and exited over the differing shard count.
+
+## 48 machines again, and the price of the query throttle
+
+256ea19, on other machines than before, 4.1 M/s with 1,002 dashboards, 40 s per run, each with a clean data check. The first run started on an empty cluster. Ranges span six generators.
+
+| | Write p99 | Turbine panel p99 | Farm panel p99 | Panels refused, of 40,000 | Server cores |
+|---|---|---|---|---|---|
+| Run 1 | 98 to 348 ms | 130 to 2,249 ms | 385 to 2,787 ms | about 1,000 | 6.4 |
+| Run 2 | 77 to 334 ms | 62 to 2,023 ms | 218 to 2,329 ms | about 570 | 5.8 |
+| Run 3 | 82 to 307 ms | 123 to 2,238 ms | 254 to 2,257 ms | about 760 | 6.0 |
+| f8231c6 with `slowWriteLatency` at 300 ms instead of 100; one run from an empty cluster, no data check | 141 to 574 ms, and one attempt timed out | 279 to 493 ms | 215 to 3,107 ms | 7 | 6.6 |
+
+No panel failed at 4264ea6. The throttle that ended the collapse on 12 machines came after it, and on 48 it acts on the busiest nodes, whose writes pass 100 ms. A higher threshold gives the panels back, and the worst
+generator's writes get slower. Writes cannot be repeated and panels can, so 100 ms stays. Neither setting meets the row: the cause under both is a few machines that are full with the megabytes of large farms' answers.
+
+The peak on these machines was 28.7, 29.3 and 29.5 M/s, without a profile. The busiest server used 0.33 of its core and the mean 0.21, so as before the busiest receiving machines set the rate.
