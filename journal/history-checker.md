@@ -202,3 +202,57 @@ On six new machines, two 4-minute histories held 218,819 operations and 38,538 d
 
 On one machine, 25 new seeds passed on the commits from 77b4dc4 to c259c68, on 3 to 8 nodes: 614 fault episodes and placement changes, 1,376,299 operations and 143,731 dashboard answers. Four ran on c259c68's code, one of them with six founders.
 The only failed seed was the proxies' fault above.
+
+## Fourth review
+
+A fourth model, which wrote none of the server before this check, repeated it after the directory, rollup files, shared executions, dropped series and shutdown tokens were added.
+
+### What was not checked under faults
+
+| Gap | Now |
+|---|---|
+| Farms stopped growing after 20 s, and only one test rebuilt the directory, without node faults beyond a restart and a partition | The churn workload adds turbines throughout, in groups of two, and requests a rebuild about every 8 s |
+| The floors passed only one reading per year | It writes, corrects and deletes on the first days above the readings floor, and raises that by a day about every 4 s. Aggregates must not change when their readings expire, so the model needs no floor |
+| No series was deleted whole | It deletes series and turbines, also during a write to them, and repeats earlier batches afterwards |
+| Equal queries met only by chance | Four copies of a query repeat on one node around every eighth write, and a fifth follows the acknowledgment. A version that one leader read shows is now the lower bound of later ones |
+| Time-weighted functions, `rate`, `stddev`, gaps, CSV, Parquet | Compared with the model |
+| Clean reboots beside a dead peer had no load | A fault of the schedule. It changes the order of faults that each seed gives |
+
+A rebuild may forget a deleted turbine's batch IDs. So a turbine gets a series that is never deleted before any deletion that a late attempt could follow; about half never do, and are forgotten and reassigned.
+The first draft raised the floor from 1975 on, which expired the recorded workload's readings of 1969. It now starts in 1920, and so covers negative timestamps too.
+
+| Bug inserted into the server; 25 s on three nodes, no faults | Wrong answers |
+|---|---|
+| A query joins a running execution | 3 |
+| A reader ignores the marker of a longer list of shards | 410 |
+| A rollup record that a deletion cuts counts as empty | 3 |
+| Late rows do not make a rollup record stale | 935 |
+
+Nine more are planted by a proxy in `TestDashboardsFindPlantedBugs`.
+
+### Found
+
+| Failure | Cause | Change |
+|---|---|---|
+| **Wrong answer.** A farm's aggregate held a series twice (churn seed 2, at b3029c5) | A node confirmed the farm's list of shards and then failed. The other nodes' pages were decoded meanwhile. The retry met a rebuild and refuted the list, and the query started over. In a group that counts readings twice. The guard covered only queries of more than 64 nodes | 5d2d86f: a query that has decoded a page is never planned again. `TestPlanRefutedByARetryRepeatsNoSeries` fails without that |
+| A read of all dashboard readings timed out for 90 s without a fault (seed 506878807, at 84e1570, load average 130) | By reading, not profiled: other programs filled the machine, scans were slowed to a sixteenth of a core, and a slice was charged for the time that it was preempted | eddd483. It did not recur; the seed passed at 256ea19, with its new order of faults and on a less loaded machine |
+| A clean reboot beside a dead peer did not become ready (seeds 7340001 and 7330003) | The shard had a fourth member, and a group of four voters leaves no token. `consensus.md` said so, and `guarantees.md` did not | The promise is narrower. The new fault excuses a node only if all its recovering shards have a fourth member |
+| Three voters per shard took just over 90 s after a forced recovery (churn seed 7330001, at eca879b, load average 130) | The moves advanced steadily. Each new floor adds a segment, and a learner installed about five per second | **None.** This was already the test's narrowest margin |
+| Four answers of `rate`, `increase` and `delta` differed by 3 to 12% | The model's. At a distance of exactly 1.1 sample periods, rounding decides whether Prometheus extrapolates, and the model computed in milliseconds. Three ratios match that case exactly; the fourth fits it, but its readings were not saved | The model computes in seconds |
+
+### Changed tests
+
+| Change since f3bd1e0 | As strict? | Now |
+|---|---|---|
+| The simulation skips its liveness phase after a second loss that follows a stale witness | For the former executions yes, since none had such a loss. But any lost majority excused all shards | Only a shard in which the superseded disk reports lost data is excused. No seed of 6,000 new ones needed that. `guarantees.md` states the limit |
+| `TestFormerVotersOnOldDisksElectNoLeader` reboots the nodes | **No.** The case with witnesses was lost | Both cases run |
+| `restoreFormerVoters` reboots in 80% of the cases; graceful stops may reboot or move | Yes. The former cases still occur, under the same assertions | Kept |
+| Mutants | Yes, by reading. Substitutions follow the source, and the two that were removed concerned the deleted relays | Kept |
+| `areNodesCurrent` waits for first elections | Yes. It delays a fault until every group exists, and drops no assertion | Kept |
+| The transport test's queue holds all frames | Yes. It sent 66 MiB into 64 MiB, and passed only if the dial was quick | Kept |
+| Telegraf's `influxdb_v2` goes through haproxy | Yes for the configuration that is now shipped, and a failover case was added. A list of URLs without a proxy is no longer tested or recommended | Kept |
+| The reference decoder does not see `\n`, `\r` and `\t`; the importer keeps combining marks and `3.0` | Yes. The behavior changed on purpose, and the new one is asserted | Kept |
+| The console's test ignores logged 503s | **No.** It did so before any node had failed | Only from the first fault on |
+| `TestFullMemoryRefusesLargeQueriesAndServesSmallOnes` replaces `TestLargeQueryIsRefusedBeforeFirstSeries` | **No.** The refusal by a peer, before the first series, was lost | Restored as a second test |
+| `TestOverloadedShardDoesNotDelayOthers` replaces `TestSmallRequestsBypassAFullWindow` | It tests something else. The bypass was deleted, and no document promises it | Kept |
+| The write overload model uses an unmetered queue | Yes. Its limits and load are unchanged, and it no longer reads the machine's | Kept |
