@@ -225,6 +225,7 @@ var mutants = []mutant{
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
 		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
+		{"replica/forced_recovery.go", "if g.transfer.download != nil {", "if false {"},
 	}},
 	{"row of a dropped series is appended", "", true, []substitution{
 		{"store/check.go", "hasSeriesOf(encoded, names.Dropped()) || ", ""},
