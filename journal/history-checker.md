@@ -218,7 +218,7 @@ A fourth model, which wrote none of the server before this check, repeated it af
 | Time-weighted functions, `rate`, `stddev`, gaps, CSV, Parquet | Compared with the model |
 | Clean reboots beside a dead peer had no load | A fault of the schedule. It changes the order of faults that each seed gives |
 
-A rebuild may forget a deleted turbine's batch IDs. So a turbine gets a series that is never deleted before any deletion that a late attempt could follow; about half never do, and are forgotten and reassigned.
+A rebuild may forget a deleted turbine's batch IDs. So a turbine gets a series that is never deleted before any deletion that a late attempt could follow; the others can be forgotten and reassigned.
 The first draft raised the floor from 1975 on, which expired the recorded workload's readings of 1969. It now starts in 1920, and so covers negative timestamps too.
 
 | Bug inserted into the server; 25 s on three nodes, no faults | Wrong answers |
@@ -238,7 +238,7 @@ Nine more are planted by a proxy in `TestDashboardsFindPlantedBugs`.
 | A read of all dashboard readings timed out for 90 s without a fault (seed 506878807, at 84e1570, load average 130) | By reading, not profiled: other programs filled the machine, scans were slowed to a sixteenth of a core, and a slice was charged for the time that it was preempted | eddd483. It did not recur; the seed passed at 256ea19, with its new order of faults and on a less loaded machine |
 | A clean reboot beside a dead peer did not become ready (seeds 7340001 and 7330003) | The shard had a fourth member, and a group of four voters leaves no token. `consensus.md` said so, and `guarantees.md` did not | The promise is narrower. The new fault excuses a node only if all its recovering shards have a fourth member |
 | Three voters per shard took just over 90 s after a forced recovery (churn seed 7330001, at eca879b, load average 130) | The moves advanced steadily. Each new floor adds a segment, and a learner installed about five per second | **None.** This was already the test's narrowest margin |
-| Four answers of `rate`, `increase` and `delta` differed by 3 to 12% | The model's. At a distance of exactly 1.1 sample periods, rounding decides whether Prometheus extrapolates, and the model computed in milliseconds. Three ratios match that case exactly; the fourth fits it, but its readings were not saved | The model computes in seconds |
+| Four answers of `rate`, `increase` and `delta` differed by 3 to 12% | The model's. At a distance of exactly 1.1 sample periods, rounding decides whether Prometheus extrapolates, and the model computed in milliseconds. Three ratios match that case exactly; the fourth fits it, but its readings were not saved | The model computes in seconds. No such difference has occurred since |
 
 ### Changed tests
 
@@ -256,3 +256,32 @@ Nine more are planted by a proxy in `TestDashboardsFindPlantedBugs`.
 | `TestFullMemoryRefusesLargeQueriesAndServesSmallOnes` replaces `TestLargeQueryIsRefusedBeforeFirstSeries` | **No.** The refusal by a peer, before the first series, was lost | Restored as a second test |
 | `TestOverloadedShardDoesNotDelayOthers` replaces `TestSmallRequestsBypassAFullWindow` | It tests something else. The bypass was deleted, and no document promises it | Kept |
 | The write overload model uses an unmetered queue | Yes. Its limits and load are unchanged, and it no longer reads the machine's | Kept |
+| The mutant "forced recovery installs the old epoch" also removes a third guard | Yes, by reading. Its script is unchanged, and must still fail without the guards | Kept |
+
+This review read the removed and changed assertions, and so missed two tests that rollup files had weakened without touching one: that of shared timestamps wrote no block any more,
+and the store's property test had lost its replica without rollups. e4d0cbd restored both.
+
+### Counts
+
+The server's code last changed at f8231c6, which ec3f1c5 includes. Each run on separate machines had six 2-core machines, a client with two `historycheck` processes (one with `--churn`), 60 shards,
+256 MiB per node, `--heal-delay 8s` and `--group-size 2`, for 13 to 15 minutes.
+
+| Commit | Where | Histories | Operations | Dashboard answers compared | Result |
+|---|---|---|---|---|---|
+| 5461b4d | Six nodes | 8 | 376,896 | 136,718 | Two of the model's rounding errors; nothing else |
+| 256ea19 | 24 nodes on the six machines, so that queries and lookups are relayed | 4 | 229,544 | 31,169 | No violation |
+| ec3f1c5 | Six nodes | 6 | 328,898 | 107,435 | No violation |
+| 256ea19 | One machine, 13 seeds, 6 of them with churn | 13 | 623,633 | 114,057 | All passed |
+| ec3f1c5 | One machine, 8 new seeds, 4 of them with churn | 8 | 415,415 | 86,282 | All passed |
+
+| Faults on separate machines | 5461b4d | 256ea19 | ec3f1c5 |
+|---|---|---|---|
+| Power loss with unsynced writes dropped: one or two machines; all six within 4 s | 4; 2 | 4; 2 | 4; 2 |
+| Partitions | 4 | 3 | 4 |
+| Kills, pauses, stops and reboots | 31 | 58 | 29 |
+| Erased disks; old disks | 5; 3 | 8; 6 | 2; 3 |
+| Changes of a group | 1,142 | 240 | 1,015 |
+| Rebuilds of the directory; raised floors; deletions of whole series | 44; 115; 1,340 | 31; 57; 575 | 31; 106; 1,133 |
+
+No server crashed, and each run ended with equal digests. The 24 nodes saturated their machines, and 63% of the dashboard queries got 503 or no response, so only 109 answers by step over the whole fleet were compared there.
+`TestUpgradeFromPreviousRelease` from f3bd1e0 passed at 256ea19. S3 backups, splits and the series limit were not part of these runs.

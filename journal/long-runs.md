@@ -23,3 +23,29 @@ so which of them the collapse needs is not known. Line protocol at this rate acr
 
 The write tail is worse than in the 44-minute run at cecf0cb (p99 643 ms against 93; worst 11.7 s against 2.2), which had fewer faults and no dashboards. The worst seconds followed a 50 s pause that ended as a burst began.
 Three other seconds above 4 s, half a minute after a reboot, are unexplained. Whether the network or the server is the limit was not measured.
+
+## 46 minutes at 5461b4d
+
+A model ran it once, and had time for 46 minutes instead of an hour. The commit precedes the last fixes to the server. The setup was that of the hour above: three 8-core machines and two generators, `tidy` with batch IDs through the Go client,
+4.1 M/s with a 10 s burst to 10 M/s every 2 minutes, and 200 dashboards. The schedule's 26 faults of up to 58 s were 6 kills, 4 reboots, 4 erased disks, 4 old disks, 3 pauses, 3 stops and 2 clean reboots.
+The earlier run had 14 pauses, which cause the worst latencies, so the tails are not comparable.
+
+| | |
+|---|---|
+| Data check | 12.3 billion readings; no mismatch in the count and sum of every series, or in 12 million readings compared one by one. No server crashed |
+| Acknowledgment p50; p99; p99.9; worst, of the worse generator | 26 ms; 67 ms; 748 ms; 4.1 s |
+| Dashboards, which keep asking a failed node and do not retry | 9% failed; p50 7 to 18 ms for latest values and raw hours, p99 30 s |
+| Readings per server CPU second | 2.43 M |
+| History checker, for 20 of those minutes | 168,902 operations and 84,005 dashboard answers. It stopped after 8 on two [rounding errors of its own model](history-checker.md#found), and ran 12 more once that was fixed, without a violation |
+
+| Per node, median / peak of samples 5 s apart | Minutes 6 to 16 | 16 to 26 | 26 to 36 | 36 to 46 |
+|---|---|---|---|---|
+| Memory, GB | 1.9 / 2.5 | 1.8 / 2.6 | 2.1 / 3.0 | 2.2 / 2.9 |
+| WAL, GB | 1.51 / 1.51 | 1.51 / 1.51 | 1.51 / 1.51 | 1.51 / 1.51 |
+| Goroutines | 96 / 213 | 93 / 936 | 252 / 481 | 196 / 506 |
+| Replicas with a merge due | 0 / 68 | 0 / 4 | 0 / 4 | 1 / 8 |
+| Files | 1,677 / 1,789 | 1,793 / 1,877 | 1,838 / 1,942 | 1,924 / 2,001 |
+| Segments, GB | 1.2 / 1.7 | 2.2 / 2.7 | 3.2 / 3.7 | 4.2 / 4.7 |
+
+The WAL and the merge backlog stayed level. Files and median memory each grew by about 15% while the data grew 3.4 times. No process lived for more than 20 minutes, so a slow leak would not have shown.
+Goroutines stepped up at the first pause, in minute 22, and then did not grow; idle client connections are the likely cause, which was not checked. The WAL is half as large again as at 58e15c9.
