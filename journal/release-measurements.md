@@ -20,6 +20,11 @@ So the gain is about 13% on `tidy` and 35% on `fleet`, where the targets asked f
 Of three 10-minute runs of `fleet`, two filled their machine's disk and left no summary, as did the runs of 0.2.0 that were to pair with them. The third gave 1.28. The 5-minute pairs replaced them.
 The other rows of the page are of 7d40c76, the storage rows of f8231c6, the year rows of e97aeb3.
 
+The published main number is of 256ea19, on the 32-vCPU machine and by the method that gave 0.2.0 its 2.6 and 1.2: 3.18, 3.16, 3.08 on `tidy` and 1.40, 1.46, 1.42 on `fleet`. 0.2.0 was not run beside it.
+Each `fleet` data check ended in a failed request at the run's limit of 860 s; that the limit caused it is inferred from the time. 5 to 8 of 170,452 sensor-hour answers were empty on `fleet`, as in earlier runs, probably from the generator's outages.
+
+**The fleet mean on `fleet` is worse there than 0.2.0's published p99:** 173 to 250 ms against 132 to 143, at a median of 15 ms. It was 61 to 137 ms in the 5-minute pairs, where 0.2.0 took 370 ms or more. The tail was not profiled.
+
 **Wrong guess:** that the fan-out was most of the dashboards' cost on three nodes. Shard assignment decides everything on 48 machines, but on three a farm's 120 snapshots were a small part of its panel.
 
 ## The profile
