@@ -10,7 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -110,12 +110,12 @@ func FuzzReadAnswer(f *testing.F) {
 	encoder := pageEncoder{emit: func(page []byte, _ bool) error { return writeFrame(&answer, framePage, page) }}
 	_ = encoder.appendReading(1, row.StringValue([]byte("text")))
 	_ = encoder.appendBuckets(make([]Bucket, 2), math.MaxUint8)
-	latest := store.LatestRow{Timestamps: []int64{1}}
-	latest.Values.Append(row.IntValue(1))
-	_ = encoder.appendLatest("\x01f", &latest, 0, 1)
+	readings := latest.Row{Timestamps: []int64{1}}
+	readings.Values.Append(row.IntValue(1))
+	_ = encoder.appendLatest("\x01f", &readings, 0, 1)
 	encoder.isPacked = true
 	for _, names := range []catalog.NameList{"\x01a", "\x01b", "\x01a"} {
-		_ = encoder.appendLatest(names, &latest, 0, 1)
+		_ = encoder.appendLatest(names, &readings, 0, 1)
 	}
 	_ = encoder.appendReading(2, row.IntValue(-1))
 	_ = encoder.emitPage(false)

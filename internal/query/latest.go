@@ -7,7 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
@@ -52,46 +52,46 @@ func (w *worker) copyLatest(selection catalog.Selection) error {
 	if w.plan.listsSilentSeries() {
 		return w.listSilentSeries(selection)
 	}
-	latest, err := w.reader.FindLatestRow(selection, w.plan.Range)
+	readings, err := w.reader.FindLatestRow(selection, w.plan.Range)
 	if err != nil {
 		return err
 	}
-	return w.appendLatestRow(latest)
+	return w.appendLatestRow(readings)
 }
 
-func (w *worker) appendLatestRow(latest *store.LatestRow) (err error) {
-	names := latest.Names
-	count := len(latest.Timestamps)
+func (w *worker) appendLatestRow(readings *latest.Row) (err error) {
+	names := readings.Names
+	count := len(readings.Timestamps)
 	for start := 0; start < count && err == nil; {
 		end := count
 		rest := catalog.NameList("")
-		if len(names)+latestReadingBytes*(count-start) > pageBytes || len(latest.Values.Text) > 0 {
+		if len(names)+latestReadingBytes*(count-start) > pageBytes || len(readings.Values.Text) > 0 {
 			end = start
 			rest = names
 			for size := 0; end < count && size+len(names)-len(rest) < pageBytes; end++ {
-				size, rest = size+latestReadingBytes+len(latest.Values.Value(end).Text), rest.SkipName()
+				size, rest = size+latestReadingBytes+len(readings.Values.Value(end).Text), rest.SkipName()
 			}
 		}
-		err = w.encoder.appendLatest(names[:len(names)-len(rest)], latest, start, end)
+		err = w.encoder.appendLatest(names[:len(names)-len(rest)], readings, start, end)
 		start = end
 		names = rest
 	}
 	return err
 }
 
-// appendLatest writes the readings [start, end) of latest, which have the given names.
-func (e *pageEncoder) appendLatest(names catalog.NameList, latest *store.LatestRow, start, end int) error {
+// appendLatest writes the readings [start, end) of a row, which have the given names.
+func (e *pageEncoder) appendLatest(names catalog.NameList, readings *latest.Row, start, end int) error {
 	page := wire.AppendBytes(append(e.page, recordSource), e.key)
 	if names != e.names {
 		page = e.appendNames(page, names)
 	}
-	timestamps := latest.Timestamps[start:end]
+	timestamps := readings.Timestamps[start:end]
 	if bytes.Equal(viewBytes(timestamps[1:]), viewBytes(timestamps[:len(timestamps)-1])) {
 		timestamps = timestamps[:1]
 	}
 	layout := chooseLatestLayout(e.isPacked)
 	page = appendPacked(binary.AppendUvarint(append(page, layout.record), uint64(len(timestamps))), timestamps, layout.timestamps)
-	e.page = appendColumn(page, &latest.Values, start, end, layout.values)
+	e.page = appendColumn(page, &readings.Values, start, end, layout.values)
 	if len(e.page) < pageBytes {
 		return nil
 	}

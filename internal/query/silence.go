@@ -10,7 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
-	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
 )
 
 // readingVisitor receives one reading of a field.
@@ -78,7 +78,7 @@ func (p *plan) listsSilentSeries() bool {
 // its last reading in the range; the last that its rollups record; its last reading in the future, which only a wrong
 // clock writes; or, if retention may have removed all of it, a staleness marker just below the readings floor.
 func (w *worker) listSilentSeries(selection catalog.Selection) error {
-	var silent store.LatestRow
+	var silent latest.Row
 	add := func(field row.FieldIndex, timestamp int64, reading row.Value) error {
 		silent.Fields = append(silent.Fields, field)
 		silent.Timestamps = append(silent.Timestamps, timestamp)

@@ -4,30 +4,33 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
 )
+
+// A selection uses the cache of latest readings if it has 1/minCachedFields of its source's fields. One of fewer than
+// minCachedFields fields does so only while its source has no row in the active memtable.
+const minCachedFields = 4
 
 // latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
 // position back, so a reading replaces the best one only if its timestamp is greater.
 type latestSearch struct {
-	newerFields []row.FieldIndex // See searchNewerFields.
-	fields      []row.FieldIndex
-	candidates  []latestCandidate // Parallel to fields.
-	times       row.TimeRange
-	text        []byte
-	deleted     []row.TimeRange
-	cursor      cursor
-	order       []row.FieldIndex
+	rows       []row.Row // See latestSnapshot.ListRows.
+	fields     []row.FieldIndex
+	candidates []latestCandidate // Parallel to fields.
+	times      row.TimeRange
+	text       []byte
+	deleted    []row.TimeRange
+	cursor     cursor
+	order      []row.FieldIndex
 }
 
 type latestCandidate struct {
 	found     bool
-	isCached  bool   // See latestEntry.loadCandidates.
+	isCached  bool   // See loadCandidates.
 	rowNumber uint32 // If it is from the memtable being searched: within one row, the later value wins.
 	timestamp int64
 	value     row.Value
@@ -35,7 +38,9 @@ type latestCandidate struct {
 
 func (l *latestSearch) begin(fields []row.FieldIndex, times row.TimeRange) {
 	clear(l.candidates)
-	l.fields, l.times, l.text = fields, times, l.text[:0]
+	l.fields = fields
+	l.times = times
+	l.text = l.text[:0]
 	l.candidates = slices.Grow(l.candidates[:0], len(fields))[:len(fields)]
 }
 
@@ -72,86 +77,69 @@ func (l *latestSearch) computeOpenRange() row.TimeRange {
 	return open
 }
 
-// LatestRow holds the latest reading of some fields of one source, as parallel arrays.
-type LatestRow struct {
-	Fields     []row.FieldIndex
-	Names      catalog.NameList
-	Timestamps []int64
-	Values     codec.Column
-}
-
 // Latest visits, for each field of the selection that has one, the reading with the greatest timestamp within times.
 // The fields ascend by name. In that order the sources of one model share their names, whichever field arrived first.
 func (r *Reader) Latest(selection catalog.Selection, times row.TimeRange,
 	visit func(field row.FieldIndex, timestamp int64, value row.Value) error,
 ) error {
-	latest, err := r.findLatest(selection, times)
-	for i := 0; err == nil && i < len(latest.Fields); i++ {
-		err = visit(latest.Fields[i], latest.Timestamps[i], latest.Values.Value(i))
+	result, err := r.findLatest(selection, times)
+	for i := 0; err == nil && i < len(result.Fields); i++ {
+		err = visit(result.Fields[i], result.Timestamps[i], result.Values.Value(i))
 	}
 	return err
 }
 
 // FindLatestRow returns what Latest visits. The result is valid until the reader's next call, and must not be modified.
-func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*LatestRow, error) {
-	latest, err := r.findLatest(selection, times)
+func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
+	result, err := r.findLatest(selection, times)
 	if err != nil {
 		return nil, err
 	}
-	if latest.Names == "" && len(latest.Fields) > 0 {
-		latest.Names = r.snapshot.Catalog().ListNames(selection.Source, latest.Fields)
+	if result.Names == "" && len(result.Fields) > 0 {
+		result.Names = r.snapshot.Catalog().ListNames(selection.Source, result.Fields)
 	}
-	return latest, nil
-}
-
-func (l *LatestRow) reset() {
-	l.Fields = l.Fields[:0]
-	l.Names = ""
-	l.Timestamps = l.Timestamps[:0]
-	l.Values.Reset()
-}
-
-func (l *LatestRow) addReading(field row.FieldIndex, timestamp int64, value row.Value) {
-	l.Fields, l.Timestamps = append(l.Fields, field), append(l.Timestamps, timestamp)
-	l.Values.Append(value)
+	return result, nil
 }
 
 // findLatest may leave the result's Names empty.
-func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*LatestRow, error) {
-	latest, search := &r.latestRow, &r.latest
-	latest.reset()
+func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
+	result := &r.latestRow
+	result.Reset()
 	times.Min = max(times.Min, r.snapshot.floors.Readings)
 	if count := len(selection.Fields); count > 0 && r.snapshot.cache != nil &&
 		(count >= minCachedFields || r.snapshot.locateSource(selection.Source).rowCount == 0) {
 		if fieldCount := r.snapshot.Catalog().FieldCount(selection.Source); count*minCachedFields >= fieldCount {
-			search.newerFields = search.newerFields[:0]
-			if isServed, err := r.copyCachedLatest(selection, times, fieldCount); err != nil {
+			isServed, err := r.snapshot.cache.latest.CopyRow(result, latestSnapshot{r}, selection, fieldCount, times)
+			if err != nil {
 				return nil, err
-			} else if isServed {
-				return latest, r.searchNewerFields(selection.Source, times)
 			}
-			latest.reset()
+			if isServed {
+				return result, r.searchNewerFields(selection.Source, times)
+			}
 		}
 	}
+	search := &r.latest
 	r.beginSource(selection)
 	search.begin(selection.Fields, times)
 	defer search.begin(nil, times) // The pooled memory must not keep a memtable's commands alive.
 	if err := r.searchLayers(searchPosition{}); err != nil {
 		return nil, err
 	}
-	for _, i := range r.sortByName(selection) {
+	search.order = latest.AppendNameOrder(search.order[:0], r.snapshot.Catalog(), selection)
+	for _, i := range search.order {
 		if candidate := &search.candidates[i]; candidate.found {
-			latest.addReading(selection.Fields[i], candidate.timestamp, candidate.value)
+			result.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
 		}
 	}
-	return latest, nil
+	return result, nil
 }
 
 // searchNewerFields replaces the placeholders in r.latestRow, of the fields whose latest reading is after times. A PromQL
 // query that was delayed has some. They are the fast fields, so their search ends within a few rows, unlike that of all.
 func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) error {
-	latest, search := &r.latestRow, &r.latest
-	fields := search.newerFields
+	result := &r.latestRow
+	search := &r.latest
+	fields := result.NewerFields
 	if len(fields) == 0 {
 		return nil
 	}
@@ -162,13 +150,13 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 	if err := r.searchLayers(searchPosition{}); err != nil {
 		return err
 	}
-	values := &latest.Values
+	values := &result.Values
 	count := 0
-	for index, field := range latest.Fields {
-		timestamp := latest.Timestamps[index]
+	for index, field := range result.Fields {
+		timestamp := result.Timestamps[index]
 		kind := values.Kinds[index]
 		bits := values.Bits[index]
-		if kind == kindAbsent {
+		if kind == latest.KindAbsent {
 			position, _ := slices.BinarySearch(fields, field)
 			candidate := &search.candidates[position]
 			if !candidate.found {
@@ -181,25 +169,17 @@ func (r *Reader) searchNewerFields(source row.SourceID, times row.TimeRange) err
 				bits = values.AppendText(candidate.value.Text)
 			}
 		}
-		latest.Fields[count], latest.Timestamps[count], values.Kinds[count], values.Bits[count] = field, timestamp, kind, bits
+		result.Fields[count] = field
+		result.Timestamps[count] = timestamp
+		values.Kinds[count] = kind
+		values.Bits[count] = bits
 		count++
 	}
-	latest.Fields = latest.Fields[:count]
-	latest.Timestamps = latest.Timestamps[:count]
+	result.Fields = result.Fields[:count]
+	result.Timestamps = result.Timestamps[:count]
 	values.Kinds = values.Kinds[:count]
 	values.Bits = values.Bits[:count]
 	return nil
-}
-
-// sortByName returns the indexes of selection.Fields in the order of their names. It is valid until the next call.
-func (r *Reader) sortByName(selection catalog.Selection) []row.FieldIndex {
-	r.latest.order = append(r.latest.order[:0], catalog.ListFields(len(selection.Fields))...)
-	index := r.snapshot.Catalog()
-	order := r.latest.order
-	slices.SortFunc(order, func(left, right row.FieldIndex) int {
-		return strings.Compare(index.FieldName(selection.Source, selection.Fields[left]), index.FieldName(selection.Source, selection.Fields[right]))
-	})
-	return order
 }
 
 // searchLayers updates the candidates from the layers that hold anything after the given position.
@@ -242,8 +222,11 @@ func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedR
 		if link.maxTimestamp < open.Min {
 			break
 		}
-		if encoded := view.readRow(link); open.Contains(encoded.Timestamp()) && r.searchRow(view, number, encoded) {
-			open = search.computeOpenRange()
+		if encoded := view.readRow(link); open.Contains(encoded.Timestamp()) {
+			isImproved := r.searchRow(view, number, encoded)
+			if isImproved {
+				open = search.computeOpenRange()
+			}
 		}
 		number = link.previous
 	}
@@ -251,7 +234,8 @@ func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedR
 }
 
 func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (improved bool) {
-	search, timestamp := &r.latest, encoded.Timestamp()
+	search := &r.latest
+	timestamp := encoded.Timestamp()
 	for values := encoded.Values(); values.Next(); {
 		index := int(values.Field)
 		if index >= len(search.fields) || search.fields[index] != values.Field {
@@ -272,7 +256,8 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 				continue
 			}
 		}
-		*candidate, improved = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: values.Value}, true
+		*candidate = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: values.Value}
+		improved = true
 	}
 	return improved
 }

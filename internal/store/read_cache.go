@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/cache"
-	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
 )
 
 // Writes never touch the read caches. An entry records its log position, and the next query applies only the rows
@@ -14,7 +14,7 @@ import (
 // cacheGeneration is the cached state of a store between two such events.
 type cacheGeneration struct {
 	id      uint64 // Unique within the node.
-	latest  *cache.Cache[row.SourceID, *latestEntry]
+	latest  latest.Cache[searchPosition]
 	windows *cache.Cache[windowKey, *windowEntry]
 	// newestOrdinal is the greatest Snapshot.ordinal that IsOutdated has seen.
 	newestOrdinal atomic.Uint64
@@ -23,7 +23,7 @@ type cacheGeneration struct {
 func newCacheGeneration(shared *Shared) *cacheGeneration {
 	return &cacheGeneration{
 		id:      shared.lastGeneration.Add(1),
-		latest:  cache.New[row.SourceID, *latestEntry](shared.options.Memory, 1),
+		latest:  latest.NewCache[searchPosition](shared.options.Memory),
 		windows: cache.New[windowKey, *windowEntry](shared.options.Memory, 1),
 	}
 }
@@ -46,7 +46,7 @@ type searchPosition struct {
 	rowCount uint32
 }
 
-func (p searchPosition) isAfter(other searchPosition) bool {
+func (p searchPosition) IsAfter(other searchPosition) bool {
 	return p.first > other.first || p.first == other.first && p.rowCount > other.rowCount
 }
 
@@ -88,6 +88,6 @@ func (s *Store) advanceCaches(table *memtable) {
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
 	reader := snapshot.NewReader()
-	reader.advanceLatestEntries(table.first)
+	snapshot.cache.latest.AdvanceEntries(latestSnapshot{reader}, func(position searchPosition) bool { return position.first == table.first })
 	reader.advanceWindows(table.first)
 }

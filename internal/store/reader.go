@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
 )
 
 const (
@@ -57,7 +58,7 @@ type Reader struct {
 	collector    collector
 	summarizer   summarizer
 	latest       latestSearch
-	latestRow    LatestRow
+	latestRow    latest.Row
 	newRows      []rowEntry
 
 	prefixSummarizer summarizer
@@ -87,6 +88,7 @@ func (r *Reader) detach() {
 	}
 	r.headers.trim()
 	r.rollups.detach()
+	clear(r.latest.rows[:cap(r.latest.rows)])
 	clear(r.overlappingRanks)
 	r.mergedOutput = nil
 	r.hidden.scanner = nil

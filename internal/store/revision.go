@@ -43,7 +43,7 @@ func (s *Snapshot) BoundChanges(earlier Revision) row.TimeRange {
 	switch {
 	case current == earlier:
 		return segment.NoTime
-	case current.Generation != earlier.Generation || current.floors != earlier.floors || earlier.position.isAfter(current.position):
+	case current.Generation != earlier.Generation || current.floors != earlier.floors || earlier.position.IsAfter(current.position):
 		return row.AllTime
 	}
 	changed := s.findActiveView().times

@@ -182,7 +182,7 @@ func (r *Reader) summarizeThroughWindow(key windowKey, query *WindowQuery) (*Win
 func (r *Reader) prepareWindow(entry *windowEntry, query *WindowQuery) (isCovered bool, err error) {
 	position := r.snapshot.Revision().position
 	switch {
-	case entry.table != nil && entry.position.isAfter(position):
+	case entry.table != nil && entry.position.IsAfter(position):
 		isComplete := entry.selectedPosition == entry.position
 		return query.AcceptsLaterState && isComplete && entry.hasSeries(query.Selections) && entry.table.Start() <= query.Times.Min, nil
 	case entry.table == nil || !entry.hasSeries(query.Selections):

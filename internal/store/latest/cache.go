@@ -1,0 +1,99 @@
+// Package latest caches the latest reading of every field of a shard's recently queried sources. Without it, one
+// slow or silent field makes each query decode all rows of its source back to that field's last reading.
+//
+// Writes never touch the cache. An entry records its log position, and the next query applies only the newer rows.
+package latest
+
+import (
+	"github.com/juniper-grid/sensorlog/internal/cache"
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// maxIdleFlushes is the number of flushes that keep an entry current after its last query.
+const maxIdleFlushes = 2
+
+// LogPosition is a position between two rows of a shard's log. The zero value is the start of the log.
+type LogPosition[Position any] interface {
+	comparable
+	IsAfter(other Position) bool
+}
+
+// Snapshot is the state of a shard from which a Cache updates its entries.
+type Snapshot[Position any] interface {
+	Catalog() *catalog.Catalog
+	// ReadingsFloor returns the least timestamp that retention keeps.
+	ReadingsFloor() int64
+	// LocateSource returns a position after the source's rows. It changes only with a new row or a new memtable.
+	LocateSource(source row.SourceID) Position
+	// ListRows returns the source's rows after a position, in log order. It reports false unless they are few and all
+	// in memtables. With skipsOlder, it may omit a row that a later one equals or exceeds in timestamp.
+	// The result is valid until the next call.
+	ListRows(source row.SourceID, after Position, skipsOlder bool) ([]row.Row, bool)
+	// SearchLayers lays the source's readings after a position over readings, and extends those to fieldCount fields.
+	SearchLayers(source row.SourceID, after Position, fieldCount int, readings *Readings) error
+}
+
+// Cache holds the entries of one shard. It is safe for concurrent use, and valid while the log only adds readings.
+type Cache[Position LogPosition[Position]] struct {
+	entries *cache.Cache[row.SourceID, *entry[Position]]
+}
+
+// NewCache returns an empty cache within budget.
+func NewCache[Position LogPosition[Position]](budget *memory.Budget) Cache[Position] {
+	return Cache[Position]{cache.New[row.SourceID, *entry[Position]](budget, 1)}
+}
+
+// CopyRow updates the entry of selection.Source, which has fieldCount fields, and appends the selected readings from
+// times.Min on to the empty dst. A reading after times.Max gets KindAbsent, and its field is added to dst.NewerFields.
+// CopyRow reports false if the entry is newer than snapshot.
+func (c Cache[Position]) CopyRow(dst *Row, snapshot Snapshot[Position], selection catalog.Selection, fieldCount int, times row.TimeRange) (bool, error) {
+	source := selection.Source
+	position := snapshot.LocateSource(source)
+	current := c.entries.GetOrCreate(source, entryBytes, func() *entry[Position] { return new(entry[Position]) })
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if current.limit.IsAfter(position) || current.countFields() > 0 && current.floor > snapshot.ReadingsFloor() {
+		return false, nil
+	}
+	previousBytes := current.estimateBytes()
+	current.limit = position
+	isCurrent := fieldCount <= current.countFields()
+	if isCurrent && current.position != position {
+		isCurrent = current.applyNewRows(snapshot, source)
+	}
+	if !isCurrent {
+		if err := current.searchLayers(snapshot, source, max(fieldCount, current.countFields())); err != nil {
+			return false, err
+		}
+	}
+	current.position = position
+	current.idleFlushCount = 0
+	if sizeBytes := current.estimateBytes(); sizeBytes != previousBytes {
+		cache.Resize(c.entries, source, current, sizeBytes)
+	}
+	current.copyReadings(dst, selection.Fields, times)
+	return true, nil
+}
+
+// AdvanceEntries updates the recently used entries whose position is in a memtable that is about to be dropped.
+func (c Cache[Position]) AdvanceEntries(snapshot Snapshot[Position], isInMemtable func(Position) bool) {
+	for source, current := range c.entries.All() {
+		if !current.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.
+			continue
+		}
+		position := snapshot.LocateSource(source)
+		if isInMemtable(current.position) && current.idleFlushCount < maxIdleFlushes && !current.limit.IsAfter(position) &&
+			snapshot.Catalog().FieldCount(source) == current.countFields() {
+			current.limit = position
+			current.idleFlushCount++
+			isApplied := current.applyNewRows(snapshot, source)
+			if isApplied {
+				current.position = position
+			}
+			cache.Resize(c.entries, source, current, current.estimateBytes())
+		}
+		current.mutex.Unlock()
+	}
+}

@@ -1,0 +1,197 @@
+package latest
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"unique"
+
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const (
+	entryBytes = 200
+	fieldBytes = 21
+	// Past maxOverwrittenTextBytes an entry is rebuilt by a search, which drops the text of overwritten strings.
+	maxOverwrittenTextBytes = 4 << 10
+)
+
+// KindAbsent marks a field without a value.
+const KindAbsent row.Kind = math.MaxUint8
+
+// Readings holds one reading per field index of a source. The timestamp of a value of KindAbsent is the least one.
+type Readings struct {
+	Timestamps []int64
+	Values     codec.Column
+}
+
+// Row holds the latest reading of some fields of one source, as parallel arrays that ascend by field name.
+type Row struct {
+	Fields     []row.FieldIndex
+	Names      catalog.NameList // Empty if it has not been looked up.
+	Timestamps []int64
+	Values     codec.Column
+	// NewerFields lists the fields that Cache.CopyRow left at KindAbsent.
+	NewerFields []row.FieldIndex
+}
+
+// Reset empties r and keeps its memory.
+func (r *Row) Reset() {
+	r.Fields = r.Fields[:0]
+	r.Names = ""
+	r.Timestamps = r.Timestamps[:0]
+	r.Values.Reset()
+	r.NewerFields = r.NewerFields[:0]
+}
+
+// AddReading appends the reading of field.
+func (r *Row) AddReading(field row.FieldIndex, timestamp int64, value row.Value) {
+	r.Fields = append(r.Fields, field)
+	r.Timestamps = append(r.Timestamps, timestamp)
+	r.Values.Append(value)
+}
+
+// AppendNameOrder appends the indexes of selection.Fields in the order of their names.
+func AppendNameOrder(dst []row.FieldIndex, index *catalog.Catalog, selection catalog.Selection) []row.FieldIndex {
+	start := len(dst)
+	dst = append(dst, catalog.ListFields(len(selection.Fields))...)
+	slices.SortFunc(dst[start:], func(left, right row.FieldIndex) int {
+		return strings.Compare(index.FieldName(selection.Source, selection.Fields[left]), index.FieldName(selection.Source, selection.Fields[right]))
+	})
+	return dst
+}
+
+// entry is the cached state of one source.
+type entry[Position any] struct {
+	mutex sync.Mutex
+	// The entry reflects all rows through position and none after limit. They differ only after an incomplete update.
+	position, limit Position
+	floor           int64 // A retention entry raises it without changing position.
+	Readings
+	sortedFields   []row.FieldIndex // By name.
+	names          unique.Handle[catalog.NameList]
+	wasDense       bool // The last applied row had every field.
+	idleFlushCount uint8
+}
+
+func (e *entry[Position]) countFields() int { return len(e.Timestamps) }
+
+func (e *entry[Position]) estimateBytes() int64 {
+	return int64(entryBytes + fieldBytes*e.countFields() + cap(e.Values.Text))
+}
+
+// applyNewRows applies the source's rows after the entry's position, in place. If it reports false, it may have applied some of them.
+func (e *entry[Position]) applyNewRows(snapshot Snapshot[Position], source row.SourceID) bool {
+	if e.wasDense { // A row with every field supersedes the older ones.
+		rows, isListed := snapshot.ListRows(source, e.position, true)
+		isApplied, areDense := e.applyRows(rows)
+		if isListed && isApplied && areDense {
+			return true
+		}
+	}
+	rows, isListed := snapshot.ListRows(source, e.position, false)
+	isApplied, _ := e.applyRows(rows)
+	return isListed && isApplied
+}
+
+func (e *entry[Position]) applyRows(rows []row.Row) (isApplied, areDense bool) {
+	areDense = true
+	for _, encoded := range rows {
+		if len(e.Values.Text) > maxOverwrittenTextBytes {
+			return false, false
+		}
+		e.wasDense = e.applyRow(encoded)
+		areDense = areDense && e.wasDense
+	}
+	return true, areDense
+}
+
+// applyRow overwrites the readings that are not after encoded. It reports whether encoded has every field.
+func (r *Readings) applyRow(encoded row.Row) (isDense bool) {
+	isFinished, isDense := encoded.ScatterNumbers(r.Timestamps, r.Values.Kinds, r.Values.Bits)
+	if isFinished {
+		return isDense
+	}
+	timestamp := encoded.Timestamp()
+	count := 0
+	isOrdered := true
+	for values := encoded.Values(); values.Next(); count++ {
+		field := int(values.Field)
+		isOrdered = isOrdered && field == count
+		if field >= len(r.Timestamps) || timestamp < r.Timestamps[field] {
+			continue
+		}
+		r.Timestamps[field] = timestamp
+		r.Values.Kinds[field] = values.Value.Kind
+		r.Values.Bits[field] = values.Value.Bits
+		if values.Value.Kind == row.KindString {
+			r.Values.Bits[field] = r.Values.AppendText(values.Value.Text)
+		}
+	}
+	return isOrdered && count == len(r.Timestamps)
+}
+
+func (e *entry[Position]) searchLayers(snapshot Snapshot[Position], source row.SourceID, fieldCount int) error {
+	if err := snapshot.SearchLayers(source, e.position, fieldCount, &e.Readings); err != nil {
+		return err
+	}
+	if fieldCount > len(e.sortedFields) {
+		index := snapshot.Catalog()
+		e.sortedFields = AppendNameOrder(nil, index, catalog.Selection{Source: source, Fields: catalog.ListFields(fieldCount)})
+		e.names = unique.Make(index.ListNames(source, e.sortedFields))
+	}
+	e.floor = snapshot.ReadingsFloor()
+	return nil
+}
+
+func (e *entry[Position]) copyReadings(dst *Row, fields []row.FieldIndex, times row.TimeRange) {
+	if len(fields) == e.countFields() {
+		isCopied := e.copyCompleteRow(dst, times)
+		if isCopied {
+			return
+		}
+	}
+	for _, field := range e.sortedFields {
+		if len(fields) < len(e.sortedFields) {
+			if _, isSelected := slices.BinarySearch(fields, field); !isSelected {
+				continue
+			}
+		}
+		switch timestamp := e.Timestamps[field]; {
+		case e.Values.Kinds[field] == KindAbsent || timestamp < times.Min:
+		case timestamp > times.Max:
+			dst.AddReading(field, timestamp, row.Value{Kind: KindAbsent})
+			dst.NewerFields = append(dst.NewerFields, field)
+		default:
+			dst.AddReading(field, timestamp, e.Values.Value(int(field)))
+		}
+	}
+}
+
+// copyCompleteRow fills the empty dst, unless a field lacks a reading within times.
+func (e *entry[Position]) copyCompleteRow(dst *Row, times row.TimeRange) bool {
+	count := len(e.sortedFields)
+	timestamps := slices.Grow(dst.Timestamps, count)[:count]
+	kinds := slices.Grow(dst.Values.Kinds, count)[:count]
+	bits := slices.Grow(dst.Values.Bits, count)[:count]
+	for index, field := range e.sortedFields {
+		timestamp := e.Timestamps[field]
+		kind := e.Values.Kinds[field]
+		if kind == KindAbsent || !times.Contains(timestamp) {
+			return false
+		}
+		timestamps[index] = timestamp
+		kinds[index] = kind
+		bits[index] = e.Values.Bits[field]
+	}
+	dst.Fields = append(dst.Fields, e.sortedFields...)
+	dst.Names = e.names.Value()
+	dst.Timestamps = timestamps
+	dst.Values.Kinds = kinds
+	dst.Values.Bits = bits
+	dst.Values.Text = append(dst.Values.Text, e.Values.Text...)
+	return true
+}

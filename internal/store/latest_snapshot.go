@@ -1,0 +1,111 @@
+package store
+
+import (
+	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store/latest"
+)
+
+// maxListedLatestRows bounds the rows of one memtable that update a cached entry. Past it, a search from the newest row back is cheaper.
+const maxListedLatestRows = 4096
+
+// latestSnapshot implements latest.Snapshot.
+type latestSnapshot struct{ *Reader }
+
+func (r latestSnapshot) Catalog() *catalog.Catalog { return r.snapshot.Catalog() }
+
+func (r latestSnapshot) ReadingsFloor() int64 { return r.snapshot.floors.Readings }
+
+func (r latestSnapshot) LocateSource(source row.SourceID) searchPosition {
+	return r.snapshot.locateSource(source)
+}
+
+// ListRows needs no tombstones, since a deletion starts a new cacheGeneration.
+func (r latestSnapshot) ListRows(source row.SourceID, after searchPosition, skipsOlder bool) ([]row.Row, bool) {
+	views := r.snapshot.listMemtablesFrom(after)
+	r.latest.rows = r.latest.rows[:0]
+	last := after.rowCount
+	for index := range views {
+		isListed := r.listMemtableRows(&views[index], views[index].findNewestRow(source), last, skipsOlder)
+		if !isListed {
+			return nil, false
+		}
+		last = 0
+	}
+	return r.latest.rows, views != nil
+}
+
+// listMemtableRows appends the chain of rows after the one numbered last, through newest, to r.latest.rows.
+func (r latestSnapshot) listMemtableRows(view *memtableView, newest, last uint32, skipsOlder bool) (isListed bool) {
+	if newest <= last {
+		return true
+	}
+	if link := view.table.links.at(newest); skipsOlder && view.readRow(link).Timestamp() == link.maxTimestamp {
+		r.latest.rows = append(r.latest.rows, view.readRow(link))
+		return true
+	}
+	r.newRows, isListed = view.listNewRows(r.newRows, newest, last, maxListedLatestRows)
+	for _, added := range r.newRows {
+		r.latest.rows = append(r.latest.rows, view.readRow(view.table.links.at(added.number)))
+	}
+	return isListed
+}
+
+func (r latestSnapshot) SearchLayers(source row.SourceID, after searchPosition, fieldCount int, readings *latest.Readings) error {
+	search := &r.latest
+	fields := catalog.ListFields(fieldCount)
+	r.beginSource(catalog.Selection{Source: source, Fields: fields})
+	search.begin(fields, row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
+	defer search.begin(nil, search.times)
+	search.loadCandidates(readings)
+	if err := r.searchLayers(after); err != nil {
+		return err
+	}
+	search.storeCandidates(readings)
+	return nil
+}
+
+// loadCandidates starts the search from cached readings. A newer layer wins at an equal timestamp,
+// so each candidate has a timestamp one nanosecond earlier until storeCandidates.
+func (l *latestSearch) loadCandidates(readings *latest.Readings) {
+	for field, timestamp := range readings.Timestamps {
+		kind := readings.Values.Kinds[field]
+		if kind == latest.KindAbsent || timestamp < l.times.Min {
+			continue
+		}
+		candidate := &l.candidates[field]
+		candidate.isCached = true
+		candidate.found = timestamp != row.AllTime.Min
+		candidate.timestamp = timestamp - 1
+		candidate.value.Kind = kind
+		candidate.value.Bits = readings.Values.Bits[field]
+		if kind == row.KindString {
+			candidate.value = l.copyText(readings.Values.Value(field))
+		}
+	}
+}
+
+func (l *latestSearch) storeCandidates(readings *latest.Readings) {
+	readings.Timestamps = readings.Timestamps[:0]
+	values := &readings.Values
+	values.Reset()
+	for field := range l.candidates {
+		candidate := &l.candidates[field]
+		if candidate.isCached {
+			candidate.found = true
+			candidate.timestamp++
+		}
+		kind := candidate.value.Kind
+		if !candidate.found {
+			kind = latest.KindAbsent
+			candidate.timestamp = row.AllTime.Min
+		}
+		readings.Timestamps = append(readings.Timestamps, candidate.timestamp)
+		if kind == row.KindString {
+			values.Append(candidate.value)
+		} else {
+			values.Kinds = append(values.Kinds, kind)
+			values.Bits = append(values.Bits, candidate.value.Bits)
+		}
+	}
+}
