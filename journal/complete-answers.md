@@ -30,7 +30,10 @@ The kind also includes repeated parameters, and bodies that are not forms, which
 ## Silent sensors
 
 A sensor with only future readings, or only expired ones, was in neither list. A row needs a timestamp and a value in four formats, so a sensor of which nothing is left gets a staleness marker at the floor.
-The store cannot tell such a sensor from one whose readings were all deleted by a time range; under retention both are listed. A false entry in that list costs less than a missing one.
+A query cannot tell such a sensor from one whose readings were all deleted by a time range, so the deletion must: it drops exactly the series that it empties.
+Its first version decided per source, and dropped nothing unless its range included all rollups, so deleted series stayed listed. A test of eight combinations of floors and ranges also found the opposite fault:
+with equal floors, deleting any hour dropped the sources that retention had emptied, and so hid them. The leader now looks at each series' readings and rollups, inside and outside the range.
+Left: a series whose first reading arrives while the deletion is being resolved, or that an earlier release's deletion emptied, is listed until it is deleted again without a start.
 
 ## PromQL below the floor
 

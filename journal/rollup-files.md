@@ -144,3 +144,16 @@ For the days that remain, a kept series keeps what the lost entries wrote to it 
 
 A segment with a purged index ahead of the log has neither fault: it holds only the IDs of its own range, and tombstones apply from its last index on. It shares a third with final files:
 the leader acknowledged writes between the kept log's floor and the higher floor of the received files, and hid them. It now refuses them as expired, and logs the floors again.
+
+## Directions that are no longer declared
+
+The suspicion was that rewriting a final file drops the sums of a series that is no longer declared. A test showed that it keeps them. The loss was one step earlier: each replica wrote its final files
+with the declaration of that moment. One that lagged, or a new one whose segments still held the expired readings, omitted sums that its peers had.
+
+| Option | |
+|---|---|
+| Sums for all series in all final files | 13 ns per reading and replica, and 16 bytes per record |
+| Keep each removed selector with its floor | Unbounded, since no entry says that every replica has written those files |
+| **Keep one timestamp: the floor at the last removal. New final files below it have sums for all series** | Chosen. A current replica has written those files already, so it pays nothing |
+
+The timestamp is stored as a selector that matches nothing, so the format is unchanged. The property test now declares directions four times as often, and requires the sums for each day that expired under a declaration.

@@ -67,3 +67,21 @@ func TestNeitherClockNorRetentionHidesSilentSeries(t *testing.T) {
 		cluster.Compact()
 	}
 }
+
+func TestDeletedSeriesAreNotSilent(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	now := time.Now().UnixNano()
+	key := querytest.MakeKey("turbine", "t0")
+	cluster.Write(key, now-hour, row.NamedField{Name: "mistyped", Value: row.IntValue(1)}, row.NamedField{Name: "power", Value: row.IntValue(2)})
+	cluster.Write(key, now, row.NamedField{Name: "power", Value: row.IntValue(3)})
+	cluster.Write(key, origin-day, row.NamedField{Name: "expired", Value: row.IntValue(4)})
+	floor := origin + 2*day
+	cluster.ApplyEverywhere(store.EncodeRetention(floor, origin))
+	cluster.Delete(`{turbine="t0"}`, row.TimeRange{Min: now - 2*hour, Max: now - minute})
+	expected := map[string][]string{`{__name__="expired", turbine="t0"}`: {fmt.Sprint(floor-1, row.FloatValue(math.Float64frombits(value.StaleNaN)))}}
+	for _, service := range cluster.Services {
+		actual := map[string][]string{}
+		err := service.Silent(t.Context(), makeRequest(t, `{turbine="t0"}`), now-15*minute, collectLatest(t, actual))
+		requireEqualResults(t, "Silent", err, actual, expected)
+	}
+}

@@ -77,7 +77,9 @@ func (n *node) start() {
 	}
 	p := newProcess(n)
 	n.disk.SetHook(p.checkDiskOperation)
-	host, err := replica.OpenHost(n.drawOptions(p), p)
+	options := n.drawOptions(p)
+	p.shared = options.Shared
+	host, err := replica.OpenHost(options, p)
 	if err != nil || n.isCrashing {
 		s.record("start failed", n.id, err)
 		n.isCrashing, n.disk = false, n.disk.Clone()
@@ -155,6 +157,7 @@ func (n *node) addCounters() {
 		"duplicate recognized": counters.Duplicates, "batch ID disk lookup": counters.DiskLookups, "proposal resent": counters.Resends,
 		"flush": counters.Flushes, "merge": counters.Merges, "install": counters.Installs, "repair": counters.Repairs,
 		"leader elected": counters.LeaderStarts, "WAL append failed": counters.FailedSyncs,
+		"final rollups received": n.process.shared.Counters().RollupInstalls,
 	})
 }
 

@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
 // process is one run of a node. It is the Host's Environment.
 type process struct {
-	node *node
-	disk *memfs.FS
-	host *replica.Host
+	node   *node
+	disk   *memfs.FS
+	host   *replica.Host
+	shared *store.Shared // That of host.
 	// tick is the input that advances the Host's clock, at a rate that differs between processes.
 	tick func()
 	// batchDelay, unless zero, lets the Host's scheduler time the outputs, by a clock that is clockOffset ahead of the simulation's.
@@ -158,9 +160,6 @@ func (p *process) checkDiskOperation(operation memfs.Operation, path string) err
 	}
 	if operation == memfs.OperationSync && strings.HasSuffix(path, ".rollup") {
 		n.s.counts["rollup file written"]++
-	}
-	if operation == memfs.OperationRename && strings.Contains(path, ".rollup") {
-		n.s.counts["final rollups received"]++
 	}
 	if operation != memfs.OperationOpen {
 		isSegmentData := operation == memfs.OperationWrite || operation == memfs.OperationSync

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -13,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
@@ -120,7 +119,7 @@ func (d *Deletion) Resolve(ctx context.Context) error {
 	if isFirstCall || d.times == row.AllTime {
 		candidates = d.resolver.Matched
 	}
-	dropped, err := findSeriesWithin(ctx, snapshot, candidates, d.times)
+	dropped, err := findEmptiedSeries(ctx, snapshot, candidates, d.times)
 	if err != nil {
 		return err
 	}
@@ -133,35 +132,66 @@ func (d *Deletion) Resolve(ctx context.Context) error {
 	return nil
 }
 
-var errHasReading = errors.New("the selection has a reading")
-
-// findSeriesWithin returns those of candidates that certainly have no data outside times. It decides per source.
-func findSeriesWithin(ctx context.Context, snapshot *Snapshot, candidates series.Set, times row.TimeRange) (within series.Set, err error) {
+// findEmptiedSeries returns those of candidates that have no data outside times. It keeps a series without any data if
+// retention may have removed that outside times, because such a sensor must still be listed as silent.
+func findEmptiedSeries(ctx context.Context, snapshot *Snapshot, candidates series.Set, times row.TimeRange) (emptied series.Set, err error) {
 	if times == row.AllTime {
 		return candidates, nil
 	}
-	if archived := snapshot.floors.clipArchived(row.AllTime); archived.Min <= archived.Max && segment.Union(archived, times) != times {
-		return nil, nil
-	}
-	var outside []row.TimeRange
-	if times.Max < math.MaxInt64 {
-		outside = append(outside, row.TimeRange{Min: times.Max + 1, Max: math.MaxInt64})
-	}
-	if times.Min > math.MinInt64 {
-		outside = append(outside, row.TimeRange{Min: math.MinInt64, Max: times.Min - 1})
-	}
+	expired := segment.Before(snapshot.floors.Readings)
+	mayHaveExpiredOutside := expired.Min <= expired.Max && segment.Union(expired, times) != times
 	reader := snapshot.NewReader()
-	snapshot.Catalog().VisitSet(candidates, func(selection catalog.Selection) bool {
-		for _, other := range outside {
-			// A source that cannot be read is kept, too: damage must not prevent a deletion.
-			if reader.Read(selection, other, func(row.FieldIndex, []int64, *codec.Column) error { return errHasReading }) != nil {
-				return ctx.Err() == nil
+	findEmptied := func(selection catalog.Selection) (_ []row.FieldIndex, err error) {
+		for _, outside := range []row.TimeRange{segment.After(times.Max), segment.Before(times.Min)} {
+			selection.Fields, err = reader.findEmptyFields(selection, outside)
+			if err != nil {
+				return nil, err
 			}
 		}
-		within = within.AddFields(selection.Source, selection.Fields)
+		if !mayHaveExpiredOutside {
+			return selection.Fields, nil
+		}
+		emptyInside, err := reader.findEmptyFields(selection, times)
+		return removeFields(selection.Fields, emptyInside), err
+	}
+	snapshot.Catalog().VisitSet(candidates, func(selection catalog.Selection) bool {
+		// A source that cannot be read is kept: damage must not prevent a deletion.
+		if fields, err := findEmptied(selection); err == nil {
+			emptied = emptied.AddFields(selection.Source, fields)
+		}
 		return ctx.Err() == nil
 	})
-	return within, ctx.Err()
+	return emptied, ctx.Err()
+}
+
+// findEmptyFields returns the selection's fields that have neither a reading nor a rollup within times.
+func (r *Reader) findEmptyFields(selection catalog.Selection, times row.TimeRange) ([]row.FieldIndex, error) {
+	if len(selection.Fields) == 0 || times.Min > times.Max {
+		return selection.Fields, nil
+	}
+	latest, err := r.FindLatestRow(selection, times)
+	if err != nil {
+		return nil, err
+	}
+	selection.Fields = removeFields(selection.Fields, slices.Sorted(slices.Values(latest.Fields)))
+	archived := r.snapshot.floors.clipArchived(times)
+	if len(selection.Fields) == 0 || archived.Min > archived.Max {
+		return selection.Fields, nil
+	}
+	var summarized []row.FieldIndex
+	err = r.Summarize(selection, archived, 0, func(field row.FieldIndex, _ int64, _ *rollup.Summary) error {
+		summarized = append(summarized, field)
+		return nil
+	})
+	return removeFields(selection.Fields, summarized), err
+}
+
+// removeFields returns a copy of fields without the ascending removed.
+func removeFields(fields, removed []row.FieldIndex) []row.FieldIndex {
+	return slices.DeleteFunc(slices.Clone(fields), func(field row.FieldIndex) bool {
+		_, isRemoved := slices.BinarySearch(removed, field)
+		return isRemoved
+	})
 }
 
 // decodeResolvedDeletion returns a nil tombstone if command is malformed.

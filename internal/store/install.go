@@ -82,8 +82,12 @@ func (s *Store) Install(download *Download, applied Position) error {
 func (s *Store) installRollups(added *storedRollup) error {
 	// A failure to delete is reported by Merge, which NeedsMerge then requests.
 	defer func() { _ = s.removeObsolete() }()
-	return s.commitRollups(func(next *rollupSet, current *version) {
+	err := s.commitRollups(func(next *rollupSet, current *version) {
 		next.invalid = next.invalid.Add(segment.Intersect(segment.From(current.finalFloor), segment.Before(added.info.Days.Max+1)))
 		next.insertFinal(added)
 	})
+	if err == nil {
+		s.shared.rollupInstalls.Add(1)
+	}
+	return err
 }

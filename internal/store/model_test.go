@@ -31,6 +31,8 @@ type testEntry struct {
 	batchKey *row.BatchKey
 	deletion *testDeletion
 	floors   *Floors
+	// directions, unless nil, lists the field names that replace the declared directions.
+	directions []string
 }
 
 type testDeletion struct {
@@ -44,10 +46,13 @@ type testDeletion struct {
 type model struct {
 	readings map[testSeries]map[int64]row.Value
 	floors   Floors
+	// directions lists the declared field names. directionDays holds, by field name, the days that expired while it was declared.
+	directions    []string
+	directionDays map[string]segment.TimeSet
 }
 
 func newModel() *model {
-	return &model{readings: map[testSeries]map[int64]row.Value{}, floors: Floors(segment.NoFloors)}
+	return &model{readings: map[testSeries]map[int64]row.Value{}, floors: Floors(segment.NoFloors), directionDays: map[string]segment.TimeSet{}}
 }
 
 func replayIntoModel(entries []testEntry) *model {
@@ -77,13 +82,22 @@ func (m *model) apply(entry testEntry) {
 	}
 	if entry.deletion != nil {
 		for _, series := range entry.deletion.dropped {
-			if readings := m.listReadings(series, row.AllTime, m.floors.Rollups); len(readings) > 0 {
+			readings := slices.DeleteFunc(m.listReadings(series, row.AllTime, m.floors.Rollups), func(reading testReading) bool {
+				return reading.timestamp < m.floors.Readings && !rollup.IsNumeric(reading.value.Kind, reading.value.Bits)
+			})
+			if len(readings) > 0 {
 				panic(fmt.Sprintf("the deletion of %v drops a series with the readings %v", entry.deletion.times, readings))
 			}
 			delete(m.readings, series)
 		}
 	}
+	if entry.directions != nil {
+		m.directions = entry.directions
+	}
 	if entry.floors != nil {
+		for _, field := range m.directions {
+			m.directionDays[field] = m.directionDays[field].Add(segment.Intersect(segment.From(m.floors.Readings), segment.Before(entry.floors.Readings)))
+		}
 		m.floors = Floors{max(m.floors.Readings, entry.floors.Readings), max(m.floors.Rollups, entry.floors.Rollups)}
 	}
 }

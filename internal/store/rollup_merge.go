@@ -82,6 +82,8 @@ func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 	collector := &j.collector
 	times := segment.Intersect(days, segment.From(j.snapshot.floors.Rollups))
 	isReplacement := days.Max < current.finalFloor
+	// The current declaration may lack series that were directions when these days expired.
+	keepsAllDirections := isReplacement || days.Min < current.findReplacedFloor()
 	var complete []rollup.Record
 	collector.reset(0, segment.TenMinutes, false)
 	collector.VisitRecords = func(field row.FieldIndex, records []rollup.Record) (int, error) {
@@ -90,9 +92,8 @@ func (j *rollupJob) writeFinalRecords(days row.TimeRange) error {
 		return count, j.writeRecords(segment.LevelFinal, field, complete)
 	}
 	copySeries := func(field row.FieldIndex, usesRollups bool) (err error) {
-		// A replacement keeps the directions of an earlier declaration.
-		collector.reset(field, segment.TenMinutes, isReplacement || j.isDirection(field))
-		if usesRollups && !isReplacement && (!j.isDirection(field) || !current.rollups.undeclared.Overlaps(times)) {
+		collector.reset(field, segment.TenMinutes, keepsAllDirections || j.isDirection(field))
+		if usesRollups && !keepsAllDirections && (!j.isDirection(field) || !current.rollups.undeclared.Overlaps(times)) {
 			err = j.reader.sendThroughRollups(times, &collector.Scanner)
 		} else {
 			err = j.reader.sendBase(times, &collector.Scanner)

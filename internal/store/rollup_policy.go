@@ -145,6 +145,9 @@ func (s *Store) planAfterMerges(current *version, nowSeconds int64) rollupTask {
 	// Earlier releases cannot read a segment that relies on final rollups.
 	if floor := current.findFinalizableFloor(); floor > current.finalFloor && s.shared.options.Format.Allows(topology.Format2) {
 		days := row.TimeRange{Min: current.finalFloor, Max: floor - 1}
+		if replacedFloor := current.findReplacedFloor(); days.Min < replacedFloor {
+			days.Max = min(days.Max, replacedFloor-1)
+		}
 		return func(j *rollupJob) error { return j.writeFinalRollups(j.choosePiece(days)) }
 	}
 	if len(rollups.invalid) > 0 {

@@ -47,6 +47,10 @@ func (m *model) checkScan(reader *Reader, selection catalog.Selection, times row
 		},
 		VisitRecords: func(field row.FieldIndex, summaries []rollup.Record) (count int, _ error) {
 			for ; count < len(summaries) && findStart(summaries[count].FirstTimestamp) == findStart(summaries[count].LastTimestamp); count++ {
+				name := reader.snapshot.Catalog().FieldName(selection.Source, field)
+				if !summaries[count].HasDirections && m.directionDays[name].Overlaps(summaries[count].Times()) {
+					break // A finer record must have them.
+				}
 				openBucket(&actual, field, summaries[count].FirstTimestamp).Merge(&summaries[count].Summary)
 				if err := m.checkRecord(nameSeries(reader.snapshot.Catalog(), selection.Source, field), &summaries[count]); err != nil {
 					return count, err

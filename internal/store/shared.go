@@ -43,8 +43,9 @@ type SharedOptions struct {
 	ScaleDown int
 }
 
-// Counters are the bytes that a node's stores have written, by cause, and the batches that they skipped.
-type Counters struct{ FlushBytes, CompactionBytes, RollupBytes, TransferBytes, MalformedBatches int64 }
+// Counters are the bytes that a node's stores have written, by cause, the batches that they skipped, and the final
+// rollup files of peers that they installed.
+type Counters struct{ FlushBytes, CompactionBytes, RollupBytes, TransferBytes, MalformedBatches, RollupInstalls int64 }
 
 // Shared holds what the stores of one node have in common. It is safe for concurrent use.
 type Shared struct {
@@ -61,7 +62,7 @@ type Shared struct {
 	flushWorkspaces workspacePool[flushWorkspace]
 	mergeWorkspaces workspacePool[mergeWorkspace]
 
-	flushBytes, compactionBytes, rollupBytes, transferBytes, malformedBatches atomic.Int64
+	flushBytes, compactionBytes, rollupBytes, transferBytes, malformedBatches, rollupInstalls atomic.Int64
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -146,5 +147,6 @@ func (s *Shared) Counters() Counters {
 		RollupBytes:      s.rollupBytes.Load(),
 		TransferBytes:    s.transferBytes.Load(),
 		MalformedBatches: s.malformedBatches.Load(),
+		RollupInstalls:   s.rollupInstalls.Load(),
 	}
 }

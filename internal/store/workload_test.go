@@ -90,7 +90,7 @@ func (w *workload) appendEntry() {
 		entry = w.makeDeletion()
 	case w.maintenance && choice < 8:
 		entry = w.makeRetention(min(w.now, w.drawTimestamp(w.random)))
-	case w.maintenance && choice < 9:
+	case w.maintenance && choice < 12:
 		entry = w.makeDirections()
 	case choice < 95: // Otherwise the entry belongs to the consensus layer.
 		entry = w.makeBatch()
@@ -109,11 +109,12 @@ func (w *workload) makeRetention(timestamp int64) testEntry {
 
 // makeDirections declares the field f0, f1 or none.
 func (w *workload) makeDirections() testEntry {
-	directions, err := NewDirections([][]string{nil, {"f0"}, {"f0", `{__name__="f1"}`}}[w.random.IntN(3)])
+	fields := [][]string{{}, {"f0"}, {"f0", "f1"}}[w.random.IntN(3)]
+	directions, err := NewDirections(fields)
 	if err != nil {
 		panic(err)
 	}
-	return testEntry{command: EncodeDirections(directions)}
+	return testEntry{command: EncodeDirections(directions), directions: fields}
 }
 
 func (w *workload) makeDeletion() testEntry {

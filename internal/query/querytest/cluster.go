@@ -142,6 +142,20 @@ func (c *Cluster) ApplyEverywhere(command []byte) {
 	}
 }
 
+// Delete resolves and applies a deletion on every shard, as its leader does.
+func (c *Cluster) Delete(selector string, times row.TimeRange) {
+	command, err := store.EncodeDeletion([]string{selector}, times)
+	c.requireNoError(err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.index++
+	for _, shard := range c.stores {
+		deletion := shard.NewDeletion(command)
+		c.requireNoError(deletion.Resolve(context.Background()))
+		shard.Apply(c.index, deletion.Command())
+	}
+}
+
 // Compact moves all readings to merged segments with rollups.
 func (c *Cluster) Compact() {
 	c.mutex.Lock()
