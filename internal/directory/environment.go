@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
@@ -17,7 +18,7 @@ const callPath = "/directory"
 
 // NodeConfig holds the parts of a real node that Start uses.
 type NodeConfig struct {
-	Engine    *replica.Engine
+	Engine    *engine.Engine
 	Transport *transport.Transport
 	// Placement returns the nodes that hold a shard.
 	Placement func(topology.ShardID) []topology.NodeID

@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -67,7 +67,7 @@ type Agent struct {
 
 	nodeID     atomic.Uint32
 	current    atomic.Pointer[Map]
-	engine     atomic.Pointer[replica.Engine]
+	engine     atomic.Pointer[engine.Engine]
 	controller atomic.Pointer[controller]
 	// waitReason says what Bootstrap waits for.
 	waitReason atomic.Pointer[string]
@@ -171,9 +171,9 @@ func (a *Agent) Subscribe(observe func(*Map)) {
 }
 
 // Attach connects the node's replicas to the agent.
-func (a *Agent) Attach(engine *replica.Engine) {
-	a.Subscribe(func(current *Map) { engine.SetPlacement(current.Placement()) })
-	a.engine.Store(engine)
+func (a *Agent) Attach(replicas *engine.Engine) {
+	a.Subscribe(func(current *Map) { replicas.SetPlacement(current.Placement()) })
+	a.engine.Store(replicas)
 }
 
 // Run keeps the map current, and runs the controller whenever this node leads the

@@ -16,7 +16,7 @@ import (
 // for each node keeps them from overloading the few nodes of the metadata group.
 const placementDelayPerNode = 10 * time.Millisecond
 
-// ReadPlacement implements replica.Config.ReadPlacement.
+// ReadPlacement implements engine.Config.ReadPlacement.
 func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error) {
 	refresh := a.RefreshMap
 	if isForMetadata {

@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -18,8 +19,8 @@ import (
 var mapSourceKey = row.AppendLabel(nil, "_measurement", "cluster")
 
 // readStoredMap returns the committed map, or nil if the first map never changed.
-func readStoredMap(ctx context.Context, engine *replica.Engine) (*Map, error) {
-	result := engine.Read(ctx, []topology.ShardID{topology.MetadataShard}, true)[0]
+func readStoredMap(ctx context.Context, replicas *engine.Engine) (*Map, error) {
+	result := replicas.Read(ctx, []topology.ShardID{topology.MetadataShard}, true)[0]
 	if result.Err != nil {
 		return nil, result.Err
 	}
@@ -38,11 +39,11 @@ func readStoredMap(ctx context.Context, engine *replica.Engine) (*Map, error) {
 }
 
 // writeStoredMap commits next if the local replica leads the metadata group in term.
-func writeStoredMap(engine *replica.Engine, term topology.Term, next *Map) error {
+func writeStoredMap(replicas *engine.Engine, term topology.Term, next *Map) error {
 	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true, Epoch: consensus.EpochOf(term)})
 	command = row.AppendNamedRow(command, mapSourceKey, 0, row.NamedField{Name: "map", Value: row.StringValue(next.encoded)})
 	parts := []replica.Part{{Shard: topology.MetadataShard, Command: command, Term: term}}
-	engine.Write(parts, time.Now().Add(4*time.Second), false)
+	replicas.Write(parts, time.Now().Add(4*time.Second), false)
 	if parts[0].Outcome != replica.Committed {
 		return fmt.Errorf("cluster map version %d is not known to be committed: %s", next.Version, parts[0].Reason)
 	}

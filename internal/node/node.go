@@ -24,6 +24,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/engine"
 	"github.com/juniper-grid/sensorlog/internal/retention"
 	"github.com/juniper-grid/sensorlog/internal/security"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -68,7 +69,7 @@ type Node struct {
 	Agent    *metadata.Agent
 	Tokens   *security.TokenStore
 	// Start sets the remaining exported fields.
-	Engine    *replica.Engine
+	Engine    *engine.Engine
 	Router    *directory.Router
 	Writer    *ingest.Writer
 	Queries   *query.Service
@@ -156,7 +157,7 @@ func (n *Node) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.Engine, err = replica.Start(replica.Config{
+	n.Engine, err = engine.Start(engine.Config{
 		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(),
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine:   identifyMachine(config.Host),

@@ -5,7 +5,9 @@
 //
 // Host is the deterministic part. It is single-threaded, counts time in ticks and
 // does blocking work through an Environment, so a simulation can run it under a
-// seed. Engine drives a Host with real goroutines, sockets and time.
+// seed. Package engine drives a Host with real goroutines, sockets and time.
+//
+// Host only dispatches inputs. Each job has its own type, which sees the groupSet and the jobs that it names as fields.
 package replica
 
 import (
@@ -25,8 +27,12 @@ const TickInterval = 25 * time.Millisecond
 
 const (
 	ticksPerSecond = uint64(time.Second / TickInterval)
-	heartbeatTicks = 4
-	electionTicks  = 24
+	// HeartbeatTicks is the interval between a leader's heartbeats.
+	HeartbeatTicks = 4
+	// ElectionTicks is the minimum election timeout.
+	ElectionTicks = 24
+	// IdleDelayTicks is how long after its last command a replica counts as idle.
+	IdleDelayTicks = 2 * ticksPerSecond
 )
 
 // CatchUp selects how a lagging follower is brought up to date.

@@ -33,6 +33,12 @@ type lease struct {
 	expiry uint64
 }
 
+// segmentSender answers the calls of peers that download segments.
+type segmentSender struct {
+	*groupSet
+	leases []*lease
+}
+
 // Reply computes the reply to a call. It may block, and runs concurrently with the Host.
 type Reply func(context.Context) ([]byte, error)
 
@@ -46,7 +52,8 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	if version := decoder.Byte(); version != callVersion {
 		return nil, fmt.Errorf("call has version %d, expected %d", version, callVersion)
 	}
-	kind, shard := decoder.Byte(), topology.ShardID(decoder.Uvarint())
+	kind := decoder.Byte()
+	shard := topology.ShardID(decoder.Uvarint())
 	var arguments []uint64
 	for decoder.Len() > 0 {
 		arguments = append(arguments, decoder.Uvarint())
@@ -57,28 +64,28 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	case g == nil:
 		return nil, ErrNoReplica
 	case kind == callDescribe && len(arguments) == 1:
-		return h.prepareDescribe(g, topology.LogIndex(arguments[0]))
+		return h.sender.prepareDescribe(g, topology.LogIndex(arguments[0]))
 	case kind == callDescribeRollups && len(arguments) == 1:
-		return h.prepareDescribeRollups(g, int64(arguments[0]))
+		return h.sender.prepareDescribeRollups(g, int64(arguments[0]))
 	case kind == callRead && len(arguments) == 5:
-		return h.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
+		return h.sender.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:
 		return g.prepareDigest(topology.LogIndex(arguments[0]))
 	}
 	return nil, wire.ErrMalformed
 }
 
-func (h *Host) findLease(g *group, key [2]uint64) *lease {
-	for _, l := range h.transfers.leases {
+func (s *segmentSender) findLease(g *group, key [2]uint64) *lease {
+	for _, l := range s.leases {
 		if l.group == g && l.pinned.Descriptor().Key() == key {
-			l.expiry = h.now + leaseTicks
+			l.expiry = s.now + leaseTicks
 			return l
 		}
 	}
 	return nil
 }
 
-func (h *Host) prepareDescribe(g *group, index topology.LogIndex) (Reply, error) {
+func (s *segmentSender) prepareDescribe(g *group, index topology.LogIndex) (Reply, error) {
 	// A recovering replica may have forgotten the term in which its segments were committed.
 	if g.core.IsPolling() {
 		return nil, ErrRecovering
@@ -87,10 +94,10 @@ func (h *Host) prepareDescribe(g *group, index topology.LogIndex) (Reply, error)
 	if pinned == nil {
 		return nil, fmt.Errorf("no intact segment of shard %d covers index %d", g.shard, index)
 	}
-	return h.leaseFile(g, pinned), nil
+	return s.leaseFile(g, pinned), nil
 }
 
-func (h *Host) prepareDescribeRollups(g *group, timestamp int64) (Reply, error) {
+func (s *segmentSender) prepareDescribeRollups(g *group, timestamp int64) (Reply, error) {
 	if g.core.IsPolling() {
 		return nil, ErrRecovering
 	}
@@ -103,24 +110,25 @@ func (h *Host) prepareDescribeRollups(g *group, timestamp int64) (Reply, error) 
 		pinned.Release()
 		return nil, ErrRecovering
 	}
-	return h.leaseFile(g, pinned), nil
+	return s.leaseFile(g, pinned), nil
 }
 
 // leaseFile keeps a file pinned for the reads that follow, and returns the reply that describes it.
-func (h *Host) leaseFile(g *group, pinned *store.PinnedSegment) Reply {
+func (s *segmentSender) leaseFile(g *group, pinned *store.PinnedSegment) Reply {
 	descriptor := pinned.Descriptor()
-	if l := h.findLease(g, descriptor.Key()); l != nil {
+	l := s.findLease(g, descriptor.Key())
+	if l != nil {
 		l.pinned.Release() // A repair or a rewrite may have replaced the file under the same range.
 		l.pinned = pinned
 	} else {
-		h.transfers.leases = append(h.transfers.leases, &lease{group: g, pinned: pinned, expiry: h.now + leaseTicks})
+		s.leases = append(s.leases, &lease{group: g, pinned: pinned, expiry: s.now + leaseTicks})
 	}
 	reply := wire.AppendBytes(binary.AppendUvarint(nil, uint64(g.core.Term())), descriptor.Encode(nil))
 	return func(context.Context) ([]byte, error) { return reply, nil }
 }
 
-func (h *Host) prepareRead(g *group, first, last, file, offset, size uint64) (Reply, error) {
-	l := h.findLease(g, [2]uint64{first, last})
+func (s *segmentSender) prepareRead(g *group, first, last, file, offset, size uint64) (Reply, error) {
+	l := s.findLease(g, [2]uint64{first, last})
 	if l == nil {
 		return nil, fmt.Errorf("the lease of segment [%d, %d] of shard %d has expired", first, last, g.shard)
 	}
@@ -136,12 +144,18 @@ func (h *Host) prepareRead(g *group, first, last, file, offset, size uint64) (Re
 	}, nil
 }
 
-func (h *Host) releaseLeases(isEnded func(*lease) bool) {
-	h.transfers.leases = slices.DeleteFunc(h.transfers.leases, func(l *lease) bool {
+func (s *segmentSender) releaseLeases(isEnded func(*lease) bool) {
+	s.leases = slices.DeleteFunc(s.leases, func(l *lease) bool {
 		if !isEnded(l) {
 			return false
 		}
 		l.pinned.Release()
 		return true
 	})
+}
+
+func (s *segmentSender) tick() {
+	if s.now%(2*HeartbeatTicks) == 0 {
+		s.releaseLeases(func(l *lease) bool { return s.now >= l.expiry })
+	}
 }

@@ -28,22 +28,24 @@ func (g *group) isChangingLeader(term topology.Term) bool {
 	return g.isLeader() && g.core.Term() == term && !g.core.IsReady() || g.core.Leader() == 0 && g.core.Term() == term+1
 }
 
-// deferProposal reports whether it has kept a copy of p for resumeProposals.
-func (h *Host) deferProposal(g *group, p *proposal) bool {
+func (h *proposalHandler) canDeferProposal(g *group, p *proposal) bool {
 	d := &g.deferral
-	if !g.isChangingLeader(p.Term) || d.isResuming || len(d.proposals) >= maxDeferredProposals || d.sizeBytes >= h.maintenance.sealBytes/4 {
-		return false
-	}
+	return g.isChangingLeader(p.Term) && !d.isResuming && len(d.proposals) < maxDeferredProposals && d.sizeBytes < h.maintenance.sealBytes/4
+}
+
+// deferProposal keeps a copy of p for resumeProposals.
+func (h *proposalHandler) deferProposal(g *group, p *proposal) {
+	d := &g.deferral
 	if len(d.proposals) == 0 {
 		d.expiry = h.now + maxDeferralTicks
 	}
 	deferred := *p
 	deferred.data = slices.Clone(p.data)
-	d.proposals, d.sizeBytes = append(d.proposals, deferred), d.sizeBytes+int64(len(p.data))
-	return true
+	d.proposals = append(d.proposals, deferred)
+	d.sizeBytes = d.sizeBytes + int64(len(p.data))
 }
 
-func (h *Host) resumeProposals(g *group) {
+func (h *proposalHandler) resumeProposals(g *group) {
 	d := &g.deferral
 	if g.isChangingLeader(d.proposals[0].Term) && h.now < d.expiry {
 		return

@@ -30,6 +30,15 @@ type deletionQueue struct {
 	barrierIndex topology.LogIndex
 }
 
+// deletionResolver runs the passes of the queued deletions of all groups.
+type deletionResolver struct {
+	*groupSet
+	// appendCommand is proposalHandler.appendCommand.
+	appendCommand func(*group, *proposal, row.BatchHeader)
+	// isResolvingDeletion is set while the first pass of any deletion runs.
+	isResolvingDeletion bool
+}
+
 type queuedDeletion struct {
 	proposal
 	deletion   *store.Deletion
@@ -38,7 +47,7 @@ type queuedDeletion struct {
 	cancel context.CancelFunc
 }
 
-func (h *Host) queueDeletion(g *group, p *proposal) {
+func (r *deletionResolver) queueDeletion(g *group, p *proposal) {
 	q := &g.deletions
 	for _, queued := range q.queued {
 		if queued.RequestID == p.RequestID {
@@ -47,18 +56,18 @@ func (h *Host) queueDeletion(g *group, p *proposal) {
 		}
 	}
 	if len(q.queued) >= maxQueuedDeletions {
-		h.answer(g, p, Rejected, fmt.Appendf(nil, "%d deletions are waiting", maxQueuedDeletions))
+		r.answer(g, p, Rejected, fmt.Appendf(nil, "%d deletions are waiting", maxQueuedDeletions))
 		return
 	}
-	queued := &queuedDeletion{proposal: *p, expiryTick: h.now + deletionTimeoutTicks}
+	queued := &queuedDeletion{proposal: *p, expiryTick: r.now + deletionTimeoutTicks}
 	queued.data = slices.Clone(p.data)
 	queued.deletion = g.store.NewDeletion(queued.data[RequestIDBytes:])
 	q.queued = append(q.queued, queued)
-	h.queueAdvance(g)
+	r.queueAdvance(g)
 }
 
 // advanceDeletions starts the next pass of g's first deletion, if it can.
-func (h *Host) advanceDeletions(g *group) {
+func (r *deletionResolver) advanceDeletions(g *group) {
 	q := &g.deletions
 	isBarrierApplied := g.core.Applied() >= q.barrierIndex
 	if q.pendingDrops != nil && isBarrierApplied && !q.holdsNamedRows {
@@ -68,51 +77,53 @@ func (h *Host) advanceDeletions(g *group) {
 		return
 	}
 	switch first := q.queued[0]; {
-	case h.now >= first.expiryTick:
-		h.refuseDeletion(g, Rejected, "matching the selectors took more than 10 s; use fewer or simpler ones")
+	case r.now >= first.expiryTick:
+		r.refuseDeletion(g, Rejected, "matching the selectors took more than 10 s; use fewer or simpler ones")
 	case first.cancel != nil || !isBarrierApplied:
-	case q.holdsNamedRows || !h.isResolvingDeletion: // First passes take one core at most. Second passes delay writes.
-		h.runDeletionPass(g, first)
+	case q.holdsNamedRows || !r.isResolvingDeletion: // First passes take one core at most. Second passes delay writes.
+		r.runDeletionPass(g, first)
 	}
 }
 
-func (h *Host) runDeletionPass(g *group, first *queuedDeletion) {
+func (r *deletionResolver) runDeletionPass(g *group, first *queuedDeletion) {
 	q := &g.deletions
 	isFirstPass := !q.holdsNamedRows
-	h.isResolvingDeletion = h.isResolvingDeletion || isFirstPass
-	ctx, cancel := context.WithCancel(h.ctx)
+	r.isResolvingDeletion = r.isResolvingDeletion || isFirstPass
+	ctx, cancel := context.WithCancel(r.ctx)
 	first.cancel = cancel
 	var err error
-	h.runGroupJob(g, func() { err = first.deletion.Resolve(ctx) }, func() {
+	r.runGroupJob(g, func() { err = first.deletion.Resolve(ctx) }, func() {
 		cancel()
 		first.cancel = nil
 		if isFirstPass {
-			h.resumeDeletions()
+			r.resumeDeletions()
 		}
 		switch {
 		case len(q.queued) == 0 || q.queued[0] != first:
-		case g.isDropped || g.core.Term() != first.Term || !g.core.IsReady() || g.transfer.isInstalling || h.ctx.Err() != nil:
-			h.refuseDeletion(g, frame.NotReady, "")
+		case g.isDropped || g.core.Term() != first.Term || !g.core.IsReady() || g.transfer.isInstalling || r.ctx.Err() != nil:
+			r.refuseDeletion(g, frame.NotReady, "")
 		case err != nil:
-			h.refuseDeletion(g, Invalid, err.Error())
+			r.refuseDeletion(g, Invalid, err.Error())
 		case isFirstPass:
 			q.holdsNamedRows = true
-			q.pendingDrops, q.barrierIndex = first.deletion.DroppedSeries(), g.core.LastIndex()
+			q.pendingDrops = first.deletion.DroppedSeries()
+			q.barrierIndex = g.core.LastIndex()
 		default:
 			q.removeFirst()
 			first.data = slices.Concat(first.data[:RequestIDBytes], first.deletion.Command())
-			h.appendCommand(g, &first.proposal, row.BatchHeader{})
-			q.pendingDrops, q.barrierIndex = first.deletion.DroppedSeries(), g.core.LastIndex()
+			r.appendCommand(g, &first.proposal, row.BatchHeader{})
+			q.pendingDrops = first.deletion.DroppedSeries()
+			q.barrierIndex = g.core.LastIndex()
 		}
 	})
 }
 
 // resumeDeletions lets another group start a first pass.
-func (h *Host) resumeDeletions() {
-	h.isResolvingDeletion = false
-	for _, g := range h.sortedGroups {
+func (r *deletionResolver) resumeDeletions() {
+	r.isResolvingDeletion = false
+	for _, g := range r.sortedGroups {
 		if len(g.deletions.queued) > 0 {
-			h.queueAdvance(g)
+			r.queueAdvance(g)
 		}
 	}
 }
@@ -123,19 +134,19 @@ func (q *deletionQueue) removeFirst() {
 }
 
 // refuseDeletion answers g's first deletion, which is not appended.
-func (h *Host) refuseDeletion(g *group, outcome Outcome, reason string) {
+func (r *deletionResolver) refuseDeletion(g *group, outcome Outcome, reason string) {
 	first := g.deletions.queued[0]
 	if first.cancel != nil {
 		first.cancel()
 	}
 	g.deletions.removeFirst()
-	h.answer(g, &first.proposal, outcome, []byte(reason))
+	r.answer(g, &first.proposal, outcome, []byte(reason))
 }
 
 // failDeletions runs when g stops leading.
-func (h *Host) failDeletions(g *group) {
+func (r *deletionResolver) failDeletions(g *group) {
 	for len(g.deletions.queued) > 0 {
-		h.refuseDeletion(g, frame.NotLeader, "")
+		r.refuseDeletion(g, frame.NotLeader, "")
 	}
 	g.deletions = deletionQueue{}
 }

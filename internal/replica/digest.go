@@ -36,14 +36,9 @@ type ShardDigests struct {
 
 func (h *Host) keepDigestSnapshot(g *group) {
 	g.releaseDigestSnapshot()
-	if result := g.takeSnapshot(); result.Err == nil {
+	result := g.takeSnapshot()
+	if result.Err == nil {
 		g.digest = digestSnapshot{snapshot: result.Snapshot, index: g.core.Applied(), expiry: h.now + digestTicks}
-	}
-}
-
-func (h *Host) expireDigestSnapshot(g *group) {
-	if h.now >= g.digest.expiry {
-		g.releaseDigestSnapshot()
 	}
 }
 
@@ -86,4 +81,33 @@ func (g *group) prepareDigest(index topology.LogIndex) (Reply, error) {
 		expired := digest.Expired
 		return wire.AppendUvarints(nil, digest.ReadingCount, digest.Sum, expired.BucketCount, expired.Sum, math.Float64bits(expired.Means)), err
 	}, nil
+}
+
+// EncodeDigestCall returns the call that asks a replica for its digest at index. The reply is empty until it has applied index.
+func EncodeDigestCall(shard topology.ShardID, index topology.LogIndex) []byte {
+	return encodeCall(callDigest, shard, uint64(index))
+}
+
+// DecodeDigestReply decodes a non-empty reply to EncodeDigestCall.
+func DecodeDigestReply(reply []byte) (store.Digest, error) {
+	decoder := wire.NewDecoder(reply)
+	digest := store.Digest{ReadingCount: decoder.Uvarint(), Sum: decoder.Uvarint()}
+	if decoder.Len() > 0 {
+		digest.Expired = store.ExpiredDigest{
+			IsKnown: true, BucketCount: decoder.Uvarint(), Sum: decoder.Uvarint(), Means: math.Float64frombits(decoder.Uvarint()),
+		}
+	}
+	return digest, decoder.Err()
+}
+
+// tickDigests releases the digest snapshots that nobody has asked for.
+func (h *Host) tickDigests() {
+	if h.now%ticksPerSecond != 0 {
+		return
+	}
+	for _, g := range h.sortedGroups {
+		if h.now >= g.digest.expiry {
+			g.releaseDigestSnapshot()
+		}
+	}
 }

@@ -24,34 +24,34 @@ func (g *group) isAtForcedRecovery() bool {
 // prepareNextEntry reports whether the next committed entry may be applied. The first entry of a forced recovery waits
 // until no final rollup file reflects discarded entries. Before that entry is committed, the files are still valid,
 // and a restart replays it until they are truncated.
-func (h *Host) prepareNextEntry(g *group) (isReady bool) {
+func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 	if !g.isAtForcedRecovery() {
 		return true
 	}
 	if g.transfer.download != nil { // It may be installing a final rollup file.
-		h.cancelTransfer(g)
+		g.cancelTransfer()
 		return false
 	}
 	if !g.store.HasRollupsAfter(uint64(g.core.Applied())) {
 		return true
 	}
-	if !g.isMerging && h.now >= g.retryTick && h.ctx.Err() == nil {
-		h.startRollupTruncation(g)
+	if !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
+		m.startRollupTruncation(g)
 	}
 	return false
 }
 
-func (h *Host) startRollupTruncation(g *group) {
-	h.options.Logger.Warn("truncating final rollups to the log that the forced recovery kept", "shard", g.shard, "index", g.core.Applied())
+func (m *maintenance) startRollupTruncation(g *group) {
+	m.options.Logger.Warn("truncating final rollups to the log that the forced recovery kept", "shard", g.shard, "index", g.core.Applied())
 	g.transfer.isInstalling = true
 	g.isMerging = true
 	applied := g.appliedPosition()
 	var err error
-	h.runGroupJob(g, func() { err = g.store.TruncateRollups(h.ctx, applied) }, func() {
+	m.runGroupJob(g, func() { err = g.store.TruncateRollups(m.ctx, applied) }, func() {
 		g.transfer.isInstalling = false
 		g.isMerging = false
-		h.recordJobResult(g, "rollup truncation", &h.counters.Merges, err)
-		h.updateDurableIndex(g)
+		m.recordJobResult(g, "rollup truncation", &m.counters.Merges, err)
+		m.updateDurableIndex(g)
 		g.sealedIndex = max(g.sealedIndex, g.durableIndex)
 	})
 }

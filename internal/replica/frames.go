@@ -34,7 +34,8 @@ func (h *Host) collectMessages() {
 }
 
 func (h *Host) handleLoopbackFrame(data []byte) {
-	if err := h.HandleFrame(h.options.Node, data); err != nil {
+	err := h.HandleFrame(h.options.Node, data)
+	if err != nil {
 		panic(fmt.Sprintf("loopback frame of %d bytes: %v", len(data), err))
 	}
 }
@@ -48,17 +49,20 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 	}
 	h.router.RecordIncarnation(from, header.Incarnation)
 	isInOrder := header.Sequence > h.proposalSequences[header.Incarnation]
-	hasProposals, hasEntries := false, false
+	hasProposals := false
+	hasEntries := false
 	for decoder.Len() > 0 {
-		switch kind, shard := frame.DecodeRecordHeader(&decoder); kind {
+		kind, shard := frame.DecodeRecordHeader(&decoder)
+		switch kind {
 		case frame.KindMessage:
-			hasEntries = h.receiveMessage(from, shard, &decoder) || hasEntries
+			messageHasEntries := h.receiveMessage(from, shard, &decoder)
+			hasEntries = hasEntries || messageHasEntries
 		case frame.KindProposal:
 			p := proposal{origin: from, shard: shard}
 			p.Proposal, p.data = frame.DecodeProposal(&decoder)
 			if decoder.Err() == nil && isInOrder {
 				hasProposals = true
-				h.handleProposal(&p)
+				h.proposals.handleProposal(&p)
 			}
 		case frame.KindResult:
 			result := frame.DecodeResult(&decoder)
@@ -78,7 +82,7 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 		case frame.KindSeriesMemory:
 			freeBytes := decoder.Uvarint()
 			if decoder.Err() == nil {
-				h.handleSeriesMemory(from, freeBytes)
+				h.seriesMemory.handleSeriesMemory(from, freeBytes)
 			}
 		default:
 			decoder.Fail()
@@ -126,7 +130,7 @@ func (h *Host) receiveMessage(from topology.NodeID, shard topology.ShardID, deco
 func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message) {
 	g := h.groups.find(shard)
 	if g == nil {
-		g = h.recreateGroup(shard, message.To)
+		g = h.lifecycle.recreateGroup(shard, message.To)
 	}
 	if g == nil {
 		return

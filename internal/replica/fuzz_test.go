@@ -35,7 +35,8 @@ type pairEnvironment struct {
 }
 
 func (env pairEnvironment) Send(node topology.NodeID, frame []byte) bool {
-	pair, frame := env.pair, slices.Clone(frame)
+	pair := env.pair
+	frame = slices.Clone(frame)
 	if node != 3-env.node || pair.hosts[node] == nil {
 		return false
 	}
@@ -137,7 +138,8 @@ func FuzzHandleFrame(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, isToLeader bool, frame []byte) {
-		pair, to := newHostPair(t), topology.NodeID(2)
+		pair := newHostPair(t)
+		to := topology.NodeID(2)
 		if isToLeader {
 			to = 1
 		}
@@ -148,7 +150,7 @@ func FuzzHandleFrame(f *testing.F) {
 		}()
 		checkAllocation(t, frame, func() {
 			_ = pair.hosts[to].HandleFrame(3-to, frame)
-			pair.runTicks(heartbeatTicks + 1)
+			pair.runTicks(HeartbeatTicks + 1)
 		})
 	})
 }
@@ -195,7 +197,7 @@ func replayPayload(t *testing.T, payload []byte) error {
 	pair := &hostPair{}
 	pair.hosts[1], err = OpenHost(options, pairEnvironment{pair, 1})
 	if err == nil {
-		pair.runTicks(heartbeatTicks + 1)
+		pair.runTicks(HeartbeatTicks + 1)
 	}
 	return err
 }

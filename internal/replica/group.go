@@ -67,10 +67,6 @@ const (
 	groupDirectoryName = "%d-%x" // The shard and the generation of the replica ID.
 )
 
-func (h *Host) groupDirectory(shard topology.ShardID, id topology.ReplicaID) string {
-	return LocateDirectory(h.options.Directory, shard, id)
-}
-
 // LocateDirectory returns the directory of a replica's store under hostDirectory, which is Options.Directory.
 func LocateDirectory(hostDirectory string, shard topology.ShardID, id topology.ReplicaID) string {
 	return filepath.Join(hostDirectory, shardsDirectory, fmt.Sprintf(groupDirectoryName, shard, uint64(id>>32)))
@@ -90,14 +86,19 @@ func (g *group) FindSegment(index topology.LogIndex) (last topology.LogIndex, si
 func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
 
 func (h *Host) advanceGroup(g *group) {
-	h.readStates.publish(g)
-	if leader, term := g.core.Leader(), g.core.Term(); leader != g.leader || term != g.term {
-		g.leader, g.term = leader, term
+	h.publishReadState(g)
+	if g.core.Leader() != g.leader || g.core.Term() != g.term {
+		g.leader = g.core.Leader()
+		g.term = g.core.Term()
 		h.handleLeaderChange(g)
 	}
 	if !g.transfer.isInstalling {
 		g.prefetchCommitted()
-		for h.prepareNextEntry(g) {
+		for {
+			isReady := h.maintenance.prepareNextEntry(g)
+			if !isReady {
+				break
+			}
 			entry := g.core.NextCommitted()
 			if entry == nil {
 				break
@@ -106,23 +107,21 @@ func (h *Host) advanceGroup(g *group) {
 		}
 	}
 	if len(g.deferral.proposals) > 0 {
-		h.resumeProposals(g)
+		h.proposals.resumeProposals(g)
 	}
-	h.advanceDeletions(g)
+	h.deletions.advanceDeletions(g)
 	if len(g.reads) > 0 {
 		g.serveConfirmedReads()
 	}
-	if offer, ok := g.core.TakeSegmentOffer(); ok {
-		h.acceptOffer(g, offer)
+	offer, hasOffer := g.core.TakeSegmentOffer()
+	if hasOffer {
+		h.receiver.acceptOffer(g, offer)
 	}
 	if !g.isQueuedForSend && g.core.HasMessages() {
 		g.isQueuedForSend = true
 		h.sendQueue = append(h.sendQueue, g)
 	}
-	if !g.isQueuedForSync && g.core.HasWrite() {
-		g.isQueuedForSync = true
-		h.syncQueue = append(h.syncQueue, g)
-	}
+	h.persistence.queueSync(g)
 }
 
 // prefetchCommitted overlaps the cache misses of the entries that are applied next.
@@ -140,7 +139,7 @@ func (g *group) prefetchCommitted() {
 // leader may have replaced the entries that the waiters refer to.
 func (h *Host) handleLeaderChange(g *group) {
 	g.proposedFloor = math.MinInt64
-	h.failWaiters(g)
+	h.proposals.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	if g.leader != 0 {
 		h.router.UpdateRoute(g.shard, g.route(), true)
@@ -159,20 +158,22 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 	switch entry.Kind {
 	case consensus.EntryCommand:
 		command := entry.Data[RequestIDBytes:]
-		g.appliedBytes, g.applyTick = g.appliedBytes+int64(len(command)), h.now
+		g.appliedBytes = g.appliedBytes + int64(len(command))
+		g.applyTick = h.now
 		resolution = g.store.Apply(uint64(g.core.Applied()), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
 		if !store.IsWrite(command) {
-			g.isSealDue, g.seriesRefusalExpiry = true, 0
+			g.isSealDue = true
+			g.seriesRefusalExpiry = 0
 		}
 	case consensus.EntrySeal:
-		h.sealGroup(g)
+		g.sealMemtable()
 		failpoint.Reach(failpoint.SealApplied)
 	case consensus.EntryDigest:
 		h.keepDigestSnapshot(g)
 	}
 	if len(g.waiters) > 0 {
-		h.answerWaiters(g, resolution)
+		h.proposals.answerWaiters(g, resolution)
 	}
 }
 
@@ -193,4 +194,14 @@ func (g *group) status() Status {
 		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),
 		Followers: core.Followers(), Store: g.store.Stats(),
 	}
+}
+
+// sealMemtable freezes the applied entries as the next segment.
+func (g *group) sealMemtable() {
+	if g.transfer.isInstalling || g.core.Applied() == g.sealedIndex {
+		return
+	}
+	g.store.Seal(g.appliedPosition())
+	g.sealedIndex = g.core.Applied()
+	g.isSealDue = false
 }

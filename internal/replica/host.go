@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -75,23 +74,11 @@ type HostOptions struct {
 // After each input the caller runs Advance, and then EmitOutputs. A caller that
 // does its own batching may run SendFrames and StartSync at any time instead.
 type Host struct {
-	options HostOptions
-	env     Environment
-	config  consensus.Config
-	now     uint64
-	// ctx ends when the Host closes, and with it merges and downloads.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	isStopping bool
-	counters   Counters
+	*groupSet
+	cancel context.CancelFunc
+	// sendQueue holds the groups that may have messages for SendFrames.
+	sendQueue []*group
 
-	groups shardTable[group]
-	// sortedGroups ascends by shard, so that iteration is deterministic.
-	sortedGroups []*group
-	// The queues hold groups that may have work for Advance, SendFrames and StartSync.
-	advanceQueue, sendQueue, syncQueue []*group
-
-	outbox    *frame.Outbox
 	router    *routing.Router
 	scheduler batching.Scheduler
 	// proposalSequences has the highest number of a frame with proposals from each process.
@@ -99,19 +86,43 @@ type Host struct {
 	proposalSequences map[uint64]uint64
 	scratchMessage    consensus.Message
 
-	persistence  persistence
-	maintenance  maintenance
-	transfers    transfers
-	removals     removals
-	health       leaderHealth
-	lookupCount  int
-	seriesMemory seriesMemory
-	// isResolvingDeletion is set while the first pass of any deletion runs.
-	isResolvingDeletion bool
-	placementReads      placementReads
-	readStates          readStateTable
-	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
-	unsentBytes, unsyncedBytes int
+	maintenance  *maintenance
+	persistence  *persistence
+	receiver     *segmentReceiver
+	sender       *segmentSender
+	seriesMemory *seriesMemory
+	proposals    *proposalHandler
+	deletions    *deletionResolver
+	health       *leaderHealth
+	leadership   *leadership
+	lifecycle    *lifecycle
+	placement    *placementReader
+}
+
+// newHost returns a Host without replicas and without a WAL. A job depends only on those that precede it, except through functions.
+func newHost(options HostOptions, env Environment) *Host {
+	set := &groupSet{options: options, env: env}
+	set.options.WAL.Incarnation = options.Random.Uint64()
+	set.config = consensus.Config{HeartbeatTicks: HeartbeatTicks, ElectionTicks: ElectionTicks, Machine: options.Machine, Random: options.Random}
+	h := &Host{groupSet: set}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.initializeRouting()
+
+	h.maintenance = &maintenance{groupSet: set}
+	h.persistence = &persistence{groupSet: set, maintenance: h.maintenance}
+	h.receiver = &segmentReceiver{groupSet: set, maintenance: h.maintenance}
+	h.sender = &segmentSender{groupSet: set}
+	h.seriesMemory = &seriesMemory{groupSet: set}
+	h.deletions = &deletionResolver{groupSet: set}
+	h.proposals = &proposalHandler{
+		groupSet: set, maintenance: h.maintenance, persistence: h.persistence, seriesMemory: h.seriesMemory, deletions: h.deletions, advanceGroup: h.advanceGroup,
+	}
+	h.deletions.appendCommand = h.proposals.appendCommand
+	h.health = &leaderHealth{groupSet: set, maintenance: h.maintenance, persistence: h.persistence, lagTicks: map[topology.NodeID]uint64{}}
+	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health}
+	h.lifecycle = &lifecycle{groupSet: set, persistence: h.persistence, sender: h.sender, proposals: h.proposals}
+	h.placement = &placementReader{groupSet: set}
+	return h
 }
 
 // initializeRouting requires options.WAL.Incarnation.
@@ -129,26 +140,21 @@ func (h *Host) initializeRouting() {
 // Tick advances the logical clock.
 func (h *Host) Tick() {
 	h.now++
-	h.tickPersistence()
+	h.persistence.tick()
 	for _, g := range h.sortedGroups {
 		g.core.Tick()
 		h.queueAdvance(g)
 	}
-	h.tickLeaderHealth()
-	h.tickLeadership()
-	h.tickMaintenance()
-	h.tickTransfers()
-	h.tickRemovals()
-	h.tickPlacement()
+	h.health.tick()
+	h.leadership.tick()
+	h.maintenance.tick()
+	h.seriesMemory.tick()
+	h.tickDigests()
+	h.receiver.tick()
+	h.sender.tick()
+	h.lifecycle.tick()
+	h.placement.tick()
 	h.router.Tick()
-}
-
-// queueAdvance queues g after an input that may have changed it.
-func (h *Host) queueAdvance(g *group) {
-	if !g.isQueuedForAdvance {
-		g.isQueuedForAdvance = true
-		h.advanceQueue = append(h.advanceQueue, g)
-	}
 }
 
 // Advance applies committed entries and completes the writes and reads that were waiting.
@@ -175,25 +181,6 @@ func (h *Host) SetPlacement(placement map[topology.ShardID][]topology.NodeID) {
 	h.router.SetPlacement(placement)
 }
 
-func (h *Host) addGroup(g *group) {
-	h.groups.set(g.shard, g)
-	index, _ := slices.BinarySearchFunc(h.sortedGroups, g.shard, func(other *group, shard topology.ShardID) int {
-		return cmp.Compare(other.shard, shard)
-	})
-	h.sortedGroups = slices.Insert(h.sortedGroups, index, g)
-	h.queueAdvance(g)
-}
-
-// runGroupJob runs work in the background and keeps g's store open until done has run.
-func (h *Host) runGroupJob(g *group, work, done func()) {
-	g.jobCount++
-	h.env.Run(work, func() {
-		g.jobCount--
-		done()
-		h.queueAdvance(g)
-	})
-}
-
 // Counters returns the Host's totals.
 func (h *Host) Counters() Counters {
 	counters := h.counters
@@ -208,7 +195,7 @@ func (h *Host) MemoryBytes() int64 { return h.maintenance.usedBytes }
 
 // HasWorkInFlight reports whether a write, a sync or a download is waiting.
 func (h *Host) HasWorkInFlight() bool {
-	return h.router.WriteCount() > 0 || len(h.syncQueue) > 0 || h.persistence.isInFlight || h.transfers.count > 0
+	return h.router.WriteCount() > 0 || len(h.persistence.syncQueue) > 0 || h.persistence.isInFlight || h.receiver.count > 0
 }
 
 // IsIdle reports whether nothing but heartbeats depends on the clock.
@@ -217,7 +204,7 @@ func (h *Host) IsIdle() bool {
 		return false
 	}
 	for _, g := range h.sortedGroups {
-		if g.leader == 0 || g.core.IsRecovering() || h.now < g.applyTick+idleDelayTicks {
+		if g.leader == 0 || g.core.IsRecovering() || h.now < g.applyTick+IdleDelayTicks {
 			return false
 		}
 	}
@@ -229,7 +216,7 @@ func (h *Host) Status() []Status {
 	statuses := make([]Status, len(h.sortedGroups))
 	for i, g := range h.sortedGroups {
 		statuses[i] = g.status()
-		statuses[i].IsNearSeriesLimit = h.isNearSeriesLimit(g)
+		statuses[i].IsNearSeriesLimit = h.seriesMemory.isNearSeriesLimit(g)
 	}
 	return statuses
 }
@@ -246,10 +233,27 @@ func (h *Host) Interrupt() {
 // Close releases the Host's files. No background work may be running.
 func (h *Host) Close() error {
 	h.cancel()
-	h.releaseLeases(func(*lease) bool { return true })
-	for _, g := range slices.Concat(h.sortedGroups, h.removals.groups) {
+	h.sender.releaseLeases(func(*lease) bool { return true })
+	for _, g := range slices.Concat(h.sortedGroups, h.lifecycle.droppedGroups) {
 		g.releaseDigestSnapshot()
 		g.store.Close()
 	}
 	return h.persistence.log.Close()
+}
+
+// Usage describes the resources of a Host.
+type Usage struct{ MemtableBytes, WALBytes, WALWrittenBytes, MergeBacklog int64 }
+
+// MeasureUsage returns the current values.
+func (h *Host) MeasureUsage() Usage {
+	p := h.persistence
+	usage := Usage{
+		MemtableBytes: h.MemoryBytes(), WALBytes: int64(p.file-p.releasedFile+1) * h.options.WAL.FileBytes, WALWrittenBytes: p.log.WrittenBytes(),
+	}
+	for _, g := range h.sortedGroups {
+		if g.store.NeedsMerge() {
+			usage.MergeBacklog++
+		}
+	}
+	return usage
 }

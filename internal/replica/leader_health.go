@@ -29,11 +29,14 @@ const (
 
 // leaderHealth tracks whether this node should lead.
 type leaderHealth struct {
+	*groupSet
+	maintenance *maintenance
+	persistence *persistence
+
 	// The backoffs end at these ticks.
 	diskHealthyTick, fastTick uint64
 	// caughtUpTick follows the last notice of any leader that this node lags.
 	caughtUpTick     uint64
-	returnCursor     int
 	slowScore        uint64
 	slowBackoffTicks uint64
 	slowSyncCount    int
@@ -41,52 +44,53 @@ type leaderHealth struct {
 	lagTicks map[topology.NodeID]uint64
 }
 
-func (f *leaderHealth) hasDiskFailed(now uint64) bool { return now < f.diskHealthyTick }
+func (h *leaderHealth) hasDiskFailed() bool { return h.now < h.diskHealthyTick }
 
-func (h *Host) isUnhealthyLeader() bool {
-	m := &h.maintenance
-	return h.config.IsCampaignDisabled || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.health.slowScore >= slowScoreLimit
+func (h *leaderHealth) isUnhealthyLeader() bool {
+	m := h.maintenance
+	return h.config.IsCampaignDisabled || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.slowScore >= slowScoreLimit
 }
 
-func (h *Host) tickLeaderHealth() {
-	f := &h.health
+func (h *leaderHealth) tick() {
 	if h.config.IsCampaignDisabled || h.maintenance.hasFlushFailed {
-		f.diskHealthyTick = h.now + diskBackoffTicks
+		h.diskHealthyTick = h.now + diskBackoffTicks
 	}
 	if h.now%slowSyncSampleTicks == 0 {
-		f.slowSyncCount = 0
+		h.slowSyncCount = 0
 	}
-	if h.syncAge() == slowSyncTicks && len(h.sortedGroups) <= maxJitterGroups && len(h.options.Placement) > 2*maxJitterGroups {
-		f.slowSyncCount++
+	if h.persistence.syncAge() == slowSyncTicks && len(h.sortedGroups) <= maxJitterGroups && len(h.options.Placement) > 2*maxJitterGroups {
+		h.slowSyncCount++
 	}
 	switch {
-	case f.slowSyncCount >= slowSyncLimit:
-		f.slowScore, f.slowSyncCount = 2*slowScoreLimit, 0
+	case h.slowSyncCount >= slowSyncLimit:
+		h.slowScore = 2 * slowScoreLimit
+		h.slowSyncCount = 0
 	case h.areCommitsSlow():
-		f.slowScore = min(f.slowScore+1, 2*slowScoreLimit)
-	case f.slowScore > 0:
-		f.slowScore--
+		h.slowScore = min(h.slowScore+1, 2*slowScoreLimit)
+	case h.slowScore > 0:
+		h.slowScore--
 	}
-	if f.slowScore >= slowScoreLimit {
-		if h.now >= f.fastTick+maxSlowBackoffTicks {
-			f.slowBackoffTicks = 0
+	if h.slowScore >= slowScoreLimit {
+		if h.now >= h.fastTick+maxSlowBackoffTicks {
+			h.slowBackoffTicks = 0
 		}
-		if h.now >= f.fastTick {
-			f.slowBackoffTicks = min(max(2*f.slowBackoffTicks, minSlowBackoffTicks), maxSlowBackoffTicks)
-			h.options.Logger.Warn("commits are slow on this node; it hands its shards to faster ones", "backoff", TickInterval*time.Duration(f.slowBackoffTicks))
+		if h.now >= h.fastTick {
+			h.slowBackoffTicks = min(max(2*h.slowBackoffTicks, minSlowBackoffTicks), maxSlowBackoffTicks)
+			h.options.Logger.Warn("commits are slow on this node; it hands its shards to faster ones", "backoff", TickInterval*time.Duration(h.slowBackoffTicks))
 		}
-		f.fastTick = h.now + f.slowBackoffTicks
+		h.fastTick = h.now + h.slowBackoffTicks
 	}
 	// When every node is overloaded, all decline, and leadership stays where it is.
-	h.config.DeclinesTransfers = f.hasDiskFailed(h.now) || h.now < max(f.fastTick, f.caughtUpTick) || f.slowScore >= slowScoreLimit/2
+	h.config.DeclinesTransfers = h.hasDiskFailed() || h.now < max(h.fastTick, h.caughtUpTick) || h.slowScore >= slowScoreLimit/2
 	if h.now%lagCheckTicks == 0 {
 		h.recordLaggingPeers()
 	}
 }
 
 // areCommitsSlow reports whether most of the shards that have writes waiting here have kept one waiting for long.
-func (h *Host) areCommitsSlow() bool {
-	slowCount, waitingCount := 0, 0
+func (h *leaderHealth) areCommitsSlow() bool {
+	slowCount := 0
+	waitingCount := 0
 	for _, g := range h.sortedGroups {
 		if len(g.waiters) > 0 {
 			waitingCount++
@@ -98,7 +102,7 @@ func (h *Host) areCommitsSlow() bool {
 	return slowCount > waitingCount/2
 }
 
-func (h *Host) recordLaggingPeers() {
+func (h *leaderHealth) recordLaggingPeers() {
 	for _, g := range h.sortedGroups {
 		if g.isLeader() && g.core.SlowestMatch() < g.earlierCommit {
 			for _, follower := range g.core.Followers() {
@@ -113,10 +117,10 @@ func (h *Host) recordLaggingPeers() {
 
 // recordLaggingPeer also tells the peer, which then declines transfers. Another leader may see it keep up, because
 // a full network link can favor one connection, and the follower itself cannot see what is queued for it.
-func (h *Host) recordLaggingPeer(follower consensus.FollowerStatus) {
+func (h *leaderHealth) recordLaggingPeer(follower consensus.FollowerStatus) {
 	node := follower.ID.Node()
-	if h.health.lagTicks[node] != h.now && follower.State != "unreachable" && h.options.Format.Allows(topology.Format2) {
+	if h.lagTicks[node] != h.now && follower.State != "unreachable" && h.options.Format.Allows(topology.Format2) {
 		h.outbox.AddLagNotice(node)
 	}
-	h.health.lagTicks[node] = h.now
+	h.lagTicks[node] = h.now
 }

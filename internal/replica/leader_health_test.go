@@ -23,7 +23,7 @@ func TestRepeatedSlowSyncsMoveLeadershipOnlyInALargeCluster(t *testing.T) {
 			}
 			m.runTicks(1)
 		}
-		m.runTicks(2 * heartbeatTicks)
+		m.runTicks(2 * HeartbeatTicks)
 		if isLeader := h.groups.find(remoteShard).isLeader(); isLeader == isLarge {
 			t.Errorf("with isLarge %v, the slow node's leadership is %v, expected %v", isLarge, isLeader, !isLarge)
 		}

@@ -22,7 +22,8 @@ func TestLeaderQueriesStayWithinBudgetAndReachEveryReplica(t *testing.T) {
 	const shardCount, tickCount = 200, 200
 	const burstFrames, framesPerTick = 48, 6
 	options := newHostOptions(1, memfs.New())
-	options.Placement, options.FoundingReplicas = map[topology.ShardID][]topology.NodeID{}, nil
+	options.Placement = map[topology.ShardID][]topology.NodeID{}
+	options.FoundingReplicas = nil
 	write := &Write{Done: func() {}}
 	for shard := range topology.ShardID(shardCount) {
 		first := topology.NodeID(2 + 3*shard)

@@ -12,39 +12,47 @@ const (
 	// settleTicks is how long the preferred leader must have kept up, in all shards, before it leads again.
 	settleTicks = 3 * ticksPerSecond
 	// returnTicks is the time between two shards that a node returns, so that it notices when their load is too much.
-	returnTicks = heartbeatTicks
+	returnTicks = HeartbeatTicks
 	// earlyCampaignTicks is how long after its start the preferred leader campaigns without waiting for a timeout.
-	earlyCampaignTicks = electionTicks
+	earlyCampaignTicks = ElectionTicks
 )
 
-// tickLeadership moves leadership to the preferred nodes, and away from this one if it cannot serve.
-func (h *Host) tickLeadership() {
-	isUnhealthy := h.isUnhealthyLeader()
+// leadership starts campaigns and leadership transfers.
+type leadership struct {
+	*groupSet
+	persistence  *persistence
+	health       *leaderHealth
+	returnCursor int
+}
+
+// tick moves leadership to the preferred nodes, and away from this one if it cannot serve.
+func (l *leadership) tick() {
+	isUnhealthy := l.health.isUnhealthyLeader()
 	// A full disk is no reason to step down without a successor: the leader still serves reads.
-	isStalled := h.persistence.failure == nil && h.syncAge() > 2*stallTicks
-	for _, g := range h.sortedGroups {
+	isStalled := l.persistence.failure == nil && l.persistence.syncAge() > 2*stallTicks
+	for _, g := range l.sortedGroups {
 		switch {
 		case g.core.IsRecovering():
-			g.startTick = h.now
+			g.startTick = l.now
 		case !g.isLeader():
-			if age := h.now - g.startTick; age <= earlyCampaignTicks && age%heartbeatTicks == 1 && h.preferredLeader(g) == h.options.Node {
+			if age := l.now - g.startTick; age <= earlyCampaignTicks && age%HeartbeatTicks == 1 && l.preferredLeader(g) == l.options.Node {
 				g.core.CampaignSoon()
 			}
 		case isStalled:
 			g.core.StepDown()
 		case isUnhealthy:
-			h.handOver(g)
+			l.handOver(g)
 		}
 	}
-	if h.now%returnTicks == 0 && !isUnhealthy && !h.health.hasDiskFailed(h.now) {
-		h.findNextGroup(&h.health.returnCursor, h.returnLeadership)
+	if l.now%returnTicks == 0 && !isUnhealthy && !l.health.hasDiskFailed() {
+		l.findNextGroup(&l.returnCursor, l.returnLeadership)
 	}
 }
 
 // returnLeadership reports whether it has begun to transfer g to its preferred leader.
-func (h *Host) returnLeadership(g *group) bool {
-	preferred := h.preferredLeader(g)
-	if !g.isLeader() || preferred == h.options.Node || h.now < h.health.lagTicks[preferred]+settleTicks {
+func (l *leadership) returnLeadership(g *group) bool {
+	preferred := l.preferredLeader(g)
+	if !g.isLeader() || preferred == l.options.Node || l.now < l.health.lagTicks[preferred]+settleTicks {
 		return false
 	}
 	return slices.ContainsFunc(g.core.Followers(), func(follower consensus.FollowerStatus) bool {
@@ -52,38 +60,43 @@ func (h *Host) returnLeadership(g *group) bool {
 	})
 }
 
-func (h *Host) preferredLeader(g *group) topology.NodeID {
-	if nodes := h.options.Placement[g.shard]; len(nodes) > 0 {
+func (l *leadership) preferredLeader(g *group) topology.NodeID {
+	if nodes := l.options.Placement[g.shard]; len(nodes) > 0 {
 		return nodes[0]
 	}
 	return 0
 }
 
 // handOver transfers g's leadership to a current voter, and reports whether there is one.
-func (h *Host) handOver(g *group) bool {
+func (l *leadership) handOver(g *group) bool {
 	followers := g.core.Followers()
 	if scatterShard(g.shard) < 0.5 { // Spread the shards over the other nodes.
 		slices.Reverse(followers)
 	}
-	if !h.isStopping {
+	if !l.isStopping {
 		followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
 			return follower.DeclinesTransfers || follower.State != "current" || !g.core.Membership().IsVoter(follower.ID)
 		})
 		// The successor needs votes, and a vote needs WAL space. A leader that stays still serves reads.
-		if h.health.hasDiskFailed(h.now) && len(followers) <= len(g.core.Membership().Voters)/2 {
+		if l.health.hasDiskFailed() && len(followers) <= len(g.core.Membership().Voters)/2 {
 			return false
 		}
 	}
-	h.queueAdvance(g)
+	l.queueAdvance(g)
 	return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return g.core.TransferLeadership(follower.ID) })
 }
 
 // HandOverLeadership starts to move every leadership away for good. It returns the number of transfers in progress.
 func (h *Host) HandOverLeadership() int {
-	h.isStopping, h.config.IsCampaignDisabled = true, true
+	h.isStopping = true
+	h.config.IsCampaignDisabled = true
 	count := 0
 	for _, g := range h.sortedGroups {
-		if g.isLeader() && h.handOver(g) {
+		if !g.isLeader() {
+			continue
+		}
+		isTransferring := h.leadership.handOver(g)
+		if isTransferring {
 			count++
 		}
 	}
@@ -96,7 +109,8 @@ func (h *Host) TransferLeadership(shard topology.ShardID, node topology.NodeID) 
 		if !g.isLeader() {
 			return ErrNotLeader
 		}
-		if !g.core.TransferLeadership(g.core.Membership().FindOnNode(node)) {
+		isTransferring := g.core.TransferLeadership(g.core.Membership().FindOnNode(node))
+		if !isTransferring {
 			return fmt.Errorf("node %d has no current voter of shard %d", node, shard)
 		}
 		return nil

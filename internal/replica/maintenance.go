@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSealBytes limits a memtable however much memory there is: it bounds restart time and the pause of a flush.
-	maxSealBytes = 8 << 20
+	// MaxSealBytes limits a memtable however much memory there is: it bounds restart time and the pause of a flush.
+	MaxSealBytes = 8 << 20
 	// peerWindowBytes is the unacknowledged entries that all of a node's leaders may have sent to one peer.
 	peerWindowBytes = 24 << 20
 	idleSealTicks   = 15 * ticksPerSecond
@@ -23,6 +23,7 @@ const (
 
 // maintenance schedules seals, flushes, merges and the scrub within the memory budget.
 type maintenance struct {
+	*groupSet
 	sealBytes, maxWALBytes, maxUncommittedBytes int64
 	// usedBytes is the memory of all memtables and unapplied entries.
 	usedBytes                   int64
@@ -40,18 +41,18 @@ func scatterShard(shard topology.ShardID) float64 {
 }
 
 // updateLimits divides the node's budgets among its replicas.
-func (h *Host) updateLimits() {
-	m, count := &h.maintenance, int64(max(len(h.sortedGroups), 2))
+func (m *maintenance) updateLimits() {
+	count := int64(max(len(m.sortedGroups), 2))
 	// Staggered memtables are half full on average, which leaves half of the budget for frozen ones and bursts.
-	m.sealBytes = h.options.SealBytes
+	m.sealBytes = m.options.SealBytes
 	if m.sealBytes == 0 {
-		m.sealBytes = min(h.options.MemoryBytes/count, maxSealBytes)
+		m.sealBytes = min(m.options.MemoryBytes/count, MaxSealBytes)
 	}
 	m.maxWALBytes = m.sealBytes * count * 5 / 4
-	m.maxUncommittedBytes = max(m.sealBytes, h.options.MemoryBytes/32)
-	h.config.WindowBytes = min(peerWindowBytes/count, m.sealBytes)
-	if h.options.CatchUp == CatchUpAuto {
-		h.config.SegmentGapBytes = m.sealBytes / 4
+	m.maxUncommittedBytes = max(m.sealBytes, m.options.MemoryBytes/32)
+	m.config.WindowBytes = min(peerWindowBytes/count, m.sealBytes)
+	if m.options.CatchUp == CatchUpAuto {
+		m.config.SegmentGapBytes = m.sealBytes / 4
 	}
 }
 
@@ -59,83 +60,60 @@ func (g *group) unsealedBytes() int64 {
 	return g.store.MemtableBytes() + int64(g.core.Applied()-g.sealedIndex)*consensus.EntryOverheadBytes
 }
 
-func (h *Host) tickMaintenance() {
-	h.updateLimits()
-	m := &h.maintenance
+func (m *maintenance) tick() {
+	m.updateLimits()
 	var frozenBytes, largestBytes int64
 	var largest *group
 	m.usedBytes = 0
-	for _, g := range h.sortedGroups {
+	for _, g := range m.sortedGroups {
 		unsealedBytes := g.unsealedBytes()
 		m.usedBytes += unsealedBytes + g.core.BytesAfter(g.core.Applied())
 		frozenBytes += g.store.FrozenBytes()
 		if unsealedBytes > largestBytes {
-			largest, largestBytes = g, unsealedBytes
+			largest = g
+			largestBytes = unsealedBytes
 		}
-		h.sealIfDue(g, unsealedBytes)
+		m.sealIfDue(g, unsealedBytes)
 	}
-	if m.usedBytes > h.options.MemoryBytes*3/4 && largest != nil && m.flushCount == 0 {
-		h.sealGroup(largest)
+	if m.usedBytes > m.options.MemoryBytes*3/4 && largest != nil && m.flushCount == 0 {
+		largest.sealMemtable()
 	}
 	m.usedBytes += frozenBytes
-	m.isMemoryFull = m.usedBytes > h.options.MemoryBytes
-	m.isFlushBehind = frozenBytes > h.options.MemoryBytes/4
-	h.startFlushes()
-	if h.now%heartbeatTicks == 0 {
-		h.startMerges()
-		h.reportSeriesMemory()
+	m.isMemoryFull = m.usedBytes > m.options.MemoryBytes
+	m.isFlushBehind = frozenBytes > m.options.MemoryBytes/4
+	m.startFlushes()
+	if m.now%HeartbeatTicks == 0 {
+		m.startMerges()
 	}
-	if h.now%ticksPerSecond == 0 {
-		h.startScrub()
-		for _, g := range h.sortedGroups {
-			h.compactLog(g)
-			h.expireDigestSnapshot(g)
+	if m.now%ticksPerSecond == 0 {
+		m.startScrub()
+		for _, g := range m.sortedGroups {
+			m.compactLog(g)
 		}
 	}
 }
 
 // sealIfDue lets the leader choose where all replicas cut. A follower cuts by
 // itself only if the leader's memory budget is much larger than its own.
-func (h *Host) sealIfDue(g *group, unsealedBytes int64) {
-	threshold := h.maintenance.sealBytes
+func (m *maintenance) sealIfDue(g *group, unsealedBytes int64) {
+	threshold := m.sealBytes
 	if g.isLeader() {
 		if g.sealedIndex == g.unstaggeredIndex { // Shards fill at the same rate, so different first seals keep them apart.
 			threshold = int64(float64(threshold) * (0.1 + 0.9*scatterShard(g.shard)))
 		}
 		// Rows in a memtable have no rollups and hold back the WAL, so a shard that has gone quiet writes them out.
-		isIdle := h.now-g.applyTick >= idleSealTicks && unsealedBytes >= h.maintenance.sealBytes/32
+		isIdle := m.now-g.applyTick >= idleSealTicks && unsealedBytes >= m.sealBytes/32
 		if unsealedBytes >= threshold || g.isSealDue || isIdle {
 			g.core.ProposeSeal()
 		}
 	} else if unsealedBytes >= 2*threshold {
-		h.sealGroup(g)
+		g.sealMemtable()
 	}
 }
 
-// sealGroup freezes the applied entries as the next segment.
-func (h *Host) sealGroup(g *group) {
-	if g.transfer.isInstalling || g.core.Applied() == g.sealedIndex {
-		return
-	}
-	g.store.Seal(g.appliedPosition())
-	g.sealedIndex, g.isSealDue = g.core.Applied(), false
-}
-
-// findNextGroup returns the first group after *cursor, cyclically, that satisfies isEligible.
-func (h *Host) findNextGroup(cursor *int, isEligible func(*group) bool) *group {
-	for range h.sortedGroups {
-		*cursor = (*cursor + 1) % len(h.sortedGroups)
-		if g := h.sortedGroups[*cursor]; h.now >= g.retryTick && isEligible(g) {
-			return g
-		}
-	}
-	return nil
-}
-
-func (h *Host) startFlushes() {
-	m := &h.maintenance
-	for m.flushCount < h.options.WorkerCount && h.ctx.Err() == nil {
-		g := h.findNextGroup(&m.flushCursor, func(g *group) bool {
+func (m *maintenance) startFlushes() {
+	for m.flushCount < m.options.WorkerCount && m.ctx.Err() == nil {
+		g := m.findNextGroup(&m.flushCursor, func(g *group) bool {
 			return g.sealedIndex > g.durableIndex && !g.isFlushing && !g.transfer.isInstalling
 		})
 		if g == nil {
@@ -144,24 +122,25 @@ func (h *Host) startFlushes() {
 		m.flushCount++
 		g.isFlushing = true
 		var err error
-		h.runGroupJob(g, func() { err = g.store.Flush() }, func() {
+		m.runGroupJob(g, func() { err = g.store.Flush() }, func() {
 			m.flushCount--
-			g.isFlushing, m.hasFlushFailed = false, err != nil
-			h.recordJobResult(g, "flush", &h.counters.Flushes, err)
-			h.updateDurableIndex(g)
-			h.startFlushes()
+			g.isFlushing = false
+			m.hasFlushFailed = err != nil
+			m.recordJobResult(g, "flush", &m.counters.Flushes, err)
+			m.updateDurableIndex(g)
+			m.startFlushes()
 		})
 	}
 }
 
-func (h *Host) startMerges() {
-	m := &h.maintenance
-	for m.mergeCount < h.options.WorkerCount && h.ctx.Err() == nil {
-		g := h.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && g.store.NeedsMerge() })
+func (m *maintenance) startMerges() {
+	for m.mergeCount < m.options.WorkerCount && m.ctx.Err() == nil {
+		g := m.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && g.store.NeedsMerge() })
 		merge := (*store.Store).Merge
 		if g == nil && m.mergeCount == 0 { // Idle merges are optional, so they run one at a time.
-			merge, g = (*store.Store).MergeIdle, h.findNextGroup(&m.mergeCursor, func(g *group) bool {
-				return h.now-g.applyTick >= idleMergeTicks && g.store.NeedsIdleMerge()
+			merge = (*store.Store).MergeIdle
+			g = m.findNextGroup(&m.mergeCursor, func(g *group) bool {
+				return m.now-g.applyTick >= idleMergeTicks && g.store.NeedsIdleMerge()
 			})
 		}
 		if g == nil {
@@ -170,54 +149,54 @@ func (h *Host) startMerges() {
 		m.mergeCount++
 		g.isMerging = true
 		var err error
-		h.runGroupJob(g, func() { err = merge(g.store, h.ctx) }, func() {
+		m.runGroupJob(g, func() { err = merge(g.store, m.ctx) }, func() {
 			m.mergeCount--
 			g.isMerging = false
-			h.recordJobResult(g, "merge", &h.counters.Merges, err)
+			m.recordJobResult(g, "merge", &m.counters.Merges, err)
 		})
 	}
 }
 
-func (h *Host) recordJobResult(g *group, job string, successCount *int64, err error) {
+func (m *maintenance) recordJobResult(g *group, job string, successCount *int64, err error) {
 	if err == nil {
 		*successCount++
-	} else if h.ctx.Err() == nil {
-		g.retryTick = h.now + ticksPerSecond
-		h.options.Logger.Error("background job failed and is retried", "job", job, "shard", g.shard, "error", err)
+	} else if m.ctx.Err() == nil {
+		g.retryTick = m.now + ticksPerSecond
+		m.options.Logger.Error("background job failed and is retried", "job", job, "shard", g.shard, "error", err)
 	}
 }
 
-func (h *Host) startScrub() {
-	m := &h.maintenance
+func (m *maintenance) startScrub() {
 	if m.isScrubbing {
 		return
 	}
-	if g := h.findNextGroup(&m.scrubCursor, func(g *group) bool { return g.durableIndex > 0 }); g != nil {
+	g := m.findNextGroup(&m.scrubCursor, func(g *group) bool { return g.durableIndex > 0 })
+	if g != nil {
 		m.isScrubbing = true
 		var err error
-		h.runGroupJob(g, func() { err = g.store.Scrub(scrubBytesPerSecond) }, func() {
+		m.runGroupJob(g, func() { err = g.store.Scrub(scrubBytesPerSecond) }, func() {
 			m.isScrubbing = false
 			if err != nil {
-				h.options.Logger.Error("scrub failed", "shard", g.shard, "error", err)
+				m.options.Logger.Error("scrub failed", "shard", g.shard, "error", err)
 			}
 		})
 	}
 }
 
-func (h *Host) updateDurableIndex(g *group) {
+func (m *maintenance) updateDurableIndex(g *group) {
 	// While an install runs, the manifest may be ahead of the log.
 	g.durableIndex = min(topology.LogIndex(g.store.Durable().Index), g.core.Applied())
-	h.compactLog(g)
+	m.compactLog(g)
 }
 
 // compactLog frees the entries that segments cover. A short tail stays for
 // followers that are slightly behind and for resent proposals.
-func (h *Host) compactLog(g *group) {
+func (m *maintenance) compactLog(g *group) {
 	index := g.durableIndex
-	if h.options.CatchUp == CatchUpEntries && g.isLeader() {
-		leaderCount := len(slices.DeleteFunc(slices.Clone(h.sortedGroups), func(other *group) bool { return !other.isLeader() }))
-		g.core.Compact(index, h.options.EntryRetentionBytes/int64(max(leaderCount, 1)))
+	if m.options.CatchUp == CatchUpEntries && g.isLeader() {
+		leaderCount := len(slices.DeleteFunc(slices.Clone(m.sortedGroups), func(other *group) bool { return !other.isLeader() }))
+		g.core.Compact(index, m.options.EntryRetentionBytes/int64(max(leaderCount, 1)))
 		index = min(index, g.core.SlowestMatch())
 	}
-	g.core.Compact(index, h.maintenance.sealBytes/16)
+	g.core.Compact(index, m.sealBytes/16)
 }

@@ -37,7 +37,9 @@ type meshEnvironment struct {
 }
 
 func (env meshEnvironment) Send(node topology.NodeID, frame []byte) bool {
-	m, link, frame := env.mesh, meshLink{env.node, node}, slices.Clone(frame)
+	m := env.mesh
+	link := meshLink{env.node, node}
+	frame = slices.Clone(frame)
 	if held, isHeld := m.heldFrames[link]; isHeld {
 		m.heldFrames[link] = append(held, frame)
 	} else {
@@ -66,7 +68,8 @@ func newHostMesh(t testing.TB) *hostMesh {
 	}
 	for node := topology.NodeID(1); node <= meshNodeCount; node++ {
 		options := newHostOptions(node, memfs.New())
-		options.Placement, options.FoundingReplicas = placement, map[topology.ShardID][]topology.NodeID{}
+		options.Placement = placement
+		options.FoundingReplicas = map[topology.ShardID][]topology.NodeID{}
 		for shard, nodes := range placement {
 			if slices.Contains(nodes, node) {
 				options.FoundingReplicas[shard] = nodes
@@ -146,7 +149,7 @@ func TestWriteIsResentAfterADisconnectAndAppliesOnce(t *testing.T) {
 			m.nodes[originNode].HandleDisconnect(leaderNode)
 			m.awaitCommit(write, 2)
 			m.deliverFrames(link, lateFrames...)
-			m.runTicks(2 * heartbeatTicks)
+			m.runTicks(2 * HeartbeatTicks)
 			if m.appliedCount != 1 {
 				t.Errorf("the leader applied %d commands, expected 1", m.appliedCount)
 			}

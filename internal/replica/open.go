@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -45,13 +44,7 @@ type replay struct {
 // OpenHost recovers the replicas in options.Directory. Every replica is recovering
 // unless the witness proves that the disk holds the last frame that was synced.
 func OpenHost(options HostOptions, env Environment) (*Host, error) {
-	h := &Host{options: options, env: env}
-	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.options.WAL.Incarnation = options.Random.Uint64()
-	h.config = consensus.Config{HeartbeatTicks: heartbeatTicks, ElectionTicks: electionTicks, Machine: options.Machine, Random: options.Random}
-	h.initializeRouting()
-	h.health.lagTicks = map[topology.NodeID]uint64{}
-
+	h := newHost(options, env)
 	r := replay{host: h, groups: map[replicaKey]*replayedGroup{}}
 	if err := r.run(); err != nil {
 		for _, replayed := range r.groups {
@@ -62,7 +55,7 @@ func OpenHost(options HostOptions, env Environment) (*Host, error) {
 		}
 		return nil, err
 	}
-	h.updateLimits()
+	h.maintenance.updateLimits()
 	h.Advance()
 	return h, nil
 }
@@ -76,7 +69,8 @@ func (r *replay) run() error {
 	if err != nil {
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	h.persistence.log, h.persistence.areDropsDue = log, len(h.removals.tombstones) > 0
+	h.persistence.log = log
+	h.persistence.areDropsDue = len(h.persistence.tombstones) > 0
 	incarnation, sequence, hasWitness := h.options.Witness.Load()
 	hasLostData := recovery.Damaged || hasWitness && recovery.Sequence < sequence
 	isCurrent := hasWitness && !hasLostData && recovery.Incarnation == incarnation
@@ -90,8 +84,8 @@ func (r *replay) run() error {
 		return err
 	}
 	for _, shard := range slices.Sorted(maps.Keys(h.options.FoundingReplicas)) {
-		if key := (replicaKey{shard, topology.NewReplicaID(h.options.Node, 0)}); h.groups.find(shard) == nil && !h.isDropped(key) {
-			if _, err := h.createGroup(key, true); err != nil {
+		if key := (replicaKey{shard, topology.NewReplicaID(h.options.Node, 0)}); h.groups.find(shard) == nil && !h.persistence.isDropped(key) {
+			if _, err := h.lifecycle.createGroup(key, true); err != nil {
 				return err
 			}
 		}
@@ -125,36 +119,11 @@ func (r *replay) findGroup(key replicaKey) (*replayedGroup, error) {
 	if replayed := r.groups[key]; replayed != nil {
 		return replayed, nil
 	}
-	replayed, err := r.host.openGroup(key)
+	replayed, err := r.host.lifecycle.openGroup(key)
 	if err == nil {
 		r.groups[key] = replayed
 	}
 	return replayed, err
-}
-
-// openGroup opens a replica's store, and starts its log at the end of the segments.
-func (h *Host) openGroup(key replicaKey) (*replayedGroup, error) {
-	opened, report, err := store.Open(h.options.FS, h.groupDirectory(key.shard, key.id), h.options.Shared)
-	if err != nil {
-		return nil, fmt.Errorf("open shard %d: %w", key.shard, err)
-	}
-	return h.newGroup(key, opened, report), nil
-}
-
-func (h *Host) newGroup(key replicaKey, opened *store.Store, report store.OpenReport) *replayedGroup {
-	if report.Damaged {
-		h.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", key.shard, "cause", report.Cause)
-	}
-	durable := opened.Durable()
-	g := &group{shard: key.shard, store: opened, sealedIndex: topology.LogIndex(durable.Index), durableIndex: topology.LogIndex(durable.Index), startTick: h.now}
-	if key.id == topology.NewReplicaID(h.options.Node, 0) {
-		for _, node := range h.options.FoundingReplicas[key.shard] {
-			g.founding.Voters = append(g.founding.Voters, topology.NewReplicaID(node, 0))
-		}
-	}
-	replayed := &replayedGroup{replicaKey: key, group: g, isDamaged: report.Damaged}
-	replayed.state.Base, replayed.state.Membership = decodeStorePosition(durable)
-	return replayed
 }
 
 func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {
@@ -175,7 +144,7 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 			return wire.ErrMalformed
 		}
 		if kind == walDrop {
-			h.addTombstone(key)
+			h.persistence.addTombstone(key)
 			h.persistence.dropsFile = file
 			continue
 		}
@@ -184,8 +153,10 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 			return err
 		}
 		if kind == walState {
-			replayed.state.HardState, replayed.group.founding = consensus.DecodeHardState(&decoder), consensus.DecodeMembership(&decoder)
-			replayed.hasState, replayed.group.walUse.stateFile = true, file
+			replayed.state.HardState = consensus.DecodeHardState(&decoder)
+			replayed.group.founding = consensus.DecodeMembership(&decoder)
+			replayed.hasState = true
+			replayed.group.walUse.stateFile = file
 			continue
 		}
 		previous := consensus.Position{Index: topology.LogIndex(decoder.Uvarint()), Term: topology.Term(decoder.Uvarint())}
@@ -206,7 +177,8 @@ func (replayed *replayedGroup) replayEntries(file uint64, previous consensus.Pos
 	lastIndex := previous.Index + topology.LogIndex(len(entries))
 	isComplete := previous.Index <= base.Index
 	if isComplete {
-		state.Entries, replayed.hasGap = state.Entries[:0], false
+		state.Entries = state.Entries[:0]
+		replayed.hasGap = false
 		covered := min(base.Index-previous.Index, topology.LogIndex(len(entries)))
 		if covered > 0 {
 			previous = consensus.Position{Index: previous.Index + covered, Term: entries[covered-1].Term}
@@ -242,7 +214,7 @@ func (r *replay) startGroups(isCurrent, hasLostData bool) error {
 	})
 	for _, replayed := range sorted {
 		isUnused := !replayed.hasState && replayed.state.Base.Index == 0 && len(replayed.state.Entries) == 0
-		if h.isDropped(replayed.replicaKey) || isUnused || h.groups.find(replayed.shard) != nil {
+		if h.persistence.isDropped(replayed.replicaKey) || isUnused || h.groups.find(replayed.shard) != nil {
 			delete(r.groups, replayed.replicaKey)
 			replayed.group.store.Close()
 			if err := h.options.FS.RemoveAll(h.groupDirectory(replayed.shard, replayed.id)); err != nil {
@@ -257,20 +229,7 @@ func (r *replay) startGroups(isCurrent, hasLostData bool) error {
 		if isLost {
 			replayed.state.HardState.DataLoss = consensus.LossProven
 		}
-		h.startGroup(replayed, isLost || !isCurrent || !replayed.hasState)
+		h.lifecycle.startGroup(replayed, isLost || !isCurrent || !replayed.hasState)
 	}
 	return nil
-}
-
-func (h *Host) startGroup(replayed *replayedGroup, isRecovering bool) {
-	g, state := replayed.group, replayed.state
-	state.HardState.Recovering = state.HardState.Recovering || isRecovering
-	if replayed.isReplaced {
-		state.Entries = nil
-	}
-	if state.Base.Index == 0 {
-		state.Membership = g.founding
-	}
-	g.core = consensus.New(replayed.id, &h.config, g, state, h.now)
-	h.addGroup(g)
 }

@@ -79,6 +79,14 @@ type groupWrite struct {
 
 // persistence is the group commit: one frame is in flight, and everything else waits for the next.
 type persistence struct {
+	*groupSet
+	maintenance *maintenance
+
+	// syncQueue holds the groups that may have changes for the next frame.
+	syncQueue []*group
+	// tombstones lists the dropped replicas, which a delayed message must not recreate.
+	tombstones []replicaKey
+
 	log        *wal.Log
 	isInFlight bool
 	frame      []byte
@@ -97,37 +105,39 @@ type persistence struct {
 	areDropsDue, hasDrops bool
 }
 
-// CanSync reports whether StartSync has anything to write.
-func (h *Host) CanSync() bool {
-	return !h.persistence.isInFlight && (len(h.syncQueue) > 0 || h.persistence.areDropsDue)
+// canSync reports whether startSync has anything to write.
+func (p *persistence) canSync() bool {
+	return !p.isInFlight && (len(p.syncQueue) > 0 || p.areDropsDue)
 }
 
-// StartSync writes the changes of all replicas as one frame, unless a frame is in flight.
-func (h *Host) StartSync() {
-	if !h.CanSync() {
+// startSync writes the changes of all replicas as one frame, unless a frame is in flight.
+func (p *persistence) startSync() {
+	if !p.canSync() {
 		return
 	}
-	p := &h.persistence
 	p.frame = append(p.frame[:0], walVersion)
-	p.hasDrops, p.areDropsDue = p.areDropsDue, false
+	p.hasDrops = p.areDropsDue
+	p.areDropsDue = false
 	if p.hasDrops {
-		for _, dropped := range h.removals.tombstones {
+		for _, dropped := range p.tombstones {
 			p.frame = appendWALHeader(p.frame, walDrop, dropped.shard, dropped.id)
 		}
 	}
-	for _, g := range h.syncQueue {
+	for _, g := range p.syncQueue {
 		g.isQueuedForSync = false
 		if !g.isDropped {
 			p.appendWrite(g)
 		}
 	}
-	h.syncQueue, h.unsyncedBytes = h.syncQueue[:0], 0
-	p.isInFlight, p.startTick = true, h.now
+	p.syncQueue = p.syncQueue[:0]
+	p.unsyncedBytes = 0
+	p.isInFlight = true
+	p.startTick = p.now
 	p.startCount++
 	if len(p.frame) > 1 {
-		h.writeFrame()
+		p.writeFrame()
 	} else { // Only messages wait, and what they certify is already durable.
-		h.env.Run(func() {}, h.completeSync)
+		p.env.Run(func() {}, p.completeSync)
 	}
 }
 
@@ -152,37 +162,37 @@ func (p *persistence) appendWrite(g *group) {
 	})
 }
 
-func (h *Host) writeFrame() {
-	p := &h.persistence
+func (p *persistence) writeFrame() {
 	var position wal.Position
 	var err error
-	h.env.Run(func() {
+	p.env.Run(func() {
 		failpoint.Stall()
 		position, err = p.log.Append(p.frame)
 		if err == nil {
-			h.options.Witness.Store(h.options.WAL.Incarnation, position.Sequence)
+			p.options.Witness.Store(p.options.WAL.Incarnation, position.Sequence)
 		}
 	}, func() {
 		if err != nil {
 			if p.failure == nil {
-				h.options.Logger.Error("cannot write the write-ahead log; refusing writes until it succeeds", "error", err)
+				p.options.Logger.Error("cannot write the write-ahead log; refusing writes until it succeeds", "error", err)
 			}
-			h.counters.FailedSyncs++
-			p.failure, p.retryTick = err, h.now+syncRetryTicks
+			p.counters.FailedSyncs++
+			p.failure = err
+			p.retryTick = p.now + syncRetryTicks
 			return
 		}
-		h.counters.Syncs++
+		p.counters.Syncs++
 		hasRolledOver := position.File != p.file
-		p.failure, p.file = nil, position.File
-		h.completeSync()
+		p.failure = nil
+		p.file = position.File
+		p.completeSync()
 		if hasRolledOver {
-			h.checkpointGroups()
+			p.checkpointGroups()
 		}
 	})
 }
 
-func (h *Host) completeSync() {
-	p := &h.persistence
+func (p *persistence) completeSync() {
 	messageStart := 0
 	for _, write := range p.writes {
 		g := write.group
@@ -194,16 +204,18 @@ func (h *Host) completeSync() {
 		}
 		g.core.HandleSynced(write.receipt)
 		for i := messageStart; i < write.messageEnd && !g.isDropped; i++ {
-			h.outbox.AddMessage(g.shard, &p.messages[i])
+			p.outbox.AddMessage(g.shard, &p.messages[i])
 		}
 		messageStart = write.messageEnd
-		h.queueAdvance(g)
+		p.queueAdvance(g)
 	}
 	if p.hasDrops {
 		p.dropsFile = p.file
 	}
 	clear(p.writes)
-	p.writes, p.messages, p.isInFlight = p.writes[:0], p.messages[:0], false
+	p.writes = p.writes[:0]
+	p.messages = p.messages[:0]
+	p.isInFlight = false
 	p.syncCount++
 	if cap(p.frame) > maxRetainedFrameBytes {
 		p.frame = nil
@@ -211,55 +223,53 @@ func (h *Host) completeSync() {
 }
 
 // checkpointGroups copies each group's state to the new WAL file.
-func (h *Host) checkpointGroups() {
-	h.persistence.areDropsDue = len(h.removals.tombstones) > 0
-	for _, g := range h.sortedGroups {
+func (p *persistence) checkpointGroups() {
+	p.areDropsDue = len(p.tombstones) > 0
+	for _, g := range p.sortedGroups {
 		after := g.core.LastIndex()
-		if g.core.BytesAfter(g.durableIndex) <= min(smallTailBytes, h.options.WAL.FileBytes/int64(8*len(h.sortedGroups))) {
+		if g.core.BytesAfter(g.durableIndex) <= min(smallTailBytes, p.options.WAL.FileBytes/int64(8*len(p.sortedGroups))) {
 			after = g.durableIndex
 		}
 		g.core.RewriteAfter(after)
-		h.queueAdvance(g)
+		p.queueAdvance(g)
 	}
 }
 
-func (h *Host) tickPersistence() {
-	p := &h.persistence
-	if p.failure != nil && p.retryTick != 0 && h.now >= p.retryTick {
+func (p *persistence) tick() {
+	if p.failure != nil && p.retryTick != 0 && p.now >= p.retryTick {
 		p.retryTick = 0
-		h.writeFrame()
+		p.writeFrame()
 	}
-	h.config.IsCampaignDisabled = h.isStopping || p.failure != nil || h.syncAge() > stallTicks
-	if h.now%heartbeatTicks == 0 {
-		h.releaseWALFiles()
+	p.config.IsCampaignDisabled = p.isStopping || p.failure != nil || p.syncAge() > stallTicks
+	if p.now%HeartbeatTicks == 0 {
+		p.releaseWALFiles()
 	}
 }
 
 // syncAge returns the ticks for which the frame in flight has been waiting.
-func (h *Host) syncAge() uint64 {
-	if !h.persistence.isInFlight {
+func (p *persistence) syncAge() uint64 {
+	if !p.isInFlight {
 		return 0
 	}
-	return h.now - h.persistence.startTick
+	return p.now - p.startTick
 }
 
 // releaseWALFiles recycles the files that no group needs, and makes groups let go of files beyond the limit.
-func (h *Host) releaseWALFiles() {
-	p := &h.persistence
+func (p *persistence) releaseWALFiles() {
 	oldest := p.file
-	if len(h.removals.tombstones) > 0 {
+	if len(p.tombstones) > 0 {
 		oldest = min(oldest, p.dropsFile)
 	}
-	maxFileCount := uint64(h.maintenance.maxWALBytes/h.options.WAL.FileBytes) + 2
-	for _, g := range h.sortedGroups {
+	maxFileCount := uint64(p.maintenance.maxWALBytes/p.options.WAL.FileBytes) + 2
+	for _, g := range p.sortedGroups {
 		file := g.walUse.findOldestFile(g.durableIndex)
 		oldest = min(oldest, file)
 		if file == 0 || file+maxFileCount >= p.file || g.sealedIndex > g.durableIndex || g.transfer.isInstalling {
 			continue
 		}
 		// Copying a short tail costs less than a small segment, and uncommitted entries cannot be sealed.
-		if g.core.BytesAfter(g.durableIndex)-g.core.BytesAfter(g.core.Applied()) > h.maintenance.sealBytes/16 {
-			h.sealGroup(g)
+		if g.core.BytesAfter(g.durableIndex)-g.core.BytesAfter(g.core.Applied()) > p.maintenance.sealBytes/16 {
+			g.sealMemtable()
 		} else if !p.isInFlight || !slices.ContainsFunc(p.writes, func(w groupWrite) bool { return w.group == g && w.isComplete }) {
 			g.core.RewriteAfter(g.durableIndex)
 		}
@@ -268,5 +278,29 @@ func (h *Host) releaseWALFiles() {
 		failpoint.Reach(failpoint.BeforeWALRelease)
 		p.releasedFile = oldest
 		p.log.Release(oldest)
+	}
+}
+
+// awaitSync returns a Condition that holds once the changes made so far are durable.
+func (p *persistence) awaitSync() Condition {
+	target := p.startCount + 1
+	return func() (bool, error) {
+		return p.syncCount >= target || !p.isInFlight && !p.canSync() && len(p.advanceQueue) == 0, nil
+	}
+}
+
+func (p *persistence) addTombstone(key replicaKey) {
+	if !p.isDropped(key) {
+		p.tombstones = append(p.tombstones, key)
+	}
+}
+
+func (p *persistence) isDropped(key replicaKey) bool { return slices.Contains(p.tombstones, key) }
+
+// queueSync includes the changes of g, if it has any, in the next frame.
+func (p *persistence) queueSync(g *group) {
+	if !g.isQueuedForSync && g.core.HasWrite() {
+		g.isQueuedForSync = true
+		p.syncQueue = append(p.syncQueue, g)
 	}
 }

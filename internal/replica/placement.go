@@ -8,28 +8,33 @@ import (
 // PlacementLookup returns a shard's entry in one version of the cluster map.
 type PlacementLookup func(topology.ShardID) consensus.Placement
 
-// placementReads has a flag for each Environment.ReadPlacement in progress. That of the data shards waits for the metadata group.
-type placementReads struct{ isReadingData, isReadingMetadata bool }
+// placementReader gives recovering replicas the placement that they await.
+type placementReader struct {
+	*groupSet
+	// Each flag marks an Environment.ReadPlacement in progress. That of the data shards waits for the metadata group.
+	isReadingData, isReadingMetadata bool
+}
 
-func (h *Host) tickPlacement() {
-	if h.now%heartbeatTicks == 0 {
-		h.requestPlacements(false, &h.placementReads.isReadingData)
-		h.requestPlacements(true, &h.placementReads.isReadingMetadata)
+func (r *placementReader) tick() {
+	if r.now%HeartbeatTicks == 0 {
+		r.requestPlacements(false, &r.isReadingData)
+		r.requestPlacements(true, &r.isReadingMetadata)
 	}
 }
 
 // requestPlacements starts one read of the cluster map for all recoveries that need it.
-func (h *Host) requestPlacements(isForMetadata bool, isReading *bool) {
+func (r *placementReader) requestPlacements(isForMetadata bool, isReading *bool) {
 	if *isReading {
 		return
 	}
 	var confirmations []func(PlacementLookup)
-	for _, g := range h.sortedGroups {
-		if request, ok := g.core.RequestPlacement(); ok && isForMetadata == (g.shard == topology.MetadataShard) {
+	for _, g := range r.sortedGroups {
+		request, isRequested := g.core.RequestPlacement()
+		if isRequested && isForMetadata == (g.shard == topology.MetadataShard) {
 			confirmations = append(confirmations, func(lookup PlacementLookup) {
 				if !g.isDropped {
 					g.core.ConfirmPlacement(request, lookup(g.shard))
-					h.queueAdvance(g)
+					r.queueAdvance(g)
 				}
 			})
 		}
@@ -38,7 +43,7 @@ func (h *Host) requestPlacements(isForMetadata bool, isReading *bool) {
 		return
 	}
 	*isReading = true
-	h.env.ReadPlacement(h.ctx, isForMetadata, func(lookup PlacementLookup) {
+	r.env.ReadPlacement(r.ctx, isForMetadata, func(lookup PlacementLookup) {
 		*isReading = false
 		if lookup != nil {
 			for _, confirm := range confirmations {

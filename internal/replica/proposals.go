@@ -63,9 +63,22 @@ type waiter struct {
 	reservedBytes int64 // Its part of seriesMemory.reservedBytes.
 }
 
+// proposalHandler validates, deduplicates and appends the commands that are proposed to this node's leaders, and answers them.
+type proposalHandler struct {
+	*groupSet
+	maintenance  *maintenance
+	persistence  *persistence
+	seriesMemory *seriesMemory
+	deletions    *deletionResolver
+	// advanceGroup is Host.advanceGroup.
+	advanceGroup func(*group)
+	// lookupCount is the number of running disk lookups.
+	lookupCount int
+}
+
 // handleProposal filters and appends a proposal. A ready leader has applied an entry
 // of its own term, so its store and its waiters together cover its whole log.
-func (h *Host) handleProposal(p *proposal) {
+func (h *proposalHandler) handleProposal(p *proposal) {
 	g := h.groups.find(p.shard)
 	if g == nil {
 		h.outbox.AddResult(p.origin, p.shard, &frame.Result{Attempt: p.Attempt, Outcome: frame.NotLeader})
@@ -75,35 +88,47 @@ func (h *Host) handleProposal(p *proposal) {
 		h.advanceGroup(g)
 	}
 	switch {
-	case !g.core.IsReady() && h.deferProposal(g, p):
+	case h.canDeferProposal(g, p):
+		h.deferProposal(g, p)
 	case !g.isLeader() || g.term != p.Term:
 		h.answer(g, p, frame.NotLeader, nil)
 	case !g.core.IsReady() || g.transfer.isInstalling:
 		h.answer(g, p, frame.NotReady, nil)
-	case p.IsResend && h.answerResend(g, p):
-	case h.refuseStaleEpoch(g, p):
+	default:
+		h.handleCommand(g, p)
+	}
+}
+
+// handleCommand requires that g is the ready leader of p.Term.
+func (h *proposalHandler) handleCommand(g *group, p *proposal) {
+	if p.IsResend {
+		isAnswered := h.answerResend(g, p)
+		if isAnswered {
+			return
+		}
+	}
+	directoryEpoch, isStale := g.checkEpoch(p.data[RequestIDBytes:])
+	switch {
+	case isStale:
+		h.answer(g, p, StaleEpoch, frame.EncodeDirectoryEpoch(directoryEpoch))
 	case row.IsBatch(p.data[RequestIDBytes:]):
 		h.handleBatch(g, p)
 	case len(p.data) == RequestIDBytes:
 		h.answer(g, p, Invalid, []byte("the command is empty"))
 	case store.IsDeletion(p.data[RequestIDBytes:]) && h.options.Format.Allows(topology.Format2):
-		h.queueDeletion(g, p)
+		h.deletions.queueDeletion(g, p)
 	default:
 		h.appendCommand(g, p, row.BatchHeader{})
 	}
 }
 
-func (h *Host) answer(g *group, p *proposal, outcome Outcome, detail []byte) {
-	h.outbox.AddResult(p.origin, g.shard, &frame.Result{Attempt: p.Attempt, Outcome: outcome, Route: g.route(), Detail: detail})
-}
-
-func (h *Host) answerWaiter(g *group, w *waiter, outcome Outcome, detail []byte) {
+func (h *proposalHandler) answerWaiter(g *group, w *waiter, outcome Outcome, detail []byte) {
 	h.seriesMemory.reservedBytes -= w.reservedBytes
 	h.outbox.AddResult(w.origin, g.shard, &frame.Result{Attempt: w.attempt, Outcome: outcome, Route: g.route(), Detail: detail})
 }
 
 // answerResend looks for an earlier attempt in the log, and reports whether it has dealt with p.
-func (h *Host) answerResend(g *group, p *proposal) bool {
+func (h *proposalHandler) answerResend(g *group, p *proposal) bool {
 	after := min(max(p.SearchAfter, g.core.Base().Index), g.core.LastIndex())
 	for i, entry := range g.core.Entries(after) {
 		if entry.Kind == consensus.EntryCommand && binary.LittleEndian.Uint64(entry.Data) == p.RequestID && !isMalformedBatch(entry.Data[RequestIDBytes:]) {
@@ -128,7 +153,7 @@ func isMalformedBatch(command []byte) bool {
 }
 
 // answerDuplicate confirms p once its original, at index, has committed.
-func (h *Host) answerDuplicate(g *group, p *proposal, index topology.LogIndex) {
+func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.LogIndex) {
 	h.counters.Duplicates++
 	switch {
 	case index <= g.core.Applied():
@@ -140,22 +165,21 @@ func (h *Host) answerDuplicate(g *group, p *proposal, index topology.LogIndex) {
 	}
 }
 
-// refuseStaleEpoch reports whether it has refused p because it is of another shard epoch, or of an earlier
-// directory epoch than the log. A command of a later directory epoch raises the shard's.
-func (h *Host) refuseStaleEpoch(g *group, p *proposal) bool {
-	epoch, hasEpoch := store.ParseEpoch(p.data[RequestIDBytes:])
+// checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
+// than the log's, which it returns. A command of a later directory epoch raises the shard's.
+func (g *group) checkEpoch(command []byte) (directoryEpoch sharding.DirectoryEpoch, isStale bool) {
+	epoch, hasEpoch := store.ParseEpoch(command)
 	if !hasEpoch {
-		return false
+		return 0, false
 	}
-	directoryEpoch := g.store.FindDirectoryEpoch(max(sharding.DirectoryEpochOf(epoch), g.proposedDirectoryEpoch))
+	directoryEpoch = g.store.FindDirectoryEpoch(max(sharding.DirectoryEpochOf(epoch), g.proposedDirectoryEpoch))
 	if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {
-		return false
+		return directoryEpoch, false
 	}
-	h.answer(g, p, StaleEpoch, frame.EncodeDirectoryEpoch(directoryEpoch))
-	return true
+	return directoryEpoch, true
 }
 
-func (h *Host) handleBatch(g *group, p *proposal) {
+func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
 	header, rows, err := row.ParseCheckedBatch(command)
 	// Retention and the series limit come first, so that the retry of a trimmed batch is told of its refused rows again.
@@ -175,10 +199,26 @@ func (h *Host) handleBatch(g *group, p *proposal) {
 		h.answer(g, p, frame.NotReady, []byte("the shard has not logged the retention floor yet"))
 	case header.HasNamedRows && g.deletions.holdsNamedRows:
 		h.answer(g, p, frame.NotReady, []byte("new series are waiting for a deletion"))
-	case header.HasNamedRows && !h.admitSeries(g, p, rows):
-	case !header.HasID || !h.filterBatchID(g, p, header.Key):
-		h.appendCommand(g, p, header)
+	default:
+		h.appendBatch(g, p, header, rows)
 	}
+}
+
+// appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.
+func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
+	if header.HasNamedRows {
+		isAdmitted := h.seriesMemory.admitSeries(g, p, rows)
+		if !isAdmitted {
+			return
+		}
+	}
+	if header.HasID {
+		isHandled := h.filterBatchID(g, p, header.Key)
+		if isHandled {
+			return
+		}
+	}
+	h.appendCommand(g, p, header)
 }
 
 // lacksFloor reports whether the log of g would still accept a timestamp below floor.
@@ -187,7 +227,7 @@ func (g *group) lacksFloor(floor int64) bool {
 }
 
 // filterBatchID reports whether it has dealt with p, because its ID is known or needs a disk lookup.
-func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
+func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
 	if p.isPartialOnDisk {
 		h.lookUpOmittedRows(g, *p, key)
 		return true
@@ -222,7 +262,7 @@ func (h *Host) filterBatchID(g *group, p *proposal, key row.BatchKey) bool {
 }
 
 // lookUpBatch searches the segments in the background, and then filters p again.
-func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
+func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 	var state store.BatchState
 	h.runLookup(g, &p, func() (err error) {
 		state, p.checkedThrough, err = g.store.FindBatchOnDisk(key)
@@ -238,7 +278,7 @@ func (h *Host) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 }
 
 // lookUpOmittedRows answers the retry of a batch that was applied without some rows.
-func (h *Host) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
+func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
 	names := g.store.Catalog()
 	var ordinals []int
 	h.runLookup(g, &p, func() error {
@@ -257,7 +297,7 @@ func (h *Host) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
 }
 
 // runLookup calls search in the background, and then finish. It answers p instead if it cannot, or if search fails.
-func (h *Host) runLookup(g *group, p *proposal, search func() error, finish func()) {
+func (h *proposalHandler) runLookup(g *group, p *proposal, search func() error, finish func()) {
 	if h.lookupCount >= maxLookups {
 		h.answer(g, p, Rejected, fmt.Appendf(nil, "%d batch ID lookups are waiting for the disk", maxLookups))
 		return
@@ -276,14 +316,15 @@ func (h *Host) runLookup(g *group, p *proposal, search func() error, finish func
 	})
 }
 
-func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
+func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 	if reason := h.checkOverload(g); reason != "" {
 		h.answer(g, p, Rejected, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
 		return
 	}
 	// A flush soon frees memory. The sender keeps trying, so its admission window fills and it takes no more
 	// work; a refusal would waste the request's other parts. Backfill waits first.
-	if m := &h.maintenance; m.isMemoryFull && g.shard != topology.MetadataShard || p.IsBackfill && m.isFlushBehind {
+	m := h.maintenance
+	if m.isMemoryFull && g.shard != topology.MetadataShard || p.IsBackfill && m.isFlushBehind {
 		h.answer(g, p, frame.NotReady, fmt.Appendf(nil, "node %d: memtables are waiting to be written to disk", h.options.Node))
 		return
 	}
@@ -303,13 +344,13 @@ func (h *Host) appendCommand(g *group, p *proposal, header row.BatchHeader) {
 }
 
 // checkOverload returns why g takes no proposal now, or "".
-func (h *Host) checkOverload(g *group) string {
+func (h *proposalHandler) checkOverload(g *group) string {
 	switch {
 	case h.persistence.failure != nil:
 		return "the write-ahead log cannot be written: " + h.persistence.failure.Error()
 	case h.maintenance.hasFlushFailed && h.maintenance.isFlushBehind:
 		return "segments cannot be written; the disk may be full"
-	case h.syncAge() > stallTicks:
+	case h.persistence.syncAge() > stallTicks:
 		return "the disk is stalled"
 	case len(g.waiters) > 0 && h.now-g.waiters[0].tick > stallTicks:
 		return "a majority of the replicas is not persisting writes; their disks may be full or stalled"
@@ -320,7 +361,7 @@ func (h *Host) checkOverload(g *group) string {
 }
 
 // answerWaiters confirms the attempts that waited for the entry just applied.
-func (h *Host) answerWaiters(g *group, resolution []byte) {
+func (h *proposalHandler) answerWaiters(g *group, resolution []byte) {
 	count := 0
 	for ; count < len(g.waiters) && g.waiters[count].index <= g.core.Applied(); count++ {
 		w := &g.waiters[count]
@@ -337,10 +378,10 @@ func (h *Host) answerWaiters(g *group, resolution []byte) {
 	}
 }
 
-func (h *Host) failWaiters(g *group) {
+func (h *proposalHandler) failWaiters(g *group) {
 	for i := range g.waiters {
 		h.answerWaiter(g, &g.waiters[i], Unknown, nil)
 	}
 	g.waiters = nil
-	h.failDeletions(g)
+	h.deletions.failDeletions(g)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/readstate"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -35,7 +36,8 @@ type pendingRead struct {
 
 // StartRead starts read. A round always ends, since a leader without a majority steps down.
 func (h *Host) StartRead(read *Read) {
-	read.results, read.pendingCount = make([]ReadResult, len(read.Shards)), len(read.Shards)+1
+	read.results = make([]ReadResult, len(read.Shards))
+	read.pendingCount = len(read.Shards) + 1
 	for slot, shard := range read.Shards {
 		g := h.groups.find(shard)
 		switch {
@@ -60,7 +62,8 @@ func (h *Host) StartRead(read *Read) {
 }
 
 func (h *Host) startPeerRead(g *group, read *Read, slot int) {
-	switch index, ok := g.core.ConfirmRead(&read.PeerStates[slot]); {
+	index, ok := g.core.ConfirmRead(&read.PeerStates[slot])
+	switch {
 	case !ok:
 		read.complete(slot, ReadResult{Err: errUnconfirmed})
 	case g.core.Applied() >= index:
@@ -84,7 +87,8 @@ func (read *Read) decrement() {
 }
 
 func (g *group) serveConfirmedReads() {
-	confirmed, waiting := g.core.ConfirmedReadRound(), g.reads[:0]
+	confirmed := g.core.ConfirmedReadRound()
+	waiting := g.reads[:0]
 	for _, pending := range g.reads {
 		if pending.round <= confirmed && pending.index <= g.core.Applied() {
 			pending.read.complete(pending.slot, g.takeSnapshot())
@@ -114,3 +118,6 @@ func (g *group) takeSnapshot() ReadResult {
 	}
 	return ReadResult{Snapshot: snapshot, Index: index, Term: g.core.Term()}
 }
+
+// ReadStates returns the states that confirm reads. The table may be used concurrently with the Host.
+func (h *Host) ReadStates() *readstate.Table { return &h.readStates }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// seriesReportTicks is how long a leader heeds a follower's report of its free memory for series.
-	seriesReportTicks = 3 * heartbeatTicks
+	seriesReportTicks = 3 * HeartbeatTicks
 	// seriesRefusalTicks is how long a refusal shows in the status, unless a deletion follows.
 	seriesRefusalTicks = 600 * ticksPerSecond
 )
@@ -19,6 +19,7 @@ const (
 // seriesMemory decides whether new series fit. A follower cannot refuse a committed entry, so the leader decides for
 // all replicas of its shard.
 type seriesMemory struct {
+	*groupSet
 	// reservedBytes is what the unapplied entries of this node's leaders may define.
 	reservedBytes int64
 	// reports come from the nodes whose catalogs fill over half of their limit.
@@ -30,38 +31,41 @@ type seriesReport struct {
 	expiry    uint64
 }
 
-// reportSeriesMemory tells the leaders of this node's replicas how much room is left, once that is scarce.
-func (h *Host) reportSeriesMemory() {
-	usedBytes, limitBytes := h.options.Shared.CatalogMemory()
-	if usedBytes < limitBytes/2 || h.options.Shared.IsFreeingCatalogs() || !h.options.Format.Allows(topology.Format2) {
+// tick tells the leaders of this node's replicas how much room is left, once that is scarce.
+func (s *seriesMemory) tick() {
+	if s.now%HeartbeatTicks != 0 {
 		return
 	}
-	reported := []topology.NodeID{0, h.options.Node}
-	for _, g := range h.sortedGroups {
+	usedBytes, limitBytes := s.options.Shared.CatalogMemory()
+	if usedBytes < limitBytes/2 || s.options.Shared.IsFreeingCatalogs() || !s.options.Format.Allows(topology.Format2) {
+		return
+	}
+	reported := []topology.NodeID{0, s.options.Node}
+	for _, g := range s.sortedGroups {
 		if leader := g.leader.Node(); !slices.Contains(reported, leader) {
 			reported = append(reported, leader)
-			h.outbox.AddSeriesMemory(leader, uint64(max(0, limitBytes-usedBytes)))
+			s.outbox.AddSeriesMemory(leader, uint64(max(0, limitBytes-usedBytes)))
 		}
 	}
 }
 
-func (h *Host) handleSeriesMemory(from topology.NodeID, freeBytes uint64) {
-	if h.seriesMemory.reports == nil {
-		h.seriesMemory.reports = map[topology.NodeID]seriesReport{}
+func (s *seriesMemory) handleSeriesMemory(from topology.NodeID, freeBytes uint64) {
+	if s.reports == nil {
+		s.reports = map[topology.NodeID]seriesReport{}
 	}
-	h.seriesMemory.reports[from] = seriesReport{freeBytes: int64(min(freeBytes, math.MaxInt64)), expiry: h.now + seriesReportTicks}
+	s.reports[from] = seriesReport{freeBytes: int64(min(freeBytes, math.MaxInt64)), expiry: s.now + seriesReportTicks}
 }
 
 // findSeriesBudget returns the room for new series in g, without regard to unapplied entries.
-func (h *Host) findSeriesBudget(g *group) store.SeriesBudget {
-	usedBytes, limitBytes := h.options.Shared.CatalogMemory()
+func (s *seriesMemory) findSeriesBudget(g *group) store.SeriesBudget {
+	usedBytes, limitBytes := s.options.Shared.CatalogMemory()
 	budget := store.SeriesBudget{SeriesCount: math.MaxInt32, SizeBytes: limitBytes - usedBytes}
-	if h.options.SeriesLimitPerShard > 0 {
-		budget.SeriesCount = h.options.SeriesLimitPerShard - g.store.Catalog().SeriesCount()
+	if s.options.SeriesLimitPerShard > 0 {
+		budget.SeriesCount = s.options.SeriesLimitPerShard - g.store.Catalog().SeriesCount()
 	}
-	if len(h.seriesMemory.reports) > 0 {
+	if len(s.reports) > 0 {
 		for _, id := range g.core.Membership().Members() {
-			if report := h.seriesMemory.reports[id.Node()]; h.now < report.expiry {
+			if report := s.reports[id.Node()]; s.now < report.expiry {
 				budget.SizeBytes = min(budget.SizeBytes, report.freeBytes)
 			}
 		}
@@ -70,35 +74,35 @@ func (h *Host) findSeriesBudget(g *group) store.SeriesBudget {
 }
 
 // admitSeries reports whether all series that rows define fit, and sets p.reservedBytes. Otherwise it answers p.
-func (h *Host) admitSeries(g *group, p *proposal, rows []byte) bool {
+func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	if g.shard == topology.MetadataShard {
 		return true
 	}
-	budget := h.findSeriesBudget(g)
+	budget := s.findSeriesBudget(g)
 	unreserved := budget
-	unreserved.SizeBytes -= h.seriesMemory.reservedBytes
+	unreserved.SizeBytes -= s.reservedBytes
 	refusedRows, reservedBytes := g.store.ReserveSeries(rows, unreserved)
 	if len(refusedRows) == 0 {
 		p.reservedBytes = reservedBytes
 		return true
 	}
 	// A client discards refused lines, so they wait while a deletion is freeing memory, or while only estimates fill it.
-	isTemporary := h.options.Shared.IsFreeingCatalogs()
+	isTemporary := s.options.Shared.IsFreeingCatalogs()
 	if !isTemporary && unreserved != budget {
 		certainRows, _ := g.store.ReserveSeries(rows, budget)
 		isTemporary = len(certainRows) == 0
 	}
 	if isTemporary {
-		h.answer(g, p, frame.NotReady, []byte("new series are waiting for memory"))
+		s.answer(g, p, frame.NotReady, []byte("new series are waiting for memory"))
 	} else {
-		g.seriesRefusalExpiry = h.now + seriesRefusalTicks
-		h.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
+		g.seriesRefusalExpiry = s.now + seriesRefusalTicks
+		s.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
 	}
 	return false
 }
 
 // isNearSeriesLimit reports whether g has lately refused a new series, or soon will.
-func (h *Host) isNearSeriesLimit(g *group) bool {
-	_, limitBytes := h.options.Shared.CatalogMemory()
-	return g.shard != topology.MetadataShard && (h.now < g.seriesRefusalExpiry || h.findSeriesBudget(g).SizeBytes < limitBytes/10)
+func (s *seriesMemory) isNearSeriesLimit(g *group) bool {
+	_, limitBytes := s.options.Shared.CatalogMemory()
+	return g.shard != topology.MetadataShard && (s.now < g.seriesRefusalExpiry || s.findSeriesBudget(g).SizeBytes < limitBytes/10)
 }

@@ -21,9 +21,9 @@ const (
 	transferChunkBytes = 1 << 20
 	transferTimeout    = 15 * time.Second
 	// offerTicks is how long an offer stays valid. The leader repeats it with every heartbeat.
-	offerTicks = 2 * heartbeatTicks
+	offerTicks = 2 * HeartbeatTicks
 	// transferRetryTicks is the delay after a failed download.
-	transferRetryTicks = 2 * heartbeatTicks
+	transferRetryTicks = 2 * HeartbeatTicks
 )
 
 // groupTransfer is a group's state as the receiver of segments.
@@ -61,87 +61,93 @@ type receivedFile struct {
 	file       *store.Download
 }
 
-// transfers is the node's state as the receiver and sender of segments.
-type transfers struct {
+// segmentReceiver downloads and installs the segments that catch up or repair this node's replicas. It also paces the seals for lagging followers.
+type segmentReceiver struct {
+	*groupSet
+	maintenance *maintenance
+
 	count  int
 	cursor int
 	// budgetBytes may go negative by one chunk per download; paused downloads wait for it.
 	budgetBytes int64
 	paused      []*download
-	leases      []*lease
 	// sealTick is when the last seal for a follower was proposed.
 	sealTick   uint64
 	sealCursor int
 }
 
-func (h *Host) acceptOffer(g *group, offer consensus.SegmentOffer) {
+func (r *segmentReceiver) acceptOffer(g *group, offer consensus.SegmentOffer) {
 	t := &g.transfer
-	t.offer, t.offerExpiry = offer, h.now+offerTicks
+	t.offer = offer
+	t.offerExpiry = r.now + offerTicks
 	if d := t.download; d != nil && !d.isRepair {
 		d.isUrgent = offer.IsUrgent
 		if d.from != offer.From.Node() { // The former leader may be paused. The download resumes from the new one.
 			d.cancel()
 		}
 	}
-	if t.download == nil && h.transfers.count < maxUrgentDownloads {
-		h.startOfferedDownload(g)
+	if r.count < maxUrgentDownloads && r.canStartOfferedDownload(g) {
+		r.startOfferedDownload(g)
 	}
 }
 
-func (h *Host) tickTransfers() {
-	t := &h.transfers
-	perTick := h.options.TransferBytesPerSecond / int64(ticksPerSecond)
-	t.budgetBytes = min(t.budgetBytes+perTick, perTick)
-	paused := t.paused
-	t.paused = nil
+func (r *segmentReceiver) tick() {
+	perTick := r.options.TransferBytesPerSecond / int64(ticksPerSecond)
+	r.budgetBytes = min(r.budgetBytes+perTick, perTick)
+	paused := r.paused
+	r.paused = nil
 	for _, d := range paused {
-		h.fetchChunk(d)
+		r.fetchChunk(d)
 	}
-	h.startDownloads()
-	h.proposeRequestedSeal()
-	if h.now%(2*heartbeatTicks) == 0 {
-		for _, g := range h.sortedGroups {
-			h.startRepair(g)
+	r.startDownloads()
+	r.proposeRequestedSeal()
+	if r.now%(2*HeartbeatTicks) == 0 {
+		for _, g := range r.sortedGroups {
+			r.startRepair(g)
 		}
-		h.releaseLeases(func(l *lease) bool { return h.now >= l.expiry })
 	}
 }
 
 // proposeRequestedSeal seals one shard for a lagging follower. A returning node needs all
 // shards sealed, and flushing them at once would delay live writes on both other nodes.
-func (h *Host) proposeRequestedSeal() {
-	t := &h.transfers
-	if h.maintenance.flushCount > 0 && h.now < t.sealTick+heartbeatTicks {
+func (r *segmentReceiver) proposeRequestedSeal() {
+	if r.maintenance.flushCount > 0 && r.now < r.sealTick+HeartbeatTicks {
 		return
 	}
-	if g := h.findNextGroup(&t.sealCursor, func(g *group) bool { return g.core.IsSealRequested() }); g != nil {
+	g := r.findNextGroup(&r.sealCursor, func(g *group) bool { return g.core.IsSealRequested() })
+	if g != nil {
 		g.core.ProposeSeal()
-		g.unstaggeredIndex, t.sealTick = g.core.LastIndex(), h.now
+		g.unstaggeredIndex = g.core.LastIndex()
+		r.sealTick = r.now
 	}
 }
 
-func (h *Host) startDownloads() {
-	for h.transfers.count < maxUrgentDownloads && h.findNextGroup(&h.transfers.cursor, h.startOfferedDownload) != nil {
-		continue
+func (r *segmentReceiver) startDownloads() {
+	for r.count < maxUrgentDownloads {
+		g := r.findNextGroup(&r.cursor, r.canStartOfferedDownload)
+		if g == nil {
+			return
+		}
+		r.startOfferedDownload(g)
 	}
 }
 
-// startOfferedDownload reports whether it has started a download for g.
-func (h *Host) startOfferedDownload(g *group) bool {
+func (r *segmentReceiver) canStartOfferedDownload(g *group) bool {
 	t := &g.transfer
-	if h.now >= t.offerExpiry || t.download != nil || h.now < t.retryTick || !t.offer.IsUrgent && h.transfers.count >= maxDownloads {
-		return false
-	}
+	return r.now < t.offerExpiry && t.download == nil && r.now >= t.retryTick && (t.offer.IsUrgent || r.count < maxDownloads)
+}
+
+func (r *segmentReceiver) startOfferedDownload(g *group) {
+	t := &g.transfer
 	t.offerExpiry = 0
 	d := &download{group: g, from: t.offer.From.Node(), index: g.core.Applied() + 1, isUrgent: t.offer.IsUrgent}
-	h.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
-	return true
+	r.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
 }
 
 // startRepair fetches a peer's segments over a damaged one, from any member in turn.
-func (h *Host) startRepair(g *group) {
+func (r *segmentReceiver) startRepair(g *group) {
 	t := &g.transfer
-	if t.download != nil || t.isInstalling || h.now < t.retryTick || h.transfers.count >= maxUrgentDownloads {
+	if t.download != nil || t.isInstalling || r.now < t.retryTick || r.count >= maxUrgentDownloads {
 		return
 	}
 	damaged := g.store.DamagedRanges()
@@ -157,29 +163,29 @@ func (h *Host) startRepair(g *group) {
 	d := &download{group: g, from: peers[t.repairCount%len(peers)].Node(), isRepair: true}
 	// With both kinds of damage, each gets a round of all peers in turn.
 	if lacksRollups && (len(damaged) == 0 || t.repairCount/len(peers)%2 == 0) {
-		h.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
+		r.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
 		return
 	}
 	if t.repairIndex < topology.LogIndex(damaged[0].First) || t.repairIndex > topology.LogIndex(damaged[0].Last) {
 		t.repairIndex = topology.LogIndex(damaged[0].First)
 	}
 	d.index = t.repairIndex
-	h.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
+	r.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
 }
 
-func (h *Host) startDownload(d *download, describeCall []byte) {
+func (r *segmentReceiver) startDownload(d *download, describeCall []byte) {
 	g := d.group
-	d.ctx, d.cancel = context.WithCancel(h.ctx)
+	d.ctx, d.cancel = context.WithCancel(r.ctx)
 	g.transfer.download = d
 	g.jobCount++
-	h.transfers.count++
-	h.fetchFile(d, describeCall)
+	r.count++
+	r.fetchFile(d, describeCall)
 }
 
 // fetchFile receives and installs the file that the sender describes in reply to describeCall.
-func (h *Host) fetchFile(d *download, describeCall []byte) {
-	h.runDownloadStep(d, func() error {
-		reply, err := h.callSender(d, describeCall)
+func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
+	r.runDownloadStep(d, func() error {
+		reply, err := r.callSender(d, describeCall)
 		if err != nil {
 			return err
 		}
@@ -190,45 +196,45 @@ func (h *Host) fetchFile(d *download, describeCall []byte) {
 			d.file, err = d.group.store.BeginDownload(d.descriptor)
 		}
 		return err
-	}, h.fetchChunk)
+	}, r.fetchChunk)
 }
 
-func (h *Host) callSender(d *download, request []byte) ([]byte, error) {
+func (r *segmentReceiver) callSender(d *download, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(d.ctx, transferTimeout)
 	defer cancel()
-	return h.env.Call(ctx, d.from, request)
+	return r.env.Call(ctx, d.from, request)
 }
 
 // runDownloadStep runs work in the background, and then next unless the download has failed.
-func (h *Host) runDownloadStep(d *download, work func() error, next func(*download)) {
+func (r *segmentReceiver) runDownloadStep(d *download, work func() error, next func(*download)) {
 	var err error
-	h.env.Run(func() { err = work() }, func() {
+	r.env.Run(func() { err = work() }, func() {
 		err = errors.Join(err, d.ctx.Err())
 		if err != nil {
-			h.endDownload(d, err)
+			r.endDownload(d, err)
 		} else {
 			next(d)
 		}
 	})
 }
 
-func (h *Host) fetchChunk(d *download) {
+func (r *segmentReceiver) fetchChunk(d *download) {
 	file, offset, remaining, isComplete := d.file.Next()
 	if isComplete {
-		h.runDownloadStep(d, d.file.Finish, h.install)
+		r.runDownloadStep(d, d.file.Finish, r.install)
 		return
 	}
-	if h.options.TransferBytesPerSecond > 0 && h.transfers.budgetBytes < 0 && !d.isUrgent && d.ctx.Err() == nil {
-		h.transfers.paused = append(h.transfers.paused, d)
+	if r.options.TransferBytesPerSecond > 0 && r.budgetBytes < 0 && !d.isUrgent && d.ctx.Err() == nil {
+		r.paused = append(r.paused, d)
 		return
 	}
-	size := min(remaining, transferChunkBytes, h.maintenance.sealBytes/4+1)
+	size := min(remaining, transferChunkBytes, r.maintenance.sealBytes/4+1)
 	if !d.isUrgent {
-		h.transfers.budgetBytes -= size
+		r.budgetBytes -= size
 	}
-	h.runDownloadStep(d, func() error {
+	r.runDownloadStep(d, func() error {
 		key := d.descriptor.Key()
-		chunk, err := h.callSender(d, encodeCall(callRead, d.group.shard, key[0], key[1], uint64(file), uint64(offset), uint64(size)))
+		chunk, err := r.callSender(d, encodeCall(callRead, d.group.shard, key[0], key[1], uint64(file), uint64(offset), uint64(size)))
 		if err != nil {
 			return err
 		}
@@ -238,37 +244,37 @@ func (h *Host) fetchChunk(d *download) {
 		defer failpoint.Reach(failpoint.ChunkReceived)
 		return d.file.Write(chunk)
 	}, func(d *download) {
-		h.counters.ReceivedSegmentBytes += size
-		h.fetchChunk(d)
+		r.counters.ReceivedSegmentBytes += size
+		r.fetchChunk(d)
 	})
 }
 
 // install checks the conditions for the segment and suspends apply, so that they still hold when the manifest switches.
-func (h *Host) install(d *download) {
+func (r *segmentReceiver) install(d *download) {
 	g := d.group
 	if d.descriptor.IsRollup() {
-		h.installRollups(d)
+		r.installRollups(d)
 		return
 	}
 	if !d.isRepair && topology.LogIndex(d.descriptor.Last.Index) <= g.core.Applied() {
-		h.endDownload(d, nil)
+		r.endDownload(d, nil)
 		return
 	}
 	if !g.core.CanInstall(topology.LogIndex(d.descriptor.First), d.senderTerm) {
-		h.endDownload(d, fmt.Errorf("segment [%d, %d] from term %d does not fit applied index %d in term %d",
+		r.endDownload(d, fmt.Errorf("segment [%d, %d] from term %d does not fit applied index %d in term %d",
 			d.descriptor.First, d.descriptor.Last.Index, d.senderTerm, g.core.Applied(), g.core.Term()))
 		return
 	}
 	if timestamp, isNeeded := d.file.FindNeededRollups(); isNeeded {
 		d.waiting = d.receivedFile
 		d.receivedFile = receivedFile{}
-		h.fetchFile(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
+		r.fetchFile(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
 		return
 	}
 	g.transfer.isInstalling = true
 	applied := g.appliedPosition()
 	var err error
-	h.env.Run(func() {
+	r.env.Run(func() {
 		failpoint.Reach(failpoint.BeforeInstall)
 		err = g.store.Install(d.file, applied)
 		failpoint.Reach(failpoint.AfterInstall)
@@ -276,52 +282,53 @@ func (h *Host) install(d *download) {
 		g.transfer.isInstalling = false
 		if err == nil {
 			g.core.Install(decodeStorePosition(d.descriptor.Last))
-			g.transfer.repairIndex, g.transfer.offerExpiry = topology.LogIndex(d.descriptor.Last.Index+1), 0
+			g.transfer.repairIndex = topology.LogIndex(d.descriptor.Last.Index + 1)
+			g.transfer.offerExpiry = 0
 			if d.isRepair {
-				h.counters.Repairs++
+				r.counters.Repairs++
 			} else {
-				h.counters.Installs++
+				r.counters.Installs++
 				g.unstaggeredIndex = topology.LogIndex(d.descriptor.Last.Index)
 			}
 		} else {
 			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, topology.LogIndex(d.descriptor.Last.Index))
 		}
-		h.updateDurableIndex(g) // Even a failed install may have flushed the memtable.
+		r.maintenance.updateDurableIndex(g) // Even a failed install may have flushed the memtable.
 		g.sealedIndex = max(g.sealedIndex, g.durableIndex)
-		h.endDownload(d, err)
+		r.endDownload(d, err)
 	})
 }
 
 // installRollups installs a final rollup file, and then returns to the segment that needed it, if any.
-func (h *Host) installRollups(d *download) {
+func (r *segmentReceiver) installRollups(d *download) {
 	g := d.group
 	if !g.core.CanInstall(1, d.senderTerm) { // They leave no gap in the log, but the sender's term must fit.
-		h.endDownload(d, fmt.Errorf("rollups from term %d do not fit term %d", d.senderTerm, g.core.Term()))
+		r.endDownload(d, fmt.Errorf("rollups from term %d do not fit term %d", d.senderTerm, g.core.Term()))
 		return
 	}
-	h.runDownloadStep(d, func() error {
+	r.runDownloadStep(d, func() error {
 		defer d.file.Close()
 		return g.store.Install(d.file, store.Position{})
 	}, func(d *download) {
 		if d.waiting.file == nil {
-			h.counters.Repairs++
-			h.endDownload(d, nil)
+			r.counters.Repairs++
+			r.endDownload(d, nil)
 			return
 		}
 		d.receivedFile = d.waiting
 		d.waiting = receivedFile{}
-		h.install(d)
+		r.install(d)
 	})
 }
 
-func (h *Host) endDownload(d *download, err error) {
+func (r *segmentReceiver) endDownload(d *download, err error) {
 	g := d.group
 	if err != nil && d.ctx.Err() == nil {
-		g.transfer.retryTick = h.now + transferRetryTicks
-		h.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
+		g.transfer.retryTick = r.now + transferRetryTicks
+		r.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
 	}
 	d.cancel()
-	h.env.Run(func() {
+	r.env.Run(func() {
 		for _, file := range []*store.Download{d.file, d.waiting.file} {
 			if file != nil {
 				file.Close()
@@ -330,13 +337,13 @@ func (h *Host) endDownload(d *download, err error) {
 	}, func() {
 		g.transfer.download = nil
 		g.jobCount--
-		h.transfers.count--
-		h.startDownloads()
+		r.count--
+		r.startDownloads()
 	})
-	h.queueAdvance(g)
+	r.queueAdvance(g)
 }
 
-func (h *Host) cancelTransfer(g *group) {
+func (g *group) cancelTransfer() {
 	if d := g.transfer.download; d != nil {
 		d.cancel()
 	}

@@ -61,3 +61,12 @@ func (h *Host) ConfirmationCount() uint64 { return h.router.ConfirmationCount() 
 func (h *Host) FindLeader(shard topology.ShardID, since uint64) topology.NodeID {
 	return h.router.FindLeader(shard, since)
 }
+
+// CanSync reports whether StartSync has anything to write.
+func (h *Host) CanSync() bool { return h.persistence.canSync() }
+
+// StartSync writes the changes of all replicas as one frame, unless a frame is in flight.
+func (h *Host) StartSync() { h.persistence.startSync() }
+
+// AwaitSync returns a Condition that holds once the changes made so far are durable.
+func (h *Host) AwaitSync() Condition { return h.persistence.awaitSync() }

@@ -35,7 +35,7 @@ var mutants = []mutant{
 		{"consensus/election.go", "r.recovery == nil || !m.Position.IsOlderThan(r.recovery.floor)", "true"},
 	}},
 	{"witness clears the recovering flag", "simulation.TestMatchingWitnessDoesNotEndARecovery", true, []substitution{
-		{"replica/open.go", "state.HardState.Recovering || isRecovering", "isRecovering"},
+		{"replica/lifecycle.go", "state.HardState.Recovering || isRecovering", "isRecovering"},
 	}},
 	{"witness has no incarnation", "simulation.TestOldDiskDoesNotMatchTheWitnessOfAnEmptyOne", true, []substitution{
 		{"replica/open.go", "recovery.Incarnation == incarnation", "(incarnation != 0)"},
@@ -108,10 +108,10 @@ var mutants = []mutant{
 		{"replica/calls.go", "\tdescriptor := pinned.Descriptor()\n", "\tdescriptor := pinned.Descriptor()\n\tpinned.Release()\n"},
 	}},
 	{"failed download keeps its slot", "simulation.TestSenderRestartsLeakNoDownloadSlot", true, []substitution{
-		{"replica/transfer.go", "h.transfers.count--", "if err == nil {\n\t\t\th.transfers.count--\n\t\t}"},
+		{"replica/transfer.go", "r.count--", "if err == nil {\n\t\t\tr.count--\n\t\t}"},
 	}},
 	{"replay keeps the entries that an install replaced", "simulation.TestInstallSurvivesACrashAtEachOperation", false, []substitution{
-		{"replica/open.go", "if replayed.isReplaced {", "if false {"},
+		{"replica/lifecycle.go", "if replayed.isReplaced {", "if false {"},
 	}},
 	{"replay takes replaced entries for a gap", "simulation.TestInstallSurvivesACrashAtEachOperation", false, []substitution{
 		{"replica/open.go", "previous.Index < base.Index {", "previous != base {"},
@@ -132,13 +132,13 @@ var mutants = []mutant{
 		{"replica/persistence.go", "\t\tif err != nil {\n\t\t\tif p.failure == nil {", "\t\tif false {\n\t\t\tif p.failure == nil {"},
 	}},
 	{"failed sync is not repeated", "simulation.TestWritesResumeWithoutARestartOnceSpaceIsFreed", true, []substitution{
-		{"replica/persistence.go", "err, h.now+syncRetryTicks", "err, 0"},
+		{"replica/persistence.go", "p.now + syncRetryTicks", "0"},
 	}},
 	{"election has no pre-vote", "consensus.TestBurstOfTicksDeposesNoLeader", false, []substitution{
 		{"consensus/election.go", "r.requestVotes(Message{Kind: MessagePreVote, Term: r.hard.Term + 1}, r.send)", "r.campaign(false)"},
 	}},
 	{"stalled disk goes unnoticed", "simulation.TestLeaderWithAStalledDiskStepsDownWithoutASuccessor", false, []substitution{
-		{"replica/persistence.go", "return h.now - h.persistence.startTick", "return 0"},
+		{"replica/persistence.go", "return p.now - p.startTick", "return 0"},
 	}},
 	{"entry of an earlier term commits by count", "consensus.TestEntryOfAnEarlierTermDoesNotCommitByCount", false, []substitution{
 		{"consensus/leader.go", "index > r.commit && index >= r.leadership.firstIndex", "index > r.commit"},
@@ -150,7 +150,7 @@ var mutants = []mutant{
 		{"consensus/election.go", "r.hard.Vote == 0 || r.hard.Vote == m.From", "true"},
 	}},
 	{"resend does not search the log", "", true, []substitution{
-		{"replica/proposals.go", "case p.IsResend && h.answerResend(g, p):", "case false:"},
+		{"replica/proposals.go", "if p.IsResend {", "if false {"},
 	}},
 	{"proposal of an overtaken frame counts", "", true, []substitution{
 		{"replica/frames.go", "header.Sequence > h.proposalSequences[header.Incarnation]", "true"},
@@ -220,11 +220,11 @@ var mutants = []mutant{
 		{"replica/routing/proposal.go", "r.incarnations[p.node] != p.incarnation", "false"},
 	}},
 	{"removed founder is recreated", "simulation.TestRemovedFoundersAreNotRecreated", false, []substitution{
-		{"replica/membership.go", "len(h.options.FoundingReplicas[key.shard]) == 0", "false"},
+		{"replica/lifecycle.go", "len(c.options.FoundingReplicas[key.shard]) == 0", "false"},
 	}},
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
-		{"replica/membership.go", "h.cancelTransfer(g)\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
+		{"replica/membership.go", "g.cancelTransfer()\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
 		{"replica/forced_recovery.go", "if g.transfer.download != nil {", "if false {"},
 	}},
 	{"row of a dropped series is appended", "", true, []substitution{
@@ -243,7 +243,7 @@ var mutants = []mutant{
 		{"store/download.go", "d.dropped = collectDropped(tombstones)", "_ = tombstones"},
 	}},
 	{"leader ignores the memory of followers", "simulation.TestLeaderRefusesSeriesThatAFollowerCannotHold", false, []substitution{
-		{"replica/series_limit.go", "h.now < report.expiry", "false"},
+		{"replica/series_limit.go", "s.now < report.expiry", "false"},
 	}},
 	{"leader waits for a discarded deletion", "simulation.TestForcedRecoveryInMidCatchUpServesLeaderReads", false, []substitution{
 		{"replica/reads.go", " && !g.core.HasAppliedAllCommitted()", ""},

@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/readstate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -111,9 +112,9 @@ func (s *simulation) readWithPeer(p *process, peer *node, read *replica.Read) {
 	if peer.process == nil || peer.isAbandoned {
 		return
 	}
-	reply, err := peer.process.host.AnswerReadStates(nil, replica.EncodeReadStateRequest(nil, read.Shards))
+	reply, err := peer.process.host.ReadStates().AppendReply(nil, readstate.AppendRequest(nil, read.Shards))
 	if err == nil {
-		read.PeerStates = append(read.PeerStates, replica.DecodeReadState(reply, 0))
+		read.PeerStates = append(read.PeerStates, readstate.Decode(reply, 0))
 		p.deliver(s.delay(pick(s, time.Millisecond, time.Second)), func() { p.host.StartRead(read) })
 	}
 }

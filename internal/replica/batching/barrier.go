@@ -43,7 +43,8 @@ func newBarrier(timeout, period time.Duration) barrier {
 func (b *barrier) arm() { b.isArmed = true }
 
 func (b *barrier) recordArrival(node topology.NodeID) {
-	b.isArmed, b.hasArrival = true, true
+	b.isArmed = true
+	b.hasArrival = true
 	index := slices.IndexFunc(b.peers, func(peer expectedPeer) bool { return peer.node == node })
 	if index >= 0 {
 		b.peers[index].missedCount = 0
@@ -71,7 +72,9 @@ func (b *barrier) pass(now time.Duration, waitingBytes int, isLocallyReady bool)
 	if now < b.due && waitingBytes < maxBarrierBytes && !isComplete {
 		return false
 	}
-	b.isArmed, b.due, b.lastPass = false, 0, now
+	b.isArmed = false
+	b.due = 0
+	b.lastPass = now
 	for index := range b.peers {
 		b.peers[index].missedCount++
 	}

@@ -62,7 +62,9 @@ func (p *holdPolicy) updateLoad(now time.Duration) {
 	}
 	p.sampleEnd = findNextMultiple(now, sampleLength)
 	p.lastArrivalCount = p.arrivalCount
-	p.syncCount, p.releaseCount, p.arrivalCount = 0, 0, 0
+	p.syncCount = 0
+	p.releaseCount = 0
+	p.arrivalCount = 0
 }
 
 func (p *holdPolicy) startTrial() {
@@ -104,7 +106,8 @@ func (p *holdPolicy) recordAlignedRelease(now time.Duration, writeCount int) {
 	case isThrottling:
 		p.suspend(now, maxSuspensionPeriods*p.period)
 	case p.credit >= maxCredit:
-		p.credit, p.suspension = maxCredit, 0
+		p.credit = maxCredit
+		p.suspension = 0
 	case p.credit <= 0 && p.heldPeriodCount >= minTrialPeriods:
 		p.suspend(now, min(max(2*p.suspension, minSuspensionPeriods*p.period), maxSuspensionPeriods*p.period))
 	}

@@ -80,13 +80,16 @@ func (s *Scheduler) AddWrite(now time.Duration, sizeBytes, concurrentCount int) 
 	case s.releaseDue != 0:
 	case isHolding:
 		s.releaseDue = findNextMultiple(max(now, s.lastBoundary), s.maxDelay)
-		s.isBatched, s.isAligned = true, true
+		s.isBatched = true
+		s.isAligned = true
 	case now < s.concurrentUntil:
 		s.releaseDue = now + max(min(shortDelay, s.maxDelay), s.maxDelay/4)
-		s.isBatched, s.isAligned = true, false
+		s.isBatched = true
+		s.isAligned = false
 	default:
 		s.releaseDue = now
-		s.isBatched, s.isAligned = false, false
+		s.isBatched = false
+		s.isAligned = false
 	}
 }
 
@@ -133,7 +136,9 @@ func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
 		s.counts.Concurrent++
 	}
 	s.policy.releaseCount++
-	s.releaseDue, s.heldCount, s.heldBytes = 0, 0, 0
+	s.releaseDue = 0
+	s.heldCount = 0
+	s.heldBytes = 0
 	return true, isBatched
 }
 

@@ -27,7 +27,8 @@ func runLoad(duration time.Duration, openRate float64, clientCount int, thinkTim
 		arrival, end time.Duration
 		hasClient    bool
 	}
-	scheduler, random := NewScheduler(testDelay), rand.New(rand.NewPCG(1, 0))
+	scheduler := NewScheduler(testDelay)
+	random := rand.New(rand.NewPCG(1, 0))
 	var result loadResult
 	var held, inFlight []write
 	clientTimes := slices.Repeat([]time.Duration{startTime}, clientCount)
@@ -81,7 +82,8 @@ func TestOpenLoopLoadIsReleasedOncePerDelay(t *testing.T) {
 func TestEvenlySpacedLoadIsHeldAtEveryPhase(t *testing.T) {
 	const interval, duration = 500 * time.Millisecond / 61, 10 * time.Second
 	for phase := time.Duration(0); phase < interval; phase += 500 * time.Microsecond {
-		scheduler, releaseCount := NewScheduler(testDelay), 0
+		scheduler := NewScheduler(testDelay)
+		releaseCount := 0
 		nextArrival := startTime + phase
 		for now := startTime; now < startTime+duration; now += resolution {
 			if now >= nextArrival {
@@ -205,7 +207,8 @@ func TestAStreamOfBatchesDoesNotStarveReplies(t *testing.T) {
 }
 
 func TestOutputsWaitForExpectedPeersUntilTheTimeout(t *testing.T) {
-	scheduler, now := NewScheduler(testDelay), startTime
+	scheduler := NewScheduler(testDelay)
+	now := startTime
 	backlog := Backlog{CanSync: true, UnsentBytes: 1, UnsyncedBytes: 1}
 	requirePlan := func(description string, sendAppends, startSync bool) Plan {
 		t.Helper()

@@ -62,7 +62,8 @@ func (r *Router) tickLeaderQueries() {
 }
 
 func (r *Router) sendQueuedQueries() {
-	queries, outbox := &r.queries, r.options.Outbox
+	queries := &r.queries
+	outbox := r.options.Outbox
 	for len(queries.waiting) > 0 && queries.spentFrames < queryBurstFrames {
 		query := queries.waiting[0]
 		queries.waiting = queries.waiting[1:]

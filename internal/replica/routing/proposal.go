@@ -69,7 +69,8 @@ func (r *Router) dispatchWrite(write *Write) {
 
 // dispatch sends p if it is new, was refused, or its leader has been replaced.
 func (r *Router) dispatch(p *proposal) {
-	route, write := p.route, p.write
+	route := p.route
+	write := p.write
 	isLeaderUnknown := route.Leader == 0 || route.Term < p.part.Term
 	isSlow := p.attempt.Number > 1 || r.now-write.startTick >= suspectTicks
 	if isLeaderUnknown || isSlow && r.now >= route.trustTick {
@@ -95,7 +96,8 @@ func (r *Router) endAttempt(p *proposal, delayTicks uint64) {
 }
 
 func (r *Router) sendAttempt(p *proposal) {
-	route, shard := p.route, p.part.Shard
+	route := p.route
+	shard := p.part.Shard
 	epoch := consensus.EpochOf(route.Term)
 	p.isUncertain = p.isUncertain || p.isInFlight
 	if p.isUncertain {
@@ -205,7 +207,8 @@ func (r *Router) refuse(p *proposal, outcome frame.Outcome, reason string) {
 }
 
 func (r *Router) finish(p *proposal, outcome frame.Outcome, reason string) {
-	p.isDone, p.isInFlight = true, false
+	p.isDone = true
+	p.isInFlight = false
 	p.part.Outcome = outcome
 	p.part.Reason = reason
 	r.proposals.remove(p)

@@ -203,7 +203,8 @@ func (r *Router) NeedsScan() bool { return r.needsScan }
 // Scan sends the parts that a tick or a new leader has made due.
 func (r *Router) Scan() {
 	hasLeaderChanged := r.hasLeaderChanged
-	r.needsScan, r.hasLeaderChanged = false, false
+	r.needsScan = false
+	r.hasLeaderChanged = false
 	r.visitWrites(func(write *Write) {
 		if !write.isHeld && (hasLeaderChanged || r.now >= write.scanTick) {
 			r.dispatchWrite(write)

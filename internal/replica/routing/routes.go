@@ -37,7 +37,8 @@ func (r *Router) UpdateRoute(shard topology.ShardID, reported frame.Route, isFro
 		return
 	}
 	if reported.Leader != cached.Leader || reported.Term != cached.Term {
-		r.needsScan, r.hasLeaderChanged = true, true
+		r.needsScan = true
+		r.hasLeaderChanged = true
 	}
 	if consensus.EpochOf(reported.Term) == consensus.EpochOf(cached.Term) {
 		reported.Commit = max(reported.Commit, cached.Commit)

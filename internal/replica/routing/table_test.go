@@ -19,7 +19,8 @@ func TestProposalTableMatchesAMap(t *testing.T) {
 			if isUsed[a.attempt.RequestID] {
 				t.Fatalf("step %d: request ID %d was assigned twice", step, a.attempt.RequestID)
 			}
-			unfinished, isUsed[a.attempt.RequestID] = append(unfinished, a), true
+			unfinished = append(unfinished, a)
+			isUsed[a.attempt.RequestID] = true
 			continue
 		}
 		// Recent attempts usually finish first, so some old ones stay in the way of new IDs.

@@ -1,4 +1,4 @@
-package replica
+package engine
 
 import (
 	"context"
@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/readstate"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
 const (
-	// maxReadPeers bounds the exchanges of one read. Past it, heartbeat rounds are cheaper, since they share frames.
-	maxReadPeers = 3
+	readStatePath = "/replica/read-state"
 	// readStateTimeout and applyTimeout bound what a paused peer and a slow local disk add to a read.
 	readStateTimeout = 250 * time.Millisecond
 	applyTimeout     = 100 * time.Millisecond
@@ -48,7 +49,7 @@ func (r *readExchange) addShard(shard topology.ShardID) int {
 
 func (r *readExchange) sendRequest(ctx context.Context, network *transport.Transport) {
 	if r.err == nil {
-		r.body, r.err = network.Exchange(ctx, r.node, readStatePath, EncodeReadStateRequest(make([]byte, 0, 8+2*len(r.shards)), r.shards))
+		r.body, r.err = network.Exchange(ctx, r.node, readStatePath, readstate.AppendRequest(make([]byte, 0, 8+2*len(r.shards)), r.shards))
 	}
 }
 
@@ -58,9 +59,10 @@ func (r *readExchange) receiveReply() {
 	}
 	defer r.body.Close()
 	// The extra byte makes the read reach the end, which lets the connection be reused.
-	size := readStateBytes * len(r.shards)
+	size := readstate.EncodedBytes * len(r.shards)
 	r.reply = make([]byte, size+1)
-	if actual, err := io.ReadFull(r.body, r.reply); actual != size {
+	actual, err := io.ReadFull(r.body, r.reply)
+	if actual != size {
 		r.err = fmt.Errorf("read state reply has %d bytes, expected %d: %w", actual, size, err)
 	}
 }
@@ -99,36 +101,6 @@ type stateSource struct {
 	node     topology.NodeID
 	exchange *readExchange
 	ordinal  int
-}
-
-// choosePeers returns, for each shard, the leader, or a voter where the local replica leads. It also returns the distinct nodes.
-func choosePeers(table *readStateTable, shards []topology.ShardID) (sources []stateSource, nodes []topology.NodeID) {
-	sources = make([]stateSource, len(shards))
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for _, isLed := range [...]bool{false, true} { // The leaders go first, since they leave no choice.
-		for slot, shard := range shards {
-			state := table.findState(shard)
-			if (state.Commit != 0) != isLed {
-				continue
-			}
-			node := state.leader
-			if isLed {
-				node = state.Voters[0].Replica.Node()
-				if other := state.Voters[1].Replica.Node(); slices.Contains(nodes, other) {
-					node = other
-				}
-			}
-			if !slices.Contains(nodes, node) {
-				nodes = append(nodes, node)
-			}
-			if state.Term == 0 || node == 0 || len(nodes) > maxReadPeers {
-				return nil, nil
-			}
-			sources[slot].node = node
-		}
-	}
-	return sources, nodes
 }
 
 // joinExchanges fills in sources. It returns the exchanges that the caller must run at once, or false if a node is excluded.
@@ -195,7 +167,8 @@ func (e *Engine) runExchanges(exchanges ...*readExchange) {
 		if exchange.done != nil {
 			close(exchange.done)
 		}
-		if next := e.readPeers.finishExchange(exchange); next != nil {
+		next := e.readPeers.finishExchange(exchange)
+		if next != nil {
 			go e.runExchanges(next)
 		}
 	}
@@ -203,9 +176,13 @@ func (e *Engine) runExchanges(exchanges ...*readExchange) {
 
 // fetchPeerStates returns the state that another replica of each shard had after the call began, or nil.
 func (e *Engine) fetchPeerStates(shards []topology.ShardID) []consensus.ReadState {
-	sources, nodes := choosePeers(&e.host.readStates, shards)
-	if sources == nil {
+	nodeBySlot, nodes := e.host.ReadStates().ChoosePeers(shards)
+	if nodes == nil {
 		return nil
+	}
+	sources := make([]stateSource, len(shards))
+	for slot, node := range nodeBySlot {
+		sources[slot].node = node
 	}
 	own, ok := e.readPeers.joinExchanges(e.node, nodes, shards, sources)
 	if !ok {
@@ -222,22 +199,22 @@ func (e *Engine) fetchPeerStates(shards []topology.ShardID) []consensus.ReadStat
 		if source.exchange.err != nil {
 			return nil
 		}
-		states[slot] = DecodeReadState(source.exchange.reply, source.ordinal)
+		states[slot] = readstate.Decode(source.exchange.reply, source.ordinal)
 	}
 	return states
 }
 
 // ReadWithPeers is a linearizable read of the local replicas, whether they lead or follow. It takes one exchange with
 // each of a few nodes, and returns nil unless that confirms every shard. The caller then uses Read on the leaders.
-func (e *Engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) []ReadResult {
+func (e *Engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) []replica.ReadResult {
 	states := e.fetchPeerStates(shards)
 	if states == nil {
 		return nil
 	}
 	attempt, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
-	results := e.awaitRead(attempt, &Read{Shards: shards, PeerStates: states})
-	if !slices.ContainsFunc(results, func(result ReadResult) bool { return result.Err != nil }) {
+	results := e.awaitRead(attempt, &replica.Read{Shards: shards, PeerStates: states})
+	if !slices.ContainsFunc(results, func(result replica.ReadResult) bool { return result.Err != nil }) {
 		return results
 	}
 	releaseSnapshots(results)
@@ -249,8 +226,8 @@ func (e *Engine) ReadWithPeers(ctx context.Context, shards []topology.ShardID) [
 
 // serveReadStates sends an empty reply, which the caller rejects, to a malformed request and after Stop.
 func (e *Engine) serveReadStates(_ context.Context, request []byte, reply *transport.Reply) {
-	var buffer [4 * readStateBytes]byte
-	answer, err := e.host.AnswerReadStates(buffer[:0], request)
+	var buffer [4 * readstate.EncodedBytes]byte
+	answer, err := e.host.ReadStates().AppendReply(buffer[:0], request)
 	select {
 	case <-e.stopped:
 	default:

@@ -1,13 +1,15 @@
-package replica
+package engine
 
 import (
 	"sync"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
 // blockingWrite is one call of Engine.Write.
 type blockingWrite struct {
-	Write
+	replica.Write
 	engine *Engine
 	// finished receives a value once the Host no longer refers to the write.
 	finished chan struct{}
@@ -20,7 +22,7 @@ var blockingWrites = sync.Pool{New: func() any {
 }}
 
 // Write blocks until every part has an outcome, or until deadline. It does not retain the commands.
-func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
+func (e *Engine) Write(parts []replica.Part, deadline time.Time, isBackfill bool) {
 	write := blockingWrites.Get().(*blockingWrite)
 	write.engine = e
 	write.Parts = parts
@@ -29,13 +31,14 @@ func (e *Engine) Write(parts []Part, deadline time.Time, isBackfill bool) {
 	// The bytes count while the write waits for the mutex, too.
 	sizeBytes := int64(write.SizeBytes())
 	e.startedWriteBytes.Add(sizeBytes)
-	if e.update(func() { e.host.AddWrite(&write.Write, e.clock.now()) }) {
+	isStarted := e.update(func() { e.host.AddWrite(&write.Write, e.clock.now()) })
+	if isStarted {
 		<-write.finished
 	} else {
 		e.startedWriteBytes.Add(-sizeBytes)
 		for i := range parts {
-			parts[i].Outcome = Rejected
-			parts[i].Reason = ErrStopped.Error()
+			parts[i].Outcome = replica.Rejected
+			parts[i].Reason = replica.ErrStopped.Error()
 		}
 	}
 	write.Reset()

@@ -1,13 +1,13 @@
-package replica
+package engine
 
-import "time"
+import (
+	"time"
 
-// Waking up for each tick is most of an idle node's CPU time (journal/scale.md). So a node that has been
-// idle for idleDelayTicks wakes once per heartbeat, and then runs the ticks since the last one.
-const idleDelayTicks = 2 * ticksPerSecond
+	"github.com/juniper-grid/sensorlog/internal/replica"
+)
 
 // tickTolerance is how far a tick may move to share a wake-up and frames with a batch of writes.
-const tickTolerance = TickInterval / 2
+const tickTolerance = replica.TickInterval / 2
 
 // clock is monotonic, and counts from the Unix epoch as the system knew it at start, so that the batches of all nodes coincide.
 type clock struct{ start time.Time }
@@ -18,19 +18,20 @@ func (c clock) convertTime(t time.Time) time.Duration {
 	return time.Duration(c.start.UnixNano()) + t.Sub(c.start)
 }
 
-// tickSchedule says when the Host's logical clock advances.
+// tickSchedule says when the Host's logical clock advances. Waking up for each tick is most of an idle node's CPU time (journal/scale.md).
+// So a node that has been idle for replica.IdleDelayTicks wakes once per heartbeat, and then runs the ticks since the last one.
 type tickSchedule struct {
 	due time.Duration
 	// idleTickCount counts the consecutive ticks at which the Host was idle.
 	idleTickCount uint64
 }
 
-func (s *tickSchedule) isCoalescing() bool { return s.idleTickCount >= idleDelayTicks }
+func (s *tickSchedule) isCoalescing() bool { return s.idleTickCount >= replica.IdleDelayTicks }
 
 // resumeTicks returns to one wake-up per tick.
 func (s *tickSchedule) resumeTicks(now time.Duration) {
 	if s.isCoalescing() {
-		s.due = min(s.due, now+TickInterval)
+		s.due = min(s.due, now+replica.TickInterval)
 	}
 	s.idleTickCount = 0
 }
@@ -45,7 +46,8 @@ func (s *tickSchedule) findLatestTime(expectsBatch bool) time.Duration {
 
 // emitOutputs ticks, sends and syncs what is due, and sets the alarm for the rest.
 func (e *Engine) emitOutputs() {
-	now, ticks := e.clock.now(), &e.ticks
+	now := e.clock.now()
+	ticks := &e.ticks
 	if e.host.HasWorkInFlight() {
 		ticks.resumeTicks(now)
 	}
@@ -70,9 +72,10 @@ func (e *Engine) handleAlarm() {
 
 // advanceClock drops the ticks that a paused process has missed.
 func (e *Engine) advanceClock(now time.Duration) {
-	h, s := e.host, &e.ticks
+	h := e.host
+	s := &e.ticks
 	if s.isCoalescing() {
-		for range heartbeatTicks - 1 {
+		for range replica.HeartbeatTicks - 1 {
 			h.Tick()
 			h.Advance()
 		}
@@ -84,9 +87,9 @@ func (e *Engine) advanceClock(now time.Duration) {
 		s.resumeTicks(now)
 	}
 	h.Advance()
-	interval := TickInterval
+	interval := replica.TickInterval
 	if s.isCoalescing() {
-		interval *= heartbeatTicks
+		interval *= replica.HeartbeatTicks
 	}
 	s.due = max(s.due+interval, now+tickTolerance)
 	e.memtableMemory.Resize(h.MemoryBytes())

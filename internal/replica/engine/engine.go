@@ -1,4 +1,5 @@
-package replica
+// Package engine drives a replica.Host in real time: it owns the mutex, the clock, the goroutines and the transport.
+package engine
 
 import (
 	"context"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -32,7 +34,7 @@ const (
 	defaultTransferBytesPerSecond = 256 << 20
 )
 
-// Config configures an Engine. HostOptions describes the fields of the same name.
+// Config configures an Engine. replica.HostOptions describes the fields of the same name.
 type Config struct {
 	Node                        topology.NodeID
 	FS                          vfs.FS
@@ -45,8 +47,8 @@ type Config struct {
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
 	// With isForMetadata it does without the metadata group, and only that group's entry need be current.
-	ReadPlacement       func(ctx context.Context, isForMetadata bool) (PlacementLookup, error)
-	CatchUp             CatchUp
+	ReadPlacement       func(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error)
+	CatchUp             replica.CatchUp
 	EntryRetentionBytes int64
 	Memory              *memory.Budget
 	SealBytes           int64
@@ -67,7 +69,7 @@ type Engine struct {
 	node          topology.NodeID
 	transport     *transport.Transport
 	logger        *slog.Logger
-	readPlacement func(context.Context, bool) (PlacementLookup, error)
+	readPlacement func(context.Context, bool) (replica.PlacementLookup, error)
 	shared        *store.Shared
 	jobs          sync.WaitGroup
 	stopped       chan struct{}
@@ -79,7 +81,7 @@ type Engine struct {
 	readPeers                             readPeers
 
 	mutex     sync.Mutex
-	host      *Host
+	host      *replica.Host
 	isStopped bool
 	// alarmDue is the alarm's setting, or zero once it has expired.
 	alarmDue time.Duration
@@ -102,15 +104,15 @@ func Start(config Config) (*Engine, error) {
 	}
 	e.alarm = alarm
 	e.clock = clock{start: time.Now()}
-	e.ticks.due = e.clock.now() + TickInterval
+	e.ticks.due = e.clock.now() + replica.TickInterval
 	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)
 	if config.TransferBytesPerSecond == 0 {
 		config.TransferBytesPerSecond = defaultTransferBytesPerSecond
 	}
 	memoryBytes := config.Memory.LimitBytes(memory.Memtables)
-	walFileBytes := min(max(min(memoryBytes, maxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
+	walFileBytes := min(max(min(memoryBytes, replica.MaxSealBytes*int64(len(config.FoundingReplicas)+4))/16, 1<<20), 64<<20)
 	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
-	host, err := OpenHost(HostOptions{
+	host, err := replica.OpenHost(replica.HostOptions{
 		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness, Machine: config.Machine, Format: config.Format,
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
@@ -118,7 +120,8 @@ func Start(config Config) (*Engine, error) {
 		WorkerCount: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), MaxBatchDelay: config.MaxBatchDelay,
 		WAL: wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
 	}, (*engineEnvironment)(e))
-	e.host, e.isStopped = host, err != nil
+	e.host = host
+	e.isStopped = err != nil
 	e.mutex.Unlock()
 	if err != nil {
 		alarm.close()
@@ -150,12 +153,12 @@ func (e *Engine) update(input func()) bool {
 
 // Stop hands over leadership and leaves shutdown tokens, for as long as ctx and a few election timeouts allow, and closes the files.
 func (e *Engine) Stop(ctx context.Context) error {
-	handover, cancel := context.WithTimeout(ctx, 2*electionTicks*TickInterval)
+	handover, cancel := context.WithTimeout(ctx, 2*replica.ElectionTicks*replica.TickInterval)
 	defer cancel()
 	// After a failed handover the other replicas hold an election.
 	_ = e.await(handover, func() (bool, error) { return e.host.HandOverLeadership() == 0, nil })
 	// Without a token, the next start after a reboot awaits every peer.
-	_ = e.perform(ctx, func() (Condition, error) { return e.host.BeginShutdown(), nil })
+	_ = e.perform(ctx, func() (replica.Condition, error) { return e.host.BeginShutdown(), nil })
 	isFirstCall := e.update(func() {
 		e.host.Interrupt()
 		e.isStopped = true
@@ -180,15 +183,16 @@ func (e *Engine) Stop(ctx context.Context) error {
 
 // Read returns a snapshot of the local replica of each shard. A linearizable read fails with
 // ErrNotLeader unless the shard is led here; any other with ErrNoReplica or ErrRecovering.
-func (e *Engine) Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []ReadResult {
-	return e.awaitRead(ctx, &Read{Shards: shards, IsLinearizable: isLinearizable})
+func (e *Engine) Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult {
+	return e.awaitRead(ctx, &replica.Read{Shards: shards, IsLinearizable: isLinearizable})
 }
 
-func (e *Engine) awaitRead(ctx context.Context, read *Read) []ReadResult {
-	done := make(chan []ReadResult, 1)
-	read.Done = func(results []ReadResult) { done <- results }
-	err := ErrStopped
-	if e.update(func() { e.host.StartRead(read) }) {
+func (e *Engine) awaitRead(ctx context.Context, read *replica.Read) []replica.ReadResult {
+	done := make(chan []replica.ReadResult, 1)
+	read.Done = func(results []replica.ReadResult) { done <- results }
+	err := replica.ErrStopped
+	isStarted := e.update(func() { e.host.StartRead(read) })
+	if isStarted {
 		select {
 		case results := <-done:
 			return results
@@ -197,14 +201,14 @@ func (e *Engine) awaitRead(ctx context.Context, read *Read) []ReadResult {
 			go func() { releaseSnapshots(<-done) }()
 		}
 	}
-	results := make([]ReadResult, len(read.Shards))
+	results := make([]replica.ReadResult, len(read.Shards))
 	for i := range results {
 		results[i].Err = err
 	}
 	return results
 }
 
-func releaseSnapshots(results []ReadResult) {
+func releaseSnapshots(results []replica.ReadResult) {
 	for _, result := range results {
 		if result.Snapshot != nil {
 			result.Snapshot.Release()
@@ -225,8 +229,8 @@ func (e *Engine) serveCall(response http.ResponseWriter, request *http.Request) 
 }
 
 func (e *Engine) callLocally(ctx context.Context, request []byte) ([]byte, error) {
-	var reply Reply
-	err := ErrStopped
+	var reply replica.Reply
+	err := replica.ErrStopped
 	e.update(func() { reply, err = e.host.PrepareCall(request) })
 	if err != nil {
 		return nil, err
@@ -260,8 +264,8 @@ func (env *engineEnvironment) Call(ctx context.Context, node topology.NodeID, re
 	return io.ReadAll(reply)
 }
 
-func (env *engineEnvironment) ReadPlacement(ctx context.Context, isForMetadata bool, done func(PlacementLookup)) {
-	var lookup PlacementLookup
+func (env *engineEnvironment) ReadPlacement(ctx context.Context, isForMetadata bool, done func(replica.PlacementLookup)) {
+	var lookup replica.PlacementLookup
 	env.Run(func() {
 		var err error
 		lookup, err = env.readPlacement(ctx, isForMetadata)

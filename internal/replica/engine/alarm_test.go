@@ -1,4 +1,4 @@
-package replica
+package engine
 
 import (
 	"sync"
@@ -16,7 +16,8 @@ func TestAlarmFiresAfterEverySetting(t *testing.T) {
 	defer running.Wait()
 	defer a.close()
 	const expiryCount = 200
-	finished, callCount := make(chan struct{}), 0
+	finished := make(chan struct{})
+	callCount := 0
 	running.Go(func() {
 		a.run(func() {
 			callCount++

@@ -1,23 +1,10 @@
-package replica
+package engine
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
 
-// Usage describes the resources of a Host.
-type Usage struct{ MemtableBytes, WALBytes, WALWrittenBytes, MergeBacklog int64 }
-
-// MeasureUsage returns the current values.
-func (h *Host) MeasureUsage() Usage {
-	p := &h.persistence
-	usage := Usage{
-		MemtableBytes: h.MemoryBytes(), WALBytes: int64(p.file-p.releasedFile+1) * h.options.WAL.FileBytes, WALWrittenBytes: p.log.WrittenBytes(),
-	}
-	for _, g := range h.sortedGroups {
-		if g.store.NeedsMerge() {
-			usage.MergeBacklog++
-		}
-	}
-	return usage
-}
+	"github.com/juniper-grid/sensorlog/internal/replica"
+)
 
 // collector reads the Engine's metrics when they are scraped, so the hot path only increments integers.
 type collector struct{ engine *Engine }
@@ -28,9 +15,9 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	e := c.engine
-	var counters Counters
-	var statuses []Status
-	var usage Usage
+	var counters replica.Counters
+	var statuses []replica.Status
+	var usage replica.Usage
 	e.update(func() {
 		counters = e.host.Counters()
 		statuses = e.host.Status()

@@ -1,24 +1,24 @@
-package replica
+package engine
 
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
-	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
 // digestWait is how long Digest waits for a follower to apply the digest entry.
 const digestWait = 10 * time.Second
 
 // await polls condition, at intervals that grow from 250 µs to one tick.
-func (e *Engine) await(ctx context.Context, condition Condition) error {
-	for interval := 250 * time.Microsecond; ; interval = min(2*interval, TickInterval) {
-		isDone, err := false, ErrStopped
+func (e *Engine) await(ctx context.Context, condition replica.Condition) error {
+	for interval := 250 * time.Microsecond; ; interval = min(2*interval, replica.TickInterval) {
+		isDone := false
+		err := replica.ErrStopped
 		e.update(func() { isDone, err = condition() })
 		if isDone || err != nil {
 			return err
@@ -32,9 +32,9 @@ func (e *Engine) await(ctx context.Context, condition Condition) error {
 }
 
 // perform starts an operation on the Host and waits for the Condition that it returns.
-func (e *Engine) perform(ctx context.Context, start func() (Condition, error)) error {
-	var condition Condition
-	err := ErrStopped
+func (e *Engine) perform(ctx context.Context, start func() (replica.Condition, error)) error {
+	var condition replica.Condition
+	err := replica.ErrStopped
 	e.update(func() { condition, err = start() })
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (e *Engine) perform(ctx context.Context, start func() (Condition, error)) e
 
 // performDurably runs operation and waits until its changes are durable.
 func (e *Engine) performDurably(ctx context.Context, operation func() error) error {
-	return e.perform(ctx, func() (Condition, error) { return e.host.AwaitSync(), operation() })
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.AwaitSync(), operation() })
 }
 
 // FindLeaders returns each shard's leader, or zero where none answered before
@@ -68,7 +68,7 @@ func (e *Engine) FindLeaders(ctx context.Context, shards []topology.ShardID, ref
 }
 
 // Status returns the state of every local replica, ascending by shard.
-func (e *Engine) Status() (statuses []Status) {
+func (e *Engine) Status() (statuses []replica.Status) {
 	e.update(func() { statuses = e.host.Status() })
 	return statuses
 }
@@ -82,7 +82,7 @@ func (e *Engine) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 // CreateReplica durably creates an empty replica under an unused ID. If a used
 // replica is in the way, it returns that replica's ID and ErrReplicaExists.
 func (e *Engine) CreateReplica(ctx context.Context, shard topology.ShardID) (id topology.ReplicaID, err error) {
-	err = e.perform(ctx, func() (condition Condition, err error) {
+	err = e.perform(ctx, func() (condition replica.Condition, err error) {
 		id, condition, err = e.host.CreateReplica(shard)
 		return condition, err
 	})
@@ -90,13 +90,13 @@ func (e *Engine) CreateReplica(ctx context.Context, shard topology.ShardID) (id 
 }
 
 // ChangeMembership returns once change has committed. It is idempotent, and must run on the shard's leader.
-func (e *Engine) ChangeMembership(ctx context.Context, shard topology.ShardID, change Change) error {
-	return e.perform(ctx, func() (Condition, error) { return e.host.ChangeMembership(shard, change) })
+func (e *Engine) ChangeMembership(ctx context.Context, shard topology.ShardID, change replica.Change) error {
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.ChangeMembership(shard, change) })
 }
 
 // TransferLeadership starts to hand the shard's leadership to the voter on node.
 func (e *Engine) TransferLeadership(shard topology.ShardID, node topology.NodeID) error {
-	err := ErrStopped
+	err := replica.ErrStopped
 	e.update(func() { err = e.host.TransferLeadership(shard, node) })
 	return err
 }
@@ -118,41 +118,35 @@ func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID) erro
 
 // Flush returns once segments cover everything that the local replica has applied.
 func (e *Engine) Flush(ctx context.Context, shard topology.ShardID) error {
-	return e.perform(ctx, func() (Condition, error) { return e.host.Flush(shard) })
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.Flush(shard) })
 }
 
 // Digest returns every member's digest at one new index. It must run on the shard's leader.
-func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests ShardDigests, err error) {
-	if err := e.perform(ctx, func() (condition Condition, err error) {
+func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests replica.ShardDigests, err error) {
+	err = e.perform(ctx, func() (condition replica.Condition, err error) {
 		digests, condition, err = e.host.ProposeDigest(shard)
 		return condition, err
-	}); err != nil {
-		return ShardDigests{}, err
+	})
+	if err != nil {
+		return replica.ShardDigests{}, err
 	}
 	var calls sync.WaitGroup
 	for i := range digests.Replicas {
-		replica := &digests.Replicas[i]
-		calls.Go(func() { replica.Digest, replica.Err = e.fetchDigest(ctx, replica.Replica.Node(), shard, digests.Index) })
+		result := &digests.Replicas[i]
+		calls.Go(func() { result.Digest, result.Err = e.fetchDigest(ctx, result.Replica.Node(), shard, digests.Index) })
 	}
 	calls.Wait()
 	return digests, nil
 }
 
 func (e *Engine) fetchDigest(ctx context.Context, node topology.NodeID, shard topology.ShardID, index topology.LogIndex) (store.Digest, error) {
-	for deadline := time.Now().Add(digestWait); time.Now().Before(deadline); time.Sleep(TickInterval) {
-		reply, err := (*engineEnvironment)(e).Call(ctx, node, encodeCall(callDigest, shard, uint64(index)))
+	for deadline := time.Now().Add(digestWait); time.Now().Before(deadline); time.Sleep(replica.TickInterval) {
+		reply, err := (*engineEnvironment)(e).Call(ctx, node, replica.EncodeDigestCall(shard, index))
 		if err != nil {
 			return store.Digest{}, err
 		}
 		if len(reply) > 0 {
-			decoder := wire.NewDecoder(reply)
-			digest := store.Digest{ReadingCount: decoder.Uvarint(), Sum: decoder.Uvarint()}
-			if decoder.Len() > 0 {
-				digest.Expired = store.ExpiredDigest{
-					IsKnown: true, BucketCount: decoder.Uvarint(), Sum: decoder.Uvarint(), Means: math.Float64frombits(decoder.Uvarint()),
-				}
-			}
-			return digest, decoder.Err()
+			return replica.DecodeDigestReply(reply)
 		}
 	}
 	return store.Digest{}, fmt.Errorf("the replica did not apply index %d within %v", index, digestWait)
