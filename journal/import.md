@@ -83,7 +83,7 @@ A column is a tag if it is constant, or multiplies those keys by 1.5. It is a ha
 - The file name stays the default measurement, but a `latest` query for the file's first series finds them under another. The earlier claim that forgetting `--measurement` "loses nothing" was wrong: a corrected file doubled the energy.
 - parquet-go 0.32 fails on a Snappy page without bytes, which parquet-java writes for nulls. Reading column by column lets the importer count those nulls from the page header. Arrow's reader would have handled it, as a second large dependency.
 
-Still not detectable: an integer column with an arbitrary name, in a wide table whose sources never share a timestamp, looks like any measurement. And a second import of a file with the same name and no tags looks like a correction.
+That left two cases, which "What a file cannot settle" takes up.
 Events that share a second, as a quarter of Kelmarsh's do, stay under the factor of 1.5, and are reported as overwritten.
 
 230 variants of four samples then gave no silent misreading: the differences were names and strings stored as spelled, and added columns.
@@ -101,3 +101,41 @@ The first pass runs on one core. Dry runs on four cores, three each, old and new
 Resending only the refused block in parts would be wrong: later blocks may already be stored, and its rows would then overwrite their corrections. So the importer waits for all pending blocks, and
 sends all of them again in order, a quarter the size and under new IDs. The size is saved first, so that a resumed import uses the same IDs.
 Through nginx's default limit of 1 MiB, 6.4 million readings met 12 refusals and took 1.3 s.
+
+## What a file cannot settle
+
+### An integer column whose sources never share a timestamp
+
+No test on the content can be right. Take any table with a state column that holds 1 and 2. Assign each row to turbine 1 or 2 by that cell: the result is a valid log of two turbines, with the same bytes.
+So the only choice is which side has to give a flag. A wrong field merges sensors silently, and a wrong stop costs one flag.
+
+| Option | Result |
+|---|---|
+| Stop at every integer column that changes | No merge, but the met mast's pressure `P2m` (933, 934, 935) and every `rpm` stop |
+| Stop only if the values alternate | Misses a file that is sorted by source |
+| Compare the other columns' continuity within and across the candidate's values | Not built: a state changes the power as much as a turbine does, and neighbors have the same wind |
+| Stop unless the name or the values speak for a field (chosen) | The four real files need no new flag |
+
+What speaks for a field: a name like a state or a quantity; a negative or fractional value; under a quarter of the cells repeating; or the shape of a state. That shape needs all of: a position after a measured column,
+more repeats of the previous cell than changes, a return to an earlier value, and a time axis that does not start again at the changes.
+
+Still merged, and undecidable by the argument above: sources that take turns in long runs, never overlap in time, and are numbered in a column after the measured ones; a source column named like a state or a quantity;
+and sources that mostly have a single row, which look like record numbers.
+
+### A later file of the same name
+
+Another turbine's `data.csv` and the first one's next month can have the same bytes, and so can a correction. The path does not help: months have directories too, and downloads reuse one path.
+So the import stops if the series exist and no tag names a device. `--tags Code` and a `farm` column do not name one, since two turbines' event logs share both.
+
+Importing the same file twice needs no flag, because it changes nothing. A receipt in the state directory could show that, but would be wrong after a deletion and absent on another machine. The importer compares the file with the stored readings instead.
+Two devices with identical readings then count as one, and so do two farms' turbines with one name and no other tag, as they do in a write.
+
+### All series, not a sample
+
+The check for another measurement read 64 sources and 16 fields, passed as soon as one series existed under the file's own name, and missed series whose clock was ahead. It now takes one more parallel pass over the file,
+and one `latest` query per 4 KiB of field names. `--measurement` skips both.
+
+### The measurement `_`
+
+An export writes `_` for an absent measurement, and the importer read every `_` that way, while a write keeps it. A marker tag would have made exports of Prometheus series invalid for other databases. A comment is ignored by every parser,
+so the export now announces the stand-in, and withdraws it before a real `_`, which keeps concatenated exports exact.

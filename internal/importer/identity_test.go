@@ -63,6 +63,23 @@ func TestTagsComeFromTheWholeFile(t *testing.T) {
 		{"no shared timestamp", interleaved("time,point,value", "a", "b"), nil, `give --tags "point"`},
 		{"the same as a tag", interleaved("time,point,value", "a", "b"), []string{"point"}, "8 readings, 2 series"},
 		{"numbered points", interleaved("time,point,value", "1", "2"), nil, `give --tags "point"`},
+		{"numbered sources", interleaved("time,Anlage,P", "1", "2"), nil, `give --tags "Anlage"`},
+		{"numbered sources in the last column", buildTable("time,P,x7", 90, func(index int) (int, string) {
+			return index, fmt.Sprintf("%d.5,%d", index, 100+index*index%7)
+		}), nil, `give --tags "x7"`},
+		{"numbered sources as floats", interleaved("time,Anlage,P", "1.0", "2.0"), nil, `give --tags "Anlage"`},
+		{"numbered sources within a farm", interleaved("time,farm,Anlage,P", "f,1", "f,2"), nil, `give --tags "farm,Anlage"`},
+		{"numbered sources in successive periods", sortedBySource("time,Anlage,P", [2]string{"1", "2"}, half), nil, `give --tags "Anlage"`},
+		{"numbered sources by day", buildTable("time,P,Anlage", 80, func(index int) (int, string) {
+			return index/20*100 + index%10*2 + index/10%2, fmt.Sprintf("%d.5,%d", index, index/10%2)
+		}), nil, `give --tags "Anlage"`},
+		{"coded sources", interleaved("time,code,P", "A", "B"), nil, `give --tags "code"`},
+		{"an integer state", interleaved("time,op_state,P", "1", "2"), nil, "16 readings, 2 series"},
+		{"an integer quantity", interleaved("time,rotor_rpm,P", "11", "12"), nil, "16 readings, 2 series"},
+		{"negative integers", interleaved("time,x,P", "-1", "2"), nil, "16 readings, 2 series"},
+		{"an integer state with an unknown name", buildTable("time,P,Stufe", 80, func(index int) (int, string) {
+			return index, fmt.Sprintf("%d.5,%d", index, index/10%3)
+		}), nil, "160 readings, 2 series"},
 		{"described points", interleaved("time,description,value", "oil", "air"), nil, `give --tags "description"`},
 		{"units", interleaved("time,unit,P", "U1", "U2"), nil, `give --tags "unit"`},
 		{"decimal names", interleaved("time,sensor,P", "1.1", "1.10"), nil, `give --tags "sensor"`},

@@ -103,10 +103,10 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err := checkColumnRoles(job.files); err != nil {
 		return nil, err
 	}
-	if err := job.checkMeasurements(ctx); err != nil {
-		return nil, err
-	}
 	if config.Client == nil {
+		if err := job.checkMeasurements(ctx); err != nil {
+			return nil, err
+		}
 		return &job.summary, job.processFiles(ctx)
 	}
 	state, isResumed, err := openCheckpoint(&config, job.files)
@@ -115,6 +115,10 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	}
 	if isResumed {
 		fmt.Fprintf(config.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
+	} else if err := job.checkMeasurements(ctx); err != nil { // A resumed import has passed this check, and would find its own series.
+		return nil, err
+	} else if err := state.create(); err != nil {
+		return nil, err
 	}
 	job.uploader = &uploader{config: &config, checkpoint: state, savedAt: time.Now(), reportRefusal: job.recordRefusal}
 	if err := job.processFiles(ctx); err != nil {

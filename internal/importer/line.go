@@ -16,16 +16,13 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// absentMeasurement is what package format writes for a source without a measurement.
-const absentMeasurement = "_"
-
 var (
 	// linePattern matches the start of a line of line protocol.
 	linePattern = regexp.MustCompile(`^\s*(\\.|[^\s,;"])+(,(\\.|[^\s,=])+=(\\.|[^\s,=])+)* +(\\.|[^\s,=])+=[^\s,]`)
-	// An export of influx_inspect has these lines.
+	// An export of influx_inspect has these lines, except for ABSENT-MEASUREMENT, which package format writes.
 	createDatabasePrefix = []byte("CREATE DATABASE ")
 	contextPrefix        = []byte("# CONTEXT-")
-	contextPattern       = regexp.MustCompile(`^# CONTEXT-(DATABASE|RETENTION-POLICY):\s*(.*)$`)
+	contextPattern       = regexp.MustCompile(`^# CONTEXT-(DATABASE|RETENTION-POLICY|ABSENT-MEASUREMENT):\s*(.*)$`)
 )
 
 // measureLine returns the size of the first line of text, including the newlines in its strings.
@@ -151,8 +148,11 @@ func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
 	return &file{input: in, source: source, layout: []string{"format: line protocol, unit " + unitName}}, nil
 }
 
-// dumpContext is what the comments of an InfluxDB 1 dump state about the lines that follow.
-type dumpContext struct{ database, retentionPolicy string }
+// dumpContext is what the comments of an InfluxDB 1 dump or of an export state about the lines that follow.
+type dumpContext struct {
+	database, retentionPolicy string
+	absentMeasurement         string // The measurement that stands for none, or empty.
+}
 
 // applyComment reports whether comment changes the context.
 func (c *dumpContext) applyComment(comment []byte) bool {
@@ -162,6 +162,8 @@ func (c *dumpContext) applyComment(comment []byte) bool {
 		return false
 	case string(match[1]) == "DATABASE":
 		c.database = string(match[2])
+	case string(match[1]) == "ABSENT-MEASUREMENT":
+		c.absentMeasurement = string(match[2])
 	default:
 		c.retentionPolicy = string(match[2])
 	}
@@ -193,11 +195,11 @@ func (s *lineSource) visitTasks(yield func(task) bool) error {
 }
 
 func (s *lineSource) parseChunk(part chunk, context dumpContext, sink *rowSink) (fatal error) {
-	parser := lineParser{lineSource: s, sink: sink, defaults: s.listDefaultLabels(context)}
+	parser := lineParser{lineSource: s, sink: sink, context: context, defaults: s.listDefaultLabels(context)}
 	visitLines(part, func(line int64, text []byte) bool {
 		if text[0] == '#' {
-			if context.applyComment(text) {
-				parser.defaults = s.listDefaultLabels(context)
+			if parser.context.applyComment(text) {
+				parser.defaults = s.listDefaultLabels(parser.context)
 			}
 		} else if err := parser.parseLine(line, text); err == nil {
 			fatal = sink.flushIfFull()
@@ -215,6 +217,7 @@ func (s *lineSource) parseChunk(part chunk, context dumpContext, sink *rowSink) 
 type lineParser struct {
 	*lineSource
 	sink     *rowSink
+	context  dumpContext
 	defaults []row.Label
 	unsorted []byte   // The labels of the current line, encoded as in a key.
 	labels   [][]byte // One slice of unsorted per label.
@@ -362,7 +365,7 @@ func (p *lineParser) buildKey(decoder *lineprotocol.Decoder) error {
 	}
 	p.unsorted = p.unsorted[:0]
 	p.labels = p.labels[:0]
-	if string(measurement) != absentMeasurement {
+	if string(measurement) != p.context.absentMeasurement {
 		p.addLabel([]byte(row.MeasurementLabel), measurement)
 	}
 	for {

@@ -4,157 +4,186 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"regexp"
+	"iter"
+	"math"
 	"slices"
-	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// The limits of a seriesSample.
-const (
-	maxSampledSources = 64
-	maxSampledFields  = 16
-)
-
-// seriesSample holds some series of a file whose measurement is only its name. That name cannot show whether the
-// file continues or corrects another, or holds other sensors. So these series must not occur elsewhere.
-type seriesSample struct {
-	measurement string
-	sources     map[string]client.Labels // By their key. Neither includes the measurement.
-	fields      map[string]bool
-}
-
-func (f *file) sampleSeries(ctx context.Context) (*seriesSample, error) {
-	sample := &seriesSample{measurement: f.table.assumedMeasurement, sources: map[string]client.Labels{}, fields: map[string]bool{}}
-	err := f.visitBlocks(ctx, nil, func(b *block) error {
-		for rows := b.rows; len(rows) > 0 && len(sample.sources) < maxSampledSources; {
-			var current row.Row
-			current, rows = row.NextRow(rows)
-			sample.addRow(current)
-		}
-		if len(sample.sources) > 0 {
-			return errSearchComplete
-		}
-		return nil
-	})
-	if errors.Is(err, errSearchComplete) {
-		err = nil
-	}
-	return sample, err
-}
-
-func (s *seriesSample) addRow(current row.Row) {
-	key, names := current.Names()
-	labels := client.Labels{}
-	var sourceKey []byte
-	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
-		if string(name) != row.MeasurementLabel {
-			labels[string(name)] = string(value)
-			sourceKey = row.AppendLabel(sourceKey, name, value)
-		}
-	}
-	s.sources[string(sourceKey)] = labels
-	for len(names) > 0 && len(s.fields) < maxSampledFields {
-		var name []byte
-		name, names = row.NextName(names)
-		s.fields[string(name)] = true
-	}
-}
+// maxComparedReadings bounds the memory of isAlreadyStored, at about 40 bytes per reading.
+const maxComparedReadings = 4 << 20
 
 // checkMeasurements fails if a file's name would decide whether its readings join those of another file or of the cluster.
+// The name cannot show whether the file continues or corrects another, or holds other sensors.
 func (j *job) checkMeasurements(ctx context.Context) error {
-	pathBySeries := map[[2]string]string{}
+	pathBySeries := map[seriesHash]string{}
 	for _, current := range j.files {
-		if current.table == nil || current.table.assumedMeasurement == "" {
+		if current.table == nil || current.table.assumedMeasurement == "" || j.Client == nil && len(j.files) == 1 {
 			continue
 		}
 		path := current.input.path
-		sample, err := current.sampleSeries(ctx)
+		set, err := current.collectSeries(ctx)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		for source := range sample.sources {
-			for _, field := range slices.Sorted(maps.Keys(sample.fields)) {
-				other, found := pathBySeries[[2]string{source, field}]
-				if found && other != path {
-					return fmt.Errorf("%s and %s both have the field %q with the same tags; if they hold the same sensors, give --measurement; "+
-						"otherwise import each with its own --measurement or --add-tag", other, path, field)
-				}
-				pathBySeries[[2]string{source, field}] = path
+		for hash, field := range set.series {
+			other, found := pathBySeries[hash]
+			if found && other != path {
+				return fmt.Errorf("%s and %s both have the field %q with the same tags; if they hold the same sensors, give --measurement; "+
+					"otherwise import each with its own --measurement or --add-tag", other, path, field)
 			}
+			pathBySeries[hash] = path
 		}
-		if j.Client == nil || len(sample.sources) == 0 {
+		if j.Client == nil {
 			continue
 		}
-		if err := j.checkStoredSeries(ctx, sample); err != nil {
+		if err := j.checkStoredSeries(ctx, current, set); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return nil
 }
 
-// checkStoredSeries fails if the cluster has a sampled series under another measurement, and none under the file's own.
-func (j *job) checkStoredSeries(ctx context.Context, sample *seriesSample) error {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	var other client.Labels
-	for reading, err := range j.Client.Latest(ctx, client.Query{Selectors: sample.listSelectors()}) {
+// checkStoredSeries fails if a series of the file is new but the cluster has a related one, which would split a sensor,
+// or if it exists and only the file's name says that it is the same sensor, which may merge two.
+func (j *job) checkStoredSeries(ctx context.Context, current *file, set *seriesSet) error {
+	measurement := current.table.assumedMeasurement
+	existing := map[seriesHash]bool{}
+	related := map[seriesHash]client.Labels{}
+	for _, selector := range set.listSelectors(`!=""`) {
+		query := client.Query{Selectors: []string{selector}, End: time.Unix(0, math.MaxInt64)}
+		err := j.visitStored(ctx, j.Client.Latest, query, func(reading client.Reading) {
+			storedHash := hashSeries(hashSource(reading.Labels), reading.Labels[row.FieldLabel])
+			for _, hash := range set.listRelatedSeries(reading.Labels) {
+				if hash == storedHash && reading.Labels[row.MeasurementLabel] == measurement {
+					existing[hash] = true
+				} else {
+					related[hash] = reading.Labels
+				}
+			}
+		})
 		if err != nil {
-			return fmt.Errorf("cannot check whether these series exist under another measurement; give --measurement: %w", err)
+			return err
 		}
-		if !sample.matchesSource(reading.Labels) {
-			continue
-		}
-		if reading.Labels[row.MeasurementLabel] == sample.measurement {
-			return nil
-		}
-		other = reading.Labels
 	}
-	if other == nil {
+	for hash, labels := range related {
+		if !existing[hash] {
+			return newSplitError(labels, measurement)
+		}
+	}
+	if len(existing) == 0 || current.table.namesDevice(set) {
 		return nil
 	}
+	isStored, err := j.isAlreadyStored(ctx, current, set)
+	if err != nil || isStored {
+		return err
+	}
+	return fmt.Errorf("the measurement %q already has %d of these series, and no tag names their turbine or device; "+
+		"to continue or correct those series, give --measurement %[1]q; for other sensors, give --add-tag turbine=NAME or another --measurement",
+		measurement, len(existing))
+}
+
+func newSplitError(stored client.Labels, measurement string) error {
+	if stored[row.MeasurementLabel] == measurement {
+		return fmt.Errorf("the measurement %q has the field %q with the tags %s, and this file has other tags; "+
+			"to continue those series, give the same tags with --tags and --add-tag; to start new ones, give --measurement %[1]q",
+			measurement, stored[row.FieldLabel], joinNames(listTagNames(stored)))
+	}
 	return fmt.Errorf("the cluster has the field %q with these tags in the measurement %q; to continue or correct those series, give --measurement %[2]q; "+
-		"for other sensors, give --measurement %q", other[row.FieldLabel], other[row.MeasurementLabel], sample.measurement)
+		"for other sensors, give --measurement %q", stored[row.FieldLabel], stored[row.MeasurementLabel], measurement)
 }
 
-// listSelectors selects a superset of the series that matchesSource accepts.
-func (s *seriesSample) listSelectors() (selectors []string) {
-	var fieldPatterns []string
-	for field := range s.fields {
-		fieldPatterns = append(fieldPatterns, regexp.QuoteMeta(field))
-	}
-	for _, labels := range s.sources {
-		selector := fmt.Sprintf(`{%s=~%q,%s!=""`, row.FieldLabel, strings.Join(fieldPatterns, "|"), row.MeasurementLabel)
-		for name, value := range labels {
-			selector += fmt.Sprintf(",%q=~%q", name, regexp.QuoteMeta(value)+"|")
+// namesDevice reports whether every source has a tag that tells its device from those of other files. A tag such as farm or Code does not.
+func (t *table) namesDevice(set *seriesSet) bool {
+	for _, group := range set.groups {
+		hasDeviceTag := slices.ContainsFunc(t.labels, func(label labelPlan) bool {
+			isAdded := label.column < 0
+			return slices.Contains(group.tagNames, label.name) && (isAdded || isSourceName(label.name)) && !isSharedSourceName(label.name)
+		})
+		if !hasDeviceTag {
+			return false
 		}
-		selectors = append(selectors, selector+"}")
 	}
-	return selectors
+	return true
 }
 
-// matchesSource reports whether a stored series is in the bucket of a sampled source, and either
-// neither has tags, or they agree on all the tags that they share, and share one.
-func (s *seriesSample) matchesSource(stored client.Labels) bool {
-	isTag := func(name string) bool {
-		return name != row.FieldLabel && name != row.MeasurementLabel && name != row.BucketLabel
+var errTooManyReadings = errors.New("the file has more than maxComparedReadings readings")
+
+// isAlreadyStored reports whether the import would change nothing. It is false for a file that is too large to compare.
+func (j *job) isAlreadyStored(ctx context.Context, current *file, set *seriesSet) (bool, error) {
+	valueHashes := map[uint64]uint64{} // By hashReading.
+	times := row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
+	err := current.visitRows(ctx, func(parsed row.Row) error {
+		key, names := parsed.Names()
+		source := set.defineSource(key)
+		times.Min = min(times.Min, parsed.Timestamp())
+		times.Max = max(times.Max, parsed.Timestamp())
+		for cursor := parsed.Values(); cursor.Next(); {
+			var name []byte
+			name, names = row.NextName(names)
+			valueHashes[hashReading(source.hash, string(name), parsed.Timestamp())] = hashValue(cursor.Value)
+		}
+		if len(valueHashes) > maxComparedReadings {
+			return errTooManyReadings
+		}
+		return nil
+	})
+	if errors.Is(err, errTooManyReadings) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	hasTags := func(labels client.Labels) bool { return slices.ContainsFunc(slices.Collect(maps.Keys(labels)), isTag) }
-	for _, labels := range s.sources {
-		sharesTag := false
-		differs := labels[row.BucketLabel] != stored[row.BucketLabel]
-		for name, value := range labels {
-			if isTag(name) && stored[name] != "" {
-				sharesTag = true
-				differs = differs || stored[name] != value
+	for _, selector := range set.listSelectors(fmt.Sprintf("=%q", current.table.assumedMeasurement)) {
+		query := client.Query{Selectors: []string{selector}, Start: time.Unix(0, times.Min), End: time.Unix(0, times.Max).Add(time.Nanosecond)}
+		err := j.visitStored(ctx, j.Client.Readings, query, func(reading client.Reading) {
+			hash := hashReading(hashSource(reading.Labels), reading.Labels[row.FieldLabel], reading.Time.UnixNano())
+			if valueHashes[hash] == hashValue(convertStoredValue(reading.Value)) {
+				delete(valueHashes, hash)
 			}
-		}
-		if !differs && (sharesTag || !hasTags(labels) && !hasTags(stored)) {
-			return true
+		})
+		if err != nil {
+			return false, err
 		}
 	}
-	return false
+	return len(valueHashes) == 0, nil
+}
+
+func hashReading(sourceHash uint64, field string, timestamp int64) uint64 {
+	return xxh3.HashStringSeed(field, hashSeries(sourceHash, field).Lo+uint64(timestamp))
+}
+
+// convertStoredValue converts the Value of a client.Reading.
+func convertStoredValue(value any) row.Value {
+	switch typed := value.(type) {
+	case float64:
+		return row.FloatValue(typed)
+	case int64:
+		return row.IntValue(typed)
+	case uint64:
+		return row.UintValue(typed)
+	case bool:
+		return row.BoolValue(typed)
+	default:
+		return row.StringValue([]byte(fmt.Sprint(typed)))
+	}
+}
+
+// readFunction is client.Client.Latest or client.Client.Readings.
+type readFunction func(context.Context, client.Query) iter.Seq2[client.Reading, error]
+
+func (j *job) visitStored(ctx context.Context, read readFunction, query client.Query, visit func(client.Reading)) error {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	for reading, err := range read(ctx, query) {
+		if err != nil {
+			return fmt.Errorf("cannot check whether these series exist in the cluster; give --measurement: %w", err)
+		}
+		visit(reading)
+	}
+	return nil
 }

@@ -15,8 +15,13 @@ var (
 	timeQualifiers = strings.Fields("and of utc gmt local unix iso s ms us ns sec seconds millis start begin end from to pc tm t")
 	startWords     = strings.Fields("start begin from")
 	sourceWords    = strings.Fields("turbine wtg wec farm park site plant device sensor station asset host location machine logger mast inverter gateway")
-	identityWords  = strings.Fields("id name number no nr serial")
-	stateWords     = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
+	// sharedSourceWords name a group of devices or a part of one, so the files of two devices may have the same value.
+	sharedSourceWords = strings.Fields("farm park site plant location gateway sensor")
+	// quantityWords name a measured value, its statistic or its unit.
+	quantityWords = strings.Fields("power energy speed rpm temp temperature pressure humidity voltage current frequency torque pitch yaw angle direction dir " +
+		"level vibration count counter total hours seconds duration avg mean min max std sum kw kwh mw mwh kvar hz hpa deg pct percent")
+	identityWords = strings.Fields("id name number no nr serial")
+	stateWords    = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
 	// detailWords name a field of an event, but may name the sensor in a long table.
 	detailWords = strings.Fields("description category code")
 	unitWords   = strings.Fields("unit units")
@@ -59,6 +64,15 @@ func isSourceName(name string) bool {
 	}
 	// "sensor1" and "power_turbine" name values.
 	return slices.Contains(sourceWords, strings.TrimPrefix(joined, "wind")) && !strings.ContainsAny(name, "0123456789")
+}
+
+// isSharedSourceName reports whether name is like "farm", "site_id" or "Sensor", and unlike "farm_turbine".
+func isSharedSourceName(name string) bool {
+	joined := joinWords(name)
+	for _, suffix := range identityWords {
+		joined = strings.TrimSuffix(joined, suffix)
+	}
+	return slices.ContainsFunc(sharedSourceWords, func(word string) bool { return strings.HasSuffix(joined, word) })
 }
 
 // isIdentifierName reports whether name is like "id", "Serial no" or "channel".

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -12,7 +13,7 @@ import (
 const (
 	// maxProfiledPairs and maxProfiledValues bound the memory of one columnProfile.
 	maxProfiledPairs  = 1 << 14
-	maxProfiledValues = 1 << 20
+	maxProfiledValues = 1 << 16
 )
 
 // hashSet is a set of hashes.
@@ -40,20 +41,51 @@ type columnProfile struct {
 	pairs, pairedValues hashSet
 
 	// The remaining fields are set only if readsAllCells.
-	readsAllCells              bool
-	hasNumbers, hasFractions   bool
-	firstText                  string
-	variation                  string // Two different cells, for a message. Empty if the column is constant.
-	valueBySeries              map[uint64]uint64
-	variesWithinSeries         bool
-	values                     hashSet
-	hasRepeatedValue, hasCells bool
+	readsAllCells            bool
+	hasNumbers, hasFractions bool
+	firstText                string
+	variation                string // Two different cells, for a message. Empty if the column is constant.
+	hasCells                 bool
+	hasMeasuredValue         bool     // A negative number, or one that is not whole.
+	valueBySeries            []uint64 // The hash of the last cell, by the index of the series.
+	values                   hashSet  // The first maxProfiledValues distinct cells.
+	repeatedValueCount       int      // Of the cells that were already in values.
+	// The counts of the rows that have the cell of their series' previous row, and of those that have another.
+	unchangedCount, changeCount int
+	// The counts of the changes to an earlier cell, and of those at which the series' time order reverses.
+	returnCount, reversalCount int
+}
+
+// seriesProgress is the state of a series after its last row.
+type seriesProgress struct {
+	index      int
+	timestamp  int64
+	direction  int  // The sign of the last step in time, or 0.
+	isReversed bool // The last step has the opposite sign of the one before.
+}
+
+func (s *seriesProgress) advance(timestamp int64) {
+	direction := cmp.Compare(timestamp, s.timestamp)
+	s.isReversed = direction*s.direction < 0
+	s.direction = direction
+	s.timestamp = timestamp
+}
+
+func (c *columnProfile) variesWithinSeries() bool { return c.changeCount > 0 }
+
+// hasRecurringValues reports whether at least a quarter of the cells repeat an earlier one, as identifiers do.
+func (c *columnProfile) hasRecurringValues() bool { return 3*c.repeatedValueCount >= len(c.values) }
+
+// resemblesState reports whether the cells mostly equal the previous one and return to earlier ones along one time axis.
+// Sources that report during the same period instead alternate, or each starts the time axis again.
+func (c *columnProfile) resemblesState() bool {
+	return c.unchangedCount > c.changeCount && c.returnCount > 0 && 4*c.reversalCount < c.changeCount
 }
 
 func newColumnProfile(index int, readsAllCells bool) *columnProfile {
 	return &columnProfile{
 		index: index, readsAllCells: readsAllCells,
-		pairs: hashSet{}, pairedValues: hashSet{}, values: hashSet{}, valueBySeries: map[uint64]uint64{},
+		pairs: hashSet{}, pairedValues: hashSet{}, values: hashSet{},
 	}
 }
 
@@ -68,6 +100,7 @@ func (p *planner) profileColumns(columns []*columnProfile) (*tableProfile, error
 	seriesColumns := p.listColumns(roleTag, roleFieldName)
 	parser := p.newConverter(nil)
 	var seriesName []byte
+	progressBySeries := map[string]*seriesProgress{}
 	rowCount := 0
 	err := p.sample.visitRecords(func(line int64, cells []row.Value) bool {
 		if parser.checkCellCount(cells) != nil {
@@ -91,6 +124,12 @@ func (p *planner) profileColumns(columns []*columnProfile) (*tableProfile, error
 			profile.sampledKeys.add(key)
 		}
 		rowCount++
+		progress := progressBySeries[string(seriesName)]
+		if progress == nil {
+			progress = &seriesProgress{index: len(progressBySeries), timestamp: timestamp.earlier}
+			progressBySeries[string(seriesName)] = progress
+		}
+		progress.advance(timestamp.earlier)
 		_, isSampled := profile.sampledKeys[key]
 		for _, current := range columns {
 			if !isSampled && !current.readsAllCells {
@@ -102,7 +141,7 @@ func (p *planner) profileColumns(columns []*columnProfile) (*tableProfile, error
 				current.pairedValues.add(xxh3.Hash(text))
 			}
 			if current.readsAllCells {
-				current.addCell(line, text, xxh3.Hash(seriesName))
+				current.addCell(line, text, progress)
 			}
 		}
 		return true
@@ -110,7 +149,7 @@ func (p *planner) profileColumns(columns []*columnProfile) (*tableProfile, error
 	return profile, err
 }
 
-func (c *columnProfile) addCell(line int64, text []byte, series uint64) {
+func (c *columnProfile) addCell(line int64, text []byte, series *seriesProgress) {
 	if !c.hasCells {
 		c.hasCells = true
 		c.firstText = string(text)
@@ -122,13 +161,30 @@ func (c *columnProfile) addCell(line int64, text []byte, series uint64) {
 		c.hasNumbers = true
 		c.hasFractions = bytes.ContainsAny(text, ".,")
 	}
-	value := xxh3.Hash(text)
-	if !c.variesWithinSeries {
-		previous, found := c.valueBySeries[series]
-		c.valueBySeries[series] = value
-		c.variesWithinSeries = found && previous != value
+	if !c.hasMeasuredValue && bytes.ContainsAny(text, ".,-") && isNumberLike(text) {
+		c.hasMeasuredValue = !bytes.HasSuffix(text, []byte(".0")) || text[0] == '-'
 	}
-	if !c.hasRepeatedValue && len(c.values) < maxProfiledValues {
-		c.hasRepeatedValue = !c.values.add(value)
+	value := xxh3.Hash(text)
+	_, isRepeated := c.values[value]
+	if isRepeated {
+		c.repeatedValueCount++
+	} else if len(c.values) < maxProfiledValues {
+		c.values.add(value)
+	}
+	if series.index == len(c.valueBySeries) {
+		c.valueBySeries = append(c.valueBySeries, value)
+		return
+	}
+	if c.valueBySeries[series.index] == value {
+		c.unchangedCount++
+		return
+	}
+	c.valueBySeries[series.index] = value
+	c.changeCount++
+	if isRepeated {
+		c.returnCount++
+	}
+	if series.isReversed {
+		c.reversalCount++
 	}
 }

@@ -63,7 +63,7 @@ func identifyImport(config *Config, files []*file) (string, error) {
 	return fmt.Sprintf("%x", xxh3.Hash128(encoded).Bytes()), err
 }
 
-// openCheckpoint returns the checkpoint of an interrupted import of the same files, or saves a new one.
+// openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
 func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed bool, err error) {
 	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
 	identity, err := identifyImport(config, files)
@@ -73,10 +73,7 @@ func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed
 	state.path = filepath.Join(config.StateDirectory, identity+".json")
 	encoded, err := os.ReadFile(state.path)
 	if errors.Is(err, fs.ErrNotExist) || config.Restart {
-		if err = errors.Join(os.MkdirAll(config.StateDirectory, 0o700), state.save()); err != nil {
-			err = fmt.Errorf("--state-directory: %w", err)
-		}
-		return state, false, err
+		return state, false, nil
 	}
 	if err == nil {
 		err = json.Unmarshal(encoded, state)
@@ -88,6 +85,17 @@ func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed
 		return nil, false, fmt.Errorf("%s: %w; give --restart to import from the start", state.path, err)
 	}
 	return state, true, nil
+}
+
+// create saves a new checkpoint.
+func (c *checkpoint) create() error {
+	if c.path == "" {
+		return nil
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(c.path), 0o700), c.save()); err != nil {
+		return fmt.Errorf("--state-directory: %w", err)
+	}
+	return nil
 }
 
 func (c *checkpoint) save() error {

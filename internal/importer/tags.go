@@ -73,7 +73,7 @@ func (p *planner) listProfiledColumns() (columns []*columnProfile) {
 		current := &p.columns[index]
 		mayHideNumbers := current.isText() && !hasWord(current.header, stateWords)
 		switch {
-		case mayHideNumbers || p.mayNameSource(index):
+		case mayHideNumbers || p.mayNameSource(index) || p.mayNumberSource(index):
 			columns = append(columns, newColumnProfile(index, true))
 		case p.options.Tags == nil && (current.isText() || current.isInteger()) && !p.isOnlyValueColumn(index):
 			columns = append(columns, newColumnProfile(index, false))
@@ -91,10 +91,47 @@ func (p *planner) mayNameSource(index int) bool {
 		return false
 	case isSourceName(current.header):
 		return true
-	case hasWord(current.header, stateWords), hasWord(current.header, detailWords) && !isLong:
+	case hasWord(current.header, stateWords), hasWord(current.header, detailWords) && !isLong && p.findMeasuredColumn() < 0:
 		return false
 	}
 	return current.isText() || current.isInteger() && (isLong || isIdentifierName(current.header))
+}
+
+// mayNumberSource reports whether the sample of a column has integers, and its name does not state that they are values.
+func (p *planner) mayNumberSource(index int) bool {
+	current := &p.columns[index]
+	switch {
+	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), 2*current.presentCount < len(p.sample.rows):
+		return false
+	case hasWord(current.header, stateWords), hasWord(current.header, quantityWords), hasWord(current.header, detailWords) && p.findMeasuredColumn() < 0:
+		return false
+	}
+	return current.isMostly(current.integerCount) && current.fractionCount == current.pointZeroCount
+}
+
+// findMeasuredColumn returns the index of the first column of fractions or with the name of a quantity, or -1, as for a table of events.
+func (p *planner) findMeasuredColumn() int {
+	return slices.IndexFunc(p.columns, func(c column) bool {
+		isValue := c.role == roleUndecided || c.role >= roleNumber
+		return isValue && c.isMostly(c.numberCount) && (c.fractionCount > c.pointZeroCount || hasWord(c.header, quantityWords))
+	})
+}
+
+// isUnsettled reports whether a column that separates no rows may still name their source.
+// journal/import.md shows why the content cannot decide that.
+func (p *planner) isUnsettled(c *columnProfile) bool {
+	current := &p.columns[c.index]
+	if !c.variesWithinSeries() {
+		return false
+	}
+	isMeasured := c.hasFractions && !isSourceName(current.header)
+	isSerialNumber := c.repeatedValueCount == 0 && (!current.isText() || current.hasQuotedCodes)
+	if p.mayNameSource(c.index) && !isMeasured && !isSerialNumber {
+		return true
+	}
+	measuredIndex := p.findMeasuredColumn()
+	isState := measuredIndex >= 0 && measuredIndex < c.index && c.resemblesState()
+	return p.mayNumberSource(c.index) && !c.hasMeasuredValue && c.hasRecurringValues() && !isState
 }
 
 // mayBecomeTag reports whether a column is a tag if it is constant or separates rows.
@@ -110,7 +147,7 @@ func (p *planner) mayBecomeTag(c *columnProfile) bool {
 func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int]bool) error {
 	for _, c := range profile.columns {
 		p.columns[c.index].hasLaterNumbers = c.hasNumbers
-		if p.mayBecomeTag(c) && (c.variation == "" || leadingSeparators[c.index] && !c.variesWithinSeries) {
+		if p.mayBecomeTag(c) && (c.variation == "" || leadingSeparators[c.index] && !c.variesWithinSeries()) {
 			p.columns[c.index].role = roleTag
 		}
 	}
@@ -128,9 +165,7 @@ func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int
 			return fmt.Errorf("many rows share a timestamp and differ in column %q; if it names their source, give %s; if the later row should win, give %s",
 				current.header, p.formatTagsFlag(c.index), p.formatTagsFlag())
 		}
-		isMeasured := c.hasFractions && !isSourceName(current.header)
-		isSerialNumber := !c.hasRepeatedValue && (!current.isText() || current.hasQuotedCodes)
-		if p.mayNameSource(c.index) && c.variesWithinSeries && !isMeasured && !isSerialNumber {
+		if p.isUnsettled(c) {
 			return fmt.Errorf("column %q has %s; if it names the source, give %s; if it holds values, give %s",
 				current.header, c.variation, p.formatTagsFlag(c.index), p.formatTagsFlag())
 		}

@@ -353,6 +353,71 @@ func TestCorrectedFileDoesNotDoubleTheReadings(t *testing.T) {
 	f.requireCount(`{"energy (kWh)"}`, 3)
 }
 
+func TestLaterFileOfTheSameNameDoesNotMergeSensors(t *testing.T) {
+	f := startFixture(t)
+	for name, format := range map[string]string{
+		"untagged": "time,%s,note\n%s,%d.5,x\n",
+		"farm":     "farm,time,%s\nf1,%s,%d.5\n",
+		"model":    "model,time,%s\nV90,%s,%d.5\n",
+	} {
+		path := name + ".csv"
+		field := "power_" + name
+		f.writeFile(path, fmt.Sprintf(format, field, "2024-10-01T00:00Z", 1))
+		f.runCommand("import", path)
+		f.runCommand("import", path)
+		for _, timestamp := range []string{"2024-10-01T00:00Z", "2024-11-01T00:00Z", "2024-11-01T00:00Z"} {
+			f.writeFile(path, fmt.Sprintf(format, field, timestamp, 2))
+			f.requireFailure(fmt.Sprintf("give --measurement %q; for other sensors, give --add-tag", name), "import", path)
+		}
+		if readings := f.readReadings(field); len(readings) != 1 || readings[0].Value != 1.5 {
+			t.Fatalf("%s: after the refusals the readings are %v, expected one of 1.5", name, readings)
+		}
+		f.runCommand("import", "--measurement", name, path)
+		f.requireCount(field, 2)
+	}
+	f.runCommand("import", "--add-tag", "turbine=b", "untagged.csv")
+	f.writeFile("untagged.csv", "time,power_untagged\n2024-12-01T00:00Z,3\n")
+	f.runCommand("import", "--add-tag", "turbine=b", "untagged.csv")
+	f.requireCount(`power_untagged{turbine="b"}`, 2)
+	f.requireFailure("this file has other tags", "import", "--add-tag", "turbine=b", "--add-tag", "farm=f1", "untagged.csv")
+}
+
+func TestEverySeriesIsCheckedForAnotherMeasurement(t *testing.T) {
+	const sourceCount, fieldCount = 100, 600
+	f := startFixture(t)
+	var content strings.Builder
+	content.WriteString("time,turbine")
+	for index := range fieldCount {
+		fmt.Fprintf(&content, ",power (%d)", index)
+	}
+	for index := range sourceCount {
+		fmt.Fprintf(&content, "\n1700000000,t%d%s", index, strings.Repeat(",1.5", fieldCount))
+	}
+	f.writeFile("wide.csv", content.String())
+	// The first series exists under the file's own measurement, and the last under another, with a wrong clock.
+	f.writeFile("stored.lp", "wide,turbine=t0 power\\ (0)=1 1700000000000000000\nscada,farm=f,turbine=t99 power\\ (599)=1 4000000000000000000\n")
+	f.runCommand("import", "--precision", "ns", "stored.lp")
+	f.requireFailure(`give --measurement "scada"`, "import", "wide.csv")
+	f.writeFile("last.csv", "time,turbine,power (599)\n1700000000,t99,1\n")
+	f.requireFailure("both have the field", "import", "--dry-run", "wide.csv", "last.csv")
+	f.requireCount(`{turbine!=""}`, 2)
+}
+
+func TestUnderscoreMeasurementIsKept(t *testing.T) {
+	f := startFixture(t)
+	if result := f.api.Write(f.cluster.Nodes[0].URL, apiclient.WriteRequest{Body: []byte("_ v=1 1700000000000000000\n")}); result.Status != http.StatusNoContent {
+		t.Fatalf("writing: %+v", result)
+	}
+	f.writeFile("named.lp", "_ v=2 1700000001000000000\n")
+	f.writeFile("absent.csv", "__name__,timestamp,value,type\nv,1700000000000000000,3,float\n")
+	f.runCommand("import", "named.lp", "absent.csv")
+	f.requireCount(`v{_measurement="_"}`, 2)
+	f.writeFile("joined.lp", f.runCommand("export", `v{_measurement=""}`, "--format", "line")+f.runCommand("export", `v{_measurement="_"}`, "--format", "line"))
+	f.runCommand("import", "--add-tag", "copy=1", "joined.lp")
+	f.requireCount(`v{_measurement="_",copy="1"}`, 2)
+	f.requireCount(`v{_measurement="",copy="1"}`, 1)
+}
+
 func TestImportAndWriteGiveTheSameSeries(t *testing.T) {
 	f := startFixture(t)
 	const lines = "m,turbine=o\u0308 \u2126=1,s=\"C:\\new\\table\\\\\",text=\"a\r\nb\rc\t\\\"\" 1700000000000000000\n"

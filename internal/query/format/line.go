@@ -13,6 +13,12 @@ import (
 // absentMeasurement stands in for the measurement that line protocol requires.
 const absentMeasurement = "_"
 
+// These comments tell the importer whether absentMeasurement in the following lines is a stand-in or a name.
+const (
+	absentMeasurementComment  = "# CONTEXT-ABSENT-MEASUREMENT:" + absentMeasurement + "\n"
+	literalMeasurementComment = "# CONTEXT-ABSENT-MEASUREMENT:\n"
+)
+
 // escapes maps a character to the one that follows a backslash in its place, or to 0.
 type escapes [256]byte
 
@@ -29,6 +35,7 @@ type lineWriter struct {
 	ordinal     int
 	key, prefix []byte // prefix is the measurement and tags of key.
 	fieldPrefix []byte // Precedes the name of each column.
+	lastComment string
 }
 
 func newLineWriter(destination *output, table Table) Writer {
@@ -103,8 +110,12 @@ func (w *lineWriter) beginSeries(series *query.Series) error {
 	}
 	w.key = append(w.key[:0], series.Key...)
 	w.prefix = appendEscaped(w.prefix[:0], row.FindLabel(w.key, row.MeasurementLabel), &measurementEscapes)
-	if len(w.prefix) == 0 {
+	switch string(w.prefix) {
+	case "":
 		w.prefix = append(w.prefix, absentMeasurement...)
+		w.writeComment(absentMeasurementComment)
+	case absentMeasurement:
+		w.writeComment(literalMeasurementComment)
 	}
 	for name, value, rest, ok := row.CutLabel(w.key); ok; name, value, rest, ok = row.CutLabel(rest) {
 		if err := cmp.Or(checkLineName(name, false), checkLineName(value, string(name) == row.MeasurementLabel)); err != nil {
@@ -115,6 +126,14 @@ func (w *lineWriter) beginSeries(series *query.Series) error {
 		}
 	}
 	return nil
+}
+
+// writeComment writes comment unless it is already in force.
+func (w *lineWriter) writeComment(comment string) {
+	if comment != w.lastComment {
+		w.buffer = append(w.buffer, comment...)
+		w.lastComment = comment
+	}
 }
 
 func appendEscaped(dst, text []byte, table *escapes) []byte {
