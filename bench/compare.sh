@@ -6,11 +6,9 @@
 # Each SERVER is the first argument of run.sh, whose environment variables apply.
 # OUTPUT_DIRECTORY keeps one directory per run. Needs jq.
 set -euo pipefail
-repository=$(cd "$(dirname "$0")/.." && pwd)
-if (($# < 2)) || [[ ! $1 =~ ^[1-9][0-9]*$ ]]; then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
+# shellcheck source=bench/servers.sh
+source "$(dirname "$0")/servers.sh"
+(($# >= 2)) && [[ $1 =~ ^[1-9][0-9]*$ ]] || exit_with_usage
 round_count=$1
 shift
 servers=()
@@ -20,18 +18,14 @@ while (($# > 0)) && [[ $1 != -- ]]; do
 done
 (($# == 0)) || shift
 
-work_directory=$(mktemp -d)
-trap 'rm -rf "$work_directory"' EXIT
-if [[ -z ${CLIENT:-} ]]; then
-	export CLIENT=$work_directory/sensorlog
-	go build -C "$repository" -o "$CLIENT" ./cmd/sensorlog
-fi
+create_directories
+export CLIENT=$client
 
 status=0
 for ((round = 1; round <= round_count; round++)); do
 	for index in "${!servers[@]}"; do
 		echo "== round $round: ${servers[index]}"
-		run_directory=${OUTPUT_DIRECTORY:-$work_directory}/server$((index + 1))-round$round
+		run_directory=$output_directory/server$((index + 1))-round$round
 		rm -f "$run_directory/summary.json"
 		passed=true
 		OUTPUT_DIRECTORY=$run_directory "$repository/bench/run.sh" "${servers[index]}" --quiet "$@" || passed=false status=1

@@ -12,15 +12,12 @@
 #
 # NODES (default: 24) get one core each, and the load generator gets the rest. bench/run.sh has the other variables.
 set -euo pipefail
-repository=$(cd "$(dirname "$0")/.." && pwd)
-work_directory=$(mktemp -d)
-trap 'rm -rf "$work_directory"' EXIT
+# shellcheck source=bench/servers.sh
+source "$(dirname "$0")/servers.sh"
+create_directories
+export CLIENT=$client
 export NODES=${NODES:-24} PORT_BASE=${PORT_BASE:-18086} OUTPUT_DIRECTORY=$work_directory
 export SERVER_CPUS=${SERVER_CPUS:-$(seq -s ' ' 0 $((NODES - 1)))} CLIENT_CPUS=${CLIENT_CPUS:-$NODES-$(($(nproc) - 1))}
-if [[ -z ${CLIENT:-} ]]; then
-	export CLIENT=$work_directory/sensorlog
-	go build -C "$repository" -o "$CLIENT" ./cmd/sensorlog
-fi
 
 declare -A case_flags=(
 	[fleet]="" [backlog]="--profile reconnect --backlog-farms 1 --backlog 2h" [vibration]="--profile vibration"

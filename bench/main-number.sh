@@ -8,10 +8,9 @@
 #
 # The environment variables of run.sh apply.
 set -euo pipefail
-if (($# == 0)) || [[ $1 == -* ]]; then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
+# shellcheck source=bench/servers.sh
+source "$(dirname "$0")/servers.sh"
+[[ ${1:--} != -* ]] || exit_with_usage
 preload_minutes=${PRELOAD_MINUTES:-30}
 if [[ ${HISTORY:-1} != 0 ]]; then
 	HISTORY_END=$(date -u -d "$((preload_minutes + 1)) minutes ago" +%FT%TZ)

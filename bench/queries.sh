@@ -14,34 +14,11 @@
 # NODES, SERVER_CPUS, PORT_BASE and DATA_ROOT are those of run.sh. A cold phase starts with restarted nodes whose files
 # are not in the page cache. The last phase adds six clients that repeat heavy queries.
 set -euo pipefail
-repository=$(cd "$(dirname "$0")/.." && pwd)
 # shellcheck source=bench/servers.sh
-source "$repository/bench/servers.sh"
-if [[ ${1:-} != sensorlog* ]]; then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
-read -r -a server_flags <<<"$1"
-server=${server_flags[0]}
-server_flags=("${server_flags[@]:1}")
-turbines=${TURBINES:-30000} dashboards=${DASHBOARDS:-1000} phase_seconds=${SECONDS_PER_PHASE:-30}
+source "$(dirname "$0")/servers.sh"
 
-data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
-witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
-client_pids=()
-clean_up() {
-	trap '' INT TERM HUP PIPE
-	((${#client_pids[@]} == 0)) || kill "${client_pids[@]}" 2>/dev/null || true
-	stop_servers
-	rm -rf "$data_directory" "$witness_directory"
-}
-trap clean_up EXIT
-output_directory=${OUTPUT_DIRECTORY:-$data_directory}
-mkdir -p "$output_directory"
-client=${CLIENT:-$data_directory/sensorlog}
-[[ -n ${CLIENT:-} ]] || go build -C "$repository" -o "$client" ./cmd/sensorlog
-server_binary=$client
-[[ $server != *=* ]] || server_binary=${server#*=}
+set_up_benchmark sensorlog "${1:-}"
+turbines=${TURBINES:-30000} dashboards=${DASHBOARDS:-1000} phase_seconds=${SECONDS_PER_PHASE:-30}
 
 # start_phase NAME BENCH_FLAG...
 start_phase() {

@@ -6,7 +6,7 @@
 wait_until_settled() {
 	local settled_count=0
 	while ((settled_count < 3)); do
-		kill -0 "$client_pid" 2>/dev/null || fail "the load ended before the cluster of $1 nodes had settled; raise --duration"
+		kill -0 "${client_pids[0]}" 2>/dev/null || fail "the load ended before the cluster of $1 nodes had settled; raise --duration"
 		sleep 1
 		settled_count=$((settled_count + 1))
 		curl -fs --max-time 5 "${server_urls[0]}/api/v1/cluster" | jq -e --argjson count "$1" '(.nodes | length == $count and all(.state == "up")) and

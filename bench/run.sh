@@ -8,7 +8,7 @@
 #   SERVER_CPUS       one CPU list per server process, such as "0-3 4-7 8-11"
 #   CLIENT_CPUS       CPU list of the load generator
 #   NODES             sensorlog nodes (default: 3)
-#   WRITE_NODES  nodes that receive requests, from the first (default: all)
+#   WRITE_NODES       nodes that receive requests, from the first (default: all)
 #   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node.
 #                     Further ones, after commas, hit the nodes before it; AT counts from the previous one's end
 #   RESIZE            NODES:AT grows the cluster to NODES, shrinks it back, and restarts each node, from second AT on
@@ -18,53 +18,23 @@
 #   DATA_ROOT         parent of the temporary data directory, on a real disk (default: /var/tmp)
 #   OUTPUT_DIRECTORY  keeps summary.json, series.csv, stored_bytes and the server logs
 set -euo pipefail
-repository=$(cd "$(dirname "$0")/.." && pwd)
 # shellcheck source=bench/servers.sh
-source "$repository/bench/servers.sh"
+source "$(dirname "$0")/servers.sh"
 # shellcheck source=bench/resize.sh
 source "$repository/bench/resize.sh"
 
-if (($# == 0)) || [[ $1 == -* ]]; then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
-read -r -a server_flags <<<"$1"
+set_up_benchmark 'sensorlog|victoria-metrics|influxdb' "${1:-}"
 shift
-server=${server_flags[0]}
-server_flags=("${server_flags[@]:1}")
-kind=${server%%=*}
-[[ $kind =~ ^(sensorlog|victoria-metrics|influxdb)$ ]] || fail "server kind is '$kind', expected sensorlog, victoria-metrics or influxdb"
 [[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:((pause|kill|erase):[0-9]+:[0-9]+,?)+$ ]] ||
 	fail "FAULT is '$FAULT', expected pause, kill or erase, then :AT:SECONDS, with a sensorlog server"
 [[ -z ${RESIZE:-} || $kind:$RESIZE =~ ^sensorlog:[0-9]+:[0-9]+$ ]] || fail "RESIZE is '$RESIZE', expected NODES:AT, with a sensorlog server"
 
-data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
-witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
-client_pid=
-clean_up() {
-	trap '' INT TERM HUP PIPE # A second signal must not leave servers or data behind.
-	[[ -z $client_pid ]] || kill "$client_pid" 2>/dev/null || true
-	stop_servers
-	rm -rf "$data_directory" "$witness_directory"
-}
-trap clean_up EXIT
-output_directory=${OUTPUT_DIRECTORY:-$data_directory}
-mkdir -p "$output_directory"
-
-client=${CLIENT:-$data_directory/sensorlog}
-[[ -n ${CLIENT:-} ]] || go build -C "$repository" -o "$client" ./cmd/sensorlog
-case $server in
-*=*) server_binary=${server#*=} ;;
-sensorlog) server_binary=$client ;;
-influxdb) server_binary=influxd ;;
-*) server_binary=$server ;;
-esac
 "start_${kind//-/_}"
 
 # wait_for_seconds SECONDS returns early if the load generator has exited.
 wait_for_seconds() {
 	local deadline=$((${EPOCHREALTIME/[.,]/} + $1 * 1000000))
-	while ((${EPOCHREALTIME/[.,]/} < deadline)) && kill -0 "$client_pid" 2>/dev/null; do
+	while ((${EPOCHREALTIME/[.,]/} < deadline)) && kill -0 "${client_pids[0]}" 2>/dev/null; do
 		sleep 0.05
 	done
 }
@@ -98,14 +68,14 @@ pinning=()
 if [[ -n ${HISTORY_END:-} ]]; then
 	"${pinning[@]}" "$client" bench --url "$(join_with_commas "${server_urls[@]}")" --profile history --start "$HISTORY_END" \
 		--backfill-concurrency 32 --quiet --no-check >"$output_directory/history.log" &
-	client_pid=$!
-	wait "$client_pid" || fail "loading the history failed: $(<"$output_directory/history.log")"
+	client_pids=($!)
+	wait "${client_pids[0]}" || fail "loading the history failed: $(<"$output_directory/history.log")"
 	sed -n 's/^backfill/history /p' "$output_directory/history.log"
 fi
 "${pinning[@]}" "$client" bench --metrics-url "$(join_with_commas "${server_urls[@]}")" \
 	--url "$(join_with_commas "${server_urls[@]:0:${WRITE_NODES:-${#server_urls[@]}}}")" \
 	--json "$output_directory/summary.json" --time-series "$output_directory/series.csv" "${server_bench_flags[@]}" "$@" &
-client_pid=$!
+client_pids=($!)
 fault_index=${#server_pids[@]}
 IFS=, read -r -a faults <<<"${FAULT:-}"
 for fault in "${faults[@]}"; do
@@ -114,8 +84,8 @@ for fault in "${faults[@]}"; do
 done
 [[ -z ${RESIZE:-} ]] || resize_cluster "${RESIZE%:*}" "${RESIZE#*:}"
 status=0
-wait "$client_pid" || status=$?
-client_pid=
+wait "${client_pids[0]}" || status=$?
+client_pids=()
 for index in "${!server_pids[@]}"; do
 	if ! kill -0 "${server_pids[index]}" 2>/dev/null; then
 		echo "server $((index + 1)) exited during the run:" >&2

@@ -1,7 +1,8 @@
 # shellcheck shell=bash
-# Starts and stops the servers under test, on loopback. Sourced by run.sh, which sets
-# server_binary, server_flags, data_directory, witness_directory and output_directory.
+# Starts and stops the servers under test, on loopback. A script sources it, and then calls set_up_benchmark.
 
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+client_pids=()
 port_base=${PORT_BASE:-18086}
 read -r -a server_cpus <<<"${SERVER_CPUS:-}"
 server_pids=()
@@ -13,6 +14,53 @@ curl_flags=()
 fail() {
 	echo "${0##*/}: $*" >&2
 	exit 1
+}
+
+# exit_with_usage prints the comment at the top of the script.
+exit_with_usage() {
+	sed -n '2,/^set /s/^# \?//p' "$0" >&2
+	exit 2
+}
+
+stop_clients() {
+	((${#client_pids[@]} == 0)) || { kill "${client_pids[@]}" && wait "${client_pids[@]}"; } 2>/dev/null || true
+	client_pids=()
+}
+
+clean_up() {
+	trap '' INT TERM HUP PIPE # A second signal must not leave servers or data behind.
+	stop_clients
+	stop_servers
+	rm -rf "$work_directory" "$witness_directory"
+}
+
+# create_directories creates the temporary directories, and builds the load generator unless CLIENT names one.
+create_directories() {
+	work_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
+	witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
+	trap clean_up EXIT
+	data_directory=$work_directory
+	output_directory=${OUTPUT_DIRECTORY:-$work_directory}
+	mkdir -p "$output_directory"
+	client=${CLIENT:-$work_directory/sensorlog}
+	[[ -n ${CLIENT:-} ]] || go build -C "$repository" -o "$client" ./cmd/sensorlog
+}
+
+# set_up_benchmark KIND_PATTERN 'KIND[=BINARY] [SERVER_FLAG...]' sets kind, server_binary and server_flags.
+set_up_benchmark() {
+	[[ ${2:--} != -* ]] || exit_with_usage
+	local server flags
+	read -r server flags <<<"$2"
+	read -r -a server_flags <<<"$flags"
+	kind=${server%%=*}
+	[[ $kind =~ ^($1)$ ]] || fail "server kind is '$kind', expected ${1//|/ or }"
+	create_directories
+	case $server in
+	*=*) server_binary=${server#*=} ;;
+	sensorlog) server_binary=$client ;;
+	influxdb) server_binary=influxd ;;
+	*) server_binary=$server ;;
+	esac
 }
 
 # require_free_ports PORT... keeps the load away from a server that this script did not start.

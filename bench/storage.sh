@@ -12,29 +12,11 @@
 #
 # Example: bench/storage.sh 'sensorlog --shards 1' --profile tidy --turbines 250 --preload 12h
 set -euo pipefail
-repository=$(cd "$(dirname "$0")/.." && pwd)
 # shellcheck source=bench/servers.sh
-source "$repository/bench/servers.sh"
+source "$(dirname "$0")/servers.sh"
 
-if (($# == 0)) || [[ $1 == -* ]]; then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
-read -r -a server_flags <<<"$1"
+set_up_benchmark 'sensorlog|victoria-metrics' "${1:-}"
 shift
-server=${server_flags[0]}
-server_flags=("${server_flags[@]:1}")
-kind=${server%%=*}
-[[ $kind =~ ^(sensorlog|victoria-metrics)$ ]] || fail "server kind is '$kind', expected sensorlog or victoria-metrics"
-
-data_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
-witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
-output_directory=$data_directory
-trap 'stop_servers; rm -rf "$data_directory" "$witness_directory"' EXIT
-client=${CLIENT:-$data_directory/sensorlog}
-[[ -n ${CLIENT:-} ]] || go build -C "$repository" -o "$client" ./cmd/sensorlog
-server_binary=${server#*=}
-[[ $server != sensorlog ]] || server_binary=$client
 NODES=1 "start_${kind//-/_}"
 url=${server_urls[0]}
 

@@ -14,40 +14,12 @@
 # SERVER_CPUS, CLIENT_CPUS and PORT_BASE are those of run.sh. Each cold query follows a restart with no data file in the
 # page cache. Each query has a new selector, so that no result is cached.
 set -euo pipefail
-repository=$(cd "$(dirname "$0")/.." && pwd)
 # shellcheck source=bench/servers.sh
-source "$repository/bench/servers.sh"
-if [[ ! ${1:-} =~ ^(sensorlog|victoria-metrics) ]]; then
-	sed -n '2,/^set /s/^# \?//p' "$0" >&2
-	exit 2
-fi
-read -r -a server_flags <<<"$1"
-server=${server_flags[0]}
-server_flags=("${server_flags[@]:1}")
-kind=${server%%=*} days=${DAYS:-365} divisor=${RATE_DIVISOR:-1200} NODES=1
+source "$(dirname "$0")/servers.sh"
 
-output_directory=$(mktemp -d "${DATA_ROOT:-/var/tmp}/sensorlog-bench.XXXXXX")
-data_directory=${DATA_DIRECTORY:-$output_directory/data}
-witness_directory=$(mktemp -d /dev/shm/sensorlog-bench.XXXXXX)
-client_pid=
-stop_client() {
-	[[ -z $client_pid ]] || { kill "$client_pid" && wait "$client_pid"; } 2>/dev/null || true
-	client_pid=
-}
-clean_up() {
-	trap '' INT TERM HUP PIPE
-	stop_client
-	stop_servers
-	rm -rf "$output_directory" "$witness_directory"
-}
-trap clean_up EXIT
-client=${CLIENT:-$output_directory/sensorlog}
-[[ -n ${CLIENT:-} ]] || go build -C "$repository" -o "$client" ./cmd/sensorlog
-case $server in
-*=*) server_binary=${server#*=} ;;
-sensorlog) server_binary=$client ;;
-*) server_binary=$server ;;
-esac
+set_up_benchmark 'sensorlog|victoria-metrics' "${1:-}"
+days=${DAYS:-365} divisor=${RATE_DIVISOR:-1200} NODES=1
+data_directory=${DATA_DIRECTORY:-$work_directory/data}
 [[ $kind != sensorlog ]] || server_flags+=(--shards 1 --scale-down "$divisor")
 
 # start_client BENCH_FLAG...
@@ -56,7 +28,7 @@ start_client() {
 	[[ -z ${CLIENT_CPUS:-} ]] || pinning=(taskset -c "$CLIENT_CPUS")
 	"${pinning[@]}" "$client" bench --url "${server_urls[0]}" --turbines 250 --no-check --no-replica-lag --quiet --warm-up 0s "$@" \
 		>"$output_directory/client.log" 2>&1 &
-	client_pid=$!
+	client_pids=($!)
 }
 
 read_counter() { awk -v name="$1:" '$1 == name { print $2 }' "/proc/${server_pids[0]}/io"; }
@@ -69,8 +41,8 @@ load_history() {
 	[[ $kind != sensorlog ]] || ((divisor == 1)) || server_flags+=(--seal-size "$((256 * (8 << 20) / divisor))")
 	"start_${kind//-/_}"
 	start_client --profile shard --history-days "$days" --rate-divisor "$divisor" --backfill-concurrency 12
-	wait "$client_pid" || fail "loading the history failed: $(<"$output_directory/client.log")"
-	client_pid=
+	wait "${client_pids[0]}" || fail "loading the history failed: $(<"$output_directory/client.log")"
+	client_pids=()
 	sed -n 's/^backfill/history /p' "$output_directory/client.log"
 	until [[ $written_bytes == "$(du -sm "$data_directory")" ]]; do # Merges and rollups finish.
 		written_bytes=$(du -sm "$data_directory")
@@ -108,7 +80,7 @@ measure_query() {
 	warm=$(for _ in {1..9}; do time_query "$@"; done)
 	printf '%-19s %9.1f %9.1f %9.1f %9d %9d %6d\n' "$name" "${cold% *}" "$(sort -n <<<"$warm" | awk 'NR == 5 { print $1 }')" \
 		"$(sort -n <<<"$warm" | awk 'END { print $1 }')" $((disk_bytes >> 10)) "$(sort -nk2 <<<"$warm" | awk 'NR == 1 { print int($2 / 1024) }')" "$file_count"
-	stop_client
+	stop_clients
 	stop_servers
 }
 
@@ -116,7 +88,7 @@ measure_query() {
 if [[ -n ${RECENT:-} ]]; then
 	"start_${kind//-/_}"
 	start_client --profile fleet --preload "$RECENT" --duration 1s
-	wait "$client_pid" || fail "loading the recent data failed: $(<"$output_directory/client.log")"
+	wait "${client_pids[0]}" || fail "loading the recent data failed: $(<"$output_directory/client.log")"
 	sleep 10
 	stop_servers
 fi
