@@ -2,6 +2,7 @@ package system
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,13 +11,21 @@ import (
 	"github.com/juniper-grid/sensorlog/test/load"
 )
 
-// TestUpgradeFromPreviousRelease runs the workloads on the executable that SENSORLOG_TEST_PREVIOUS_BINARY
-// names until it has merged, and continues them on this version, which also restores a backup of the previous one.
+// TestUpgradeFromPreviousRelease tests the upgrade from each executable that SENSORLOG_TEST_PREVIOUS_BINARY lists.
 func TestUpgradeFromPreviousRelease(t *testing.T) {
-	previousBinary := os.Getenv("SENSORLOG_TEST_PREVIOUS_BINARY")
-	if previousBinary == "" {
+	previousBinaries := filepath.SplitList(os.Getenv("SENSORLOG_TEST_PREVIOUS_BINARY"))
+	if len(previousBinaries) == 0 {
 		t.Skip("SENSORLOG_TEST_PREVIOUS_BINARY is not set")
 	}
+	t.Parallel()
+	for _, previousBinary := range previousBinaries {
+		t.Run(filepath.Base(previousBinary), func(t *testing.T) { testUpgrade(t, previousBinary) })
+	}
+}
+
+// testUpgrade runs the workloads on previousBinary until it has merged, and continues them on this version,
+// which also restores a backup of the previous one.
+func testUpgrade(t *testing.T, previousBinary string) {
 	t.Parallel()
 	currentBinary := harness.Binary(t)
 	for name, upgrade := range map[string]func(w *workload){
