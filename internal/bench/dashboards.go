@@ -198,6 +198,8 @@ func (b *queryBuilder) buildPromQLQuery(kind string, matchers []string, now int6
 // runDashboards sends queries in an open loop until dispatchCtx ends, and waits for their answers.
 // At most one query per dashboard is in flight; any further wait is part of the latency.
 func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, l *load) {
+	client := newDashboardClient(l.client.Target, builder.config.Count)
+	defer client.close()
 	var group errgroup.Group
 	group.SetLimit(builder.config.Count)
 	for index := 0; ; index++ {
@@ -207,7 +209,7 @@ func runDashboards(ctx, dispatchCtx context.Context, builder *queryBuilder, l *l
 		}
 		q := builder.drawQuery(l.dataTime.Load())
 		group.Go(func() error {
-			empty, err := sendQuery(ctx, l.client, l.client.selectURL(index), q)
+			empty, err := sendQuery(ctx, client, l.client.selectURL(index), q)
 			if ctx.Err() == nil {
 				l.recorder.recordQuery(q.kind, due, empty, err)
 			}

@@ -219,6 +219,7 @@ func (l *load) sendWithRetries(ctx context.Context, request Request, urlIndex in
 	defer cancel()
 	for backoff := 10 * time.Millisecond; ctx.Err() == nil; backoff = min(2*backoff, time.Second) {
 		urlIndex = l.client.selectURL(urlIndex)
+		attemptStart := time.Now()
 		attemptCtx, cancelAttempt := context.WithTimeout(ctx, l.config.RequestTimeout)
 		err := request.Send(attemptCtx, urlIndex)
 		cancelAttempt()
@@ -235,7 +236,7 @@ func (l *load) sendWithRetries(ctx context.Context, request Request, urlIndex in
 			l.abort(fmt.Errorf("write: %w", err))
 		}
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			l.recorder.recordFailedAttempt(err)
+			l.recorder.recordFailedAttempt(attemptStart, err)
 			l.client.reportFailure(urlIndex, err)
 		}
 		if attemptCount == l.config.MaxAttempts {

@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"errors"
-	"net/http"
 	"sync"
 	"time"
 
@@ -52,16 +50,19 @@ type queryTally struct {
 type recorder struct {
 	measurementStart time.Time
 
-	mutex          sync.Mutex
-	live, backfill writeTally
-	queries        map[string]*queryTally
-	queryInterval  latencyHistogram
-	current        Interval
-	totals         Totals
+	mutex                         sync.Mutex
+	live, backfill                writeTally
+	queries                       map[string]*queryTally
+	queryInterval                 latencyHistogram
+	refusedWrites, refusedQueries latencyHistogram
+	current                       Interval
+	totals                        Totals
 }
 
 func newRecorder(measurementStart time.Time) *recorder {
 	r := &recorder{measurementStart: measurementStart, queries: map[string]*queryTally{}, queryInterval: newLatencyHistogram()}
+	r.refusedWrites = newLatencyHistogram()
+	r.refusedQueries = newLatencyHistogram()
 	for _, tally := range []*writeTally{&r.live, &r.backfill} {
 		tally.measured, tally.interval = newLatencyHistogram(), newLatencyHistogram()
 	}
@@ -104,13 +105,15 @@ func (r *recorder) recordUnsent(due time.Time) {
 	}
 }
 
-func (r *recorder) recordFailedAttempt(err error) {
+func (r *recorder) recordFailedAttempt(start time.Time, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var response *statusError
-	if errors.As(err, &response) && response.status == http.StatusServiceUnavailable {
+	if isRefusal(err) {
 		r.current.Unavailable++
 		r.totals.Unavailable++
+		if !start.Before(r.measurementStart) {
+			r.refusedWrites.record(time.Since(start))
+		}
 	} else {
 		r.current.OtherErrors++
 		r.totals.OtherErrors++
@@ -140,6 +143,9 @@ func (r *recorder) recordQuery(kind string, due time.Time, empty bool, err error
 		tally.summary.Empty++
 	}
 	tally.latency.record(latency)
+	if isRefusal(err) {
+		r.refusedQueries.record(latency)
+	}
 }
 
 // closeInterval returns the client's figures since the previous call.
@@ -163,6 +169,8 @@ func (r *recorder) closeInterval() Interval {
 func (r *recorder) fillReport(report *Report) {
 	report.Totals, report.Live, report.Backfill = r.totals, r.live.summary, r.backfill.summary
 	report.Live.Latency, report.Backfill.Latency = r.live.measured.summarize(), r.backfill.measured.summarize()
+	report.RefusedWrites = RefusalSummary{r.refusedWrites.TotalCount(), r.refusedWrites.summarize()}
+	report.RefusedQueries = RefusalSummary{r.refusedQueries.TotalCount(), r.refusedQueries.summarize()}
 	report.Queries = map[string]QuerySummary{}
 	for kind, tally := range r.queries {
 		tally.summary.Latency = tally.latency.summarize()

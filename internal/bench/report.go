@@ -40,6 +40,12 @@ type QuerySummary struct {
 	Latency   Latency `json:"latency"`
 }
 
+// RefusalSummary describes the answers with status 503 after the warm-up. A write's latency starts with its attempt.
+type RefusalSummary struct {
+	Count   int64   `json:"count"`
+	Latency Latency `json:"latency"`
+}
+
 // Totals covers the whole run, warm-up included.
 type Totals struct {
 	AcknowledgedReadings int64  `json:"acknowledged_readings"`
@@ -120,6 +126,9 @@ type Report struct {
 	Nodes    []Usage                 `json:"nodes"`
 	Check    *CheckResult            `json:"check,omitempty"`
 	Warnings []string                `json:"warnings,omitempty"`
+
+	RefusedWrites  RefusalSummary `json:"refused_writes"`
+	RefusedQueries RefusalSummary `json:"refused_queries"`
 }
 
 // Err returns an error if the check found a mismatch, or a batch or query did not succeed.
@@ -163,6 +172,11 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Queries)) {
 		summary := r.Queries[kind]
 		printLine(kind, "%d queries, %d failed, %d empty; %v", summary.Count, summary.Errors, summary.Empty, summary.Latency)
+	}
+	for index, summary := range []RefusalSummary{r.RefusedWrites, r.RefusedQueries} {
+		if summary.Count > 0 {
+			printLine([]string{"refused writes", "refused queries"}[index], "%d with 503; %v", summary.Count, summary.Latency)
+		}
 	}
 	if r.Server.CPUSeconds > 0 {
 		var peak float64

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -40,6 +41,12 @@ func isPermanent(err error) bool {
 		response.status != http.StatusTooManyRequests && response.status != http.StatusRequestTimeout
 }
 
+// isRefusal reports whether err is a response with status 503.
+func isRefusal(err error) bool {
+	response, ok := errors.AsType[*statusError](err)
+	return ok && response.status == http.StatusServiceUnavailable
+}
+
 // httpClient calls a Target, and avoids URLs that have stopped answering.
 type httpClient struct {
 	Target
@@ -57,6 +64,19 @@ func newHTTPClient(target Target) *httpClient {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	c.probeCtx, c.stopProbes = context.WithCancel(context.Background())
+	return c
+}
+
+// newDashboardClient returns a client with connections of its own, as dashboards and gateways are different programs.
+// They take at most two thirds of the process's file descriptors, so that no write fails for lack of one.
+func newDashboardClient(target Target, dashboardCount int) *httpClient {
+	c := newHTTPClient(target)
+	transport := c.client.Transport.(*http.Transport)
+	transport.MaxIdleConnsPerHost = dashboardCount
+	var descriptors syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {
+		transport.MaxConnsPerHost = int(max(1, min(uint64(dashboardCount), descriptors.Cur/3*2/uint64(len(target.URLs)))))
+	}
 	return c
 }
 
