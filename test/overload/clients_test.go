@@ -70,6 +70,10 @@ func newFormKind(name string, clientCount int, isAlwaysRefused bool, path string
 	}, isAlwaysRefused}
 }
 
+func repeatForm(form url.Values) func(*rand.Rand) url.Values {
+	return func(*rand.Rand) url.Values { return form }
+}
+
 func newStalledKind(name string, clientCount int, text, trickle string) clientKind {
 	return clientKind{name, clientCount, func(ctx context.Context, address string, _ *rand.Rand) int {
 		return sendAndStall(ctx, address, text, trickle)
@@ -79,12 +83,11 @@ func newStalledKind(name string, clientCount int, text, trickle string) clientKi
 // listClientKinds returns requests about the history that ends at end.
 func listClientKinds(end time.Time) []clientKind {
 	const all = `{_measurement="history"}`
-	fixed := func(form url.Values) func(*rand.Rand) url.Values { return func(*rand.Rand) url.Values { return form } }
 	buildRange := func(expression string) url.Values {
 		return url.Values{"query": {expression}, "start": {fmt.Sprint(end.Add(-historyLength).Unix())}, "end": {fmt.Sprint(end.Unix())}, "step": {"10"}}
 	}
 	return []clientKind{
-		newFormKind("dashboards", 300, false, "/api/v1/latest", fixed(url.Values{"match[]": {all}})),
+		newFormKind("dashboards", 300, false, "/api/v1/latest", repeatForm(url.Values{"match[]": {all}})),
 		newFormKind("exports", 300, false, "/api/v1/readings", func(random *rand.Rand) url.Values {
 			return url.Values{"match[]": {all}, "format": {[]string{"json", "csv", "line", "parquet"}[random.IntN(4)]}}
 		}),
@@ -94,11 +97,11 @@ func listClientKinds(end time.Time) []clientKind {
 		newFormKind("groups", 100, false, "/api/v1/aggregate", func(random *rand.Rand) url.Values {
 			return url.Values{"match[]": {all}, "step": {fmt.Sprint(1+random.IntN(600), "s")}, "group_by": {"turbine"}}
 		}),
-		newFormKind("range queries", 100, false, "/api/v1/query_range", fixed(buildRange("f0 * f0 + on(turbine) f1"))),
-		newFormKind("subqueries", 20, true, "/api/v1/query", fixed(url.Values{"query": {"max_over_time(vector(1)[1y:1ms])"}})),
-		newFormKind("count_values", 20, true, "/api/v1/query_range", fixed(buildRange(`count_values("value", f0)`))),
-		newFormKind("huge patterns", 20, true, "/api/v1/latest", fixed(url.Values{"match[]": {`{turbine=~"` + strings.Repeat("(.*a){999}", 100_000) + `"}`}})),
-		newFormKind("large patterns", 50, false, "/api/v1/latest", fixed(url.Values{"match[]": {`{turbine=~"` + strings.Repeat("[a-z]{1000}", 30) + `"}`}})),
+		newFormKind("range queries", 100, false, "/api/v1/query_range", repeatForm(buildRange("f0 * f0 + on(turbine) f1"))),
+		newFormKind("subqueries", 20, true, "/api/v1/query", repeatForm(url.Values{"query": {"max_over_time(vector(1)[1y:1ms])"}})),
+		newFormKind("count_values", 20, true, "/api/v1/query_range", repeatForm(buildRange(`count_values("value", f0)`))),
+		newFormKind("huge patterns", 20, true, "/api/v1/latest", repeatForm(url.Values{"match[]": {`{turbine=~"` + strings.Repeat("(.*a){999}", 100_000) + `"}`}})),
+		newFormKind("large patterns", 50, false, "/api/v1/latest", repeatForm(url.Values{"match[]": {`{turbine=~"` + strings.Repeat("[a-z]{1000}", 30) + `"}`}})),
 		newStalledKind("stalled readers", 200, "GET /api/v1/readings?match[]="+url.QueryEscape(all)+" HTTP/1.1\r\nHost: localhost\r\n\r\n", ""),
 		newStalledKind("unfinished headers", 300, "GET /ping HTTP/1.1\r\nX: "+strings.Repeat("x", 900<<10), "x"),
 		newStalledKind("unfinished forms", 100, "POST /api/v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9000000\r\n\r\n"+strings.Repeat("x", 4<<20), "x"),

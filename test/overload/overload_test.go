@@ -1,6 +1,7 @@
 // Package overload mixes excessive requests against small nodes, beside checked writes.
 //
 // SENSORLOG_OVERLOAD_SEED selects another mix. SENSORLOG_OVERLOAD_KIND runs one kind of client alone.
+// SENSORLOG_OVERLOAD_FULL_SIZE=1 adds the tests at full size.
 package overload
 
 import (
@@ -50,32 +51,40 @@ func TestNoMixOfRequestsStopsWritesOrExhaustsMemory(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 
-	ctx, stopWriters := context.WithCancel(t.Context())
-	defer stopWriters()
-	var writers sync.WaitGroup
-	writeCounts := make([]int, len(cluster.Nodes))
-	for index, node := range cluster.Nodes {
-		writers.Go(func() { writeCounts[index] = writeLiveReadings(ctx, t, node) })
-	}
+	stopWriters := startLiveWriters(t, cluster)
 	for phase := range slices.Chunk(kinds, kindsPerPhase) {
-		runPhase(t, cluster, phase, random)
+		runPhase(t, cluster, phase, phaseDuration, random)
 		for _, node := range cluster.Nodes {
-			checkPeakMemory(t, node)
+			checkPeakMemory(t, node, memoryLimitBytes)
 		}
 	}
 	stopWriters()
-	writers.Wait()
+}
 
+// startLiveWriters writes through every node. Its result stops that, and checks the stored readings and the nodes' memory budgets.
+func startLiveWriters(t *testing.T, cluster *harness.Cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	t.Cleanup(writers.Wait)
+	writeCounts := make([]int, len(cluster.Nodes))
+	start := time.Now()
 	for index, node := range cluster.Nodes {
-		cluster.WaitUntil("requests have released their memory", func() error {
-			for _, class := range []string{"queries", "writes"} {
-				if usedBytes := node.ReadMetric(`sensorlog_memory_used_bytes{class="` + class + `"}`); usedBytes != 0 {
-					return fmt.Errorf("%s holds %v bytes for %s", node.Name, usedBytes, class)
+		writers.Go(func() { writeCounts[index] = writeLiveReadings(ctx, t, node) })
+	}
+	return func() {
+		cancel()
+		writers.Wait()
+		for index, node := range cluster.Nodes {
+			cluster.WaitUntil("requests have released their memory", func() error {
+				for _, class := range []string{"queries", "writes"} {
+					if usedBytes := node.ReadMetric(`sensorlog_memory_used_bytes{class="` + class + `"}`); usedBytes != 0 {
+						return fmt.Errorf("%s holds %v bytes for %s", node.Name, usedBytes, class)
+					}
 				}
-			}
-			return nil
-		})
-		checkLiveReadings(t, node, writeCounts[index])
+				return nil
+			})
+			checkLiveReadings(t, node, start, writeCounts[index])
+		}
 	}
 }
 
@@ -124,8 +133,9 @@ func writeLiveReadings(ctx context.Context, t *testing.T, node *harness.Node) (w
 	return writeCount
 }
 
-func checkLiveReadings(t *testing.T, node *harness.Node, writeCount int) {
+func checkLiveReadings(t *testing.T, node *harness.Node, start time.Time, writeCount int) {
 	form := url.Values{"match[]": {fmt.Sprintf("count{writer=%q}", node.Name)}, "functions": {"count,sum"}, "group_by": {""}, "format": {"csv"}}
+	form.Set("start", start.UTC().Format(time.RFC3339Nano))
 	actual, err := node.Get("/api/v1/aggregate?" + form.Encode())
 	expected := fmt.Sprintf(",%d,%d", turbineCount*writeCount, turbineCount*writeCount*(writeCount-1)/2)
 	if err != nil || !strings.HasSuffix(strings.TrimSpace(actual), expected) {
@@ -134,8 +144,8 @@ func checkLiveReadings(t *testing.T, node *harness.Node, writeCount int) {
 }
 
 // runPhase directs each kind of client at one random node.
-func runPhase(t *testing.T, cluster *harness.Cluster, kinds []clientKind, random *rand.Rand) {
-	ctx, cancel := context.WithTimeout(t.Context(), phaseDuration)
+func runPhase(t *testing.T, cluster *harness.Cluster, kinds []clientKind, duration time.Duration, random *rand.Rand) {
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	var clients sync.WaitGroup
 	var mutex sync.Mutex
@@ -172,14 +182,14 @@ func runPhase(t *testing.T, cluster *harness.Cluster, kinds []clientKind, random
 	}
 }
 
-func checkPeakMemory(t *testing.T, node *harness.Node) {
+func checkPeakMemory(t *testing.T, node *harness.Node, limitBytes uint64) {
 	process, err := procfs.NewProc(node.PID())
 	if err != nil {
 		t.Fatalf("%s has exited: %v", node.Name, err)
 	}
 	status, err := process.NewStatus()
 	t.Logf("%s peaked at %d MiB", node.Name, status.VmHWM>>20)
-	if err != nil || status.VmHWM > memoryLimitBytes*11/10 {
-		t.Errorf("%s peaked at %d bytes with the error %v, expected at most 1.1 times %d", node.Name, status.VmHWM, err, memoryLimitBytes)
+	if err != nil || status.VmHWM > limitBytes*11/10 {
+		t.Errorf("%s peaked at %d bytes with the error %v, expected at most 1.1 times %d", node.Name, status.VmHWM, err, limitBytes)
 	}
 }
