@@ -27,7 +27,7 @@ import (
 type testEngine struct {
 	t         testing.TB
 	store     *store.Store
-	lastIndex uint64
+	lastIndex topology.LogIndex
 	random    *rand.Rand
 	// afterFlush runs once, at the end of the next Flush.
 	afterFlush func()
@@ -65,7 +65,7 @@ func (e *testEngine) FindLeaders(context.Context, []topology.ShardID, bool) []to
 }
 
 func (e *testEngine) Read(context.Context, []topology.ShardID, bool) []replica.ReadResult {
-	return []replica.ReadResult{{Snapshot: e.store.Snapshot(), Index: topology.LogIndex(e.lastIndex)}}
+	return []replica.ReadResult{{Snapshot: e.store.Snapshot(), Index: e.lastIndex}}
 }
 
 func (e *testEngine) Flush(context.Context, topology.ShardID) (err error) {
@@ -286,7 +286,7 @@ func TestBackupCoversDeletionThatReceivedSegmentReflects(t *testing.T) {
 
 func TestManifestIsChecked(t *testing.T) {
 	encode := func(version int, first uint64) []byte {
-		encoded, err := (&Manifest{Version: version, Shards: []Shard{{Segments: []Segment{{First: first, Last: 9, SizeBytes: 1}}}}}).encode()
+		encoded, err := (&Manifest{Version: version, Shards: []Shard{{Segments: []Segment{{First: topology.LogIndex(first), Last: 9, SizeBytes: 1}}}}}).encode()
 		requireNoError(t, err)
 		return encoded
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // selectVersion returns the manifest's format version. A release that ignores the locality key must not restore such a backup.
@@ -45,12 +46,12 @@ func (h *Hash) UnmarshalText(text []byte) error {
 // Segment describes the file that covers the log indexes [First, Last]. If First is 0, it is instead a file of
 // final rollups, computed at the index Last.
 type Segment struct {
-	First        uint64        `json:"first"`
-	Last         uint64        `json:"last"`
-	SizeBytes    int64         `json:"size_bytes"`
-	Hash         Hash          `json:"hash"`
-	FlushSeconds int64         `json:"flush_seconds"`
-	Days         row.TimeRange `json:"days,omitzero"` // Of rollups.
+	First        topology.LogIndex `json:"first"`
+	Last         topology.LogIndex `json:"last"`
+	SizeBytes    int64             `json:"size_bytes"`
+	Hash         Hash              `json:"hash"`
+	FlushSeconds int64             `json:"flush_seconds"`
+	Days         row.TimeRange     `json:"days,omitzero"` // Of rollups.
 }
 
 // Shard is the state of one shard after a prefix of its log.
@@ -62,7 +63,7 @@ type Shard struct {
 }
 
 func (s Shard) validate() error {
-	var coveredIndex uint64
+	var coveredIndex topology.LogIndex
 	for _, listed := range s.Segments {
 		if listed.First == 0 && coveredIndex == 0 && listed.SizeBytes > 0 {
 			continue

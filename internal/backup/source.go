@@ -130,7 +130,7 @@ func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.Shar
 			return nil, 0, flushed.Err
 		}
 		// A segment from a peer may reflect a deletion that the flush did not reach.
-		if topology.LogIndex(flushed.Snapshot.DurableIndex()) >= max(confirmed.Index, topology.LogIndex(flushed.Snapshot.MinReadableIndex())) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
+		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
 			return flushed.Snapshot, directoryEpoch, nil
 		}
 		flushed.Snapshot.Release()

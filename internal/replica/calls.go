@@ -90,7 +90,7 @@ func (s *segmentSender) prepareDescribe(g *group, index topology.LogIndex) (Repl
 	if g.core.IsPolling() {
 		return nil, ErrRecovering
 	}
-	pinned := g.store.PinSegment(uint64(index))
+	pinned := g.store.PinSegment(index)
 	if pinned == nil {
 		return nil, fmt.Errorf("no intact segment of shard %d covers index %d", g.shard, index)
 	}
@@ -106,7 +106,7 @@ func (s *segmentSender) prepareDescribeRollups(g *group, timestamp int64) (Reply
 		return nil, fmt.Errorf("no intact final rollups of shard %d cover timestamp %d", g.shard, timestamp)
 	}
 	// A forced recovery may discard the entries that such a file reflects.
-	if topology.LogIndex(pinned.Descriptor().Last.Index) > g.core.Applied() {
+	if pinned.Descriptor().Last.Index > g.core.Applied() {
 		pinned.Release()
 		return nil, ErrRecovering
 	}

@@ -32,7 +32,7 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 		g.cancelTransfer()
 		return false
 	}
-	if !g.store.HasRollupsAfter(uint64(g.core.Applied())) {
+	if !g.store.HasRollupsAfter(g.core.Applied()) {
 		return true
 	}
 	if !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {

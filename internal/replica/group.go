@@ -74,13 +74,13 @@ func LocateDirectory(hostDirectory string, shard topology.ShardID, id topology.R
 
 // FindSegment implements consensus.SegmentIndex.
 func (g *group) FindSegment(index topology.LogIndex) (last topology.LogIndex, sizeBytes int64, ok bool) {
-	pinned := g.store.PinSegment(uint64(index))
+	pinned := g.store.PinSegment(index)
 	if pinned == nil {
 		return 0, 0, false
 	}
 	defer pinned.Release()
 	descriptor := pinned.Descriptor()
-	return topology.LogIndex(descriptor.Last.Index), descriptor.Bytes(), true
+	return descriptor.Last.Index, descriptor.Bytes(), true
 }
 
 func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
@@ -160,7 +160,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 		command := entry.Data[RequestIDBytes:]
 		g.appliedBytes = g.appliedBytes + int64(len(command))
 		g.applyTick = h.now
-		resolution = g.store.Apply(uint64(g.core.Applied()), command)
+		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.
 		if !store.IsWrite(command) {
 			g.isSealDue = true
@@ -179,7 +179,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 
 func (g *group) appliedPosition() store.Position {
 	position, membership := g.core.AppliedState()
-	return store.Position{Index: uint64(position.Index), Term: uint64(position.Term), Membership: membership.Marshal()}
+	return store.Position{Index: position.Index, Term: position.Term, Membership: membership.Marshal()}
 }
 
 func (g *group) status() Status {

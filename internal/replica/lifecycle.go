@@ -36,7 +36,7 @@ func (c *lifecycle) newGroup(key replicaKey, opened *store.Store, report store.O
 		c.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", key.shard, "cause", report.Cause)
 	}
 	durable := opened.Durable()
-	g := &group{shard: key.shard, store: opened, sealedIndex: topology.LogIndex(durable.Index), durableIndex: topology.LogIndex(durable.Index), startTick: c.now}
+	g := &group{shard: key.shard, store: opened, sealedIndex: durable.Index, durableIndex: durable.Index, startTick: c.now}
 	if key.id == topology.NewReplicaID(c.options.Node, 0) {
 		for _, node := range c.options.FoundingReplicas[key.shard] {
 			g.founding.Voters = append(g.founding.Voters, topology.NewReplicaID(node, 0))

@@ -185,7 +185,7 @@ func (m *maintenance) startScrub() {
 
 func (m *maintenance) updateDurableIndex(g *group) {
 	// While an install runs, the manifest may be ahead of the log.
-	g.durableIndex = min(topology.LogIndex(g.store.Durable().Index), g.core.Applied())
+	g.durableIndex = min(g.store.Durable().Index, g.core.Applied())
 	m.compactLog(g)
 }
 

@@ -127,7 +127,7 @@ func (r *replay) findGroup(key replicaKey) (*replayedGroup, error) {
 }
 
 func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {
-	return consensus.Position{Index: topology.LogIndex(position.Index), Term: topology.Term(position.Term)}, consensus.UnmarshalMembership(position.Membership)
+	return consensus.Position{Index: position.Index, Term: position.Term}, consensus.UnmarshalMembership(position.Membership)
 }
 
 func (r *replay) replayFrame(file uint64, payload []byte) error {

@@ -31,7 +31,7 @@ type proposal struct {
 	// data is the request ID followed by the command.
 	data []byte
 	// checkedThrough is the last index of the segments that a disk lookup has searched.
-	checkedThrough uint64
+	checkedThrough topology.LogIndex
 	// isPartialOnDisk means that a disk lookup has found the batch, with omitted rows.
 	isPartialOnDisk bool
 	// reservedBytes is the memory that the series which data defines may take.

@@ -110,9 +110,9 @@ func (g *group) failReads(err error) {
 func (g *group) takeSnapshot() ReadResult {
 	snapshot := g.store.Snapshot()
 	// An install shows in the store a moment before the log learns of it.
-	index := max(g.core.Applied(), topology.LogIndex(snapshot.DurableIndex()))
+	index := max(g.core.Applied(), snapshot.DurableIndex())
 	// A leader can lack that index only after a forced recovery, which discarded the entry.
-	if index < topology.LogIndex(snapshot.MinReadableIndex()) && !g.core.HasAppliedAllCommitted() {
+	if index < snapshot.MinReadableIndex() && !g.core.HasAppliedAllCommitted() {
 		snapshot.Release()
 		return ReadResult{Err: ErrRecovering}
 	}

@@ -256,11 +256,11 @@ func (r *segmentReceiver) install(d *download) {
 		r.installRollups(d)
 		return
 	}
-	if !d.isRepair && topology.LogIndex(d.descriptor.Last.Index) <= g.core.Applied() {
+	if !d.isRepair && d.descriptor.Last.Index <= g.core.Applied() {
 		r.endDownload(d, nil)
 		return
 	}
-	if !g.core.CanInstall(topology.LogIndex(d.descriptor.First), d.senderTerm) {
+	if !g.core.CanInstall(d.descriptor.First, d.senderTerm) {
 		r.endDownload(d, fmt.Errorf("segment [%d, %d] from term %d does not fit applied index %d in term %d",
 			d.descriptor.First, d.descriptor.Last.Index, d.senderTerm, g.core.Applied(), g.core.Term()))
 		return
@@ -282,16 +282,16 @@ func (r *segmentReceiver) install(d *download) {
 		g.transfer.isInstalling = false
 		if err == nil {
 			g.core.Install(decodeStorePosition(d.descriptor.Last))
-			g.transfer.repairIndex = topology.LogIndex(d.descriptor.Last.Index + 1)
+			g.transfer.repairIndex = d.descriptor.Last.Index + 1
 			g.transfer.offerExpiry = 0
 			if d.isRepair {
 				r.counters.Repairs++
 			} else {
 				r.counters.Installs++
-				g.unstaggeredIndex = topology.LogIndex(d.descriptor.Last.Index)
+				g.unstaggeredIndex = d.descriptor.Last.Index
 			}
 		} else {
-			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, topology.LogIndex(d.descriptor.Last.Index))
+			g.transfer.uncertainIndex = max(g.transfer.uncertainIndex, d.descriptor.Last.Index)
 		}
 		r.maintenance.updateDurableIndex(g) // Even a failed install may have flushed the memtable.
 		g.sealedIndex = max(g.sealedIndex, g.durableIndex)

@@ -24,7 +24,7 @@ type testCluster struct {
 	observe    func(*metadata.Map)
 	clocks     []time.Time // A zero clock is an unreachable node.
 	shard      *store.Store
-	lastIndex  uint64
+	lastIndex  topology.LogIndex
 	isDown     bool
 	service    *Service
 }

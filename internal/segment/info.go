@@ -6,22 +6,27 @@ import (
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Position identifies a log entry and the membership in force at it.
 type Position struct {
-	Index, Term uint64
-	Membership  []byte // Opaque.
+	Index      topology.LogIndex
+	Term       topology.Term
+	Membership []byte // Opaque.
 }
 
 // Append appends the encoding of p.
 func (p Position) Append(dst []byte) []byte {
-	return AppendBytes(binary.AppendUvarint(binary.AppendUvarint(dst, p.Index), p.Term), p.Membership)
+	return AppendBytes(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.Index)), uint64(p.Term)), p.Membership)
 }
+
+// LogIndex reads a log index.
+func (p *Parser) LogIndex() topology.LogIndex { return topology.LogIndex(p.Uvarint()) }
 
 // Position reads what Position.Append wrote. It copies the membership.
 func (p *Parser) Position() Position {
-	position := Position{Index: p.Uvarint(), Term: p.Uvarint()}
+	position := Position{Index: p.LogIndex(), Term: topology.Term(p.Uvarint())}
 	if membership := p.Bytes(); len(membership) > 0 {
 		position.Membership = bytes.Clone(membership)
 	}
@@ -45,14 +50,14 @@ const QuantileCount = 8
 
 // Header is the part of Info that the creator of a segment chooses.
 type Header struct {
-	First uint64 // The segment covers the log indexes [First, Last.Index].
+	First topology.LogIndex // The segment covers the log indexes [First, Last.Index].
 	Last  Position
 	// Floors are those in force at Last.
 	Floors Floors
 	// PurgedFloors are those below which data may have been left out. They can stem from an entry after Last.
 	PurgedFloors Floors
 	// PurgedIndex is 0, or at least the index of every deletion or floor after Last for which data was left out.
-	PurgedIndex uint64
+	PurgedIndex topology.LogIndex
 	// Directions is the declaration of directions in force at Last, or empty.
 	Directions string
 
@@ -94,11 +99,11 @@ func (info *Info) listExtents() [4]*Extent {
 
 // Append appends the encoding of info.
 func (info *Info) Append(dst []byte) []byte {
-	dst = info.Last.Append(binary.AppendUvarint(dst, info.First))
+	dst = info.Last.Append(binary.AppendUvarint(dst, uint64(info.First)))
 	for _, floors := range [...]Floors{info.Floors, info.PurgedFloors} {
 		dst = AppendTimeRange(dst, row.TimeRange{Min: floors.Rollups, Max: floors.Readings})
 	}
-	dst = binary.AppendUvarint(dst, info.PurgedIndex)
+	dst = binary.AppendUvarint(dst, uint64(info.PurgedIndex))
 	dst = AppendTimeRange(AppendTimeRange(dst, info.Times), info.ArchiveTimes)
 	dst = binary.AppendUvarint(dst, uint64(info.ReadingCount))
 	dst = binary.AppendUvarint(dst, uint64(len(info.Quantiles)))
@@ -125,7 +130,7 @@ const maxFileBytes = 1 << 44
 
 // Info reads what Info.Append wrote.
 func (p *Parser) Info() Info {
-	info := Info{Header: Header{First: p.Uvarint(), Last: p.Position()}}
+	info := Info{Header: Header{First: p.LogIndex(), Last: p.Position()}}
 	if info.First == 0 || info.First > info.Last.Index {
 		p.fail()
 	}
@@ -133,7 +138,7 @@ func (p *Parser) Info() Info {
 		bounds := p.TimeRange()
 		*floors = Floors{Rollups: bounds.Min, Readings: bounds.Max}
 	}
-	info.PurgedIndex, info.Times, info.ArchiveTimes = p.Uvarint(), p.TimeRange(), p.TimeRange()
+	info.PurgedIndex, info.Times, info.ArchiveTimes = p.LogIndex(), p.TimeRange(), p.TimeRange()
 	info.ReadingCount = p.Bounded(math.MaxInt64)
 	var base int64
 	for range p.Bounded(QuantileCount) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -24,7 +25,7 @@ const (
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // computeSalt derives the checksum seed of a segment, so that a page of another segment fails verification.
-func computeSalt(first, last uint64) uint32 {
+func computeSalt(first, last topology.LogIndex) uint32 {
 	return uint32((first*0x9e3779b97f4a7c15 + last) * 0xc2b2ae3d27d4eb4f >> 32)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -36,7 +37,7 @@ func (l Level) Width() int64 { return LevelWidths[min(l, LevelTenMinutes)] }
 type RollupHeader struct {
 	Level Level
 	// Index is the log index of the state from which the file was computed. Only later tombstones apply to it.
-	Index uint64
+	Index topology.LogIndex
 	// Days are those of which a final file has all records that retention kept at Index.
 	Days row.TimeRange
 }
@@ -54,7 +55,7 @@ type RollupInfo struct {
 
 // Append appends the encoding of info.
 func (info *RollupInfo) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(info.Level)), info.Index)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(info.Level)), uint64(info.Index))
 	dst = binary.AppendVarint(info.Times.Append(AppendTimeRange(dst, info.Days)), info.MedianTime)
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(info.sourceTable.Offset)), uint64(info.sourceTable.Length))
 }
@@ -62,7 +63,7 @@ func (info *RollupInfo) Append(dst []byte) []byte {
 // RollupInfo reads what RollupInfo.Append wrote.
 func (p *Parser) RollupInfo() RollupInfo {
 	return RollupInfo{
-		RollupHeader: RollupHeader{Level: Level(p.Bounded(int64(LevelFinal))), Index: p.Uvarint(), Days: p.TimeRange()},
+		RollupHeader: RollupHeader{Level: Level(p.Bounded(int64(LevelFinal))), Index: p.LogIndex(), Days: p.TimeRange()},
 		Times:        p.TimeSet(),
 		MedianTime:   p.Varint(),
 		sourceTable:  Extent{Offset: p.Bounded(maxFileBytes), Length: p.Bounded(maxFileBytes)},
@@ -71,7 +72,7 @@ func (p *Parser) RollupInfo() RollupInfo {
 
 // describePages returns the Info that selects the salt of the file's pages. No segment has such a first index.
 func (h RollupHeader) describePages() Info {
-	return Info{Header: Header{First: math.MaxUint64 - uint64(h.Level), Last: Position{Index: h.Index}}}
+	return Info{Header: Header{First: math.MaxUint64 - topology.LogIndex(h.Level), Last: Position{Index: h.Index}}}
 }
 
 // NewRollupFile returns the rollup file at path that info describes. It does no I/O.

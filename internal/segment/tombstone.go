@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // SeriesID identifies a series within its shard. IDs order by source, then by field.
@@ -23,7 +24,7 @@ func (id SeriesID) Split() (row.SourceID, row.FieldIndex) {
 
 // Tombstone is a deletion. It hides the writes before Index to Series within Times. It is immutable.
 type Tombstone struct {
-	Index uint64
+	Index topology.LogIndex
 	Times row.TimeRange
 	// Floor is the readings floor at Index. Archived rollups at or above it were computed after the
 	// deletion and are not affected. Below it, Times consists of whole days.
@@ -62,7 +63,7 @@ func (t *Tombstone) HasSource(source row.SourceID) bool {
 
 func appendTombstones(dst []byte, tombstones []*Tombstone) []byte {
 	for _, tombstone := range tombstones {
-		dst = AppendTimeRange(binary.AppendUvarint(dst, tombstone.Index), tombstone.Times)
+		dst = AppendTimeRange(binary.AppendUvarint(dst, uint64(tombstone.Index)), tombstone.Times)
 		dst = binary.AppendVarint(dst, tombstone.Floor)
 		if tombstone.HasRanges {
 			dst = AppendBytes(append(dst, 0), tombstone.Series.Append(nil))
@@ -108,7 +109,7 @@ func (f *File) ReadTombstones() ([]*Tombstone, error) {
 	var tombstones []*Tombstone
 	parser := NewParser(encoded)
 	for parser.remaining() > 0 {
-		tombstone := &Tombstone{Index: parser.Uvarint(), Times: parser.TimeRange(), Floor: parser.Varint()}
+		tombstone := &Tombstone{Index: parser.LogIndex(), Times: parser.TimeRange(), Floor: parser.Varint()}
 		var id series.ID
 		count := parser.Count()
 		for range count {

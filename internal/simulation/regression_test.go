@@ -58,8 +58,8 @@ func TestReceivedSegmentOutranksTheFollowersOwn(t *testing.T) {
 			for index := uint64(1); topology.LogIndex(index) <= lastIndex; index++ {
 				r := s.newReading(0).requests[0]
 				command, _ := r.encode(&sourceCache{})
-				opened.Apply(index, command)
-				opened.Seal(store.Position{Index: index, Term: 1})
+				opened.Apply(topology.LogIndex(index), command)
+				opened.Seal(store.Position{Index: topology.LogIndex(index), Term: 1})
 				check(opened.Flush())
 				expected.series[0][0][0] = &r.lines[0].fields[0].Value
 			}
@@ -158,7 +158,7 @@ func TestSegmentInTransferOutlivesMergesUntilItsLeaseEnds(t *testing.T) {
 		if err != nil || s.a.process.host.Counters().Merges == 0 {
 			s.fail("the script needs a described segment and a merge; error: %v", err)
 		}
-		arguments := []uint64{descriptor.First, descriptor.Last.Index, 0, 0, uint64(descriptor.Bytes())}
+		arguments := []uint64{uint64(descriptor.First), uint64(descriptor.Last.Index), 0, 0, uint64(descriptor.Bytes())}
 		if chunk, err := call(1, arguments...); int64(len(chunk)) != descriptor.Bytes() || err != nil {
 			s.fail("read %d of %d bytes of the merged segment: %v", len(chunk), descriptor.Bytes(), err)
 		}

@@ -7,12 +7,13 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Apply applies the committed command at index, which exceeds that of every earlier call. It retains command,
 // which must not change afterward. For a batch with named rows it returns their IDs (see row.NextResolution).
 // A command that it cannot decode, such as a batch with a malformed row, has no effect, on every replica alike.
-func (s *Store) Apply(index uint64, command []byte) (resolution []byte) {
+func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byte) {
 	if !row.IsBatch(command) {
 		s.applyMaintenance(index, command)
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // batchTimeIndex finds the segments that may hold a batch. It ascends by times.Min, so the ranges of a
@@ -24,7 +25,7 @@ type batchTimes struct {
 	// greatestMax is the greatest times.Max up to this element.
 	greatestMax int64
 	rank        int
-	lastIndex   uint64 // Of the segment.
+	lastIndex   topology.LogIndex // Of the segment.
 }
 
 func newBatchTimeIndex(segments []*storedSegment) (index batchTimeIndex) {
@@ -43,7 +44,7 @@ func newBatchTimeIndex(segments []*storedSegment) (index batchTimeIndex) {
 }
 
 // findRanks yields the ranks of the segments that end after afterIndex and may hold a batch of timestamp, about newest first.
-func (x batchTimeIndex) findRanks(timestamp int64, afterIndex uint64) iter.Seq[int] {
+func (x batchTimeIndex) findRanks(timestamp int64, afterIndex topology.LogIndex) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		end := sort.Search(len(x), func(i int) bool { return x[i].times.Min > timestamp })
 		for i := end - 1; i >= 0 && x[i].greatestMax >= timestamp; i-- {
@@ -74,7 +75,7 @@ type tickFilter struct {
 type filterState struct {
 	words      []atomic.Uint64
 	batchCount int
-	lastIndex  uint64
+	lastIndex  topology.LogIndex
 }
 
 func (f *filterState) locateBits(content uint64) (word *atomic.Uint64, mask uint64) {
@@ -94,7 +95,7 @@ func (f *filterState) addBatch(batch segment.Batch) {
 }
 
 // findExcludedIndex returns the log index through which the batch was certainly not applied, or 0.
-func (f *filterState) findExcludedIndex(key row.BatchKey) uint64 {
+func (f *filterState) findExcludedIndex(key row.BatchKey) topology.LogIndex {
 	if f == nil {
 		return 0
 	}

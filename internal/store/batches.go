@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // BatchState is what a store knows about a batch key.
@@ -25,7 +26,7 @@ const (
 )
 
 // FindBatch looks key up in memory. checkedThrough is 0, or the index up to which FindBatchOnDisk found nothing.
-func (s *Store) FindBatch(key row.BatchKey, checkedThrough uint64) BatchState {
+func (s *Store) FindBatch(key row.BatchKey, checkedThrough topology.LogIndex) BatchState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	recent := s.shared.recent.lookup(key)
@@ -47,7 +48,7 @@ func (s *Store) FindBatch(key row.BatchKey, checkedThrough uint64) BatchState {
 }
 
 // mayBeOnDisk requires Store.mutex.
-func (s *Store) mayBeOnDisk(key row.BatchKey, recent recentLookup, checkedThrough uint64) bool {
+func (s *Store) mayBeOnDisk(key row.BatchKey, recent recentLookup, checkedThrough topology.LogIndex) bool {
 	for rank := range s.version.batchTimes.findRanks(key.MaxTimestamp, checkedThrough) {
 		if !recent.excludes(s.version.segments[rank].recentSpan) {
 			return true
@@ -57,7 +58,7 @@ func (s *Store) mayBeOnDisk(key row.BatchKey, recent recentLookup, checkedThroug
 }
 
 // FindBatchOnDisk looks key up in the segments, which cover the log through checkedThrough.
-func (s *Store) FindBatchOnDisk(key row.BatchKey) (state BatchState, checkedThrough uint64, err error) {
+func (s *Store) FindBatchOnDisk(key row.BatchKey) (state BatchState, checkedThrough topology.LogIndex, err error) {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
 	reader := snapshot.NewReader()

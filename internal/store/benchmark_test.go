@@ -20,6 +20,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -45,7 +46,7 @@ type shardLoader struct {
 	names    *catalog.Catalog
 	random   *rand.Rand
 	batch    generator.Batch
-	index    uint64
+	index    topology.LogIndex
 	now      int64
 
 	readingCount, batchCount                    int64
@@ -169,7 +170,7 @@ func BenchmarkWritePath(b *testing.B) {
 			readings, counters := float64(loader.readingCount), loader.store.shared.Counters()
 			mergedShare := float64(loader.store.version.readingCount)
 			for _, stored := range loader.store.version.segments {
-				if stored.Last.Index-stored.First < 4*loader.index/uint64(*sealCount) {
+				if stored.Last.Index-stored.First < 4*loader.index/topology.LogIndex(*sealCount) {
 					mergedShare -= float64(stored.ReadingCount)
 				}
 			}
@@ -288,10 +289,10 @@ func BenchmarkOpenWithRecentBatches(b *testing.B) {
 		store := openShard(shard, NewShared(options))
 		for index := uint64(1); index <= batchCount; index++ {
 			if key := (row.BatchKey{ID: mixBits(index), Content: mixBits(^index), MaxTimestamp: int64(index) * 1e9 / 600}); random.IntN(10) < 6 {
-				store.Apply(index, row.AppendBatchHeader(nil, row.BatchHeader{Key: key, HasID: true}))
+				store.Apply(topology.LogIndex(index), row.AppendBatchHeader(nil, row.BatchHeader{Key: key, HasID: true}))
 			}
 			if index%(batchCount/10) == 0 {
-				store.Seal(Position{Index: index})
+				store.Seal(Position{Index: topology.LogIndex(index)})
 				requireNoError(b, store.Flush())
 			}
 		}

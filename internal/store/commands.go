@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // A command starts with its type and its version. Type 1 is row.CommandBatch.
@@ -104,7 +105,7 @@ func (s *Store) ReadingsFloor() int64 {
 	return max(s.floors.Readings, s.version.purgedFloors.Readings)
 }
 
-func (s *Store) applyMaintenance(index uint64, command []byte) {
+func (s *Store) applyMaintenance(index topology.LogIndex, command []byte) {
 	if len(command) < 2 || command[1] != commandVersion {
 		return
 	}

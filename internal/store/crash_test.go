@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -41,7 +42,7 @@ func (s *faultScript) listSteps(replica *testReplica) (steps []func() error) {
 			return replica.flushAll()
 		}
 	}
-	installAt := func(applied int, index uint64) func() error {
+	installAt := func(applied int, index topology.LogIndex) func() error {
 		return func() error {
 			replica.applyThrough(s.entries, applied)
 			return replica.installFrom(s.sender.Store, index)
@@ -57,7 +58,7 @@ func (s *faultScript) listSteps(replica *testReplica) (steps []func() error) {
 }
 
 // checkRecovery opens a crashed file system, which must hold a prefix of the log through at least minIndex.
-func (s *faultScript) checkRecovery(t *testing.T, crashed *memfs.FS, minIndex uint64) {
+func (s *faultScript) checkRecovery(t *testing.T, crashed *memfs.FS, minIndex topology.LogIndex) {
 	t.Helper()
 	recovered := openReplica(t, crashed, makeSmallOptions())
 	if recovered.applied < minIndex {
@@ -148,7 +149,7 @@ func TestFailureOfEveryOperation(t *testing.T) {
 			script.checkRecovery(t, fileSystem.Clone(), replica.Durable().Index)
 			requireNoError(t, step())
 		}
-		script.checkRecovery(t, fileSystem.Crash(random), uint64(len(script.entries)))
+		script.checkRecovery(t, fileSystem.Crash(random), topology.LogIndex(len(script.entries)))
 		if operationCount <= failedOperation {
 			t.Logf("failed each of %d operations", failedOperation)
 			return

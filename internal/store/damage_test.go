@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -61,7 +62,7 @@ func repairFromPeer(t *testing.T, fileSystem *memfs.FS, entries []testEntry, pee
 	store, report, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions()))
 	requireNoError(t, err)
 	replica := &testReplica{Store: store, applied: store.Durable().Index}
-	if report.Damaged != (replica.applied < uint64(len(entries))) {
+	if report.Damaged != (replica.applied < topology.LogIndex(len(entries))) {
 		t.Fatalf("report is %+v at durable index %d of %d", report, replica.applied, len(entries))
 	}
 	snapshot := store.Snapshot()
@@ -199,10 +200,10 @@ func TestRepairDoesNotRestoreDeletedReadings(t *testing.T) {
 	requireNoError(t, fileSystem.FlipBits(replica.locateSegment(replica.version.segments[0].number), 0, 1))
 	requireNoError(t, replica.Scrub(1<<30))
 	for _, first := range []uint64{1, 31, 61} {
-		if actual, expected := fmt.Sprint(replica.DamagedRanges()), fmt.Sprint([]IndexRange{{first, 90}}); actual != expected {
+		if actual, expected := fmt.Sprint(replica.DamagedRanges()), fmt.Sprint([]IndexRange{{topology.LogIndex(first), 90}}); actual != expected {
 			t.Fatalf("damaged ranges = %s, expected %s", actual, expected)
 		}
-		requireNoError(t, replica.installFrom(peer.Store, first))
+		requireNoError(t, replica.installFrom(peer.Store, topology.LogIndex(first)))
 		requireNoError(t, replica.mergeAll())
 	}
 	replayIntoModel(entries).requireEqual(t, replica.Store)

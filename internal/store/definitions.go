@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // seriesOverheadBytes is the memory that a series needs outside the catalog: its encoded definition during a start or a merge.
@@ -17,7 +18,7 @@ const seriesOverheadBytes = 8
 type catalogState struct {
 	mutex sync.Mutex
 	// dropIndex is 0, or the log index of the last drop whose definitions are still in memory.
-	dropIndex    uint64
+	dropIndex    topology.LogIndex
 	chargedBytes int64
 	isClosed     bool
 }
@@ -26,7 +27,7 @@ type catalogState struct {
 func (s *Store) Catalog() *catalog.Catalog { return s.catalog.Load() }
 
 // dropSeries returns the catalog without dropped, for the caller to publish. It requires catalogState.mutex.
-func (s *Store) dropSeries(index uint64, dropped series.Set) *catalog.Catalog {
+func (s *Store) dropSeries(index topology.LogIndex, dropped series.Set) *catalog.Catalog {
 	if len(dropped) == 0 {
 		return s.catalog.Load()
 	}
@@ -35,7 +36,7 @@ func (s *Store) dropSeries(index uint64, dropped series.Set) *catalog.Catalog {
 }
 
 // setDropIndex requires catalogState.mutex.
-func (s *Store) setDropIndex(index uint64) {
+func (s *Store) setDropIndex(index topology.LogIndex) {
 	s.shared.freeingCatalogCount.Add(int64(min(index, 1)) - int64(min(s.catalogState.dropIndex, 1)))
 	s.catalogState.dropIndex = index
 }

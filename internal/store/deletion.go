@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 var selectorParser = parser.NewParser(parser.Options{})
@@ -218,7 +219,7 @@ func FindProposedCommand(command []byte) []byte {
 }
 
 // applySelectors applies a deletion that a leader of format version 1 has logged unresolved.
-func (s *Store) applySelectors(index uint64, command []byte) {
+func (s *Store) applySelectors(index topology.LogIndex, command []byte) {
 	deletion := s.NewDeletion(command)
 	if deletion.decodeCommand() != nil || deletion.resolver.Update(context.Background(), s.catalog.Load()) != nil {
 		return
@@ -226,7 +227,7 @@ func (s *Store) applySelectors(index uint64, command []byte) {
 	s.addTombstone(index, &segment.Tombstone{Times: deletion.times, Series: deletion.resolver.Matched})
 }
 
-func (s *Store) addTombstone(index uint64, tombstone *segment.Tombstone) {
+func (s *Store) addTombstone(index topology.LogIndex, tombstone *segment.Tombstone) {
 	s.catalogState.mutex.Lock()
 	defer s.catalogState.mutex.Unlock()
 	names := s.dropSeries(index, tombstone.Dropped)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -21,7 +22,7 @@ func TestLatestCacheServesSnapshotsInAnyOrder(t *testing.T) {
 			fields[i] = row.NamedField{Name: fmt.Sprint("f", i), Value: row.IntValue(generation)}
 		}
 		header := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
-		store.Apply(uint64(generation+1), row.AppendNamedRow(header, makeSourceKey("t0"), row.AllTime.Min, fields...))
+		store.Apply(topology.LogIndex(generation+1), row.AppendNamedRow(header, makeSourceKey("t0"), row.AllTime.Min, fields...))
 		snapshots = append(snapshots, store.Snapshot())
 		if generation == 1 {
 			store.Seal(Position{Index: 2, Term: 1})

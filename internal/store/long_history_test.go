@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -180,8 +181,8 @@ func BenchmarkLongHistory(b *testing.B) {
 			command = row.AppendNamedRow(command, makeSourceKey("t0"), int64(index)*segment.Hour+second*1e9, field)
 		}
 		command = row.AppendNamedRow(command, makeSourceKey("wrong clock"), int64(index)+36500*segment.Day, row.NamedField{Name: "power"})
-		store.Apply(index, command)
-		store.Seal(Position{Index: index, Term: 1})
+		store.Apply(topology.LogIndex(index), command)
+		store.Seal(Position{Index: topology.LogIndex(index), Term: 1})
 		requireNoError(b, store.Flush())
 	}
 	for range segmentCount {

@@ -69,7 +69,7 @@ func encodeManifest(baseHash []byte, segments []*storedSegment) []byte {
 	for _, stored := range segments {
 		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, stored.number), uint64(stored.Size))
 		encoded = binary.AppendVarint(append(encoded, stored.hash[:]...), stored.flushSeconds)
-		encoded = stored.Append(binary.AppendUvarint(encoded, stored.cleanedIndex.Load()))
+		encoded = stored.Append(binary.AppendUvarint(encoded, uint64(stored.cleanedIndex.Load())))
 	}
 	return appendManifestChecksum(encoded)
 }
@@ -120,7 +120,7 @@ func (s *Store) decodeManifest(encoded []byte) (segments []*storedSegment, baseN
 			break
 		}
 		flushSeconds := parser.Varint()
-		cleanedIndex := parser.Uvarint()
+		cleanedIndex := parser.LogIndex()
 		file.Info = parser.Info()
 		stored := s.newSegment(number, file, flushSeconds)
 		stored.cleanedIndex.Store(cleanedIndex)

@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // A marker is a byte string in a shard's grow-only set. Package directory defines their meaning.
@@ -104,9 +105,9 @@ func encodeDroppedTurbines(layout sharding.Layout, definitions *catalog.Catalog,
 	return encoded
 }
 
-func (s *Store) markDroppedTurbines(index uint64, names []byte) {
+func (s *Store) markDroppedTurbines(index topology.LogIndex, names []byte) {
 	if len(names) > 0 {
-		key := binary.LittleEndian.AppendUint64(append([]byte(markerPrefix), MarkerDropped), index)
+		key := binary.LittleEndian.AppendUint64(append([]byte(markerPrefix), MarkerDropped), uint64(index))
 		s.defineMarker(append(key, names...))
 	}
 }

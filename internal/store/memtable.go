@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // The memory that a memtable spends per element, besides the commands' bytes.
@@ -39,7 +40,7 @@ type memtable struct {
 	// definedFields lists the series that the commands defined, in order. Only the writer uses it until the seal.
 	definedFields []series.Range
 
-	first     uint64
+	first     topology.LogIndex
 	startMark catalog.Mark
 
 	// The seal sets these fields.
@@ -72,7 +73,7 @@ type memtableTombstone struct {
 	previousCatalog *catalog.Catalog
 }
 
-func newMemtable(first uint64, startMark catalog.Mark) *memtable {
+func newMemtable(first topology.LogIndex, startMark catalog.Mark) *memtable {
 	return &memtable{
 		first: first, startMark: startMark, times: segment.NoTime, last: Position{Index: activeLast},
 		batches: batchSet{maxTimestamp: math.MinInt64, span: emptySpan},
@@ -144,7 +145,7 @@ func (m *memtable) prefetchSlots(rows []byte) {
 // memtableView is a memtable as of one moment. It needs no lock.
 type memtableView struct {
 	table      *memtable
-	lastIndex  uint64
+	lastIndex  topology.LogIndex
 	rowCount   uint32
 	times      row.TimeRange
 	tombstones []memtableTombstone

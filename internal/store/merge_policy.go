@@ -7,6 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -209,7 +210,7 @@ func overlapsSource(tombstone *segment.Tombstone, source row.SourceID, times row
 }
 
 // selectLaterTombstones returns the suffix of tombstones, which are in log order, after index.
-func selectLaterTombstones(tombstones []*segment.Tombstone, index uint64) []*segment.Tombstone {
+func selectLaterTombstones(tombstones []*segment.Tombstone, index topology.LogIndex) []*segment.Tombstone {
 	start := len(tombstones)
 	for start > 0 && tombstones[start-1].Index > index {
 		start--

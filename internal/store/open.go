@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -133,7 +134,7 @@ func (s *Store) loadSegments(listed []*storedSegment, names []string, rollups *r
 		var dropped series.Set
 		// Definitions load without a gap in the order of first indexes.
 		byFirst := sortByFirst(listed)
-		var coveredIndex uint64
+		var coveredIndex topology.LogIndex
 		pending = nil
 		for i, stored := range byFirst {
 			s.lastFileNumber = max(s.lastFileNumber, stored.number)
@@ -166,7 +167,7 @@ func removeDamaged(segments []*storedSegment) []*storedSegment {
 }
 
 // checkSegment returns the tombstones of a segment that is usable after those that reach coveredIndex.
-func (s *Store) checkSegment(stored *storedSegment, names []string, coveredIndex uint64, checkFooter bool) ([]*segment.Tombstone, error) {
+func (s *Store) checkSegment(stored *storedSegment, names []string, coveredIndex topology.LogIndex, checkFooter bool) ([]*segment.Tombstone, error) {
 	if _, exists := slices.BinarySearch(names, formatSegmentName(stored.number)); !exists {
 		return nil, stored.ReportCorruption(errors.New("the file is missing"))
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -37,7 +38,7 @@ type member struct {
 	fileSystem *memfs.FS
 	// An open snapshot must keep its state, whatever happens to the store.
 	snapshot      *Snapshot
-	snapshotIndex uint64
+	snapshotIndex topology.LogIndex
 	// mayHaveQuarantine means that the store was opened with a damaged rollup manifest.
 	mayHaveQuarantine bool
 }
@@ -107,7 +108,7 @@ func (s *scenario) runStep(m *member) {
 	case choice < 80:
 		s.install(m, m.applied+1)
 	case choice < 82:
-		s.install(m, 1+s.random.Uint64N(m.applied+1))
+		s.install(m, topology.LogIndex(1+s.random.Uint64N(uint64(m.applied+1))))
 	case choice < 84:
 		s.damageAndRepair(m)
 	case choice < 87:
@@ -128,7 +129,7 @@ func (s *scenario) runStep(m *member) {
 }
 
 // install installs the segment with index from a random member that has one, and reports whether one has.
-func (s *scenario) install(m *member, index uint64) bool {
+func (s *scenario) install(m *member, index topology.LogIndex) bool {
 	for _, senderIndex := range s.random.Perm(len(s.members)) {
 		if sender := s.members[senderIndex]; sender != m && sender.Durable().Index >= index {
 			if index > m.applied {
@@ -262,7 +263,7 @@ func (s *scenario) compareWithoutRollups(m *member) {
 		return
 	}
 	expected := replayIntoModel(s.workload.entries[:copied.applied])
-	requireNoError(s.t, expected.checkRandomQueries(snapshot, s.workload, rand.New(rand.NewPCG(copied.applied, 2))))
+	requireNoError(s.t, expected.checkRandomQueries(snapshot, s.workload, rand.New(rand.NewPCG(uint64(copied.applied), 2))))
 	s.coverage["comparison without rollups"]++
 }
 

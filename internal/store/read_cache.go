@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Writes never touch the read caches. An entry records its log position, and the next query applies only the rows
@@ -42,7 +43,7 @@ func (s *Snapshot) IsOutdated() bool {
 // searchPosition is the log position after the first rowCount rows of the memtable that starts at
 // index first. The zero value is the start of the log.
 type searchPosition struct {
-	first    uint64
+	first    topology.LogIndex
 	rowCount uint32
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -49,10 +50,10 @@ func TestDashboardsEqualModel(t *testing.T) {
 					entry.readings = append(entry.readings, testReading{testSeries{source: "t0", field: fmt.Sprint("f", field)}, timestamp, value})
 				}
 			}
-			store.Apply(index, row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), makeSourceKey("t0"), timestamp, fields...))
+			store.Apply(topology.LogIndex(index), row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), makeSourceKey("t0"), timestamp, fields...))
 			expected.apply(entry)
 			if random.IntN(40) == 0 {
-				store.Seal(Position{Index: index, Term: 1})
+				store.Seal(Position{Index: topology.LogIndex(index), Term: 1})
 			}
 			if random.IntN(10) == 0 {
 				requireNoError(t, store.Flush())
@@ -152,9 +153,9 @@ func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
 			}
 			command = row.AppendNamedRow(command, makeSourceKey(fmt.Sprint("t", source/2)), index>>(source%2)*1e9, fields...)
 		}
-		store.Apply(uint64(index), command)
+		store.Apply(topology.LogIndex(index), command)
 		if index%50 == 0 {
-			store.Seal(Position{Index: uint64(index), Term: 1})
+			store.Seal(Position{Index: topology.LogIndex(index), Term: 1})
 		}
 		if index == 1 {
 			for _, step := range []func() error{checkSnapshot, checkSnapshot, checkSnapshot, store.Flush} {

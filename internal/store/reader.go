@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -72,7 +73,7 @@ type fragment struct {
 	times    row.TimeRange // It contains the readings.
 	isMerged bool          // The current merge has opened a cursor on it.
 	// cleanedIndex is the log index after which tombstones apply to the fragment.
-	cleanedIndex uint64
+	cleanedIndex topology.LogIndex
 
 	reader *segment.Reader // Nil for a memtable.
 	index  segment.SourceIndex
@@ -130,7 +131,7 @@ func (r *Reader) beginSource(selection catalog.Selection) {
 }
 
 // appendDeleted appends the ranges of field that tombstones after cleanedIndex hide.
-func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleanedIndex uint64) []row.TimeRange {
+func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleanedIndex topology.LogIndex) []row.TimeRange {
 	for _, tombstone := range selectLaterTombstones(r.tombstones, cleanedIndex) {
 		if tombstone.HasSeries(r.source, field) {
 			dst = append(dst, tombstone.TimesOf(r.source))
@@ -139,7 +140,7 @@ func (r *Reader) appendDeleted(dst []row.TimeRange, field row.FieldIndex, cleane
 	return dst
 }
 
-func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex uint64) *fragment {
+func (r *Reader) addFragment(rank int, times row.TimeRange, cleanedIndex topology.LogIndex) *fragment {
 	count := len(r.fragments)
 	r.fragments = slices.Grow(r.fragments, 1)[:count+1]
 	if r.fragments[count] == nil {
@@ -181,7 +182,7 @@ func (r *Reader) addSegmentFragment(rank int, times row.TimeRange) (*fragment, e
 }
 
 // loadFragments finds the selection's data within times in the layers that reach the log index firstIndex.
-func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
+func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
 	r.beginSource(selection)
 	segmentCount := len(r.snapshot.version.segments)
 	r.mergeEnd = times.Max
@@ -377,7 +378,7 @@ func (r *Reader) Read(selection catalog.Selection, times row.TimeRange,
 }
 
 // readLayers is Read without the retention floor, on the layers that reach the log index firstIndex.
-func (r *Reader) readLayers(selection catalog.Selection, times row.TimeRange, firstIndex uint64,
+func (r *Reader) readLayers(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex,
 	visit func(field row.FieldIndex, timestamps []int64, values *codec.Column) error,
 ) error {
 	if err := r.loadFragments(selection, times, firstIndex); err != nil || len(r.fragments) == 0 {

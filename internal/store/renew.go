@@ -1,9 +1,11 @@
 package store
 
+import "github.com/juniper-grid/sensorlog/internal/topology"
+
 // FlushedMemtable identifies a memtable that only snapshots keep in memory. It is comparable, and does not retain it.
 type FlushedMemtable struct {
 	store     *Store
-	first     uint64
+	first     topology.LogIndex
 	SizeBytes int64
 }
 

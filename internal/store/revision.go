@@ -5,6 +5,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // maxSealRecords is the number of seals across which a store can bound its changes.
@@ -12,7 +13,7 @@ const maxSealRecords = 64
 
 // sealRecord is the time range of the rows of the sealed memtable that starts at log index first.
 type sealRecord struct {
-	first uint64
+	first topology.LogIndex
 	times row.TimeRange
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -14,9 +15,9 @@ func TestBoundChanges(t *testing.T) {
 	var snapshots []*Snapshot // Snapshot i has the timestamps 0 to i, each in a memtable of its own.
 	for index := range uint64(maxSealRecords + 2) {
 		header := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
-		store.Apply(index+1, row.AppendNamedRow(header, makeSourceKey("t0"), int64(index), row.NamedField{Name: "f", Value: row.IntValue(1)}))
+		store.Apply(topology.LogIndex(index+1), row.AppendNamedRow(header, makeSourceKey("t0"), int64(index), row.NamedField{Name: "f", Value: row.IntValue(1)}))
 		snapshots = append(snapshots, store.Snapshot())
-		store.Seal(makePosition(index + 1))
+		store.Seal(makePosition(topology.LogIndex(index + 1)))
 	}
 	store.Apply(100, EncodeRetention(segment.Day, segment.Day))
 	snapshots = append(snapshots, store.Snapshot())

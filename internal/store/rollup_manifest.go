@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -27,13 +28,13 @@ func (s *Store) locateRollupManifest() string { return filepath.Join(s.directory
 
 func encodeRollupManifest(rollups *rollupSet) []byte {
 	encoded := binary.LittleEndian.AppendUint32([]byte(rollupManifestMagic), rollupManifestVersion)
-	encoded = rollups.invalid.Append(binary.AppendUvarint(encoded, rollups.index))
+	encoded = rollups.invalid.Append(binary.AppendUvarint(encoded, uint64(rollups.index)))
 	encoded = rollups.undeclared.Append(segment.AppendBytes(encoded, []byte(rollups.directions)))
 	files := rollups.listFiles()
 	encoded = binary.AppendUvarint(encoded, uint64(len(files)))
 	for _, stored := range files {
 		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, stored.number), uint64(stored.Size))
-		encoded = binary.AppendUvarint(append(encoded, stored.hash[:]...), stored.cleanedIndex.Load())
+		encoded = binary.AppendUvarint(append(encoded, stored.hash[:]...), uint64(stored.cleanedIndex.Load()))
 		encoded = stored.info.Append(encoded)
 	}
 	return appendManifestChecksum(encoded)
@@ -55,12 +56,12 @@ func (s *Store) readRollupManifest() (*rollupSet, error) {
 	if version != rollupManifestVersion {
 		return nil, fmt.Errorf("%s: %w %d, expected %d", path, segment.ErrUnsupportedVersion, version, rollupManifestVersion)
 	}
-	rollups := &rollupSet{index: parser.Uvarint(), invalid: parser.TimeSet(), directions: string(parser.Bytes()), undeclared: parser.TimeSet()}
+	rollups := &rollupSet{index: parser.LogIndex(), invalid: parser.TimeSet(), directions: string(parser.Bytes()), undeclared: parser.TimeSet()}
 	for range parser.Count() {
 		number := parser.Uvarint()
 		file := segment.RollupResult{Size: parser.Bounded(maxSegmentFileBytes)}
 		copy(file.Hash[:], parser.Fixed(len(file.Hash)))
-		cleanedIndex := parser.Uvarint()
+		cleanedIndex := parser.LogIndex()
 		file.Info = parser.RollupInfo()
 		stored := s.newRollup(number, file)
 		stored.cleanedIndex.Store(cleanedIndex)
@@ -135,7 +136,7 @@ func (s *Store) loadRollups(names []string) (_ *rollupSet, isLost bool, _ error)
 
 // fitRollups returns the rollups that suit the intact segments, and whether it has dropped any.
 func fitRollups(rollups *rollupSet, segments []*storedSegment, hasLostSegments bool) (_ *rollupSet, hasDropped bool) {
-	var durableIndex uint64
+	var durableIndex topology.LogIndex
 	finalEnd := rollups.findFinalEnd()
 	finalFloor := finalEnd
 	for _, stored := range segments {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const rollupSuffix = ".rollup"
@@ -43,7 +44,7 @@ type rollupSet struct {
 	finals []*storedRollup
 	// index is the log index through which the derived files are exact: they reflect every tombstone up to it, and
 	// every segment that ends by it.
-	index uint64
+	index topology.LogIndex
 	// invalid holds the whole days for which the derived files must not be used.
 	invalid segment.TimeSet
 	// directions is the declaration that new records follow. Those of the whole days in undeclared may predate it.
@@ -140,7 +141,7 @@ func (s *Store) commitRollups(edit func(next *rollupSet, current *version)) erro
 	for _, stored := range previous.rollups.listFiles() {
 		isListed[stored] = true
 	}
-	cleanedIndex := uint64(math.MaxUint64)
+	cleanedIndex := topology.LogIndex(math.MaxUint64)
 	for _, stored := range rollups.listFiles() {
 		if !isListed[stored] {
 			cleanedIndex = min(cleanedIndex, stored.cleanedIndex.Load())

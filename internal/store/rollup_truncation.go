@@ -11,16 +11,17 @@ import (
 	"syscall"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 // selectFinalsAfter returns the final files that may reflect log entries after index.
-func (v *version) selectFinalsAfter(index uint64) []*storedRollup {
+func (v *version) selectFinalsAfter(index topology.LogIndex) []*storedRollup {
 	return slices.DeleteFunc(slices.Clone(v.rollups.finals), func(stored *storedRollup) bool { return stored.cleanedIndex.Load() <= index })
 }
 
 // HasRollupsAfter reports whether a received final rollup file reflects log entries after index.
-func (s *Store) HasRollupsAfter(index uint64) bool {
+func (s *Store) HasRollupsAfter(index topology.LogIndex) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.version.selectFinalsAfter(index)) > 0
@@ -62,7 +63,7 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 }
 
 // quarantineFinalsAfter copies the files, because Open deletes any that the rollup manifest no longer lists.
-func (s *Store) quarantineFinalsAfter(index uint64) error {
+func (s *Store) quarantineFinalsAfter(index topology.LogIndex) error {
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
 	directory := filepath.Join(s.directory, quarantineName, fmt.Sprintf("after-%d", index))

@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -80,7 +81,7 @@ func (r *rollupSet) appendDerived(written []*storedRollup) {
 
 // findModifiedBuckets sets modified, rowCount and minDepth from the loaded fragments, and from the archives of the segments
 // that reach firstIndex.
-func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex uint64) error {
+func (u *rollupUpdater) findModifiedBuckets(selection catalog.Selection, times row.TimeRange, firstIndex topology.LogIndex) error {
 	u.modified = u.modified[:0]
 	u.rowCount = 0
 	u.minDepth = 0

@@ -7,6 +7,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Snapshot is the state of a store at one log index. It is safe for concurrent use.
@@ -46,7 +47,7 @@ func (s *Store) Snapshot() *Snapshot {
 		snapshot.addMemtable(table)
 	}
 	snapshot.addMemtable(s.active)
-	snapshot.ordinal = s.active.first<<24 + uint64(s.active.rowCount)
+	snapshot.ordinal = uint64(s.active.first)<<24 + uint64(s.active.rowCount)
 	return snapshot
 }
 
@@ -127,12 +128,12 @@ func (s *Snapshot) Floors() Floors { return s.floors }
 func (s *Snapshot) LoggedFloors() Floors { return s.loggedFloors }
 
 // DurableIndex returns the index through which the snapshot's segments cover the log.
-func (s *Snapshot) DurableIndex() uint64 { return s.version.durable.Index }
+func (s *Snapshot) DurableIndex() topology.LogIndex { return s.version.durable.Index }
 
 // MinReadableIndex returns the least log index at which the snapshot can be read. A received segment may
 // already lack what a later deletion or retention floor hides. Until the replica has reached that entry, its
 // state is that of no prefix of the log.
-func (s *Snapshot) MinReadableIndex() uint64 { return s.version.purgedIndex }
+func (s *Snapshot) MinReadableIndex() topology.LogIndex { return s.version.purgedIndex }
 
 // PinSegments returns the snapshot's segments, by ascending first index. Installing them in that order gives
 // the state at the last one's last index. The caller must release each.

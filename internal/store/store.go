@@ -16,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -26,7 +27,7 @@ var ErrCorruption = segment.ErrCorruption
 type Position = segment.Position
 
 // IndexRange is the closed interval of log indexes that a segment covers.
-type IndexRange struct{ First, Last uint64 }
+type IndexRange struct{ First, Last topology.LogIndex }
 
 // Store is the state of one replica of a shard.
 type Store struct {

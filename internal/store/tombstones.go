@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // A tombstone stays in its segment's file, for a follower that was away and for an older segment that a repair
@@ -71,7 +72,7 @@ type pendingTombstones struct {
 
 // updateTombstones returns the pending tombstones of segments and rollups, which are those of previous with new files.
 // It reads the tombstones of the segment added, which may be nil, and those after the new files' cleanedIndex.
-func updateTombstones(previous *version, segments []*storedSegment, rollups *rollupSet, added *storedSegment, cleanedIndex uint64,
+func updateTombstones(previous *version, segments []*storedSegment, rollups *rollupSet, added *storedSegment, cleanedIndex topology.LogIndex,
 ) (pendingTombstones, error) {
 	updated := pendingTombstones{tombstones: selectPendingTombstones(previous.tombstones, segments, rollups)}
 	for _, stored := range segments {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // The first byte of a descriptor.
@@ -23,7 +24,7 @@ type FileInfo struct {
 // Descriptor identifies a segment or a final rollup file between replicas. The latter has a First of 0, and
 // its log index in Last.
 type Descriptor struct {
-	First uint64
+	First topology.LogIndex
 	Last  Position
 	Files []FileInfo // Always one in this format version.
 	// FlushSeconds is the Unix time at which the segment's newest entries were flushed.
@@ -39,7 +40,7 @@ func (d Descriptor) Key() [2]uint64 {
 	if d.IsRollup() {
 		return [2]uint64{0, binary.LittleEndian.Uint64(d.Files[0].Hash[:])}
 	}
-	return [2]uint64{d.First, d.Last.Index}
+	return [2]uint64{uint64(d.First), uint64(d.Last.Index)}
 }
 
 // Bytes returns the total size of the files.
@@ -55,7 +56,7 @@ func (d Descriptor) Encode(dst []byte) []byte {
 	if d.IsRollup() {
 		dst = segment.AppendTimeRange(append(dst, rollupDescriptor), d.Days)
 	} else {
-		dst = binary.AppendUvarint(append(dst, segmentDescriptor), d.First)
+		dst = binary.AppendUvarint(append(dst, segmentDescriptor), uint64(d.First))
 	}
 	dst = d.Last.Append(dst)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, d.FlushSeconds), uint64(len(d.Files)))
@@ -71,7 +72,7 @@ func DecodeDescriptor(encoded []byte) (Descriptor, error) {
 	var descriptor Descriptor
 	switch kind := parser.Uvarint(); kind {
 	case segmentDescriptor:
-		descriptor.First = parser.Uvarint()
+		descriptor.First = parser.LogIndex()
 	case rollupDescriptor:
 		descriptor.Days = parser.TimeRange()
 	default:
@@ -95,7 +96,7 @@ type PinnedSegment struct {
 }
 
 // PinSegment returns the intact segment that covers index and reaches furthest, or nil.
-func (s *Store) PinSegment(index uint64) *PinnedSegment {
+func (s *Store) PinSegment(index topology.LogIndex) *PinnedSegment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for rank := len(s.version.segments) - 1; rank >= 0 && s.version.segments[rank].Last.Index >= index; rank-- {

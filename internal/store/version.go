@@ -13,6 +13,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const segmentSuffix = ".segment"
@@ -23,9 +24,16 @@ type storedFile struct {
 	number uint64
 	hash   [16]byte
 	// cleanedIndex is at least Last.Index. No tombstone up to it hides data in the file.
-	cleanedIndex atomic.Uint64
+	cleanedIndex atomicIndex
 	references   int // Versions and pins, under Store.mutex.
 }
+
+// atomicIndex is a log index that is safe for concurrent use.
+type atomicIndex struct{ value atomic.Uint64 }
+
+func (a *atomicIndex) Load() topology.LogIndex { return topology.LogIndex(a.value.Load()) }
+
+func (a *atomicIndex) Store(index topology.LogIndex) { a.value.Store(uint64(index)) }
 
 // storedSegment is a segment file and what this replica knows about it.
 type storedSegment struct {
@@ -63,7 +71,7 @@ type version struct {
 	timeBounds              []int64
 	durable                 Position
 	floors, purgedFloors    segment.Floors
-	purgedIndex             uint64
+	purgedIndex             topology.LogIndex
 	sizeBytes, readingCount int64
 	newestTimestamp         int64
 	directions              string // In force at durable.
@@ -123,13 +131,13 @@ func (v *version) addRollups(rollups *rollupSet) {
 }
 
 // findRankAfter returns the rank of the first segment that ends after index.
-func (v *version) findRankAfter(index uint64) int {
+func (v *version) findRankAfter(index topology.LogIndex) int {
 	return sort.Search(len(v.segments), func(rank int) bool { return v.segments[rank].Last.Index > index })
 }
 
 // findUncoveredIndex returns the first index from subject.First on that no other intact segment covers.
 // Those segments ascend by first index as well, unless one of them is redundant.
-func findUncoveredIndex(segments []*storedSegment, subject *storedSegment) uint64 {
+func findUncoveredIndex(segments []*storedSegment, subject *storedSegment) topology.LogIndex {
 	index := subject.First
 	for _, other := range segments {
 		if other.First <= index && index <= other.Last.Index && other != subject && !other.Damaged() {

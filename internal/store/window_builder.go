@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store/window"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -208,7 +209,7 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtableView, last uint32)
 }
 
 // advanceWindows updates the windows whose position is in the memtable that starts at index first, and drops the unused ones.
-func (r *Reader) advanceWindows(first uint64) {
+func (r *Reader) advanceWindows(first topology.LogIndex) {
 	windows, now := r.snapshot.cache.windows, r.snapshot.store.shared.options.Now()
 	for key, entry := range windows.All() {
 		if !entry.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.

@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -53,7 +54,7 @@ func TestSlidingWindowsEqualReplay(t *testing.T) {
 	}
 }
 
-func (s *scenario) checkWindows(snapshot *Snapshot, index uint64, span int64) error {
+func (s *scenario) checkWindows(snapshot *Snapshot, index topology.LogIndex, span int64) error {
 	expected, reader, end := replayIntoModel(s.workload.entries[:index]), snapshot.NewReader(), s.workload.now
 	for _, entry := range s.workload.entries[:index] {
 		if len(entry.readings) > 0 {
@@ -103,7 +104,7 @@ func TestWindowAheadOfSnapshotNeedsConsent(t *testing.T) {
 	var snapshots []*Snapshot
 	for index := range int64(2) {
 		header := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
-		store.Apply(uint64(index+1), row.AppendNamedRow(header, makeSourceKey("t0"), 5e9+index, row.NamedField{Name: "f", Value: row.IntValue(1)}))
+		store.Apply(topology.LogIndex(index+1), row.AppendNamedRow(header, makeSourceKey("t0"), 5e9+index, row.NamedField{Name: "f", Value: row.IntValue(1)}))
 		snapshots = append(snapshots, store.Snapshot())
 		defer snapshots[index].Release()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -241,7 +242,7 @@ func appendTestRow(dst []byte, names *catalog.Catalog, key []byte, timestamp int
 type testReplica struct {
 	*Store
 	options SharedOptions
-	applied uint64
+	applied topology.LogIndex
 }
 
 const testDirectory = "/data/shard"
@@ -264,12 +265,12 @@ func openReplica(t testing.TB, fileSystem vfs.FS, options SharedOptions) *testRe
 	return &testReplica{Store: store, options: options, applied: store.Durable().Index}
 }
 
-func makePosition(index uint64) Position {
-	return Position{Index: index, Term: index/10 + 1, Membership: []byte{byte(index)}}
+func makePosition(index topology.LogIndex) Position {
+	return Position{Index: index, Term: topology.Term(index/10 + 1), Membership: []byte{byte(index)}}
 }
 
 func (r *testReplica) applyThrough(entries []testEntry, index int) {
-	for ; r.applied < uint64(index); r.applied++ {
+	for ; r.applied < topology.LogIndex(index); r.applied++ {
 		if command := entries[r.applied].command; command != nil {
 			r.Apply(r.applied+1, command)
 		}
@@ -308,7 +309,7 @@ func copyBytes(download *Download, pinned *PinnedSegment, maxBytes int64) error 
 }
 
 // installFrom installs the sender's segment that covers index.
-func (r *testReplica) installFrom(sender *Store, index uint64) error {
+func (r *testReplica) installFrom(sender *Store, index topology.LogIndex) error {
 	pinned := sender.PinSegment(index)
 	if pinned == nil {
 		return fmt.Errorf("the sender has no segment with index %d", index)
@@ -379,7 +380,7 @@ func (r *testReplica) checkBatchIDs(entries []testEntry, floor int64) error {
 		if err != nil {
 			return err
 		}
-		if (state == BatchApplied) != (uint64(i) < r.applied) {
+		if (state == BatchApplied) != (topology.LogIndex(i) < r.applied) {
 			return fmt.Errorf("the batch at index %d has state %d at applied index %d", i+1, state, r.applied)
 		}
 	}

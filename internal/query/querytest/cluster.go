@@ -47,7 +47,7 @@ type Cluster struct {
 	allowsPeerReads bool
 	mutex           sync.Mutex
 	stores          []*store.Store
-	index           uint64
+	index           topology.LogIndex
 	leaders         []topology.NodeID
 	refuse          func(node topology.NodeID, shard topology.ShardID) error
 }
