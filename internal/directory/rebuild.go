@@ -36,7 +36,7 @@ func (s *Server) checkAvailableLocked(leader *leaderState) error {
 	}
 	if !leader.isRebuilding && !s.config.Environment.Now().Before(leader.nextRebuildTime) {
 		leader.isRebuilding = true
-		s.config.Environment.Go(func() { _ = s.runRebuild(leader, false) }) // The next lookup reports the error.
+		s.config.Environment.Go(func() { _ = s.runRebuild(leader) }) // The next lookup reports the error.
 	}
 	if leader.rebuildErr != nil {
 		return fmt.Errorf("%w: %w", errRebuilding, leader.rebuildErr)
@@ -68,21 +68,21 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 		if wasRebuilding {
 			return nil, errRebuilding
 		}
-		if err := s.runRebuild(leader, true); err != nil {
+		if err := s.runRebuild(leader); err != nil {
 			return nil, err
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := leader.table
-	summary := wire.AppendUvarints(nil, uint64(t.epoch), uint64(len(t.turbines)), uint64(len(t.farms)), uint64(t.entryCount),
-		uint64(cmp.Or(s.config.EntryLimit, DefaultEntryLimit)))
+	limit := cmp.Or(s.config.EntryLimit, DefaultEntryLimit)
+	summary := wire.AppendUvarints(nil, uint64(t.epoch), uint64(len(t.turbines)-t.deletedCount), uint64(len(t.farms)), uint64(t.countEntries(limit)), uint64(limit))
 	return summary, s.checkAvailableLocked(leader)
 }
 
 // runRebuild requires that the caller has set leader.isRebuilding.
-func (s *Server) runRebuild(leader *leaderState, dropsDeleted bool) error {
-	err := s.rebuildTable(leader, dropsDeleted)
+func (s *Server) runRebuild(leader *leaderState) error {
+	err := s.rebuildTable(leader)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	leader.isRebuilding = false
@@ -96,15 +96,11 @@ func (s *Server) runRebuild(leader *leaderState, dropsDeleted bool) error {
 	return nil
 }
 
-// rebuildTable replaces the table with one of the turbines that the shards have stored. With dropsDeleted it leaves
-// out those without a series. The retry of a batch from before their deletion is then no longer recognized.
-func (s *Server) rebuildTable(leader *leaderState, dropsDeleted bool) error {
+// rebuildTable replaces the table with one of the turbines that the shards have stored, deleted ones included.
+func (s *Server) rebuildTable(leader *leaderState) error {
 	// No epoch is raised unless every shard has a leader, since known turbines are then still written.
 	err := s.config.forEachShard(func(shard topology.ShardID) error {
 		_, err := s.fetchLeaderInventory(shard, 0)
-		if err == nil && dropsDeleted {
-			_, err = s.listLiveTurbines(shard, 0)
-		}
 		return err
 	})
 	if err != nil {
@@ -116,7 +112,7 @@ func (s *Server) rebuildTable(leader *leaderState, dropsDeleted bool) error {
 	}
 	inventories := make([]*inventory, s.config.ShardCount)
 	err = s.config.forEachShard(func(shard topology.ShardID) (err error) {
-		inventories[shard], err = s.listShard(shard, epoch, previous, dropsDeleted)
+		inventories[shard], err = s.listShard(shard, epoch, previous)
 		return err
 	})
 	if err != nil {
@@ -180,34 +176,9 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 	return found, err
 }
 
-// listLiveTurbines returns the turbines that have a series on any replica of shard, once each has reached minEpoch.
-// A forced recovery from a replica without the deletion would bring a reassigned turbine back on a second shard.
-func (s *Server) listLiveTurbines(shard topology.ShardID, minEpoch sharding.DirectoryEpoch) (map[sharding.NameHash]bool, error) {
-	isLive := map[sharding.NameHash]bool{}
-	for _, node := range s.config.Environment.ListReplicaNodes(shard) {
-		var found *inventory
-		err := s.retryUntilTimeout(func(time.Time) (err error) {
-			found, err = s.config.fetchInventory(node, shard)
-			if err == nil && sharding.DirectoryEpochOf(found.epoch) < minEpoch {
-				return fmt.Errorf("shard %d on node %d has not reached directory epoch %d", shard, node, minEpoch)
-			}
-			return err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("freeing deleted turbines needs every replica: %w", err)
-		}
-		for _, entry := range found.entries {
-			if entry.seriesCount > 0 {
-				isLive[entry.key.NameTurbine()] = true
-			}
-		}
-	}
-	return isLive, nil
-}
-
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
 // It then reads the shard's turbines, and records on the shard that they are kept.
-func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine, dropsDeleted bool) (*inventory, error) {
+func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine) (*inventory, error) {
 	err := s.retryUntilTimeout(func(deadline time.Time) error {
 		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
@@ -221,13 +192,6 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	}
 	if sharding.DirectoryEpochOf(found.epoch) != epoch {
 		return nil, fmt.Errorf("another node has begun a rebuild on shard %d", shard)
-	}
-	if dropsDeleted {
-		isLive, err := s.listLiveTurbines(shard, epoch)
-		if err != nil {
-			return nil, err
-		}
-		found.entries = slices.DeleteFunc(found.entries, func(entry inventoryEntry) bool { return entry.seriesCount == 0 && !isLive[entry.key.NameTurbine()] })
 	}
 	var kept []keptTurbine
 	for index := range found.entries {
@@ -261,6 +225,9 @@ func (t *table) addEntries(shard topology.ShardID, entries []inventoryEntry, pre
 			t.addRecord(record{kind: recordGroup, key: sharding.Key{Farm: entry.key.Farm}, shard: shard})
 		}
 		weight := max(seriesCounts[name], previous[name].weight, minTurbineWeight)
+		if entry.seriesCount == 0 {
+			weight = 0
+		}
 		t.addRecord(record{kind: recordTurbine, key: sharding.Key{Turbine: name, Farm: entry.key.Farm}, shard: shard, epoch: uint32(entry.generation), number: weight})
 	}
 }

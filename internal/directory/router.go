@@ -266,8 +266,8 @@ func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 // ErrNoDirectory is the error of directory operations in a cluster that hashes the shard key.
 var ErrNoDirectory = errors.New("the cluster hashes its shard key, and has no directory")
 
-// Summarize describes the directory. With rebuild it first rebuilds it from the shards, which drops the turbines
-// and farms that have no series.
+// Summarize describes the directory. With rebuild it first rebuilds it from the shards, which frees the entries of
+// the turbines and farms that have no series.
 func (r *Router) Summarize(rebuild bool) (Summary, error) {
 	if !r.config.HasDirectory() {
 		return Summary{}, ErrNoDirectory

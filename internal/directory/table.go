@@ -35,13 +35,16 @@ type table struct {
 	farms      map[sharding.NameHash]*farm
 	loads      []uint64 // The sum of the turbines' weights, by shard.
 	totalLoad  uint64
-	entryCount int
+	// entryCount is the number of listings and of turbines with a weight. deletedCount is that of the other turbines.
+	entryCount, deletedCount int
 	// pending holds the records that were applied and not yet taken for the log.
 	pending []byte
 }
 
 type turbine struct {
 	sharding.Destination
+	// weight is 0 if the last rebuild found no series of the turbine, and it has not been written since. It keeps
+	// its destination, because only that shard recognizes the retries of its earlier batches.
 	weight uint32
 }
 
@@ -118,10 +121,10 @@ func (t *table) applyRecord(r record) {
 		t.epoch = sharding.DirectoryEpoch(r.epoch)
 		t.metadataEpoch = r.number
 	case recordTurbine:
+		t.countTurbine(r)
 		t.turbines[r.key.Turbine] = turbine{sharding.Destination{Shard: r.shard, Generation: sharding.DirectoryEpoch(r.epoch)}, r.number}
 		t.loads[r.shard] += uint64(r.number)
 		t.totalLoad += uint64(r.number)
-		t.entryCount++
 		if owner != nil {
 			owner.groupWeight += uint64(r.number)
 			owner.groupTurbineCount++
@@ -145,6 +148,21 @@ func (t *table) applyRecord(r record) {
 	}
 }
 
+// countTurbine accounts for a recordTurbine that is about to be applied. Only a deleted turbine gets a second one.
+func (t *table) countTurbine(r record) {
+	if _, isAssigned := t.turbines[r.key.Turbine]; isAssigned {
+		t.deletedCount--
+	}
+	if r.number == 0 {
+		t.deletedCount++
+	} else {
+		t.entryCount++
+	}
+}
+
+// countEntries returns the number that limit bounds. Up to limit deleted turbines are exempt, so the table stays within twice the limit.
+func (t *table) countEntries(limit int) int { return t.entryCount + max(0, t.deletedCount-limit) }
+
 // findDestination returns where the sources of key are written, if they have been assigned.
 func (t *table) findDestination(key sharding.Key) (destination sharding.Destination, found bool) {
 	known, found := t.turbines[key.NameTurbine()]
@@ -154,15 +172,24 @@ func (t *table) findDestination(key sharding.Key) (destination sharding.Destinat
 // assignKey gives demand a destination, and puts that shard on its farm's list. It changes nothing and
 // reports false if that needs a new entry and the table is full.
 func (t *table) assignKey(demand sharding.Demand, config *Config) (destination sharding.Destination, ok bool) {
-	destination, isAssigned := t.findDestination(demand.Key)
-	if isAssigned && t.isListed(demand.Farm, destination.Shard) {
+	known, isAssigned := t.turbines[demand.NameTurbine()]
+	destination = known.Destination
+	if known.weight > 0 && t.isListed(demand.Farm, destination.Shard) {
 		return destination, true
 	}
-	if t.entryCount >= cmp.Or(config.EntryLimit, DefaultEntryLimit) {
+	limit := cmp.Or(config.EntryLimit, DefaultEntryLimit)
+	if t.countEntries(limit) >= limit {
 		return destination, false
 	}
-	if !isAssigned {
-		destination = t.assignTurbine(demand, cmp.Or(config.GroupSize, DefaultGroupSize))
+	groupSize := cmp.Or(config.GroupSize, DefaultGroupSize)
+	switch {
+	case !isAssigned:
+		destination = t.assignTurbine(demand, groupSize)
+	case known.weight == 0:
+		t.addRecord(record{
+			kind: recordTurbine, key: sharding.Key{Turbine: demand.NameTurbine()}, shard: destination.Shard,
+			epoch: uint32(destination.Generation), number: uint32(clampWeight(demand, groupSize)),
+		})
 	}
 	t.listShard(demand.Farm, destination.Shard)
 	return destination, true
@@ -178,10 +205,14 @@ func (t *table) listShard(name sharding.NameHash, shard topology.ShardID) {
 	}
 }
 
+// clampWeight has an upper limit so that one wrong estimate does not close a shard for good.
+func clampWeight(demand sharding.Demand, groupSize int) uint64 {
+	return min(max(uint64(demand.Weight), minTurbineWeight), uint64(groupSize)*standardTurbineWeight)
+}
+
 func (t *table) assignTurbine(demand sharding.Demand, groupSize int) sharding.Destination {
 	groupCapacity := uint64(groupSize) * standardTurbineWeight
-	// The upper limit keeps one wrong estimate from closing a shard for good.
-	weight := min(max(uint64(demand.Weight), minTurbineWeight), groupCapacity)
+	weight := clampWeight(demand, groupSize)
 	assigned := record{kind: recordTurbine, key: demand.Key, epoch: uint32(t.epoch), number: uint32(weight)}
 	owner := t.farms[demand.Farm]
 	switch {

@@ -34,8 +34,6 @@ type directoryModel struct {
 	recoveryTime   time.Duration
 	lastLeaderTime time.Duration
 	rebuildCount   int
-	// isRebuildRequested means that an operator may have had deleted turbines dropped from the directory.
-	isRebuildRequested bool
 }
 
 type entryPosition struct {
@@ -216,7 +214,7 @@ func (reading *fleetReading) mayBeDeleted() bool {
 	return reading.turbine.openDeletionCount > 0 || reading.turbine.deletionCount > 0 && reading.turbine.lastDeletionTime >= reading.appliedTime
 }
 
-// observeEntry checks that no reading is applied twice. A deleted turbine that a rebuild has dropped starts anew.
+// observeEntry checks that no reading is applied twice.
 func (r *directoryRun) observeEntry(shard topology.ShardID, index topology.LogIndex, entry *consensus.Entry) {
 	position := entryPosition{shard, index, entry.Term}
 	if shard == topology.MetadataShard || entry.Kind != consensus.EntryCommand || r.appliedEntries[position] {
@@ -229,7 +227,7 @@ func (r *directoryRun) observeEntry(shard topology.ShardID, index topology.LogIn
 		current, rows = row.NextRow(rows)
 		reading := r.readings[current.Timestamp()-r.startTime.Add(time.Minute).UnixNano()]
 		turbine := reading.turbine
-		if reading.appliedTime != 0 && !r.mayBeLost(reading) && (!reading.mayBeDeleted() || !r.isRebuildRequested) {
+		if reading.appliedTime != 0 && !r.mayBeLost(reading) {
 			r.fail("reading %d of turbine %q is applied at %+v, and before at %+v", reading.number, turbine.name, position, reading.position)
 		}
 		reading.appliedTime = r.now
@@ -283,7 +281,6 @@ func (r *directoryRun) deleteTurbine(f *frontend, turbine *fleetTurbine) {
 
 func (r *directoryRun) startRebuild() {
 	r.startTask(func(f *frontend) {
-		r.isRebuildRequested = true
 		if summary, err := f.router.Summarize(true); err == nil {
 			r.rebuildCount++
 			r.record("directory rebuilt", summary)

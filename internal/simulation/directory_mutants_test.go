@@ -11,7 +11,7 @@ var directoryMutants = []mutant{
 		{"directory/reads.go", "c.Farm == 0 || ", "true || "},
 	}},
 	{"second farm of a known turbine lacks its shard", directoryTest, false, []substitution{
-		{"directory/table.go", "isAssigned && t.isListed(demand.Farm, destination.Shard)", "isAssigned"},
+		{"directory/table.go", "known.weight > 0 && t.isListed(demand.Farm, destination.Shard)", "known.weight > 0"},
 	}},
 	{"markers are trusted after a forced recovery", "simulation.TestMarkersOfAnEarlierShardEpochAreNotTrusted", false, []substitution{
 		{"directory/reads.go", "if failed.Epoch != c.Epoch {", "if failed.Epoch>>16 != c.Epoch>>16 {"},
@@ -37,10 +37,7 @@ var directoryMutants = []mutant{
 		{"directory/inventory.go", "generation = found.rebuiltEpoch", "generation = 0"},
 		{"directory/inventory.go", "generations[name] = v.rebuiltEpoch", "generations[name] = 0"},
 	}},
-	{"turbine is freed although a replica lacks its deletion", "simulation.TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion", false, []substitution{
-		{"directory/rebuild.go", "range s.config.Environment.ListReplicaNodes(shard) {", "range s.config.Environment.ListReplicaNodes(shard)[:0] {"},
-	}},
-	{"automatic rebuild drops deleted turbines", directoryTest, false, []substitution{
-		{"directory/rebuild.go", "s.runRebuild(leader, false)", "s.runRebuild(leader, true)"},
+	{"rebuild forgets deleted turbines", directoryTest, false, []substitution{
+		{"directory/inventory.go", "if !hasSeries[name] {", "if false {"},
 	}},
 }

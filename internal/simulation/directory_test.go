@@ -150,8 +150,8 @@ func TestMarkersOfAnEarlierShardEpochAreNotTrusted(t *testing.T) {
 	})
 }
 
-// TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion forces a recovery from a replica that has missed a deletion and a rebuild.
-func TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion(t *testing.T) {
+// TestDeletedTurbineKeepsItsShard forces a recovery from a replica that has missed a deletion and a rebuild.
+func TestDeletedTurbineKeepsItsShard(t *testing.T) {
 	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
 		r.startScriptedCluster()
 		deleted := &fleetTurbine{name: "t0", farm: "f0"}
@@ -160,7 +160,9 @@ func TestTurbineIsFreedOnlyIfEveryReplicaHasItsDeletion(t *testing.T) {
 		r.cutLinks(forever, [][2]topology.NodeID{{1, 3}, {3, 1}, {2, 3}, {3, 2}})
 		r.runTask(5, func(f *frontend) {
 			r.deleteTurbine(f, deleted)
-			_, _ = f.router.Summarize(true) // It cannot succeed.
+			if _, err := f.router.Summarize(true); err != nil {
+				r.fail("the rebuild failed: %v", err)
+			}
 		})
 		r.writeAndRead(&fleetTurbine{name: "t1", farm: "f1"})
 		r.writeAndRead(deleted)

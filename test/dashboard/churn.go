@@ -32,16 +32,12 @@ type churningFarm struct {
 	*farm
 	// observedFloor is the floor above which the current change stays.
 	observedFloor atomic.Int64
-	// A rebuild forgets a turbine without series, and then its batch IDs. So a turbine gets an
-	// anchor, a series that is never deleted, before a deletion that a late attempt may follow.
-	needsAnchor, hasAnchor map[*turbine]bool
-	retryable              []sentBatch
+	retryable     []sentBatch
 }
 
 type sentBatch struct {
-	request  apiclient.WriteRequest
-	turbines []*turbine
-	floor    int64
+	request apiclient.WriteRequest
+	floor   int64
 }
 
 func (w *Workload) startChurn(ctx context.Context) {
@@ -49,7 +45,7 @@ func (w *Workload) startChurn(ctx context.Context) {
 	var farms []*churningFarm
 	for _, sender := range []sender{&lineSender{}, &spoolSender{}, &remoteSender{}, &lineSender{}, &lineSender{}, &lineSender{}} {
 		added := w.addFarm(w.name+"-f", w.name+"-t", churnTurbinesPerFarm, sender)
-		farms = append(farms, &churningFarm{farm: added, needsAnchor: map[*turbine]bool{}, hasAnchor: map[*turbine]bool{}})
+		farms = append(farms, &churningFarm{farm: added})
 	}
 	floor, err := w.readFloor()
 	w.recordError(err)
@@ -127,9 +123,9 @@ func (f *churningFarm) changeData(ctx context.Context) error {
 	_, usesLines := f.sender.(*lineSender)
 	switch choice := f.random.IntN(100); {
 	case choice < 12:
-		return f.deleteData(ctx, t, fields, f.drawDeletedRange())
+		return f.deleteReadings(ctx, t, fields, f.drawDeletedRange())
 	case choice < 18:
-		return f.deleteData(ctx, t, fields, allTime)
+		return f.deleteReadings(ctx, t, fields, allTime)
 	case choice < 24 && usesLines:
 		return f.deleteDuringWrite(ctx, t)
 	case choice < 36 && usesLines:
@@ -167,10 +163,7 @@ func (f *churningFarm) writeRuns(ctx context.Context, turbines ...*turbine) erro
 	err := f.sendRows(ctx, rows)
 	lines, usesLines := f.sender.(*lineSender)
 	if usesLines {
-		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, turbines, f.observedFloor.Load()})
-	}
-	for _, t := range turbines {
-		f.needsAnchor[t] = f.needsAnchor[t] || !usesLines || lines.isAmbiguous || t.index%2 == 0
+		f.retryable = append(f.retryable, sentBatch{lines.lastRequest, f.observedFloor.Load()})
 	}
 	return err
 }
@@ -182,11 +175,7 @@ func (f *churningFarm) repeatEarlierBatch(ctx context.Context) error {
 		return nil
 	}
 	batch := pickRandom(f.random, f.retryable...)
-	isAmbiguous, err := f.sendLines(ctx, "write_repeated", batch.request)
-	for _, t := range batch.turbines {
-		f.needsAnchor[t] = f.needsAnchor[t] || isAmbiguous
-	}
-	return err
+	return f.sendLines(ctx, "write_repeated", batch.request)
 }
 
 // drawDeletedRange returns whole days near the floor, or any range above it.
@@ -199,35 +188,11 @@ func (f *churningFarm) drawDeletedRange() timeRange {
 	return timeRange{start, start + pickRandom(f.random, 30*second, 10*minute, 25*minute, 2*hour)}
 }
 
-// prepareDeletion ensures that no attempt of an earlier batch reaches t after a rebuild has forgotten it.
-func (f *churningFarm) prepareDeletion(ctx context.Context, t *turbine) (err error) {
-	switch {
-	case f.hasAnchor[t]:
-	case f.needsAnchor[t]:
-		f.hasAnchor[t] = true
-		_, err = f.sendLines(ctx, "anchor", apiclient.WriteRequest{Body: fmt.Appendf(nil, "anchor,site=test,turbine=%s value=1", t.name)})
-	default:
-		f.retryable = slices.DeleteFunc(f.retryable, func(batch sentBatch) bool { return slices.Contains(batch.turbines, t) })
-	}
-	return err
-}
-
-func (f *churningFarm) deleteData(ctx context.Context, t *turbine, fields []int, bounds timeRange) error {
-	if err := f.prepareDeletion(ctx, t); err != nil {
-		return err
-	}
-	return f.deleteReadings(ctx, t, fields, bounds)
-}
-
 // deleteDuringWrite deletes all of t while it writes to t. The versions are the write, the deletion, the write
 // and a second deletion, so that the model admits either order of the first two, and no mixture.
 func (f *churningFarm) deleteDuringWrite(ctx context.Context, t *turbine) error {
 	if f.isFrozen(t, allTime) || slices.Contains(t.isRetired[:], true) {
 		return nil
-	}
-	f.needsAnchor[t] = true
-	if err := f.prepareDeletion(ctx, t); err != nil {
-		return err
 	}
 	rows := f.addToModel(f.buildRun(t))
 	f.removeFromModel(t, allFields, allTime)

@@ -25,15 +25,13 @@ type sender interface {
 
 // lineSender sends line protocol with batch IDs.
 type lineSender struct {
-	batchCount int
-	// lastRequest is the latest batch. isAmbiguous means that one of its attempts may still arrive.
+	batchCount  int
 	lastRequest apiclient.WriteRequest
-	isAmbiguous bool
 }
 
 func (s *lineSender) close() error { return nil }
 
-func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func() []row, _ int) (err error) {
+func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func() []row, _ int) error {
 	s.batchCount++
 	request := apiclient.WriteRequest{BatchID: fmt.Sprintf("%s-%d-%d", f.turbines[0].farmName, f.options.Seed, s.batchCount)}
 	for _, current := range buildBatch() {
@@ -54,12 +52,12 @@ func (s *lineSender) sendBatches(ctx context.Context, f *farm, buildBatch func()
 		request.Body = fmt.Appendf(request.Body, "%s %d\n", line, current.time*1e6)
 	}
 	s.lastRequest = request
-	s.isAmbiguous, err = f.sendLines(ctx, "write_line", request)
-	return err
+	return f.sendLines(ctx, "write_line", request)
 }
 
-func (f *farm) sendLines(ctx context.Context, kind string, request apiclient.WriteRequest) (isAmbiguous bool, err error) {
-	return f.repeatRequest(ctx, kind, http.StatusNoContent, func(baseURL string) apiclient.WriteResult { return f.client.Write(baseURL, request) })
+func (f *farm) sendLines(ctx context.Context, kind string, request apiclient.WriteRequest) error {
+	_, err := f.repeatRequest(ctx, kind, http.StatusNoContent, func(baseURL string) apiclient.WriteResult { return f.client.Write(baseURL, request) })
+	return err
 }
 
 // remoteSender sends Prometheus remote write, without batch IDs as Prometheus does.
