@@ -18,6 +18,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/promapi"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -249,10 +250,10 @@ func (p *prometheusParameters) parseSelection() query.Request {
 		p.err = err
 	}
 	if start, ok := p.parseInstant("start"); ok {
-		request.Range.Min = query.ClampTime(start)
+		request.Range.Min = aggregate.ClampTime(start)
 	}
 	if end, ok := p.parseInstant("end"); ok {
-		request.Range.Max = query.ClampTime(end.Truncate(time.Millisecond).Add(time.Millisecond - 1))
+		request.Range.Max = aggregate.ClampTime(end.Truncate(time.Millisecond).Add(time.Millisecond - 1))
 	}
 	return request
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -26,7 +27,7 @@ var commonReadParameters = []string{"match[]", "start", "end", "consistency", "f
 type readCall struct {
 	request  query.Request
 	table    format.Table
-	grouping *query.Grouping
+	grouping *aggregate.Grouping
 	isLatest bool // Its cost does not depend on its range.
 	run      func(context.Context, format.Writer) error
 }
@@ -103,7 +104,7 @@ func prepareLatest(service *query.Service, parameters *readParameters, call *rea
 	silence := parameters.parseDuration("silent_for")
 	call.run = func(ctx context.Context, writer format.Writer) error {
 		if silence > 0 {
-			return service.Silent(ctx, call.request, query.ClampTime(time.Unix(0, reference).Add(-silence)), format.NewLatestVisitor(writer))
+			return service.Silent(ctx, call.request, aggregate.ClampTime(time.Unix(0, reference).Add(-silence)), format.NewLatestVisitor(writer))
 		}
 		return service.Latest(ctx, call.request, format.NewLatestVisitor(writer))
 	}
@@ -126,7 +127,7 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 	parameters.alignRelativeEdges(&call.request.Range)
 	for _, function := range aggregation.Functions {
 		column := format.Column{Name: function.String()}
-		if function == query.FunctionCount {
+		if function == aggregate.FunctionCount {
 			column.Type = format.ColumnInt
 		}
 		call.table.Columns = append(call.table.Columns, column)
@@ -134,7 +135,7 @@ func prepareAggregate(service *query.Service, parameters *readParameters, call *
 	call.run = func(ctx context.Context, writer format.Writer) error {
 		var timestamps []int64
 		columns := make([]codec.Column, len(aggregation.Functions))
-		return service.Aggregate(ctx, call.request, aggregation, func(series *query.Series, buckets []query.Bucket) error {
+		return service.Aggregate(ctx, call.request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
 			timestamps = timestamps[:0]
 			for index := range buckets {
 				timestamps = append(timestamps, buckets[index].Start)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
@@ -95,10 +96,10 @@ func (p *readParameters) parseRange() row.TimeRange {
 		return row.TimeRange{Min: 0, Max: -1}
 	}
 	if hasStart {
-		times.Min = query.ClampTime(start)
+		times.Min = aggregate.ClampTime(start)
 	}
 	if hasEnd {
-		times.Max = query.ClampTime(end.Add(-1))
+		times.Max = aggregate.ClampTime(end.Add(-1))
 	}
 	return times
 }
@@ -184,32 +185,32 @@ func (p *readParameters) parseList(name string) (items []string) {
 	return items
 }
 
-func (p *readParameters) parseAggregation() query.Aggregation {
-	aggregation := query.Aggregation{
-		Bucketing: query.Bucketing{Calendar: query.CalendarUnits[p.get("step")], Zone: p.get("time_zone")},
+func (p *readParameters) parseAggregation() aggregate.Aggregation {
+	aggregation := aggregate.Aggregation{
+		Bucketing: aggregate.Bucketing{Calendar: aggregate.CalendarUnits[p.get("step")], Zone: p.get("time_zone")},
 		MaxGap:    p.parseDuration("max_gap"), IntegralUnit: p.parseDuration("integral_unit"),
 		Linear: parseChoice(p, "interpolation", interpolations, "previous or linear"),
 	}
-	if aggregation.Calendar == query.CalendarNone {
+	if aggregation.Calendar == aggregate.CalendarNone {
 		aggregation.Step = int64(p.parseDuration("step"))
 	}
 	aggregation.Offset = int64(p.parseDuration("offset"))
 	for _, name := range p.parseList("functions") {
-		function, err := query.ParseFunction(name)
+		function, err := aggregate.ParseFunction(name)
 		aggregation.Functions, p.err = append(aggregation.Functions, function), cmp.Or(p.err, err)
 	}
 	if len(aggregation.Functions) == 0 {
-		aggregation.Functions = []query.Function{query.FunctionCount, query.FunctionMean, query.FunctionMin, query.FunctionMax}
+		aggregation.Functions = []aggregate.Function{aggregate.FunctionCount, aggregate.FunctionMean, aggregate.FunctionMin, aggregate.FunctionMax}
 	}
 	// A parameter with its default value changes nothing, whether it applies or not.
-	if !slices.ContainsFunc(aggregation.Functions, query.Function.IsTimeWeighted) && (aggregation.MaxGap != 0 || aggregation.Linear) {
+	if !slices.ContainsFunc(aggregation.Functions, aggregate.Function.IsTimeWeighted) && (aggregation.MaxGap != 0 || aggregation.Linear) {
 		p.fail("max_gap and interpolation apply only to the functions time_weighted_mean, integral and coverage")
 	}
-	if !slices.Contains(aggregation.Functions, query.FunctionIntegral) && cmp.Or(aggregation.IntegralUnit, time.Hour) != time.Hour {
+	if !slices.Contains(aggregation.Functions, aggregate.FunctionIntegral) && cmp.Or(aggregation.IntegralUnit, time.Hour) != time.Hour {
 		p.fail("integral_unit applies only to the function integral")
 	}
 	if p.form.Has("group_by") {
-		aggregation.Grouping = &query.Grouping{Labels: p.parseList("group_by")}
+		aggregation.Grouping = &aggregate.Grouping{Labels: p.parseList("group_by")}
 	}
 	return aggregation
 }

@@ -5,19 +5,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
-
-	"github.com/juniper-grid/sensorlog/internal/query"
 )
 
 var counterSuffixes = []string{"_total", "_sum", "_count", "_bucket"}
 
 // matchCall recognizes a range function of a selector, such as rate, that the shards evaluate on single readings.
 func (r *rewriter) matchCall(node *parser.Call, times schedule) (found leaf, ok bool) {
-	call := query.Call{Name: node.Func.Name}
+	call := aggregate.Call{Name: node.Func.Name}
 	for _, argument := range node.Args {
 		if invariant, isInvariant := argument.(*parser.StepInvariantExpr); isInvariant {
 			argument = invariant.Expr
@@ -35,7 +34,7 @@ func (r *rewriter) matchCall(node *parser.Call, times schedule) (found leaf, ok 
 	if !ok || !call.IsSupported() || call.Name == "predict_linear" && (found.selector.OriginalOffset != 0 || found.selector.Timestamp != nil) {
 		return found, false
 	}
-	found.windows.Function, found.windows.Call = query.WindowCall, call
+	found.windows.Function, found.windows.Call = aggregate.WindowCall, call
 	return found, true
 }
 

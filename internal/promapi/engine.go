@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 )
 
 const (
@@ -172,9 +173,9 @@ func (q *preparedQuery) Exec(ctx context.Context) *promql.Result {
 func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 	statement := q.Statement().(*parser.EvalStmt)
 	r, times := rewriter{loader: &q.loader, lookback: statement.LookbackDelta}, newSchedule(statement)
-	if found, ok := r.matchLeaf(statement.Expr, times); ok && found.windows.Function == query.WindowReadings {
+	if found, ok := r.matchLeaf(statement.Expr, times); ok && found.windows.Function == aggregate.WindowReadings {
 		return q.loader.loadMatrix(ctx, found)
-	} else if ok && found.windows.Function == query.WindowLatest && q.acceptsSourceVector {
+	} else if ok && found.windows.Function == aggregate.WindowLatest && q.acceptsSourceVector {
 		return q.loader.loadSourceVector(ctx, found, times.start)
 	}
 	if err := q.chargeExpansion(); err != nil {

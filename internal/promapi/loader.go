@@ -17,6 +17,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -46,10 +47,10 @@ func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {
 }
 
 // loadSeries returns the result of windows for each series.
-func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows query.Windows) ([]promql.Series, error) {
+func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows aggregate.Windows) ([]promql.Series, error) {
 	output := seriesCollector{loader: l, stepCount: windows.Count}
 	read := l.service.Windows
-	hasNanoseconds := windows.Function == query.WindowReadings && windows.Count == 1
+	hasNanoseconds := windows.Function == aggregate.WindowReadings && windows.Count == 1
 	if hasNanoseconds {
 		read = l.service.ReadingsInWindow
 	}
@@ -63,7 +64,7 @@ func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, win
 		floats = values.AppendFloats(floats[:0])
 		for index, millisecond := range timestamps {
 			if hasNanoseconds {
-				millisecond = query.TruncateTimestamp(millisecond)
+				millisecond = aggregate.TruncateTimestamp(millisecond)
 			}
 			point := promql.FPoint{T: millisecond, F: floats[index]}
 			if values.Kinds[index] == row.KindString {
@@ -99,17 +100,17 @@ func (l *loader) loadMatrix(ctx context.Context, found leaf) *promql.Result {
 
 // loadGroups returns the result of an aggregation over windows for each group.
 // isPrecise is false if the engine's compensated sum could differ substantially.
-func (l *loader) loadGroups(ctx context.Context, matchers []*labels.Matcher, windows query.Windows, operator *aggregator, grouping query.Grouping,
+func (l *loader) loadGroups(ctx context.Context, matchers []*labels.Matcher, windows aggregate.Windows, operator *aggregator, grouping aggregate.Grouping,
 ) (groups []promql.Series, isPrecise bool, err error) {
 	output := seriesCollector{loader: l, stepCount: windows.Count}
 	isPrecise = true
 	err = l.service.AggregateWindows(ctx, l.buildRequest(matchers), windows, operator.functions, grouping,
-		func(series *query.Series, buckets []query.Bucket) error {
+		func(series *query.Series, buckets []aggregate.Bucket) error {
 			points, err := output.reservePoints(series, len(buckets))
 			for index := 0; index < len(buckets) && err == nil; index++ {
 				bucket := &buckets[index]
 				*points = append(*points, promql.FPoint{T: bucket.Start, F: operator.evaluate(&bucket.Summary)})
-				if operator.usesSum && query.HasImpreciseSum(&bucket.Summary) {
+				if operator.usesSum && aggregate.HasImpreciseSum(&bucket.Summary) {
 					isPrecise = false
 				}
 			}
@@ -120,7 +121,7 @@ func (l *loader) loadGroups(ctx context.Context, matchers []*labels.Matcher, win
 
 // aggregator is an aggregation operator of PromQL that the shards can compute.
 type aggregator struct {
-	functions []query.Function
+	functions []aggregate.Function
 	usesSum   bool
 	evaluate  func(*rollup.Summary) float64
 }
@@ -227,7 +228,7 @@ type querier struct {
 
 // Select loads nothing yet: the engine calls it also for rewritten selectors, and then ignores the result.
 func (q querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	windows := query.Windows{FirstEnd: hints.End, Step: 1, Length: max(0, hints.End-hints.Start+1), Count: 1, Function: query.WindowReadings}
+	windows := aggregate.Windows{FirstEnd: hints.End, Step: 1, Length: max(0, hints.End-hints.Start+1), Count: 1, Function: aggregate.WindowReadings}
 	return &lazySeriesSet{load: func() ([]promql.Series, error) { return q.loader.loadSeries(ctx, matchers, windows) }}
 }
 

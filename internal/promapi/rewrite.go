@@ -13,30 +13,30 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 )
 
 // maxConcurrentLoads bounds the selectors of one query that load at a time.
 const maxConcurrentLoads = 16
 
-var windowFunctions = map[string]query.WindowFunction{
-	"count_over_time": query.WindowCount, "present_over_time": query.WindowPresent,
-	"sum_over_time": query.WindowSum, "avg_over_time": query.WindowMean,
-	"min_over_time": query.WindowMin, "max_over_time": query.WindowMax,
-	"stddev_over_time": query.WindowStddev, "stdvar_over_time": query.WindowVariance,
-	"last_over_time": query.WindowLast,
+var windowFunctions = map[string]aggregate.WindowFunction{
+	"count_over_time": aggregate.WindowCount, "present_over_time": aggregate.WindowPresent,
+	"sum_over_time": aggregate.WindowSum, "avg_over_time": aggregate.WindowMean,
+	"min_over_time": aggregate.WindowMin, "max_over_time": aggregate.WindowMax,
+	"stddev_over_time": aggregate.WindowStddev, "stdvar_over_time": aggregate.WindowVariance,
+	"last_over_time": aggregate.WindowLast,
 }
 
 var (
-	sumFunctions      = []query.Function{query.FunctionSum, query.FunctionMin, query.FunctionMax} // The extremes show imprecision.
-	varianceFunctions = []query.Function{query.FunctionStddev}
+	sumFunctions      = []aggregate.Function{aggregate.FunctionSum, aggregate.FunctionMin, aggregate.FunctionMax} // The extremes show imprecision.
+	varianceFunctions = []aggregate.Function{aggregate.FunctionStddev}
 
 	aggregators = map[parser.ItemType]*aggregator{
 		parser.COUNT:  {nil, false, func(s *rollup.Summary) float64 { return float64(s.Count) }},
 		parser.GROUP:  {nil, false, func(*rollup.Summary) float64 { return 1 }},
-		parser.MIN:    {[]query.Function{query.FunctionMin}, false, func(s *rollup.Summary) float64 { return s.Min.Float64() }},
-		parser.MAX:    {[]query.Function{query.FunctionMax}, false, func(s *rollup.Summary) float64 { return s.Max.Float64() }},
+		parser.MIN:    {[]aggregate.Function{aggregate.FunctionMin}, false, func(s *rollup.Summary) float64 { return s.Min.Float64() }},
+		parser.MAX:    {[]aggregate.Function{aggregate.FunctionMax}, false, func(s *rollup.Summary) float64 { return s.Max.Float64() }},
 		parser.SUM:    {sumFunctions, true, (*rollup.Summary).Total},
 		parser.AVG:    {sumFunctions, true, (*rollup.Summary).Mean},
 		parser.STDDEV: {varianceFunctions, true, func(s *rollup.Summary) float64 { return math.Sqrt(s.Variance()) }},
@@ -69,7 +69,7 @@ func (s schedule) enterSubquery(subquery *parser.SubqueryExpr) schedule {
 // leaf is a selector with the function that the shards apply to it.
 type leaf struct {
 	selector *parser.VectorSelector
-	windows  query.Windows
+	windows  aggregate.Windows
 }
 
 // rewriter finds the selectors of a statement, and plans a load for each.
@@ -155,7 +155,7 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 		times.count = min(times.count, 1)
 	case *parser.SubqueryExpr:
 		times = times.enterSubquery(node)
-		if node.Timestamp != nil || times.count == 0 || times.count > query.MaxWindowCount {
+		if node.Timestamp != nil || times.count == 0 || times.count > aggregate.MaxWindowCount {
 			r.hasUnknownCost = true
 			return
 		}
@@ -167,7 +167,7 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 
 // matchLeaf recognizes a selector, or a window function of one.
 func (r *rewriter) matchLeaf(expression parser.Node, times schedule) (found leaf, ok bool) {
-	windows := query.Windows{Step: times.step, Count: int(times.count)}
+	windows := aggregate.Windows{Step: times.step, Count: int(times.count)}
 	switch node := expression.(type) {
 	case *parser.Call:
 		function, isKnown := windowFunctions[node.Func.Name]
@@ -178,9 +178,9 @@ func (r *rewriter) matchLeaf(expression parser.Node, times schedule) (found leaf
 		found.windows.Function = function
 		return found, ok
 	case *parser.VectorSelector:
-		found.selector, windows.Length, windows.Function = node, r.lookback.Milliseconds(), query.WindowLatest
+		found.selector, windows.Length, windows.Function = node, r.lookback.Milliseconds(), aggregate.WindowLatest
 	case *parser.MatrixSelector:
-		found.selector, windows.Length, windows.Function = node.VectorSelector.(*parser.VectorSelector), node.Range.Milliseconds(), query.WindowReadings
+		found.selector, windows.Length, windows.Function = node.VectorSelector.(*parser.VectorSelector), node.Range.Milliseconds(), aggregate.WindowReadings
 	default:
 		return found, false
 	}
@@ -207,7 +207,7 @@ func buildLookup(selector *parser.VectorSelector) *parser.Call {
 // attachSeries makes the engine use series for the selector instead of loading any.
 func (l leaf) attachSeries(series []promql.Series) {
 	function := l.windows.Function
-	l.selector.Series = convertSeries(series, function > query.WindowLatest && function != query.WindowLast && l.windows.Call.Name != "first_over_time")
+	l.selector.Series = convertSeries(series, function > aggregate.WindowLatest && function != aggregate.WindowLast && l.windows.Call.Name != "first_over_time")
 }
 
 func (r *rewriter) loadLeaf(ctx context.Context, found leaf) error {
@@ -222,7 +222,7 @@ func (r *rewriter) loadAggregation(ctx context.Context, node *parser.AggregateEx
 	if isLoaded, err := r.loadGroups(ctx, node, found); isLoaded || err != nil {
 		return err
 	}
-	if found.windows.Function != query.WindowLatest {
+	if found.windows.Function != aggregate.WindowLatest {
 		node.Expr = buildLookup(found.selector)
 	}
 	return r.loadLeaf(ctx, found)
@@ -230,7 +230,7 @@ func (r *rewriter) loadAggregation(ctx context.Context, node *parser.AggregateEx
 
 // loadGroups replaces an aggregation of found with its result from the shards, unless that may be imprecise.
 func (r *rewriter) loadGroups(ctx context.Context, node *parser.AggregateExpr, found leaf) (isLoaded bool, err error) {
-	grouping := query.Grouping{Labels: node.Grouping, Without: node.Without}
+	grouping := aggregate.Grouping{Labels: node.Grouping, Without: node.Without}
 	if node.Without {
 		grouping.Labels = append([]string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}, node.Grouping...)
 	}

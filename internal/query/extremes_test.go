@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -22,18 +23,18 @@ func TestAggregatesOfExtremeValuesAreFinite(t *testing.T) {
 			}
 		}
 		mean := values[0]/2 + values[1]/2
-		expected := map[query.Function]float64{
-			query.FunctionMean: mean, query.FunctionStddev: values[1]/2 - values[0]/2, query.FunctionTimeWeightedMean: mean,
+		expected := map[aggregate.Function]float64{
+			aggregate.FunctionMean: mean, aggregate.FunctionStddev: values[1]/2 - values[0]/2, aggregate.FunctionTimeWeightedMean: mean,
 		}
 		selectors, _ := query.ParseSelectors([]string{"power"})
 		request := query.Request{Selectors: selectors, Range: row.TimeRange{Min: 0, Max: readingCount*period - 1}}
 		for range 2 {
 			for function, expectedValue := range expected {
-				for index, grouping := range []*query.Grouping{nil, {}} {
-					aggregation := query.Aggregation{Functions: []query.Function{function}, Grouping: grouping, MaxGap: time.Hour, Linear: index == 0}
+				for index, grouping := range []*aggregate.Grouping{nil, {}} {
+					aggregation := aggregate.Aggregation{Functions: []aggregate.Function{function}, Grouping: grouping, MaxGap: time.Hour, Linear: index == 0}
 					aggregation.Step = int64(24 * time.Hour)
 					bucketCount := 0
-					err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
+					err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
 						for _, bucket := range buckets {
 							bucketCount++
 							if actual, _ := aggregation.Evaluate(function, &bucket); !(math.Abs(actual.Float64()-expectedValue) <= 1e-12*expectedValue) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -39,11 +40,11 @@ func TestPreviousValueHoldsUntilMaxGapOrNow(t *testing.T) {
 	} {
 		request := makeRequest(t, test.name)
 		request.Range = test.times
-		aggregation := query.Aggregation{Functions: []query.Function{query.FunctionTimeWeightedMean}, MaxGap: time.Duration(test.maxGap)}
+		aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionTimeWeightedMean}, MaxGap: time.Duration(test.maxGap)}
 		for _, service := range cluster.Services {
 			var mean, hours float64
-			err := service.Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
-				result, _ := aggregation.Evaluate(query.FunctionTimeWeightedMean, &buckets[0])
+			err := service.Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
+				result, _ := aggregation.Evaluate(aggregate.FunctionTimeWeightedMean, &buckets[0])
 				mean = result.Float64()
 				hours = buckets[0].CoveredNanoseconds / float64(hour)
 				return nil
@@ -64,11 +65,11 @@ func TestExpiredValueHoldsPastReadingsFloor(t *testing.T) {
 	cluster.ApplyEverywhere(store.EncodeRetention(origin, math.MinInt64))
 	request := makeRequest(t, "setpoint")
 	request.Range = row.TimeRange{Min: origin, Max: origin + day - 1}
-	aggregation := query.Aggregation{Functions: []query.Function{query.FunctionTimeWeightedMean}, MaxGap: 24 * time.Hour}
+	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionTimeWeightedMean}, MaxGap: 24 * time.Hour}
 	for range 2 {
 		var mean float64
-		err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
-			result, _ := aggregation.Evaluate(query.FunctionTimeWeightedMean, &buckets[0])
+		err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
+			result, _ := aggregation.Evaluate(aggregate.FunctionTimeWeightedMean, &buckets[0])
 			mean = result.Float64()
 			return nil
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -26,10 +27,10 @@ func TestIntegralOfAnInfiniteReadingIsInfinite(t *testing.T) {
 	request.Range = row.TimeRange{Min: origin, Max: origin + 2*day - 1}
 	for _, state := range []string{"in the memtable", "in rollups"} {
 		for _, isLinear := range []bool{false, true} {
-			aggregation := query.Aggregation{Functions: []query.Function{query.FunctionIntegral}, MaxGap: time.Minute, Linear: isLinear}
+			aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionIntegral}, MaxGap: time.Minute, Linear: isLinear}
 			var actual float64
-			err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []query.Bucket) error {
-				value, _ := aggregation.Evaluate(query.FunctionIntegral, &buckets[0])
+			err := cluster.Services[0].Aggregate(t.Context(), request, aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
+				value, _ := aggregation.Evaluate(aggregate.FunctionIntegral, &buckets[0])
 				actual = value.Float64()
 				return nil
 			})

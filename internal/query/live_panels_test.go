@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -39,9 +40,9 @@ func TestLivePanelsMatchModel(t *testing.T) {
 				cluster.Compact()
 			}
 			request := makeRequest(t, []string{`power`, `{__name__!=""}`}[seed/2%2])
-			aggregation := query.Aggregation{
-				Functions: []query.Function{query.FunctionCount, query.FunctionMean, query.FunctionStddev, query.FunctionMin, query.FunctionLast},
-				Grouping:  []*query.Grouping{{}, nil, {Labels: []string{"farm", "__name__"}}}[seed%3],
+			aggregation := aggregate.Aggregation{
+				Functions: []aggregate.Function{aggregate.FunctionCount, aggregate.FunctionMean, aggregate.FunctionStddev, aggregate.FunctionMin, aggregate.FunctionLast},
+				Grouping:  []*aggregate.Grouping{{}, nil, {Labels: []string{"farm", "__name__"}}}[seed%3],
 			}
 			request.Range = row.TimeRange{Min: now - 3*minute - random.Int64N(period), Max: []int64{now, now - period, math.MaxInt64}[random.IntN(3)]}
 			written.requireAggregates(t, cluster.Services[0], request, aggregation)
@@ -59,11 +60,11 @@ func TestLivePanelsMatchModel(t *testing.T) {
 func (m model) requireWindowMeans(t *testing.T, service *query.Service, request query.Request, endMillisecond int64) {
 	t.Helper()
 	request.Range = row.TimeRange{Min: (endMillisecond+1)*1e6 - 2*minute, Max: (endMillisecond+1)*1e6 - 1}
-	expected := m.computeBuckets(request, query.Aggregation{})
-	windows := query.Windows{FirstEnd: endMillisecond, Step: 1, Length: 2 * minute / 1e6, Count: 1, Function: query.WindowMean}
+	expected := m.computeBuckets(request, aggregate.Aggregation{})
+	windows := aggregate.Windows{FirstEnd: endMillisecond, Step: 1, Length: 2 * minute / 1e6, Count: 1, Function: aggregate.WindowMean}
 	err := service.Windows(t.Context(), request, windows, func(series *query.Series, _ []int64, values *codec.Column) error {
 		name := fmt.Sprint(series.Labels().String(), request.Range.Min)
-		if actual := values.Value(0).Float64(); expected[name] == nil || math.Abs(actual-expected[name].evaluate(query.FunctionMean)) > 1e-9 {
+		if actual := values.Value(0).Float64(); expected[name] == nil || math.Abs(actual-expected[name].evaluate(aggregate.FunctionMean)) > 1e-9 {
 			return fmt.Errorf("%s has the mean %v, expected that of %v", name, actual, expected[name])
 		}
 		delete(expected, name)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -197,13 +198,13 @@ func TestLabelsAreListed(t *testing.T) {
 	}
 }
 
-// findBucket is the reference for query.Bucketing, for dates whose midnight exists once.
-func findBucket(bucketing query.Bucketing, location *time.Location, times row.TimeRange, timestamp int64) (start, end int64) {
+// findBucket is the reference for aggregate.Bucketing, for dates whose midnight exists once.
+func findBucket(bucketing aggregate.Bucketing, location *time.Location, times row.TimeRange, timestamp int64) (start, end int64) {
 	year, month, date := time.Unix(0, timestamp).In(location).Date()
 	switch {
-	case bucketing.Calendar == query.CalendarDay:
+	case bucketing.Calendar == aggregate.CalendarDay:
 		return time.Date(year, month, date, 0, 0, 0, 0, location).UnixNano(), time.Date(year, month, date+1, 0, 0, 0, 0, location).UnixNano()
-	case bucketing.Calendar == query.CalendarMonth:
+	case bucketing.Calendar == aggregate.CalendarMonth:
 		return time.Date(year, month, 1, 0, 0, 0, 0, location).UnixNano(), time.Date(year, month+1, 1, 0, 0, 0, 0, location).UnixNano()
 	case bucketing.Step > 0:
 		start = timestamp - (timestamp-bucketing.Offset)%bucketing.Step
@@ -218,7 +219,7 @@ type modelBucket struct {
 	integral, seconds float64
 }
 
-func (m model) computeBuckets(request query.Request, aggregation query.Aggregation) map[string]*modelBucket {
+func (m model) computeBuckets(request query.Request, aggregation aggregate.Aggregation) map[string]*modelBucket {
 	location, _ := time.LoadLocation(aggregation.Zone)
 	buckets := map[string]*modelBucket{}
 	for _, series := range m.selectSeries(request) {
@@ -266,7 +267,7 @@ func (m model) computeBuckets(request query.Request, aggregation query.Aggregati
 }
 
 // evaluate returns NaN where there is no value.
-func (b *modelBucket) evaluate(function query.Function) float64 {
+func (b *modelBucket) evaluate(function aggregate.Function) float64 {
 	count := float64(len(b.readings))
 	var sum, squares, sine, cosine float64
 	low, high := math.Inf(1), math.Inf(-1)
@@ -279,54 +280,54 @@ func (b *modelBucket) evaluate(function query.Function) float64 {
 	}
 	slices.SortFunc(b.readings, func(x, y [2]float64) int { return slices.Compare(x[:], y[:]) })
 	switch {
-	case function == query.FunctionCount:
+	case function == aggregate.FunctionCount:
 		return count
-	case function == query.FunctionCoverage:
+	case function == aggregate.FunctionCoverage:
 		return b.seconds
-	case function == query.FunctionTimeWeightedMean:
+	case function == aggregate.FunctionTimeWeightedMean:
 		return b.integral / b.seconds
-	case function == query.FunctionIntegral && b.seconds > 0:
+	case function == aggregate.FunctionIntegral && b.seconds > 0:
 		return b.integral / 3600
-	case function == query.FunctionIntegral || count == 0 || function == query.FunctionCircularMean && math.Hypot(sine, cosine) < 1e-9:
+	case function == aggregate.FunctionIntegral || count == 0 || function == aggregate.FunctionCircularMean && math.Hypot(sine, cosine) < 1e-9:
 		return math.NaN()
 	}
 	return []float64{
-		query.FunctionSum: sum, query.FunctionMin: low, query.FunctionMax: high, query.FunctionMean: sum / count,
-		query.FunctionStddev: math.Sqrt(squares / count), query.FunctionFirst: b.readings[0][1], query.FunctionLast: b.readings[len(b.readings)-1][1],
-		query.FunctionCircularMean: math.Mod(math.Atan2(sine, cosine)*180/math.Pi+360, 360),
+		aggregate.FunctionSum: sum, aggregate.FunctionMin: low, aggregate.FunctionMax: high, aggregate.FunctionMean: sum / count,
+		aggregate.FunctionStddev: math.Sqrt(squares / count), aggregate.FunctionFirst: b.readings[0][1], aggregate.FunctionLast: b.readings[len(b.readings)-1][1],
+		aggregate.FunctionCircularMean: math.Mod(math.Atan2(sine, cosine)*180/math.Pi+360, 360),
 	}[function]
 }
 
-func makeRandomAggregation(random *rand.Rand) (aggregation query.Aggregation) {
+func makeRandomAggregation(random *rand.Rand) (aggregation aggregate.Aggregation) {
 	switch random.IntN(6) {
 	case 0:
 	case 1:
-		aggregation.Calendar = []query.CalendarUnit{query.CalendarDay, query.CalendarMonth}[random.IntN(2)]
+		aggregation.Calendar = []aggregate.CalendarUnit{aggregate.CalendarDay, aggregate.CalendarMonth}[random.IntN(2)]
 		aggregation.Zone = []string{"", "Europe/Paris", "Asia/Kathmandu", "Asia/Kolkata"}[random.IntN(4)]
 	default:
 		aggregation.Step = []int64{minute, 7 * minute, 10 * minute, hour, 3 * hour, day, 2 * day}[random.IntN(7)]
 		aggregation.Offset = []int64{0, 0, 1, -hour, 20 * minute, random.Int64N(day)}[random.IntN(6)]
 	}
-	functionCount := []int{int(query.FunctionLast), int(query.FunctionLast), int(query.FunctionCoverage)}[random.IntN(3)] + 1
+	functionCount := []int{int(aggregate.FunctionLast), int(aggregate.FunctionLast), int(aggregate.FunctionCoverage)}[random.IntN(3)] + 1
 	for _, function := range random.Perm(functionCount)[:1+random.IntN(3)] {
-		aggregation.Functions = append(aggregation.Functions, query.Function(function))
-		if function >= int(query.FunctionTimeWeightedMean) {
+		aggregation.Functions = append(aggregation.Functions, aggregate.Function(function))
+		if function >= int(aggregate.FunctionTimeWeightedMean) {
 			aggregation.MaxGap, aggregation.Linear = 10*time.Minute, random.IntN(2) == 0
 		}
 	}
 	if random.IntN(2) == 0 {
 		names := [][]string{nil, {"farm"}, {"turbine", "__name__"}}[random.IntN(3)]
-		aggregation.Grouping = &query.Grouping{Labels: names, Without: random.IntN(3) == 0}
+		aggregation.Grouping = &aggregate.Grouping{Labels: names, Without: random.IntN(3) == 0}
 	}
 	return aggregation
 }
 
-func (m model) requireAggregates(t *testing.T, service *query.Service, request query.Request, aggregation query.Aggregation) {
+func (m model) requireAggregates(t *testing.T, service *query.Service, request query.Request, aggregation aggregate.Aggregation) {
 	t.Helper()
 	expected := m.computeBuckets(request, aggregation)
 	var ordinal int
 	var previousStart int64
-	err := service.Aggregate(t.Context(), request, aggregation, func(series *query.Series, buckets []query.Bucket) error {
+	err := service.Aggregate(t.Context(), request, aggregation, func(series *query.Series, buckets []aggregate.Bucket) error {
 		prefix := series.Labels().String()
 		for _, bucket := range buckets {
 			name := fmt.Sprint(prefix, bucket.Start)
@@ -366,7 +367,7 @@ func TestRepeatedAggregatesMatchModel(t *testing.T) {
 		cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, MemoryBytes: 64 << 20}), model{}
 		written.writeRandomReadings(cluster, random, 1500)
 		request, aggregation := makeRequest(t, `{__name__!=""}`), makeRandomAggregation(random)
-		aggregation.Grouping = cmp.Or(aggregation.Grouping, &query.Grouping{})
+		aggregation.Grouping = cmp.Or(aggregation.Grouping, &aggregate.Grouping{})
 		if iteration >= 30 {
 			aggregation.Grouping, request.Range = nil, row.TimeRange{Min: origin, Max: origin + 4*day - 1}
 		}
@@ -405,13 +406,13 @@ func TestRepeatedWindowsMatchFirstQuery(t *testing.T) {
 		cluster, written := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 2, MemoryBytes: 64 << 20}), model{}
 		written.writeRandomReadings(cluster, random, 1500)
 		durations := []int64{7 * minute / 1e6, hour / 1e6, 3 * hour / 1e6, day / 1e6}
-		windows := query.Windows{
-			Step: durations[random.IntN(4)], Length: durations[random.IntN(4)], Function: query.WindowLatest + query.WindowFunction(random.IntN(int(query.WindowLast))),
+		windows := aggregate.Windows{
+			Step: durations[random.IntN(4)], Length: durations[random.IntN(4)], Function: aggregate.WindowLatest + aggregate.WindowFunction(random.IntN(int(aggregate.WindowLast))),
 		}
 		collect := func(selector string) map[string][2]float64 {
 			result := map[string][2]float64{}
-			err := cluster.Services[0].AggregateWindows(t.Context(), makeRequest(t, selector), windows, []query.Function{query.FunctionSum},
-				query.Grouping{Labels: []string{"farm"}}, func(series *query.Series, buckets []query.Bucket) error {
+			err := cluster.Services[0].AggregateWindows(t.Context(), makeRequest(t, selector), windows, []aggregate.Function{aggregate.FunctionSum},
+				aggregate.Grouping{Labels: []string{"farm"}}, func(series *query.Series, buckets []aggregate.Bucket) error {
 					for _, bucket := range buckets {
 						result[fmt.Sprint(series.Labels(), bucket.Start)] = [2]float64{float64(bucket.Count), bucket.Sum}
 					}

@@ -3,11 +3,13 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -36,19 +38,18 @@ var operationNames = []string{"readings", "latest", "aggregate", "gaps", "window
 type plan struct {
 	Request
 	operation    operation
-	aggregation  Aggregation
-	latestBefore int64         // operationLatest omits series whose latest reading is after it.
-	minGap       time.Duration // operationGaps.
-	windows      Windows       // operationWindows.
-	labelName    string        // operationLabelValues.
+	aggregation  aggregate.Aggregation
+	latestBefore int64             // operationLatest omits series whose latest reading is after it.
+	minGap       time.Duration     // operationGaps.
+	windows      aggregate.Windows // operationWindows.
+	labelName    string            // operationLabelValues.
 	// now is the coordinator's clock, for the operations that depend on it, and otherwise 0.
 	now int64
 	// packsPages is set for a coordinator on another node.
 	packsPages bool
 
-	// Set by prepare.
-	statistics statistics
-	location   *time.Location
+	// evaluation is set by prepare for operationAggregate and operationWindows.
+	evaluation *aggregate.Plan
 }
 
 // prepare validates p and fills in defaults and derived fields.
@@ -65,21 +66,25 @@ func (p *plan) prepare() (err error) {
 	case p.operation == operationGaps && (p.minGap <= 0 || p.Range.Min == row.AllTime.Min || p.Range.Max == row.AllTime.Max):
 		return fmt.Errorf("%w: listing gaps needs start, end and a positive max_gap", ErrInvalid)
 	}
-	if err = p.aggregation.validate(); err != nil {
-		return err
-	}
-	if p.operation == operationWindows {
-		if err = p.prepareWindows(); err != nil {
+	if p.operation == operationWindows || p.windows != (aggregate.Windows{}) {
+		p.Range, err = p.windows.ComputeRange()
+		if err != nil {
 			return err
 		}
 	}
-	p.Timeout, p.MaxSeries = cmp.Or(p.Timeout, DefaultTimeout), cmp.Or(p.MaxSeries, DefaultMaxSeries)
-	p.statistics = p.aggregation.neededStatistics()
-	if p.now == 0 && (p.statistics&statisticIntegral != 0 || p.listsSilentSeries()) {
+	p.Timeout = cmp.Or(p.Timeout, DefaultTimeout)
+	p.MaxSeries = cmp.Or(p.MaxSeries, DefaultMaxSeries)
+	if p.now == 0 && (p.isTimeWeighted() || p.listsSilentSeries()) {
 		p.now = time.Now().UnixNano()
 	}
-	p.location, err = loadZone(p.aggregation.Zone)
+	if p.operation == operationAggregate || p.operation == operationWindows {
+		p.evaluation, err = aggregate.NewPlan(p.aggregation, p.windows, p.Range, p.now)
+	}
 	return err
+}
+
+func (p *plan) isTimeWeighted() bool {
+	return slices.ContainsFunc(p.aggregation.Functions, aggregate.Function.IsTimeWeighted)
 }
 
 // assignment is the part of a query that one node executes.
@@ -113,7 +118,7 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 		dst = wire.AppendUvarints(wire.AppendBool(dst, grouping.Without), uint64(len(grouping.Labels)))
 		dst = appendStrings(dst, grouping.Labels...)
 	}
-	if windows.Function == WindowCall {
+	if windows.Function == aggregate.WindowCall {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
 	dst = directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
@@ -153,22 +158,22 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 		}
 		p.Selectors = append(p.Selectors, matchers)
 	}
-	p.windows = Windows{Function: WindowFunction(decoder.Byte()), FirstEnd: readInt64(), Step: readInt64(), Length: readInt64(), Count: int(readInt64())}
+	p.windows = aggregate.Windows{Function: aggregate.WindowFunction(decoder.Byte()), FirstEnd: readInt64(), Step: readInt64(), Length: readInt64(), Count: int(readInt64())}
 	aggregation := &p.aggregation
 	p.labelName, aggregation.Zone = string(decoder.Bytes()), string(decoder.Bytes())
 	aggregation.Step, aggregation.Offset, aggregation.MaxGap = readInt64(), readInt64(), time.Duration(readInt64())
 	for _, function := range decoder.Bytes() {
-		aggregation.Functions = append(aggregation.Functions, Function(function))
+		aggregation.Functions = append(aggregation.Functions, aggregate.Function(function))
 	}
-	aggregation.Calendar, aggregation.Linear = CalendarUnit(decoder.Byte()), decoder.Bool()
+	aggregation.Calendar, aggregation.Linear = aggregate.CalendarUnit(decoder.Byte()), decoder.Bool()
 	if decoder.Bool() {
-		aggregation.Grouping = &Grouping{Without: decoder.Bool()}
+		aggregation.Grouping = &aggregate.Grouping{Without: decoder.Bool()}
 		for range decoder.Count() {
 			aggregation.Grouping.Labels = append(aggregation.Grouping.Labels, string(decoder.Bytes()))
 		}
 	}
-	if p.windows.Function == WindowCall {
-		p.windows.Call = Call{Name: string(decoder.Bytes()), Argument: decodeFloat(&decoder)}
+	if p.windows.Function == aggregate.WindowCall {
+		p.windows.Call = aggregate.Call{Name: string(decoder.Bytes()), Argument: decodeFloat(&decoder)}
 	}
 	if decoder.Len() > 0 {
 		p.now = readInt64()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -32,8 +33,6 @@ const (
 const (
 	// pageBytes is the size from which a page ends at the next series. Within a series it ends at four times that.
 	pageBytes = 32 << 10
-	// maxChunkBuckets is the greatest number of buckets in a record.
-	maxChunkBuckets = 1024
 )
 
 // bufferPool recycles pages, since growing and clearing a fresh one costs as much as filling it.
@@ -139,8 +138,8 @@ func (e *pageEncoder) appendReadings(timestamps []int64, values *codec.Column) e
 	return nil
 }
 
-// appendBuckets takes 1 to maxChunkBuckets buckets.
-func (e *pageEncoder) appendBuckets(buckets []Bucket, needed statistics) error {
+// appendBuckets takes 1 to MaxChunkBuckets buckets.
+func (e *pageEncoder) appendBuckets(buckets []aggregate.Bucket, needed aggregate.Statistics) error {
 	if err := e.beginRecord(); err != nil {
 		return err
 	}
@@ -148,10 +147,10 @@ func (e *pageEncoder) appendBuckets(buckets []Bucket, needed statistics) error {
 	return nil
 }
 
-func appendBucketRecord(page []byte, buckets []Bucket, needed statistics) []byte {
+func appendBucketRecord(page []byte, buckets []aggregate.Bucket, needed aggregate.Statistics) []byte {
 	record := byte(recordBuckets)
 	for index := range buckets {
-		if buckets[index].IsScaled || buckets[index].isIntegralScaled {
+		if buckets[index].IsScaled || buckets[index].IsIntegralScaled {
 			record = recordScaledBuckets
 		}
 	}
@@ -161,30 +160,30 @@ func appendBucketRecord(page []byte, buckets []Bucket, needed statistics) []byte
 		bucket := &buckets[index]
 		page = binary.AppendUvarint(binary.AppendVarint(page, deltas.encode(bucket.Start)), bucket.Count)
 		if record == recordScaledBuckets {
-			page = wire.AppendBool(wire.AppendBool(page, bucket.IsScaled), bucket.isIntegralScaled)
+			page = wire.AppendBool(wire.AppendBool(page, bucket.IsScaled), bucket.IsIntegralScaled)
 		}
-		if needed&statisticSum != 0 {
+		if needed&aggregate.StatisticSum != 0 {
 			page = appendFloats(page, bucket.Sum)
 		}
-		if needed&statisticM2 != 0 {
+		if needed&aggregate.StatisticM2 != 0 {
 			page = appendFloats(page, bucket.M2)
 		}
-		if needed&statisticMin != 0 {
+		if needed&aggregate.StatisticMin != 0 {
 			page = appendNumber(page, bucket.Min)
 		}
-		if needed&statisticMax != 0 {
+		if needed&aggregate.StatisticMax != 0 {
 			page = appendNumber(page, bucket.Max)
 		}
-		if needed&statisticFirst != 0 {
+		if needed&aggregate.StatisticFirst != 0 {
 			page = binary.AppendVarint(appendNumber(page, bucket.First), bucket.FirstTimestamp-bucket.Start)
 		}
-		if needed&statisticLast != 0 {
+		if needed&aggregate.StatisticLast != 0 {
 			page = binary.AppendVarint(appendNumber(page, bucket.Last), bucket.LastTimestamp-bucket.Start)
 		}
-		if needed&statisticDirection != 0 {
+		if needed&aggregate.StatisticDirection != 0 {
 			page = appendFloats(page, bucket.SineSum, bucket.CosineSum)
 		}
-		if needed&statisticIntegral != 0 {
+		if needed&aggregate.StatisticIntegral != 0 {
 			page = appendFloats(page, bucket.Integral, bucket.CoveredNanoseconds)
 		}
 	}
@@ -234,7 +233,7 @@ type pageDecoder struct {
 type decoderBuffers struct {
 	timestamps []int64
 	values     codec.Column
-	buckets    []Bucket
+	buckets    []aggregate.Bucket
 	latest     LatestReadings
 	nameLists  [RecentNameLists]nameList // By ordinal, modulo their number.
 }
@@ -305,37 +304,37 @@ func (d *pageDecoder) decodeReadings(decoder *wire.Decoder, layout recordLayout)
 
 func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
 	d.buckets = d.buckets[:0]
-	needed := statistics(decoder.Byte())
+	needed := aggregate.Statistics(decoder.Byte())
 	var deltas timestampDeltas
-	for range decodeChunkLength(decoder, maxChunkBuckets) {
-		d.buckets = append(d.buckets, Bucket{Start: deltas.decode(decodeVarint(decoder))})
+	for range decodeChunkLength(decoder, aggregate.MaxChunkBuckets) {
+		d.buckets = append(d.buckets, aggregate.Bucket{Start: deltas.decode(decodeVarint(decoder))})
 		bucket := &d.buckets[len(d.buckets)-1]
 		bucket.Count = decoder.Uvarint()
 		if hasScales {
-			bucket.IsScaled, bucket.isIntegralScaled = decoder.Bool(), decoder.Bool()
+			bucket.IsScaled, bucket.IsIntegralScaled = decoder.Bool(), decoder.Bool()
 		}
-		if needed&statisticSum != 0 {
+		if needed&aggregate.StatisticSum != 0 {
 			bucket.Sum = decodeFloat(decoder)
 		}
-		if needed&statisticM2 != 0 {
+		if needed&aggregate.StatisticM2 != 0 {
 			bucket.M2 = decodeFloat(decoder)
 		}
-		if needed&statisticMin != 0 {
+		if needed&aggregate.StatisticMin != 0 {
 			bucket.Min = decodeNumber(decoder)
 		}
-		if needed&statisticMax != 0 {
+		if needed&aggregate.StatisticMax != 0 {
 			bucket.Max = decodeNumber(decoder)
 		}
-		if needed&statisticFirst != 0 {
+		if needed&aggregate.StatisticFirst != 0 {
 			bucket.First, bucket.FirstTimestamp = decodeNumber(decoder), bucket.Start+decodeVarint(decoder)
 		}
-		if needed&statisticLast != 0 {
+		if needed&aggregate.StatisticLast != 0 {
 			bucket.Last, bucket.LastTimestamp = decodeNumber(decoder), bucket.Start+decodeVarint(decoder)
 		}
-		if needed&statisticDirection != 0 {
+		if needed&aggregate.StatisticDirection != 0 {
 			bucket.SineSum, bucket.CosineSum = decodeFloat(decoder), decodeFloat(decoder)
 		}
-		if needed&statisticIntegral != 0 {
+		if needed&aggregate.StatisticIntegral != 0 {
 			bucket.Integral, bucket.CoveredNanoseconds = decodeFloat(decoder), decodeFloat(decoder)
 		}
 	}

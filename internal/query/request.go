@@ -9,12 +9,13 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 // Every error of a Service wraps one of these, unless it comes from the caller's visitor or context.
 var (
-	ErrInvalid     = errors.New("invalid query")
+	ErrInvalid     = aggregate.ErrInvalid
 	ErrLimit       = errors.New("query limit exceeded") // A narrower query may succeed.
 	ErrOverloaded  = errors.New("too many queries")     // The same query may succeed later.
 	ErrUnavailable = errors.New("shard unavailable")    // The same query may succeed later.
@@ -105,4 +106,4 @@ func (s *Series) Labels() labels.Labels {
 type ReadingsVisitor func(series *Series, timestamps []int64, values *codec.Column) error
 
 // A BucketsVisitor is like a ReadingsVisitor, for aggregates.
-type BucketsVisitor func(series *Series, buckets []Bucket) error
+type BucketsVisitor func(series *Series, buckets []aggregate.Bucket) error

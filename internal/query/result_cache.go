@@ -3,9 +3,9 @@ package query
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/juniper-grid/sensorlog/internal/cache"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -34,15 +34,14 @@ type resultKey struct {
 type shardResult struct {
 	revision  store.Revision
 	times     row.TimeRange
-	groups    []group // Their buckets ascend.
+	groups    []*aggregate.Group // Their buckets ascend.
 	series    seriesRecords
 	sizeBytes int64
 }
 
-// isCacheable reports whether the query has groups whose buckets depend only on their own readings.
-func (a *aggregator) isCacheable() bool {
-	p := a.plan
-	return p.aggregation.Grouping != nil && p.statistics&statisticIntegral == 0 && (p.aggregation.Bucketing != Bucketing{} || p.windows.Count > 1)
+// hasCacheableGroups reports whether the query has groups whose buckets depend only on their own readings.
+func (p *plan) hasCacheableGroups() bool {
+	return p.aggregation.Grouping != nil && !p.isTimeWeighted() && (p.aggregation.Bucketing != aggregate.Bucketing{} || p.windows.Count > 1)
 }
 
 // findValidRange returns a part of the query's range in which the readings are still those of cached.
@@ -50,7 +49,7 @@ func (a *aggregator) findValidRange(cached *shardResult) row.TimeRange {
 	if cached == nil {
 		return segment.NoTime
 	}
-	valid := intersectRanges(cached.times, a.plan.Range)
+	valid := segment.Intersect(cached.times, a.plan.Range)
 	if changed := a.snapshot.BoundChanges(cached.revision); changed.Overlaps(valid) {
 		if changed.Min <= valid.Min {
 			return segment.NoTime
@@ -60,81 +59,12 @@ func (a *aggregator) findValidRange(cached *shardResult) row.TimeRange {
 	return valid
 }
 
-// splitPlan returns the range of the Bucket.Start that depend only on readings within valid, and the plans for the other buckets.
-func (a *aggregator) splitPlan(valid row.TimeRange) (reused row.TimeRange, missing []*plan) {
-	whole := a.plan
-	if whole.operation == operationWindows {
-		return a.splitWindows(valid)
-	}
-	reused = a.findWholeBuckets(valid)
-	if reused.Min > reused.Max {
-		return reused, []*plan{whole}
-	}
-	if whole.Range.Min < reused.Min {
-		head := *whole
-		head.Range.Max, missing = reused.Min-1, append(missing, &head)
-	}
-	if reused.Max < whole.Range.Max {
-		tail := *whole
-		tail.Range.Min, missing = reused.Max+1, append(missing, &tail)
-	}
-	return reused, missing
-}
-
-// splitWindows is splitPlan for operationWindows.
-func (a *aggregator) splitWindows(valid row.TimeRange) (reused row.TimeRange, missing []*plan) {
-	whole := a.plan
-	windows := &a.plan.windows
-	computeRange := func(index int) row.TimeRange {
-		return convertWindow(windows.computeEnd(index)-windows.Length, windows.computeEnd(index))
-	}
-	start := sort.Search(windows.Count, func(index int) bool { return computeRange(index).Min >= valid.Min })
-	end := sort.Search(windows.Count, func(index int) bool { return computeRange(index).Max > valid.Max })
-	// At the ends of the timestamp range, a window's range is clamped and so does not identify it.
-	if start >= end || valid.Min > valid.Max || valid.Min == row.AllTime.Min || valid.Max == row.AllTime.Max ||
-		windows.Length == 0 || whole.Range.Min < a.snapshot.Floors().Readings {
-		return segment.NoTime, []*plan{whole}
-	}
-	for _, indexes := range [][2]int{{0, start}, {end, windows.Count}} {
-		if indexes[0] < indexes[1] {
-			part := *whole
-			part.windows.FirstEnd, part.windows.Count = windows.computeEnd(indexes[0]), indexes[1]-indexes[0]
-			part.Range = row.TimeRange{Min: computeRange(indexes[0]).Min, Max: computeRange(indexes[1] - 1).Max}
-			missing = append(missing, &part)
-		}
-	}
-	return row.TimeRange{Min: windows.computeEnd(start), Max: windows.computeEnd(end - 1)}, missing
-}
-
-// findWholeBuckets returns the range of the buckets that lie within valid. It may be empty.
-func (a *aggregator) findWholeBuckets(valid row.TimeRange) row.TimeRange {
-	if valid.Min >= valid.Max {
-		return segment.NoTime
-	}
-	first := a.locator.locate(valid.Min)
-	last := a.locator.locate(valid.Max)
-	if first == last && first != valid {
-		return segment.NoTime
-	}
-	if first.Min < valid.Min {
-		valid.Min = first.Max + 1
-	}
-	if last.Max > valid.Max {
-		valid.Max = last.Min - 1
-	}
-	// Where only rollups are retained, the store refuses a range that splits one.
-	if a.plan.Range.Min < a.snapshot.Floors().Readings && (valid.Min%segment.TenMinutes != 0 || (valid.Max+1)%segment.TenMinutes != 0) {
-		return segment.NoTime
-	}
-	return valid
-}
-
 // encodeCacheQuery returns resultKey.query.
 func (a *aggregator) encodeCacheQuery() string {
 	if a.cacheQuery == "" {
 		shape := plan{Request: Request{Selectors: a.plan.Selectors}, operation: a.plan.operation, aggregation: a.plan.aggregation}
-		if windows := a.plan.windows; a.plan.operation == operationWindows {
-			shape.windows = Windows{FirstEnd: floorModulo(windows.FirstEnd, windows.Step), Step: windows.Step, Length: windows.Length, Function: windows.Function, Call: windows.Call}
+		if a.plan.operation == operationWindows {
+			shape.windows = a.plan.windows.ExtractPhase()
 		}
 		a.cacheQuery = string(appendRequest(nil, &shape, assignment{}))
 	}
@@ -145,20 +75,21 @@ func (a *aggregator) encodeCacheQuery() string {
 func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range}
 	key := resultKey{generation: result.revision.Generation, query: a.encodeCacheQuery()}
-	recorded := &groupTable{statistics: a.plan.statistics, memory: reservation{budget: &a.service.memory}}
+	recorded := &groupTable{memory: reservation{budget: &a.service.memory}}
 	a.shardGroups = recorded
 	defer recorded.memory.release()
 
 	cached, _ := a.service.results.Get(key)
-	reused, missing := a.splitPlan(a.findValidRange(cached))
+	reused, missing := a.evaluator.SplitPlan(a.findValidRange(cached))
 	for index := 0; reused.Min <= reused.Max && index < len(cached.groups); index++ {
-		current := &cached.groups[index]
-		if err := a.addToGroup(current.key, current.name, selectBuckets(current.buckets, reused)); err != nil {
+		current := cached.groups[index]
+		if err := a.WriteGroup(current.Key, current.Name, selectBuckets(current.Buckets, reused)); err != nil {
 			return err
 		}
 	}
-	defer func() { a.plan = a.execution.plan }()
-	for _, a.plan = range missing {
+	defer a.setPart(a.plan.evaluation)
+	for _, part := range missing {
+		a.setPart(part)
 		if err := a.processSources(task); err != nil {
 			return err
 		}
@@ -166,11 +97,10 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 	if a.shardGroups == nil {
 		return nil
 	}
-	result.sizeBytes = recorded.memory.bytes + groupBytes + int64(len(key.query))
-	for _, current := range recorded.groups { // releaseShardGroups sorts the buckets in place.
-		result.groups = append(result.groups, group{key: current.key, name: current.name, buckets: current.buckets})
-	}
-	if err := a.releaseShardGroups(); err != nil {
+	result.sizeBytes = recorded.memory.bytes + aggregate.GroupBytes + int64(len(key.query))
+	var err error
+	result.groups, err = a.releaseShardGroups()
+	if err != nil {
 		return err
 	}
 	a.service.results.Put(key, result, result.sizeBytes)
@@ -178,8 +108,8 @@ func (a *aggregator) aggregateThroughCache(task *shardTask) error {
 }
 
 // selectBuckets returns those of the ascending buckets that start within times.
-func selectBuckets(buckets []Bucket, times row.TimeRange) []Bucket {
-	compareStart := func(bucket Bucket, timestamp int64) int { return cmp.Compare(bucket.Start, timestamp) }
+func selectBuckets(buckets []aggregate.Bucket, times row.TimeRange) []aggregate.Bucket {
+	compareStart := func(bucket aggregate.Bucket, timestamp int64) int { return cmp.Compare(bucket.Start, timestamp) }
 	start, _ := slices.BinarySearchFunc(buckets, times.Min, compareStart)
 	end, isAtMax := slices.BinarySearchFunc(buckets, times.Max, compareStart)
 	if isAtMax {
@@ -189,23 +119,12 @@ func selectBuckets(buckets []Bucket, times row.TimeRange) []Bucket {
 }
 
 // releaseShardGroups moves the current shard's groups to those of the worker, which then takes further buckets itself.
-func (a *aggregator) releaseShardGroups() error {
+func (a *aggregator) releaseShardGroups() ([]*aggregate.Group, error) {
 	recorded := a.shardGroups
 	a.shardGroups = nil
-	return recorded.drain(func(series *Series, buckets []Bucket) error { return a.addToGroup(series.Key, series.Name, buckets) })
-}
-
-// addToGroup merges buckets into the current shard's groups while those can be cached, and otherwise into the worker's.
-func (a *aggregator) addToGroup(key, name []byte, buckets []Bucket) error {
-	maxBytes := a.service.memory.limitBytes / workerMemoryDivisor
-	switch {
-	case len(buckets) == 0:
-	case a.shardGroups != nil:
-		if a.shardGroups.add(key, name, buckets) != nil || a.shardGroups.memory.bytes > min(maxBytes, maxShardResultBytes) {
-			return a.releaseShardGroups()
-		}
-	case a.groups.add(key, name, buckets) != nil || a.groups.memory.bytes > maxBytes:
-		return a.flushGroups()
-	}
-	return nil
+	defer recorded.memory.release()
+	groups := recorded.table.TakeGroups()
+	return groups, visitGroups(groups, func(series *Series, buckets []aggregate.Bucket) error {
+		return a.WriteGroup(series.Key, series.Name, buckets)
+	})
 }

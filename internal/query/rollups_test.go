@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -34,21 +35,21 @@ func (m model) writeDenseReadings(cluster *querytest.Cluster, random *rand.Rand,
 }
 
 // drawRollupQuery returns a query of any function whose edges are multiples of 10 minutes.
-func drawRollupQuery(t *testing.T, random *rand.Rand) (query.Request, query.Aggregation) {
+func drawRollupQuery(t *testing.T, random *rand.Rand) (query.Request, aggregate.Aggregation) {
 	request := makeRequest(t, []string{"power", "yaw"}[random.IntN(2)])
 	resolution := []int64{10 * minute, hour, day}[random.IntN(3)]
 	request.Range.Min = origin + random.Int64N(3*day)/resolution*resolution
 	request.Range.Max = request.Range.Min + (1+random.Int64N(3*day)/resolution)*resolution - 1
-	aggregation := query.Aggregation{
-		Bucketing: []query.Bucketing{
+	aggregation := aggregate.Aggregation{
+		Bucketing: []aggregate.Bucketing{
 			{}, {Step: 10 * minute}, {Step: hour}, {Step: day}, {Step: 8 * hour, Offset: 20 * minute},
-			{Calendar: query.CalendarDay, Zone: "Asia/Kolkata"}, {Calendar: query.CalendarMonth, Zone: "Europe/Paris"},
+			{Calendar: aggregate.CalendarDay, Zone: "Asia/Kolkata"}, {Calendar: aggregate.CalendarMonth, Zone: "Europe/Paris"},
 		}[random.IntN(7)],
 	}
-	for _, function := range random.Perm(int(query.FunctionCoverage) + 1)[:1+random.IntN(4)] {
-		aggregation.Functions = append(aggregation.Functions, query.Function(function))
+	for _, function := range random.Perm(int(aggregate.FunctionCoverage) + 1)[:1+random.IntN(4)] {
+		aggregation.Functions = append(aggregation.Functions, aggregate.Function(function))
 	}
-	if slices.ContainsFunc(aggregation.Functions, query.Function.IsTimeWeighted) {
+	if slices.ContainsFunc(aggregation.Functions, aggregate.Function.IsTimeWeighted) {
 		aggregation.MaxGap = []time.Duration{time.Minute, 10 * time.Minute, 2 * time.Hour}[random.IntN(3)]
 		aggregation.Linear = random.IntN(2) == 0
 	}
@@ -105,11 +106,11 @@ func TestExpiredReadingsExplainWhatTheyCannotAnswer(t *testing.T) {
 	model{}.writeDenseReadings(cluster, rand.New(rand.NewPCG(6, 0)), row.TimeRange{Min: origin, Max: origin + hour})
 	cluster.ApplyEverywhere(store.EncodeRetention(origin+day, math.MinInt64))
 	cluster.Compact()
-	for expected, aggregation := range map[string]query.Aggregation{
-		"retention set --directions": {Functions: []query.Function{query.FunctionCircularMean}},
-		"max_gap below 1m":           {Functions: []query.Function{query.FunctionIntegral}, MaxGap: time.Second},
+	for expected, aggregation := range map[string]aggregate.Aggregation{
+		"retention set --directions": {Functions: []aggregate.Function{aggregate.FunctionCircularMean}},
+		"max_gap below 1m":           {Functions: []aggregate.Function{aggregate.FunctionIntegral}, MaxGap: time.Second},
 	} {
-		err := cluster.Services[0].Aggregate(t.Context(), makeRequest(t, "power"), aggregation, func(*query.Series, []query.Bucket) error { return nil })
+		err := cluster.Services[0].Aggregate(t.Context(), makeRequest(t, "power"), aggregation, func(*query.Series, []aggregate.Bucket) error { return nil })
 		if !errors.Is(err, query.ErrInvalid) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%v gave the error %v, expected one with %q", aggregation.Functions, err, expected)
 		}

@@ -1,9 +1,13 @@
 package query
 
 import (
+	"math"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
@@ -24,59 +28,97 @@ const (
 // mean. The result of a window is the Sum of a bucket that starts at the window's end.
 type seriesRecords map[row.FieldIndex][]byte
 
+// seriesRecorder is the state of aggregateSource.
+type seriesRecorder struct {
+	cacheableBuckets int64
+	records          seriesRecords // Unless nil, it takes the results.
+	isSending        bool          // The results also go to the encoder.
+	memory           reservation
+	// Scratch memory.
+	decoded    decoderBuffers
+	buckets    []aggregate.Bucket
+	timestamps []int64
+	values     codec.Column
+}
+
 // countCacheableBuckets returns the buckets per series of an ungrouped query that is long enough to cache, or else 0.
-func (a *aggregator) countCacheableBuckets() int64 {
-	p := a.plan
+func (p *plan) countCacheableBuckets() int64 {
 	span := uint64(min(p.Range.Max, time.Now().UnixNano()) - p.Range.Min)
 	switch {
-	case p.aggregation.Grouping != nil || p.statistics&statisticIntegral != 0 || span <= uint64(largeSpan) || span > 1<<62:
+	case p.aggregation.Grouping != nil || p.isTimeWeighted() || span <= uint64(largeSpan) || span > 1<<62:
 		return 0
-	case p.operation == operationWindows && p.windows.Function > WindowLatest && p.windows.Count > 1:
+	case p.operation == operationWindows && p.windows.Function > aggregate.WindowLatest && p.windows.Count > 1:
 		return int64(p.windows.Count)
 	case p.aggregation.Step > 0:
 		return min(int64(span)/p.aggregation.Step+1, maxCachedBuckets+1)
-	case p.aggregation.Calendar != CalendarNone:
+	case p.aggregation.Calendar != aggregate.CalendarNone:
 		return int64(span) / segment.Day
 	}
 	return 0
 }
 
-func (a *aggregator) listRecordedStatistics() statistics {
-	if a.plan.operation == operationWindows {
-		return statisticSum
+// recordBuckets adds buckets to the current series in the recorder.
+func (a *aggregator) recordBuckets(buckets []aggregate.Bucket) error {
+	recorder := &a.recorder
+	needed := a.part.Statistics()
+	if a.part.HasWindows() {
+		needed = aggregate.StatisticSum
 	}
-	return a.plan.statistics
-}
-
-// recordBuckets adds buckets to the current series in a.recorded, and passes them to a.sendRecorded if that is set.
-func (a *aggregator) recordBuckets(buckets []Bucket) error {
-	previous := a.recorded[a.field]
-	records := appendBucketRecord(previous, buckets, a.listRecordedStatistics())
-	a.recorded[a.field] = records
-	if err := a.recordMemory.grow(cap(records) - cap(previous)); err != nil || a.sendRecorded == nil {
+	previous := recorder.records[a.field]
+	records := appendBucketRecord(previous, buckets, needed)
+	recorder.records[a.field] = records
+	if err := recorder.memory.grow(cap(records) - cap(previous)); err != nil || !recorder.isSending {
 		return err
 	}
-	return a.sendRecorded(buckets)
+	if !a.part.HasWindows() {
+		return a.encoder.appendBuckets(buckets, needed)
+	}
+	recorder.timestamps = recorder.timestamps[:0]
+	recorder.values.Reset()
+	for index := range buckets {
+		recorder.timestamps = append(recorder.timestamps, buckets[index].Start)
+		recorder.values.Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(buckets[index].Sum)})
+	}
+	return a.encoder.appendReadings(recorder.timestamps, &recorder.values)
 }
 
-// processThroughCache sends the series of one source. compute produces those of a.plan, and send outputs
-// a chunk of the current series. Only the buckets that the result cache lacks are computed.
+// recordPoints is recordBuckets for the results of windows.
+func (a *aggregator) recordPoints(timestamps []int64, values *codec.Column) error {
+	buckets := a.recorder.buckets[:0]
+	for index, timestamp := range timestamps {
+		if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
+			buckets = append(buckets, aggregate.Bucket{Start: timestamp, Summary: rollup.Summary{Count: 1, Sum: values.Value(index).Float64()}})
+		}
+	}
+	a.recorder.buckets = buckets
+	if len(buckets) == 0 {
+		return nil
+	}
+	return a.recordBuckets(buckets)
+}
+
+// aggregateSource sends the series of one source. It computes only the buckets that the result cache lacks.
 // A large query bypasses the cache, because it would displace all other results.
-func (a *aggregator) processThroughCache(selection catalog.Selection, compute func(catalog.Selection) error, send func([]Bucket) error) error {
-	count := a.cacheableBuckets * int64(len(selection.Fields))
+func (a *aggregator) aggregateSource(selection catalog.Selection) error {
+	recorder := &a.recorder
+	count := recorder.cacheableBuckets * int64(len(selection.Fields))
 	memory := &a.service.memory
 	if count == 0 || count > maxCachedBuckets || a.seriesCount > largeSeriesCount ||
 		memory.readUsedBytes()+count*maxRecordBytes > memory.limitBytes/2 { // Streaming needs no memory, and so cannot be refused.
-		return compute(selection)
+		return a.evaluator.EvaluateSource(selection)
 	}
 	result := &shardResult{revision: a.snapshot.Revision(), times: a.plan.Range, series: seriesRecords{}}
 	key := resultKey{generation: result.revision.Generation, query: a.encodeCacheQuery(), source: selection.Source}
 	cached, _ := a.service.results.Get(key)
-	reused, missing := a.splitPlan(a.findValidRange(cached))
-	defer a.recordMemory.release()
-	defer func() { a.recorded, a.sendRecorded = nil, nil }()
+	reused, missing := a.evaluator.SplitPlan(a.findValidRange(cached))
+	defer func() {
+		recorder.memory.release()
+		recorder.records = nil
+		recorder.isSending = false
+	}()
+	compute := a.evaluator.EvaluateSource
 	if reused.Min <= reused.Max {
-		head, tail, err := a.computeMissing(selection, missing, compute)
+		head, tail, err := a.computeMissing(selection, missing)
 		if err != nil {
 			return err
 		}
@@ -84,12 +126,12 @@ func (a *aggregator) processThroughCache(selection catalog.Selection, compute fu
 			return a.joinRecords(selection.Fields, [...]seriesRecords{head, cached.series, tail}, reused)
 		}
 	}
-	a.recorded = result.series
-	a.sendRecorded = send
+	recorder.records = result.series
+	recorder.isSending = true
 	if err := compute(selection); err != nil {
 		return err
 	}
-	result.sizeBytes = groupBytes + int64(len(key.query))
+	result.sizeBytes = aggregate.GroupBytes + int64(len(key.query))
 	for _, records := range result.series {
 		result.sizeBytes += int64(cap(records) + seriesRecordsBytes)
 	}
@@ -98,42 +140,55 @@ func (a *aggregator) processThroughCache(selection catalog.Selection, compute fu
 }
 
 // computeMissing records the results of the plans that precede and that follow the reused buckets.
-func (a *aggregator) computeMissing(selection catalog.Selection, missing []*plan, compute func(catalog.Selection) error) (head, tail seriesRecords, err error) {
-	whole := a.plan
-	head, tail = seriesRecords{}, seriesRecords{}
+func (a *aggregator) computeMissing(selection catalog.Selection, missing []*aggregate.Plan) (head, tail seriesRecords, err error) {
+	head = seriesRecords{}
+	tail = seriesRecords{}
+	defer a.setPart(a.plan.evaluation)
 	for index := 0; index < len(missing) && err == nil; index++ {
-		a.plan = missing[index]
-		a.recorded = tail
-		if a.plan.Range.Min == whole.Range.Min {
-			a.recorded = head
+		a.setPart(missing[index])
+		a.recorder.records = tail
+		if a.part.Range.Min == a.plan.Range.Min {
+			a.recorder.records = head
 		}
-		err = compute(selection)
+		err = a.evaluator.EvaluateSource(selection)
 	}
-	a.plan = whole
 	return head, tail, err
 }
 
 // joinRecords outputs, for each field, a new head, the reused part of the cached buckets, and a new tail.
 func (a *aggregator) joinRecords(fields []row.FieldIndex, pieces [3]seriesRecords, reused row.TimeRange) error {
 	var piece int
-	decoder := pageDecoder{decoderBuffers: &a.recordBuffers, visitBuckets: func(_ *Series, buckets []Bucket) (err error) {
+	joined := a.recorder.buckets[:0]
+	flushJoined := func() error {
+		buckets := joined
+		joined = joined[:0]
+		a.recorder.buckets = joined
+		if len(buckets) == 0 {
+			return nil
+		}
+		if err := a.recordBuckets(buckets); err != nil {
+			return err
+		}
+		return a.charge(aggregate.BucketCost * len(buckets))
+	}
+	decoder := pageDecoder{decoderBuffers: &a.recorder.decoded, visitBuckets: func(_ *Series, buckets []aggregate.Bucket) (err error) {
 		if piece == 1 {
 			buckets = selectBuckets(buckets, reused)
 		}
-		if len(a.buckets)+len(buckets) > maxChunkBuckets {
-			err = a.flushBuckets()
+		if len(joined)+len(buckets) > aggregate.MaxChunkBuckets {
+			err = flushJoined()
 		}
-		a.buckets = append(a.buckets, buckets...)
+		joined = append(joined, buckets...)
 		return err
 	}}
-	for _, a.field = range fields {
-		a.selectField(a.field)
+	for _, field := range fields {
+		a.BeginSeries(field)
 		for piece = range pieces {
-			if err := decoder.decodePage(pieces[piece][a.field]); err != nil {
+			if err := decoder.decodePage(pieces[piece][field]); err != nil {
 				return err
 			}
 		}
-		if err := a.flushBuckets(); err != nil {
+		if err := flushJoined(); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -127,7 +128,7 @@ func (s *Service) Gaps(ctx context.Context, request Request, maxGap time.Duratio
 }
 
 // Aggregate visits the buckets that hold a numeric reading or, for the time-weighted functions, covered time.
-func (s *Service) Aggregate(ctx context.Context, request Request, aggregation Aggregation, visit BucketsVisitor) error {
+func (s *Service) Aggregate(ctx context.Context, request Request, aggregation aggregate.Aggregation, visit BucketsVisitor) error {
 	p := &plan{Request: request, operation: operationAggregate, aggregation: aggregation}
 	if aggregation.Grouping == nil {
 		return s.run(ctx, p, &pageDecoder{visitBuckets: visit}, nil)
@@ -139,12 +140,11 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation Ag
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
-	merge := func(series *Series, buckets []Bucket) error {
-		groups.statistics = p.statistics
-		return groups.add(series.Key, series.Name, buckets)
+	merge := func(series *Series, buckets []aggregate.Bucket) error {
+		return groups.add(series.Key, series.Name, buckets, p.evaluation.Statistics())
 	}
 	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
-		return groups.drain(func(series *Series, buckets []Bucket) error {
+		return groups.drain(func(series *Series, buckets []aggregate.Bucket) error {
 			return c.pacer.runPaced(c.ctx, func() error { return visit(series, buckets) })
 		})
 	})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -83,7 +84,7 @@ func requireCompleteReadings(t *testing.T, service *query.Service, written model
 }
 
 func discardReadings(*query.Series, []int64, *codec.Column) error { return nil }
-func discardBuckets(*query.Series, []query.Bucket) error          { return nil }
+func discardBuckets(*query.Series, []aggregate.Bucket) error      { return nil }
 
 func waitUntilIdle(t *testing.T, cluster *querytest.Cluster) {
 	t.Helper()
@@ -227,7 +228,7 @@ func TestLimitsAreNamed(t *testing.T) {
 		}
 		waitUntilIdle(t, cluster)
 	}
-	aggregation := query.Aggregation{Bucketing: query.Bucketing{Step: minute}, Grouping: &query.Grouping{Labels: []string{"turbine"}}}
+	aggregation := aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: minute}, Grouping: &aggregate.Grouping{Labels: []string{"turbine"}}}
 	requireError(service.Aggregate(t.Context(), request, aggregation, discardBuckets), query.ErrLimit, "memory limit")
 	aggregation.Grouping = nil
 	requireError(service.Aggregate(t.Context(), request, aggregation, discardBuckets), nil, "")
@@ -335,22 +336,22 @@ func TestRetentionFloorRefusesQueriesThatNeedReadings(t *testing.T) {
 	cluster.ApplyEverywhere(store.EncodeRetention(origin+2*day, origin))
 	cluster.Compact()
 	for _, test := range []struct {
-		aggregation query.Aggregation
+		aggregation aggregate.Aggregation
 		start       int64
 		expected    error
 	}{
-		{query.Aggregation{Bucketing: query.Bucketing{Step: hour}}, origin, nil},
-		{query.Aggregation{Bucketing: query.Bucketing{Calendar: query.CalendarDay, Zone: "Asia/Kolkata"}}, origin, nil},
-		{query.Aggregation{Bucketing: query.Bucketing{Calendar: query.CalendarDay, Zone: "Asia/Kathmandu"}}, origin, query.ErrInvalid},
-		{query.Aggregation{Bucketing: query.Bucketing{Step: minute}}, origin, query.ErrInvalid},
-		{query.Aggregation{Bucketing: query.Bucketing{Step: hour}}, origin + minute, query.ErrInvalid},
-		{query.Aggregation{Functions: []query.Function{query.FunctionCircularMean}}, origin, query.ErrInvalid},
-		{query.Aggregation{Functions: []query.Function{query.FunctionCircularMean}}, origin + 2*day, nil},
+		{aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: hour}}, origin, nil},
+		{aggregate.Aggregation{Bucketing: aggregate.Bucketing{Calendar: aggregate.CalendarDay, Zone: "Asia/Kolkata"}}, origin, nil},
+		{aggregate.Aggregation{Bucketing: aggregate.Bucketing{Calendar: aggregate.CalendarDay, Zone: "Asia/Kathmandu"}}, origin, query.ErrInvalid},
+		{aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: minute}}, origin, query.ErrInvalid},
+		{aggregate.Aggregation{Bucketing: aggregate.Bucketing{Step: hour}}, origin + minute, query.ErrInvalid},
+		{aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCircularMean}}, origin, query.ErrInvalid},
+		{aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCircularMean}}, origin + 2*day, nil},
 	} {
 		for _, service := range cluster.Services {
 			request, count := makeRequest(t, `power`), int64(0)
 			request.Range.Min = test.start
-			err := service.Aggregate(t.Context(), request, test.aggregation, func(_ *query.Series, buckets []query.Bucket) error {
+			err := service.Aggregate(t.Context(), request, test.aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
 				for _, bucket := range buckets {
 					count += int64(bucket.Count)
 				}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
@@ -100,7 +101,7 @@ func (w *worker) listSilentSeries(selection catalog.Selection) error {
 		return err
 	}
 	// A series that starts between the end of the range and now did not exist then.
-	err := search.searchWith(search.findRetained, row.TimeRange{Min: addClamped(times.Max, 1), Max: row.AllTime.Max},
+	err := search.searchWith(search.findRetained, row.TimeRange{Min: aggregate.AddClamped(times.Max, 1), Max: row.AllTime.Max},
 		func(field row.FieldIndex, timestamp int64, reading row.Value) error {
 			if timestamp <= w.plan.now {
 				return nil

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -101,11 +102,11 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 		}
 		return sink.writePage(page, unfinished)
 	}
-	groups := groupTable{statistics: p.statistics, memory: reservation{budget: &s.memory}}
+	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	if p.aggregation.Grouping != nil {
-		decoder := pageDecoder{decoderBuffers: new(decoderBuffers), visitBuckets: func(series *Series, buckets []Bucket) error {
-			return groups.add(series.Key, series.Name, buckets)
+		decoder := pageDecoder{decoderBuffers: new(decoderBuffers), visitBuckets: func(series *Series, buckets []aggregate.Bucket) error {
+			return groups.add(series.Key, series.Name, buckets, p.evaluation.Statistics())
 		}}
 		c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
 	}
@@ -114,8 +115,11 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 	if err := cmp.Or(context.Cause(ctx), c.sendRelayHeader()); err != nil {
 		return err
 	}
+	if p.aggregation.Grouping == nil {
+		return nil
+	}
 	encoder := pageEncoder{emit: sink.writePage}
-	err := groups.drain(encoder.newGroupVisitor(p.statistics))
+	err := groups.drain(encoder.newGroupVisitor(p.evaluation.Statistics()))
 	if err != nil {
 		return err
 	}
@@ -123,8 +127,8 @@ func (s *Service) relayBranch(ctx context.Context, p *plan, assigned assignment,
 }
 
 // newGroupVisitor returns a visitor that encodes partial groups. Their receiver merges the chunks of one group.
-func (e *pageEncoder) newGroupVisitor(needed statistics) BucketsVisitor {
-	return func(series *Series, buckets []Bucket) error {
+func (e *pageEncoder) newGroupVisitor(needed aggregate.Statistics) BucketsVisitor {
+	return func(series *Series, buckets []aggregate.Bucket) error {
 		e.setSource(series.Key)
 		e.setSeries(string(series.Name))
 		return e.appendBuckets(buckets, needed)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -29,8 +30,8 @@ func requireFleetAnswers(t *testing.T, service *query.Service, written model) {
 	t.Helper()
 	request, actual := makeRequest(t, `power`), map[string][]string{}
 	requireEqualResults(t, "Latest", service.Latest(t.Context(), request, collectLatest(t, actual)), actual, written.listReadings(request))
-	for _, grouping := range []*query.Grouping{nil, {}, {Labels: []string{"farm"}}} {
-		aggregation := query.Aggregation{Functions: []query.Function{query.FunctionCount, query.FunctionStddev}, Grouping: grouping}
+	for _, grouping := range []*aggregate.Grouping{nil, {}, {Labels: []string{"farm"}}} {
+		aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCount, aggregate.FunctionStddev}, Grouping: grouping}
 		aggregation.Step = hour
 		written.requireAggregates(t, service, request, aggregation)
 	}
@@ -58,7 +59,7 @@ func TestNoNodeCallsAllOthers(t *testing.T) {
 	}
 	request := makeRequest(t, `power`)
 	request.MaxSeries = 999
-	if err := cluster.Services[0].Aggregate(t.Context(), request, query.Aggregation{Grouping: &query.Grouping{}}, discardBuckets); !errors.Is(err, query.ErrLimit) {
+	if err := cluster.Services[0].Aggregate(t.Context(), request, aggregate.Aggregation{Grouping: &aggregate.Grouping{}}, discardBuckets); !errors.Is(err, query.ErrLimit) {
 		t.Errorf("1000 series with max_series = 999 give error %v, expected %v", err, query.ErrLimit)
 	}
 	waitUntilIdle(t, cluster)

@@ -6,13 +6,13 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
 // Costs are in units of about one reading. They decide only how often a worker reads the clock.
 const (
-	bucketCost     = 8
 	seriesCost     = 64
 	clockCheckCost = 4096
 )
@@ -23,7 +23,6 @@ const maxRememberedTexts = 1 << 16
 // worker is one goroutine of an execution. It processes one shard at a time.
 type worker struct {
 	*execution
-	plan    *plan // That of the execution, or the part of it that the result cache lacks.
 	ctx     context.Context
 	pacer   pacer
 	cost    int
@@ -39,21 +38,16 @@ type worker struct {
 	source   row.SourceID
 
 	aggregator *aggregator
-	windower   *windower
 	sentTexts  map[string]struct{}
 }
 
 func newWorker(ctx context.Context, owner *execution) *worker {
-	w := &worker{execution: owner, plan: owner.plan, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
+	w := &worker{execution: owner, ctx: ctx, pacer: pacer{account: owner.account}, output: seriesLock{mutex: &owner.outputMutex}}
 	w.encoder.emit = w.emitPage
 	w.encoder.isPacked = owner.plan.packsPages
 	w.buffers.account = owner.account
-	switch owner.plan.operation {
-	case operationAggregate:
+	if owner.plan.evaluation != nil {
 		w.aggregator = newAggregator(w)
-	case operationWindows:
-		w.aggregator = newAggregator(w)
-		w.windower = newWindower(w.aggregator)
 	}
 	return w
 }
@@ -172,14 +166,15 @@ func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Select
 }
 
 func (w *worker) processShard(task *shardTask) error {
-	w.snapshot, w.catalog = task.snapshot, task.snapshot.Catalog()
+	w.snapshot = task.snapshot
+	w.catalog = task.snapshot.Catalog()
 	if w.plan.operation >= operationLabelNames {
 		return w.listLabels()
 	}
 	w.reader = w.snapshot.NewReader()
 	if w.aggregator != nil {
-		w.aggregator.pieceReader = nil
-		if w.aggregator.isCacheable() {
+		w.aggregator.evaluator.SetShard(w.snapshot, w.reader)
+		if w.plan.hasCacheableGroups() {
 			return w.aggregator.aggregateThroughCache(task)
 		}
 	}
@@ -187,9 +182,11 @@ func (w *worker) processShard(task *shardTask) error {
 }
 
 func (w *worker) processSources(task *shardTask) (err error) {
-	isServed, err := w.aggregateLiveWindow(task)
-	if isServed || err != nil {
-		return err
+	if w.aggregator != nil {
+		isServed, err := w.aggregator.aggregateRecent(task)
+		if isServed || err != nil {
+			return err
+		}
 	}
 	if task.selections == nil {
 		return w.selectSources(w.catalog, w.processSource)
@@ -201,11 +198,10 @@ func (w *worker) processSources(task *shardTask) (err error) {
 }
 
 func (w *worker) processSource(selection catalog.Selection) (err error) {
-	w.source = selection.Source
-	w.encoder.setSource(w.catalog.SourceKey(w.source))
+	w.beginSource(selection.Source)
 	// A PromQL expression would take expired readings for missing ones.
 	if w.plan.operation <= operationLatest && w.plan.windows.Count > 0 {
-		if err = w.checkReadingsRetained(); err != nil {
+		if err = aggregate.CheckReadingsRetained(w.snapshot.Floors(), w.plan.Range); err != nil {
 			return err
 		}
 	}
@@ -216,20 +212,31 @@ func (w *worker) processSource(selection catalog.Selection) (err error) {
 		err = w.copyLatest(selection)
 	case operationSeries:
 		err = w.listSeries(selection)
-	case operationWindows:
-		err = w.windower.evaluateSource(selection)
 	case operationGaps:
 		err = w.listGaps(selection)
 	default:
 		err = w.aggregator.aggregateSource(selection)
 	}
-	if err == nil && w.encoder.hasUnfinishedSeries { // Other workers wait for the end of the series.
-		err = w.encoder.emitPage(false)
+	if err == nil {
+		err = w.finishSource()
 	}
 	if err != nil {
 		return err
 	}
 	return w.charge(seriesCost * len(selection.Fields))
+}
+
+func (w *worker) beginSource(source row.SourceID) {
+	w.source = source
+	w.encoder.setSource(w.catalog.SourceKey(source))
+}
+
+// finishSource ends a series that spans pages, since other workers wait for that.
+func (w *worker) finishSource() error {
+	if !w.encoder.hasUnfinishedSeries {
+		return nil
+	}
+	return w.encoder.emitPage(false)
 }
 
 func (w *worker) selectField(field row.FieldIndex) {
@@ -252,7 +259,7 @@ func (w *worker) copyReadings(selection catalog.Selection) error {
 
 // listGaps sends each gap as a reading whose timestamp is its start and whose value is its end.
 func (w *worker) listGaps(selection catalog.Selection) error {
-	if err := w.checkReadingsRetained(); err != nil {
+	if err := aggregate.CheckReadingsRetained(w.snapshot.Floors(), w.plan.Range); err != nil {
 		return err
 	}
 	// A series whose readings are all deleted has no gaps, but one whose readings have expired does.

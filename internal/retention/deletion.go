@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
@@ -57,10 +58,10 @@ func (s *Service) PreviewDeletion(ctx context.Context, deletion Deletion) (Previ
 		return Preview{}, err
 	}
 	slices.Sort(preview.Examples)
-	total := query.Aggregation{Functions: []query.Function{query.FunctionCount}, Grouping: &query.Grouping{}}
-	err = s.config.Queries.Aggregate(ctx, request, total, func(_ *query.Series, buckets []query.Bucket) error {
+	total := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCount}, Grouping: &aggregate.Grouping{}}
+	err = s.config.Queries.Aggregate(ctx, request, total, func(_ *query.Series, buckets []aggregate.Bucket) error {
 		for index := range buckets {
-			count, _ := total.Evaluate(query.FunctionCount, &buckets[index])
+			count, _ := total.Evaluate(aggregate.FunctionCount, &buckets[index])
 			preview.NumericReadingCount += count.Bits
 		}
 		return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -169,7 +170,7 @@ const LabelPrefix = "label:"
 // reservedColumns lists every column that is not a label, in all formats and results.
 var reservedColumns = append([]string{
 	"timestamp", "end", "value", "type", "value_float", "value_int", "value_uint", "value_bool", "value_string",
-}, query.ListFunctionNames()...)
+}, aggregate.ListFunctionNames()...)
 
 func nameLabelColumn(label string) string {
 	if slices.Contains(reservedColumns, label) || strings.HasPrefix(label, LabelPrefix) {

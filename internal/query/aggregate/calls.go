@@ -1,4 +1,4 @@
-package query
+package aggregate
 
 import (
 	"math"
@@ -71,7 +71,9 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		return err
 	}
 	e.floats = (&codec.Column{Kinds: values.Kinds[start:end], Bits: values.Bits[start:end]}).AppendFloats(e.floats[:0])
-	points, count, previous := e.points[:cap(e.points)], len(e.points), int64(math.MinInt64)
+	points := e.points[:cap(e.points)]
+	count := len(e.points)
+	previous := int64(math.MinInt64)
 	if count > e.start {
 		previous = points[count-1].T
 	}
@@ -80,7 +82,9 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 		if millisecond == previous {
 			count-- // PromQL sees the last reading of a millisecond.
 		}
-		points[count], count, previous = promql.FPoint{T: millisecond, F: number}, count+1, millisecond
+		points[count] = promql.FPoint{T: millisecond, F: number}
+		count++
+		previous = millisecond
 		if math.IsNaN(number) && !rollup.IsNumeric(values.Kinds[start+index], values.Bits[start+index]) {
 			count--
 			previous = math.MinInt64
@@ -90,7 +94,7 @@ func (e *callEvaluator) addPoints(field row.FieldIndex, timestamps []int64, valu
 	if err := e.evaluateWindows(e.plan.windows.findWindow(TruncateTimestamp(timestamps[end-1]))); err != nil {
 		return err
 	}
-	return e.charge(end - start)
+	return e.output.ChargeWork(end - start)
 }
 
 // reservePoints makes room for count more points, within the memory limit of a query.
@@ -101,7 +105,7 @@ func (e *callEvaluator) reservePoints(count int) error {
 	kept := e.points[e.start:]
 	if capacity := (len(kept) + count) * 5 / 4; capacity > cap(e.points) {
 		capacity += capacity / 4
-		if err := e.pointMemory.grow((capacity - cap(e.points)) * pointBytes); err != nil {
+		if err := e.output.ReserveMemory((capacity - cap(e.points)) * pointBytes); err != nil {
 			return err
 		}
 		e.points = make([]promql.FPoint, 0, capacity)
@@ -120,13 +124,15 @@ func (e *callEvaluator) evaluateWindows(endIndex int) error {
 			e.nextIndex = max(e.nextIndex, endIndex)
 			return nil
 		}
-		points, end := e.points[e.start:], windows.computeEnd(e.nextIndex)
+		points := e.points[e.start:]
+		end := windows.computeEnd(e.nextIndex)
 		count := countPointsThrough(points, end)
 		if count == 0 {
 			e.nextIndex = min(windows.findWindow(points[0].T), endIndex) - 1
 			continue
 		}
-		e.window[0].Floats, e.helper.Ts = points[:count], end
+		e.window[0].Floats = points[:count]
+		e.helper.Ts = end
 		result, _ := e.function(e.scalars, e.window, e.arguments, &e.helper)
 		e.helper.Out = result[:0]
 		if len(result) > 0 {
@@ -134,7 +140,7 @@ func (e *callEvaluator) evaluateWindows(endIndex int) error {
 				return err
 			}
 		}
-		if err := e.charge(bucketCost + count); err != nil {
+		if err := e.output.ChargeWork(BucketCost + count); err != nil {
 			return err
 		}
 	}

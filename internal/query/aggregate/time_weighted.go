@@ -1,4 +1,4 @@
-package query
+package aggregate
 
 import (
 	"cmp"
@@ -34,44 +34,45 @@ var refusalMessages = map[refusal]string{
 }
 
 // scanEach computes the buckets of a query with circular means or time-weighted functions.
-func (a *aggregator) scanEach(selection catalog.Selection) error {
-	floors := a.snapshot.Floors()
-	times := a.plan.Range
-	if err := cmp.Or(floors.CheckAggregate(times), a.checkStepRetained()); err != nil {
+func (e *Evaluator) scanEach(selection catalog.Selection) error {
+	floors := e.snapshot.Floors()
+	times := e.plan.Range
+	if err := cmp.Or(floors.CheckAggregate(times), e.checkStepRetained()); err != nil {
 		return err
 	}
 	// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
-	if a.plan.statistics&statisticIntegral != 0 && times.Min <= times.Max {
-		times.Min = addClamped(times.Min, -int64(a.plan.aggregation.MaxGap))
-		if a.plan.aggregation.Linear {
-			times.Max = addClamped(times.Max, int64(a.plan.aggregation.MaxGap))
+	if e.plan.statistics&StatisticIntegral != 0 && times.Min <= times.Max {
+		times.Min = AddClamped(times.Min, -int64(e.plan.aggregation.MaxGap))
+		if e.plan.aggregation.Linear {
+			times.Max = AddClamped(times.Max, int64(e.plan.aggregation.MaxGap))
 		}
 		if times.Min < floors.Readings || uint64(times.Max-times.Min) > maxDashboardSpan { // The margins then need no readings.
 			times = segment.Widen(times, segment.TenMinutes)
 		}
 	}
-	a.refusal = refusalNone
-	err := a.reader.Scan(selection, times, &a.scanner)
-	if message := refusalMessages[a.refusal]; message != "" && errors.Is(err, store.ErrSplitsRollup) {
+	e.refusal = refusalNone
+	err := e.reader.Scan(selection, times, &e.scanner)
+	if message := refusalMessages[e.refusal]; message != "" && errors.Is(err, store.ErrSplitsRollup) {
 		return fmt.Errorf("%w: only rollups of %s are retained before %s, and %s", ErrInvalid,
-			a.catalog.FieldName(a.source, a.field), time.Unix(0, floors.Readings).UTC().Format(time.RFC3339), message)
+			e.catalog.FieldName(e.source, e.field), time.Unix(0, floors.Readings).UTC().Format(time.RFC3339), message)
 	}
 	return err
 }
 
 // checkRecord returns why a record that overlaps the range cannot stand for its readings, or refusalNone.
-func (a *aggregator) checkRecord(record *rollup.Record) refusal {
-	p, times := a.plan, record.Times()
-	bounds := a.bounds
-	if len(a.buckets) == 0 || times.Min > bounds.Max {
-		bounds = a.locator.locate(times.Min)
+func (e *Evaluator) checkRecord(record *rollup.Record) refusal {
+	p := e.plan
+	times := record.Times()
+	bounds := e.bounds
+	if len(e.buckets) == 0 || times.Min > bounds.Max {
+		bounds = e.locator.locate(times.Min)
 	}
 	switch {
 	case times.Min < p.Range.Min || times.Max > min(bounds.Max, p.Range.Max):
 		return refusalEdge
-	case p.statistics&statisticDirection != 0 && !record.HasDirections:
+	case p.statistics&StatisticDirection != 0 && !record.HasDirections:
 		return refusalNoDirections
-	case p.statistics&statisticIntegral == 0 || record.Count == 1:
+	case p.statistics&StatisticIntegral == 0 || record.Count == 1:
 		return refusalNone
 	case !record.HasIntegrals:
 		return refusalNoIntegrals
@@ -84,97 +85,81 @@ func (a *aggregator) checkRecord(record *rollup.Record) refusal {
 }
 
 // addEachRecord is addRecords for circular means and time-weighted functions. It also takes records outside the range.
-func (a *aggregator) addEachRecord(field row.FieldIndex, records []rollup.Record) (count int, err error) {
-	if err = a.switchField(field); err != nil {
+func (e *Evaluator) addEachRecord(field row.FieldIndex, records []rollup.Record) (count int, err error) {
+	if err = e.switchField(field); err != nil {
 		return 0, err
 	}
 	for ; count < len(records); count++ {
 		record := &records[count]
-		isInRange := a.plan.Range.Overlaps(record.Times())
+		isInRange := e.plan.Range.Overlaps(record.Times())
 		if isInRange {
-			a.refusal = a.checkRecord(record)
-			if a.refusal != refusalNone {
+			e.refusal = e.checkRecord(record)
+			if e.refusal != refusalNone {
 				break
 			}
 		}
-		if a.plan.statistics&statisticIntegral != 0 {
-			if err := a.integrateAcrossBuckets(record.FirstTimestamp, record.First.Float64()); err != nil {
+		if e.plan.statistics&StatisticIntegral != 0 {
+			if err := e.integrateAcrossBuckets(record.FirstTimestamp, record.First.Float64()); err != nil {
 				return count, err
 			}
-			a.previousTimestamp = record.LastTimestamp
-			a.previousValue = record.Last.Float64()
+			e.previousTimestamp = record.LastTimestamp
+			e.previousValue = record.Last.Float64()
 		}
 		if !isInRange {
 			continue
 		}
-		bucket, err := a.openBucket(record.FirstTimestamp)
+		bucket, err := e.openBucket(record.FirstTimestamp)
 		if err != nil {
 			return count, err
 		}
-		bucket.addRecord(record, a.plan.statistics, a.plan.aggregation.Linear)
+		bucket.addRecord(record, e.plan.statistics, e.plan.aggregation.Linear)
 	}
-	return count, a.charge(bucketCost * count)
-}
-
-// addRecord adds the readings of record and the intervals between them.
-func (b *Bucket) addRecord(record *rollup.Record, needed statistics, isLinear bool) {
-	b.mergeSummary(&record.Summary, needed)
-	b.SineSum += record.SineSum
-	b.CosineSum += record.CosineSum
-	if needed&statisticIntegral == 0 || record.Count == 1 {
-		return
-	}
-	b.CoveredNanoseconds += float64(record.LastTimestamp - record.FirstTimestamp)
-	if isLinear {
-		b.addIntegral(record.LinearIntegral, false)
-	} else {
-		b.addIntegral(record.HeldIntegral, false)
-	}
+	return count, e.output.ChargeWork(BucketCost * count)
 }
 
 // addEachReading is addReadings for circular means and time-weighted functions. It also takes readings outside the range.
-func (a *aggregator) addEachReading(field row.FieldIndex, timestamps []int64, column *codec.Column, first, limit int) error {
+func (e *Evaluator) addEachReading(field row.FieldIndex, timestamps []int64, column *codec.Column, first, limit int) error {
 	timestamps = timestamps[first:limit]
 	values := &codec.Column{Kinds: column.Kinds[first:limit], Bits: column.Bits[first:limit], Text: column.Text}
-	if err := a.switchField(field); err != nil {
+	if err := e.switchField(field); err != nil {
 		return err
 	}
-	needsIntegral := a.plan.statistics&statisticIntegral != 0
-	needsDirection := a.plan.statistics&statisticDirection != 0
-	a.floats = values.AppendFloats(a.floats[:0])
+	needsIntegral := e.plan.statistics&StatisticIntegral != 0
+	needsDirection := e.plan.statistics&StatisticDirection != 0
+	e.floats = values.AppendFloats(e.floats[:0])
 	for start := 0; start < len(timestamps); start++ {
 		if !rollup.IsNumeric(values.Kinds[start], values.Bits[start]) {
 			continue
 		}
 		if needsIntegral {
-			if err := a.integrateAcrossBuckets(timestamps[start], a.floats[start]); err != nil {
+			if err := e.integrateAcrossBuckets(timestamps[start], e.floats[start]); err != nil {
 				return err
 			}
 		}
-		if !a.plan.Range.Contains(timestamps[start]) {
+		if !e.plan.Range.Contains(timestamps[start]) {
 			continue
 		}
-		bucket, err := a.openBucket(timestamps[start])
+		bucket, err := e.openBucket(timestamps[start])
 		if err != nil {
 			return err
 		}
-		end := start + countThrough(timestamps[start:], min(a.bounds.Max, a.plan.Range.Max))
+		end := start + countThrough(timestamps[start:], min(e.bounds.Max, e.plan.Range.Max))
 		bucket.AddColumn(timestamps, values, start, end)
 		for index := start; index < end && needsDirection; index++ {
 			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
-				bucket.addDirection(a.floats[index])
+				bucket.addDirection(e.floats[index])
 			}
 		}
 		if needsIntegral {
-			a.integrateWithinBucket(bucket, timestamps, values, start+1, end)
+			e.integrateWithinBucket(bucket, timestamps, values, start+1, end)
 		}
 		start = end - 1
 	}
-	return a.charge(len(timestamps))
+	return e.output.ChargeWork(len(timestamps))
 }
 
 // measureCoverage returns the nanoseconds from origin on that a reading at origin covers, if the next one is at next.
-func (p *plan) measureCoverage(origin, next int64) uint64 {
+func (p *Plan) measureCoverage(origin, next int64) uint64 {
 	maxGap := uint64(p.aggregation.MaxGap)
 	switch {
 	case p.aggregation.Linear && uint64(next-origin) <= maxGap:
@@ -187,10 +172,10 @@ func (p *plan) measureCoverage(origin, next int64) uint64 {
 }
 
 // integrateWithinBucket adds the intervals that end at the readings [start, end), all of which lie in bucket.
-func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
-	isLinear := a.plan.aggregation.Linear
-	firstTimestamp := a.previousTimestamp
-	firstValue := a.previousValue
+func (e *Evaluator) integrateWithinBucket(bucket *Bucket, timestamps []int64, values *codec.Column, start, end int) {
+	isLinear := e.plan.aggregation.Linear
+	firstTimestamp := e.previousTimestamp
+	firstValue := e.previousValue
 	var coveredNanoseconds uint64
 	bucket.integrate(func(scale float64) (integral float64) {
 		origin := firstTimestamp
@@ -200,18 +185,19 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 			if !rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
 				continue
 			}
-			if duration := a.plan.measureCoverage(origin, timestamps[index]); duration > 0 {
+			if duration := e.plan.measureCoverage(origin, timestamps[index]); duration > 0 {
 				originValue *= scale
 				if isLinear {
-					originValue = (originValue + a.floats[index]*scale) / 2
+					originValue = (originValue + e.floats[index]*scale) / 2
 				}
 				integral += originValue * float64(int64(duration))
 				covered += duration
 			}
-			origin, originValue = timestamps[index], a.floats[index]
+			origin = timestamps[index]
+			originValue = e.floats[index]
 		}
-		a.previousTimestamp = origin
-		a.previousValue = originValue
+		e.previousTimestamp = origin
+		e.previousValue = originValue
 		coveredNanoseconds = covered
 		return integral / 1e9
 	})
@@ -219,28 +205,28 @@ func (a *aggregator) integrateWithinBucket(bucket *Bucket, timestamps []int64, v
 }
 
 // integrateAcrossBuckets spreads the interval from the previous reading to this one over its buckets.
-func (a *aggregator) integrateAcrossBuckets(timestamp int64, value float64) error {
-	origin := a.previousTimestamp
-	originValue := a.previousValue
-	hasOrigin := a.hasPrevious
-	a.previousTimestamp = timestamp
-	a.previousValue = value
-	a.hasPrevious = true
-	covered := a.plan.measureCoverage(origin, timestamp)
+func (e *Evaluator) integrateAcrossBuckets(timestamp int64, value float64) error {
+	origin := e.previousTimestamp
+	originValue := e.previousValue
+	hasOrigin := e.hasPrevious
+	e.previousTimestamp = timestamp
+	e.previousValue = value
+	e.hasPrevious = true
+	covered := e.plan.measureCoverage(origin, timestamp)
 	if !hasOrigin || covered == 0 {
 		return nil
 	}
-	last := min(origin+int64(covered)-1, a.plan.Range.Max)
-	for first := max(origin, a.plan.Range.Min); first <= last; {
-		bucket, err := a.openBucket(first)
+	last := min(origin+int64(covered)-1, e.plan.Range.Max)
+	for first := max(origin, e.plan.Range.Min); first <= last; {
+		bucket, err := e.openBucket(first)
 		if err != nil {
 			return err
 		}
-		duration := min(last, a.bounds.Max) - first + 1
+		duration := min(last, e.bounds.Max) - first + 1
 		bucket.integrate(func(scale float64) float64 {
 			mean := originValue * scale
 			switch {
-			case !a.plan.aggregation.Linear:
+			case !e.plan.aggregation.Linear:
 			case rollup.IsFinite(mean):
 				mean += (value*scale - mean) * (float64(first-origin) + float64(duration)/2) / float64(timestamp-origin)
 			default: // The slope from an infinite originValue would give NaN, unlike an interval within a bucket or a record.

@@ -1,4 +1,4 @@
-package query
+package aggregate
 
 import (
 	"fmt"
@@ -69,13 +69,13 @@ type bucketLocator struct {
 func (l *bucketLocator) locate(timestamp int64) row.TimeRange {
 	if l.Step > 0 {
 		if end := l.previousEnd; l.hasPrevious && timestamp > end && uint64(timestamp-end) <= uint64(l.Step) {
-			l.previousEnd = addClamped(end, l.Step)
+			l.previousEnd = AddClamped(end, l.Step)
 			return row.TimeRange{Min: end + 1, Max: l.previousEnd}
 		}
 		elapsed := floorModulo(floorModulo(timestamp, l.Step)-floorModulo(l.Offset, l.Step), l.Step)
-		l.previousEnd = addClamped(timestamp, l.Step-1-elapsed)
+		l.previousEnd = AddClamped(timestamp, l.Step-1-elapsed)
 		l.hasPrevious = true
-		return row.TimeRange{Min: addClamped(timestamp, -elapsed), Max: l.previousEnd}
+		return row.TimeRange{Min: AddClamped(timestamp, -elapsed), Max: l.previousEnd}
 	}
 	if l.Calendar == CalendarNone {
 		return row.AllTime
@@ -155,7 +155,8 @@ func findCommonDivisor(a, b int64) int64 {
 	return a
 }
 
-func addClamped(timestamp, duration int64) int64 {
+// AddClamped returns timestamp + duration, or the nearest int64.
+func AddClamped(timestamp, duration int64) int64 {
 	switch sum := timestamp + duration; {
 	case duration > 0 && sum < timestamp:
 		return math.MaxInt64
@@ -164,8 +165,4 @@ func addClamped(timestamp, duration int64) int64 {
 	default:
 		return sum
 	}
-}
-
-func intersectRanges(a, b row.TimeRange) row.TimeRange {
-	return row.TimeRange{Min: max(a.Min, b.Min), Max: min(a.Max, b.Max)}
 }

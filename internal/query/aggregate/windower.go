@@ -1,4 +1,4 @@
-package query
+package aggregate
 
 import (
 	"math"
@@ -24,14 +24,14 @@ var omittedFields = map[WindowFunction]rollup.Fields{
 // nativeFields are those that no PromQL function reads.
 const nativeFields = rollup.FieldIntegrals | rollup.FieldDirections
 
-// windower evaluates a plan's Windows for a worker's series. It summarizes
+// windower evaluates a plan's Windows for an Evaluator. It summarizes
 // each pane once, and then slides the windows over the panes.
 type windower struct {
-	*aggregator // For the current series, the groups and pieceReader.
-	function    WindowFunction
-	isAligned   bool // All edges are multiples of the finest rollups' width.
-	scanner     store.Scanner
-	calls       *callEvaluator // For WindowCall.
+	*Evaluator // For the current series.
+	function   WindowFunction
+	isAligned  bool // All edges are multiples of the finest rollups' width.
+	scanner    store.Scanner
+	calls      *callEvaluator // For WindowCall.
 
 	panes []pane // Ascending.
 	// The output of the current series, unless it is grouped.
@@ -39,9 +39,9 @@ type windower struct {
 	values     codec.Column
 }
 
-func newWindower(owner *aggregator) *windower {
+func newWindower(owner *Evaluator) *windower {
 	windows := &owner.plan.windows
-	w := &windower{aggregator: owner, function: windows.Function}
+	w := &windower{Evaluator: owner, function: windows.Function}
 	w.scanner.VisitReadings = w.addChunk
 	if windows.Length < windows.Step && windows.Count > 1 {
 		w.scanner.FindNext = w.findNextWindow
@@ -67,17 +67,7 @@ func newWindower(owner *aggregator) *windower {
 	return w
 }
 
-func (w *windower) evaluateSource(selection catalog.Selection) error {
-	return w.processThroughCache(selection, w.computeWindows, func(buckets []Bucket) error {
-		for index := range buckets {
-			w.appendResult(buckets[index].Start, makeFloat(buckets[index].Sum))
-		}
-		return w.flushOutput()
-	})
-}
-
-func (w *windower) computeWindows(selection catalog.Selection) (err error) {
-	w.selectGroup(selection.Source)
+func (w *windower) readSource(selection catalog.Selection) (err error) {
 	windows := &w.plan.windows
 	times := w.plan.Range
 	if w.scanner.VisitRecords == nil {
@@ -97,15 +87,11 @@ func (w *windower) computeWindows(selection catalog.Selection) (err error) {
 	case windows.Count == 1:
 		err = w.reader.Summarize(selection, times, 0, w.addWindow)
 	default:
-		if err = w.checkReadingsRetained(); err == nil {
+		err = w.checkReadingsRetained()
+		if err == nil {
 			err = w.reader.Scan(selection, times, &w.scanner)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	err = w.finishSeries()
-	w.hasField = false
 	return err
 }
 
@@ -159,7 +145,8 @@ func (w *windower) addChunk(field row.FieldIndex, timestamps []int64, values *co
 	var end int
 	for start := first; start < limit && err == nil; start = end {
 		paneEnd, isGap := w.plan.windows.locatePane(TruncateTimestamp(timestamps[start]))
-		switch end = start + countThrough(timestamps[start:limit], findLastTimestamp(paneEnd)); {
+		end = start + countThrough(timestamps[start:limit], findLastTimestamp(paneEnd))
+		switch {
 		case isGap:
 		case w.function == WindowReadings:
 			for _, timestamp := range timestamps[start:end] {
@@ -174,13 +161,13 @@ func (w *windower) addChunk(field row.FieldIndex, timestamps []int64, values *co
 			w.addToPane(w.openPane(timestamps[start]), &summary)
 		}
 	}
-	if err == nil && len(w.timestamps) >= maxChunkBuckets {
+	if err == nil && len(w.timestamps) >= MaxChunkBuckets {
 		err = w.flushOutput()
 	}
 	if err != nil {
 		return err
 	}
-	return w.charge(limit - first)
+	return w.output.ChargeWork(limit - first)
 }
 
 // addWindow takes the summary of a query's only window.
@@ -189,21 +176,22 @@ func (w *windower) addWindow(field row.FieldIndex, _ int64, summary *rollup.Summ
 		return err
 	}
 	w.addToPane(w.openPane(summary.FirstTimestamp), summary)
-	return w.charge(bucketCost)
+	return w.output.ChargeWork(BucketCost)
 }
 
 func (w *windower) appendResult(millisecond int64, result rollup.Number) {
 	w.timestamps = append(w.timestamps, millisecond)
-	w.values.Kinds, w.values.Bits = append(w.values.Kinds, result.Kind), append(w.values.Bits, result.Bits)
+	w.values.Kinds = append(w.values.Kinds, result.Kind)
+	w.values.Bits = append(w.values.Bits, result.Bits)
 }
 
 func (w *windower) emitValue(millisecond int64, result rollup.Number) error {
-	if w.plan.aggregation.Grouping == nil && w.recorded == nil {
+	if w.plan.aggregation.Grouping == nil {
 		w.appendResult(millisecond, result)
 	} else if rollup.IsNumeric(result.Kind, result.Bits) {
 		w.appendBucket(millisecond).SetReading(millisecond, result)
 	}
-	if len(w.timestamps)+len(w.buckets) < maxChunkBuckets {
+	if len(w.timestamps)+len(w.buckets) < MaxChunkBuckets {
 		return nil
 	}
 	return w.flushOutput()
@@ -214,11 +202,11 @@ func (w *windower) flushOutput() error {
 	if count == 0 {
 		return w.flushBuckets()
 	}
-	err := w.encoder.appendReadings(w.timestamps, &w.values)
+	err := w.output.WritePoints(w.timestamps, &w.values)
 	w.timestamps = w.timestamps[:0]
 	w.values.Reset()
 	if err != nil {
 		return err
 	}
-	return w.charge(count)
+	return w.output.ChargeWork(count)
 }

@@ -1,4 +1,4 @@
-package query
+package aggregate
 
 import (
 	"math"
@@ -37,7 +37,9 @@ func (w *windower) appendPane(end int64, isGap bool) *pane {
 	w.panes = slices.Grow(w.panes, 1)[:len(w.panes)+1]
 	added := &w.panes[len(w.panes)-1]
 	*added = pane{}
-	added.end, added.lastTimestamp, added.isGap = end, findLastTimestamp(end), isGap
+	added.end = end
+	added.lastTimestamp = findLastTimestamp(end)
+	added.isGap = isGap
 	return added
 }
 
@@ -72,13 +74,17 @@ func (w *windower) addRecords(field row.FieldIndex, records []rollup.Record) (co
 	}
 	for ; count < len(records); count++ {
 		summary := &records[count].Summary
-		if current := w.openPane(summary.FirstTimestamp); summary.LastTimestamp <= current.lastTimestamp {
+		current := w.openPane(summary.FirstTimestamp)
+		if summary.LastTimestamp <= current.lastTimestamp {
 			w.addToPane(current, summary)
-		} else if !w.splitAtEdge(current, summary) {
+			continue
+		}
+		isSplit := w.splitAtEdge(current, summary)
+		if !isSplit {
 			break
 		}
 	}
-	return count, w.charge(bucketCost * count)
+	return count, w.output.ChargeWork(BucketCost * count)
 }
 
 // splitAtEdge adds a summary whose first reading is on an edge, if that is exact: it begins a bucket, but it ends a window.
@@ -100,7 +106,9 @@ func (w *windower) splitAtEdge(current *pane, summary *rollup.Summary) bool {
 		current.MergeSum(&rollup.Summary{Count: 1, Sum: first})
 		current.raiseMagnitude(findFiniteMagnitude(first))
 		next := w.appendPane(nextEnd, isGap)
-		next.Count, next.Sum, next.magnitude = summary.Count-1, restSum, findMagnitude(summary)
+		next.Count = summary.Count - 1
+		next.Sum = restSum
+		next.magnitude = findMagnitude(summary)
 		return true
 	}
 	rest, isExact := removeFirstReading(summary, w.function)
@@ -154,7 +162,8 @@ func (w *windower) slideWindows() error {
 	panes := w.panes
 	w.panes = panes[:0]
 	var tail pane
-	for index, low, middle, high := 0, 0, 0, 0; low < len(panes); index++ {
+	var low, middle, high int
+	for index := 0; low < len(panes); index++ {
 		if windows.computeEnd(index) < panes[low].end {
 			index = windows.findWindow(panes[low].end)
 		}
@@ -244,18 +253,18 @@ func (w *windower) emitWindow(end int64, window *pane) (err error) {
 
 // sumReadings returns the compensated sum of the current series' readings, each divided by divisor.
 func (w *windower) sumReadings(times row.TimeRange, divisor float64) (float64, error) {
-	if w.pieceReader == nil {
-		w.pieceReader = w.snapshot.NewReader()
+	if w.nestedReader == nil {
+		w.nestedReader = w.snapshot.NewReader()
 	}
 	var sum, compensation float64
 	selection := catalog.Selection{Source: w.source, Fields: []row.FieldIndex{w.field}}
-	err := w.pieceReader.Read(selection, times, func(_ row.FieldIndex, _ []int64, values *codec.Column) error {
+	err := w.nestedReader.Read(selection, times, func(_ row.FieldIndex, _ []int64, values *codec.Column) error {
 		for index, kind := range values.Kinds {
 			if rollup.IsNumeric(kind, values.Bits[index]) {
 				sum, compensation = kahansum.Inc(values.Value(index).Float64()/divisor, sum, compensation)
 			}
 		}
-		return w.charge(values.Len())
+		return w.output.ChargeWork(values.Len())
 	})
 	return sum + compensation, err
 }

@@ -1,4 +1,4 @@
-package query
+package aggregate
 
 import (
 	"fmt"
@@ -30,26 +30,27 @@ const (
 	FunctionCoverage
 )
 
-// statistics is a set of fields of a Bucket. Count is always present.
-type statistics uint8
+// Statistics is a set of fields of a Bucket. Count is always present.
+type Statistics uint8
 
+// The statistics.
 const (
-	statisticSum statistics = 1 << iota
-	statisticM2
-	statisticMin
-	statisticMax
-	statisticFirst
-	statisticLast
-	statisticDirection
-	statisticIntegral
+	StatisticSum Statistics = 1 << iota
+	StatisticM2
+	StatisticMin
+	StatisticMax
+	StatisticFirst
+	StatisticLast
+	StatisticDirection
+	StatisticIntegral
 )
 
 // listOmittedFields returns the fields of a rollup record that none of the statistics needs.
-func (needed statistics) listOmittedFields() rollup.Fields {
+func (needed Statistics) listOmittedFields() rollup.Fields {
 	omitted := rollup.AllFields
-	for users, field := range map[statistics]rollup.Fields{
-		statisticSum: rollup.FieldSum, statisticM2: rollup.FieldM2, statisticDirection: rollup.FieldDirections, statisticIntegral: rollup.FieldIntegrals,
-		statisticMin | statisticMax | statisticFirst | statisticLast | statisticIntegral: rollup.FieldReadings,
+	for users, field := range map[Statistics]rollup.Fields{
+		StatisticSum: rollup.FieldSum, StatisticM2: rollup.FieldM2, StatisticDirection: rollup.FieldDirections, StatisticIntegral: rollup.FieldIntegrals,
+		StatisticMin | StatisticMax | StatisticFirst | StatisticLast | StatisticIntegral: rollup.FieldReadings,
 	} {
 		if needed&users != 0 {
 			omitted &^= field
@@ -60,29 +61,29 @@ func (needed statistics) listOmittedFields() rollup.Fields {
 
 type functionDefinition struct {
 	name       string
-	statistics statistics
+	statistics Statistics
 }
 
 var functionDefinitions = []functionDefinition{
 	FunctionCount:            {"count", 0},
-	FunctionSum:              {"sum", statisticSum},
-	FunctionMin:              {"min", statisticMin},
-	FunctionMax:              {"max", statisticMax},
-	FunctionMean:             {"mean", statisticSum},
-	FunctionStddev:           {"stddev", statisticSum | statisticM2 | statisticMin | statisticMax}, // Summary.Merge reads all four.
-	FunctionFirst:            {"first", statisticFirst},
-	FunctionLast:             {"last", statisticLast},
-	FunctionCircularMean:     {"circular_mean", statisticDirection},
-	FunctionTimeWeightedMean: {"time_weighted_mean", statisticIntegral},
-	FunctionIntegral:         {"integral", statisticIntegral},
-	FunctionCoverage:         {"coverage", statisticIntegral},
+	FunctionSum:              {"sum", StatisticSum},
+	FunctionMin:              {"min", StatisticMin},
+	FunctionMax:              {"max", StatisticMax},
+	FunctionMean:             {"mean", StatisticSum},
+	FunctionStddev:           {"stddev", StatisticSum | StatisticM2 | StatisticMin | StatisticMax}, // Summary.Merge reads all four.
+	FunctionFirst:            {"first", StatisticFirst},
+	FunctionLast:             {"last", StatisticLast},
+	FunctionCircularMean:     {"circular_mean", StatisticDirection},
+	FunctionTimeWeightedMean: {"time_weighted_mean", StatisticIntegral},
+	FunctionIntegral:         {"integral", StatisticIntegral},
+	FunctionCoverage:         {"coverage", StatisticIntegral},
 }
 
 func (f Function) String() string { return functionDefinitions[f].name }
 
 // IsTimeWeighted reports whether f depends on Aggregation.MaxGap and Aggregation.Linear.
 func (f Function) IsTimeWeighted() bool {
-	return functionDefinitions[f].statistics == statisticIntegral
+	return int(f) < len(functionDefinitions) && functionDefinitions[f].statistics == StatisticIntegral
 }
 
 // ListFunctionNames returns the name of each Function, by value.
@@ -95,7 +96,8 @@ func ListFunctionNames() (names []string) {
 
 // ParseFunction returns the function with the given name.
 func ParseFunction(name string) (Function, error) {
-	if index := slices.IndexFunc(functionDefinitions, func(definition functionDefinition) bool { return definition.name == name }); index >= 0 {
+	index := slices.IndexFunc(functionDefinitions, func(definition functionDefinition) bool { return definition.name == name })
+	if index >= 0 {
 		return Function(index), nil
 	}
 	return 0, fmt.Errorf("%w: unknown function %.50q, expected one of %s", ErrInvalid, name, strings.Join(ListFunctionNames(), ", "))
@@ -127,7 +129,7 @@ type Grouping struct {
 // keepsLabel reports whether groups have the named label.
 func (g *Grouping) keepsLabel(name string) bool { return slices.Contains(g.Labels, name) != g.Without }
 
-func (a *Aggregation) neededStatistics() (needed statistics) {
+func (a *Aggregation) listStatistics() (needed Statistics) {
 	for _, function := range a.Functions {
 		needed |= functionDefinitions[function].statistics
 	}
@@ -185,81 +187,4 @@ func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value rollup.
 
 func makeFloat(number float64) rollup.Number {
 	return rollup.Number{Kind: row.KindFloat64, Bits: math.Float64bits(number)}
-}
-
-// Bucket holds the aggregates of one time bucket of a series or a group.
-type Bucket struct {
-	Start int64
-	rollup.Summary
-	// SineSum and CosineSum treat the readings as angles in degrees.
-	SineSum, CosineSum float64
-	// Integral is in value-seconds, over the CoveredNanoseconds that readings cover.
-	Integral, CoveredNanoseconds float64
-	// isIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
-	isIntegralScaled bool
-}
-
-func (b *Bucket) addIntegral(integral float64, isScaled bool) {
-	if !b.isIntegralScaled && (isScaled || !rollup.IsFinite(b.Integral+integral)) {
-		b.Integral *= rollup.OverflowScale
-		b.isIntegralScaled = true
-	}
-	if b.isIntegralScaled && !isScaled {
-		integral *= rollup.OverflowScale
-	}
-	b.Integral += integral
-	b.isIntegralScaled = b.isIntegralScaled && rollup.IsFinite(b.Integral)
-}
-
-// integrate adds an integral that compute returns for the readings times scale.
-func (b *Bucket) integrate(compute func(scale float64) float64) {
-	if integral := compute(1); rollup.IsFinite(integral) {
-		b.addIntegral(integral, false)
-	} else {
-		b.addIntegral(compute(rollup.OverflowScale), true)
-	}
-}
-
-func (b *Bucket) divideIntegral(seconds float64) float64 {
-	if b.isIntegralScaled {
-		return b.Integral / seconds / rollup.OverflowScale
-	}
-	return b.Integral / seconds
-}
-
-func (b *Bucket) mergeSummary(other *rollup.Summary, needed statistics) {
-	switch {
-	case needed&(statisticM2|statisticFirst|statisticLast) != 0:
-		b.Merge(other)
-	case needed&(statisticMin|statisticMax) != 0:
-		b.MergeExtremes(other)
-	default:
-		b.MergeSum(other)
-	}
-}
-
-func (b *Bucket) mergeBucket(other *Bucket, needed statistics) {
-	b.mergeSummary(&other.Summary, needed)
-	if needed&(statisticDirection|statisticIntegral) == 0 {
-		return
-	}
-	b.SineSum += other.SineSum
-	b.CosineSum += other.CosineSum
-	b.addIntegral(other.Integral, other.isIntegralScaled)
-	b.CoveredNanoseconds += other.CoveredNanoseconds
-}
-
-func (b *Bucket) addDirection(degrees float64) {
-	sine, cosine := rollup.ComputeDirection(degrees)
-	b.SineSum += sine
-	b.CosineSum += cosine
-}
-
-// computeDirection returns the mean angle in [0, 360), rounded to nine decimals.
-func (b *Bucket) computeDirection() (degrees float64, defined bool) {
-	if math.Hypot(b.SineSum, b.CosineSum) <= 1e-9*float64(b.Count) {
-		return 0, false
-	}
-	nanodegrees := math.Round(math.Atan2(b.SineSum, b.CosineSum) * (180e9 / math.Pi))
-	return math.Mod(nanodegrees+360e9, 360e9) / 1e9, true
 }

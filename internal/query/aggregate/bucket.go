@@ -1,0 +1,100 @@
+package aggregate
+
+import (
+	"math"
+
+	"github.com/juniper-grid/sensorlog/internal/rollup"
+)
+
+// Bucket holds the aggregates of one time bucket of a series or a group.
+type Bucket struct {
+	Start int64
+	rollup.Summary
+	// SineSum and CosineSum treat the readings as angles in degrees.
+	SineSum, CosineSum float64
+	// Integral is in value-seconds, over the CoveredNanoseconds that readings cover.
+	Integral, CoveredNanoseconds float64
+	// IsIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
+	IsIntegralScaled bool
+}
+
+func (b *Bucket) addIntegral(integral float64, isScaled bool) {
+	if !b.IsIntegralScaled && (isScaled || !rollup.IsFinite(b.Integral+integral)) {
+		b.Integral *= rollup.OverflowScale
+		b.IsIntegralScaled = true
+	}
+	if b.IsIntegralScaled && !isScaled {
+		integral *= rollup.OverflowScale
+	}
+	b.Integral += integral
+	b.IsIntegralScaled = b.IsIntegralScaled && rollup.IsFinite(b.Integral)
+}
+
+// integrate adds an integral that compute returns for the readings times scale.
+func (b *Bucket) integrate(compute func(scale float64) float64) {
+	if integral := compute(1); rollup.IsFinite(integral) {
+		b.addIntegral(integral, false)
+	} else {
+		b.addIntegral(compute(rollup.OverflowScale), true)
+	}
+}
+
+func (b *Bucket) divideIntegral(seconds float64) float64 {
+	if b.IsIntegralScaled {
+		return b.Integral / seconds / rollup.OverflowScale
+	}
+	return b.Integral / seconds
+}
+
+func (b *Bucket) mergeSummary(other *rollup.Summary, needed Statistics) {
+	switch {
+	case needed&(StatisticM2|StatisticFirst|StatisticLast) != 0:
+		b.Merge(other)
+	case needed&(StatisticMin|StatisticMax) != 0:
+		b.MergeExtremes(other)
+	default:
+		b.MergeSum(other)
+	}
+}
+
+func (b *Bucket) mergeBucket(other *Bucket, needed Statistics) {
+	b.mergeSummary(&other.Summary, needed)
+	if needed&(StatisticDirection|StatisticIntegral) == 0 {
+		return
+	}
+	b.SineSum += other.SineSum
+	b.CosineSum += other.CosineSum
+	b.addIntegral(other.Integral, other.IsIntegralScaled)
+	b.CoveredNanoseconds += other.CoveredNanoseconds
+}
+
+func (b *Bucket) addDirection(degrees float64) {
+	sine, cosine := rollup.ComputeDirection(degrees)
+	b.SineSum += sine
+	b.CosineSum += cosine
+}
+
+// computeDirection returns the mean angle in [0, 360), rounded to nine decimals.
+func (b *Bucket) computeDirection() (degrees float64, defined bool) {
+	if math.Hypot(b.SineSum, b.CosineSum) <= 1e-9*float64(b.Count) {
+		return 0, false
+	}
+	nanodegrees := math.Round(math.Atan2(b.SineSum, b.CosineSum) * (180e9 / math.Pi))
+	return math.Mod(nanodegrees+360e9, 360e9) / 1e9, true
+}
+
+// addRecord adds the readings of record and the intervals between them.
+func (b *Bucket) addRecord(record *rollup.Record, needed Statistics, isLinear bool) {
+	b.mergeSummary(&record.Summary, needed)
+	b.SineSum += record.SineSum
+	b.CosineSum += record.CosineSum
+	if needed&StatisticIntegral == 0 || record.Count == 1 {
+		return
+	}
+	b.CoveredNanoseconds += float64(record.LastTimestamp - record.FirstTimestamp)
+	if isLinear {
+		b.addIntegral(record.LinearIntegral, false)
+	} else {
+		b.addIntegral(record.HeldIntegral, false)
+	}
+}
