@@ -61,6 +61,37 @@ func (d Directory) Restore(ctx context.Context, manifest *Manifest, targets map[
 	})
 }
 
+// ReadDirections returns the declaration of directions in a backup. Each shard has it in its last segment.
+// They differ only if it changed during the backup, and then the shard that flushed last decides.
+func (d Directory) ReadDirections(manifest *Manifest) (store.Directions, error) {
+	var newest Segment
+	var newestShard topology.ShardID
+	for shard, listing := range manifest.Shards {
+		var last Segment
+		for _, listed := range listing.Segments {
+			if listed.First != 0 && listed.Last > last.Last {
+				last = listed
+			}
+		}
+		if last.First != 0 && last.FlushSeconds >= newest.FlushSeconds {
+			newest = last
+			newestShard = topology.ShardID(shard)
+		}
+	}
+	if newest.First == 0 {
+		return "", nil
+	}
+	file := d.openSegment(newestShard, newest)
+	defer file.Close()
+	info, err := file.ReadInfo()
+	return store.Directions(info.Directions), err
+}
+
+func (d Directory) openSegment(shard topology.ShardID, listed Segment) *segment.File {
+	info := segment.Info{Header: segment.Header{First: listed.First, Last: store.Position{Index: listed.Last}}}
+	return segment.NewFile(segment.NewCache(memory.NewBudget(chunkBytes), 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
+}
+
 // installRollups installs a file of final rollups, unless an earlier attempt has reached the segments.
 func (d Directory) installRollups(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment) error {
 	if restored.Durable().Index > 0 {
@@ -93,8 +124,7 @@ func installFile(restored *store.Store, descriptor store.Descriptor, write func(
 
 // installSegment reads the file twice, because a download needs the hash of the changed file in advance.
 func (d Directory) installSegment(ctx context.Context, restored *store.Store, shard topology.ShardID, listed Segment, last store.Position) error {
-	info := segment.Info{Header: segment.Header{First: listed.First, Last: last}}
-	original := segment.NewFile(segment.NewCache(memory.NewBudget(chunkBytes), 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
+	original := d.openSegment(shard, listed)
 	keptBytes, tail, err := original.ReplacePosition(last)
 	original.Close()
 	if err != nil {

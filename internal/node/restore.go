@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/retention"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -21,8 +22,9 @@ const restoreMarkerName = "restore-incomplete"
 
 // Restore names the backup from which a cluster is created.
 type Restore struct {
-	Directory backup.Directory
-	Manifest  *backup.Manifest
+	Directory  backup.Directory
+	Manifest   *backup.Manifest
+	Directions store.Directions // The result of Directory.ReadDirections.
 }
 
 // describeOrigin accepts a nil receiver. The retention periods are not restored,
@@ -33,7 +35,7 @@ func (r *Restore) describeOrigin() metadata.Origin {
 	}
 	return metadata.Origin{
 		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
-		Records: map[string]string{retention.RecordKey: retention.EncodeFloors(r.Manifest.Floors())},
+		Records: map[string]string{retention.RecordKey: retention.EncodeRestoredSettings(r.Manifest.Floors(), r.Directions)},
 	}
 }
 

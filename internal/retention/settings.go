@@ -73,16 +73,16 @@ type settings struct {
 	Readings Period       `json:"readings"`
 	Rollups  Period       `json:"rollups"`
 	Floors   store.Floors `json:"floors"`
-	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs, such as those of a backup.
+	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs.
 	Directions    store.Directions `json:"directions,omitempty"`
 	HasDirections bool             `json:"has_directions,omitempty"`
 }
 
 var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}
 
-// EncodeFloors returns the record of a cluster that keeps everything from floors on.
-func EncodeFloors(floors store.Floors) string {
-	return settings{Version: recordVersion, Floors: floors}.encode()
+// EncodeRestoredSettings returns the record of a restored cluster, which keeps everything from floors on.
+func EncodeRestoredSettings(floors store.Floors, directions store.Directions) string {
+	return settings{Version: recordVersion, Floors: floors, Directions: directions, HasDirections: directions != ""}.encode()
 }
 
 func (s settings) encode() string {

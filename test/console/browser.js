@@ -52,6 +52,8 @@ async function checkOverview() {
   await saveScreenshot("overview");
   await getPicker("Sensor").selectOption("wind_direction");
   await page.locator(".tile strong").getByText("0°", { exact: true }).waitFor();
+  await getPicker("Sensor").selectOption("Wa_avg"); // Only the declaration makes it a direction.
+  await page.locator(".tile strong").getByText("5°", { exact: true }).waitFor();
   await getPicker("Sensor").selectOption("power");
   await getPicker("Bucket").selectOption("history");
   await waitForText("1 of 1 silent");
@@ -103,6 +105,8 @@ async function moveCursor(fraction) {
 }
 
 async function checkChartValues() {
+  await enterSelector('Wa_avg{farm="north"}');
+  await waitForText("Directions show their circular mean");
   await enterSelector('wind_direction{farm="north"}');
   await waitForText("circular mean");
 

@@ -34,6 +34,7 @@ func buildLines(now time.Time) string {
 	}
 	fmt.Fprintf(&lines, "m,farm=north,turbine=silent power=5000 %d\n", now.Unix()-14*60)
 	fmt.Fprintf(&lines, "m,farm=north,turbine=t0 wind_direction=359 %d\nm,farm=north,turbine=t1 wind_direction=1 %[1]d\n", now.Unix())
+	fmt.Fprintf(&lines, "m,farm=north,turbine=t0 Wa_avg=350 %d\nm,farm=north,turbine=t1 Wa_avg=20 %[1]d\n", now.Unix())
 	for sensor := range 60 {
 		fmt.Fprintf(&lines, "m,farm=north,turbine=t2 bearing%d=%[1]d %d\n", sensor, now.Unix()-3600)
 	}
@@ -71,6 +72,9 @@ func TestConsoleInChromium(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{})
 	writeLines(t, cluster.Nodes[0].URL+"/write?precision=s", buildLines(time.Now()))
 	writeLines(t, cluster.Nodes[0].URL+"/write?precision=s&db=history", "m,farm=north,turbine=t0 power=1 1700000000")
+	if output, err := cluster.Nodes[0].Run("retention", "set", "--directions", `Wa_avg{farm="north"}`); err != nil {
+		t.Fatalf("declaring a direction: %v\n%s", err, output)
+	}
 	nodeURL, err := url.Parse(cluster.Nodes[0].URL)
 	if err != nil {
 		t.Fatal(err)

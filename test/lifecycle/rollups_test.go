@@ -125,4 +125,5 @@ func TestFiguresOutlastReadingsDiskLossAndRestore(t *testing.T) {
 	requireOutput(t, first, "", "backup", directory)
 	restored := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Backup: directory})
 	waitForFigures(restored, restored.Nodes[0], expected)
+	requireOutput(t, restored.Nodes[0], "Wa_avg", "retention", "set", "--readings", formatPeriod(3), "--rollups", "10y", "--confirm")
 }

@@ -21,7 +21,7 @@ export function createSilentAgePicker() {
 }
 
 export function createAnglePicker() {
-  return createPicker("Angles", "angles", ["", "yes", "no"], readState().angles ?? "", "by name");
+  return createPicker("Angles", "angles", ["", "yes", "no"], readState().angles ?? "", "automatic");
 }
 
 /** @param {string[]} options @param {string[]} preferences */

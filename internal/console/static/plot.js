@@ -1,9 +1,9 @@
 // A plot of the mean of each series, inside a band from its minimum to its maximum.
 
 import { fetchJSON } from "./api.js";
+import { isDirection, isGroupDirection, refreshDeclaration } from "./directions.js";
 import { formatNumber, formatSelector, parseDuration, splitLabels } from "./format.js";
 import { changeState, createCard, createElement } from "./page.js";
-import { isDirection } from "./readings.js";
 
 /** @import {Labels} from "./api.js" */
 /** @typedef {{labels: Labels, timestamps: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], isDirection?: boolean}} Buckets */
@@ -36,9 +36,16 @@ export async function fetchBuckets(parameters, range, signal) {
   /** @param {string} functions @returns {Promise<Buckets[]>} */
   const fetchFunctions = async (functions) => (await fetchJSON("aggregate", { ...parameters, start, end, step, functions, precision: "ms" }, signal)).series;
   const series = await fetchFunctions("mean,min,max");
-  if (!series.some(({ labels }) => isDirection(labels.__name__))) return series;
+  await refreshDeclaration(signal);
+  const directions = new Set();
+  for (const { labels } of series) {
+    const groupBy = parameters.group_by;
+    const holdsAngles = groupBy ? await isGroupDirection(labels, groupBy, parameters["match[]"], signal) : isDirection(labels);
+    if (holdsAngles) directions.add(formatSelector(labels));
+  }
+  if (directions.size === 0) return series;
   return (await fetchFunctions("mean,min,max,circular_mean")).map((item) =>
-    isDirection(item.labels.__name__) ? { ...item, isDirection: true, mean: item.circular_mean, min: [], max: [] } : item);
+    directions.has(formatSelector(item.labels)) ? { ...item, isDirection: true, mean: item.circular_mean, min: [], max: [] } : item);
 }
 
 /** Returns the columns of a series, with nulls that break the line where buckets are much further apart than usual. @param {Buckets} series */

@@ -2,8 +2,8 @@
 
 import { readSilentAge } from "./age.js";
 import { fetchText } from "./api.js";
+import { isDirection, refreshDeclaration } from "./directions.js";
 import { formatNumber, formatSelector } from "./format.js";
-import { readState } from "./page.js";
 
 /** @import {Labels} from "./api.js" */
 /** @typedef {{labels: Labels, timestamp: number, text: string, number: number | undefined, isSilent: boolean}} Reading */
@@ -28,16 +28,11 @@ async function fetchReadings(parameters, signal) {
 
 /** Returns one reading per series. The query for silent series also finds those with a wrong clock. @param {string} match @param {AbortSignal} signal */
 export async function fetchLatest(match, signal) {
+  await refreshDeclaration(signal);
   const answers = await Promise.all([
     fetchReadings({ "match[]": match }, signal), fetchReadings({ "match[]": match, silent_for: readSilentAge() }, signal),
   ]);
   return [...new Map(answers.flat().map((reading) => [formatSelector(reading.labels), reading])).values()];
-}
-
-/** Reports whether a sensor's values are angles in degrees: as the URL says, or else by its name. @param {string} sensor */
-export function isDirection(sensor) {
-  const { angles } = readState();
-  return angles ? angles === "yes" : /direction|azimuth|heading|(yaw|nacelle).?(angle|pos)|(^|[^a-z])(dir|yaw$)/i.test(sensor);
 }
 
 /** @param {number[]} numbers */
@@ -65,6 +60,6 @@ export function summarizeReadings(readings) {
     : readings.reduce((newest, reading) => Math.max(newest, reading.timestamp), -Infinity);
   const summary = { timestamp, silentCount: readings.length - current.length, total: "", mean: "no data" };
   if (numbers.length === 0) return summary;
-  if (isDirection(readings[0].labels.__name__)) return { ...summary, mean: formatCircularMean(numbers) };
+  if (readings.every(({ labels }) => isDirection(labels))) return { ...summary, mean: formatCircularMean(numbers) };
   return { ...summary, total: formatNumber(computeSum(numbers)), mean: formatNumber(computeSum(numbers) / numbers.length) };
 }
