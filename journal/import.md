@@ -139,3 +139,18 @@ and one `latest` query per 4 KiB of field names. `--measurement` skips both.
 
 An export writes `_` for an absent measurement, and the importer read every `_` that way, while a write keeps it. A marker tag would have made exports of Prometheus series invalid for other databases. A comment is ignored by every parser,
 so the export now announces the stand-in, and withdraws it before a real `_`, which keeps concatenated exports exact.
+
+### Files written to mislead it
+
+170 variants of three samples, imported into a node and read back, gave no silent misreading. About 40 small files written against the rules above gave six:
+
+| File | Was | Now |
+|---|---|---|
+| A text column that reads `Run` for the whole month | A tag, so next month's `Stop` split the sensor | Stops. This removes the guess that constant text is a tag, except under a name like `id` |
+| Two heights, `10.5` and `20.5`, or `true` and `false`, at each timestamp | One overwrote the other, since only text and integers were profiled | Stops. Every column is profiled, so a table of floats now takes the first pass too |
+| A leading integer column whose sources have one row each, some at one timestamp | Taken for a correction | Stops |
+| A source name only in its first row, from merged cells | A sparse field | Stops |
+| Empty cells in `turbine` | All such rows shared one series | Rejected |
+| `temp_probe` with 1 and 2 | Passed as a quantity | Stops |
+
+Left as they are: sources with fractional or clock-like names (`1.1`, `01:02`) that never share a timestamp, which the same argument makes undecidable.

@@ -75,6 +75,7 @@ type column struct {
 	hasQuotedCodes   bool   // The cells are identifiers such as "0010".
 	acceptsCodes     bool   // A cell such as "0010" is a number.
 	isDeclaredNumber bool   // --numbers names it.
+	isRequired       bool   // It is a detected tag that names the device, so the source of a row without it is unknown.
 	hasLaterNumbers  bool   // The whole file has numbers, which the sample may lack.
 }
 

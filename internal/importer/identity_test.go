@@ -73,6 +73,20 @@ func TestTagsComeFromTheWholeFile(t *testing.T) {
 		{"numbered sources by day", buildTable("time,P,Anlage", 80, func(index int) (int, string) {
 			return index/20*100 + index%10*2 + index/10%2, fmt.Sprintf("%d.5,%d", index, index/10%2)
 		}), nil, `give --tags "Anlage"`},
+		{"a numbered instrument", interleaved("time,temp_probe,P", "1", "2"), nil, `give --tags "temp_probe"`},
+		{"one row per source", "time,Anlage,P\n1704067200,1,1.5\n1704067200,2,2.5\n", nil, `give --tags "Anlage"`},
+		{"fractional sources", buildTable("time,height,P", 8, func(index int) (int, string) {
+			return index / 2, fmt.Sprintf("%d0.5,%d.5", 1+index%2, index)
+		}), nil, `give --tags "height"`},
+		{"boolean sources", buildTable("time,upper,P", 8, func(index int) (int, string) {
+			return index / 2, fmt.Sprintf("%t,%d.5", index%2 == 0, index)
+		}), nil, `give --tags "upper"`},
+		{"merged cells", interleaved("time,Anlage,P", "A", "", "", "", "B", "", "", ""), nil, `give --tags "Anlage"`},
+		{"an empty source", interleaved("time,turbine,P", "A", "", "B", ""), nil, "4 readings, 2 series, 4 rejected"},
+		{"the same with a declared tag", interleaved("time,turbine,P", "A", "", "B", ""), []string{"turbine"}, "8 readings, 3 series, 0 rejected"},
+		{"constant text", interleaved("time,Betrieb,P", "Run"), nil, `if it holds values, give --tags ""`},
+		{"a constant identifier", interleaved("time,serial_no,P", "X1"), nil, "8 readings, 1 series"},
+		{"integers after a status", "time,status,p\n1704067200,ok,1\n1704067201,ok,2\n1704067202,ok,1\n", nil, "6 readings, 2 series"},
 		{"coded sources", interleaved("time,code,P", "A", "B"), nil, `give --tags "code"`},
 		{"an integer state", interleaved("time,op_state,P", "1", "2"), nil, "16 readings, 2 series"},
 		{"an integer quantity", interleaved("time,rotor_rpm,P", "11", "12"), nil, "16 readings, 2 series"},
@@ -242,8 +256,8 @@ func TestFileNamesNeitherMergeNorSplitSensors(t *testing.T) {
 			t.Errorf("%s: actual %s, expected %s", test.paths, actual, test.expected)
 		}
 	}
-	asTag := writeFile(t, "time,turbine,model,p\n2024-03-01T10:00Z,T1,V90,1\n")
-	asField := writeFile(t, "time,turbine,model,p\n2024-03-02T10:00Z,T1,V90,1\n2024-03-02T10:00Z,T2,V80,1\n")
+	asTag := writeFile(t, "time,turbine,serial,p\n2024-03-01T10:00Z,T1,V90,1\n")
+	asField := writeFile(t, "time,turbine,serial,p\n2024-03-02T10:00Z,T1,V90,1\n2024-03-02T10:00Z,T2,V80,1\n")
 	if actual := summarizeFiles(t, Options{Measurement: "m"}, asTag, asField); !strings.Contains(actual, "a tag in only one") {
 		t.Errorf("a column with two roles gave %s", actual)
 	}

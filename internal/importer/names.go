@@ -20,8 +20,9 @@ var (
 	// quantityWords name a measured value, its statistic or its unit.
 	quantityWords = strings.Fields("power energy speed rpm temp temperature pressure humidity voltage current frequency torque pitch yaw angle direction dir " +
 		"level vibration count counter total hours seconds duration avg mean min max std sum kw kwh mw mwh kvar hz hpa deg pct percent")
-	identityWords = strings.Fields("id name number no nr serial")
-	stateWords    = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
+	instrumentWords = strings.Fields("unit probe meter sensor channel point index")
+	identityWords   = strings.Fields("id name number no nr serial")
+	stateWords      = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
 	// detailWords name a field of an event, but may name the sensor in a long table.
 	detailWords = strings.Fields("description category code")
 	unitWords   = strings.Fields("unit units")
@@ -73,6 +74,12 @@ func isSharedSourceName(name string) bool {
 		joined = strings.TrimSuffix(joined, suffix)
 	}
 	return slices.ContainsFunc(sharedSourceWords, func(word string) bool { return strings.HasSuffix(joined, word) })
+}
+
+// isQuantityName reports whether name is like "rotor_rpm" or "Power (kW)", and unlike "power_unit" or "temp probe".
+func isQuantityName(name string) bool {
+	words := splitWords(name)
+	return hasWord(name, quantityWords) && !slices.Contains(instrumentWords, words[len(words)-1])
 }
 
 // isIdentifierName reports whether name is like "id", "Serial no" or "channel".

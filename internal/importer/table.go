@@ -87,6 +87,7 @@ type converter struct {
 	sink              *rowSink
 	key, validKey     []byte
 	name              []byte
+	emptyTagHeader    string // Of a required tag that key lacks, or empty.
 	timeText          []byte // The text of lastTime.
 	lastTime          instant
 	quotedCodeColumns []int // Of the current record.
@@ -196,6 +197,9 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 			return fmt.Errorf("column %q: %w", current.header, err)
 		}
 	}
+	if c.emptyTagHeader != "" && c.sink.fieldCount > 0 {
+		return fmt.Errorf("column %q is empty, so the source is unknown; list the column in --tags to store such rows without that tag", c.emptyTagHeader)
+	}
 	if !c.isExport {
 		c.sink.block.missingCount += missingCount
 	}
@@ -274,12 +278,15 @@ func (c *converter) readLabel(cell *row.Value) []byte {
 
 func (c *converter) buildKey(cells []row.Value) error {
 	c.key = c.key[:0]
+	c.emptyTagHeader = ""
 	for index := range c.labels {
 		label := &c.labels[index]
 		value := label.defaultValue
 		if label.column >= 0 {
 			if text := c.readLabel(&cells[label.column]); len(text) > 0 {
 				value = text
+			} else if len(value) == 0 && c.columns[label.column].isRequired {
+				c.emptyTagHeader = c.columns[label.column].header
 			}
 		}
 		if len(value) > 0 && (label.name != row.BucketLabel || string(value) != row.DefaultBucket) {

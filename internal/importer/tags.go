@@ -53,6 +53,8 @@ func (p *planner) selectNamedTags() error {
 		isIdentifier := current.fractionCount == 0 && current.booleanCount+current.dateCount+current.clockCount == 0
 		if isSource && (isIdentifier || current.isText()) || current.header == row.MeasurementLabel || current.header == row.BucketLabel {
 			current.role = roleTag
+			// A wide export has the column _measurement, and empty cells for the tags that a source lacks.
+			current.isRequired = isSource && current.presentCount > 0 && !isSharedSourceName(current.header) && !slices.Contains(p.sample.names, row.MeasurementLabel)
 		}
 	}
 	return nil
@@ -75,7 +77,7 @@ func (p *planner) listProfiledColumns() (columns []*columnProfile) {
 		switch {
 		case mayHideNumbers || p.mayNameSource(index) || p.mayNumberSource(index):
 			columns = append(columns, newColumnProfile(index, true))
-		case p.options.Tags == nil && (current.isText() || current.isInteger()) && !p.isOnlyValueColumn(index):
+		case p.options.Tags == nil && !p.isOnlyValueColumn(index):
 			columns = append(columns, newColumnProfile(index, false))
 		}
 	}
@@ -87,7 +89,7 @@ func (p *planner) mayNameSource(index int) bool {
 	current := &p.columns[index]
 	isLong := p.fieldColumn >= 0 || slices.ContainsFunc(p.sample.names, isValueName)
 	switch {
-	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), 2*current.presentCount < len(p.sample.rows):
+	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), p.isSparse(index):
 		return false
 	case isSourceName(current.header):
 		return true
@@ -101,19 +103,30 @@ func (p *planner) mayNameSource(index int) bool {
 func (p *planner) mayNumberSource(index int) bool {
 	current := &p.columns[index]
 	switch {
-	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), 2*current.presentCount < len(p.sample.rows):
+	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), p.isSparse(index):
 		return false
-	case hasWord(current.header, stateWords), hasWord(current.header, quantityWords), hasWord(current.header, detailWords) && p.findMeasuredColumn() < 0:
+	case hasWord(current.header, stateWords), isQuantityName(current.header), hasWord(current.header, detailWords) && p.findMeasuredColumn() < 0:
 		return false
+	case index == len(p.columns)-1 && len(p.listUndecided(func(c *column) bool { return !hasWord(c.header, stateWords) })) == 1 && len(p.listColumns(roleLongValue, roleTyped, roleNumber)) == 0:
+		return false // Only states precede it, so it is the table's value.
 	}
 	return current.isMostly(current.integerCount) && current.fractionCount == current.pointZeroCount
+}
+
+// isSparse reports whether most cells of a column are empty. It is false for a column that may
+// name the source only in the first row of each, as the merged cells of a spreadsheet do.
+func (p *planner) isSparse(index int) bool {
+	if 2*p.columns[index].presentCount >= len(p.sample.rows) {
+		return false
+	}
+	return p.isMissing([]byte(p.sample.rows[0][index])) || index > p.findMeasuredColumn()
 }
 
 // findMeasuredColumn returns the index of the first column of fractions or with the name of a quantity, or -1, as for a table of events.
 func (p *planner) findMeasuredColumn() int {
 	return slices.IndexFunc(p.columns, func(c column) bool {
 		isValue := c.role == roleUndecided || c.role >= roleNumber
-		return isValue && c.isMostly(c.numberCount) && (c.fractionCount > c.pointZeroCount || hasWord(c.header, quantityWords))
+		return isValue && c.isMostly(c.numberCount) && (c.fractionCount > c.pointZeroCount || isQuantityName(c.header))
 	})
 }
 
@@ -147,7 +160,8 @@ func (p *planner) mayBecomeTag(c *columnProfile) bool {
 func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int]bool) error {
 	for _, c := range profile.columns {
 		p.columns[c.index].hasLaterNumbers = c.hasNumbers
-		if p.mayBecomeTag(c) && (c.variation == "" || leadingSeparators[c.index] && !c.variesWithinSeries()) {
+		isConstantIdentifier := c.variation == "" && isIdentifierName(p.columns[c.index].header)
+		if p.mayBecomeTag(c) && (isConstantIdentifier || leadingSeparators[c.index] && !c.variesWithinSeries()) {
 			p.columns[c.index].role = roleTag
 		}
 	}
@@ -161,9 +175,15 @@ func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int
 		}
 		// The values of corrections differ each time, and identifiers recur.
 		recurs := 2*len(c.pairedValues) <= len(c.pairs) || len(c.pairs) >= 4*len(profile.sampledKeys)
-		if profile.separatesRows(c) && recurs {
-			return fmt.Errorf("many rows share a timestamp and differ in column %q; if it names their source, give %s; if the later row should win, give %s",
+		isLeadingKey := len(c.pairs) > len(profile.sampledKeys) && p.mayNumberSource(c.index) && c.index < p.findMeasuredColumn()
+		if profile.separatesRows(c) && recurs || isLeadingKey {
+			return fmt.Errorf("rows share a timestamp and differ in column %q; if it names their source, give %s; if the later row should win, give %s",
 				current.header, p.formatTagsFlag(c.index), p.formatTagsFlag())
+		}
+		// As a tag, a state would split the sensor once another file has another value. As a field, a name would merge two files' sensors.
+		if c.variation == "" && p.mayBecomeTag(c) {
+			return fmt.Errorf("column %q has %.64q in every row; if it names the source, give %s; if it holds values, give %s",
+				current.header, c.firstText, p.formatTagsFlag(c.index), p.formatTagsFlag())
 		}
 		if p.isUnsettled(c) {
 			return fmt.Errorf("column %q has %s; if it names the source, give %s; if it holds values, give %s",

@@ -358,7 +358,7 @@ func TestLaterFileOfTheSameNameDoesNotMergeSensors(t *testing.T) {
 	for name, format := range map[string]string{
 		"untagged": "time,%s,note\n%s,%d.5,x\n",
 		"farm":     "farm,time,%s\nf1,%s,%d.5\n",
-		"model":    "model,time,%s\nV90,%s,%d.5\n",
+		"gateway":  "gateway,time,%s\ng1,%s,%d.5\n",
 	} {
 		path := name + ".csv"
 		field := "power_" + name
