@@ -68,7 +68,7 @@ async function checkOverview() {
 }
 
 async function checkFarm() {
-  await waitForText("61 of 75 sensors have been silent");
+  await waitForText("61 of 77 sensors have been silent");
   assert.match(await page.locator(".figures").innerText(), /Total\s+12,660\s+Mean\s+1,055/);
   await saveScreenshot("farm");
   const silent = page.locator(".card", { hasText: "Silent sensors" });
