@@ -51,6 +51,8 @@ type helloReply struct {
 	Map       []byte   `json:"map,omitempty"`
 	Ancestry  ancestry `json:"ancestry,omitzero"`
 	IsStale   bool     `json:"is_stale,omitempty"`
+	// NeedsTimelines asks the caller to repeat the request with an ancestry that is not abbreviated.
+	NeedsTimelines bool `json:"needs_timelines,omitempty"`
 }
 
 func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply, error) {
@@ -69,13 +71,24 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		reply.Backup = a.config.Origin.Backup
 		return reply, nil
 	}
-	reply.ClusterID, reply.Node.ID = current.ClusterID, a.NodeID()
+	reply.ClusterID = current.ClusterID
+	reply.Node.ID = a.NodeID()
 	isSameSide := request.ClusterID == "" && a.CheckStale() == nil
 	if request.ClusterID == current.ClusterID {
+		callerAncestry, isComplete := request.Ancestry.complete(current.describeAncestry())
+		if !isComplete {
+			reply.NeedsTimelines = true
+			return reply, nil
+		}
 		caller := Node{ID: request.NodeID, Name: request.Name, PeerAddress: request.PeerAddress}
-		isSameSide = a.meetPeerLocked(caller, request.Ancestry, request.IsStale)
+		isSameSide = a.meetPeerLocked(caller, callerAncestry, request.IsStale)
+		reply.Ancestry = a.describeAncestryLocked()
+		abbreviated := reply.Ancestry.abbreviate()
+		_, canCallerComplete := abbreviated.complete(callerAncestry)
+		if canCallerComplete {
+			reply.Ancestry = abbreviated
+		}
 	}
-	reply.Ancestry = a.describeAncestryLocked()
 	reply.IsStale = a.CheckStale() != nil
 	if request.ExpectsMap && isSameSide && request.MapVersion < current.Version {
 		reply.Map = current.encoded
@@ -118,12 +131,17 @@ func (a *Agent) findAddresses(ids ...topology.NodeID) []string {
 func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 	a.mutex.Lock()
 	current := a.Map()
+	ownAncestry := a.describeAncestryLocked()
 	request := helloRequest{
 		ExpectsMap: true, ClusterID: current.ClusterID, MapVersion: current.Version, NodeID: a.NodeID(), PeerAddress: a.config.Self.PeerAddress,
-		Name: a.config.Self.Name, Ancestry: a.describeAncestryLocked(), IsStale: a.CheckStale() != nil,
+		Name: a.config.Self.Name, Ancestry: ownAncestry.abbreviate(), IsStale: a.CheckStale() != nil,
 	}
 	a.mutex.Unlock()
 	reply, err := a.helloProcedure.callAddress(ctx, address, callTimeout, request)
+	if reply.NeedsTimelines {
+		request.Ancestry = ownAncestry
+		reply, err = a.helloProcedure.callAddress(ctx, address, callTimeout, request)
+	}
 	if err != nil || reply.Nonce == a.nonce {
 		return ""
 	}
@@ -135,9 +153,11 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 			a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
 		}
 	}
+	peerAncestry, _ := reply.Ancestry.complete(ownAncestry) // The callee abbreviates only what this node has.
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.meetPeerLocked(reply.Node, reply.Ancestry, reply.IsStale) {
+	isSameSide := a.meetPeerLocked(reply.Node, peerAncestry, reply.IsStale)
+	if !isSameSide {
 		return ""
 	}
 	return reply.ClusterID

@@ -129,7 +129,7 @@ type Map struct {
 	Records map[string]string `json:"records,omitempty"`
 	// RestoredBackup is the Origin.Backup of the founding nodes.
 	RestoredBackup string `json:"restored_backup,omitempty"`
-	// Timelines lists the latest controllers, oldest first. The slice is never modified in place.
+	// Timelines lists all controllers, oldest first. The slice is never modified in place.
 	Timelines []Timeline `json:"timelines,omitempty"`
 	// FormatVersion selects the formats that all nodes write. It is the first byte of the encoded map.
 	FormatVersion topology.FormatVersion `json:"-"`

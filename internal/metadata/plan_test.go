@@ -275,6 +275,29 @@ func TestForcedRecoveryKeepsTheNewestLog(t *testing.T) {
 	}
 }
 
+// The move's target is gone, and n3 has lost its disk. The other two voters are electing a leader.
+func TestAbandonedMoveAndOneLostDiskAreNoLostMajority(t *testing.T) {
+	clusterMap := newTestMap(3, 1, 1, 1)
+	clusterMap.addNode(Node{Name: "n4"})
+	group := clusterMap.Group(0)
+	group.Move = Move{Add: topology.NewReplicaID(4, 7), Remove: group.Replicas[0]}
+	for _, voters := range [][]topology.ReplicaID{group.Replicas, group.members()} {
+		reports := map[topology.NodeID]*nodeReport{}
+		for id := topology.NodeID(1); id <= 3; id++ {
+			report := replicaReport{ID: topology.NewReplicaID(id, 0), LastTerm: 1, LastIndex: 5, Voters: voters}
+			if id == 3 {
+				report = replicaReport{ID: report.ID, IsRecovering: true}
+			}
+			reports[id] = &nodeReport{Replicas: []replicaReport{report}}
+		}
+		isPlanned := planForcedRecovery(newObservation(clusterMap, reports))[0].Shard == "0"
+		isPromoted := len(voters) == 4
+		if isPlanned != isPromoted {
+			t.Errorf("with two healthy replicas of voters %v, a forced recovery is planned: %t", voters, isPlanned)
+		}
+	}
+}
+
 func BenchmarkPlanForThousandNodes(b *testing.B) {
 	model := newPlanModel(nil, newTestMap(1000, 3, 1, 1000))
 	observed := model.buildObservation()

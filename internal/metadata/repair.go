@@ -73,7 +73,7 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			}
 			isMajorityLost = isMajorityLost || report != nil && report.IsMajorityLost
 		}
-		if len(recovery.LostNodes) == 0 && !isMajorityLost || observed.countHealthy(group) > len(group.members())/2 {
+		if len(recovery.LostNodes) == 0 && !isMajorityLost || observed.hasHealthyMajority(group, newest) {
 			continue
 		}
 		if newest != nil {
@@ -82,6 +82,16 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
+}
+
+// hasHealthyMajority reports whether the voters in the newest log can elect a leader. The target of a move counts only once it is one of them.
+func (s *observation) hasHealthyMajority(group *Group, newest *replicaReport) bool {
+	voters := group.members()
+	if newest != nil && len(newest.Voters) > 0 {
+		voters = newest.Voters
+	}
+	healthyVoters := slices.DeleteFunc(slices.Clone(voters), func(id topology.ReplicaID) bool { return !s.isHealthy(group.Shard, id) })
+	return len(healthyVoters) > len(voters)/2
 }
 
 // Verification is the body of POST /api/v1/shards/{id}/verify: each replica's

@@ -43,12 +43,13 @@ type replicaReport struct {
 	LastIndex      topology.LogIndex    `json:"last_index"`
 	LastTerm       topology.Term        `json:"last_term"`
 	DiskBytes      int64                `json:"disk_bytes"`
+	// Voters is the latest membership of a leader, or of a replica that knows no leader.
+	Voters []topology.ReplicaID `json:"voters,omitempty"`
 	// Only a leader reports the remaining fields.
 	AppliedBytes      int64                `json:"applied_bytes,omitempty"`
 	SeriesCount       int64                `json:"series_count,omitempty"`
 	WidestTag         TagStatus            `json:"widest_tag,omitzero"`
 	IsNearSeriesLimit bool                 `json:"is_near_series_limit,omitempty"`
-	Voters            []topology.ReplicaID `json:"voters,omitempty"`
 	Learners          []topology.ReplicaID `json:"learners,omitempty"`
 	Progress          []memberProgress     `json:"progress,omitempty"`
 }
@@ -102,12 +103,14 @@ func newReplicaReport(status replica.Status) replicaReport {
 	if status.VouchRefusal != nil {
 		report.VouchRefusal = status.VouchRefusal.Error()
 	}
+	if status.IsLeader || status.Leader == 0 {
+		report.Voters = status.Membership.Voters
+	}
 	if status.IsLeader {
 		report.AppliedBytes = status.AppliedBytes
 		report.SeriesCount = int64(status.Store.SeriesCount)
 		report.WidestTag = TagStatus{Name: status.Store.WidestLabel.Label, ValueCount: status.Store.WidestLabel.ValueCount}
 		report.IsNearSeriesLimit = status.IsNearSeriesLimit
-		report.Voters = status.Membership.Voters
 		report.Learners = status.Membership.Learners
 		report.Progress = []memberProgress{{ID: status.ID, MatchIndex: status.LastIndex}}
 		for _, follower := range status.Followers {

@@ -2,33 +2,89 @@ package metadata
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 )
 
+// manyElections exceeds the number of timelines that a hello carries.
+const manyElections = 600
+
+// holdElections returns m after electionCount further controllers.
+func holdElections(m *Map, electionCount int) *Map {
+	for range electionCount {
+		m = extendMap(m, 50, 2)
+	}
+	return m
+}
+
+// startWithMaps returns two founders that have installed the maps which buildMaps derives from their first one.
+func startWithMaps(t *testing.T, buildMaps func(first *Map) [2]*Map) []*testMachine {
+	machines := newTestMachines(t, 2)
+	startAll(machines)
+	requireOneCluster(t, machines)
+	for index, next := range buildMaps(machines[0].agent.Map()) {
+		next.encode()
+		machines[index].agent.install(next)
+	}
+	return machines
+}
+
 // Both maps list both nodes as alive, so only the timelines show the split.
 func TestFirstCallAcrossASplitIsRefusedAndStopsTheStaleSide(t *testing.T) {
+	for _, elections := range []struct{ shared, stale, present int }{
+		{0, 0, 0}, {0, 0, manyElections}, {0, manyElections, 0}, {manyElections, 0, 0},
+		{manyElections, manyElections, manyElections}, {manyElections, manyElections, 3 * manyElections},
+	} {
+		for _, callerIndex := range []int{0, 1} {
+			t.Run(fmt.Sprintf("elections %+v, caller %d", elections, callerIndex), func(t *testing.T) {
+				machines := startWithMaps(t, func(first *Map) [2]*Map {
+					shared := holdElections(extendMap(first, 1, 5), elections.shared)
+					return [2]*Map{holdElections(extendMap(shared, 2, 20), elections.stale), holdElections(extendMap(shared, 0, 9), elections.present)}
+				})
+				requireSplitIsFound(t, machines, callerIndex)
+			})
+		}
+	}
+}
+
+// requireSplitIsFound requires that one call stops the first machine, and leaves both maps unchanged.
+func requireSplitIsFound(t *testing.T, machines []*testMachine, callerIndex int) {
+	stale := machines[0].agent
+	present := machines[1].agent
+	staleMap := stale.Map()
+	presentMap := present.Map()
+	caller := machines[callerIndex].agent
+	_, err := caller.refreshProcedure.call(t.Context(), machines[1-callerIndex].agent.NodeID(), operationTimeout, 0)
+	if err == nil || !strings.Contains(err.Error(), "has not shown a cluster map that agrees") {
+		t.Fatalf("the call from node %d gave error %v, expected a refusal", caller.NodeID(), err)
+	}
+	if stale.CheckStale() == nil || present.CheckStale() != nil {
+		t.Fatalf("the stale node has error %v, and the present one %v", stale.CheckStale(), present.CheckStale())
+	}
+	if stale.Map() != staleMap || present.Map() != presentMap {
+		t.Fatalf("the maps have versions %d and %d, expected %d and %d", stale.Map().Version, present.Map().Version, staleMap.Version, presentMap.Version)
+	}
+	_, err = NewAgent(machines[0].config)
+	if !errors.Is(err, ErrStale) {
+		t.Fatalf("opening the stale directory gave error %v", err)
+	}
+}
+
+func TestNodeThatMissedManyElectionsCatchesUp(t *testing.T) {
 	for _, callerIndex := range []int{0, 1} {
-		machines := newTestMachines(t, 2)
-		startAll(machines)
-		requireOneCluster(t, machines)
-		stale, present := machines[0].agent, machines[1].agent
-		shared := extendMap(stale.Map(), 1, 5)
-		for agent, next := range map[*Agent]*Map{stale: extendMap(shared, 2, 20), present: extendMap(shared, 0, 9)} {
-			next.encode()
-			agent.install(next)
+		machines := startWithMaps(t, func(first *Map) [2]*Map {
+			shared := holdElections(first, manyElections)
+			return [2]*Map{shared, holdElections(shared, manyElections)}
+		})
+		lagging := machines[0].agent
+		present := machines[1].agent
+		_, err := machines[callerIndex].agent.refreshProcedure.call(t.Context(), machines[1-callerIndex].agent.NodeID(), operationTimeout, 0)
+		if err == nil || err.Error() != errNotController.Error() {
+			t.Fatalf("the call from machine %d gave error %v, expected %q", callerIndex, err, errNotController)
 		}
-		presentMap := present.Map()
-		caller, callee := machines[callerIndex].agent, machines[1-callerIndex].agent
-		_, err := caller.refreshProcedure.call(t.Context(), callee.NodeID(), operationTimeout, 0)
-		if err == nil || !strings.Contains(err.Error(), "has not shown a cluster map that agrees") {
-			t.Fatalf("the call from node %d gave error %v, expected a refusal", caller.NodeID(), err)
-		}
-		if stale.CheckStale() == nil || present.CheckStale() != nil || present.Map() != presentMap {
-			t.Fatalf("the stale node has error %v, and the present one %v with map version %d", stale.CheckStale(), present.CheckStale(), present.Map().Version)
-		}
-		if _, err := NewAgent(machines[0].config); !errors.Is(err, ErrStale) {
-			t.Fatalf("opening the stale directory gave error %v", err)
+		if lagging.exchangeHello(t.Context(), machines[1].config.Self.PeerAddress) == "" || lagging.Map().Version != present.Map().Version {
+			t.Fatalf("the lagging node has map version %d and error %v, expected version %d", lagging.Map().Version, lagging.CheckStale(), present.Map().Version)
 		}
 	}
 }

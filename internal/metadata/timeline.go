@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// maxTimelineCount bounds Map.Timelines. A fork before the oldest one goes unnoticed.
-	maxTimelineCount = 256
+	// recentTimelineCount is the number of timelines in an abbreviated ancestry. Release 0.3.0 takes that many for the whole list.
+	recentTimelineCount = 256
 	// epochVersionShift gives each forced recovery of the metadata group map versions above those of the earlier epochs.
 	epochVersionShift = 32
 )
@@ -26,13 +27,19 @@ type Timeline struct {
 	FirstVersion uint64 `json:"first_version"`
 	// StartTime is in Unix milliseconds. It only breaks ties.
 	StartTime int64 `json:"start_time"`
+	// ParentVersion is the version from which a forced recovery continued. Only the first timeline of an epoch has one.
+	ParentVersion uint64 `json:"parent_version,omitempty"`
 }
 
 // beginTimeline starts the timeline of a controller in the given epoch of the metadata group.
+// No timeline is ever dropped, because an old disk may resume from any of them.
 func (m *Map) beginTimeline(epoch uint32, now time.Time) {
-	m.Version = max(m.Version, uint64(epoch)<<epochVersionShift)
-	kept := m.Timelines[max(0, len(m.Timelines)+1-maxTimelineCount):]
-	m.Timelines = append(slices.Clip(kept), Timeline{ID: rand.Text()[:12], FirstVersion: m.Version, StartTime: now.UnixMilli()})
+	timeline := Timeline{ID: rand.Text()[:12], FirstVersion: max(m.Version, uint64(epoch)<<epochVersionShift), StartTime: now.UnixMilli()}
+	if timeline.FirstVersion > m.Version {
+		timeline.ParentVersion = m.Version - 1
+	}
+	m.Version = timeline.FirstVersion
+	m.Timelines = append(slices.Clip(m.Timelines), timeline)
 }
 
 // formatID returns the map's version and last timeline.
@@ -53,42 +60,83 @@ type ancestry struct {
 	Timelines []Timeline `json:"timelines"`
 	// MetadataVersion is the version of the metadata group's last change.
 	MetadataVersion uint64 `json:"metadata_version"`
+	// IsAbbreviated means that Timelines lacks the earlier ones. The receiver calls complete before anything else.
+	IsAbbreviated bool `json:"is_abbreviated,omitempty"`
 }
 
 func (m *Map) describeAncestry() ancestry {
-	return ancestry{m.Version, m.Timelines, m.Group(topology.MetadataShard).Version}
+	return ancestry{Version: m.Version, Timelines: m.Timelines, MetadataVersion: m.Group(topology.MetadataShard).Version}
 }
 
-// isForkedFrom reports whether it is certain that neither map precedes the other. A forced recovery is no fork: its versions outrank the others.
+// abbreviate keeps only the recent timelines, so that the size of a hello does not grow with the age of the cluster.
+func (a ancestry) abbreviate() ancestry {
+	if len(a.Timelines) > recentTimelineCount {
+		a.Timelines = a.Timelines[len(a.Timelines)-recentTimelineCount:]
+		a.IsAbbreviated = true
+	}
+	return a
+}
+
+// complete restores the timelines that abbreviate has dropped. It reports false if known does not have them.
+func (a ancestry) complete(known ancestry) (ancestry, bool) {
+	if !a.IsAbbreviated || len(a.Timelines) == 0 {
+		return a, true
+	}
+	index, isKnown := known.findIndex(a.Timelines[0])
+	if !isKnown {
+		return ancestry{}, false
+	}
+	a.Timelines = slices.Concat(known.Timelines[:index], a.Timelines)
+	a.IsAbbreviated = false
+	return a, true
+}
+
+// isForkedFrom reports whether it is certain that neither map precedes the other.
+// The versions that a forced recovery has given up are no fork: its own outrank them.
 func (a ancestry) isForkedFrom(other ancestry) bool {
-	older := a
-	newer := other
-	if older.Version > newer.Version {
-		older, newer = newer, older
+	if a.Version > other.Version {
+		return other.isForkedFrom(a)
 	}
-	if older.Version>>epochVersionShift != newer.Version>>epochVersionShift {
-		return false
+	version := a.Version
+	nextEpochVersion := (version>>epochVersionShift + 1) << epochVersionShift
+	if other.Version >= nextEpochVersion {
+		index := other.countTimelines(nextEpochVersion - 1)
+		if index == len(other.Timelines) {
+			return false
+		}
+		version = min(version, other.Timelines[index].ParentVersion)
 	}
-	actual := older.findTimeline(older.Version)
-	expected := newer.findTimeline(older.Version)
+	actual := a.findTimeline(version)
+	expected := other.findTimeline(version)
 	return actual != "" && expected != "" && actual != expected
+}
+
+// countTimelines returns the number of timelines that began at or before version.
+func (a ancestry) countTimelines(version uint64) int {
+	return sort.Search(len(a.Timelines), func(index int) bool { return a.Timelines[index].FirstVersion > version })
 }
 
 // findTimeline returns the ID of the last timeline that began at or before version, or "".
 func (a ancestry) findTimeline(version uint64) string {
-	for _, timeline := range slices.Backward(a.Timelines) {
-		if timeline.FirstVersion <= version {
-			return timeline.ID
-		}
+	count := a.countTimelines(version)
+	if count == 0 {
+		return ""
 	}
-	return ""
+	return a.Timelines[count-1].ID
+}
+
+// findIndex returns the index of timeline, and whether the ancestry has it.
+func (a ancestry) findIndex(timeline Timeline) (int, bool) {
+	index := a.countTimelines(timeline.FirstVersion) - 1
+	return index, index >= 0 && a.Timelines[index].ID == timeline.ID
 }
 
 // findBranch returns the first timeline after the last one that other shares. Without one, it starts after the map's version.
 func (a ancestry) findBranch(other ancestry) Timeline {
 	branch := Timeline{FirstVersion: a.Version + 1}
 	for _, timeline := range slices.Backward(a.Timelines) {
-		if slices.Contains(other.Timelines, timeline) {
+		_, isShared := other.findIndex(timeline)
+		if isShared {
 			break
 		}
 		branch = timeline

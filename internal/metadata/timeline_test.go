@@ -18,18 +18,27 @@ func extendMap(m *Map, startSecond int64, versionCount uint64) *Map {
 	return next
 }
 
+// forceMap returns m after a forced recovery of the metadata group.
+func forceMap(m *Map, startSecond int64) *Map {
+	next := extendMap(m, 0, 1)
+	next.beginTimeline(1, time.Unix(startSecond, 0))
+	return next
+}
+
 func TestStaleSideOfAForkIsFound(t *testing.T) {
 	first := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 	shared := extendMap(first, 1, 5)
 	moved := extendMap(shared, 9, 3)
 	moved.Group(topology.MetadataShard).Version = moved.Version
 	for name, test := range map[string]struct{ stale, present *Map }{
-		"present side kept its controller":   {extendMap(shared, 2, 1), extendMap(shared, 0, 9)},
-		"stale side has the higher version":  {extendMap(shared, 2, 99), extendMap(extendMap(shared, 0, 1), 3, 1)},
-		"equal versions":                     {extendMap(shared, 2, 4), extendMap(shared, 0, 4)},
-		"both restarted, and one has moved":  {extendMap(shared, 2, 9), moved},
-		"both restarted, and none has moved": {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
-		"disks from before any timeline":     {extendMap(first, 2, 9), shared},
+		"present side kept its controller":        {extendMap(shared, 2, 1), extendMap(shared, 0, 9)},
+		"stale side has the higher version":       {extendMap(shared, 2, 99), extendMap(extendMap(shared, 0, 1), 3, 1)},
+		"equal versions":                          {extendMap(shared, 2, 4), extendMap(shared, 0, 4)},
+		"both restarted, and one has moved":       {extendMap(shared, 2, 9), moved},
+		"both restarted, and none has moved":      {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
+		"disks from before any timeline":          {extendMap(first, 2, 9), shared},
+		"stale side ran before a forced recovery": {extendMap(shared, 2, 9), forceMap(extendMap(shared, 0, 3), 5)},
+		"stale side has had a forced recovery":    {forceMap(extendMap(shared, 2, 1), 5), extendMap(shared, 0, 9)},
 	} {
 		stale, present := test.stale.describeAncestry(), test.present.describeAncestry()
 		if !stale.isStaleForkOf(present) || present.isStaleForkOf(stale) {
@@ -40,15 +49,14 @@ func TestStaleSideOfAForkIsFound(t *testing.T) {
 
 func TestVersionsOfOneHistoryAreNoFork(t *testing.T) {
 	versions := []*Map{newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")}
-	for index := range int64(4 * maxTimelineCount) {
+	for index := range int64(2 * manyElections) {
 		next := extendMap(versions[index], index%2*index, 1+uint64(index%3))
 		if index == 20 { // A controller of the previous release drops the field.
 			next.Timelines = nil
 		}
 		versions = append(versions, next)
 	}
-	forced := extendMap(versions[5], 0, 1)
-	forced.beginTimeline(1, time.Unix(1, 0))
+	forced := forceMap(versions[5], 2*manyElections) // It loses the later versions.
 	versions = append(versions, forced)
 	for _, a := range versions {
 		for _, b := range versions {
@@ -56,8 +64,16 @@ func TestVersionsOfOneHistoryAreNoFork(t *testing.T) {
 				t.Fatalf("version %d has forked from version %d", a.Version, b.Version)
 			}
 		}
-		if a.Version > forced.Version || len(a.Timelines) > maxTimelineCount {
-			t.Fatalf("version %d has %d timelines, and the forced recovery version %d", a.Version, len(a.Timelines), forced.Version)
+		if a.Version > forced.Version {
+			t.Fatalf("version %d exceeds version %d of the forced recovery", a.Version, forced.Version)
 		}
 	}
+}
+
+func BenchmarkEncodeMapAfterTenThousandElections(b *testing.B) {
+	current := holdElections(newTestMap(3, 1, 1, 120), 10_000)
+	for b.Loop() {
+		current.encode()
+	}
+	b.ReportMetric(float64(len(current.encoded)), "map-bytes")
 }
