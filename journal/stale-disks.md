@@ -30,6 +30,40 @@ jumps to a higher range of versions and is no fork. Otherwise a node that had me
 Each handshake and call names the sender's timeline. Nodes compare maps before they admit a peer on an unknown one, or one that their own map lacks or lists as dead. The last two conditions
 alone were the first version, and missed a node that both sides know as alive. Comparing with every peer would cost a round trip for each of a million pairs. A stale node keeps its process for `status`, and stops its replicas.
 
+### Forks of any age
+
+Release 0.3.0 kept the last 256 timelines. A test with 600 elections showed two faults. With them on either side, the fork went unnoticed, and the node with the lower version installed the other
+side's map. With 600 on both sides, the lists shared no timeline, and **the present side stopped**. A forced recovery of the metadata group also hid every earlier fork, because maps of different epochs were never compared.
+
+| Option | Result |
+|---|---|
+| A larger limit | Moves the fault |
+| A hash chain, or another summary of constant size | Impossible. An ancestor's next timeline and a sibling of it are drawn in the same way, so the newer map needs at least one bit for each timeline to tell them apart |
+| Stop a node whose map is too old to compare | Two nodes that were merely down would cost a shard its majority |
+| No new timeline when a process continues its own | A removed voter that never restarted would continue the shared one, and the present side would look stale |
+| Older timelines in the metadata group's store | The comparison would need that group, on both sides |
+| **All timelines in the map** | Chosen. After 10,000 elections the map has 124 KB and takes 11 ms to encode |
+
+A hello still carries 256. The receiver completes the list from its own, and asks for the whole one only if it lacks the oldest of those. Across epochs, maps are compared at the version from which the forced recovery continued.
+A controller of the old epoch that began after that version is no fork. Stopping it was written into the test and taken out: after a forced recovery on the minority side of a partition, it would stop the
+majority, whose nodes may hold the only replicas of other shards.
+
+### An abandoned move and one lost disk
+
+Both meanings of "move" gave a false lost majority, each shown by a test that fails on 0.3.0.
+
+- **A node's move to another machine.** A is down. B is started on a second machine, where it polls C and waits for A. The operator gives up and starts B on the first one. C has recorded the copy's lineage, so the current disk counts as superseded. A returns empty, and the shard waits for an operator.
+- **A replica's move.** The target is gone, one voter is empty, and the other two are between leaders. `force-recovery` counted the learner, saw two healthy members of four, and would have given up a voter. It now counts the voters of the newest log.
+
+| Option for the first | Result |
+|---|---|
+| A flag per peer, set once the copy has recovered | C may be cut off before it hears of that, and a real second loss then shows nowhere |
+| The same flag, confirmed by all peers before the copy votes | Safe, but it changes the meaning of a lineage for older releases, and adds a round to every reboot |
+| **A pre-poll, as Raft's pre-vote** | Chosen. The copy leaves no trace until every member has answered. It only delays a start, so the models cover it, and a reboot on the same machine skips it |
+
+The first draft gave provisional reports during the pre-poll. A token's owner takes such a report from a recovering holder as proof that the token is discarded, while the holder's original disk still has it. So a pre-polling replica answers only pre-polls.
+What remains is a copy that is stopped between its pre-poll and the end of its poll. No peer can tell that from a copy that recovered.
+
 ## What failed
 
 - **A vouch without any report.** The vouched lineage was then recorded nowhere, a later rebuild could draw a lower one, and the stale disk outranked the current one. Spin

@@ -39,6 +39,11 @@ func decodeLineages(decoder *wire.Decoder) []Lineage {
 	return lineages
 }
 
+func (r *Replica) raiseLineage() {
+	r.hard.Lineage += minLineageIncrease + uint64(r.config.Random.Uint32())
+	r.hardChanged = true
+}
+
 // checkLineage records the sender's lineage, and reports whether it is at least the one that was recorded before.
 func (r *Replica) checkLineage(m *Message) bool {
 	recorded := r.recordLineage(Lineage{m.From, m.Lineage})

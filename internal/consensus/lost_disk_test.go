@@ -228,3 +228,63 @@ func TestHardStateSurvivesEncoding(t *testing.T) {
 		t.Fatalf("decoded %+v, expected %+v", actual, expected)
 	}
 }
+
+// While A is down, B's disk is copied to a second machine, or B is started there without it. The operator then returns to the first one.
+func TestAbandonedChangeOfMachineAndOneLostDiskAreNoLostMajority(t *testing.T) {
+	for name, startElsewhere := range map[string]func(*testCluster){
+		"copied disk": func(c *testCluster) { c.reboot(B) },
+		"empty disk":  func(c *testCluster) { c.wipe(B) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.config.Machine = 1
+			c.start(B, c.copyDisk(B))
+			c.commit(A, B)
+			disk := c.copyDisk(B)
+			c.config.Machine = 2
+			startElsewhere(c)
+			c.tick(4*electionTicks, B, C)
+			c.dropMessages()
+			c.config.Machine = 1
+			c.start(B, disk)
+			c.tick(electionTicks, B, C)
+			c.wipe(A)
+			c.requireProgress(A, B, C)
+		})
+	}
+}
+
+// Here the copy recovers and commits, so the disk on the first machine is a second loss.
+func TestCompletedChangeOfMachineAndOneLostDiskAreALostMajority(t *testing.T) {
+	c := newCluster(t)
+	c.config.Machine = 1
+	c.start(B, c.copyDisk(B))
+	c.commit(A, B, C)
+	disk := c.copyDisk(B)
+	c.config.Machine = 2
+	c.reboot(B)
+	c.requireProgress(A, B, C)
+	c.commit(A, B)
+	c.config.Machine = 1
+	c.start(B, disk)
+	c.wipe(A)
+	c.requireNoLeader(A, B, C)
+	if !c.nodes[B].IsMajorityLost() {
+		t.Fatal("the replica does not report a lost majority")
+	}
+}
+
+// The disk on the first machine would not know of the lineage that C has polled the copy with.
+func TestCopyGivesNoReportBeforeItHasRaisedItsLineage(t *testing.T) {
+	c := newCluster(t)
+	c.reboot(C)
+	c.run(A, C)
+	c.dropMessages()
+	c.config.Machine = 2
+	c.reboot(B)
+	c.tick(4*electionTicks, B, C)
+	if !c.nodes[C].IsPolling() {
+		t.Fatalf("replica %v has ended its poll while %v could still be abandoned", C, B)
+	}
+	c.requireProgress(A, B, C)
+}

@@ -185,6 +185,9 @@ func (r *Replica) ForceRecovery() {
 	r.becomeFollower(topology.Term(EpochOf(r.hard.Term)+1)<<epochShift, 0)
 	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
 	r.hasDiverged = false
+	if r.isPrePolling() {
+		r.raiseLineage()
+	}
 	if r.shutdown != nil {
 		r.shutdown = &shutdown{isDone: true}
 	}

@@ -34,6 +34,7 @@ const (
 	MessageVote
 	MessageVoteResponse
 	// MessagePoll asks for a MessageReport. Flag means that the sender's disk is trusted, and Epoch is the value of its Token.
+	// Position is prePollMark in a pre-poll.
 	MessagePoll
 	// MessageReport carries the term, the durable log end in Position, Commit, Memberships (the last known to be committed,
 	// then the latest), and the report flags in Epoch. It echoes Nonce. Flag means that the reporter is recovering.

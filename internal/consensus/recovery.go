@@ -14,9 +14,11 @@ import (
 // log at least as new as floor. It has recovered when its synced log is that new.
 type recovery struct {
 	isPolling bool
-	nonce     uint64
-	nextPoll  uint64
-	reports   []report
+	// prePoll is nil once the lineage has been raised.
+	prePoll  *prePoll
+	nonce    uint64
+	nextPoll uint64
+	reports  []report
 	// contacts are peers that have addressed this replica; its own membership may be old or absent.
 	contacts []topology.ReplicaID
 	floor    Position
@@ -55,15 +57,19 @@ func (r *Replica) startRecovery(loss DataLoss) {
 	r.acknowledgment = acknowledgment{}
 	r.messagesAfterSync = nil
 	r.confirmation = nil
-	r.hard.Lineage += minLineageIncrease + uint64(r.config.Random.Uint32())
 	r.hard.Recovering = true
 	r.hard.DataLoss = max(r.hard.DataLoss, loss)
 	// An old disk may hold tokens that this replica has voided since.
 	r.hard.PeerTokens = nil
 	r.claims = nil
 	r.hardChanged = true
-	r.recovery = &recovery{isPolling: true, nonce: r.config.Random.Uint64()}
-	r.pollAwaited()
+	r.recovery = &recovery{isPolling: true, prePoll: &prePoll{}}
+	if r.hard.Machine == r.config.Machine {
+		r.endPrePoll()
+	} else {
+		r.recovery.nonce = r.config.Random.Uint64()
+		r.pollAwaited()
+	}
 	r.evaluateReports()
 }
 
@@ -117,7 +123,11 @@ func (r *Replica) sendPoll(to topology.ReplicaID) {
 	}
 	isQueued := func(m Message) bool { return m.Kind == MessagePoll && m.To == to }
 	r.messagesAfterSync = slices.DeleteFunc(r.messagesAfterSync, isQueued)
-	r.sendAfterSync(Message{Kind: MessagePoll, Flag: !r.hard.Recovering, To: to, Nonce: r.recovery.nonce, Epoch: r.hard.OwnToken.Value})
+	poll := Message{Kind: MessagePoll, Flag: !r.hard.Recovering, To: to, Nonce: r.recovery.nonce, Epoch: r.hard.OwnToken.Value}
+	if r.isPrePolling() {
+		poll.Position = prePollMark
+	}
+	r.sendAfterSync(poll)
 }
 
 // addPollTarget makes a polling replica poll id again. A peer that addresses this
@@ -231,12 +241,17 @@ func (r *Replica) handlePoll(m *Message) {
 		return
 	}
 	r.addPollTarget(m.From)
-	if p := r.findFollower(m.From); p != nil && !m.Flag {
+	p := r.findFollower(m.From)
+	if p != nil && !m.Flag {
 		*p = progress{id: p.id, next: r.log.lastIndex() + 1, lastContact: p.lastContact, isRecovering: true}
 		r.restartReplication(p, stateProbing)
 	}
-	r.unansweredPolls = slices.DeleteFunc(r.unansweredPolls, func(other Message) bool { return other.From == m.From })
-	r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch})
+	poll := Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch}
+	if r.isPrePolling() && m.Position != prePollMark {
+		r.recovery.prePoll.deferredPolls = replacePoll(r.recovery.prePoll.deferredPolls, poll)
+		return
+	}
+	r.unansweredPolls = replacePoll(r.unansweredPolls, poll)
 }
 
 func (r *Replica) buildReport(poll *Message) Message {
@@ -269,6 +284,10 @@ func (r *Replica) handleReport(m *Message) {
 	if r.recovery == nil || m.Nonce != r.recovery.nonce {
 		return
 	}
+	if r.isPrePolling() {
+		r.addReport(m)
+		return
+	}
 	if m.From == r.TokenHolder() {
 		r.handleHolderReport(m)
 	}
@@ -293,6 +312,12 @@ func (r *Replica) addReport(m *Message) {
 }
 
 func (r *Replica) evaluateReports() {
+	if r.isPrePolling() && r.canEndPrePoll() {
+		r.endPrePoll()
+	}
+	if r.isPrePolling() {
+		return
+	}
 	state := r.recovery
 	lacksReports := len(r.AwaitedPeers()) > 0 && (!state.isVouched || !r.hasMajorityOfReports())
 	if lacksReports || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {

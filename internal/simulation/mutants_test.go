@@ -60,7 +60,7 @@ var mutants = []mutant{
 		{"consensus/follower.go", "r.log.contains(notice)", "notice.Index <= r.log.lastIndex()"},
 	}},
 	{"report precedes the sync", "consensus.TestReportWaitsForTheSync", false, []substitution{
-		{"consensus/recovery.go", "r.unansweredPolls = append(r.unansweredPolls, Message{From: m.From, Lineage: m.Lineage, Nonce: m.Nonce, Epoch: m.Epoch})", "r.send(r.buildReport(m))"},
+		{"consensus/recovery.go", "r.unansweredPolls = replacePoll(r.unansweredPolls, poll)", "r.send(r.buildReport(m))"},
 	}},
 	{"poll is not repeated", "consensus.TestPollRepeatsWhenAReportedLogIsLost", true, []substitution{
 		{"consensus/recovery.go", "case !r.hasRecentLeader():", "case false:"},
@@ -175,6 +175,12 @@ var mutants = []mutant{
 	}},
 	{"vouch ignores the machine", "consensus.TestVouchIsRefusedOnAnotherMachine", false, []substitution{
 		{"consensus/vouch.go", "r.hard.Machine != r.config.Machine", "false"},
+	}},
+	{"copy on another machine skips the pre-poll", "consensus.TestAbandonedChangeOfMachineAndOneLostDiskAreNoLostMajority", false, []substitution{
+		{"consensus/recovery.go", "r.hard.Machine == r.config.Machine", "true"},
+	}},
+	{"copy reports during its pre-poll", "consensus.TestCopyGivesNoReportBeforeItHasRaisedItsLineage", false, []substitution{
+		{"consensus/recovery.go", "m.Position != prePollMark", "false"},
 	}},
 	{"vouch needs no report", "consensus.TestVouchWaitsForAPeersReport", false, []substitution{
 		{"consensus/recovery.go", " || !r.hasMajorityOfReports()", ""},
