@@ -23,10 +23,11 @@ type cursor struct {
 	done bool
 
 	// The readings of the block before nextBlock. Those before position have been passed.
-	nextBlock, blockCount int
-	timestamps            []int64
-	values                *codec.Column
-	position              int
+	nextBlock  int
+	blockCount int // Of a segment.
+	timestamps []int64
+	values     *codec.Column
+	position   int
 
 	header          blockHeader
 	column          segment.Column
@@ -41,11 +42,9 @@ func (c *cursor) reset(reader *Reader, source *fragment, field row.FieldIndex, t
 	c.nextBlock = 0
 	c.timestamps = nil
 	c.position = 0
-	if source.reader == nil {
-		c.blockCount = len(source.blocks)
-		return
+	if source.reader != nil {
+		c.blockCount = source.index.CountBlocks(field)
 	}
-	c.blockCount = source.index.CountBlocks(field)
 }
 
 // maxCachedBlockBytes limits the blocks whose columns are cached. Only a source's sole block qualifies, as in
@@ -92,7 +91,11 @@ func (c *cursor) seekReading(from int64) (found bool, err error) {
 				return false, nil
 			}
 		}
-		if c.nextBlock >= c.blockCount {
+		hasBlock := c.nextBlock < c.blockCount
+		if c.fragment.reader == nil {
+			hasBlock = c.reader.prepareBlock(c.fragment, c.nextBlock)
+		}
+		if !hasBlock {
 			return false, nil
 		}
 		c.nextBlock++

@@ -77,7 +77,9 @@ type fragment struct {
 
 	reader *segment.Reader // Nil for a memtable.
 	index  segment.SourceIndex
-	blocks []segment.Block // Of a memtable.
+	// Of a memtable.
+	blocks  []segment.Block
+	pending pendingRows
 }
 
 // detach drops the references that would keep a released snapshot's memory alive.
@@ -85,6 +87,11 @@ func (r *Reader) detach() {
 	for _, reader := range r.segmentReaders {
 		if reader != nil {
 			reader.Reset(nil, nil, segment.RandomAccess)
+		}
+	}
+	for _, current := range r.fragments[:cap(r.fragments)] {
+		if current != nil {
+			current.pending.view = nil
 		}
 	}
 	r.headers.trim()
@@ -196,26 +203,7 @@ func (r *Reader) loadFragments(selection catalog.Selection, times row.TimeRange,
 		if view.lastIndex < firstIndex || !view.times.Overlaps(times) || view.findNewestRow(r.source) == 0 {
 			continue
 		}
-		fieldCount := r.snapshot.Catalog().FieldCount(r.source)
-		fields := selection.Fields
-		if len(fields) > maxLookupFields || 2*len(fields) > fieldCount {
-			fields = nil
-		}
-		rows := &r.transposer.rows
-		rows.collect(view, r.source, fields, times)
-		if len(rows.entries) == 0 {
-			continue
-		}
-		r.transposer.begin(view.tombstones, r.source, fieldCount, fields)
-		added := r.addFragment(segmentCount+i, segment.From(rows.entries[0].timestamp), view.lastIndex)
-		for {
-			count := len(added.blocks)
-			added.blocks = slices.Grow(added.blocks, 1)
-			if !r.transposer.fillBlock(&added.blocks[:count+1][count], segment.MaxBlockRows) {
-				break
-			}
-			added.blocks = added.blocks[:count+1]
-		}
+		r.addMemtableFragment(segmentCount+i, view, selection.Fields, times)
 	}
 	r.sortFragments()
 	return nil

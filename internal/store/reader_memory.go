@@ -23,6 +23,7 @@ func (r *Reader) EstimateBytes() int {
 		if current == nil {
 			continue
 		}
+		total += 16 * cap(current.pending.entries)
 		blocks := current.blocks[:cap(current.blocks)]
 		for index := range blocks {
 			total += blocks[index].SumCapacity()

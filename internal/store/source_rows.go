@@ -45,10 +45,9 @@ func (v *memtableView) loadTimestamps(entries []rowEntry) {
 	}
 }
 
-// collect copies the source's rows within times by following its chain. If fields is not empty, each copy has
-// only those fields, renumbered from 0 in their order.
-func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) {
-	entries := s.entries[:0]
+// listRows returns, in dst's memory and in the order of entries, the source's rows within times. It follows their chain.
+func (s *sourceRows) listRows(dst []rowEntry, view *memtableView, source row.SourceID, times row.TimeRange) []rowEntry {
+	entries := dst[:0]
 	for number := view.findNewestRow(source); number != 0; {
 		link := view.table.links.at(number)
 		if link.maxTimestamp < times.Min {
@@ -60,13 +59,19 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 	slices.Reverse(entries)
 	view.prefetchRows(entries)
 	view.loadTimestamps(entries)
+	return s.sortRows(slices.DeleteFunc(entries, func(entry rowEntry) bool { return !times.Contains(entry.timestamp) }))
+}
+
+// copyRows takes the leading rows of listed, up to the first new timestamp after maxBytes, and returns their number. If fields
+// is not empty, each copy has only those fields, renumbered from 0 in their order. listed may be s.entries.
+func (s *sourceRows) copyRows(view *memtableView, listed []rowEntry, fields []row.FieldIndex, maxBytes int) (count int) {
 	data := s.buffer[:0]
-	candidates := entries
-	entries = entries[:0]
-	for _, entry := range candidates {
-		if !times.Contains(entry.timestamp) {
-			continue
+	entries := s.entries[:0]
+	for _, entry := range listed {
+		if len(data) >= maxBytes && entry.timestamp != entries[len(entries)-1].timestamp {
+			break
 		}
+		count++
 		link := view.table.links.at(entry.number)
 		entry.offset = uint32(len(data))
 		if len(fields) == 0 {
@@ -78,8 +83,16 @@ func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []r
 			entries = append(entries, entry)
 		}
 	}
-	data = append(data, make([]byte, rowPaddingBytes)...)
-	s.buffer, s.data, s.entries = data, data, s.sortRows(entries)
+	s.buffer = append(data, make([]byte, rowPaddingBytes)...) //nolint:gocritic // data extends s.buffer.
+	s.data = s.buffer
+	s.entries = entries
+	return count
+}
+
+// collect copies all of the source's rows within times.
+func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) {
+	s.entries = s.listRows(s.entries, view, source, times)
+	s.copyRows(view, s.entries, fields, math.MaxInt)
 }
 
 // rowPartitions lists the rows of a sealed memtable by source. Following a chain would wait for one miss of

@@ -36,7 +36,7 @@ func (r *Reader) findStaleBuckets(times row.TimeRange) error {
 	days := segment.Widen(times, segment.Day)
 	stale := r.stale[segment.LevelTenMinutes][:0].AddWidened(current.pendingArchiveTimes, segment.Day)
 	for _, source := range r.fragments {
-		for i := range source.blocks {
+		for i := 0; source.reader == nil && r.prepareBlock(source, i); i++ {
 			stale = addBuckets(stale, source.blocks[i].Timestamps)
 		}
 		for i := 0; source.reader != nil && i < len(source.index.Blocks); i++ {

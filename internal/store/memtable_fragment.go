@@ -1,0 +1,67 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+)
+
+// maxTransposedBytes of rows are turned into blocks at a time, so that the first reading of a large source need not wait for all others.
+const maxTransposedBytes = 1 << 20
+
+// pendingRows are the rows of a memtable's fragment that its blocks do not hold yet.
+type pendingRows struct {
+	view       *memtableView
+	fields     []row.FieldIndex // See sourceRows.copyRows.
+	fieldCount int
+	entries    []rowEntry // Ordered by timestamp, and then by log position.
+	next       int        // The index of the first pending entry.
+}
+
+// addMemtableFragment adds the current source's fragment in a memtable, unless it has none of the fields within times.
+func (r *Reader) addMemtableFragment(rank int, view *memtableView, fields []row.FieldIndex, times row.TimeRange) {
+	fieldCount := r.snapshot.Catalog().FieldCount(r.source)
+	if len(fields) > maxLookupFields || 2*len(fields) > fieldCount {
+		fields = nil
+	}
+	added := r.addFragment(rank, times, view.lastIndex)
+	entries := r.transposer.rows.listRows(added.pending.entries, view, r.source, times)
+	added.pending = pendingRows{view: view, fields: fields, fieldCount: fieldCount, entries: entries}
+	isAdded := r.transposePendingRows(added)
+	if isAdded {
+		added.times = segment.From(r.transposer.rows.entries[0].timestamp)
+	} else {
+		r.fragments = r.fragments[:len(r.fragments)-1]
+	}
+}
+
+// transposePendingRows adds some blocks to a memtable's fragment, and reports whether any were left.
+func (r *Reader) transposePendingRows(target *fragment) bool {
+	pending := &target.pending
+	rows := &r.transposer.rows
+	for rows.entries = rows.entries[:0]; len(rows.entries) == 0; {
+		if pending.next == len(pending.entries) {
+			return false
+		}
+		pending.next += rows.copyRows(pending.view, pending.entries[pending.next:], pending.fields, maxTransposedBytes)
+	}
+	r.transposer.begin(pending.view.tombstones, r.source, pending.fieldCount, pending.fields)
+	for {
+		count := len(target.blocks)
+		target.blocks = slices.Grow(target.blocks, 1)
+		isFilled := r.transposer.fillBlock(&target.blocks[:count+1][count], segment.MaxBlockRows)
+		if !isFilled {
+			return true
+		}
+		target.blocks = target.blocks[:count+1]
+	}
+}
+
+// prepareBlock transposes the rows of a memtable's fragment up to the block at index, and reports whether there is one.
+func (r *Reader) prepareBlock(target *fragment, index int) bool {
+	for isAdded := true; isAdded && index >= len(target.blocks); {
+		isAdded = r.transposePendingRows(target)
+	}
+	return index < len(target.blocks)
+}
