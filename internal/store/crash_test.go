@@ -92,6 +92,7 @@ func requireNoLeftovers(t *testing.T, fileSystem *memfs.FS, store *Store) {
 }
 
 func TestCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	script, fileSystem, random := newFaultScript(t), memfs.New(), rand.New(rand.NewPCG(1, 2))
 	replica := openReplica(t, fileSystem, makeSmallOptions())
 	crashCount := 0
@@ -120,6 +121,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 }
 
 func TestFailureOfEveryOperation(t *testing.T) {
+	t.Parallel()
 	script, random := newFaultScript(t), rand.New(rand.NewPCG(3, 4))
 	for failedOperation := 0; ; failedOperation++ {
 		fileSystem := memfs.New()
@@ -158,6 +160,7 @@ func TestFailureOfEveryOperation(t *testing.T) {
 }
 
 func TestFullDiskKeepsReadsAndLeavesNoFiles(t *testing.T) {
+	t.Parallel()
 	script, fileSystem := newFaultScript(t), memfs.New()
 	replica := openReplica(t, fileSystem, makeSmallOptions())
 	for _, index := range []int{5, 10, 15} {

@@ -33,6 +33,7 @@ func makeDamageVictim(t *testing.T) ([]testEntry, *memfs.FS) {
 }
 
 func TestDamageIsDetectedAndRepaired(t *testing.T) {
+	t.Parallel()
 	entries, original := makeDamageVictim(t)
 	peer := openReplica(t, original.Clone(), makeSmallOptions())
 	requireNoError(t, peer.Compact(t.Context()))
@@ -94,6 +95,7 @@ func repairFromPeer(t *testing.T, fileSystem *memfs.FS, entries []testEntry, pee
 }
 
 func TestDamagedManifestKeepsSegmentsInQuarantine(t *testing.T) {
+	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
 	requireNoError(t, fileSystem.DeleteFile(path.Join(testDirectory, manifestName)))
 	_, _, err := Open(fileSystem, testDirectory, NewShared(makeSmallOptions()))
@@ -104,6 +106,7 @@ func TestDamagedManifestKeepsSegmentsInQuarantine(t *testing.T) {
 }
 
 func TestScrubFindsDeletedFileAndRewritesManifest(t *testing.T) {
+	t.Parallel()
 	entries, fileSystem := makeDamageVictim(t)
 	replica := openReplica(t, fileSystem, makeSmallOptions())
 	requireNoError(t, fileSystem.FlipBits(replica.locateManifest(), 20, 1))
@@ -120,6 +123,7 @@ func TestScrubFindsDeletedFileAndRewritesManifest(t *testing.T) {
 }
 
 func TestSwappedSegmentFilesAreDetected(t *testing.T) {
+	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
 	other, err := vfs.ReadFile(fileSystem, path.Join(testDirectory, formatSegmentName(2)))
 	requireNoError(t, err)
@@ -131,6 +135,7 @@ func TestSwappedSegmentFilesAreDetected(t *testing.T) {
 }
 
 func TestNewerManifestVersionIsRefused(t *testing.T) {
+	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
 	name := path.Join(testDirectory, manifestName)
 	encoded, err := vfs.ReadFile(fileSystem, name)
@@ -146,6 +151,7 @@ func TestNewerManifestVersionIsRefused(t *testing.T) {
 }
 
 func TestDownloadResumesFromAnotherSenderAndRejectsWrongBytes(t *testing.T) {
+	t.Parallel()
 	entries, original := makeDamageVictim(t)
 	_, rebuilt := makeDamageVictim(t)
 	first := openReplica(t, original, makeSmallOptions()).PinSegment(1)
@@ -177,6 +183,7 @@ func TestDownloadResumesFromAnotherSenderAndRejectsWrongBytes(t *testing.T) {
 }
 
 func TestPinnedSegmentOutlivesMergeButNotClose(t *testing.T) {
+	t.Parallel()
 	_, fileSystem := makeDamageVictim(t)
 	replica := openReplica(t, fileSystem, makeSmallOptions())
 	pinned := replica.PinSegment(40)
@@ -193,6 +200,7 @@ func TestPinnedSegmentOutlivesMergeButNotClose(t *testing.T) {
 
 // A repair can put an older segment below one that starts at index 1, which must still hide its deleted readings.
 func TestRepairDoesNotRestoreDeletedReadings(t *testing.T) {
+	t.Parallel()
 	entries, original := makeDamageVictim(t)
 	peer, fileSystem := openReplica(t, original.Clone(), makeSmallOptions()), original.Clone()
 	replica := openReplica(t, fileSystem, makeSmallOptions())

@@ -13,6 +13,7 @@ import (
 // Under retention, silent_for lists every series of the catalog that has no data. So a deletion must drop the series
 // that it empties, and must keep those that retention has emptied.
 func TestDeletionDropsExactlyTheSeriesThatItEmpties(t *testing.T) {
+	t.Parallel()
 	daysByField := map[string][]int64{"retained": {6}, "both": {3, 6}, "summarized": {3}, "continued": {6, 8}, "expired": {0}}
 	withRollups := Floors{Readings: 5 * segment.Day, Rollups: 2 * segment.Day}
 	for name, test := range map[string]struct {

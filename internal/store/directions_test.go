@@ -43,6 +43,7 @@ func countReadingsWithDirections(t *testing.T, store *Store, times row.TimeRange
 }
 
 func TestExpiredDirectionsOutlastTheirDeclaration(t *testing.T) {
+	t.Parallel()
 	const expectedCount = 1728 - 144 // The readings of a day, without those on the edges of buckets.
 	requireDirections := func(t *testing.T, store *Store) {
 		t.Helper()

@@ -90,6 +90,7 @@ func FuzzCommand(f *testing.F) {
 
 // Every truncation and every flipped byte of a batch either is skipped whole or is well-formed.
 func TestMalformedBatchHasNoEffect(t *testing.T) {
+	t.Parallel()
 	_, original := makeFuzzStore(t)
 	fields := []row.Field{{Index: 0, Value: row.FloatValue(1.5)}, {Index: 2, Value: row.StringValue([]byte("ok"))}, {Index: 3, Value: row.BoolValue(true)}}
 	valid := row.AppendRow(row.AppendBatchHeader(nil, row.BatchHeader{HasID: true, HasNamedRows: true}), 0, 5, fields...)

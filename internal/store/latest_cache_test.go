@@ -10,6 +10,7 @@ import (
 )
 
 func TestLatestCacheServesSnapshotsInAnyOrder(t *testing.T) {
+	t.Parallel()
 	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 	if err != nil {
 		t.Fatal(err)

@@ -54,6 +54,7 @@ func countReadings(t *testing.T, store *Store) uint64 {
 }
 
 func TestDeletingSeriesFreesTheirMemoryAlsoAfterAStart(t *testing.T) {
+	t.Parallel()
 	for name, times := range map[string]row.TimeRange{"all time": row.AllTime, "a range with all their readings": {Min: 5, Max: 20}} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem := memfs.New()
@@ -87,6 +88,7 @@ func TestDeletingSeriesFreesTheirMemoryAlsoAfterAStart(t *testing.T) {
 
 // A flush replaces the catalog on another goroutine than the one that defines sources.
 func TestDefinitionsSurviveConcurrentCompactions(t *testing.T) {
+	t.Parallel()
 	replica := openReplica(t, memfs.New(), SharedOptions{})
 	sourceCount := 0
 	for round := range 20 {
@@ -108,6 +110,7 @@ func TestDefinitionsSurviveConcurrentCompactions(t *testing.T) {
 }
 
 func TestNewSeriesAreRefusedByMemoryWhileKnownOnesPass(t *testing.T) {
+	t.Parallel()
 	replica := openReplica(t, memfs.New(), SharedOptions{Memory: memory.NewBudget(4 << 20)})
 	replica.applyNext(encodeNamedRows(row.BatchHeader{}, 1, "t0"))
 	for round := 0; ; round++ {
@@ -128,6 +131,7 @@ func TestNewSeriesAreRefusedByMemoryWhileKnownOnesPass(t *testing.T) {
 }
 
 func TestPastDeletionsLeaveMemoryButReachALateFollower(t *testing.T) {
+	t.Parallel()
 	const sourceCount, deletionCount = 250, 220
 	leader, follower := openReplica(t, memfs.New(), SharedOptions{}), openReplica(t, memfs.New(), SharedOptions{})
 	for _, replica := range []*testReplica{leader, follower} {
@@ -161,6 +165,7 @@ func TestPastDeletionsLeaveMemoryButReachALateFollower(t *testing.T) {
 
 // A repair inserts a segment from before a deletion, while the only local record of that deletion is damaged too.
 func TestRepairWithUnreadableTombstonesGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	fileSystem := memfs.New()
 	replica, peer := openReplica(t, fileSystem, SharedOptions{}), openReplica(t, memfs.New(), SharedOptions{})
 	for _, current := range []*testReplica{replica, peer} {
@@ -198,6 +203,7 @@ func (r *testReplica) requireBatchState(t *testing.T, key row.BatchKey, expected
 }
 
 func TestRecentBatchIDsAreBoundedAndRetriesStayRecognized(t *testing.T) {
+	t.Parallel()
 	const batchCount = 50_000
 	fileSystem := memfs.New()
 	replica := openReplica(t, fileSystem, SharedOptions{Memory: memory.NewBudget(8 << 20)})
@@ -224,6 +230,7 @@ func TestRecentBatchIDsAreBoundedAndRetriesStayRecognized(t *testing.T) {
 }
 
 func TestStuckFutureTimestampSearchesFewSegments(t *testing.T) {
+	t.Parallel()
 	const segmentCount, batchesPerSegment, stuckTimestamp = 200, 50, 4_000_000_000e9
 	now := testStartTime
 	replica := openReplica(t, memfs.New(), SharedOptions{Now: func() time.Time { return now }})

@@ -47,6 +47,7 @@ func listBases(fileSystem *memfs.FS) (paths []string) {
 }
 
 func TestCostsDoNotGrowWithHistory(t *testing.T) {
+	t.Parallel()
 	const dayCount = 10*baseStepSegments + 1
 	store := newLongHistory(t, dayCount)
 	dayBytes := store.version.sizeBytes / dayCount
@@ -86,6 +87,7 @@ func TestCostsDoNotGrowWithHistory(t *testing.T) {
 }
 
 func TestManifestBaseSurvivesCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	for _, dayCount := range []int64{baseStepSegments - 1, 2*baseStepSegments - 1} {
 		store, random := newLongHistory(t, dayCount), rand.New(rand.NewPCG(1, 2))
 		store.fileSystem.SetHook(func(memfs.Operation, string) error {
@@ -105,6 +107,7 @@ func TestManifestBaseSurvivesCrashAtEveryOperation(t *testing.T) {
 }
 
 func TestDamagedManifestBaseIsDetectedAndRewritten(t *testing.T) {
+	t.Parallel()
 	store := newLongHistory(t, baseStepSegments+1)
 	basePath := listBases(store.fileSystem)[0]
 	for _, damage := range []func() error{
@@ -121,6 +124,7 @@ func TestDamagedManifestBaseIsDetectedAndRewritten(t *testing.T) {
 }
 
 func TestIdleMergeEncodesSingleSegmentDensely(t *testing.T) {
+	t.Parallel()
 	store := newScriptedStore(t, SharedOptions{})
 	for index := range int64(500) {
 		store.write(row.BatchHeader{}, testReading{powerSeries, index, row.StringValue(fmt.Append(nil, "converter fault number ", index))})
@@ -140,6 +144,7 @@ func TestIdleMergeEncodesSingleSegmentDensely(t *testing.T) {
 }
 
 func TestIdleMergeCombinesSegmentsButSparesLargeOnes(t *testing.T) {
+	t.Parallel()
 	store, random := newScriptedStore(t, SharedOptions{}), rand.New(rand.NewPCG(1, 1))
 	mergeIdle := func() {
 		for store.flush(); store.NeedsIdleMerge(); {

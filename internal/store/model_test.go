@@ -103,10 +103,17 @@ func (m *model) apply(entry testEntry) {
 }
 
 func (m *model) listReadings(series testSeries, times row.TimeRange, floor int64) (readings []testReading) {
-	for _, timestamp := range slices.Sorted(maps.Keys(m.readings[series])) {
+	values := m.readings[series]
+	timestamps := make([]int64, 0, len(values))
+	for timestamp := range values {
 		if times.Contains(timestamp) && timestamp >= floor {
-			readings = append(readings, testReading{series, timestamp, m.readings[series][timestamp]})
+			timestamps = append(timestamps, timestamp)
 		}
+	}
+	slices.Sort(timestamps)
+	readings = make([]testReading, len(timestamps))
+	for i, timestamp := range timestamps {
+		readings[i] = testReading{series, timestamp, values[timestamp]}
 	}
 	return readings
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOmittedRowsAreFoundAfterAFlushAMergeAndAStart(t *testing.T) {
+	t.Parallel()
 	fileSystem := memfs.New()
 	replica := openReplica(t, fileSystem, makeSmallOptions())
 	header := row.BatchHeader{HasID: true, Key: row.BatchKey{ID: 1, Content: 2, MaxTimestamp: 10}}

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,18 +44,35 @@ type member struct {
 	mayHaveQuarantine bool
 }
 
-func TestAnyHistoryEqualsReplay(t *testing.T) {
-	coverage := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		if !t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runScenario(t, seed, coverage) }) {
-			return
+// runSeeds calls run for count seeds in parallel subtests, and returns the sum of their coverage.
+func runSeeds(t *testing.T, count uint64, run func(t *testing.T, seed uint64, coverage map[string]int)) map[string]int {
+	total := map[string]int{}
+	var mutex sync.Mutex
+	t.Run("seeds", func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				coverage := map[string]int{}
+				run(t, seed, coverage)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for name, count := range coverage {
+					total[name] += count
+				}
+			})
 		}
-	}
+	})
+	return total
+}
+
+func TestAnyHistoryEqualsReplay(t *testing.T) {
+	t.Parallel()
+	coverage := runSeeds(t, *seedCount, runScenario)
 	t.Log(coverage)
 	for _, name := range []string{"catch-up", "overlapping install", "repair", "final rollups", "hour rollups", "10-minute rollups", "stale rollups",
 		"invalid rollups", "rebuilt rollups", "repaired rollups", "lost rollup manifest", "purged tombstone", "dropped series", "unreadable", "comparison",
 		"comparison without rollups"} {
-		if coverage[name] == 0 && *seedCount >= 100 {
+		if coverage[name] == 0 && *seedCount >= 100 && !t.Failed() {
 			t.Errorf("no seed reached the path %q", name)
 		}
 	}

@@ -24,6 +24,7 @@ import (
 // TestDashboardsEqualModel repeats a dashboard's queries after every few rows of a steady source, so that the caches
 // stay in use for long. Rows are late, repeated and corrected, and memtables are sealed and flushed.
 func TestDashboardsEqualModel(t *testing.T) {
+	t.Parallel()
 	const period, fieldCount = int64(time.Second), 5
 	var advancedCount int
 	for seed := range uint64(12) {
@@ -93,6 +94,7 @@ func TestDashboardsEqualModel(t *testing.T) {
 // TestConcurrentReadersSeeTheirSnapshots shares the caches among readers and flushes. Entry n writes the value n at second n
 // and again at second n/2, to all fields of all sources, so a source's latest value determines every other answer.
 func TestConcurrentReadersSeeTheirSnapshots(t *testing.T) {
+	t.Parallel()
 	const sourceCount, entryCount, span = 6, 1500, 100
 	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 	requireNoError(t, err)

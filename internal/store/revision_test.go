@@ -10,6 +10,7 @@ import (
 )
 
 func TestBoundChanges(t *testing.T) {
+	t.Parallel()
 	store := openReplica(t, memfs.New(), makeSmallOptions())
 	defer store.Close()
 	var snapshots []*Snapshot // Snapshot i has the timestamps 0 to i, each in a memtable of its own.

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 2, nil)
 	random := rand.New(rand.NewPCG(1, 2))
 	switchCount := 0
@@ -33,6 +34,7 @@ func TestRollupFilesAreDurableBeforeTheirManifest(t *testing.T) {
 }
 
 func TestEveryFlippedByteOfARollupFileIsDetected(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 0, nil)
 	store.write(row.BatchHeader{}, makeNoise(rand.New(rand.NewPCG(1, 1)), powerSeries, row.TimeRange{Min: 0, Max: 2 * segment.Hour}, 50e9)...)
 	store.expireReadings(1)

@@ -54,6 +54,7 @@ func (s *scriptedStore) listReadFiles(times row.TimeRange, step int64) (segmentC
 }
 
 func TestQueriesOnBucketEdgesReadNoSegment(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 60, nil)
 	for _, step := range []int64{segment.Day, segment.Hour, segment.TenMinutes, 0} {
 		times := row.TimeRange{Min: 3*segment.Day + 7*segment.TenMinutes, Max: 55*segment.Day - segment.TenMinutes - 1}
@@ -64,6 +65,7 @@ func TestQueriesOnBucketEdgesReadNoSegment(t *testing.T) {
 }
 
 func TestLateReadingCostsOneBucket(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 60, nil)
 	store.write(row.BatchHeader{}, testReading{powerSeries, 20*segment.Day + segment.Hour + 50e9, row.IntValue(1e6)})
 	store.flush()
@@ -83,6 +85,7 @@ func TestLateReadingCostsOneBucket(t *testing.T) {
 }
 
 func TestReadingsStayUntilTheClusterHasFinalRollups(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 4, new(topology.ClusterFormat))
 	before := store.Stats().StoredReadings
 	store.expireReadings(3)
@@ -100,6 +103,7 @@ func TestReadingsStayUntilTheClusterHasFinalRollups(t *testing.T) {
 }
 
 func TestSegmentIsRefusedWithoutItsFinalRollups(t *testing.T) {
+	t.Parallel()
 	sender := newDailyStore(t, 3, nil)
 	sender.expireReadings(2)
 	receiver, pinned := openReplica(t, memfs.New(), sender.options), sender.PinSegment(1)
@@ -115,6 +119,7 @@ func TestSegmentIsRefusedWithoutItsFinalRollups(t *testing.T) {
 
 // At every operation of a catch-up past the floor and of the work that follows, a crashed copy can finish the catch-up.
 func TestCrashWhileReceivingFinalRollups(t *testing.T) {
+	t.Parallel()
 	sender := newDailyStore(t, 3, nil)
 	sender.expireReadings(1)
 	sender.expireReadings(2)
@@ -146,6 +151,7 @@ func TestCrashWhileReceivingFinalRollups(t *testing.T) {
 }
 
 func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
+	t.Parallel()
 	store, peer := newDailyStore(t, 3, nil), newDailyStore(t, 3, nil)
 	store.expireReadings(2)
 	peer.expireReadings(2)
@@ -168,6 +174,7 @@ func TestDamagedFinalRollupsGiveNoAnswerUntilRepaired(t *testing.T) {
 }
 
 func TestRollupsForgetOverwrittenAndDeletedNumbers(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 3, nil)
 	var texts []testReading
 	for _, reading := range store.expected.listReadings(powerSeries, row.TimeRange{Min: segment.Day, Max: segment.Day + segment.Hour - 1}, 0) {
@@ -187,6 +194,7 @@ func TestRollupsForgetOverwrittenAndDeletedNumbers(t *testing.T) {
 }
 
 func TestReceivedRollupsAreNotReadBeforeTheirIndex(t *testing.T) {
+	t.Parallel()
 	sender := newDailyStore(t, 3, nil)
 	sender.expireReadings(2)
 	receiver := openReplica(t, memfs.New(), sender.options)
@@ -200,6 +208,7 @@ func TestReceivedRollupsAreNotReadBeforeTheirIndex(t *testing.T) {
 
 // After a forced recovery, other entries take the indexes of the lost ones.
 func TestRollupsOfLostSegmentsAreDropped(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 3, nil)
 	requireNoError(t, store.fileSystem.DeleteFile(store.version.segments[2].Path()))
 	reopened, report, err := Open(store.fileSystem, testDirectory, NewShared(store.options))
@@ -214,6 +223,7 @@ func TestRollupsOfLostSegmentsAreDropped(t *testing.T) {
 }
 
 func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
+	t.Parallel()
 	sender, receiver := newScriptedStore(t, SharedOptions{}), newScriptedStore(t, SharedOptions{})
 	command, err := EncodeDeletion([]string{`{turbine="t0"}`}, row.AllTime)
 	requireNoError(t, err)
@@ -233,6 +243,7 @@ func TestRollupsCoverSeriesThatFollowAnUnflushedDrop(t *testing.T) {
 
 // A query or Scrub can find the damage after the job was planned.
 func TestRebuildDoesNotOmitFinalRollupsThatBecomeDamaged(t *testing.T) {
+	t.Parallel()
 	sender := newDailyStore(t, 3, nil)
 	sender.expireReadings(2)
 	receiver := openReplica(t, memfs.New(), sender.options)

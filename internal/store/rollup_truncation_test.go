@@ -37,6 +37,7 @@ func newSurvivor(t *testing.T, isPurged bool) *scriptedStore {
 }
 
 func TestTruncatedRollupsMatchTheKeptLog(t *testing.T) {
+	t.Parallel()
 	for _, isPurged := range []bool{true, false} {
 		survivor := newSurvivor(t, isPurged)
 		requireNoError(t, survivor.TruncateRollups(t.Context(), makePosition(1)))
@@ -69,6 +70,7 @@ func TestTruncatedRollupsMatchTheKeptLog(t *testing.T) {
 }
 
 func TestCrashWhileTruncatingRollups(t *testing.T) {
+	t.Parallel()
 	survivor, random := newSurvivor(t, true), rand.New(rand.NewPCG(1, 2))
 	var crashed []*memfs.FS
 	survivor.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
@@ -89,6 +91,7 @@ func TestCrashWhileTruncatingRollups(t *testing.T) {
 }
 
 func TestTruncationOfDamagedRollupsMakesQueriesFail(t *testing.T) {
+	t.Parallel()
 	survivor := newSurvivor(t, true)
 	requireNoError(t, survivor.fileSystem.FlipBits(survivor.version.rollups.finals[0].Path(), 100, 1))
 	requireNoError(t, survivor.TruncateRollups(t.Context(), makePosition(1)))
@@ -100,6 +103,7 @@ func TestTruncationOfDamagedRollupsMakesQueriesFail(t *testing.T) {
 }
 
 func TestFinalRollupsAheadOfTheIntactSegmentsSurviveInQuarantine(t *testing.T) {
+	t.Parallel()
 	store := newDailyStore(t, 3, nil)
 	store.expireReadings(2)
 	segments, finals := store.version.segments, store.version.rollups.finals

@@ -10,6 +10,7 @@ import (
 
 // Each sensor is a source, and most have the irregular timestamps of their device.
 func TestSourcesShareTimestamps(t *testing.T) {
+	t.Parallel()
 	sizes := map[bool]int64{}
 	for _, areEqual := range []bool{true, false} {
 		store, random := newScriptedStore(t, SharedOptions{BlockRows: 64, MergeFanIn: 3, UnmergedSegments: -1}), rand.New(rand.NewPCG(1, 1))

@@ -81,6 +81,7 @@ func selectDays(first, count int64) row.TimeRange {
 }
 
 func TestRollupsAnswerWithoutReadingsAndRespectCorrections(t *testing.T) {
+	t.Parallel()
 	store, random := newScriptedStore(t, SharedOptions{BlockRows: 1024}), rand.New(rand.NewPCG(1, 1))
 	store.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(0, 20), 10e9)...)
 	store.write(row.BatchHeader{}, testReading{powerSeries, 5*segment.Day + 20e9, row.IntValue(1e6)})
@@ -104,6 +105,7 @@ func TestRollupsAnswerWithoutReadingsAndRespectCorrections(t *testing.T) {
 }
 
 func TestRetentionAndDeletionFreeDisk(t *testing.T) {
+	t.Parallel()
 	store, random := newScriptedStore(t, SharedOptions{}), rand.New(rand.NewPCG(1, 1))
 	otherSeries := testSeries{"t1", "power"}
 	for day := range int64(4) {
@@ -149,6 +151,7 @@ func TestRetentionAndDeletionFreeDisk(t *testing.T) {
 
 // A newer snapshot fills the caches that an older one then uses.
 func TestCachesKeepOlderSnapshotsExact(t *testing.T) {
+	t.Parallel()
 	store := newScriptedStore(t, SharedOptions{})
 	var entries []testEntry
 	var snapshots []*Snapshot
@@ -172,6 +175,7 @@ func TestCachesKeepOlderSnapshotsExact(t *testing.T) {
 }
 
 func TestBatchIDsAcrossRestartMergeAndTime(t *testing.T) {
+	t.Parallel()
 	now := testStartTime
 	options := makeSmallOptions()
 	options.Now = func() time.Time { return now }
@@ -217,6 +221,7 @@ func TestBatchIDsAcrossRestartMergeAndTime(t *testing.T) {
 }
 
 func TestMergesBoundSegmentCountAndWriteAmplification(t *testing.T) {
+	t.Parallel()
 	store, random := newScriptedStore(t, SharedOptions{}), rand.New(rand.NewPCG(1, 1))
 	const flushCount, rowCount = 300, 17_000
 	command := row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), makeSourceKey("t0"), 0, row.NamedField{Name: "power"})
@@ -245,6 +250,7 @@ func TestMergesBoundSegmentCountAndWriteAmplification(t *testing.T) {
 }
 
 func TestIrregularShapesSurviveFlushAndMerge(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, makeReading := range map[string]func(index int64) testReading{
 		"one of many fields per row": func(index int64) testReading {
@@ -284,6 +290,7 @@ func TestIrregularShapesSurviveFlushAndMerge(t *testing.T) {
 }
 
 func TestSeriesLimitAndUndefinedIDs(t *testing.T) {
+	t.Parallel()
 	store := newScriptedStore(t, SharedOptions{})
 	store.write(row.BatchHeader{}, testReading{powerSeries, 1, row.IntValue(1)})
 	named := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
@@ -312,6 +319,7 @@ func TestSeriesLimitAndUndefinedIDs(t *testing.T) {
 }
 
 func TestDigestDependsOnReadingsAlone(t *testing.T) {
+	t.Parallel()
 	computeDigest := func(readings ...testReading) Digest {
 		store := newScriptedStore(t, SharedOptions{})
 		store.write(row.BatchHeader{}, readings...)
@@ -339,6 +347,7 @@ func TestDigestDependsOnReadingsAlone(t *testing.T) {
 
 // The race detector checks the locking. Each snapshot must equal the replay of exactly its prefix.
 func TestSnapshotsDuringConcurrentWork(t *testing.T) {
+	t.Parallel()
 	workload := newWorkload(rand.New(rand.NewPCG(9, 9)))
 	workload.sourceCount, workload.fieldCount, workload.period, workload.maintenance = 4, 4, 30e9, true
 	for range 200 {

@@ -18,10 +18,10 @@ import (
 
 // TestSlidingWindowsEqualReplay repeats a dashboard's queries, on current and older snapshots, while the store changes.
 func TestSlidingWindowsEqualReplay(t *testing.T) {
-	var filledCount, rejectedCount int
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+	t.Parallel()
+	coverage := runSeeds(t, *seedCount/2, func(t *testing.T, seed uint64, coverage map[string]int) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		s := &scenario{t: t, random: random, workload: newWorkload(random), now: testStartTime, coverage: map[string]int{}}
+		s := &scenario{t: t, random: random, workload: newWorkload(random), now: testStartTime, coverage: coverage}
 		for range 2 {
 			options, fileSystem := makeSmallOptions(), memfs.New()
 			options.Now, options.CacheBytes = func() time.Time { return s.now }, []int64{30_000, 64 << 20}[random.IntN(2)]
@@ -46,11 +46,12 @@ func TestSlidingWindowsEqualReplay(t *testing.T) {
 				}
 			}
 			filled, rejected := countWindows(snapshot)
-			filledCount, rejectedCount = filledCount+filled, rejectedCount+rejected
+			coverage["filled"] += filled
+			coverage["rejected"] += rejected
 		}
-	}
-	if *seedCount >= 100 && (filledCount == 0 || rejectedCount == 0) {
-		t.Errorf("%d filled and %d rejected windows, expected some of each", filledCount, rejectedCount)
+	})
+	if *seedCount >= 100 && (coverage["filled"] == 0 || coverage["rejected"] == 0) {
+		t.Errorf("%d filled and %d rejected windows, expected some of each", coverage["filled"], coverage["rejected"])
 	}
 }
 
@@ -98,6 +99,7 @@ func countWindows(snapshot *Snapshot) (filledCount, rejectedCount int) {
 }
 
 func TestWindowAheadOfSnapshotNeedsConsent(t *testing.T) {
+	t.Parallel()
 	store, _, err := Open(memfs.New(), "/shard", NewShared(SharedOptions{}))
 	requireNoError(t, err)
 	defer store.Close()
@@ -129,6 +131,7 @@ func TestWindowAheadOfSnapshotNeedsConsent(t *testing.T) {
 
 // A flush advances a window without selecting its series again, so the window is no state of the query.
 func TestWindowThatFlushAdvancedIsNoLaterState(t *testing.T) {
+	t.Parallel()
 	store := newScriptedStore(t, SharedOptions{})
 	query := &WindowQuery{
 		Selections: []catalog.Selection{{Fields: []row.FieldIndex{0}}}, Times: row.TimeRange{Min: 1e9, Max: 9e9},
