@@ -146,7 +146,7 @@ so the export now announces the stand-in, and withdraws it before a real `_`, wh
 
 | File | Was | Now |
 |---|---|---|
-| A text column that reads `Run` for the whole month | A tag, so next month's `Stop` split the sensor | Stops. This removes the guess that constant text is a tag, except under a name like `id` |
+| A text column that reads `Run` for the whole month | A tag, so next month's `Stop` split the sensor | Stops. This removes the guess that constant text is a tag, except under a name like `id` and among the labels of a wide export, whose test found that omission |
 | Two heights, `10.5` and `20.5`, or `true` and `false`, at each timestamp | One overwrote the other, since only text and integers were profiled | Stops. Every column is profiled, so a table of floats now takes the first pass too |
 | A leading integer column whose sources have one row each, some at one timestamp | Taken for a correction | Stops |
 | A source name only in its first row, from merged cells | A sparse field | Stops |
@@ -154,3 +154,5 @@ so the export now announces the stand-in, and withdraws it before a real `_`, wh
 | `temp_probe` with 1 and 2 | Passed as a quantity | Stops |
 
 Left as they are: sources with fractional or clock-like names (`1.1`, `01:02`) that never share a timestamp, which the same argument makes undecidable.
+
+The cost: a dry run of 12 million floats (93 MB) on four cores, old and new alternately, took 0.63, 0.65 and 0.66 s before and 0.94, 1.03 and 0.93 s after. `--tags` skips that pass.

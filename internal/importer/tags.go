@@ -160,7 +160,7 @@ func (p *planner) mayBecomeTag(c *columnProfile) bool {
 func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int]bool) error {
 	for _, c := range profile.columns {
 		p.columns[c.index].hasLaterNumbers = c.hasNumbers
-		isConstantIdentifier := c.variation == "" && isIdentifierName(p.columns[c.index].header)
+		isConstantIdentifier := c.variation == "" && (isIdentifierName(p.columns[c.index].header) || p.isWideExportLabel(c.index))
 		if p.mayBecomeTag(c) && (isConstantIdentifier || leadingSeparators[c.index] && !c.variesWithinSeries()) {
 			p.columns[c.index].role = roleTag
 		}
@@ -191,6 +191,12 @@ func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int
 		}
 	}
 	return nil
+}
+
+// isWideExportLabel reports whether a column is where export --wide writes the labels: beside _measurement, before timestamp.
+func (p *planner) isWideExportLabel(index int) bool {
+	leadingNames := p.sample.names[:p.timeColumn]
+	return index < p.timeColumn && p.sample.names[p.timeColumn] == "timestamp" && slices.Contains(leadingNames, row.MeasurementLabel)
 }
 
 // formatTagsFlag returns the flag that selects the present tags and the added columns.
