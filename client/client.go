@@ -104,11 +104,12 @@ func New(config Config) (*Client, error) {
 	c.cluster.ctx = c.ctx
 	c.queuedBytes = semaphore.NewWeighted(config.MaxQueuedBytes)
 	for _, file := range spooled {
-		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name}
+		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name, err: file.failure}
 		if c.queuedBytes.TryAcquire(file.sizeBytes) { // The limit may have been lowered.
 			receipt.chargedBytes = file.sizeBytes
 		}
-		c.queue, c.unfinished[receipt] = append(c.queue, receipt), struct{}{}
+		c.queue = append(c.queue, receipt)
+		c.unfinished[receipt] = struct{}{}
 	}
 	c.workers.Go(c.dispatchBatches)
 	return c, nil
@@ -118,7 +119,7 @@ func New(config Config) (*Client, error) {
 type Receipt struct {
 	client       *Client
 	done         chan struct{}
-	err          error
+	err          error // Before done is closed, it is set only for the unreported failure of an earlier Client.
 	chargedBytes int64
 	spoolName    string
 	// id and rows are empty while the batch is only in the spool.
@@ -133,11 +134,19 @@ func (r *Receipt) Wait(ctx context.Context) error {
 		return err
 	}
 	if r.err != nil {
+		r.markReported()
 		r.client.mutex.Lock()
 		defer r.client.mutex.Unlock()
 		r.client.unreported = slices.DeleteFunc(r.client.unreported, func(failed *Receipt) bool { return failed == r })
 	}
 	return r.err
+}
+
+// markReported keeps the next Client from reporting the failure of r again.
+func (r *Receipt) markReported() {
+	if r.spoolName != "" && !errors.Is(r.err, ErrClosed) {
+		_ = r.client.spool.markReported(r.spoolName) // After an error it is reported twice.
+	}
 }
 
 func (r *Receipt) waitUntilDone(ctx context.Context) error {
@@ -193,7 +202,8 @@ func (c *Client) Send(ctx context.Context, batch *Batch) (*Receipt, error) {
 
 func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
 	if c.spool == nil {
-		receipt.id, receipt.rows = id, slices.Clone(rows)
+		receipt.id = id
+		receipt.rows = slices.Clone(rows)
 	}
 	c.enqueueMutex.Lock()
 	defer c.enqueueMutex.Unlock()
@@ -207,7 +217,8 @@ func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
 		}
 	}
 	c.mutex.Lock()
-	c.queue, c.unfinished[receipt] = append(c.queue, receipt), struct{}{}
+	c.queue = append(c.queue, receipt)
+	c.unfinished[receipt] = struct{}{}
 	c.mutex.Unlock()
 	select {
 	case c.wake <- struct{}{}:
@@ -232,6 +243,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	var err error
 	for _, failed := range c.unreported {
 		err = errors.Join(err, failed.err)
+		failed.markReported()
 	}
 	c.unreported = nil
 	return err
@@ -265,7 +277,8 @@ func (c *Client) dequeue() (receipt *Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) > 0 {
-		receipt, c.queue[0] = c.queue[0], nil
+		receipt = c.queue[0]
+		c.queue[0] = nil
 		c.queue = c.queue[1:]
 	}
 	return receipt
@@ -283,7 +296,11 @@ func (c *Client) dispatchBatches() {
 				return
 			}
 		}
-		if err := c.loadSpooledBatch(receipt); err != nil {
+		err := receipt.err
+		if err == nil {
+			err = c.loadSpooledBatch(receipt)
+		}
+		if err != nil {
 			c.finishBatch(receipt, err)
 			inFlight.Release(1)
 			continue
@@ -320,16 +337,17 @@ func (c *Client) loadSpooledBatch(receipt *Receipt) (err error) {
 const maxUnreported = 100
 
 func (c *Client) finishBatch(receipt *Receipt, err error) {
-	if receipt.spoolName != "" && !errors.Is(err, ErrClosed) {
+	if receipt.spoolName != "" && receipt.err == nil && !errors.Is(err, ErrClosed) {
 		// If this fails, the next Client sends the batch again, which its ID makes harmless.
-		if spoolErr := c.spool.retireBatch(receipt.spoolName, err != nil); spoolErr != nil {
+		if spoolErr := c.spool.retireBatch(receipt.spoolName, err); spoolErr != nil {
 			c.reportAttempt(spoolErr)
 		}
 	}
+	receipt.err = err
 	if err != nil && !errors.Is(err, ErrClosed) && c.config.OnError != nil {
 		c.config.OnError(err)
+		receipt.markReported()
 	}
-	receipt.err = err
 	receipt.rows = nil
 	c.mutex.Lock()
 	delete(c.unfinished, receipt)

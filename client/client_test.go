@@ -43,7 +43,7 @@ func newFakeCluster(engine *ingesttest.Engine) *fakeCluster {
 
 func (f *fakeCluster) replace(config ingest.Config) {
 	config.ShardKey = "turbine"
-	config.Memory = memory.NewBudget(512 << 20)
+	config.Memory = memory.NewBudget(1 << 30)
 	f.writer.Store(ingest.NewWriter(config))
 }
 
@@ -60,7 +60,8 @@ func (f *fakeCluster) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		results, err := f.writer.Load().WriteBinary(&ingest.Request{Body: request.Body, BatchID: request.Header.Get("Idempotency-Key")})
 		if failure, failed := errors.AsType[*ingest.Error](err); failed {
 			response.WriteHeader(map[ingest.ErrorClass]int{
-				ingest.Invalid: http.StatusBadRequest, ingest.OtherCluster: http.StatusPreconditionFailed, ingest.Rejected: http.StatusServiceUnavailable,
+				ingest.Invalid: http.StatusBadRequest, ingest.TooLarge: http.StatusRequestEntityTooLarge,
+				ingest.OtherCluster: http.StatusPreconditionFailed, ingest.Rejected: http.StatusServiceUnavailable,
 			}[failure.Class])
 		}
 		_, _ = response.Write(results)
@@ -267,6 +268,63 @@ func TestSpoolSurvivesOutageAndRestart(t *testing.T) {
 	requireReadings(t, engine, expected)
 	if remaining, _ := filepath.Glob(filepath.Join(config.SpoolDirectory, "0*")); !slices.Equal(remaining, []string{paths[1] + failedSuffix}) {
 		t.Fatalf("the spool holds %v, expected only the damaged file", remaining)
+	}
+}
+
+func TestNextClientReportsAnUnreportedFailure(t *testing.T) {
+	cluster := &fakeCluster{}
+	cluster.replace(ingest.Config{Engine: &ingesttest.Engine{SeriesLimit: 2}, ShardCount: 1})
+	config := Config{SpoolDirectory: t.TempDir(), URLs: []string{startServer(t, cluster.ServeHTTP)}}
+	first, ctx := startClient(t, config)
+	receipt, err := first.Send(ctx, buildBatch(t, nil, 3, 1, 1))
+	requireNoError(t, err)
+	<-receipt.done // The program ends before it calls Wait or Flush.
+	requireNoError(t, first.Close())
+
+	second, _ := startClient(t, config)
+	err = second.Flush(ctx)
+	refusal, isRefused := errors.AsType[*RefusedRowsError](err)
+	if !isRefused || len(refusal.Rows) != 1 || refusal.Rows[0].Index != 2 {
+		t.Fatalf("Flush = %v, expected the refusal of row 2", err)
+	}
+	requireNoError(t, second.Close())
+	third, _ := startClient(t, config)
+	requireNoError(t, third.Flush(ctx))
+}
+
+func TestIDsAreLearnedBesideRefusedRows(t *testing.T) {
+	var requestBytes atomic.Int64
+	cluster := &fakeCluster{}
+	cluster.replace(ingest.Config{Engine: &ingesttest.Engine{SeriesLimit: 50}, ShardCount: 1})
+	client, ctx := startClient(t, Config{URLs: []string{startServer(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			requestBytes.Store(request.ContentLength)
+		}
+		cluster.ServeHTTP(response, request)
+	})}})
+	batch := buildBatch(t, nil, 51, 1, 1)
+	if _, isRefused := errors.AsType[*RefusedRowsError](client.Write(ctx, batch)); !isRefused {
+		t.Fatal("the series limit refused no row")
+	}
+	if actual := requestBytes.Load(); actual > int64(batch.SizeBytes())/2 {
+		t.Fatalf("the last request has %d bytes, expected numbered rows of less than half of %d", actual, batch.SizeBytes())
+	}
+}
+
+func TestFullBatchFitsOneShard(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	client, ctx := startClient(t, Config{URLs: []string{startServer(t, newFakeCluster(engine).ServeHTTP)}})
+	source, err := NewSource("", "m", nil)
+	requireNoError(t, err)
+	var batch Batch
+	for text := strings.Repeat("x", 1<<15); len(text) > 0; {
+		if errors.Is(batch.Add(source, time.Unix(int64(batch.Len()), 0), String("v", text)), ErrBatchFull) {
+			text = text[:len(text)/2]
+		}
+	}
+	requireNoError(t, client.Write(ctx, &batch))
+	if actual := len(engine.Readings()); actual != batch.Len() || batch.SizeBytes() > ingest.MaxAtomicBytes {
+		t.Fatalf("%d of %d rows in %d bytes are stored, expected all in at most %d bytes", actual, batch.Len(), batch.SizeBytes(), ingest.MaxAtomicBytes)
 	}
 }
 

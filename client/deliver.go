@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 )
 
 // RefusedRowsError lists the rows of a batch that the cluster will not store,
-// because of its series limit or its retention period. All other rows are persisted.
+// because of its series limit, its directory limit or its retention period. All other rows are persisted.
 type RefusedRowsError struct {
 	Rows []RefusedRow // Ascending by Index.
 }
@@ -51,6 +52,8 @@ type delivery struct {
 	unsplitRows []pendingRow
 	parts       []*part // Ascending by destination.
 	refused     []RefusedRow
+	// unroutedRows identifies the elements of refused for which the directory had no room.
+	unroutedRows row.Fingerprints
 }
 
 // part is the rows of one destination. One goroutine at a time uses it.
@@ -80,6 +83,9 @@ func (c *Client) deliverBatch(id string, rows []byte) error {
 		case c.isPermanent(err):
 			return err
 		case err != nil:
+			if len(d.unroutedRows) > 0 {
+				d.session = nil // The next attempt starts anew, since the directory may have room by then.
+			}
 			c.reportAttempt(err)
 			c.cluster.refreshLeaders(leaderRefreshAfterFailure)
 			fallthrough
@@ -157,11 +163,11 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 }
 
 // maxResultsBytes exceeds the results of any request.
-const maxResultsBytes = 4 * MaxBatchBytes
+const maxResultsBytes = 256 << 20
 
 // sendParts makes one request and updates parts, which ascend by destination.
 func (d *delivery) sendParts(target *node, parts []*part) {
-	request := binarywrite.Request{ClusterHash: d.session.hash, Fingerprint: d.fingerprint, MaxTimestamp: d.maxTimestamp}
+	request := binarywrite.Request{ClusterHash: d.session.hash, Fingerprint: d.fingerprint, MaxTimestamp: d.maxTimestamp, UnroutedRows: d.unroutedRows}
 	sizeBytes := 64
 	for _, p := range parts {
 		request.Parts = append(request.Parts, p.sent)
@@ -176,6 +182,11 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 		}
 		return err
 	})
+	refusal, isRefused := errors.AsType[*StatusError](err)
+	if isRefused && refusal.StatusCode == http.StatusBadRequest && len(d.unroutedRows) > 0 && strings.Contains(refusal.Message, "binary write message") {
+		// A node before 0.4.0 cannot decode UnroutedRows.
+		err = sharding.ErrDirectoryFull
+	}
 	for index, p := range parts {
 		p.err = err
 		if err == nil {
@@ -209,13 +220,17 @@ func (p *part) applyResult(result *binarywrite.Result, current *session) {
 	case binarywrite.Committed:
 		p.isFinished = true
 		if len(result.Resolution) > 0 {
-			ids.learnResolution(p.sent, result.Resolution)
+			ids.learnResolution(p.sent, result)
 		}
 	case binarywrite.StaleEpoch:
 		ids.forgetIDs(p.sent.Epoch, result.Epoch)
 		current.routes.forgetRoutes(result.Epoch)
 		p.isStale = true
 	case binarywrite.RowsRefused:
+		slices.Sort(result.RefusedRows)
+		if len(result.Resolution) > 0 {
+			ids.learnResolution(p.sent, result)
+		}
 		p.removeRows(result)
 	case binarywrite.Conflict:
 		p.isFinished = true
@@ -231,7 +246,6 @@ func (p *part) applyResult(result *binarywrite.Result, current *session) {
 }
 
 func (p *part) removeRows(result *binarywrite.Result) {
-	slices.Sort(result.RefusedRows)
 	keptCount := 0
 	for ordinal, pending := range p.rows {
 		if _, isRefused := slices.BinarySearch(result.RefusedRows, ordinal); isRefused {

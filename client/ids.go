@@ -72,20 +72,24 @@ func (s *shardIDs) encodeRows(named []pendingRow) (epoch uint32, encoded []byte)
 	return s.epoch, encoded
 }
 
-// learnResolution caches the IDs of the named rows of a committed part.
-func (s *shardIDs) learnResolution(part binarywrite.Part, resolution []byte) {
+// learnResolution caches the IDs of the named rows of part that result has not refused. Its RefusedRows ascend.
+func (s *shardIDs) learnResolution(part binarywrite.Part, result *binarywrite.Result) {
+	resolution := result.Resolution
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if sharding.ShardEpochOf(part.Epoch) != s.epoch {
 		return
 	}
 	if s.sources == nil || len(s.fields) > maxCachedSeries {
-		s.sources, s.nameIDs, s.fields = map[string]*sourceIDs{}, map[string]uint32{}, map[fieldKey]row.FieldIndex{}
+		s.sources = map[string]*sourceIDs{}
+		s.nameIDs = map[string]uint32{}
+		s.fields = map[fieldKey]row.FieldIndex{}
 	}
-	for rows := part.Rows; len(rows) > 0; {
+	for ordinal, rows := 0, part.Rows; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		if !current.Named() {
+		_, isRefused := slices.BinarySearch(result.RefusedRows, ordinal)
+		if isRefused || !current.Named() {
 			continue
 		}
 		id, indexes, rest, err := row.NextResolution(resolution, nil)

@@ -46,7 +46,9 @@ func (c *routeCache) storeRoutes(demands []sharding.Demand, fetched binarywrite.
 		c.destinations = map[sharding.Key]sharding.Destination{}
 	}
 	for index, route := range fetched.Routes {
-		c.destinations[demands[index].Key] = route.Destination
+		if route.Shard != sharding.NoShard {
+			c.destinations[demands[index].Key] = route.Destination
+		}
 	}
 }
 
@@ -95,6 +97,11 @@ func (d *delivery) splitRows() error {
 	}
 	partByDestination := map[sharding.Destination]*part{}
 	for _, pending := range d.unsplitRows {
+		if pending.destination.Shard == sharding.NoShard {
+			d.refused = append(d.refused, RefusedRow{Index: pending.index, Reason: sharding.ErrDirectoryFull.Error()})
+			d.unroutedRows = d.unroutedRows.AppendRow(pending.Row)
+			continue
+		}
 		p := partByDestination[pending.destination]
 		if p == nil {
 			p = &part{Destination: pending.destination, directoryEpoch: epoch}
@@ -135,9 +142,6 @@ func (d *delivery) fetchRoutes() (sharding.DirectoryEpoch, error) {
 	var fetched binarywrite.Routes
 	err := d.post(d.client.cluster.selectNode(nil), call{path: binarywrite.RoutesPath, body: request.Encode()}, func(encoded []byte) (err error) {
 		fetched, err = binarywrite.DecodeRoutes(encoded, len(request.Demands), d.session.ShardCount)
-		if slices.ContainsFunc(fetched.Routes, func(route sharding.Route) bool { return route.Shard == sharding.NoShard }) {
-			return sharding.ErrDirectoryFull
-		}
 		return err
 	})
 	if err != nil {

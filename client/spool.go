@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,8 @@ const (
 	spoolVersion = 1
 	batchSuffix  = ".batch"
 	failedSuffix = ".failed"
+	// unreportedSuffix names the file that holds the error of a failed batch until the program has received it.
+	unreportedSuffix = ".unreported"
 )
 
 // ErrDamagedSpoolFile is the result of a spooled batch that cannot be decoded.
@@ -38,6 +41,14 @@ type spool struct {
 type spoolFile struct {
 	name      string
 	sizeBytes int64
+	// failure is set for a batch that has failed, and whose error no program has received.
+	failure error
+}
+
+// storedFailure is the JSON content of a file with unreportedSuffix.
+type storedFailure struct {
+	Message     string       `json:"message"`
+	RefusedRows []RefusedRow `json:"refused_rows,omitempty"`
 }
 
 // openSpool locks directory, and returns its batches, oldest first.
@@ -46,9 +57,11 @@ func openSpool(directory string) (*spool, []spoolFile, error) {
 		return nil, nil, err
 	}
 	s := &spool{directory: directory, lock: flock.New(filepath.Join(directory, "lock"))}
-	if locked, err := s.lock.TryLock(); err != nil {
+	isLocked, err := s.lock.TryLock()
+	if err != nil {
 		return nil, nil, err
-	} else if !locked {
+	}
+	if !isLocked {
 		return nil, nil, fmt.Errorf("spool directory %s is in use by another client", directory)
 	}
 	files, err := s.listBatches()
@@ -70,14 +83,23 @@ func (s *spool) listBatches() (files []spoolFile, err error) {
 			continue
 		}
 		s.lastSequence = max(s.lastSequence, sequence)
+		name := digits + batchSuffix
+		// With its batch file, which sorts before it, the batch is sent again and fails anew.
+		isSentAgain := len(files) > 0 && files[len(files)-1].name == name
 		switch suffix {
-		case vfs.TemporarySuffix: // Its Send never returned.
+		case vfs.TemporarySuffix, unreportedSuffix + vfs.TemporarySuffix: // Its write never returned.
 			err = os.Remove(filepath.Join(s.directory, entry.Name()))
+		case unreportedSuffix:
+			if isSentAgain {
+				err = s.markReported(name)
+			} else {
+				files = append(files, spoolFile{name: name, failure: s.readFailure(name)})
+			}
 		case "":
 			var info os.FileInfo
 			info, err = entry.Info()
 			if err == nil {
-				files = append(files, spoolFile{entry.Name(), info.Size()})
+				files = append(files, spoolFile{name: name, sizeBytes: info.Size()})
 			}
 		}
 		if err != nil {
@@ -112,13 +134,44 @@ func (s *spool) readBatch(name string) (id string, rows []byte, err error) {
 	return id, rows, nil
 }
 
-// retireBatch deletes the file of an acknowledged batch, and renames that of a failed one.
-func (s *spool) retireBatch(name string, hasFailed bool) error {
+// retireBatch deletes the file of an acknowledged batch. It renames that of a failed one, and stores failure until markReported.
+func (s *spool) retireBatch(name string, failure error) error {
 	path := filepath.Join(s.directory, name)
-	if hasFailed {
-		return os.Rename(path, path+failedSuffix)
+	if failure == nil {
+		return os.Remove(path)
 	}
-	return os.Remove(path)
+	stored := storedFailure{Message: failure.Error()}
+	refusal, isRefusal := errors.AsType[*RefusedRowsError](failure)
+	if isRefusal {
+		stored.RefusedRows = refusal.Rows
+	}
+	content, err := json.Marshal(stored)
+	if err == nil {
+		err = vfs.WriteFileAtomically(vfs.OS, path+unreportedSuffix, content)
+	}
+	return errors.Join(err, os.Rename(path, path+failedSuffix))
+}
+
+// readFailure returns the error that retireBatch has stored, or why that is unreadable.
+func (s *spool) readFailure(name string) error {
+	path := filepath.Join(s.directory, name)
+	var stored storedFailure
+	content, err := os.ReadFile(path + unreportedSuffix)
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	switch {
+	case err != nil:
+	case len(stored.RefusedRows) > 0:
+		err = &RefusedRowsError{Rows: stored.RefusedRows}
+	default:
+		err = errors.New(stored.Message)
+	}
+	return fmt.Errorf("an earlier client's batch %s failed: %w", path+failedSuffix, err)
+}
+
+func (s *spool) markReported(name string) error {
+	return os.Remove(filepath.Join(s.directory, name+unreportedSuffix))
 }
 
 func encodeSpoolFile(id string, rows []byte) []byte {
@@ -129,11 +182,14 @@ func encodeSpoolFile(id string, rows []byte) []byte {
 
 func decodeSpoolFile(content []byte) (id string, rows []byte, err error) {
 	decoder := wire.NewDecoder(bytes.TrimPrefix(content, []byte(spoolMagic)))
-	if version := decoder.Byte(); version != spoolVersion {
+	version := decoder.Byte()
+	if version != spoolVersion {
 		return "", nil, fmt.Errorf("the format version is %d, expected %d", version, spoolVersion)
 	}
-	id, rows = string(decoder.Bytes()), decoder.Bytes()
-	if checksum := decoder.Uint64(); decoder.Err() != nil || checksum != xxh3.Hash(content[:len(content)-8]) {
+	id = string(decoder.Bytes())
+	rows = decoder.Bytes()
+	checksum := decoder.Uint64()
+	if decoder.Err() != nil || checksum != xxh3.Hash(content[:len(content)-8]) {
 		return "", nil, errors.New("the checksum does not match")
 	}
 	summary, err := row.Validate(rows)

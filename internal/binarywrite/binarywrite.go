@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -48,7 +49,12 @@ type Request struct {
 	Fingerprint  uint64
 	MaxTimestamp int64
 	Parts        []Part // Strictly ascending by CompareDestinations.
+	// UnroutedRows identifies the rows of the batch that a full directory has refused. Releases before 0.4.0 refuse a request that has any.
+	UnroutedRows row.Fingerprints
 }
+
+// MaxPartBytes is the limit on Part.Rows. A part is one log entry, and a larger one can cause an election.
+const MaxPartBytes = 16 << 20
 
 // Part is the rows of one destination.
 type Part struct {
@@ -84,6 +90,9 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	for _, part := range request.Parts {
 		dst = wire.AppendBytes(wire.AppendUvarints(dst, encodeDestination(part.Destination), uint64(part.Epoch)), part.Rows)
 	}
+	if len(request.UnroutedRows) > 0 {
+		dst = wire.AppendBytes(dst, request.UnroutedRows)
+	}
 	return dst
 }
 
@@ -93,7 +102,7 @@ const MaxParts = 1 << 16
 // DecodeRequest decodes data into request, reusing its Parts. The rows alias data, and are not validated.
 func DecodeRequest(request *Request, data []byte) error {
 	decoder := openMessage(data)
-	*request = Request{decoder.Uint64(), decoder.Uint64(), int64(decoder.Uint64()), request.Parts[:0]}
+	*request = Request{decoder.Uint64(), decoder.Uint64(), int64(decoder.Uint64()), request.Parts[:0], nil}
 	for index := range readPartCount(&decoder) {
 		part := Part{decodeDestination(&decoder), readUint32(&decoder), decoder.Bytes()}
 		if len(part.Rows) == 0 || (index > 0 && CompareDestinations(part.Destination, request.Parts[index-1].Destination) <= 0) {
@@ -102,18 +111,24 @@ func DecodeRequest(request *Request, data []byte) error {
 		}
 		request.Parts = append(request.Parts, part)
 	}
+	if decoder.Len() > 0 {
+		request.UnroutedRows = decoder.Bytes()
+		if len(request.UnroutedRows)%8 != 0 {
+			decoder.Fail()
+		}
+	}
 	return closeMessage(&decoder)
 }
 
 // Outcome is what happened to a Part. The values are part of the wire format.
 type Outcome uint8
 
-// The outcomes. The part was not appended after any but Committed and Unavailable.
+// The outcomes. The part was not appended after StaleEpoch, Conflict and Invalid.
 const (
 	Committed   Outcome = iota // Persisted on a majority, now or by an earlier attempt.
 	Unavailable                // A temporary failure; send the part again.
 	StaleEpoch                 // Drop the cached routes and the shard's IDs, and send the rows again in Result.Epoch.
-	RowsRefused                // Send the part again without Result.RefusedRows.
+	RowsRefused                // Send the part again without Result.RefusedRows. The shard has recorded that they are missing.
 	Conflict                   // The batch ID was recently used with different content.
 	Invalid                    // The rows have IDs that the shard does not know.
 )
@@ -123,7 +138,7 @@ type Result struct {
 	Outcome     Outcome
 	Epoch       uint32
 	Reason      string
-	Resolution  []byte // The IDs of the named rows; empty for a recognized retry.
+	Resolution  []byte // The IDs of the named rows that are not refused; may be empty.
 	RefusedRows []int  // Ordinals.
 }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
@@ -16,13 +17,17 @@ func (w *Writer) Cluster() binarywrite.Cluster {
 	return binarywrite.Cluster{ID: w.config.ClusterID, Layout: w.layout}
 }
 
-// binaryPart is what validation found out about one part of a binary request.
+// binaryPart is the state of one part of a binary request.
 type binaryPart struct {
-	summary     row.Summary
-	expiredRows []int // The ordinals of rows below the retention floor. Such a part is not submitted.
-	// isStale means that the client's routes are outdated. Such a part is not submitted either.
-	isStale     bool
-	destination sharding.Destination
+	// Part has the outcome Unknown until it is submitted. Its command lacks the refused rows.
+	replica.Part
+	summary  row.Summary
+	refusals []refusal
+	// ordinals has the position in the client's part of each row of the command. It is nil until a row is refused.
+	ordinals  []int
+	omissions row.Omissions
+	// isFinished means that the part is not submitted again.
+	isFinished bool
 }
 
 // WriteBinary writes a binarywrite.Request and returns its encoded results. After
@@ -37,12 +42,8 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 			return err
 		}
 		b.freeBuffer(body)
-		if len(b.parts) > 0 {
-			if err := b.admitParts(); err != nil {
-				return err
-			}
-			b.writeParts(b.parts)
-			b.endSubmission()
+		if err := b.submitBinaryParts(); err != nil {
+			return err
 		}
 		results = b.encodeBinaryResults()
 		return nil
@@ -52,7 +53,10 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 
 func (b *batch) buildBinaryParts(body []byte) error {
 	decoded := &b.binaryRequest
-	defer func() { clear(decoded.Parts) }()
+	defer func() {
+		clear(decoded.Parts)
+		decoded.UnroutedRows = nil
+	}()
 	if err := binarywrite.DecodeRequest(decoded, body); err != nil {
 		return newError(Invalid, "%v", err)
 	}
@@ -65,53 +69,45 @@ func (b *batch) buildBinaryParts(body []byte) error {
 	if err != nil {
 		return err
 	}
+	unroutedRows, err := b.copyUnroutedRows(decoded)
+	if err != nil {
+		return err
+	}
 	for _, part := range decoded.Parts {
-		checked, err := b.validatePart(part)
+		if len(part.Rows) > MaxAtomicBytes {
+			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d; send smaller batches", len(part.Rows), part.Shard, MaxAtomicBytes)
+		}
+		summary, err := b.validatePart(part)
 		if err != nil {
 			return newError(Invalid, "shard %d: %v", part.Shard, err)
 		}
-		b.binaryParts = append(b.binaryParts, checked)
-	}
-	if err := b.checkRoutes(decoded.Parts); err != nil {
-		return err
-	}
-	for index, part := range decoded.Parts {
-		checked := &b.binaryParts[index]
-		if len(checked.expiredRows) > 0 || checked.isStale {
-			continue
-		}
 		start := len(commands)
-		commands = append(row.AppendBatchHeader(commands, row.BatchHeader{
-			Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: checked.summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
-		}), part.Rows...)
-		b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: commands[start:len(commands):len(commands)]})
-		b.readingCount += checked.summary.ReadingCount
+		header := row.BatchHeader{Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch}
+		commands = append(row.AppendBatchHeader(commands, header), part.Rows...)
+		b.binaryParts = append(b.binaryParts, binaryPart{
+			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:])}, summary: summary,
+			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64},
+		})
+		b.readingCount += summary.ReadingCount
 	}
-	return nil
+	return b.checkRoutes(decoded.Parts)
 }
 
-func (b *batch) validatePart(part binarywrite.Part) (checked binaryPart, err error) {
+func (b *batch) validatePart(part binarywrite.Part) (summary row.Summary, err error) {
 	config := &b.writer.config
-	checked.destination = part.Destination
 	if int64(part.Shard) >= int64(config.ShardCount) {
-		return checked, fmt.Errorf("the cluster has %d shards", config.ShardCount)
+		return summary, fmt.Errorf("the cluster has %d shards", config.ShardCount)
 	}
-	checked.summary, err = row.Validate(part.Rows)
+	summary, err = row.Validate(part.Rows)
 	if err != nil {
-		return checked, err
+		return summary, err
 	}
-	if checked.summary.Times.Max > b.key.MaxTimestamp {
-		return checked, fmt.Errorf("timestamp %d exceeds the stated maximum %d", checked.summary.Times.Max, b.key.MaxTimestamp)
+	if summary.Times.Max > b.key.MaxTimestamp {
+		return summary, fmt.Errorf("timestamp %d exceeds the stated maximum %d", summary.Times.Max, b.key.MaxTimestamp)
 	}
-	if checked.summary.NamedRowCount == 0 && checked.summary.Times.Min >= b.retentionFloor {
-		return checked, nil
-	}
-	for ordinal, rows := 0, part.Rows; len(rows) > 0; ordinal++ {
+	for ordinal, rows := 0, part.Rows; summary.NamedRowCount > 0 && len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		if current.Timestamp() < b.retentionFloor {
-			checked.expiredRows = append(checked.expiredRows, ordinal)
-		}
 		if !current.Named() {
 			continue
 		}
@@ -120,10 +116,10 @@ func (b *batch) validatePart(part binarywrite.Part) (checked binaryPart, err err
 			continue
 		}
 		if hashed := b.writer.layout.HashSource(key); hashed != part.Destination {
-			return checked, fmt.Errorf("row %d belongs to shard %d", ordinal, hashed.Shard)
+			return summary, fmt.Errorf("row %d belongs to shard %d", ordinal, hashed.Shard)
 		}
 	}
-	return checked, nil
+	return summary, nil
 }
 
 func (w *Writer) checkClusterHash(hash uint64) error {
@@ -157,7 +153,7 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 	}
 	for ordinal, index := range partIndexes {
 		if routes[demandIndexes[ordinal]].Destination != parts[index].Destination {
-			b.binaryParts[index].isStale = true
+			b.markStale(&b.binaryParts[index])
 		}
 	}
 	// A command raises its shard's directory epoch, so the client's word is not enough.
@@ -170,10 +166,17 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 	}
 	for index, part := range parts {
 		if sharding.DirectoryEpochOf(part.Epoch) != epoch {
-			b.binaryParts[index].isStale = true
+			b.markStale(&b.binaryParts[index])
 		}
 	}
 	return nil
+}
+
+func (b *batch) markStale(part *binaryPart) {
+	part.Outcome = replica.StaleEpoch
+	part.Epoch = b.writer.router.LoadEpoch(part.Shard)
+	part.Reason = "the routes are outdated"
+	part.isFinished = true
 }
 
 // ResolveRoutes answers a binarywrite.RoutesRequest with encoded binarywrite.Routes.
@@ -204,47 +207,3 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 }
 
 const minEncodedDemandBytes = 17
-
-var binaryOutcomes = [...]binarywrite.Outcome{
-	replica.Unknown:     binarywrite.Unavailable,
-	replica.Committed:   binarywrite.Committed,
-	replica.Rejected:    binarywrite.Unavailable,
-	replica.Conflict:    binarywrite.Conflict,
-	replica.StaleEpoch:  binarywrite.StaleEpoch,
-	replica.SeriesLimit: binarywrite.RowsRefused,
-	replica.Invalid:     binarywrite.Invalid,
-	replica.Dropped:     binarywrite.StaleEpoch, // The client forgets the shard's IDs, also if the epoch is the same.
-	replica.Expired:     binarywrite.RowsRefused,
-	replica.Omitted:     binarywrite.RowsRefused,
-}
-
-// encodeBinaryResults also leaves in readingCount only the committed readings.
-func (b *batch) encodeBinaryResults() []byte {
-	encoded := binarywrite.BeginResults(make([]byte, 0, 8+5*len(b.binaryParts)), len(b.binaryParts))
-	submitted := b.parts
-	for _, checked := range b.binaryParts {
-		var result binarywrite.Result
-		problem := lineProblem{cause: causeRetention, err: errRetention}
-		if checked.isStale {
-			result = binarywrite.Result{Outcome: binarywrite.StaleEpoch, Epoch: b.writer.router.LoadEpoch(checked.destination.Shard), Reason: "the routes are outdated"}
-		} else if len(checked.expiredRows) > 0 {
-			result = binarywrite.Result{Outcome: binarywrite.RowsRefused, RefusedRows: checked.expiredRows}
-		} else {
-			part := &submitted[0]
-			submitted = submitted[1:]
-			result = binarywrite.Result{
-				Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution, RefusedRows: part.RefusedRows,
-			}
-			problem = describeRefusal(part.Outcome)
-			if part.Outcome != replica.Committed {
-				b.readingCount -= checked.summary.ReadingCount
-			}
-		}
-		for _, ordinal := range result.RefusedRows {
-			result.Reason = problem.err.Error()
-			b.rejectLine(ordinal+1, problem, nil)
-		}
-		encoded = binarywrite.AppendResult(encoded, &result)
-	}
-	return encoded
-}

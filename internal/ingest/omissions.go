@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -23,6 +24,30 @@ var errUnroutedOmissions = newError(Rejected, "%v; nothing was stored, raise --d
 
 func (b *batch) recordsOmissions() bool {
 	return b.hasID && b.writer.config.Format.Allows(topology.Format2)
+}
+
+// errUnrecordedOmissions is why a batch with an ID is not trimmed while some node runs 0.2.0.
+var errUnrecordedOmissions = errors.New("until the cluster's upgrade is complete, a batch with an Idempotency-Key is not stored without its refused lines")
+
+// mayOmitRows reports whether a shard may store the batch without some of its rows.
+func (b *batch) mayOmitRows() bool { return !b.hasID || b.recordsOmissions() }
+
+// mayTrimPart reports whether part, of rowCount rows, may be sent again without its RefusedRows. If not, it extends
+// the part's Reason. A shard's floor never falls, so Expired recurs in every retry, and an empty part records no ID.
+func (b *batch) mayTrimPart(part *replica.Part, rowCount int) bool {
+	if part.Outcome != replica.SeriesLimit || len(part.RefusedRows) == rowCount || b.mayOmitRows() {
+		return true
+	}
+	part.Reason = fmt.Sprintf("%v; %v", errSeriesLimit, errUnrecordedOmissions)
+	return false
+}
+
+// checkExpiredOmissions refuses a batch from which this node has removed expired rows, if its parts cannot say so.
+func (b *batch) checkExpiredOmissions() error {
+	if b.requiredFloor == math.MinInt64 || len(b.parts) == 0 || b.mayOmitRows() {
+		return nil
+	}
+	return rejectRequest(fmt.Errorf("%w; %w", errRetention, errUnrecordedOmissions))
 }
 
 // omitUnroutedRows adds the rows that the directory has refused to the omissions of every part,
@@ -57,10 +82,13 @@ func (b *batch) attachOmissions(parts []replica.Part) {
 	}
 	for index := range parts {
 		part := &parts[index]
-		omissions := row.Omissions{Fingerprints: b.findState(part).omittedRows, RequiredFloor: b.requiredFloor}
-		if len(omissions.Fingerprints) > 0 || omissions.RequiredFloor != math.MinInt64 {
-			part.Command = row.AppendOmissions(part.Command, omissions)
-		}
+		appendOmissions(part, row.Omissions{Fingerprints: b.findState(part).omittedRows, RequiredFloor: b.requiredFloor})
+	}
+}
+
+func appendOmissions(part *replica.Part, omissions row.Omissions) {
+	if len(omissions.Fingerprints) > 0 || omissions.RequiredFloor != math.MinInt64 {
+		part.Command = row.AppendOmissions(part.Command, omissions)
 	}
 }
 

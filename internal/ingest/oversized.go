@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
@@ -15,8 +16,8 @@ import (
 // One part is one log entry. Replicas copy and apply it under their mutex, and it occupies the connection that carries
 // the heartbeats, so a very large one causes elections (journal/admission.md).
 const (
-	// MaxAtomicBytes is the size of the rows for one shard up to which a text or remote write request is atomic there.
-	MaxAtomicBytes = 16 << 20
+	// MaxAtomicBytes is the limit on the rows of one part.
+	MaxAtomicBytes = binarywrite.MaxPartBytes
 	// pieceBytes is how much of a request with more rows than that, on all shards together, is submitted at a time.
 	pieceBytes = 2 << 20
 )
@@ -33,18 +34,18 @@ type remainder struct {
 }
 
 // submitInPieces writes a few parts at a time, and divides the oversized ones. Pieces follow each other, so later lines still win.
-// A batch ID promises atomicity, and a retry could be divided differently, so such a request may have no oversized part.
+// Only a request that has given up its atomicity is divided. One with a batch ID cannot: its retry could be divided elsewhere.
 func (b *batch) submitInPieces() error {
 	remainders := make([]remainder, len(b.parts))
 	for index, part := range b.parts {
 		state := b.findState(&part)
-		remainders[index] = remainder{state, part.Command, state.firstRecord, MaxAtomicBytes, state.epoch}
-		if len(part.Command) <= MaxAtomicBytes {
+		remainders[index] = remainder{state, part.Command, state.firstRecord, len(part.Command), state.epoch}
+		if state.sizeBytes <= MaxAtomicBytes {
 			continue
 		}
-		if b.hasID {
-			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d for a batch with an Idempotency-Key; send smaller batches",
-				len(part.Command), part.Shard, MaxAtomicBytes)
+		if !b.allowsPieces {
+			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d for one atomic write; nothing was stored; "+
+				"send smaller requests, or add the parameter atomic=false and send no Idempotency-Key", state.sizeBytes, part.Shard, MaxAtomicBytes)
 		}
 		remainders[index].limitBytes = pieceBytes
 	}

@@ -126,7 +126,7 @@ func (b *batch) revisePart(part *replica.Part) (revised bool) {
 		part.Reason = "the request timed out"
 		return false
 	case part.Outcome == replica.Dropped && state.namedRowCount < state.rowCount && b.nameRows(part, state):
-	case part.Outcome != replica.StaleEpoch && len(part.RefusedRows) > 0:
+	case part.Outcome != replica.StaleEpoch && len(part.RefusedRows) > 0 && b.mayTrimPart(part, state.rowCount):
 		b.removeRefusedRows(part, state)
 	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount && b.renewEpoch(part, state):
 	case part.Outcome == replica.StaleEpoch:

@@ -143,6 +143,8 @@ type Request struct {
 	Precision     time.Duration // The unit of line protocol timestamps; 0 means nanoseconds.
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
+	// AllowsPieces lets a request without a BatchID exceed MaxAtomicBytes, and so give up its atomicity.
+	AllowsPieces bool
 }
 
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
@@ -202,6 +204,7 @@ func (b *batch) beginRequest(request *Request) error {
 	}
 	b.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
 	b.hasID = request.BatchID != ""
+	b.allowsPieces = request.AllowsPieces && !b.hasID
 	if b.hasID {
 		b.key.ID = xxh3.HashString(request.BatchID)
 	}
@@ -240,6 +243,9 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	}
 	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
 	if err := b.splitRows(); err != nil {
+		return err
+	}
+	if err := b.checkExpiredOmissions(); err != nil {
 		return err
 	}
 	if sumCommandBytes(b.parts) > MaxAtomicBytes {

@@ -1,12 +1,16 @@
 package system
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	goclient "github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -104,4 +108,46 @@ func TestBatchWithTooManyOmissionsIsRefusedWhole(t *testing.T) {
 		t.Errorf("a full directory gave %+v, expected a message that names --directory-limit", result)
 	}
 	requireValues(t, cluster, node, `{farm="north"}`, 4, 0)
+}
+
+// requireRefusedRows writes one reading of each turbine of a farm through a new Go client, and requires that exactly expectedRows are refused.
+func requireRefusedRows(t *testing.T, cluster *harness.Cluster, batchID string, turbineCount int, expectedRows ...int) {
+	t.Helper()
+	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs()})
+	requireNoError(t, err)
+	defer writer.Close()
+	batch := goclient.Batch{ID: batchID}
+	for turbine := range turbineCount {
+		source, err := goclient.NewSource("", "scada", map[string]string{"farm": "north", "turbine": fmt.Sprint("t", turbine)})
+		requireNoError(t, err)
+		requireNoError(t, batch.Add(source, time.Unix(1700000000, 0), goclient.Int("power", 1)))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	err = writer.Write(ctx, &batch)
+	refusal, isRefused := errors.AsType[*goclient.RefusedRowsError](err)
+	if !isRefused || !slices.EqualFunc(refusal.Rows, expectedRows, func(refused goclient.RefusedRow, index int) bool { return refused.Index == index }) {
+		t.Fatalf("batch %q: error = %v, expected the refusal of the rows %v", batchID, err, expectedRows)
+	}
+}
+
+// The second client stands for one that completes the spool of a client which crashed before it reported the refusal.
+func TestGoClientRetryReportsRefusedRows(t *testing.T) {
+	for flag, limit := range map[string]string{"--series-limit": "4", "--directory-limit": "5"} {
+		t.Run(flag, func(t *testing.T) {
+			runInParallel(t)
+			cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--locality-key", "farm", flag, limit}})
+			node := cluster.Nodes[0]
+			requireWrite(t, node, "", formatFarmLines("north", 0, 4, 0), http.StatusNoContent)
+			requireRefusedRows(t, cluster, "partial", 6, 4, 5)
+			requireValues(t, cluster, node, `{farm="north"}`, 4, 1)
+			node.Stop()
+			node.Flags = []string{flag, "100"}
+			node.Start()
+			cluster.WaitUntilReady()
+			writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 0, 5, 2))
+			requireRefusedRows(t, cluster, "partial", 6, 4, 5)
+			requireValues(t, cluster, node, `{farm="north"}`, 5, 2)
+		})
+	}
 }

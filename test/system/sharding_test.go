@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -171,7 +170,13 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	requireValues(t, cluster, first, `{turbine="t4"}`, 1, 1)
 	requireCommand(t, second, "delete", `{farm="wrong"}`, "--confirm")
 	requireCommand(t, second, "directory", "rebuild")
-	// The first node still caches the shard on which t4 was, and t4 now joins the farm's shard, which knows the ID "north".
+	// The rebuild has freed the entries of the deleted turbines, and a retry of their batch is still a duplicate.
+	for _, node := range cluster.Nodes {
+		writeUntilAcknowledged(cluster, node, "wrong", formatFarmLines("wrong", 4, 8, 1))
+		requireValues(t, cluster, node, `{farm="wrong"}`, 0, 0)
+	}
+	requireCommand(t, second, "directory", "rebuild")
+	// t4 stays on its shard, which joins the list of its new farm.
 	writeUntilAcknowledged(cluster, second, "moved", formatFarmLines("north", 4, 6, 3))
 	requireValues(t, cluster, first, `{turbine="t4"}`, 1, 3)
 	writeUntilAcknowledged(cluster, first, "north", formatFarmLines("north", 0, 4, 1))
@@ -180,20 +185,15 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	writeUntilAcknowledged(cluster, first, "partial", partialBody)
 	requireValues(t, cluster, second, `{turbine="t8"}`, 1, 1)
 	requireValues(t, cluster, second, `{turbine=~"t0|t1|t2|t3"}`, 4, 2)
-	writeUntilAcknowledged(cluster, first, "all", formatFarmLines("north", 0, 9, 4))
-	requireValues(t, cluster, second, `{_measurement="scada"}`, 9, 4)
+	writeUntilAcknowledged(cluster, first, "all", formatFarmLines("north", 0, 7, 4)+formatFarmLines("north", 8, 9, 4))
+	requireValues(t, cluster, second, `{_measurement="scada"}`, 8, 4)
 }
 
-// TestGoClientFollowsTheDirectory keeps one client through a full directory and a rebuild that reassigns a turbine.
+// TestGoClientFollowsTheDirectory keeps one client through a full directory and a rebuild that frees entries.
 func TestGoClientFollowsTheDirectory(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Flags: []string{"--directory-limit", "8"}})
-	var isRefused atomic.Bool
-	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs(), OnError: func(err error) {
-		if errors.Is(err, sharding.ErrDirectoryFull) {
-			isRefused.Store(true)
-		}
-	}})
+	writer, err := goclient.New(goclient.Config{URLs: cluster.URLs()})
 	requireNoError(t, err)
 	defer writer.Close()
 	write := func(farm string, first, end int, value int64) error {
@@ -209,18 +209,15 @@ func TestGoClientFollowsTheDirectory(t *testing.T) {
 	}
 	requireNoError(t, write("north", 0, 3, 1))
 	requireNoError(t, write("south", 3, 6, 1))
-	refusedResult := make(chan error, 1)
-	go func() { refusedResult <- write("north", 6, 7, 2) }()
-	cluster.WaitUntil("the client reports the full directory", func() error {
-		if !isRefused.Load() {
-			return errors.New("no attempt was refused")
-		}
-		return nil
-	})
+	err = write("north", 6, 7, 2)
+	refusal, isRefused := errors.AsType[*goclient.RefusedRowsError](err)
+	if !isRefused || refusal.Rows[len(refusal.Rows)-1] != (goclient.RefusedRow{Index: 0, Reason: sharding.ErrDirectoryFull.Error()}) {
+		t.Fatalf("error = %v, expected the refusal of row 0 by the full directory", err)
+	}
 	requireValues(t, cluster, cluster.Nodes[0], `{farm="south"}`, 3, 1)
 	requireCommand(t, cluster.Nodes[1], "delete", `{farm="south"}`, "--confirm")
 	requireCommand(t, cluster.Nodes[1], "directory", "rebuild")
-	requireNoError(t, <-refusedResult)
+	requireNoError(t, write("north", 6, 7, 2))
 	requireValues(t, cluster, cluster.Nodes[0], `{turbine="t6"}`, 1, 2)
 	writeUntilAcknowledged(cluster, cluster.Nodes[2], "moved", formatFarmLines("north", 3, 4, 3))
 	requireNoError(t, write("south", 3, 4, 4))

@@ -1,0 +1,223 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// A client learns of refused rows only after the shard has stored the others with those omissions. If the client
+// removed them first, the shard would acknowledge a later retry of the whole batch (journal/partial-batches.md).
+
+// refusal lists rows that were removed from a binaryPart for one reason.
+type refusal struct {
+	problem  lineProblem
+	ordinals []int // In the client's part.
+}
+
+// copyUnroutedRows returns the omissions of every part of request, in memory that outlasts the body.
+func (b *batch) copyUnroutedRows(request *binarywrite.Request) (row.Fingerprints, error) {
+	if len(request.UnroutedRows) == 0 {
+		return nil, nil
+	}
+	if request.UnroutedRows.Len()*len(request.Parts) > maxUnroutedOmissions || !b.recordsOmissions() {
+		return nil, errUnroutedOmissions
+	}
+	copiedBytes := len(request.UnroutedRows)
+	for _, part := range request.Parts {
+		copiedBytes += len(part.Rows) + len(request.UnroutedRows) // appendOmissions copies each command.
+	}
+	if err := b.chargeBytes(int64(copiedBytes)); err != nil {
+		return nil, err
+	}
+	return slices.Clip(slices.Clone(request.UnroutedRows)), nil
+}
+
+// submitBinaryParts gives every part its outcome. It submits about MaxAtomicBytes at a time.
+func (b *batch) submitBinaryParts() error {
+	for index := range b.binaryParts {
+		b.removeExpiredRows(&b.binaryParts[index])
+	}
+	for isFirst := true; ; isFirst = false {
+		b.parts = b.parts[:0]
+		sizeBytes := 0
+		for index := range b.binaryParts {
+			part := &b.binaryParts[index]
+			if !part.isFinished && sizeBytes < MaxAtomicBytes {
+				b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: part.Command})
+				sizeBytes += len(part.Command)
+				if b.recordsOmissions() {
+					appendOmissions(&b.parts[len(b.parts)-1], part.omissions)
+				}
+			}
+		}
+		if len(b.parts) == 0 {
+			return nil
+		}
+		err := b.admitParts()
+		if err != nil && isFirst {
+			return err
+		}
+		if err == nil {
+			b.writeParts(b.parts)
+			b.endSubmission()
+		}
+		detachOmissions(b.parts)
+		b.collectBinaryOutcomes(err)
+	}
+}
+
+// collectBinaryOutcomes moves b.parts back to the first unfinished elements of b.binaryParts. admissionErr means that they were not submitted.
+func (b *batch) collectBinaryOutcomes(admissionErr error) {
+	submitted := b.parts
+	for index := 0; len(submitted) > 0; index++ {
+		part := &b.binaryParts[index]
+		if part.isFinished {
+			continue
+		}
+		part.Part = submitted[0]
+		submitted = submitted[1:]
+		part.isFinished = true
+		switch {
+		case admissionErr != nil:
+			part.rejectTemporarily(admissionErr.Error())
+		case part.Outcome == replica.Omitted: // The other rows are stored.
+			part.removeRows()
+			part.Outcome = replica.Committed
+		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
+		case time.Now().After(b.deadline):
+			part.rejectTemporarily("the request timed out")
+		case len(part.RefusedRows) > 0 && b.mayTrimPart(&part.Part, part.countRows()):
+			part.removeRows()
+			part.isFinished = part.countRows() == 0
+		default:
+			part.rejectTemporarily(part.Reason)
+		}
+	}
+}
+
+// removeExpiredRows applies this node's retention floor.
+func (b *batch) removeExpiredRows(part *binaryPart) {
+	if part.isFinished || part.summary.Times.Min >= b.retentionFloor {
+		return
+	}
+	part.Outcome = replica.Expired
+	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; len(rows) > 0; ordinal++ {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if current.Timestamp() < b.retentionFloor {
+			part.RefusedRows = append(part.RefusedRows, ordinal)
+			part.omissions.RequiredFloor = max(part.omissions.RequiredFloor, current.Timestamp()+1)
+		}
+	}
+	if len(part.RefusedRows) < part.countRows() && !b.mayOmitRows() {
+		part.rejectTemporarily(fmt.Sprintf("%v; %v", errRetention, errUnrecordedOmissions))
+		return
+	}
+	part.removeRows()
+	part.isFinished = part.countRows() == 0
+}
+
+func (p *binaryPart) rejectTemporarily(reason string) {
+	p.Outcome = replica.Rejected
+	p.Reason = reason
+	p.isFinished = true
+}
+
+// countRows returns the number of rows in the command.
+func (p *binaryPart) countRows() int {
+	if p.ordinals == nil {
+		return p.summary.RowCount
+	}
+	return len(p.ordinals)
+}
+
+// removeRows moves the RefusedRows from the command to a new element of refusals.
+func (p *binaryPart) removeRows() {
+	slices.Sort(p.RefusedRows)
+	removed := refusal{problem: describeRefusal(p.Outcome)}
+	header, rows, _ := row.ParseBatch(p.Command) // buildBinaryParts has written the header.
+	header.HasNamedRows = false
+	kept := p.Command[:row.BatchHeaderBytes]
+	keptOrdinals := make([]int, 0, p.countRows())
+	for position := 0; len(rows) > 0; position++ {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		ordinal := position
+		if p.ordinals != nil {
+			ordinal = p.ordinals[position]
+		}
+		_, isRefused := slices.BinarySearch(p.RefusedRows, position)
+		if !isRefused {
+			header.HasNamedRows = header.HasNamedRows || current.Named()
+			kept = append(kept, current...)
+			keptOrdinals = append(keptOrdinals, ordinal)
+			continue
+		}
+		removed.ordinals = append(removed.ordinals, ordinal)
+		if p.Outcome == replica.SeriesLimit {
+			p.omissions.Fingerprints = p.omissions.Fingerprints.AppendRow(current)
+		}
+	}
+	row.PutBatchHeader(kept, header)
+	p.Command = kept
+	p.ordinals = keptOrdinals
+	p.refusals = append(p.refusals, removed)
+}
+
+var binaryOutcomes = [...]binarywrite.Outcome{
+	replica.Unknown:    binarywrite.Unavailable,
+	replica.Committed:  binarywrite.Committed,
+	replica.Rejected:   binarywrite.Unavailable,
+	replica.Conflict:   binarywrite.Conflict,
+	replica.StaleEpoch: binarywrite.StaleEpoch,
+	replica.Invalid:    binarywrite.Invalid,
+	replica.Dropped:    binarywrite.StaleEpoch, // The client forgets the shard's IDs, also if the epoch is the same.
+}
+
+// encodeBinaryResults also leaves in readingCount only the readings of the parts that it acknowledges.
+func (b *batch) encodeBinaryResults() []byte {
+	encoded := binarywrite.BeginResults(make([]byte, 0, 8+5*len(b.binaryParts)), len(b.binaryParts))
+	for index := range b.binaryParts {
+		part := &b.binaryParts[index]
+		var result binarywrite.Result
+		if len(part.refusals) > 0 && (part.Outcome == replica.Committed || part.countRows() == 0) {
+			result = b.reportRefusals(part)
+		} else {
+			result = binarywrite.Result{Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution}
+		}
+		if result.Outcome != binarywrite.Committed {
+			b.readingCount -= part.summary.ReadingCount
+		}
+		encoded = binarywrite.AppendResult(encoded, &result)
+	}
+	return encoded
+}
+
+// reportRefusals returns the result of a part that has committed without some rows, or has none left. A result has one
+// reason. So a shard that has recorded the omissions reports one refusal, and the next when the client sends the rest.
+func (b *batch) reportRefusals(part *binaryPart) binarywrite.Result {
+	result := binarywrite.Result{Outcome: binarywrite.RowsRefused, Epoch: part.Epoch}
+	refusals := part.refusals
+	if part.Outcome == replica.Committed {
+		refusals = refusals[:1]
+	}
+	if len(refusals) == len(part.refusals) {
+		result.Resolution = part.Resolution
+	}
+	var reasons []string
+	for _, refused := range refusals {
+		reasons = append(reasons, refused.problem.err.Error())
+		result.RefusedRows = append(result.RefusedRows, refused.ordinals...)
+		for _, ordinal := range refused.ordinals {
+			b.rejectLine(ordinal+1, refused.problem, nil)
+		}
+	}
+	result.Reason = strings.Join(slices.Compact(reasons), "; or ")
+	return result
+}
