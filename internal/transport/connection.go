@@ -67,7 +67,8 @@ func (link *connection) writeFrameLocked(stream uint32, payload []byte) {
 	header := appendFrameHeader(link.header[:0], stream, payload)
 	if link.direct != nil && !link.flushing {
 		count := link.direct.tryWrite(header, payload)
-		header, payload = header[min(count, len(header)):], payload[max(0, count-len(header)):]
+		payload = payload[max(0, count-len(header)):]
+		header = header[min(count, len(header)):]
 	}
 	link.queue = append(append(link.queue, header...), payload...)
 	link.startFlushLocked()
@@ -153,7 +154,8 @@ func (link *connection) checkIdleLocked() {
 
 // closeLocked drops the queue and closes the socket, which ends the goroutines.
 func (link *connection) closeLocked(cause error) {
-	if link.closed.Swap(true) {
+	wasClosed := link.closed.Swap(true)
+	if wasClosed {
 		return
 	}
 	remote := link.peer

@@ -85,7 +85,11 @@ func (transport *Transport) HandleExchange(path string, handler ExchangeHandler)
 		requests := frameReader{source: socket}
 		for {
 			_, body, err := requests.readFrame()
-			if err != nil || self != *transport.identity.Load() || !reply.answerRequest(ctx, handler, body) {
+			if err != nil || self != *transport.identity.Load() {
+				return
+			}
+			isComplete := reply.answerRequest(ctx, handler, body)
+			if !isComplete {
 				return
 			}
 		}
@@ -142,7 +146,9 @@ func (transport *Transport) dialExchange(ctx context.Context, node topology.Node
 	}
 	stopClosing := context.AfterFunc(ctx, func() { plain.Close() })
 	socket := transport.encryptDialedSocket(plain, route.address)
-	if _, err = transport.requestUpgrade(socket, node, route); !stopClosing() || err != nil {
+	_, err = transport.requestUpgrade(socket, node, route)
+	isOpen := stopClosing()
+	if !isOpen || err != nil {
 		plain.Close()
 		return nil, errors.Join(ctx.Err(), err)
 	}
@@ -218,7 +224,8 @@ func (remote *peer) keepExchangeConnection(link *exchangeConnection) {
 		link.close()
 		return
 	}
-	link.idleSince, remote.idleExchanges = time.Now(), append(remote.idleExchanges, link)
+	link.idleSince = time.Now()
+	remote.idleExchanges = append(remote.idleExchanges, link)
 	remote.wakeExchangeWaitersLocked()
 }
 
@@ -247,10 +254,14 @@ func (reader *exchangeReader) Close() error {
 	if reader.pooled == nil {
 		return nil
 	}
-	if reader.stopClosing() && errors.Is(reader.err, io.EOF) {
+	isOpen := reader.stopClosing()
+	if isOpen && errors.Is(reader.err, io.EOF) {
 		reader.remote.keepExchangeConnection(reader.link)
-	} else if reader.link.close(); reader.err != nil && reader.ctx.Err() == nil {
-		reader.remote.closeIdleExchanges(0) // The peer may have restarted, and then all of them are broken.
+	} else {
+		reader.link.close()
+		if reader.err != nil && reader.ctx.Err() == nil {
+			reader.remote.closeIdleExchanges(0) // The peer may have restarted, and then all of them are broken.
+		}
 	}
 	exchangeBuffers.Put(reader.pooled)
 	reader.pooled = nil

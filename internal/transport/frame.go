@@ -108,5 +108,6 @@ func (reader *frameReader) prepareBuffer(neededBytes int) {
 	if size != len(reader.buffer) {
 		reader.buffer = make([]byte, size)
 	}
-	reader.start, reader.end = 0, copy(reader.buffer, unparsed)
+	reader.start = 0
+	reader.end = copy(reader.buffer, unparsed)
 }

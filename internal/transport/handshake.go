@@ -47,10 +47,10 @@ func (link *connection) dialAndReceive() error {
 		return fmt.Errorf("handshake with %s: %w", link.dialedAddress, err)
 	}
 	remote.mutex.Lock()
-	if err = link.closeError; err == nil {
+	if link.closeError == nil {
 		link.attachLocked(socket, header)
-		err = link.closeError
 	}
+	err = link.closeError
 	remote.mutex.Unlock()
 	if err != nil {
 		return err
@@ -144,7 +144,11 @@ func (transport *Transport) acceptFrames(writer http.ResponseWriter, request *ht
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	link.attachLocked(socket, request.Header)
-	if link.closed.Load() || self != *transport.identity.Load() || !remote.startConnectionLocked(link, link.receiveFrames) {
+	isStarted := false
+	if !link.closed.Load() && self == *transport.identity.Load() {
+		isStarted = remote.startConnectionLocked(link, link.receiveFrames)
+	}
+	if !isStarted {
 		link.closeLocked(net.ErrClosed)
 	}
 }

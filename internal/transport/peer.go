@@ -57,7 +57,8 @@ func (remote *peer) setAddress(address string) {
 	if address == remote.address {
 		return
 	}
-	remote.address, remote.nextDial = address, time.Time{}
+	remote.address = address
+	remote.nextDial = time.Time{}
 	if sender := remote.sender; sender != nil && sender.dialedAddress != "" {
 		sender.closeLocked(errAddressChanged)
 	}
@@ -66,10 +67,13 @@ func (remote *peer) setAddress(address string) {
 func (remote *peer) sendFrame(frame []byte) bool {
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
-	if remote.sender == nil && !remote.startDialLocked() {
-		return false
+	if remote.sender == nil {
+		remote.startDialLocked()
 	}
 	sender := remote.sender
+	if sender == nil {
+		return false
+	}
 	if queued := len(sender.queue) + sender.flushingBytes; queued > 0 && queued+len(frame) > remote.transport.config.MaxQueueBytes {
 		return false
 	}
@@ -77,15 +81,16 @@ func (remote *peer) sendFrame(frame []byte) bool {
 	return true
 }
 
-func (remote *peer) startDialLocked() bool {
+// startDialLocked sets remote.sender, unless no dial may start now.
+func (remote *peer) startDialLocked() {
 	self := *remote.transport.identity.Load()
 	if self.node == 0 || remote.address == "" || time.Now().Before(remote.nextDial) {
-		return false
+		return
 	}
 	link := newConnection(remote, self)
 	link.dialedAddress = remote.address
 	isFirstDial := remote.lastStream == 0
-	return remote.startConnectionLocked(link, func() error {
+	remote.startConnectionLocked(link, func() error {
 		if isFirstDial {
 			if err := remote.transport.firstDials.Wait(remote.transport.lifetime); err != nil {
 				return err
@@ -98,7 +103,8 @@ func (remote *peer) startDialLocked() bool {
 // startConnectionLocked registers link, sends on it if there is no sender, and
 // starts its goroutine.
 func (remote *peer) startConnectionLocked(link *connection, run func() error) bool {
-	if !remote.transport.startGoroutine(func() { remote.finishConnection(link, run()) }) {
+	isStarted := remote.transport.startGoroutine(func() { remote.finishConnection(link, run()) })
+	if !isStarted {
 		return false
 	}
 	remote.connections = append(remote.connections, link)

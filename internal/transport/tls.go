@@ -98,7 +98,8 @@ func (s *recordSocket) Write(record []byte) (int, error) {
 }
 
 func (s *recordSocket) flushLocked() (err error) {
-	if remainder := s.unwritten[s.direct.tryWrite(nil, s.unwritten):]; len(remainder) > 0 {
+	writtenBytes := s.direct.tryWrite(nil, s.unwritten)
+	if remainder := s.unwritten[writtenBytes:]; len(remainder) > 0 {
 		_, err = s.TCPConn.Write(remainder)
 	}
 	s.unwritten = s.unwritten[:0]
@@ -113,7 +114,8 @@ func WriteCoalesced(socket net.Conn, data []byte) error {
 		_, err := socket.Write(data)
 		return err
 	}
-	s, buffer := encrypted.NetConn().(*recordSocket), recordBuffers.Get().(*recordBuffer)
+	s := encrypted.NetConn().(*recordSocket)
+	buffer := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buffer)
 	s.writeMutex.Lock()
 	s.unwritten = buffer[:0]

@@ -139,7 +139,8 @@ func (transport *Transport) Address() string { return transport.listener.Addr().
 // change closes the connections that were made under the old identity.
 func (transport *Transport) SetIdentity(clusterID string, self topology.NodeID) {
 	updated := identity{clusterID: clusterID, node: self}
-	if *transport.identity.Swap(&updated) == updated {
+	previous := transport.identity.Swap(&updated)
+	if *previous == updated {
 		return
 	}
 	transport.visitConnections(func(link *connection) {
