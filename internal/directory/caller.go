@@ -19,10 +19,10 @@ const (
 	maxDirectNodes = 16
 	// callIntervalPerCaller spaces a node's calls, so that a leader or a relay gets at most 500 per second.
 	callIntervalPerCaller = 2 * time.Millisecond
-	// A node tries relayCount relays. It leaves one that has answered with maxRelayFailures errors, and returns to the first after relayLifetime.
-	relayCount       = 3
-	maxRelayFailures = 8
-	relayLifetime    = 30 * time.Second
+	// A node tries relayCount relays. It leaves one that has answered with errors for maxRelayFailureTime, and returns to the first after relayLifetime.
+	relayCount          = 3
+	maxRelayFailureTime = 8 * time.Second
+	relayLifetime       = 30 * time.Second
 	// maxCallKeys is the size of a call from which further requests wait for another.
 	maxCallKeys = 1 << 16
 	// leaderSearchTimeout is how long one call waits for the metadata group to have a leader.
@@ -48,6 +48,8 @@ type caller struct {
 	// Only runCalls uses these.
 	failureCount, relayOrdinal int
 	nextCallTime, relayExpiry  time.Time
+	relayFailureTime           time.Time // Since when the current relay has failed.
+	cursor                     keyCursor
 }
 
 // sharedCall is the union of some lookups. It starts after all of them have arrived, so its answer is current for each.
@@ -155,41 +157,78 @@ func (c *caller) runCalls() {
 	}
 }
 
-// sendCall also sets the time of the next call.
-func (c *caller) sendCall(request *lookupRequest) (reply *lookupReply, err error) {
-	r, environment := c.router, c.router.config.Environment
-	startTime, nodes := environment.Now(), environment.ListNodes()
+// sendCall also caches the answers, and sets the time of the next call.
+func (c *caller) sendCall(request *lookupRequest) (*lookupReply, error) {
+	r := c.router
+	startTime := r.config.Environment.Now()
+	nodes := r.config.Environment.ListNodes()
+	reply, err := c.exchangeLookup(request, nodes, startTime)
+	if err != nil {
+		r.recordFailure(startTime, err)
+		c.backOff(startTime, len(nodes), err)
+		return nil, err
+	}
+	r.storeReply(request, reply)
+	if reply.prefetch != nil {
+		r.storeReply(reply.prefetch.request, reply.prefetch.reply)
+		c.cursor = reply.prefetch.next
+	}
+	if reply.failure != nil { // The relay scans the shards for this node.
+		c.backOff(startTime, len(nodes), reply.failure)
+		return nil, reply.failure
+	}
+	r.recordSuccess()
+	c.failureCount = 0
+	c.nextCallTime = startTime.Add(time.Duration(countCallers(len(nodes))) * callIntervalPerCaller)
+	return reply, nil
+}
+
+func (c *caller) exchangeLookup(request *lookupRequest, nodes []topology.NodeID, startTime time.Time) (*lookupReply, error) {
+	r := c.router
 	request.directoryEpoch = r.DirectoryEpoch()
 	request.shardEpochs = r.epochs.listShardEpochs()
+	request.isExtended = true
+	if request.hasRead() && r.hasRoomForPrefetch() {
+		request.cursor = new(c.cursor)
+	}
 	if startTime.After(c.relayExpiry) {
 		c.relayOrdinal = 0
 	}
 	var encoded []byte
+	var err error
 	if c.usesRelay {
 		encoded, err = r.config.callNode(findRelay(nodes, r.config.Node, c.relayOrdinal), request.encode(callRelayedLookup), startTime.Add(callTimeout))
 	} else {
 		encoded, err = r.callLeader(request.encode(callLookup), c.failureCount > 0, startTime.Add(callTimeout))
 	}
-	if err == nil {
-		reply, err = decodeLookupReply(encoded, request, r.config.ShardCount)
+	if err != nil {
+		return nil, err
 	}
-	r.recordAvailability(startTime, err)
-	if err == nil {
-		r.storeReply(request, reply)
-		c.failureCount = 0
-		c.nextCallTime = startTime.Add(time.Duration(countCallers(len(nodes))) * callIntervalPerCaller)
-		return reply, nil
-	}
-	backoff := min(retryInterval<<min(c.failureCount, 8), maxBackoff+time.Duration(len(nodes))*maxBackoffPerNode)
+	return decodeLookupReply(encoded, request, r.config.ShardCount)
+}
+
+// backOff delays the next call after one that began at startTime has failed, and may choose another relay for it.
+func (c *caller) backOff(startTime time.Time, nodeCount int, cause error) {
+	now := c.router.config.Environment.Now()
+	backoff := min(retryInterval<<min(c.failureCount, 8), maxBackoff+time.Duration(nodeCount)*maxBackoffPerNode)
 	const jitterSteps = 17
-	c.nextCallTime = environment.Now().Add(backoff/2 + backoff*time.Duration((int(r.config.Node)+c.failureCount)%jitterSteps)/jitterSteps)
-	c.failureCount++
-	// A relay that answers is rarely the cause, and nodes that change it independently multiply the leader's callers.
-	if _, isAnswered := errors.AsType[*remoteError](err); !isAnswered || c.failureCount%maxRelayFailures == 0 {
-		c.relayOrdinal = (c.relayOrdinal + 1) % (relayCount + 1)
-		c.relayExpiry = environment.Now().Add(relayLifetime)
+	c.nextCallTime = now.Add(backoff/2 + backoff*time.Duration((int(c.router.config.Node)+c.failureCount)%jitterSteps)/jitterSteps)
+	if c.failureCount == 0 {
+		c.relayFailureTime = startTime
 	}
-	return nil, err
+	c.failureCount++
+	// A relay that answers is rarely the cause, and each further relay is another caller of the leader and another scan.
+	_, isAnswered := errors.AsType[*remoteError](cause)
+	switch {
+	case !isAnswered:
+		c.relayOrdinal = (c.relayOrdinal + 1) % (relayCount + 1)
+	case now.Sub(c.relayFailureTime) >= maxRelayFailureTime:
+		c.relayOrdinal = (c.relayOrdinal + 1) % relayCount
+	default:
+		return
+	}
+	c.relayFailureTime = now
+	c.relayExpiry = now.Add(relayLifetime)
 }
 
 // countCallers returns about how many nodes call the leader, or one relay.

@@ -95,7 +95,8 @@ func (e *nodeEnvironment) FindLeader(shard topology.ShardID, refresh bool, deadl
 }
 
 func (e *nodeEnvironment) Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
-	startTime, result := time.Now(), "ok"
+	startTime := time.Now()
+	result := "ok"
 	reply, err := e.sendCall(node, request, deadline)
 	if err != nil || len(reply) == 0 || reply[0] != statusOK {
 		result = "failed"

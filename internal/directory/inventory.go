@@ -47,7 +47,8 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 	for marker := range snapshot.Markers() {
 		found.addMarker(marker, generations)
 	}
-	indexes, hasSeries := map[sharding.Key]int{}, map[sharding.NameHash]bool{}
+	indexes := map[sharding.Key]int{}
+	hasSeries := map[sharding.NameHash]bool{}
 	snapshot.Catalog().Select([][]*labels.Matcher{nil}, func(selection catalog.Selection) bool {
 		key := s.config.FindKey(snapshot.Catalog().SourceKey(selection.Source))
 		if key == (sharding.Key{}) {

@@ -12,7 +12,11 @@ import (
 )
 
 // docs/formats/directory.md has the layouts of the calls between nodes.
-const callVersion = 1
+const (
+	callVersion = 1
+	// callHeaderBytes covers the version and the kind.
+	callHeaderBytes = 2
+)
 
 // Call kinds.
 const (
@@ -28,6 +32,7 @@ const (
 	statusFailed
 	statusRebuilding
 	statusNoLeader
+	statusScanned
 )
 
 // shardEpoch is the number of forced recoveries of a shard.
@@ -52,6 +57,10 @@ type lookupRequest struct {
 	// directoryEpoch and shardEpochs are the greatest that the sender knows. Shard epochs of zero are left out.
 	directoryEpoch sharding.DirectoryEpoch
 	shardEpochs    []shardEpoch
+	// isExtended means that the sender reads the failure and the prefetch of a lookupReply. Release 0.3.0 does not.
+	isExtended bool
+	// cursor, unless nil, asks for a prefetch.
+	cursor *keyCursor
 }
 
 func (r *lookupRequest) countKeys() int { return len(r.demands) + len(r.farms) + len(r.written) }
@@ -83,6 +92,9 @@ type lookupReply struct {
 	epoch  sharding.DirectoryEpoch
 	routes []routeAnswer
 	lists  []listAnswer
+	// failure, unless nil, is why a relay has answered only from its cache. A missing answer then proves no absence.
+	failure  error
+	prefetch *prefetch // May be nil.
 }
 
 func (r *lookupReply) listRoutes() []sharding.Route {
@@ -106,6 +118,12 @@ func (r *lookupRequest) encode(kind byte) []byte {
 	for _, known := range r.shardEpochs {
 		encoded = wire.AppendUvarints(encoded, uint64(known.shard), uint64(known.epoch))
 	}
+	if r.isExtended {
+		encoded = wire.AppendBool(encoded, r.cursor != nil)
+	}
+	if r.cursor != nil {
+		encoded = wire.AppendUvarints(encoded, r.cursor.logID, r.cursor.index)
+	}
 	return encoded
 }
 
@@ -120,6 +138,10 @@ func decodeLookupRequest(decoder *wire.Decoder, shardCount int) *lookupRequest {
 	request.directoryEpoch = sharding.DirectoryEpoch(decoder.Uvarint())
 	for range decoder.Count() {
 		request.shardEpochs = append(request.shardEpochs, shardEpoch{decodeShard(decoder, shardCount), uint32(decoder.Uvarint())})
+	}
+	request.isExtended = decoder.Len() > 0
+	if request.isExtended && decoder.Bool() {
+		request.cursor = &keyCursor{logID: decoder.Uvarint(), index: decoder.Uvarint()}
 	}
 	return request
 }
@@ -155,7 +177,25 @@ func (r *lookupReply) encode() []byte {
 			encoded = wire.AppendUvarints(encoded, uint64(shard))
 		}
 	}
+	if r.failure == nil && r.prefetch == nil {
+		return encoded
+	}
+	encoded = wire.AppendBytes(encoded, encodeReply(nil, r.failure))
+	if p := r.prefetch; p != nil {
+		encoded = wire.AppendUvarints(encoded, p.next.logID, p.next.index)
+		encoded = wire.AppendBytes(encoded, p.request.encode(callLookup)[callHeaderBytes:])
+		encoded = wire.AppendBytes(encoded, p.reply.encode())
+	}
 	return encoded
+}
+
+func decodePrefetch(decoder *wire.Decoder, shardCount int) (*prefetch, error) {
+	p := &prefetch{next: keyCursor{logID: decoder.Uvarint(), index: decoder.Uvarint()}}
+	requestDecoder := wire.NewDecoder(decoder.Bytes())
+	p.request = decodeLookupRequest(&requestDecoder, shardCount)
+	var err error
+	p.reply, err = decodeLookupReply(decoder.Bytes(), p.request, shardCount)
+	return p, errors.Join(requestDecoder.Err(), err)
 }
 
 func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (*lookupReply, error) {
@@ -175,7 +215,14 @@ func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (
 		}
 		reply.lists = append(reply.lists, answer)
 	}
-	return reply, decoder.Err()
+	if decoder.Len() > 0 {
+		_, reply.failure = decodeReply(decoder.Bytes())
+	}
+	var err error
+	if decoder.Len() > 0 && request.cursor != nil {
+		reply.prefetch, err = decodePrefetch(&decoder, shardCount)
+	}
+	return reply, errors.Join(err, decoder.Err())
 }
 
 // encodeReply prefixes a status to payload, or to the message of err.
@@ -183,6 +230,8 @@ func encodeReply(payload []byte, err error) []byte {
 	switch {
 	case err == nil:
 		return append([]byte{statusOK}, payload...)
+	case errors.Is(err, errScanned):
+		return append([]byte{statusScanned}, err.Error()...)
 	case errors.Is(err, errRebuilding):
 		return append([]byte{statusRebuilding}, err.Error()...)
 	case errors.Is(err, errNoLeader):
@@ -200,17 +249,25 @@ type remoteError struct {
 func (e *remoteError) Error() string { return e.message }
 
 func (e *remoteError) Is(target error) bool {
-	return e.status == statusRebuilding && target == errRebuilding || e.status == statusNoLeader && target == errNoLeader
+	return target == statusErrors[e.status]
 }
+
+var statusErrors = map[byte]error{statusRebuilding: errRebuilding, statusNoLeader: errNoLeader, statusScanned: errScanned}
 
 // callNode returns the payload of node's reply to request.
 func (c *Config) callNode(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
 	reply, err := c.Environment.Call(node, request, deadline)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	return decodeReply(reply)
+}
+
+// decodeReply returns the arguments of encodeReply.
+func decodeReply(reply []byte) (payload []byte, err error) {
+	switch {
 	case len(reply) == 0:
-		return nil, fmt.Errorf("%w: node %d sent an empty reply", wire.ErrMalformed, node)
+		return nil, fmt.Errorf("%w: the reply to a directory call is empty", wire.ErrMalformed)
 	case reply[0] != statusOK:
 		return nil, &remoteError{reply[0], string(reply[1:])}
 	}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,54 +10,89 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// While the directory is down, a node that misses a route fills its cache from the shards' catalogs. That takes one
-// call per shard, so the delay before the first scan and the interval between scans grow with the number of nodes.
+// While the directory is down, a node that calls its leader fills its cache from the shards' catalogs, and a relay answers its
+// nodes from that. A scan takes one call per shard, so its delay and the interval between scans grow with the cluster.
 const (
 	scanDelay           = 600 * time.Millisecond
-	scanDelayPerNode    = 5 * time.Millisecond
+	scanDelayPerCaller  = 5 * time.Millisecond
 	scanInterval        = time.Second
 	scanIntervalPerNode = 100 * time.Millisecond
+	// failingLeaderScanDelay replaces scanDelay if the leader answers with errors, for example because its group's disks are full.
+	failingLeaderScanDelay = 3 * time.Second
 )
+
+// errScanned means that the directory is down, and that waiting would not lead to another scan soon.
+var errScanned = errors.New("the shards' catalogs have been read instead")
 
 // outage is what a Router knows about the directory's unavailability.
 type outage struct {
-	// startTime is zero while the directory has a leader.
+	// startTime is zero while the directory answers.
 	startTime    time.Time
+	lastErr      error
 	nextScanTime time.Time
 	isScanning   bool
 }
 
-// recordAvailability accounts for the result of a call, and starts a scan if one is due.
-// A slow directory causes none, since that would add load to an overloaded cluster.
-func (r *Router) recordAvailability(callTime time.Time, err error) {
-	environment := r.config.Environment
-	now, nodeCount := environment.Now(), len(environment.ListNodes())
+func (r *Router) recordSuccess() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch o := &r.outage; {
-	case err == nil:
-		o.startTime = time.Time{}
-	case !errors.Is(err, errNoLeader) && !errors.Is(err, errRebuilding):
-	case o.startTime.IsZero():
+	r.outage.startTime = time.Time{}
+}
+
+// recordFailure accounts for a failed call, and starts a scan if one is due.
+// A slow directory causes none, since that would add load to an overloaded cluster.
+func (r *Router) recordFailure(callTime time.Time, err error) {
+	environment := r.config.Environment
+	now := environment.Now()
+	nodeCount := len(environment.ListNodes())
+	_, isAnswered := errors.AsType[*remoteError](err)
+	delay := time.Duration(countCallers(nodeCount)) * scanDelayPerCaller
+	switch {
+	case errors.Is(err, errNoLeader) || errors.Is(err, errRebuilding):
+		delay += scanDelay
+	case isAnswered:
+		delay += failingLeaderScanDelay
+	default:
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	o := &r.outage
+	o.lastErr = err
+	if o.startTime.IsZero() {
 		o.startTime = callTime
-	case !o.isScanning && now.Sub(o.startTime) >= scanDelay+time.Duration(nodeCount)*scanDelayPerNode && !now.Before(o.nextScanTime):
-		o.isScanning = true
-		environment.Go(func() {
-			r.scanShards()
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			o.isScanning = false
-			o.nextScanTime = environment.Now().Add(scanInterval + time.Duration(nodeCount)*scanIntervalPerNode)
-		})
+		return
+	}
+	if o.isScanning || now.Sub(o.startTime) < delay || now.Before(o.nextScanTime) {
+		return
+	}
+	o.isScanning = true
+	environment.Go(func() {
+		r.scanShards()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		o.isScanning = false
+		o.nextScanTime = environment.Now().Add(scanInterval + time.Duration(nodeCount)*scanIntervalPerNode)
+	})
+}
+
+// describeOutage returns nil unless the directory is down. The error may wrap errScanned.
+func (r *Router) describeOutage() error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	switch o := &r.outage; {
+	case o.startTime.IsZero():
+		return nil
+	case o.nextScanTime.After(o.startTime):
+		return fmt.Errorf("%w; %w", o.lastErr, errScanned)
+	default:
+		return o.lastErr
 	}
 }
 
-// hasScannedRecently reports whether the directory is down, and waiting would not lead to another scan soon.
-func (r *Router) hasScannedRecently() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	o := &r.outage
-	return !o.startTime.IsZero() && o.nextScanTime.After(o.startTime)
+// hasScanned reports whether this node, or the relay that has answered with lookupErr, has scanned the shards in the present outage.
+func (r *Router) hasScanned(lookupErr error) bool {
+	return errors.Is(lookupErr, errScanned) || errors.Is(r.describeOutage(), errScanned)
 }
 
 // scanShards caches the routes and lists that the reachable shards prove.

@@ -16,8 +16,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-// planTimeout is how long a read waits for the directory, or for a scan, before it visits all shards.
-const planTimeout = 2500 * time.Millisecond
+const (
+	// planTimeout is how long a read waits for the directory, or for a scan, before it visits all shards.
+	planTimeout = 2500 * time.Millisecond
+	// relayedPlanTimeout replaces it in a large cluster. It spans a call to a paused node, and then a scan.
+	relayedPlanTimeout = 7 * time.Second
+)
 
 // Condition is what the snapshot of one shard must confirm, for a ReadPlan to cover every acknowledged write.
 type Condition struct {
@@ -36,17 +40,24 @@ type ReadPlan struct {
 
 // PlanRead returns the shards for a read. If a Condition fails, the caller passes it to DiscardCondition and plans again.
 //
-// Without the directory it returns all shards, which is always right. A large cluster returns an error instead, until a
-// scan has filled the cache: otherwise one election connects every node to every other (journal/scale-with-dashboards.md).
+// Without the directory it returns all shards, which is always right. A large cluster first waits for a scan, which finds
+// the known turbines: otherwise one election connects every node to every other (journal/scale-with-dashboards.md).
+// It returns an error only if the directory is too slow to answer or to fail.
 func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (ReadPlan, error) {
 	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
-		deadline := r.config.Environment.Now().Add(planTimeout)
-		if r.hasScannedRecently() {
-			deadline = r.config.limitDeadline(deadline, retryInterval)
+		reply, missing := r.searchCache(request)
+		if missing.countKeys() == 0 {
+			return reply, nil
 		}
-		return r.resolve(request, isLinearizable, deadline)
+		timeout := planTimeout
+		if r.hasScanned(nil) {
+			timeout = retryInterval
+		} else if r.hasRelays() {
+			timeout = relayedPlanTimeout
+		}
+		return r.resolve(request, isLinearizable, r.config.Environment.Now().Add(timeout))
 	})
-	if err != nil && (r.hasScannedRecently() || len(r.config.Environment.ListNodes()) <= maxDirectNodes) {
+	if err != nil && (!r.hasRelays() || r.hasScanned(err)) {
 		return ReadPlan{Shards: r.config.ListShards()}, nil
 	}
 	return plan, err

@@ -2,67 +2,167 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-// leaderlessEnvironment is a cluster in which no group has a leader. One Server answers for all nodes.
-type leaderlessEnvironment struct{ nodeEnvironment }
+const fakeLeader topology.NodeID = 1
 
-func (*leaderlessEnvironment) FindLeader(topology.ShardID, bool, time.Time) topology.NodeID { return 0 }
+// fakeCluster has a real Router on each node. One table answers for the leader and for the shards' catalogs.
+type fakeCluster struct {
+	nodeEnvironment
+	layout sharding.Layout
 
-func (*leaderlessEnvironment) Read(topology.ShardID, bool, time.Time) replica.ReadResult {
-	return replica.ReadResult{Err: errors.New("no leader")}
+	mutex   sync.Mutex
+	table   *table
+	servers map[topology.NodeID]*Server
+	// leaderErr is the leader's answer to every lookup. With errNoLeader there is no leader.
+	leaderErr  error
+	callCounts map[byte]int // By kind.
 }
 
-func (e *leaderlessEnvironment) Call(_ topology.NodeID, request []byte, _ time.Time) ([]byte, error) {
-	return e.server.HandleCall(request), nil
-}
-
-func newLeaderlessRouter(nodeCount int) *Router {
+// newFakeCluster assigns the turbines t0, t1, ... to farms of 100.
+func newFakeCluster(nodeCount, turbineCount int) *fakeCluster {
 	nodes := make([]topology.NodeID, nodeCount)
 	for index := range nodes {
 		nodes[index] = topology.NodeID(index + 1)
 	}
-	environment := &leaderlessEnvironment{}
-	environment.Nodes = func() []topology.NodeID { return nodes }
-	environment.Placement = func(topology.ShardID) []topology.NodeID { return nodes[:3] }
-	router := NewRouter(Config{
-		Layout:      sharding.Layout{ShardCount: nodeCount, ShardKey: "turbine", LocalityKey: "farm"},
-		Environment: environment, Node: 1, Logger: slog.New(slog.DiscardHandler),
-	})
-	environment.server = NewServer(router)
-	return router
+	c := &fakeCluster{
+		layout: sharding.Layout{ShardCount: nodeCount, ShardKey: "turbine", LocalityKey: "farm"},
+		table:  newTable(nodeCount), servers: map[topology.NodeID]*Server{}, callCounts: map[byte]int{},
+	}
+	c.Nodes = func() []topology.NodeID { return nodes }
+	c.Placement = func(topology.ShardID) []topology.NodeID { return nodes[:3] }
+	for index := range turbineCount {
+		c.table.assignKey(sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index), Farm: sharding.NameHash(1 + index/100)}, Weight: 1}, &Config{})
+	}
+	return c
 }
 
-func TestLargeClusterVisitsAllShardsOnlyAfterALongOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "turbine", "t1")}}
-		plan, err := newLeaderlessRouter(maxDirectNodes).PlanRead(selectors, true)
-		if err != nil || len(plan.Shards) != maxDirectNodes {
-			t.Errorf("a small cluster plans %d shards with error %v, expected all %d", len(plan.Shards), err, maxDirectNodes)
-		}
+func hashTurbine(index int) sharding.NameHash {
+	return sharding.HashName(fmt.Append(nil, "t", index))
+}
 
-		const nodeCount = 1000
-		router := newLeaderlessRouter(nodeCount)
-		plan, err = router.PlanRead(selectors, true)
-		if err == nil {
-			t.Errorf("the first read of an outage plans %d shards, expected an error", len(plan.Shards))
+func (c *fakeCluster) findServer(node topology.NodeID) *Server {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.servers[node] == nil {
+		c.servers[node] = NewServer(NewRouter(Config{Layout: c.layout, Environment: c, Node: node, Logger: slog.New(slog.DiscardHandler)}))
+	}
+	return c.servers[node]
+}
+
+func (c *fakeCluster) FindLeader(_ topology.ShardID, _ bool, deadline time.Time) topology.NodeID {
+	if errors.Is(c.leaderErr, errNoLeader) {
+		time.Sleep(time.Until(deadline))
+		return 0
+	}
+	return fakeLeader
+}
+
+func (c *fakeCluster) Call(node topology.NodeID, request []byte, _ time.Time) ([]byte, error) {
+	kind := request[1]
+	if kind == callRelayedLookup {
+		reply := c.findServer(node).HandleCall(request)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.callCounts[kind]++
+		return reply, nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.callCounts[kind]++
+	decoder := wire.NewDecoder(request[callHeaderBytes:])
+	if kind == callInventory {
+		return encodeReply(c.listInventory(decodeShard(&decoder, c.layout.ShardCount)).encode(), nil), nil
+	}
+	lookupRequest := decodeLookupRequest(&decoder, c.layout.ShardCount)
+	return encodeReply((&lookup{table: c.table}).answerWithPrefetch(lookupRequest, &Config{}).encode(), c.leaderErr), nil
+}
+
+func (c *fakeCluster) listInventory(shard topology.ShardID) *inventory {
+	found := &inventory{}
+	for name, known := range c.table.turbines {
+		if known.Shard == shard {
+			found.entries = append(found.entries, inventoryEntry{key: sharding.Key{Turbine: name}, seriesCount: 1})
 		}
-		for deadline := time.Now().Add(30 * time.Second); err != nil && time.Now().Before(deadline); {
-			plan, err = router.PlanRead(selectors, true)
+	}
+	return found
+}
+
+// requirePlan plans a read of a turbine, which must visit its shard alone, or all shards if it has none.
+func (c *fakeCluster) requirePlan(t *testing.T, node topology.NodeID, turbineIndex int) {
+	t.Helper()
+	expected := c.layout.ListShards()
+	if known, found := c.table.turbines[hashTurbine(turbineIndex)]; found {
+		expected = []topology.ShardID{known.Shard}
+	}
+	selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "turbine", fmt.Sprint("t", turbineIndex))}}
+	plan, err := c.findServer(node).router.PlanRead(selectors, true)
+	if err != nil || !slices.Equal(plan.Shards, expected) {
+		t.Errorf("node %d plans %d shards for turbine %d with error %v, expected %d", node, len(plan.Shards), turbineIndex, err, len(expected))
+	}
+}
+
+func TestColdNodesReadKnownTurbinesWithoutTheDirectory(t *testing.T) {
+	const turbineCount = 1000
+	for _, nodeCount := range []int{maxDirectNodes + 1, 48, 1000} {
+		for _, leaderErr := range []error{errNoLeader, errors.New("the disk is full")} {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newFakeCluster(nodeCount, turbineCount)
+				cluster.leaderErr = leaderErr
+				// These nodes share one relay, which is the last of them.
+				runLength := computeRunLength(nodeCount)
+				var readers sync.WaitGroup
+				for index := range runLength {
+					readers.Go(func() { cluster.requirePlan(t, topology.NodeID(index+1), index) })
+					readers.Go(func() { cluster.requirePlan(t, topology.NodeID(index+1), turbineCount) })
+				}
+				readers.Wait()
+				time.Sleep(time.Minute) // The last calls end.
+				if actual := cluster.callCounts[callInventory]; actual != nodeCount {
+					t.Errorf("%d nodes, %v: %d catalogs were read, expected one scan of %d", nodeCount, leaderErr, actual, nodeCount)
+				}
+			})
 		}
-		if err != nil || len(plan.Shards) != nodeCount {
-			t.Errorf("after 30 s a read plans %d shards with error %v, expected all %d", len(plan.Shards), err, nodeCount)
-		}
+	}
+}
+
+func TestSmallClusterVisitsAllShardsWithoutTheDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(maxDirectNodes, 0)
+		cluster.leaderErr = errNoLeader
+		cluster.requirePlan(t, 2, 0)
 		time.Sleep(time.Minute) // The last calls end.
 	})
+}
+
+func TestReadsFillTheCacheInBulk(t *testing.T) {
+	const turbineCount = 30_000
+	const maxCallCount = turbineCount/maxPrefetchKeys + 1
+	for _, nodeCount := range []int{3, 48} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCluster(nodeCount, turbineCount)
+			for index := range turbineCount {
+				cluster.requirePlan(t, 2, turbineCount-1-index)
+			}
+			time.Sleep(time.Minute) // The last calls end.
+			for kind, actual := range cluster.callCounts {
+				if actual > maxCallCount {
+					t.Errorf("%d nodes: %d calls of kind %d, expected at most %d", nodeCount, actual, kind, maxCallCount)
+				}
+			}
+		})
+	}
 }

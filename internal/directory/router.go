@@ -33,6 +33,7 @@ type Router struct {
 	// An element of routes or lists is valid only while its epoch is the one in epochs. Its markers have been written.
 	routes map[sharding.Key]sharding.Route
 	lists  map[sharding.NameHash]cachedList
+	keyLog keyLog
 	outage outage
 	charge memory.Reservation
 }
@@ -99,10 +100,13 @@ func (r *Router) RefreshEpoch(deadline time.Time) sharding.DirectoryEpoch {
 	return r.DirectoryEpoch()
 }
 
+func (r *Router) hasRelays() bool {
+	return len(r.config.Environment.ListNodes()) > cmp.Or(r.config.MaxDirectNodes, maxDirectNodes)
+}
+
 // chooseCaller returns the caller for the node's own lookups.
 func (r *Router) chooseCaller() *caller {
-	nodes := r.config.Environment.ListNodes()
-	if len(nodes) <= cmp.Or(r.config.MaxDirectNodes, maxDirectNodes) || findRelay(nodes, r.config.Node, 0) == r.config.Node {
+	if !r.hasRelays() || findRelay(r.config.Environment.ListNodes(), r.config.Node, 0) == r.config.Node {
 		return &r.leaderCaller
 	}
 	return &r.relayCaller
@@ -117,7 +121,8 @@ func (r *Router) resolve(request *lookupRequest, needsMarkers bool, deadline tim
 		if missing.countKeys() == 0 {
 			return reply, nil
 		}
-		if lastErr != nil && !r.config.Environment.Now().Before(deadline) {
+		// A read need not wait for the directory once a scan has missed its keys.
+		if lastErr != nil && (!r.config.Environment.Now().Before(deadline) || request.hasRead() && r.hasScanned(lastErr)) {
 			return nil, lastErr
 		}
 		reply, err := r.completeReply(reply, missing, r.chooseCaller(), deadline)
@@ -165,15 +170,33 @@ func (r *Router) completeReply(cached *lookupReply, missing *lookupRequest, via 
 }
 
 // relayLookup answers another node's lookup from the cache, and with one call of the leader.
+// While the directory is down, the reply has what the cache knows, and the failure.
 func (r *Router) relayLookup(request *lookupRequest, deadline time.Time) (*lookupReply, error) {
 	r.epochs.observeRequest(request)
+	failure := r.describeOutage()
 	reply, missing := r.searchCache(request)
 	missing.written = request.written
-	if len(missing.demands)+len(missing.farms) > 0 {
-		return r.completeReply(reply, missing, &r.leaderCaller, deadline)
+	switch {
+	case len(missing.demands)+len(missing.farms) == 0:
+		if len(missing.written) > 0 {
+			r.leaderCaller.addLookup(missing, deadline)
+		}
+	case failure != nil && request.isExtended:
+		r.leaderCaller.addLookup(missing, deadline) // It ends the outage, or leads to a scan.
+		reply.failure = failure
+	default:
+		completed, err := r.completeReply(reply, missing, &r.leaderCaller, deadline)
+		switch {
+		case err == nil:
+			reply = completed
+		case request.isExtended:
+			reply.failure = err
+		default:
+			return nil, err
+		}
 	}
-	if len(missing.written) > 0 {
-		r.leaderCaller.addLookup(missing, deadline)
+	if request.cursor != nil {
+		reply.prefetch = r.prefetchFromCache(*request.cursor)
 	}
 	return reply, nil
 }
@@ -242,14 +265,18 @@ func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 	}
 	defer r.chargeCacheLocked()
 	r.ObserveEpoch(route.Shard, route.Epoch)
-	r.routes[key] = route
 	if key.Turbine != 0 {
-		r.routes[sharding.Key{Turbine: key.Turbine}] = route
+		turbineKey := sharding.Key{Turbine: key.Turbine}
+		if known, found := r.routes[turbineKey]; !found || known != route {
+			r.routes[turbineKey] = route
+			r.logKeyLocked(turbineKey)
+		}
 	}
+	r.routes[key] = route
 }
 
 func (r *Router) chargeCacheLocked() {
-	r.charge.Resize(int64(len(r.routes)*routeBytes + len(r.lists)*listBytes))
+	r.charge.Resize(int64(len(r.routes)*routeBytes + len(r.lists)*listBytes + len(r.keyLog.keys)*keyBytes))
 }
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
@@ -260,6 +287,7 @@ func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 	r.ObserveEpoch(list.shards[0], list.epoch)
 	if known := r.lists[name]; known.epoch != list.epoch || len(known.shards) < len(list.shards) {
 		r.lists[name] = cachedList{farmList: farmList{shards: slices.Clip(list.shards), epoch: list.epoch}}
+		r.logKeyLocked(sharding.Key{Farm: name})
 	}
 }
 

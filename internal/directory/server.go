@@ -139,8 +139,8 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 		return nil, err
 	}
 	l.table = leader.table
-	reply := l.answerRequest(request, &s.config)
-	s.charge.Resize(int64(len(l.table.turbines)*routeBytes + len(l.table.farms)*listBytes))
+	reply := l.answerWithPrefetch(request, &s.config)
+	s.charge.Resize(int64(len(l.table.turbines)*routeBytes + len(l.table.farms)*listBytes + len(l.table.keys)*keyBytes))
 	s.mutex.Unlock()
 	return reply, s.commitRecords(leader, deadline)
 }

@@ -37,6 +37,8 @@ type table struct {
 	totalLoad  uint64
 	// entryCount is the number of listings and of turbines with a weight. deletedCount is that of the other turbines.
 	entryCount, deletedCount int
+	// keys is the content of the keyLog of epoch.
+	keys []sharding.Key
 	// pending holds the records that were applied and not yet taken for the log.
 	pending []byte
 }
@@ -123,6 +125,7 @@ func (t *table) applyRecord(r record) {
 	case recordTurbine:
 		t.countTurbine(r)
 		t.turbines[r.key.Turbine] = turbine{sharding.Destination{Shard: r.shard, Generation: sharding.DirectoryEpoch(r.epoch)}, r.number}
+		t.keys = append(t.keys, sharding.Key{Turbine: r.key.Turbine})
 		t.loads[r.shard] += uint64(r.number)
 		t.totalLoad += uint64(r.number)
 		if owner != nil {
@@ -143,6 +146,7 @@ func (t *table) applyRecord(r record) {
 		owner.groupWeight = 0
 		owner.groupTurbineCount = 0
 	case recordMarked:
+		t.keys = append(t.keys, sharding.Key{Farm: r.key.Farm})
 		owner.markedCount = max(owner.markedCount, int(r.number))
 		owner.markedEpoch = max(owner.markedEpoch, r.epoch)
 	}
