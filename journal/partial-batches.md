@@ -26,5 +26,22 @@ A duplicate costs one more lookup, for the record which says that the batch has 
 | A large write in pieces | With an ID, a shard's part is never divided |
 | Every line of a shard | The shard does not record the ID, so the retry stores them |
 
-**Left.** Nodes of 0.2.0 cannot read the omissions, so the fault remains until the format version is raised. The Go client removes refused rows itself and does not send their fingerprints.
-It always sees the refusal first, but if it crashes before reporting it, the client that completes its spool may report nothing.
+## Format version 1
+
+Nodes of 0.2.0 cannot read omissions, and the first fix went on trimming batches until the format version was raised. `TestBatchWithIDIsNotTrimmedInFormat1` reproduced the 204.
+Until then a part with an ID is now never trimmed for the series limit or the receiving node's floor, and the answer is 503. That holds a gateway with one bad line for the length of an upgrade, and loses nothing.
+A batch that 0.2.0 itself has trimmed left no record, so nothing can be done for its retry.
+
+## The Go client
+
+The client removed refused rows itself, and sent the rest under the same ID. A second client with the same batch, such as the successor of a crashed one, got success (`TestGoClientRetryReportsRefusedRows`).
+
+| Option | Why not, or why |
+|---|---|
+| Write the refusal to the spool before sending the rest | Does not cover a program that repeats a `Batch.ID` without a spool |
+| The client sends the fingerprints of what it removed | Does not cover the released clients |
+| The node trims, and answers "committed, except these rows" | A released client ignores the rows of that outcome, and would lose them silently |
+| **The node trims and commits, and then gives the old answer "send the rest"** | Chosen. The rest is a duplicate. Same messages and the same two requests as before, and the released clients are fixed too |
+
+Rows that a full directory refuses never reach a node, so the client does send their fingerprints. Before, it held the whole batch, and 16 such batches stopped it.
+A second gap was between renaming a failed batch's file and the program's `Wait` or `Flush`. Leaving the file for the next client to send again would reorder it after later batches, so the error is stored beside it instead.

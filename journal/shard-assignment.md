@@ -25,7 +25,7 @@ One key scatters a farm's batches and panels over 50 to 70 shards, and the other
    The next retry adds the other, and is taken for a duplicate. A node now refuses a request whose routes span epochs, and the client splits all unfinished rows again.
 2. **Markers after a forced recovery** (reasoning). A deposed leader could renew a farm's markers with a short list. The leader now reads the known shard epochs before it confirms its leadership.
 3. **A restore brought deleted readings back** (an existing lifecycle test). The rebuild dropped a deleted turbine; a gateway's retry then got a new generation, whose ID no shard knew.
-   Wrong guess: that a rebuild may always forget a turbine without series. A deletion now records the names, and only an operator's rebuild drops them. That one still has this effect, and the docs say so.
+   Wrong guess: that a rebuild may always forget a turbine without series. A deletion now records the names, and only an operator's rebuild drops them. That one kept this effect until [deleted turbines kept their shard](#deleted-turbines).
 4. **A turbine on two shards** (simulation, 2 of 830 seeds). A turbine was deleted, reclaimed and reassigned; a forced recovery then chose a replica without the deletion. Reclaiming now needs the deletion on every replica.
 5. **A rebuild that never ended** (simulation, 3 of 930 seeds). One lost proposal used a step's whole timeout. Steps now repeat.
 6. **Markers were defined outside the catalog's mutex** (review), so a concurrent compaction could lose one.
@@ -34,6 +34,20 @@ One key scatters a farm's batches and panels over 50 to 70 shards, and the other
    I had seen this and judged it too rare. Another key for the partial batch would apply lines twice instead. The first fix refused a batch with an ID whole, with 503, so one wrong name held back its batch. Shards now [record the omitted lines](partial-batches.md).
 
 At 2e54e51, seeds 1,000 to 2,499 pass, and each of the ten mutants in `directory_mutants_test.go` is detected.
+
+## Deleted turbines
+
+An operator's rebuild forgot deleted turbines, and the retry of one of their batches was stored again under a new generation. The simulation excused that case; without the excuse at least 5 of its 60 seeds failed.
+
+| Option | Why not, or why |
+|---|---|
+| Ask every shard whether it once held a new turbine | Every first write would need all shards |
+| Forget a turbine once retention has passed its batches | By default nothing expires |
+| A truncated hash or a filter of the forgotten names | Two deleted turbines of different shards would collide, and one would lose its batch IDs |
+| **Keep its destination, with weight 0** | Chosen. It takes no entry and no load, and 0.3.0 reads the record as an ordinary assignment |
+
+The shards' markers already kept these names for good. Deleted turbines beyond a further `--directory-limit` count again, so the table stays within twice the limit.
+There is now one kind of rebuild, and it no longer needs every replica. The churn workload lost the series with which it had protected its turbines from being forgotten.
 
 ## The collapse of an empty cluster
 
