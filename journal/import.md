@@ -156,3 +156,13 @@ so the export now announces the stand-in, and withdraws it before a real `_`, wh
 Left as they are: sources with fractional or clock-like names (`1.1`, `01:02`) that never share a timestamp, which the same argument makes undecidable.
 
 The cost: a dry run of 12 million floats (93 MB) on four cores, old and new alternately, took 0.63, 0.65 and 0.66 s before and 0.94, 1.03 and 0.93 s after. `--tags` skips that pass.
+
+### Three more silent cases
+
+Each test failed before its change.
+
+| File | Was | Now |
+|---|---|---|
+| Unquoted `1E5` in a column without fractions, or `0010` among text | 100000 and 10 | Stops, or rejects the row if it follows the sample. `1e+05` and `1.0E5`, as programs write numbers, need no flag |
+| Sources `A`, `B` and `1.5` that never share a timestamp | One fraction made the column a measured one, which merged them | Stops unless the name is a quantity's, or 80% of the distinct cells are numbers |
+| A short row of the source `#3` | Skipped as a comment | Rejected, because a later cell is a number or a date |

@@ -75,6 +75,7 @@ type column struct {
 	hasQuotedCodes   bool   // The cells are identifiers such as "0010".
 	acceptsCodes     bool   // A cell such as "0010" is a number.
 	isDeclaredNumber bool   // --numbers names it.
+	isDeclaredString bool   // --strings names it.
 	isRequired       bool   // It is a detected tag that names the device, so the source of a row without it is unknown.
 	hasLaterNumbers  bool   // The whole file has numbers, which the sample may lack.
 }
@@ -323,8 +324,9 @@ func (p *planner) applyDeclaredTypes() error {
 		if err != nil {
 			return err
 		}
-		if current := &p.columns[index]; current.role == roleLongValue {
-			current.role = roleMixed
+		p.columns[index].isDeclaredString = true
+		if p.columns[index].role == roleLongValue {
+			p.columns[index].role = roleMixed
 		} else if _, err := p.claimColumns("--strings", roleString, name); err != nil {
 			return err
 		}
@@ -334,7 +336,8 @@ func (p *planner) applyDeclaredTypes() error {
 
 func (p *planner) selectValueRoles() error {
 	for _, index := range p.listColumns(roleUndecided) {
-		switch current := &p.columns[index]; {
+		current := &p.columns[index]
+		switch {
 		case p.isTyped:
 			current.role = roleTyped
 		case current.presentCount == 0:
@@ -343,9 +346,6 @@ func (p *planner) selectValueRoles() error {
 			current.role = roleString
 		case current.isMostly(current.numberCount):
 			current.role = roleNumber
-			if err := p.checkLeadingZeros(index); err != nil {
-				return err
-			}
 		case current.isMostly(current.booleanCount):
 			current.role = roleBoolean
 		case current.numberCount > 0 || current.hasLaterNumbers:
@@ -353,21 +353,28 @@ func (p *planner) selectValueRoles() error {
 		default:
 			current.role = roleString
 		}
+		if err := p.checkCodes(index); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// checkLeadingZeros fails if the zeros in a column of integers may matter. They do not where they pad all cells of a measured value to one width.
-func (p *planner) checkLeadingZeros(index int) error {
+// checkCodes fails if a column without fractions has a cell like 0010 or 1E5, whose spelling may matter.
+// Leading zeros do not where they pad all cells of a measured value to one width.
+func (p *planner) checkCodes(index int) error {
 	current := &p.columns[index]
-	cells := slices.DeleteFunc(p.listCells(index), func(cell string) bool { return p.isMissing([]byte(cell)) })
-	padded := slices.IndexFunc(cells, func(cell string) bool { return hasLeadingZero([]byte(cell)) })
-	if padded < 0 || current.fractionCount > 0 {
+	if current.role != roleNumber && current.role != roleMixed || current.fractionCount > 0 {
 		return nil
 	}
-	hasOtherWidth := slices.ContainsFunc(cells, func(cell string) bool { return len(cell) != len(cells[padded]) && cell[0] != '-' })
-	if hasOtherWidth || isIdentifierName(current.header) || hasWord(current.header, detailWords) {
-		return fmt.Errorf("column %q has %.64q, which may be a code or a number; list the column in --strings or in --numbers", current.header, cells[padded])
+	cells := slices.DeleteFunc(p.listCells(index), func(cell string) bool { return p.isMissing([]byte(cell)) })
+	cells = slices.DeleteFunc(cells, func(cell string) bool { return cell[0] == '-' })
+	hasOneWidth := !slices.ContainsFunc(cells, func(cell string) bool { return len(cell) != len(cells[0]) })
+	acceptsPadding := current.role == roleNumber && hasOneWidth && !isIdentifierName(current.header) && !hasWord(current.header, detailWords)
+	for _, cell := range cells {
+		if isExponentCode([]byte(cell)) || hasLeadingZero([]byte(cell)) && !acceptsPadding {
+			return fmt.Errorf("column %q has %.64q, which may be a code or a number; list the column in --strings or in --numbers", current.header, cell)
+		}
 	}
 	return nil
 }

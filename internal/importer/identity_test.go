@@ -81,6 +81,13 @@ func TestTagsComeFromTheWholeFile(t *testing.T) {
 		{"boolean sources", buildTable("time,upper,P", 8, func(index int) (int, string) {
 			return index / 2, fmt.Sprintf("%t,%d.5", index%2 == 0, index)
 		}), nil, `give --tags "upper"`},
+		{"a fractional name among text", interleaved("time,Anlage,P", "A", "B", "C", "1.5"), nil, `give --tags "Anlage"`},
+		{"a fractional name after the sample", buildTable("time,Anlage,P", half, func(index int) (int, string) {
+			return index, []string{"A", "B", "1.5"}[max(index%2, index/(half-1)*2)] + ",1.5"
+		}), nil, `give --tags "Anlage"`},
+		{"an error text among values", buildTable("time,x,P", 40, func(index int) (int, string) {
+			return index, []string{"I/O Timeout", fmt.Sprint(index, ".5")}[index/30] + ",1.5"
+		}), nil, "80 readings, 2 series, 0 rejected"},
 		{"merged cells", interleaved("time,Anlage,P", "A", "", "", "", "B", "", "", ""), nil, `give --tags "Anlage"`},
 		{"an empty source", interleaved("time,turbine,P", "A", "", "B", ""), nil, "4 readings, 2 series, 4 rejected"},
 		{"the same with a declared tag", interleaved("time,turbine,P", "A", "", "B", ""), []string{"turbine"}, "8 readings, 3 series, 0 rejected"},
@@ -135,6 +142,10 @@ func TestNoRowIsSkippedSilently(t *testing.T) {
 		{repeatRow("t,a,b,c,d,e", "on,on,on,on,on"), Options{TimeColumns: []string{"t"}, Tags: []string{""}}, "40 readings, 5 series, 0 rejected"},
 		{"time,p\n2024-03-01 10:00 CET,error\n2024-03-01T11:00Z,1\n2024-03-01T12:00Z,2\n", Options{}, "2 readings, 1 series, 1 rejected"},
 		{"time,p\n2024-03-01T10:00Z,1\n########,2\n", Options{}, "1 readings, 1 series, 1 rejected"},
+		{"turbine,time,p\n#1,2024-03-01T10:00Z,1\n#2,2024-03-01T10:00Z\n", Options{}, "1 readings, 1 series, 1 rejected"},
+		{"turbine,time,p\n# 1,2024-03-01T10:00Z,1\n# 2,2024-03-01T10:00Z\n", Options{}, "1 readings, 1 series, 1 rejected"},
+		{"turbine,p,q,time\n#1,1,2,2024-03-01T10:00Z\n#2,1.5\n", Options{}, "2 readings, 2 series, 1 rejected"},
+		{"turbine,time,p,q\nT1,2024-03-01T10:00Z,1,2\n#end\n# exported, 1 row\n", Options{}, "2 readings, 2 series, 0 rejected"},
 		{"time,p\n2024-03-01T10:00Z,-\n\ntime,p\n2024-03-01T11:00Z,1\n2024-03-01T12:00Z,2\n", Options{}, "2 readings, 1 series, 0 rejected"},
 		{"2024-03-01T10:00Z,error\ntime,p\n2024-03-01T11:00Z,1\n2024-03-01T12:00Z,2\n", Options{}, "--header-line"},
 	} {
@@ -158,6 +169,19 @@ func TestIdentifiersKeepTheirSpelling(t *testing.T) {
 		{build("time,x", `"045"`), Options{Numbers: []string{"x"}}, []string{"x=45 "}},
 		{build("time,x", `"045"`, `"1.5"`), Options{}, []string{"x=45 ", "x=1.5 "}},
 		{build("time,x", "045", "120"), Options{}, []string{"x=45 "}},
+		{build("time,x", "1E5", "2E3", "12"), Options{}, []string{"error: ", "--strings or in --numbers"}},
+		{build("time,fault", "A12", "B7", "C9", "1E5"), Options{}, []string{"error: ", "--strings or in --numbers"}},
+		{build("time,fault", "A12", "B7", "C9", "0010"), Options{}, []string{"error: ", "--strings or in --numbers"}},
+		{build("time,fault", "A12", "B7", "1E5"), Options{Strings: []string{"fault"}}, []string{`fault="1E5"`}},
+		{build("time,fault", append(strings.Fields(strings.Repeat("A1 ", maxSampleRecords)), "1E5", "0010")...), Options{}, []string{`fault="1E5"`, `fault="0010"`}},
+		{build("time,fault", append(strings.Fields(strings.Repeat("A1 7 B2 ", maxSampleRecords/2)), "1E5", "0010")...), Options{}, []string{"rejected 3002", "rejected 3003"}},
+		{build("time,x", append(strings.Fields(strings.Repeat("1 ", maxSampleRecords)), "1E5")...), Options{}, []string{"rejected 2002"}},
+		{build("time,signal,value", "c,1E5", "p,1.5"), Options{}, []string{"rejected 2", "--strings or in --numbers"}},
+		{build("time,signal,value", "c,1E5", "p,1.5"), Options{Strings: []string{"value"}}, []string{`c="1E5"`, "p=1.5"}},
+		{build("time,signal,value", "c,1E5", "p,1.5"), Options{Numbers: []string{"value"}}, []string{"c=100000", "p=1.5"}},
+		{build("time,x", "1E5"), Options{Numbers: []string{"x"}}, []string{"x=100000 "}},
+		{build("time,x", "1E5", "1.5"), Options{}, []string{"x=100000 "}},
+		{build("time,x", "1e+05", "2"), Options{}, []string{"x=100000 "}},
 		{build("time,x", "0010", "010"), Options{}, []string{"--strings or in --numbers"}},
 		{build("time,x", append(strings.Fields(strings.Repeat("1 ", maxSampleRecords)), `"0010"`)...), Options{}, []string{"rejected 2002"}},
 		{build("time,signal,value", `c,"0010"`, "p,1.5"), Options{}, []string{`c="0010"`, "p=1.5"}},

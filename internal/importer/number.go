@@ -135,9 +135,12 @@ func isDigits(text []byte) bool {
 func hasLeadingZero(text []byte) bool { return len(text) > 1 && text[0] == '0' && isDigits(text) }
 
 // isCode reports whether text is like 0010 or 1E05, whose spelling a number would lose.
-func isCode(text []byte) bool {
+func isCode(text []byte) bool { return hasLeadingZero(text) || isExponentCode(text) }
+
+// isExponentCode reports whether text is like 1E5. Programs write such a number with a point or a sign, as 1.0E5 or 1e+05.
+func isExponentCode(text []byte) bool {
 	exponent := bytes.TrimLeft(text, digitCharacters)
-	return hasLeadingZero(text) || len(exponent) > 1 && len(exponent) < len(text) && exponent[0]|0x20 == 'e' && isDigits(exponent[1:])
+	return len(exponent) > 1 && len(exponent) < len(text) && exponent[0]|0x20 == 'e' && isDigits(exponent[1:])
 }
 
 // isRoundedInteger reports whether value, parsed from text, is a float that has lost digits of an integer.

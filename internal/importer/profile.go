@@ -49,6 +49,7 @@ type columnProfile struct {
 	hasMeasuredValue         bool     // A negative number, or one that is not whole.
 	valueBySeries            []uint64 // The hash of the last cell, by the index of the series.
 	values                   hashSet  // The first maxProfiledValues distinct cells.
+	distinctNumberCount      int      // Of values.
 	repeatedValueCount       int      // Of the cells that were already in values.
 	// The counts of the rows that have the cell of their series' previous row, and of those that have another.
 	unchangedCount, changeCount int
@@ -75,6 +76,11 @@ func (c *columnProfile) variesWithinSeries() bool { return c.changeCount > 0 }
 
 // hasRecurringValues reports whether at least a quarter of the cells repeat an earlier one, as identifiers do.
 func (c *columnProfile) hasRecurringValues() bool { return 3*c.repeatedValueCount >= len(c.values) }
+
+// hasMostlyDistinctNumbers reports whether at least 80% of the distinct cells are numbers, as in a measured column with a few error texts.
+func (c *columnProfile) hasMostlyDistinctNumbers() bool {
+	return 5*c.distinctNumberCount >= 4*len(c.values)
+}
 
 // resemblesState reports whether the cells mostly equal the previous one and return to earlier ones along one time axis.
 // Sources that report during the same period instead alternate, or each starts the time axis again.
@@ -170,6 +176,9 @@ func (c *columnProfile) addCell(line int64, text []byte, series *seriesProgress)
 		c.repeatedValueCount++
 	} else if len(c.values) < maxProfiledValues {
 		c.values.add(value)
+		if isNumberLike(text) {
+			c.distinctNumberCount++
+		}
 	}
 	if series.index == len(c.valueBySeries) {
 		c.valueBySeries = append(c.valueBySeries, value)

@@ -133,10 +133,23 @@ func (c *converter) classifyInvalidRecord(line int64, cells []row.Value) (isSkip
 	if slices.Contains(texts, c.columns[c.timeColumn].header) && len(texts) > 1 {
 		return false, fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
 	}
-	isComment := bytes.HasPrefix(cells[0].Text, []byte("#")) && (c.timeColumn == 0 || len(cells) < len(c.columns))
-	// A spreadsheet shows ##### for a time that is too wide for its column.
-	isOverflow := len(cells) == len(c.columns) && len(bytes.TrimLeft(cells[0].Text, "#")) == 0
-	return isComment && !isOverflow && !c.isMissing(cells[0].Text), nil
+	return c.isComment(cells), nil
+}
+
+// isComment reports whether an invalid record starts with #, and is not a damaged row of a source named like #3.
+func (c *converter) isComment(cells []row.Value) bool {
+	first := cells[0].Text
+	if !bytes.HasPrefix(first, []byte("#")) || c.isMissing(first) {
+		return false
+	}
+	if c.timeColumn == 0 {
+		// A spreadsheet shows ##### for a time that is too wide for its column.
+		return len(cells) != len(c.columns) || len(bytes.TrimLeft(first, "#")) > 0
+	}
+	return len(cells) < len(c.columns) && !slices.ContainsFunc(cells[1:], func(cell row.Value) bool {
+		text := trimCell(cell.Text)
+		return isNumberLike(text) || c.times.isDate(text)
+	})
 }
 
 func (c *converter) appendRow(line int64, cells []row.Value) error {
@@ -334,12 +347,16 @@ func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Valu
 	numberErr := errors.ErrUnsupported
 	if use != roleString && use != roleBoolean {
 		value, err := c.numbers.parse(text)
-		isIdentifier := !c.columns[index].acceptsCodes && slices.Contains(c.quotedCodeColumns, index) || isRoundedInteger(text, value) && !c.columns[index].isDeclaredNumber
+		current := &c.columns[index]
+		isIdentifier := !current.acceptsCodes && slices.Contains(c.quotedCodeColumns, index) || isRoundedInteger(text, value) && !current.isDeclaredNumber
+		mayBeCode := !current.acceptsCodes && (isExponentCode(text) || use == roleMixed && hasLeadingZero(text))
 		switch {
 		case isIdentifier && use == roleNumber:
 			return missingValue, errCode
-		case isIdentifier:
+		case isIdentifier, mayBeCode && current.isDeclaredString:
 			return row.StringValue(text), nil
+		case mayBeCode:
+			return missingValue, errCode
 		case err == nil:
 			return value, nil
 		}

@@ -137,7 +137,7 @@ func (p *planner) isUnsettled(c *columnProfile) bool {
 	if !c.variesWithinSeries() {
 		return false
 	}
-	isMeasured := c.hasFractions && !isSourceName(current.header)
+	isMeasured := c.hasFractions && !isSourceName(current.header) && (c.hasMostlyDistinctNumbers() || isQuantityName(current.header))
 	isSerialNumber := c.repeatedValueCount == 0 && (!current.isText() || current.hasQuotedCodes)
 	if p.mayNameSource(c.index) && !isMeasured && !isSerialNumber {
 		return true
