@@ -13,8 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // Priority is the class of a slice. A lower value is served first.
@@ -22,14 +20,17 @@ type Priority uint8
 
 // The priorities.
 const (
-	LiveWrite Priority = iota
-	Dashboard          // A query that has computed little so far.
-	Scan               // Any other query.
+	LiveWrite   Priority = iota
+	Dashboard            // A query that has computed little so far.
+	Scan                 // Any other query.
+	Maintenance          // Merges and rollups.
 	Backfill
 	// Evaluation is work that cannot be sliced. It has slots of its own, so it blocks no other priority.
 	Evaluation
 	// Query is not a slice: the node that receives a query holds one of these slots until it has answered.
 	Query
+	// PeerQuery is the same for a part of a query that another node has admitted.
+	PeerQuery
 	// LongQuery replaces Query for a long range. Its few slots let the memory of each show before more start.
 	LongQuery
 	priorityCount
@@ -42,6 +43,8 @@ const (
 	leaseDuration = 3 * SliceDuration
 	// sendLeaseDuration replaces it for a slice that may send. Its work is one page, so a longer one is waiting for the network.
 	sendLeaseDuration = SliceDuration
+	// queryLeaseDuration is how long a query counts as in flight. A longer one is a scan, or waits for its client or an election.
+	queryLeaseDuration = 200 * time.Millisecond
 	// gatePollInterval is the time between two checks of a closed gate.
 	gatePollInterval = time.Millisecond
 	// serviceWeight is how much waiting makes up for one unit of service in the order of a priority's waiters.
@@ -56,21 +59,15 @@ type Queue struct {
 	coreCount int
 	// readSlotCount bounds the slots of all priorities but LiveWrite. It leaves a processor that polls the network.
 	readSlotCount int
-	refusals      *rate.Limiter
-	readCPUTime   func() time.Duration
 
 	mutex   sync.Mutex
 	classes [priorityCount]class
 	// overdueCount is the number of goroutines that still compute after their lease.
 	overdueCount int
-	lastSample   loadSample
-	throttle     throttle
-	// foregroundRate is the moving average of the live writes and queries per second.
-	foregroundRate float64
-	// backgroundCores bounds the time of the slices of Scan, and of Backfill.
-	backgroundCores float64
-	timer           *time.Timer
-	timerDue        time.Duration // Zero while timer is stopped.
+	backfill     backfillPace
+	congestion   congestion
+	timer        *time.Timer
+	timerDue     time.Duration // Zero while timer is stopped.
 }
 
 // class is the state of one priority.
@@ -84,7 +81,8 @@ type class struct {
 	// guaranteedFrom is the time from which the priority may take a slot ahead of higher ones.
 	guaranteedFrom time.Duration
 	pausedUntil    time.Duration
-	sliceCount     int64
+	delays         delayMeter
+	queryLimit     float64 // slotCount with its fraction, if isAdaptive.
 	overload
 }
 
@@ -92,19 +90,20 @@ type class struct {
 func NewQueue(coreCount int) *Queue {
 	q := &Queue{
 		origin: time.Now(), coreCount: coreCount, readSlotCount: max(1, min(coreCount-coreCount/4, runtime.GOMAXPROCS(0)-1)),
-		refusals:    rate.NewLimiter(rate.Limit(coreCount*refusalsPerCore), coreCount*refusalsPerCore/4),
-		readCPUTime: readProcessCPUTime, lastSample: loadSample{cpuTime: readProcessCPUTime()}, backgroundCores: float64(coreCount),
 	}
-	q.throttle.readMachineTimes = readMachineTimes
-	q.throttle.queryRate = float64(maxQueryRate * coreCount)
+	halfCount := max(1, coreCount/2)
 	slotCounts := [priorityCount]int{
-		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: max(1, coreCount/2), Backfill: max(1, coreCount/2), Evaluation: max(1, coreCount/4),
-		Query: 4 * minQueriesPerCore * coreCount, LongQuery: min(4+2*coreCount, 16),
+		LiveWrite: coreCount, Dashboard: q.readSlotCount, Scan: halfCount, Maintenance: halfCount, Backfill: halfCount, Evaluation: max(1, coreCount/4),
+		Query: idleQueriesPerCore * coreCount, PeerQuery: idleQueriesPerCore * coreCount, LongQuery: min(4+2*coreCount, 16),
 	}
 	for priority := range priorityCount {
-		q.classes[priority].policy = policies[priority]
-		q.classes[priority].slotCount = slotCounts[priority]
+		c := &q.classes[priority]
+		c.policy = policies[priority]
+		c.slotCount = slotCounts[priority]
+		c.queryLimit = float64(c.slotCount)
 	}
+	q.classes[Maintenance].guaranteeDivisor /= coreCount // Merges must keep up with ingest, which grows with the cores.
+	q.backfill = backfillPace{coreCount: minBackfillCores, wasIdle: true}
 	return q
 }
 
@@ -150,14 +149,15 @@ type Slot struct {
 	// MayBlock marks a holder that sends to a client: past its lease it is taken to be blocked, not computing.
 	MayBlock bool
 
-	queue    *Queue // Not nil from Acquire to Release. Only the owner uses it.
-	account  *Account
-	priority Priority
-	state    slotState
-	since    time.Duration // When it began to wait, or to hold.
-	order    time.Duration // Waiters with the least go first.
-	index    int           // In class.waiters.
-	granted  chan struct{}
+	queue       *Queue // Not nil from Acquire to Release. Only the owner uses it.
+	account     *Account
+	priority    Priority
+	state       slotState
+	since       time.Duration // When it began to wait, or to hold.
+	order       time.Duration // Waiters with the least go first.
+	concurrency int           // The held slots of its priority when it was granted, itself included.
+	index       int           // In class.waiters.
+	granted     chan struct{}
 }
 
 type slotState uint8
@@ -193,9 +193,6 @@ func (q *Queue) Acquire(ctx context.Context, slot *Slot, account *Account, prior
 	slot.account = account
 	slot.priority = priority
 	slot.since = now
-	if priority == Query || c.isBackground {
-		q.adjustLimits(now)
-	}
 	if len(c.waiters) == 0 && q.canStart(priority, now) {
 		q.grantSlot(slot, now)
 		q.mutex.Unlock()
@@ -264,8 +261,10 @@ func (s *Slot) Release() {
 	s.account.service.Add(int64(service))
 	c.unattributedService += service
 	c.guaranteedFrom = min(max(c.guaranteedFrom, now-maxGuaranteeSkew)+time.Duration(c.guaranteeDivisor)*service, now+maxGuaranteeSkew)
-	if c.isBackground {
-		q.paceBackground(c, service, now)
+	if s.priority == Backfill {
+		q.paceBackfill(service, now)
+	} else if c.isAdaptive {
+		q.adjustQueryLimit(c, s, service, now)
 	}
 	switch s.state {
 	case stateHeld:
@@ -285,9 +284,6 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 	if c.heldCount >= c.slotCount || now < c.pausedUntil || c.isOpen != nil && !c.isOpen() {
 		return false
 	}
-	if priority == Query { // Its own queries get the least rate, however many its peers send.
-		return now >= q.throttle.nextQuery || now-c.lastStart >= time.Second/backlogQueryRate
-	}
 	// A write does not wait for the slice of a query, which will not get its next one.
 	if priority == LiveWrite || priority >= Evaluation || c.heldCount == 0 && now >= c.guaranteedFrom {
 		return true
@@ -297,7 +293,7 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 			return false
 		}
 	}
-	readCount := q.classes[Dashboard].heldCount + q.classes[Scan].heldCount + q.classes[Backfill].heldCount
+	readCount := q.classes[Dashboard].heldCount + q.classes[Scan].heldCount + q.classes[Maintenance].heldCount + q.classes[Backfill].heldCount
 	return readCount < q.readSlotCount && readCount+q.classes[LiveWrite].heldCount < q.coreCount
 }
 
@@ -310,10 +306,7 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	slot.state = stateHeld
 	slot.since = now
 	c.heldCount++
-	c.sliceCount++
-	if slot.priority == Query {
-		q.countQuery(now)
-	}
+	slot.concurrency = c.heldCount
 	if c.lease > 0 {
 		c.leases = append(c.leases, slot)
 	}
@@ -361,9 +354,7 @@ func (q *Queue) handleTimer() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.timerDue = 0
-	now := q.readClock()
-	q.adjustLimits(now)
-	q.dispatch(now)
+	q.dispatch(q.readClock())
 }
 
 // expireLeases frees the slots of long slices. Their holders may be computing, so only a few at a time lose theirs.

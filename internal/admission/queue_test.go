@@ -19,7 +19,8 @@ type load struct {
 	requestsPerSecond float64
 	sliceCount        int
 	sliceDuration     time.Duration // Default: a millisecond.
-	cpuPerSlice       time.Duration // What the process reports, inside and outside the slice.
+	// afterSlices is the request's work outside its slices.
+	afterSlices func()
 
 	mutex        sync.Mutex
 	latencies    []time.Duration // Of the requests that finished while the load was offered.
@@ -32,11 +33,29 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 	start := time.Now()
 	var slot Slot
 	var account Account
-	err := q.Admit(l.priority)
+	var ticket Slot
+	var err error
+	switch l.priority {
+	case Dashboard:
+		ticket.MayBlock = true
+		err = q.Admit(Query)
+		if err == nil {
+			err = q.Acquire(context.Background(), &ticket, new(Account), Query, start.Add(2*time.Second))
+		}
+	default:
+		err = q.Admit(l.priority)
+	}
 	for index := 0; index < l.sliceCount && err == nil; index++ {
 		err = q.Acquire(context.Background(), &slot, &account, l.priority, time.Time{})
 		time.Sleep(cmp.Or(l.sliceDuration, time.Millisecond))
 		slot.Release()
+	}
+	if err == nil && l.afterSlices != nil {
+		l.afterSlices()
+	}
+	ticket.Release()
+	if err == nil && l.priority == LiveWrite {
+		q.RecordLiveWrite(time.Since(start))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -50,14 +69,7 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 // offerLoads runs loads against one core, and sorts their latencies.
 func offerLoads(t *testing.T, loads ...*load) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewUnmeteredQueue(1)
-		q.lastSample = loadSample{}
-		q.readCPUTime = func() (total time.Duration) {
-			for _, current := range loads {
-				total += time.Duration(q.classes[current.priority].sliceCount) * current.cpuPerSlice
-			}
-			return total
-		}
+		q := NewQueue(1)
 		end := time.Now().Add(loadDuration)
 		var requests sync.WaitGroup
 		for index, current := range loads {
@@ -130,7 +142,7 @@ func TestNoPriorityStarves(t *testing.T) {
 		loads = append(loads, &load{priority: priority, requestsPerSecond: 2000, sliceCount: 1})
 	}
 	offerLoads(t, loads...)
-	for priority, expected := range []float64{0.95, 0.1, 0.05, 0.05} {
+	for priority, expected := range []float64{0.95, 0.1, 0.05, 0.2, 0.05} {
 		if actual := loads[priority].computeShare(); actual < expected || priority > 0 && actual > 2*expected {
 			t.Errorf("%s got %.3f of the time, expected about %.2f", Priority(priority), actual, expected)
 		}
@@ -147,7 +159,7 @@ func TestLargeRequestsDoNotDelaySmallOnes(t *testing.T) {
 
 func TestClosedGateHoldsRequestsUntilTheirDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := NewUnmeteredQueue(1)
+		q := NewQueue(1)
 		var isOpen atomic.Bool
 		q.SetGate(LiveWrite, isOpen.Load)
 		var slot Slot
@@ -167,7 +179,7 @@ func TestClosedGateHoldsRequestsUntilTheirDeadline(t *testing.T) {
 func TestOnlyBlockedHoldersLoseTheirSlotsWithoutLimit(t *testing.T) {
 	for mayBlock, expectedCount := range map[bool]int{true: 20, false: 3} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewUnmeteredQueue(1)
+			q := NewQueue(1)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			slots := make([]Slot, 20)
@@ -200,111 +212,117 @@ func BenchmarkUncontendedSlice(b *testing.B) {
 	}
 }
 
-func TestQueriesInFlightAreFewOnlyWhileTheCoreIsSaturated(t *testing.T) {
-	for utilization, expectedLimit := range map[float64]int{0.5: maxQueriesPerCore, 1: minQueriesPerCore} {
-		synctest.Test(t, func(t *testing.T) {
-			q := NewUnmeteredQueue(1)
-			q.lastSample = loadSample{}
-			q.readCPUTime = func() time.Duration { return time.Duration(utilization * float64(q.readClock())) }
-			// Each query waits for 100 ms, as if for a distant peer.
-			queries := &load{priority: Query, requestsPerSecond: 1000, sliceCount: 1, sliceDuration: 100 * time.Millisecond}
-			var requests sync.WaitGroup
-			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-				requests.Go(func() { queries.serveRequest(q, end) })
-			}
-			requests.Wait()
-			if limit := q.SlotCount(Query); limit != expectedLimit || (queries.refusalCount > 0) != (utilization == 1) {
-				t.Errorf("at a utilization of %v the limit is %d, expected %d, with %d refusals", utilization, limit, expectedLimit, queries.refusalCount)
-			}
-			requireIdle(t, q)
-		})
+// bottleneck is a resource outside the slices that serves in order of arrival, such as a network link.
+type bottleneck struct {
+	mutex  sync.Mutex
+	freeAt time.Time
+}
+
+// newUse returns a function that occupies the resource for serviceTime, and then waits for propagationTime.
+func (b *bottleneck) newUse(serviceTime, propagationTime time.Duration) func() {
+	return func() {
+		b.mutex.Lock()
+		b.freeAt = time.Now().Add(max(time.Until(b.freeAt), 0) + serviceTime)
+		wait := time.Until(b.freeAt)
+		b.mutex.Unlock()
+		time.Sleep(wait + propagationTime)
 	}
 }
 
-func TestBackfillLeavesIdleTimeOnlyForOtherWork(t *testing.T) {
-	for _, queryRate := range []float64{0.1, 100} {
-		backfill := &load{priority: Backfill, requestsPerSecond: 2000, sliceCount: 1, cpuPerSlice: 3 * time.Millisecond}
-		queries := &load{priority: Query, requestsPerSecond: queryRate, sliceCount: 1}
-		offerLoads(t, backfill, queries)
-		utilization := 3 * backfill.computeShare()
-		if queries.refusalCount > 0 || queryRate < 1 && utilization < 1 || queryRate > 1 && (utilization < 0.5 || utilization > busyUtilization) {
-			t.Errorf("beside %v queries per second, of which %d were refused, backfill used %.2f of the core", queryRate, queries.refusalCount, utilization)
+func TestQueriesAreLimitedByABottleneckOutsideTheirSlices(t *testing.T) {
+	for _, propagationTime := range []time.Duration{0, 50 * time.Millisecond} {
+		var link bottleneck
+		writes := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: link.newUse(4*time.Millisecond, propagationTime)}
+		queries := &load{priority: Dashboard, requestsPerSecond: 1200, afterSlices: link.newUse(5*time.Millisecond, propagationTime)}
+		offerLoads(t, writes, queries)
+		capacity := int(0.6 * loadDuration.Seconds() / 0.005)
+		if writes.refusalCount > 0 || writes.findPercentile(99) > propagationTime+100*time.Millisecond || len(queries.latencies) < capacity*85/100 {
+			t.Errorf("with a propagation time of %v, %d writes were refused, their p99 is %v, and %d of %d possible queries were served",
+				propagationTime, writes.refusalCount, writes.findPercentile(99), len(queries.latencies), capacity)
 		}
 	}
 }
 
-// The process uses little of its core, and each query costs the machine 10 ms. Writes are slow once that leaves no idle time.
-func TestQueriesAreThrottledOnlyWhileTheyStarveWrites(t *testing.T) {
-	for _, test := range []struct {
-		name                       string
-		querySeconds, kernelShare  float64
-		isPeer, hasElection        bool
-		minPerSecond, maxPerSecond int
-	}{
-		{"own queries", 0.01, 0.7, false, false, 25, 65},
-		{"queries of peers", 0.01, 0.7, true, false, 25, 65},
-		{"slow writes on an idle machine", 0.0001, 0.7, false, true, 199, 200},
-		{"other programs fill the machine", 0.00301, 0.2, false, true, 199, 200},
+func TestQueriesThatOnlyWaitAreNotRefused(t *testing.T) {
+	for name, wait := range map[string]func(){
+		"distant peers": func() { time.Sleep(100 * time.Millisecond) },
+		"an election every 5 s": func() {
+			time.Sleep(max(time.Millisecond, time.Second-time.Duration(time.Now().UnixNano())%(5*time.Second)))
+		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			q := NewUnmeteredQueue(1)
-			q.lastSample = loadSample{}
-			q.readCPUTime = func() time.Duration { return q.readClock() / 4 }
-			var machine machineTimes
-			q.throttle.readMachineTimes = func() machineTimes { return machine }
-			var servedCount atomic.Int64
-			var requests sync.WaitGroup
-			var backlogSeconds float64
-			var chargedCount int64
-			const step = 5 * time.Millisecond
-			for range loadDuration / step {
-				requests.Go(func() {
-					var slot Slot
-					defer slot.Release()
-					if test.isPeer && q.AdmitForPeer(Dashboard, 0) == nil ||
-						!test.isPeer && q.Admit(Query) == nil && q.Acquire(t.Context(), &slot, new(Account), Query, time.Time{}) == nil {
-						servedCount.Add(1)
-					}
-				})
-				time.Sleep(step)
-				count := servedCount.Load()
-				backlogSeconds += 0.4*step.Seconds() + float64(count-chargedCount)*test.querySeconds
-				chargedCount = count
-				busySeconds := min(backlogSeconds, step.Seconds())
-				backlogSeconds -= busySeconds
-				q.mutex.Lock()
-				machine = machineTimes{machine.busySeconds + busySeconds, machine.idleSeconds + step.Seconds() - busySeconds, machine.kernelSeconds + test.kernelShare*busySeconds}
-				q.mutex.Unlock()
-				latency := time.Duration(backlogSeconds * float64(time.Second))
-				if test.hasElection {
-					latency = time.Second
-				}
-				q.RecordLiveWrite(latency)
-			}
-			perSecond := int(servedCount.Load()) / int(loadDuration.Seconds())
-			if perSecond < test.minPerSecond || perSecond > test.maxPerSecond || backlogSeconds > 0.3 {
-				t.Errorf("%s: %d of 200 queries per second were served, and writes take %.2f s in the end", test.name, perSecond, backlogSeconds)
-			}
-			requests.Wait()
-		})
+		queries := &load{priority: Dashboard, requestsPerSecond: 500, sliceCount: 1, afterSlices: wait}
+		slowWrites := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: func() { time.Sleep(time.Second) }}
+		offerLoads(t, queries, slowWrites)
+		if queries.refusalCount > 0 {
+			t.Errorf("%s: %d queries were refused", name, queries.refusalCount)
+		}
 	}
 }
 
-func TestWriteRefusalsAreHeldOnlyWhileTheKernelFillsTheMachine(t *testing.T) {
-	for kernelShare, expectedDelay := range map[float64]time.Duration{0.3: 0, 0.7: maxHeldRefusal} {
+func TestBackfillSlowsOnlyWhileItDelaysLiveRequests(t *testing.T) {
+	for _, live := range []*load{{priority: LiveWrite, requestsPerSecond: 200}, {priority: Dashboard, requestsPerSecond: 200}, {priority: Scan, requestsPerSecond: 200}} {
+		var link bottleneck
+		live.afterSlices = link.newUse(time.Millisecond, 0)
+		backfill := &load{priority: Backfill, requestsPerSecond: 2000, sliceCount: 1, afterSlices: link.newUse(3*time.Millisecond, 0)}
+		if live.priority == Scan {
+			backfill.afterSlices = nil
+		}
+		offerLoads(t, backfill, live)
+		minShare := 0.15 // The link has room for 0.27.
+		if live.priority == Scan {
+			minShare = 0.95
+		}
+		if live.refusalCount > 0 || live.findPercentile(75) > 50*time.Millisecond || backfill.computeShare() < minShare {
+			t.Errorf("beside %s, with %d refusals and a third quartile of %v, backfill got %.2f of the time",
+				live.priority, live.refusalCount, live.findPercentile(75), backfill.computeShare())
+		}
+	}
+}
+
+func TestJobYieldsToQueriesAndKeepsItsGuarantee(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		var queries sync.WaitGroup
+		for range 4 {
+			queries.Go(func() {
+				var slot Slot
+				for ctx.Err() == nil && q.Acquire(ctx, &slot, new(Account), Dashboard, time.Time{}) == nil {
+					time.Sleep(time.Millisecond)
+					slot.Release()
+				}
+			})
+		}
+		jobCtx, endJob := q.BeginJob(ctx)
+		stepCount := 0
+		for ; Yield(jobCtx) == nil; stepCount++ {
+			time.Sleep(time.Millisecond)
+		}
+		endJob()
+		queries.Wait()
+		if stepCount < 450 || stepCount > 550 {
+			t.Errorf("the job computed for %d of 2000 ms, expected a quarter", stepCount)
+		}
+		requireIdle(t, q)
+	})
+}
+
+func TestWriteRefusalsAreHeldOnlyWhileMostWritesAreSlow(t *testing.T) {
+	for slowInterval, expectedDelay := range map[int]time.Duration{4: 0, 1: maxRefusalDelay} {
 		synctest.Test(t, func(t *testing.T) {
-			q := NewUnmeteredQueue(1)
-			q.lastSample = loadSample{}
-			q.readCPUTime = func() time.Duration { return q.readClock() / 4 }
-			q.throttle.readMachineTimes = func() machineTimes {
-				return machineTimes{busySeconds: q.readClock().Seconds(), kernelSeconds: kernelShare * q.readClock().Seconds()}
+			q := NewQueue(1)
+			for index := range 100 {
+				if index%slowInterval == 0 {
+					q.RecordLiveWrite(time.Second)
+				} else {
+					q.RecordLiveWrite(200 * time.Millisecond)
+				}
 			}
-			time.Sleep(machineInterval)
-			q.StartShedding(LiveWrite)
 			start := time.Now()
 			q.PaceWriteRefusal(start)
 			if delay := time.Since(start); delay != expectedDelay {
-				t.Errorf("with %v of the time in the kernel, a refusal took %v, expected %v", kernelShare, delay, expectedDelay)
+				t.Errorf("with one slow write in %d, a refusal took %v, expected %v", slowInterval, delay, expectedDelay)
 			}
 		})
 	}

@@ -10,17 +10,12 @@ import (
 const (
 	// SheddingDuration is how long a priority keeps its queue short after a refusal.
 	SheddingDuration = time.Second
-	// peerFactor lets a queue grow further before it refuses work that other nodes have already begun.
-	peerFactor = 4
-	// A refusal costs up to 0.15 ms, mostly to receive the body. Beyond refusalsPerCore per second, refusals wait for up to maxRefusalDelay.
-	refusalsPerCore = 4000
-	maxRefusalDelay = 50 * time.Millisecond
+	// nominalQueryTime is about the CPU time of a panel.
+	nominalQueryTime = time.Millisecond
 )
 
 // ErrOverloaded is wrapped by every refusal of a Queue.
 var ErrOverloaded = errors.New("overloaded")
-
-var errWritesFirst = fmt.Errorf("%w: a node has no idle time and its live writes take longer than the limit of %v, so it serves fewer queries", ErrOverloaded, slowWriteLatency)
 
 // policy holds the constants of one priority.
 type policy struct {
@@ -31,21 +26,24 @@ type policy struct {
 	// The priority gets one of guaranteeDivisor parts of a core's time, however busy the higher ones are.
 	guaranteeDivisor int
 	// lease is the time after which a slot no longer counts as held, or zero.
-	lease        time.Duration
-	isBackground bool
+	lease time.Duration
+	// isAdaptive means that adjustQueryLimit sets the slot count.
+	isAdaptive   bool
 	isRoundRobin bool
 	refusal      error
 }
 
 var policies = func() [priorityCount]policy {
 	all := [priorityCount]policy{
-		LiveWrite:  {name: "live_write", burstDelay: 1700 * time.Millisecond, targetDelay: 30 * time.Millisecond},
-		Dashboard:  {name: "dashboard", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, guaranteeDivisor: 8, lease: leaseDuration},
-		Scan:       {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isBackground: true, isRoundRobin: true},
-		Backfill:   {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isBackground: true},
-		Evaluation: {name: "evaluation", burstDelay: 30 * time.Second, targetDelay: 5 * time.Second, isRoundRobin: true},
-		Query:      {name: "query", burstDelay: time.Second, targetDelay: 50 * time.Millisecond, lease: 200 * time.Millisecond},
-		LongQuery:  {name: "long_query", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, lease: 50 * time.Millisecond},
+		LiveWrite:   {name: "live_write", burstDelay: 1700 * time.Millisecond, targetDelay: 30 * time.Millisecond},
+		Dashboard:   {name: "dashboard", guaranteeDivisor: 8, lease: leaseDuration},
+		Scan:        {name: "scan", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration, isRoundRobin: true},
+		Maintenance: {name: "maintenance", guaranteeDivisor: 4, lease: leaseDuration, isRoundRobin: true},
+		Backfill:    {name: "backfill", burstDelay: 1700 * time.Millisecond, targetDelay: 100 * time.Millisecond, guaranteeDivisor: 16, lease: leaseDuration},
+		Evaluation:  {name: "evaluation", burstDelay: 30 * time.Second, targetDelay: 5 * time.Second, isRoundRobin: true},
+		Query:       {name: "query", burstDelay: 2 * time.Second, targetDelay: 50 * time.Millisecond, lease: queryLeaseDuration, isAdaptive: true},
+		PeerQuery:   {name: "peer_query", burstDelay: 2 * time.Second, targetDelay: 200 * time.Millisecond, lease: queryLeaseDuration, isAdaptive: true},
+		LongQuery:   {name: "long_query", burstDelay: 2 * time.Second, targetDelay: 500 * time.Millisecond, lease: 50 * time.Millisecond},
 	}
 	for index := range all {
 		current := &all[index]
@@ -54,6 +52,9 @@ var policies = func() [priorityCount]policy {
 	}
 	return all
 }()
+
+// Refusal returns the error with which Admit refuses a request of p.
+func (p Priority) Refusal() error { return policies[p].refusal }
 
 func (p Priority) String() string { return policies[p].name }
 
@@ -75,25 +76,8 @@ func (o *overload) recordRequest(arrival, now time.Duration) {
 	o.lastStart = now
 }
 
-// Admit refuses a new request of priority if the queueing delay is too long. It does not wait.
-func (q *Queue) Admit(priority Priority) error { return q.checkDelay(priority, 1) }
-
-// AdmitForPeer is Admit for a part of a query that another node has admitted already, while runningCount others run here.
-// While the rate of queries is limited, it waits for its turn.
-func (q *Queue) AdmitForPeer(priority Priority, runningCount int) error {
-	if err := q.checkDelay(priority, peerFactor); err != nil {
-		return err
-	}
-	delay, isAllowed := q.reservePeerQuery(runningCount)
-	if !isAllowed {
-		q.classes[priority].refusalCount.Add(1)
-		return errWritesFirst
-	}
-	time.Sleep(delay)
-	return nil
-}
-
-func (q *Queue) checkDelay(priority Priority, targetFactor int) error {
+// Admit refuses a new request of priority if the queueing delay is too long. It does not wait or allocate.
+func (q *Queue) Admit(priority Priority) error {
 	c := &q.classes[priority]
 	// A short queue keeps the slots busy, and is no evidence of an overload even after a pause of the process.
 	if c.waiterCount.Load() < int64(4+2*q.coreCount) {
@@ -101,7 +85,7 @@ func (q *Queue) checkDelay(priority Priority, targetFactor int) error {
 	}
 	limit := c.burstDelay
 	if q.IsShedding(priority) {
-		limit = min(limit, time.Duration(targetFactor)*c.targetDelay)
+		limit = c.targetDelay
 	}
 	if q.estimateDelay(priority) <= limit {
 		return nil
@@ -124,7 +108,12 @@ func (q *Queue) estimateDelay(priority Priority) time.Duration {
 		return delay
 	}
 	interval := c.meanService / time.Duration(c.slotCount)
-	if q.IsShedding(priority) {
+	switch isShedding := q.IsShedding(priority); {
+	case c.isAdaptive && isShedding:
+		interval = c.meanInterval
+	case c.isAdaptive: // A stall also distorts its service time and its slot count.
+		interval = nominalQueryTime / time.Duration(q.coreCount)
+	case isShedding:
 		interval = max(interval, c.meanInterval)
 	}
 	return max(delay, interval*time.Duration(len(c.waiters)))
@@ -142,13 +131,37 @@ func (q *Queue) IsShedding(priority Priority) bool {
 	return shedUntil != 0 && int64(q.readClock()) < shedUntil
 }
 
-// paceRefusal sleeps for up to maxDelay if there are many refusals, which slows clients that retry at once.
-func (q *Queue) paceRefusal(maxDelay time.Duration) {
-	now := time.Now()
-	turn := q.refusals.ReserveN(now, 1)
-	delay := turn.DelayFrom(now)
-	if delay > maxDelay {
-		turn.CancelAt(now)
+// Shedding normally brings the latency of writes far below congestedLatency. If it does not, the refused bodies themselves
+// fill the network, and clients send them again at once. A refusal then comes maxRefusalDelay after the request.
+const (
+	congestedLatency = 500 * time.Millisecond
+	maxRefusalDelay  = 3500 * time.Millisecond
+)
+
+// congestion is the moving share of the live writes that took longer than congestedLatency.
+type congestion struct {
+	share     float64
+	lastWrite time.Duration
+}
+
+func (c *congestion) recordWrite(latency, now time.Duration) {
+	c.lastWrite = now
+	c.share *= 15.0 / 16
+	if latency > congestedLatency {
+		c.share += 1.0 / 16
 	}
-	time.Sleep(min(delay, maxDelay))
+}
+
+func (c *congestion) isPresent(now time.Duration) bool {
+	return c.share > 0.5 && now-c.lastWrite < maxRefusalDelay
+}
+
+// PaceWriteRefusal delays the refusal of a write that arrived at start, while most live writes are slow despite shedding.
+func (q *Queue) PaceWriteRefusal(start time.Time) {
+	q.mutex.Lock()
+	isCongested := q.congestion.isPresent(q.readClock())
+	q.mutex.Unlock()
+	if isCongested {
+		time.Sleep(maxRefusalDelay - time.Since(start))
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -40,6 +41,7 @@ type Engine interface {
 type Source struct {
 	engine      Engine
 	peers       *transport.Transport
+	memory      *memory.Budget
 	uploadSlots *semaphore.Weighted
 }
 
@@ -50,8 +52,9 @@ type peerRequest struct {
 }
 
 // NewSource returns a Source, and registers it with peers for the requests of other nodes.
-func NewSource(engine Engine, peers *transport.Transport) *Source {
-	source := &Source{engine: engine, peers: peers, uploadSlots: semaphore.NewWeighted(maxUploadCount)}
+func NewSource(engine Engine, peers *transport.Transport, budget *memory.Budget) *Source {
+	uploadCount := min(max(budget.LimitBytes(memory.Maintenance)/2/uploadBytes, 1), maxUploadCount)
+	source := &Source{engine: engine, peers: peers, memory: budget, uploadSlots: semaphore.NewWeighted(uploadCount)}
 	peers.Handle(peerPath, http.HandlerFunc(func(response http.ResponseWriter, httpRequest *http.Request) {
 		var request peerRequest
 		err := json.NewDecoder(httpRequest.Body).Decode(&request)

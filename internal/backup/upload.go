@@ -8,13 +8,15 @@ import (
 	"io"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/s3"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
-	// maxUploadCount bounds the shards that one node uploads at once, each with s3.PartBytes of memory.
+	// maxUploadCount bounds the shards that one node uploads at once. Each takes uploadBytes, and together at most half of memory.Maintenance.
 	maxUploadCount    = 4
+	uploadBytes       = s3.PartBytes + 2*chunkBytes
 	heartbeatInterval = 5 * time.Second
 )
 
@@ -63,6 +65,8 @@ func (s *Source) uploadLocalShard(ctx context.Context, receiver *shardReceiver, 
 		return Shard{}, err
 	}
 	defer s.uploadSlots.Release(1)
+	s.memory.ForceCharge(memory.Maintenance, uploadBytes)
+	defer s.memory.Release(memory.Maintenance, uploadBytes)
 	bucket, err := s3.New(ctx, upload.Bucket)
 	if err != nil {
 		return Shard{}, err

@@ -169,16 +169,22 @@ func (c *connection) serveRequests() (successor net.Conn) {
 			skippableBytes--
 			continue
 		}
+		isPost := received[0] == http.MethodPost[0]
+		isRefused, err := c.refuseRequest(received)
+		if err != nil {
+			return nil
+		}
+		if isRefused {
+			skippableBytes = countSkippableBytes(isPost)
+			continue
+		}
 		// With the whole header in the buffer, ReadRequest neither blocks nor overwrites received.
 		if bytes.Contains(received, []byte("\r\n\r\n")) {
 			if request, err := http.ReadRequest(c.reader); err == nil && isPlainRequest(request) {
 				if !c.serveRequest(request) {
 					return nil
 				}
-				skippableBytes = 0
-				if request.Method == http.MethodPost {
-					skippableBytes = maxStrayLineBytes
-				}
+				skippableBytes = countSkippableBytes(isPost)
 				continue
 			}
 		}
@@ -189,6 +195,13 @@ func (c *connection) serveRequests() (successor net.Conn) {
 		return &replay
 	}
 	return nil
+}
+
+func countSkippableBytes(followsPost bool) int {
+	if followsPost {
+		return maxStrayLineBytes
+	}
+	return 0
 }
 
 // isPlainRequest excludes all that response does not implement, and all that http.Server checks beyond http.ReadRequest.

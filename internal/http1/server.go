@@ -37,6 +37,7 @@ type Server struct {
 	handover, http2Handover *handoverListener
 	baseContext             context.Context
 	isClosing               atomic.Bool
+	refuser                 atomic.Pointer[Refuser]
 
 	budget          *memory.Budget
 	connectionBytes int64

@@ -41,7 +41,9 @@ func writeJSON(response http.ResponseWriter, status int, body any) {
 
 // writeError sends message in the error fields of InfluxDB 1 and 2 and of Prometheus.
 func writeError(response http.ResponseWriter, status int, code, message string) {
-	writeJSON(response, status, map[string]string{
-		"status": "error", "errorType": code, "error": message, "code": code, "message": message,
-	})
+	writeJSON(response, status, describeError(code, message))
+}
+
+func describeError(code, message string) map[string]string {
+	return map[string]string{"status": "error", "errorType": code, "error": message, "code": code, "message": message}
 }

@@ -68,7 +68,10 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 }
 
 // Activate serves all routes. The node must be started.
-func (s *Server) Activate() { s.setRoutes(s.buildRoutes()) }
+func (s *Server) Activate() {
+	s.setRoutes(s.buildRoutes())
+	s.server.SetRefuser(newQueryRefuser(s.node.Queries))
+}
 
 func (s *Server) buildRoutes() *routeTable {
 	routes := &routeTable{}

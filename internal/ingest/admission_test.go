@@ -110,7 +110,7 @@ func formatModelBody(timestamp string, turbines ...string) (body string) {
 func runModel(t *testing.T, latency time.Duration, test func(t *testing.T, writer *Writer, engine *queueEngine)) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := &queueEngine{latency: latency}
-		writer := NewWriter(Config{ShardCount: modelShardCount, ShardKey: "turbine", Engine: engine, Queue: admission.NewUnmeteredQueue(2), Memory: newTestBudget(512 << 20)})
+		writer := NewWriter(Config{ShardCount: modelShardCount, ShardKey: "turbine", Engine: engine, Queue: admission.NewQueue(2), Memory: newTestBudget(512 << 20)})
 		test(t, writer, engine)
 		requireNoMemoryHeld(t, writer)
 	})

@@ -24,16 +24,17 @@ const (
 	Writes                   // Write requests in flight.
 	Queries                  // Buffers, compiled selectors and results of running queries, also those of peers.
 	Connections              // Client connections and their request headers.
+	Maintenance              // Buffers of merges, rollups and backups. They are never refused.
 	Caches                   // Only Evictors use it, through AddCacheBytes.
 	classCount
 )
 
-var classNames = [classCount]string{"memtables", "series", "routes", "writes", "queries", "connections", "caches"}
+var classNames = [classCount]string{"memtables", "series", "routes", "writes", "queries", "connections", "maintenance", "caches"}
 
 func (c Class) String() string { return classNames[c] }
 
 // classPercents are the limits of the classes. Without Caches they sum to 100.
-var classPercents = [classCount]int64{Memtables: 36, Series: 25, Routes: 6, Writes: 15, Queries: 10, Connections: 8, Caches: 20}
+var classPercents = [classCount]int64{Memtables: 35, Series: 25, Routes: 5, Writes: 15, Queries: 10, Connections: 7, Maintenance: 3, Caches: 20}
 
 // targetPercent is the part of the memory limit up to which caches fill it. The rest is the garbage collector's headroom.
 const targetPercent = 70

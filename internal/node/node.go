@@ -157,6 +157,8 @@ func (n *Node) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	queue := admission.NewQueue(admission.CountCores())
+	n.Registry.MustRegister(queue)
 	n.Engine, err = engine.Start(engine.Config{
 		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(),
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
@@ -164,14 +166,12 @@ func (n *Node) Start(ctx context.Context) error {
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
-		Memory: config.Memory, Logger: config.Logger, Registerer: n.Registry,
+		Memory: config.Memory, Queue: queue, Logger: config.Logger, Registerer: n.Registry,
 	})
 	if err != nil {
 		return err
 	}
 	n.Agent.Attach(n.Engine)
-	queue := admission.NewQueue(admission.CountCores())
-	n.Registry.MustRegister(queue)
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
 	n.Router = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, IsRestored: clusterMap.RestoredBackup != "",
@@ -193,7 +193,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
 		Format: n.Agent.Format(),
 	})
-	n.Backups = backup.NewSource(n.Engine, n.transport)
+	n.Backups = backup.NewSource(n.Engine, n.transport, config.Memory)
 	n.isStarted.Store(true)
 	return nil
 }

@@ -87,9 +87,11 @@ func (s *Service) servePeer(ctx context.Context, path string, execute peerExecut
 }
 
 func (s *Service) executeForPeer(ctx context.Context, path string, execute peerExecutor, request []byte, writer *frameWriter) error {
-	if err := s.config.Queue.AdmitForPeer(admission.Dashboard, int(s.memory.queryCount.Load())); err != nil {
-		return wrapOverload(err)
+	var slot admission.Slot
+	if err := s.admitForPeer(ctx, &slot); err != nil {
+		return err
 	}
+	defer slot.Release()
 	p, assigned, err := decodeRequest(request)
 	if err != nil {
 		return err

@@ -70,6 +70,7 @@ type Service struct {
 	metrics       struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
+		refusals      prometheus.Counter // One of failures.
 		retries       prometheus.Counter
 		sharedAnswers prometheus.Counter
 	}
@@ -89,6 +90,7 @@ func NewService(config Config) *Service {
 	s.metrics.failures = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "sensorlog_query_failures_total", Help: "Queries that this node coordinated and that failed.",
 	}, []string{"reason"})
+	s.metrics.refusals = s.metrics.failures.WithLabelValues(failureReasons[ErrOverloaded])
 	s.metrics.retries = factory.NewCounter(prometheus.CounterOpts{
 		Name: "sensorlog_query_retries_total", Help: "Repeated requests for shards that did not answer.",
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -65,6 +66,11 @@ func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) 
 
 // Err returns the first write error. Finish returns it too.
 func (w *RollupWriter) Err() error { return w.pages.err }
+
+// SumCapacity returns the memory of the writer's buffers, which grows with the number of chunks.
+func (w *RollupWriter) SumCapacity() int {
+	return cap(w.pages.buffer) + cap(w.tile) + cap(w.chunks)*int(unsafe.Sizeof(writtenChunk{})) + cap(w.pending)*int(unsafe.Sizeof(rollup.Record{}))
+}
 
 // AddRecords adds ascending records of a series, whose field name has the given hash.
 func (w *RollupWriter) AddRecords(source row.SourceID, field row.FieldIndex, nameHash uint64, records []rollup.Record) {

@@ -292,7 +292,7 @@ func (r *directoryRun) findFrontend(n *node) *frontend {
 	f.server = directory.NewServer(f.router)
 	f.writer = ingest.NewWriter(ingest.Config{
 		ShardCount: config.ShardCount, ShardKey: config.ShardKey, Router: f.router, Engine: (*frontendEngine)(f),
-		Queue: admission.NewUnmeteredQueue(4), Memory: memory.NewBudget(1 << 30),
+		Queue: admission.NewQueue(4), Memory: memory.NewBudget(1 << 30),
 	})
 	r.frontends[n.process] = f
 	return f

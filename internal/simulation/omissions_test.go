@@ -29,7 +29,7 @@ func TestRetryReportsALineThatOnlyOneNodeHasExpired(t *testing.T) {
 			engine := (*frontendEngine)(f)
 			informed := ingest.NewWriter(ingest.Config{
 				ShardCount: r.config.ShardCount, ShardKey: r.config.ShardKey, Router: f.router, Engine: engine,
-				Queue: admission.NewUnmeteredQueue(4), Memory: memory.NewBudget(1 << 30), RetentionFloor: func() int64 { return floor },
+				Queue: admission.NewQueue(4), Memory: memory.NewBudget(1 << 30), RetentionFloor: func() int64 { return floor },
 			})
 			requireClass := func(writer *ingest.Writer, expected ingest.ErrorClass) {
 				err := writer.WriteLines(&ingest.Request{Body: strings.NewReader(body), ContentLength: int64(len(body)), BatchID: "partial"})

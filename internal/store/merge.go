@@ -11,6 +11,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -91,6 +92,8 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 		task = s.planAfterMerges(snapshot.version, nowSeconds)
 	}
 	s.hasMergedLast = task == nil
+	ctx, endJob := s.shared.options.Queue.BeginJob(ctx)
+	defer endJob()
 	if task != nil {
 		if err = s.runRollupJob(ctx, snapshot, task); err != nil {
 			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
@@ -254,21 +257,32 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	if err := mergeBatches(writer, batchStreams, j.floors.Readings); err != nil {
 		return segment.Result{}, err
 	}
-	bufferBytes := workspace.merger.output.SumCapacity()
 	for _, stream := range workspace.streams {
-		stream.job, stream.tombstones, bufferBytes = nil, nil, bufferBytes+stream.input.block.SumCapacity()
+		stream.job = nil
+		stream.tombstones = nil
 	}
 	clear(workspace.merger.inputs[:cap(workspace.merger.inputs)]) // They can refer to the job.
 	clear(workspace.merger.pass[:cap(workspace.merger.pass)])
 	clear(workspace.merger.pieces[:cap(workspace.merger.pieces)])
-	defer j.store.shared.mergeWorkspaces.put(workspace, bufferBytes)
+	defer j.store.shared.mergeWorkspaces.put(workspace, workspace.sumBufferBytes())
 	failpoint.Reach(failpoint.MergeWritten)
 	return writer.Finish(mergedDefinitions, tombstones)
 }
 
+func (w *mergeWorkspace) sumBufferBytes() int {
+	sizeBytes := w.merger.output.SumCapacity()
+	for _, stream := range w.streams {
+		sizeBytes += stream.input.block.SumCapacity()
+	}
+	return sizeBytes
+}
+
 func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
 	merger := &workspace.merger
+	buffers := j.store.shared.Memory().NewReservation(memory.Maintenance)
+	defer buffers.Release()
 	for {
+		buffers.Resize(int64(workspace.sumBufferBytes()))
 		source := row.SourceID(0)
 		found := false
 		for _, stream := range streams {

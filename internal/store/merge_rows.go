@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
@@ -129,8 +130,8 @@ func (m *rowMerger) writeSource(ctx context.Context, writer *segment.Writer, sou
 			m.output.Reset()
 			m.cellCount = 0
 			rowCount = 0
-			if ctx.Err() != nil || writer.Err() != nil {
-				return cmp.Or(ctx.Err(), writer.Err())
+			if err := cmp.Or(admission.Yield(ctx), writer.Err()); err != nil {
+				return err
 			}
 		}
 		if len(m.inputs) == 0 {

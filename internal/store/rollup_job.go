@@ -8,9 +8,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/failpoint"
+	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
@@ -23,6 +25,7 @@ type rollupJob struct {
 	store    *Store
 	snapshot *Snapshot
 	reader   *Reader
+	buffers  memory.Reservation
 	outputs  [segment.LevelFinal + 1]*rollupOutput
 
 	directions map[segment.SeriesID]bool
@@ -40,6 +43,8 @@ type rollupOutput struct {
 // runRollupJob calls work with a new job, and then drops the files that it did not commit.
 func (s *Store) runRollupJob(ctx context.Context, snapshot *Snapshot, work rollupTask) (err error) {
 	job := &rollupJob{ctx: ctx, store: s, snapshot: snapshot, reader: snapshot.NewReader()}
+	job.buffers = s.shared.Memory().NewReservation(memory.Maintenance)
+	defer job.buffers.Release()
 	job.directions, err = snapshot.selectDirections()
 	if err == nil {
 		err = work(job)
@@ -101,7 +106,7 @@ func (j *rollupJob) writeRecords(level segment.Level, field row.FieldIndex, reco
 	source := j.reader.source
 	writer := &j.outputs[level].writer
 	writer.AddRecords(source, field, xxh3.HashString(j.snapshot.Catalog().FieldName(source, field)), records)
-	return writer.Err()
+	return cmp.Or(writer.Err(), admission.Yield(j.ctx))
 }
 
 // commit makes the files durable, and then changes the rollup set. A level without a file is nil in written.
@@ -138,11 +143,22 @@ func (j *rollupJob) visitSources(visit func(catalog.Selection) error) error {
 		}
 		j.reader.beginSource(selection)
 		j.reader.lazyRankCount = len(j.snapshot.version.segments)
-		if err := cmp.Or(visit(selection), j.ctx.Err()); err != nil {
+		if err := cmp.Or(visit(selection), admission.Yield(j.ctx)); err != nil {
 			return err
 		}
+		j.chargeBuffers()
 	}
 	return nil
+}
+
+func (j *rollupJob) chargeBuffers() {
+	sizeBytes := j.reader.EstimateBytes()
+	for _, output := range j.outputs {
+		if output != nil {
+			sizeBytes += output.writer.SumCapacity()
+		}
+	}
+	j.buffers.Resize(int64(sizeBytes))
 }
 
 func (j *rollupJob) isDirection(field row.FieldIndex) bool {

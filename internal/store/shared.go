@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/segment"
@@ -18,6 +19,7 @@ import (
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
 	Memory       *memory.Budget   // The node's budget. Default: one of its own, with CacheBytes for caches.
+	Queue        *admission.Queue // Merges and rollups wait in it for a core. Default: they never wait.
 	CacheBytes   int64            // Used only without Memory. Default 64 MiB.
 	MaxOpenFiles int              // Default 8,192.
 	Now          func() time.Time // Default time.Now.
@@ -34,7 +36,8 @@ type SharedOptions struct {
 	// MinRollupRows is the mean number of a source's rows per bucket from which a level finer than days is stored.
 	// It also scales the amount of new data that makes an update due. Default 48.
 	MinRollupRows int
-	// RollupTileBytes is the size of the tiles in which merged rollup files order chunks by field name. Default 8 MiB.
+	// RollupTileBytes is the size of the tiles in which merged rollup files order chunks by field name.
+	// Default: 8 MiB, or a quarter of memory.Maintenance if that is less.
 	RollupTileBytes int
 	// FullRollupBytes is the size from which a rollup file is merged no further. Default: MaxSegmentBytes/16.
 	FullRollupBytes int64
@@ -116,11 +119,11 @@ func NewShared(options SharedOptions) *Shared {
 		options.MaxSegmentBytes /= int64(options.ScaleDown)
 		options.MinRollupRows = max(1, options.MinRollupRows/options.ScaleDown)
 	}
-	options.RollupTileBytes = cmp.Or(options.RollupTileBytes, 8<<20)
 	if options.Memory == nil {
 		options.Memory = memory.NewBudget(1 << 40)
 		options.Memory.SetLimitBytes(memory.Caches, cmp.Or(options.CacheBytes, 64<<20))
 	}
+	options.RollupTileBytes = cmp.Or(options.RollupTileBytes, int(min(8<<20, options.Memory.LimitBytes(memory.Maintenance)/4)))
 	shared := &Shared{
 		options:       options,
 		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, 8192)),

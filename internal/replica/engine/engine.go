@@ -9,13 +9,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
@@ -32,6 +32,9 @@ const (
 	maxCallBytes = 1 << 10
 	// defaultTransferBytesPerSecond leaves disk and network capacity for live writes during catch-up.
 	defaultTransferBytesPerSecond = 256 << 20
+	// With two workers, a long merge or a slow sync holds up no other shard, even on one core.
+	minWorkerCount = 2
+	maxWorkerCount = 4
 )
 
 // Config configures an Engine. replica.HostOptions describes the fields of the same name.
@@ -51,6 +54,7 @@ type Config struct {
 	CatchUp             replica.CatchUp
 	EntryRetentionBytes int64
 	Memory              *memory.Budget
+	Queue               *admission.Queue // See store.SharedOptions.
 	SealBytes           int64
 	ScaleDown           int // See store.SharedOptions.
 	// TransferBytesPerSecond defaults to 256 MiB.
@@ -95,8 +99,10 @@ func Start(config Config) (*Engine, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
-		shared: store.NewShared(store.SharedOptions{Memory: config.Memory, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout}),
-		node:   config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
+		shared: store.NewShared(store.SharedOptions{
+			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout,
+		}),
+		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
 	alarm, err := newAlarm()
 	if err != nil {
@@ -117,7 +123,7 @@ func Start(config Config) (*Engine, error) {
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
-		WorkerCount: min(max(runtime.GOMAXPROCS(0)/2, 1), 4), MaxBatchDelay: config.MaxBatchDelay,
+		WorkerCount: min(max(admission.CountCores()/2, minWorkerCount), maxWorkerCount), MaxBatchDelay: config.MaxBatchDelay,
 		WAL: wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
 	}, (*engineEnvironment)(e))
 	e.host = host

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package admission
-
-func readMachineTimes() machineTimes { return machineTimes{} }
