@@ -79,6 +79,11 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
 	defer time.AfterFunc(p.Timeout, expire).Stop()
 	shards := visited.Shards
+	if p.Consistency == ConsistencyLeader {
+		if err := s.checkLeaderlessShards(ctx, shards); err != nil {
+			return err
+		}
+	}
 	c := s.newCoordinator(ctx, cancel, p, len(shards))
 	hasDecoded := false
 	c.consumePage = func(page []byte, _ bool) error {
@@ -129,7 +134,7 @@ func (c *coordinator) dispatch(current attempt) {
 		remainingCount--
 		current.shards = shards
 		if node == 0 {
-			c.retry(current, errors.New("no leader is known"))
+			c.retry(current, errNoLeader)
 			continue
 		}
 		if !c.acquireStream() {
@@ -195,6 +200,9 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	if failed.failureCount == 1 {
 		failed.deadline = time.Now().Add(c.service.retryTimeout)
 	} else if time.Now().After(failed.deadline) {
+		if errors.Is(cause, errNoLeader) {
+			c.service.leaderless.addShards(failed.shards)
+		}
 		c.cancel(fmt.Errorf("%w: shard %d, one of %d that did not answer within %v: %s",
 			ErrUnavailable, failed.shards[0], len(failed.shards), c.service.retryTimeout, cause.Error()))
 		return

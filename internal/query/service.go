@@ -65,6 +65,7 @@ type Service struct {
 	pinned        pinnedMemtables
 	results       *resultCache
 	avoided       avoidedNodes
+	leaderless    leaderlessShards
 	sharedAnswers sharingTable[bool]
 	sharedFrames  sharingTable[byte]
 	metrics       struct {

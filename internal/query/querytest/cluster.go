@@ -179,6 +179,13 @@ func (c *Cluster) ReplaceLeader(node topology.NodeID) {
 	}
 }
 
+// SetLeader sets the leader of shard. Zero means none.
+func (c *Cluster) SetLeader(shard topology.ShardID, node topology.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leaders[shard] = node
+}
+
 // SetRefusal installs a function that sees every read of a replica, and may fail it.
 func (c *Cluster) SetRefusal(refuse func(node topology.NodeID, shard topology.ShardID) error) {
 	c.mutex.Lock()
