@@ -19,7 +19,7 @@ import (
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
-// The tests in this file run the inputs of docs/resources.md at full size. Together they take about 20 minutes and 10 GiB.
+// The tests in this file run the inputs of docs/resources.md at full size. Together they take about 45 minutes and 10 GiB.
 
 const (
 	fullLimitBytes   = 3 << 30
@@ -381,23 +381,30 @@ func TestFullSizeSlowClients(t *testing.T) {
 		newStalledKind("trickling uploads", 2500, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\n"+strings.Repeat("#", 500<<10), "#"))
 }
 
+// --scale-down keeps the segments from merging. The table of recent IDs covers them for up to 20 minutes.
 func TestFullSizeStuckClock(t *testing.T) {
-	c := startFullSizeCluster(t, fullLimitBytes, harness.Options{Shards: 1, Flags: []string{"--seal-size", "64KiB", "--batch-delay", "0"}})
+	const segmentCount, timedWriteCount, recentIDLifetime = 1200, 1000, 21 * time.Minute
+	c := startFullSizeCluster(t, fullLimitBytes, harness.Options{Shards: 1, Flags: []string{"--seal-size", "64KiB", "--scale-down", "1000000"}})
 	random := rand.New(rand.NewPCG(0, 0))
-	const round = 2000
-	for sequence, start := 0, time.Now(); sequence < 20*round; sequence++ {
-		body := []byte("fleet,turbine=w0,sensor=stuck f0=1 4070908800000000000\n")
-		for turbine := range turbineCount {
-			body = appendFields(fmt.Appendf(body, "fleet,turbine=w%d", turbine), random, time.Now().Add(-time.Hour))
+	timeWrites := func() time.Duration {
+		start := time.Now()
+		for range timedWriteCount {
+			body := []byte("fleet,turbine=w0,sensor=stuck f0=1 4070908800000000000\n")
+			for turbine := range turbineCount {
+				body = appendFields(fmt.Appendf(body, "fleet,turbine=w%d", turbine), random, time.Now())
+			}
+			if result := c.client.Write(c.Nodes[0].URL, apiclient.WriteRequest{Body: body, BatchID: fmt.Sprint(random.Uint64())}); result.Status != http.StatusNoContent {
+				t.Fatalf("%+v", result)
+			}
 		}
-		if result := c.client.Write(c.Nodes[0].URL, apiclient.WriteRequest{Body: body, BatchID: fmt.Sprint(sequence)}); result.Status != http.StatusNoContent {
-			t.Fatalf("write %d: %+v", sequence, result)
-		}
-		if sequence%round == round-1 {
-			t.Logf("%.0f segments: %v per write", c.Nodes[0].ReadMetric("sensorlog_segments"), time.Since(start)/round)
-			start = time.Now()
-		}
+		return time.Since(start) / timedWriteCount
 	}
+	t.Logf("at first a write takes %v", timeWrites())
+	for c.Nodes[0].ReadMetric("sensorlog_segments ") < segmentCount {
+		timeWrites()
+	}
+	time.Sleep(recentIDLifetime)
+	t.Logf("with %.0f old segments it takes %v", c.Nodes[0].ReadMetric("sensorlog_segments "), timeWrites())
 }
 
 func (c *fullSizeCluster) sumTerms() (sum uint64) {
