@@ -313,7 +313,7 @@ func (c *fullSizeCluster) sendOneLineBatches(requestCount int64, buildLine func(
 	var nextRequest, refusalCount atomic.Int64
 	var clients sync.WaitGroup
 	start := time.Now()
-	for index := range 3000 {
+	for index := range 1000 * len(c.Nodes) {
 		clients.Go(func() {
 			client := apiclient.New(harness.Timeout)
 			for sequence := nextRequest.Add(1); sequence <= requestCount && !c.t.Failed(); sequence = nextRequest.Add(1) {
