@@ -14,7 +14,9 @@ const minProcessors = 4
 
 // ConfigureProcessors raises the runtime's processor count to minProcessors, unless GOMAXPROCS sets it.
 // From then on only admission.CountCores tells the number of cores.
+// It also shortens the threads' time slices.
 func ConfigureProcessors() {
+	shortenTimeSlices()
 	if admission.CountCores() < minProcessors && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(minProcessors)
 	}
