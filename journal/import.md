@@ -166,3 +166,19 @@ Each test failed before its change.
 | Unquoted `1E5` in a column without fractions, or `0010` among text | 100000 and 10 | Stops, or rejects the row if it follows the sample. `1e+05` and `1.0E5`, as programs write numbers, need no flag |
 | Sources `A`, `B` and `1.5` that never share a timestamp | One fraction made the column a measured one, which merged them | Stops unless the name is a quantity's, or 80% of the distinct cells are numbers |
 | A short row of the source `#3` | Skipped as a comment | Rejected, because a later cell is a number or a date |
+
+### Integers that are plainly measured
+
+Stopping at recurring integers hit ordinary files. Of 28 tables in the layouts of common loggers and SCADA exports, 15 stopped, against 4 in 0.3.0: a humidity in whole percent, a voltage, a wind direction.
+Of the 36 signals of La Haute Borne and the met mast, each rounded to a non-negative integer and named `x`, 35 stopped.
+
+| Option | Result |
+|---|---|
+| Accept a column with many distinct values | Merges a fleet of many numbered turbines |
+| Accept steps that are small against the column's range | One distant number, as in 1, 2, 3, 9999, makes all other steps small |
+| Accept a cell that is closer to its predecessor than to a random earlier cell (chosen) | The distance of identifiers means nothing, whatever their distribution. 2 of the 36 signals still stop: the pitch and the vane angle |
+
+Sources that report in the order of their numbers are close too, so the test also requires steps in both directions and a regular time axis. It only clears a column that no other rule suspects.
+Names like `V1` beside `V2` also speak for fields, and the vocabulary grew. `kWh` and `OPCQuality` had been split into the wrong words.
+
+Text that changes or is constant under an unknown name still stops. `component=gearbox` and `operation=Run` cannot be told apart, and either error changes series.

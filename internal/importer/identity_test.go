@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -125,6 +126,47 @@ func TestTagsComeFromTheWholeFile(t *testing.T) {
 	for _, options := range []Options{{}, {Tags: []string{"turbine"}}} {
 		if actual := parseContent(t, timeouts, options); !strings.Contains(actual, "{turbine=T1} Power=2999.5,") {
 			t.Errorf("with the tags %q, the last row is %s, expected a number", options.Tags, actual[strings.LastIndexByte(actual, '\n')+1:])
+		}
+	}
+}
+
+func TestMeasuredIntegersNeedNoFlag(t *testing.T) {
+	for _, names := range []string{"RH,P", "co2_ppm,P", "kWh,P", "NacellePosition,P", "pump_on,P", "OPCQuality,P", "V1,V2", "ch01,ch02"} {
+		content := buildTable("time,"+names, 40, func(index int) (int, string) { return index, fmt.Sprintf("%d,%d.5", index%3, index) })
+		if actual := summarizeFiles(t, Options{}, writeFile(t, content)); actual != "80 readings, 2 series, 0 rejected" {
+			t.Errorf("%s: actual %s, expected two fields", names, actual)
+		}
+	}
+}
+
+func TestOnlyContinuousIntegersAreMeasured(t *testing.T) {
+	const rowCount, refusal = 600, `give --tags "x"`
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		level := 1000
+		for _, test := range []struct {
+			name, expected string
+			generateRow    func(index int) (second, number int)
+		}{
+			{"a random walk", "1200 readings, 2 series", func(index int) (int, int) {
+				level += random.IntN(5) - 2
+				return 600 * index, level
+			}},
+			{"sources in random order", refusal, func(index int) (int, int) { return index, random.IntN(2 + int(seed)) }},
+			{"sources with one distant number", refusal, func(index int) (int, int) { return index, []int{1, 2, 3, 4, 9999}[random.IntN(5)] }},
+			{"sources in rotation", refusal, func(index int) (int, int) { return index, index % 50 }},
+			{"sources in succession", refusal, func(index int) (int, int) { return index, index / 6 }},
+			{"staggered sources with jitter", refusal, func(index int) (int, int) {
+				return 10*index + random.IntN(10), index%100 + random.IntN(20)
+			}},
+		} {
+			content := buildTable("time,x,P", rowCount, func(index int) (int, string) {
+				second, number := test.generateRow(index)
+				return second, fmt.Sprintf("%d,%d.5", number, index)
+			})
+			if actual := summarizeFiles(t, Options{}, writeFile(t, content)); !strings.Contains(actual, test.expected) {
+				t.Errorf("seed %d, %s: actual %s, expected %s", seed, test.name, actual, test.expected)
+			}
 		}
 	}
 }

@@ -19,10 +19,14 @@ var (
 	sharedSourceWords = strings.Fields("farm park site plant location gateway sensor")
 	// quantityWords name a measured value, its statistic or its unit.
 	quantityWords = strings.Fields("power energy speed rpm temp temperature pressure humidity voltage current frequency torque pitch yaw angle direction dir " +
-		"level vibration count counter total hours seconds duration avg mean min max std sum kw kwh mw mwh kvar hz hpa deg pct percent")
+		"level vibration count counter total hours seconds duration avg mean min max std sum kw kwh mw mwh kvar hz hpa deg pct percent " +
+		"rh hum baro volt volts amps watts ppm lux rain uv irradiance flow nacelle availability samples ws wd " +
+		"leistung drehzahl temperatur spannung puissance vitesse potencia velocidad")
 	instrumentWords = strings.Fields("unit probe meter sensor channel point index")
 	identityWords   = strings.Fields("id name number no nr serial")
 	stateWords      = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
+	// switchWords name a signal of 0 and 1.
+	switchWords = strings.Fields("on open running available enabled")
 	// detailWords name a field of an event, but may name the sensor in a long table.
 	detailWords = strings.Fields("description category code")
 	unitWords   = strings.Fields("unit units")
@@ -32,11 +36,18 @@ var (
 	valueNames  = strings.Fields("value val reading wert valeur valor")
 )
 
-var wordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
+var (
+	wordPattern = regexp.MustCompile(`[kM]Wh?\b|\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
+	// acronymPattern matches the end of an acronym and the word after it, as in "OPCQuality".
+	acronymPattern = regexp.MustCompile(`(\p{Lu}{2})(\p{Lu}\p{Ll}{2})`)
+	digitsPattern  = regexp.MustCompile(`\d+`)
+)
+
+func maskDigits(name string) string { return digitsPattern.ReplaceAllString(name, "0") }
 
 // splitWords returns the lower-case words of a name such as "LoggerID" or "Date_time (UTC)".
 func splitWords(name string) []string {
-	words := wordPattern.FindAllString(name, -1)
+	words := wordPattern.FindAllString(acronymPattern.ReplaceAllString(name, "$1 $2"), -1)
 	for index := range words {
 		words[index] = strings.ToLower(words[index])
 	}

@@ -49,8 +49,9 @@ type columnProfile struct {
 	hasMeasuredValue         bool     // A negative number, or one that is not whole.
 	valueBySeries            []uint64 // The hash of the last cell, by the index of the series.
 	values                   hashSet  // The first maxProfiledValues distinct cells.
-	distinctNumberCount      int      // Of values.
-	repeatedValueCount       int      // Of the cells that were already in values.
+	continuity               continuity
+	distinctNumberCount      int // Of values.
+	repeatedValueCount       int // Of the cells that were already in values.
 	// The counts of the rows that have the cell of their series' previous row, and of those that have another.
 	unchangedCount, changeCount int
 	// The counts of the changes to an earlier cell, and of those at which the series' time order reverses.
@@ -61,14 +62,16 @@ type columnProfile struct {
 type seriesProgress struct {
 	index      int
 	timestamp  int64
-	direction  int  // The sign of the last step in time, or 0.
-	isReversed bool // The last step has the opposite sign of the one before.
+	step       int64 // The last one in time, or 0.
+	isRegular  bool  // The last step equals the one before, and is not 0.
+	isReversed bool  // The last step has the opposite sign of the one before.
 }
 
 func (s *seriesProgress) advance(timestamp int64) {
-	direction := cmp.Compare(timestamp, s.timestamp)
-	s.isReversed = direction*s.direction < 0
-	s.direction = direction
+	step := timestamp - s.timestamp
+	s.isReversed = cmp.Compare(step, 0)*cmp.Compare(s.step, 0) < 0
+	s.isRegular = step == s.step && step != 0
+	s.step = step
 	s.timestamp = timestamp
 }
 
@@ -91,7 +94,7 @@ func (c *columnProfile) resemblesState() bool {
 func newColumnProfile(index int, readsAllCells bool) *columnProfile {
 	return &columnProfile{
 		index: index, readsAllCells: readsAllCells,
-		pairs: hashSet{}, pairedValues: hashSet{}, values: hashSet{},
+		pairs: hashSet{}, pairedValues: hashSet{}, values: hashSet{}, continuity: continuity{lastBySeries: map[int]float64{}},
 	}
 }
 
@@ -170,6 +173,7 @@ func (c *columnProfile) addCell(line int64, text []byte, series *seriesProgress)
 	if !c.hasMeasuredValue && bytes.ContainsAny(text, ".,-") && isNumberLike(text) {
 		c.hasMeasuredValue = !bytes.HasSuffix(text, []byte(".0")) || text[0] == '-'
 	}
+	c.continuity.addCell(text, series)
 	value := xxh3.Hash(text)
 	_, isRepeated := c.values[value]
 	if isRepeated {

@@ -105,7 +105,7 @@ func (p *planner) mayNumberSource(index int) bool {
 	switch {
 	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), p.isSparse(index):
 		return false
-	case hasWord(current.header, stateWords), isQuantityName(current.header), hasWord(current.header, detailWords) && p.findMeasuredColumn() < 0:
+	case hasWord(current.header, stateWords), hasWord(current.header, switchWords), isQuantityName(current.header), hasWord(current.header, detailWords) && p.findMeasuredColumn() < 0:
 		return false
 	case index == len(p.columns)-1 && len(p.listUndecided(func(c *column) bool { return !hasWord(c.header, stateWords) })) == 1 && len(p.listColumns(roleLongValue, roleTyped, roleNumber)) == 0:
 		return false // Only states precede it, so it is the table's value.
@@ -144,7 +144,14 @@ func (p *planner) isUnsettled(c *columnProfile) bool {
 	}
 	measuredIndex := p.findMeasuredColumn()
 	isState := measuredIndex >= 0 && measuredIndex < c.index && c.resemblesState()
-	return p.mayNumberSource(c.index) && !c.hasMeasuredValue && c.hasRecurringValues() && !isState
+	return p.mayNumberSource(c.index) && !c.hasMeasuredValue && c.hasRecurringValues() && !isState &&
+		!c.continuity.isContinuous() && !p.hasNumberedSibling(c.index)
+}
+
+// hasNumberedSibling reports whether another column's name differs only in its digits, as those of the channels V1 and V2 do.
+func (p *planner) hasNumberedSibling(index int) bool {
+	header := p.columns[index].header
+	return slices.ContainsFunc(p.sample.names, func(other string) bool { return other != header && maskDigits(other) == maskDigits(header) })
 }
 
 // mayBecomeTag reports whether a column is a tag if it is constant or separates rows.
