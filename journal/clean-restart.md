@@ -31,10 +31,25 @@ The token is a random value in the replica's last write, instead of a sync's seq
 
 Three more rules come from reasoning alone. A recovering holder discards its tokens, since its old disk may have one that was redeemed. Its own poll voids those as well, and a search without the rule
 found nothing before it ran out of memory at 55.9 million states; the rule stays because it is one line. A replica whose own token is outstanding gives only provisional reports, because it could be rolled back and forget them. Staying silent instead deadlocks
-when three replicas name each other in a cycle. And only a group of exactly three voters uses tokens: with four, the holder could be removed, and keep a valid token, while the owner is down.
+when three replicas name each other in a cycle.
 
 The cost: if the holder dies for good between the stop and the start, and the third node returns, the two need `node force-recovery`. That loses nothing if both disks are current. Stopping
 a whole cluster one node at a time has the same effect on the second node.
+
+## Four and five voters
+
+At first only a group of exactly three voters used tokens. So beside a dead member of a metadata group of five, or of a shard in mid-move, a clean reboot still needed an operator. The reason was this
+execution, which `spec/tokens.pml` finds in 184 states: the owner stops; the holder is removed and does not hear of it; the owner is rebuilt, polls only the remaining members, and commits; a copy of its old disk redeems the token at the holder.
+Three voters cannot remove the holder without the owner.
+
+| Option | Result |
+|---|---|
+| No removal while a token is outstanding | A dead owner would block healing |
+| A token with every peer that answers | The next start needs all of them, and with enough changes all are removed |
+| **The redemption also needs a trusted majority that shows the holder as a voter** | Chosen. The removal committed while the owner was down, so on a majority without the owner, which the reporters intersect |
+
+That majority is needed to commit anyway, and with three voters it is the holder, so one rule serves every size. No message or record changed. A silent learner now counts as a dead peer too, because a poll awaits learners.
+One more rule was needed for liveness: an owner with a valid witness awaited only its holder, which a larger group can remove and delete. A report of that removal now ends the wait.
 
 ## Power loss
 

@@ -74,3 +74,12 @@ which nothing reads, brought it to 12.3 million.
   to be committed, so nobody reads the placement: `REMOVE_WHILE_VOTER_LAGS` needs five replicas.
 - Adding the unanimous first election to every search of the log model cut its states by about three, and silently weakened it: with one index, a lagging replica has an empty log, and could no
   longer campaign. Three broken variants lost their counterexamples, which is how it was noticed. The rule is now the option `FOUNDING`.
+
+## Splits
+
+**Problem.** The comparison of cluster maps had only examples as tests, and two faults that they missed ([stale-disks.md](stale-disks.md#forks-of-any-age)).
+
+A map is a version and a bit set of the versions at which timelines begin, so three nodes fit into 68 bytes. The model was written after both fixes. It finds both faults when they are put back, as
+`DROP_OLD_TIMELINES` and `IGNORE_EARLIER_EPOCH`, and nothing new. Four versions and a forced recovery take 0.7 s; five versions with two more after a forced recovery did not end within a minute.
+
+The invariant that the right side stops is stated for the present controller only. A node that has merely cached the first version after the fork can lose a tie to a stale side that has moved its own metadata group. That costs its disk, and no write.

@@ -1,4 +1,4 @@
-// Package spec runs the Spin models of the log, of membership change and of restarts within small bounds.
+// Package spec runs the Spin models of the log, of membership change, of restarts, of shutdown tokens and of splits within small bounds.
 package spec
 
 import (
@@ -47,6 +47,9 @@ func TestModelsHoldWithinSmallBounds(t *testing.T) {
 		"restart TOKENS=1 VOUCHES=1 CHECK_AVAILABILITY",
 		"restart DEMOTION=1 VOUCHES=1",
 		"restart TWO_LOSSES=1 FAULTY_COUNT=2 MAX_STARTS=2",
+		"tokens VOTER_COUNT=4 MAX_CHANGES=3 CHECK_AVAILABILITY",
+		"tokens VOTER_COUNT=5 CHECK_AVAILABILITY",
+		"split",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			report := checkModel(t, arguments)
@@ -60,31 +63,39 @@ func TestModelsHoldWithinSmallBounds(t *testing.T) {
 
 func TestBrokenVariantsYieldCounterexamples(t *testing.T) {
 	for variant, bounds := range map[string]string{
-		"COMPACT_UNCOMMITTED":      "log MAX_FAULTS=0 MAX_TERM=3",
-		"TRUST_OLD_DISK":           "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=OLD_DISK",
-		"DROP_BEFORE_SWITCH":       "log MAX_INDEX=1 FAULT_KINDS=RESTART",
-		"SKIP_FLUSH_BELOW_SEGMENT": "log MAX_FAULTS=0",
-		"TRUST_STALE_WITNESS":      "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=STALE_WITNESS",
-		"VOTE_BELOW_REPORTS":       "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=EMPTY_DISK",
-		"COMMIT_BEFORE_OWN_SYNC":   "log MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=RESTART+EMPTY_DISK",
-		"IGNORE_INCARNATION":       "log MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=EMPTY_DISK MAX_DELAYED=1",
-		"RECOVER_EMPTY_MAJORITY":   "log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=TWO_EMPTY_DISKS",
-		"ELECT_FIRST_BY_MAJORITY":  "log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=EMPTY_DISK",
-		"REMOVE_WHILE_VOTER_LAGS":  "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
-		"SKIP_PLACEMENT":           "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
-		"AWAIT_VOTERS_ONLY":        "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
-		"AWAIT_COMMITTED_ONLY":     "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
-		"OMIT_MEMBER_LINEAGES":     "restart MOVES=1 SKIP_READS",
-		"VOUCH_ON_ANY_MACHINE":     "restart VOUCHES=1 SKIP_READS",
-		"VOUCH_WITHOUT_REPORT":     "restart VOUCHES=1 SKIP_READS",
-		"READ_UNCONFIRMED":         "restart",
-		"WITNESS_ON_VOLUME":        "restart SKIP_READS",
-		"IGNORE_PROVEN_LOSS":       "restart TWO_LOSSES=1 FAULTY_COUNT=2 MAX_STARTS=1",
-		"WITNESS_SKIPS_HOLDER":     "restart TOKENS=1",
-		"POLL_KEEPS_TOKEN":         "restart TOKENS=1",
-		"RESTART_KEEPS_LINEAGE":    "restart TOKENS=1",
-		"VOUCH_BYPASSES_HOLDER":    "restart TOKENS=1 VOUCHES=1",
-		"CHECK_AVAILABILITY":       "restart DEMOTION=1",
+		"COMPACT_UNCOMMITTED":        "log MAX_FAULTS=0 MAX_TERM=3",
+		"TRUST_OLD_DISK":             "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=OLD_DISK",
+		"DROP_BEFORE_SWITCH":         "log MAX_INDEX=1 FAULT_KINDS=RESTART",
+		"SKIP_FLUSH_BELOW_SEGMENT":   "log MAX_FAULTS=0",
+		"TRUST_STALE_WITNESS":        "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=STALE_WITNESS",
+		"VOTE_BELOW_REPORTS":         "log MAX_INDEX=1 COMPACTION=0 FAULT_KINDS=EMPTY_DISK",
+		"COMMIT_BEFORE_OWN_SYNC":     "log MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=RESTART+EMPTY_DISK",
+		"IGNORE_INCARNATION":         "log MAX_INDEX=1 COMPACTION=0 MAX_FAULTS=2 FAULT_KINDS=EMPTY_DISK MAX_DELAYED=1",
+		"RECOVER_EMPTY_MAJORITY":     "log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=TWO_EMPTY_DISKS",
+		"ELECT_FIRST_BY_MAJORITY":    "log MAX_INDEX=1 COMPACTION=0 FOUNDING=1 FAULT_KINDS=EMPTY_DISK",
+		"REMOVE_WHILE_VOTER_LAGS":    "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
+		"SKIP_PLACEMENT":             "membership REPLICA_COUNT=5 MAX_ENTRIES=7 MIN_VOTERS=3",
+		"AWAIT_VOTERS_ONLY":          "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
+		"AWAIT_COMMITTED_ONLY":       "membership MAX_TERM=2 MAX_ENTRIES=4 MIN_VOTERS=3",
+		"OMIT_MEMBER_LINEAGES":       "restart MOVES=1 SKIP_READS",
+		"VOUCH_ON_ANY_MACHINE":       "restart VOUCHES=1 SKIP_READS",
+		"VOUCH_WITHOUT_REPORT":       "restart VOUCHES=1 SKIP_READS",
+		"READ_UNCONFIRMED":           "restart",
+		"WITNESS_ON_VOLUME":          "restart SKIP_READS",
+		"IGNORE_PROVEN_LOSS":         "restart TWO_LOSSES=1 FAULTY_COUNT=2 MAX_STARTS=1",
+		"WITNESS_SKIPS_HOLDER":       "restart TOKENS=1",
+		"POLL_KEEPS_TOKEN":           "restart TOKENS=1",
+		"RESTART_KEEPS_LINEAGE":      "restart TOKENS=1",
+		"VOUCH_BYPASSES_HOLDER":      "restart TOKENS=1 VOUCHES=1",
+		"CHECK_AVAILABILITY":         "restart DEMOTION=1",
+		"REDEEM_WITH_HOLDER_ALONE":   "tokens",
+		"REDEEM_FROM_REMOVED_HOLDER": "tokens",
+		"DROP_OLD_TIMELINES":         "split FORCED_VERSIONS=0",
+		"IGNORE_EARLIER_EPOCH":       "split",
+		"CONTINUE_TIMELINE":          "split",
+		"PREFER_HIGHER_VERSION":      "split",
+		"BREAK_TIES_BY_CLOCK":        "split",
+		"ADMIT_ANY_TIMELINE":         "split",
 	} {
 		t.Run(variant, func(t *testing.T) {
 			if report := checkModel(t, bounds+" "+variant); !strings.Contains(report, "assertion violated") {

@@ -45,6 +45,17 @@ func findOnNode(ids []topology.ReplicaID, node topology.NodeID) topology.Replica
 
 func (m Membership) majority() int { return len(m.Voters)/2 + 1 }
 
+// hasMajority reports whether ids, which are distinct, include a majority of the voters.
+func (m Membership) hasMajority(ids []topology.ReplicaID) bool {
+	count := 0
+	for _, id := range ids {
+		if m.IsVoter(id) {
+			count++
+		}
+	}
+	return count >= m.majority()
+}
+
 // Append appends the encoding of m, without its lineages, to dst.
 func (m Membership) Append(dst []byte) []byte {
 	dst = wire.AppendUvarints(dst, uint64(m.Position.Index), uint64(m.Position.Term))

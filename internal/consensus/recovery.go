@@ -29,6 +29,8 @@ type recovery struct {
 	hasReadPlacement, isPlacementConfirmed bool
 	// isVouched means that the operator has declared the disk current.
 	isVouched bool
+	// redeemer is the holder that has confirmed this replica's token, or zero.
+	redeemer topology.ReplicaID
 }
 
 // report is one peer's answer to a poll.
@@ -88,8 +90,8 @@ func (r *Replica) tickRecovery() {
 	case r.now < state.nextPoll:
 	case state.isPolling && !r.IsMajorityLost():
 		r.pollAwaited()
-		if r.awaitsPlacement() {
-			// Reporters that have recovered since then make the placement unnecessary.
+		if r.awaitsPlacement() || state.redeemer != 0 {
+			// Reporters that have recovered since then make the placement unnecessary, and count for the token.
 			for _, previous := range state.reports {
 				if previous.isRecovering {
 					r.sendPoll(previous.from)
@@ -290,6 +292,8 @@ func (r *Replica) handleReport(m *Message) {
 	}
 	if m.From == r.TokenHolder() {
 		r.handleHolderReport(m)
+	} else if r.showsHolderRemoved(m) {
+		r.forgetOwnToken()
 	}
 	if r.hard.Recovering && m.Epoch&reportIsProvisional == 0 {
 		r.addReport(m)
@@ -316,6 +320,10 @@ func (r *Replica) evaluateReports() {
 		r.endPrePoll()
 	}
 	if r.isPrePolling() {
+		return
+	}
+	if r.isTokenRedeemed() {
+		r.endRecovery()
 		return
 	}
 	state := r.recovery

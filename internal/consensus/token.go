@@ -25,29 +25,49 @@ type claim struct {
 type shutdown struct {
 	nonce    uint64
 	deadline uint64
-	// responders are the voters that have answered the poll with nonce.
-	responders []topology.ReplicaID
+	// responders are the peers that have answered the poll with nonce, and trustedResponders those of them that are not recovering.
+	responders, trustedResponders []topology.ReplicaID
 	// isFrozen means that the token is written, so that the replica must not promise anything more.
 	isFrozen, isDone bool
 }
 
-// BeginShutdown polls the other voters. If only one answers, the replica stops working and leaves a token
-// with that one. IsShutdownDone reports the end, which takes at most one election timeout.
+// BeginShutdown polls the other members. If one stays silent and a majority answers, the replica stops working and
+// leaves a token with one that has answered. IsShutdownDone reports the end, which takes at most one election timeout.
 func (r *Replica) BeginShutdown() {
 	if r.shutdown != nil {
 		return
 	}
-	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), deadline: r.now + r.config.ElectionTicks/2, isDone: !r.canLeaveToken()}
+	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), deadline: r.now + r.config.ElectionTicks/2}
+	r.shutdown.isDone = !r.needsToken()
 	r.tickShutdown()
 }
 
 // IsShutdownDone reports whether the steps that BeginShutdown started have ended.
 func (r *Replica) IsShutdownDone() bool { return r.shutdown != nil && r.shutdown.isDone }
 
-// canLeaveToken requires three voters. Such a group cannot remove the holder before this replica has
-// returned and voided the token, so every later poll of this replica reaches the holder.
-func (r *Replica) canLeaveToken() bool {
-	return r.recovery == nil && r.Membership().IsVoter(r.id) && len(r.Membership().Voters) == 3 && len(r.committedMembership().Voters) == 3
+// needsToken reports whether the poll after a reboot would await a member that has not answered.
+func (r *Replica) needsToken() bool {
+	return r.recovery == nil && r.Membership().Contains(r.id) && len(r.listSilentMembers()) > 0
+}
+
+func (r *Replica) listSilentMembers() []topology.ReplicaID {
+	return slices.DeleteFunc(r.Membership().Members(), func(id topology.ReplicaID) bool {
+		return id == r.id || slices.Contains(r.shutdown.responders, id)
+	})
+}
+
+// chooseTokenHolder returns a voter with which the token could be redeemed now, or zero.
+func (r *Replica) chooseTokenHolder() topology.ReplicaID {
+	trusted := r.shutdown.trustedResponders
+	if !r.needsToken() || !r.Membership().hasMajority(append(slices.Clip(trusted), r.id)) {
+		return 0
+	}
+	for _, id := range trusted {
+		if r.Membership().IsVoter(id) && r.committedMembership().IsVoter(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 func (r *Replica) isFrozen() bool { return r.hasDiverged || r.shutdown != nil && r.shutdown.isFrozen }
@@ -59,19 +79,17 @@ func (r *Replica) tickShutdown() {
 	case r.now < state.deadline && state.isFrozen:
 		r.sendToken()
 	case r.now < state.deadline:
-		for _, id := range r.Membership().Voters {
-			if id != r.id && !slices.Contains(state.responders, id) {
-				r.send(Message{Kind: MessagePoll, Flag: true, To: id, Nonce: state.nonce})
-			}
+		for _, id := range r.listSilentMembers() {
+			r.send(Message{Kind: MessagePoll, Flag: true, To: id, Nonce: state.nonce})
 		}
-	case state.isFrozen || len(state.responders) != 1 || !r.canLeaveToken() || !r.Membership().IsVoter(state.responders[0]):
+	case state.isFrozen || r.chooseTokenHolder() == 0:
 		state.isDone = true
 	default:
 		state.isFrozen = true
 		state.deadline = r.now + r.config.ElectionTicks/2
 		r.becomeFollower(r.hard.Term, 0)
 		r.unansweredPolls = nil
-		r.hard.OwnToken = Token{state.responders[0], r.config.Random.Uint64() | 1}
+		r.hard.OwnToken = Token{r.chooseTokenHolder(), r.config.Random.Uint64() | 1}
 		r.hardChanged = true
 		r.sendToken()
 	}
@@ -79,11 +97,14 @@ func (r *Replica) tickShutdown() {
 
 func (r *Replica) handleShutdownReport(m *Message) {
 	state := r.shutdown
-	if m.Nonce == state.nonce && r.Membership().IsVoter(m.From) && !slices.Contains(state.responders, m.From) {
-		state.responders = append(state.responders, m.From)
-		// A recovering peer accepts no token, and without a dead peer none is needed.
-		state.isDone = state.isDone || m.Flag || len(state.responders) > 1
+	if m.Nonce != state.nonce || slices.Contains(state.responders, m.From) {
+		return
 	}
+	state.responders = append(state.responders, m.From)
+	if !m.Flag {
+		state.trustedResponders = append(state.trustedResponders, m.From)
+	}
+	state.isDone = state.isDone || !r.needsToken()
 }
 
 // sendToken names the holder's lineage, because a holder that has recovered since may have forgotten that it voided the token.
@@ -151,12 +172,41 @@ func (r *Replica) awaitsOnlyTokenHolder() bool { return r.recovery != nil && !r.
 // handleHolderReport takes a report that follows the holder's sync of the voided token.
 func (r *Replica) handleHolderReport(m *Message) {
 	switch {
-	case r.awaitsOnlyTokenHolder(), m.Epoch&reportRedeemsToken != 0 && r.hard.DataLoss == LossUnproven:
-		r.endRecovery()
-	case m.Epoch&reportIsProvisional != 0 && !m.Flag:
+	case m.Epoch&reportRedeemsToken != 0 && r.hard.DataLoss == LossUnproven:
+		r.recovery.redeemer = m.From
+		r.forgetOwnToken()
+	case m.Epoch&reportIsProvisional != 0 && !m.Flag && r.hard.Recovering:
 		// The holder awaits its own holder, and may redeem the token afterwards.
 	default:
-		r.hard.OwnToken = Token{}
-		r.hardChanged = true
+		r.forgetOwnToken()
 	}
+}
+
+// showsHolderRemoved reports whether a report's committed membership follows this replica's and lacks the holder.
+func (r *Replica) showsHolderRemoved(m *Message) bool {
+	committed := m.Memberships[0]
+	return r.TokenHolder() != 0 && r.committedMembership().Position.IsOlderThan(committed.Position) && !committed.Contains(r.TokenHolder())
+}
+
+// forgetOwnToken runs once no copy of this disk can redeem the token.
+func (r *Replica) forgetOwnToken() {
+	r.hard.OwnToken = Token{}
+	r.hardChanged = true
+	if r.awaitsOnlyTokenHolder() {
+		r.endRecovery()
+	}
+}
+
+// isTokenRedeemed reports whether the holder has redeemed the token, and has been a voter ever since it took it. Another copy of this replica
+// can have recovered without voiding the token only after the holder's removal. That would have committed without this replica, so on one of the reporters.
+func (r *Replica) isTokenRedeemed() bool {
+	trusted := []topology.ReplicaID{r.id}
+	for _, report := range r.recovery.reports {
+		if !report.isRecovering {
+			trusted = append(trusted, report.from)
+		}
+	}
+	return !slices.ContainsFunc(r.listReportedMemberships(), func(membership Membership) bool {
+		return !membership.IsVoter(r.recovery.redeemer) || !membership.hasMajority(trusted)
+	})
 }

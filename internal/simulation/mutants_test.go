@@ -197,6 +197,12 @@ var mutants = []mutant{
 	{"valid witness skips the token holder", "consensus.TestValidWitnessAndVouchAwaitTheTokenHolder", false, []substitution{
 		{"consensus/replica.go", "case r.hard.OwnToken != Token{}:", "case false:"},
 	}},
+	{"removed holder redeems a token", "consensus.TestRemovedHolderRedeemsNoToken", false, []substitution{
+		{"consensus/token.go", "!membership.IsVoter(r.recovery.redeemer)", "r.recovery.redeemer == 0"},
+	}},
+	{"holder alone redeems a token", "consensus.TestRemovedHolderRedeemsNoToken", false, []substitution{
+		{"consensus/token.go", " || !membership.hasMajority(trusted)", " || len(trusted) == 0"},
+	}},
 	{"token is never void", "consensus.TestTokenEndsTheRecoveryOnce", false, []substitution{
 		{"consensus/token.go", "\t\t\tr.hard.PeerTokens = r.listTokensOfOthers(owner.Replica)\n", ""},
 	}},

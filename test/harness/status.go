@@ -12,7 +12,8 @@ const requestTimeout = 20 * time.Second
 
 // ClusterStatus is the response of GET /api/v1/cluster.
 type ClusterStatus struct {
-	Nodes []struct {
+	Metadata ShardStatus `json:"metadata"`
+	Nodes    []struct {
 		Name  string `json:"name"`
 		State string `json:"state"`
 	} `json:"nodes"`
@@ -25,6 +26,7 @@ type ShardStatus struct {
 	Leader      string `json:"leader"`
 	Term        uint64 `json:"term"`
 	CommitIndex uint64 `json:"commit_index"`
+	MovingTo    string `json:"moving_to"`
 	Replicas    []struct {
 		Node       string `json:"node"`
 		State      string `json:"state"`

@@ -3,6 +3,7 @@ package system
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,6 +26,30 @@ func TestCleanRebootsBesideADeadPeerNeedNoOperator(t *testing.T) {
 		writeUntilAcknowledged(cluster, node, "", formatFleetLines(round+1))
 		requireFleetValueOnAllNodes(cluster, int64(round+1))
 		cluster.WaitUntilReady()
+	}
+}
+
+// In a cluster of ten nodes, the metadata group has five voters.
+func TestCleanRebootsBesideADeadMetadataVoterNeedNoOperator(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 10, Shards: 3, MemoryLimit: "128MiB"})
+	_, err := cluster.Nodes[0].Run("status", "--wait", "80s")
+	requireNoError(t, err)
+	status, err := cluster.Nodes[0].Status()
+	requireNoError(t, err)
+	var voters []*harness.Node
+	for _, replica := range status.Metadata.Replicas {
+		voters = append(voters, cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *harness.Node) bool { return node.Name == replica.Node })])
+	}
+	if len(voters) != 5 {
+		t.Fatalf("the metadata group has replicas %+v, expected five", status.Metadata.Replicas)
+	}
+	voters[4].Kill()
+	for _, node := range voters[:3] { // Without tokens, the second reboot would cost the majority.
+		node.Stop()
+		node.Reboot()
+		cluster.WaitUntilReady()
+		runUntilSuccess(cluster, node, "retention", "set", "--readings", "forever", "--confirm")
 	}
 }
 

@@ -196,7 +196,7 @@ func (s *schedule) rebootBesideDeadPeer(dead *harness.Node) {
 		var readinessErr error
 		s.cluster.WaitUntil(node.Name+" is ready without "+dead.Name, func() error {
 			readinessErr = node.CheckReady()
-			if readinessErr != nil && recoversOnlyMovingShards(node) {
+			if readinessErr != nil && recoversOnlyNewReplicas(node) {
 				return nil
 			}
 			return readinessErr
@@ -207,14 +207,14 @@ func (s *schedule) rebootBesideDeadPeer(dead *harness.Node) {
 	}
 }
 
-// recoversOnlyMovingShards reports whether the node has recovering replicas, all of shards
-// with a fourth member. A shard with four voters leaves no shutdown token.
-func recoversOnlyMovingShards(node *harness.Node) (isAnyRecovering bool) {
+// recoversOnlyNewReplicas reports whether the node has recovering replicas, all of them targets
+// of moves. One whose log does not name it yet leaves no shutdown token.
+func recoversOnlyNewReplicas(node *harness.Node) (isAnyRecovering bool) {
 	status, _ := node.Status() // After an error it has no shards.
 	for _, shard := range status.Shards {
 		for _, replica := range shard.Replicas {
 			if replica.Node == node.Name && replica.State == "recovering" {
-				if len(shard.Replicas) <= 3 {
+				if shard.MovingTo != node.Name {
 					return false
 				}
 				isAnyRecovering = true
