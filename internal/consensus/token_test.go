@@ -67,6 +67,7 @@ func TestRemovedHolderRedeemsNoToken(t *testing.T) {
 		disk := c.stopAndRemoveHolder()
 		c.wipe(B)
 		c.requireProgress(A, B, D, E)
+		c.dropMessages()
 		disk.HardState.Lineage += 1 << 40 // Its next lineage may happen to exceed the record.
 		c.restore(B, disk)
 		c.tick(10*electionTicks, reachable...)
