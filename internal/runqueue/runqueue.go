@@ -73,3 +73,9 @@ func Yield() {
 		yieldLocally()
 	}
 }
+
+// AfterFunc is time.AfterFunc within KeepLocal.
+func AfterFunc(delay time.Duration, action func()) (timer *time.Timer) {
+	KeepLocal(func() { timer = time.AfterFunc(delay, action) })
+	return timer
+}
