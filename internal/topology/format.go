@@ -10,8 +10,9 @@ type FormatVersion uint8
 const (
 	Format1 FormatVersion = 1
 	Format2 FormatVersion = 2
+	Format3 FormatVersion = 3
 	// NewestFormat is the greatest version that this program supports.
-	NewestFormat = Format2
+	NewestFormat = Format3
 )
 
 // ClusterFormat is one node's copy of the cluster's format version, which only increases. It is safe for
