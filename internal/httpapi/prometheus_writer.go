@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"strconv"
+	"sync"
 
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/model/labels"
@@ -120,60 +121,34 @@ func (w *prometheusWriter) writeValue(value parser.Value) {
 	w.WriteRaw("}")
 }
 
+var seriesPrinterPool = sync.Pool{New: func() any { return new(format.SeriesPrinter) }}
+
 func (w *prometheusWriter) writeSourceVector(vector promapi.SourceVector) {
-	var prefix, suffix []byte // The text before a series' name, and from there to its value.
-	var values format.SampleTexts
-	quotedNames := map[*string][][]byte{} // By the first of a shared list.
+	printer := seriesPrinterPool.Get().(*format.SeriesPrinter)
+	defer seriesPrinterPool.Put(printer)
 	w.WriteRaw("[")
-	count := 0
-	for _, source := range vector.Sources {
-		prefix = append(prefix[:0], `{"metric":{`...)
-		suffix = suffix[:0]
+	for index, source := range vector.Sources {
+		layout := printer.ResetLayout()
+		layout.BeforeName = append(layout.BeforeName, `{"metric":{`...)
+		layout.AfterName = append(layout.AfterName, '"')
 		for name, text, rest, ok := row.CutLabel([]byte(source.Key)); ok; name, text, rest, ok = row.CutLabel(rest) {
 			switch {
 			case len(text) == 0:
 			case string(name) < row.FieldLabel:
-				prefix = append(format.AppendJSONString(append(format.AppendJSONString(prefix, name), ':'), text), ',')
+				layout.BeforeName = append(format.AppendJSONString(append(format.AppendJSONString(layout.BeforeName, name), ':'), text), ',')
 			default:
-				suffix = format.AppendJSONString(append(format.AppendJSONString(append(suffix, ','), name), ':'), text)
+				layout.AfterName = format.AppendJSONString(append(format.AppendJSONString(append(layout.AfterName, ','), name), ':'), text)
 			}
 		}
-		prefix, suffix = append(prefix, `"`+row.FieldLabel+`":`...), append(suffix, `},"value":[`...)
-		suffix = append(w.appendTimestamp(suffix, vector.Millisecond), ',', '"')
-		names := quotedNames[&source.Names[0]]
-		if names == nil {
-			if len(quotedNames) == query.RecentNameLists {
-				clear(quotedNames)
-			}
-			names = quoteNames(source.Names)
-			quotedNames[&source.Names[0]] = names
-		}
-		for start := source.FirstValue; len(names) > 0; {
-			blockLength := values.PrintBlock(vector.Values, start, start+len(names))
-			w.beginItem(count)
-			buffer := w.Buffer()
-			for index, name := range names[:blockLength] {
-				buffer = append(append(append(buffer, prefix...), name...), suffix...)
-				buffer = append(append(buffer, values.Text(index)...), `"]},`...)
-			}
-			w.SetBuffer(buffer[:len(buffer)-1])
-			count += blockLength
-			start += blockLength
-			names = names[blockLength:]
-		}
+		layout.BeforeName = append(layout.BeforeName, `"`+row.FieldLabel+`":"`...)
+		layout.AfterName = w.appendTimestamp(append(layout.AfterName, `},"value":[`...), vector.Millisecond)
+		layout.BeforeValue = append(layout.BeforeValue, `,"`...)
+		layout.AfterValue = append(layout.AfterValue, `"]},`...)
+		w.beginItem(index)
+		buffer := printer.AppendSamples(w.Buffer(), source.Names, vector.Values, source.FirstValue, source.EndValue)
+		w.SetBuffer(buffer[:len(buffer)-1])
 	}
 	w.WriteRaw("]")
-}
-
-func quoteNames(names []string) [][]byte {
-	quoted := make([][]byte, len(names))
-	text := make([]byte, 0, 32*len(names))
-	for index, name := range names {
-		start := len(text)
-		text = format.AppendJSONString(text, []byte(name))
-		quoted[index] = text[start:]
-	}
-	return quoted
 }
 
 func (w *prometheusWriter) writeLabels(metric labels.Labels) {

@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
 // SourceVector is the value of a bare selector at one instant. Unlike a promql.Vector it holds a source's
@@ -28,9 +30,10 @@ type SourceVector struct {
 
 // SourceSamples holds some series of one source.
 type SourceSamples struct {
-	Key        string   // The labels other than the name, as a source key of package row.
-	Names      []string // Not empty. Sources may share it.
-	FirstValue int      // The index in SourceVector.Values that belongs to Names[0].
+	Key   string // The labels other than the name, as a source key of package row.
+	Names []byte // Not empty, and encoded like a catalog.NameList. Sources may share it.
+	// The values of Names are [FirstValue, EndValue) of SourceVector.Values.
+	FirstValue, EndValue int
 }
 
 // maxPooledValues bounds the columns that valuesPool keeps.
@@ -55,19 +58,16 @@ func (v SourceVector) String() string { return fmt.Sprint(v.Sources, " @", v.Mil
 func (l *loader) loadSourceVector(ctx context.Context, found leaf, millisecond int64) *promql.Result {
 	l.values = valuesPool.Get().(*codec.Column)
 	vector := SourceVector{Millisecond: millisecond, Values: l.values}
-	namesByOrdinal := map[int][]string{}
+	var names []byte
 	err := l.service.LatestInWindow(ctx, l.buildRequest(found.selector.LabelMatchers), found.windows, func(readings *query.LatestReadings) error {
-		addedBytes := seriesBytes + len(readings.Key) + sampleBytes*len(readings.Names)
-		names := namesByOrdinal[readings.NamesOrdinal]
-		if names == nil {
-			names = make([]string, len(readings.Names))
-			namesByOrdinal[readings.NamesOrdinal] = names
-			for index, name := range readings.Names {
-				names[index], addedBytes = string(name), addedBytes+len(name)
-			}
+		addedBytes := seriesBytes + len(readings.Key) + sampleBytes*len(readings.Timestamps)
+		if !bytes.Equal(names, readings.Names) {
+			names = bytes.Clone(readings.Names)
+			addedBytes += len(names)
 		}
 		source := SourceSamples{Key: string(readings.Key), FirstValue: l.values.Len()}
 		source.Names = appendSamples(l.values, &readings.Values, names)
+		source.EndValue = l.values.Len()
 		if len(source.Names) > 0 {
 			vector.Sources = append(vector.Sources, source)
 		}
@@ -81,7 +81,7 @@ func (l *loader) loadSourceVector(ctx context.Context, found leaf, millisecond i
 }
 
 // appendSamples appends the readings that PromQL sees, and returns their names.
-func appendSamples(dst, readings *codec.Column, names []string) []string {
+func appendSamples(dst, readings *codec.Column, names []byte) []byte {
 	const maxExactInteger = 1 << 53
 	first := dst.Len()
 	dst.Kinds = append(dst.Kinds, readings.Kinds...)
@@ -102,15 +102,19 @@ func appendSamples(dst, readings *codec.Column, names []string) []string {
 	if !hasOmitted {
 		return names
 	}
-	keptNames := make([]string, 0, len(names))
+	keptNames := make([]byte, 0, len(names))
+	count := 0
 	for index, kind := range kinds {
+		var name []byte
+		name, names = row.NextName(names)
 		if rollup.IsNumeric(kind, bits[index]) {
-			kinds[len(keptNames)] = kind
-			bits[len(keptNames)] = bits[index]
-			keptNames = append(keptNames, names[index])
+			kinds[count] = kind
+			bits[count] = bits[index]
+			keptNames = wire.AppendBytes(keptNames, name)
+			count++
 		}
 	}
-	dst.Kinds = dst.Kinds[:first+len(keptNames)]
-	dst.Bits = dst.Bits[:first+len(keptNames)]
+	dst.Kinds = dst.Kinds[:first+count]
+	dst.Bits = dst.Bits[:first+count]
 	return keptNames
 }

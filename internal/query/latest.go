@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -14,17 +15,16 @@ import (
 // latestReadingBytes is the size of a timestamp, a kind and a value in a page.
 const latestReadingBytes = 17
 
-// RecentNameLists is the number of consecutive values of LatestReadings.NamesOrdinal that can recur. A farm mixes a few turbine models.
-const RecentNameLists = 8
+// maxPageNameLists is the number of lists of names to which a packed page can refer again. A farm mixes a few turbine models.
+const maxPageNameLists = 8
 
 // LatestReadings holds one reading for each of some series of a source. Dashboards
 // ask for thousands of them at a time, so they travel by source and not by series.
 type LatestReadings struct {
-	FirstOrdinal int // The Series.Ordinal of Names[0].
+	FirstOrdinal int // The Series.Ordinal of the first name.
 	Key          []byte
-	Names        [][]byte
-	NamesOrdinal int     // Positive. Within one result, calls with the same value have the same Names.
-	Timestamps   []int64 // Parallel to Names, like Values.
+	Names        []byte  // Encoded like a catalog.NameList. Read them with row.NextName.
+	Timestamps   []int64 // One per name, like Values.
 	Values       codec.Column
 }
 
@@ -35,9 +35,10 @@ type LatestVisitor func(*LatestReadings) error
 func (r *LatestReadings) VisitSeries(visit ReadingsVisitor) error {
 	series := Series{Key: r.Key}
 	value := codec.Column{Text: r.Values.Text}
-	for index, name := range r.Names {
+	names := r.Names
+	for index := range r.Timestamps {
 		series.Ordinal = r.FirstOrdinal + index
-		series.Name = name
+		series.Name, names = row.NextName(names)
 		value.Kinds = r.Values.Kinds[index : index+1]
 		value.Bits = r.Values.Bits[index : index+1]
 		if err := visit(&series, r.Timestamps[index:index+1], &value); err != nil {
@@ -98,40 +99,34 @@ func (e *pageEncoder) appendLatest(names catalog.NameList, readings *latest.Row,
 	return e.emitPage(false)
 }
 
-// nameList is a decoded recordNames.
-type nameList struct {
-	encoded []byte
-	names   [][]byte // They point into encoded.
-}
-
+// decodeNames makes encoded, which lies in the page, the current names.
 func (d *pageDecoder) decodeNames(decoder *wire.Decoder, encoded []byte) {
-	for ordinal := d.namesOrdinal; ordinal > max(0, d.namesOrdinal-RecentNameLists); ordinal-- {
-		if recent := &d.nameLists[ordinal%RecentNameLists]; bytes.Equal(recent.encoded, encoded) {
-			d.latest.Names = recent.names
-			d.latest.NamesOrdinal = ordinal
-			return
+	count := 0
+	offset := 0
+	for ; offset < len(encoded); count++ {
+		if length := encoded[offset]; length < 0x80 {
+			offset += 1 + int(length)
+			continue
 		}
-	}
-	d.namesOrdinal++
-	list := &d.nameLists[d.namesOrdinal%RecentNameLists]
-	list.encoded = append(list.encoded[:0], encoded...)
-	list.names = list.names[:0]
-	for rest := list.encoded; len(rest) > 0; {
-		length, size := binary.Uvarint(rest)
-		if size <= 0 || length > uint64(len(rest)-size) {
-			decoder.Fail()
-			return
+		length, size := binary.Uvarint(encoded[offset:])
+		if size <= 0 || length > uint64(len(encoded)) || encoded[offset+size-1] == 0 {
+			break
 		}
-		list.names = append(list.names, rest[size:size+int(length)])
-		rest = rest[size+int(length):]
+		offset += size + int(length)
 	}
-	d.latest.Names = list.names
-	d.latest.NamesOrdinal = d.namesOrdinal
+	if offset != len(encoded) {
+		decoder.Fail()
+		count = 0
+	}
+	d.latest.Names = encoded
+	d.nameCount = count
 }
 
 func (d *pageDecoder) decodeLatest(decoder *wire.Decoder, layout recordLayout) {
-	latest, count, timestampCount := &d.latest, len(d.latest.Names), decoder.Count()
-	if d.namesOrdinal == 0 || count == 0 || timestampCount != 1 && timestampCount != count {
+	latest := &d.latest
+	count := d.nameCount
+	timestampCount := decoder.Count()
+	if count == 0 || timestampCount != 1 && timestampCount != count {
 		decoder.Fail()
 		return
 	}

@@ -122,7 +122,7 @@ func (e *pageEncoder) appendNames(page []byte, names catalog.NameList) []byte {
 	if index := slices.Index(e.pageNames, names); index >= 0 {
 		return append(page, recordEarlierNames, byte(index))
 	}
-	if e.isPacked && len(e.pageNames) < RecentNameLists {
+	if e.isPacked && len(e.pageNames) < maxPageNameLists {
 		e.pageNames = append(e.pageNames, names)
 	}
 	return appendStrings(append(page, recordNames), string(names))

@@ -224,8 +224,8 @@ type pageDecoder struct {
 	visitText     func([]byte) error
 	visitLatest   LatestVisitor
 
-	series       Series
-	namesOrdinal int // The greatest LatestReadings.NamesOrdinal so far; 0 before the first.
+	series    Series
+	nameCount int // Of latest.Names, within a page.
 	*decoderBuffers
 }
 
@@ -235,14 +235,14 @@ type decoderBuffers struct {
 	values     codec.Column
 	buckets    []aggregate.Bucket
 	latest     LatestReadings
-	nameLists  [RecentNameLists]nameList // By ordinal, modulo their number.
 }
 
 var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) }}
 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
 	decoder := wire.NewDecoder(page)
-	pageNames := make([][]byte, 0, RecentNameLists)
+	d.nameCount = 0
+	pageNames := make([][]byte, 0, maxPageNameLists)
 	for decoder.Len() > 0 && err == nil {
 		switch record := decoder.Byte(); {
 		case record == recordSource:
@@ -267,7 +267,7 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			}
 		case record == recordNames:
 			encoded := decoder.Bytes()
-			if len(pageNames) < RecentNameLists {
+			if len(pageNames) < maxPageNameLists {
 				pageNames = append(pageNames, encoded)
 			}
 			d.decodeNames(&decoder, encoded)

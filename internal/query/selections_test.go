@@ -54,10 +54,10 @@ func TestRenewedShardShowsWholeBatches(t *testing.T) {
 	writeFleet("log")
 	service, request, renewedCount := cluster.Services[0], makeRequest(t, `{turbine!=""}`), 0
 	err := service.Latest(t.Context(), request, func(readings *query.LatestReadings) error {
-		if readings.Timestamps[0] != int64(len(readings.Names)) {
-			return fmt.Errorf("source %q has %d series at timestamp %d, expected as many as that", readings.Key, len(readings.Names), readings.Timestamps[0])
+		if readings.Timestamps[0] != int64(len(readings.Timestamps)) {
+			return fmt.Errorf("source %q has %d series at timestamp %d, expected as many as that", readings.Key, len(readings.Timestamps), readings.Timestamps[0])
 		}
-		renewedCount += len(readings.Names) - 1
+		renewedCount += len(readings.Timestamps) - 1
 		if readings.FirstOrdinal > 1 {
 			return nil
 		}

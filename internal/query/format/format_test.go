@@ -319,7 +319,7 @@ func TestTimestampArrayMatchesStrconv(t *testing.T) {
 		timestamps = append(timestamps, timestamps[len(timestamps)-1]+(random.Int64N(2e11)-5e10)>>random.IntN(40))
 	}
 	expected, _ := json.Marshal(timestamps) // Integers always marshal.
-	writer := jsonWriter{table: Table{Precision: 1}}
+	writer := jsonWriter{jsonScratch: new(jsonScratch), table: Table{Precision: 1}}
 	if actual := append(writer.appendTimestamps([]byte("["), timestamps, false), ']'); !bytes.Equal(actual, expected) {
 		t.Fatalf("appendTimestamps gives %.500s, expected %.500s", actual, expected)
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -21,8 +20,6 @@ type jsonWriter struct {
 	*output
 	table   Table
 	ordinal int
-	key     []byte
-	keyText []byte // The labels of key, each after a comma.
 	columns []pendingColumn
 
 	*jsonScratch
@@ -31,7 +28,8 @@ type jsonWriter struct {
 // jsonScratch is the memory that successive results reuse.
 type jsonScratch struct {
 	firstColumnText []byte
-	latest          latestScratch
+	labels          labelText
+	printer         SeriesPrinter
 }
 
 // maxPendingBytes is the text of one column that stays in memory. The rest goes to a temporary file.
@@ -52,7 +50,6 @@ func newJSONWriter(destination *output, table Table) Writer {
 		w.columns = []pendingColumn{{prefix: `],"values":[`}}
 	}
 	w.columns[0].text = w.firstColumnText[:0]
-	w.latest.reset()
 	w.buffer = append(w.buffer, `{"series":[`...)
 	return w
 }
@@ -80,39 +77,13 @@ func (w *jsonWriter) WriteRows(series *query.Series, timestamps []int64, columns
 
 // appendTimestamps appends the elements of an array, after a comma if isContinued.
 func (w *jsonWriter) appendTimestamps(dst []byte, timestamps []int64, isContinued bool) []byte {
-	const maxElementBytes = 21
-	offset := len(dst)
-	dst = slices.Grow(dst, maxElementBytes*len(timestamps))
-	dst = dst[:cap(dst)]
-	// Neighbors share their first 8 of 19 digits for 100 seconds, and their last 8 if the period is in tenths of a second.
-	prefix := uint64(0)
-	prefixText := uint64(0)
-	suffix := uint64(0)
-	suffixText := uint64(asciiZeros)
-	for index, timestamp := range timestamps {
-		dst[offset] = ','
-		if index > 0 || isContinued {
-			offset++
-		}
-		timestamp = w.table.scaleTimestamp(timestamp)
-		if timestamp < 1e18 {
-			offset = len(strconv.AppendInt(dst[:offset], timestamp, 10))
-			continue
-		}
-		rest := uint64(timestamp) - prefix
-		if rest >= 1e11 {
-			prefix, prefixText, rest = uint64(timestamp)/1e11*1e11, spreadDigits(uint64(timestamp)/1e11), uint64(timestamp)%1e11
-		}
-		if rest%1e8 != suffix {
-			suffix, suffixText = rest%1e8, spreadDigits(rest%1e8)
-		}
-		text := (*[19]byte)(dst[offset:])
-		binary.LittleEndian.PutUint64(text[:], prefixText)
-		binary.LittleEndian.PutUint32(text[8:], threeDigits[rest/1e8])
-		binary.LittleEndian.PutUint64(text[11:], suffixText)
-		offset += len(text)
+	texts := &w.printer.timestamps
+	for block := range slices.Chunk(timestamps, blockValues) {
+		texts.printTimestamps(block, &w.table)
+		dst = texts.appendBlock(dst, len(block), isContinued)
+		isContinued = true
 	}
-	return dst[:offset]
+	return dst
 }
 
 // appendCells is like appendTimestamps, for one column.
@@ -124,7 +95,7 @@ func (w *jsonWriter) appendCells(dst []byte, columns []codec.Column, columnIndex
 			_, column.Bits[index] = w.table.readCell(columns, columnIndex, index)
 		}
 	}
-	return w.latest.block.values.appendElements(dst, column, isContinued)
+	return w.printer.values.appendElements(dst, column, isContinued)
 }
 
 func (w *jsonWriter) beginSeries(series *query.Series) error {
@@ -135,26 +106,44 @@ func (w *jsonWriter) beginSeries(series *query.Series) error {
 		w.buffer = append(w.buffer, ",\n"...)
 	}
 	w.ordinal = series.Ordinal
-	w.setKey(series.Key)
+	labels := w.labels.printKey(series.Key)
 	buffer := append(w.buffer, `{"labels":{`...) //nolint:gocritic // Assigned back below.
 	if len(series.Name) > 0 {
-		buffer = append(AppendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), w.keyText...)
-	} else if len(w.keyText) > 0 {
-		buffer = append(buffer, w.keyText[1:]...)
+		buffer = append(AppendJSONString(append(buffer, `"`+row.FieldLabel+`":`...), series.Name), labels...)
+	} else if len(labels) > 0 {
+		buffer = append(buffer, labels[1:]...)
 	}
 	w.buffer = append(buffer, `},"timestamps":[`...) //nolint:gocritic // buffer extends w.buffer.
 	return nil
 }
 
-func (w *jsonWriter) setKey(key []byte) {
-	if bytes.Equal(w.key, key) {
-		return
+// labelText prints source keys. Consecutive ones tend to share their first labels, whose text it keeps.
+type labelText struct {
+	key, text []byte
+	ends      []labelEnd
+}
+
+type labelEnd struct{ keyOffset, textOffset int }
+
+// printKey returns the labels of key, each after a comma. The result is valid until the next call.
+func (l *labelText) printKey(key []byte) []byte {
+	var shared labelEnd
+	count := 0
+	for ; count < len(l.ends); count++ {
+		end := l.ends[count]
+		if end.keyOffset > len(key) || !bytes.Equal(key[shared.keyOffset:end.keyOffset], l.key[shared.keyOffset:end.keyOffset]) {
+			break
+		}
+		shared = end
 	}
-	w.key = append(w.key[:0], key...)
-	w.keyText = w.keyText[:0]
-	for name, value, rest, ok := row.CutLabel(key); ok; name, value, rest, ok = row.CutLabel(rest) {
-		w.keyText = AppendJSONString(append(AppendJSONString(append(w.keyText, ','), name), ':'), value)
+	l.key = append(l.key[:shared.keyOffset], key[shared.keyOffset:]...)
+	l.text = l.text[:shared.textOffset]
+	l.ends = l.ends[:count]
+	for name, value, rest, ok := row.CutLabel(key[shared.keyOffset:]); ok; name, value, rest, ok = row.CutLabel(rest) {
+		l.text = AppendJSONString(append(AppendJSONString(append(l.text, ','), name), ':'), value)
+		l.ends = append(l.ends, labelEnd{len(key) - len(rest), len(l.text)})
 	}
+	return l.text
 }
 
 func (w *jsonWriter) endSeries() error {
@@ -191,9 +180,7 @@ func (w *jsonWriter) Close() {
 	if text := w.columns[0].text; cap(text) <= flushBytes {
 		w.firstColumnText = text
 	}
-	if cap(w.latest.block.values.text) > flushBytes {
-		w.latest.block.values.text = nil
-	}
+	w.printer.dropLargeBuffers()
 	w.output.Close()
 }
 

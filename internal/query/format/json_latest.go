@@ -3,130 +3,118 @@ package format
 import (
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// A series with one reading is five pieces of text: a prefix that ends with the name, the other labels, the timestamp,
-// the value, and "]}". All but the value repeat, so each is prepared once and then copied.
-const (
-	timestampTextBytes = 32
-	timestampHintBits  = 6
-)
-
-// latestScratch is the memory of jsonWriter.writeLatest that successive results reuse.
-type latestScratch struct {
-	prefixes [query.RecentNameLists]prefixes
-	block    latestBlock
-
-	// timestamps has the texts of recent timestamps. hints maps the hash of one to an index that may hold it.
-	timestamps     [2 * blockValues]timestampText
-	timestampCount int
-	hints          [1 << timestampHintBits]uint8
+// SeriesLayout holds the constant pieces of the text of a series with one reading.
+// The name precedes AfterName, and the timestamp BeforeValue. The pieces around the name include its quotes.
+type SeriesLayout struct {
+	BeforeName, AfterName []byte
+	BeforeValue           []byte // At most 16 bytes.
+	AfterValue            []byte // At most 8 bytes.
 }
 
-// latestBlock holds the pieces of up to blockValues series of one source. Each text has copyBlockBytes of further capacity.
-type latestBlock struct {
-	prefixes    []byte
-	prefixStart int
-	prefixEnds  []uint32
-	labels      []byte
-	timestamps  [blockValues]*timestampText
-	values      valueTexts
+// SeriesPrinter prints the series of one source that have one reading each. Its zero value is ready for use.
+type SeriesPrinter struct {
+	layout             SeriesLayout // Each piece has copyBlockBytes of further capacity, like names.
+	names              []byte
+	timestamps, values valueTexts
 }
 
-type timestampText struct {
-	timestamp int64
-	length    int
-	text      [timestampTextBytes]byte
-}
-
-// prefixes holds the prefix of each name of a list.
-type prefixes struct {
-	namesOrdinal int // 0 at the start of a result.
-	text         []byte
-	ends         []uint32
-}
-
-func (o *prefixes) setNames(readings *query.LatestReadings) {
-	const labelsStart = ",\n" + `{"labels":{"` + row.FieldLabel + `":`
-	text := o.text[:0]
-	ends := o.ends[:0]
-	for _, name := range readings.Names {
-		text = AppendJSONString(append(text, labelsStart...), name)
-		ends = append(ends, uint32(len(text)))
+// ResetLayout returns the printer's layout with empty pieces, to which the caller appends.
+func (p *SeriesPrinter) ResetLayout() *SeriesLayout {
+	for _, piece := range p.listPieces() {
+		*piece = (*piece)[:0]
 	}
-	*o = prefixes{readings.NamesOrdinal, slices.Grow(text, copyBlockBytes), ends}
+	return &p.layout
 }
 
-// reset starts a result, whose precision may differ from the last one's.
-func (s *latestScratch) reset() {
-	s.timestampCount = 0
-	for index := range s.prefixes {
-		s.prefixes[index].namesOrdinal = 0
+func (p *SeriesPrinter) listPieces() [4]*[]byte {
+	return [...]*[]byte{&p.layout.BeforeName, &p.layout.AfterName, &p.layout.BeforeValue, &p.layout.AfterValue}
+}
+
+// beginSource returns a padded copy of names.
+func (p *SeriesPrinter) beginSource(names []byte) []byte {
+	for _, piece := range p.listPieces() {
+		if cap(*piece)-len(*piece) < copyBlockBytes {
+			*piece = slices.Grow(*piece, copyBlockBytes)
+		}
+	}
+	p.names = slices.Grow(append(p.names[:0], names...), copyBlockBytes)
+	return p.names
+}
+
+func (p *SeriesPrinter) dropLargeBuffers() {
+	if cap(p.values.text) > flushBytes {
+		p.values.text = nil
 	}
 }
 
-// setTimestamps fills s.block.timestamps.
-func (s *latestScratch) setTimestamps(timestamps []int64, table *Table) {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	if s.timestampCount > len(s.timestamps)-blockValues {
-		s.timestampCount = 0
-	}
-	var current *timestampText
-	for index, timestamp := range timestamps {
-		if current == nil || current.timestamp != timestamp {
-			hint := &s.hints[uint64(timestamp)*goldenRatio>>(64-timestampHintBits)]
-			current = &s.timestamps[*hint]
-			if int(*hint) >= s.timestampCount || current.timestamp != timestamp {
-				current, *hint = &s.timestamps[s.timestampCount], uint8(s.timestampCount)
-				s.timestampCount++
-				current.timestamp = timestamp
-				current.length = len(append(appendTimestamp(current.text[:0], table.scaleTimestamp(timestamp)), `],"values":[`...))
+// AppendSamples appends a series for each of names, which are encoded like a catalog.NameList, with the numbers
+// [start, end) of values. It prints no timestamps, and no quotes around a number that is not finite.
+func (p *SeriesPrinter) AppendSamples(dst, names []byte, values *codec.Column, start, end int) []byte {
+	names = p.beginSource(names)
+	p.timestamps.resetSlots(1)
+	clear(p.timestamps.offsets[:])
+	clear(p.timestamps.lengths[:])
+	for ; start < end; start += blockValues {
+		count := min(blockValues, end-start)
+		texts := &p.values
+		texts.printValues(values, start, start+count)
+		for index := 0; len(texts.text) > count*numberSlotBytes && index < count; index++ { // Such a number is outside the slots.
+			if texts.getText(index)[0] == '"' {
+				texts.offsets[index]++
+				texts.lengths[index] -= 2
 			}
 		}
-		s.block.timestamps[index] = current
-	}
-}
-
-// appendSeries appends the pieces of each series in turn.
-func (b *latestBlock) appendSeries(dst []byte) []byte {
-	if count := len(b.prefixEnds); hasKernels {
-		prefixBytes := int(b.prefixEnds[count-1]) - b.prefixStart
-		dst = slices.Grow(dst, prefixBytes+count*(len(b.labels)+timestampTextBytes+len("]}"))+len(b.values.text)+copyBlockBytes)
-		return dst[:len(dst)+joinSeries(&dst[:cap(dst)][len(dst)], b)]
-	}
-	start := b.prefixStart
-	for index, end := range b.prefixEnds {
-		timestamp := b.timestamps[index]
-		dst = append(append(append(dst, b.prefixes[start:end]...), b.labels...), timestamp.text[:timestamp.length]...)
-		dst = append(append(dst, b.values.text[b.values.offsets[index]:][:b.values.lengths[index]]...), "]}"...)
-		start = int(end)
+		dst, names = p.appendBlock(dst, names, count)
 	}
 	return dst
 }
 
+// appendBlock appends the count series whose timestamps and values were printed last, and returns the names after theirs.
+func (p *SeriesPrinter) appendBlock(dst, names []byte, count int) (extended, remainingNames []byte) {
+	layout := &p.layout
+	if hasKernels {
+		seriesBytes := len(layout.BeforeName) + len(layout.AfterName) + numberSlotBytes + len(layout.BeforeValue) + len(layout.AfterValue)
+		dst = slices.Grow(dst, len(names)+count*seriesBytes+len(p.values.text)+copyBlockBytes)
+		textBytes, nameBytes := joinSeries(&dst[:cap(dst)][len(dst)], p, &names[0], count)
+		if textBytes > 0 {
+			return dst[:len(dst)+textBytes], names[nameBytes:]
+		}
+	}
+	for index := range count {
+		var name []byte
+		name, names = row.NextName(names)
+		dst = append(dst, layout.BeforeName...)
+		dst = AppendJSONString(dst[:len(dst)-1], name) // It repeats the quotes of the layout.
+		dst = append(append(dst[:len(dst)-1], layout.AfterName...), p.timestamps.getText(index)...)
+		dst = append(append(append(dst, layout.BeforeValue...), p.values.getText(index)...), layout.AfterValue...)
+	}
+	return dst, names
+}
+
 // writeLatest writes complete series.
 func (w *jsonWriter) writeLatest(readings *query.LatestReadings) error {
-	scratch := &w.latest
-	block := &w.latest.block
-	names := &scratch.prefixes[readings.NamesOrdinal%query.RecentNameLists]
-	if names.namesOrdinal != readings.NamesOrdinal {
-		names.setNames(readings)
+	const separator = ",\n"
+	printer := &w.printer
+	layout := printer.ResetLayout()
+	layout.BeforeName = append(layout.BeforeName, separator+`{"labels":{"`+row.FieldLabel+`":"`...)
+	layout.AfterName = append(append(append(layout.AfterName, '"'), w.labels.printKey(readings.Key)...), `},"timestamps":[`...)
+	layout.BeforeValue = append(layout.BeforeValue, `],"values":[`...)
+	layout.AfterValue = append(layout.AfterValue, "]}"...)
+	names := printer.beginSource(readings.Names)
+	offset := len(w.buffer)
+	for start := 0; start < len(readings.Timestamps); start += blockValues {
+		end := min(start+blockValues, len(readings.Timestamps))
+		printer.timestamps.printTimestamps(readings.Timestamps[start:end], &w.table)
+		printer.values.printValues(&readings.Values, start, end)
+		w.buffer, names = printer.appendBlock(w.buffer, names, end-start)
 	}
-	w.setKey(readings.Key)
-	block.labels = slices.Grow(append(append(block.labels[:0], w.keyText...), `},"timestamps":[`...), copyBlockBytes)
-	block.prefixes = names.text
-	block.prefixStart = 0
 	if readings.FirstOrdinal == 1 {
-		block.prefixStart = len(",\n")
-	}
-	for start, ends := 0, names.ends; start < len(ends); start += blockValues {
-		end := min(start+blockValues, len(ends))
-		block.prefixEnds = ends[start:end]
-		scratch.setTimestamps(readings.Timestamps[start:end], &w.table)
-		block.values.printValues(&readings.Values, start, end)
-		w.buffer, block.prefixStart = block.appendSeries(w.buffer), int(ends[end-1])
+		w.buffer = append(w.buffer[:offset], w.buffer[offset+len(separator):]...)
 	}
 	return w.flushIfFull()
 }

@@ -6,21 +6,34 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/wire"
 )
+
+// limitKernels turns off the assembly kernels that are not allowed, until the test ends.
+func limitKernels(t *testing.T, allowsAny, allowsWide bool) {
+	hadKernels := hasKernels
+	hadWideKernels := hasWideKernels
+	t.Cleanup(func() {
+		hasKernels = hadKernels
+		hasWideKernels = hadWideKernels
+	})
+	hasKernels = hasKernels && allowsAny
+	hasWideKernels = hasWideKernels && hasKernels && allowsWide
+}
 
 // TestLatestEqualsRows reuses writers' memory across results with different names and precisions.
 func TestLatestEqualsRows(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	values := generateReadings(random)
-	defer func(original bool) { hasKernels = original }(hasKernels)
 	for iteration := range 50 {
-		hasKernels = hasKernels && iteration < 40
+		limitKernels(t, iteration < 40, iteration < 25)
 		table, ordinal := Table{Precision: []int64{1, 1e6}[random.IntN(2)]}, 1
 		var direct, generic bytes.Buffer
 		newWriter := func(output *bytes.Buffer) Writer {
@@ -28,13 +41,13 @@ func TestLatestEqualsRows(t *testing.T) {
 		}
 		directWriter, genericWriter := newWriter(&direct), newWriter(&generic)
 		for source := range 1 + random.IntN(20) {
-			readings := query.LatestReadings{FirstOrdinal: ordinal, NamesOrdinal: source + 1}
+			readings := query.LatestReadings{FirstOrdinal: ordinal}
 			readings.Key = row.AppendLabel(nil, []byte("tag"), []byte(strings.Repeat(awkwardTexts[source%len(awkwardTexts)], 1+source%30)))
 			prefix := awkwardTexts[random.IntN(len(awkwardTexts))]
 			for index := range 1 + random.IntN(300) {
-				name := []byte(prefix + strings.Repeat("x", index%100))
-				readings.Names = append(readings.Names, name)
-				readings.Timestamps = append(readings.Timestamps, []int64{0, math.MinInt64, 1.7e18, 1.7e18 + random.Int64N(1e9)}[random.IntN(4)])
+				name := []byte(prefix + strings.Repeat("x", index%150))
+				readings.Names = wire.AppendBytes(readings.Names, name)
+				readings.Timestamps = append(readings.Timestamps, []int64{0, math.MinInt64, 1.7e18, 1.7e18 + random.Int64N(1e9), 1e18 + random.Int64N(math.MaxInt64-1e18)}[random.IntN(5)])
 				readings.Values.Append(convertValue(values[random.IntN(len(values))].value))
 				ordinal++
 			}
@@ -52,9 +65,8 @@ func TestLatestEqualsRows(t *testing.T) {
 
 func TestPrintedValuesEqualSingleCells(t *testing.T) {
 	random, texts := rand.New(rand.NewPCG(1, 0)), new(valueTexts)
-	defer func(original bool) { hasKernels = original }(hasKernels)
 	for iteration := range 3000 {
-		hasKernels = hasKernels && iteration < 2500
+		limitKernels(t, iteration < 2500, iteration < 1500)
 		var column codec.Column
 		var expected []byte
 		for index := range 1 + random.IntN(2*blockValues+9) {
@@ -72,6 +84,63 @@ func TestPrintedValuesEqualSingleCells(t *testing.T) {
 	}
 }
 
+// formatWithStrconv is the reference for a finite float.
+func formatWithStrconv(dst []byte, number float64) []byte {
+	if magnitude := math.Abs(number); magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
+		return strconv.AppendFloat(dst, number, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(dst, number, 'f', -1, 64)
+}
+
+func TestPrintedFloatsEqualStrconv(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var column codec.Column
+	for exponent := -30; exponent < 60; exponent++ {
+		for _, base := range []float64{math.Ldexp(1, exponent), math.Pow10(exponent / 3)} {
+			for offset := range uint64(5) {
+				column.Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(base) + offset - 2})
+			}
+		}
+	}
+	column.Append(row.Value{Kind: row.KindFloat64, Bits: 1 << 63})
+	for range 100_000 {
+		number := math.Ldexp(2*random.Float64()-1, random.IntN(80)-24)
+		column.Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(number)})
+		column.Append(row.Value{Kind: row.KindFloat32, Bits: uint64(math.Float32bits(float32(number)))})
+		column.Append(row.Value{Kind: row.Kind(random.IntN(int(row.MaxScale) + 1)), Bits: uint64(int64(random.Uint64()) >> (11 + random.IntN(53)))})
+	}
+	var texts valueTexts
+	for index := range column.Len() {
+		if index%blockValues == 0 {
+			texts.printValues(&column, index, min(index+blockValues, column.Len()))
+		}
+		expected := formatWithStrconv(nil, column.Value(index).Float64())
+		if actual := texts.getText(index % blockValues); !bytes.Equal(actual, expected) {
+			t.Fatalf("%+v gives %s, expected %s", column.Value(index), actual, expected)
+		}
+	}
+}
+
+func TestPrintedTimestampsEqualStrconv(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var texts valueTexts
+	for iteration := range 2000 {
+		limitKernels(t, true, iteration < 1500)
+		timestamps := make([]int64, 1+random.IntN(blockValues))
+		for index := range timestamps { // Multiples of a power of ten, and their neighbors, are the edges of the divisions.
+			unit := int64(row.PowersOfTen[random.IntN(18)])
+			timestamps[index] = (1e18+random.Int64N(math.MaxInt64-1e18))/unit*unit - random.Int64N(2)
+		}
+		timestamps[0] = []int64{timestamps[0], math.MaxInt64, 1e18, 1e18 - 1, -1}[random.IntN(5)]
+		texts.printTimestamps(timestamps, &Table{Precision: 1})
+		for index, timestamp := range timestamps {
+			if actual := texts.getText(index); string(actual) != strconv.FormatInt(timestamp, 10) {
+				t.Fatalf("timestamp %d gives %s", timestamp, actual)
+			}
+		}
+	}
+}
+
 // BenchmarkLatest formats 100 sources of 67 fields. With float32s, every third field has 16 or 17 digits and its own timestamp.
 func BenchmarkLatest(b *testing.B) {
 	for _, hasFloat32s := range []bool{false, true} {
@@ -79,14 +148,14 @@ func BenchmarkLatest(b *testing.B) {
 			random, sources := rand.New(rand.NewPCG(1, 0)), make([]query.LatestReadings, 100)
 			for index := range sources {
 				source := &sources[index]
-				source.FirstOrdinal, source.NamesOrdinal = 1+67*index, 1
+				source.FirstOrdinal = 1 + 67*index
 				source.Key = row.AppendSourceKey(nil, []row.Label{{Name: "_measurement", Value: "turbine"}, {Name: "farm", Value: "f001"}, {Name: "turbine", Value: fmt.Sprint("t00", 100+index)}})
 				for field := range 67 {
 					value, timestamp := row.FloatValue(float64(random.IntN(20000)-2000)/row.PowersOfTen[field%4]), int64(1.7e18)
 					if hasFloat32s && field%3 == 0 {
 						value, timestamp = row.FloatValue(float64(float32(value.Float64()*0.37))), timestamp+int64(index*7919+field%4)*1e6
 					}
-					source.Names, source.Timestamps = append(source.Names, fmt.Append(nil, "gearbox_bearing_temperature"[field%20:], field)), append(source.Timestamps, timestamp)
+					source.Names, source.Timestamps = wire.AppendBytes(source.Names, fmt.Append(nil, "gearbox_bearing_temperature"[field%20:], field)), append(source.Timestamps, timestamp)
 					source.Values.Append(value)
 				}
 			}

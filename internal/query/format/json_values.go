@@ -3,6 +3,7 @@ package format
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -12,9 +13,8 @@ const (
 	// blockValues is the number of values that are printed at a time.
 	blockValues = 128
 	// copyBlockBytes is the unit in which text is copied, and so the padding that it needs.
-	copyBlockBytes = 64
+	copyBlockBytes = 32
 	laneCount      = 4
-	kindInt        = row.KindInt // Used by the assembly kernel.
 )
 
 // valueTexts holds the JSON text of consecutive values.
@@ -23,19 +23,35 @@ type valueTexts struct {
 	offsets, lengths [blockValues]uint32
 }
 
+// resetSlots makes v.text count slots of numberSlotBytes.
+func (v *valueTexts) resetSlots(count int) {
+	v.text = slices.Grow(v.text[:0], blockValues*numberSlotBytes+copyBlockBytes)[:count*numberSlotBytes]
+}
+
+func (v *valueTexts) getText(index int) []byte { return v.text[v.offsets[index]:][:v.lengths[index]] }
+
 // printValues takes 1 to blockValues values.
 func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 	kinds := column.Kinds[start:end]
 	bits := column.Bits[start:end]
-	text := slices.Grow(v.text[:0], 8*blockValues)[:8*len(kinds)]
 	lengths := v.lengths[:len(kinds)]
-	if hasKernels && len(kinds) >= laneCount {
-		printShortNumbers(&text[0], &lengths[0], &kinds[0], &bits[0], len(kinds))
-	} else {
+	v.resetSlots(len(kinds))
+	switch {
+	case hasWideKernels:
+		hasRest := printNumbers(v, &kinds[0], &bits[0], len(kinds), &row.PowersOfTen[0])
+		if !hasRest {
+			return
+		}
+	case hasKernels && len(kinds) >= laneCount:
+		printShortNumbers(&v.text[0], &lengths[0], &kinds[0], &bits[0], len(kinds))
+		for index := range lengths {
+			v.offsets[index] = uint32(8 * index)
+		}
+	default:
 		clear(lengths)
 	}
+	text := v.text
 	for index, length := range lengths {
-		v.offsets[index] = uint32(8 * index)
 		if length != 0 {
 			continue
 		}
@@ -44,7 +60,8 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 		var first, limit int
 		text = slices.Grow(text, numberSlotBytes)[:offset+numberSlotBytes]
 		if magnitude, scale, isShort := splitShortDecimal(kind, bits[index]); isShort {
-			text[offset], first = '-', 1-int(bits[index]>>63)
+			text[offset] = '-'
+			first = 1 - int(bits[index]>>63)
 			limit = 1 + putShortDecimal((*[shortDecimalBytes]byte)(text[offset+1:]), magnitude, scale)
 		} else if kind <= row.KindFloat32 {
 			first, limit = putFloat((*[numberSlotBytes]byte)(text[offset:]), row.ToFloat64(kind, bits[index]))
@@ -53,9 +70,46 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 			text = appendJSONCell(text[:offset], kind, bits[index], column, start+index)
 			limit = len(text) - offset
 		}
-		v.offsets[index], lengths[index] = uint32(offset+first), uint32(limit-first)
+		v.offsets[index] = uint32(offset + first)
+		lengths[index] = uint32(limit - first)
 	}
 	v.text = slices.Grow(text, copyBlockBytes)
+}
+
+// printTimestamps takes 1 to blockValues timestamps in nanoseconds.
+func (v *valueTexts) printTimestamps(timestamps []int64, table *Table) {
+	v.resetSlots(len(timestamps))
+	if hasWideKernels && table.Precision == 1 {
+		hasRest := printLongIntegers(v, &timestamps[0], len(timestamps))
+		if !hasRest {
+			return
+		}
+	}
+	// Neighbors share their first 8 of 19 digits for 100 seconds.
+	var prefix, prefixText uint64
+	for index, timestamp := range timestamps {
+		if index > 0 && timestamp == timestamps[index-1] {
+			v.offsets[index] = v.offsets[index-1]
+			v.lengths[index] = v.lengths[index-1]
+			continue
+		}
+		slot := (*[numberSlotBytes]byte)(v.text[index*numberSlotBytes:])
+		v.offsets[index] = uint32(index * numberSlotBytes)
+		timestamp = table.scaleTimestamp(timestamp)
+		if timestamp < 1e18 {
+			v.lengths[index] = uint32(len(strconv.AppendInt(slot[:0], timestamp, 10)))
+			continue
+		}
+		if uint64(timestamp)-prefix >= 1e11 {
+			prefix = uint64(timestamp) / 1e11 * 1e11
+			prefixText = spreadDigits(uint64(timestamp) / 1e11)
+		}
+		rest := uint64(timestamp) - prefix
+		binary.LittleEndian.PutUint64(slot[:], prefixText)
+		binary.LittleEndian.PutUint32(slot[8:], threeDigits[rest/1e8])
+		binary.LittleEndian.PutUint64(slot[11:], spreadDigits(rest%1e8))
+		v.lengths[index] = 19
+	}
 }
 
 // appendElements appends the column as the elements of an array, after a comma if isContinued.
@@ -63,43 +117,32 @@ func (v *valueTexts) appendElements(dst []byte, column *codec.Column, isContinue
 	for start := 0; start < column.Len(); start += blockValues {
 		count := min(blockValues, column.Len()-start)
 		v.printValues(column, start, start+count)
-		offset := len(dst)
-		text := v.text[:cap(v.text)]
-		dst = slices.Grow(dst, len(v.text)+count+8)
-		dst = dst[:cap(dst)]
-		for index, length := range v.lengths[:count] {
-			dst[offset] = ','
-			if isContinued {
-				offset++
-			}
-			if source := text[v.offsets[index]:]; length <= 8 {
-				binary.LittleEndian.PutUint64(dst[offset:], binary.LittleEndian.Uint64(source))
-			} else {
-				copy(dst[offset:], source[:length])
-			}
-			offset += int(length)
-			isContinued = true
-		}
-		dst = dst[:offset]
+		dst = v.appendBlock(dst, count, isContinued || start > 0)
 	}
 	return dst
 }
 
-// SampleTexts prints numbers for the Prometheus HTTP API, a block at a time.
-type SampleTexts struct{ block valueTexts }
-
-// PrintBlock prints the values from start on, up to end or the size of a block, and returns their number.
-func (s *SampleTexts) PrintBlock(column *codec.Column, start, end int) int {
-	end = min(end, start+blockValues)
-	s.block.printValues(column, start, end)
-	return end - start
-}
-
-// Text returns the text of the block's value at index, without quotes.
-func (s *SampleTexts) Text(index int) []byte {
-	text := s.block.text[s.block.offsets[index]:][:s.block.lengths[index]]
-	if text[0] == '"' { // It is not finite.
-		return text[1 : len(text)-1]
+// appendBlock is appendElements for the count texts that were printed last.
+func (v *valueTexts) appendBlock(dst []byte, count int, isContinued bool) []byte {
+	offset := len(dst)
+	text := v.text[:cap(v.text)]
+	dst = slices.Grow(dst, len(v.text)+count+copyBlockBytes+1)
+	dst = dst[:cap(dst)]
+	if isContinued {
+		dst[offset] = ','
+		offset++
 	}
-	return text
+	for index, length := range v.lengths[:count] {
+		source := text[v.offsets[index]:]
+		if length < copyBlockBytes {
+			target := (*[copyBlockBytes]byte)(dst[offset:])
+			*target = [copyBlockBytes]byte(source)
+			target[length] = ','
+		} else {
+			copy(dst[offset:], source[:length])
+			dst[offset+int(length)] = ','
+		}
+		offset += int(length) + 1
+	}
+	return dst[:offset-1]
 }

@@ -139,67 +139,99 @@ done:
 	VZEROUPPER
 	RET
 
+CONSTANT(spaces, $0x2020202020202020)
+CONSTANT(quotes, $0x2222222222222222)
+CONSTANT(backslashes, $0x5c5c5c5c5c5c5c5c)
+
 // COPY_PIECE appends the CX bytes at AX to DI.
 #define COPY_PIECE(loop) \
-	XORQ    BX, BX;             \
-loop:                           \
-	VMOVDQU (AX)(BX*1), Y0;     \
-	VMOVDQU 32(AX)(BX*1), Y1;   \
-	VMOVDQU Y0, (DI)(BX*1);     \
-	VMOVDQU Y1, 32(DI)(BX*1);   \
-	ADDQ    $64, BX;            \
-	CMPQ    BX, CX;             \
-	JB      loop;               \
+	XORL    BX, BX;         \
+loop:                       \
+	VMOVDQU (AX)(BX*1), Y0; \
+	VMOVDQU Y0, (DI)(BX*1); \
+	ADDQ    $32, BX;        \
+	CMPQ    BX, CX;         \
+	JB      loop;           \
 	ADDQ    CX, DI
 
-// func joinSeries(dst *byte, block *latestBlock) int
-TEXT ·joinSeries(SB), NOSPLIT, $0-24
-	MOVQ dst+0(FP), DI
-	MOVQ block+8(FP), SI
-	MOVQ latestBlock_prefixes(SI), R8
-	MOVQ latestBlock_prefixEnds(SI), R9
-	MOVQ latestBlock_prefixStart(SI), R10
-	MOVQ latestBlock_values+valueTexts_text(SI), R11
-	XORQ DX, DX
+// func joinSeries(dst *byte, printer *SeriesPrinter, names *byte, count int) (textBytes, nameBytes int)
+TEXT ·joinSeries(SB), NOSPLIT, $0-48
+	MOVQ    dst+0(FP), DI
+	MOVQ    printer+8(FP), SI
+	MOVQ    names+16(FP), R8
+	MOVQ    SeriesPrinter_timestamps+valueTexts_text(SI), R10
+	MOVQ    SeriesPrinter_values+valueTexts_text(SI), R11
+	MOVQ    SeriesPrinter_layout+SeriesLayout_BeforeValue(SI), AX
+	VMOVDQU (AX), X8
+	MOVQ    SeriesPrinter_layout+SeriesLayout_AfterValue(SI), AX
+	MOVQ    (AX), R12
+	VMOVDQU spaces<>(SB), Y5
+	VMOVDQU quotes<>(SB), Y6
+	VMOVDQU backslashes<>(SB), Y7
+	XORL    DX, DX
 
 next:
-	LEAQ (R8)(R10*1), AX
-	MOVL (R9)(DX*4), R12
-	MOVQ R12, CX
-	SUBQ R10, CX
-	MOVQ R12, R10
-	COPY_PIECE(prefix)
+	MOVQ SeriesPrinter_layout+SeriesLayout_BeforeName(SI), AX
+	MOVQ SeriesPrinter_layout+SeriesLayout_BeforeName+8(SI), CX
+	COPY_PIECE(beforeName)
 
-	MOVQ latestBlock_labels(SI), AX
-	MOVQ latestBlock_labels+8(SI), CX
-	COPY_PIECE(labels)
+	MOVBQSX (R8), CX
+	TESTQ   CX, CX
+	JS      refuse
+	INCQ    R8
+	XORL    BX, BX
 
-	MOVQ    latestBlock_timestamps(SI)(DX*8), AX
-	VMOVDQU timestampText_text(AX), Y0
-	VMOVDQU Y0, (DI)
-	ADDQ    timestampText_length(AX), DI
+name:
+	// As a signed byte, one that is not ASCII is also less than a space.
+	VMOVDQU   (R8)(BX*1), Y0
+	VMOVDQU   Y0, (DI)(BX*1)
+	VPCMPGTB  Y0, Y5, Y1
+	VPCMPEQB  Y0, Y6, Y2
+	VPCMPEQB  Y0, Y7, Y3
+	VPOR      Y2, Y1, Y1
+	VPOR      Y3, Y1, Y1
+	VPMOVMSKB Y1, R9
+	MOVQ      CX, AX
+	SUBQ      BX, AX
+	BZHIL     AX, R9, R9
+	JNZ       refuse
+	ADDQ      $32, BX
+	CMPQ      BX, CX
+	JB        name
+	ADDQ      CX, R8
+	ADDQ      CX, DI
 
-	MOVL latestBlock_values+valueTexts_offsets(SI)(DX*4), AX
-	MOVL latestBlock_values+valueTexts_lengths(SI)(DX*4), CX
-	ADDQ R11, AX
-	CMPQ CX, $32
-	JA   long
-	VMOVDQU (AX), Y0
+	MOVQ SeriesPrinter_layout+SeriesLayout_AfterName(SI), AX
+	MOVQ SeriesPrinter_layout+SeriesLayout_AfterName+8(SI), CX
+	COPY_PIECE(afterName)
+
+	MOVL    SeriesPrinter_timestamps+valueTexts_offsets(SI)(DX*4), AX
+	MOVL    SeriesPrinter_timestamps+valueTexts_lengths(SI)(DX*4), CX
+	VMOVDQU (R10)(AX*1), Y0
 	VMOVDQU Y0, (DI)
 	ADDQ    CX, DI
+	VMOVDQU X8, (DI)
+	ADDQ    SeriesPrinter_layout+SeriesLayout_BeforeValue+8(SI), DI
 
-close:
-	MOVW $0x7d5d, (DI) // A closing bracket and brace.
-	ADDQ $2, DI
+	MOVL SeriesPrinter_values+valueTexts_offsets(SI)(DX*4), AX
+	MOVL SeriesPrinter_values+valueTexts_lengths(SI)(DX*4), CX
+	ADDQ R11, AX
+	COPY_PIECE(value)
+	MOVQ R12, (DI)
+	ADDQ SeriesPrinter_layout+SeriesLayout_AfterValue+8(SI), DI
 
 	INCQ DX
-	CMPQ DX, latestBlock_prefixEnds+8(SI)
+	CMPQ DX, count+24(FP)
 	JB   next
 	SUBQ dst+0(FP), DI
-	MOVQ DI, ret+16(FP)
+	SUBQ names+16(FP), R8
+	MOVQ DI, textBytes+32(FP)
+	MOVQ R8, nameBytes+40(FP)
 	VZEROUPPER
 	RET
 
-long:
-	COPY_PIECE(value)
-	JMP close
+refuse:
+	MOVQ $0, textBytes+32(FP)
+	MOVQ $0, nameBytes+40(FP)
+	VZEROUPPER
+	RET

@@ -31,7 +31,7 @@ func appendNumber(dst []byte, kind row.Kind, bits uint64) []byte {
 }
 
 // powersOfFive holds 5^scale for every scale that findShortestDigits returns.
-var powersOfFive = func() (powers [23]uint64) {
+var powersOfFive = func() (powers [24]uint64) {
 	powers[0] = 1
 	for scale := 1; scale < len(powers); scale++ {
 		powers[scale] = 5 * powers[scale-1]
