@@ -66,6 +66,10 @@ func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
 	selectors := make([][]*labels.Matcher, len(texts))
 	var patterns RegexpMeter
 	for index, text := range texts {
+		selectors[index] = parsePlainSelector(text)
+		if selectors[index] != nil {
+			continue
+		}
 		if err := patterns.AddExpression(text); err != nil {
 			return nil, err
 		}
