@@ -63,7 +63,8 @@ func printRetention(status retention.Status) {
 	}
 	printPolicy("readings:", status.Readings)
 	printPolicy("rollups:", status.Rollups)
-	if status.Readings.Period != retention.Forever {
+	hasDeclaredDirections := len(status.Directions) > 1 // The first is store.DefaultDirections.
+	if status.Readings.Period != retention.Forever || hasDeclaredDirections {
 		fmt.Println("circular_mean of expired readings is kept only for:", strings.Join(status.Directions, " "))
 		fmt.Println("Declare other series of angles with retention set --directions before their readings expire.")
 	}

@@ -84,7 +84,7 @@ func (d Directory) ReadDirections(manifest *Manifest) (store.Directions, error) 
 	file := d.openSegment(newestShard, newest)
 	defer file.Close()
 	info, err := file.ReadInfo()
-	return store.Directions(info.Directions), err
+	return store.ParseStoredDirections(info.Directions), err
 }
 
 func (d Directory) openSegment(shard topology.ShardID, listed Segment) *segment.File {

@@ -104,8 +104,11 @@ func (s *Store) applyDirections(directions Directions) {
 }
 
 // Directions returns the declaration in force.
-func (s *Snapshot) Directions() Directions {
-	selectors, _ := s.directions.splitReplacedFloor()
+func (s *Snapshot) Directions() Directions { return ParseStoredDirections(string(s.directions)) }
+
+// ParseStoredDirections returns the declaration in segment.Header.Directions, without the selector of replacedFloorFormat.
+func ParseStoredDirections(stored string) Directions {
+	selectors, _ := Directions(stored).splitReplacedFloor()
 	return joinSelectors(selectors)
 }
 

@@ -127,3 +127,18 @@ func TestFiguresOutlastReadingsDiskLossAndRestore(t *testing.T) {
 	waitForFigures(restored, restored.Nodes[0], expected)
 	requireOutput(t, restored.Nodes[0], "Wa_avg", "retention", "set", "--readings", formatPeriod(3), "--rollups", "10y", "--confirm")
 }
+
+func TestRestoredClusterListsOnlyTheDeclaredDirections(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+	node := cluster.Nodes[0]
+	requireWrite(t, cluster, node, buildAngleDay(1))
+	requireOutput(t, node, "Wa_avg", "retention", "set", "--directions", "Wa_avg")
+	requireOutput(t, node, "Wa_avg", "retention", "set", "--readings", formatPeriod(3), "--confirm")
+	requireOutput(t, node, "pitch", "retention", "set", "--directions", "pitch")
+
+	directory := t.TempDir()
+	requireOutput(t, node, "", "backup", directory)
+	restored := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Backup: directory})
+	requireOutput(t, restored.Nodes[0], `.*"} pitch`+"\n", "retention", "set", "--readings", formatPeriod(3), "--confirm")
+}
