@@ -16,6 +16,8 @@ type SegmentOffer struct {
 	From topology.ReplicaID
 	// IsUrgent means that the group cannot commit without this replica.
 	IsUrgent bool
+	// CompactedIndex is the last index that the leader has only in segments. Until it has applied that, the replica needs no further offer.
+	CompactedIndex topology.LogIndex
 }
 
 // TakeSegmentOffer returns the latest offer once. The leader repeats it while it applies.
@@ -63,7 +65,7 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 	case MessageSegmentOffer:
 		r.acknowledgment.epoch = m.Epoch
 		if r.applied <= m.Position.Index { // Otherwise the offer predates an install.
-			r.offer = SegmentOffer{From: m.From, IsUrgent: m.Flag}
+			r.offer = SegmentOffer{From: m.From, IsUrgent: m.Flag, CompactedIndex: topology.LogIndex(m.Nonce)}
 		}
 	case MessageTimeoutNow:
 		if r.canCampaign() {

@@ -23,7 +23,7 @@ const (
 	// and a Position.Index of 1 that the follower declines a leadership transfer.
 	MessageHeartbeatResponse
 	// MessageSegmentOffer asks the follower to fetch the segment that follows its
-	// applied index. Flag means that commits wait for this transfer.
+	// applied index. Flag means that commits wait for this transfer, and Nonce is the index of the leader's Base.
 	MessageSegmentOffer
 	// MessageTimeoutNow hands leadership to the receiver.
 	MessageTimeoutNow

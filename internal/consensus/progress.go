@@ -35,6 +35,8 @@ type progress struct {
 	epoch                          uint64
 	readRound                      uint64
 	isRecovering, declinesTransfer bool
+	// isAfterSeal means that the offered segments end with one that was sealed for this follower.
+	isAfterSeal bool
 	// The remaining fields are tick numbers.
 	lastContact, lastAdvance, currentSince, sealDeadline uint64
 }
@@ -255,7 +257,8 @@ func (r *Replica) chooseCatchUp(p *progress) {
 			return
 		}
 		// The gap is in the memtable. A seal needs a commit, so it must not depend on this follower.
-		if !ok && r.hasActiveMajority(r.Membership(), p.id) {
+		// A second seal right after the first would only chase a shard that fills the gap faster than one download takes.
+		if !ok && !p.isAfterSeal && r.hasActiveMajority(r.Membership(), p.id) {
 			// The timeout starts once the seal is proposed.
 			if p.state != stateSealing && r.now >= p.sealDeadline || r.awaitsSealProposal(p) {
 				p.state = stateSealing
@@ -266,10 +269,11 @@ func (r *Replica) chooseCatchUp(p *progress) {
 			}
 		}
 	}
-	if p.state == stateSealing {
-		// The seal did not arrive in time. Use entries for as long again before the next attempt.
+	if p.state == stateSealing || p.isAfterSeal {
+		// The seal is late, or its segment is installed. Use entries for as long again before the next one.
 		p.sealDeadline = r.now + sealWaitElections*r.config.ElectionTicks
 	}
+	p.isAfterSeal = false
 	p.state = stateStreaming
 }
 
@@ -284,8 +288,9 @@ func (r *Replica) IsSealRequested() bool {
 }
 
 func (r *Replica) offerSegments(p *progress) {
+	p.isAfterSeal = p.isAfterSeal || p.state == stateSealing
 	p.state = stateSegments
 	p.sealDeadline = 0
 	isUrgent := r.Membership().IsVoter(p.id) && !r.hasActiveMajority(r.Membership(), p.id)
-	r.send(Message{Kind: MessageSegmentOffer, To: p.id, Epoch: p.epoch, Flag: isUrgent, Position: Position{Index: p.applied}})
+	r.send(Message{Kind: MessageSegmentOffer, To: p.id, Epoch: p.epoch, Flag: isUrgent, Position: Position{Index: p.applied}, Nonce: uint64(r.log.base.Index)})
 }

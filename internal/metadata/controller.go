@@ -3,7 +3,6 @@ package metadata
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -17,9 +16,6 @@ import (
 
 const leadershipCheckInterval = 250 * time.Millisecond
 
-// errUnchanged ends an update that has nothing to write.
-var errUnchanged = errors.New("the cluster map is unchanged")
-
 // controller is the writer of the map during one term of the metadata group.
 // All that a successor needs is in the map, so it may stop at any point.
 type controller struct {
@@ -29,11 +25,7 @@ type controller struct {
 	// reconcileDue and pushDue wake the reconciliation and push loops.
 	reconcileDue, pushDue chan struct{}
 
-	// updateMutex serializes updates.
-	updateMutex sync.Mutex
-	// lastVersion is the version of the last attempted write. A write with an
-	// unknown outcome may still commit, so its version is never used again.
-	lastVersion uint64
+	writer mapWriter
 
 	// mutex guards the three fields below.
 	mutex sync.Mutex
@@ -76,6 +68,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{},
 			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
 		}
+		c.writer = mapWriter{loadMap: a.Map, commitMap: c.commitMap}
 		if err := c.run(termCtx); err != nil && termCtx.Err() == nil {
 			c.logger.Warn("cannot start the controller", "error", err)
 		}
@@ -218,22 +211,11 @@ func (c *controller) startWorker(ctx context.Context, worker *groupWorker) {
 }
 
 // update commits and publishes the result of change, which may modify its argument.
-func (c *controller) update(change func(next *Map) error) error {
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
-	next := c.agent.Map().clone()
-	next.Version = max(next.Version, c.lastVersion) + 1
-	if err := change(next); errors.Is(err, errUnchanged) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := next.validate(); err != nil {
-		return err
-	}
-	next.encode()
-	c.lastVersion = next.Version
-	if err := writeStoredMap(c.agent.engine.Load(), c.term, next); err != nil {
+func (c *controller) update(change func(next *Map) error) error { return c.writer.update(change) }
+
+func (c *controller) commitMap(next *Map) error {
+	err := writeStoredMap(c.agent.engine.Load(), c.term, next)
+	if err != nil {
 		return err
 	}
 	c.agent.install(next)

@@ -13,8 +13,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// digestTimeout bounds the reading of one whole shard.
-const digestTimeout = 48 * time.Hour
+const (
+	// digestTimeout bounds the reading of one whole shard.
+	digestTimeout = 48 * time.Hour
+	// catchUpWait is how long a leader repeats a change that needs a member to catch up, before the controller looks at the group again.
+	catchUpWait = time.Second
+)
 
 // replicaOperation is an action on one node's replica of a shard.
 type replicaOperation string
@@ -104,9 +108,9 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 	case operationAddLearner:
 		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.AddLearner, Replica: request.Replica})
 	case operationPromote:
-		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Promote, Replica: request.Replica})
+		err = a.changeMembership(ctx, group, consensus.Change{Kind: consensus.Promote, Replica: request.Replica})
 	case operationRemove:
-		err = engine.ChangeMembership(ctx, shard, consensus.Change{Kind: consensus.Remove, Replica: request.Replica})
+		err = a.changeMembership(ctx, group, consensus.Change{Kind: consensus.Remove, Replica: request.Replica})
 	case operationTransfer:
 		err = engine.TransferLeadership(shard, request.Replica.Node())
 	case operationDigest:
@@ -114,11 +118,30 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 	default:
 		err = refusef("unknown replica operation %q", request.Operation)
 	}
-	if errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind) {
+	if isMemberBehind(err) {
 		reply.IsLearnerBehind = true
 		err = nil
 	}
 	return reply, err
+}
+
+func isMemberBehind(err error) bool {
+	return errors.Is(err, consensus.ErrLearnerBehind) || errors.Is(err, consensus.ErrVoterBehind)
+}
+
+// changeMembership repeats change while a member is behind and the map has the same group. A repetition by the controller would cost three calls.
+func (a *Agent) changeMembership(ctx context.Context, group *Group, change consensus.Change) error {
+	deadline := time.Now().Add(catchUpWait)
+	for {
+		err := a.engine.Load().ChangeMembership(ctx, group.Shard, change)
+		if !isMemberBehind(err) || time.Now().After(deadline) {
+			return err
+		}
+		sleep(ctx, replica.TickInterval)
+		if ctx.Err() != nil || a.Map().Group(group.Shard).Version != group.Version {
+			return err
+		}
+	}
 }
 
 // describeGroup returns the leader's report with a committed membership that was current during the call.

@@ -76,7 +76,11 @@ func (model *planModel) converge() int {
 			group.Move.Remove = move.remove
 			if move.target != 0 {
 				incoming[move.target]++
-				if incoming[move.target] > maxMovesPerTarget || group.replicaOn(move.target) != 0 {
+				limit := maxMovesPerTarget
+				if len(model.down) > 0 || len(group.Replicas) < ReplicationFactor {
+					limit *= urgentMoveFactor
+				}
+				if incoming[move.target] > limit || group.replicaOn(move.target) != 0 {
 					model.t.Fatalf("move %+v is number %d to its target, for replicas %v", move, incoming[move.target], group.Replicas)
 				}
 				model.generation++

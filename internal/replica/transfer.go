@@ -19,6 +19,8 @@ const (
 	maxDownloads       = 12
 	maxUrgentDownloads = 24
 	transferChunkBytes = 1 << 20
+	// chunkMemoryDivisor limits a chunk by the memory for memtables.
+	chunkMemoryDivisor = 64
 	transferTimeout    = 15 * time.Second
 	// offerTicks is how long an offer stays valid. The leader repeats it with every heartbeat.
 	offerTicks = 2 * HeartbeatTicks
@@ -228,7 +230,7 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 		r.paused = append(r.paused, d)
 		return
 	}
-	size := min(remaining, transferChunkBytes, r.maintenance.sealBytes/4+1)
+	size := min(remaining, transferChunkBytes, max(r.maintenance.sealBytes/4, r.options.MemoryBytes/chunkMemoryDivisor)+1)
 	if !d.isUrgent {
 		r.budgetBytes -= size
 	}
@@ -284,6 +286,9 @@ func (r *segmentReceiver) install(d *download) {
 			g.core.Install(decodeStorePosition(d.descriptor.Last))
 			g.transfer.repairIndex = d.descriptor.Last.Index + 1
 			g.transfer.offerExpiry = 0
+			if !d.isRepair && g.core.Applied() < g.transfer.offer.CompactedIndex { // The next offer would cost a sync and a round trip.
+				g.transfer.offerExpiry = r.now + offerTicks
+			}
 			if d.isRepair {
 				r.counters.Repairs++
 			} else {
