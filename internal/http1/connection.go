@@ -36,7 +36,6 @@ type connection struct {
 	socket        net.Conn
 	remoteAddress string
 	tlsState      *tls.ConnectionState
-	input         *socketReader
 	reader        *bufio.Reader
 	header        http.Header // Of the response; reused.
 	usage         usage
@@ -79,10 +78,10 @@ func (d *deadline) expireIfDue(now time.Time) {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
-		server: server, socket: socket, remoteAddress: socket.RemoteAddr().String(), input: newSocketReader(socket), header: http.Header{},
+		server: server, socket: socket, remoteAddress: socket.RemoteAddr().String(), header: http.Header{},
 		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
 	}
-	c.reader = bufio.NewReader(c.input)
+	c.reader = bufio.NewReader(socket)
 	c.usage.memory = server.budget.NewReservation(memory.Connections)
 	c.usage.waitStart.Store(time.Now().UnixNano())
 	return c
@@ -136,7 +135,6 @@ func (c *connection) serve() {
 	c.server.removeConnection(c)
 	if successor != nil {
 		c.setDeadlines(time.Time{}, time.Time{})
-		c.input.restoreWakeUps()
 	}
 	if successor == nil || !c.server.handOver(c, successor) {
 		c.usage.release()
@@ -227,7 +225,6 @@ func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 	if request.ContentLength == 0 {
 		running.body.markComplete()
 	}
-	c.input.expectBytes(request.ContentLength - int64(c.reader.Buffered()))
 	request = request.WithContext(ctx)
 	request.RemoteAddr = c.remoteAddress
 	request.TLS = c.tlsState

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/poller"
 )
 
 const (
@@ -142,7 +143,7 @@ func (s *Server) evictConnections() {
 
 // refuseConnection answers a connection that cannot be charged. The reset that unread data causes may overtake the answer.
 func refuseConnection(socket net.Conn, cause error) {
-	plain, isPlain := socket.(*net.TCPConn)
+	plain, isPlain := socket.(*poller.Socket)
 	if isPlain { // The send buffer of a new connection is empty, so this does not block.
 		_, _ = io.WriteString(plain, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\n\r\n"+
 			`{"code":"unavailable","outcome":"rejected","error":"`+cause.Error()+`","message":"`+cause.Error()+`"}`)

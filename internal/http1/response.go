@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
@@ -130,15 +131,15 @@ func (r *response) send(data []byte, isLast bool) {
 		fmt.Fprintf(prefix, "%x\r\n", size)
 	}
 	prefix.Write(buffered.Bytes()) // Over TLS, each element of vectors is a record and a system call.
-	vectors := append(make(net.Buffers, 0, 4), prefix.Bytes(), data)
+	vectors := append(make([][]byte, 0, 4), prefix.Bytes(), data)
 	if r.isChunked && size > 0 {
 		vectors = append(vectors, chunkEnd)
 	}
 	if r.isChunked && isLast {
 		vectors = append(vectors, lastChunk)
 	}
-	if r.connection.tlsState == nil {
-		_, r.err = vectors.WriteTo(r.connection.socket)
+	if plain, isPlain := r.connection.socket.(*poller.Socket); isPlain {
+		_, r.err = plain.WriteVectors(vectors...)
 		return
 	}
 	for _, vector := range vectors {

@@ -51,7 +51,7 @@ type Server struct {
 }
 
 // NewServer returns a server with the Handler, ReadHeaderTimeout, IdleTimeout and ErrorLog of standard, which must all be set.
-// It takes standard over. A listener with TLS must come from transport.NewTLSListener.
+// It takes standard over. listener must come from poller.NewListener, with TLS through transport.NewTLSListener.
 // Connections and headers are charged to budget, which may be nil.
 func NewServer(listener net.Listener, standard *http.Server, budget *memory.Budget) *Server {
 	s := &Server{

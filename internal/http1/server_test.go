@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
@@ -61,7 +62,7 @@ func listen(t testing.TB) net.Listener {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	return listener
+	return poller.NewListener(listener, poller.Deferrable)
 }
 
 func startServer(t testing.TB, listener net.Listener, standard *http.Server) *Server {

@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/http1"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 )
 
@@ -37,6 +38,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	}}
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)
 	s.slowReaders = newSlowClients(config.Memory, memory.Queries)
+	listener = poller.NewListener(listener, poller.Deferrable)
 	if config.HTTPTLS != nil {
 		listener = transport.NewTLSListener(listener, config.HTTPTLS)
 	}

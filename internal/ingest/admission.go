@@ -7,6 +7,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 )
 
 const (
@@ -87,6 +88,7 @@ func (r *reservation) acquireSlot() error {
 
 // yieldSlot lets waiting requests compute, so that a large request does not delay small ones.
 func (r *reservation) yieldSlot() error {
+	runqueue.ShareIfDelayed()
 	r.slot.Release()
 	return r.acquireSlot()
 }

@@ -11,13 +11,14 @@ import (
 // Polling at intervals saves wake-ups from one event per interval on. The rate is measured over sampleIntervals.
 const sampleIntervals = 32
 
-var interval, phase atomic.Int64
+// interval and lead are the arguments of SetInterval.
+var interval, lead atomic.Int64
 
-// SetInterval lets Deferrable sockets be polled only at the multiples of newInterval, minus lead, on the system's clock.
+// SetInterval lets Deferrable sockets be polled only at the multiples of newInterval, minus newLead, on the system's clock.
 // That happens while they have at least one event per interval. With zero, they wake the process at once.
-func SetInterval(newInterval, lead time.Duration) {
+func SetInterval(newInterval, newLead time.Duration) {
 	interval.Store(int64(newInterval))
-	phase.Store(int64(lead))
+	lead.Store(int64(newLead))
 }
 
 // deferral belongs to the loop's goroutine.
@@ -51,6 +52,6 @@ func (l *eventLoop) updateDeferral(eventCount int) {
 		}
 	}
 	if d.isFrequent {
-		setTimer(d.timer, period-time.Duration(now.UnixNano()+phase.Load())%period)
+		setTimer(d.timer, period-time.Duration(now.UnixNano()+lead.Load())%period)
 	}
 }

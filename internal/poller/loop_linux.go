@@ -124,9 +124,11 @@ func (l *eventLoop) dispatchEvents() {
 	}
 }
 
-// notifySources requires the mutex.
+// notifySources requires the mutex. The runtime runs the goroutine that was woken last before the
+// others, so the first event is notified last. Immediate sockets then precede deferrable ones.
 func (l *eventLoop) notifySources() {
-	for _, event := range l.events {
+	for index := range l.events {
+		event := l.events[(index+1)%len(l.events)]
 		if int(event.Fd) < len(l.sources) && l.sources[event.Fd] != nil {
 			l.sources[event.Fd].notify(event.Events)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -77,7 +78,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
-	defer time.AfterFunc(p.Timeout, expire).Stop()
+	defer runqueue.AfterFunc(p.Timeout, expire).Stop()
 	shards := visited.Shards
 	if p.Consistency == ConsistencyLeader {
 		if err := s.checkLeaderlessShards(ctx, shards); err != nil {

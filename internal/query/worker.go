@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
@@ -130,6 +131,7 @@ func (w *worker) charge(cost int) error {
 
 func (w *worker) endSliceIfDue() error {
 	w.cost = 0
+	runqueue.ShareIfDelayed()
 	if w.pacer.slot.Elapsed() < admission.SliceDuration {
 		return nil
 	}

@@ -42,7 +42,7 @@ func (h *proposalHandler) deferProposal(g *group, p *proposal) {
 	deferred := *p
 	deferred.data = slices.Clone(p.data)
 	d.proposals = append(d.proposals, deferred)
-	d.sizeBytes = d.sizeBytes + int64(len(p.data))
+	d.sizeBytes += int64(len(p.data))
 }
 
 func (h *proposalHandler) resumeProposals(g *group) {

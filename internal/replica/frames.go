@@ -77,6 +77,17 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 			if decoder.Err() == nil {
 				h.router.HandleRoute(from, shard, route)
 			}
+		case frame.KindReadStateQuery:
+			queryID := decoder.Uint64()
+			if decoder.Err() == nil {
+				state := h.ReadState(shard)
+				h.outbox.AddReadState(from, shard, queryID, &state)
+			}
+		case frame.KindReadState:
+			queryID, state := frame.DecodeReadState(&decoder)
+			if decoder.Err() == nil {
+				h.peerReads.handleState(from, shard, queryID, &state)
+			}
 		case frame.KindLagNotice:
 			h.health.caughtUpTick = h.now + settleTicks
 		case frame.KindSeriesMemory:
@@ -159,4 +170,5 @@ func (h *Host) HandleDisconnect(node topology.NodeID) {
 		h.queueAdvance(g)
 	}
 	h.router.HandleDisconnect(node)
+	h.peerReads.handleDisconnect(node)
 }

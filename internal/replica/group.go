@@ -86,7 +86,6 @@ func (g *group) FindSegment(index topology.LogIndex) (last topology.LogIndex, si
 func (g *group) isLeader() bool { return g.core.Role() == consensus.Leader }
 
 func (h *Host) advanceGroup(g *group) {
-	h.publishReadState(g)
 	if g.core.Leader() != g.leader || g.core.Term() != g.term {
 		g.leader = g.core.Leader()
 		g.term = g.core.Term()
@@ -158,7 +157,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 	switch entry.Kind {
 	case consensus.EntryCommand:
 		command := entry.Data[RequestIDBytes:]
-		g.appliedBytes = g.appliedBytes + int64(len(command))
+		g.appliedBytes += int64(len(command))
 		g.applyTick = h.now
 		resolution = g.store.Apply(g.core.Applied(), command)
 		// A deletion or retention floor frees disk space only once it is in a segment.

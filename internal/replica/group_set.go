@@ -7,7 +7,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
-	"github.com/juniper-grid/sensorlog/internal/replica/readstate"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -28,8 +27,7 @@ type groupSet struct {
 	// advanceQueue holds the groups that may have work for Host.Advance.
 	advanceQueue []*group
 
-	outbox     *frame.Outbox
-	readStates readstate.Table
+	outbox *frame.Outbox
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int
 }
@@ -79,14 +77,6 @@ func (s *groupSet) withGroup(shard topology.ShardID, action func(*group) error) 
 	}
 	s.queueAdvance(g)
 	return action(g)
-}
-
-func (s *groupSet) publishReadState(g *group) {
-	if g.isDropped {
-		s.readStates.Publish(g.shard, consensus.ReadState{}, 0)
-		return
-	}
-	s.readStates.Publish(g.shard, g.core.ReadState(), g.core.Leader().Node())
 }
 
 func (s *groupSet) answer(g *group, p *proposal, outcome Outcome, detail []byte) {

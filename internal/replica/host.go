@@ -97,6 +97,7 @@ type Host struct {
 	leadership   *leadership
 	lifecycle    *lifecycle
 	placement    *placementReader
+	peerReads    *peerReader
 }
 
 // newHost returns a Host without replicas and without a WAL. A job depends only on those that precede it, except through functions.
@@ -122,6 +123,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	h.leadership = &leadership{groupSet: set, persistence: h.persistence, health: h.health}
 	h.lifecycle = &lifecycle{groupSet: set, persistence: h.persistence, sender: h.sender, proposals: h.proposals}
 	h.placement = &placementReader{groupSet: set}
+	h.peerReads = &peerReader{groupSet: set, startRead: h.StartRead, excludedUntil: map[topology.NodeID]uint64{}}
 	return h
 }
 
@@ -154,6 +156,7 @@ func (h *Host) Tick() {
 	h.sender.tick()
 	h.lifecycle.tick()
 	h.placement.tick()
+	h.peerReads.tick()
 	h.router.Tick()
 }
 
@@ -225,6 +228,7 @@ func (h *Host) Status() []Status {
 func (h *Host) Interrupt() {
 	h.cancel()
 	h.router.CancelAll()
+	h.peerReads.removeReads(func(*peerRead) bool { return true })
 	for _, g := range h.sortedGroups {
 		g.failReads(ErrStopped)
 	}

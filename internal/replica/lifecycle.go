@@ -126,7 +126,6 @@ func (c *lifecycle) dropReplica(shard topology.ShardID, id topology.ReplicaID) e
 	}
 	g.isDropped = true
 	g.dropSyncCount = c.persistence.startCount + 1
-	c.publishReadState(g)
 	c.proposals.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	g.cancelTransfer()

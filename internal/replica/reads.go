@@ -2,9 +2,9 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/replica/readstate"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -42,7 +42,7 @@ func (h *Host) StartRead(read *Read) {
 		g := h.groups.find(shard)
 		switch {
 		case read.PeerStates != nil && g != nil:
-			h.startPeerRead(g, read, slot)
+			h.applyPeerState(g, read, slot)
 		case read.IsLinearizable && g != nil && g.isLeader():
 			g.reads = append(g.reads, pendingRead{read: read, slot: slot, round: g.core.RequestRead()})
 			h.queueAdvance(g)
@@ -61,7 +61,7 @@ func (h *Host) StartRead(read *Read) {
 	read.decrement()
 }
 
-func (h *Host) startPeerRead(g *group, read *Read, slot int) {
+func (h *Host) applyPeerState(g *group, read *Read, slot int) {
 	index, ok := g.core.ConfirmRead(&read.PeerStates[slot])
 	switch {
 	case !ok:
@@ -100,6 +100,16 @@ func (g *group) serveConfirmedReads() {
 	g.reads = waiting
 }
 
+// cancelRead fails the part of read that waits in g, if any.
+func (g *group) cancelRead(read *Read, err error) {
+	g.reads = slices.DeleteFunc(g.reads, func(pending pendingRead) bool {
+		if pending.read == read {
+			read.complete(pending.slot, ReadResult{Err: err})
+		}
+		return pending.read == read
+	})
+}
+
 func (g *group) failReads(err error) {
 	for _, pending := range g.reads {
 		pending.read.complete(pending.slot, ReadResult{Err: err})
@@ -118,6 +128,3 @@ func (g *group) takeSnapshot() ReadResult {
 	}
 	return ReadResult{Snapshot: snapshot, Index: index, Term: g.core.Term()}
 }
-
-// ReadStates returns the states that confirm reads. The table may be used concurrently with the Host.
-func (h *Host) ReadStates() *readstate.Table { return &h.readStates }

@@ -67,13 +67,6 @@ func ShareIfDelayed() {
 	go func() {}() // A new goroutine wakes an idle thread.
 }
 
-// Yield lets the goroutines that are queued on this thread run first. Unlike runtime.Gosched, it wakes no other thread.
-func Yield() {
-	if spinningThreadCount != nil && !isOverloaded.Load() {
-		yieldLocally()
-	}
-}
-
 // AfterFunc is time.AfterFunc within KeepLocal.
 func AfterFunc(delay time.Duration, action func()) (timer *time.Timer) {
 	KeepLocal(func() { timer = time.AfterFunc(delay, action) })

@@ -6,7 +6,6 @@ import (
 	"math"
 	"runtime/debug"
 	"sync/atomic"
-	_ "unsafe" // For go:linkname.
 )
 
 // schedulerPrefix has the layout of the start of runtime.schedt in Go 1.26.
@@ -19,9 +18,6 @@ type schedulerPrefix struct {
 
 // locateScheduler returns the address of runtime.sched.
 func locateScheduler() *schedulerPrefix
-
-//go:linkname yieldLocally runtime.goyield
-func yieldLocally()
 
 // spinningThreadCount is nil if the runtime's layout is not the expected one.
 var spinningThreadCount = findSpinningThreadCount()

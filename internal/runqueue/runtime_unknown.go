@@ -6,5 +6,3 @@ import "sync/atomic"
 
 // spinningThreadCount is nil, which leaves all scheduling to the runtime.
 var spinningThreadCount *atomic.Int32
-
-func yieldLocally() {}

@@ -12,7 +12,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/replica/readstate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -27,6 +26,8 @@ type readPlan struct {
 	isLinearizable bool
 	// peer, unless nil, is the node whose state confirms a linearizable read in place of a heartbeat round.
 	peer *node
+	// usesFrames makes the Host choose the peer, and fetch its state through the network.
+	usesFrames bool
 	// isThorough makes the read run every kind of query, instead of one.
 	isThorough bool
 	// holdTime is how long the snapshot is kept before it is queried, while files are merged and replaced.
@@ -59,7 +60,12 @@ func (s *simulation) startRead() {
 		}
 	}
 	if p := n.process; p != nil && !n.isAbandoned {
-		p.deliver(0, func() { s.read(p, plan, func(error) {}) })
+		p.deliver(0, func() {
+			s.read(p, plan, func(error) {})
+			if plan.isLinearizable {
+				s.read(p, readPlan{model: plan.model, isLinearizable: true, usesFrames: true}, func(error) {})
+			}
+		})
 	}
 }
 
@@ -100,9 +106,12 @@ func (s *simulation) read(p *process, plan readPlan, done func(error)) {
 			done(s.checkSnapshot(p.node, plan, result))
 		})
 	}}
-	if plan.peer == nil {
+	switch {
+	case plan.usesFrames:
+		p.host.StartPeerRead(read)
+	case plan.peer == nil:
 		p.host.StartRead(read)
-	} else {
+	default:
 		s.readWithPeer(p, plan.peer, read)
 	}
 }
@@ -112,14 +121,14 @@ func (s *simulation) readWithPeer(p *process, peer *node, read *replica.Read) {
 	if peer.process == nil || peer.isAbandoned {
 		return
 	}
-	reply, err := peer.process.host.ReadStates().AppendReply(nil, readstate.AppendRequest(nil, read.Shards))
-	if err == nil {
-		read.PeerStates = append(read.PeerStates, readstate.Decode(reply, 0))
-		p.deliver(s.delay(pick(s, time.Millisecond, time.Second)), func() { p.host.StartRead(read) })
-	}
+	read.PeerStates = append(read.PeerStates, peer.process.host.ReadState(read.Shards[0]))
+	p.deliver(s.delay(pick(s, time.Millisecond, time.Second)), func() { p.host.StartRead(read) })
 }
 
 func describeRead(n *node, plan readPlan) string {
+	if plan.usesFrames {
+		return "peer read through frames"
+	}
 	if plan.peer == nil {
 		return "leader read"
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -31,7 +32,7 @@ type connection struct {
 	instance        string                 // The peer's process.
 	supportedFormat topology.FormatVersion // Of the peer's process.
 	stream          uint32                 // Labels the frames sent on this connection.
-	direct          *directWriter
+	direct          *poller.Socket         // Nil with TLS. The sender writes to it itself, which saves a copy and a goroutine wake-up per frame.
 	header          [frameHeaderBytes]byte
 	queue, spare    []byte
 	flushing        bool // flushQueue is running.
@@ -56,7 +57,7 @@ func (link *connection) attachLocked(socket net.Conn, header http.Header) {
 	link.socket = socket
 	link.supportedFormat = parseSupportedFormat(header)
 	link.checkFormatLocked()
-	link.direct = newDirectWriter(socket)
+	link.direct, _ = socket.(*poller.Socket)
 	link.startFlushLocked()
 }
 
@@ -66,7 +67,7 @@ func (link *connection) writeFrameLocked(stream uint32, payload []byte) {
 	link.active.Store(true)
 	header := appendFrameHeader(link.header[:0], stream, payload)
 	if link.direct != nil && !link.flushing {
-		count := link.direct.tryWrite(header, payload)
+		count, _ := link.direct.TryWrite(header, payload) // The write of the queued remainder reports an error.
 		payload = payload[max(0, count-len(header)):]
 		header = header[min(count, len(header)):]
 	}

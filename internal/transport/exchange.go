@@ -140,7 +140,7 @@ func (transport *Transport) dialExchange(ctx context.Context, node topology.Node
 	if transport.lifetime.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	plain, err := newCallDialer().DialContext(ctx, "tcp", route.address)
+	plain, err := dialSocket(ctx, newCallDialer(), route.address)
 	if err != nil {
 		return nil, err
 	}

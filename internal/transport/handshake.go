@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -35,7 +36,7 @@ func (link *connection) dialAndReceive() error {
 	remote := link.peer
 	transport := link.peer.transport
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: buildTimeoutControl(retransmissionTimeout)}
-	plain, err := dialer.DialContext(transport.lifetime, "tcp", link.dialedAddress)
+	plain, err := dialSocket(transport.lifetime, &dialer, link.dialedAddress)
 	if err != nil {
 		return err
 	}
@@ -59,14 +60,14 @@ func (link *connection) dialAndReceive() error {
 }
 
 // encryptDialedSocket returns plain unless the Transport uses TLS.
-func (transport *Transport) encryptDialedSocket(plain net.Conn, address string) net.Conn {
+func (transport *Transport) encryptDialedSocket(plain *poller.Socket, address string) net.Conn {
 	if transport.clientTLS == nil {
 		return plain
 	}
 	config := transport.clientTLS.Clone()
 	host, _, _ := net.SplitHostPort(address) // The dial has parsed it.
 	config.ServerName = cmp.Or(config.ServerName, host)
-	return tls.Client(newRecordSocket(plain.(*net.TCPConn)), config)
+	return tls.Client(&recordSocket{Socket: plain}, config)
 }
 
 // upgradeRoute is what makes two upgraded connections to a node interchangeable.

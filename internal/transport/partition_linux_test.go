@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,24 +15,20 @@ func setPacketDrop(node *testNode, drop bool) {
 	if !drop {
 		filter.K = 1 << 30 // The number of bytes to accept.
 	}
-	attachFilter := func(socket syscall.Conn) {
-		raw, err := socket.SyscallConn()
-		if err == nil {
-			err = raw.Control(func(descriptor uintptr) {
-				program := &unix.SockFprog{Len: 1, Filter: &filter}
-				if err := unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program); err != nil {
-					node.t.Errorf("attach socket filter: %v", err)
-				}
-			})
-		}
+	attachFilter := func(descriptor int) error {
+		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &filter})
+	}
+	checkError := func(err error) {
 		if err != nil {
-			node.t.Errorf("access socket: %v", err)
+			node.t.Errorf("attach socket filter: %v", err)
 		}
 	}
-	attachFilter(node.listener.(*net.TCPListener))
+	raw, err := node.listener.(*net.TCPListener).SyscallConn()
+	checkError(err)
+	checkError(raw.Control(func(descriptor uintptr) { checkError(attachFilter(int(descriptor))) }))
 	node.visitConnections(func(link *connection) {
 		if link.socket != nil {
-			attachFilter(unwrapSocket(link.socket))
+			checkError(unwrapSocket(link.socket).Control(attachFilter))
 		}
 	})
 }

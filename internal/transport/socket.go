@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -8,14 +9,16 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/juniper-grid/sensorlog/internal/poller"
 )
 
 // unwrapSocket returns the TCP connection below an optional TLS layer.
-func unwrapSocket(socket net.Conn) *net.TCPConn {
+func unwrapSocket(socket net.Conn) *poller.Socket {
 	if encrypted, ok := socket.(*tls.Conn); ok {
-		return encrypted.NetConn().(*recordSocket).TCPConn
+		return encrypted.NetConn().(*recordSocket).Socket
 	}
-	return socket.(*net.TCPConn)
+	return socket.(*poller.Socket)
 }
 
 // buildTimeoutControl returns a net.Dialer.Control function that makes the
@@ -30,48 +33,16 @@ func buildTimeoutControl(timeout time.Duration) func(network, address string, ra
 
 // configureAcceptedSocket gives an upgraded socket the options of a dialed one.
 func configureAcceptedSocket(socket net.Conn, timeout time.Duration) error {
-	plain := unwrapSocket(socket)
-	raw, err := plain.SyscallConn()
+	return unwrapSocket(socket).Control(func(descriptor int) error {
+		return errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0), setUserTimeout(descriptor, timeout))
+	})
+}
+
+// dialSocket opens a connection that the poller serves.
+func dialSocket(ctx context.Context, dialer *net.Dialer, address string) (*poller.Socket, error) {
+	dialed, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(plain.SetKeepAlive(false), buildTimeoutControl(timeout)("", "", raw))
-}
-
-// directWriter writes to a socket from the sender's goroutine, which saves a
-// copy and a goroutine wake-up per frame. It is not safe for concurrent use.
-type directWriter struct {
-	raw     syscall.RawConn
-	write   func(descriptor uintptr) bool // Built once, so that tryWrite does not allocate.
-	buffers [2][]byte
-	count   int
-}
-
-// newDirectWriter returns nil if socket uses TLS.
-func newDirectWriter(socket net.Conn) *directWriter {
-	plain, isPlain := socket.(*net.TCPConn)
-	if !isPlain {
-		return nil
-	}
-	raw, err := plain.SyscallConn()
-	if err != nil {
-		return nil
-	}
-	writer := &directWriter{raw: raw}
-	writer.write = func(descriptor uintptr) bool {
-		count, _ := unix.Writev(int(descriptor), writer.buffers[:])
-		writer.count = max(0, count)
-		return true
-	}
-	return writer
-}
-
-// tryWrite returns the number of bytes that the socket took without blocking.
-// An error counts as 0: the write of the queued remainder reports it.
-func (writer *directWriter) tryWrite(header, payload []byte) int {
-	writer.buffers = [2][]byte{header, payload}
-	writer.count = 0
-	_ = writer.raw.Write(writer.write)
-	writer.buffers = [2][]byte{}
-	return writer.count
+	return poller.Adopt(dialed, poller.Immediate)
 }

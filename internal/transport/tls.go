@@ -2,11 +2,10 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
-	"io"
 	"net"
 	"sync"
-	"syscall"
+
+	"github.com/juniper-grid/sensorlog/internal/poller"
 )
 
 // recordBufferBytes is the amount of ciphertext that one system call moves.
@@ -20,55 +19,35 @@ var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
 // of 16 KiB, which costs more than the cipher: journal/security.md. recordSocket reads and
 // writes many records per call, and holds no buffer while it is idle.
 type recordSocket struct {
-	*net.TCPConn
-	raw syscall.RawConn
+	*poller.Socket
 
 	// crypto/tls serializes the calls of Read, which use these fields.
-	fill       func(descriptor uintptr) bool // Built once, so that Read does not allocate.
 	readBuffer *recordBuffer
 	unread     []byte
-	readError  error
 
 	writeMutex sync.Mutex
-	direct     *directWriter
 	// unwritten is non-nil during WriteCoalesced.
 	unwritten []byte
 }
 
-func newRecordSocket(plain *net.TCPConn) *recordSocket {
-	raw, _ := plain.SyscallConn() // It fails only for a nil connection.
-	socket := &recordSocket{TCPConn: plain, raw: raw, direct: newDirectWriter(plain)}
-	socket.fill = socket.fillBuffer
-	return socket
-}
-
-// fillBuffer returns false if the socket has nothing to read.
-func (s *recordSocket) fillBuffer(descriptor uintptr) bool {
+// fillBuffer may return without input.
+func (s *recordSocket) fillBuffer() error {
+	s.AwaitInput()
 	buffer := recordBuffers.Get().(*recordBuffer)
-	count, err := syscall.Read(int(descriptor), buffer[:])
-	if count > 0 {
-		s.readBuffer = buffer
-		s.unread = buffer[:count]
-		return true
+	count, err := s.TryRead(buffer[:])
+	if count == 0 {
+		recordBuffers.Put(buffer)
+		return err
 	}
-	recordBuffers.Put(buffer)
-	switch {
-	case errors.Is(err, syscall.EAGAIN):
-		return false
-	case err == nil:
-		s.readError = io.EOF
-	case !errors.Is(err, syscall.EINTR):
-		s.readError = err
-	}
-	return true
+	s.readBuffer = buffer
+	s.unread = buffer[:count]
+	return nil
 }
 
 func (s *recordSocket) Read(dst []byte) (int, error) {
 	for len(s.unread) == 0 {
-		if s.readError != nil {
-			return 0, s.readError
-		}
-		if err := s.raw.Read(s.fill); err != nil {
+		err := s.fillBuffer()
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -86,7 +65,7 @@ func (s *recordSocket) Write(record []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.unwritten == nil {
-		return s.TCPConn.Write(record)
+		return s.Socket.Write(record)
 	}
 	if len(s.unwritten)+len(record) > recordBufferBytes {
 		if err := s.flushLocked(); err != nil {
@@ -97,11 +76,8 @@ func (s *recordSocket) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-func (s *recordSocket) flushLocked() (err error) {
-	writtenBytes := s.direct.tryWrite(nil, s.unwritten)
-	if remainder := s.unwritten[writtenBytes:]; len(remainder) > 0 {
-		_, err = s.TCPConn.Write(remainder)
-	}
+func (s *recordSocket) flushLocked() error {
+	_, err := s.Socket.Write(s.unwritten)
 	s.unwritten = s.unwritten[:0]
 	return err
 }
@@ -137,10 +113,10 @@ func (listener recordListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newRecordSocket(plain.(*net.TCPConn)), nil
+	return &recordSocket{Socket: plain.(*poller.Socket)}, nil
 }
 
-// NewTLSListener is tls.NewListener for a TCP listener, with fewer system calls.
+// NewTLSListener is tls.NewListener for a listener from poller.NewListener, with fewer system calls.
 func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
 	return tls.NewListener(recordListener{listener}, config)
 }

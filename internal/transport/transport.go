@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -104,6 +105,7 @@ func Listen(config Config) (*Transport, error) {
 		routes: http.NewServeMux(), peers: map[topology.NodeID]*peer{},
 		firstDials: rate.NewLimiter(firstDialsPerSecond, firstDialBurst),
 	}
+	listener = poller.NewListener(listener, poller.Immediate)
 	if config.TLS != nil {
 		transport.clientTLS = config.TLS.Clone()
 		transport.clientTLS.NextProtos = nil // An upgrade needs HTTP/1.1.

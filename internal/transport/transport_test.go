@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -222,7 +223,9 @@ func TestResetsNeverReorderFrames(t *testing.T) {
 				if number == 100 {
 					[]*testNode{first, second}[round%2].visitConnections(func(link *connection) {
 						if link.socket != nil {
-							_ = unwrapSocket(link.socket).SetLinger(0) // Close then sends RST.
+							_ = unwrapSocket(link.socket).Control(func(descriptor int) error { // Close then sends RST.
+								return syscall.SetsockoptLinger(descriptor, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+							})
 							unwrapSocket(link.socket).Close()
 						}
 					})

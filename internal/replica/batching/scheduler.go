@@ -103,6 +103,12 @@ func (s *Scheduler) ReleaseDue() time.Duration { return s.releaseDue }
 // ExpectsBatch reports whether a batch will probably pass this node within the batch delay.
 func (s *Scheduler) ExpectsBatch() bool { return s.releaseDue != 0 || s.policy.isBusy }
 
+// IsHolding reports whether this node's clients are many and independent, so that their writes wait for the batch delay.
+func (s *Scheduler) IsHolding(now time.Duration) bool {
+	p := &s.policy
+	return p.isBusy && p.heldPeriodCount >= minTrialPeriods && now < p.lastRelease+loadPeriods*p.period
+}
+
 // IsBatchPassing reports whether a batch is about to leave this node, or has just reached it. Other work can share its wake-up and frames.
 func (s *Scheduler) IsBatchPassing(now time.Duration) bool {
 	return s.isReleaseDue(now) || s.appends.hasArrival || s.sync.hasArrival

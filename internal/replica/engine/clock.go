@@ -3,11 +3,19 @@ package engine
 import (
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 )
 
 // tickTolerance is how far a tick may move to share a wake-up and frames with a batch of writes.
 const tickTolerance = replica.TickInterval / 2
+
+// A node that holds writes for their batch polls its clients only pollsPerBatch times per batch. The last poll
+// precedes the batch by pollLead, so that its writes are parsed in time.
+const (
+	pollsPerBatch = 5
+	pollLead      = time.Millisecond
+)
 
 // clock is monotonic, and counts from the Unix epoch as the system knew it at start, so that the batches of all nodes coincide.
 type clock struct{ start time.Time }
@@ -62,12 +70,19 @@ func (e *Engine) emitOutputs() {
 	}
 	if due != e.alarmDue {
 		e.alarmDue = due
-		e.alarm.set(due - now)
+		e.alarm.Set(due - now)
 	}
 }
 
-func (e *Engine) handleAlarm() {
-	e.update(func() { e.alarmDue = 0 })
+func (e *Engine) serveAlarms() {
+	for {
+		e.update(func() { e.alarmDue = 0 })
+		select {
+		case <-e.alarm.Expired():
+		case <-e.stopped:
+			return
+		}
+	}
 }
 
 // advanceClock drops the ticks that a paused process has missed.
@@ -93,4 +108,9 @@ func (e *Engine) advanceClock(now time.Duration) {
 	}
 	s.due = max(s.due+interval, now+tickTolerance)
 	e.memtableMemory.Resize(h.MemoryBytes())
+	if h.Scheduler().IsHolding(now) {
+		poller.SetInterval(e.pollInterval, pollLead)
+	} else {
+		poller.SetInterval(0, 0)
+	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -81,8 +82,9 @@ type Engine struct {
 	memtableMemory                        memory.Reservation // Guarded by mutex.
 	startedWriteBytes, finishedWriteBytes atomic.Int64
 	clock                                 clock
-	alarm                                 *alarm
-	readPeers                             readPeers
+	alarm                                 *poller.Alarm
+	// pollInterval applies to client sockets while writes are held for their batch.
+	pollInterval time.Duration
 
 	mutex     sync.Mutex
 	host      *replica.Host
@@ -104,11 +106,12 @@ func Start(config Config) (*Engine, error) {
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
-	alarm, err := newAlarm()
+	alarm, err := poller.NewAlarm()
 	if err != nil {
 		return nil, err
 	}
 	e.alarm = alarm
+	e.pollInterval = config.MaxBatchDelay / pollsPerBatch
 	e.clock = clock{start: time.Now()}
 	e.ticks.due = e.clock.now() + replica.TickInterval
 	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)
@@ -130,16 +133,15 @@ func Start(config Config) (*Engine, error) {
 	e.isStopped = err != nil
 	e.mutex.Unlock()
 	if err != nil {
-		alarm.close()
+		alarm.Close()
 		return nil, err
 	}
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{e})
 	}
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
-	config.Transport.HandleExchange(readStatePath, e.serveReadStates)
 	config.Transport.SetReceiver((*engineEnvironment)(e))
-	e.jobs.Go(func() { alarm.run(e.handleAlarm) })
+	e.jobs.Go(e.serveAlarms)
 	return e, nil
 }
 
@@ -173,7 +175,7 @@ func (e *Engine) Stop(ctx context.Context) error {
 	if !isFirstCall {
 		return nil
 	}
-	e.alarm.close()
+	e.alarm.Close()
 	finished := make(chan error, 1)
 	go func() {
 		e.jobs.Wait()
@@ -184,41 +186,6 @@ func (e *Engine) Stop(ctx context.Context) error {
 		return err
 	case <-ctx.Done():
 		return fmt.Errorf("background disk work did not finish: %w", ctx.Err())
-	}
-}
-
-// Read returns a snapshot of the local replica of each shard. A linearizable read fails with
-// ErrNotLeader unless the shard is led here; any other with ErrNoReplica or ErrRecovering.
-func (e *Engine) Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult {
-	return e.awaitRead(ctx, &replica.Read{Shards: shards, IsLinearizable: isLinearizable})
-}
-
-func (e *Engine) awaitRead(ctx context.Context, read *replica.Read) []replica.ReadResult {
-	done := make(chan []replica.ReadResult, 1)
-	read.Done = func(results []replica.ReadResult) { done <- results }
-	err := replica.ErrStopped
-	isStarted := e.update(func() { e.host.StartRead(read) })
-	if isStarted {
-		select {
-		case results := <-done:
-			return results
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-			go func() { releaseSnapshots(<-done) }()
-		}
-	}
-	results := make([]replica.ReadResult, len(read.Shards))
-	for i := range results {
-		results[i].Err = err
-	}
-	return results
-}
-
-func releaseSnapshots(results []replica.ReadResult) {
-	for _, result := range results {
-		if result.Snapshot != nil {
-			result.Snapshot.Release()
-		}
 	}
 }
 

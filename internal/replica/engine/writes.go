@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 )
 
 // blockingWrite is one call of Engine.Write.
@@ -49,9 +50,14 @@ func (e *Engine) Write(parts []replica.Part, deadline time.Time, isBackfill bool
 // reportFinishedWrites runs after the Host's input has ended, because the callers reuse their memory.
 func (e *Engine) reportFinishedWrites() {
 	e.finishedWriteBytes.Store(e.host.FinishedWriteBytes())
-	for _, write := range e.finishedWrites {
-		write.finished <- struct{}{}
+	if len(e.finishedWrites) == 0 {
+		return
 	}
+	runqueue.KeepLocal(func() {
+		for _, write := range e.finishedWrites {
+			write.finished <- struct{}{}
+		}
+	})
 	clear(e.finishedWrites)
 	e.finishedWrites = e.finishedWrites[:0]
 }

@@ -30,6 +30,9 @@ const (
 	// The further kinds need format version 2. Release 0.2.0 has other uses for 5 to 7.
 	KindSeriesMemory Kind = 8
 	KindLagNotice    Kind = 9
+	// These need format version 3.
+	KindReadStateQuery Kind = 10
+	KindReadState      Kind = 11
 )
 
 // Header starts a frame.

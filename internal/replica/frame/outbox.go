@@ -130,6 +130,12 @@ func (o *Outbox) AddLagNotice(node topology.NodeID) { o.beginRecord(node, KindLa
 // QueuedCount returns the number of frames that Flush would send.
 func (o *Outbox) QueuedCount() int { return len(o.queue) }
 
+// HasFrame reports whether Flush has a frame for node.
+func (o *Outbox) HasFrame(node topology.NodeID) bool {
+	f := o.byNode[node]
+	return f != nil && f.isQueued
+}
+
 // SentCount returns the number of frames that were sent so far.
 func (o *Outbox) SentCount() int64 { return o.sentCount }
 
