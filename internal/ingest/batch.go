@@ -28,6 +28,9 @@ type batch struct {
 	retentionFloor int64
 	requiredFloor  int64 // See row.Omissions.
 	readingCount   int
+	// fragmentCount is the number of rows that may share their source and timestamp with others.
+	fragmentCount int
+	joiner        row.Joiner
 
 	rows    []byte
 	staging []byte // The charged buffer; rows leaves it if one line outgrows the spare capacity.
@@ -161,7 +164,7 @@ const maxPooledBytes = 4 << 20
 // release returns the batch and its resources to the writer.
 func (b *batch) release() {
 	b.releaseAll()
-	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), 128*cap(b.resolvedRows), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key)) > maxPooledBytes {
+	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), 128*cap(b.resolvedRows), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key), b.joiner.SizeBytes()) > maxPooledBytes {
 		return
 	}
 	b.resetDestinations()
@@ -170,7 +173,14 @@ func (b *batch) release() {
 	clear(b.binaryParts)
 	b.binaryParts = b.binaryParts[:0]
 	clear(b.parser.tags[:cap(b.parser.tags)])
-	b.records, b.namedHashes, b.parts = b.records[:0], b.namedHashes[:0], b.parts[:0]
-	b.rejections, b.rows, b.staging, b.cache, b.readingCount = rejections{}, nil, nil, nil, 0
+	b.records = b.records[:0]
+	b.namedHashes = b.namedHashes[:0]
+	b.parts = b.parts[:0]
+	b.rejections = rejections{}
+	b.rows = nil
+	b.staging = nil
+	b.cache = nil
+	b.readingCount = 0
+	b.fragmentCount = 0
 	b.writer.batches.Put(b)
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/gunzip"
-	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
 // yieldBytes is the amount of input that a request decompresses or parses before it yields.
@@ -50,7 +49,7 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	}
 	expectedBytes := int(max(request.ContentLength, 0))
 	initialBytes := min(expectedBytes, firstUploadBytes)
-	if expectedBytes <= maxTrustedBytes && r.flow.memory.UsedBytes(memory.Writes)+2*int64(expectedBytes) < r.flow.limitBytes/4 {
+	if expectedBytes <= maxTrustedBytes && r.hasSpareMemory(2*expectedBytes) {
 		initialBytes = expectedBytes
 	}
 	body, err := r.readAll(request.Body, initialBytes, expectedBytes)

@@ -34,14 +34,12 @@ func (n namespace) hashSource(spelling []byte) sourceHash {
 	return sourceHash{Hi: hash.Hi ^ n.Hi, Lo: hash.Lo ^ n.Lo}
 }
 
-// cachedSource is what a line needs to become a numbered row.
+// cachedSource is the content of a cacheEntry.
 type cachedSource struct {
 	layout      *layout // Nil if the source is not cached.
 	id          row.SourceID
 	destination sharding.Destination
 	epoch       sharding.Epoch
-	// destinationIndex is set by batch.findSources.
-	destinationIndex destinationIndex
 }
 
 // cacheEntry holds one spelling. Writers store target before location, and readers load them in the opposite
@@ -143,7 +141,8 @@ func (c *sourceCache) locateEntry(number entryNumber) *cacheEntry {
 
 // findNumber returns the number of the entry of hash, or 0.
 func (c *sourceCache) findNumber(hash sourceHash) (number entryNumber) {
-	table, tag := c.selectTable(hash), hash.computeTag()
+	table := c.selectTable(hash)
+	tag := hash.computeTag()
 	for index := table.findFirstIndex(tag); ; index++ {
 		index, number = table.findTag(tag, index)
 		if number == 0 || c.locateEntry(number).hash == hash {
@@ -158,14 +157,13 @@ func (c *sourceCache) readSource(number entryNumber) cachedSource {
 		return cachedSource{}
 	}
 	entry := c.locateEntry(number)
-	location := entry.location.Load()
+	destination, epoch := decodeLocation(entry.location.Load())
 	target := entry.target.Load()
-	return cachedSource{
-		layout:      (*c.layouts.Load())[uint32(target)].Load(),
-		id:          row.SourceID(target >> 32),
-		destination: sharding.Destination{Shard: topology.ShardID(uint16(location >> 32)), Generation: sharding.DirectoryEpoch(location >> 48)},
-		epoch:       uint32(location),
-	}
+	return cachedSource{layout: (*c.layouts.Load())[uint32(target)].Load(), id: row.SourceID(target >> 32), destination: destination, epoch: epoch}
+}
+
+func decodeLocation(location uint64) (sharding.Destination, sharding.Epoch) {
+	return sharding.Destination{Shard: topology.ShardID(uint16(location >> 32)), Generation: sharding.DirectoryEpoch(location >> 48)}, uint32(location)
 }
 
 // storeSource replaces the entry with the given number, or for 0 adds one for hash. The

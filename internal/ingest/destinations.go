@@ -24,6 +24,7 @@ type destinationState struct {
 	firstRecord, lastRecord int32
 	sizeBytes               int
 	command                 []byte
+	unjoinedCommand         []byte // Set while the part has a joined command.
 	omittedRows             row.Fingerprints
 }
 

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"math/bits"
+	"math/rand/v2"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,19 +36,36 @@ type dictionary struct {
 // nameSlot is one name of a dictionary: its range in dictionary.text.
 type nameSlot struct{ offset, length uint32 }
 
+// nameMultipliers keep clients from predicting the result of hashName.
+var nameMultipliers = [5]uint64{rand.Uint64() | 1, rand.Uint64() | 1, rand.Uint64() | 1, rand.Uint64() | 1, rand.Uint64() | 1}
+
+// hashName hashes text[start:end] in blocks of 32 bytes, the last of which is padded with zeros. scan_amd64.s computes the same.
+func hashName(text paddedText, start, end int) (hash uint64) {
+	for ; start < end; start += 32 {
+		for index, multiplier := range nameMultipliers[:min(4, (end-start+7)/8)] {
+			position := start + 8*index
+			word := text.wordAt(position) & (1<<(8*min(end-position, 8)) - 1)
+			high, low := bits.Mul64(word, multiplier)
+			hash += high ^ low
+		}
+		high, low := bits.Mul64(hash, nameMultipliers[4])
+		hash = high ^ low
+	}
+	return hash
+}
+
 // newDictionary indexes the names that end at the offsets ends of text.
 func newDictionary(text []byte, ends []uint32) *dictionary {
 	created := &dictionary{
 		slots: make([]nameSlot, len(ends)),
 		text:  append(make([]byte, 0, len(text)+paddingBytes), text...),
-		table: make([]uint32, 2<<bits.Len(uint(len(ends)))),
+		table: make([]uint32, 4<<bits.Len(uint(len(ends)))),
 	}
 	mask := uint64(len(created.table) - 1)
 	var start uint32
 	for slot, end := range ends {
-		name := text[start:end]
 		created.slots[slot] = nameSlot{offset: start, length: end - start}
-		index := xxh3.HashSeed(name, hashSeed) & mask
+		index := hashName(paddedText(created.text), int(start), int(end)) & mask
 		for created.table[index] != 0 {
 			index = (index + 1) & mask
 		}
@@ -74,7 +92,7 @@ func (d *dictionary) findSlot(text paddedText, position int) int {
 	}
 	name := text[position:end]
 	mask := uint64(len(d.table) - 1)
-	for index := xxh3.HashSeed(name, hashSeed) & mask; ; index = (index + 1) & mask {
+	for index := hashName(text, position, end) & mask; ; index = (index + 1) & mask {
 		slot := int(d.table[index]) - 1
 		if slot < 0 || bytes.Equal(d.name(slot), name) {
 			return slot
@@ -87,7 +105,8 @@ func appendEscapedName(dst, name []byte) []byte {
 	copied := 0
 	for index, character := range name {
 		if character <= '=' && (character == ',' || character == '=' || character == ' ') {
-			dst, copied = append(append(dst, name[copied:index]...), '\\'), index
+			dst = append(append(dst, name[copied:index]...), '\\')
+			copied = index
 		}
 	}
 	dst = append(dst, name[copied:]...)

@@ -25,7 +25,7 @@ type lineParser struct {
 
 	lookaheads   [lookaheadLines]lookahead
 	scan         fieldScan
-	previousHash sourceHash
+	previousHash uint64 // Half of the previous line's sourceHash.
 	// previousEnd is the text from the last value to the newline of an earlier valid line, whose timestamp is previousTimestamp.
 	previousEnd       string
 	previousTimestamp int64
@@ -50,7 +50,9 @@ const wideLineBytes = 256
 
 // parseLines adds every line of text to the batch, as a row or as a rejection.
 func (p *lineParser) parseLines(text paddedText) error {
-	p.text, p.line = text, 1
+	p.text = text
+	p.scan.text = text
+	p.line = 1
 	defer p.dropReferences()
 	position := len(text) - len(bytes.TrimPrefix(text, byteOrderMark))
 	for position < len(text) {
@@ -62,7 +64,11 @@ func (p *lineParser) parseLines(text paddedText) error {
 				return err
 			}
 			p.stringLineCount = 0
-			position = p.parseLine(index) + 1
+			newline, isCached := p.parseCachedLine(index)
+			if !isCached {
+				newline = p.parseUncachedLine(index)
+			}
+			position = newline + 1
 			p.line += 1 + p.stringLineCount
 		}
 	}
@@ -70,19 +76,26 @@ func (p *lineParser) parseLines(text paddedText) error {
 }
 
 func (p *lineParser) dropReferences() {
-	p.text, p.scan, p.previousEnd = nil, fieldScan{}, ""
+	p.text = nil
+	p.scan = fieldScan{}
+	p.previousEnd = ""
 }
 
 // lookUpSources looks up the text after position and after the next newlines.
 func (p *lineParser) lookUpSources(position int) (count int) {
-	text, lookup := p.text, &p.batch.lookup
+	text := p.text
+	lookup := &p.batch.lookup
 	start := position
-	for limit := min(position+lookaheadBytes, len(text)); count < lookaheadLines && position < limit; count++ {
-		next := &p.lookaheads[count]
-		next.start = text.skipSpaces(position)
-		next.prefixEnd = text.findPrefixEnd(next.start)
-		lookup.hashes[count] = p.namespace.hashSource(text[next.start:next.prefixEnd])
-		position = text.findNewline(next.prefixEnd) + 1
+	count, position = text.findLines(&p.lookaheads, position, min(position+lookaheadBytes, len(text)))
+	var previousPrefix []byte
+	for index, next := range p.lookaheads[:count] {
+		prefix := text[next.start:next.prefixEnd]
+		if index > 0 && len(prefix) == len(previousPrefix) && p.batch.fragmentCount > 0 && bytes.Equal(prefix, previousPrefix) {
+			lookup.hashes[index] = lookup.hashes[index-1]
+			continue
+		}
+		lookup.hashes[index] = p.namespace.hashSource(prefix)
+		previousPrefix = prefix
 	}
 	p.batch.findSources(count)
 	if position-start > count*wideLineBytes {
@@ -95,16 +108,12 @@ func (p *lineParser) lookUpSources(position int) (count int) {
 	return count
 }
 
-// parseLine handles the line of a lookahead, and returns the position of its final newline.
-func (p *lineParser) parseLine(index int) int {
-	text, start, prefixEnd := p.text, p.lookaheads[index].start, p.lookaheads[index].prefixEnd
-	hash, source := p.batch.lookup.hashes[index], &p.batch.lookup.sources[index]
-	if source.layout != nil && text.byteAt(prefixEnd) == ' ' {
-		if newline, ok := p.parseCachedLine(&p.lookaheads[index], hash, source); ok {
-			return newline
-		}
-		p.stringLineCount = 0
-	}
+// parseUncachedLine handles the line of a lookahead, and returns the position of its final newline.
+func (p *lineParser) parseUncachedLine(index int) int {
+	text := p.text
+	start := p.lookaheads[index].start
+	hash := p.batch.lookup.hashes[index]
+	p.stringLineCount = 0
 	if text.byteAt(start) == '#' {
 		return text.findNewline(start)
 	}
@@ -121,17 +130,28 @@ func (p *lineParser) parseLine(index int) int {
 }
 
 // parseCachedLine appends a numbered row. It adds nothing to the batch and reports
-// false if a field name is not cached or the line is invalid.
-func (p *lineParser) parseCachedLine(current *lookahead, hash sourceHash, source *cachedSource) (newline int, ok bool) {
-	scan, rows, known := &p.scan, p.batch.rows, source.layout
-	// The previous line predicts the first field, for gateways that send one per line.
-	if hash != p.previousHash || scan.slot >= len(known.indexes) {
-		p.previousHash, scan.slot = hash, 0
+// false if the source or a field name is not cached, or the line is invalid.
+func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
+	source := &p.batch.lookup.sources[index]
+	known := source.layout
+	prefixEnd := p.lookaheads[index].prefixEnd
+	if known == nil || p.text.byteAt(prefixEnd) != ' ' {
+		return 0, false
 	}
-	scan.text, scan.position = p.text, p.text.skipSpaces(current.prefixEnd)
+	scan := &p.scan
+	rows := p.batch.rows
+	// The previous line predicts the first field, for gateways that send one per line.
+	hash := p.batch.lookup.hashes[index].Lo
+	if hash != p.previousHash || scan.slot >= len(known.indexes) {
+		p.previousHash = hash
+		scan.slot = 0
+	}
+	scan.position = p.text.skipSpaces(prefixEnd + 1)
 	scan.output = slices.Grow(rows, row.HeaderBytes)[:len(rows)+row.HeaderBytes]
-	scan.dictionary, scan.indexes = known.dictionary, known.indexes
-	scan.nextField, scan.fieldCount = 0, 0
+	scan.dictionary = known.dictionary
+	scan.indexes = known.indexes
+	scan.nextField = 0
+	scan.fieldCount = 0
 	for !scan.scanCommonFields() {
 		if !p.scanAnyField() || scan.fieldCount > MaxLineFields {
 			return 0, false
@@ -147,6 +167,9 @@ func (p *lineParser) parseCachedLine(current *lookahead, hash sourceHash, source
 	timestamp, newline, problem := p.parseLineEnd(scan.position)
 	if problem.cause != causeNone {
 		return 0, false
+	}
+	if scan.fieldCount <= maxFragmentFields && 2*scan.fieldCount <= len(known.indexes) {
+		p.batch.fragmentCount++
 	}
 	row.PutHeader(scan.output[len(rows):], source.id, timestamp)
 	p.batch.addRow(scan.output, source.destinationIndex, p.line, scan.fieldCount)
@@ -179,7 +202,8 @@ func (p *lineParser) scanAnyField() (ok bool) {
 	if field != scan.nextField {
 		scan.output = row.AppendNumber(scan.output, row.KindJump, uint64(field))
 	}
-	scan.slot, scan.nextField = slot+1, field+1
+	scan.slot = slot + 1
+	scan.nextField = field + 1
 	scan.fieldCount++
 	var err error
 	scan.output, scan.position, err = p.appendValue(scan.output, scan.position+int(scan.dictionary.slots[slot].length))
@@ -221,7 +245,8 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 	}
 	problem = p.batch.checkTimestamp(timestamp)
 	if size := newline + 1 - valueEnd; problem.cause == causeNone && size <= paddingBytes {
-		p.previousEnd, p.previousTimestamp = text.stringAt(valueEnd, size), timestamp
+		p.previousEnd = text.stringAt(valueEnd, size)
+		p.previousTimestamp = timestamp
 	}
 	return timestamp, newline, problem
 }

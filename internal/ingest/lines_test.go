@@ -165,7 +165,7 @@ func drawValueText(random *rand.Rand) string {
 	case 1:
 		return `"` + pick(random, "", "OK (0x0)", `a\"b`, `a\\`, "x\ny", `\n\t\r\q`, "é, =", strings.Repeat("long ", 20), strings.Repeat("x", 30+random.IntN(5))) + `"`
 	case 2:
-		return sign + "1" + drawDigits(random, 17) + "i"
+		return sign + "1" + drawDigits(random, 17) + pick(random, "i", "i", "i", "u")
 	case 3:
 		return sign + strconv.FormatFloat(float64(random.Float32()*1000), 'f', -1, 64)
 	case 4:

@@ -1,6 +1,10 @@
 package ingest
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
 
 const (
 	// lookaheadLines is the most lines, or remote write series, in one round of lookups.
@@ -9,43 +13,76 @@ const (
 	maxSerialLookups = 6
 )
 
+// foundSource is what a line needs to become a numbered row.
+type foundSource struct {
+	layout           *layout // Nil if the source is not cached, or not valid in this batch.
+	id               row.SourceID
+	destinationIndex destinationIndex
+}
+
 // sourceLookup finds the sources of a round of lines. The caller sets hashes, and findSources sets sources.
 type sourceLookup struct {
 	hashes  [lookaheadLines]sourceHash
-	sources [lookaheadLines]cachedSource
+	sources [lookaheadLines]foundSource
 	// previous is the entry of the last line. mispredictionCount is of the last round, which may be another request's.
 	previous           entryNumber
 	mispredictionCount int
 }
 
-// findSources looks up the first count hashes. A source without a layout is not cached, or not valid in this batch.
+// findSources looks up the first count hashes.
 func (b *batch) findSources(count int) {
-	l, cache := &b.lookup, b.cache
+	l := &b.lookup
+	cache := b.cache
 	if l.mispredictionCount > maxSerialLookups {
 		cache.prefetchEntries(l.hashes[:count])
 	}
 	l.mispredictionCount = 0
 	lastNumber := entryNumber(cache.lastNumber.Load())
+	// Both are loaded after lastNumber, so they have its entry. A layout that is newer is a miss.
+	chunks := *cache.chunks.Load()
+	layouts := *cache.layouts.Load()
+	var previousLocation uint64
+	destination := noDestination
 	for index, hash := range l.hashes[:count] {
 		if index > 0 && hash == l.hashes[index-1] {
 			l.sources[index] = l.sources[index-1]
 			continue
 		}
-		if l.previous < lastNumber && cache.locateEntry(l.previous+1).hash == hash {
+		var entry *cacheEntry
+		if l.previous < lastNumber {
 			l.previous++
-		} else {
+			entry = &chunks[l.previous/chunkEntries][l.previous%chunkEntries]
+		}
+		if entry == nil || entry.hash != hash {
 			l.previous = cache.findNumber(hash)
 			l.mispredictionCount++
+			entry = cache.locateEntry(l.previous)
 		}
-		source := cache.readSource(l.previous)
-		if source.layout != nil {
-			source.destinationIndex = b.useDestination(source.destination)
-			if b.destinations[source.destinationIndex].epoch != source.epoch {
-				source.layout = nil
-			}
+		location := entry.location.Load()
+		target := entry.target.Load()
+		source := &l.sources[index]
+		source.layout = nil
+		if l.previous == 0 || int(uint32(target)) >= len(layouts) {
+			continue
 		}
-		l.sources[index] = source
+		if location != previousLocation || destination == noDestination {
+			previousLocation = location
+			destination = b.useLocation(location)
+		}
+		if destination != noDestination {
+			*source = foundSource{layout: layouts[uint32(target)].Load(), id: row.SourceID(target >> 32), destinationIndex: destination}
+		}
 	}
+}
+
+// useLocation returns the destination of a cacheEntry.location, or noDestination if the batch has another epoch for it.
+func (b *batch) useLocation(location uint64) destinationIndex {
+	destination, epoch := decodeLocation(location)
+	index := b.useDestination(destination)
+	if b.destinations[index].epoch != epoch {
+		return noDestination
+	}
+	return index
 }
 
 // prefetchEntries does each step of a lookup for all hashes at a time, so that their cache misses and page walks overlap.
@@ -55,7 +92,8 @@ func (c *sourceCache) prefetchEntries(hashes []sourceHash) {
 		prefetchLines(unsafe.Pointer(&table[table.findFirstIndex(hash.computeTag())]))
 	}
 	for _, hash := range hashes {
-		table, tag := c.selectTable(hash), hash.computeTag()
+		table := c.selectTable(hash)
+		tag := hash.computeTag()
 		_, number := table.findTag(tag, table.findFirstIndex(tag))
 		prefetchLines(unsafe.Pointer(c.locateEntry(number)))
 	}

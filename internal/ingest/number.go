@@ -14,6 +14,9 @@ import (
 // maxDigits is the number of decimal digits that always fit a uint64.
 const maxDigits = 19
 
+// maxLongMantissa is a little below row.MaxMantissa. The vector loop of row.CheckStructure leaves a row with a greater one to the scalar loop.
+const maxLongMantissa = 63<<47 - 1
+
 var integerPowersOfTen = [9]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}
 
 // powersOfFive holds every power of five below 2^63.
@@ -116,7 +119,7 @@ func (t paddedText) parseExponent(position int) (exponent, end int) {
 // encodeDecimal returns a compact kind and payload for mantissa / 10^scale, negated
 // if sign is 1. mantissa is not zero.
 func encodeDecimal(mantissa uint64, scale int, sign uint64) (row.Kind, uint64) {
-	isDecimal := mantissa <= row.MaxMantissa && scale <= int(row.MaxScale)
+	isDecimal := mantissa <= maxLongMantissa && scale <= int(row.MaxScale)
 	if isDecimal && mantissa <= row.MaxShortMantissa {
 		return row.Kind(scale), mantissa<<1 - sign
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -54,7 +55,10 @@ func (r *messageReader) next() bool {
 	}
 	// Nearly every field has a one-byte tag and a one-byte length.
 	if rest := r.rest; len(rest) >= 2 && rest[0]&0x87 == byte(protowire.BytesType) && rest[0] >= 8 && rest[1] < 0x80 && int(rest[1]) <= len(rest)-2 && !r.failed {
-		r.number, r.kind, r.content, r.rest = protowire.Number(rest[0]>>3), protowire.BytesType, rest[2:2+rest[1]], rest[2+rest[1]:]
+		r.number = protowire.Number(rest[0] >> 3)
+		r.kind = protowire.BytesType
+		r.content = rest[2 : 2+rest[1]]
+		r.rest = rest[2+rest[1]:]
 		return true
 	}
 	var size int
@@ -102,12 +106,15 @@ type remoteSeries struct {
 	// Senders put the labels first, so the bytes up to the last label identify the series. No sample precedes samplesStart.
 	labelsEnd, samplesStart int
 	hasHistogram            bool
+	// hasOnlyOneSample means that one sample with a length of one byte follows the labels, as Prometheus sends it.
+	hasOnlyOneSample bool
 }
 
 // parseRequest handles lookaheadLines series at a time, so that their cache lookups overlap.
 func (p *remoteParser) parseRequest(body []byte) error {
 	var lookaheads [lookaheadLines]remoteSeries
-	request, lookup := messageReader{rest: body}, &p.batch.lookup
+	request := messageReader{rest: body}
+	lookup := &p.batch.lookup
 	for len(request.rest) > 0 && !request.failed {
 		count := 0
 		for p.position = len(body) - len(request.rest); count < len(lookaheads) && request.next(); {
@@ -123,7 +130,7 @@ func (p *remoteParser) parseRequest(body []byte) error {
 		p.batch.findSources(count)
 		for index := range count {
 			p.ordinal++
-			if err := p.parseSeries(&lookaheads[index], lookup.hashes[index], lookup.sources[index]); err != nil {
+			if err := p.parseSeries(&lookaheads[index], lookup.hashes[index], &lookup.sources[index]); err != nil {
 				return err
 			}
 		}
@@ -136,6 +143,7 @@ func (p *remoteParser) parseRequest(body []byte) error {
 
 func (series *remoteSeries) scan(encoded []byte) (ok bool) {
 	const labelTag = seriesLabelField<<3 | byte(protowire.BytesType)
+	const sampleTag = seriesSampleField<<3 | byte(protowire.BytesType)
 	start := 0
 	for start+1 < len(encoded) && encoded[start] == labelTag && encoded[start+1] < 0x80 {
 		start += 2 + int(encoded[start+1])
@@ -144,7 +152,12 @@ func (series *remoteSeries) scan(encoded []byte) (ok bool) {
 		return false
 	}
 	*series = remoteSeries{encoded: encoded, labelsEnd: start, samplesStart: start}
-	fields := messageReader{rest: encoded[start:]}
+	rest := encoded[start:]
+	series.hasOnlyOneSample = len(rest) >= 2 && rest[0] == sampleTag && rest[1] < 0x80 && int(rest[1]) == len(rest)-2
+	if series.hasOnlyOneSample {
+		return true
+	}
+	fields := messageReader{rest: rest}
 	for fields.next() {
 		if fields.isField(seriesLabelField, protowire.BytesType) {
 			series.labelsEnd = len(encoded) - len(fields.rest)
@@ -154,7 +167,7 @@ func (series *remoteSeries) scan(encoded []byte) (ok bool) {
 	return !fields.failed
 }
 
-func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, source cachedSource) error {
+func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, source *foundSource) error {
 	encoded := current.encoded
 	if source.layout == nil {
 		problem, err := p.parseLabels(encoded[:current.labelsEnd])
@@ -164,6 +177,9 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 		if problem.cause != causeNone || err != nil {
 			return err
 		}
+	}
+	if current.hasOnlyOneSample {
+		return p.parseSample(encoded[current.samplesStart+2:], source, hash)
 	}
 	if current.hasHistogram {
 		p.batch.rejectLine(p.ordinal, lineProblem{cause: causeValue, err: errNativeHistogram}, nil)
@@ -184,7 +200,8 @@ func (p *remoteParser) parseSeries(current *remoteSeries, hash sourceHash, sourc
 
 // parseLabels sets key and name. As in Prometheus, a label with an empty value is absent.
 func (p *remoteParser) parseLabels(encoded []byte) (problem lineProblem, err error) {
-	p.tags, p.name = p.tags[:0], nil
+	p.tags = p.tags[:0]
+	p.name = nil
 	for series := (messageReader{rest: encoded}); series.next(); {
 		if !series.isField(seriesLabelField, protowire.BytesType) {
 			continue
@@ -230,7 +247,8 @@ func decodeLabel(encoded []byte) (label tag, ok bool) {
 }
 
 func decodeSample(encoded []byte) (valueBits uint64, milliseconds int64, ok bool) {
-	const valueTag, timestampTag = sampleValueField<<3 | byte(protowire.Fixed64Type), sampleTimestampField<<3 | byte(protowire.VarintType)
+	const valueTag = sampleValueField<<3 | byte(protowire.Fixed64Type)
+	const timestampTag = sampleTimestampField<<3 | byte(protowire.VarintType)
 	if len(encoded) > 10 && encoded[0] == valueTag && encoded[9] == timestampTag {
 		if number, size := protowire.ConsumeVarint(encoded[10:]); size == len(encoded)-10 {
 			return binary.LittleEndian.Uint64(encoded[1:]), int64(number), true
@@ -247,7 +265,7 @@ func decodeSample(encoded []byte) (valueBits uint64, milliseconds int64, ok bool
 	return valueBits, milliseconds, !sample.failed
 }
 
-func (p *remoteParser) parseSample(encoded []byte, source cachedSource, hash sourceHash) error {
+func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sourceHash) error {
 	b := p.batch
 	valueBits, milliseconds, ok := decodeSample(encoded)
 	if !ok {
@@ -265,14 +283,22 @@ func (p *remoteParser) parseSample(encoded []byte, source cachedSource, hash sou
 		b.rejectLine(p.ordinal, problem, nil)
 		return nil
 	}
-	value := row.FloatValue(math.Float64frombits(valueBits))
+	kind, compactBits := row.CompactFloat(math.Float64frombits(valueBits))
+	payload := row.Payload(kind, compactBits)
 	if source.layout != nil {
-		b.addRow(row.AppendRow(b.rows, source.id, timestamp, row.Field{Index: source.layout.indexes[0], Value: value}), source.destinationIndex, p.ordinal, 1)
+		output := slices.Grow(b.rows, row.HeaderBytes+2*row.MaxNumberBytes)[:len(b.rows)+row.HeaderBytes]
+		if field := source.layout.indexes[0]; field != 0 {
+			output = row.AppendNumber(output, row.KindJump, uint64(field))
+		}
+		output = row.AppendNumber(output, kind, payload)
+		row.PutHeader(output[len(b.rows):], source.id, timestamp)
+		b.addRow(output, source.destinationIndex, p.ordinal, 1)
+		b.fragmentCount++
 		return nil
 	}
 	output := row.AppendName(row.BeginNamedRow(b.rows, p.key), p.name)
 	valuesOffset := len(output) - len(b.rows)
-	output = row.AppendValue(output, value)
+	output = row.AppendNumber(output, kind, payload)
 	row.PutNamedHeader(output[len(b.rows):], valuesOffset, timestamp)
 	b.addNamedRow(output, p.key, hash, p.ordinal, 1)
 	return nil

@@ -39,6 +39,11 @@ func (r *reservation) chargeBytes(size int64) error {
 	return nil
 }
 
+// hasSpareMemory reports whether three quarters of the write memory would stay free after size more bytes.
+func (r *reservation) hasSpareMemory(size int) bool {
+	return r.flow.memory.UsedBytes(memory.Writes)+int64(size) < r.flow.limitBytes/4
+}
+
 // setLowPriority moves the request's memory into or out of the half that backfill and requests for full shards share.
 func (r *reservation) setLowPriority(isLowPriority bool) error {
 	var size int64

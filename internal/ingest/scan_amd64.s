@@ -36,6 +36,13 @@
 	MOVBLZX scanTables_sizes(TABLES)(CX*1), CX       \
 	ADDQ    CX, OUTPUT
 
+// HASH_WORD adds one word of a name to SIGN, as hashName does. It overwrites AX and DX.
+#define HASH_WORD(word, offset) \
+	MOVQ  word, DX                                            \
+	MULXQ (scanTables_nameMultipliers+offset)(TABLES), AX, DX \
+	XORQ  DX, AX                                              \
+	ADDQ  AX, SIGN
+
 // func prefetchLines(address unsafe.Pointer)
 TEXT ·prefetchLines(SB), NOSPLIT, $0-8
 	MOVQ       address+0(FP), AX
@@ -44,7 +51,7 @@ TEXT ·prefetchLines(SB), NOSPLIT, $0-8
 	RET
 
 // func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
-TEXT ·scanFieldsAVX2(SB), NOSPLIT, $32-17
+TEXT ·scanFieldsAVX2(SB), NOSPLIT, $80-17
 	MOVQ scan+0(FP), BX
 	MOVQ tables+8(FP), TABLES
 	MOVQ fieldScan_text(BX), FIELD
@@ -54,6 +61,7 @@ TEXT ·scanFieldsAVX2(SB), NOSPLIT, $32-17
 	MOVQ fieldScan_dictionary(BX), CX
 	MOVQ dictionary_text(CX), NAMES
 	MOVQ dictionary_slots(CX), SLOTS
+	MOVQ CX, dictionary-40(SP)
 	MOVQ fieldScan_indexes(BX), CX
 	MOVQ CX, indexes-8(SP)
 	MOVQ fieldScan_indexes+8(BX), CX
@@ -88,7 +96,7 @@ nextField:
 
 compareName:
 	CMPQ      SLOT, slotCount-16(SP)
-	JGE       save
+	JGE       hashName
 	MOVL      nameSlot_offset(SLOTS)(SLOT*8), DX
 	MOVL      nameSlot_length(SLOTS)(SLOT*8), BX
 	VPCMPEQB  (NAMES)(DX*1), Y0, Y1
@@ -119,14 +127,15 @@ parseValue:
 	SETEQ     SIGN
 	XORL      SIGN, DX
 
-	// At most one may be marked: a point, or a final 'i', which is treated like a final point.
+	// At most one may be marked: a point, or a final 'i' or 'u', which is treated like a final point.
 	VPCMPEQB  POINT, Y0, Y1
 	VPMOVMSKB Y1, AX
-	XORL      KIND, KIND
-	CMPB      -1(END), $0x69
-	SETEQ     KIND
+	MOVBLZX   -1(END), KIND
+	MOVBLZX   scanTables_suffixKinds(TABLES)(KIND*1), KIND
+	RORXL     $4, KIND, BX                                 // Both kinds have bit 4.
+	ANDL      $1, BX
 	DECL      CX
-	SHLXL     CX, KIND, BX
+	SHLXL     CX, BX, BX
 	ORL       BX, AX
 	ANDNL     DX, AX, AX
 	BLSRL     DX, BX
@@ -154,10 +163,9 @@ parseValue:
 	VPSUBB    ZERO, Y0, Y0
 	VPAND     scanTables_suffixMask+1(TABLES)(BX*1), Y0, Y0
 
-	// The kind is the scale, or KindInt after an 'i', where the scale is 0.
-	ANDL   $31, CX
-	IMUL3L $const_scanKindInt, KIND, KIND
-	ADDL   CX, KIND
+	// The kind is the scale, or that of the suffix, where the scale is 0.
+	ANDL $31, CX
+	ADDL CX, KIND
 
 	// Reduce to three numbers of 8 digits, and combine those.
 	VPMADDUBSW   TENS, Y0, Y0
@@ -176,6 +184,8 @@ parseValue:
 	JHS  longNumber
 
 signedNumber:
+	CMPL KIND, $const_scanKindUint
+	JEQ  unsignedNumber
 	ADDQ PAYLOAD, PAYLOAD
 	SUBQ SIGN, PAYLOAD
 	JCS  save // Negative zero.
@@ -211,6 +221,11 @@ save:
 	ADDQ CX, fieldScan_fieldCount(BX)
 	VZEROUPPER
 	RET
+
+unsignedNumber:
+	TESTL SIGN, SIGN
+	JEQ   putValue
+	JMP   save
 
 putJump:
 	MOVL $const_scanKindJump, BX
@@ -258,7 +273,67 @@ nextSlot:
 	INCQ SLOT
 	CMPQ SLOT, KIND
 	JLE  compareName
-	JMP  save
+
+	// BX becomes the length of the name with its first unescaped equals sign, and SIGN its hashName.
+hashName:
+	XORL BX, BX
+	XORL SIGN, SIGN
+
+hashBlock:
+	VMOVDQU   (FIELD)(BX*1), Y1
+	VMOVDQU   -1(FIELD)(BX*1), Y2
+	VPCMPEQB  scanTables_equals(TABLES), Y1, Y3
+	VPCMPEQB  scanTables_backslash(TABLES), Y2, Y2
+	VPANDN    Y3, Y2, Y3
+	VPCMPEQB  scanTables_newline(TABLES), Y1, Y2
+	VPOR      Y2, Y3, Y3
+	VPMOVMSKB Y3, KIND
+	MOVL      KIND, CX
+	BTSL      $31, CX
+	TZCNTL    CX, CX
+	LEAL      1(BX)(CX*1), BX
+	NEGQ      CX
+	VPAND     scanTables_prefixMask+31(TABLES)(CX*1), Y1, Y1
+	VMOVDQU   Y1, block-80(SP)
+	HASH_WORD(block-80(SP), 0)
+	HASH_WORD(block-72(SP), 8)
+	HASH_WORD(block-64(SP), 16)
+	HASH_WORD(block-56(SP), 24)
+	MOVQ      SIGN, DX
+	MULXQ     scanTables_nameMultipliers+32(TABLES), SIGN, DX
+	XORQ      DX, SIGN
+	TESTL     KIND, KIND
+	JEQ       hashBlock
+
+probeTable:
+	MOVQ  dictionary-40(SP), DX
+	MOVQ  dictionary_table+8(DX), CX
+	DECQ  CX
+	ANDQ  CX, SIGN
+	MOVQ  dictionary_table(DX), DX
+	MOVL  (DX)(SIGN*4), AX
+	INCQ  SIGN
+	SUBQ  $1, AX
+	JCS   save
+	MOVQ  AX, SLOT
+	CMPL  BX, nameSlot_length(SLOTS)(SLOT*8)
+	JNE   probeTable
+	MOVL  nameSlot_offset(SLOTS)(SLOT*8), DX
+	ADDQ  NAMES, DX
+	XORL  CX, CX
+
+compareHashedName:
+	VMOVDQU   (FIELD)(CX*1), Y1
+	VPCMPEQB  (DX)(CX*1), Y1, Y1
+	VPMOVMSKB Y1, AX
+	NOTL      AX
+	TZCNTL    AX, AX
+	ADDL      AX, CX
+	CMPL      CX, BX
+	JHS       parseValue
+	CMPL      AX, $32
+	JEQ       compareHashedName
+	JMP       probeTable
 
 	// The first CX bytes are equal. Names hold no newline, so those bytes are within the text.
 compareLongName:
@@ -279,6 +354,8 @@ compareNextBlock:
 
 	// CX is the length minus 1. Compare the value with "true" and "false" without a branch between them.
 notNumber:
+	TESTL   CX, CX
+	JEQ     letter
 	SUBL    $3, CX
 	CMPL    CX, $1
 	JHI     save
@@ -292,7 +369,22 @@ notNumber:
 	NEGL    CX
 	ADDL    $32, CX
 	BZHIQ   CX, BX, BX
+	ORB     $0x20, BX // The first letter may be upper-case.
 	CMPQ    BX, DX
+	JNE     save
+	MOVL    $const_scanKindBool, KIND
+	JMP     putValue
+
+	// The value is one character. 't' and 'f' differ in bit 4.
+letter:
+	MOVBLZX -1(END), BX
+	ORL     $0x20, BX
+	MOVL    BX, PAYLOAD
+	SHRL    $4, PAYLOAD
+	ANDL    $1, PAYLOAD
+	IMUL3L  $(0x74-0x66), PAYLOAD, DX
+	ADDL    $0x66, DX
+	CMPL    BX, DX
 	JNE     save
 	MOVL    $const_scanKindBool, KIND
 	JMP     putValue
@@ -306,7 +398,7 @@ longNumber:
 	IMULQ   BX, DX
 	ADDQ    DX, PAYLOAD
 	CMPL    KIND, $const_scanKindInt
-	JEQ     signedNumber
+	JHS     signedNumber
 	CMPQ    PAYLOAD, $const_scanMaxShortMantissa
 	JLS     signedNumber
 	CMPB    -1(END), $0x30
@@ -370,7 +462,81 @@ notFloat32:
 	ADDQ    DX, DX
 	SUBQ    SIGN, DX
 	MOVL    $const_scanKindFloat64, BX
-	SHRQ    $53, CX
-	CMOVQEQ DX, PAYLOAD
-	CMOVLNE BX, KIND
+	SHRQ    $47, CX
+	CMPQ    CX, $const_scanMaxDecimalPrefix
+	CMOVQLS DX, PAYLOAD
+	CMOVLHI BX, KIND
 	JMP     putValue
+
+// func findLinesAVX2(text *byte, lines *[lookaheadLines]lookahead, position, limit int, tables *scanTables) (count, end int)
+TEXT ·findLinesAVX2(SB), NOSPLIT, $0-56
+	MOVQ    text+0(FP), SI
+	MOVQ    lines+8(FP), DI
+	MOVQ    position+16(FP), AX
+	MOVQ    limit+24(FP), R8
+	MOVQ    tables+32(FP), TABLES
+	VMOVDQU scanTables_space(TABLES), Y8
+	VMOVDQU scanTables_newline(TABLES), Y9
+	XORL    BX, BX                         // The count.
+	JMP     checkEnd
+
+skipSpace:
+	INCQ AX
+
+nextLine:
+	CMPB (SI)(AX*1), $0x20
+	JEQ  skipSpace
+	MOVQ AX, lookahead_start(DI)
+
+	// A line does not start with a space, so a byte precedes each one.
+findPrefixEnd:
+	VPMAXUB   (SI)(AX*1), Y8, Y0
+	VPMAXUB   32(SI)(AX*1), Y8, Y1
+	VPCMPEQB  Y8, Y0, Y0
+	VPCMPEQB  Y8, Y1, Y1
+	VPMOVMSKB Y0, CX
+	VPMOVMSKB Y1, DX
+	SHLQ      $32, DX
+	ORQ       DX, CX
+	TZCNTQ    CX, CX
+	LEAQ      (AX)(CX*1), AX
+	JCS       findPrefixEnd
+	CMPB      (SI)(AX*1), $0x20
+	JNE       endPrefix
+	CMPB      -1(SI)(AX*1), $0x5c
+	JNE       endPrefix
+	INCQ      AX
+	JMP       findPrefixEnd
+
+endPrefix:
+	MOVQ AX, lookahead_prefixEnd(DI)
+	SUBQ $64, AX
+
+findNewline:
+	ADDQ      $64, AX
+	VPCMPEQB  (SI)(AX*1), Y9, Y0
+	VPCMPEQB  32(SI)(AX*1), Y9, Y1
+	VPOR      Y0, Y1, Y2
+	VPMOVMSKB Y2, CX
+	TESTL     CX, CX
+	JEQ       findNewline
+	VPMOVMSKB Y0, CX
+	VPMOVMSKB Y1, DX
+	SHLQ      $32, DX
+	ORQ       DX, CX
+	TZCNTQ    CX, CX
+	LEAQ      1(AX)(CX*1), AX
+	ADDQ      $lookahead__size, DI
+	INCQ      BX
+	CMPQ      BX, $const_lookaheadLines
+	JEQ       done
+
+checkEnd:
+	CMPQ AX, R8
+	JLT  nextLine
+
+done:
+	MOVQ BX, count+40(FP)
+	MOVQ AX, end+48(FP)
+	VZEROUPPER
+	RET

@@ -58,6 +58,7 @@ func (t *outcomeTally) toError() error {
 // submitParts writes parts. It sends a part again only after an outcome which
 // guarantees that it was not appended, so each is applied at most once.
 func (b *batch) submitParts() error {
+	b.joinParts()
 	if err := b.admitParts(); err != nil {
 		return err
 	}
@@ -71,7 +72,10 @@ func (b *batch) submitParts() error {
 		retries := pending[:0]
 		for index := range pending {
 			part := &pending[index]
+			wasJoined := b.restoreLines(part)
 			switch {
+			case wasJoined && len(part.RefusedRows) > 0:
+				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
 			case part.Outcome == replica.Omitted: // The other rows are stored.
 				b.removeRefusedRows(part, b.findState(part))
 				tally.addPart(part)

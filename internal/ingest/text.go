@@ -89,6 +89,16 @@ func (t paddedText) findPrefixEnd(position int) int {
 	}
 }
 
+// findLinesScalar is findLines for any processor.
+func (t paddedText) findLinesScalar(lines *[lookaheadLines]lookahead, position, limit int) (count, end int) {
+	for ; count < len(lines) && position < limit; count++ {
+		start := t.skipSpaces(position)
+		lines[count] = lookahead{start: start, prefixEnd: t.findPrefixEnd(start)}
+		position = t.findNewline(lines[count].prefixEnd) + 1
+	}
+	return count, position
+}
+
 // findNameEnd returns the position of the first unescaped equals sign or newline.
 func (t paddedText) findNameEnd(position int) int {
 	for {

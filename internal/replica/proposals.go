@@ -282,8 +282,10 @@ func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchK
 	names := g.store.Catalog()
 	var ordinals []int
 	h.runLookup(g, &p, func() error {
-		_, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
-		if err == nil {
+		header, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
+		if header.IsJoined { // After any refusal its sender sends the rows unjoined.
+			ordinals = []int{0}
+		} else if err == nil {
 			ordinals, err = g.store.FindOmittedRows(key, rows, names)
 		}
 		return err

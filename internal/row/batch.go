@@ -18,6 +18,7 @@ const (
 	flagHasNamedRows
 	flagUntrusted
 	flagHasOmissions
+	flagIsJoined
 )
 
 // BatchKey identifies a request for at-most-once delivery.
@@ -35,6 +36,7 @@ type BatchHeader struct {
 	HasID        bool
 	HasNamedRows bool
 	Untrusted    bool   // The source IDs and field indexes came from outside the cluster.
+	IsJoined     bool   // A Joiner has built the rows, so they do not match the fingerprints of omissions.
 	Epoch        uint32 // The shard epoch in which the IDs were resolved.
 }
 
@@ -57,8 +59,11 @@ func PutBatchHeader(command []byte, header BatchHeader) {
 	if header.Untrusted {
 		flags |= flagUntrusted
 	}
+	if header.IsJoined {
+		flags |= flagIsJoined
+	}
 	command = command[:BatchHeaderBytes]
-	command[0], command[1], command[2], command[3] = CommandBatch, batchVersion, flags, 0
+	copy(command, []byte{CommandBatch, batchVersion, flags, 0})
 	binary.LittleEndian.PutUint32(command[4:], header.Epoch)
 	binary.LittleEndian.PutUint64(command[8:], header.Key.ID)
 	binary.LittleEndian.PutUint64(command[16:], header.Key.Content)
@@ -88,6 +93,7 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 		HasID:        flags&flagHasID != 0,
 		HasNamedRows: flags&flagHasNamedRows != 0,
 		Untrusted:    flags&flagUntrusted != 0,
+		IsJoined:     flags&flagIsJoined != 0,
 		Epoch:        binary.LittleEndian.Uint32(command[4:]),
 	}, rows, nil
 }

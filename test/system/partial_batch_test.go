@@ -75,6 +75,23 @@ func TestRetryReportsLinesThatTheSeriesLimitRefused(t *testing.T) {
 	requireCommand(t, first, "verify")
 }
 
+// Once its series are defined and cached, the retry is sent as one joined row, which matches no omission.
+func TestRetryOfJoinedLinesReportsRefusedLines(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--series-limit", "3"}})
+	node := cluster.Nodes[0]
+	requireWrite(t, node, "", "m a=0i,b=0i,c=0i 1", http.StatusNoContent)
+	const body = "m a=1i 1\nm b=1i 1\nm c=1i 1\nm d=1i 1\n"
+	requireInvalidLines(t, cluster, node, "partial", body, 4)
+	node.Stop()
+	node.Flags = []string{"--series-limit", "100"}
+	node.Start()
+	cluster.WaitUntilReady()
+	writeUntilAcknowledged(cluster, node, "", "m a=2i,b=2i,c=2i,d=2i 1")
+	requireInvalidLines(t, cluster, node, "partial", body, 4)
+	requireValues(t, cluster, node, `{_measurement="m"}`, 4, 2)
+}
+
 func TestRetryReportsLinesThatAFullDirectoryRefused(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 2, Flags: []string{"--directory-limit", "5"}})
