@@ -9,15 +9,20 @@ import (
 
 // arena holds the temporary arrays of one block.
 type arena struct {
-	words  bumpAllocator[uint64]
-	floats bumpAllocator[float64]
-	kinds  bumpAllocator[row.Kind]
-	bytes  bumpAllocator[byte]
+	words     bumpAllocator[uint64]
+	floats    bumpAllocator[float64]
+	kinds     bumpAllocator[row.Kind]
+	bytes     bumpAllocator[byte]
+	positions bumpAllocator[uint16]
 }
 
 // reset invalidates every allocation.
 func (a *arena) reset() {
-	a.words.usedCount, a.floats.usedCount, a.kinds.usedCount, a.bytes.usedCount = 0, 0, 0, 0
+	a.words.usedCount = 0
+	a.floats.usedCount = 0
+	a.kinds.usedCount = 0
+	a.bytes.usedCount = 0
+	a.positions.usedCount = 0
 }
 
 // bumpAllocator returns consecutive parts of one buffer.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// paddingBytes lets bit readers and writers access whole words beyond the last byte.
-	paddingBytes = 16
+	// paddingBytes lets bit readers and writers access a whole vector beyond the last byte.
+	paddingBytes = 64
 	// maxFieldBits is the widest field that one word access covers at any bit offset.
 	maxFieldBits = 56
 )
@@ -18,9 +18,24 @@ func encodeZigzag(value uint64) uint64 { return value<<1 ^ uint64(int64(value)>>
 
 func decodeZigzag(code uint64) uint64 { return code>>1 ^ -(code & 1) }
 
-func appendSigned(dst []byte, value uint64) []byte { return binary.AppendVarint(dst, int64(value)) }
+func appendSigned(dst []byte, value uint64) []byte { return appendUnsigned(dst, encodeZigzag(value)) }
 
-func appendCount(dst []byte, count int) []byte { return binary.AppendUvarint(dst, uint64(count)) }
+func appendCount(dst []byte, count int) []byte { return appendUnsigned(dst, uint64(count)) }
+
+const continuationBits = 0x8080808080808080
+
+// appendUnsigned is binary.AppendUvarint without a branch on the length, which is unpredictable.
+func appendUnsigned(dst []byte, value uint64) []byte {
+	if value >= 1<<56 || cap(dst)-len(dst) < 8 {
+		return binary.AppendUvarint(dst, value)
+	}
+	lastIndex := uint(bits.Len64(value|1)-1) * 37 >> 8 // Division by 7.
+	value = value&0x000000000fffffff | value&0x00fffffff0000000<<4
+	value = value&0x00003fff00003fff | value&0x0fffc0000fffc000<<2
+	value = value&0x007f007f007f007f | value&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(dst[len(dst):len(dst)+8], value|continuationBits&(1<<(8*lastIndex&63)-1))
+	return dst[:len(dst)+int(lastIndex)+1]
+}
 
 func measureSigned(value uint64) int { return (bits.Len64(encodeZigzag(value)|1) + 6) / 7 }
 
@@ -67,8 +82,9 @@ type input struct {
 }
 
 func (in *input) loadInput(src []byte) {
-	var padding [paddingBytes]byte
-	in.data = append(append(in.data[:0], src...), padding[:]...)
+	in.data, _ = extendSlice(in.data[:0], len(src)+paddingBytes)
+	*(*[paddingBytes]byte)(in.data[len(src):]) = [paddingBytes]byte{}
+	copy(in.data, src)
 	in.offset = 0
 	in.end = len(src)
 	in.err = nil
@@ -91,6 +107,15 @@ func (in *input) readByte() byte {
 }
 
 func (in *input) readUnsigned() uint64 {
+	word := binary.LittleEndian.Uint64(in.data[in.offset:])
+	lastBits := ^word & continuationBits
+	if end := in.offset + bits.TrailingZeros64(lastBits)>>3 + 1; lastBits != 0 && end <= in.end {
+		in.offset = end
+		word &= lastBits ^ (lastBits - 1)
+		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+		return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+	}
 	value, length := binary.Uvarint(in.data[in.offset:in.end])
 	if length <= 0 {
 		in.recordError("invalid varint")

@@ -43,6 +43,7 @@ type Encoder struct {
 	model     linearModel // The result of tryLinearModel.
 
 	// Kernels are called indirectly, so as local variables these would be allocated on the heap.
+	divisor   exactDivisor
 	huffman   prefixCode
 	filter    linearFilter
 	equations normalEquations

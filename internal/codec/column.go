@@ -62,7 +62,7 @@ func (c *Column) AppendRange(from *Column, start, end int) {
 // AppendFloats appends row.Value.Float64 of every value to dst.
 func (c *Column) AppendFloats(dst []float64) []float64 {
 	dst, floats := extendSlice(dst, len(c.Kinds))
-	if kernels.collectKinds(c.Kinds)&^floatKinds == 0 {
+	if kernels.collectKinds(c.Kinds)&(1<<row.KindString) == 0 {
 		kernels.convertFloats(floats, c.Bits[:len(floats)], c.Kinds)
 	} else {
 		convertFloats(floats, c.Bits, c.Kinds)

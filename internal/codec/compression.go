@@ -87,8 +87,8 @@ func hasRepeatingSequences(values []uint64) bool {
 }
 
 func (d *Decoder) readCompressedVarints(values []uint64) {
-	content := d.readCompressed(d.arena.bytes.allocate(binary.MaxVarintLen64 * len(values))[:0])
-	varints := input{data: content, end: len(content)}
+	content := d.readCompressed(d.arena.bytes.allocate(binary.MaxVarintLen64*len(values) + paddingBytes)[:0])
+	varints := input{data: append(content, make([]byte, paddingBytes)...), end: len(content)}
 	for index := range values {
 		values[index] = varints.readSigned()
 	}

@@ -6,13 +6,13 @@
 
 // Each function implements the portable function that has its name without the suffix.
 
-// ROUND_PRODUCT sets Z3 to roundProduct(Z2, Z8). It needs LOAD_ROUNDING_CONSTANTS, and clobbers Z4 and K2.
-#define ROUND_PRODUCT \
-	VMULPD      Z8, Z2, Z3      \
-	VADDPD      Z9, Z3, Z3      \
-	VPSUBQ      Z9, Z3, Z3      \
-	VPABSQ      Z3, Z4          \
-	VPCMPUQ     $2, Z10, Z4, K2 \
+// ROUND_PRODUCT sets Z3 to roundProduct(value, power). It needs LOAD_ROUNDING_CONSTANTS, and clobbers Z4 and K2.
+#define ROUND_PRODUCT(value, power) \
+	VMULPD      power, value, Z3 \
+	VADDPD      Z9, Z3, Z3       \
+	VPSUBQ      Z9, Z3, Z3       \
+	VPABSQ      Z3, Z4           \
+	VPCMPUQ     $2, Z10, Z4, K2  \
 	VMOVDQA64.Z Z3, K2, Z3
 
 #define LOAD_ROUNDING_CONSTANTS \
@@ -97,8 +97,18 @@ TEXT ·convertFloatsAVX512(SB), NOSPLIT, $0-72
 	MOVQ kinds_base+48(FP), DX
 	MOVQ kinds_len+56(FP), CX
 	LOAD_CONVERSION_CONSTANTS
+	BROADCAST($const_kindInt, Z13)
 	BEGIN_LOOP
 	LOAD_FLOATS
+	VPCMPEQQ Z13, Z1, K2
+	VPCMPGTQ Z13, Z1, K3
+	KORTESTB K2, K3
+	JZ store
+	VMOVDQU64.Z (SI)(BX*8), K1, Z2
+	VCVTQQ2PD Z2, K2, Z4
+	VCVTUQQ2PD Z2, K3, Z4
+
+store:
 	VMOVUPD Z4, K1, (DI)(BX*8)
 	END_LOOP(8)
 	VZEROUPPER
@@ -115,7 +125,7 @@ TEXT ·splitDecimalsAVX512(SB), NOSPLIT, $0-88
 	VPXOR X0, X0, X0
 	BEGIN_LOOP
 	VMOVUPD.Z (SI)(BX*8), K1, Z2
-	ROUND_PRODUCT
+	ROUND_PRODUCT(Z2, Z8)
 	VMOVDQU64 Z3, K1, (DI)(BX*8)
 	VCVTQQ2PD Z3, Z3
 	VDIVPD Z8, Z3, Z3
@@ -140,7 +150,7 @@ TEXT ·splitFloat32sAVX512(SB), NOSPLIT, $0-96
 	VPXOR X0, X0, X0
 	BEGIN_LOOP
 	VMOVUPD.Z (SI)(BX*8), K1, Z2
-	ROUND_PRODUCT
+	ROUND_PRODUCT(Z2, Z8)
 	VMOVDQU64 Z3, K1, (DI)(BX*8)
 	VCVTQQ2PD Z3, Z3
 	VMULPD Z11, Z3, Z3
@@ -169,6 +179,171 @@ TEXT ·expandFloat32sAVX512(SB), NOSPLIT, $0-32
 	END_LOOP(8)
 	VZEROUPPER
 	RET
+
+// LOAD_SCALE sets Z8 to the power of ten of the scale in R8, and Z11 to its inverse. It clobbers AX.
+#define LOAD_SCALE \
+	LEAQ         ·decimalPowers(SB), AX      \
+	VBROADCASTSD (AX)(R8*8), Z8              \
+	LEAQ         ·inversePowersOfTen(SB), AX \
+	VBROADCASTSD (AX)(R8*8), Z11
+
+// LOAD_PRINTED_CONSTANTS prepares EXPAND_PRINTED for the form in R9. It clobbers AX.
+#define LOAD_PRINTED_CONSTANTS \
+	VMOVUPD      ·decimalPowers+0(SB), Z16                 \
+	VMOVUPD      ·decimalPowers+64(SB), Z17                \
+	VMOVUPD      ·decimalPowers+128(SB), Z18               \
+	BROADCAST($16, Z19)                                    \
+	LEAQ         (7-const_formPrinted8)(R9), AX            \
+	VPBROADCASTQ AX, Z20                                   \
+	LEAQ         ·decimalPowers(SB), AX                    \
+	VBROADCASTSD (64-8*const_formPrinted8)(AX)(R9*8), Z21 \
+	BROADCAST($127, Z22)                                   \
+	BROADCAST($1233, Z23)                                  \
+	BROADCAST($const_maxScale, Z24)                        \
+	BROADCAST($0x7fffffffffffffff, Z25)                    \
+	BROADCAST($1, Z26)                                     \
+	VPXORQ       Z27, Z27, Z27
+
+// LOOK_UP_POWERS sets Z6 to the powers of ten of the scales in Z5. It clobbers K2.
+#define LOOK_UP_POWERS \
+	VMOVDQA64 Z5, Z6       \
+	VPERMI2PD Z17, Z16, Z6 \
+	VPTESTMQ  Z19, Z5, K2  \
+	VPERMPD   Z18, Z5, K2, Z6
+
+// EXPAND_PRINTED is floatModel.expandPrinted. It replaces the mantissas in Z3 with those of the decimals, and sets Z5 to
+// their scales and Z6 to the powers of those. It needs LOAD_SCALE and LOAD_ROUNDING_CONSTANTS, and clobbers Z4, Z7 and K2.
+#define EXPAND_PRINTED \
+	VCVTQQ2PD Z3, Z3               \
+	VMULPD    Z11, Z3, Z3          \
+	VCVTPD2PS Z3, Y3               \
+	VCVTPS2PD Y3, Z7               \
+	VPADDD    Y3, Y3, Y3           \
+	VPSRLD    $24, Y3, Y3          \
+	VPMOVZXDQ Y3, Z5               \
+	VPSUBQ    Z22, Z5, Z5          \
+	VPMULDQ   Z23, Z5, Z5          \
+	VPSRAQ    $12, Z5, Z5          \
+	VPSUBQ    Z5, Z20, Z5          \
+	VPMAXSQ   Z27, Z5, Z5          \
+	VPMINSQ   Z24, Z5, Z5          \
+	LOOK_UP_POWERS                 \
+	VPANDQ    Z25, Z7, Z4          \
+	VMULPD    Z6, Z4, Z4           \
+	VPTESTMQ  Z5, Z5, K2           \
+	VCMPPD    $13, Z21, Z4, K2, K2 \
+	VPSUBQ    Z26, Z5, K2, Z5      \
+	LOOK_UP_POWERS                 \
+	ROUND_PRODUCT(Z7, Z6)
+
+// func splitPrintedAVX512(mantissas, corrections []uint64, floats []float64, model floatModel) (union uint64)
+TEXT ·splitPrintedAVX512(SB), NOSPLIT, $0-88
+	MOVQ mantissas_base+0(FP), DI
+	MOVQ corrections_base+24(FP), DX
+	MOVQ floats_base+48(FP), SI
+	MOVQ floats_len+56(FP), CX
+	MOVBLZX model_form+72(FP), R9
+	MOVBLZX model_scale+73(FP), R8
+	LOAD_SCALE
+	LOAD_ROUNDING_CONSTANTS
+	LOAD_PRINTED_CONSTANTS
+	VPXOR X0, X0, X0
+	BEGIN_LOOP
+	VMOVUPD.Z (SI)(BX*8), K1, Z2
+	ROUND_PRODUCT(Z2, Z8)
+	VMOVDQU64 Z3, K1, (DI)(BX*8)
+	EXPAND_PRINTED
+	VCVTQQ2PD Z3, Z3
+	VDIVPD Z6, Z3, Z3
+	VPSUBQ Z3, Z2, Z2
+	VMOVDQU64 Z2, K1, (DX)(BX*8)
+	VPORQ Z2, Z0, Z0
+	END_LOOP(8)
+	REDUCE(VPOR)
+	MOVQ AX, union+80(FP)
+	VZEROUPPER
+	RET
+
+// func expandPrintedAVX512(words []uint64, kinds []row.Kind, model floatModel)
+TEXT ·expandPrintedAVX512(SB), NOSPLIT, $0-50
+	MOVQ words_base+0(FP), DI
+	MOVQ words_len+8(FP), CX
+	MOVQ kinds_base+24(FP), DX
+	MOVBLZX model_form+48(FP), R9
+	MOVBLZX model_scale+49(FP), R8
+	LOAD_SCALE
+	LOAD_ROUNDING_CONSTANTS
+	LOAD_PRINTED_CONSTANTS
+	BEGIN_LOOP
+	VMOVDQU64.Z (DI)(BX*8), K1, Z3
+	EXPAND_PRINTED
+	VMOVDQU64 Z3, K1, (DI)(BX*8)
+	VPMOVQB Z5, K1, (DX)(BX*1)
+	END_LOOP(8)
+	VZEROUPPER
+	RET
+
+// func findFittingScaleAVX512(sample []float64, first floatModel, endScale row.Kind) (scale row.Kind, missCount int)
+TEXT ·findFittingScaleAVX512(SB), NOSPLIT, $0-48
+	MOVQ sample_base+0(FP), SI
+	MOVQ sample_len+8(FP), R11
+	SHRQ $2, R11 // The greatest number of misses.
+	MOVBLZX first_form+24(FP), R9
+	MOVBLZX first_scale+25(FP), R8
+	MOVBLZX endScale+26(FP), R10
+	LOAD_ROUNDING_CONSTANTS
+	BROADCAST($const_maxCorrection, Z12)
+	CMPL R9, $const_formPrinted8
+	JLT nextScale
+	LOAD_PRINTED_CONSTANTS
+
+nextScale:
+	XORL DX, DX
+	CMPL R8, R10
+	JGE none
+	LOAD_SCALE
+	MOVQ sample_len+8(FP), CX
+	BEGIN_LOOP
+	VMOVUPD.Z (SI)(BX*8), K1, Z2 // Every model fits the zeros of unused lanes.
+	ROUND_PRODUCT(Z2, Z8)
+	CMPL R9, $const_formFloat32
+	JEQ float32
+	VMOVDQA64 Z8, Z6
+	JLT divide
+	EXPAND_PRINTED
+
+divide:
+	VCVTQQ2PD Z3, Z3
+	VDIVPD Z6, Z3, Z3
+	JMP compare
+
+float32:
+	VCVTQQ2PD Z3, Z3
+	VMULPD Z11, Z3, Z3
+	VCVTPD2PS Z3, Y3
+	VCVTPS2PD Y3, Z3
+
+compare:
+	VPSUBQ Z3, Z2, Z2
+	VPABSQ Z2, Z2
+	VPCMPUQ $6, Z12, Z2, K2
+	KMOVB K2, AX
+	POPCNTL AX, AX
+	ADDQ AX, DX
+	CMPQ DX, R11
+	JGT missed
+	END_LOOP(8)
+	MOVL R8, R10
+
+none:
+	MOVB R10, scale+32(FP)
+	MOVQ DX, missCount+40(FP)
+	VZEROUPPER
+	RET
+
+missed:
+	INCL R8
+	JMP nextScale
 
 // func sumIntegersAVX512(words []uint64, origin int64) (least, greatest, offsets, squares int64)
 TEXT ·sumIntegersAVX512(SB), NOSPLIT, $0-64

@@ -84,9 +84,20 @@ func (m floatModel) expandMantissas(column *Column) {
 		fillKinds(column.Kinds, row.KindFloat32)
 		kernels.expandFloat32s(words, inversePowersOfTen[m.scale])
 	default:
-		for index, mantissa := range words {
-			column.Kinds[index], words[index] = m.expandPrinted(mantissa)
-		}
+		kernels.expandPrinted(words, column.Kinds, m)
+	}
+}
+
+// computeCorrection returns the correction of one value.
+func (m floatModel) computeCorrection(value float64) uint64 {
+	mantissa := roundProduct(value, row.PowersOfTen[m.scale])
+	switch m.form {
+	case formDecimal:
+		return math.Float64bits(value) - math.Float64bits(row.ToFloat64(m.scale, mantissa))
+	case formFloat32:
+		return math.Float64bits(value) - math.Float64bits(float64(convertToFloat32(mantissa, inversePowersOfTen[m.scale])))
+	default:
+		return math.Float64bits(value) - math.Float64bits(row.ToFloat64(m.expandPrinted(mantissa)))
 	}
 }
 
@@ -99,13 +110,7 @@ func (m floatModel) splitFloats(mantissas, corrections []uint64, floats []float6
 	case formFloat32:
 		return kernels.splitFloat32s(mantissas, corrections, floats, power, inversePowersOfTen[m.scale]) != 0
 	default:
-		var union uint64
-		for index, value := range floats {
-			mantissas[index] = roundProduct(value, power)
-			corrections[index] = math.Float64bits(value) - math.Float64bits(row.ToFloat64(m.expandPrinted(mantissas[index])))
-			union |= corrections[index]
-		}
-		return union != 0
+		return kernels.splitPrinted(mantissas, corrections, floats, m) != 0
 	}
 }
 
@@ -144,10 +149,7 @@ func (e *Encoder) chooseFloatModel(column *Column, hasOnlyDecimals bool) (floatM
 		return floatModel{}, false
 	}
 	meanExponent := float64(exponentSum) / float64(len(sample))
-	search := modelSearch{
-		sample: sample, binaryBits: 52 - meanExponent,
-		mantissas: e.arena.words.allocate(len(sample)), corrections: e.arena.words.allocate(len(sample)),
-	}
+	search := modelSearch{sample: sample, binaryBits: 52 - meanExponent}
 	// With few spare bits, any value is within maxCorrection of some decimal.
 	search.bestBits = search.binaryBits - 8
 	// Short decimals such as 0.5 are float32 values by coincidence.
@@ -167,44 +169,28 @@ func (e *Encoder) chooseFloatModel(column *Column, hasOnlyDecimals bool) (floatM
 
 // modelSearch holds the best model so far. Sizes are in bits per value.
 type modelSearch struct {
-	sample                 []float64
-	mantissas, corrections []uint64 // Temporary, as long as sample.
-	binaryBits             float64
-	best                   floatModel
-	bestBits               float64
-	hasModel               bool
+	sample     []float64
+	binaryBits float64
+	best       floatModel
+	bestBits   float64
+	hasModel   bool
 }
 
 // tryForm tries every scale of form that can be better than the best model.
 func (s *modelSearch) tryForm(form floatForm) {
-	for scale := row.Kind(0); scale <= row.MaxScale && float64(scale)*bitsPerDigit < s.bestBits; scale++ {
-		model := floatModel{form: form, scale: scale}
-		missCount := s.countMisses(model)
-		size := float64(scale) * bitsPerDigit
+	for model := (floatModel{form: form}); float64(model.scale)*bitsPerDigit < s.bestBits; model.scale++ {
+		endScale := row.Kind(min(int(s.bestBits*(1/bitsPerDigit)), int(row.MaxScale)) + 1)
+		var missCount int
+		model.scale, missCount = kernels.findFittingScale(s.sample, model, endScale)
+		if model.scale == endScale {
+			return
+		}
+		size := float64(model.scale) * bitsPerDigit
 		size += float64(missCount) / float64(len(s.sample)) * (s.binaryBits + exceptionBits - size)
-		if 4*missCount <= len(s.sample) && size < s.bestBits {
+		if size < s.bestBits {
 			s.best = model
 			s.bestBits = size
 			s.hasModel = true
 		}
 	}
-}
-
-// countMisses returns the number of samples that model does not fit, or any number above a quarter of them.
-func (s *modelSearch) countMisses(model floatModel) (missCount int) {
-	step := vectorLanes
-	if model.form >= formPrinted8 { // These forms have no kernel, and most scales miss every sample.
-		step = minFloatSamples/4 + 1
-	}
-	for start := 0; start < len(s.sample) && 4*missCount <= len(s.sample); start += step {
-		part := s.sample[start:min(start+step, len(s.sample))]
-		if model.splitFloats(s.mantissas, s.corrections, part) {
-			for _, correction := range s.corrections[:len(part)] {
-				if !isSmallCorrection(correction) {
-					missCount++
-				}
-			}
-		}
-	}
-	return missCount
 }

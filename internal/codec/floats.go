@@ -3,7 +3,6 @@ package codec
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -152,8 +151,7 @@ func (e *Encoder) appendBinaryFloats(dst []byte, floats []float64) []byte {
 func (e *Encoder) appendFloatBits(dst []byte, words []uint64, layout byte, signShift uint) []byte {
 	signShift &= 63
 	signMask := uint64(1) << signShift
-	firstSign := words[0] & signMask
-	if !slices.ContainsFunc(words, func(word uint64) bool { return word&signMask != firstSign }) {
+	if least, greatest, _, _ := kernels.sumIntegers(words, int64(words[0])); uint64(least^greatest)&signMask == 0 {
 		return e.appendIntegers(append(dst, layout), words, 0)
 	}
 	rotated := e.arena.words.allocate(len(words))

@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
@@ -78,8 +79,8 @@ func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte
 		if e.prefersSparse(residuals) {
 			return e.appendSparse(fixed.appendHeader(dst, coderSparse), residuals, depth+1)
 		}
-		if factor := findCommonFactor(residuals); factor > 1 {
-			return e.appendQuotients(fixed.appendHeader(dst, coderFactor), residuals.codes, factor, depth+1)
+		if factor, quotients := e.findCommonFactor(residuals); factor > 1 {
+			return e.appendIntegers(appendUnsigned(fixed.appendHeader(dst, coderFactor), factor), quotients, depth+1)
 		}
 	}
 	start := len(dst)
@@ -140,28 +141,28 @@ func (d *Decoder) readSparse(residuals []uint64, depth int) {
 	}
 }
 
-// findCommonFactor returns the greatest common divisor of the residuals, or 1
+// findCommonFactor returns the greatest common divisor of the residuals and their quotients, or 1
 // if dividing by it would not save its own bytes.
-func findCommonFactor(residuals residualCodes) uint64 {
-	factor := residuals.leastCode>>1 + residuals.leastCode&1
-	previous := residuals.leastCode
-	if factor == 1 {
-		return 1
-	}
-	for _, code := range residuals.codes {
-		if code == previous {
-			continue
-		}
-		previous = code
+func (e *Encoder) findCommonFactor(residuals residualCodes) (factor uint64, quotients []uint64) {
+	codes := residuals.codes
+	factor = residuals.leastCode>>1 + residuals.leastCode&1
+	// A few residuals usually show that there is no factor.
+	for _, code := range codes[:min(len(codes), 4)] {
 		factor = computeGCD(factor, code>>1+code&1)
 		if factor == 1 {
-			return 1
+			return 1, nil
 		}
 	}
-	if (bits.Len64(factor)-1)*(residuals.nonzeroCount-1) < 24 {
-		return 1
+	quotients = e.arena.words.allocate(len(codes))
+	for (bits.Len64(factor)-1)*(residuals.nonzeroCount-1) >= 24 {
+		e.divisor = makeExactDivisor(factor)
+		count := kernels.divideResiduals(quotients, codes, &e.divisor)
+		if count == len(codes) {
+			return factor, quotients
+		}
+		factor = computeGCD(factor, codes[count]>>1+codes[count]&1)
 	}
-	return factor
+	return 1, nil
 }
 
 func computeGCD(a, b uint64) uint64 {
@@ -174,20 +175,18 @@ func computeGCD(a, b uint64) uint64 {
 	return b
 }
 
-// appendQuotients overwrites codes with the residuals divided by their common factor, and appends them.
-func (e *Encoder) appendQuotients(dst []byte, codes []uint64, factor uint64, depth int) []byte {
-	// An exact division is a shift and a multiplication by the inverse of the
-	// odd part modulo 2^64. Each Newton step doubles the inverse's correct bits.
-	shift := bits.TrailingZeros64(factor) & 63
+// exactDivisor divides a number by multiplying it with inverse, modulo 2^64, and rotating that right by shift.
+// The result exceeds maxQuotient unless the number is a multiple (Granlund and Montgomery).
+type exactDivisor struct{ inverse, shift, maxQuotient uint64 }
+
+func makeExactDivisor(factor uint64) exactDivisor {
+	shift := uint64(bits.TrailingZeros64(factor) & 63)
 	odd := factor >> shift
 	inverse := odd
-	for range 5 {
+	for range 5 { // Each Newton step doubles the correct bits.
 		inverse *= 2 - odd*inverse
 	}
-	for index, code := range codes {
-		codes[index] = uint64(int64(decodeZigzag(code))>>shift) * inverse
-	}
-	return e.appendIntegers(binary.AppendUvarint(dst, factor), codes, depth)
+	return exactDivisor{inverse: inverse, shift: shift, maxQuotient: math.MaxUint64 / factor}
 }
 
 // readIntegers fills values from an integer stream inside depth other streams.

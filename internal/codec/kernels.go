@@ -17,6 +17,15 @@ type kernelSet struct {
 	splitDecimals       func(mantissas, corrections []uint64, floats []float64, power float64) (union uint64)
 	splitFloat32s       func(mantissas, corrections []uint64, floats []float64, power, inversePower float64) (union uint64)
 	expandFloat32s      func(words []uint64, inversePower float64)
+	splitPrinted        func(mantissas, corrections []uint64, floats []float64, model floatModel) (union uint64)
+	expandPrinted       func(words []uint64, kinds []row.Kind, model floatModel)
+	findFittingScale    func(sample []float64, first floatModel, endScale row.Kind) (scale row.Kind, missCount int)
+	sampleWindows       func(values []uint64) (center, drift uint64, centerBits, deltaBits, driftBits int)
+	divideResiduals     func(quotients, codes []uint64, divisor *exactDivisor) (count int)
+	listPositions       func(positions []uint16, bitmap []uint64) (count int)
+	listGaps            func(gaps []uint64, positions []uint16)
+	accumulateGaps      func(positions []uint16, gaps []uint64) (total, union uint64)
+	writeUnaryCodes     func(buffer []byte, codes []uint64, shift uint64) (byteCount int, hasEscape bool)
 	subtractPredictions func(codes, values, previous []uint64, previousMask, offset uint64) (nonzeroCount, totalBits int, leastCode uint64)
 	applyFilter         func(predictions, history []uint64, filter *linearFilter)
 	sumProducts         func(sums *normalEquations, samples []fitSample)
@@ -39,6 +48,9 @@ var portableKernels = kernelSet{
 	findNonzeros: findNonzeros, extractQuotients: extractQuotients, packRemainders: packRemainders,
 	writePrefixCodes: writePrefixCodes, readUnaryCodes: readUnaryCodes, joinResiduals: joinResiduals,
 	addOffset: addOffset, accumulateDeltas: accumulateDeltas, sumIntegers: sumIntegers, sumFloats: sumFloats,
+	splitPrinted: splitPrinted, expandPrinted: expandPrinted, findFittingScale: findFittingScale, sampleWindows: sampleWindows,
+	divideResiduals: divideResiduals, listPositions: listPositions, listGaps: listGaps, accumulateGaps: accumulateGaps,
+	writeUnaryCodes: writeUnaryCodes,
 }
 
 const (
@@ -46,8 +58,8 @@ const (
 	vectorLanes = 8
 	// symbolPadding is the spare capacity of every array of quotients or symbols.
 	symbolPadding = 2 * 8 * vectorLanes
-	// maxKernelShift is the widest remainder that kernels handle: eight fit a word.
-	maxKernelShift = 8
+	// positionPadding is the spare capacity of an array of positions that a kernel fills.
+	positionPadding = 4 * vectorLanes
 )
 
 // kernels is the fastest set that the processor supports.
@@ -74,7 +86,7 @@ func multiplyMantissas(products, mantissas []uint64, scales []row.Kind, maxScale
 	return union
 }
 
-// convertFloats applies row.ToFloat64. As a kernel it gets only floatKinds.
+// convertFloats applies row.ToFloat64. As a kernel it gets no string.
 func convertFloats(floats []float64, words []uint64, kinds []row.Kind) {
 	floats = floats[:len(kinds)]
 	words = words[:len(kinds)]
@@ -114,6 +126,129 @@ func expandFloat32s(words []uint64, inversePower float64) {
 	for index, mantissa := range words {
 		words[index] = uint64(math.Float32bits(convertToFloat32(mantissa, inversePower)))
 	}
+}
+
+// splitPrinted is floatModel.splitFloats for the printed forms.
+func splitPrinted(mantissas, corrections []uint64, floats []float64, model floatModel) (union uint64) {
+	for index, value := range floats {
+		mantissas[index] = roundProduct(value, row.PowersOfTen[model.scale])
+		corrections[index] = math.Float64bits(value) - math.Float64bits(row.ToFloat64(model.expandPrinted(mantissas[index])))
+		union |= corrections[index]
+	}
+	return union
+}
+
+// expandPrinted replaces mantissas of a printed form with decimals.
+func expandPrinted(words []uint64, kinds []row.Kind, model floatModel) {
+	for index, mantissa := range words {
+		kinds[index], words[index] = model.expandPrinted(mantissa)
+	}
+}
+
+// findFittingScale returns the least scale from that of first on at which its form misses at most a quarter of
+// the sample, and the number of those misses. Without one it returns endScale.
+func findFittingScale(sample []float64, first floatModel, endScale row.Kind) (scale row.Kind, missCount int) {
+	for model := first; model.scale < endScale; model.scale++ {
+		missCount = 0
+		for index := 0; index < len(sample) && 4*missCount <= len(sample); index++ {
+			if !isSmallCorrection(model.computeCorrection(sample[index])) {
+				missCount++
+			}
+		}
+		if 4*missCount <= len(sample) {
+			return model.scale, missCount
+		}
+	}
+	return endScale, 0
+}
+
+// sampleWindows examines vectorLanes values at the start, the middle and the end of more than that many. It returns
+// a median of the values and one of their deltas, and the sum of the residuals' bit lengths under each fixed predictor.
+func sampleWindows(values []uint64) (center, drift uint64, centerBits, deltaBits, driftBits int) {
+	last := len(values) - vectorLanes - 1
+	windows := [3]*[vectorLanes + 1]uint64{(*[vectorLanes + 1]uint64)(values), (*[vectorLanes + 1]uint64)(values[last/2:]), (*[vectorLanes + 1]uint64)(values[last:])}
+	var levels, deltas [3]uint64
+	for ordinal := range levels {
+		lane := 3 * ordinal
+		levels[ordinal] = computeMedian(windows[0][lane+1], windows[1][lane+1], windows[2][lane+1])
+		deltas[ordinal] = computeMedian(windows[0][lane+1]-windows[0][lane], windows[1][lane+1]-windows[1][lane], windows[2][lane+1]-windows[2][lane])
+	}
+	center = computeMedian(levels[0], levels[1], levels[2])
+	drift = computeMedian(deltas[0], deltas[1], deltas[2])
+	for _, window := range windows {
+		for lane := range vectorLanes {
+			delta := window[lane+1] - window[lane]
+			centerBits += measureResidual(window[lane+1] - center)
+			deltaBits += measureResidual(delta)
+			driftBits += measureResidual(delta - drift)
+		}
+	}
+	return center, drift, centerBits, deltaBits, driftBits
+}
+
+// divideResiduals sets quotients to the signed values of the zigzag codes, divided by the divisor. It returns the index
+// of the first that is not a multiple, or else the number of codes.
+func divideResiduals(quotients, codes []uint64, divisor *exactDivisor) (count int) {
+	quotients = quotients[:len(codes)]
+	for index, code := range codes {
+		quotient := bits.RotateLeft64((code>>1+code&1)*divisor.inverse, -int(divisor.shift))
+		if quotient > divisor.maxQuotient {
+			return index
+		}
+		quotients[index] = quotient ^ -(code & 1) + code&1
+	}
+	return len(codes)
+}
+
+// listPositions stores the indexes of the set bits, and returns their number. positions has positionPadding spare capacity after them.
+func listPositions(positions []uint16, bitmap []uint64) (count int) {
+	for index, word := range bitmap {
+		for ; word != 0; word &= word - 1 {
+			positions[count] = uint16(64*index + bits.TrailingZeros64(word))
+			count++
+		}
+	}
+	return count
+}
+
+// listGaps sets each gaps[i] to the number of positions between positions[i] and positions[i+1], modulo 2^16.
+// gaps has vectorLanes and positions has positionPadding spare capacity.
+func listGaps(gaps []uint64, positions []uint16) {
+	positions = positions[:len(gaps)+1]
+	for index := range gaps {
+		gaps[index] = uint64(positions[index+1] - positions[index] - 1)
+	}
+}
+
+// accumulateGaps sets the positions that have the given gaps before them. It returns the position after the last, and
+// the union of the gaps' bits. positions has positionPadding spare capacity.
+func accumulateGaps(positions []uint16, gaps []uint64) (total, union uint64) {
+	positions = positions[:len(gaps)]
+	for index, gap := range gaps {
+		total += gap + 1
+		union |= gap
+		positions[index] = uint16(total - 1)
+	}
+	return total, union
+}
+
+// writeUnaryCodes writes the unary code word of each min(code>>shift, riceEscape) to buffer, which has paddingBytes spare bytes.
+func writeUnaryCodes(buffer []byte, codes []uint64, shift uint64) (byteCount int, hasEscape bool) {
+	var writer bitWriter
+	var union uint64
+	shift &= 63
+	for ; len(codes) >= 4; codes = codes[4:] {
+		q0, q1, q2, q3 := min(codes[0]>>shift, riceEscape), min(codes[1]>>shift, riceEscape), min(codes[2]>>shift, riceEscape), min(codes[3]>>shift, riceEscape)
+		union |= (q0 + 3) | (q1 + 3) | (q2 + 3) | (q3 + 3)
+		field := (((uint64(1)<<(q3&63)<<1|1)<<(q2&63)<<1|1)<<(q1&63)<<1 | 1) << (q0 & 63)
+		writer = writer.writeField(buffer, field, q0+q1+q2+q3+4)
+	}
+	for _, code := range codes {
+		quotient := min(code>>shift, riceEscape)
+		union |= quotient + 3
+		writer = writer.writeField(buffer, 1<<quotient, quotient+1)
+	}
+	return writer.offset + int(writer.pendingCount+7)/8, union >= riceEscape+3 // That sum is a power of two.
 }
 
 // subtractPredictions sets codes to the zigzag codes of values - previous&previousMask - offset,
@@ -172,7 +307,7 @@ func extractQuotients(quotients []byte, codes []uint64, shift, limit uint64) {
 }
 
 // packRemainders writes the low shift bits of each code to buffer, which has
-// paddingBytes spare bytes. As a kernel it gets only shifts up to maxKernelShift.
+// paddingBytes spare bytes.
 func packRemainders(buffer []byte, codes []uint64, shift uint64) {
 	var writer bitWriter
 	mask := uint64(1)<<shift - 1
@@ -224,7 +359,7 @@ func readUnaryCodes(symbols, data []byte) (byteCount int) {
 }
 
 // joinResiduals sets residuals to the signed values of the zigzag codes quotient<<shift|remainder.
-// remainders has paddingBytes spare capacity. As a kernel it gets only shifts up to maxKernelShift.
+// remainders has paddingBytes spare capacity.
 func joinResiduals(residuals []uint64, quotients, remainders []byte, shift uint64) {
 	shift &= 63
 	quotients = quotients[:len(residuals)]

@@ -34,6 +34,15 @@ done:
 	operation     X1, X0, X0 \
 	VMOVQ         X0, AX
 
+// SUM_PREFIXES adds to each quadword of Z0 the preceding ones. zero is a vector of zeros. It clobbers Z1.
+#define SUM_PREFIXES(zero) \
+	VALIGNQ $7, zero, Z0, Z1 \
+	VPADDQ  Z1, Z0, Z0       \
+	VALIGNQ $6, zero, Z0, Z1 \
+	VPADDQ  Z1, Z0, Z0       \
+	VALIGNQ $4, zero, Z0, Z1 \
+	VPADDQ  Z1, Z0, Z0
+
 // BROADCAST sets each quadword of vector to value. It clobbers AX.
 #define BROADCAST(value, vector) \
 	MOVQ         value, AX \

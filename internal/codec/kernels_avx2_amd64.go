@@ -23,6 +23,10 @@ var avx2Kernels = func() kernelSet {
 	}
 	set.joinResiduals = func(residuals []uint64, quotients, remainders []byte, shift uint64) {
 		count := len(residuals) &^ (vectorLanes - 1)
+		if shift > 8 { // Eight remainders must fit a word.
+			joinResiduals(residuals, quotients, remainders, shift)
+			return
+		}
 		joinResidualsAVX2(residuals[:count], quotients[:count], remainders, shift)
 		joinResiduals(residuals[count:], quotients[count:], remainders[count/8*int(shift):], shift)
 	}

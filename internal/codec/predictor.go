@@ -35,6 +35,10 @@ type residualCodes struct {
 // Its parameters are medians, which an outlier or a counter reset does not move.
 func (e *Encoder) choosePrediction(values []uint64) prediction {
 	last := len(values) - 1
+	if e.Effort == Fast && last >= vectorLanes {
+		center, drift, centerBits, deltaBits, driftBits := kernels.sampleWindows(values)
+		return selectPrediction(values, center, drift, centerBits*last, deltaBits*last, driftBits*last, 3*vectorLanes)
+	}
 	// Each is the median of three medians of three evenly spaced elements.
 	center, drift := computeMedians(values, 0, last/3)
 	if step := last / 9; step > 0 {
@@ -43,7 +47,7 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 		center, drift = computeMedian(center, center2, center3), computeMedian(drift, drift2, drift3)
 	}
 
-	stride := (last>>predictorSampleBits[e.Effort] + 1) | 1 // Odd, so that it does not alias with alternating values.
+	stride := (last>>predictorSampleBits + 1) | 1 // Odd, so that it does not alias with alternating values.
 	var centerBits, deltaBits, driftBits int
 	for index := last; index > 0; index -= stride {
 		delta := values[index] - values[index-1]
@@ -51,11 +55,15 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 		deltaBits += measureResidual(delta)
 		driftBits += measureResidual(delta - drift)
 	}
+	return selectPrediction(values, center, drift, centerBits*stride, deltaBits*stride, driftBits*stride, 1)
+}
+
+// selectPrediction takes an estimate of the residuals' bits under each fixed predictor, multiplied by weight.
+func selectPrediction(values []uint64, center, drift uint64, centerBits, deltaBits, driftBits, weight int) prediction {
 	// Each alternative to predictDelta pays for its additional bytes. A drift that
 	// is only sampling noise must not win, so it also pays 1/8 bit per value.
-	centerBits = centerBits*stride + measureResidual(values[0]-center)
-	deltaBits *= stride
-	driftBits = driftBits*stride + 8*measureSigned(drift) + last/8
+	centerBits += weight * measureResidual(values[0]-center)
+	driftBits += weight * (8*measureSigned(drift) + (len(values)-1)/8)
 	switch {
 	case centerBits < min(deltaBits, driftBits):
 		return prediction{predictor: predictCenter, first: values[0], offset: center}
@@ -67,7 +75,7 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 }
 
 // predictorSampleBits is the base 2 logarithm of the greatest sample size.
-var predictorSampleBits = [...]uint8{Fast: 3, Compact: 7}
+const predictorSampleBits = 7
 
 // computeMedians returns the medians of three values from start on, and of the deltas after them.
 func computeMedians(values []uint64, start, step int) (level, delta uint64) {

@@ -45,6 +45,113 @@ TEXT ·subtractPredictionsAVX512(SB), NOSPLIT, $0-112
 	VZEROUPPER
 	RET
 
+// MEDIAN sets result to the medians of three vectors. It clobbers Z14.
+#define MEDIAN(a, b, c, result) \
+	VPMAXSQ a, b, Z14     \
+	VPMINSQ c, Z14, Z14   \
+	VPMINSQ a, b, result  \
+	VPMAXSQ Z14, result, result
+
+// MEDIAN_OF_NINE sets lane 0 of result to the median of lanes 0, 3 and 6 of the medians of three vectors.
+#define MEDIAN_OF_NINE(a, b, c, result) \
+	MEDIAN(a, b, c, result)         \
+	VALIGNQ $3, result, result, Z12 \
+	VALIGNQ $6, result, result, Z13 \
+	MEDIAN(Z12, result, Z13, result)
+
+// ADD_LEADING_ZEROS adds to sum the leading zeros of the zigzag codes of residuals, whose bit lengths are those of
+// residuals ^ residuals<<1. It clobbers Z14.
+#define ADD_LEADING_ZEROS(residuals, sum) \
+	VPADDQ   residuals, residuals, Z14 \
+	VPXORQ   residuals, Z14, Z14       \
+	VPLZCNTQ Z14, Z14                  \
+	VPADDQ   Z14, sum, sum
+
+// MEASURE_WINDOW adds the leading zeros under each predictor to Z0, Z10 and Z11.
+#define MEASURE_WINDOW(levels, deltas) \
+	VPSUBQ Z8, levels, levels      \
+	ADD_LEADING_ZEROS(levels, Z0)  \
+	ADD_LEADING_ZEROS(deltas, Z10) \
+	VPSUBQ Z9, deltas, deltas      \
+	ADD_LEADING_ZEROS(deltas, Z11)
+
+// func sampleWindowsAVX512(values []uint64) (center, drift uint64, centerBits, deltaBits, driftBits int)
+TEXT ·sampleWindowsAVX512(SB), NOSPLIT, $0-64
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), CX
+	SUBQ $9, CX
+	MOVQ CX, BX
+	SHRQ $1, BX
+	VMOVDQU64 8(SI), Z2
+	VMOVDQU64 8(SI)(BX*8), Z3
+	VMOVDQU64 8(SI)(CX*8), Z4
+	VPSUBQ (SI), Z2, Z5
+	VPSUBQ (SI)(BX*8), Z3, Z6
+	VPSUBQ (SI)(CX*8), Z4, Z7
+	MEDIAN_OF_NINE(Z2, Z3, Z4, Z8)
+	MEDIAN_OF_NINE(Z5, Z6, Z7, Z9)
+	VPBROADCASTQ X8, Z8
+	VPBROADCASTQ X9, Z9
+	VMOVQ X8, center+24(FP)
+	VMOVQ X9, drift+32(FP)
+	VPXOR X0, X0, X0
+	VPXOR X10, X10, X10
+	VPXOR X11, X11, X11
+	MEASURE_WINDOW(Z2, Z5)
+	MEASURE_WINDOW(Z3, Z6)
+	MEASURE_WINDOW(Z4, Z7)
+	VPSLLQ $16, Z10, Z10
+	VPSLLQ $32, Z11, Z11
+	VPTERNLOGQ $0xfe, Z10, Z11, Z0
+	REDUCE(VPADDQ)
+	MOVQ $(24*64*0x100010001), BX
+	SUBQ AX, BX
+	MOVWLZX BX, AX
+	MOVQ AX, centerBits+40(FP)
+	MOVL BX, AX
+	SHRL $16, AX
+	MOVQ AX, deltaBits+48(FP)
+	SHRQ $32, BX
+	MOVQ BX, driftBits+56(FP)
+	VZEROUPPER
+	RET
+
+// func divideResidualsAVX512(quotients, codes []uint64, divisor *exactDivisor) (count int)
+TEXT ·divideResidualsAVX512(SB), NOSPLIT, $0-64
+	MOVQ quotients_base+0(FP), DI
+	MOVQ codes_base+24(FP), SI
+	MOVQ codes_len+32(FP), CX
+	MOVQ CX, count+56(FP)
+	MOVQ divisor+48(FP), DX
+	VPBROADCASTQ exactDivisor_inverse(DX), Z8
+	VPBROADCASTQ exactDivisor_shift(DX), Z9
+	VPBROADCASTQ exactDivisor_maxQuotient(DX), Z10
+	BROADCAST($1, Z11)
+	VPXOR X12, X12, X12
+	BEGIN_LOOP
+	VMOVDQU64.Z (SI)(BX*8), K1, Z0
+	VPTESTMQ Z11, Z0, K3
+	VPSRLQ $1, Z0, Z0
+	VPADDQ Z11, Z0, K3, Z0
+	VPMULLQ Z8, Z0, Z0
+	VPRORVQ Z9, Z0, Z0
+	VPCMPUQ $6, Z10, Z0, K2
+	KORTESTB K2, K2
+	JNZ indivisible
+	VPSUBQ Z0, Z12, K3, Z0
+	VMOVDQU64 Z0, K1, (DI)(BX*8)
+	END_LOOP(8)
+	VZEROUPPER
+	RET
+
+indivisible:
+	KMOVB K2, AX
+	TZCNTL AX, AX
+	ADDQ BX, AX
+	MOVQ AX, count+56(FP)
+	VZEROUPPER
+	RET
+
 // ADD_TAP adds the history element at byte offset, times tap, to Z0, and leaves the element in Z1.
 #define ADD_TAP(offset, tap) \
 	VMOVDQU64.Z offset(SI)(BX*8), K1, Z1 \
@@ -146,14 +253,7 @@ TEXT ·accumulateDeltasAVX512(SB), NOSPLIT, $0-40
 	VPXOR X10, X10, X10
 	BEGIN_LOOP
 	VPADDQ.Z (DI)(BX*8), Z8, K1, Z0
-
-	// Prefix sum: add the vector moved up by 1, 2 and 4 lanes.
-	VALIGNQ $7, Z10, Z0, Z1
-	VPADDQ Z1, Z0, Z0
-	VALIGNQ $6, Z10, Z0, Z1
-	VPADDQ Z1, Z0, Z0
-	VALIGNQ $4, Z10, Z0, Z1
-	VPADDQ Z1, Z0, Z0
+	SUM_PREFIXES(Z10)
 	VPADDQ Z2, Z0, Z1
 	VMOVDQU64 Z1, K1, (DI)(BX*8)
 	VPERMQ Z0, Z9, Z0

@@ -1,8 +1,9 @@
 package codec
 
 import (
+	"encoding/binary"
 	"fmt"
-	"math/bits"
+	"math"
 )
 
 // The header of a presence set is a varint: a count of listed rows, shifted left
@@ -16,63 +17,74 @@ const (
 	maxPresenceRows  = 1 << 16
 )
 
-// AppendPresence appends the encoding of positions, which ascend strictly and
-// are less than rowCount, to dst. The full set takes one byte.
-func (e *Encoder) AppendPresence(dst []byte, positions []uint16, rowCount int) []byte {
-	if len(positions) == rowCount {
+// Bitmap is a set of rows. Row r is bit r%64 of element r/64, and the bits after the last row are 0.
+type Bitmap []uint64
+
+// MakeBitmap returns, in the memory of dst, the set of the ascending positions, which are less than rowCount.
+func MakeBitmap(dst Bitmap, positions []uint16, rowCount int) Bitmap {
+	dst, _ = extendSlice(dst[:0], (rowCount+63)/64)
+	clear(dst)
+	var word uint64 // Accumulating in a register avoids a chain of loads and stores.
+	var previous uint16
+	for _, position := range positions {
+		if position^previous >= 64 {
+			word = 0
+		}
+		word |= 1 << (position % 64)
+		previous = position
+		dst[position/64] = word
+	}
+	return dst
+}
+
+// invert stores the other rows, of rowCount, in dst, which may be b.
+func (b Bitmap) invert(dst Bitmap, rowCount int) Bitmap {
+	for index, word := range b {
+		dst[index] = ^word
+	}
+	if rowCount%64 != 0 {
+		dst[len(b)-1] &= 1<<(rowCount%64) - 1
+	}
+	return dst
+}
+
+// AppendPositions appends the rows of the set, of which there are at most maxCount, to dst.
+func (b Bitmap) AppendPositions(dst []uint16, maxCount int) []uint16 {
+	positions, added := extendSlice(dst, maxCount+positionPadding)
+	return positions[:len(dst)+kernels.listPositions(added, b)]
+}
+
+// AppendPresence appends the encoding of the presentCount rows in present, out of rowCount, to dst. The full set takes one byte.
+func (e *Encoder) AppendPresence(dst []byte, present Bitmap, presentCount, rowCount int) []byte {
+	if presentCount == rowCount {
 		return append(dst, presenceListsAbsent)
 	}
 	e.arena.reset()
 	// A list holds, for each listed row, the number of unlisted rows since the previous one.
 	mode := presenceListsPresent
-	gaps := e.arena.words.allocate(min(len(positions), rowCount-len(positions)) + 1)
-	if 2*len(positions) <= rowCount {
-		gaps = listPresentGaps(gaps, positions)
-	} else {
-		mode, gaps = presenceListsAbsent, listAbsentGaps(gaps, positions)
+	listed := present
+	listedCount := presentCount
+	if 2*presentCount > rowCount {
+		mode = presenceListsAbsent
+		listed = present.invert(e.arena.words.allocate(len(present)), rowCount)
+		listedCount = rowCount - presentCount
 	}
+	positions := e.arena.positions.allocate(1 + rowCount + positionPadding)
+	positions[0] = math.MaxUint16
+	kernels.listPositions(positions[1:], listed)
+	gaps := e.arena.words.allocate(listedCount + vectorLanes)[:listedCount]
+	kernels.listGaps(gaps, positions)
 	start := len(dst)
 	bitmapBytes := (rowCount + 7) / 8
-	dst = e.appendIntegers(appendCount(dst, len(gaps)<<presenceModeBits|mode), gaps, 1)
+	dst = e.appendIntegers(appendCount(dst, listedCount<<presenceModeBits|mode), gaps, 1)
 	if len(dst)-start <= bitmapBytes {
 		return dst
 	}
-	dst, bitmap := extendSlice(append(dst[:start], presenceBitmap), bitmapBytes)
-	clear(bitmap)
-	var word, previous uint16 // Accumulating in a register avoids a chain of loads and stores.
-	for _, position := range positions {
-		if position^previous >= 8 {
-			word = 0
-		}
-		word |= 1 << (position % 8)
-		previous = position
-		bitmap[position/8] = byte(word)
+	dst = append(dst[:start], presenceBitmap)
+	for _, word := range present {
+		dst = binary.LittleEndian.AppendUint64(dst, word)
 	}
-	return dst
-}
-
-func listPresentGaps(gaps []uint64, positions []uint16) []uint64 {
-	gaps = gaps[:len(positions)]
-	next := uint64(0)
-	for index, position := range positions {
-		gaps[index], next = uint64(position)-next, uint64(position)+1
-	}
-	return gaps
-}
-
-// listAbsentGaps needs one more element in gaps than rows are absent. Its loops have no unpredictable branch.
-func listAbsentGaps(gaps []uint64, positions []uint16) []uint64 {
-	// Element n becomes the number of present rows before absent row n, or stays 0 if that repeats element n-1.
-	clear(gaps)
-	for index, position := range positions {
-		gaps[int(position)-index] = uint64(index + 1)
-	}
-	var previous uint64
-	for index, presentCount := range gaps {
-		presentCount = max(presentCount, previous)
-		gaps[index], previous = presentCount-previous, presentCount
-	}
-	return gaps[:len(gaps)-1]
+	return dst[:start+1+bitmapBytes]
 }
 
 // DecodePresence appends the positions of the presence set at the start of src
@@ -104,62 +116,33 @@ func (d *Decoder) DecodePresence(dst []uint16, src []byte, rowCount int) (positi
 func (d *Decoder) readPresenceList(dst []uint16, count, mode, rowCount int) []uint16 {
 	gaps := d.arena.words.allocate(count)
 	d.readIntegers(gaps, 1)
-	var total, union uint64
-	for _, gap := range gaps {
-		total = total + gap + 1
-		union |= gap
-	}
-	if union >= maxPresenceRows || total > uint64(rowCount) {
+	positions, listed := extendSlice(dst, count+positionPadding)
+	if total, union := kernels.accumulateGaps(listed, gaps); union >= maxPresenceRows || total > uint64(rowCount) {
 		d.recordError("%d gaps exceed rowCount %d", count, rowCount)
 		return dst
 	}
 	if mode == presenceListsPresent {
-		positions, added := extendSlice(dst, count)
-		expandPresentGaps(added, gaps)
-		return positions
+		return positions[:len(dst)+count]
 	}
-	positions, added := extendSlice(dst, rowCount-count+1)
-	expandAbsentGaps(added, gaps)
-	return positions[:len(positions)-1]
-}
-
-func expandPresentGaps(positions []uint16, gaps []uint64) {
-	positions = positions[:len(gaps)]
-	position := ^uint16(0)
-	for index, gap := range gaps {
-		position += uint16(gap) + 1
-		positions[index] = position
-	}
-}
-
-// expandAbsentGaps inverts listAbsentGaps. positions has one spare element.
-func expandAbsentGaps(positions []uint16, gaps []uint64) {
-	// Element n becomes the number of absent rows before present row n, or stays 0 if that repeats element n-1.
-	clear(positions)
-	var presentCount uint64
-	for index, gap := range gaps {
-		presentCount += gap
-		positions[presentCount] = uint16(index + 1)
-	}
-	var absentCount uint32
-	for index, mark := range positions {
-		absentCount = max(absentCount, uint32(mark))
-		positions[index] = uint16(uint32(index) + absentCount)
-	}
+	absent := MakeBitmap(d.arena.words.allocate((rowCount+63)/64), listed[:count], rowCount)
+	return absent.invert(absent, rowCount).AppendPositions(positions[:len(dst)], rowCount-count)
 }
 
 func (d *Decoder) readPresenceBitmap(dst []uint16, rowCount int) []uint16 {
-	for offset, remaining := range d.readBytes(uint64(rowCount+7) / 8) {
-		for ; remaining != 0; remaining &= remaining - 1 {
-			position := 8*offset + bits.TrailingZeros8(remaining)
-			if position >= rowCount {
-				d.recordError("position %d exceeds rowCount %d", position, rowCount)
-				return dst
-			}
-			dst = append(dst, uint16(position))
-		}
+	encoded := d.readBytes(uint64(rowCount+7) / 8)
+	if len(encoded) == 0 {
+		return dst
 	}
-	return dst
+	if encoded[len(encoded)-1]>>((rowCount-1)%8) > 1 {
+		d.recordError("a position exceeds rowCount %d", rowCount)
+		return dst
+	}
+	present := Bitmap(d.arena.words.allocate((rowCount + 63) / 64))
+	for index := range present {
+		present[index] = loadBits(encoded, 64*uint64(index))
+	}
+	present[len(present)-1] &= math.MaxUint64 >> (-rowCount & 63)
+	return present.AppendPositions(dst, rowCount)
 }
 
 var ascendingPositions = func() (positions [maxPresenceRows]uint16) {

@@ -7,6 +7,11 @@ import (
 )
 
 func TestPresenceRoundTrips(t *testing.T) {
+	checkPresenceRoundTrips(t)
+	runWithPortableKernels(func() { checkPresenceRoundTrips(t) })
+}
+
+func checkPresenceRoundTrips(t *testing.T) {
 	var encoder Encoder
 	var decoder Decoder
 	for seed := range uint64(5000) {
@@ -20,7 +25,7 @@ func TestPresenceRoundTrips(t *testing.T) {
 			}
 		}
 		encoder.Effort = Effort(seed % 2)
-		encoded := encoder.AppendPresence(nil, expected, rowCount)
+		encoded := encoder.AppendPresence(nil, MakeBitmap(nil, expected, rowCount), len(expected), rowCount)
 		actual, consumed, err := decoder.DecodePresence(nil, append(encoded, "next block"...), rowCount)
 		if err != nil || consumed != len(encoded) || !slices.Equal(actual, expected) {
 			t.Fatalf("seed %d: DecodePresence = %v, %d, %v; expected %v, %d", seed, actual, consumed, err, expected, len(encoded))
@@ -33,7 +38,7 @@ func TestPresenceRoundTrips(t *testing.T) {
 
 func FuzzDecodePresence(f *testing.F) {
 	for _, positions := range [][]uint16{{1, 2, 3, 5}, {0, 30, 60, 90}, ascendingPositions[2:99]} {
-		f.Add(new(Encoder).AppendPresence(nil, positions, 100), uint16(100))
+		f.Add(new(Encoder).AppendPresence(nil, MakeBitmap(nil, positions, 100), len(positions), 100), uint16(100))
 	}
 	f.Fuzz(func(t *testing.T, src []byte, rowCount uint16) {
 		positions, consumed, _ := new(Decoder).DecodePresence(nil, src, int(rowCount))

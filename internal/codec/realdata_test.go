@@ -89,7 +89,7 @@ func measureBlocks(t *testing.T, table realTable, blockRows int) (byteCount, rea
 				}
 			}
 			block, _ := requireRoundTrip(t, &encoder, new(Decoder), &column)
-			byteCount += 2 + len(encoder.AppendPresence(block, positions, end-start))
+			byteCount += 2 + len(encoder.AppendPresence(block, MakeBitmap(nil, positions, end-start), len(positions), end-start))
 			readingCount += column.Len()
 		}
 	}

@@ -27,13 +27,6 @@ func (c *prefixCode) prependWord(field, width uint64, symbol byte) (uint64, uint
 	return field<<(length&63) | uint64(c.words[symbol%symbolCount]), width + length
 }
 
-var unaryCode = func() (code prefixCode) {
-	for symbol := range riceEscape + 1 {
-		code.words[symbol], code.lengths[symbol] = 1<<symbol, uint16(symbol+1)
-	}
-	return code
-}()
-
 // appendDense appends every residual with the coder that it returns.
 func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, residualCoder) {
 	codes, shift := residuals.codes, residuals.estimateRiceShift()
@@ -44,8 +37,8 @@ func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, resi
 		return dst, coderRaw
 	}
 	shift = min(shift, maxRiceShift)
-	quotients := e.arena.allocateSymbols(len(codes))
 	if e.Effort == Compact && len(codes) >= minHuffmanCount {
+		quotients := e.arena.allocateSymbols(len(codes))
 		huffmanShift := shift - min(shift, huffmanShiftReduction)
 		kernels.extractQuotients(quotients, codes, huffmanShift, huffmanEscape)
 		counts := countSymbols(quotients)
@@ -53,25 +46,38 @@ func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, resi
 		shift, riceBits = chooseRiceShift(&counts, huffmanShift)
 		// Rice codes decode faster, so Huffman codes must save about 1.5%.
 		if e.huffman.buildHuffman(&counts)+len(codes)*int(huffmanShift) < riceBits-riceBits/64 {
-			dst = e.huffman.appendLengths(append(dst, byte(huffmanShift)))
-			return appendSplitCodes(dst, codes, quotients, &e.huffman, huffmanShift, huffmanEscape), coderHuffman
+			dst = appendRemainders(e.huffman.appendLengths(append(dst, byte(huffmanShift))), codes, huffmanShift)
+			dst = dst[:len(dst)+kernels.writePrefixCodes(dst[len(dst):cap(dst)], quotients, &e.huffman)]
+			return appendExcesses(dst, codes, quotients, huffmanShift, huffmanEscape), coderHuffman
 		}
 	}
-	kernels.extractQuotients(quotients, codes, shift, riceEscape)
-	return appendSplitCodes(dst, codes, quotients, &unaryCode, shift, riceEscape), residualCoder(shift)
+	dst = appendRemainders(dst, codes, shift)
+	byteCount, hasEscape := kernels.writeUnaryCodes(dst[len(dst):cap(dst)], codes, shift)
+	dst = dst[:len(dst)+byteCount]
+	if hasEscape {
+		quotients := e.arena.allocateSymbols(len(codes))
+		kernels.extractQuotients(quotients, codes, shift, riceEscape)
+		dst = appendExcesses(dst, codes, quotients, shift, riceEscape)
+	}
+	return dst, residualCoder(shift)
 }
 
 // estimateRiceShift derives the shift from the mean bit length, which unlike
 // the mean magnitude is insensitive to outliers.
 func (r residualCodes) estimateRiceShift() uint64 {
-	switch count := len(r.codes); {
-	case 10*r.totalBits < 13*count:
-		return 0
-	case r.totalBits >= 5*r.nonzeroCount:
-		return uint64(r.totalBits / r.nonzeroCount)
-	default:
-		return uint64((10*r.totalBits + count) / (10 * count))
+	// The conditions compile to conditional moves.
+	count := uint32(len(r.codes))
+	totalBits := uint32(r.totalBits)
+	dividend := 10*totalBits + count
+	divisor := 10 * count
+	if r.totalBits >= 5*r.nonzeroCount {
+		dividend = totalBits
+		divisor = uint32(r.nonzeroCount)
 	}
+	if 10*totalBits < 13*count {
+		dividend = 0
+	}
+	return uint64(dividend / divisor)
 }
 
 // chooseRiceShift returns the best shift and its size, given the counts of the quotients
@@ -97,18 +103,20 @@ func chooseRiceShift(counts *symbolCounts, countShift uint64) (bestShift uint64,
 	return bestShift, bestBits
 }
 
-func appendSplitCodes(dst []byte, codes []uint64, quotients []byte, code *prefixCode, shift uint64, escape byte) []byte {
+// appendRemainders appends the first part of split codes, and leaves enough capacity for the second.
+func appendRemainders(dst []byte, codes []uint64, shift uint64) []byte {
 	remainderBytes := (len(codes)*int(shift) + 7) / 8
 	dst = slices.Grow(dst, remainderBytes+len(codes)*maxWordBits/8+paddingBytes)
-	buffer := dst[len(dst):cap(dst)]
-	if shift > maxKernelShift {
-		packRemainders(buffer, codes, shift)
-	} else if shift > 0 {
-		kernels.packRemainders(buffer, codes, shift)
+	if shift > 0 {
+		kernels.packRemainders(dst[len(dst):cap(dst)], codes, shift)
 	}
-	dst = dst[:len(dst)+remainderBytes+kernels.writePrefixCodes(buffer[remainderBytes:], quotients, code)]
+	return dst[:len(dst)+remainderBytes]
+}
+
+// appendExcesses appends the third part of split codes.
+func appendExcesses(dst []byte, codes []uint64, quotients []byte, shift uint64, escape byte) []byte {
 	for index := findSymbol(quotients, 0, escape); index >= 0; index = findSymbol(quotients, index+1, escape) {
-		dst = binary.AppendUvarint(dst, codes[index]>>shift-uint64(escape))
+		dst = appendUnsigned(dst, codes[index]>>shift-uint64(escape))
 	}
 	return dst
 }
@@ -135,14 +143,10 @@ func (d *Decoder) readRemainders(count int, shift uint64) []byte {
 
 // joinSplitCodes fills residuals from their first two parts, and reads the third.
 func (d *Decoder) joinSplitCodes(residuals []uint64, quotients, remainders []byte, shift uint64, escape byte) {
-	switch {
-	case d.err != nil:
+	if d.err != nil {
 		return
-	case shift > maxKernelShift:
-		joinResiduals(residuals, quotients, remainders, shift)
-	default:
-		kernels.joinResiduals(residuals, quotients, remainders, shift)
 	}
+	kernels.joinResiduals(residuals, quotients, remainders, shift)
 	for index := findSymbol(quotients, 0, escape); index >= 0; index = findSymbol(quotients, index+1, escape) {
 		residuals[index] = decodeZigzag(encodeZigzag(residuals[index]) + d.readUnsigned()<<shift)
 	}

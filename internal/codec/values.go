@@ -115,6 +115,11 @@ func (d *Decoder) DecodeValues(dst *Column, src []byte, count int) error {
 	return nil
 }
 
+// HasOnlyNumbers reports whether the header of the value block src rules out strings.
+func HasOnlyNumbers(src []byte) bool {
+	return len(src) > 0 && (src[0] < layoutConstantString || src[0] == layoutCorrected)
+}
+
 // readValues fills the Kinds and Bits of column, and appends to its Text, from a
 // value block inside depth partitions.
 func (d *Decoder) readValues(column *Column, depth int) {

@@ -33,14 +33,25 @@ type Column struct {
 	// Sparse holds the ascending index into Block.Timestamps of each value. It is empty if the values
 	// belong to the first Values.Len() timestamps.
 	Sparse []uint16
+	// Encoded stands for Values, which are then empty, in a block of Reader.OpenBlock.
+	Encoded EncodedValues
 }
+
+// EncodedValues are the numbers of a column that are not decoded yet.
+type EncodedValues struct {
+	data  []byte
+	Count int
+}
+
+// Len returns the number of values, whether they are decoded or not.
+func (c *Column) Len() int { return c.Values.Len() + c.Encoded.Count }
 
 // Positions returns the index into Block.Timestamps of each value. The result must not be modified.
 func (c *Column) Positions() []uint16 {
 	if len(c.Sparse) > 0 {
 		return c.Sparse
 	}
-	return AllPositions[:c.Values.Len()]
+	return AllPositions[:c.Len()]
 }
 
 // MakeSparse fills Sparse, so that the caller can extend or modify it.
@@ -100,6 +111,7 @@ func (b *Block) AddColumn(field row.FieldIndex) *Column {
 	column.Field = field
 	column.Sparse = column.Sparse[:0]
 	column.Values.Reset()
+	column.Encoded = EncodedValues{}
 	return column
 }
 

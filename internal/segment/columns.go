@@ -18,7 +18,6 @@ const (
 	entryHasGap      = 1
 	entrySparse      = 2
 	entryFlagBits    = 2
-	maxPrefixBytes   = binary.MaxVarintLen64
 	headerGuessBytes = 512
 	columnGuessBytes = 256
 	wholeBlockBytes  = 12 << 10 // Up to this size, one read fetches a column set.
@@ -26,41 +25,42 @@ const (
 
 // columnSetBuilder assembles a column set. The caller appends columns to body.
 type columnSetBuilder struct {
-	header, body []byte
-	columnStart  int
-	nextField    row.FieldIndex
+	entries, body, head []byte
+	fields              []row.FieldIndex // Of the columns.
+	columnStart         int
+	nextField           row.FieldIndex
 }
 
-// begin starts a column set that holds its own encoded timestamps.
-func (b *columnSetBuilder) begin(rowCount int, timestamps []byte) {
-	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header[:0], uint64(rowCount)), uint64(len(timestamps)))
-	b.body = append(b.body[:0], timestamps...)
-	b.columnStart = len(timestamps)
+func (b *columnSetBuilder) reset() {
+	b.entries = b.entries[:0]
+	b.body = b.body[:0]
+	b.fields = b.fields[:0]
+	b.columnStart = 0
 	b.nextField = 0
-}
-
-// beginShared starts a block at offset, whose timestamps are at an earlier extent.
-func (b *columnSetBuilder) beginShared(rowCount int, offset int64, timestamps Extent) {
-	b.begin(rowCount, nil)
-	b.header = binary.AppendUvarint(binary.AppendUvarint(b.header, uint64(offset-timestamps.Offset)), uint64(timestamps.Length))
 }
 
 // endColumn records the bytes that were appended to body since the last call as the column of field.
 func (b *columnSetBuilder) endColumn(field row.FieldIndex, sparse bool) {
 	entry := uint64(len(b.body)-b.columnStart)<<entryFlagBits | toFlag(sparse)*entrySparse | toFlag(field != b.nextField)
-	b.header = binary.AppendUvarint(b.header, entry)
+	b.entries = binary.AppendUvarint(b.entries, entry)
 	if field != b.nextField {
-		b.header = binary.AppendUvarint(b.header, uint64(field-b.nextField))
+		b.entries = binary.AppendUvarint(b.entries, uint64(field-b.nextField))
 	}
+	b.fields = append(b.fields, field)
 	b.columnStart = len(b.body)
 	b.nextField = field + 1
 }
 
-func (b *columnSetBuilder) writeTo(pages *pageWriter) (length int64) {
-	var prefix [maxPrefixBytes]byte
-	start := pages.write(binary.AppendUvarint(prefix[:0], uint64(len(b.header)))).Offset
-	pages.write(b.header)
-	return pages.write(b.body).end() - start
+// writeTo writes the column set with either its own encoded timestamps or, if those are empty, the extent of shared ones.
+func (b *columnSetBuilder) writeTo(pages *pageWriter, rowCount int, timestamps []byte, shared Extent) (length int64) {
+	var buffer [4 * binary.MaxVarintLen64]byte
+	counts := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(rowCount)), uint64(len(timestamps)))
+	if len(timestamps) == 0 {
+		counts = binary.AppendUvarint(binary.AppendUvarint(counts, uint64(pages.offset-shared.Offset)), uint64(shared.Length))
+	}
+	b.head = binary.AppendUvarint(b.head[:0], uint64(len(counts)+len(b.entries)))
+	b.head = append(append(append(b.head, counts...), b.entries...), timestamps...)
+	return pages.write(b.head).Length + pages.write(b.body).Length
 }
 
 type columnEntry struct {

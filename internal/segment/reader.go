@@ -135,23 +135,36 @@ func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
 	return r.decodeColumn(dst, encoded, block.entries[index], block.rowCount)
 }
 
-func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) (err error) {
+func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) error {
+	values, err := r.openColumn(dst, encoded, entry, rowCount)
+	if err != nil {
+		return err
+	}
+	return r.DecodeValues(&dst.Values, values)
+}
+
+// openColumn sets the field and the positions of dst, and empties its values.
+func (r *Reader) openColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) (EncodedValues, error) {
 	dst.Field = entry.field
 	dst.Sparse = dst.Sparse[:0]
 	dst.Values.Reset()
-	count := rowCount
+	values := EncodedValues{data: encoded, Count: rowCount}
 	if entry.sparse {
 		consumed, err := r.decodePresence(dst, encoded, rowCount)
 		if err != nil {
-			return r.file.ReportCorruption(err)
+			return values, r.file.ReportCorruption(err)
 		}
-		count = len(dst.Sparse)
-		encoded = encoded[consumed:]
+		values = EncodedValues{data: encoded[consumed:], Count: len(dst.Sparse)}
 	}
-	if count == 0 {
-		return r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
+	if values.Count == 0 {
+		return values, r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
 	}
-	return r.checkDecoding(r.decoder.values.DecodeValues(&dst.Values, encoded, count))
+	return values, nil
+}
+
+// DecodeValues appends the values of a column of this reader's file to dst.
+func (r *Reader) DecodeValues(dst *codec.Column, values EncodedValues) error {
+	return r.checkDecoding(r.decoder.values.DecodeValues(dst, values.data, values.Count))
 }
 
 // decodedPresence is the presence set that was decoded last. Fields that are sampled together have the same.
@@ -221,11 +234,18 @@ func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, err
 }
 
 // ReadBlock replaces the contents of dst with the whole block at extent.
-func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
+func (r *Reader) ReadBlock(dst *Block, extent Extent) error { return r.readBlock(dst, extent, false) }
+
+// OpenBlock is ReadBlock, but leaves the columns of numbers in Column.Encoded, which is valid until the reader reads another block.
+func (r *Reader) OpenBlock(dst *Block, extent Extent) error { return r.readBlock(dst, extent, true) }
+
+func (r *Reader) readBlock(dst *Block, extent Extent, defersNumbers bool) error {
 	dst.Reset()
-	if _, err = r.data.read(r.file, extent); err != nil { // The reads below are served from the buffer.
+	encoded, err := r.data.read(r.file, extent)
+	if err != nil {
 		return err
 	}
+	// These reads are served from the buffer that holds encoded, or from another.
 	block := &r.decoder.columnSet
 	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
 		return err
@@ -235,14 +255,21 @@ func (r *Reader) ReadBlock(dst *Block, extent Extent) (err error) {
 		return err
 	}
 	valueCount := 0
-	for index := range block.entries {
+	for index, entry := range block.entries {
 		column := dst.AddColumn(0)
-		if err = r.ReadColumn(column, block, index); err != nil {
+		location := block.locateColumn(index)
+		values, err := r.openColumn(column, encoded[location.Offset-extent.Offset:][:location.Length], entry, block.rowCount)
+		if err != nil {
 			return err
 		}
-		valueCount += column.Values.Len()
+		valueCount += values.Count
 		if valueCount > maxBlockValues {
 			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
+		}
+		if defersNumbers && codec.HasOnlyNumbers(values.data) {
+			column.Encoded = values
+		} else if err := r.DecodeValues(&column.Values, values); err != nil {
+			return err
 		}
 	}
 	return nil

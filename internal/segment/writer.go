@@ -12,7 +12,7 @@ import (
 )
 
 // Writer writes one segment at a time, in bounded memory that it keeps for the next. The order of calls is:
-// Reset; BeginSource, WriteBlock and EndSource for ascending sources; AddBatch; Finish.
+// Reset; BeginSource, its blocks and EndSource for ascending sources; AddBatch; Finish.
 // Equal calls give equal bytes.
 type Writer struct {
 	// SharesTimestamps lets a block refer to the equal timestamps of an earlier one, which needs format version 2.
@@ -36,6 +36,12 @@ type Writer struct {
 	blockCount               int
 	baseTick                 int64
 	lastBlocks, mergedBlocks []lastBlock
+
+	// The current block.
+	timestamps []int64
+	// The rows of the previous sparse column, and their encoding. Fields that are sampled together have the same.
+	previousPresent, present codec.Bitmap
+	encodedPresence          []byte
 }
 
 type encodedTimestamps struct {
@@ -79,79 +85,98 @@ func (w *Writer) BeginSource(source row.SourceID) {
 	w.blockCount = 0
 }
 
-// WriteBlock writes a block that has 1 to MaxBlockRows timestamps, all greater than those of the source's
-// previous block, and no empty column.
+// WriteBlock writes a block that has no empty column.
 func (w *Writer) WriteBlock(block *Block) {
-	times := row.TimeRange{Min: block.Timestamps[0], Max: block.Timestamps[len(block.Timestamps)-1]}
+	w.BeginBlock(block.Timestamps)
+	for i := range block.Columns {
+		column := &block.Columns[i]
+		if column.Values.Len() < len(block.Timestamps) {
+			w.present = codec.MakeBitmap(w.present, column.Positions(), len(block.Timestamps))
+		}
+		w.WriteColumn(column.Field, &column.Values, w.present)
+	}
+	w.EndBlock()
+}
+
+// BeginBlock starts a block that has 1 to MaxBlockRows timestamps, all greater than those of the source's previous block.
+// It retains timestamps until EndBlock.
+func (w *Writer) BeginBlock(timestamps []int64) {
+	w.timestamps = timestamps
+	w.previousPresent = w.previousPresent[:0]
+	w.block.reset()
+}
+
+// WriteColumn adds the non-empty values of a field that is greater than the block's previous one. They belong to the
+// rows in present, which is ignored if every row has a value.
+func (w *Writer) WriteColumn(field row.FieldIndex, values *codec.Column, present codec.Bitmap) {
+	set := &w.block
+	isSparse := values.Len() < len(w.timestamps)
+	switch start := len(set.body); {
+	case !isSparse:
+	case slices.Equal(present, w.previousPresent):
+		set.body = append(set.body, w.encodedPresence...)
+	default:
+		set.body = w.encoder.AppendPresence(set.body, present, values.Len(), len(w.timestamps))
+		w.previousPresent = append(w.previousPresent[:0], present...)
+		w.encodedPresence = set.body[start:]
+	}
+	set.body = w.encoder.AppendValues(set.body, values)
+	set.endColumn(field, isSparse)
 	if w.entry.Source&ArchiveSource == 0 {
-		w.info.Times, w.info.ReadingCount = Union(w.info.Times, times), w.info.ReadingCount+int64(block.CountValues())
+		w.info.ReadingCount += int64(values.Len())
+	}
+}
+
+// EndBlock writes the block, which has at least one column.
+func (w *Writer) EndBlock() {
+	times := row.TimeRange{Min: w.timestamps[0], Max: w.timestamps[len(w.timestamps)-1]}
+	if w.entry.Source&ArchiveSource == 0 {
+		w.info.Times = Union(w.info.Times, times)
 	} else {
 		w.info.ArchiveTimes = Union(w.info.ArchiveTimes, times)
 	}
-
-	set := &w.block
-	recent := &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
-	isShared := w.beginBlock(block, recent)
-	var positions []uint16 // Of the previous sparse column. Fields that are sampled together have the same.
-	var presence []byte
-	for i := range block.Columns {
-		column := &block.Columns[i]
-		start := len(set.body)
-		sparse := column.Values.Len() != len(block.Timestamps)
-		if sparse && bytes.Equal(viewAsBytes(positions), viewAsBytes(column.Positions())) {
-			set.body = append(set.body, presence...)
-		} else if sparse {
-			set.body = w.encoder.AppendPresence(set.body, column.Positions(), len(block.Timestamps))
-			positions = column.Positions()
-			presence = set.body[start:]
-		}
-		set.body = w.encoder.AppendValues(set.body, &column.Values)
-		set.endColumn(column.Field, sparse)
-	}
-
-	length := set.writeTo(&w.pages)
-	if !isShared {
-		recent.offset = w.pages.offset - int64(len(set.body))
-	}
+	length := w.writeColumnSet()
 	if w.blockCount == 0 {
 		w.baseTick = toTick(times.Min)
 	}
 	w.index = appendTicks(binary.AppendUvarint(w.index, uint64(length)<<elementKindBits), times, w.baseTick)
-	w.entry.Times, w.baseTick = Union(w.entry.Times, times), toTick(times.Max)
-	w.sampler.add(block.Timestamps, length)
-	w.recordLastBlocks(block)
+	w.entry.Times = Union(w.entry.Times, times)
+	w.baseTick = toTick(times.Max)
+	w.sampler.add(w.timestamps, length)
+	w.recordLastBlocks(w.block.fields)
 	w.blockCount++
+	w.timestamps = nil
 }
 
-// beginBlock starts a block at the current offset, and reports whether it refers to the timestamps of recent.
+// writeColumnSet writes the block, with a reference to the timestamps of an earlier one if that pays.
 // The sources of one device are neighbors, and often have the same timestamps.
-func (w *Writer) beginBlock(block *Block, recent *encodedTimestamps) (isShared bool) {
+func (w *Writer) writeColumnSet() (length int64) {
 	// A reference costs a reader one more access, so it must save a good part of the block.
 	const minSharedBytes, maxCellsPerSharedByte = 8, 32
-	rowCount := len(block.Timestamps)
-	length := len(recent.encoded)
-	if !bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(block.Timestamps)) {
-		recent.timestamps = append(recent.timestamps[:0], block.Timestamps...)
-		recent.encoded = w.encoder.AppendTimestamps(recent.encoded[:0], block.Timestamps)
-	} else if w.SharesTimestamps && length >= minSharedBytes && length*maxCellsPerSharedByte >= rowCount*len(block.Columns) {
-		w.block.beginShared(rowCount, w.pages.offset, Extent{Offset: recent.offset, Length: int64(length)})
+	recent := &w.recentTimestamps[w.blockCount%len(w.recentTimestamps)]
+	rowCount := len(w.timestamps)
+	sharedBytes := len(recent.encoded)
+	if !bytes.Equal(viewAsBytes(recent.timestamps), viewAsBytes(w.timestamps)) {
+		recent.timestamps = append(recent.timestamps[:0], w.timestamps...)
+		recent.encoded = w.encoder.AppendTimestamps(recent.encoded[:0], w.timestamps)
+	} else if w.SharesTimestamps && sharedBytes >= minSharedBytes && sharedBytes*maxCellsPerSharedByte >= rowCount*len(w.block.fields) {
 		w.version = max(w.version, sharingFormatVersion)
-		return true
+		return w.block.writeTo(&w.pages, rowCount, nil, Extent{Offset: recent.offset, Length: int64(sharedBytes)})
 	}
-	w.block.begin(rowCount, recent.encoded)
-	return false
+	length = w.block.writeTo(&w.pages, rowCount, recent.encoded, Extent{})
+	recent.offset = w.pages.offset - int64(len(w.block.body)+len(recent.encoded))
+	return length
 }
 
 // viewAsBytes lets a comparison of slices use vector instructions.
-func viewAsBytes[Element uint16 | int64](elements []Element) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(Element(0))))
+func viewAsBytes(timestamps []int64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(timestamps))), 8*len(timestamps))
 }
 
-func (w *Writer) recordLastBlocks(block *Block) {
+func (w *Writer) recordLastBlocks(fields []row.FieldIndex) {
 	merged := w.mergedBlocks[:0]
 	previous := w.lastBlocks
-	for i := range block.Columns {
-		field := block.Columns[i].Field
+	for _, field := range fields {
 		for ; len(previous) > 0 && previous[0].field <= field; previous = previous[1:] {
 			if previous[0].field < field {
 				merged = append(merged, previous[0])

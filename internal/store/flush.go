@@ -10,14 +10,14 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
+	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 type flushWorkspace struct {
 	writer     segment.Writer
 	partitions rowPartitions
-	transposer transposer
-	block      segment.Block
+	transposer columnar.Transposer
 	batches    []segment.Batch
 }
 
@@ -87,7 +87,7 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segment.Tombstone) (segment.Result, error) {
 	workspace := s.shared.flushWorkspaces.get()
 	defer func() {
-		s.shared.flushWorkspaces.put(workspace, workspace.block.SumCapacity()+12*cap(workspace.partitions.rows)+cap(workspace.transposer.rows.buffer))
+		s.shared.flushWorkspaces.put(workspace, workspace.transposer.SumCapacity()+12*cap(workspace.partitions.rows))
 	}()
 	writer, transposer, view := &workspace.writer, &workspace.transposer, table.view()
 	header := segment.Header{First: table.first, Last: table.last, Floors: table.floors, PurgedFloors: segment.NoFloors}
@@ -106,18 +106,17 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		if dropped.FindCoverage(source) == series.AllFields {
 			continue
 		}
+		fieldCount := names.FieldCount(source)
+		prefetchNext := func() {}
 		if len(tombstones) == 0 {
-			transposer.rows.takePartition(&workspace.partitions, ordinal)
+			workspace.partitions.copyRows(&transposer.Rows, ordinal)
+			prefetchNext = func() { workspace.partitions.prefetchNext(ordinal, max(fieldCount, 1)) }
 		} else {
-			transposer.rows.collect(&view, source, nil, row.AllTime)
+			view.collectRows(&transposer.Rows, source, nil, row.AllTime)
 		}
 		writer.BeginSource(source)
-		transposer.begin(view.tombstones, source, names.FieldCount(source), nil)
-		for transposer.fillBlock(&workspace.block, s.shared.options.BlockRows) {
-			if len(workspace.block.Timestamps) > 0 {
-				writer.WriteBlock(&workspace.block)
-			}
-		}
+		transposer.Begin(fieldCount, nil, view.findDeletions(source))
+		transposer.WriteBlocks(writer, s.shared.options.BlockRows, prefetchNext)
 		writer.EndSource()
 	}
 

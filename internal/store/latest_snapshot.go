@@ -46,7 +46,7 @@ func (r latestSnapshot) listMemtableRows(view *memtableView, newest, last uint32
 	}
 	r.newRows, isListed = view.listNewRows(r.newRows, newest, last, maxListedLatestRows)
 	for _, added := range r.newRows {
-		r.latest.rows = append(r.latest.rows, view.readRow(view.table.links.at(added.number)))
+		r.latest.rows = append(r.latest.rows, view.readRow(view.table.links.at(added.Number)))
 	}
 	return isListed
 }

@@ -5,18 +5,23 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 )
 
-// maxTransposedBytes of rows are turned into blocks at a time, so that the first reading of a large source need not wait for all others.
-const maxTransposedBytes = 1 << 20
+const (
+	// maxTransposedBytes of rows are turned into blocks at a time, so that the first reading of a large source need not wait for all others.
+	maxTransposedBytes = 1 << 20
+	// maxLookupFields is the number of fields up to which searching each row beats decoding it.
+	maxLookupFields = 3
+)
 
 // pendingRows are the rows of a memtable's fragment that its blocks do not hold yet.
 type pendingRows struct {
 	view       *memtableView
-	fields     []row.FieldIndex // See sourceRows.copyRows.
+	fields     []row.FieldIndex // See memtableView.copyRows.
 	fieldCount int
-	entries    []rowEntry // Ordered by timestamp, and then by log position.
-	next       int        // The index of the first pending entry.
+	entries    []columnar.Entry // Ordered by timestamp, and then by log position.
+	next       int              // The index of the first pending entry.
 }
 
 // addMemtableFragment adds the current source's fragment in a memtable, unless it has none of the fields within times.
@@ -26,11 +31,11 @@ func (r *Reader) addMemtableFragment(rank int, view *memtableView, fields []row.
 		fields = nil
 	}
 	added := r.addFragment(rank, times, view.lastIndex)
-	entries := r.transposer.rows.listRows(added.pending.entries, view, r.source, times)
+	entries := view.listRows(added.pending.entries, &r.transposer.Rows, r.source, times)
 	added.pending = pendingRows{view: view, fields: fields, fieldCount: fieldCount, entries: entries}
 	isAdded := r.transposePendingRows(added)
 	if isAdded {
-		added.times = segment.From(r.transposer.rows.entries[0].timestamp)
+		added.times = segment.From(r.transposer.Rows.Entries[0].Timestamp)
 	} else {
 		r.fragments = r.fragments[:len(r.fragments)-1]
 	}
@@ -39,18 +44,18 @@ func (r *Reader) addMemtableFragment(rank int, view *memtableView, fields []row.
 // transposePendingRows adds some blocks to a memtable's fragment, and reports whether any were left.
 func (r *Reader) transposePendingRows(target *fragment) bool {
 	pending := &target.pending
-	rows := &r.transposer.rows
-	for rows.entries = rows.entries[:0]; len(rows.entries) == 0; {
+	rows := &r.transposer.Rows
+	for rows.Entries = rows.Entries[:0]; len(rows.Entries) == 0; {
 		if pending.next == len(pending.entries) {
 			return false
 		}
-		pending.next += rows.copyRows(pending.view, pending.entries[pending.next:], pending.fields, maxTransposedBytes)
+		pending.next += pending.view.copyRows(rows, pending.entries[pending.next:], pending.fields, maxTransposedBytes)
 	}
-	r.transposer.begin(pending.view.tombstones, r.source, pending.fieldCount, pending.fields)
+	r.transposer.Begin(pending.fieldCount, pending.fields, pending.view.findDeletions(r.source))
 	for {
 		count := len(target.blocks)
 		target.blocks = slices.Grow(target.blocks, 1)
-		isFilled := r.transposer.fillBlock(&target.blocks[:count+1][count], segment.MaxBlockRows)
+		isFilled := r.transposer.FillBlock(&target.blocks[:count+1][count], segment.MaxBlockRows)
 		if !isFilled {
 			return true
 		}

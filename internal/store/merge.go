@@ -14,6 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -167,7 +168,7 @@ func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []
 type mergeWorkspace struct {
 	writer  segment.Writer
 	decoder segment.Decoder
-	merger  rowMerger
+	merger  columnar.Merger
 	streams []*segmentStream
 }
 
@@ -261,28 +262,17 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 		stream.job = nil
 		stream.tombstones = nil
 	}
-	clear(workspace.merger.inputs[:cap(workspace.merger.inputs)]) // They can refer to the job.
-	clear(workspace.merger.pass[:cap(workspace.merger.pass)])
-	clear(workspace.merger.pieces[:cap(workspace.merger.pieces)])
-	defer j.store.shared.mergeWorkspaces.put(workspace, workspace.sumBufferBytes())
+	defer j.store.shared.mergeWorkspaces.put(workspace, workspace.merger.SumCapacity())
 	failpoint.Reach(failpoint.MergeWritten)
 	return writer.Finish(mergedDefinitions, tombstones)
-}
-
-func (w *mergeWorkspace) sumBufferBytes() int {
-	sizeBytes := w.merger.output.SumCapacity()
-	for _, stream := range w.streams {
-		sizeBytes += stream.input.block.SumCapacity()
-	}
-	return sizeBytes
 }
 
 func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
 	merger := &workspace.merger
 	buffers := j.store.shared.Memory().NewReservation(memory.Maintenance)
 	defer buffers.Release()
+	var loaders []columnar.BlockLoader
 	for {
-		buffers.Resize(int64(workspace.sumBufferBytes()))
 		source := row.SourceID(0)
 		found := false
 		for _, stream := range streams {
@@ -297,24 +287,26 @@ func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, 
 		if !found {
 			return nil
 		}
-		merger.inputs = merger.inputs[:0]
+		loaders = loaders[:0]
 		for _, stream := range streams {
 			if len(stream.entries) > 0 && stream.entries[0].Source == source {
 				if err := stream.beginSource(); err != nil {
 					return err
 				}
-				merger.inputs = append(merger.inputs, &stream.input)
+				loaders = append(loaders, stream)
 			}
 		}
-		if err := merger.writeSource(ctx, &workspace.writer, source, j.store.shared.options.BlockRows); err != nil {
+		workspace.writer.BeginSource(source)
+		if err := merger.WriteBlocks(ctx, &workspace.writer, loaders, j.store.shared.options.BlockRows); err != nil {
 			return err
 		}
+		workspace.writer.EndSource()
+		buffers.Resize(int64(merger.SumCapacity()))
 	}
 }
 
 // segmentStream yields the blocks of one merge input, source by source, without hidden data.
 type segmentStream struct {
-	input      mergeInput
 	job        *mergeJob
 	reader     segment.Reader
 	tombstones []*segment.Tombstone
@@ -328,7 +320,6 @@ type segmentStream struct {
 func (s *segmentStream) reset(job *mergeJob, stored *storedSegment, decoder *segment.Decoder) {
 	s.reader.Reset(stored.File, decoder, segment.SequentialAccess)
 	s.job, s.tombstones, s.nextChunk, s.entries = job, findPendingTombstones(job.snapshot.version, stored), 0, nil
-	s.input.loader = s
 }
 
 func (s *segmentStream) loadDirectory() (err error) {
@@ -348,14 +339,24 @@ func (s *segmentStream) beginSource() error {
 	return err
 }
 
-func (s *segmentStream) countBlocks() int { return len(s.blocks) }
+// CountBlocks implements columnar.BlockLoader.
+func (s *segmentStream) CountBlocks() int { return len(s.blocks) }
 
-func (s *segmentStream) loadBlock(block *segment.Block) error {
+// DecodeValues implements columnar.BlockLoader.
+func (s *segmentStream) DecodeValues(dst *codec.Column, values segment.EncodedValues) error {
+	return s.reader.DecodeValues(dst, values)
+}
+
+// LoadBlock implements columnar.BlockLoader.
+func (s *segmentStream) LoadBlock(block *segment.Block) error {
 	entry := s.blocks[0]
 	s.blocks = s.blocks[1:]
 	if entry.Times.Max < s.job.floors.Readings {
 		block.Reset()
 		return nil
+	}
+	if len(s.tombstones) == 0 && entry.Times.Min >= s.job.floors.Readings {
+		return s.reader.OpenBlock(block, entry.Extent)
 	}
 	if err := s.reader.ReadBlock(block, entry.Extent); err != nil {
 		return err

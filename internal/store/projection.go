@@ -4,6 +4,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
+// The parts of a value's tag. docs/formats/row.md defines the encoding.
+const (
+	tagKindShift = 3
+	tagSizeMask  = 7
+)
+
 // appendProjection appends a row with the values of fields, renumbered from 0, unless encoded has none of them.
 func appendProjection(dst []byte, link *rowLink, encoded row.Row, fields []row.FieldIndex) []byte {
 	start := len(dst)

@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -35,7 +36,7 @@ type Reader struct {
 	tombstones []*segment.Tombstone // Those that name the source.
 	fragments  []*fragment          // Ascending by times.Min. Those past the length are kept for reuse.
 	headers    headerCache
-	transposer transposer
+	transposer columnar.Transposer
 	// The segments below lazyRankCount become fragments only once readings of their times are needed. That has
 	// happened for lazyTimes, and has given the fragments with lazyRanks.
 	lazyRankCount int
@@ -60,7 +61,7 @@ type Reader struct {
 	summarizer   summarizer
 	latest       latestSearch
 	latestRow    latest.Row
-	newRows      []rowEntry
+	newRows      []columnar.Entry
 
 	prefixSummarizer summarizer
 	windowRows       []newWindowRow

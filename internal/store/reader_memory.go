@@ -17,8 +17,7 @@ func (s *Shared) recycleReader(reader *Reader) {
 
 // EstimateBytes returns the memory of the reader's buffers. They grow with the rows of the sources that it has read.
 func (r *Reader) EstimateBytes() int {
-	rows := &r.transposer.rows
-	total := cap(rows.buffer) + 16*(cap(rows.entries)+cap(rows.merged)) + 9*cap(r.transposer.matrix.bits)
+	total := r.transposer.SumCapacity()
 	for _, current := range r.fragments[:cap(r.fragments)] {
 		if current == nil {
 			continue

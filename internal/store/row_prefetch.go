@@ -1,23 +1,27 @@
 package store
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/store/columnar"
+)
 
 const prefetchedRowBytes = 256
 
 func prefetchSlice(data []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(data)), len(data)) }
 
 // prefetchRows takes the first rows of a list, whose links are loaded.
-func (v *memtableView) prefetchRows(entries []rowEntry) {
+func (v *memtableView) prefetchRows(entries []columnar.Entry) {
 	const limit = 256
 	entries = entries[:min(len(entries), limit)]
 	if len(entries) < 2 {
 		return
 	}
 	for _, entry := range entries {
-		prefetch(unsafe.Pointer(v.table.commands.at(v.table.links.at(entry.number).command)), 1)
+		prefetch(unsafe.Pointer(v.table.commands.at(v.table.links.at(entry.Number).command)), 1)
 	}
 	for _, entry := range entries {
-		prefetchSlice(v.locateRow(v.table.links.at(entry.number), prefetchedRowBytes))
+		prefetchSlice(v.locateRow(v.table.links.at(entry.Number), prefetchedRowBytes))
 	}
 }
 

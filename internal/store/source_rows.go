@@ -7,92 +7,65 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 )
-
-// rowPaddingBytes follow copied rows, so that a load of the longest number at any value, or at a row's end, stays in bounds.
-const rowPaddingBytes = row.MaxNumberBytes
-
-// sourceRows holds copies of one source's memtable rows, close together and without pointers.
-type sourceRows struct {
-	data    []byte     // Ends with rowPaddingBytes that belong to no entry.
-	entries []rowEntry // Ordered by timestamp, and then by log position.
-	buffer  []byte
-	merged  []rowEntry
-	cursors []rowCursor
-}
-
-type rowEntry struct {
-	timestamp int64
-	offset    uint32 // Into sourceRows.data.
-	number    uint32 // The memtable's row number, for tombstones. takePartition leaves it 0.
-}
-
-func (s *sourceRows) readRow(entry rowEntry) row.Row {
-	encoded, _ := row.NextRow(s.data[entry.offset:])
-	return encoded
-}
-
-// locateValues returns the range of data that holds the row's values.
-func (s *sourceRows) locateValues(entry rowEntry) (offset, end int) {
-	return int(entry.offset) + row.HeaderBytes, int(entry.offset) + len(s.readRow(entry))
-}
 
 // loadTimestamps fills in entries from their numbers. Each row misses the processor's cache, and in a loop of
 // their own the misses overlap.
-func (v *memtableView) loadTimestamps(entries []rowEntry) {
+func (v *memtableView) loadTimestamps(entries []columnar.Entry) {
 	for i := range entries {
-		entries[i].timestamp = v.readRow(v.table.links.at(entries[i].number)).Timestamp()
+		entries[i].Timestamp = v.readRow(v.table.links.at(entries[i].Number)).Timestamp()
 	}
 }
 
 // listRows returns, in dst's memory and in the order of entries, the source's rows within times. It follows their chain.
-func (s *sourceRows) listRows(dst []rowEntry, view *memtableView, source row.SourceID, times row.TimeRange) []rowEntry {
+func (v *memtableView) listRows(dst []columnar.Entry, sorter *columnar.Rows, source row.SourceID, times row.TimeRange) []columnar.Entry {
 	entries := dst[:0]
-	for number := view.findNewestRow(source); number != 0; {
-		link := view.table.links.at(number)
+	for number := v.findNewestRow(source); number != 0; {
+		link := v.table.links.at(number)
 		if link.maxTimestamp < times.Min {
 			break
 		}
-		entries = append(entries, rowEntry{number: number})
+		entries = append(entries, columnar.Entry{Number: number})
 		number = link.previous
 	}
 	slices.Reverse(entries)
-	view.prefetchRows(entries)
-	view.loadTimestamps(entries)
-	return s.sortRows(slices.DeleteFunc(entries, func(entry rowEntry) bool { return !times.Contains(entry.timestamp) }))
+	v.prefetchRows(entries)
+	v.loadTimestamps(entries)
+	return sorter.Sort(slices.DeleteFunc(entries, func(entry columnar.Entry) bool { return !times.Contains(entry.Timestamp) }))
 }
 
-// copyRows takes the leading rows of listed, up to the first new timestamp after maxBytes, and returns their number. If fields
-// is not empty, each copy has only those fields, renumbered from 0 in their order. listed may be s.entries.
-func (s *sourceRows) copyRows(view *memtableView, listed []rowEntry, fields []row.FieldIndex, maxBytes int) (count int) {
-	data := s.buffer[:0]
-	entries := s.entries[:0]
+// copyRows stores the leading rows of listed in dst, up to the first new timestamp after maxBytes, and returns their number. If fields
+// is not empty, each copy has only those fields, renumbered from 0 in their order. listed may be dst.Entries.
+func (v *memtableView) copyRows(dst *columnar.Rows, listed []columnar.Entry, fields []row.FieldIndex, maxBytes int) (count int) {
+	data := dst.Data[:0]
+	entries := dst.Entries[:0]
 	for _, entry := range listed {
-		if len(data) >= maxBytes && entry.timestamp != entries[len(entries)-1].timestamp {
+		if len(data) >= maxBytes && entry.Timestamp != entries[len(entries)-1].Timestamp {
 			break
 		}
 		count++
-		link := view.table.links.at(entry.number)
-		entry.offset = uint32(len(data))
+		link := v.table.links.at(entry.Number)
+		entry.Offset = uint32(len(data))
 		if len(fields) == 0 {
-			data = append(data, view.readRow(link)...)
+			data = append(data, v.readRow(link)...)
 		} else {
-			data = appendProjection(data, link, view.readRow(link), fields)
+			data = appendProjection(data, link, v.readRow(link), fields)
 		}
-		if len(data) > int(entry.offset) {
+		if len(data) > int(entry.Offset) {
 			entries = append(entries, entry)
 		}
 	}
-	s.buffer = append(data, make([]byte, rowPaddingBytes)...) //nolint:gocritic // data extends s.buffer.
-	s.data = s.buffer
-	s.entries = entries
+	data = append(data, make([]byte, columnar.PaddingBytes)...)
+	dst.Data = data
+	dst.Entries = entries
 	return count
 }
 
-// collect copies all of the source's rows within times.
-func (s *sourceRows) collect(view *memtableView, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) {
-	s.entries = s.listRows(s.entries, view, source, times)
-	s.copyRows(view, s.entries, fields, math.MaxInt)
+// collectRows copies all of the source's rows within times.
+func (v *memtableView) collectRows(dst *columnar.Rows, source row.SourceID, fields []row.FieldIndex, times row.TimeRange) {
+	dst.Entries = v.listRows(dst.Entries, dst, source, times)
+	v.copyRows(dst, dst.Entries, fields, math.MaxInt)
 }
 
 // rowPartitions lists the rows of a sealed memtable by source. Following a chain would wait for one miss of
@@ -147,33 +120,48 @@ func viewRow(first *byte) row.Row {
 	return unsafe.Slice(first, binary.LittleEndian.Uint32(unsafe.Slice(first, row.HeaderBytes)))
 }
 
-// takePartition copies all rows of the source with the given ordinal.
-func (s *sourceRows) takePartition(partitions *rowPartitions, ordinal int) {
-	end := int(partitions.ends[ordinal])
-	rows := partitions.rows[:end]
+// copyRows stores all rows of the source with the given ordinal in dst.
+func (p *rowPartitions) copyRows(dst *columnar.Rows, ordinal int) {
+	end := int(p.ends[ordinal])
+	rows := p.rows[:end]
 	if ordinal > 0 {
-		rows = rows[partitions.ends[ordinal-1]:]
+		rows = rows[p.ends[ordinal-1]:]
 	}
-	entries := slices.Grow(s.entries[:0], len(rows))[:len(rows)]
+	entries := slices.Grow(dst.Entries[:0], len(rows))[:len(rows)]
 	total := 0
-	data := s.buffer[:cap(s.buffer)]
+	data := dst.Data[:cap(dst.Data)]
 	for i, first := range rows {
 		if i%prefetchStepRows == 0 {
-			partitions.prefetchThrough(end - len(rows) + i + 2*prefetchStepRows)
+			p.prefetchThrough(end - len(rows) + i + 2*prefetchStepRows)
 		}
 		encoded := viewRow(first)
-		if required := total + len(encoded) + rowPaddingBytes; required > len(data) {
+		if required := total + len(encoded) + columnar.PaddingBytes; required > len(data) {
 			data = slices.Grow(data[:total], required-total)
 			data = data[:cap(data)]
 		}
-		entries[i] = rowEntry{timestamp: encoded.Timestamp(), offset: uint32(total)}
+		entries[i] = columnar.Entry{Timestamp: encoded.Timestamp(), Offset: uint32(total)}
 		total += copy(data[total:], encoded)
 	}
-	s.buffer, s.data, s.entries = data, data[:total+rowPaddingBytes], s.sortRows(entries)
+	dst.Data = data[:total+columnar.PaddingBytes]
+	dst.Entries = dst.Sort(entries)
 }
 
-// prefetchStepRows is the least number of rows by which loading from memory runs ahead of the copy.
-const prefetchStepRows = 32
+const (
+	// prefetchStepRows is the least number of rows by which loading from memory runs ahead of the copy.
+	prefetchStepRows = 32
+	// maxPrefetchedRows of the next source fit the processor's cache beside the current one.
+	maxPrefetchedRows = 1024
+)
+
+// prefetchNext starts to load a few more rows of the source after the one with the given ordinal. Spread over the
+// encoding of that source, their cache misses cost no time.
+func (p *rowPartitions) prefetchNext(ordinal, fieldCount int) {
+	if ordinal+1 < len(p.ends) {
+		end := int(p.ends[ordinal+1])
+		rowCount := min(end-int(p.ends[ordinal]), maxPrefetchedRows)
+		p.prefetchThrough(min(p.prefetchedCount+rowCount/fieldCount+1, int(p.ends[ordinal])+rowCount))
+	}
+}
 
 func (p *rowPartitions) prefetchThrough(end int) {
 	end = min(end, len(p.rows))
@@ -183,55 +171,22 @@ func (p *rowPartitions) prefetchThrough(end int) {
 	}
 }
 
-// sortRows sorts rows stably by timestamp. Few are late, which suits insertion until it has moved too many.
-func (s *sourceRows) sortRows(rows []rowEntry) []rowEntry {
-	moveBudget := 1024
-	for i := 1; i < len(rows); i++ {
-		if rows[i-1].timestamp <= rows[i].timestamp {
-			continue
-		}
-		late := rows[i]
-		index := i
-		for ; index > 0 && rows[index-1].timestamp > late.timestamp; index-- {
-			rows[index] = rows[index-1]
-		}
-		rows[index] = late
-		moveBudget -= i - index
-		if moveBudget+8*i < 0 {
-			return s.mergeRuns(rows)
+// findDeletions returns the test for the source's values that tombstones of the memtable hide, or nil if none names the source.
+func (v *memtableView) findDeletions(source row.SourceID) columnar.DeletionTest {
+	var tombstones []memtableTombstone
+	for _, tombstone := range v.tombstones {
+		if tombstone.HasSource(source) {
+			tombstones = append(tombstones, tombstone)
 		}
 	}
-	return rows
+	if len(tombstones) == 0 {
+		return nil
+	}
+	return makeDeletionTest(tombstones, source)
 }
 
-func measureRun(rows []rowEntry) int {
-	length := min(1, len(rows))
-	for length < len(rows) && rows[length-1].timestamp <= rows[length].timestamp {
-		length++
+func makeDeletionTest(tombstones []memtableTombstone, source row.SourceID) columnar.DeletionTest {
+	return func(entry columnar.Entry, field row.FieldIndex) bool {
+		return isDeleted(tombstones, entry.Number, source, field, entry.Timestamp)
 	}
-	return length
-}
-
-// mergeRuns is a natural merge sort, for batches that arrive out of order.
-func (s *sourceRows) mergeRuns(rows []rowEntry) []rowEntry {
-	for measureRun(rows) < len(rows) {
-		merged := slices.Grow(s.merged[:0], len(rows))
-		for rest := rows; len(rest) > 0; {
-			left := rest[:measureRun(rest)]
-			right := rest[len(left):][:measureRun(rest[len(left):])]
-			rest = rest[len(left)+len(right):]
-			for len(left) > 0 && len(right) > 0 {
-				if left[0].timestamp <= right[0].timestamp {
-					merged = append(merged, left[0])
-					left = left[1:]
-				} else {
-					merged = append(merged, right[0])
-					right = right[1:]
-				}
-			}
-			merged = append(append(merged, left...), right...)
-		}
-		rows, s.merged = merged, rows
-	}
-	return rows
 }

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package store
+package columnar
 
 import (
 	"math/bits"
@@ -18,7 +18,7 @@ var (
 )
 
 // scatterLanes is the loop of matrix.addRows. Each value's offset waits for the previous tag, so it takes turns
-// between the rows of several lanes. data extends rowPaddingBytes past each row.
+// between the rows of several lanes. data extends PaddingBytes past each row.
 //
 //go:noescape
 func scatterLanes(m *matrix, data *byte, lanes *[laneCount]lane) bool
@@ -31,7 +31,8 @@ var tagSizes = func() (sizes [256]uint64) { //nolint:unused // Used by the assem
 	return sizes
 }()
 
-// decodeCells is decodeCellsPortable for processors with hasCellKernels.
+// decodeCells is decodeCellsPortable for processors with hasCellKernels. Both arrays have compressPaddingCells spare
+// capacity, because the next load would wait for a masked store.
 //
 //go:noescape
 func decodeCells(kinds []row.Kind, bits []uint64)
@@ -44,4 +45,4 @@ func decodeCellsAVX2(kinds []row.Kind, bits []uint64)
 // compressPresent is compressPresentPortable for processors with hasCellKernels.
 //
 //go:noescape
-func compressPresent(outputKinds []row.Kind, outputBits []uint64, positions []uint16, kinds []row.Kind, bits []uint64, rowPositions []uint16)
+func compressPresent(outputKinds []row.Kind, outputBits, rows []uint64, kinds []row.Kind, bits []uint64) (count int)

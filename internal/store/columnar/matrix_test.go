@@ -1,11 +1,10 @@
-package store
+package columnar
 
 import (
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 )
@@ -23,7 +22,7 @@ func drawRawValue(random *rand.Rand, stringPercent int) row.Value {
 	}
 }
 
-// The matrix, its vector kernel and the projection each decode rows by themselves. They must agree with row.Cursor.
+// The matrix and its vector kernels each decode rows by themselves. They must agree with row.Cursor.
 func TestRowDecodersAgreeWithCursor(t *testing.T) {
 	// Each round disables one more kernel.
 	for _, kernel := range []*bool{new(bool), &hasCellKernels, &hasAVX2, &hasLaneKernel} {
@@ -44,6 +43,7 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	fieldCount, irregularPercent := 1+random.IntN(40), []int{0, 0, 1, 20}[random.IntN(4)]
 	var rows []byte
+	var converter Transposer
 	expected := map[cell]row.Value{}
 	for range 1 + random.IntN(200) {
 		builder := row.BeginRow(rows, 0, random.Int64N(300))
@@ -55,42 +55,30 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 		}
 		start := len(rows)
 		rows = builder.Finish()
+		converter.Rows.Entries = append(converter.Rows.Entries, Entry{Timestamp: row.Row(rows[start:]).Timestamp(), Offset: uint32(start)})
 		for cursor := row.Row(rows[start:]).Values(); cursor.Next(); {
-			expected[cell{cursor.Field, row.Row(rows[start:]).Timestamp()}] = cloneValue(cursor.Value)
+			expected[cell{cursor.Field, row.Row(rows[start:]).Timestamp()}] = cursor.Value
 		}
 	}
-	table := newMemtable(1, catalog.Mark{})
-	names := catalog.New()
-	names.DefineSource(makeSourceKey("t0"))
-	table.addRows(rows, names, 0)
-	view, projected := table.view(), row.FieldIndex(random.IntN(fieldCount))
-	for _, fields := range [][]row.FieldIndex{nil, {projected}, {projected}, {projected / 2, projected + 1}} {
-		var converter transposer
-		var block segment.Block
-		converter.rows.collect(&view, 0, fields, row.AllTime)
-		converter.begin(nil, 0, fieldCount, fields)
-		converter.fillBlock(&block, segment.MaxBlockRows)
-		expectedCount := 0
-		for key := range expected {
-			if fields == nil || slices.Contains(fields, key.field) {
-				expectedCount++
-			}
-		}
-		if block.CountValues() != expectedCount {
-			t.Fatalf("seed %d, fields %v: %d values, expected %d", seed, fields, block.CountValues(), expectedCount)
-		}
-		for _, column := range block.Columns {
-			for i, position := range column.Positions() {
-				key := cell{column.Field, block.Timestamps[position]}
-				if value, found := expected[key]; !found || value.Kind != column.Values.Kinds[i] || !value.Equal(column.Values.Value(i)) {
-					t.Fatalf("seed %d, fields %v: %+v = %v, expected %v", seed, fields, key, column.Values.Value(i), value)
-				}
+	converter.Rows.Data = append(rows, make([]byte, PaddingBytes)...) //nolint:gocritic // rows is no longer used.
+	converter.Rows.Entries = converter.Rows.Sort(converter.Rows.Entries)
+	var block segment.Block
+	converter.Begin(fieldCount, nil, nil)
+	converter.FillBlock(&block, segment.MaxBlockRows)
+	if block.CountValues() != len(expected) {
+		t.Fatalf("seed %d: %d values, expected %d", seed, block.CountValues(), len(expected))
+	}
+	for _, column := range block.Columns {
+		for i, position := range column.Positions() {
+			key := cell{column.Field, block.Timestamps[position]}
+			if value, found := expected[key]; !found || value.Kind != column.Values.Kinds[i] || !value.Equal(column.Values.Value(i)) {
+				t.Fatalf("seed %d: %+v = %v, expected %v", seed, key, column.Values.Value(i), value)
 			}
 		}
 	}
 }
 
-func TestAppendPresentKeepsExactlyThePresentCells(t *testing.T) {
+func TestSelectionKeepsExactlyThePresentCells(t *testing.T) {
 	defer func(supported bool) { hasCellKernels = supported }(hasCellKernels)
 	for _, hasCellKernels = range []bool{hasCellKernels, false} {
 		for seed := range uint64(500) {
@@ -106,7 +94,9 @@ func TestAppendPresentKeepsExactlyThePresentCells(t *testing.T) {
 						setValue(&expected, firstRow+i, &row.Value{Kind: kinds[i], Bits: bits[i]})
 					}
 				}
-				appendPresent(&actual, kinds, bits, firstRow)
+				var cells presentCells
+				cells.selectFrom(kinds, bits)
+				appendRows(&actual, &cells.values, cells.rows, firstRow, count)
 				firstRow += count
 			}
 			if !slices.Equal(actual.Positions(), expected.Positions()) || !slices.Equal(actual.Values.Kinds, expected.Values.Kinds) ||

@@ -1,6 +1,6 @@
 //go:build !amd64 || purego
 
-package store
+package columnar
 
 import "github.com/juniper-grid/sensorlog/internal/row"
 
@@ -10,7 +10,7 @@ func scatterLanes(*matrix, *byte, *[laneCount]lane) bool {
 	panic("scatterLanes requires hasLaneKernel")
 }
 
-func compressPresent([]row.Kind, []uint64, []uint16, []row.Kind, []uint64, []uint16) {
+func compressPresent([]row.Kind, []uint64, []uint64, []row.Kind, []uint64) int {
 	panic("compressPresent requires hasCellKernels")
 }
 

@@ -39,8 +39,8 @@ nextRow: \
 	DECQ    LANE(index, lane_entries+8); \
 	JLT     finished; \
 	MOVQ    LANE(index, lane_entries), AX; \
-	ADDQ    $rowEntry__size, LANE(index, lane_entries); \
-	MOVQ    rowEntry_timestamp(AX), BX; \
+	ADDQ    $Entry__size, LANE(index, lane_entries); \
+	MOVQ    Entry_Timestamp(AX), BX; \
 	XORL    CX, CX; \
 	CMPQ    BX, LANE(index, lane_timestamp); \
 	SETNE   CX; \
@@ -48,7 +48,7 @@ nextRow: \
 	MOVQ    LANE(index, lane_position), cell; \
 	ADDQ    CX, cell; \
 	MOVQ    cell, LANE(index, lane_position); \
-	MOVL    rowEntry_offset(AX), cursor; \
+	MOVL    Entry_Offset(AX), cursor; \
 	ADDQ    data+8(FP), cursor; \
 	MOVL    (cursor), AX; \
 	ADDQ    cursor, AX; \
@@ -158,57 +158,33 @@ TEXT ·decodeCells(SB), NOSPLIT, $0-48
 	MOVL         $1, AX
 	VPBROADCASTQ AX, Z10
 	VPTERNLOGQ   $0xff, Z11, Z11, Z11
-	MOVL         $0xff, AX
-	KMOVW        AX, K1
+
+	MOVL         $0x1f, AX
+	VPBROADCASTB AX, Z12
+	XORL         BX, BX
 
 decodeLoop:
-	CMPQ  CX, $8
-	JGE   decodeVector
-	TESTQ CX, CX
-	JLE   decoded
-	MOVL  $-1, AX
-	SHLL  CX, AX
-	NOTL  AX
-	KMOVW AX, K1
-
-decodeVector:
-	VPMOVZXBQ.Z (SI), K1, Z0
-	VPERMQ      Z8, Z0, Z1
-	VPANDQ.Z    (DI), Z1, K1, Z1
-	VPSRLQ      $3, Z0, Z0
-	VPSRLVQ     Z0, Z9, Z0
-	VPANDQ      Z10, Z0, Z0
-	VPTESTMQ    Z0, Z1, K2
-	VPSRLVQ     Z0, Z1, Z1
-	VPXORQ      Z11, Z1, K2, Z1
-	VMOVDQU64   Z1, K1, (DI)
-	ADDQ        $8, SI
-	ADDQ        $64, DI
-	SUBQ        $8, CX
-	JMP         decodeLoop
-
-decoded:
-	MOVQ         kinds_base+0(FP), SI
-	MOVQ         kinds_len+8(FP), CX
-	MOVL         $0x1f, AX
-	VPBROADCASTB AX, Z8
+	VPMOVZXBQ (SI)(BX*1), Z0
+	VPERMQ    Z8, Z0, Z1
+	VPANDQ    (DI)(BX*8), Z1, Z1
+	VPSRLQ    $3, Z0, Z0
+	VPSRLVQ   Z0, Z9, Z0
+	VPANDQ    Z10, Z0, Z0
+	VPTESTMQ  Z0, Z1, K2
+	VPSRLVQ   Z0, Z1, Z1
+	VPXORQ    Z11, Z1, K2, Z1
+	VMOVDQU64 Z1, (DI)(BX*8)
+	ADDQ      $8, BX
+	CMPQ      BX, CX
+	JLT       decodeLoop
 
 kindLoop:
-	MOVQ $-1, AX
-	CMPQ CX, $64
-	JGE  kindVector
-	SHLQ CX, AX
-	NOTQ AX
-
-kindVector:
-	KMOVQ      AX, K1
-	VMOVDQU8.Z (SI), K1, Z0
-	VPSRLW     $3, Z0, Z0
-	VPANDQ     Z8, Z0, Z0
-	VMOVDQU8   Z0, K1, (SI)
-	ADDQ       $64, SI
-	SUBQ       $64, CX
-	JG         kindLoop
+	VPSRLW   $3, (SI), Z0
+	VPANDQ   Z12, Z0, Z0
+	VMOVDQU8 Z0, (SI)
+	ADDQ     $64, SI
+	SUBQ     $64, CX
+	JG       kindLoop
 	VZEROUPPER
 	RET
 
@@ -221,48 +197,56 @@ kindVector:
 	VMOVDQU64     Z2, (R8); \
 	POPCNTL       DX, DX; \
 	LEAQ          (R8)(DX*8), R8; \
-	SHRL          $8, AX
+	SHRQ          $8, AX
 
-// Each iteration takes 32 cells. Loads are masked, and stores are whole vectors.
-TEXT ·compressPresent(SB), NOSPLIT, $0-144
-	MOVQ outputKinds_base+0(FP), DI
-	MOVQ outputBits_base+24(FP), R8
-	MOVQ positions_base+48(FP), R9
-	MOVQ kinds_base+72(FP), SI
-	MOVQ kinds_len+80(FP), CX
-	MOVQ bits_base+96(FP), R11
-	MOVQ rowPositions_base+120(FP), R12
-	VPCMPEQB Y3, Y3, Y3 // kindAbsent
+// Each iteration takes 64 cells. Loads are masked, and stores are whole vectors.
+TEXT ·compressPresent(SB), NOSPLIT, $0-128
+	MOVQ       outputKinds_base+0(FP), DI
+	MOVQ       outputBits_base+24(FP), R8
+	MOVQ       rows_base+48(FP), R9
+	MOVQ       kinds_base+72(FP), SI
+	MOVQ       kinds_len+80(FP), CX
+	MOVQ       bits_base+96(FP), R11
+	VPTERNLOGQ $0xff, Z3, Z3, Z3 // kindAbsent
+	TESTQ      CX, CX
+	JLE        compressed
 
 compressLoop:
-	MOVL $-1, AX
-	CMPQ CX, $32
+	MOVQ $-1, AX
+	CMPQ CX, $64
 	JGE  compressCells
-	SHLL CX, AX
-	NOTL AX
+	SHLQ CX, AX
+	NOTQ AX
 
 compressCells:
-	KMOVD         AX, K1
-	VMOVDQU8.Z    (SI), K1, Y0
-	VPCMPB        $4, Y3, Y0, K1, K1
-	KMOVD         K1, AX
-	VPCOMPRESSB.Z Y0, K1, Y0
-	VMOVDQU       Y0, (DI)
-	VMOVDQU16.Z   (R12), K1, Z1
-	VPCOMPRESSW.Z Z1, K1, Z1
-	VMOVDQU64     Z1, (R9)
-	POPCNTL       AX, DX
+	KMOVQ         AX, K1
+	VMOVDQU8.Z    (SI), K1, Z0
+	VPCMPB        $4, Z3, Z0, K1, K1
+	KMOVQ         K1, AX
+	MOVQ          AX, (R9)
+	VPCOMPRESSB.Z Z0, K1, Z0
+	VMOVDQU8      Z0, (DI)
+	POPCNTQ       AX, DX
 	ADDQ          DX, DI
-	LEAQ          (R9)(DX*2), R9
 	COMPRESS_BITS(0)
 	COMPRESS_BITS(64)
+	CMPQ          CX, $16
+	JLE           compressed
 	COMPRESS_BITS(128)
 	COMPRESS_BITS(192)
-	ADDQ          $32, SI
-	ADDQ          $256, R11
-	ADDQ          $64, R12
-	SUBQ          $32, CX
+	COMPRESS_BITS(256)
+	COMPRESS_BITS(320)
+	COMPRESS_BITS(384)
+	COMPRESS_BITS(448)
+	ADDQ          $64, SI
+	ADDQ          $512, R11
+	ADDQ          $8, R9
+	SUBQ          $64, CX
 	JG            compressLoop
+
+compressed:
+	SUBQ outputKinds_base+0(FP), DI
+	MOVQ DI, count+120(FP)
 	VZEROUPPER
 	RET
 

@@ -1,4 +1,4 @@
-package store
+package columnar
 
 import (
 	"encoding/binary"
@@ -15,11 +15,11 @@ const maxDenseFields = 3
 // fillDenseColumns decodes entries directly into the columns of block, which has their timestamps. With one source
 // per sensor a block has about ten rows, and the matrix's fixed costs would dominate. It reports false, and leaves
 // no columns, unless every row has exactly the fields 0 to fieldCount-1 in order.
-func fillDenseColumns(block *segment.Block, rows *sourceRows, entries []rowEntry, fieldCount int) bool {
+func fillDenseColumns(block *segment.Block, rows *Rows, entries []Entry, fieldCount int) bool {
 	cursors := slices.Grow(rows.cursors[:0], len(entries))[:len(entries)]
 	position := 0
 	for i, entry := range entries {
-		if block.Timestamps[position] != entry.timestamp {
+		if block.Timestamps[position] != entry.Timestamp {
 			position++
 		}
 		offset, end := rows.locateValues(entry)
@@ -31,7 +31,7 @@ func fillDenseColumns(block *segment.Block, rows *sourceRows, entries []rowEntry
 	for field := 0; field < fieldCount && isDense; field++ {
 		values := &block.AddColumn(row.FieldIndex(field)).Values
 		values.Kinds, values.Bits = slices.Grow(values.Kinds, rowCount)[:rowCount], slices.Grow(values.Bits, rowCount)[:rowCount]
-		isDense = copyRepeatedValue(values, rows.data, cursors) || decodeNextValues(values, rows.data, cursors)
+		isDense = copyRepeatedValue(values, rows.Data, cursors) || decodeNextValues(values, rows.Data, cursors)
 	}
 	for i := 0; i < len(cursors) && isDense; i++ {
 		isDense = cursors[i].offset == cursors[i].end
@@ -42,7 +42,7 @@ func fillDenseColumns(block *segment.Block, rows *sourceRows, entries []rowEntry
 	return isDense
 }
 
-// rowCursor locates the next value of a row in sourceRows.data, and the row in its block.
+// rowCursor locates the next value of a row in Rows.data, and the row in its block.
 type rowCursor struct{ offset, end, position uint32 }
 
 // copyRepeatedValue is decodeNextValues for the last field, if it is a string that all rows encode alike.
