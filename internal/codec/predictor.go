@@ -35,7 +35,7 @@ type residualCodes struct {
 // Its parameters are medians, which an outlier or a counter reset does not move.
 func (e *Encoder) choosePrediction(values []uint64) prediction {
 	last := len(values) - 1
-	if e.Effort == Fast && last >= vectorLanes {
+	if e.Effort == Fast && last >= vectorLanes && last < minStridedCount {
 		center, drift, centerBits, deltaBits, driftBits := kernels.sampleWindows(values)
 		return selectPrediction(values, center, drift, centerBits*last, deltaBits*last, driftBits*last, 3*vectorLanes)
 	}
@@ -47,7 +47,7 @@ func (e *Encoder) choosePrediction(values []uint64) prediction {
 		center, drift = computeMedian(center, center2, center3), computeMedian(drift, drift2, drift3)
 	}
 
-	stride := (last>>predictorSampleBits + 1) | 1 // Odd, so that it does not alias with alternating values.
+	stride := (last>>predictorSampleBits[e.Effort] + 1) | 1 // Odd, so that it does not alias with alternating values.
 	var centerBits, deltaBits, driftBits int
 	for index := last; index > 0; index -= stride {
 		delta := values[index] - values[index-1]
@@ -75,7 +75,10 @@ func selectPrediction(values []uint64, center, drift uint64, centerBits, deltaBi
 }
 
 // predictorSampleBits is the base 2 logarithm of the greatest sample size.
-const predictorSampleBits = 7
+var predictorSampleBits = [...]uint8{Fast: 5, Compact: 7}
+
+// minStridedCount is the number of values from which an evenly spread sample repays its scalar loop.
+const minStridedCount = 512
 
 // computeMedians returns the medians of three values from start on, and of the deltas after them.
 func computeMedians(values []uint64, start, step int) (level, delta uint64) {

@@ -80,10 +80,8 @@ func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, e
 			record.AddColumn(timestamps, &run, index, index+count)
 		}
 		record.HasIntegrals = !record.mayOverflowIntegrals()
-		for i := index; i < index+count && b.hasDirections; i++ {
-			sine, cosine := ComputeDirection(b.floats[i])
-			record.SineSum += sine
-			record.CosineSum += cosine
+		if b.hasDirections {
+			record.SineSum, record.CosineSum = sumDirections(b.floats[index : index+count])
 		}
 		b.AddRecord(&record)
 		index += count
@@ -93,23 +91,11 @@ func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, e
 // integrateRun sets the gap and the integrals of the leading readings that fit into one record, and returns
 // their number. A NaN ends the run, because it may stand for a value that is not numeric.
 func (b *Builder) integrateRun(record *Record, timestamps []int64, floats []float64) (count int) {
-	limit := b.findLimit(timestamps[0])
-	maxGap := b.maxGap
-	floats = floats[:len(timestamps)]
-	var leading, trailing float64 // Of each interval's first and last value, in value-nanoseconds.
-	var longestGap int64
-	for count = 1; count < len(timestamps); count++ {
-		gap := timestamps[count] - timestamps[count-1]
-		if timestamps[count] > limit || gap > maxGap || math.IsNaN(floats[count]) {
-			break
-		}
-		longestGap = max(longestGap, gap)
-		leading += floats[count-1] * float64(gap)
-		trailing += floats[count] * float64(gap)
-	}
-	record.LongestGap = longestGap
-	record.HeldIntegral = leading / 1e9
-	record.LinearIntegral = (leading + trailing) / 2e9
+	var sums intervalSums
+	count = sumIntervals(&sums, timestamps, floats[:len(timestamps)], b.findLimit(timestamps[0]), b.maxGap)
+	record.LongestGap = sums.longestGap
+	record.HeldIntegral = sums.leading / 1e9
+	record.LinearIntegral = (sums.leading + sums.trailing) / 2e9
 	return count
 }
 

@@ -275,9 +275,9 @@ func (r *Reader) searchSegment(source *fragment) error {
 			if err := walker.loadBlock(index); err != nil {
 				return err
 			}
-			if start, end := segment.FindRows(walker.timestamps, times); start < end {
-				value := search.copyText(walker.values.Value(end - 1))
-				*candidate = latestCandidate{found: true, timestamp: walker.timestamps[end-1], value: value}
+			if start, end := segment.FindRows(walker.Timestamps, times); start < end {
+				value := search.copyText(walker.Values.Value(end - 1))
+				*candidate = latestCandidate{found: true, timestamp: walker.Timestamps[end-1], value: value}
 				break
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store/blockcache"
 	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -35,7 +36,7 @@ type Reader struct {
 	source     row.SourceID
 	tombstones []*segment.Tombstone // Those that name the source.
 	fragments  []*fragment          // Ascending by times.Min. Those past the length are kept for reuse.
-	headers    headerCache
+	headers    blockcache.Cache
 	transposer columnar.Transposer
 	// The segments below lazyRankCount become fragments only once readings of their times are needed. That has
 	// happened for lazyTimes, and has given the fragments with lazyRanks.
@@ -49,12 +50,13 @@ type Reader struct {
 	mergedTimes  row.TimeRange
 	mergeEnd     int64
 
-	rollups         rollupCursors
-	walkers         [segment.LevelCount]levelWalker
-	stale           [segment.LevelCount]segment.TimeSet // The whole buckets whose derived records are outdated.
-	timestampHeader blockHeader
-	hidden          hiddenSink
-	expiredRecords  []rollup.Record
+	rollups          rollupCursors
+	walkers          [segment.LevelCount]levelWalker
+	stale            [segment.LevelCount]segment.TimeSet // The whole buckets whose derived records are outdated.
+	timestampColumns segment.ColumnSet                   // Of readTimestamps.
+	timestamps       []int64
+	hidden           hiddenSink
+	expiredRecords   []rollup.Record
 
 	active, idle []*cursor
 	collector    collector
@@ -95,7 +97,7 @@ func (r *Reader) detach() {
 			current.pending.view = nil
 		}
 	}
-	r.headers.trim()
+	r.headers.Trim()
 	r.rollups.detach()
 	clear(r.latest.rows[:cap(r.latest.rows)])
 	clear(r.overlappingRanks)
@@ -125,7 +127,7 @@ func (r *Reader) beginSource(selection catalog.Selection) {
 	r.source = selection.Source
 	r.fragments = r.fragments[:0]
 	r.tombstones = r.tombstones[:0]
-	r.headers.reset(selection.Fields)
+	r.headers.Reset(selection.Fields)
 	r.lazyRankCount = 0
 	r.lazyTimes = r.lazyTimes[:0]
 	clear(r.lazyRanks)

@@ -17,7 +17,7 @@ func (s *Shared) recycleReader(reader *Reader) {
 
 // EstimateBytes returns the memory of the reader's buffers. They grow with the rows of the sources that it has read.
 func (r *Reader) EstimateBytes() int {
-	total := r.transposer.SumCapacity()
+	total := r.transposer.SumCapacity() + r.headers.SumCapacity()
 	for _, current := range r.fragments[:cap(r.fragments)] {
 		if current == nil {
 			continue
@@ -28,12 +28,9 @@ func (r *Reader) EstimateBytes() int {
 			total += blocks[index].SumCapacity()
 		}
 	}
-	for _, header := range r.headers.storage {
-		total += header.sumCapacity()
-	}
 	for _, cursors := range [][]*cursor{r.active, r.idle} {
 		for _, current := range cursors {
-			total += cursorBytes + current.header.sumCapacity() + 9*cap(current.column.Values.Bits) + cap(current.column.Values.Text)
+			total += cursorBytes + current.SumCapacity()
 		}
 	}
 	return total

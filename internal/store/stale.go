@@ -21,12 +21,11 @@ func addBuckets(set segment.TimeSet, timestamps []int64) segment.TimeSet {
 
 // readTimestamps returns the timestamps of a block of a segment's fragment. They are valid until the next call.
 func (r *Reader) readTimestamps(source *fragment, block segment.Extent) (_ []int64, err error) {
-	header := &r.timestampHeader
-	if err = source.reader.ReadColumnSet(&header.columns, block, 0); err != nil {
+	if err := source.reader.ReadColumnSet(&r.timestampColumns, block, 0); err != nil {
 		return nil, err
 	}
-	header.timestamps, err = source.reader.ReadTimestamps(header.timestamps, &header.columns)
-	return header.timestamps, err
+	r.timestamps, err = source.reader.ReadTimestamps(r.timestamps, &r.timestampColumns)
+	return r.timestamps, err
 }
 
 // findStaleBuckets sets r.stale to a superset of the buckets within times that the loaded fragments touch. These are
