@@ -58,7 +58,7 @@ var ascendingBytes = func() (indexes [64]byte) { //nolint:unused // Used by the 
 }()
 
 // remainderLayout moves vectorLanes remainders between the lanes of a vector and as many bytes as each has bits.
-type remainderLayout struct {
+type remainderLayout struct { //nolint:unused // Used by the assembly kernels.
 	bitOffsets [vectorLanes]uint64 // Of each remainder within its first byte.
 	laneBytes  [64]byte            // By byte of the vector: the packed byte.
 	// For shifts from 8 on, a packed byte has bits of at most one even and one odd lane. These hold their bytes.

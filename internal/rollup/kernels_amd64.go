@@ -20,7 +20,7 @@ func sumIntervalsAVX512(sums *intervalSums, timestamps []int64, floats []float64
 func sumDirectionsAVX512(degrees []float64) (sineSum, cosineSum float64, isExact bool)
 
 // angleConstants reduce an angle to a quadrant and x within [-π/4, π/4].
-type angleConstants struct {
+type angleConstants struct { //nolint:unused // Used by the assembly kernel.
 	maxDegrees, inverseQuadrant, quadrant, radiansPerDegree float64
 	// The Taylor coefficients of sin(x)/x and cos(x) in x², highest first. The next terms are below 1e-17.
 	sine, cosine [9]float64
