@@ -12,10 +12,12 @@ const (
 	maxQueriesPerCore  = 256
 	// queryLimitStep is its change after each query.
 	queryLimitStep = 0.25
-	// A request is delayed if it takes this much longer than the baseline and a quarter.
+	// After fastGrowthCount queries in a row without a delay the change is 1, which doubles the limit per round trip.
+	fastGrowthCount = 16
+	// A request is delayed if it takes this much longer than the baseline and an eighth.
 	queryDelayTarget = 5 * time.Millisecond
 	writeDelayTarget = 25 * time.Millisecond
-	// With more slices waiting for a core, every query counts as delayed.
+	// With more slices waiting for a core, no query starts.
 	maxSliceWaitersPerCore = 4
 	// A baseline starts as the mean of initialSampleCount latencies, and then moves by an eighth and minBaselineStep at most.
 	initialSampleCount = 8
@@ -52,10 +54,13 @@ const (
 	loadExcessive
 )
 
-func (m *delayMeter) recordLatency(latency, target, now time.Duration, load loadLevel) (isDelayed bool) {
-	isDelayed = latency > m.baseline+m.baseline/4+target
+func (m *delayMeter) isDelayed(latency, target time.Duration) bool {
+	return latency > m.baseline+m.baseline/8+target
+}
+
+func (m *delayMeter) recordLatency(latency, target, now time.Duration, load loadLevel) {
 	m.totalCount++
-	if isDelayed {
+	if m.isDelayed(latency, target) {
 		m.delayedCount++
 	}
 	if load == loadLeast {
@@ -69,7 +74,6 @@ func (m *delayMeter) recordLatency(latency, target, now time.Duration, load load
 		m.baseline -= time.Duration(float64(m.baseline-target) * min(now-m.lastRecord, time.Second).Seconds() / baselineDecayTime.Seconds())
 	}
 	m.lastRecord = now
-	return isDelayed
 }
 
 // takeCounts starts the next interval.
@@ -80,25 +84,43 @@ func (m *delayMeter) takeCounts() (totalCount, delayedCount int) {
 	return totalCount, delayedCount
 }
 
-// adjustQueryLimit moves the slot count of c toward the one at which half of its queries are delayed.
-// slot has ended after latency.
-func (q *Queue) adjustQueryLimit(c *class, slot *Slot, latency, now time.Duration) {
-	minLimit := minQueriesPerCore * q.coreCount
+// canStartQuery lets the queries that have begun go first, and leaves one query per core while live writes are held up.
+func (q *Queue) canStartQuery(c *class, now time.Duration) bool {
+	if len(q.classes[Dashboard].waiters) > maxSliceWaitersPerCore*q.coreCount {
+		return false
+	}
+	writes := q.classes[LiveWrite].waiters
+	return c.heldCount < q.coreCount || !q.congestion.isPresent(now) && (len(writes) == 0 || now-writes[0].since < writeDelayTarget)
+}
+
+// endQuery records that slot has been released after latency.
+func (q *Queue) endQuery(c *class, slot *Slot, latency, now time.Duration) {
 	load := loadOrdinary
-	if slot.concurrency <= minLimit {
+	if slot.concurrency <= minQueriesPerCore*q.coreCount {
 		load = loadLeast
 	} else if int64(now) < c.shedUntil.Load() {
 		load = loadExcessive
 	}
-	isDelayed := c.delays.recordLatency(latency, queryDelayTarget, now, load)
-	isDelayed = isDelayed || len(q.classes[Dashboard].waiters) > maxSliceWaitersPerCore*q.coreCount
+	if slot.state == stateHeld { // Otherwise the end of its lease has done that.
+		q.adjustQueryLimit(c, slot, latency)
+	}
+	c.delays.recordLatency(latency, queryDelayTarget, now, load)
+}
+
+// adjustQueryLimit moves the slot count of c toward the one at which half of its queries are delayed.
+func (q *Queue) adjustQueryLimit(c *class, slot *Slot, latency time.Duration) {
+	minLimit := minQueriesPerCore * q.coreCount
+	c.promptCount++
+	isBinding := len(c.waiters) > 0 && c.heldCount >= c.slotCount
 	switch {
-	case isDelayed && load != loadLeast:
-		c.queryLimit -= queryLimitStep
-	case isDelayed:
-	case len(c.waiters) > 0 && latency <= c.delays.baseline+c.delays.baseline/16: // It doubles per round trip.
+	case c.delays.isDelayed(latency, queryDelayTarget):
+		c.promptCount = 0
+		if slot.concurrency > minLimit {
+			c.queryLimit -= queryLimitStep
+		}
+	case isBinding && c.promptCount > fastGrowthCount:
 		c.queryLimit++
-	case len(c.waiters) > 0 || c.slotCount < idleQueriesPerCore*q.coreCount:
+	case isBinding || c.slotCount < idleQueriesPerCore*q.coreCount:
 		c.queryLimit += queryLimitStep
 	case c.slotCount > max(idleQueriesPerCore*q.coreCount, 4*slot.concurrency):
 		c.queryLimit -= queryLimitStep
@@ -116,7 +138,7 @@ type backfillPace struct {
 }
 
 // RecordLiveWrite notes the end of a write that is not backfill, and the time since its body arrived.
-func (q *Queue) RecordLiveWrite(latency time.Duration) {
+func (q *Queue) RecordLiveWrite(account *Account, latency time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	pace := &q.backfill
@@ -126,7 +148,9 @@ func (q *Queue) RecordLiveWrite(latency time.Duration) {
 	}
 	now := q.readClock()
 	q.classes[LiveWrite].delays.recordLatency(latency, writeDelayTarget, now, load)
-	q.congestion.recordWrite(latency, now)
+	if account.hasStarted[LiveWrite] {
+		q.congestion.recordWrite(latency-account.waited, now)
+	}
 	q.adjustBackfillPace(now)
 }
 

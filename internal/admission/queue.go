@@ -83,6 +83,7 @@ type class struct {
 	pausedUntil    time.Duration
 	delays         delayMeter
 	queryLimit     float64 // slotCount with its fraction, if isAdaptive.
+	promptCount    int64   // The queries since the last delayed one.
 	overload
 }
 
@@ -264,7 +265,7 @@ func (s *Slot) Release() {
 	if s.priority == Backfill {
 		q.paceBackfill(service, now)
 	} else if c.isAdaptive {
-		q.adjustQueryLimit(c, s, service, now)
+		q.endQuery(c, s, service, now)
 	}
 	switch s.state {
 	case stateHeld:
@@ -283,6 +284,9 @@ func (q *Queue) canStart(priority Priority, now time.Duration) bool {
 	c := &q.classes[priority]
 	if c.heldCount >= c.slotCount || now < c.pausedUntil || c.isOpen != nil && !c.isOpen() {
 		return false
+	}
+	if c.isAdaptive {
+		return q.canStartQuery(c, now)
 	}
 	// A write does not wait for the slice of a query, which will not get its next one.
 	if priority == LiveWrite || priority >= Evaluation || c.heldCount == 0 && now >= c.guaranteedFrom {
@@ -377,6 +381,9 @@ func (q *Queue) expireLeases(c *class, now time.Duration) {
 			q.overdueCount++
 		default:
 			return false
+		}
+		if c.isAdaptive {
+			q.adjustQueryLimit(c, held, c.lease)
 		}
 		c.heldCount--
 		return true

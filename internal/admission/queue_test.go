@@ -55,7 +55,7 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 	}
 	ticket.Release()
 	if err == nil && l.priority == LiveWrite {
-		q.RecordLiveWrite(time.Since(start))
+		q.RecordLiveWrite(&account, time.Since(start))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -313,11 +313,11 @@ func TestWriteRefusalsAreHeldOnlyWhileMostWritesAreSlow(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			q := NewQueue(1)
 			for index := range 100 {
-				if index%slowInterval == 0 {
-					q.RecordLiveWrite(time.Second)
-				} else {
-					q.RecordLiveWrite(200 * time.Millisecond)
+				account := Account{hasStarted: [priorityCount]bool{LiveWrite: true}}
+				if index%slowInterval != 0 {
+					account.waited = 800 * time.Millisecond
 				}
+				q.RecordLiveWrite(&account, time.Second)
 			}
 			start := time.Now()
 			q.PaceWriteRefusal(start)

@@ -138,7 +138,7 @@ const (
 	maxRefusalDelay  = 3500 * time.Millisecond
 )
 
-// congestion is the moving share of the live writes that took longer than congestedLatency.
+// congestion is the moving share of the live writes that took longer than congestedLatency, without their wait in the queue.
 type congestion struct {
 	share     float64
 	lastWrite time.Duration
@@ -157,11 +157,12 @@ func (c *congestion) isPresent(now time.Duration) bool {
 }
 
 // PaceWriteRefusal delays the refusal of a write that arrived at start, while most live writes are slow despite shedding.
-func (q *Queue) PaceWriteRefusal(start time.Time) {
+func (q *Queue) PaceWriteRefusal(start time.Time) (isCongested bool) {
 	q.mutex.Lock()
-	isCongested := q.congestion.isPresent(q.readClock())
+	isCongested = q.congestion.isPresent(q.readClock())
 	q.mutex.Unlock()
 	if isCongested {
 		time.Sleep(maxRefusalDelay - time.Since(start))
 	}
+	return isCongested
 }

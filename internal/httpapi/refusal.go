@@ -1,31 +1,62 @@
 package httpapi
 
 import (
-	"bytes"
 	"encoding/json"
 
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/http1"
+	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/query"
 )
 
-// isQueryPath reports whether path is that of a frequent query. All others are refused by their handlers.
-func isQueryPath(path []byte) bool {
-	name, isAPI := bytes.CutPrefix(path, []byte("/api/v1/"))
-	switch string(name) {
-	case "readings", "latest", "gaps", "aggregate", "query", "query_range", "series", "labels":
-		return isAPI
-	}
-	return false
+func newRefusal(body any, isLast bool) *http1.Refusal {
+	text, _ := json.Marshal(body) // It accepts any strings.
+	return http1.NewRefusal(append(text, '\n'), isLast)
 }
 
-// newQueryRefuser refuses the excess of queries before their headers are parsed, with the body that admitQuery would send.
-func newQueryRefuser(service *query.Service) http1.Refuser {
-	body, _ := json.Marshal(describeError("unavailable", query.ErrQueueFull.Error())) // It accepts any strings.
-	response := http1.FormatRefusal(append(body, '\n'))
-	return func(path []byte) []byte {
-		if isQueryPath(path) && service.CheckQueue() != nil {
-			return response
+// newRefuser refuses the excess of frequent requests before their headers are parsed, with the bodies that their handlers would send.
+// All others are refused by their handlers.
+func newRefuser(service *query.Service, writer *ingest.Writer) http1.Refuser {
+	checks := map[string]func() *http1.Refusal{}
+	for _, name := range []string{"readings", "latest", "gaps", "aggregate", "query", "query_range", "series", "labels"} {
+		checks["/api/v1/"+name] = newQueryCheck(service)
+	}
+	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp"} {
+		checks[path] = newWriteCheck(writer, ingest.LineProtocol)
+	}
+	checks["/api/v1/write"] = newWriteCheck(writer, ingest.RemoteWrite)
+	checks[binarywrite.Path] = newWriteCheck(writer, ingest.Binary)
+	return func(path []byte) *http1.Refusal {
+		if check := checks[string(path)]; check != nil {
+			return check()
 		}
 		return nil
+	}
+}
+
+func newQueryCheck(service *query.Service) func() *http1.Refusal {
+	refusal := newRefusal(describeError("unavailable", query.ErrQueueFull.Error()), false)
+	return func() *http1.Refusal {
+		if service.CheckQueue() != nil {
+			return refusal
+		}
+		return nil
+	}
+}
+
+func newWriteCheck(writer *ingest.Writer, protocol ingest.Protocol) func() *http1.Refusal {
+	message := ingest.ErrQueueFull.Message
+	body := writeErrorBody{Error: message, Code: writeFailures[ingest.Rejected].code, Message: message, Outcome: ingest.Rejected.String()}
+	ordinary := newRefusal(body, false)
+	congested := newRefusal(body, true)
+	checkQueue := writer.NewQueueCheck(protocol)
+	return func() *http1.Refusal {
+		switch isRefused, isCongested := checkQueue(); {
+		case !isRefused:
+			return nil
+		case isCongested:
+			return congested
+		}
+		return ordinary
 	}
 }

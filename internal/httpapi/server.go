@@ -72,7 +72,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 // Activate serves all routes. The node must be started.
 func (s *Server) Activate() {
 	s.setRoutes(s.buildRoutes())
-	s.server.SetRefuser(newQueryRefuser(s.node.Queries))
+	s.server.SetRefuser(newRefuser(s.node.Queries, s.node.Writer))
 }
 
 func (s *Server) buildRoutes() *routeTable {

@@ -111,7 +111,7 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 func (r *reservation) releaseAll() {
 	r.slot.Release()
 	if !r.receiveTime.IsZero() && !r.isBackfill {
-		r.flow.queue.RecordLiveWrite(time.Since(r.receiveTime))
+		r.flow.queue.RecordLiveWrite(&r.account, time.Since(r.receiveTime))
 	}
 	r.receiveTime = time.Time{}
 	r.account = admission.Account{}
