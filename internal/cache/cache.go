@@ -1,6 +1,6 @@
 // Package cache is the node's one bounded cache type. All caches of a memory.Budget share its free memory.
 //
-// Eviction samples entries at random, and spares once an entry that was read since its last sampling. So entries in
+// Eviction samples entries at random, and spares those that were read recently while any cache has others. So entries in
 // use outlast a scan, and a cyclic scan that does not fit still has hits, which it would not under LRU.
 package cache
 
@@ -19,6 +19,9 @@ import (
 
 // maxEntryDivisor is the ratio of the caches' limit to the largest entry.
 const maxEntryDivisor = 8
+
+// maxSparedSamples is the number of consecutive samples in use after which an eviction leaves a partition.
+const maxSparedSamples = 16
 
 // Cache maps keys to values. It is safe for concurrent use, and calls no code of its user while it evicts, so a value may
 // have a lock of its own. An evicted value stays valid for those who hold it. A Cache needs no Close: once it is
@@ -43,10 +46,10 @@ type partition[Key comparable, Value any] struct {
 }
 
 type entry[Key comparable, Value any] struct {
-	key          Key
-	value        Value
-	sizeBytes    int64
-	isReferenced bool
+	key       Key
+	value     Value
+	sizeBytes int64
+	lastRead  int64 // The budget's EvictionClock, or 0.
 }
 
 // New returns an empty cache with partitionCount locks: 1 for a cache of one shard, about 16 for one of a whole node.
@@ -85,7 +88,7 @@ func (c *Cache[Key, Value]) Get(key Key) (value Value, isFound bool) {
 	p := c.lockPartition(key)
 	index, isFound := p.indexes[key]
 	if isFound {
-		p.entries[index].isReferenced = true
+		p.entries[index].lastRead = c.budget.EvictionClock()
 		value = p.entries[index].value
 	}
 	p.mutex.Unlock()
@@ -109,7 +112,7 @@ func (c *Cache[Key, Value]) GetOrCreate(key Key, sizeBytes int64, create func() 
 	p := c.lockPartition(key)
 	index, isFound := p.indexes[key]
 	if isFound {
-		p.entries[index].isReferenced = true
+		p.entries[index].lastRead = c.budget.EvictionClock()
 		value := p.entries[index].value
 		p.mutex.Unlock()
 		return value
@@ -180,24 +183,26 @@ func (t *table[Key, Value]) Clear() {
 func (t *table[Key, Value]) SizeBytes() int64 { return t.sizeBytes.Load() }
 
 // Evict implements memory.Evictor.
-func (t *table[Key, Value]) Evict(sizeBytes int64) {
+func (t *table[Key, Value]) Evict(sizeBytes, sparedSince int64) (totalBytes int64) {
 	shareBytes := sizeBytes/int64(len(t.partitions)) + 1
 	first := rand.IntN(len(t.partitions))
-	for offset := 0; offset < len(t.partitions) && sizeBytes > 0; offset++ {
+	for offset := 0; offset < len(t.partitions) && totalBytes < sizeBytes; offset++ {
 		p := &t.partitions[(first+offset)%len(t.partitions)]
 		p.mutex.Lock()
 		var freedBytes int64
-		for freedBytes < shareBytes && len(p.entries) > 0 {
+		for sparedCount := 0; freedBytes < shareBytes && len(p.entries) > 0 && sparedCount < maxSparedSamples; {
 			index := rand.Int32N(int32(len(p.entries)))
-			if p.entries[index].isReferenced {
-				p.entries[index].isReferenced = false
+			if p.entries[index].lastRead >= sparedSince {
+				sparedCount++
 			} else {
+				sparedCount = 0
 				freedBytes += p.removeEntry(index)
 			}
 		}
 		t.unlockPartition(p, -freedBytes)
-		sizeBytes -= freedBytes
+		totalBytes += freedBytes
 	}
+	return totalBytes
 }
 
 // resizeEntry returns the growth of the cache. It removes an entry that would displace a large part of all caches.

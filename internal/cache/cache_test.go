@@ -86,6 +86,23 @@ func TestEntriesInUseOutlastScan(t *testing.T) {
 	}
 }
 
+func TestLargeEntriesInUseOutlastScanOfAnotherCache(t *testing.T) {
+	budget := memory.NewBudget(testLimitBytes)
+	scanned := New[int, int](budget, 16)
+	hotCaches := make([]*Cache[int, int], 10)
+	for index := range hotCaches {
+		hotCaches[index] = New[int, int](budget, 1)
+	}
+	missCount := 0
+	for key := range 50_000 {
+		scanned.Put(key, key, testEntryBytes)
+		hotCaches[key%len(hotCaches)].GetOrCreate(0, budget.LimitBytes(memory.Caches)/25, func() int { missCount++; return 0 })
+	}
+	if missCount != len(hotCaches) {
+		t.Errorf("%d entries in use had %d misses during a scan", len(hotCaches), missCount)
+	}
+}
+
 func TestCyclicScanThatDoesNotFitHasHits(t *testing.T) {
 	budget := memory.NewBudget(testLimitBytes)
 	tested := New[int, int](budget, 1)

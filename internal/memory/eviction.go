@@ -1,9 +1,11 @@
 package memory
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -11,18 +13,32 @@ const (
 	evictionDivisor = 256
 	// victimsPerEviction is the number of random choices of a cache among which an eviction is divided.
 	victimsPerEviction = 8
+	// An entry counts as in use until 1/sparedDivisor of the caches' limit has been evicted since its last read.
+	sparedDivisor = 4
+	// sparingRoundCount is the number of evictions that spare the entries in use, before one takes any.
+	sparingRoundCount = 8
 )
 
 // Evictor is a cache. It reports each change of its size with AddCacheBytes.
 type Evictor interface {
 	SizeBytes() int64
-	// Evict frees about sizeBytes. Any goroutine that charges the budget may call it, with any lock held.
-	Evict(sizeBytes int64)
+	// Evict frees up to about sizeBytes, and returns what it has freed. It spares the entries that were read at an EvictionClock
+	// of sparedSince or later. Any goroutine that charges the budget may call it, with any lock held.
+	Evict(sizeBytes, sparedSince int64) (freedBytes int64)
 }
 
 type evictorSet struct {
-	mutex   sync.Mutex // Also held during an eviction.
-	members []Evictor
+	mutex        sync.Mutex // Also held during an eviction.
+	members      []Evictor
+	evictedBytes atomic.Int64
+}
+
+// EvictionClock returns a positive number that grows with the bytes that have been evicted.
+func (b *Budget) EvictionClock() int64 {
+	if b == nil {
+		return 1
+	}
+	return 1 + b.evictors.evictedBytes.Load()
 }
 
 // AddEvictor registers a cache until RemoveEvictor.
@@ -80,14 +96,18 @@ func (b *Budget) evictUnlessBusy() {
 
 // evictExcess chooses each victim with a probability proportional to its size, so all caches act as one.
 func (b *Budget) evictExcess() {
-	for b.computeExcessCacheBytes() > 0 {
+	for round := 0; b.computeExcessCacheBytes() > 0; round++ {
+		sparedSince := max(1, b.EvictionClock()-b.limitBytes[Caches]/sparedDivisor)
+		if round >= sparingRoundCount {
+			sparedSince = math.MaxInt64
+		}
 		shareBytes := (b.computeExcessCacheBytes()+b.limitBytes[Caches]/evictionDivisor)/victimsPerEviction + 1
 		for range victimsPerEviction {
 			victim := b.evictors.chooseVictim()
 			if victim == nil {
 				return
 			}
-			victim.Evict(shareBytes)
+			b.evictors.evictedBytes.Add(victim.Evict(shareBytes, sparedSince))
 		}
 	}
 }
