@@ -13,11 +13,12 @@ import (
 
 const cachePartitionCount = 16
 
-// Cache bounds the open descriptors of a node's segment files, and keeps their verified index pages and the
+// Cache bounds the open descriptors of a node's segment files, and keeps their verified index pages, their source directories and the
 // columns that ReadSeries extracts. Whole blocks rely on the operating system's cache. It is safe for concurrent use.
 type Cache struct {
-	values     *cache.Cache[cacheKey, []byte]
-	lastFileID atomic.Uint64
+	values      *cache.Cache[cacheKey, []byte]
+	directories *cache.Cache[uint64, []SourceEntry] // By file ID.
+	lastFileID  atomic.Uint64
 
 	maxOpenFiles int
 	openMutex    sync.Mutex
@@ -37,7 +38,10 @@ func makePageKey(file *File, page int64) cacheKey { return cacheKey{file.id, pag
 
 // NewCache returns a cache within budget that keeps up to maxOpenFiles descriptors.
 func NewCache(budget *memory.Budget, maxOpenFiles int) *Cache {
-	return &Cache{values: cache.New[cacheKey, []byte](budget, cachePartitionCount), maxOpenFiles: max(1, maxOpenFiles)}
+	return &Cache{
+		values: cache.New[cacheKey, []byte](budget, cachePartitionCount), directories: cache.New[uint64, []SourceEntry](budget, cachePartitionCount),
+		maxOpenFiles: max(1, maxOpenFiles),
+	}
 }
 
 // find returns a cached value, which must not be modified.

@@ -1,14 +1,19 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 const sourcesPerChunk = 32
+
+// maxCachedSourceChunks is the size up to which a source directory is decoded and cached as a whole.
+const maxCachedSourceChunks = 32
 
 // In a source's index, an element is length<<elementKindBits | kind, where kind is 0 for a block, or one
 // more than the level of a rollup table. Only earlier releases wrote such tables, and readers skip them.
@@ -148,6 +153,9 @@ func (r *Reader) ReadSources(chunk int) ([]SourceEntry, error) {
 
 // FindSource returns the directory entry of source. Lookups in ascending order are the fastest.
 func (r *Reader) FindSource(source row.SourceID) (entry SourceEntry, found bool, err error) {
+	if r.tables.useCache && r.file.SourceChunkCount() <= maxCachedSourceChunks {
+		return r.findCachedSource(source)
+	}
 	if len(r.sources) == 0 || source < r.sources[0].Source || source > r.sources[len(r.sources)-1].Source {
 		chunk, err := r.tables.searchTable(r.file, r.file.sourceTable, tableKey{major: uint64(source), minor: math.MaxUint64})
 		if chunk < 0 {
@@ -165,4 +173,36 @@ func (r *Reader) FindSource(source row.SourceID) (entry SourceEntry, found bool,
 		}
 	}
 	return entry, false, nil
+}
+
+// findCachedSource is FindSource with one lookup in the cache. One series' last hour makes it for each of a dozen files.
+func (r *Reader) findCachedSource(source row.SourceID) (entry SourceEntry, found bool, err error) {
+	entries, isCached := r.file.cache.directories.Get(r.file.id)
+	if !isCached {
+		entries, err = r.readDirectory()
+		if err != nil {
+			return entry, false, err
+		}
+		r.file.cache.directories.Put(r.file.id, entries, int64(cap(entries))*int64(unsafe.Sizeof(entry)))
+	}
+	if int(source) < len(entries) && entries[source].Source == source { // The IDs of a shard are usually dense.
+		return entries[source], true, nil
+	}
+	index, found := slices.BinarySearchFunc(entries, source, func(entry SourceEntry, source row.SourceID) int { return cmp.Compare(entry.Source, source) })
+	if !found {
+		return entry, false, nil
+	}
+	return entries[index], true, nil
+}
+
+func (r *Reader) readDirectory() ([]SourceEntry, error) {
+	entries := make([]SourceEntry, 0, r.file.SourceChunkCount()*sourcesPerChunk)
+	for chunk := range r.file.SourceChunkCount() {
+		sources, err := r.ReadSources(chunk)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, sources...)
+	}
+	return entries, nil
 }
