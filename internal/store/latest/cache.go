@@ -5,9 +5,13 @@
 package latest
 
 import (
+	"sync/atomic"
+	"unsafe"
+
 	"github.com/juniper-grid/sensorlog/internal/cache"
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -37,12 +41,45 @@ type Snapshot[Position any] interface {
 
 // Cache holds the entries of one shard. It is safe for concurrent use, and valid while the log only adds readings.
 type Cache[Position LogPosition[Position]] struct {
-	entries *cache.Cache[row.SourceID, *entry[Position]]
+	blocks *cache.Cache[row.SourceID, *block[Position]] // By source ID, divided by blockSources.
+}
+
+// blockSources is the number of consecutive sources whose entries are cached together. Those of a farm are mostly consecutive.
+const blockSources = 8
+
+type block[Position any] struct {
+	entries    [blockSources]entry[Position]
+	arrayBytes atomic.Int64
+}
+
+// recordGrowth charges the change of an entry's estimateBytes.
+func (c Cache[Position]) recordGrowth(source row.SourceID, owner *block[Position], growthBytes int64) {
+	if growthBytes != 0 {
+		cache.Resize(c.blocks, source/blockSources, owner, int64(unsafe.Sizeof(*owner))+owner.arrayBytes.Add(growthBytes))
+	}
+}
+
+// Prefetch starts to load the entry of source into the processor's cache.
+func (c Cache[Position]) Prefetch(source row.SourceID) {
+	owner, isFound := c.blocks.Get(source / blockSources)
+	if !isFound {
+		return
+	}
+	index := source % blockSources
+	if index+1 < blockSources {
+		prefetch.Bytes(unsafe.Pointer(&owner.entries[index+1]), int(unsafe.Sizeof(owner.entries[0])))
+	}
+	current := &owner.entries[index]
+	isLocked := current.mutex.TryLock()
+	if isLocked {
+		current.prefetchArrays()
+		current.mutex.Unlock()
+	}
 }
 
 // NewCache returns an empty cache within budget.
 func NewCache[Position LogPosition[Position]](budget *memory.Budget) Cache[Position] {
-	return Cache[Position]{cache.New[row.SourceID, *entry[Position]](budget, 1)}
+	return Cache[Position]{cache.New[row.SourceID, *block[Position]](budget, 1)}
 }
 
 // CopyRow updates the entry of selection.Source, which has fieldCount fields, and appends the selected readings from
@@ -51,7 +88,8 @@ func NewCache[Position LogPosition[Position]](budget *memory.Budget) Cache[Posit
 func (c Cache[Position]) CopyRow(dst *Row, snapshot Snapshot[Position], selection catalog.Selection, fieldCount int, times row.TimeRange) (bool, error) {
 	source := selection.Source
 	position := snapshot.LocateSource(source)
-	current := c.entries.GetOrCreate(source, entryBytes, func() *entry[Position] { return new(entry[Position]) })
+	owner := c.blocks.GetOrCreate(source/blockSources, int64(unsafe.Sizeof(block[Position]{})), func() *block[Position] { return new(block[Position]) })
+	current := &owner.entries[source%blockSources]
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	if current.limit.IsAfter(position) || current.countFields() > 0 && current.floor > snapshot.ReadingsFloor() {
@@ -70,30 +108,40 @@ func (c Cache[Position]) CopyRow(dst *Row, snapshot Snapshot[Position], selectio
 	}
 	current.position = position
 	current.idleFlushCount = 0
-	if sizeBytes := current.estimateBytes(); sizeBytes != previousBytes {
-		cache.Resize(c.entries, source, current, sizeBytes)
-	}
+	c.recordGrowth(source, owner, current.estimateBytes()-previousBytes)
 	current.copyReadings(dst, selection.Fields, times)
 	return true, nil
 }
 
 // AdvanceEntries updates the recently used entries whose position is in a memtable that is about to be dropped.
 func (c Cache[Position]) AdvanceEntries(snapshot Snapshot[Position], isInMemtable func(Position) bool) {
-	for source, current := range c.entries.All() {
-		if !current.mutex.TryLock() { // A query is updating it, and may be waiting for the disk.
-			continue
-		}
-		position := snapshot.LocateSource(source)
-		if isInMemtable(current.position) && current.idleFlushCount < maxIdleFlushes && !current.limit.IsAfter(position) &&
-			snapshot.Catalog().FieldCount(source) == current.countFields() {
-			current.limit = position
-			current.idleFlushCount++
-			isApplied := current.applyNewRows(snapshot, source)
-			if isApplied {
-				current.position = position
+	for blockIndex, owner := range c.blocks.All() {
+		for index := range owner.entries {
+			current := &owner.entries[index]
+			isLocked := current.mutex.TryLock()
+			if !isLocked { // A query is updating it, and may be waiting for the disk.
+				continue
 			}
-			cache.Resize(c.entries, source, current, current.estimateBytes())
+			if current.countFields() > 0 && current.idleFlushCount < maxIdleFlushes && isInMemtable(current.position) {
+				c.advanceEntry(snapshot, blockIndex*blockSources+row.SourceID(index), owner)
+			}
+			current.mutex.Unlock()
 		}
-		current.mutex.Unlock()
 	}
+}
+
+func (c Cache[Position]) advanceEntry(snapshot Snapshot[Position], source row.SourceID, owner *block[Position]) {
+	current := &owner.entries[source%blockSources]
+	position := snapshot.LocateSource(source)
+	if current.limit.IsAfter(position) || snapshot.Catalog().FieldCount(source) != current.countFields() {
+		return
+	}
+	previousBytes := current.estimateBytes()
+	current.limit = position
+	current.idleFlushCount++
+	isApplied := current.applyNewRows(snapshot, source)
+	if isApplied {
+		current.position = position
+	}
+	c.recordGrowth(source, owner, current.estimateBytes()-previousBytes)
 }

@@ -6,15 +6,17 @@ import (
 	"strings"
 	"sync"
 	"unique"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 const (
-	entryBytes = 200
-	fieldBytes = 21
+	fieldBytes         = 21 // A timestamp, the bits, an index and a kind.
+	maxPrefetchedBytes = 4 << 10
 	// Past maxOverwrittenTextBytes an entry is rebuilt by a search, which drops the text of overwritten strings.
 	maxOverwrittenTextBytes = 4 << 10
 )
@@ -72,15 +74,16 @@ type entry[Position any] struct {
 	floor           int64 // A retention entry raises it without changing position.
 	Readings
 	sortedFields   []row.FieldIndex // By name.
-	names          unique.Handle[catalog.NameList]
-	wasDense       bool // The last applied row had every field.
+	names          catalog.NameList
+	namesHandle    unique.Handle[catalog.NameList] // It lets other entries share names.
+	wasDense       bool                            // The last applied row had every field.
 	idleFlushCount uint8
 }
 
 func (e *entry[Position]) countFields() int { return len(e.Timestamps) }
 
 func (e *entry[Position]) estimateBytes() int64 {
-	return int64(entryBytes + fieldBytes*e.countFields() + cap(e.Values.Text))
+	return int64(fieldBytes*e.countFields() + cap(e.Values.Text))
 }
 
 // applyNewRows applies the source's rows after the entry's position, in place. If it reports false, it may have applied some of them.
@@ -134,14 +137,36 @@ func (r *Readings) applyRow(encoded row.Row) (isDense bool) {
 	return isOrdered && count == len(r.Timestamps)
 }
 
+// allocateArrays moves the arrays that have an element per field to one block of memory, which a query loads as a whole.
+func (e *entry[Position]) allocateArrays(capacity int) {
+	words := make([]uint64, (fieldBytes*capacity+7)/8)
+	rest := unsafe.Pointer(&words[2*capacity])
+	e.Timestamps = append(unsafe.Slice((*int64)(unsafe.Pointer(&words[0])), capacity)[:0], e.Timestamps...)
+	e.Values.Bits = append(words[capacity:capacity:2*capacity], e.Values.Bits...)
+	e.sortedFields = append(unsafe.Slice((*row.FieldIndex)(rest), capacity)[:0], e.sortedFields...)
+	e.Values.Kinds = append(unsafe.Slice((*row.Kind)(unsafe.Add(rest, capacity*int(unsafe.Sizeof(row.FieldIndex(0))))), capacity)[:0], e.Values.Kinds...)
+}
+
+// prefetchArrays requires the mutex.
+func (e *entry[Position]) prefetchArrays() {
+	if len(e.sortedFields) > 0 {
+		prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(e.Timestamps)), min(fieldBytes*cap(e.Timestamps), maxPrefetchedBytes))
+		prefetch.Bytes(unsafe.Pointer(unsafe.StringData(string(e.names))), min(len(e.names), maxPrefetchedBytes))
+	}
+}
+
 func (e *entry[Position]) searchLayers(snapshot Snapshot[Position], source row.SourceID, fieldCount int) error {
+	if fieldCount >= cap(e.Timestamps) {
+		e.allocateArrays(fieldCount + 1) // Row.ScatterNumbers uses one more element.
+	}
 	if err := snapshot.SearchLayers(source, e.position, fieldCount, &e.Readings); err != nil {
 		return err
 	}
 	if fieldCount > len(e.sortedFields) {
 		index := snapshot.Catalog()
-		e.sortedFields = AppendNameOrder(nil, index, catalog.Selection{Source: source, Fields: catalog.ListFields(fieldCount)})
-		e.names = unique.Make(index.ListNames(source, e.sortedFields))
+		e.sortedFields = AppendNameOrder(e.sortedFields[:0], index, catalog.Selection{Source: source, Fields: catalog.ListFields(fieldCount)})
+		e.namesHandle = unique.Make(index.ListNames(source, e.sortedFields))
+		e.names = e.namesHandle.Value()
 	}
 	e.floor = snapshot.ReadingsFloor()
 	return nil
@@ -177,18 +202,21 @@ func (e *entry[Position]) copyCompleteRow(dst *Row, times row.TimeRange) bool {
 	timestamps := slices.Grow(dst.Timestamps, count)[:count]
 	kinds := slices.Grow(dst.Values.Kinds, count)[:count]
 	bits := slices.Grow(dst.Values.Bits, count)[:count]
+	storedTimestamps := e.Timestamps
+	storedKinds := e.Values.Kinds[:len(storedTimestamps)]
+	storedBits := e.Values.Bits[:len(storedTimestamps)]
 	for index, field := range e.sortedFields {
-		timestamp := e.Timestamps[field]
-		kind := e.Values.Kinds[field]
+		timestamp := storedTimestamps[field]
+		kind := storedKinds[field]
 		if kind == KindAbsent || !times.Contains(timestamp) {
 			return false
 		}
 		timestamps[index] = timestamp
 		kinds[index] = kind
-		bits[index] = e.Values.Bits[field]
+		bits[index] = storedBits[field]
 	}
 	dst.Fields = append(dst.Fields, e.sortedFields...)
-	dst.Names = e.names.Value()
+	dst.Names = e.names
 	dst.Timestamps = timestamps
 	dst.Values.Kinds = kinds
 	dst.Values.Bits = bits
