@@ -31,8 +31,12 @@ var totalSpooledBytes atomic.Int64
 type answerStream struct {
 	response    http.ResponseWriter
 	request     *http.Request
+	service     *query.Service
 	contentType string
 	hasStarted  bool // The status has been sent.
+
+	hasPiece   bool
+	compressor *answerCompressor // Nil unless the answer is compressed.
 
 	spool        *os.File // Unlinked.
 	spooledBytes int64
@@ -41,8 +45,8 @@ type answerStream struct {
 // serveAnswer sends what produce writes, an error status, or, once bytes have been sent, an aborted response.
 // Requests with equal paths and parameters that arrive together share one call of produce.
 func serveAnswer(response http.ResponseWriter, request *http.Request, service *query.Service, contentType string, produce func(format.Sink) error) {
-	answer := &answerStream{response: response, request: request, contentType: contentType}
-	defer answer.discardSpool()
+	answer := &answerStream{response: response, request: request, service: service, contentType: contentType}
+	defer answer.close()
 	if err := request.ParseForm(); err != nil {
 		writeQueryError(response, fmt.Errorf("%w: %w", query.ErrInvalid, err))
 		return
@@ -58,13 +62,23 @@ func serveAnswer(response http.ResponseWriter, request *http.Request, service *q
 }
 
 // writePiece implements format.Sink.
-func (a *answerStream) writePiece(data []byte, isLast bool) error {
+func (a *answerStream) writePiece(data []byte, isLast bool) (err error) {
+	if !a.hasPiece && len(data) >= minCompressedBytes && a.contentType != format.ParquetContentType {
+		a.compressor = startCompression(a.request, a.service)
+	}
+	a.hasPiece = true
+	if a.compressor != nil {
+		data, err = a.compressor.compressPiece(data, isLast)
+		if err != nil {
+			return err
+		}
+	}
 	if isLast && !a.hasStarted && a.spool == nil {
 		a.response.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	} else if !a.request.ProtoAtLeast(1, 1) {
 		return a.spoolPiece(data, isLast)
 	}
-	_, err := a.Write(data)
+	_, err = a.Write(data)
 	return err
 }
 
@@ -74,6 +88,10 @@ func (a *answerStream) Write(data []byte) (int, error) {
 		a.hasStarted = true
 		a.response.Header().Set("Content-Type", a.contentType)
 		a.response.Header().Set("X-Content-Type-Options", "nosniff")
+		if a.compressor != nil {
+			a.response.Header().Set("Content-Encoding", "gzip")
+			a.response.Header().Set("Vary", "Accept-Encoding")
+		}
 	}
 	// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
 	_ = http.NewResponseController(a.response).SetWriteDeadline(time.Now().Add(clientStallTimeout))
@@ -111,8 +129,12 @@ func (a *answerStream) appendToSpool(data []byte) (err error) {
 	return err
 }
 
-// discardSpool drops the pieces that have not been sent.
-func (a *answerStream) discardSpool() {
+// close drops the pieces that have not been sent.
+func (a *answerStream) close() {
+	if a.compressor != nil {
+		a.compressor.release()
+		a.compressor = nil
+	}
 	if a.spool != nil {
 		a.spool.Close()
 		a.spool = nil

@@ -50,7 +50,7 @@ func TestSpoolLimitGivesErrorStatus(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.ProtoMinor = 0
 	answer := answerStream{response: httptest.NewRecorder(), request: request}
-	defer answer.discardSpool()
+	defer answer.close()
 	if err := answer.writePiece([]byte("x"), false); err == nil || answer.hasStarted {
 		t.Errorf("error %v with hasStarted = %v, expected a refusal before the status", err, answer.hasStarted)
 	}

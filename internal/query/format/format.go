@@ -86,11 +86,14 @@ type Format struct {
 	newWriter         func(*output, Table) Writer
 }
 
+// ParquetContentType is that of the one format that is compressed by itself.
+const ParquetContentType = "application/vnd.apache.parquet"
+
 var formats = []Format{
 	{"json", "application/json", false, 0, newJSONWriter},
 	{"csv", "text/csv; charset=utf-8", true, 0, newCSVWriter},
 	{"line", "text/plain; charset=utf-8", false, 0, newLineWriter},
-	{"parquet", "application/vnd.apache.parquet", true, 4 << 20, newParquetWriter},
+	{"parquet", ParquetContentType, true, 4 << 20, newParquetWriter},
 }
 
 // Lookup returns the format with the given name.
