@@ -194,6 +194,9 @@ func (w *worker) processSources(task *shardTask) (err error) {
 		return w.selectSources(w.catalog, w.processSource)
 	}
 	for index := 0; index < len(task.selections) && err == nil; index++ {
+		if w.plan.operation == operationLatest && index+1 < len(task.selections) {
+			w.reader.PrefetchLatest(task.selections[index+1].Source)
+		}
 		err = w.processSource(task.selections[index])
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/series"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
@@ -46,7 +47,7 @@ const maxCommandPrefetchBytes = 2048
 // PrefetchCommand starts to load an entry's data, which has usually left the processor's cache by its commit.
 // Called for several entries before the first is applied, it makes their cache misses overlap.
 func PrefetchCommand(data []byte) {
-	prefetch(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxCommandPrefetchBytes))
+	prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxCommandPrefetchBytes))
 }
 
 // resolveWorkspace holds the growing buffers of resolveNames, whose results then take one allocation each.

@@ -101,6 +101,13 @@ func (r *Reader) FindLatestRow(selection catalog.Selection, times row.TimeRange)
 	return result, nil
 }
 
+// PrefetchLatest announces that the call of FindLatestRow after the next will be for source.
+func (r *Reader) PrefetchLatest(source row.SourceID) {
+	if r.snapshot.cache != nil {
+		r.snapshot.cache.latest.Prefetch(source)
+	}
+}
+
 // findLatest may leave the result's Names empty.
 func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*latest.Row, error) {
 	result := &r.latestRow

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
 )
@@ -23,7 +26,7 @@ func (r latestSnapshot) LocateSource(source row.SourceID) searchPosition {
 // ListRows needs no tombstones, since a deletion starts a new cacheGeneration.
 func (r latestSnapshot) ListRows(source row.SourceID, after searchPosition, skipsOlder bool) ([]row.Row, bool) {
 	views := r.snapshot.listMemtablesFrom(after)
-	r.latest.rows = r.latest.rows[:0]
+	r.latest.dropRows()
 	last := after.rowCount
 	for index := range views {
 		isListed := r.listMemtableRows(&views[index], views[index].findNewestRow(source), last, skipsOlder)
@@ -44,11 +47,26 @@ func (r latestSnapshot) listMemtableRows(view *memtableView, newest, last uint32
 		r.latest.rows = append(r.latest.rows, view.readRow(link))
 		return true
 	}
-	r.newRows, isListed = view.listNewRows(r.newRows, newest, last, maxListedLatestRows)
-	for _, added := range r.newRows {
-		r.latest.rows = append(r.latest.rows, view.readRow(view.table.links.at(added.Number)))
+	rows := r.latest.rows
+	first := len(rows)
+	for number := newest; number > last; {
+		if len(rows)-first == maxListedLatestRows {
+			r.latest.rows = rows
+			return false
+		}
+		link := view.table.links.at(number)
+		rest := (*view.table.commands.at(link.command))[link.offset:]
+		prefetch.Slice(rest[:min(len(rest), prefetchedRowBytes)])
+		rows = append(rows, rest)
+		number = link.previous
 	}
-	return isListed
+	// Each row misses the processor's cache, and in a loop of their own the misses overlap.
+	for index := first; index < len(rows); index++ {
+		rows[index], _ = row.NextRow(rows[index])
+	}
+	slices.Reverse(rows[first:])
+	r.latest.rows = rows
+	return true
 }
 
 func (r latestSnapshot) SearchLayers(source row.SourceID, after searchPosition, fieldCount int, readings *latest.Readings) error {
@@ -108,4 +126,10 @@ func (l *latestSearch) storeCandidates(readings *latest.Readings) {
 			values.Bits = append(values.Bits, candidate.value.Bits)
 		}
 	}
+}
+
+// dropRows keeps the pooled memory from holding a memtable's commands.
+func (l *latestSearch) dropRows() {
+	clear(l.rows)
+	l.rows = l.rows[:0]
 }

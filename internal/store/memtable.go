@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
@@ -127,7 +128,7 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 func (m *memtable) prefetchSlots(rows []byte) {
 	const maxRowCount = 64
 	if command := m.commands.findRecent(m.commandCount); command != nil {
-		prefetch(unsafe.Pointer(command), 1)
+		prefetch.Bytes(unsafe.Pointer(command), 1)
 	}
 	if len(rows) < row.HeaderBytes {
 		return
@@ -135,10 +136,10 @@ func (m *memtable) prefetchSlots(rows []byte) {
 	// This guesses that all rows are as long as the first, and that their sources are consecutive, as a device's are.
 	rowCount := min(len(rows)/max(int(binary.LittleEndian.Uint32(rows)), row.HeaderBytes), maxRowCount)
 	if link := m.links.findRecent(m.rowCount + 1); link != nil {
-		prefetch(unsafe.Pointer(link), rowCount*int(unsafe.Sizeof(*link)))
+		prefetch.Bytes(unsafe.Pointer(link), rowCount*int(unsafe.Sizeof(*link)))
 	}
 	if source := row.Row(rows).Source(); uint32(source) < m.sourceLimit {
-		prefetch(unsafe.Pointer(m.chains.extend(uint32(source))), rowCount*int(unsafe.Sizeof(chain{})))
+		prefetch.Bytes(unsafe.Pointer(m.chains.extend(uint32(source))), rowCount*int(unsafe.Sizeof(chain{})))
 	}
 }
 

@@ -55,7 +55,10 @@ func (r *Reader) transposePendingRows(target *fragment) bool {
 	for {
 		count := len(target.blocks)
 		target.blocks = slices.Grow(target.blocks, 1)
-		isFilled := r.transposer.FillBlock(&target.blocks[:count+1][count], segment.MaxBlockRows)
+		block := &target.blocks[:count+1][count]
+		target.blockBytes -= block.SumCapacity()
+		isFilled := r.transposer.FillBlock(block, segment.MaxBlockRows)
+		target.blockBytes += block.SumCapacity()
 		if !isFilled {
 			return true
 		}

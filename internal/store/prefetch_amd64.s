@@ -2,20 +2,6 @@
 
 #include "textflag.h"
 
-// func prefetch(address unsafe.Pointer, length int)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
-	MOVQ address+0(FP), SI
-	MOVQ length+8(FP), CX
-	ADDQ SI, CX
-	ANDQ $-64, SI
-
-line:
-	PREFETCHT0 (SI)
-	ADDQ       $64, SI
-	CMPQ       SI, CX
-	JB         line
-	RET
-
 #define HEADER_LEAD 16 // The number of rows by which a header is requested before its length is needed.
 
 // func prefetchRows(rows []*byte, count int)

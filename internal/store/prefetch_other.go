@@ -2,8 +2,4 @@
 
 package store
 
-import "unsafe"
-
-func prefetch(unsafe.Pointer, int) {}
-
 func prefetchRows([]*byte, int) {}

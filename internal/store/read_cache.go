@@ -1,11 +1,9 @@
 package store
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/cache"
-	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -60,22 +58,6 @@ func (s *Snapshot) listMemtablesFrom(position searchPosition) []memtableView {
 		}
 	}
 	return nil
-}
-
-// listNewRows returns, in log order and in dst's memory, the chain of rows from newest back to, but without, the row
-// numbered last. It reports false if they are more than limit.
-func (v *memtableView) listNewRows(dst []columnar.Entry, newest, last uint32, limit int) ([]columnar.Entry, bool) {
-	dst = dst[:0]
-	for number := newest; number > last; number = v.table.links.at(number).previous {
-		if len(dst) == limit {
-			return dst[:0], false
-		}
-		dst = append(dst, columnar.Entry{Number: number})
-	}
-	slices.Reverse(dst)
-	v.prefetchRows(dst)
-	v.loadTimestamps(dst)
-	return dst, true
 }
 
 // advanceCaches moves the cache entries that are in use past a frozen memtable before its flush ends. Afterward, each

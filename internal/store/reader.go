@@ -25,7 +25,9 @@ const (
 // Reader reads a snapshot on one goroutine. The arguments of a visitor are valid only during the call, and
 // a visitor must not use the same reader. An error from a visitor ends the read and is returned.
 type Reader struct {
-	snapshot         *Snapshot
+	snapshot *Snapshot
+	// hasReadLayers is false while all reads of snapshot came from caches, and so have left most other fields untouched.
+	hasReadLayers    bool
 	decoder          segment.Decoder
 	segmentReaders   []*segment.Reader // By rank; nil until first used.
 	archiveReader    *Reader
@@ -63,7 +65,6 @@ type Reader struct {
 	summarizer   summarizer
 	latest       latestSearch
 	latestRow    latest.Row
-	newRows      []columnar.Entry
 
 	prefixSummarizer summarizer
 	windowRows       []newWindowRow
@@ -81,14 +82,24 @@ type fragment struct {
 	reader *segment.Reader // Nil for a memtable.
 	index  segment.SourceIndex
 	// Of a memtable.
-	blocks  []segment.Block
-	pending pendingRows
+	blocks     []segment.Block
+	blockBytes int // The capacity of blocks.
+	pending    pendingRows
 }
 
 // detach drops the references that would keep a released snapshot's memory alive.
 func (r *Reader) detach() {
+	r.latest.dropRows()
+	r.rollups.detach()
+	r.snapshot = nil
+	r.archiveReader = nil
+	r.collector.visit = nil
+	r.summarizer.visit = nil
+	if !r.hasReadLayers {
+		return
+	}
 	for _, reader := range r.segmentReaders {
-		if reader != nil {
+		if reader != nil && reader.File() != nil {
 			reader.Reset(nil, nil, segment.RandomAccess)
 		}
 	}
@@ -98,18 +109,16 @@ func (r *Reader) detach() {
 		}
 	}
 	r.headers.Trim()
-	r.rollups.detach()
-	clear(r.latest.rows[:cap(r.latest.rows)])
 	clear(r.overlappingRanks)
 	r.mergedOutput = nil
 	r.hidden.scanner = nil
 	for level := range r.walkers {
 		r.walkers[level].scanner = nil
 	}
-	r.snapshot, r.archiveReader, r.collector.visit, r.summarizer.visit = nil, nil, nil, nil
 }
 
 func (r *Reader) openSegment(rank int) *segment.Reader {
+	r.hasReadLayers = true
 	if missing := rank + 1 - len(r.segmentReaders); missing > 0 {
 		r.segmentReaders = append(r.segmentReaders, make([]*segment.Reader, missing)...)
 	}
@@ -124,6 +133,7 @@ func (r *Reader) openSegment(rank int) *segment.Reader {
 }
 
 func (r *Reader) beginSource(selection catalog.Selection) {
+	r.hasReadLayers = true
 	r.source = selection.Source
 	r.fragments = r.fragments[:0]
 	r.tombstones = r.tombstones[:0]

@@ -10,7 +10,8 @@ const (
 )
 
 func (s *Shared) recycleReader(reader *Reader) {
-	if len(reader.fragments) == 0 || int64(reader.EstimateBytes()) <= s.Memory().LimitBytes(memory.Queries)/idleReaderDivisor {
+	if !reader.hasReadLayers || int64(reader.EstimateBytes()) <= s.Memory().LimitBytes(memory.Queries)/idleReaderDivisor {
+		reader.hasReadLayers = false
 		readers.Put(reader)
 	}
 }
@@ -19,13 +20,8 @@ func (s *Shared) recycleReader(reader *Reader) {
 func (r *Reader) EstimateBytes() int {
 	total := r.transposer.SumCapacity() + r.headers.SumCapacity()
 	for _, current := range r.fragments[:cap(r.fragments)] {
-		if current == nil {
-			continue
-		}
-		total += 16 * cap(current.pending.entries)
-		blocks := current.blocks[:cap(current.blocks)]
-		for index := range blocks {
-			total += blocks[index].SumCapacity()
+		if current != nil {
+			total += 16*cap(current.pending.entries) + current.blockBytes
 		}
 	}
 	for _, cursors := range [][]*cursor{r.active, r.idle} {

@@ -3,12 +3,11 @@ package store
 import (
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/store/columnar"
 )
 
 const prefetchedRowBytes = 256
-
-func prefetchSlice(data []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(data)), len(data)) }
 
 // prefetchRows takes the first rows of a list, whose links are loaded.
 func (v *memtableView) prefetchRows(entries []columnar.Entry) {
@@ -18,10 +17,10 @@ func (v *memtableView) prefetchRows(entries []columnar.Entry) {
 		return
 	}
 	for _, entry := range entries {
-		prefetch(unsafe.Pointer(v.table.commands.at(v.table.links.at(entry.Number).command)), 1)
+		prefetch.Bytes(unsafe.Pointer(v.table.commands.at(v.table.links.at(entry.Number).command)), 1)
 	}
 	for _, entry := range entries {
-		prefetchSlice(v.locateRow(v.table.links.at(entry.Number), prefetchedRowBytes))
+		prefetch.Slice(v.locateRow(v.table.links.at(entry.Number), prefetchedRowBytes))
 	}
 }
 

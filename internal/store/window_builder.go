@@ -9,6 +9,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store/window"
@@ -191,7 +192,7 @@ func (r *Reader) addNewRows(entry *windowEntry, view *memtableView, last uint32)
 		r.windowRows = rows
 		for index := len(rows) - 1; index >= 0; index-- {
 			if ahead := index - windowPrefetchRows; ahead >= 0 {
-				prefetchSlice(view.locateRow(view.table.links.at(rows[ahead].number), prefetchedRowBytes))
+				prefetch.Slice(view.locateRow(view.table.links.at(rows[ahead].number), prefetchedRowBytes))
 			}
 			encoded := view.readRow(view.table.links.at(rows[index].number))
 			for series := int(rows[index].firstSeries); series < int(rows[index].endSeries); series++ {
