@@ -45,3 +45,9 @@ The client removed refused rows itself, and sent the rest under the same ID. A s
 
 Rows that a full directory refuses never reach a node, so the client does send their fingerprints. Before, it held the whole batch, and 16 such batches stopped it.
 A second gap was between renaming a failed batch's file and the program's `Wait` or `Flush`. Leaving the file for the next client to send again would reorder it after later batches, so the error is stored beside it instead.
+
+## A model of the answers
+
+`TestRetriesMatchTheirAnswersAtTheLimits` mixes writes, retries, corrections, deletions and rebuilds, in line protocol and through the Go client. A row must take effect at the first answer that does not refuse it, and never again.
+Nine runs of 225 steps passed. In clusters that mixed this release with 0.3.0, 15 runs of line protocol passed, and the Go client lost a row in a retry: a node of 0.3.0 lets the client trim without a record.
+The client could send the fingerprints of those rows, but that node refuses them, so every such batch would stall against a cluster of 0.3.0. The gap stays until the upgrade ends.
