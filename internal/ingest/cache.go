@@ -103,23 +103,25 @@ type sourceCache struct {
 	lastNumber atomic.Uint32                            // Stored after the entry and its chunk.
 	layouts    atomic.Pointer[[]atomic.Pointer[layout]] // By ID. An ID is never reused.
 
-	mutex            sync.Mutex // Serializes writers, and guards the fields below.
-	entryCounts      [tableCount]int
-	layoutCount      uint32
-	layoutsByHash    map[xxh3.Uint128]*layout
-	dictionaryByHash map[xxh3.Uint128]*dictionary
-	merger           layoutMerger
-	keys             [][]byte // The source keys of the entries, in their order, each after its length.
-	limitBytes       int64
-	fullSince        time.Time
-	usedBytes        atomic.Int64
+	mutex               sync.Mutex // Serializes writers, and guards the fields below.
+	entryCounts         [tableCount]int
+	layoutCount         uint32
+	layoutsByHash       map[xxh3.Uint128]*layout
+	dictionaryByHash    map[xxh3.Uint128]*dictionary
+	dictionaryByNameSet map[uint64]*dictionary // The best known order of each set of names.
+	merger              layoutMerger
+	keys                [][]byte // The source keys of the entries, in their order, each after its length.
+	limitBytes          int64
+	fullSince           time.Time
+	usedBytes           atomic.Int64
 }
 
 func newSourceCache(limitBytes int64) *sourceCache {
 	cache := &sourceCache{
-		layoutsByHash:    map[xxh3.Uint128]*layout{},
-		dictionaryByHash: map[xxh3.Uint128]*dictionary{},
-		limitBytes:       limitBytes,
+		layoutsByHash:       map[xxh3.Uint128]*layout{},
+		dictionaryByHash:    map[xxh3.Uint128]*dictionary{},
+		dictionaryByNameSet: map[uint64]*dictionary{},
+		limitBytes:          limitBytes,
 	}
 	for index := range cache.tables {
 		table := make(cacheTable, 8)
@@ -264,6 +266,9 @@ func (c *sourceCache) releaseLayout(released *layout) {
 	names.references--
 	if names.references == 0 {
 		delete(c.dictionaryByHash, names.hash)
+		if c.dictionaryByNameSet[names.nameSet] == names {
+			delete(c.dictionaryByNameSet, names.nameSet)
+		}
 		c.usedBytes.Add(-names.sizeBytes())
 	}
 }

@@ -24,13 +24,18 @@ func (l *layout) sizeBytes() int64 { return int64(128 + 4*len(l.indexes)) }
 
 // dictionary lists field names in the order in which lines are expected to have
 // them. Sources of one turbine model share it, even if their field indexes differ,
-// so it stays in the CPU cache. It is immutable but for references.
+// so it stays in the CPU cache. Its names are immutable.
 type dictionary struct {
-	slots      []nameSlot
-	text       []byte   // Every name as a line has it: escaped, with its equals sign. Padded.
-	table      []uint32 // Open addressing by the hash of a name: its slot plus 1, or 0.
-	hash       xxh3.Uint128
-	references int // Guarded by sourceCache.mutex.
+	slots []nameSlot
+	text  []byte   // Every name as a line has it: escaped, with its equals sign. Padded.
+	table []uint32 // Open addressing by the hash of a name: its slot plus 1, or 0.
+	hash  xxh3.Uint128
+
+	// sourceCache.mutex guards these fields.
+	references int
+	// nameSet is the key under which sourceCache.dictionaryByNameSet may have the dictionary, after correctionCount others.
+	nameSet         uint64
+	correctionCount int
 }
 
 // nameSlot is one name of a dictionary: its range in dictionary.text.
@@ -76,7 +81,7 @@ func newDictionary(text []byte, ends []uint32) *dictionary {
 }
 
 func (d *dictionary) sizeBytes() int64 {
-	return int64(192 + 8*len(d.slots) + cap(d.text) + 4*len(d.table))
+	return int64(256 + 8*len(d.slots) + cap(d.text) + 4*len(d.table))
 }
 
 // name returns the escaped name and equals sign of slot.

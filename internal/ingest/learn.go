@@ -27,17 +27,27 @@ type resolvedRow struct {
 // request would otherwise cost quadratic time.
 const mergeAmortization = 128
 
+// learningPrefetchGroups is how far ahead learnGroups loads the slots of new spellings.
+const learningPrefetchGroups = 8
+
 // groupBySpelling reorders one shard's rows, and stores those of each spelling in groups, at the hashIndex of the first.
 func groupBySpelling(rows []resolvedRow, groups [][]resolvedRow) {
-	slices.SortStableFunc(rows, func(a, b resolvedRow) int {
-		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.hash.Hi, b.hash.Hi))
-	})
+	isAscending := true // As new sources are.
+	for index := 1; index < len(rows) && isAscending; index++ {
+		isAscending = rows[index-1].source < rows[index].source
+	}
+	if !isAscending {
+		slices.SortStableFunc(rows, func(a, b resolvedRow) int {
+			return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.hash.Hi, b.hash.Hi))
+		})
+	}
 	for len(rows) > 0 {
 		count := 1
 		for count < len(rows) && rows[count].hash == rows[0].hash {
 			count++
 		}
-		groups[rows[0].hashIndex], rows = rows[:count], rows[count:]
+		groups[rows[0].hashIndex] = rows[:count]
+		rows = rows[count:]
 	}
 }
 
@@ -46,7 +56,10 @@ func groupBySpelling(rows []resolvedRow, groups [][]resolvedRow) {
 func (c *sourceCache) learnGroups(groups [][]resolvedRow, now time.Time) (expired bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, rows := range groups {
+	for index, rows := range groups {
+		if ahead := index + learningPrefetchGroups; ahead < len(groups) && len(groups[ahead]) > 0 {
+			c.prefetchSlot(groups[ahead][0].hash)
+		}
 		if len(rows) == 0 {
 			continue
 		}
@@ -89,7 +102,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 		}
 	}
 	if len(c.merger.nodes) > knownCount {
-		merged := c.acquireLayout(c.merger.collectFields())
+		merged := c.acquireOrderedLayout(rows)
 		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, destination: first.destination, epoch: first.epoch})
 		if number == 0 {
 			c.appendKey(first.key)
@@ -105,6 +118,9 @@ type layoutMerger struct {
 	nodeByField []int32 // 0 for a field without a node.
 	names       []byte
 	merged      mergedFields
+	// The scratch memory of adoptOrder.
+	ordered   []orderedNode
+	positions []int
 }
 
 type fieldNode struct {
@@ -128,7 +144,9 @@ func (m *layoutMerger) reset() {
 	for index := 1; index < len(m.nodes); index++ { // clear would cost the greatest field index ever seen.
 		m.nodeByField[m.nodes[index].field] = 0
 	}
-	m.nodes, m.names, m.last = append(m.nodes[:0], fieldNode{}), m.names[:0], 0
+	m.nodes = append(m.nodes[:0], fieldNode{})
+	m.names = m.names[:0]
+	m.last = 0
 }
 
 // findNode returns the node of field, or 0.
@@ -186,7 +204,9 @@ func (m *layoutMerger) addRow(resolved *resolvedRow) {
 // collectFields returns the list in a form that is valid until the next call.
 func (m *layoutMerger) collectFields() *mergedFields {
 	merged := &m.merged
-	merged.identity, merged.ends, merged.indexes = merged.identity[:0], merged.ends[:0], merged.indexes[:0]
+	merged.identity = merged.identity[:0]
+	merged.ends = merged.ends[:0]
+	merged.indexes = merged.indexes[:0]
 	for index := m.nodes[0].next; index != 0; index = m.nodes[index].next {
 		node := &m.nodes[index]
 		merged.identity = append(merged.identity, m.names[node.nameStart:node.nameEnd]...)

@@ -88,8 +88,7 @@ func (b *batch) useLocation(location uint64) destinationIndex {
 // prefetchEntries does each step of a lookup for all hashes at a time, so that their cache misses and page walks overlap.
 func (c *sourceCache) prefetchEntries(hashes []sourceHash) {
 	for _, hash := range hashes {
-		table := c.selectTable(hash)
-		prefetchLines(unsafe.Pointer(&table[table.findFirstIndex(hash.computeTag())]))
+		c.prefetchSlot(hash)
 	}
 	for _, hash := range hashes {
 		table := c.selectTable(hash)
@@ -97,4 +96,9 @@ func (c *sourceCache) prefetchEntries(hashes []sourceHash) {
 		_, number := table.findTag(tag, table.findFirstIndex(tag))
 		prefetchLines(unsafe.Pointer(c.locateEntry(number)))
 	}
+}
+
+func (c *sourceCache) prefetchSlot(hash sourceHash) {
+	table := c.selectTable(hash)
+	prefetchLines(unsafe.Pointer(&table[table.findFirstIndex(hash.computeTag())]))
 }

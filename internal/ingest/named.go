@@ -121,7 +121,8 @@ func (b *batch) appendSourceKey(key []byte, tags []tag) ([]byte, lineProblem) {
 	bucket := b.bucket
 	for _, current := range tags {
 		if len(bucket) > 0 && bytes.Compare(bucketLabel, current.name) < 0 {
-			key, bucket = row.AppendLabel(key, bucketLabel, bucket), nil
+			key = row.AppendLabel(key, bucketLabel, bucket)
+			bucket = nil
 		}
 		key = row.AppendLabel(key, current.name, current.value)
 	}
@@ -141,8 +142,10 @@ func (b *batch) appendSourceKey(key []byte, tags []tag) ([]byte, lineProblem) {
 // character or at an unescaped comma, space or delimiter.
 func (p *lineParser) cutToken(start int, delimiter byte) (token []byte, end int) {
 	text := p.text
-	unescapedStart, copied := len(p.unescaped), start
+	unescapedStart := len(p.unescaped)
+	copied := start
 	for end = start; ; end++ {
+		end = text.skipPlainCharacters(end)
 		character := text.byteAt(end)
 		if character <= ' ' || character == ',' || character == delimiter || character == 0x7f {
 			break

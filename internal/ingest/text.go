@@ -89,6 +89,17 @@ func (t paddedText) findPrefixEnd(position int) int {
 	}
 }
 
+// skipPlainCharacters returns the first position from position on with a character that may end or escape a token.
+func (t paddedText) skipPlainCharacters(position int) int {
+	for ; ; position += 8 {
+		word := t.wordAt(position)
+		marks := markBelow(word, ' '+1) | markEqual(word, ',') | markEqual(word, '=') | markEqual(word, '\\') | markEqual(word, 0x7f)
+		if marks != 0 {
+			return position + bits.TrailingZeros64(marks)>>3
+		}
+	}
+}
+
 // findLinesScalar is findLines for any processor.
 func (t paddedText) findLinesScalar(lines *[lookaheadLines]lookahead, position, limit int) (count, end int) {
 	for ; count < len(lines) && position < limit; count++ {

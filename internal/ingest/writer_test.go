@@ -319,6 +319,38 @@ func TestConcurrentWritersConvergeToNumberedRows(t *testing.T) {
 	}
 }
 
+func TestSourcesWithSparseLinesShareADictionary(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	writer := newTestWriter(engine)
+	const turbineCount, fieldCount = 400, 30
+	random := rand.New(rand.NewPCG(7, 0))
+	expected := readings{}
+	for timestamp := range int64(40) {
+		var body strings.Builder
+		for turbine := range turbineCount {
+			var fields []string
+			for field := range fieldCount {
+				if random.IntN(3) == 0 || field == turbine%fieldCount {
+					fields = append(fields, fmt.Sprintf("f%02d=%d", field, field))
+					expected[ingesttest.Reading{Series: fmt.Sprintf("f%02d{_measurement=m,turbine=t%d}", field, turbine), Timestamp: timestamp}] = fmt.Sprint(field)
+				}
+			}
+			fmt.Fprintf(&body, "m,turbine=t%d %s %d\n", turbine, strings.Join(fields, ","), timestamp)
+		}
+		requireWritten(t, writer, newRequest(body.String()))
+	}
+	requireReadings(t, engine, expected)
+	var common *dictionary
+	for _, names := range writer.cache.Load().dictionaryByHash {
+		if common == nil || names.references > common.references {
+			common = names
+		}
+	}
+	if names := strings.Split(strings.TrimSuffix(string(common.text), "="), "="); common.references < turbineCount*3/4 || !slices.IsSorted(names) {
+		t.Fatalf("%d of %d layouts have the most common order %v, expected three quarters with that of the lines", common.references, turbineCount, names)
+	}
+}
+
 func TestFullCacheStaysBoundedAndIsReplaced(t *testing.T) {
 	engine := &ingesttest.Engine{}
 	writer := newTestWriter(engine)

@@ -73,6 +73,13 @@ func cutText(data []byte) (text, rest []byte, ok bool) {
 
 // CutLabel splits the first label off a source key. ok is false if key is empty or truncated.
 func CutLabel(key []byte) (name, value, rest []byte, ok bool) {
+	if len(key) > 0 && key[0] < 0x80 && int(key[0])+1 < len(key) { // Nearly every label has two lengths of one byte.
+		nameEnd := 1 + int(key[0])
+		valueEnd := nameEnd + 1 + int(key[nameEnd])
+		if key[nameEnd] < 0x80 && valueEnd <= len(key) {
+			return key[1:nameEnd:nameEnd], key[nameEnd+1 : valueEnd : valueEnd], key[valueEnd:], true
+		}
+	}
 	name, rest, ok = cutText(key)
 	if ok {
 		value, rest, ok = cutText(rest)
@@ -110,6 +117,7 @@ func ValidateSourceKey(key []byte) error {
 		return fmt.Errorf("source key of %d bytes exceeds the limit of %d", len(key), MaxKeyBytes)
 	}
 	var previous []byte
+	needsDecoding := !isASCII(key)
 	for len(key) > 0 {
 		name, value, rest, ok := CutLabel(key)
 		switch {
@@ -119,17 +127,30 @@ func ValidateSourceKey(key []byte) error {
 			return fmt.Errorf("label %.64q has an empty name or value", name)
 		case string(name) == FieldLabel:
 			return fmt.Errorf("label name %q is reserved", name)
+		case needsDecoding && (!utf8.Valid(name) || !utf8.Valid(value)):
+			return fmt.Errorf("label %.64q or its value is not valid UTF-8", name)
+		case len(previous) == 0 || previous[0] < name[0]:
 		case bytes.Equal(previous, name):
 			return fmt.Errorf("label %.64q occurs twice", name)
 		case bytes.Compare(previous, name) > 0:
 			return fmt.Errorf("label %.64q follows %.64q, expected ascending names", name, previous)
-		case !utf8.Valid(name) || !utf8.Valid(value):
-			return fmt.Errorf("label %.64q or its value is not valid UTF-8", name)
 		}
 		previous = name
 		key = rest
 	}
 	return nil
+}
+
+// isASCII checks many short strings and their lengths at once, in a fraction of the time that utf8.Valid takes for each.
+func isASCII(text []byte) bool {
+	var union uint64
+	for ; len(text) >= 8; text = text[8:] {
+		union |= binary.LittleEndian.Uint64(text)
+	}
+	for _, character := range text {
+		union |= uint64(character)
+	}
+	return union&0x8080808080808080 == 0
 }
 
 // ShardOf returns the shard of a source: a hash of the value of its shardKey

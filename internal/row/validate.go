@@ -162,7 +162,12 @@ func validateNames(current Row, valueCount int) error {
 		return err
 	}
 	nameCount := 0
+	hasShortASCIINames := isASCII(names)
 	for ; len(names) > 0; nameCount++ {
+		if size := int(names[0]); hasShortASCIINames && size > 0 && size < len(names) {
+			names = names[1+size:]
+			continue
+		}
 		var name []byte
 		name, names, ok = cutText(names)
 		if !ok {
