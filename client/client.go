@@ -105,7 +105,8 @@ func New(config Config) (*Client, error) {
 	c.queuedBytes = semaphore.NewWeighted(config.MaxQueuedBytes)
 	for _, file := range spooled {
 		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name, err: file.failure}
-		if c.queuedBytes.TryAcquire(file.sizeBytes) { // The limit may have been lowered.
+		hasRoom := c.queuedBytes.TryAcquire(file.sizeBytes)
+		if hasRoom { // The limit may have been lowered.
 			receipt.chargedBytes = file.sizeBytes
 		}
 		c.queue = append(c.queue, receipt)
@@ -190,7 +191,7 @@ func (c *Client) Send(ctx context.Context, batch *Batch) (*Receipt, error) {
 		close(receipt.done)
 		return receipt, nil
 	}
-	if c.queuedBytes.Acquire(ctx, receipt.chargedBytes) != nil {
+	if err := c.queuedBytes.Acquire(ctx, receipt.chargedBytes); err != nil {
 		return nil, c.explainTimeout(ctx)
 	}
 	if err := c.enqueue(receipt, cmp.Or(batch.ID, rand.Text()), batch.rows); err != nil {
@@ -326,7 +327,8 @@ func (c *Client) loadSpooledBatch(receipt *Receipt) (err error) {
 			break
 		}
 		c.reportAttempt(err)
-		if !waitBeforeRetry(c.ctx, attempt) {
+		isOpen := waitBeforeRetry(c.ctx, attempt)
+		if !isOpen {
 			return ErrClosed
 		}
 	}

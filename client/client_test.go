@@ -127,7 +127,8 @@ func TestPipelinedBatchesApplyInCallOrder(t *testing.T) {
 	faults := rand.New(rand.NewPCG(1, 0))
 	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
 		mutex.Lock()
-		fault, delay := faults.IntN(10), time.Duration(faults.IntN(2000))*time.Microsecond
+		fault := faults.IntN(10)
+		delay := time.Duration(faults.IntN(2000)) * time.Microsecond
 		running++
 		maxRunning = max(maxRunning, running)
 		mutex.Unlock()
@@ -145,7 +146,8 @@ func TestPipelinedBatchesApplyInCallOrder(t *testing.T) {
 	}}
 	const maxInFlight = 8
 	client, ctx := startClient(t, Config{URLs: []string{startServer(t, newFakeCluster(engine).ServeHTTP)}, MaxInFlight: maxInFlight})
-	random, expected := rand.New(rand.NewPCG(2, 0)), readings{}
+	random := rand.New(rand.NewPCG(2, 0))
+	expected := readings{}
 	var batch Batch
 	for value := range int64(500) {
 		batch.Reset()
@@ -163,7 +165,8 @@ func TestPipelinedBatchesApplyInCallOrder(t *testing.T) {
 }
 
 func TestRetryIsRecognizedWhateverIsCached(t *testing.T) {
-	engine, expected := &ingesttest.Engine{}, readings{}
+	engine := &ingesttest.Engine{}
+	expected := readings{}
 	client, ctx := startClient(t, Config{URLs: []string{startServer(t, newFakeCluster(engine).ServeHTTP)}})
 	original := buildBatch(t, nil, 10, 1, 1)
 	original.ID = "original"
@@ -180,7 +183,8 @@ func TestRetryIsRecognizedWhateverIsCached(t *testing.T) {
 }
 
 func TestCachedIDsDoNotOutliveTheirEpochOrCluster(t *testing.T) {
-	engine, expected := &ingesttest.Engine{}, readings{}
+	engine := &ingesttest.Engine{}
+	expected := readings{}
 	cluster := newFakeCluster(engine)
 	config := Config{URLs: []string{startServer(t, cluster.ServeHTTP)}}
 	client, ctx := startClient(t, config)
@@ -203,7 +207,9 @@ func TestCachedIDsDoNotOutliveTheirEpochOrCluster(t *testing.T) {
 }
 
 func TestRefusedRowsAreReportedByIndex(t *testing.T) {
-	engine, expected, cluster := &ingesttest.Engine{SeriesLimit: 2}, readings{}, &fakeCluster{}
+	engine := &ingesttest.Engine{SeriesLimit: 2}
+	expected := readings{}
+	cluster := &fakeCluster{}
 	cluster.replace(ingest.Config{Engine: engine, ShardCount: 1, RetentionFloor: func() int64 { return 10 }})
 	client, ctx := startClient(t, Config{URLs: []string{startServer(t, cluster.ServeHTTP)}})
 	var batch Batch
@@ -222,7 +228,8 @@ func TestRefusedRowsAreReportedByIndex(t *testing.T) {
 }
 
 func TestSpoolSurvivesOutageAndRestart(t *testing.T) {
-	engine, expected := &ingesttest.Engine{}, readings{}
+	engine := &ingesttest.Engine{}
+	expected := readings{}
 	cluster := newFakeCluster(engine)
 	var isOnline atomic.Bool
 	config := Config{SpoolDirectory: t.TempDir(), MaxQueuedBytes: 4000, URLs: []string{startServer(t, func(response http.ResponseWriter, request *http.Request) {
@@ -329,8 +336,10 @@ func TestFullBatchFitsOneShard(t *testing.T) {
 }
 
 func TestWritesLeaveAPausedNode(t *testing.T) {
-	engine, expected := &ingesttest.Engine{}, readings{}
-	cluster, resume := newFakeCluster(engine), make(chan struct{})
+	engine := &ingesttest.Engine{}
+	expected := readings{}
+	cluster := newFakeCluster(engine)
+	resume := make(chan struct{})
 	pausedURL := startServer(t, func(http.ResponseWriter, *http.Request) { <-resume })
 	defer close(resume)
 	client, ctx := startClient(t, Config{URLs: []string{pausedURL, startServer(t, cluster.ServeHTTP)}, RequestTimeout: time.Hour})

@@ -132,13 +132,18 @@ func (c *cluster) openSession() (*session, error) {
 
 // refreshLeaders updates the view in the background if it is older than maxAge.
 func (c *cluster) refreshLeaders(maxAge time.Duration) {
-	if c.config.DisableRouting || time.Since(time.Unix(0, c.refreshedAt.Load())) < maxAge || c.isRefreshing.Swap(true) {
+	if c.config.DisableRouting || time.Since(time.Unix(0, c.refreshedAt.Load())) < maxAge {
+		return
+	}
+	wasRefreshing := c.isRefreshing.Swap(true)
+	if wasRefreshing {
 		return
 	}
 	go func() {
 		defer c.isRefreshing.Store(false)
 		var status clusterStatus
-		if c.getJSON("/api/v1/cluster", &status) == nil { // A token may lack the right; writes work without it.
+		err := c.getJSON("/api/v1/cluster", &status)
+		if err == nil { // A token may lack the right; writes work without it.
 			c.view.Store(c.buildView(&status))
 		}
 		c.refreshedAt.Store(time.Now().UnixNano())

@@ -156,7 +156,8 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 	isFinished = true
 	for _, p := range pending {
 		if !p.isFinished {
-			isFinished, err = false, cmp.Or(err, p.err)
+			isFinished = false
+			err = cmp.Or(err, p.err)
 		}
 	}
 	return isFinished, err

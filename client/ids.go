@@ -93,7 +93,8 @@ func (s *shardIDs) learnResolution(part binarywrite.Part, result *binarywrite.Re
 			continue
 		}
 		id, indexes, rest, err := row.NextResolution(resolution, nil)
-		if err != nil || !s.learnRow(current, id, indexes) {
+		isLearned := err == nil && s.learnRow(current, id, indexes)
+		if !isLearned {
 			return
 		}
 		resolution = rest

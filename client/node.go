@@ -148,12 +148,14 @@ func (c *cluster) diagnoseNode(target *node) error {
 		var otherAnswered atomic.Bool
 		go func() {
 			start := time.Now()
-			if c.ping(ctx, other) {
+			isAnswered := c.ping(ctx, other)
+			if isAnswered {
 				otherAnswered.Store(true)
 				time.AfterFunc(pingMargin+time.Since(start), cancel)
 			}
 		}()
-		if !c.ping(ctx, target) && ctx.Err() != nil && otherAnswered.Load() {
+		isAnswered := c.ping(ctx, target)
+		if !isAnswered && ctx.Err() != nil && otherAnswered.Load() {
 			return errUnresponsive
 		}
 	}
@@ -167,11 +169,14 @@ func (c *cluster) isUsable(target *node) bool {
 		return true
 	}
 	now := time.Now()
-	if next := target.nextProbe.Load(); now.UnixNano() >= next && target.nextProbe.CompareAndSwap(next, now.Add(probeInterval).UnixNano()) {
+	next := target.nextProbe.Load()
+	isProbeDue := now.UnixNano() >= next && target.nextProbe.CompareAndSwap(next, now.Add(probeInterval).UnixNano())
+	if isProbeDue {
 		go func() {
 			ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 			defer cancel()
-			if c.ping(ctx, target) {
+			isAnswered := c.ping(ctx, target)
+			if isAnswered {
 				target.isUp.Store(true)
 			}
 		}()

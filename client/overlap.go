@@ -59,7 +59,8 @@ func (x *overlapIndex) releaseClaims(claims map[uint64]row.TimeRange, receipt *R
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for source := range claims {
-		if remaining := slices.DeleteFunc(x.claimsBySource[source], func(c claim) bool { return c.receipt == receipt }); len(remaining) > 0 {
+		remaining := slices.DeleteFunc(x.claimsBySource[source], func(c claim) bool { return c.receipt == receipt })
+		if len(remaining) > 0 {
 			x.claimsBySource[source] = remaining
 		} else {
 			delete(x.claimsBySource, source)

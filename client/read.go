@@ -162,7 +162,9 @@ func streamRecords[Result any](ctx context.Context, c *Client, path string, form
 				return
 			}
 			refusal, isAnswered := errors.AsType[*StatusError](err)
-			if hasStarted || attempt == maxReadAttempts || (isAnswered && refusal.StatusCode != http.StatusServiceUnavailable) || !waitBeforeRetry(ctx, attempt) {
+			isFinal := hasStarted || attempt == maxReadAttempts || (isAnswered && refusal.StatusCode != http.StatusServiceUnavailable)
+			isRetried := !isFinal && waitBeforeRetry(ctx, attempt)
+			if !isRetried {
 				var zero Result
 				yield(zero, errors.Join(err, ctx.Err()))
 				return
@@ -204,7 +206,8 @@ func readRecords(body io.Reader, visit func(record) (bool, error)) error {
 		if err != nil {
 			return err
 		}
-		if proceed, err := visit(record{labels, time.Unix(0, nanoseconds), cells[labelCount+1:]}); !proceed {
+		proceed, err := visit(record{labels, time.Unix(0, nanoseconds), cells[labelCount+1:]})
+		if !proceed {
 			return err
 		}
 	}

@@ -35,7 +35,8 @@ func compressInPieces(t testing.TB, plain []byte, level, pieceBytes int) []byte 
 
 // drawPlain mixes literals with copies. The skewed distributions give codes of up to 15 bits.
 func drawPlain(random *rand.Rand, size int) (plain []byte) {
-	copyShare, spread := random.Float64(), 1+random.Float64()*40
+	copyShare := random.Float64()
+	spread := 1 + random.Float64()*40
 	for len(plain) < size {
 		if len(plain) == 0 || random.Float64() > copyShare*copyShare {
 			plain = append(plain, byte(random.ExpFloat64()*spread))
@@ -72,7 +73,8 @@ func TestRoundTripAndDamage(t *testing.T) {
 			t.Fatalf("seed %d: success = %t for %d bytes", seed, ok, len(expected))
 		}
 		for range 10 {
-			index, change := random.IntN(len(compressed)), byte(1)<<random.IntN(8)
+			index := random.IntN(len(compressed))
+			change := byte(1) << random.IntN(8)
 			compressed[index] ^= change
 			if actual, ok := decompressGuarded(t, len(expected), decompress); ok && !bytes.Equal(actual, expected) {
 				t.Fatalf("seed %d: damage at byte %d gave other content", seed, index)
@@ -114,12 +116,14 @@ func BenchmarkDecompress(b *testing.B) {
 		}
 		var bodies [200][]byte
 		var batch generator.Batch
-		schedule, plainBytes := generator.NewSchedule(fleet.Gateways), 0
+		schedule := generator.NewSchedule(fleet.Gateways)
+		plainBytes := 0
 		for index := range bodies {
 			slot, _ := schedule.Next()
 			slot.Gateway.Fill(&batch, slot.Tick)
 			plain := batch.AppendLineProtocol(nil)
-			bodies[index], plainBytes = compressInPieces(b, plain, gzip.DefaultCompression, 1<<30), plainBytes+len(plain)
+			bodies[index] = compressInPieces(b, plain, gzip.DefaultCompression, 1<<30)
+			plainBytes = plainBytes + len(plain)
 		}
 		var library fastgzip.Reader
 		for name, decompress := range map[string]func(dst, compressed []byte) bool{

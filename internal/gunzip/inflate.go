@@ -23,14 +23,18 @@ const maxReadAheadBytes = 8
 
 // inflate reports whether input is one stream that fills output exactly.
 func (d *decoder) inflate(output, input []byte) bool {
-	_, _ = input[:len(input)+PaddingBytes-trailerBytes], output[:len(output)+PaddingBytes]
+	_ = input[:len(input)+PaddingBytes-trailerBytes]
+	_ = output[:len(output)+PaddingBytes]
 	d.input = input
 	d.output = output
 	d.inputOffset = 0
 	d.outputOffset = 0
 	d.bits = 0
 	d.bitCount = 0
-	defer func() { d.input, d.output = nil, nil }()
+	defer func() {
+		d.input = nil
+		d.output = nil
+	}()
 	for isLast := false; !isLast; {
 		isLast = d.readBits(1) == 1
 		var ok bool
@@ -102,12 +106,15 @@ func (d *decoder) buildTables(usedSymbols, usedDistances int) bool {
 var lengthCodeOrder = [lengthCodeCount]int{16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15}
 
 func (d *decoder) readTables() bool {
-	usedSymbols, usedDistances, usedLengthCodes := d.readBits(5)+257, d.readBits(5)+1, d.readBits(4)+4
+	usedSymbols := d.readBits(5) + 257
+	usedDistances := d.readBits(5) + 1
+	usedLengthCodes := d.readBits(4) + 4
 	var codeLengths [lengthCodeCount]uint8
 	for _, symbol := range lengthCodeOrder[:usedLengthCodes] {
 		codeLengths[symbol] = uint8(d.readBits(3))
 	}
-	if usedSymbols > maxUsedSymbols || usedDistances > maxUsedDistances || !d.symbols.build(codeLengths[:], symbolEntries[:], lengthsTableBits) {
+	isComplete := d.symbols.build(codeLengths[:], symbolEntries[:], lengthsTableBits)
+	if !isComplete || usedSymbols > maxUsedSymbols || usedDistances > maxUsedDistances {
 		return false
 	}
 	for index, end := 0, usedSymbols+usedDistances; index < end; {
@@ -120,11 +127,14 @@ func (d *decoder) readTables() bool {
 		case current&isRare != 0, length == 16 && index == 0:
 			return false
 		case length == 16:
-			length, count = d.lengths[index-1], 3+d.readBits(2)
+			length = d.lengths[index-1]
+			count = 3 + d.readBits(2)
 		case length == 17:
-			length, count = 0, 3+d.readBits(3)
+			length = 0
+			count = 3 + d.readBits(3)
 		case length == 18:
-			length, count = 0, 11+d.readBits(7)
+			length = 0
+			count = 11 + d.readBits(7)
 		}
 		if index+count > end {
 			return false
@@ -154,16 +164,28 @@ func (d *decoder) decodeSymbols() bool {
 		current := d.symbols[bits%(1<<symbolTableBits)]
 		if current&isLiteral != 0 {
 			// Only the low 6 bits of bitCount count, so whole entries are subtracted.
-			*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
+			*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
+			out = out + 1
+			bits = bits >> (current & 63)
+			bitCount = bitCount - uint32(current)
 			current = d.symbols[bits%(1<<symbolTableBits)]
 			if current&isLiteral != 0 {
-				*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
+				*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
+				out = out + 1
+				bits = bits >> (current & 63)
+				bitCount = bitCount - uint32(current)
 				current = d.symbols[bits%(1<<symbolTableBits)]
 				if current&isLiteral != 0 {
-					*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
+					*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
+					out = out + 1
+					bits = bits >> (current & 63)
+					bitCount = bitCount - uint32(current)
 					current = d.symbols[bits%(1<<symbolTableBits)]
 					if current&isLiteral != 0 {
-						*(*byte)(addressAt(d.output, out)), out, bits, bitCount = byte(current>>16), out+1, bits>>(current&63), bitCount-uint32(current)
+						*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
+						out = out + 1
+						bits = bits >> (current & 63)
+						bitCount = bitCount - uint32(current)
 						continue
 					}
 				}
@@ -188,7 +210,8 @@ func (d *decoder) decodeSymbols() bool {
 					d.bitCount = bitCount & 63
 					return current&isBlockEnd != 0 && out <= len(d.output)
 				}
-				*(*byte)(addressAt(d.output, out)), out = byte(current>>16), out+1
+				*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
+				out = out + 1
 				continue
 			}
 		}

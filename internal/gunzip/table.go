@@ -38,9 +38,12 @@ var symbolEntries, distanceEntries = func() (symbols [symbolCount]entry, distanc
 	}
 	symbols[blockEndSymbol] = isRare | isBlockEnd
 	fillRanges(symbols[blockEndSymbol+1:maxUsedSymbols], 3, 4)
-	symbols[285], symbols[286], symbols[287] = 258<<16, isRare, isRare
+	symbols[285] = 258 << 16
+	symbols[286] = isRare
+	symbols[287] = isRare
 	fillRanges(distances[:maxUsedDistances], 1, 2)
-	distances[30], distances[31] = isRare, isRare
+	distances[30] = isRare
+	distances[31] = isRare
 	return symbols, distances
 }()
 
@@ -64,7 +67,9 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 	usedCount := 0
 	maxLength := 0
 	for length := 1; length <= maxCodeBits; length++ {
-		starts[length], usedCount, unusedCodes = usedCount, usedCount+counts[length], 2*unusedCodes-counts[length]
+		starts[length] = usedCount
+		usedCount = usedCount + counts[length]
+		unusedCodes = 2*unusedCodes - counts[length]
 		if counts[length] > 0 {
 			maxLength = length
 		}
@@ -88,7 +93,8 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 			t[bits.Reverse16(uint16(code))>>(16-length)] = symbol + entry(length)*0x101
 			code++
 		}
-		code, remaining = 2*code, remaining[counts[length]:]
+		code = 2 * code
+		remaining = remaining[counts[length]:]
 	}
 	subtableBits := maxLength - tableBits
 	subtable := 0
@@ -108,7 +114,8 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 			}
 			code++
 		}
-		code, remaining = 2*code, remaining[counts[length]:]
+		code = 2 * code
+		remaining = remaining[counts[length]:]
 	}
 	return true
 }

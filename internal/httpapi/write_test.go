@@ -16,7 +16,8 @@ import (
 )
 
 func newWriteMux(engine *ingesttest.Engine) *http.ServeMux {
-	routes, mux := &routeTable{}, http.NewServeMux()
+	routes := &routeTable{}
+	mux := http.NewServeMux()
 	registerWriteRoutes(routes, ingest.NewWriter(ingest.Config{ShardCount: 1, Engine: engine, Memory: memory.NewBudget(7 << 20)}))
 	for _, route := range routes.routes {
 		mux.Handle(route.pattern, route.handler)
@@ -27,7 +28,8 @@ func newWriteMux(engine *ingesttest.Engine) *http.ServeMux {
 // serveWrite sends one request. header is empty or has the form "Name: value".
 func serveWrite(mux *http.ServeMux, methodAndTarget, header, body string) *httptest.ResponseRecorder {
 	method, target, _ := strings.Cut(methodAndTarget, " ")
-	request, response := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	request := httptest.NewRequest(method, target, strings.NewReader(body))
+	response := httptest.NewRecorder()
 	if name, value, found := strings.Cut(header, ": "); found {
 		request.Header.Set(name, value)
 	}

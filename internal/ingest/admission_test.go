@@ -47,9 +47,11 @@ func (e *queueEngine) Write(parts []replica.Part, deadline time.Time, _ bool) {
 	var healthyBytes, failedBytes int64
 	for index := range parts {
 		if part := &parts[index]; int64(part.Shard) < e.failedShards.Load() {
-			part.Outcome, failedBytes = replica.Unknown, failedBytes+int64(len(part.Command))
+			part.Outcome = replica.Unknown
+			failedBytes = failedBytes + int64(len(part.Command))
 		} else {
-			part.Outcome, healthyBytes = replica.Committed, healthyBytes+int64(len(part.Command))
+			part.Outcome = replica.Committed
+			healthyBytes = healthyBytes + int64(len(part.Command))
 		}
 	}
 	e.pendingBytes.Add(healthyBytes + failedBytes)
@@ -81,7 +83,8 @@ func offerLoad(writer *Writer, body string, requestsPerSecond float64, duration 
 	var requests sync.WaitGroup
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(random.ExpFloat64() / requestsPerSecond * 1e9)) {
 		requests.Go(func() {
-			start, latencies := time.Now(), &result.acknowledged
+			start := time.Now()
+			latencies := &result.acknowledged
 			if err := writer.WriteLines(newRequest(body)); err != nil && classifyError(err, Unknown, "").Class == Rejected {
 				latencies = &result.refused
 			} else if err != nil {
@@ -205,7 +208,8 @@ func TestFailedShardsDoNotStarveOthers(t *testing.T) {
 	healthy := findTurbine(1)
 	runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, engine *queueEngine) {
 		engine.failedShards.Store(1)
-		wideBody, retries := formatModelBody("", turbines...), make(chan loadResult)
+		wideBody := formatModelBody("", turbines...)
+		retries := make(chan loadResult)
 		go func() { // Retries multiply the load once the first requests have timed out.
 			offerLoad(writer, wideBody, 30, time.Second)
 			retries <- offerLoad(writer, wideBody, 400, 10*time.Second)

@@ -142,7 +142,8 @@ func (b *batch) growStaging(size int) error {
 	}
 	b.rows = append(grown, b.rows...)
 	b.freeBuffer(b.staging)
-	b.staging, b.rowsLimit = grown, min(cap(grown)/8*7, maxRowsBytes)
+	b.staging = grown
+	b.rowsLimit = min(cap(grown)/8*7, maxRowsBytes)
 	return nil
 }
 

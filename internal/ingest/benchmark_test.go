@@ -82,7 +82,8 @@ func generateBodies(t testing.TB, profile string, readingLimit int) (bodies [][]
 	var batch generator.Batch
 	for slot, ok := schedule.Next(); ok && readingLimit > 0; slot, ok = schedule.Next() {
 		slot.Gateway.Fill(&batch, slot.Tick)
-		bodies, readingCounts = append(bodies, batch.AppendLineProtocol(nil)), append(readingCounts, batch.ReadingCount)
+		bodies = append(bodies, batch.AppendLineProtocol(nil))
+		readingCounts = append(readingCounts, batch.ReadingCount)
 		readingLimit -= batch.ReadingCount
 	}
 	return bodies, readingCounts
@@ -145,7 +146,8 @@ func BenchmarkWriteLines(b *testing.B) {
 			bodies, readingCounts := generateBodies(b, profile, 4_500_000)
 			writer, engine := newResolvingWriter()
 			var reader bytes.Reader
-			request, random := Request{Body: &reader, BatchID: "id"}, rand.New(rand.NewPCG(1, 0))
+			request := Request{Body: &reader, BatchID: "id"}
+			random := rand.New(rand.NewPCG(1, 0))
 			writeBody := func(index int) {
 				reader.Reset(bodies[index])
 				request.ContentLength = reader.Size()
@@ -158,7 +160,8 @@ func BenchmarkWriteLines(b *testing.B) {
 				writeBody(index)
 			}
 			engine.rowBytes = 0
-			readingCount, bodyBytes := 0, 0
+			readingCount := 0
+			bodyBytes := 0
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index = (index + 1) % len(bodies) {
 				writeBody(index)

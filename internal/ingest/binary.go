@@ -160,7 +160,8 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 	if slices.ContainsFunc(parts, func(part binarywrite.Part) bool { return sharding.DirectoryEpochOf(part.Epoch) > epoch }) {
 		b.slot.Release()
 		// If the epoch rises, the routes above are of the old one. The client's next attempt then succeeds.
-		if refreshed := b.writer.router.RefreshEpoch(b.deadline); len(routes) == 0 {
+		refreshed := b.writer.router.RefreshEpoch(b.deadline)
+		if len(routes) == 0 {
 			epoch = refreshed
 		}
 	}

@@ -92,7 +92,9 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
 		case time.Now().After(b.deadline):
 			part.rejectTemporarily("the request timed out")
-		case len(part.RefusedRows) > 0 && b.mayTrimPart(&part.Part, part.countRows()):
+		case !b.mayTrimPart(&part.Part, part.countRows()):
+			part.rejectTemporarily(unrecordedLimitReason)
+		case len(part.RefusedRows) > 0:
 			part.removeRows()
 			part.isFinished = part.countRows() == 0
 		default:

@@ -127,7 +127,8 @@ func decompressGzip(r *reservation, compressed []byte) ([]byte, error) {
 			return nil, err
 		}
 		plain = plain[:statedBytes]
-		if gunzip.Decompress(plain, compressed) {
+		isIntact := gunzip.Decompress(plain, compressed)
+		if isIntact {
 			return plain, nil
 		}
 		r.freeBuffer(plain)

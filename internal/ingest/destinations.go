@@ -89,7 +89,8 @@ func (b *batch) routeRows() error {
 		}
 	}
 	for _, unrouted := range b.unroutedRows {
-		record, route := &b.records[unrouted.record], routes[unrouted.demand]
+		record := &b.records[unrouted.record]
+		route := routes[unrouted.demand]
 		if route.Shard == sharding.NoShard {
 			b.rejectLine(int(record.line), lineProblem{cause: causeDirectoryLimit, err: sharding.ErrDirectoryFull}, nil)
 			b.readingCount -= int(record.readingCount)
@@ -190,7 +191,8 @@ func (b *batch) splitRows() error {
 		rows = rows[record.sizeBytes:]
 	}
 	b.freeBuffer(b.staging)
-	b.rows, b.staging = nil, nil
+	b.rows = nil
+	b.staging = nil
 	return nil
 }
 

@@ -69,7 +69,8 @@ func (c *sourceCache) learnGroups(groups [][]resolvedRow, now time.Time) (expire
 			}
 			return now.Sub(c.fullSince) >= fullCacheLifetime
 		}
-		if !c.learnSource(rows) {
+		isCurrent := c.learnSource(rows)
+		if !isCurrent {
 			return true
 		}
 	}

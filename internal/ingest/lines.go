@@ -153,7 +153,8 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 	scan.nextField = 0
 	scan.fieldCount = 0
 	for !scan.scanCommonFields() {
-		if !p.scanAnyField() || scan.fieldCount > MaxLineFields {
+		isValid := p.scanAnyField()
+		if !isValid || scan.fieldCount > MaxLineFields {
 			return 0, false
 		}
 		if p.text.byteAt(scan.position) != ',' {

@@ -68,7 +68,8 @@ func removeMarkers(text string) string { return strings.ReplaceAll(text, escapeM
 // decodeWithReference decodes text with InfluxData's decoder and this project's
 // rules on tags. ok is false if any line is invalid. Missing timestamps become 0.
 func decodeWithReference(text string) (decoded readings, hasAllTimestamps, ok bool) {
-	decoded, hasAllTimestamps = readings{}, true
+	decoded = readings{}
+	hasAllTimestamps = true
 	text = controlEscapeMarker.Replace(text)
 	for decoder := lineprotocol.NewDecoderWithBytes([]byte(text)); decoder.Next(); {
 		key, ok := decodeReferenceSource(decoder)

@@ -37,7 +37,8 @@ func (c *sourceCache) findNames(state *destinationState, sources map[row.SourceI
 	for _, chunk := range c.keys {
 		for decoder := wire.NewDecoder(chunk); decoder.Len() > 0; {
 			number++
-			key, cached := decoder.Bytes(), c.readSource(number)
+			key := decoder.Bytes()
+			cached := c.readSource(number)
 			if cached.destination != state.Destination || cached.epoch != state.epoch || sources[cached.id] == nil {
 				continue
 			}
@@ -95,11 +96,13 @@ func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 			}
 			command = row.AppendNamedRow(command, names.key, current.Timestamp(), fields...)
 		}
-		if len(command) >= maxRowsBytes || b.chargeBytes(int64(cap(command)-chargedBytes)) != nil {
+		err := b.chargeBytes(int64(cap(command) - chargedBytes))
+		if err != nil || len(command) >= maxRowsBytes {
 			return false
 		}
 	}
-	part.Command, state.namedRowCount = command, state.rowCount
+	part.Command = command
+	state.namedRowCount = state.rowCount
 	b.namedHashes = b.namedHashes[:0] // The new rows have no spelling to learn, and b.cache is being replaced.
 	return true
 }

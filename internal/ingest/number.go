@@ -66,7 +66,8 @@ func (t paddedText) parseScalar(start int) (kind row.Kind, payload uint64, end i
 	}
 	digitsStart := start + int(sign)
 	mantissa, end := t.appendDigits(0, digitsStart)
-	digitCount, scale := end-digitsStart, 0
+	digitCount := end - digitsStart
+	scale := 0
 	switch suffix := t.byteAt(end); suffix {
 	case '.':
 		fractionStart := end + 1
@@ -90,7 +91,8 @@ func (t paddedText) parseScalar(start int) (kind row.Kind, payload uint64, end i
 	}
 	if t.byteAt(end)|0x20 == 'e' {
 		exponent, exponentEnd := t.parseExponent(end + 1)
-		scale, end = scale-exponent, exponentEnd
+		scale = scale - exponent
+		end = exponentEnd
 	}
 	if digitCount > maxDigits || mantissa == 0 || uint(scale) >= uint(len(powersOfFive)) || !isTerminator(t.byteAt(end)) {
 		return t.parseRareScalar(start)
@@ -102,7 +104,8 @@ func (t paddedText) parseScalar(start int) (kind row.Kind, payload uint64, end i
 // parseExponent parses a signed exponent of up to 3 digits. For anything else,
 // end is position - 1, where the letter e is.
 func (t paddedText) parseExponent(position int) (exponent, end int) {
-	digitsStart, sign := position, t.byteAt(position)
+	digitsStart := position
+	sign := t.byteAt(position)
 	if sign == '-' || sign == '+' {
 		digitsStart++
 	}
@@ -142,8 +145,10 @@ func encodeDecimal(mantissa uint64, scale int, sign uint64) (row.Kind, uint64) {
 // as a sticky bit, the conversion to float64 rounds once, and so correctly.
 func divideByPowerOfTen(mantissa uint64, scale int) uint64 {
 	divisor := powersOfFive[scale]
-	mantissaShift, divisorShift := bits.LeadingZeros64(mantissa)&63, bits.LeadingZeros64(divisor)&63
-	mantissa, divisor = mantissa<<mantissaShift, divisor<<divisorShift
+	mantissaShift := bits.LeadingZeros64(mantissa) & 63
+	divisorShift := bits.LeadingZeros64(divisor) & 63
+	mantissa = mantissa << mantissaShift
+	divisor = divisor << divisorShift
 	quotient, remainder := bits.Div64(mantissa>>2, mantissa<<62, divisor)
 	if remainder != 0 {
 		quotient |= 1

@@ -32,14 +32,12 @@ var errUnrecordedOmissions = errors.New("until the cluster's upgrade is complete
 // mayOmitRows reports whether a shard may store the batch without some of its rows.
 func (b *batch) mayOmitRows() bool { return !b.hasID || b.recordsOmissions() }
 
-// mayTrimPart reports whether part, of rowCount rows, may be sent again without its RefusedRows. If not, it extends
-// the part's Reason. A shard's floor never falls, so Expired recurs in every retry, and an empty part records no ID.
+var unrecordedLimitReason = fmt.Sprintf("%v; %v", errSeriesLimit, errUnrecordedOmissions)
+
+// mayTrimPart reports whether part, of rowCount rows, may be sent again without its RefusedRows.
+// A shard's floor never falls, so Expired recurs in every retry, and an empty part records no ID.
 func (b *batch) mayTrimPart(part *replica.Part, rowCount int) bool {
-	if part.Outcome != replica.SeriesLimit || len(part.RefusedRows) == rowCount || b.mayOmitRows() {
-		return true
-	}
-	part.Reason = fmt.Sprintf("%v; %v", errSeriesLimit, errUnrecordedOmissions)
-	return false
+	return part.Outcome != replica.SeriesLimit || len(part.RefusedRows) == rowCount || b.mayOmitRows()
 }
 
 // checkExpiredOmissions refuses a batch from which this node has removed expired rows, if its parts cannot say so.

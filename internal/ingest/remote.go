@@ -120,7 +120,8 @@ func (p *remoteParser) parseRequest(body []byte) error {
 		for p.position = len(body) - len(request.rest); count < len(lookaheads) && request.next(); {
 			if request.isField(requestSeriesField, protowire.BytesType) {
 				series := &lookaheads[count]
-				if !series.scan(request.content) {
+				isValid := series.scan(request.content)
+				if !isValid {
 					return errProtobuf
 				}
 				lookup.hashes[count] = p.namespace.hashSource(series.encoded[:series.labelsEnd])

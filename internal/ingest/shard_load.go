@@ -53,7 +53,8 @@ func (b *batch) waitForShards() error {
 		if err := b.setLowPriority(true); err != nil {
 			return err
 		}
-		if !load.waitForRoom(limitBytes, deadline) {
+		hasRoom := load.waitForRoom(limitBytes, deadline)
+		if !hasRoom {
 			load.refusalTime.Store(new(time.Now()))
 			return newError(Rejected, "shard %d is overloaded or has no majority: earlier writes fill its limit of %d bytes in flight; nothing was stored, send the batch again",
 				shard, limitBytes.Load())
@@ -99,7 +100,8 @@ func (b *batch) chargeShards() (hasFailedShard bool) {
 			charge.sizeBytes = sumCommandBytes(b.parts)
 			hasFailedShard = true
 		}
-		if load.pendingBytes.Add(charge.sizeBytes) > shareBytes {
+		pendingBytes := load.pendingBytes.Add(charge.sizeBytes)
+		if pendingBytes > shareBytes {
 			b.hasBusyShard = true
 		}
 		b.shardCharges = append(b.shardCharges, charge)
@@ -122,11 +124,14 @@ func (f *flowControl) recordOutcomes(parts []replica.Part, hasTimedOut bool) {
 	for index := range parts {
 		isFailed := &f.shards[parts[index].Shard].isFailed
 		outcome := parts[index].Outcome
-		if outcome != replica.Unknown && outcome != replica.Rejected {
-			if isFailed.CompareAndSwap(true, false) {
-				f.failedShardCount.Add(-1)
-			}
-		} else if hasTimedOut && isFailed.CompareAndSwap(false, true) {
+		isAnswered := outcome != replica.Unknown && outcome != replica.Rejected
+		if !isAnswered && !hasTimedOut {
+			continue
+		}
+		wasFailed := isFailed.Swap(!isAnswered)
+		if wasFailed && isAnswered {
+			f.failedShardCount.Add(-1)
+		} else if !wasFailed && !isAnswered {
 			f.failedShardCount.Add(1)
 		}
 	}

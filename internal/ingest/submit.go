@@ -72,16 +72,10 @@ func (b *batch) submitParts() error {
 		retries := pending[:0]
 		for index := range pending {
 			part := &pending[index]
-			wasJoined := b.restoreLines(part)
-			switch {
-			case wasJoined && len(part.RefusedRows) > 0:
-				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
-			case part.Outcome == replica.Omitted: // The other rows are stored.
-				b.removeRefusedRows(part, b.findState(part))
+			isRevised := b.revisePart(part)
+			if !isRevised {
 				tally.addPart(part)
-			case !b.revisePart(part):
-				tally.addPart(part)
-			case len(part.Command) > row.BatchHeaderBytes:
+			} else if len(part.Command) > row.BatchHeaderBytes {
 				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
 			}
 		}
@@ -115,33 +109,43 @@ func sumCommandBytes(parts []replica.Part) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// revisePart removes the reason for which part was not appended, if it can.
-func (b *batch) revisePart(part *replica.Part) (revised bool) {
+// revisePart removes the reason for which part was not appended, and reports whether the rest must be sent again.
+func (b *batch) revisePart(part *replica.Part) (isRevised bool) {
+	wasJoined := b.restoreLines(part)
 	switch part.Outcome {
 	case replica.Dropped:
 		b.replaceCache()
-	case replica.StaleEpoch, replica.SeriesLimit, replica.Expired:
+	case replica.StaleEpoch, replica.SeriesLimit, replica.Expired, replica.Omitted:
 	default:
 		return false
 	}
 	state := b.findState(part)
 	switch {
+	case part.Outcome == replica.Omitted && !wasJoined: // The other rows are stored.
+		b.removeRefusedRows(part, state)
 	case time.Now().After(b.deadline):
 		part.Reason = "the request timed out"
-		return false
-	case part.Outcome == replica.Dropped && state.namedRowCount < state.rowCount && b.nameRows(part, state):
-	case part.Outcome != replica.StaleEpoch && len(part.RefusedRows) > 0 && b.mayTrimPart(part, state.rowCount):
-		b.removeRefusedRows(part, state)
-	case part.Outcome == replica.StaleEpoch && state.namedRowCount == state.rowCount && b.renewEpoch(part, state):
+		if part.Outcome == replica.Omitted { // The refused lines are not known yet.
+			part.Outcome = replica.Rejected
+		}
+	case part.Outcome == replica.Dropped:
+		isRevised = state.namedRowCount < state.rowCount && b.nameRows(part, state)
 	case part.Outcome == replica.StaleEpoch:
-		// The text is gone, so the client must send it again; that attempt will carry names.
+		// The text is gone, so a client must send numbered rows again; that attempt will carry names.
 		part.Reason = "its cached routes and source IDs are from before a forced recovery or a rebuild of the directory"
-		return false
-	default:
-		return false
+		isRevised = state.namedRowCount == state.rowCount && b.renewEpoch(part, state)
+	case wasJoined:
+		isRevised = true
+	case !b.mayTrimPart(part, state.rowCount):
+		part.Reason = unrecordedLimitReason
+	case len(part.RefusedRows) > 0:
+		b.removeRefusedRows(part, state)
+		isRevised = true
 	}
-	b.putHeader(part.Command, state)
-	return true
+	if isRevised {
+		b.putHeader(part.Command, state)
+	}
+	return isRevised
 }
 
 var errSeriesLimit = errors.New("a new series would exceed the series limit, which --series-limit and --memory-limit set; `sensorlog status` names the tag with the most values")
@@ -161,14 +165,16 @@ func describeRefusal(outcome replica.Outcome) lineProblem {
 // removeRefusedRows compacts the command of part, and reports the lines that it removes.
 func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 	slices.Sort(part.RefusedRows)
-	kept, rows := part.Command[:row.BatchHeaderBytes], part.Command[row.BatchHeaderBytes:]
+	kept := part.Command[:row.BatchHeaderBytes]
+	rows := part.Command[row.BatchHeaderBytes:]
 	link := &state.firstRecord
 	for ordinal := 0; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		record := &b.records[*link]
 		if _, refused := slices.BinarySearch(part.RefusedRows, ordinal); !refused {
-			kept, link = append(kept, current...), &record.next
+			kept = append(kept, current...)
+			link = &record.next
 			continue
 		}
 		b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
@@ -196,14 +202,22 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 	}
 	// No slice below grows, so the groups stay valid.
 	count := len(b.namedHashes)
-	b.resolvedRows, b.resolvedGroups = slices.Grow(b.resolvedRows[:0], count), slices.Grow(b.resolvedGroups[:0], count)[:count]
+	b.resolvedRows = slices.Grow(b.resolvedRows[:0], count)
+	b.resolvedGroups = slices.Grow(b.resolvedGroups[:0], count)[:count]
 	b.resolvedIndexes = slices.Grow(b.resolvedIndexes[:0], resolutionBytes)
 	for index := range parts {
-		if part, start := &parts[index], len(b.resolvedRows); part.Outcome == replica.Committed && len(part.Resolution) > 0 && b.appendResolvedRows(part) {
+		part := &parts[index]
+		if part.Outcome != replica.Committed || len(part.Resolution) == 0 {
+			continue
+		}
+		start := len(b.resolvedRows)
+		isConsistent := b.appendResolvedRows(part)
+		if isConsistent {
 			groupBySpelling(b.resolvedRows[start:], b.resolvedGroups)
 		}
 	}
-	if b.cache.learnGroups(b.resolvedGroups, time.Now()) {
+	isExpired := b.cache.learnGroups(b.resolvedGroups, time.Now())
+	if isExpired {
 		b.replaceCache()
 	}
 	b.writer.chargeSourceCache()
@@ -213,7 +227,8 @@ func (b *batch) learnResolutions(parts []replica.Part) {
 
 // appendResolvedRows pairs the named rows of part with its resolution, and reports whether they agree in shape.
 func (b *batch) appendResolvedRows(part *replica.Part) bool {
-	rows, resolution := part.Command[row.BatchHeaderBytes:], part.Resolution
+	rows := part.Command[row.BatchHeaderBytes:]
+	resolution := part.Resolution
 	state := b.findState(part)
 	for next := state.firstRecord; len(rows) > 0; next = b.records[next].next {
 		var current row.Row
@@ -229,7 +244,8 @@ func (b *batch) appendResolvedRows(part *replica.Part) bool {
 		}
 		key, names := current.Names()
 		b.resolvedRows = append(b.resolvedRows, resolvedRow{record.hashIndex, b.namedHashes[record.hashIndex], source, state.Destination, state.epoch, key, names, indexes[start:]})
-		b.resolvedIndexes, resolution = indexes, rest
+		b.resolvedIndexes = indexes
+		resolution = rest
 	}
 	return len(resolution) == 0
 }

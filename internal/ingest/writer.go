@@ -184,7 +184,8 @@ func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *b
 	}
 	if err == nil {
 		w.metrics.countWritten(protocol, b)
-		if invalid := b.reportRejections(request); protocol != Binary { // Binary results name their rows.
+		invalid := b.reportRejections(request)
+		if protocol != Binary { // Binary results name their rows.
 			err = invalid
 		}
 	}
@@ -208,7 +209,8 @@ func (b *batch) beginRequest(request *Request) error {
 	if b.hasID {
 		b.key.ID = xxh3.HashString(request.BatchID)
 	}
-	b.cache, b.retentionFloor = b.writer.cache.Load(), math.MinInt64
+	b.cache = b.writer.cache.Load()
+	b.retentionFloor = math.MinInt64
 	b.requiredFloor = math.MinInt64
 	b.directoryEpoch = b.writer.router.DirectoryEpoch()
 	if b.writer.config.RetentionFloor != nil {

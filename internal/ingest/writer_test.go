@@ -146,7 +146,8 @@ func TestOutcomesCombine(t *testing.T) {
 	} {
 		attempts := map[string]int{}
 		writer := newTestWriter(&ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, _ func()) {
-			part.Outcome, part.Reason = test.others, "unable to parse a partial write"
+			part.Outcome = test.others
+			part.Reason = "unable to parse a partial write"
 			if len(attempts) == 0 {
 				part.Outcome = test.first
 			}
@@ -241,7 +242,8 @@ func TestStalledUploadHoldsMemoryOnlyForReceivedBytes(t *testing.T) {
 }
 
 func TestBackfillLeavesMemoryForLiveWrites(t *testing.T) {
-	entered, unblock := make(chan bool), make(chan struct{})
+	entered := make(chan bool)
+	unblock := make(chan struct{})
 	writer := NewWriter(Config{ShardCount: 1, Memory: newTestBudget(2 << 20), Engine: &ingesttest.Engine{
 		Intercept: func(part *replica.Part, backfill bool, _ func()) {
 			entered <- backfill
@@ -286,10 +288,12 @@ func TestConcurrentWritersConvergeToNumberedRows(t *testing.T) {
 	for timestamp := range int64(400) {
 		var body strings.Builder
 		for range 100 {
-			turbine, separator := random.IntN(3000)/(1+random.IntN(50)), " "
+			turbine := random.IntN(3000) / (1 + random.IntN(50))
+			separator := " "
 			fmt.Fprintf(&body, "m,turbine=t%d", turbine)
 			for range 1 + random.IntN(4) {
-				field, value := random.IntN(12), random.IntN(1000)
+				field := random.IntN(12)
+				value := random.IntN(1000)
 				fmt.Fprintf(&body, "%sf%d=%d", separator, field, value)
 				expected[ingesttest.Reading{Series: fmt.Sprintf("f%d{_measurement=m,turbine=t%d}", field, turbine), Timestamp: timestamp}] = fmt.Sprint(value)
 				separator = ","

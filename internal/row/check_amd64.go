@@ -34,7 +34,9 @@ var checkRules = func() (rules tagRules) {
 	accept := func(tag, probeOffset, probeMask, probeLimit byte) {
 		index := tag - 128
 		rules.sizes[index] = byte(1 + payloadBytes(tag))
-		rules.probeOffsets[index], rules.probeMasks[index], rules.probeLimits[index] = probeOffset, probeMask, probeLimit
+		rules.probeOffsets[index] = probeOffset
+		rules.probeMasks[index] = probeMask
+		rules.probeLimits[index] = probeLimit
 	}
 	for index := range rules.indexes {
 		rules.indexes[index] = byte(index)
@@ -56,7 +58,9 @@ var checkRules = func() (rules tagRules) {
 // validationRules leave the rows that have text to the scalar loop, which checks it.
 var validationRules = func() tagRules {
 	rules := checkRules
-	rules.sizes[shortStringTag-128], rules.probeMasks[shortStringTag-128], rules.countsValues = 0, 0, true
+	rules.sizes[shortStringTag-128] = 0
+	rules.probeMasks[shortStringTag-128] = 0
+	rules.countsValues = true
 	return rules
 }()
 

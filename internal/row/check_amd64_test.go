@@ -43,7 +43,8 @@ func requireValidPrefix(t *testing.T, rows []byte) {
 			if err != nil {
 				t.Fatalf("the kernel accepted %x: %v", rest, err)
 			}
-			rest, expectedCount = rest[len(current):], expectedCount+valueCount
+			rest = rest[len(current):]
+			expectedCount = expectedCount + valueCount
 		}
 		if checksText && actualCount != expectedCount {
 			t.Fatalf("the kernel counted %d values in %x, expected %d", actualCount, rows[:length], expectedCount)

@@ -28,12 +28,14 @@ type nibbleRules struct {
 var avx2CheckRules = func() (rules nibbleRules) {
 	for index := range 256 {
 		tag := byte(index)
-		rules.indexes[index], rules.repeated[index] = tag, [32]byte(bytes.Repeat([]byte{tag}, 32))
+		rules.indexes[index] = tag
+		rules.repeated[index] = [32]byte(bytes.Repeat([]byte{tag}, 32))
 		// The high nibbles below that of firstRuleTag hold only decimals, and share a bit.
 		bit := byte(1) << max(index>>4-int(firstRuleTag>>4)+1, 0)
 		rule := max(tag, firstRuleTag|tag&7) - 128
 		for lane := 0; lane < 32; lane += 16 {
-			rules.sizes[lane+index&15], rules.laneIndexes[lane+index&15] = byte(1+payloadBytes(tag)), tag&15
+			rules.sizes[lane+index&15] = byte(1 + payloadBytes(tag))
+			rules.laneIndexes[lane+index&15] = tag & 15
 			rules.highNibbleBits[lane+index>>4] = bit
 			if checkRules.sizes[rule] > 0 && checkRules.probeMasks[rule] == 0 {
 				rules.lowNibbleBits[lane+index&15] |= bit

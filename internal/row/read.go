@@ -68,7 +68,8 @@ func (c *Cursor) Next() bool {
 		c.Field = FieldIndex(payload)
 		kind, payload, offset = readNumber(c.encoded, offset)
 	}
-	c.Value.Kind, c.Value.Bits = kind, toBits(kind, payload)
+	c.Value.Kind = kind
+	c.Value.Bits = toBits(kind, payload)
 	if kind == KindString {
 		end := offset + int(payload)
 		c.Value.Bits = 0

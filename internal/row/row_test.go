@@ -44,7 +44,8 @@ func TestRowsRoundTrip(t *testing.T) {
 			index++
 			limit = max(limit, index)
 		}
-		source, timestamp := SourceID(random.Uint32()), int64(random.Uint64())
+		source := SourceID(random.Uint32())
+		timestamp := int64(random.Uint64())
 		encoded := AppendRow(nil, source, timestamp, fields...)
 		if summary, err := Validate(encoded); err != nil || summary.ReadingCount != len(fields) {
 			t.Fatalf("Validate(%v) = %+v, %v", fields, summary, err)
@@ -68,7 +69,8 @@ func TestRowsRoundTrip(t *testing.T) {
 		var named []NamedField
 		var indexes []FieldIndex
 		for _, field := range fields {
-			named, indexes = append(named, NamedField{"name", field.Value}), append(indexes, field.Index)
+			named = append(named, NamedField{"name", field.Value})
+			indexes = append(indexes, field.Index)
 		}
 		if resolved := AppendResolvedRow(nil, AppendNamedRow(nil, nil, timestamp, named...), source, indexes); !slices.Equal(resolved, encoded) {
 			t.Fatalf("resolved row = %x, expected %x", resolved, encoded)

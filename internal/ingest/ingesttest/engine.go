@@ -101,14 +101,16 @@ func (e *Engine) applyPart(part *replica.Part) {
 		panic(fmt.Sprintf("header %+v does not describe rows %+v (error: %v)", header, summary, err))
 	}
 	target := e.findShard(part.Shard)
-	part.Epoch, part.Outcome = e.epoch, replica.Committed
+	part.Epoch = e.epoch
+	part.Outcome = replica.Committed
 	if header.Epoch != e.epoch {
 		part.Outcome = replica.StaleEpoch
 		return
 	}
 	part.RefusedRows, err = target.checkRows(rows, e.SeriesLimit)
 	if err != nil {
-		part.Outcome, part.Reason = replica.Invalid, err.Error()
+		part.Outcome = replica.Invalid
+		part.Reason = err.Error()
 		return
 	}
 	content, isRetry := target.contentByID[header.Key.ID]
