@@ -306,6 +306,9 @@ func (q *Queue) grantSlot(slot *Slot, now time.Duration) {
 	if !slot.account.hasStarted[slot.priority] {
 		slot.account.hasStarted[slot.priority] = true
 		c.recordRequest(slot.since, now)
+		if c.isAdaptive && c.standingSince != 0 && now-c.standingSince > c.burstDelay {
+			c.shedUntil.Store(int64(now + SheddingDuration))
+		}
 	}
 	slot.state = stateHeld
 	slot.since = now

@@ -327,3 +327,25 @@ func TestWriteRefusalsAreHeldOnlyWhileMostWritesAreSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALongStandingQueueIsShed(t *testing.T) {
+	for clientCount, isShed := range map[int]bool{200: false, 1000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			q := NewQueue(1)
+			queries := &load{priority: Dashboard, sliceCount: 1}
+			end := time.Now().Add(5 * time.Second)
+			var clients sync.WaitGroup
+			for range clientCount {
+				clients.Go(func() {
+					for ; time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+						queries.serveRequest(q, end)
+					}
+				})
+			}
+			clients.Wait()
+			if (queries.refusalCount > 0) != isShed {
+				t.Errorf("%d clients in a closed loop had %d refusals, expected some = %v", clientCount, queries.refusalCount, isShed)
+			}
+		})
+	}
+}

@@ -12,6 +12,9 @@ const (
 	SheddingDuration = time.Second
 	// nominalQueryTime is about the CPU time of a panel.
 	nominalQueryTime = time.Millisecond
+	// Queries that all wait for longer than standingDelay, for a whole burstDelay, show an overload too.
+	// Their clients have a limit on the queries in flight, so the delay may never grow further.
+	standingDelay = 500 * time.Millisecond
 )
 
 // ErrOverloaded is wrapped by every refusal of a Queue.
@@ -66,6 +69,8 @@ type overload struct {
 	meanService, unattributedService time.Duration
 	// meanInterval is the moving average of the time between the starts of two requests, while the later one waited.
 	meanInterval, lastStart time.Duration
+	// standingSince is the start of the first of the consecutive requests that waited for longer than standingDelay, or zero.
+	standingSince time.Duration
 }
 
 // recordRequest notes the first slice of a request, which has waited for it from arrival until now.
@@ -74,6 +79,11 @@ func (o *overload) recordRequest(arrival, now time.Duration) {
 	o.unattributedService = 0
 	o.meanInterval += (now - max(arrival, o.lastStart) - o.meanInterval) / 64
 	o.lastStart = now
+	if now-arrival <= standingDelay {
+		o.standingSince = 0
+	} else if o.standingSince == 0 {
+		o.standingSince = now
+	}
 }
 
 // Admit refuses a new request of priority if the queueing delay is too long. It does not wait or allocate.
