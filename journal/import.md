@@ -182,3 +182,6 @@ Sources that report in the order of their numbers are close too, so the test als
 Names like `V1` beside `V2` also speak for fields, and the vocabulary grew. `kWh` and `OPCQuality` had been split into the wrong words.
 
 Text that changes or is constant under an unknown name still stops. `component=gearbox` and `operation=Run` cannot be told apart, and either error changes series.
+Of the 28 tables, 7 still stop: three for text, one for a column that does name the source, one for a battery level that only falls, and two for uniformly random values.
+
+Following each refusal's advice found one that split a sensor. History without `farm` was told to take the `--measurement` of the live series, which skips the check. The message now lists that series' tags.

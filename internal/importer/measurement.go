@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -73,7 +74,8 @@ func (j *job) checkStoredSeries(ctx context.Context, current *file, set *seriesS
 	}
 	for hash, labels := range related {
 		if !existing[hash] {
-			return newSplitError(labels, measurement)
+			hasSameTags := hash == hashSeries(hashSource(labels), labels[row.FieldLabel])
+			return newSplitError(labels, measurement, hasSameTags)
 		}
 	}
 	if len(existing) == 0 || current.table.namesDevice(set) {
@@ -88,14 +90,19 @@ func (j *job) checkStoredSeries(ctx context.Context, current *file, set *seriesS
 		measurement, len(existing))
 }
 
-func newSplitError(stored client.Labels, measurement string) error {
-	if stored[row.MeasurementLabel] == measurement {
-		return fmt.Errorf("the measurement %q has the field %q with the tags %s, and this file has other tags; "+
-			"to continue those series, give the same tags with --tags and --add-tag; to start new ones, give --measurement %[1]q",
-			measurement, stored[row.FieldLabel], joinNames(listTagNames(stored)))
+func newSplitError(stored client.Labels, measurement string, hasSameTags bool) error {
+	field := stored[row.FieldLabel]
+	storedMeasurement := stored[row.MeasurementLabel]
+	if hasSameTags {
+		return fmt.Errorf("the cluster has the field %q with these tags in the measurement %q; to continue or correct those series, give --measurement %[2]q; "+
+			"for other sensors, give --measurement %q", field, storedMeasurement, measurement)
 	}
-	return fmt.Errorf("the cluster has the field %q with these tags in the measurement %q; to continue or correct those series, give --measurement %[2]q; "+
-		"for other sensors, give --measurement %q", stored[row.FieldLabel], stored[row.MeasurementLabel], measurement)
+	var tags []string
+	for _, name := range listTagNames(stored) {
+		tags = append(tags, fmt.Sprintf("%s=%q", name, stored[name]))
+	}
+	return fmt.Errorf("the cluster has the field %q in the measurement %q, and this file has other tags for it; to continue that series, give --measurement %[2]q "+
+		"and exactly the tags {%s} with --tags and --add-tag; to start new ones, give --measurement %q", field, storedMeasurement, strings.Join(tags, ","), measurement)
 }
 
 // namesDevice reports whether every source has a tag that tells its device from those of other files. A tag such as farm or Code does not.

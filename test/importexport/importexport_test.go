@@ -403,6 +403,16 @@ func TestEverySeriesIsCheckedForAnotherMeasurement(t *testing.T) {
 	f.requireCount(`{turbine!=""}`, 2)
 }
 
+func TestAdviceForHistoryContinuesTheLiveSeries(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("live.lp", "live,farm=f1,turbine=t1 power=1 1700000000000000000\n")
+	f.runCommand("import", "live.lp")
+	f.writeFile("history.csv", "time,turbine,power\n1600000000,t1,1.5\n")
+	f.requireFailure(`give --measurement "live" and exactly the tags {farm="f1",turbine="t1"}`, "import", "history.csv")
+	f.runCommand("import", "--measurement", "live", "--add-tag", "farm=f1", "history.csv")
+	f.requireCount(`power{_measurement="live",farm="f1"}`, 2)
+}
+
 func TestUnderscoreMeasurementIsKept(t *testing.T) {
 	f := startFixture(t)
 	if result := f.api.Write(f.cluster.Nodes[0].URL, apiclient.WriteRequest{Body: []byte("_ v=1 1700000000000000000\n")}); result.Status != http.StatusNoContent {
