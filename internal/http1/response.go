@@ -2,11 +2,11 @@ package http1
 
 import (
 	"bytes"
-	"fmt"
 	"net"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/poller"
@@ -35,6 +35,7 @@ type response struct {
 	// declaredBytes is the Content-Length, or -1.
 	declaredBytes, writtenBytes      int64
 	hasStarted, isChunked, isClosing bool
+	isLastWrite, hasEnded            bool
 	err                              error
 }
 
@@ -64,18 +65,34 @@ func (r *response) Write(data []byte) (int, error) {
 		return 0, r.err
 	case !r.allowsBody():
 		return 0, http.ErrBodyNotAllowed
-	case r.declaredBytes >= 0 && r.writtenBytes+int64(len(data)) > r.declaredBytes:
+	case r.hasEnded || r.declaredBytes >= 0 && r.writtenBytes+int64(len(data)) > r.declaredBytes:
 		return 0, http.ErrContentLength
 	}
 	r.writtenBytes += int64(len(data))
 	if r.buffers.body.Len()+len(data) <= bufferBytes {
 		return r.buffers.body.Write(data)
 	}
-	r.send(data, false)
+	r.send(data, r.isLastWrite)
 	if r.err != nil {
 		return 0, r.err
 	}
 	return len(data), nil
+}
+
+// MarkLastWrite announces that the next Write completes the body, which saves a system call and a packet for the
+// end of a chunked one. It does nothing unless writer is, or wraps, a response of this package.
+func MarkLastWrite(writer http.ResponseWriter) {
+	for {
+		switch current := writer.(type) {
+		case *response:
+			current.isLastWrite = true
+			return
+		case interface{ Unwrap() http.ResponseWriter }:
+			writer = current.Unwrap()
+		default:
+			return
+		}
+	}
 }
 
 // Flush implements http.Flusher.
@@ -116,9 +133,10 @@ func (r *response) finish() (isReusable bool) {
 
 // send writes all that is buffered and then data, with one system call on plain TCP.
 func (r *response) send(data []byte, isLast bool) {
-	if r.err != nil {
+	if r.err != nil || r.hasEnded {
 		return
 	}
+	r.hasEnded = isLast
 	prefix := &r.buffers.prefix
 	buffered := &r.buffers.body
 	defer prefix.Reset()
@@ -128,7 +146,7 @@ func (r *response) send(data []byte, isLast bool) {
 	}
 	size := buffered.Len() + len(data)
 	if r.isChunked && size > 0 {
-		fmt.Fprintf(prefix, "%x\r\n", size)
+		prefix.Write(append(strconv.AppendInt(prefix.AvailableBuffer(), int64(size), 16), chunkEnd...))
 	}
 	prefix.Write(buffered.Bytes()) // Over TLS, each element of vectors is a record and a system call.
 	vectors := append(make([][]byte, 0, 4), prefix.Bytes(), data)
@@ -153,7 +171,8 @@ func (r *response) send(data []byte, isLast bool) {
 func (r *response) encodeHeader(data []byte) {
 	header := r.Header()
 	prefix := &r.buffers.prefix
-	r.hasStarted, r.isChunked = true, r.allowsBody() && r.declaredBytes < 0
+	r.hasStarted = true
+	r.isChunked = r.allowsBody() && r.declaredBytes < 0
 	// A client may not read before it has sent everything.
 	r.isClosing = !r.body.drain() || r.connection.server.isClosing.Load() || header.Get("Connection") == "close"
 	if r.isClosing {
@@ -167,7 +186,7 @@ func (r *response) encodeHeader(data []byte) {
 	}
 	text := strconv.AppendInt(append(prefix.AvailableBuffer(), "HTTP/1.1 "...), int64(r.status), 10)
 	text = append(append(append(text, ' '), http.StatusText(r.status)...), "\r\nDate: "...)
-	text = time.Now().UTC().AppendFormat(text, http.TimeFormat)
+	text = append(text, formatDate(time.Now())...)
 	if r.isChunked {
 		text = append(text, "\r\nTransfer-Encoding: chunked"...)
 	} else if r.allowsBody() {
@@ -176,4 +195,21 @@ func (r *response) encodeHeader(data []byte) {
 	prefix.Write(append(text, "\r\n"...))
 	_ = header.Write(prefix) // A bytes.Buffer never fails.
 	prefix.WriteString("\r\n")
+}
+
+type formattedDate struct {
+	unixSeconds int64
+	text        string
+}
+
+var lastDate atomic.Pointer[formattedDate]
+
+// formatDate returns the value of the Date header. It formats each second once.
+func formatDate(now time.Time) string {
+	date := lastDate.Load()
+	if date == nil || date.unixSeconds != now.Unix() {
+		date = &formattedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(date)
+	}
+	return date.text
 }

@@ -36,6 +36,10 @@ func serveTestRoutes(response http.ResponseWriter, request *http.Request) {
 			_, _ = io.WriteString(response, text)
 			response.(http.Flusher).Flush()
 		}
+	case "/marked":
+		_, _ = io.WriteString(response, text)
+		MarkLastWrite(response)
+		_, _ = io.WriteString(response, text)
 	case "/abort":
 		_, _ = io.WriteString(response, text)
 		response.(http.Flusher).Flush()
@@ -102,6 +106,7 @@ func FuzzResponsesEqualThoseOfNetHTTP(f *testing.F) {
 	for _, input := range []string{
 		"GET /" + host + "A: b\r\nA: c\r\n\r\n", "GET /declared?size=100000" + host + "\r\n", "GET /declared" + host + "\r\n",
 		"GET /short" + host + "\r\n", "GET /stream?size=20000" + host + "\r\n", "GET /stream" + host + "\r\n", "GET /abort?size=9" + host + "\r\n",
+		"GET /marked?size=20000" + host + "\r\n", "GET /marked?size=9" + host + "\r\n",
 		"POST /" + host + "Content-Length: 100000\r\n\r\n" + strings.Repeat("y", 100000), "POST /" + host + "Content-Length: 100000\r\n\r\nshort",
 		"POST /" + host + "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\nTrailer: 1\r\n\r\n", "POST /" + host + "Transfer-Encoding: chunked\r\n\r\nz\r\n",
 		"POST /" + host + "Transfer-Encoding: chunked\r\nContent-Length: 3\r\n\r\n0\r\n\r\n", "POST /" + host + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab",

@@ -38,8 +38,10 @@ type accessRefusal struct {
 // buildHandler serves routes, each behind the check of its role.
 func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 	mux := http.NewServeMux()
+	// A pattern without wildcards is more specific than any other that matches, and a map finds it sooner than mux.
+	exactRoutes := map[methodAndPath]route{}
 	for _, route := range routes.routes {
-		mux.HandleFunc(route.pattern, func(response http.ResponseWriter, request *http.Request) {
+		handler := func(response http.ResponseWriter, request *http.Request) {
 			if refusal := a.checkRequest(request, route.role); refusal != nil {
 				sendRefusal(response, request, refusal)
 				return
@@ -48,10 +50,27 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 				request = a.attachAuditLogger(request)
 			}
 			route.handler(response, request)
-		})
+		}
+		mux.HandleFunc(route.pattern, handler)
+		method, path, hasMethod := strings.Cut(route.pattern, " ")
+		if hasMethod && !strings.Contains(path, "{") && !strings.HasSuffix(path, "/") {
+			checked := route
+			checked.handler = handler
+			exactRoutes[methodAndPath{method, path}] = checked
+		}
 	}
-	return mux
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		exact, isFound := exactRoutes[methodAndPath{request.Method, request.URL.Path}]
+		if !isFound || request.URL.RawPath != "" {
+			mux.ServeHTTP(response, request)
+			return
+		}
+		request.Pattern = exact.pattern
+		exact.handler(response, request)
+	})
 }
+
+type methodAndPath struct{ method, path string }
 
 func (a *accessControl) checkRequest(request *http.Request, accepted role) *accessRefusal {
 	if accepted == rolePublic {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/http1"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
 )
@@ -74,9 +75,12 @@ func (a *answerStream) writePiece(data []byte, isLast bool) (err error) {
 		}
 	}
 	if isLast && !a.hasStarted && a.spool == nil {
-		a.response.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		a.response.Header()["Content-Length"] = []string{strconv.Itoa(len(data))}
 	} else if !a.request.ProtoAtLeast(1, 1) {
 		return a.spoolPiece(data, isLast)
+	}
+	if isLast {
+		http1.MarkLastWrite(a.response)
 	}
 	_, err = a.Write(data)
 	return err
@@ -86,8 +90,9 @@ func (a *answerStream) writePiece(data []byte, isLast bool) (err error) {
 func (a *answerStream) Write(data []byte) (int, error) {
 	if !a.hasStarted {
 		a.hasStarted = true
-		a.response.Header().Set("Content-Type", a.contentType)
-		a.response.Header().Set("X-Content-Type-Options", "nosniff")
+		header := a.response.Header()
+		header["Content-Type"] = []string{a.contentType}
+		header["X-Content-Type-Options"] = []string{"nosniff"}
 		if a.compressor != nil {
 			a.response.Header().Set("Content-Encoding", "gzip")
 			a.response.Header().Set("Vary", "Accept-Encoding")

@@ -14,7 +14,7 @@ import (
 const (
 	baseBufferBytes        = 32 << 10
 	exchangeBufferBytes    = 256 << 10 // At each end of a request to another node.
-	streamingBufferBytes   = 768 << 10 // The held pages of a stream, and the output of its coordinator.
+	streamingBufferBytes   = 1 << 20   // The held pages of a stream, and the output of its coordinator.
 	initialLongWorkerBytes = 4 << 20
 	aggregatorBytes        = 512 << 10
 )
@@ -23,7 +23,7 @@ const (
 	// minBufferLimitBytes is the least memory in which a few queries can run together.
 	minBufferLimitBytes = 24 << 20
 	// A query with at most smallBufferBytes may exceed the limit by three quarters, so that scans cannot keep dashboards out.
-	smallBufferBytes = 1 << 20
+	smallBufferBytes = 1280 << 10
 	// Up to maxUnrefusedQueries queries that have begun are never aborted, however large their sources are for the node.
 	maxUnrefusedQueries = 4
 	// A worker that reads a long range waits for its memory.

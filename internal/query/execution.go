@@ -115,16 +115,21 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	for index, result := range results {
 		if result.Err == nil {
 			e.tasks = append(e.tasks, shardTask{snapshot: result.Snapshot})
-		} else if answer.refusedShards = append(answer.refusedShards, assigned.shards[index]); answer.reason == "" {
+			continue
+		}
+		answer.refusedShards = append(answer.refusedShards, assigned.shards[index])
+		if answer.reason == "" {
 			answer.reason = result.Err.Error()
 		}
 	}
 	if refuted := checkConditions(assigned, results); len(refuted) > 0 {
 		return sink.writeHeader(header{refuted: refuted})
 	}
+	list := selectionListPool.Get().(*selectionList)
+	defer list.release()
 	first := newWorker(ctx, e)
 	var err error
-	answer.seriesCount, err = e.countSeries(first)
+	answer.seriesCount, err = e.countSeries(first, list)
 	if err != nil {
 		return err
 	}

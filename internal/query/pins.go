@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
@@ -52,7 +53,7 @@ func (e *execution) startPinWatch() {
 	e.taskMutex.Lock()
 	defer e.taskMutex.Unlock()
 	if e.pins.timer == nil {
-		e.pins.timer = time.AfterFunc(pinCheckInterval, e.checkPins)
+		e.pins.timer = runqueue.AfterFunc(pinCheckInterval, e.checkPins)
 	}
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -23,35 +24,43 @@ func readCatalogVersion(snapshot *store.Snapshot) catalogVersion {
 
 // selectionList retains the selections of some shards, up to maxRetainedSelections.
 type selectionList struct {
-	retainedCount int
-	fields        []row.FieldIndex
-	scratch       []catalog.Selection
+	selections []catalog.Selection
+	fields     []row.FieldIndex
+}
+
+var selectionListPool = sync.Pool{New: func() any { return new(selectionList) }}
+
+// release ends the use of all selections that the list has set.
+func (l *selectionList) release() {
+	l.selections = l.selections[:0]
+	l.fields = l.fields[:0]
+	selectionListPool.Put(l)
 }
 
 // searchCatalog counts the matching series of a task, up to maxCount + 1. It sets the task's selections if they fit.
 func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) (seriesCount int, err error) {
 	task.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
-	selections := l.scratch[:0]
+	first := len(l.selections)
 	isRetained := true
 	task.snapshot.Catalog().Select(w.plan.Selectors, func(selection catalog.Selection) bool {
-		isRetained = isRetained && l.retainedCount+len(selections) < maxRetainedSelections && len(l.fields) < maxRetainedSelections
+		isRetained = isRetained && len(l.selections) < maxRetainedSelections && len(l.fields) < maxRetainedSelections
 		if isRetained {
-			selections = append(selections, selection.Retain(&l.fields))
+			l.selections = append(l.selections, selection.Retain(&l.fields))
 		}
 		seriesCount += len(selection.Fields)
 		return seriesCount <= maxCount
 	})
-	l.scratch = selections
 	if isRetained && seriesCount <= maxCount {
-		task.selections = slices.Clone(selections)
-		l.retainedCount += len(selections)
+		task.selections = slices.Clip(l.selections[first:])
+	} else {
+		l.selections = l.selections[:first]
 	}
 	return seriesCount, w.charge(seriesCost + task.snapshot.Catalog().SourceCount()/8)
 }
 
 // countSeries counts the matching series, so that the series limit refuses a
 // query before its first byte. It drops the snapshots that have none.
-func (e *execution) countSeries(w *worker) (total int, err error) {
+func (e *execution) countSeries(w *worker, list *selectionList) (total int, err error) {
 	if e.plan.Range.Min > e.plan.Range.Max {
 		e.releaseSnapshots()
 	}
@@ -62,7 +71,6 @@ func (e *execution) countSeries(w *worker) (total int, err error) {
 	if err = w.pacer.resume(w.ctx); err != nil {
 		return 0, err
 	}
-	var list selectionList
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		seriesCount, err := list.searchCatalog(w, task, e.plan.MaxSeries-total)

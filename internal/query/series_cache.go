@@ -14,7 +14,8 @@ import (
 
 const (
 	// The result cache takes ungrouped queries of more than largeSpan, on at most largeSeriesCount series of a node.
-	largeSpan        = 24 * time.Hour
+	// A shorter range is mostly within the reach of late readings.
+	largeSpan        = 30 * time.Minute
 	largeSeriesCount = 1000
 	// maxCachedBuckets bounds the expected buckets of one source that the result cache takes.
 	maxCachedBuckets = 64 << 10
@@ -52,7 +53,7 @@ func (p *plan) countCacheableBuckets() int64 {
 	case p.aggregation.Step > 0:
 		return min(int64(span)/p.aggregation.Step+1, maxCachedBuckets+1)
 	case p.aggregation.Calendar != aggregate.CalendarNone:
-		return int64(span) / segment.Day
+		return int64(span)/segment.Day + 1
 	}
 	return 0
 }

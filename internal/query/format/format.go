@@ -75,7 +75,7 @@ func NewLatestVisitor(writer Writer) query.LatestVisitor {
 	return func(readings *query.LatestReadings) error { return readings.VisitSeries(visit) }
 }
 
-// A Sink receives the bytes of a result, in pieces of at least 256 KiB but for the last.
+// A Sink receives the bytes of a result, in pieces of at least 512 KiB but for the last.
 type Sink = func(data []byte, isLast bool) error
 
 // Format is one output format.
@@ -111,7 +111,8 @@ func (f Format) NewWriter(sink Sink, table Table) Writer {
 	return f.newWriter(result, table)
 }
 
-const flushBytes = 256 << 10
+// flushBytes is the size of a piece. Each wakes the client, and a larger one would leave the processor's cache.
+const flushBytes = 512 << 10
 
 // output buffers the bytes of a result. Writers append to buffer directly.
 type output struct {
@@ -139,7 +140,7 @@ func (o *output) Write(data []byte) (int, error) {
 func (o *output) Finish() error { return o.sink(o.buffer, true) }
 
 func (o *output) Close() {
-	if cap(o.buffer) <= 4*flushBytes {
+	if cap(o.buffer) <= 2*flushBytes {
 		o.sink = nil
 		o.buffer = o.buffer[:0]
 		outputPool.Put(o)

@@ -79,6 +79,15 @@ func (v *valueTexts) printValues(column *codec.Column, start, end int) {
 // printTimestamps takes 1 to blockValues timestamps in nanoseconds.
 func (v *valueTexts) printTimestamps(timestamps []int64, table *Table) {
 	v.resetSlots(len(timestamps))
+	// The fields of one row share a timestamp.
+	if count := len(timestamps); count > 1 && timestamps[0] == timestamps[count-1] && slices.Equal(timestamps[1:], timestamps[:count-1]) {
+		v.printTimestamps(timestamps[:1], table)
+		for index := range count {
+			v.offsets[index] = v.offsets[0]
+			v.lengths[index] = v.lengths[0]
+		}
+		return
+	}
 	if hasWideKernels && table.Precision == 1 {
 		hasRest := printLongIntegers(v, &timestamps[0], len(timestamps))
 		if !hasRest {
