@@ -90,6 +90,10 @@ func (r *Replica) handleVoteRequest(m *Message) {
 			}
 			r.electionDeadline = max(r.electionDeadline, r.now+r.config.HeartbeatTicks)
 		}
+		if r.leader == 0 && r.role <= PreCandidate && m.Position.IsOlderThan(r.log.last()) {
+			// The candidate has lost the leader too, and would now grant what it may have refused before.
+			r.electionDeadline = min(r.electionDeadline, r.now+1)
+		}
 		r.send(response)
 		return
 	}

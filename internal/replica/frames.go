@@ -47,6 +47,7 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 	if err != nil {
 		return err
 	}
+	h.detector.recordFrame(from, h.now)
 	h.router.RecordIncarnation(from, header.Incarnation)
 	isInOrder := header.Sequence > h.proposalSequences[header.Incarnation]
 	hasProposals := false
@@ -165,10 +166,15 @@ func (h *Host) handleMessage(shard topology.ShardID, message *consensus.Message)
 
 // HandleDisconnect reacts to a lost connection, which usually means that node has crashed.
 func (h *Host) HandleDisconnect(node topology.NodeID) {
+	h.suspectNode(node)
+	h.router.HandleDisconnect(node)
+}
+
+// suspectNode starts early elections in the shards that node leads, and confirms reads without it.
+func (h *Host) suspectNode(node topology.NodeID) {
 	for _, g := range h.sortedGroups {
 		g.core.HandleDisconnect(node, uint64(scatterShard(g.shard)*256))
 		h.queueAdvance(g)
 	}
-	h.router.HandleDisconnect(node)
 	h.peerReads.handleDisconnect(node)
 }

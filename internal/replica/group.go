@@ -143,6 +143,9 @@ func (h *Host) handleLeaderChange(g *group) {
 	if g.leader != 0 {
 		h.router.UpdateRoute(g.shard, g.route(), true)
 	}
+	if g.leader != 0 && !g.isLeader() {
+		h.detector.watch(g.leader.Node(), h.now)
+	}
 	if g.isLeader() {
 		h.counters.LeaderStarts++
 		h.options.Logger.Debug("became leader", "shard", g.shard, "term", g.term)

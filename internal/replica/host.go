@@ -58,6 +58,8 @@ type HostOptions struct {
 	SeriesLimitPerShard int
 	// WorkerCount limits concurrent flushes and, separately, merges.
 	WorkerCount int
+	// OpenConcurrency limits the goroutines with which OpenHost opens stores and rebuilds memtables. With zero it starts none.
+	OpenConcurrency int
 	// MaxBatchDelay limits how long a write waits for concurrent ones, to share frames and syncs with them. Zero never waits.
 	MaxBatchDelay time.Duration
 
@@ -81,6 +83,7 @@ type Host struct {
 
 	router    *routing.Router
 	scheduler batching.Scheduler
+	detector  failureDetector
 	// proposalSequences has the highest number of a frame with proposals from each process.
 	// Proposals in earlier frames are dropped, so a resend never precedes its original.
 	proposalSequences map[uint64]uint64
@@ -143,6 +146,7 @@ func (h *Host) initializeRouting() {
 func (h *Host) Tick() {
 	h.now++
 	h.persistence.tick()
+	h.detector.tick(h.now, h.suspectNode)
 	for _, g := range h.sortedGroups {
 		g.core.Tick()
 		h.queueAdvance(g)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -56,6 +58,7 @@ func OpenHost(options HostOptions, env Environment) (*Host, error) {
 		return nil, err
 	}
 	h.maintenance.updateLimits()
+	r.applyCommitted()
 	h.Advance()
 	return h, nil
 }
@@ -103,16 +106,55 @@ func (r *replay) openDirectories() error {
 	if err != nil {
 		return err
 	}
+	var keys []replicaKey
 	for _, name := range names {
 		var shard, generation uint32
-		if _, err := fmt.Sscanf(name, groupDirectoryName, &shard, &generation); err != nil || fmt.Sprintf(groupDirectoryName, shard, generation) != name {
-			continue
-		}
-		if _, err := r.findGroup(replicaKey{topology.ShardID(shard), topology.NewReplicaID(h.options.Node, generation)}); err != nil {
-			return err
+		_, err = fmt.Sscanf(name, groupDirectoryName, &shard, &generation)
+		if err == nil && fmt.Sprintf(groupDirectoryName, shard, generation) == name {
+			keys = append(keys, replicaKey{topology.ShardID(shard), topology.NewReplicaID(h.options.Node, generation)})
 		}
 	}
-	return nil
+	opened := make([]*replayedGroup, len(keys))
+	failures := make([]error, len(keys))
+	r.runConcurrently(len(keys), func(index int) { opened[index], failures[index] = h.lifecycle.openGroup(keys[index]) })
+	for index, replayed := range opened {
+		if replayed != nil {
+			r.groups[keys[index]] = replayed
+		}
+	}
+	return cmp.Or(failures...)
+}
+
+// runConcurrently calls work for each index below count, on up to HostOptions.OpenConcurrency goroutines.
+func (r *replay) runConcurrently(count int, work func(index int)) {
+	var workers errgroup.Group
+	workers.SetLimit(r.host.options.OpenConcurrency)
+	for index := range count {
+		if r.host.options.OpenConcurrency == 0 {
+			work(index)
+			continue
+		}
+		workers.Go(func() error {
+			work(index)
+			return nil
+		})
+	}
+	_ = workers.Wait() // No call returns an error.
+}
+
+// applyCommitted rebuilds the memtables. Before the first write or read arrives, applying an entry changes only its own group.
+func (r *replay) applyCommitted() {
+	h := r.host
+	r.runConcurrently(len(h.sortedGroups), func(index int) {
+		g := h.sortedGroups[index]
+		for !g.isAtForcedRecovery() {
+			entry := g.core.NextCommitted()
+			if entry == nil {
+				return
+			}
+			h.applyEntry(g, entry)
+		}
+	})
 }
 
 func (r *replay) findGroup(key replicaKey) (*replayedGroup, error) {

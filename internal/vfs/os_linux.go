@@ -58,3 +58,13 @@ func DisableReadahead(file File) {
 		_ = unix.Fadvise(int(opened.Fd()), 0, 0, unix.FADV_RANDOM) // It is only a hint.
 	}
 }
+
+// bypassPageCache reports whether later reads of file are direct, so that they must respect DirectAlignment.
+func bypassPageCache(file File) bool {
+	opened, isOS := file.(osFile)
+	if !isOS {
+		return false
+	}
+	_, err := unix.FcntlInt(opened.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}

@@ -9,3 +9,5 @@ func (osFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_W
 
 // DisableReadahead does nothing, because the hint is not portable.
 func DisableReadahead(File) {}
+
+func bypassPageCache(File) bool { return false }

@@ -30,7 +30,8 @@ type replayer struct {
 	log      *Log
 	visit    func(file uint64, payload []byte) error
 	recovery Recovery
-	reader   *bufio.Reader
+	scanner  vfs.Scanner
+	reader   *bufio.Reader // Reads from scanner.
 	payload  []byte
 
 	lastHeader frameHeader // Of the last visited frame.
@@ -151,6 +152,7 @@ func (replay *replayer) readFirstHeader(number uint64) (frameHeader, bool, error
 		return frameHeader{}, false, err
 	}
 	defer file.Close()
+	defer replay.scanner.Stop()
 	var buffer [headerBytes]byte
 	count, err := file.ReadAt(buffer[:], 0)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -197,6 +199,7 @@ func (replay *replayer) replayFile(first frameHeader, endSequence uint64) (uint6
 		return 0, err
 	}
 	defer file.Close()
+	defer replay.scanner.Stop()
 	size, err := replay.startReading(file, 0)
 	if err != nil {
 		return 0, err
@@ -223,11 +226,11 @@ func (replay *replayer) replayFile(first frameHeader, endSequence uint64) (uint6
 
 // startReading positions the reader at offset and returns the size of file.
 func (replay *replayer) startReading(file vfs.File, offset int64) (int64, error) {
-	size, err := file.Size()
+	size, err := replay.scanner.Start(file, offset)
 	if replay.reader == nil {
 		replay.reader = bufio.NewReaderSize(nil, int(max(headerBytes, min(readBufferBytes, replay.log.options.FileBytes))))
 	}
-	replay.reader.Reset(io.NewSectionReader(file, offset, max(0, size-offset)))
+	replay.reader.Reset(&replay.scanner)
 	return size, err
 }
 

@@ -1,5 +1,5 @@
 // Package wal is a node's write-ahead log: a sequence of opaque, checksummed
-// frames in recycled files. It starts no goroutines and reads no clock.
+// frames in recycled files. It reads no clock, and no goroutine outlives a call.
 package wal
 
 import (

@@ -31,6 +31,8 @@ const (
 	callPath = "/replica/call"
 	// maxCallBytes is far above the largest request, which holds seven numbers.
 	maxCallBytes = 1 << 10
+	// openConcurrency exceeds the cores of a small machine, because opening a store after a reboot waits for the disk.
+	openConcurrency = 16
 	// defaultTransferBytesPerSecond leaves disk and network capacity for live writes during catch-up.
 	defaultTransferBytesPerSecond = 256 << 20
 	// With two workers, a long merge or a slow sync holds up no other shard, even on one core.
@@ -126,7 +128,7 @@ func Start(config Config) (*Engine, error) {
 		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
-		WorkerCount: min(max(admission.CountCores()/2, minWorkerCount), maxWorkerCount), MaxBatchDelay: config.MaxBatchDelay,
+		WorkerCount: min(max(admission.CountCores()/2, minWorkerCount), maxWorkerCount), MaxBatchDelay: config.MaxBatchDelay, OpenConcurrency: openConcurrency,
 		WAL: wal.Options{FileBytes: walFileBytes}, Shared: e.shared, Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger,
 	}, (*engineEnvironment)(e))
 	e.host = host
