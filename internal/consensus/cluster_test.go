@@ -64,7 +64,8 @@ func newCluster(t *testing.T) *testCluster {
 }
 
 func cloneState(state DurableState) DurableState {
-	state.Entries, state.HardState.PeerLineages = slices.Clone(state.Entries), slices.Clone(state.HardState.PeerLineages)
+	state.Entries = slices.Clone(state.Entries)
+	state.HardState.PeerLineages = slices.Clone(state.HardState.PeerLineages)
 	return state
 }
 
@@ -107,7 +108,8 @@ func (c *testCluster) send(m *Message) {
 func (c *testCluster) step(id topology.ReplicaID) {
 	n := c.nodes[id]
 	for c.checkInvariants(n); ; c.checkInvariants(n) {
-		if n.NextCommitted() != nil {
+		applied := n.NextCommitted()
+		if applied != nil {
 			continue
 		}
 		if request, ok := n.RequestPlacement(); ok && len(n.AwaitedPeers()) == 0 {
@@ -121,7 +123,8 @@ func (c *testCluster) step(id topology.ReplicaID) {
 			n.disk.HardState = *write.HardState
 		}
 		if write.HardState != nil || len(write.Entries) > 0 {
-			n.disk.Entries, n.disk.Commit = append(n.disk.Entries[:write.Previous.Index-n.disk.Base.Index], write.Entries...), write.Commit
+			n.disk.Entries = append(n.disk.Entries[:write.Previous.Index-n.disk.Base.Index], write.Entries...)
+			n.disk.Commit = write.Commit
 		}
 		n.disk = cloneState(n.disk)
 		n.HandleSynced(write.Receipt)
@@ -141,7 +144,8 @@ func (c *testCluster) checkInvariants(n *testNode) {
 			!n.log.contains(Position{Index: count, Term: c.committedTerms[count-1]}) {
 			c.t.Fatalf("replica %v leads term %d without committed index %d", n.id, n.Term(), count)
 		}
-		c.leaders[n.Term()], c.lastLeaderTerm = n.id, max(c.lastLeaderTerm, n.Term())
+		c.leaders[n.Term()] = n.id
+		c.lastLeaderTerm = max(c.lastLeaderTerm, n.Term())
 	}
 	for index := max(n.Base().Index, 1); index <= max(n.Commit(), n.Applied()); index++ {
 		term := n.log.position(index).Term
@@ -166,7 +170,8 @@ func (c *testCluster) run(ids ...topology.ReplicaID) {
 			return
 		}
 		m := c.inFlight[i]
-		c.inFlight, c.delivered = slices.Delete(c.inFlight, i, i+1), append(c.delivered, m)
+		c.inFlight = slices.Delete(c.inFlight, i, i+1)
+		c.delivered = append(c.delivered, m)
 		c.nodes[m.To].HandleMessage(&m)
 	}
 }
@@ -213,7 +218,8 @@ func (c *testCluster) campaign(candidate topology.ReplicaID, voters ...topology.
 
 func (c *testCluster) elect(candidate topology.ReplicaID, voters ...topology.ReplicaID) {
 	c.t.Helper()
-	if !c.campaign(candidate, voters...) {
+	isElected := c.campaign(candidate, voters...)
+	if !isElected {
 		c.t.Fatalf("replica %v was not elected by %v", candidate, voters)
 	}
 }
@@ -239,7 +245,8 @@ func (c *testCluster) proposeChange(leader topology.ReplicaID, kind ChangeKind, 
 	if kind == AddLearner {
 		c.start(id, DurableState{})
 	}
-	if _, err := c.nodes[leader].ProposeChange(Change{Kind: kind, Replica: id}); err != nil {
+	_, err := c.nodes[leader].ProposeChange(Change{Kind: kind, Replica: id})
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -249,7 +256,9 @@ func (c *testCluster) install(id, sender topology.ReplicaID) {
 	n := c.nodes[id]
 	last, membership := c.nodes[sender].AppliedState()
 	n.Install(last, membership)
-	n.disk.Base, n.disk.Membership, n.disk.Entries = last, membership, nil
+	n.disk.Base = last
+	n.disk.Membership = membership
+	n.disk.Entries = nil
 }
 
 // requireProgress connects ids, and requires that all recover and commit a new entry.

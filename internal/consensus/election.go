@@ -67,7 +67,8 @@ func (r *Replica) campaign(isTransfer bool) {
 
 func (r *Replica) requestVotes(request Message, send func(Message)) {
 	r.ballot = ballot{nonce: r.config.Random.Uint64(), grants: []topology.ReplicaID{r.id}}
-	request.Nonce, request.Position = r.ballot.nonce, r.log.last()
+	request.Nonce = r.ballot.nonce
+	request.Position = r.log.last()
 	for _, voter := range r.Membership().Voters {
 		if voter != r.id {
 			request.To = voter

@@ -119,7 +119,8 @@ func (l *entryLog) compact(index topology.LogIndex) {
 
 // reset replaces the whole log by segments that end at base.
 func (l *entryLog) reset(base Position, membership Membership) {
-	l.entries, l.memberships = nil, []Membership{membership}
+	l.entries = nil
+	l.memberships = []Membership{membership}
 	l.unwritten = 0
 	l.synced = 0
 	l.setBase(base, 0)

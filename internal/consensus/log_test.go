@@ -102,7 +102,8 @@ func TestInstallEndsACampaign(t *testing.T) {
 
 func TestSegmentOfALaterTermOrEarlierEpochIsRefused(t *testing.T) {
 	c := newCluster(t)
-	n, term := c.nodes[C], c.nodes[A].Term()
+	n := c.nodes[C]
+	term := c.nodes[A].Term()
 	if !n.CanInstall(1, term) || n.CanInstall(1, term+1) || n.CanInstall(n.Applied()+2, term) {
 		t.Fatalf("C must accept exactly the segments from term %d that leave no gap", term)
 	}
@@ -126,7 +127,8 @@ func TestCommitNoticeNamesItsTerm(t *testing.T) {
 	heartbeats := c.takeMessages(MessageHeartbeat)
 	c.restore(A, conflicting)
 	c.run(A, B, C)
-	c.isHeld, c.inFlight = nil, heartbeats
+	c.isHeld = nil
+	c.inFlight = heartbeats
 	c.requireProgress(A, B, C)
 }
 
@@ -182,7 +184,8 @@ func TestDelayedHeartbeatResponseConfirmsNoLaterRead(t *testing.T) {
 }
 
 func TestLeaderCannotRemoveItself(t *testing.T) {
-	if _, err := newCluster(t).nodes[A].ProposeChange(Change{Kind: Remove, Replica: A}); err == nil {
+	_, err := newCluster(t).nodes[A].ProposeChange(Change{Kind: Remove, Replica: A})
+	if err == nil {
 		t.Fatal("the leader removed itself, and would go on confirming reads with its own vote")
 	}
 }

@@ -11,14 +11,16 @@ import (
 
 func (c *testCluster) vouch(id topology.ReplicaID) {
 	c.t.Helper()
-	if err := c.nodes[id].Vouch(); err != nil {
+	err := c.nodes[id].Vouch()
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
 
 func (c *testCluster) requireVouchRefusal(id topology.ReplicaID, expected error) {
 	c.t.Helper()
-	if err := c.nodes[id].Vouch(); !errors.Is(err, expected) {
+	err := c.nodes[id].Vouch()
+	if !errors.Is(err, expected) {
 		c.t.Fatalf("vouching for replica %v gave error %v, expected %q", id, err, expected)
 	}
 }
@@ -200,7 +202,8 @@ func TestLateTokenMessageIsRefused(t *testing.T) {
 	c.nodes[B].BeginShutdown()
 	c.tick(electionTicks, A, B)
 	c.isHeld = nil
-	late, disk := c.takeMessages(MessageToken), c.copyDisk(B)
+	late := c.takeMessages(MessageToken)
+	disk := c.copyDisk(B)
 	c.start(B, disk)
 	c.requireProgress(A, B)
 	c.nodes[A].HandleMessage(&late[0])

@@ -90,12 +90,16 @@ func (m *Message) Append(dst []byte) []byte {
 // Decode replaces m by the next message in decoder. It reuses the capacity of
 // m.Entries, whose data aliases the decoder's buffer.
 func (m *Message) Decode(decoder *wire.Decoder, from, to topology.NodeID) {
-	m.Kind, m.Flag = MessageKind(decoder.Byte()), decoder.Bool()
+	m.Kind = MessageKind(decoder.Byte())
+	m.Flag = decoder.Bool()
 	m.From = topology.NewReplicaID(from, uint32(decoder.Uvarint()))
 	m.To = topology.NewReplicaID(to, uint32(decoder.Uvarint()))
-	m.Term, m.Lineage = topology.Term(decoder.Uvarint()), decoder.Uvarint()
-	m.Position, m.Commit = decodePosition(decoder), decodePosition(decoder)
-	m.Epoch, m.Nonce = decoder.Uvarint(), decoder.Uvarint()
+	m.Term = topology.Term(decoder.Uvarint())
+	m.Lineage = decoder.Uvarint()
+	m.Position = decodePosition(decoder)
+	m.Commit = decodePosition(decoder)
+	m.Epoch = decoder.Uvarint()
+	m.Nonce = decoder.Uvarint()
 	m.Entries = m.Entries[:0]
 	m.Memberships = nil
 	switch {

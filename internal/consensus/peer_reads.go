@@ -38,7 +38,8 @@ func (r *Replica) ReadState() ReadState {
 		}
 		for _, recorded := range r.hard.PeerLineages {
 			if recorded.Replica == follower.id {
-				state.Voters[count], count = recorded, count+1
+				state.Voters[count] = recorded
+				count = count + 1
 				break
 			}
 		}

@@ -10,7 +10,8 @@ import (
 func (c *testCluster) requirePeerRead(reader, peer topology.ReplicaID, expected topology.LogIndex) {
 	c.t.Helper()
 	state := c.nodes[peer].ReadState()
-	if index, ok := c.nodes[reader].ConfirmRead(&state); ok != (expected != 0) || ok && index != expected {
+	index, ok := c.nodes[reader].ConfirmRead(&state)
+	if ok != (expected != 0) || ok && index != expected {
 		c.t.Fatalf("%v with the state of %v confirms index %d: %v, expected index %d", reader, peer, index, ok, expected)
 	}
 }

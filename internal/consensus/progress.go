@@ -148,7 +148,8 @@ func (r *Replica) buildCommitNotice(p *progress) Position {
 
 // sendEntries fills the follower's window. One entry may exceed it.
 func (r *Replica) sendEntries(p *progress) {
-	previous, last := p.next-1, r.log.lastIndex()
+	previous := p.next - 1
+	last := r.log.lastIndex()
 	acknowledged := p.match
 	if acknowledged == 0 { // Nothing is confirmed in this term, and nothing before it is in flight.
 		acknowledged = min(previous, r.leadership.firstIndex-1)

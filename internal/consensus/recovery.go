@@ -239,7 +239,8 @@ func (r *Replica) listReportedMemberships() []Membership {
 }
 
 func (r *Replica) handlePoll(m *Message) {
-	if !r.checkLineage(m) {
+	isAccepted := r.checkLineage(m)
+	if !isAccepted {
 		return
 	}
 	r.addPollTarget(m.From)
@@ -274,7 +275,8 @@ func (r *Replica) buildReport(poll *Message) Message {
 }
 
 func (r *Replica) handleReport(m *Message) {
-	if !r.checkLineage(m) {
+	isAccepted := r.checkLineage(m)
+	if !isAccepted {
 		return
 	}
 	if r.confirmation != nil {

@@ -124,7 +124,8 @@ func TestOldDiskAndRemovedPeersFormNoSecondGroup(t *testing.T) {
 // Its reporters then return on old disks: D after its removal, and A as the one lost disk of the group.
 func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
 	c := newCluster(t)
-	oldA, oldC := c.copyDisk(A), c.copyDisk(C)
+	oldA := c.copyDisk(A)
+	oldC := c.copyDisk(C)
 	c.applyChanges([]topology.ReplicaID{A, C, D}, Change{AddLearner, D}, Change{Promote, D}, Change{Remove, B})
 	c.restore(C, oldC)
 	c.isHeld = func(m *Message) bool { return m.Kind != MessagePoll && m.Kind != MessageReport }
@@ -144,7 +145,8 @@ func TestRepeatedPollKeepsTheReportedCommit(t *testing.T) {
 
 func TestOneInformedVoterStopsOldDisksOfAFormerMembership(t *testing.T) {
 	c := newCluster(t)
-	oldA, oldB := c.copyDisk(A), c.copyDisk(B)
+	oldA := c.copyDisk(A)
+	oldB := c.copyDisk(B)
 	for _, change := range []Change{{AddLearner, D}, {Promote, D}, {Remove, B}} {
 		c.proposeChange(A, change.Kind, change.Replica)
 		c.tick(4, A, B, C, D)
@@ -241,7 +243,8 @@ func TestRebootedPeerStillDetectsAStaleWitness(t *testing.T) {
 
 func TestLatePollDoesNotRevalidateAStaleWitness(t *testing.T) {
 	c := newCluster(t)
-	old, early := c.copyDisk(C), slices.Clone(c.delivered)
+	old := c.copyDisk(C)
+	early := slices.Clone(c.delivered)
 	c.reboot(C)
 	c.tick(6, A, B, C)
 	c.commit(A, C)
@@ -279,7 +282,8 @@ func TestMajorityOfEmptyDisksWaitsForTheOperator(t *testing.T) {
 
 func TestFirstElectionNeedsEveryFounder(t *testing.T) {
 	c := newCluster(t)
-	c.committedTerms, c.lastLeaderTerm = nil, 0
+	c.committedTerms = nil
+	c.lastLeaderTerm = 0
 	clear(c.leaders)
 	for _, id := range []topology.ReplicaID{A, B, C} {
 		c.wipe(id)
@@ -337,7 +341,8 @@ func TestPromotionWaitsUntilTheLearnerHasSyncedTheMembership(t *testing.T) {
 			}
 		}
 	}
-	if _, err := leader.ProposeChange(Change{Promote, D}); !leader.IsFollowerCurrent(D) || !errors.Is(err, ErrLearnerBehind) {
+	_, err := leader.ProposeChange(Change{Promote, D})
+	if !leader.IsFollowerCurrent(D) || !errors.Is(err, ErrLearnerBehind) {
 		t.Fatalf("promotion at index %d of %d returned %v, expected %v for a current learner (current: %t)",
 			c.nodes[D].LastIndex(), index, err, ErrLearnerBehind, leader.IsFollowerCurrent(D))
 	}

@@ -191,10 +191,15 @@ func (r *Replica) HandleMessage(m *Message) {
 	}
 	isFromLeader := m.Kind == MessageAppend || m.Kind == MessageHeartbeat || m.Kind == MessageSegmentOffer || m.Kind == MessageTimeoutNow
 	// A member of an earlier epoch gets no reply, so it never learns a term that could outrank ours.
-	if EpochOf(m.Term) < EpochOf(r.hard.Term) || !isFromLeader && !r.checkLineage(m) {
+	if EpochOf(m.Term) < EpochOf(r.hard.Term) {
 		return
 	}
-	if !r.reconcileTerm(m, isFromLeader) {
+	isAccepted := isFromLeader || r.checkLineage(m)
+	if !isAccepted {
+		return
+	}
+	shouldProcess := r.reconcileTerm(m, isFromLeader)
+	if !shouldProcess {
 		return
 	}
 	if isFromLeader {
@@ -237,7 +242,9 @@ func (r *Replica) becomeFollower(term topology.Term, leader topology.ReplicaID) 
 		r.hardChanged = true
 		r.acknowledgment = acknowledgment{}
 	}
-	r.role, r.leader, r.leadership = Follower, leader, leadership{}
+	r.role = Follower
+	r.leader = leader
+	r.leadership = leadership{}
 	r.resetElectionDeadline()
 }
 

@@ -122,7 +122,11 @@ func (r *Replica) handleToken(m *Message) {
 		}
 		return
 	}
-	if r.isFrozen() || r.recovery != nil || m.Epoch != r.hard.Lineage || !r.checkLineage(m) {
+	if r.isFrozen() || r.recovery != nil || m.Epoch != r.hard.Lineage {
+		return
+	}
+	isAccepted := r.checkLineage(m)
+	if !isAccepted {
 		return
 	}
 	r.hard.PeerTokens = append(r.listTokensOfOthers(m.From), Token{m.From, m.Nonce})

@@ -243,7 +243,11 @@ func (a *Agent) install(next *Map) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	current := a.Map()
-	if a.isRemoved || next.ClusterID != current.ClusterID || !a.compareAncestryLocked(next.describeAncestry()) || next.Version <= current.Version {
+	if a.isRemoved || next.ClusterID != current.ClusterID {
+		return
+	}
+	isSameSide := a.compareAncestryLocked(next.describeAncestry())
+	if !isSameSide || next.Version <= current.Version {
 		return
 	}
 	if next.Node(a.NodeID()) == nil {
@@ -259,7 +263,8 @@ func (a *Agent) install(next *Map) {
 	}
 	for _, name := range fileNames {
 		// The file is only a cache: a node that restarts with an older map fetches the newer one.
-		if err := (identity{a.NodeID(), next}).write(a.config.FS, a.config.Directory, name); err != nil {
+		err := (identity{a.NodeID(), next}).write(a.config.FS, a.config.Directory, name)
+		if err != nil {
 			a.config.Logger.Warn("cannot save the cluster map", "file", name, "version", next.Version, "error", err)
 		}
 	}

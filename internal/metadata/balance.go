@@ -41,7 +41,8 @@ func countDomains(nodes []*nodeLoad) (zoneCount, hostCount int) {
 	zones := map[int]bool{}
 	hosts := map[int]bool{}
 	for _, node := range nodes {
-		zones[node.zoneIndex], hosts[node.hostIndex] = true, true
+		zones[node.zoneIndex] = true
+		hosts[node.hostIndex] = true
 	}
 	return len(zones), len(hosts)
 }
@@ -58,7 +59,8 @@ func (p *planner) balanceGroup(group *Group) {
 		return compareTargets(p.nodesByID[b.Node()], p.nodesByID[a.Node()], replicaDemand{})
 	})
 	for _, id := range byLoad {
-		source, others := p.nodesByID[id.Node()], p.findHosts(group.Replicas, id)
+		source := p.nodesByID[id.Node()]
+		others := p.findHosts(group.Replicas, id)
 		needsRelief := p.needsDiskRelief(source)
 		target := p.chooseTarget(group, id, func(node *nodeLoad) bool {
 			isRelief := needsRelief && node.disk.computeUtilization(demand.diskBytes)+diskUtilizationMargin < source.disk.computeUtilization(-demand.diskBytes)

@@ -62,7 +62,8 @@ func TestUnequalDisksFillTogether(t *testing.T) {
 func TestFullNodeIsEmptiedOnlyAfterDelay(t *testing.T) {
 	model := newPlanModel(t, newTestMap(4, 1, 1, 12))
 	model.diskBytes[2] = 1 << 20
-	c, start := &controller{agent: &Agent{config: Config{HealDelay: time.Hour}}}, time.Now()
+	c := &controller{agent: &Agent{config: Config{HealDelay: time.Hour}}}
+	start := time.Now()
 	for _, elapsed := range []time.Duration{0, 59 * time.Second, time.Minute} {
 		observed := model.buildObservation()
 		moves := computePlan(observed, planConstraints{fullNodes: c.trackFullNodes(observed, start.Add(elapsed))}).moves
@@ -82,13 +83,16 @@ func TestRandomClustersConverge(t *testing.T) {
 		nodeCount := 4 + random.IntN(12)
 		model := newPlanModel(t, newTestMap(nodeCount, 1+random.IntN(4), 1+random.IntN(2), 40))
 		for _, id := range model.clusterMap.listNodeIDs() {
-			model.coreCounts[id], model.diskBytes[id] = 1<<random.IntN(4), (1+random.Int64N(4))<<38
+			model.coreCounts[id] = 1 << random.IntN(4)
+			model.diskBytes[id] = (1 + random.Int64N(4)) << 38
 		}
 		meanBytes := random.Float64() * float64(nodeCount) * (1 << 39) / 120
 		for shard := range topology.ShardID(40) {
-			model.clusterMap.Group(shard).Weight, model.shardBytes[shard] = 0.25+random.ExpFloat64(), int64(meanBytes*random.ExpFloat64())
+			model.clusterMap.Group(shard).Weight = 0.25 + random.ExpFloat64()
+			model.shardBytes[shard] = int64(meanBytes * random.ExpFloat64())
 		}
-		if moveCount := model.converge(); moveCount > 120 {
+		moveCount := model.converge()
+		if moveCount > 120 {
 			t.Errorf("seed %d: %d moves of 120 replicas", seed, moveCount)
 		}
 	}
@@ -96,8 +100,10 @@ func TestRandomClustersConverge(t *testing.T) {
 
 func TestWeightsFollowHotShardsAndIgnoreFluctuations(t *testing.T) {
 	model := newPlanModel(t, newTestMap(6, 1, 1, 24))
-	random, now := rand.New(rand.NewPCG(1, 0)), time.Now()
-	appliedBytes, tracker := make([]int64, 24), weightTracker{}
+	random := rand.New(rand.NewPCG(1, 0))
+	now := time.Now()
+	appliedBytes := make([]int64, 24)
+	tracker := weightTracker{}
 	isHot := func(shard topology.ShardID) bool { return shard%2 == 0 && shard < 8 } // These start on the same three nodes.
 	runForOneHour := func() (moveCount int) {
 		for range 360 {
@@ -118,10 +124,12 @@ func TestWeightsFollowHotShardsAndIgnoreFluctuations(t *testing.T) {
 		}
 		return moveCount
 	}
-	if runForOneHour() == 0 || model.clusterMap.Group(0).Weight < 1.8 {
+	firstMoveCount := runForOneHour()
+	if firstMoveCount == 0 || model.clusterMap.Group(0).Weight < 1.8 {
 		t.Fatalf("a hot shard has weight %v, expected about 2.5, and moves", model.clusterMap.Group(0).Weight)
 	}
-	if moveCount := runForOneHour(); moveCount > 1 {
+	moveCount := runForOneHour()
+	if moveCount > 1 {
 		t.Errorf("%d moves in the second hour, expected at most 1", moveCount)
 	}
 	tracker = weightTracker{}
@@ -134,16 +142,20 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 	model := newPlanModel(t, newTestMap(3, 1, 1, 12))
 	model.clusterMap.addNode(newTestNode(3, 1, 1))
 	model.clusterMap.addNode(newTestNode(4, 1, 1))
-	group, monitor, now := model.clusterMap.Group(0), newMoveMonitor(time.Minute), time.Now()
+	group := model.clusterMap.Group(0)
+	monitor := newMoveMonitor(time.Minute)
+	now := time.Now()
 	commitIndex := topology.LogIndex(10000)
 	// countSecondsUntilStall lets the learner gain on its leader for gainSeconds, and then only keep its distance.
 	countSecondsUntilStall := func(generation uint32, gainSeconds int) int {
 		group.Move.Add = topology.NewReplicaID(4, generation)
 		for second := range 1000 {
-			now, commitIndex = now.Add(time.Second), commitIndex+10
+			now = now.Add(time.Second)
+			commitIndex = commitIndex + 10
 			observed := model.buildObservation()
 			leader := observed.findLeader(0)
-			leader.CommitIndex, leader.Progress = commitIndex, []memberProgress{{ID: group.Move.Add, MatchIndex: commitIndex - 5000 + topology.LogIndex(min(second, gainSeconds))}}
+			leader.CommitIndex = commitIndex
+			leader.Progress = []memberProgress{{ID: group.Move.Add, MatchIndex: commitIndex - 5000 + topology.LogIndex(min(second, gainSeconds))}}
 			monitor.observe(observed, now)
 			if monitor.isStalled(group) {
 				return second
@@ -151,10 +163,12 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 		}
 		return -1
 	}
-	if first, retry := countSecondsUntilStall(1, 300), countSecondsUntilStall(2, 0); first != 360 || retry != 120 {
+	first, retry := countSecondsUntilStall(1, 300), countSecondsUntilStall(2, 0)
+	if first != 360 || retry != 120 {
 		t.Fatalf("the moves stalled after %d and %d s, expected 360 and 120", first, retry)
 	}
-	group.Move, model.constraints.avoidedNodes = Move{}, monitor.findAvoidedNodes(now)
+	group.Move = Move{}
+	model.constraints.avoidedNodes = monitor.findAvoidedNodes(now)
 	model.converge()
 	if model.countReplicas(4) != 0 || model.countReplicas(5) == 0 {
 		t.Fatalf("the avoided node has %d replicas, and the other new node %d", model.countReplicas(4), model.countReplicas(5))

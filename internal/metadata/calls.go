@@ -68,7 +68,8 @@ func (p *procedure[Request, Reply]) ServeHTTP(response http.ResponseWriter, http
 		result.Reply, err = p.handle(httpRequest.Context(), request)
 	}
 	if err != nil {
-		result.Error, result.IsRefusal = err.Error(), isRefusal(err)
+		result.Error = err.Error()
+		result.IsRefusal = isRefusal(err)
 	}
 	_ = json.NewEncoder(response).Encode(result) // An error means that the caller has disconnected.
 }

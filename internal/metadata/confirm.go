@@ -21,10 +21,14 @@ func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.
 	refresh := a.RefreshMap
 	if isForMetadata {
 		refresh = a.collectMaps
-	} else if !sleep(ctx, rand.N(a.Map().scaleInterval(time.Millisecond, placementDelayPerNode))) {
-		return nil, ctx.Err()
+	} else {
+		isRunning := sleep(ctx, rand.N(a.Map().scaleInterval(time.Millisecond, placementDelayPerNode)))
+		if !isRunning {
+			return nil, ctx.Err()
+		}
 	}
-	if err := refresh(ctx); err != nil {
+	err := refresh(ctx)
+	if err != nil {
 		return nil, err
 	}
 	current := a.Map()
@@ -54,13 +58,17 @@ func (a *Agent) collectMaps(ctx context.Context) error {
 				names = append(names, node.Name)
 			}
 		}
-		switch {
-		case a.Map() != current: // It may list further nodes.
-		case len(names) <= len(current.Group(topology.MetadataShard).Replicas)/2:
+		if a.Map() != current { // It may list further nodes.
+			continue
+		}
+		if len(names) <= len(current.Group(topology.MetadataShard).Replicas)/2 {
 			return nil
-		case !sleep(ctx, current.scaleInterval(100*time.Millisecond, 2*time.Millisecond)):
+		}
+		isRunning := sleep(ctx, current.scaleInterval(100*time.Millisecond, 2*time.Millisecond))
+		if !isRunning {
 			return ctx.Err()
-		case attempt == collectAttempts:
+		}
+		if attempt >= collectAttempts {
 			return fmt.Errorf("the metadata group waits for %d nodes, among them %v: start them, or run `sensorlog node vouch %s` if this disk is current",
 				len(names), names[:min(len(names), 10)], a.config.Self.Name)
 		}

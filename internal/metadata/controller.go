@@ -69,7 +69,8 @@ func (a *Agent) runControllers(ctx context.Context) {
 			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
 		}
 		c.writer = mapWriter{loadMap: a.Map, commitMap: c.commitMap}
-		if err := c.run(termCtx); err != nil && termCtx.Err() == nil {
+		err := c.run(termCtx)
+		if err != nil && termCtx.Err() == nil {
 			c.logger.Warn("cannot start the controller", "error", err)
 		}
 		cancel()
@@ -117,7 +118,8 @@ func (c *controller) run(ctx context.Context) error {
 		c.reconcile(ctx)
 		current := a.Map()
 		interval := time.After(current.scaleInterval(time.Second, 15*time.Millisecond))
-		if !sleep(ctx, current.scaleInterval(20*time.Millisecond, 3*time.Millisecond)) {
+		isRunning := sleep(ctx, current.scaleInterval(20*time.Millisecond, 3*time.Millisecond))
+		if !isRunning {
 			return nil
 		}
 		select {

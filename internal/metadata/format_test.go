@@ -9,7 +9,8 @@ import (
 )
 
 func TestFormatIsRaisedOnceEveryNodeSupportsIt(t *testing.T) {
-	upgraded, old := &nodeReport{SupportedFormat: topology.Format2}, &nodeReport{}
+	upgraded := &nodeReport{SupportedFormat: topology.Format2}
+	old := &nodeReport{}
 	for name, test := range map[string]struct {
 		initial, expected topology.FormatVersion
 		secondReport      *nodeReport
@@ -36,7 +37,8 @@ func TestDirectoryOfNewerFormatIsRefused(t *testing.T) {
 		clusterMap := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 		clusterMap.FormatVersion = version
 		clusterMap.encode()
-		if err := (identity{1, clusterMap}).write(vfs.OS, directory, name); err != nil {
+		err := (identity{1, clusterMap}).write(vfs.OS, directory, name)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

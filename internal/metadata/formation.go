@@ -38,7 +38,8 @@ func (a *Agent) Bootstrap(ctx context.Context) error {
 			a.config.Logger.Info(reason)
 			nextLogTime = time.Now().Add(10 * time.Second)
 		}
-		if !sleep(ctx, interval/2+mathrand.N(interval)) {
+		isRunning := sleep(ctx, interval/2+mathrand.N(interval))
+		if !isRunning {
 			return ctx.Err()
 		}
 		// Any number of nodes may be waiting to join through a few seeds.
@@ -155,7 +156,8 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	seedsHash := a.hashSeeds()
 	for _, answer := range answers {
 		name := answer.Node.Name
-		shardCount, shardKey = cmp.Or(shardCount, answer.ShardCount), cmp.Or(shardKey, answer.ShardKey)
+		shardCount = cmp.Or(shardCount, answer.ShardCount)
+		shardKey = cmp.Or(shardKey, answer.ShardKey)
 		switch {
 		case answer.SeedsHash != seedsHash:
 			return nil, fmt.Errorf("founding nodes %q and %q have different --seeds", a.config.Self.Name, name)
@@ -277,7 +279,8 @@ func (a *Agent) adoptLocked(clusterMap *Map) error {
 	for _, name := range []string{identityFileName, mapFileName} {
 		// A failed write may have left the file in place, so this process must not
 		// go on answering that it is not a member.
-		if err := self.write(a.config.FS, a.config.Directory, name); err != nil {
+		err := self.write(a.config.FS, a.config.Directory, name)
+		if err != nil {
 			return refusef("saving the node's identity: %v", err)
 		}
 	}
@@ -296,7 +299,8 @@ func (a *Agent) handleJoin(ctx context.Context, request joinRequest) ([]byte, er
 	if a.engine.Load() == nil || a.Map().ClusterID != request.ClusterID {
 		return nil, errStarting
 	}
-	if err := a.requestUpdate(ctx, updateRequest{Join: &request.Node}); err != nil {
+	err := a.requestUpdate(ctx, updateRequest{Join: &request.Node})
+	if err != nil {
 		return nil, err
 	}
 	return a.Map().encoded, nil

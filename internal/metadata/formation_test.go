@@ -62,7 +62,8 @@ func newTestMachines(t *testing.T, count int) []*testMachine {
 func (m *testMachine) wipe() {
 	m.stop()
 	m.disk = memfs.New()
-	if err := m.disk.MkdirAll("/data"); err != nil {
+	err := m.disk.MkdirAll("/data")
+	if err != nil {
 		m.t.Fatal(err)
 	}
 }
@@ -72,7 +73,9 @@ func (m *testMachine) open() {
 	m.t.Helper()
 	m.stop()
 	listener := listen(m.t, m.config.Self.PeerAddress)
-	m.config.FS, m.config.Transport, m.config.Registerer = m.disk, listener, prometheus.NewRegistry()
+	m.config.FS = m.disk
+	m.config.Transport = listener
+	m.config.Registerer = prometheus.NewRegistry()
 	var err error
 	m.agent, err = NewAgent(m.config)
 	if err != nil {
@@ -154,7 +157,8 @@ func TestWipedFoundersRejoinAndFormNoSecondCluster(t *testing.T) {
 	startAll(machines[:2])
 	machines[0].requireWaitReason("1 of 3 seeds have not answered")
 	machines[2].start()
-	if actual := requireOneCluster(t, machines); actual != expected {
+	actual := requireOneCluster(t, machines)
+	if actual != expected {
 		t.Fatalf("cluster ID = %s, expected %s", actual, expected)
 	}
 }
@@ -173,7 +177,8 @@ func TestCoordinatorDoesNotTrustOldAnswer(t *testing.T) {
 		t.Fatal(err)
 	}
 	machines[2].open()
-	if actual := requireOneCluster(t, machines[:1]); actual != "existing" {
+	actual := requireOneCluster(t, machines[:1])
+	if actual != "existing" {
 		t.Fatalf("the coordinator created cluster %s beside an existing one", actual)
 	}
 }
@@ -190,7 +195,8 @@ func TestFounderDiscardsMapRequestedBeforePoll(t *testing.T) {
 		return helloReply{ClusterID: earlier.ClusterID, Map: earlier.encoded}, err
 	}}
 	sender.HandleOpen(founder.agent.helloProcedure.path, handler)
-	if reply, err := founder.agent.joinThrough(t.Context(), sender.Address()); reply.ClusterID != "earlier" || err == nil || founder.agent.Map() != nil {
+	reply, err := founder.agent.joinThrough(t.Context(), sender.Address())
+	if reply.ClusterID != "earlier" || err == nil || founder.agent.Map() != nil {
 		t.Fatalf("reply from cluster %q, error %v, map %v; expected the map to be discarded", reply.ClusterID, err, founder.agent.Map())
 	}
 }
@@ -203,7 +209,8 @@ func TestFoundersMustAgree(t *testing.T) {
 		`--shard-key "farm"`: func(config *Config) { config.ShardKey = "farm" },
 	} {
 		machines := newTestMachines(t, 3)
-		machines[0].config.ShardCount, machines[0].config.ShardKey = 8, "turbine"
+		machines[0].config.ShardCount = 8
+		machines[0].config.ShardKey = "turbine"
 		change(&machines[1].config)
 		startAll(machines)
 		machines[0].requireWaitReason(expected)
@@ -211,7 +218,8 @@ func TestFoundersMustAgree(t *testing.T) {
 }
 
 func TestForeignDirectoryAndDuplicateNameAreRefused(t *testing.T) {
-	machines, foreign := newTestMachines(t, 3), newTestMachines(t, 1)
+	machines := newTestMachines(t, 3)
+	foreign := newTestMachines(t, 1)
 	startAll(append(machines, foreign...))
 	requireOneCluster(t, machines)
 	foreignID := requireOneCluster(t, foreign)
@@ -223,7 +231,8 @@ func TestForeignDirectoryAndDuplicateNameAreRefused(t *testing.T) {
 	}
 	duplicate := foreign[0]
 	duplicate.wipe()
-	duplicate.config.Self.Name, duplicate.config.Seeds = "n2", machines[0].config.Seeds[1:]
+	duplicate.config.Self.Name = "n2"
+	duplicate.config.Seeds = machines[0].config.Seeds[1:]
 	duplicate.start()
 	if err := <-duplicate.result; !isRefusal(err) || !strings.Contains(err.Error(), "already running") {
 		t.Errorf("duplicate name: error = %v", err)
@@ -245,7 +254,8 @@ func TestPushReachesEveryRunningNode(t *testing.T) {
 	defer cancel()
 	for index, machine := range machines {
 		for index%6 != 1 && machine.agent.Map().Version != next.Version {
-			if !sleep(ctx, time.Millisecond) {
+			isRunning := sleep(ctx, time.Millisecond)
+			if !isRunning {
 				t.Fatalf("%s has not received the map", machine.config.Self.Name)
 			}
 		}

@@ -149,7 +149,8 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 		return reply.ClusterID
 	}
 	if reply.Map != nil {
-		if err := a.installEncoded(reply.Map); err != nil {
+		err := a.installEncoded(reply.Map)
+		if err != nil {
 			a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
 		}
 	}
@@ -171,10 +172,12 @@ func (a *Agent) exchangeHellos(ctx context.Context, addresses []string) {
 // checkStoredIdentity refuses a data directory of another cluster, of a removed
 // node, or of a node that is running elsewhere. It does not wait for peers that are down.
 func (a *Agent) checkStoredIdentity(ctx context.Context) error {
-	if err := a.checkNameIsFree(ctx, a.Map()); err != nil {
+	err := a.checkNameIsFree(ctx, a.Map())
+	if err != nil {
 		return err
 	}
-	if _, err := a.compareWithSeeds(ctx); err != nil {
+	_, err = a.compareWithSeeds(ctx)
+	if err != nil {
 		return err
 	}
 	select {
@@ -293,7 +296,8 @@ func (a *Agent) pushMap(ctx context.Context, encoded []byte, recipients []topolo
 	subtrees := slices.Collect(slices.Chunk(recipients, max(1, (len(recipients)+pushFanOut-1)/pushFanOut)))
 	forEachConcurrently(subtrees, func(_ int, subtree []topology.NodeID) {
 		for index, root := range subtree {
-			if _, err := a.pushProcedure.call(ctx, root, callTimeout, pushRequest{encoded, subtree[index+1:]}); err == nil {
+			_, err := a.pushProcedure.call(ctx, root, callTimeout, pushRequest{encoded, subtree[index+1:]})
+			if err == nil {
 				return
 			}
 		}

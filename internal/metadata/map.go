@@ -225,7 +225,9 @@ func FormatShard(shard topology.ShardID) string {
 // clone returns a copy to modify.
 func (m *Map) clone() *Map {
 	copied := *m
-	copied.Nodes, copied.Groups, copied.Records = slices.Clone(m.Nodes), slices.Clone(m.Groups), maps.Clone(m.Records)
+	copied.Nodes = slices.Clone(m.Nodes)
+	copied.Groups = slices.Clone(m.Groups)
+	copied.Records = maps.Clone(m.Records)
 	copied.encoded = nil
 	return &copied
 }
@@ -234,7 +236,8 @@ func (m *Map) clone() *Map {
 func (m *Map) encode() {
 	buffer := bytes.NewBuffer([]byte{byte(m.FormatVersion)})
 	writer := gzip.NewWriter(buffer)
-	if err := errors.Join(json.NewEncoder(writer).Encode(m), writer.Close()); err != nil {
+	err := errors.Join(json.NewEncoder(writer).Encode(m), writer.Close())
+	if err != nil {
 		panic(fmt.Sprintf("encoding cluster map version %d: %v", m.Version, err))
 	}
 	m.encoded = buffer.Bytes()
@@ -258,7 +261,8 @@ func decodeMap(encoded []byte) (*Map, error) {
 		return nil, fmt.Errorf("decompressing cluster map: %w", err)
 	}
 	decoded := &Map{FormatVersion: version, encoded: encoded}
-	if err := json.Unmarshal(document, decoded); err != nil {
+	err = json.Unmarshal(document, decoded)
+	if err != nil {
 		return nil, fmt.Errorf("parsing cluster map: %w", err)
 	}
 	if err := decoded.validate(); err != nil {

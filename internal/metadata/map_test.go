@@ -31,9 +31,11 @@ func newTestMap(nodeCount, zoneCount, nodesPerHost, shardCount int) *Map {
 // measureSpread returns the differences between the greatest and least replica
 // and preferred leader counts of the given nodes.
 func measureSpread(m *Map, nodes []topology.NodeID) (replicaSpread, leaderSpread int) {
-	replicaCounts, leaderCounts := map[topology.NodeID]int{}, map[topology.NodeID]int{}
+	replicaCounts := map[topology.NodeID]int{}
+	leaderCounts := map[topology.NodeID]int{}
 	for _, id := range nodes {
-		replicaCounts[id], leaderCounts[id] = 0, 0
+		replicaCounts[id] = 0
+		leaderCounts[id] = 0
 	}
 	for _, group := range m.Groups[:m.ShardCount] {
 		leaderCounts[group.Replicas[0].Node()]++
@@ -51,9 +53,11 @@ func measureSpread(m *Map, nodes []topology.NodeID) (replicaSpread, leaderSpread
 func requireSeparateDomains(t *testing.T, m *Map, expectedZoneCount int) {
 	t.Helper()
 	for _, group := range m.Groups[:m.ShardCount] {
-		zones, hosts := map[string]bool{}, map[string]bool{}
+		zones := map[string]bool{}
+		hosts := map[string]bool{}
 		for _, id := range group.Replicas {
-			zones[m.Node(id.Node()).Zone], hosts[m.Node(id.Node()).Host] = true, true
+			zones[m.Node(id.Node()).Zone] = true
+			hosts[m.Node(id.Node()).Host] = true
 		}
 		if len(group.Replicas) != ReplicationFactor || len(hosts) != ReplicationFactor || len(zones) != expectedZoneCount {
 			t.Fatalf("shard %d has replicas %v on %d hosts in %d zones, expected %d zones", group.Shard, group.Replicas, len(hosts), len(zones), expectedZoneCount)
@@ -82,8 +86,9 @@ func TestIdentitySurvivesDamageToEitherFile(t *testing.T) {
 			fileSystem := memfs.New()
 			damaged := slices.Clone(encoded)
 			damaged[offset] ^= 0x10
-			if err := errors.Join(fileSystem.MkdirAll("/data"), expected.write(fileSystem, "/data", identityFileName),
-				expected.write(fileSystem, "/data", mapFileName), vfs.WriteFileAtomically(fileSystem, "/data/"+damagedName, damaged)); err != nil {
+			err := errors.Join(fileSystem.MkdirAll("/data"), expected.write(fileSystem, "/data", identityFileName),
+				expected.write(fileSystem, "/data", mapFileName), vfs.WriteFileAtomically(fileSystem, "/data/"+damagedName, damaged))
+			if err != nil {
 				t.Fatal(err)
 			}
 			actual, err := loadIdentity(fileSystem, "/data")
@@ -99,7 +104,8 @@ func TestIdentitySurvivesDamageToEitherFile(t *testing.T) {
 
 func TestDamagedIdentityIsNotTakenForAnEmptyDirectory(t *testing.T) {
 	fileSystem := memfs.New()
-	if err := errors.Join(fileSystem.MkdirAll("/data"), vfs.WriteFileAtomically(fileSystem, "/data/identity", []byte("damaged bytes"))); err != nil {
+	err := errors.Join(fileSystem.MkdirAll("/data"), vfs.WriteFileAtomically(fileSystem, "/data/identity", []byte("damaged bytes")))
+	if err != nil {
 		t.Fatal(err)
 	}
 	if _, err := loadIdentity(fileSystem, "/data"); err == nil || errors.Is(err, fs.ErrNotExist) {

@@ -53,7 +53,8 @@ func (a *Agent) observeNodes(ctx context.Context, clusterMap *Map, nodes []topol
 	reports := map[topology.NodeID]*nodeReport{}
 	timeout := clusterMap.scaleInterval(callTimeout, 2*time.Millisecond)
 	forEachConcurrently(nodes, func(_ int, node topology.NodeID) {
-		if report, err := a.reportProcedure.call(ctx, node, timeout, struct{}{}); err == nil && report != nil {
+		report, err := a.reportProcedure.call(ctx, node, timeout, struct{}{})
+		if err == nil && report != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
 			reports[node] = report

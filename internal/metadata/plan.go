@@ -203,7 +203,8 @@ func (p *planner) planRepair(group *Group) bool {
 func (p *planner) findEvictedReplica(group *Group) topology.ReplicaID {
 	var evicted topology.ReplicaID
 	for _, id := range group.Replicas {
-		node, isDown := p.nodesByID[id.Node()], p.observed.reports[id.Node()] == nil
+		node := p.nodesByID[id.Node()]
+		isDown := p.observed.reports[id.Node()] == nil
 		isDead := isDown && node.Dead && !isMassFailure(p.downCount, p.activeCount)
 		if (isDead || node.State != NodeActive) && (evicted == 0 || isDown) {
 			evicted = id
@@ -231,7 +232,8 @@ func (p *planner) chooseSurplus(group *Group) topology.ReplicaID {
 		}
 	}
 	return slices.MaxFunc(group.Replicas, func(a, b topology.ReplicaID) int {
-		nodeA, nodeB := p.nodesByID[a.Node()], p.nodesByID[b.Node()]
+		nodeA := p.nodesByID[a.Node()]
+		nodeB := p.nodesByID[b.Node()]
 		return cmp.Or(
 			cmp.Compare(countConflicts(nodeA, p.findHosts(group.Replicas, a)), countConflicts(nodeB, p.findHosts(group.Replicas, b))),
 			compareTargets(nodeA, nodeB, replicaDemand{}))

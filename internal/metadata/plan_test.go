@@ -31,7 +31,8 @@ func newPlanModel(t *testing.T, clusterMap *Map) *planModel {
 
 func (model *planModel) markDead(nodes ...topology.NodeID) {
 	for _, id := range nodes {
-		model.down[id], model.clusterMap.Node(id).Dead = true, true
+		model.down[id] = true
+		model.clusterMap.Node(id).Dead = true
 	}
 }
 
@@ -87,7 +88,8 @@ func (model *planModel) converge() int {
 				group.Move.Add = topology.NewReplicaID(move.target, model.generation)
 			}
 			voters := slices.DeleteFunc(slices.Clone(group.members()), func(id topology.ReplicaID) bool { return id == move.remove })
-			group.Replicas, group.Move = orderVoters(group, voters), Move{}
+			group.Replicas = orderVoters(group, voters)
+			group.Move = Move{}
 			if move.shard != topology.MetadataShard {
 				moveCount++
 			}
@@ -115,7 +117,8 @@ func (model *planModel) requireEven(nodes []topology.NodeID) {
 func TestNewClusterNeedsNoMove(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 40; nodeCount++ {
 		for zoneCount := 1; zoneCount <= 4; zoneCount++ {
-			if moveCount := newPlanModel(t, newTestMap(nodeCount, zoneCount, 1, 120)).converge(); moveCount != 0 {
+			moveCount := newPlanModel(t, newTestMap(nodeCount, zoneCount, 1, 120)).converge()
+			if moveCount != 0 {
 				t.Errorf("%d nodes in %d zones: %d moves, expected none", nodeCount, zoneCount, moveCount)
 			}
 		}
@@ -130,7 +133,8 @@ func TestGrowAndShrinkWithFewMoves(t *testing.T) {
 			m.addNode(newTestNode(index, zoneCount, 1))
 		}
 		const minimumMoveCount = 9 * 30
-		if moveCount := model.converge(); moveCount > minimumMoveCount*11/10 {
+		moveCount := model.converge()
+		if moveCount > minimumMoveCount*11/10 {
 			t.Errorf("%d zones: growing took %d moves, expected about %d", zoneCount, moveCount, minimumMoveCount)
 		}
 		model.requireEven(m.listNodeIDs())
@@ -141,7 +145,8 @@ func TestGrowAndShrinkWithFewMoves(t *testing.T) {
 		for index := range 9 {
 			m.Nodes[index].State = NodeDraining
 		}
-		if moveCount := model.converge(); moveCount != minimumMoveCount {
+		moveCount = model.converge()
+		if moveCount != minimumMoveCount {
 			t.Errorf("%d zones: shrinking took %d moves, expected %d", zoneCount, moveCount, minimumMoveCount)
 		}
 		model.requireEven(m.listNodeIDs()[9:])
@@ -171,7 +176,8 @@ func TestOnlyDeadNodesAreHealed(t *testing.T) {
 	model := newPlanModel(t, newTestMap(12, 3, 1, 120))
 	model.down[5] = true
 	model.clusterMap.addNode(newTestNode(12, 3, 1))
-	if moveCount := model.converge(); moveCount != 0 {
+	moveCount := model.converge()
+	if moveCount != 0 {
 		t.Fatalf("%d moves while a node is down and not dead, expected none", moveCount)
 	}
 	model.markDead(5)
@@ -185,11 +191,13 @@ func TestOnlyDeadNodesAreHealed(t *testing.T) {
 func TestZoneOutageStartsNoMove(t *testing.T) {
 	model := newPlanModel(t, newTestMap(12, 3, 1, 120))
 	model.markDead(1, 4, 7, 10)
-	if moveCount := model.converge(); moveCount != 0 {
+	moveCount := model.converge()
+	if moveCount != 0 {
 		t.Fatalf("%d moves, expected none", moveCount)
 	}
 	model.clusterMap.Node(4).State = NodeLeaving
-	if moveCount := model.converge(); moveCount != 30 || model.countReplicas(4) != 0 {
+	moveCount = model.converge()
+	if moveCount != 30 || model.countReplicas(4) != 0 {
 		t.Fatalf("%d moves after one node was removed, expected its 30", moveCount)
 	}
 }
@@ -246,7 +254,8 @@ func TestDrainIsRefusedWithoutMajorityOrSpareNode(t *testing.T) {
 	}{{3, nil, true}, {4, nil, false}, {4, []topology.NodeID{1}, false}, {4, []topology.NodeID{2}, true}, {9, []topology.NodeID{1, 2}, true}, {9, []topology.NodeID{8, 9}, false}} {
 		model := newPlanModel(t, newTestMap(test.nodeCount, 1, 1, 12))
 		model.markDead(test.down...)
-		if err := setNodeState(model.clusterMap, model.buildObservation(), "n1", NodeDraining); isRefusal(err) != test.isRefused {
+		err := setNodeState(model.clusterMap, model.buildObservation(), "n1", NodeDraining)
+		if isRefusal(err) != test.isRefused {
 			t.Errorf("%+v: error = %v", test, err)
 		}
 	}

@@ -18,7 +18,8 @@ func (a *Agent) RefreshMap(ctx context.Context) error {
 	}
 	err := errors.New("the metadata group has no leader")
 	for isRetry := false; ; isRetry = true {
-		if leader := engine.FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]; leader != 0 {
+		leader := engine.FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]
+		if leader != 0 {
 			var encoded []byte
 			encoded, err = a.refreshProcedure.call(ctx, leader, callTimeout, a.Map().Version)
 			if err == nil {
@@ -28,7 +29,9 @@ func (a *Agent) RefreshMap(ctx context.Context) error {
 				return a.installEncoded(encoded)
 			}
 		}
-		if interval := a.Map().scaleInterval(100*time.Millisecond, 5*time.Millisecond); !sleep(ctx, interval/2+rand.N(interval)) {
+		interval := a.Map().scaleInterval(100*time.Millisecond, 5*time.Millisecond)
+		isRunning := sleep(ctx, interval/2+rand.N(interval))
+		if !isRunning {
 			return err
 		}
 	}

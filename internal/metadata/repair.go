@@ -77,7 +77,9 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			continue
 		}
 		if newest != nil {
-			recovery.survivor, recovery.Node, recovery.LastIndex = newest.ID, m.nodeName(newest.ID.Node()), newest.LastIndex
+			recovery.survivor = newest.ID
+			recovery.Node = m.nodeName(newest.ID.Node())
+			recovery.LastIndex = newest.LastIndex
 		}
 		recoveries = append(recoveries, recovery)
 	}

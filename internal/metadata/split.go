@@ -71,7 +71,8 @@ func (a *Agent) compareAncestryLocked(other ancestry) bool {
 		a.config.Logger.Error("the cluster has split, and this node is on the stale side; its replicas stop",
 			"map_version", own.Version, "present_map_version", other.Version)
 		// Without the file, the next start finds the split again.
-		if err := vfs.WriteFileAtomically(a.config.FS, filepath.Join(a.config.Directory, staleFileName), []byte(ErrStale.Error()+"\n")); err != nil {
+		err := vfs.WriteFileAtomically(a.config.FS, filepath.Join(a.config.Directory, staleFileName), []byte(ErrStale.Error()+"\n"))
+		if err != nil {
 			a.config.Logger.Warn("cannot mark the data directory as stale", "error", err)
 		}
 		a.presentAncestry = other
@@ -128,8 +129,11 @@ func (a *Agent) checkPeer(ctx context.Context, caller transport.Caller, path str
 	current := a.Map()
 	node := current.Node(caller.Node)
 	isUnexpected := caller.Node >= current.NextNodeID || node != nil && node.Dead && node.ID != a.NodeID() || !current.isOnTimelineOf(caller.MapID)
-	if isUnexpected && caller.Address != "" && a.exchangeHello(ctx, caller.Address) != current.ClusterID {
-		return fmt.Errorf("node %d has not shown a cluster map that agrees with version %d", caller.Node, current.Version)
+	if isUnexpected && caller.Address != "" {
+		clusterID := a.exchangeHello(ctx, caller.Address)
+		if clusterID != current.ClusterID {
+			return fmt.Errorf("node %d has not shown a cluster map that agrees with version %d", caller.Node, current.Version)
+		}
 	}
 	return a.CheckStale()
 }

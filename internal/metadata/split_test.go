@@ -83,7 +83,8 @@ func TestNodeThatMissedManyElectionsCatchesUp(t *testing.T) {
 		if err == nil || err.Error() != errNotController.Error() {
 			t.Fatalf("the call from machine %d gave error %v, expected %q", callerIndex, err, errNotController)
 		}
-		if lagging.exchangeHello(t.Context(), machines[1].config.Self.PeerAddress) == "" || lagging.Map().Version != present.Map().Version {
+		clusterID := lagging.exchangeHello(t.Context(), machines[1].config.Self.PeerAddress)
+		if clusterID == "" || lagging.Map().Version != present.Map().Version {
 			t.Fatalf("the lagging node has map version %d and error %v, expected version %d", lagging.Map().Version, lagging.CheckStale(), present.Map().Version)
 		}
 	}

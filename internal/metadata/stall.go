@@ -54,15 +54,18 @@ func (m *moveMonitor) observeLearner(group *Group, leader *replicaReport, now ti
 		if progress != nil && progress.isStalled {
 			next.doublings = min(progress.doublings+1, maxStallDoublings)
 		}
-		progress, m.learners[group.Shard] = next, next
+		progress = next
+		m.learners[group.Shard] = next
 	}
 	timeout := m.timeout << progress.doublings
 	if leader == nil || slices.Contains(leader.Voters, id) { // The move does not wait for its learner.
 		progress.deadline = now.Add(timeout)
 	} else if lag := uint64(leader.CommitIndex - min(leader.CommitIndex, leader.findProgress(id).MatchIndex)); lag < progress.leastLag {
-		progress.leastLag, progress.deadline = lag, now.Add(timeout)
+		progress.leastLag = lag
+		progress.deadline = now.Add(timeout)
 	} else if !progress.isStalled && !now.Before(progress.deadline) {
-		progress.isStalled, m.avoidedUntil[id.Node()] = true, now.Add(timeout)
+		progress.isStalled = true
+		m.avoidedUntil[id.Node()] = now.Add(timeout)
 	}
 }
 

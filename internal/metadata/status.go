@@ -189,7 +189,8 @@ func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) Sha
 		status.MoveWait = repairPlanner.explainWait(group)
 		status.Term = leader.Term
 		status.CommitIndex = leader.CommitIndex
-		status.WidestTag, status.IsNearSeriesLimit = leader.WidestTag, leader.IsNearSeriesLimit
+		status.WidestTag = leader.WidestTag
+		status.IsNearSeriesLimit = leader.IsNearSeriesLimit
 	}
 	if group.Move.Add != 0 {
 		status.MovingTo = m.nodeName(group.Move.Add.Node())

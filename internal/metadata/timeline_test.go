@@ -40,7 +40,8 @@ func TestStaleSideOfAForkIsFound(t *testing.T) {
 		"stale side ran before a forced recovery": {extendMap(shared, 2, 9), forceMap(extendMap(shared, 0, 3), 5)},
 		"stale side has had a forced recovery":    {forceMap(extendMap(shared, 2, 1), 5), extendMap(shared, 0, 9)},
 	} {
-		stale, present := test.stale.describeAncestry(), test.present.describeAncestry()
+		stale := test.stale.describeAncestry()
+		present := test.present.describeAncestry()
 		if !stale.isStaleForkOf(present) || present.isStaleForkOf(stale) {
 			t.Errorf("%s: the stale side is stale: %t, the present side: %t", name, stale.isStaleForkOf(present), present.isStaleForkOf(stale))
 		}

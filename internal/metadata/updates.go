@@ -45,7 +45,8 @@ type recordSwap struct {
 // Read records from Map().Records, or through Subscribe.
 func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error {
 	// An empty request fetches the committed map.
-	if err := a.requestUpdate(ctx, updateRequest{}); err != nil {
+	err := a.requestUpdate(ctx, updateRequest{})
+	if err != nil {
 		return err
 	}
 	for {
@@ -57,7 +58,8 @@ func (a *Agent) UpdateRecord(ctx context.Context, key string, change func(previo
 		if !utf8.ValidString(key) || !utf8.ValidString(next) {
 			return refusef("record %q has a key or value that is not valid UTF-8", key)
 		}
-		if err := a.requestUpdate(ctx, updateRequest{SwapRecord: &recordSwap{key, previous, next}}); !errors.Is(err, errRecordConflict) {
+		err = a.requestUpdate(ctx, updateRequest{SwapRecord: &recordSwap{key, previous, next}})
+		if !errors.Is(err, errRecordConflict) {
 			return err
 		}
 	}
@@ -75,10 +77,12 @@ func (a *Agent) requestUpdate(ctx context.Context, request updateRequest) error 
 	defer cancel()
 	lastErr := errors.New("the metadata group has no leader")
 	for isRetry := false; ; isRetry = true {
-		if leader := a.engine.Load().FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]; leader != 0 {
+		leader := a.engine.Load().FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]
+		if leader != 0 {
 			reply, err := a.updateProcedure.call(ctx, leader, operationTimeout, request)
 			if err == nil {
-				if err = a.installEncoded(reply.Map); err == nil && reply.IsRecordConflict {
+				err = a.installEncoded(reply.Map)
+				if err == nil && reply.IsRecordConflict {
 					return errRecordConflict
 				}
 				return err
@@ -87,7 +91,8 @@ func (a *Agent) requestUpdate(ctx context.Context, request updateRequest) error 
 			}
 			lastErr = err
 		}
-		if !sleep(ctx, 100*time.Millisecond) {
+		isRunning := sleep(ctx, 100*time.Millisecond)
+		if !isRunning {
 			return fmt.Errorf("updating the cluster map: %w", lastErr)
 		}
 	}

@@ -42,7 +42,10 @@ func (l *shardLoad) observe(leader *replicaReport, now time.Time) {
 		l.writtenBytes = l.writtenBytes*decay + float64(leader.AppliedBytes-l.appliedBytes)
 		l.observedSeconds = l.observedSeconds*decay + elapsed
 	}
-	l.leader, l.time, l.appliedBytes, l.diskBytes = leader.ID, now, leader.AppliedBytes, leader.DiskBytes
+	l.leader = leader.ID
+	l.time = now
+	l.appliedBytes = leader.AppliedBytes
+	l.diskBytes = leader.DiskBytes
 }
 
 func (l *shardLoad) computeRate() float64 { return l.writtenBytes / max(l.observedSeconds, 1) }
@@ -51,7 +54,8 @@ func (l *shardLoad) computeRate() float64 { return l.writtenBytes / max(l.observ
 // have a mean of 1: a quarter is fixed, a quarter follows the shard's size, and half its write rate.
 func (t *weightTracker) computeChanges(observed *observation, now time.Time) map[topology.ShardID]float64 {
 	if t.loads == nil {
-		t.loads, t.nextChange = map[topology.ShardID]shardLoad{}, now.Add(weightInterval)
+		t.loads = map[topology.ShardID]shardLoad{}
+		t.nextChange = now.Add(weightInterval)
 	}
 	for shard := range topology.ShardID(observed.clusterMap.ShardCount) {
 		if leader := observed.findLeader(shard); leader != nil {

@@ -29,7 +29,8 @@ type groupWorker struct {
 // run returns nil once the group is settled. After an error the next observation starts a new worker.
 func (w *groupWorker) run(ctx context.Context) error {
 	if w.planned != nil {
-		if err := w.beginMove(ctx); err != nil {
+		err := w.beginMove(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -64,7 +65,8 @@ func (w *groupWorker) describeGroup(ctx context.Context, group *Group) (*replica
 			}
 			return reply.Report, nil
 		}
-		if !sleep(ctx, 25*time.Millisecond) {
+		isRunning := sleep(ctx, 25*time.Millisecond)
+		if !isRunning {
 			return nil, err
 		}
 		w.leader = w.agent.engine.Load().FindLeaders(ctx, []topology.ShardID{w.shard}, true)[0]
@@ -113,7 +115,9 @@ func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader 
 		w.orphans = append(w.orphans, remove)
 		w.logger.Info("group changed", "shard", FormatShard(w.shard), "from", group.Replicas, "to", leader.Voters)
 		return false, w.updateGroup(group, func(next *Group) {
-			next.Replicas, next.Move, next.Epoch = orderVoters(group, leader.Voters), Move{}, consensus.EpochOf(leader.Term)
+			next.Replicas = orderVoters(group, leader.Voters)
+			next.Move = Move{}
+			next.Epoch = consensus.EpochOf(leader.Term)
 		})
 	}
 	for _, orphan := range w.orphans {
@@ -173,7 +177,8 @@ func (w *groupWorker) transferLeadership(ctx context.Context, group *Group, lead
 	}
 	var err error
 	for _, id := range remaining {
-		if err = w.callLeader(ctx, group, operationTransfer, id); err == nil {
+		err = w.callLeader(ctx, group, operationTransfer, id)
+		if err == nil {
 			w.lastSuccessors.Store(w.shard, id)
 			w.leader = id.Node()
 			break

@@ -105,7 +105,8 @@ func (r *directoryRun) startWrite() {
 		r.sendUpload(earlier)
 		return
 	}
-	u, turbineCount := &upload{id: fmt.Sprint("batch-", len(r.uploads))}, len(r.turbines)
+	u := &upload{id: fmt.Sprint("batch-", len(r.uploads))}
+	turbineCount := len(r.turbines)
 	for range 1 + r.random.IntN(5) {
 		turbine := r.drawTurbine()
 		reading := &fleetReading{number: len(r.readings), turbine: turbine, farm: turbine.farm}
@@ -154,7 +155,8 @@ func (r *directoryRun) writeUpload(f *frontend, u *upload) {
 	}
 	u.attemptCount++
 	u.rebuildCount = r.rebuildCount
-	callTime, body := r.now, r.encodeUpload(u)
+	callTime := r.now
+	body := r.encodeUpload(u)
 	isCold := f.startTime > r.findLastLeaderTime()
 	err := f.writer.WriteLines(&ingest.Request{Body: strings.NewReader(body), ContentLength: int64(len(body)), BatchID: u.id})
 	r.log("%s through node %d: %v\n%s", u.id, f.process.node.id, err, body)
@@ -289,9 +291,11 @@ func (r *directoryRun) startRebuild() {
 }
 
 func (r *directoryRun) startRead() {
-	name, value := "farm", r.drawFarm()
+	name := "farm"
+	value := r.drawFarm()
 	if len(r.turbines) > 0 && r.chance(0.5) {
-		name, value = "turbine", fmt.Sprint("t", r.random.IntN(len(r.turbines)+1))
+		name = "turbine"
+		value = fmt.Sprint("t", r.random.IntN(len(r.turbines)+1))
 	}
 	r.startTask(func(f *frontend) { r.readAndCheck(f, name, value) })
 }
@@ -308,7 +312,8 @@ func (r *directoryRun) readAndCheck(f *frontend, name, value string) (isAnswered
 			expected = append(expected, reading)
 		}
 	}
-	callTime, selectors := r.now, buildSelector(name, value)
+	callTime := r.now
+	selectors := buildSelector(name, value)
 	for range 3 {
 		plan, err := f.router.PlanRead(selectors, true)
 		if err != nil {
@@ -345,11 +350,13 @@ func (r *directoryRun) countPlan(plan directory.ReadPlan) {
 func (r *directoryRun) readShards(f *frontend, plan directory.ReadPlan, selectors [][]*labels.Matcher) (shards map[int]topology.ShardID, refuted *directory.Condition, ok bool) {
 	shards = map[int]topology.ShardID{}
 	for _, index := range r.random.Perm(len(plan.Shards)) {
-		shard, deadline := plan.Shards[index], time.Now().Add(time.Second)
-		leader, isRead := f.FindLeader(shard, true, deadline), false
+		shard := plan.Shards[index]
+		deadline := time.Now().Add(time.Second)
+		leader := f.FindLeader(shard, true, deadline)
+		isRead := false
 		var numbers []int
 		var failed *directory.Condition
-		if leader == 0 || !f.runOnNode(leader, deadline, func(remote *frontend) {
+		hasRun := leader != 0 && f.runOnNode(leader, deadline, func(remote *frontend) {
 			result := remote.Read(shard, true, deadline)
 			isRead = result.Err == nil
 			if isRead {
@@ -357,7 +364,8 @@ func (r *directoryRun) readShards(f *frontend, plan directory.ReadPlan, selector
 				numbers = r.listReadings(result.Snapshot, selectors)
 				result.Snapshot.Release()
 			}
-		}) || !isRead {
+		})
+		if !hasRun || !isRead {
 			return nil, nil, false
 		}
 		if failed != nil {
@@ -390,12 +398,13 @@ func (r *directoryRun) checkConditions(plan directory.ReadPlan, shard topology.S
 func (r *directoryRun) listReadings(snapshot *store.Snapshot, selectors [][]*labels.Matcher) (numbers []int) {
 	reader := snapshot.NewReader()
 	snapshot.Catalog().Select(selectors, func(selection catalog.Selection) bool {
-		if err := reader.Read(selection, row.AllTime, func(_ row.FieldIndex, timestamps []int64, values *codec.Column) error {
+		err := reader.Read(selection, row.AllTime, func(_ row.FieldIndex, timestamps []int64, values *codec.Column) error {
 			for index := range timestamps {
 				numbers = append(numbers, int(values.Value(index).Bits))
 			}
 			return nil
-		}); err != nil {
+		})
+		if err != nil {
 			r.fail("cannot read a snapshot: %v", err)
 		}
 		return true
@@ -424,13 +433,14 @@ func (r *directoryRun) checkAnswer(description string, callTime time.Duration, s
 
 // finishWrites sends every batch until it has a final answer, and then reads every name through every node.
 func (r *directoryRun) finishWrites() {
-	if !r.runUntil(healTimeout, func() bool {
+	isReached := r.runUntil(healTimeout, func() bool {
 		open := slices.DeleteFunc(slices.Clone(r.uploads), func(u *upload) bool { return u.isFinal || u.isRefused })
 		for _, u := range open[:min(len(open), 30)] {
 			r.sendUpload(u)
 		}
 		return len(open) == 0
-	}) {
+	})
+	if !isReached {
 		r.fail("some batches have no final answer %v after the faults stopped", healTimeout)
 	}
 	r.runFor(2 * writeTimeout)
@@ -455,7 +465,8 @@ func (r *directoryRun) finishWrites() {
 			}
 		}
 	}
-	if !r.runUntil(healTimeout, func() bool { return pendingCount == 0 }) {
+	isReached = r.runUntil(healTimeout, func() bool { return pendingCount == 0 })
+	if !isReached {
 		r.fail("%d reads have no answer %v after the faults stopped", pendingCount, healTimeout)
 	}
 	r.checkTurbinesHaveOneShard()

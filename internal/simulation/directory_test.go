@@ -102,12 +102,14 @@ func (r *directoryRun) startScriptedCluster() {
 
 // runTask runs body on a node, and waits for its end.
 func (r *directoryRun) runTask(id topology.NodeID, body func(f *frontend)) {
-	f, isDone := r.findFrontend(r.nodes[id-1]), false
+	f := r.findFrontend(r.nodes[id-1])
+	isDone := false
 	f.Go(func() {
 		body(f)
 		isDone = true
 	})
-	if !r.runUntil(healTimeout, func() bool { return isDone }) {
+	isReached := r.runUntil(healTimeout, func() bool { return isDone })
+	if !isReached {
 		r.fail("a task on node %d did not end within %v", id, healTimeout)
 	}
 }
@@ -176,7 +178,8 @@ func TestDeletedTurbineKeepsItsShard(t *testing.T) {
 func TestSeedDeterminesDirectoryRun(t *testing.T) {
 	for seed := range uint64(5) {
 		first, _ := runDirectorySeed(t, seed, nil)
-		if second, _ := runDirectorySeed(t, seed, nil); !maps.Equal(first, second) {
+		second, _ := runDirectorySeed(t, seed, nil)
+		if !maps.Equal(first, second) {
 			t.Errorf("seed %d: two runs counted %v and %v", seed, first, second)
 		}
 	}
@@ -321,7 +324,8 @@ func (r *directoryRun) injectFault() {
 	if r.areFaultsPaused {
 		return
 	}
-	n, duration := pick(s, s.nodes...), s.delay(pick(s, 300*time.Millisecond, 2*time.Second, 5*time.Second))
+	n := pick(s, s.nodes...)
+	duration := s.delay(pick(s, 300*time.Millisecond, 2*time.Second, 5*time.Second))
 	if leader := s.findLeader(topology.MetadataShard); leader != nil && s.chance(0.4) {
 		n = leader
 	}
@@ -360,7 +364,8 @@ func (r *directoryRun) loseTwoNodes() {
 	r.areFaultsPaused = true
 	members := r.view.founders[pick(r.simulation, topology.MetadataShard, pick(r.simulation, r.listGroups()...))]
 	order := r.random.Perm(len(members))
-	lost, lagging := []topology.NodeID{members[order[0]], members[order[1]]}, r.nodes[members[order[2]]-1]
+	lost := []topology.NodeID{members[order[0]], members[order[1]]}
+	lagging := r.nodes[members[order[2]]-1]
 	r.waitUntil(r.areNodesCurrent, func() {
 		duration := r.delay(4 * time.Second)
 		r.idleNode = pick(r.simulation, slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return slices.Contains(members, n.id) })...)

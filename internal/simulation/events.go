@@ -20,7 +20,8 @@ type eventQueue []event
 
 func (q *eventQueue) push(e event) {
 	*q = append(*q, e)
-	events, i := *q, len(*q)-1
+	events := *q
+	i := len(*q) - 1
 	for ; i > 0 && e.isBefore(&events[(i-1)/2]); i = (i - 1) / 2 {
 		events[i] = events[(i-1)/2]
 	}
@@ -28,8 +29,11 @@ func (q *eventQueue) push(e event) {
 }
 
 func (q *eventQueue) pop() event {
-	events, count := *q, len(*q)-1
-	first, last, i := events[0], events[count], 0
+	events := *q
+	count := len(*q) - 1
+	first := events[0]
+	last := events[count]
+	i := 0
 	for child := 1; child < count; child = 2*i + 1 {
 		if child+1 < count && events[child+1].isBefore(&events[child]) {
 			child++
@@ -37,9 +41,11 @@ func (q *eventQueue) pop() event {
 		if !events[child].isBefore(&last) {
 			break
 		}
-		events[i], i = events[child], child
+		events[i] = events[child]
+		i = child
 	}
-	events[i], *q = last, events[:count]
+	events[i] = last
+	*q = events[:count]
 	return first
 }
 

@@ -23,7 +23,8 @@ func (s *simulation) findLeader(shard topology.ShardID) *node {
 	var term topology.Term
 	for _, n := range s.nodes {
 		if status, ok := n.findStatus(shard); ok && status.IsLeader && status.Term > term {
-			leader, term = n, status.Term
+			leader = n
+			term = status.Term
 		}
 	}
 	return leader
@@ -99,7 +100,9 @@ func (s *simulation) failCommitMajority(duration time.Duration) {
 		return
 	}
 	order := s.random.Perm(len(voters))
-	lagging, losing, holding := s.nodes[voters[order[0]].Node()-1], s.nodes[voters[order[1]].Node()-1], s.nodes[voters[order[2]].Node()-1]
+	lagging := s.nodes[voters[order[0]].Node()-1]
+	losing := s.nodes[voters[order[1]].Node()-1]
+	holding := s.nodes[voters[order[2]].Node()-1]
 	losing.copyDisk(nil)
 	s.partition(lagging, "both ways", duration)
 	s.schedule(duration, func() {
@@ -164,7 +167,8 @@ func (s *simulation) degradeDisk(n *node, duration time.Duration) {
 		s.schedule(duration, func() { n.disk.SetCapacity(-1) })
 	case 1, 2:
 		// Errors in few kinds of operation let a job get far before it fails.
-		n.errorRate, n.errorFilter = pick(s, 0.02, 0.2, 0.5, 1), pick(s, "", "", "MANIFEST", "sync directory /data/shards", "remove", "/wal")
+		n.errorRate = pick(s, 0.02, 0.2, 0.5, 1)
+		n.errorFilter = pick(s, "", "", "MANIFEST", "sync directory /data/shards", "remove", "/wal")
 		s.record("failing disk", n.id, duration, n.errorRate, n.errorFilter)
 		if n.errorFilter != "" {
 			duration *= 3
@@ -197,7 +201,9 @@ func (n *node) changeMachine() diskCopy {
 // restoreDisk restarts the node on an old disk, and on the machine that it had then if isWitnessStale.
 func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
 	n.stop(false)
-	n.disk, n.view, n.hasLostData = old.disk.Clone(), old.view, true
+	n.disk = old.disk.Clone()
+	n.view = old.view
+	n.hasLostData = true
 	if !isWitnessStale {
 		n.s.record("old disk", n.id)
 		return
@@ -211,7 +217,9 @@ func (n *node) restoreDisk(old diskCopy, isWitnessStale bool) {
 func (n *node) wipeDisk() {
 	n.s.record("empty disk", n.id)
 	n.stop(false)
-	n.disk, n.view, n.hasLostData = memfs.New(), n.s.view, true
+	n.disk = memfs.New()
+	n.view = n.s.view
+	n.hasLostData = true
 }
 
 // chooseImpaired returns the node that may lose data now: preferred, unless another has not recovered.
@@ -312,9 +320,13 @@ func (s *simulation) heal() {
 	s.log("healing")
 	s.isHealed = true
 	s.network = network{maxDelay: time.Millisecond}
-	s.settings.maxDiskDelay, s.settings.suspendRate = time.Millisecond, 0
+	s.settings.maxDiskDelay = time.Millisecond
+	s.settings.suspendRate = 0
 	for _, n := range s.nodes {
-		n.pausedUntil, n.stalledUntil, n.errorRate, n.crashCountdown = 0, 0, 0, 0
+		n.pausedUntil = 0
+		n.stalledUntil = 0
+		n.errorRate = 0
+		n.crashCountdown = 0
 		n.disk.SetCapacity(-1)
 	}
 }

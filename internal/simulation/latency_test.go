@@ -11,12 +11,14 @@ func TestWritesDuringLeadershipTransferWaitForNoTick(t *testing.T) {
 		runScenario(t, func(s *scenario) {
 			s.runFor(time.Second)
 			s.a.process.apply(func() {
-				if err := s.a.process.host.TransferLeadership(0, s.b.id); err != nil {
+				err := s.a.process.host.TransferLeadership(0, s.b.id)
+				if err != nil {
 					s.fail("transfer: %v", err)
 				}
 			})
 			s.runFor(offset)
-			start, b := s.now, s.newReading(1)
+			start := s.now
+			b := s.newReading(1)
 			s.send(b, s.c)
 			s.waitUntil("the write commits", func() bool { return b.requests[0].appliedIndex != 0 })
 			total += s.now - start

@@ -119,7 +119,8 @@ func (model *shardModel) hasDeletion() bool {
 }
 
 func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
-	s, b := model.s, r.batch
+	s := model.s
+	b := r.batch
 	isRetention := r.floors.Readings != 0
 	switch outcome := part.Outcome; {
 	case outcome == replica.Unknown:
@@ -167,7 +168,8 @@ func (model *shardModel) checkLeader(status replica.Status) {
 		model.s.fail("replica %v leads term %d of shard %d with %d of the %d committed entries",
 			status.ID, status.Term, model.shard, status.LastIndex-1, len(model.entries))
 	}
-	model.leaders[status.Term], model.lastLeaderTerm = status.ID, max(model.lastLeaderTerm, status.Term)
+	model.leaders[status.Term] = status.ID
+	model.lastLeaderTerm = max(model.lastLeaderTerm, status.Term)
 }
 
 // seriesState holds a series' value at each slot, or nil.

@@ -46,7 +46,8 @@ func (s *simulation) stepMove() {
 		return
 	}
 	m := s.move
-	shard, committed := m.model.shard, m.model.membership
+	shard := m.model.shard
+	committed := m.model.membership
 	leader := s.findLeader(shard)
 	change := func(change replica.Change) {
 		leader.withProcess(func(host *replica.Host) { _, _ = host.ChangeMembership(shard, change) })
@@ -91,7 +92,8 @@ func (n *node) hasSettledMembership(shard topology.ShardID, expected consensus.M
 }
 
 func (s *simulation) startMove() {
-	model, target := pick(s, s.shards...), pick(s, s.nodes...)
+	model := pick(s, s.shards...)
+	target := pick(s, s.nodes...)
 	switch {
 	case model.membership.FindOnNode(target.id) != 0:
 	case len(model.membership.Voters) < 3:
@@ -120,7 +122,9 @@ func (s *simulation) createLearner(m *move) {
 		if errors.Is(err, replica.ErrReplicaExists) {
 			_ = host.DropReplica(shard, id)
 		} else if err == nil {
-			m.added, m.isSynced, m.creator = id, isSynced, m.target.process
+			m.added = id
+			m.isSynced = isSynced
+			m.creator = m.target.process
 		}
 	})
 }
@@ -166,8 +170,10 @@ func (s *simulation) updatePlacement(shard topology.ShardID, edit func([]topolog
 	without := func(nodes []topology.NodeID) []topology.NodeID {
 		return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == removed })
 	}
-	s.view.placement, s.view.founding = maps.Clone(s.view.placement), maps.Clone(s.view.founding)
-	s.view.placement[shard], s.view.founding[shard] = without(s.view.placement[shard]), without(s.view.founding[shard])
+	s.view.placement = maps.Clone(s.view.placement)
+	s.view.founding = maps.Clone(s.view.founding)
+	s.view.placement[shard] = without(s.view.placement[shard])
+	s.view.founding[shard] = without(s.view.founding[shard])
 	if edit != nil {
 		s.view.placement[shard] = edit(s.view.placement[shard])
 	}
@@ -175,7 +181,8 @@ func (s *simulation) updatePlacement(shard topology.ShardID, edit func([]topolog
 
 // restoreVotersAfterMoves copies the disks of a shard's voters, and restores them once one or two have been removed.
 func (s *simulation) restoreVotersAfterMoves() {
-	model, removalCount := pick(s, s.shards...), pick(s, 1, 2, 2)
+	model := pick(s, s.shards...)
+	removalCount := pick(s, 1, 2, 2)
 	if !s.settings.hasMoves {
 		return
 	}
@@ -183,7 +190,8 @@ func (s *simulation) restoreVotersAfterMoves() {
 	copies := map[*node]diskCopy{}
 	for _, id := range model.membership.Voters {
 		n := s.nodes[id.Node()-1]
-		voters, copies[n] = append(voters, n), n.copyDisk(nil)
+		voters = append(voters, n)
+		copies[n] = n.copyDisk(nil)
 	}
 	var check func()
 	check = func() {

@@ -80,7 +80,10 @@ func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
 		readError := func(isLinearizable bool) error {
 			var err error
 			isDone := false
-			s.read(s.c.process, readPlan{model: s.model, isLinearizable: isLinearizable, isThorough: true}, func(result error) { err, isDone = result, true })
+			s.read(s.c.process, readPlan{model: s.model, isLinearizable: isLinearizable, isThorough: true}, func(result error) {
+				err = result
+				isDone = true
+			})
 			s.waitUntil("the read ends", func() bool { return isDone })
 			return err
 		}
@@ -102,7 +105,8 @@ func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
 		purgedIndex := uint64(len(s.model.entries))
 		for _, n := range []*node{s.a, s.b} {
 			n.wipeDisk()
-			n.isAbandoned, n.downUntil = true, forever
+			n.isAbandoned = true
+			n.downUntil = forever
 			s.updatePlacement(0, nil, n.id)
 		}
 		s.waitUntil("the install has ended", func() bool { return s.forceRecovery(s.c) })
@@ -144,7 +148,8 @@ func TestForcedRecoveryTruncatesReceivedRollups(t *testing.T) {
 		lostIndex := len(s.model.entries)
 		for _, n := range []*node{s.a, s.b} {
 			n.wipeDisk()
-			n.isAbandoned, n.downUntil = true, forever
+			n.isAbandoned = true
+			n.downUntil = forever
 			s.updatePlacement(0, nil, n.id)
 		}
 		s.waitUntil("the install has ended", func() bool { return s.forceRecovery(s.c) })

@@ -45,7 +45,7 @@ var mutants = []mutant{
 	}},
 	{"grant for an earlier process counts", "consensus.TestGrantForAnEarlierProcessIsNotCounted", false, []substitution{
 		{"consensus/election.go", "m.Nonce == r.ballot.nonce", "m.Kind == MessageVoteResponse == (r.role == Candidate)"},
-		{"consensus/replica.go", "!isFromLeader && !r.checkLineage(m)", "false"},
+		{"consensus/replica.go", "isFromLeader || r.checkLineage(m)", "true"},
 	}},
 	{"install drops acknowledged entries", "consensus.TestInstallKeepsAcknowledgedEntriesAfterTheSegment", false, []substitution{
 		{"consensus/persistence.go", "if r.log.contains(last) {", "if false {"},

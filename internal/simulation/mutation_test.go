@@ -41,7 +41,8 @@ func TestMutantsAreDetected(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, m.substitutions)
 			if packageName, test, ok := strings.Cut(m.script, "."); ok {
-				if output := runMutant(t, overlay, packageName, test); !strings.Contains(output, "--- FAIL: "+test) {
+				output := runMutant(t, overlay, packageName, test)
+				if !strings.Contains(output, "--- FAIL: "+test) {
 					t.Errorf("%s did not fail:\n%s", m.script, output)
 				} else if failure := seedFailure.FindString(output); failure != "" {
 					t.Logf("%s: %s", m.name, failure)
@@ -56,7 +57,8 @@ func TestMutantsAreDetected(t *testing.T) {
 				}
 				t.Logf("%s: %s", m.name, failure[0])
 				seed, _ := strconv.ParseUint(failure[1], 10, 64)
-				if _, err := Run(seed, nil); err != nil {
+				_, err := Run(seed, nil)
+				if err != nil {
 					t.Errorf("the seed also fails without the mutation: %v", err)
 				}
 			}
@@ -72,7 +74,8 @@ func TestMutantsMatchTheSource(t *testing.T) {
 }
 
 func writeOverlay(t *testing.T, substitutions []substitution) (path string) {
-	directory, replacements := t.TempDir(), map[string]string{}
+	directory := t.TempDir()
+	replacements := map[string]string{}
 	for i, s := range substitutions {
 		original, err := filepath.Abs(filepath.Join("..", s.file))
 		if err != nil {
@@ -87,7 +90,8 @@ func writeOverlay(t *testing.T, substitutions []substitution) (path string) {
 			t.Fatalf("%s has %d occurrences of %q, expected 1 (error: %v)", s.file, count, s.original, err)
 		}
 		replacements[original] = filepath.Join(directory, fmt.Sprintf("%d.go", i))
-		if err := os.WriteFile(replacements[original], []byte(strings.Replace(string(source), s.original, s.replacement, 1)), 0o600); err != nil {
+		err = os.WriteFile(replacements[original], []byte(strings.Replace(string(source), s.original, s.replacement, 1)), 0o600)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

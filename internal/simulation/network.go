@@ -55,7 +55,8 @@ func (s *simulation) sendFrame(from, to topology.NodeID, frame []byte) bool {
 		s.schedule(delay, func() {
 			if p := target.process; p != nil {
 				p.deliver(0, func() {
-					if err := p.host.HandleFrame(from, frame); err != nil {
+					err := p.host.HandleFrame(from, frame)
+					if err != nil {
 						s.fail("node %d cannot decode a frame from node %d: %v", to, from, err)
 					}
 				})

@@ -82,12 +82,15 @@ func (n *node) start() {
 	host, err := replica.OpenHost(options, p)
 	if err != nil || n.isCrashing {
 		s.record("start failed", n.id, err)
-		n.isCrashing, n.disk = false, n.disk.Clone()
+		n.isCrashing = false
+		n.disk = n.disk.Clone()
 		s.schedule(s.delay(time.Second), n.start)
 		return
 	}
 	s.record("start", n.id)
-	p.host, n.process, n.pausedUntil = host, p, 0
+	p.host = host
+	n.process = p
+	n.pausedUntil = 0
 	p.deliver(s.delay(replica.TickInterval), p.tick)
 	p.deliver(s.delay(3*time.Second), p.refreshView)
 }
@@ -142,9 +145,11 @@ func (n *node) stop(isPowerLoss bool) {
 			}
 		}
 	}
-	n.isCrashing, n.crashCountdown = false, 0
+	n.isCrashing = false
+	n.crashCountdown = 0
 	if isPowerLoss {
-		n.disk, n.witness = n.disk.Crash(s.random), &wal.MemoryWitness{}
+		n.disk = n.disk.Crash(s.random)
+		n.witness = &wal.MemoryWitness{}
 	} else {
 		n.disk = n.disk.Clone()
 	}

@@ -17,13 +17,15 @@ func (s *simulation) runOperatorCommand(n *node) {
 	switch s.random.IntN(5) {
 	case 0:
 		n.withProcess(func(host *replica.Host) {
-			if host.TransferLeadership(model.shard, pick(s, s.nodes...).id) == nil {
+			err := host.TransferLeadership(model.shard, pick(s, s.nodes...).id)
+			if err == nil {
 				s.record("leadership transfer", n.id)
 			}
 		})
 	case 1:
 		n.withProcess(func(host *replica.Host) {
-			if isFlushed, err := host.Flush(model.shard); err == nil {
+			isFlushed, err := host.Flush(model.shard)
+			if err == nil {
 				s.record("seal outside the log", n.id)
 				_, _ = isFlushed() // The first poll seals.
 			}
@@ -37,7 +39,8 @@ func (s *simulation) runOperatorCommand(n *node) {
 
 // stopGracefully hands over leadership and leaves tokens, for some time. The node may then reboot or move, and its disk may be copied.
 func (n *node) stopGracefully() {
-	s, p := n.s, n.process
+	s := n.s
+	p := n.process
 	n.withProcess(func(host *replica.Host) {
 		host.HandOverLeadership()
 		p.deliver(s.delay(200*time.Millisecond), func() {
@@ -70,7 +73,8 @@ func (s *simulation) vouch(model *shardModel) {
 			continue
 		}
 		n.withProcess(func(host *replica.Host) {
-			if err := host.Vouch(model.shard); err != nil {
+			err := host.Vouch(model.shard)
+			if err != nil {
 				s.record("vouch refused", n.id, err)
 			} else {
 				s.record("vouch", n.id)
@@ -98,7 +102,8 @@ func (s *simulation) loseMajority() {
 	if s.isHealed {
 		return
 	}
-	if !isReadable || !model.membership.IsVoter(status.ID) || !s.forceRecovery(survivor) {
+	isAccepted := isReadable && model.membership.IsVoter(status.ID) && s.forceRecovery(survivor)
+	if !isAccepted {
 		s.schedule(100*time.Millisecond, s.loseMajority)
 		return
 	}
@@ -118,7 +123,8 @@ func (s *simulation) loseMajority() {
 		default:
 			n.wipeDisk()
 		}
-		n.isAbandoned, n.downUntil = true, forever
+		n.isAbandoned = true
+		n.downUntil = forever
 	}
 }
 
@@ -127,7 +133,8 @@ func (s *simulation) forceRecovery(survivor *node) (isAccepted bool) {
 	model := s.shards[0]
 	survivor.withProcess(func(host *replica.Host) {
 		status, _ := survivor.findStatus(model.shard)
-		if err := host.ForceRecovery(model.shard); err != nil {
+		err := host.ForceRecovery(model.shard)
+		if err != nil {
 			s.record("forced recovery refused", survivor.id, err)
 			return
 		}
@@ -135,7 +142,8 @@ func (s *simulation) forceRecovery(survivor *node) (isAccepted bool) {
 		if s.forced == nil {
 			model.truncate(status.AppliedIndex)
 		}
-		isAccepted, s.forced = true, &forcedRecovery{survivor: survivor, process: survivor.process}
+		isAccepted = true
+		s.forced = &forcedRecovery{survivor: survivor, process: survivor.process}
 	})
 	return isAccepted
 }
@@ -168,10 +176,12 @@ func (model *shardModel) truncate(index topology.LogIndex) {
 	for _, entry := range model.entries[index:] {
 		if entry.request != nil {
 			model.s.counts["write exposed to a forced recovery"]++
-			entry.request.appliedIndex, entry.request.mayBeLost = 0, true
+			entry.request.appliedIndex = 0
+			entry.request.mayBeLost = true
 		}
 	}
-	model.entries, model.visibleIndex = slices.Clip(model.entries[:index]), min(model.visibleIndex, index)
+	model.entries = slices.Clip(model.entries[:index])
+	model.visibleIndex = min(model.visibleIndex, index)
 	model.floor = 0
 	for _, entry := range model.entries {
 		if entry.request != nil {

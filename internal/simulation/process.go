@@ -63,7 +63,8 @@ func (p *process) deliver(delay time.Duration, input func()) { p.node.s.schedule
 
 // apply runs an input, and emits each kind of output at once or a little later.
 func (p *process) apply(input func()) {
-	n, s := p.node, p.node.s
+	n := p.node
+	s := p.node.s
 	input()
 	if !p.isRunning() {
 		return
@@ -88,10 +89,12 @@ func (p *process) apply(input func()) {
 		p.emitScheduledOutputs()
 		return
 	}
-	if p.host.CanSync() && !p.delayOutput(&p.isSyncDelayed) {
+	isSyncDue := p.host.CanSync() && !p.delayOutput(&p.isSyncDelayed)
+	if isSyncDue {
 		p.host.StartSync()
 	}
-	if p.host.HasFrames() && !p.delayOutput(&p.isSendDelayed) {
+	isSendDue := p.host.HasFrames() && !p.delayOutput(&p.isSendDelayed)
+	if isSendDue {
 		p.host.SendFrames()
 	}
 }
@@ -165,7 +168,8 @@ func (p *process) checkDiskOperation(operation memfs.Operation, path string) err
 		isSegmentData := operation == memfs.OperationWrite || operation == memfs.OperationSync
 		p.suspendJob(!isSegmentData || strings.Contains(path, "MANIFEST") || strings.Contains(path, "ROLLUPS"))
 	}
-	if p.countDownToCrash() {
+	isCrashing := p.countDownToCrash()
+	if isCrashing {
 		return errInjected
 	}
 	if n.errorRate > 0 && operation != memfs.OperationOpen && strings.Contains(string(operation)+" "+path, n.errorFilter) && n.s.chance(n.errorRate) {
@@ -182,7 +186,8 @@ func (p *process) suspendJob(mayHoldManifestLock bool) {
 		return
 	}
 	s.counts["job suspended"]++
-	s.suspended, p.job.mayHoldManifestLock = p.job, mayHoldManifestLock
+	s.suspended = p.job
+	p.job.mayHoldManifestLock = mayHoldManifestLock
 	limit := s.settings.maxDiskDelay
 	if s.chance(0.05) {
 		limit = time.Second
@@ -210,7 +215,8 @@ func (j *job) mayBlock(other *job) bool {
 
 // Run implements replica.Environment.
 func (p *process) Run(work, done func()) {
-	s, j := p.node.s, &job{process: p, work: work}
+	s := p.node.s
+	j := &job{process: p, work: work}
 	var start func()
 	start = func() {
 		if s.suspended != nil && s.suspended.mayBlock(j) {
@@ -242,7 +248,8 @@ func (p *process) Send(to topology.NodeID, frame []byte) bool {
 
 // Call implements replica.Environment.
 func (p *process) Call(ctx context.Context, to topology.NodeID, request []byte) ([]byte, error) {
-	s, from := p.node.s, p.node.id
+	s := p.node.s
+	from := p.node.id
 	target := s.nodes[to-1]
 	if target.process == nil || s.now < target.pausedUntil || !s.network.isOpen(from, to) || !s.network.isOpen(to, from) || s.chance(s.network.lossRate/4) {
 		s.counts["call failed"]++
@@ -262,7 +269,8 @@ type processWitness process
 func (w *processWitness) Load() (incarnation, sequence uint64, ok bool) { return w.node.witness.Load() }
 
 func (w *processWitness) Store(incarnation, sequence uint64) {
-	if !(*process)(w).countDownToCrash() {
+	isCrashing := (*process)(w).countDownToCrash()
+	if !isCrashing {
 		w.node.witness.Store(incarnation, sequence)
 	}
 }

@@ -12,9 +12,10 @@ const majorityTimeout = 10 * time.Second
 
 // checkProgress requires every shard to commit a new write, and every voter to hold exactly the committed log.
 func (s *simulation) checkProgress() {
-	if !s.runUntil(healTimeout, func() bool {
+	isReached := s.runUntil(healTimeout, func() bool {
 		return s.move == nil && (s.forced == nil || s.forced.isDone && len(s.shards[0].membership.Voters) == 3)
-	}) {
+	})
+	if !isReached {
 		s.fail("a membership change did not end within %v after the faults stopped: %+v", healTimeout, s.move)
 	}
 	s.checkShardProgress(s.shards)
@@ -22,7 +23,8 @@ func (s *simulation) checkProgress() {
 
 func (s *simulation) checkShardProgress(models []*shardModel) {
 	for _, model := range models {
-		if !s.commitProbe(model, healTimeout) {
+		hasCommitted := s.commitProbe(model, healTimeout)
+		if !hasCommitted {
 			s.fail("shard %d made no progress within %v after the faults stopped", model.shard, healTimeout)
 		}
 		s.awaitConvergence(model)
@@ -69,7 +71,8 @@ func (s *simulation) checkProgressWithMajority() {
 	if !voters[1].hasLostData { // A restart could uncover corruption.
 		voters[1].stop(false)
 	}
-	if s.commitProbe(model, majorityTimeout) {
+	hasCommitted := s.commitProbe(model, majorityTimeout)
+	if hasCommitted {
 		s.counts["commit by a bare majority"]++
 		return
 	}
@@ -92,14 +95,16 @@ func (s *simulation) commitProbe(model *shardModel, timeout time.Duration) bool 
 			return true
 		}
 		r := &request{lines: s.drawLines(0)[:1]}
-		r.lines[0].slot, r.lines[0].fields = slotCount-1, r.lines[0].fields[:1]
+		r.lines[0].slot = slotCount - 1
+		r.lines[0].fields = r.lines[0].fields[:1]
 		s.send(s.newBatch(true, []*shardModel{model}, r), pick(s, s.nodes...))
 		return false
 	})
 }
 
 func (s *simulation) awaitConvergence(model *shardModel) {
-	if !s.runUntil(healTimeout, func() bool { return s.hasConverged(model) }) {
+	isReached := s.runUntil(healTimeout, func() bool { return s.hasConverged(model) })
+	if !isReached {
 		s.fail("the replicas of shard %d did not converge within %v after the faults stopped", model.shard, healTimeout)
 	}
 }

@@ -38,7 +38,8 @@ type readPlan struct {
 
 // startRead reads one shard on one node. It often picks a node that believes that it leads, rightly or not.
 func (s *simulation) startRead() {
-	plan, n := readPlan{model: pick(s, s.shards...), isLinearizable: s.chance(0.6)}, pick(s, s.nodes...)
+	plan := readPlan{model: pick(s, s.shards...), isLinearizable: s.chance(0.6)}
+	n := pick(s, s.nodes...)
 	if s.chance(0.2) {
 		plan.holdTime = s.delay(time.Second)
 	}
@@ -53,7 +54,8 @@ func (s *simulation) startRead() {
 			case other == leader || s.chance(0.3):
 				n = leader
 			case s.chance(0.5):
-				n, plan.peer = leader, other
+				n = leader
+				plan.peer = other
 			default:
 				plan.peer = leader
 			}
@@ -71,7 +73,8 @@ func (s *simulation) startRead() {
 
 // read requires the answer to be exactly a committed prefix, which for a linearizable read holds all that was visible before.
 func (s *simulation) read(p *process, plan readPlan, done func(error)) {
-	model, forced := plan.model, s.forced
+	model := plan.model
+	forced := s.forced
 	var minIndex topology.LogIndex
 	if plan.isLinearizable {
 		minIndex = model.visibleIndex
@@ -232,7 +235,9 @@ var aggregateQuery = query{
 				dst = append(dst, point{timestamp: start, first: value.Float64()})
 			}
 			bucket := &dst[len(dst)-1]
-			bucket.count, bucket.sum, bucket.max = bucket.count+1, bucket.sum+value.Float64(), max(bucket.max, value.Float64())
+			bucket.count = bucket.count + 1
+			bucket.sum = bucket.sum + value.Float64()
+			bucket.max = max(bucket.max, value.Float64())
 		}
 		return dst
 	},
@@ -249,7 +254,8 @@ func appendReadings(dst []point, series *seriesState, floors store.Floors) []poi
 
 // compare runs the query on every series, and describes the first one whose answer differs from state.
 func (q query) compare(snapshot *store.Snapshot, state *shardState) (difference string, err error) {
-	names, reader := snapshot.Catalog(), snapshot.NewReader()
+	names := snapshot.Catalog()
+	reader := snapshot.NewReader()
 	var selections [turbineCount]*catalog.Selection
 	names.Select(everySeries, func(selection catalog.Selection) bool {
 		selection.Fields = slices.Clone(selection.Fields)
@@ -260,11 +266,12 @@ func (q query) compare(snapshot *store.Snapshot, state *shardState) (difference 
 	var expected []point
 	for turbine, selection := range selections {
 		if selection != nil {
-			if err := q.run(reader, *selection, func(index row.FieldIndex, p point) {
+			err := q.run(reader, *selection, func(index row.FieldIndex, p point) {
 				field := parseOrdinal(names.FieldName(selection.Source, index))
 				p.value.Text = slices.Clone(p.value.Text)
 				actual[field] = append(actual[field], p)
-			}); err != nil {
+			})
+			if err != nil {
 				return "", err
 			}
 		}

@@ -65,7 +65,8 @@ func TestReceivedSegmentOutranksTheFollowersOwn(t *testing.T) {
 			}
 			return opened
 		}
-		follower, leader := openStore(2), openStore(3)
+		follower := openStore(2)
+		leader := openStore(3)
 		check(leader.Compact(t.Context()))
 		pinned := leader.PinSegment(1)
 		content := make([]byte, pinned.Descriptor().Bytes())
@@ -159,11 +160,13 @@ func TestSegmentInTransferOutlivesMergesUntilItsLeaseEnds(t *testing.T) {
 			s.fail("the script needs a described segment and a merge; error: %v", err)
 		}
 		arguments := []uint64{uint64(descriptor.First), uint64(descriptor.Last.Index), 0, 0, uint64(descriptor.Bytes())}
-		if chunk, err := call(1, arguments...); int64(len(chunk)) != descriptor.Bytes() || err != nil {
+		chunk, err := call(1, arguments...)
+		if int64(len(chunk)) != descriptor.Bytes() || err != nil {
 			s.fail("read %d of %d bytes of the merged segment: %v", len(chunk), descriptor.Bytes(), err)
 		}
 		s.runFor(40 * time.Second)
-		if _, err := call(1, arguments...); err == nil {
+		_, err = call(1, arguments...)
+		if err == nil {
 			s.fail("an absent follower still pins the segment")
 		}
 	})
@@ -199,7 +202,8 @@ func TestInstallSurvivesACrashAtEachOperation(t *testing.T) {
 			isFlushed, _ := s.findLeader(0).process.host.Flush(0)
 			s.waitUntil("the segment is written", func() bool { isDone, _ := isFlushed(); return isDone })
 			s.writeLines(1)
-			witness, p := s.a.witness, s.a.process
+			witness := s.a.witness
+			p := s.a.process
 			s.a.crashCountdown = crashIndex
 			s.setIsolated(s.a, false)
 			s.waitUntil("the node crashes", func() bool {
@@ -221,7 +225,8 @@ func TestInstallSurvivesACrashAtEachOperation(t *testing.T) {
 
 func TestLaterWriteWinsWhenAFlushOverlapsAMerge(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.settings.suspendRate, s.settings.maxDiskDelay = 0.5, 10*time.Millisecond
+		s.settings.suspendRate = 0.5
+		s.settings.maxDiskDelay = 10 * time.Millisecond
 		s.repeat(20*time.Millisecond, func() { s.send(s.newReading(s.random.IntN(slotCount)), s.a) })
 		s.repeat(20*time.Millisecond, s.startRead)
 		s.runFor(20 * time.Second)
@@ -320,7 +325,8 @@ func TestForcedRecoveryDiscardsADownloadOfTheOldEpoch(t *testing.T) {
 		s.writeLines(60)
 		s.setIsolated(s.c, false)
 		s.waitUntil("a chunk arrives", func() bool { return s.c.process.host.Counters().ReceivedSegmentBytes > 0 })
-		s.a.isAbandoned, s.b.isAbandoned = true, true
+		s.a.isAbandoned = true
+		s.b.isAbandoned = true
 		s.b.stop(false)
 		s.b.downUntil = forever
 		s.forceRecovery(s.c)

@@ -31,7 +31,7 @@ func runScenarioOnNodes(t *testing.T, nodeCount int, script func(*scenario)) {
 	}
 	s.settings = settings{nodeCount: nodeCount, shardCount: 1, sealBytes: 1 << 10, maxDiskDelay: time.Millisecond, clockRate: 1}
 	s.network.maxDelay = time.Millisecond
-	if err := s.catchViolation(func() {
+	err := s.catchViolation(func() {
 		s.startCluster()
 		placement := s.view.placement[0]
 		sc := &scenario{s, s.shards[0], s.nodes[placement[0]-1], s.nodes[placement[1]-1], s.nodes[placement[2]-1]}
@@ -41,7 +41,8 @@ func runScenarioOnNodes(t *testing.T, nodeCount int, script func(*scenario)) {
 		script(sc)
 		s.heal()
 		s.checkProgress()
-	}); err != nil {
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -61,7 +62,8 @@ func (s *scenario) setIsolated(n *node, isIsolated bool) {
 		if isIsolated {
 			count = 1
 		}
-		s.network.cuts[n.id][id], s.network.cuts[id][n.id] = count, count
+		s.network.cuts[n.id][id] = count
+		s.network.cuts[id][n.id] = count
 	}
 }
 

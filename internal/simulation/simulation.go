@@ -189,7 +189,8 @@ func (s *simulation) startCluster() {
 		}
 		s.shards = append(s.shards, newShardModel(s, shard, s.view.placement[shard]))
 	}
-	s.view.founders, s.view.founding = s.view.placement, s.view.placement
+	s.view.founders = s.view.placement
+	s.view.founding = s.view.placement
 	s.log("settings %+v, network %+v, placement %v", s.settings, s.network, s.view.placement)
 	for i := range s.settings.nodeCount {
 		s.nodes = append(s.nodes, newNode(s, topology.NodeID(i+1)))

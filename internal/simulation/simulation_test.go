@@ -34,7 +34,8 @@ var rarePaths = []string{
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *traceSeed != 0 {
-		if _, err := Run(*traceSeed, os.Stdout); err != nil {
+		_, err := Run(*traceSeed, os.Stdout)
+		if err != nil {
 			t.Fatal(err)
 		}
 		return

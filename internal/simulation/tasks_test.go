@@ -41,14 +41,16 @@ type frontend struct {
 func (f *frontend) resumeTask(t *task) {
 	time.Sleep(time.Until(f.run.startTime.Add(f.run.now)))
 	f.run.currentTask = t
-	if _, isRunning := t.resume(); !isRunning {
+	_, isRunning := t.resume()
+	if !isRunning {
 		delete(f.run.tasks, t)
 	}
 }
 
 // await suspends the current task until start's callback is called, or timeout has passed. It reports which came first.
 func (f *frontend) await(timeout time.Duration, start func(finish func())) (isFinished bool) {
-	t, isResumed := f.run.currentTask, false
+	t := f.run.currentTask
+	isResumed := false
 	resume := func(hasFinished bool) func() {
 		return func() {
 			if !isResumed {
@@ -60,7 +62,8 @@ func (f *frontend) await(timeout time.Duration, start func(finish func())) (isFi
 	}
 	f.process.deliver(max(timeout, 0), resume(false))
 	start(func() { f.process.deliver(0, resume(true)) })
-	if !t.yield(struct{}{}) {
+	isResumed = t.yield(struct{}{})
+	if !isResumed {
 		panic(errTaskEnded)
 	}
 	return isFinished
@@ -71,7 +74,8 @@ func (f *frontend) Go(body func()) {
 		t := &task{}
 		t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 			defer func() {
-				if cause := recover(); cause != nil && cause != any(errTaskEnded) {
+				cause := recover()
+				if cause != nil && cause != any(errTaskEnded) {
 					panic(cause)
 				}
 			}()
@@ -135,7 +139,8 @@ func (f *frontend) Write(parts []replica.Part, deadline time.Time) {
 }
 
 func (f *frontend) Read(shard topology.ShardID, isLinearizable bool, deadline time.Time) replica.ReadResult {
-	result, isAbandoned := replica.ReadResult{Err: errInjected}, false
+	result := replica.ReadResult{Err: errInjected}
+	isAbandoned := false
 	f.await(time.Until(deadline), func(finish func()) {
 		f.process.host.StartRead(&replica.Read{Shards: []topology.ShardID{shard}, IsLinearizable: isLinearizable, Done: func(results []replica.ReadResult) {
 			if isAbandoned && results[0].Err == nil {
@@ -163,7 +168,8 @@ func (f *frontend) FindLeader(shard topology.ShardID, refresh bool, deadline tim
 
 func (f *frontend) Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
 	var reply []byte
-	if !f.runOnNode(node, deadline, func(remote *frontend) { reply = remote.server.HandleCall(request) }) {
+	hasRun := f.runOnNode(node, deadline, func(remote *frontend) { reply = remote.server.HandleCall(request) })
+	if !hasRun {
 		return nil, errInjected
 	}
 	return reply, nil
@@ -171,7 +177,8 @@ func (f *frontend) Call(node topology.NodeID, request []byte, deadline time.Time
 
 // runOnNode runs body as a task of node. The request or the reply may be lost or late.
 func (f *frontend) runOnNode(node topology.NodeID, deadline time.Time, body func(remote *frontend)) (isAnswered bool) {
-	s, self := f.run.simulation, f.process.node.id
+	s := f.run.simulation
+	self := f.process.node.id
 	send := func(from, to topology.NodeID, receive func()) {
 		switch {
 		case from == to:

@@ -101,7 +101,8 @@ func (s *simulation) newBatch(hasID bool, models []*shardModel, requests ...*req
 	b := &batch{number: uint64(len(s.batches) + 1), hasID: hasID, requests: requests}
 	b.key = row.BatchKey{ID: b.number * 0x9e3779b97f4a7c15, Content: b.number * 0xc2b2ae3d27d4eb4f}
 	for i, r := range requests {
-		r.batch, r.model = b, models[i]
+		r.batch = b
+		r.model = models[i]
 		for _, l := range r.lines {
 			b.key.MaxTimestamp = max(b.key.MaxTimestamp, convertSlot(l.slot))
 		}
@@ -111,7 +112,8 @@ func (s *simulation) newBatch(hasID bool, models []*shardModel, requests ...*req
 }
 
 func (s *simulation) drawBatch() *batch {
-	today, models := s.findToday(), []*shardModel{pick(s, s.shards...)}
+	today := s.findToday()
+	models := []*shardModel{pick(s, s.shards...)}
 	switch {
 	case s.chance(0.03):
 		first := s.random.IntN(today + 1)
@@ -146,7 +148,9 @@ func (s *simulation) startWrite() {
 		s.send(s.drawBatch(), n)
 	case earlier.rival == nil && len(earlier.requests) == 1 && s.chance(0.2):
 		b := s.newBatch(true, []*shardModel{earlier.requests[0].model}, &request{lines: s.drawLines(len(s.batches) + 1)})
-		b.key.ID, b.rival, earlier.rival = earlier.key.ID, earlier, b
+		b.key.ID = earlier.key.ID
+		b.rival = earlier
+		earlier.rival = b
 		s.send(b, n)
 	default:
 		s.counts["client retry"]++
@@ -161,21 +165,24 @@ func (s *simulation) send(b *batch, n *node) {
 	}
 	p.deliver(0, func() {
 		write := &replica.Write{IsBackfill: s.chance(0.1)}
-		named, epochs := make([][]line, len(b.requests)), make([]uint32, len(b.requests))
+		named := make([][]line, len(b.requests))
+		epochs := make([]uint32, len(b.requests))
 		for i, r := range b.requests {
 			cache := &p.caches[r.model.shard]
 			part := replica.Part{Shard: r.model.shard, Term: b.term}
 			part.Command, named[i] = r.encode(cache)
 			r.model.requests[string(part.Command)] = r
 			r.sendCount++
-			write.Parts, epochs[i] = append(write.Parts, part), cache.epoch
+			write.Parts = append(write.Parts, part)
+			epochs[i] = cache.epoch
 		}
 		if len(write.Parts) > 1 {
 			s.counts["write to several shards"]++
 		}
 		write.Done = func() {
 			for i, r := range b.requests {
-				part, cache := &write.Parts[i], &p.caches[r.model.shard]
+				part := &write.Parts[i]
+				cache := &p.caches[r.model.shard]
 				s.log("batch %d to shard %d through node %d: outcome %d %s", b.number, part.Shard, n.id, part.Outcome, part.Reason)
 				r.model.checkOutcome(r, part)
 				if part.Outcome == replica.StaleEpoch && part.Epoch != cache.epoch {
@@ -224,7 +231,8 @@ func (r *request) encode(cache *sourceCache) (command []byte, named []line) {
 			continue
 		}
 		key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: fmt.Sprint("t", l.turbine)}})
-		command, named = row.AppendNamedRow(command, key, convertSlot(l.slot), l.fields...), append(named, l)
+		command = row.AppendNamedRow(command, key, convertSlot(l.slot), l.fields...)
+		named = append(named, l)
 	}
 	header.HasNamedRows = len(named) > 0
 	row.PutBatchHeader(command, header)
