@@ -10,6 +10,7 @@
 #   NODES             sensorlog nodes (default: 3)
 #   WRITE_NODES       nodes that receive requests, from the first (default: all)
 #   FAULT             pause:AT:SECONDS, kill:AT:SECONDS or erase:AT:SECONDS, on the last sensorlog node.
+#                     cold:AT:SECONDS kills all nodes, and drops their files from the page cache.
 #                     Further ones, after commas, hit the nodes before it; AT counts from the previous one's end
 #   RESIZE            NODES:AT grows the cluster to NODES, shrinks it back, and restarts each node, from second AT on
 #   HISTORY_END       RFC 3339 time; first loads the year of the history profile that ends then
@@ -25,8 +26,8 @@ source "$repository/bench/resize.sh"
 
 set_up_benchmark 'sensorlog|victoria-metrics|influxdb' "${1:-}"
 shift
-[[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:((pause|kill|erase):[0-9]+:[0-9]+,?)+$ ]] ||
-	fail "FAULT is '$FAULT', expected pause, kill or erase, then :AT:SECONDS, with a sensorlog server"
+[[ -z ${FAULT:-} || $kind:$FAULT =~ ^sensorlog:((pause|kill|erase|cold):[0-9]+:[0-9]+,?)+$ ]] ||
+	fail "FAULT is '$FAULT', expected pause, kill, erase or cold, then :AT:SECONDS, with a sensorlog server"
 [[ -z ${RESIZE:-} || $kind:$RESIZE =~ ^sensorlog:[0-9]+:[0-9]+$ ]] || fail "RESIZE is '$RESIZE', expected NODES:AT, with a sensorlog server"
 
 "start_${kind//-/_}"
@@ -48,6 +49,15 @@ inject_fault() {
 		kill -STOP "${server_pids[index]}"
 		wait_for_seconds "$length"
 		kill -CONT "${server_pids[index]}"
+	elif [[ $action == cold ]]; then
+		kill -KILL "${server_pids[@]}"
+		wait "${server_pids[@]}" 2>/dev/null || true
+		# With count=0, dd drops the whole file.
+		find "$data_directory"/n[0-9]* -type f -print0 | xargs -0 -P 8 -I {} dd if={} iflag=nocache count=0 status=none
+		wait_for_seconds "$length"
+		for index in "${!server_pids[@]}"; do
+			start_sensorlog_node "$index"
+		done
 	else
 		kill -KILL "${server_pids[index]}"
 		wait "${server_pids[index]}" 2>/dev/null || true

@@ -49,3 +49,7 @@ The earlier run had 14 pauses, which cause the worst latencies, so the tails are
 
 The WAL and the merge backlog stayed level. Files and median memory each grew by about 15% while the data grew 3.4 times. No process lived for more than 20 minutes, so a slow leak would not have shown.
 Goroutines stepped up at the first pause, in minute 22, and then did not grow; idle client connections are the likely cause, which was not checked. The WAL is half as large again as at 58e15c9.
+
+**The step in goroutines** was reproduced with one pause at 10 M/s: 194 before it and 388 afterwards, of which 139 and 325 waited for a client's next request. While writes stall, an open-loop client opens a connection for each
+new batch, and the benchmark's client never closed one. The server does after 10 minutes, and the soak's faults came more often. It is no leak: each connection is charged to the memory budget, and idle ones are closed first when that is short.
+The benchmark's client now closes a connection after 30 s without use.

@@ -63,4 +63,4 @@ on 32 cores. The target was 1 GB/s.
 
 Uncached replay misses the target in most runs. Plain `dd` has the same slow mode, and so do buffered writes above, which
 suggests that the cost is the virtual machine's page allocation. Direct reads are steadier, but have a third of the buffered
-peak, so replay stays buffered. Try them with several requests in flight if restarts prove slow.
+peak, so replay stays buffered. Restarts did prove slow, and replay now reads directly with several requests in flight: [restart.md](restart.md).

@@ -57,10 +57,13 @@ type httpClient struct {
 	probes      sync.WaitGroup
 }
 
+// idleConnectionTimeout closes the connections that a stall has opened, each of which costs the server a goroutine.
+const idleConnectionTimeout = 30 * time.Second
+
 func newHTTPClient(target Target) *httpClient {
 	c := &httpClient{Target: target, unreachable: make([]atomic.Bool, len(target.URLs))}
 	c.client = &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: target.TLS, MaxIdleConnsPerHost: maximumBatchesInFlight, DisableCompression: true},
+		Transport:     &http.Transport{TLSClientConfig: target.TLS, MaxIdleConnsPerHost: maximumBatchesInFlight, IdleConnTimeout: idleConnectionTimeout, DisableCompression: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	c.probeCtx, c.stopProbes = context.WithCancel(context.Background())
