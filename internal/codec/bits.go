@@ -74,17 +74,22 @@ func loadBits(data []byte, bitOffset uint64) uint64 {
 // input is a cursor over one block. It keeps the first error, after which it is
 // at the end and reads return zeros.
 //
-// Invariant: offset <= end and len(data) == end+paddingBytes.
+// Invariant: offset <= end and len(data) == end+paddingBytes. The padding has any content.
 type input struct {
-	data        []byte
-	offset, end int
-	err         error
+	data, buffer []byte
+	offset, end  int
+	err          error
 }
 
+// loadInput copies src unless its spare capacity can serve as the padding.
 func (in *input) loadInput(src []byte) {
-	in.data, _ = extendSlice(in.data[:0], len(src)+paddingBytes)
-	*(*[paddingBytes]byte)(in.data[len(src):]) = [paddingBytes]byte{}
-	copy(in.data, src)
+	if cap(src)-len(src) >= paddingBytes {
+		in.data = src[:len(src)+paddingBytes]
+	} else {
+		in.buffer, _ = extendSlice(in.buffer[:0], len(src)+paddingBytes)
+		in.data = in.buffer
+		copy(in.data, src)
+	}
 	in.offset = 0
 	in.end = len(src)
 	in.err = nil

@@ -50,7 +50,7 @@ type Encoder struct {
 }
 
 // Decoder decodes blocks. The zero value is ready, and it stops allocating once
-// its buffers have grown. It is not safe for concurrent use.
+// its buffers have grown. It is not safe for concurrent use. It may read, and then ignores, the spare capacity of a block.
 type Decoder struct {
 	input
 	arena   arena

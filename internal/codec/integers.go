@@ -71,7 +71,8 @@ func isConstant(values []uint64) bool {
 // appendPredicted appends at least two values as a predictor and its residuals.
 func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte {
 	fixed := e.choosePrediction(values)
-	residuals := e.computeResiduals(values, fixed)
+	residuals := new(residualCodes)
+	e.computeResiduals(residuals, values, fixed)
 	if residuals.nonzeroCount == 0 {
 		return fixed.appendHeader(dst, coderZero)
 	}
@@ -84,7 +85,7 @@ func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte
 		}
 	}
 	start := len(dst)
-	if e.Effort == Compact && e.tryLinearModel(values, fixed, &residuals) {
+	if e.Effort == Compact && e.tryLinearModel(values, fixed, residuals) {
 		dst = prediction{predictor: predictLinear, first: values[0]}.appendHeader(dst, 0)
 		for _, coefficient := range &e.model {
 			dst = appendSigned(dst, uint64(coefficient))
@@ -98,7 +99,7 @@ func (e *Encoder) appendPredicted(dst []byte, values []uint64, depth int) []byte
 }
 
 // prefersSparse reports whether listing the nonzero residuals is smaller than coding all.
-func (e *Encoder) prefersSparse(residuals residualCodes) bool {
+func (e *Encoder) prefersSparse(residuals *residualCodes) bool {
 	count := len(residuals.codes)
 	zeroCount := len(residuals.codes) - residuals.nonzeroCount
 	// A Rice code spends about the mean bit length of the nonzero codes on each zero.
@@ -110,7 +111,7 @@ func (e *Encoder) prefersSparse(residuals residualCodes) bool {
 		2*zeroCount*residuals.totalBits > (5*count+2*headerBits)*residuals.nonzeroCount
 }
 
-func (e *Encoder) appendSparse(dst []byte, residuals residualCodes, depth int) []byte {
+func (e *Encoder) appendSparse(dst []byte, residuals *residualCodes, depth int) []byte {
 	count := residuals.nonzeroCount
 	gaps := e.arena.words.allocate(count + vectorLanes)
 	nonzeros := e.arena.words.allocate(count)
@@ -143,7 +144,7 @@ func (d *Decoder) readSparse(residuals []uint64, depth int) {
 
 // findCommonFactor returns the greatest common divisor of the residuals and their quotients, or 1
 // if dividing by it would not save its own bytes.
-func (e *Encoder) findCommonFactor(residuals residualCodes) (factor uint64, quotients []uint64) {
+func (e *Encoder) findCommonFactor(residuals *residualCodes) (factor uint64, quotients []uint64) {
 	codes := residuals.codes
 	factor = residuals.leastCode>>1 + residuals.leastCode&1
 	// A few residuals usually show that there is no factor.

@@ -102,7 +102,8 @@ func (e *Encoder) tryLinearModel(values []uint64, fixed prediction, best *residu
 		predictions[index] = e.filter.predictPrefix(values, index)
 	}
 	kernels.applyFilter(predictions[historyLength:], values, &e.filter)
-	residuals := computeCodes(predictions[1:], values[1:], predictions[1:], math.MaxUint64, 0)
+	var residuals residualCodes
+	residuals.compute(predictions[1:], values[1:], predictions[1:], math.MaxUint64, 0)
 	const coefficientBits = 2 * 8 * regressorCount
 	if residuals.totalBits+coefficientBits >= best.totalBits {
 		return false

@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"math"
 	"math/bits"
 )
 
@@ -64,14 +63,18 @@ func selectPrediction(values []uint64, center, drift uint64, centerBits, deltaBi
 	// is only sampling noise must not win, so it also pays 1/8 bit per value.
 	centerBits += weight * measureResidual(values[0]-center)
 	driftBits += weight * (8*measureSigned(drift) + (len(values)-1)/8)
-	switch {
-	case centerBits < min(deltaBits, driftBits):
-		return prediction{predictor: predictCenter, first: values[0], offset: center}
-	case driftBits < deltaBits:
-		return prediction{predictor: predictDrift, first: values[0], offset: drift}
-	default:
-		return prediction{predictor: predictDelta, first: values[0]}
+	// These conditions are unpredictable, and compile to conditional moves.
+	chosen := uint64(predictDelta)
+	var offset uint64
+	if driftBits < deltaBits {
+		chosen = uint64(predictDrift)
+		offset = drift
 	}
+	if centerBits < min(deltaBits, driftBits) {
+		chosen = uint64(predictCenter)
+		offset = center
+	}
+	return prediction{predictor: predictor(chosen), first: values[0], offset: offset}
 }
 
 // predictorSampleBits is the base 2 logarithm of the greatest sample size.
@@ -98,16 +101,14 @@ func computeMedian(a, b, c uint64) uint64 {
 func measureResidual(residual uint64) int { return bits.Len64(encodeZigzag(residual)) }
 
 // computeResiduals applies a fixed predictor to values.
-func (e *Encoder) computeResiduals(values []uint64, p prediction) residualCodes {
-	if p.predictor == predictCenter {
-		return computeCodes(e.arena.words.allocate(len(values)), values, values, 0, p.offset)
-	}
-	return computeCodes(e.arena.words.allocate(len(values)-1), values[1:], values, math.MaxUint64, p.offset)
+func (e *Encoder) computeResiduals(dst *residualCodes, values []uint64, p prediction) {
+	start := min(uint64(p.predictor), 1) // predictCenter has a residual for the first value too.
+	dst.compute(e.arena.words.allocate(len(values)-int(start)), values[start:], values, -start, p.offset)
 }
 
-func computeCodes(codes, values, previous []uint64, previousMask, offset uint64) residualCodes {
-	nonzeroCount, totalBits, leastCode := kernels.subtractPredictions(codes, values, previous, previousMask, offset)
-	return residualCodes{codes: codes, nonzeroCount: nonzeroCount, totalBits: totalBits, leastCode: leastCode}
+func (r *residualCodes) compute(codes, values, previous []uint64, previousMask, offset uint64) {
+	r.codes = codes
+	r.nonzeroCount, r.totalBits, r.leastCode = kernels.subtractPredictions(codes, values, previous, previousMask, offset)
 }
 
 // appendHeader appends the header of an integer stream and the parameters of a fixed predictor.

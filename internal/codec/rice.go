@@ -28,7 +28,7 @@ func (c *prefixCode) prependWord(field, width uint64, symbol byte) (uint64, uint
 }
 
 // appendDense appends every residual with the coder that it returns.
-func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, residualCoder) {
+func (e *Encoder) appendDense(dst []byte, residuals *residualCodes) ([]byte, residualCoder) {
 	codes, shift := residuals.codes, residuals.estimateRiceShift()
 	if shift > maxRiceShift+3 {
 		for _, code := range codes {
@@ -64,7 +64,7 @@ func (e *Encoder) appendDense(dst []byte, residuals residualCodes) ([]byte, resi
 
 // estimateRiceShift derives the shift from the mean bit length, which unlike
 // the mean magnitude is insensitive to outliers.
-func (r residualCodes) estimateRiceShift() uint64 {
+func (r *residualCodes) estimateRiceShift() uint64 {
 	// The conditions compile to conditional moves.
 	count := uint32(len(r.codes))
 	totalBits := uint32(r.totalBits)

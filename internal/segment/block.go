@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -24,6 +26,8 @@ var AllPositions = func() (positions [MaxBlockRows]uint16) {
 type Block struct {
 	Timestamps []int64  // Strictly ascending.
 	Columns    []Column // Strictly ascending by Field. Those past the length keep their buffers for reuse.
+
+	positions []uint16 // Holds each Column.sharedSparse.
 }
 
 // Column holds one field's values in a block.
@@ -33,8 +37,10 @@ type Column struct {
 	// Sparse holds the ascending index into Block.Timestamps of each value. It is empty if the values
 	// belong to the first Values.Len() timestamps.
 	Sparse []uint16
-	// Encoded stands for Values, which are then empty, in a block of Reader.OpenBlock.
-	Encoded EncodedValues
+
+	// Only Reader.OpenBlock sets these. Encoded stands for Values, which are then empty, and sharedSparse for Sparse.
+	Encoded      EncodedValues
+	sharedSparse []uint16
 }
 
 // EncodedValues are the numbers of a column that are not decoded yet.
@@ -51,7 +57,17 @@ func (c *Column) Positions() []uint16 {
 	if len(c.Sparse) > 0 {
 		return c.Sparse
 	}
+	if len(c.sharedSparse) > 0 {
+		return c.sharedSparse
+	}
 	return AllPositions[:c.Len()]
+}
+
+// Prefetch starts to load the first encoded values and positions of a column of Reader.OpenBlock into the processor's cache.
+func (c *Column) Prefetch() {
+	const maxBytes = 512
+	prefetch.Slice(c.Encoded.data[:min(len(c.Encoded.data), maxBytes)])
+	prefetch.Bytes(unsafe.Pointer(unsafe.SliceData(c.sharedSparse)), min(2*len(c.sharedSparse), maxBytes))
 }
 
 // MakeSparse fills Sparse, so that the caller can extend or modify it.
@@ -112,6 +128,7 @@ func (b *Block) AddColumn(field row.FieldIndex) *Column {
 	column.Sparse = column.Sparse[:0]
 	column.Values.Reset()
 	column.Encoded = EncodedValues{}
+	column.sharedSparse = nil
 	return column
 }
 
@@ -176,5 +193,5 @@ func (b *Block) SumCapacity() (total int) {
 	for _, column := range b.Columns[:cap(b.Columns)] {
 		total += cap(column.Values.Kinds) + 8*cap(column.Values.Bits) + cap(column.Values.Text) + 2*cap(column.Sparse)
 	}
-	return total + 8*cap(b.Timestamps)
+	return total + 8*cap(b.Timestamps) + 2*cap(b.positions)
 }

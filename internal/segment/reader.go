@@ -8,11 +8,13 @@ import (
 	"math"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/prefetch"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 const (
-	scanReadaheadBytes = 128 << 10
+	// A merge reads ahead in up to 32 files, and all of that should stay in the processor's cache.
+	scanReadaheadBytes = 32 << 10
 	// maxBlockValues bounds the memory of a decoded block. It admits a row with every possible field.
 	maxBlockValues = 1 << 24
 )
@@ -136,30 +138,23 @@ func (r *Reader) ReadColumn(dst *Column, block *ColumnSet, index int) error {
 }
 
 func (r *Reader) decodeColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) error {
-	values, err := r.openColumn(dst, encoded, entry, rowCount)
-	if err != nil {
-		return err
-	}
-	return r.DecodeValues(&dst.Values, values)
-}
-
-// openColumn sets the field and the positions of dst, and empties its values.
-func (r *Reader) openColumn(dst *Column, encoded []byte, entry columnEntry, rowCount int) (EncodedValues, error) {
 	dst.Field = entry.field
 	dst.Sparse = dst.Sparse[:0]
 	dst.Values.Reset()
 	values := EncodedValues{data: encoded, Count: rowCount}
 	if entry.sparse {
-		consumed, err := r.decodePresence(dst, encoded, rowCount)
-		if err != nil {
-			return values, r.file.ReportCorruption(err)
+		last := &r.decoder.presence
+		if !last.isPrefixOf(encoded, rowCount) {
+			positions, consumed, err := r.decodePresence(last.positions[:0], encoded, rowCount)
+			*last = decodedPresence{encoded: append(last.encoded[:0], encoded[:consumed]...), rowCount: rowCount, positions: positions}
+			if err != nil {
+				return err
+			}
 		}
-		values = EncodedValues{data: encoded[consumed:], Count: len(dst.Sparse)}
+		dst.Sparse = append(dst.Sparse, last.positions...)
+		values = last.skip(encoded)
 	}
-	if values.Count == 0 {
-		return values, r.file.ReportCorruption(fmt.Errorf("column of field %d has no values", dst.Field))
-	}
-	return values, nil
+	return r.DecodeValues(&dst.Values, values)
 }
 
 // DecodeValues appends the values of a column of this reader's file to dst.
@@ -174,16 +169,22 @@ type decodedPresence struct {
 	positions []uint16
 }
 
-// decodePresence sets dst.Sparse from the start of encoded, and returns the length of the set's encoding.
-func (r *Reader) decodePresence(dst *Column, encoded []byte, rowCount int) (consumed int, err error) {
-	last := &r.decoder.presence
-	if rowCount != last.rowCount || len(last.encoded) == 0 || !bytes.HasPrefix(encoded, last.encoded) {
-		last.positions, consumed, err = r.decoder.values.DecodePresence(last.positions[:0], encoded, rowCount)
-		last.encoded = append(last.encoded[:0], encoded[:consumed]...)
-		last.rowCount = rowCount
+func (p *decodedPresence) isPrefixOf(column []byte, rowCount int) bool {
+	return rowCount == p.rowCount && len(p.encoded) > 0 && bytes.HasPrefix(column, p.encoded)
+}
+
+// skip returns the values of a column that starts with the set.
+func (p *decodedPresence) skip(column []byte) EncodedValues {
+	return EncodedValues{data: column[len(p.encoded):], Count: len(p.positions)}
+}
+
+// decodePresence appends the non-empty presence set at the start of column to dst, and returns the length of its encoding.
+func (r *Reader) decodePresence(dst []uint16, column []byte, rowCount int) (_ []uint16, consumed int, err error) {
+	positions, consumed, err := r.decoder.values.DecodePresence(dst, column, rowCount)
+	if err == nil && len(positions) == len(dst) {
+		return dst, 0, r.file.ReportCorruption(errors.New("column has no values"))
 	}
-	dst.Sparse = append(dst.Sparse[:0], last.positions...)
-	return len(last.encoded), err
+	return positions, consumed, r.checkDecoding(err)
 }
 
 // ReadSeries decodes one field of the block at extent into column, and stores the block's timestamps in dst's
@@ -234,17 +235,41 @@ func (r *Reader) extractSeries(extent Extent, field row.FieldIndex) ([]byte, err
 }
 
 // ReadBlock replaces the contents of dst with the whole block at extent.
-func (r *Reader) ReadBlock(dst *Block, extent Extent) error { return r.readBlock(dst, extent, false) }
+func (r *Reader) ReadBlock(dst *Block, extent Extent) error {
+	if err := r.OpenBlock(dst, extent); err != nil {
+		return err
+	}
+	for i := range dst.Columns {
+		column := &dst.Columns[i]
+		column.Sparse = append(column.Sparse, column.sharedSparse...)
+		column.sharedSparse = nil
+		if err := r.DecodeColumn(column); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
-// OpenBlock is ReadBlock, but leaves the columns of numbers in Column.Encoded, which is valid until the reader reads another block.
-func (r *Reader) OpenBlock(dst *Block, extent Extent) error { return r.readBlock(dst, extent, true) }
+// DecodeColumn moves the encoded values of a column, if it has any, to its Values.
+func (r *Reader) DecodeColumn(column *Column) error {
+	encoded := column.Encoded
+	if encoded.Count == 0 {
+		return nil
+	}
+	column.Encoded = EncodedValues{}
+	return r.DecodeValues(&column.Values, encoded)
+}
 
-func (r *Reader) readBlock(dst *Block, extent Extent, defersNumbers bool) error {
+// OpenBlock is ReadBlock for a block that is not modified, and whose positions only Column.Positions reads. It leaves the
+// numbers in Column.Encoded, which is valid until the reader reads another block.
+func (r *Reader) OpenBlock(dst *Block, extent Extent) error {
 	dst.Reset()
+	dst.positions = dst.positions[:0]
 	encoded, err := r.data.read(r.file, extent)
 	if err != nil {
 		return err
 	}
+	prefetch.Slice(encoded[:min(len(encoded), scanReadaheadBytes)])
 	// These reads are served from the buffer that holds encoded, or from another.
 	block := &r.decoder.columnSet
 	if err = r.ReadColumnSet(block, extent, math.MaxUint32); err != nil {
@@ -255,22 +280,42 @@ func (r *Reader) readBlock(dst *Block, extent Extent, defersNumbers bool) error 
 		return err
 	}
 	valueCount := 0
+	var last decodedPresence
 	for index, entry := range block.entries {
-		column := dst.AddColumn(0)
 		location := block.locateColumn(index)
-		values, err := r.openColumn(column, encoded[location.Offset-extent.Offset:][:location.Length], entry, block.rowCount)
-		if err != nil {
-			return err
+		column := dst.AddColumn(entry.field)
+		column.Encoded = EncodedValues{data: encoded[location.Offset-extent.Offset:][:location.Length], Count: block.rowCount}
+		if entry.sparse {
+			if err := r.openPresence(dst, column, &last); err != nil {
+				return err
+			}
 		}
-		valueCount += values.Count
+		valueCount += column.Encoded.Count
 		if valueCount > maxBlockValues {
 			return r.file.ReportCorruption(fmt.Errorf("block has more than %d values", maxBlockValues))
 		}
-		if defersNumbers && codec.HasOnlyNumbers(values.data) {
-			column.Encoded = values
-		} else if err := r.DecodeValues(&column.Values, values); err != nil {
+		if codec.HasOnlyNumbers(column.Encoded.data) {
+			continue
+		}
+		if err := r.DecodeColumn(column); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// openPresence moves the presence set out of the encoded bytes of a column of block. last is that of the previous one.
+func (r *Reader) openPresence(block *Block, column *Column, last *decodedPresence) error {
+	encoded := column.Encoded.data
+	if rowCount := len(block.Timestamps); !last.isPrefixOf(encoded, rowCount) {
+		positions, consumed, err := r.decodePresence(block.positions, encoded, rowCount)
+		if err != nil {
+			return err
+		}
+		*last = decodedPresence{encoded: encoded[:consumed], rowCount: rowCount, positions: positions[len(block.positions):]}
+		block.positions = positions
+	}
+	column.sharedSparse = last.positions
+	column.Encoded = last.skip(encoded)
 	return nil
 }

@@ -267,12 +267,15 @@ func (j *mergeJob) write(ctx context.Context, file vfs.File, header segment.Head
 	return writer.Finish(mergedDefinitions, tombstones)
 }
 
+// chargeIntervalSources is the number of sources after which a merge measures its buffers again, once it has seen that many.
+const chargeIntervalSources = 16
+
 func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, streams []*segmentStream) error {
 	merger := &workspace.merger
 	buffers := j.store.shared.Memory().NewReservation(memory.Maintenance)
 	defer buffers.Release()
 	var loaders []columnar.BlockLoader
-	for {
+	for sourceCount := 0; ; sourceCount++ {
 		source := row.SourceID(0)
 		found := false
 		for _, stream := range streams {
@@ -301,7 +304,9 @@ func (j *mergeJob) writeSources(ctx context.Context, workspace *mergeWorkspace, 
 			return err
 		}
 		workspace.writer.EndSource()
-		buffers.Resize(int64(merger.SumCapacity()))
+		if sourceCount < chargeIntervalSources || sourceCount%chargeIntervalSources == 0 {
+			buffers.Resize(int64(merger.SumCapacity()))
+		}
 	}
 }
 

@@ -90,6 +90,8 @@ const (
 	minMeanRunLength = 10
 	// With more rows per value, sorting the values' positions beats scanning the rows.
 	sparseRowsPerValue = 128
+	// The pieces of a field with fewer values share their cache lines with other fields.
+	minPrefetchedValues = 512
 )
 
 // Merger merges one source's blocks. It works in passes: a pass assigns output rows to the timestamps
@@ -124,7 +126,7 @@ type columnPiece struct {
 	start, end int
 }
 
-// SumCapacity returns the bytes of memory that its buffers hold.
+// SumCapacity returns the bytes of memory that its buffers hold. It visits every column.
 func (m *Merger) SumCapacity() int {
 	sizeBytes := m.output.SumCapacity()
 	for _, input := range m.storage {
@@ -355,6 +357,9 @@ func (m *Merger) mergePieces(owner *codec.Column, firstRow, valueCount int) (cod
 	isSparse := valueCount*sparseRowsPerValue < len(kinds)
 	if !isDense && !isSparse {
 		fillAbsent(kinds)
+	}
+	for i := 0; i < len(m.pieces) && valueCount >= minPrefetchedValues; i++ {
+		m.pieces[i].column.Prefetch()
 	}
 	for i := range m.pieces {
 		values, err := m.decodePiece(&m.pieces[i])

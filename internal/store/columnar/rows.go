@@ -44,10 +44,11 @@ func (r *Rows) Sort(rows []Entry) []Entry {
 			continue
 		}
 		late := rows[i]
-		index := i
-		for ; index > 0 && rows[index-1].Timestamp > late.Timestamp; index-- {
-			rows[index] = rows[index-1]
+		index := i - 1
+		for index > 0 && rows[index-1].Timestamp > late.Timestamp {
+			index--
 		}
+		copy(rows[index+1:i+1], rows[index:i])
 		rows[index] = late
 		moveBudget -= i - index
 		if moveBudget+8*i < 0 {
