@@ -11,9 +11,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/store/latest"
 )
 
-// A selection uses the cache of latest readings if it has 1/minCachedFields of its source's fields. One of fewer than
-// minCachedFields fields does so only while its source has no row in the active memtable.
-const minCachedFields = 4
+const (
+	// A selection of fewer than minCachedFields fields, or of a small share of its source's, first searches its source's
+	// newest rows, up to maxQuickRows. They hold the fields that are sampled often, which then need no cache entry.
+	minCachedFields = 4
+	maxQuickRows    = 4
+)
 
 // latestSearch holds the best reading so far of each selected field. Data is searched from the newest log
 // position back, so a reading replaces the best one only if its timestamp is greater.
@@ -113,16 +116,10 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	result := &r.latestRow
 	result.Reset()
 	times.Min = max(times.Min, r.snapshot.floors.Readings)
-	if count := len(selection.Fields); count > 0 && r.snapshot.cache != nil &&
-		(count >= minCachedFields || r.snapshot.locateSource(selection.Source).rowCount == 0) {
-		if fieldCount := r.snapshot.Catalog().FieldCount(selection.Source); count*minCachedFields >= fieldCount {
-			isServed, err := r.snapshot.cache.latest.CopyRow(result, latestSnapshot{r}, selection, fieldCount, times)
-			if err != nil {
-				return nil, err
-			}
-			if isServed {
-				return result, r.searchNewerFields(selection.Source, times)
-			}
+	if len(selection.Fields) > 0 && r.snapshot.cache != nil {
+		isServed, err := r.findLiveReadings(selection, times)
+		if isServed || err != nil {
+			return result, err
 		}
 	}
 	search := &r.latest
@@ -132,13 +129,70 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 	if err := r.searchLayers(searchPosition{}); err != nil {
 		return nil, err
 	}
+	r.copyCandidates(selection)
+	return result, nil
+}
+
+// findLiveReadings fills r.latestRow from the newest rows or through the cache, if one of them suits the query.
+func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRange) (isServed bool, err error) {
+	fieldCount := r.snapshot.Catalog().FieldCount(selection.Source)
+	isWide := latest.IsWide(selection, fieldCount)
+	if !isWide || len(selection.Fields) < minCachedFields {
+		isServed = r.searchNewestRows(selection, times)
+		if isServed || !isWide && times.Max < r.snapshot.findLiveStart() {
+			return isServed, nil
+		}
+	}
+	isServed, err = r.snapshot.cache.latest.CopyRow(&r.latestRow, latestSnapshot{r}, selection, fieldCount, times)
+	if !isServed || err != nil {
+		return false, err
+	}
+	return true, r.searchNewerFields(selection.Source, times)
+}
+
+// searchNewestRows fills r.latestRow, and reports true, if up to maxQuickRows rows of the active memtable decide all fields.
+func (r *Reader) searchNewestRows(selection catalog.Selection, times row.TimeRange) bool {
+	search := &r.latest
+	r.beginSource(selection)
+	search.begin(selection.Fields, times)
+	defer search.begin(nil, times)
+	view := r.snapshot.findActiveView()
+	open, isFinished := r.searchMemtable(view, times, 0, maxQuickRows)
+	if !isFinished || r.mayHaveOlderLayer(open) {
+		return false
+	}
+	r.copyCandidates(selection)
+	return true
+}
+
+// mayHaveOlderLayer reports whether a layer before the active memtable may have a reading of the current source within times.
+func (r *Reader) mayHaveOlderLayer(times row.TimeRange) bool {
+	memtables := r.snapshot.memtables
+	for index := range len(memtables) - 1 {
+		number := memtables[index].findNewestRow(r.source)
+		if number != 0 && memtables[index].table.links.at(number).maxTimestamp >= times.Min {
+			return true
+		}
+	}
+	current := r.snapshot.version
+	for rank := len(current.segments) - 1; rank >= 0 && current.timeBounds[rank] >= times.Min; rank-- {
+		mayHold, err := current.segments[rank].mayHold(r.source, times)
+		if mayHold || err != nil || current.lacksTombstones { // The full search reports the errors.
+			return true
+		}
+	}
+	return false
+}
+
+// copyCandidates appends the readings that the search has found to r.latestRow.
+func (r *Reader) copyCandidates(selection catalog.Selection) {
+	search := &r.latest
 	search.order = latest.AppendNameOrder(search.order[:0], r.snapshot.Catalog(), selection)
 	for _, i := range search.order {
 		if candidate := &search.candidates[i]; candidate.found {
-			result.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
+			r.latestRow.AddReading(selection.Fields[i], candidate.timestamp, candidate.value)
 		}
 	}
-	return result, nil
 }
 
 // searchNewerFields replaces the placeholders in r.latestRow, of the fields whose latest reading is after times. A PromQL
@@ -196,11 +250,11 @@ func (r *Reader) searchLayers(after searchPosition) error {
 	for i := len(r.snapshot.memtables) - 1; i >= 0; i-- {
 		view := &r.snapshot.memtables[i]
 		if view.table.first == after.first {
-			r.searchMemtable(view, open, after.rowCount)
+			r.searchMemtable(view, open, after.rowCount, math.MaxInt)
 			return nil
 		}
 		if view.times.Overlaps(open) {
-			open = r.searchMemtable(view, open, 0)
+			open, _ = r.searchMemtable(view, open, 0, math.MaxInt)
 		}
 	}
 	segments := r.snapshot.version.segments
@@ -219,7 +273,8 @@ func (r *Reader) searchLayers(after searchPosition) error {
 }
 
 // searchMemtable updates the candidates from the rows within open after the first skippedRows, and returns the new open range.
-func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedRows uint32) row.TimeRange {
+// It stops unfinished after maxRows rows.
+func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedRows uint32, maxRows int) (_ row.TimeRange, isFinished bool) {
 	search := &r.latest
 	for i := range search.candidates {
 		search.candidates[i].rowNumber = 0
@@ -229,6 +284,10 @@ func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedR
 		if link.maxTimestamp < open.Min {
 			break
 		}
+		if maxRows == 0 {
+			return open, false
+		}
+		maxRows--
 		if encoded := view.readRow(link); open.Contains(encoded.Timestamp()) {
 			isImproved := r.searchRow(view, number, encoded)
 			if isImproved {
@@ -237,12 +296,24 @@ func (r *Reader) searchMemtable(view *memtableView, open row.TimeRange, skippedR
 		}
 		number = link.previous
 	}
-	return open
+	return open, true
 }
 
 func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (improved bool) {
 	search := &r.latest
 	timestamp := encoded.Timestamp()
+	if len(search.fields) <= maxLookupFields {
+		for index, field := range search.fields {
+			if candidate := &search.candidates[index]; candidate.found && candidate.timestamp >= timestamp {
+				continue
+			}
+			if value, isFound := encoded.Find(field); isFound && !r.isValueDeleted(view, number, field, timestamp) {
+				search.candidates[index] = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: value}
+				improved = true
+			}
+		}
+		return improved
+	}
 	for values := encoded.Values(); values.Next(); {
 		index := int(values.Field)
 		if index >= len(search.fields) || search.fields[index] != values.Field {
@@ -256,17 +327,24 @@ func (r *Reader) searchRow(view *memtableView, number uint32, encoded row.Row) (
 		if candidate.found && candidate.timestamp >= timestamp && candidate.rowNumber != number {
 			continue
 		}
-		if len(r.tombstones) > 0 || len(view.tombstones) > 0 {
-			search.deleted = r.appendDeleted(search.deleted[:0], values.Field, view.lastIndex)
-			if isDeleted(view.tombstones, number, r.source, values.Field, timestamp) ||
-				slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps) {
-				continue
-			}
+		if r.isValueDeleted(view, number, values.Field, timestamp) {
+			continue
 		}
 		*candidate = latestCandidate{found: true, rowNumber: number, timestamp: timestamp, value: values.Value}
 		improved = true
 	}
 	return improved
+}
+
+// isValueDeleted reports whether a tombstone hides a value of the current source in the view's row with the given number.
+func (r *Reader) isValueDeleted(view *memtableView, number uint32, field row.FieldIndex, timestamp int64) bool {
+	if len(r.tombstones) == 0 && len(view.tombstones) == 0 {
+		return false
+	}
+	search := &r.latest
+	search.deleted = r.appendDeleted(search.deleted[:0], field, view.lastIndex)
+	return isDeleted(view.tombstones, number, r.source, field, timestamp) ||
+		slices.ContainsFunc(search.deleted, row.TimeRange{Min: timestamp, Max: timestamp}.Overlaps)
 }
 
 func (r *Reader) searchSegment(source *fragment) error {
@@ -290,4 +368,12 @@ func (r *Reader) searchSegment(source *fragment) error {
 		}
 	}
 	return nil
+}
+
+// findLiveStart returns the timestamp before which the end of a range makes a query historical: the newest rows are after it.
+func (s *Snapshot) findLiveStart() int64 {
+	if view := s.findActiveView(); view.rowCount > 0 {
+		return view.readRow(view.table.links.at(1)).Timestamp()
+	}
+	return s.findNewestTimestamp()
 }

@@ -69,11 +69,10 @@ func (r latestSnapshot) listMemtableRows(view *memtableView, newest, last uint32
 	return true
 }
 
-func (r latestSnapshot) SearchLayers(source row.SourceID, after searchPosition, fieldCount int, readings *latest.Readings) error {
+func (r latestSnapshot) SearchLayers(selection catalog.Selection, after searchPosition, readings *latest.Readings) error {
 	search := &r.latest
-	fields := catalog.ListFields(fieldCount)
-	r.beginSource(catalog.Selection{Source: source, Fields: fields})
-	search.begin(fields, row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
+	r.beginSource(selection)
+	search.begin(selection.Fields, row.TimeRange{Min: r.snapshot.floors.Readings, Max: row.AllTime.Max})
 	defer search.begin(nil, search.times)
 	search.loadCandidates(readings)
 	if err := r.searchLayers(after); err != nil {
@@ -86,44 +85,45 @@ func (r latestSnapshot) SearchLayers(source row.SourceID, after searchPosition, 
 // loadCandidates starts the search from cached readings. A newer layer wins at an equal timestamp,
 // so each candidate has a timestamp one nanosecond earlier until storeCandidates.
 func (l *latestSearch) loadCandidates(readings *latest.Readings) {
-	for field, timestamp := range readings.Timestamps {
+	for index, field := range l.fields {
+		timestamp := readings.Timestamps[field]
 		kind := readings.Values.Kinds[field]
 		if kind == latest.KindAbsent || timestamp < l.times.Min {
 			continue
 		}
-		candidate := &l.candidates[field]
+		candidate := &l.candidates[index]
 		candidate.isCached = true
 		candidate.found = timestamp != row.AllTime.Min
 		candidate.timestamp = timestamp - 1
 		candidate.value.Kind = kind
 		candidate.value.Bits = readings.Values.Bits[field]
 		if kind == row.KindString {
-			candidate.value = l.copyText(readings.Values.Value(field))
+			candidate.value = l.copyText(readings.Values.Value(int(field)))
 		}
 	}
 }
 
 func (l *latestSearch) storeCandidates(readings *latest.Readings) {
-	readings.Timestamps = readings.Timestamps[:0]
 	values := &readings.Values
-	values.Reset()
-	for field := range l.candidates {
-		candidate := &l.candidates[field]
+	values.Text = values.Text[:0]
+	for field := range readings.Timestamps {
+		readings.Timestamps[field] = row.AllTime.Min
+		values.Kinds[field] = latest.KindAbsent
+	}
+	for index, field := range l.fields {
+		candidate := &l.candidates[index]
 		if candidate.isCached {
 			candidate.found = true
 			candidate.timestamp++
 		}
-		kind := candidate.value.Kind
 		if !candidate.found {
-			kind = latest.KindAbsent
-			candidate.timestamp = row.AllTime.Min
+			continue
 		}
-		readings.Timestamps = append(readings.Timestamps, candidate.timestamp)
-		if kind == row.KindString {
-			values.Append(candidate.value)
-		} else {
-			values.Kinds = append(values.Kinds, kind)
-			values.Bits = append(values.Bits, candidate.value.Bits)
+		readings.Timestamps[field] = candidate.timestamp
+		values.Kinds[field] = candidate.value.Kind
+		values.Bits[field] = candidate.value.Bits
+		if candidate.value.Kind == row.KindString {
+			values.Bits[field] = values.AppendText(candidate.value.Text)
 		}
 	}
 }

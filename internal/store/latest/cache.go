@@ -1,4 +1,4 @@
-// Package latest caches the latest reading of every field of a shard's recently queried sources. Without it, one
+// Package latest caches the latest readings of the fields of a shard's recently queried sources. Without it, one
 // slow or silent field makes each query decode all rows of its source back to that field's last reading.
 //
 // Writes never touch the cache. An entry records its log position, and the next query applies only the newer rows.
@@ -18,6 +18,11 @@ import (
 // maxIdleFlushes is the number of flushes that keep an entry current after its last query.
 const maxIdleFlushes = 2
 
+// IsWide reports whether a selection has so many of its source's fieldCount fields that an entry tracks them all.
+func IsWide(selection catalog.Selection, fieldCount int) bool {
+	return 4*len(selection.Fields) >= fieldCount
+}
+
 // LogPosition is a position between two rows of a shard's log. The zero value is the start of the log.
 type LogPosition[Position any] interface {
 	comparable
@@ -35,8 +40,9 @@ type Snapshot[Position any] interface {
 	// in memtables. With skipsOlder, it may omit a row that a later one equals or exceeds in timestamp.
 	// The result is valid until the next call.
 	ListRows(source row.SourceID, after Position, skipsOlder bool) ([]row.Row, bool)
-	// SearchLayers lays the source's readings after a position over readings, and extends those to fieldCount fields.
-	SearchLayers(source row.SourceID, after Position, fieldCount int, readings *Readings) error
+	// SearchLayers lays the source's readings after a position over those of the selected fields in readings,
+	// which must have an element for each. The other fields become absent.
+	SearchLayers(selection catalog.Selection, after Position, readings *Readings) error
 }
 
 // Cache holds the entries of one shard. It is safe for concurrent use, and valid while the log only adds readings.
@@ -97,12 +103,13 @@ func (c Cache[Position]) CopyRow(dst *Row, snapshot Snapshot[Position], selectio
 	}
 	previousBytes := current.estimateBytes()
 	current.limit = position
-	isCurrent := fieldCount <= current.countFields()
+	isCurrent := current.tracksFields(selection.Fields, fieldCount)
 	if isCurrent && current.position != position {
 		isCurrent = current.applyNewRows(snapshot, source)
 	}
 	if !isCurrent {
-		if err := current.searchLayers(snapshot, source, max(fieldCount, current.countFields())); err != nil {
+		if err := current.searchLayers(snapshot, selection, max(fieldCount, current.countFields())); err != nil {
+			c.recordGrowth(source, owner, current.estimateBytes()-previousBytes)
 			return false, err
 		}
 	}
@@ -133,7 +140,7 @@ func (c Cache[Position]) AdvanceEntries(snapshot Snapshot[Position], isInMemtabl
 func (c Cache[Position]) advanceEntry(snapshot Snapshot[Position], source row.SourceID, owner *block[Position]) {
 	current := &owner.entries[source%blockSources]
 	position := snapshot.LocateSource(source)
-	if current.limit.IsAfter(position) || snapshot.Catalog().FieldCount(source) != current.countFields() {
+	if current.limit.IsAfter(position) || !current.tracksFields(nil, snapshot.Catalog().FieldCount(source)) {
 		return
 	}
 	previousBytes := current.estimateBytes()

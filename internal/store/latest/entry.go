@@ -73,7 +73,10 @@ type entry[Position any] struct {
 	position, limit Position
 	floor           int64 // A retention entry raises it without changing position.
 	Readings
-	sortedFields   []row.FieldIndex // By name.
+	// subset lists the fields that Readings is right for, in ascending order. If it is nil, those are all
+	// that the source had at position.
+	subset         []row.FieldIndex
+	sortedFields   []row.FieldIndex // The same fields, by name.
 	names          catalog.NameList
 	namesHandle    unique.Handle[catalog.NameList] // It lets other entries share names.
 	wasDense       bool                            // The last applied row had every field.
@@ -83,7 +86,7 @@ type entry[Position any] struct {
 func (e *entry[Position]) countFields() int { return len(e.Timestamps) }
 
 func (e *entry[Position]) estimateBytes() int64 {
-	return int64(fieldBytes*e.countFields() + cap(e.Values.Text))
+	return int64(fieldBytes*e.countFields() + cap(e.Values.Text) + 4*cap(e.subset))
 }
 
 // applyNewRows applies the source's rows after the entry's position, in place. If it reports false, it may have applied some of them.
@@ -155,25 +158,66 @@ func (e *entry[Position]) prefetchArrays() {
 	}
 }
 
-func (e *entry[Position]) searchLayers(snapshot Snapshot[Position], source row.SourceID, fieldCount int) error {
-	if fieldCount >= cap(e.Timestamps) {
-		e.allocateArrays(fieldCount + 1) // Row.ScatterNumbers uses one more element.
+// tracksFields reports whether the entry needs only new rows to answer for fields, of a source that now has fieldCount.
+func (e *entry[Position]) tracksFields(fields []row.FieldIndex, fieldCount int) bool {
+	if e.subset == nil {
+		return fieldCount <= len(e.sortedFields)
 	}
-	if err := snapshot.SearchLayers(source, e.position, fieldCount, &e.Readings); err != nil {
+	return !slices.ContainsFunc(fields, func(field row.FieldIndex) bool {
+		_, isFound := slices.BinarySearch(e.subset, field)
+		return !isFound
+	})
+}
+
+// searchLayers updates the entry from any layers, and makes it track selection.
+func (e *entry[Position]) searchLayers(snapshot Snapshot[Position], selection catalog.Selection, fieldCount int) error {
+	subset := e.subset
+	isComplete := subset == nil && len(e.sortedFields) > 0
+	if !isComplete && !e.tracksFields(selection.Fields, fieldCount) { // The added fields need all layers.
+		var start Position
+		e.position = start
+		e.Timestamps = e.Timestamps[:0]
+		e.Values.Reset()
+		subset = slices.Compact(slices.Sorted(slices.Values(slices.Concat(subset, selection.Fields))))
+		if IsWide(catalog.Selection{Fields: subset}, fieldCount) {
+			subset = nil
+		}
+	}
+	selection.Fields = subset
+	if subset == nil {
+		selection.Fields = catalog.ListFields(fieldCount)
+	}
+	e.extendArrays(fieldCount)
+	if err := snapshot.SearchLayers(selection, e.position, &e.Readings); err != nil {
 		return err
 	}
-	if fieldCount > len(e.sortedFields) {
+	e.subset = subset
+	if len(selection.Fields) > len(e.sortedFields) {
 		index := snapshot.Catalog()
-		e.sortedFields = AppendNameOrder(e.sortedFields[:0], index, catalog.Selection{Source: source, Fields: catalog.ListFields(fieldCount)})
-		e.namesHandle = unique.Make(index.ListNames(source, e.sortedFields))
+		e.sortedFields = AppendNameOrder(e.sortedFields[:0], index, selection)
+		for rank, position := range e.sortedFields {
+			e.sortedFields[rank] = selection.Fields[position]
+		}
+		e.namesHandle = unique.Make(index.ListNames(selection.Source, e.sortedFields))
 		e.names = e.namesHandle.Value()
 	}
 	e.floor = snapshot.ReadingsFloor()
 	return nil
 }
 
+// extendArrays adds absent readings up to fieldCount.
+func (e *entry[Position]) extendArrays(fieldCount int) {
+	if fieldCount >= cap(e.Timestamps) {
+		e.allocateArrays(fieldCount + 1) // Row.ScatterNumbers uses one more element.
+	}
+	for e.countFields() < fieldCount {
+		e.Timestamps = append(e.Timestamps, math.MinInt64)
+		e.Values.Append(row.Value{Kind: KindAbsent})
+	}
+}
+
 func (e *entry[Position]) copyReadings(dst *Row, fields []row.FieldIndex, times row.TimeRange) {
-	if len(fields) == e.countFields() {
+	if len(fields) == len(e.sortedFields) {
 		isCopied := e.copyCompleteRow(dst, times)
 		if isCopied {
 			return
