@@ -100,6 +100,9 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		job.files = append(job.files, detected)
 		job.totalBytes += in.sizeBytes
 	}
+	if err := checkIgnoredFlags(job.files, &config.Options); err != nil {
+		return nil, err
+	}
 	if err := checkColumnRoles(job.files); err != nil {
 		return nil, err
 	}

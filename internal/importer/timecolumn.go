@@ -99,6 +99,7 @@ func (p *planner) planTimes() (err error) {
 	switch {
 	case declared.isTimestamp:
 		times.unit = time.Nanosecond
+		times.isDeclared = true
 		times.isLocal = declared.isLocal
 	case p.isExport && current.dateCount == 0, current.dateCount < current.numberCount && times.layout == "":
 		unitName, err := selectUnit(p.listCells(p.timeColumn), p.options.Precision, p.isExport)

@@ -30,6 +30,7 @@ type timeFormat struct {
 	isLocal    bool          // Numeric timestamps count wall clock time.
 	isSerial   bool          // They count days from 1899-12-30.
 	isInferred bool          // unit is from the magnitude of the sample.
+	isDeclared bool          // unit is from the type of a Parquet column.
 	layout     string
 	order      string
 	zone       *time.Location
