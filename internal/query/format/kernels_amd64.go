@@ -14,6 +14,8 @@ var (
 )
 
 // The kinds, for the assembly kernels.
+//
+//nolint:unused // They reach the kernels through go_asm.h.
 const (
 	kindInt     = row.KindInt
 	kindUint    = row.KindUint
