@@ -221,6 +221,7 @@ func (c *sourceCache) acquireLayout(merged *mergedFields) *layout {
 			id:         c.layoutCount,
 			hash:       hash,
 		}
+		shared.nameList = shared.dictionary.nameList
 		c.layoutsByHash[hash] = shared
 		c.registerLayout(shared)
 	}

@@ -13,21 +13,22 @@ import (
 // layout maps the field names of a source to its field indexes. It is immutable
 // but for references, and shared by all sources with the same names and indexes.
 type layout struct {
+	indexes []row.FieldIndex // One per slot of dictionary.
+	// nameList is that of dictionary. With this copy, a line waits for one cache miss less.
+	nameList
 	dictionary *dictionary
-	indexes    []row.FieldIndex // One per slot of dictionary.
 	id         uint32
 	hash       xxh3.Uint128
 	references int // Guarded by sourceCache.mutex.
 }
 
-func (l *layout) sizeBytes() int64 { return int64(128 + 4*len(l.indexes)) }
+func (l *layout) sizeBytes() int64 { return int64(176 + 4*len(l.indexes)) }
 
 // dictionary lists field names in the order in which lines are expected to have
 // them. Sources of one turbine model share it, even if their field indexes differ,
 // so it stays in the CPU cache. Its names are immutable.
 type dictionary struct {
-	slots []nameSlot
-	text  []byte   // Every name as a line has it: escaped, with its equals sign. Padded.
+	nameList
 	table []uint32 // Open addressing by the hash of a name: its slot plus 1, or 0.
 	hash  xxh3.Uint128
 
@@ -36,6 +37,12 @@ type dictionary struct {
 	// nameSet is the key under which sourceCache.dictionaryByNameSet may have the dictionary, after correctionCount others.
 	nameSet         uint64
 	correctionCount int
+}
+
+// nameList holds the names of a dictionary.
+type nameList struct {
+	slots []nameSlot
+	text  []byte // Every name as a line has it: escaped, with its equals sign. Padded.
 }
 
 // nameSlot is one name of a dictionary: its range in dictionary.text.
@@ -62,9 +69,8 @@ func hashName(text paddedText, start, end int) (hash uint64) {
 // newDictionary indexes the names that end at the offsets ends of text.
 func newDictionary(text []byte, ends []uint32) *dictionary {
 	created := &dictionary{
-		slots: make([]nameSlot, len(ends)),
-		text:  append(make([]byte, 0, len(text)+paddingBytes), text...),
-		table: make([]uint32, 4<<bits.Len(uint(len(ends)))),
+		nameList: nameList{slots: make([]nameSlot, len(ends)), text: append(make([]byte, 0, len(text)+paddingBytes), text...)},
+		table:    make([]uint32, 2<<bits.Len(uint(len(ends)))),
 	}
 	mask := uint64(len(created.table) - 1)
 	var start uint32
@@ -85,8 +91,8 @@ func (d *dictionary) sizeBytes() int64 {
 }
 
 // name returns the escaped name and equals sign of slot.
-func (d *dictionary) name(slot int) []byte {
-	return d.text[d.slots[slot].offset:][:d.slots[slot].length]
+func (l *nameList) name(slot int) []byte {
+	return l.text[l.slots[slot].offset:][:l.slots[slot].length]
 }
 
 // findSlot returns the slot of the field name at position of text, or -1.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -45,9 +44,6 @@ type lookahead struct{ start, prefixEnd int }
 // lookaheadBytes limits one round of lookups, so that its text is still cached when it is parsed.
 const lookaheadBytes = 64 << 10
 
-// wideLineBytes is the mean line size from which sources tend to have layouts of their own, which are not in the CPU cache.
-const wideLineBytes = 256
-
 // parseLines adds every line of text to the batch, as a row or as a rejection.
 func (p *lineParser) parseLines(text paddedText) error {
 	p.text = text
@@ -85,8 +81,7 @@ func (p *lineParser) dropReferences() {
 func (p *lineParser) lookUpSources(position int) (count int) {
 	text := p.text
 	lookup := &p.batch.lookup
-	start := position
-	count, position = text.findLines(&p.lookaheads, position, min(position+lookaheadBytes, len(text)))
+	count, _ = text.findLines(&p.lookaheads, position, min(position+lookaheadBytes, len(text)))
 	var previousPrefix []byte
 	for index, next := range p.lookaheads[:count] {
 		prefix := text[next.start:next.prefixEnd]
@@ -98,13 +93,7 @@ func (p *lineParser) lookUpSources(position int) (count int) {
 		previousPrefix = prefix
 	}
 	p.batch.findSources(count)
-	if position-start > count*wideLineBytes {
-		for index := range count {
-			if known := lookup.sources[index].layout; known != nil {
-				prefetchLines(unsafe.Pointer(unsafe.SliceData(known.indexes)))
-			}
-		}
-	}
+	prefetchLayouts(lookup.sources[:count])
 	return count
 }
 
@@ -148,8 +137,7 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 	}
 	scan.position = p.text.skipSpaces(prefixEnd + 1)
 	scan.output = slices.Grow(rows, row.HeaderBytes)[:len(rows)+row.HeaderBytes]
-	scan.dictionary = known.dictionary
-	scan.indexes = known.indexes
+	scan.layout = known
 	scan.nextField = 0
 	scan.fieldCount = 0
 	for !scan.scanCommonFields() {
@@ -182,9 +170,8 @@ type fieldScan struct {
 	text       paddedText
 	position   int // The start of the next field; after the last one, the end of its value.
 	output     []byte
-	dictionary *dictionary
-	indexes    []row.FieldIndex
-	slot       int            // The slot of dictionary that the next field is expected to have.
+	layout     *layout
+	slot       int            // The slot of layout that the next field is expected to have.
 	nextField  row.FieldIndex // The field index that needs no jump.
 	fieldCount int
 }
@@ -193,13 +180,13 @@ type fieldScan struct {
 func (p *lineParser) scanAnyField() (ok bool) {
 	scan := &p.scan
 	slot := scan.slot
-	if slot >= len(scan.indexes) || !bytes.HasPrefix(p.text[scan.position:], scan.dictionary.name(slot)) {
-		slot = scan.dictionary.findSlot(p.text, scan.position)
+	if slot >= len(scan.layout.indexes) || !bytes.HasPrefix(p.text[scan.position:], scan.layout.name(slot)) {
+		slot = scan.layout.dictionary.findSlot(p.text, scan.position)
 		if slot < 0 {
 			return false
 		}
 	}
-	field := scan.indexes[slot]
+	field := scan.layout.indexes[slot]
 	if field != scan.nextField {
 		scan.output = row.AppendNumber(scan.output, row.KindJump, uint64(field))
 	}
@@ -207,7 +194,7 @@ func (p *lineParser) scanAnyField() (ok bool) {
 	scan.nextField = field + 1
 	scan.fieldCount++
 	var err error
-	scan.output, scan.position, err = p.appendValue(scan.output, scan.position+int(scan.dictionary.slots[slot].length))
+	scan.output, scan.position, err = p.appendValue(scan.output, scan.position+int(scan.layout.slots[slot].length))
 	return err == nil
 }
 

@@ -44,6 +44,12 @@ func findLinesAVX2(text *byte, lines *[lookaheadLines]lookahead, position, limit
 //go:noescape
 func prefetchLines(address unsafe.Pointer)
 
+// prefetchLayouts starts loading the names and indexes of sources. Between two requests they leave the processor's cache,
+// and the field loop would wait for each cache line in turn.
+//
+//go:noescape
+func prefetchLayouts(sources []foundSource)
+
 // The constants that scan_amd64.s reads from go_asm.h.
 //
 //nolint:unused // The linter does not read assembly.
@@ -60,7 +66,9 @@ const (
 	// scanFieldBytes is the output space that a jump, a number and the text of a short string need.
 	scanFieldBytes = 2*row.MaxNumberBytes + 32
 	// scanMaxSkippedSlots is about where a hash lookup becomes cheaper than comparing names in turn.
-	scanMaxSkippedSlots = 4
+	scanMaxSkippedSlots = 24
+	// scanMaxPrefetchBytes is where the processor's own prefetching takes over.
+	scanMaxPrefetchBytes = 2048
 	// scanMaxDecimalPrefix bounds the bits of a mantissa from bit 47 on.
 	scanMaxDecimalPrefix = maxLongMantissa >> 47
 	// scanMaxOutputBytes bounds one call, because assembly cannot be preempted.

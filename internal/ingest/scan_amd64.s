@@ -50,22 +50,80 @@ TEXT ·prefetchLines(SB), NOSPLIT, $0-8
 	PREFETCHT0 64(AX)
 	RET
 
+// PREFETCH_SLICE prefetches the start of the slice at offset in the layout DX, whose elements have 1<<shift bytes.
+#define PREFETCH_SLICE(offset, shift, loop) \
+	MOVQ       (offset)(DX), AX  \
+	MOVQ       (offset+8)(DX), BX \
+	SHLQ       $shift, BX        \
+	CMPQ       BX, R9            \
+	CMOVQGT    R9, BX            \
+	ADDQ       AX, BX            \
+	ANDQ       $-64, AX          \
+loop:                            \
+	PREFETCHT0 (AX)              \
+	ADDQ       $64, AX           \
+	CMPQ       AX, BX            \
+	JLO        loop
+
+// func prefetchLayouts(sources []foundSource)
+TEXT ·prefetchLayouts(SB), NOSPLIT, $0-24
+	MOVQ   sources_base+0(FP), SI
+	MOVQ   sources_len+8(FP), DI
+	IMUL3Q $foundSource__size, DI, DI
+	ADDQ   SI, DI
+	MOVQ   $const_scanMaxPrefetchBytes, R9
+	XORL   R8, R8                          // The previous layout.
+	XORL   R10, R10                        // Its dictionary.
+	MOVQ   SI, CX
+
+nextHeader:
+	CMPQ       CX, DI
+	JHS        nextLayout
+	MOVQ       foundSource_layout(CX), DX
+	PREFETCHT0 (DX)
+	PREFETCHT0 layout_dictionary(DX)
+	ADDQ       $foundSource__size, CX
+	JMP        nextHeader
+
+nextLayout:
+	CMPQ  SI, DI
+	JHS   done
+	MOVQ  foundSource_layout(SI), DX
+	ADDQ  $foundSource__size, SI
+	TESTQ DX, DX
+	JEQ   nextLayout
+	CMPQ  DX, R8
+	JEQ   nextLayout
+	MOVQ  DX, R8
+	PREFETCH_SLICE(layout_indexes, 2, nextIndexes)
+	CMPQ  R10, layout_dictionary(DX)
+	JEQ   nextLayout
+	MOVQ  layout_dictionary(DX), R10
+	PREFETCH_SLICE(layout_nameList+nameList_slots, 3, nextSlots)
+	PREFETCH_SLICE(layout_nameList+nameList_text, 0, nextText)
+	JMP   nextLayout
+
+done:
+	RET
+
 // func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
-TEXT ·scanFieldsAVX2(SB), NOSPLIT, $80-17
+TEXT ·scanFieldsAVX2(SB), NOSPLIT, $88-17
 	MOVQ scan+0(FP), BX
 	MOVQ tables+8(FP), TABLES
 	MOVQ fieldScan_text(BX), FIELD
 	ADDQ fieldScan_position(BX), FIELD
 	MOVQ fieldScan_slot(BX), SLOT
 	MOVL fieldScan_nextField(BX), NEXT_FIELD
-	MOVQ fieldScan_dictionary(BX), CX
-	MOVQ dictionary_text(CX), NAMES
-	MOVQ dictionary_slots(CX), SLOTS
+	MOVQ fieldScan_layout(BX), DX
+	MOVQ (layout_nameList+nameList_text)(DX), NAMES
+	MOVQ (layout_nameList+nameList_slots)(DX), SLOTS
+	MOVQ layout_dictionary(DX), CX
 	MOVQ CX, dictionary-40(SP)
-	MOVQ fieldScan_indexes(BX), CX
+	MOVQ layout_indexes(DX), CX
 	MOVQ CX, indexes-8(SP)
-	MOVQ fieldScan_indexes+8(BX), CX
+	MOVQ layout_indexes+8(DX), CX
 	MOVQ CX, slotCount-16(SP)
+	MOVQ $const_scanMaxSkippedSlots, maxSkippedSlots-48(SP)
 	MOVQ $0, fieldCount-24(SP)
 
 	// outputLimit = &output[min(cap-scanFieldBytes, len+scanMaxOutputBytes)]
@@ -92,7 +150,7 @@ nextField:
 	CMPQ    OUTPUT, outputLimit-32(SP)
 	JHI     save
 	VMOVDQU (FIELD), Y0
-	LEAQ    const_scanMaxSkippedSlots(SLOT), KIND // The last slot to try.
+	MOVQ    SLOT, KIND
 
 compareName:
 	CMPQ      SLOT, slotCount-16(SP)
@@ -271,11 +329,15 @@ nameDiffers:
 
 nextSlot:
 	INCQ SLOT
-	CMPQ SLOT, KIND
+	MOVQ SLOT, CX
+	SUBQ KIND, CX                   // KIND is the expected slot.
+	CMPQ CX, maxSkippedSlots-48(SP)
 	JLE  compareName
 
 	// BX becomes the length of the name with its first unescaped equals sign, and SIGN its hashName.
+	// The line is probably in another order, so its later names are compared with only one slot.
 hashName:
+	MOVQ $0, maxSkippedSlots-48(SP)
 	XORL BX, BX
 	XORL SIGN, SIGN
 
@@ -294,11 +356,11 @@ hashBlock:
 	LEAL      1(BX)(CX*1), BX
 	NEGQ      CX
 	VPAND     scanTables_prefixMask+31(TABLES)(CX*1), Y1, Y1
-	VMOVDQU   Y1, block-80(SP)
-	HASH_WORD(block-80(SP), 0)
-	HASH_WORD(block-72(SP), 8)
-	HASH_WORD(block-64(SP), 16)
-	HASH_WORD(block-56(SP), 24)
+	VMOVDQU   Y1, block-88(SP)
+	HASH_WORD(block-88(SP), 0)
+	HASH_WORD(block-80(SP), 8)
+	HASH_WORD(block-72(SP), 16)
+	HASH_WORD(block-64(SP), 24)
 	MOVQ      SIGN, DX
 	MULXQ     scanTables_nameMultipliers+32(TABLES), SIGN, DX
 	XORQ      DX, SIGN

@@ -50,9 +50,10 @@ func TestVectorLoopFindsFieldsInAnyOrder(t *testing.T) {
 		fields = append(fields, string(names[start:])+pick(random, "1.5", "7u", "-3i", "t", "F", "True", "false", `"ok"`))
 	}
 	random.Shuffle(len(fields), func(first, second int) { fields[first], fields[second] = fields[second], fields[first] })
+	known := newDictionary(names, ends)
 	scan := fieldScan{
 		text: newPaddedText(strings.Repeat(" ", minVectorPosition) + strings.Join(fields, ",")), position: minVectorPosition,
-		output: make([]byte, 0, 1<<14), dictionary: newDictionary(names, ends), indexes: indexes,
+		output: make([]byte, 0, 1<<14), layout: &layout{indexes: indexes, nameList: known.nameList, dictionary: known},
 	}
 	if !scan.scanCommonFields() || scan.fieldCount != len(fields) {
 		t.Fatalf("the loop stopped after %d of %d fields, at %.80q", scan.fieldCount, len(fields), scan.text[scan.position:])

@@ -14,3 +14,6 @@ func (s *fieldScan) scanCommonFields() (finished bool) { return false }
 func (t paddedText) findLines(lines *[lookaheadLines]lookahead, position, limit int) (count, end int) {
 	return t.findLinesScalar(lines, position, limit)
 }
+
+// prefetchLayouts does nothing in this build.
+func prefetchLayouts([]foundSource) {}
