@@ -40,7 +40,7 @@ type Catalog struct {
 // A slot is the position of a source in the containers. Slots ascend with source IDs.
 type index struct {
 	mark              atomic.Uint64 // Sources<<32 | Series. Stored after the definitions that it counts.
-	storedSeriesCount atomic.Int64
+	storedSeriesCount atomic.Uint64
 
 	sourceKeys dictionary
 	sourceIDs  vector[row.SourceID] // By slot. Appended after the source's labels are indexed.
@@ -75,7 +75,7 @@ func New() *Catalog { return &Catalog{index: new(index)} }
 
 // SeriesCount returns the number of series that are defined and not dropped.
 func (c *Catalog) SeriesCount() int {
-	return int(c.storedSeriesCount.Load() - c.hiddenSeriesCount.Load())
+	return int(c.storedSeriesCount.Load()) - int(c.hiddenSeriesCount.Load())
 }
 
 // SourceCount returns the number of sources in memory, some of which may be dropped. It does not bound their IDs.

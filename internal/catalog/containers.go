@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/publish"
 )
 
 // The containers in this file have one writer and any number of lock-free
@@ -15,7 +17,7 @@ import (
 // the previous array sees an older state.
 type vector[T any] struct {
 	array  atomic.Pointer[[]T]
-	length atomic.Int64
+	length atomic.Uint64
 }
 
 func (v *vector[T]) len() int { return int(v.length.Load()) }
@@ -46,7 +48,19 @@ func (v *vector[T]) append(items ...T) {
 		v.array.Store(&grown)
 	}
 	copy((*v.array.Load())[length:], items)
-	v.length.Store(int64(needed))
+	publish.Uint64(&v.length, uint64(needed))
+}
+
+// appendItem is a cheaper append of one item.
+func (v *vector[T]) appendItem(item T) {
+	length := v.len()
+	array := v.array.Load()
+	if array == nil || length == len(*array) {
+		v.append(item)
+		return
+	}
+	(*array)[length] = item
+	publish.Uint64(&v.length, uint64(length+1))
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -100,17 +114,31 @@ func (d *dictionary) appendText(text []byte) {
 		d.chunkBytes.Add(int64(len(chunk)))
 	}
 	end.offset += uint32(copy(chunk[end.offset:], text))
-	d.ends.append(end)
+	d.ends.appendItem(end)
 }
 
 func (d *dictionary) stringOf(id uint32) string { return viewString(d.bytesOf(id)) }
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) >> 32 }
+
+// loadSlots reads the first slot of each of hashes. The loads are independent, so their cache misses overlap.
+func (d *dictionary) loadSlots(hashes []uint64) {
+	table := d.slots.Load()
+	if table == nil {
+		return
+	}
+	for _, hash := range hashes {
+		(*table)[hash&uint64(len(*table)-1)].Load()
+	}
+}
 
 func (d *dictionary) lookup(key []byte) (id uint32, ok bool) {
 	table := d.slots.Load()
 	if table == nil {
 		return 0, false
 	}
-	slots, hash := *table, maphash.Bytes(hashSeed, key)>>32
+	slots := *table
+	hash := hashKey(key)
 	for index := hash; ; index++ {
 		slot := slots[index&uint64(len(slots)-1)].Load()
 		if slot == 0 {
@@ -142,11 +170,11 @@ func (d *dictionary) insert(key []byte) uint32 {
 		d.slots.Store(&grown)
 		slots = grown
 	}
-	hash := maphash.Bytes(hashSeed, key) >> 32
+	hash := hashKey(key)
 	for index := hash; ; index++ {
 		target := &slots[index&uint64(len(slots)-1)]
 		if slot := target.Load(); slot == 0 || slot>>32 == hash && bytes.Equal(d.bytesOf(uint32(slot)-1), key) {
-			target.Store(hash<<32 | uint64(id+1))
+			publish.Uint64(target, hash<<32|uint64(id+1))
 			return id
 		}
 	}
@@ -155,7 +183,7 @@ func (d *dictionary) insert(key []byte) uint32 {
 func storeSlot(slots []atomic.Uint64, slot uint64) {
 	for index := slot >> 32; ; index++ {
 		if target := &slots[index&uint64(len(slots)-1)]; target.Load() == 0 {
-			target.Store(slot)
+			publish.Uint64(target, slot)
 			return
 		}
 	}
@@ -192,8 +220,8 @@ func (p *postings) add(list, value uint32) {
 	current := atomic.LoadUint64(head)
 	if uint32(current) != 0 {
 		if last := p.linkAt(uint32(current) - 1); last.first+last.count.Load() == value {
-			last.count.Add(1)
-			atomic.StoreUint64(head, current+1<<32)
+			publish.Uint32(&last.count, last.count.Load()+1)
+			publishCell(head, current+1<<32)
 			return
 		}
 	}
@@ -203,9 +231,9 @@ func (p *postings) add(list, value uint32) {
 	added := p.linkAt(p.linkCount)
 	added.first = value
 	added.previous = uint32(current)
-	added.count.Store(1)
+	publish.Uint32(&added.count, 1)
 	p.linkCount++
-	atomic.StoreUint64(head, (current>>32+1)<<32|uint64(p.linkCount))
+	publishCell(head, (current>>32+1)<<32|uint64(p.linkCount))
 }
 
 func (p *postings) count(list uint32) int {
@@ -224,6 +252,11 @@ func (p *postings) appendValues(dst []uint32, list uint32) []uint32 {
 		next = current.previous
 	}
 	return dst
+}
+
+// publishCell changes an element of a vector, which readers load atomically.
+func publishCell(cell *uint64, value uint64) {
+	publish.Uint64((*atomic.Uint64)(unsafe.Pointer(cell)), value)
 }
 
 // viewString returns immutable bytes as a string without copying them.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/juniper-grid/sensorlog/internal/publish"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -17,7 +18,26 @@ func (c *Catalog) Mark() Mark {
 	return Mark{Sources: uint32(mark >> 32), Series: uint32(mark)}
 }
 
-func (x *index) setMark(mark Mark) { x.mark.Store(uint64(mark.Sources)<<32 | uint64(mark.Series)) }
+func (x *index) setMark(mark Mark) {
+	publish.Uint64(&x.mark, uint64(mark.Sources)<<32|uint64(mark.Series))
+}
+
+// PrefetchSources loads the table slots of the next named rows, and returns the rows after those.
+func (c *Catalog) PrefetchSources(rows []byte) (rest []byte) {
+	var hashes [32]uint64
+	count := 0
+	for count < len(hashes) && len(rows) > 0 {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if current.Named() {
+			key, _ := current.Names()
+			hashes[count] = hashKey(key)
+			count++
+		}
+	}
+	c.sourceKeys.loadSlots(hashes[:count])
+	return rows
+}
 
 // DefineSource returns the ID of key, and assigns the next ID if key is new. It copies key.
 func (c *Catalog) DefineSource(key []byte) row.SourceID {
@@ -34,7 +54,7 @@ func (c *Catalog) DefineSource(key []byte) row.SourceID {
 func (x *index) addSource(source row.SourceID, key []byte) {
 	x.fields.addSlot()
 	x.indexLabels(x.sourceKeys.insert(key))
-	x.sourceIDs.append(source)
+	x.sourceIDs.appendItem(source)
 }
 
 // indexLabels adds the newest source to the postings of its labels. A malformed key is
@@ -151,6 +171,6 @@ func (x *index) addPendingFields(slot uint32) {
 		}
 	}
 	x.fields.extend(slot, x.pendingNames)
-	x.storedSeriesCount.Add(int64(len(x.pendingNames)))
+	publish.Uint64(&x.storedSeriesCount, x.storedSeriesCount.Load()+uint64(len(x.pendingNames)))
 	x.pendingNames = x.pendingNames[:0]
 }

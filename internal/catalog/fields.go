@@ -19,8 +19,8 @@ func (f *fieldRuns) sizeBytes() int64 {
 }
 
 func (f *fieldRuns) addSlot() {
-	f.runs.append(0)
-	f.capacities.append(0)
+	f.runs.appendItem(0)
+	f.capacities.appendItem(0)
 }
 
 func (f *fieldRuns) list(slot uint32) []uint32 {
@@ -55,7 +55,7 @@ func (f *fieldRuns) extend(slot uint32, added []uint32) {
 		f.nameIDs.append(previous...) // The spare capacity; no reader sees its content.
 		*capacity = uint32(newLength + length)
 	}
-	atomic.StoreUint64(run, uint64(offset)<<32|uint64(newLength))
+	publishCell(run, uint64(offset)<<32|uint64(newLength))
 }
 
 // internRun returns the offset of a run with the given content.

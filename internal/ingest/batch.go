@@ -70,22 +70,33 @@ type rowRecord struct {
 	next         int32 // The next record of the same destination, or -1.
 }
 
-var errRetention = errors.New("the timestamp is older than the retention period")
+var (
+	errRetention     = errors.New("the timestamp is older than the retention period")
+	retentionProblem = &lineProblem{cause: causeRetention, err: errRetention}
+)
 
 // checkTimestamp accounts for the timestamp of an otherwise valid row. A refused
 // row counts too, so that retries agree on key.MaxTimestamp when the floor moves.
-func (b *batch) checkTimestamp(timestamp int64) lineProblem {
+func (b *batch) checkTimestamp(timestamp int64) *lineProblem {
 	b.key.MaxTimestamp = max(b.key.MaxTimestamp, timestamp)
 	if timestamp < b.retentionFloor {
 		b.requiredFloor = max(b.requiredFloor, timestamp+1)
-		return lineProblem{cause: causeRetention, err: errRetention}
+		return retentionProblem
 	}
-	return lineProblem{}
+	return nil
 }
 
 // addRow accepts extended, which is rows and one more row.
 func (b *batch) addRow(extended []byte, destination destinationIndex, line, readingCount int) {
-	b.records = append(b.records, rowRecord{destination, uint32(len(extended) - len(b.rows)), uint32(line), uint32(readingCount), -1, -1})
+	// A composite literal would be built on the stack and copied, and that copy stalls on its narrow stores.
+	b.records = append(b.records, rowRecord{})
+	record := &b.records[len(b.records)-1]
+	record.destination = destination
+	record.sizeBytes = uint32(len(extended) - len(b.rows))
+	record.line = uint32(line)
+	record.readingCount = uint32(readingCount)
+	record.hashIndex = -1
+	record.next = -1
 	b.readingCount += readingCount
 	b.rows = extended
 }

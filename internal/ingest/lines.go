@@ -154,7 +154,7 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 		return 0, false
 	}
 	timestamp, newline, problem := p.parseLineEnd(scan.position)
-	if problem.cause != causeNone {
+	if problem != nil {
 		return 0, false
 	}
 	if scan.fieldCount <= maxFragmentFields && 2*scan.fieldCount <= len(known.indexes) {
@@ -208,20 +208,20 @@ func (p *lineParser) appendValue(output []byte, position int) (extended []byte, 
 }
 
 // parseLineEnd parses what follows the last field value: spaces, a timestamp and a line terminator.
-func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, problem lineProblem) {
+func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, problem *lineProblem) {
 	text := p.text
 	if size := len(p.previousEnd); size > 0 && text.stringAt(valueEnd, size) == p.previousEnd {
-		return p.previousTimestamp, valueEnd + size - 1, lineProblem{}
+		return p.previousTimestamp, valueEnd + size - 1, nil
 	}
 	position := text.skipSpaces(valueEnd)
 	if newline, ok := text.findLineEnd(position); ok {
 		if p.batch.hasID {
-			return 0, 0, lineProblem{cause: causeMissingTimestamp, err: errMissingTimestamp}
+			return 0, 0, &lineProblem{cause: causeMissingTimestamp, err: errMissingTimestamp}
 		}
 		return p.defaultTimestamp, newline, p.batch.checkTimestamp(p.defaultTimestamp)
 	}
 	if position == valueEnd {
-		return 0, 0, lineProblem{cause: causeSyntax, err: errAfterValue}
+		return 0, 0, &lineProblem{cause: causeSyntax, err: errAfterValue}
 	}
 	timestamp, end, err := text.parseTimestamp(position, p.precision)
 	newline, ok := text.findLineEnd(text.skipSpaces(end))
@@ -229,10 +229,10 @@ func (p *lineParser) parseLineEnd(valueEnd int) (timestamp int64, newline int, p
 		err = errTimestampSyntax
 	}
 	if err != nil {
-		return 0, 0, lineProblem{cause: causeTimestamp, err: err}
+		return 0, 0, &lineProblem{cause: causeTimestamp, err: err}
 	}
 	problem = p.batch.checkTimestamp(timestamp)
-	if size := newline + 1 - valueEnd; problem.cause == causeNone && size <= paddingBytes {
+	if size := newline + 1 - valueEnd; problem == nil && size <= paddingBytes {
 		p.previousEnd = text.stringAt(valueEnd, size)
 		p.previousTimestamp = timestamp
 	}

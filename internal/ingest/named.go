@@ -68,9 +68,9 @@ func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, pr
 			break
 		}
 	}
-	timestamp, newline, problem := p.parseLineEnd(position)
-	if problem.cause != causeNone {
-		return 0, problem
+	timestamp, newline, endProblem := p.parseLineEnd(position)
+	if endProblem != nil {
+		return 0, *endProblem
 	}
 	valuesOffset := len(output) - len(p.batch.rows)
 	output = append(output, p.values...)

@@ -25,9 +25,10 @@ const (
 )
 
 var (
-	errProtobuf        = newError(Invalid, "the request body is not a valid remote write 1.0 message")
-	errMetricName      = errors.New("expected exactly one non-empty __name__ label")
-	errNativeHistogram = errors.New("native histograms are not supported")
+	errProtobuf           = newError(Invalid, "the request body is not a valid remote write 1.0 message")
+	errMetricName         = errors.New("expected exactly one non-empty __name__ label")
+	timestampRangeProblem = &lineProblem{cause: causeTimestamp, err: errTimestampRange}
+	errNativeHistogram    = errors.New("native histograms are not supported")
 )
 
 // WriteRemote writes a Prometheus remote write 1.0 request, ignoring its metadata
@@ -276,12 +277,12 @@ func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sou
 		return err
 	}
 	timestamp := milliseconds * int64(time.Millisecond)
-	problem := lineProblem{cause: causeTimestamp, err: errTimestampRange}
+	problem := timestampRangeProblem
 	if timestamp/int64(time.Millisecond) == milliseconds {
 		problem = b.checkTimestamp(timestamp)
 	}
-	if problem.cause != causeNone {
-		b.rejectLine(p.ordinal, problem, nil)
+	if problem != nil {
+		b.rejectLine(p.ordinal, *problem, nil)
 		return nil
 	}
 	kind, compactBits := row.CompactFloat(math.Float64frombits(valueBits))

@@ -55,7 +55,8 @@ func (r *reservation) setLowPriority(isLowPriority bool) error {
 		return nil
 	}
 	r.lowPriorityBytes = size
-	total, limit := r.flow.lowPriorityBytes.Add(growth), r.flow.limitBytes/2
+	total := r.flow.lowPriorityBytes.Add(growth)
+	limit := r.flow.limitBytes / 2
 	if growth < 0 || total == size || total <= limit { // One request at a time is never refused here.
 		return nil
 	}
@@ -122,5 +123,7 @@ func (r *reservation) releaseAll() {
 	if r.lowPriorityBytes != 0 {
 		r.flow.lowPriorityBytes.Add(-r.lowPriorityBytes)
 	}
-	r.usedBytes, r.lowPriorityBytes, r.isBackfill = 0, 0, false
+	r.usedBytes = 0
+	r.lowPriorityBytes = 0
+	r.isBackfill = false
 }

@@ -154,7 +154,7 @@ var errSeriesLimit = errors.New("a new series would exceed the series limit, whi
 func describeRefusal(outcome replica.Outcome) lineProblem {
 	switch outcome {
 	case replica.Expired:
-		return lineProblem{cause: causeRetention, err: errRetention}
+		return *retentionProblem
 	case replica.Omitted:
 		return lineProblem{cause: causeEarlierAttempt, err: errOmitted}
 	default:

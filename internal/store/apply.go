@@ -68,7 +68,10 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	defer s.catalogState.mutex.Unlock()
 	definitions := s.catalog.Load()
 	startMark := definitions.Mark()
-	for len(rows) > 0 {
+	for unprefetched := rows; len(rows) > 0; {
+		if len(rows) == len(unprefetched) {
+			unprefetched = definitions.PrefetchSources(rows)
+		}
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
 		if !encoded.Named() {

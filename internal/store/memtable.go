@@ -8,6 +8,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/prefetch"
+	"github.com/juniper-grid/sensorlog/internal/publish"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/series"
@@ -117,7 +118,7 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 		link.maxTimestamp = maxTimestamp
 		head.rowCount++
 		head.maxTimestamp = maxTimestamp
-		storeRelease(&head.newest, rowCount)
+		publish.Uint32(&head.newest, rowCount)
 		times = row.TimeRange{Min: min(times.Min, timestamp), Max: max(times.Max, timestamp)}
 	}
 	m.sizeBytes += int64(len(rows)) + commandOverheadBytes + int64(rowCount-m.rowCount)*rowOverheadBytes
