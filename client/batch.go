@@ -68,8 +68,8 @@ func Bool(name string, value bool) Field {
 // String returns a string field.
 func String(name, value string) Field { return Field{name: name, kind: row.KindString, text: value} }
 
-// MaxBatchBytes is the limit on Batch.SizeBytes, 16 MiB. That much is atomic on one shard.
-const MaxBatchBytes = binarywrite.MaxPartBytes
+// MaxBatchBytes is the limit on Batch.SizeBytes, 16 MiB. More for one shard could cause an election.
+const MaxBatchBytes = binarywrite.MaxBatchBytes
 
 // ErrBatchFull means that a row would take a batch past MaxBatchBytes.
 var ErrBatchFull = fmt.Errorf("the batch would exceed the limit of %d bytes", MaxBatchBytes)

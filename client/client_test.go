@@ -335,6 +335,28 @@ func TestFullBatchFitsOneShard(t *testing.T) {
 	}
 }
 
+// Releases before 0.4.0 spooled batches of up to 64 MiB.
+func TestSpooledBatchAboveTheLimitIsDelivered(t *testing.T) {
+	engine := &ingesttest.Engine{}
+	source, err := NewSource("", "m", nil)
+	requireNoError(t, err)
+	var rows []byte
+	var batch Batch
+	rowCount := 0
+	for ; len(rows) < 3*MaxBatchBytes/2; rowCount++ {
+		batch.Reset()
+		requireNoError(t, batch.Add(source, time.Unix(int64(rowCount), 0), String("v", strings.Repeat("x", 1<<16))))
+		rows = append(rows, batch.rows...)
+	}
+	config := Config{SpoolDirectory: t.TempDir(), URLs: []string{startServer(t, newFakeCluster(engine).ServeHTTP)}}
+	requireNoError(t, os.WriteFile(filepath.Join(config.SpoolDirectory, "1"+batchSuffix), encodeSpoolFile("large", rows), 0o600))
+	client, ctx := startClient(t, config)
+	requireNoError(t, client.Flush(ctx))
+	if actual := len(engine.Readings()); actual != rowCount {
+		t.Fatalf("%d readings are stored, expected %d", actual, rowCount)
+	}
+}
+
 func TestWritesLeaveAPausedNode(t *testing.T) {
 	engine := &ingesttest.Engine{}
 	expected := readings{}

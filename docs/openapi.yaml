@@ -21,7 +21,6 @@ paths:
       - {$ref: "#/components/parameters/db"}
       - {name: rp, in: query, schema: {type: string}, description: "Retention policy. Any but autogen gives the bucket db/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
-      - {$ref: "#/components/parameters/atomic"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -38,7 +37,6 @@ paths:
       - {$ref: "#/components/parameters/bucket"}
       - {$ref: "#/components/parameters/db"}
       - {$ref: "#/components/parameters/writePrecision"}
-      - {$ref: "#/components/parameters/atomic"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -55,7 +53,6 @@ paths:
       - {$ref: "#/components/parameters/bucket"}
       - {$ref: "#/components/parameters/db"}
       - {$ref: "#/components/parameters/writePrecision"}
-      - {$ref: "#/components/parameters/atomic"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -637,7 +634,6 @@ components:
     bucket: {name: bucket, in: query, schema: {type: string}, description: "Becomes the label _bucket, unless it is default"}
     db: {name: db, in: query, schema: {type: string}, description: "The same as bucket"}
     writePrecision: {name: precision, in: query, schema: {type: string}, description: "Unit of the timestamps: ns, us, ms, s, m, h or auto. Default: ns, and auto for /api/v3/write_lp"}
-    atomic: {name: atomic, in: query, schema: {type: boolean, default: true}, description: "With false, and without an Idempotency-Key, more than 16 MiB of rows for one shard are written in pieces instead of getting 413"}
     batchID: {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 128}, description: "A retry with the same ID and body applies at most once"}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy]}, description: "Compression of the body"}
     match: {name: "match[]", in: query, required: true, schema: {type: array, items: {type: string}}, description: "Prometheus selectors; their union applies"}

@@ -117,6 +117,7 @@ One body for one turbine, on three nodes of four shared cores, beside small writ
 
 Staging pieces in the log and applying them at once would keep atomicity, but a seal or a segment would have to carry the staged rows, and the last step would still hold the mutex.
 Pieces with derived batch IDs are unsafe: rows differ between attempts, so a retry could be divided elsewhere. So a batch with an ID stays atomic, and is refused beyond 16 MiB for one shard.
-At first a request without an ID was divided silently, and the Go client's parts of up to 64 MiB had no limit. That broke the promise of atomicity, and left the elections.
-Now every protocol gets 413 beyond 16 MiB for one shard, and `atomic=false` asks for pieces. The Go client's limit on a whole batch is the same 16 MiB: `Add` can refuse a row while the program still has it,
-whereas a limit per shard would be found only after the batch had been spooled.
+Answering 413 without an ID too was tried and reverted: such a body is legal, atomicity is promised for batches with an ID, and stock clients discard a batch on 413.
+
+The Go client's parts of up to 64 MiB had no limit. Nodes still accept them, since released clients have spooled such batches, and dividing one under derived IDs would store it twice if an earlier attempt had committed.
+Instead the client's limit on a whole batch is now 16 MiB. `Add` can refuse a row while the program still has it, whereas a limit per shard would be found only after the batch had been spooled.

@@ -53,8 +53,12 @@ type Request struct {
 	UnroutedRows row.Fingerprints
 }
 
-// MaxPartBytes is the limit on Part.Rows. A part is one log entry, and a larger one can cause an election.
-const MaxPartBytes = 16 << 20
+const (
+	// MaxBatchBytes is the limit on the rows of a new batch. A part is one log entry, and a larger one can cause an election.
+	MaxBatchBytes = 16 << 20
+	// MaxPartBytes is the limit on Part.Rows. Spools from before 0.4.0 hold batches of this size, which only their own ID makes safe to retry.
+	MaxPartBytes = 64 << 20
+)
 
 // Part is the rows of one destination.
 type Part struct {

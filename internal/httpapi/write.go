@@ -61,12 +61,7 @@ func parseWriteRequest(request *http.Request) (*ingest.Request, error) {
 	if len(batchIDs) > 1 || (len(batchIDs) == 1 && batchIDs[0] == "") {
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("expected one Idempotency-Key of 1 to %d bytes", ingest.MaxBatchIDBytes)}
 	}
-	atomicity := parameters.Get("atomic")
-	if atomicity != "" && atomicity != "true" && atomicity != "false" {
-		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("atomic is %.32q, expected true or false", atomicity)}
-	}
 	return &ingest.Request{
-		AllowsPieces:  atomicity == "false",
 		Body:          request.Body,
 		ContentLength: request.ContentLength,
 		Encoding:      strings.ToLower(request.Header.Get("Content-Encoding")),

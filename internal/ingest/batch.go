@@ -24,7 +24,6 @@ type batch struct {
 	bucket         []byte // Empty for the default bucket.
 	key            row.BatchKey
 	hasID          bool
-	allowsPieces   bool
 	retentionFloor int64
 	requiredFloor  int64 // See row.Omissions.
 	readingCount   int

@@ -74,8 +74,9 @@ func (b *batch) buildBinaryParts(body []byte) error {
 		return err
 	}
 	for _, part := range decoded.Parts {
-		if len(part.Rows) > MaxAtomicBytes {
-			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d; send smaller batches", len(part.Rows), part.Shard, MaxAtomicBytes)
+		if len(part.Rows) > binarywrite.MaxPartBytes {
+			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d; send smaller batches",
+				len(part.Rows), part.Shard, binarywrite.MaxPartBytes)
 		}
 		summary, err := b.validatePart(part)
 		if err != nil {

@@ -16,8 +16,8 @@ import (
 // One part is one log entry. Replicas copy and apply it under their mutex, and it occupies the connection that carries
 // the heartbeats, so a very large one causes elections (journal/admission.md).
 const (
-	// MaxAtomicBytes is the limit on the rows of one part.
-	MaxAtomicBytes = binarywrite.MaxPartBytes
+	// MaxAtomicBytes is the size of the rows for one shard up to which a text or remote write request is atomic there.
+	MaxAtomicBytes = binarywrite.MaxBatchBytes
 	// pieceBytes is how much of a request with more rows than that, on all shards together, is submitted at a time.
 	pieceBytes = 2 << 20
 )
@@ -34,7 +34,7 @@ type remainder struct {
 }
 
 // submitInPieces writes a few parts at a time, and divides the oversized ones. Pieces follow each other, so later lines still win.
-// Only a request that has given up its atomicity is divided. One with a batch ID cannot: its retry could be divided elsewhere.
+// A batch ID promises atomicity, and a retry could be divided differently, so such a request may have no oversized part.
 func (b *batch) submitInPieces() error {
 	remainders := make([]remainder, len(b.parts))
 	for index, part := range b.parts {
@@ -43,9 +43,9 @@ func (b *batch) submitInPieces() error {
 		if state.sizeBytes <= MaxAtomicBytes {
 			continue
 		}
-		if !b.allowsPieces {
-			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d for one atomic write; nothing was stored; "+
-				"send smaller requests, or add the parameter atomic=false and send no Idempotency-Key", state.sizeBytes, part.Shard, MaxAtomicBytes)
+		if b.hasID {
+			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d for a batch with an Idempotency-Key; send smaller batches",
+				state.sizeBytes, part.Shard, MaxAtomicBytes)
 		}
 		remainders[index].limitBytes = pieceBytes
 	}

@@ -29,12 +29,6 @@ func formatOversizedBody() (body string, expected readings) {
 	return text.String(), expected
 }
 
-func newDivisibleRequest(body string) *Request {
-	request := newRequest(body)
-	request.AllowsPieces = true
-	return request
-}
-
 func TestOversizedPartIsWrittenInOrderedPieces(t *testing.T) {
 	body, expected := formatOversizedBody()
 	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
@@ -46,7 +40,7 @@ func TestOversizedPartIsWrittenInOrderedPieces(t *testing.T) {
 	writer := newTestWriter(engine)
 	for range 2 { // With names, and then with the IDs that the pieces returned.
 		engine.ClearReadings()
-		requireWritten(t, writer, newDivisibleRequest(body))
+		requireWritten(t, writer, newRequest(body))
 		requireReadings(t, engine, expected)
 	}
 	if count := engine.NamedRowCount(); count != 2010 {
@@ -68,21 +62,18 @@ func TestFailedPieceHasUnknownOutcome(t *testing.T) {
 			apply()
 		}
 	}})
-	requireClass(t, writer.WriteLines(newDivisibleRequest(body)), Unknown)
+	requireClass(t, writer.WriteLines(newRequest(body)), Unknown)
 	requireNoMemoryHeld(t, writer)
 }
 
-func TestOversizedAtomicPartWritesNothing(t *testing.T) {
+func TestOversizedPartWithBatchIDWritesNothing(t *testing.T) {
 	body, _ := formatOversizedBody()
 	engine := &ingesttest.Engine{}
-	writer := newTestWriter(engine)
-	requireClass(t, writer.WriteLines(newRequest(body)), TooLarge)
-	request := newDivisibleRequest(body)
-	request.BatchID = "large"
-	requireClass(t, writer.WriteLines(request), TooLarge)
+	writer := NewWriter(Config{ShardCount: 7, ShardKey: "turbine", Engine: engine, Memory: newTestBudget(1 << 30)})
+	requireClass(t, writer.WriteLines(newRequestWithID("large", body)), TooLarge)
 	binaryRequest := buildBinaryRequest(writer)
 	part := &binaryRequest.Parts[0]
-	part.Rows = bytes.Repeat(part.Rows, MaxAtomicBytes/len(part.Rows)+1)
+	part.Rows = bytes.Repeat(part.Rows, binarywrite.MaxPartBytes/len(part.Rows)+1)
 	_, err := writeBinaryBody(writer, binarywrite.AppendRequest(nil, binaryRequest))
 	requireClass(t, err, TooLarge)
 	requireReadings(t, engine, nil)
@@ -124,11 +115,11 @@ func TestPieceWithCachedIDsKeepsItsEpoch(t *testing.T) {
 	body, expected := formatOversizedBody()
 	body += "cached,turbine=large v=2 9000\n"
 	expected[ingesttest.Reading{Series: "v{_measurement=cached,turbine=large}", Timestamp: 9000}] = "2"
-	err := writer.WriteLines(newDivisibleRequest(body))
+	err := writer.WriteLines(newRequest(body))
 	if value, isFound := engine.Readings()[ingesttest.Reading{Series: "v{_measurement=m,turbine=large}", Timestamp: 9000}]; isFound {
 		t.Fatalf("the value %s of measurement cached was stored in measurement m; the write returned %v", value, err)
 	}
 	requireClass(t, err, Unknown)
-	requireWritten(t, writer, newDivisibleRequest(body))
+	requireWritten(t, writer, newRequest(body))
 	requireReadings(t, engine, expected)
 }

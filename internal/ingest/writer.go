@@ -143,8 +143,6 @@ type Request struct {
 	Precision     time.Duration // The unit of line protocol timestamps; 0 means nanoseconds.
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
-	// AllowsPieces lets a request without a BatchID exceed MaxAtomicBytes, and so give up its atomicity.
-	AllowsPieces bool
 }
 
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
@@ -205,7 +203,6 @@ func (b *batch) beginRequest(request *Request) error {
 	}
 	b.key = row.BatchKey{ID: rand.Uint64(), MaxTimestamp: math.MinInt64}
 	b.hasID = request.BatchID != ""
-	b.allowsPieces = request.AllowsPieces && !b.hasID
 	if b.hasID {
 		b.key.ID = xxh3.HashString(request.BatchID)
 	}
