@@ -198,13 +198,18 @@ func TestLostVoterIsRemovedBeforeDrainingOne(t *testing.T) {
 func TestShardsWithOneReplicaGetMoreConcurrentMoves(t *testing.T) {
 	model := newPlanModel(t, newTestMap(1, 1, 1, 60))
 	model.clusterMap.addNode(newTestNode(1, 1, 1))
-	if actual, expected := len(model.computePlan().moves), urgentMoveFactor*maxMovesPerSource; actual != expected {
+	for _, group := range model.clusterMap.Groups {
+		model.shardBytes[group.Shard] = smallShardBytes + 1
+	}
+	actual := len(model.computePlan().moves)
+	expected := raisedMoveFactor * maxMovesPerSource
+	if actual != expected {
 		t.Fatalf("%d moves, expected %d", actual, expected)
 	}
 }
 
-func TestOnlySmallShardsAreHealedWithMoreConcurrentMoves(t *testing.T) {
-	for shardBytes, expected := range map[int64]int{smallShardBytes: urgentMoveFactor * maxMovesPerTarget, smallShardBytes + 1: maxMovesPerTarget} {
+func TestOnlySmallShardsGetMoreConcurrentMoves(t *testing.T) {
+	for shardBytes, expected := range map[int64]int{smallShardBytes: raisedMoveFactor * maxMovesPerTarget, smallShardBytes + 1: maxMovesPerTarget} {
 		model := newPlanModel(t, newTestMap(3, 1, 1, 60))
 		model.clusterMap.addNode(newTestNode(3, 1, 1))
 		model.markDead(3)

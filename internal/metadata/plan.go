@@ -12,8 +12,8 @@ const (
 	// leader sends at most maxMovesPerSource.
 	maxMovesPerTarget = 4
 	maxMovesPerSource = 4
-	// urgentMoveFactor raises both limits for a shard that has one replica, or that lacks one and is small. The target's byte budget still applies.
-	urgentMoveFactor = 4
+	// raisedMoveFactor raises both limits for a shard that has one replica, or is small. The target's byte budget still applies.
+	raisedMoveFactor = 4
 	// The move of a shard of at most smallShardBytes waits for round trips and syncs rather than for its bytes.
 	smallShardBytes = 64 << 20
 )
@@ -157,9 +157,8 @@ func (p *planner) startMove(group *Group, target topology.NodeID, remove topolog
 	move := plannedMove{group.Shard, target, remove, group.Version}
 	source := p.observed.findLeader(move.shard).ID.Node()
 	factor := 1
-	lacksReplica := p.observed.countHealthy(group) < ReplicationFactor
-	if len(group.Replicas) == 1 || lacksReplica && p.observed.measureShardBytes(group.Shard) <= smallShardBytes {
-		factor = urgentMoveFactor
+	if len(group.Replicas) == 1 || p.observed.measureShardBytes(group.Shard) <= smallShardBytes {
+		factor = raisedMoveFactor
 	}
 	if move.target == 0 || p.incoming[move.target] < factor*maxMovesPerTarget && p.outgoing[source] < factor*maxMovesPerSource {
 		p.accountForMove(move)

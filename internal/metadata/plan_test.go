@@ -78,8 +78,8 @@ func (model *planModel) converge() int {
 			if move.target != 0 {
 				incoming[move.target]++
 				limit := maxMovesPerTarget
-				if len(model.down) > 0 || len(group.Replicas) < ReplicationFactor {
-					limit *= urgentMoveFactor
+				if model.shardBytes[move.shard] <= smallShardBytes {
+					limit *= raisedMoveFactor
 				}
 				if incoming[move.target] > limit || group.replicaOn(move.target) != 0 {
 					model.t.Fatalf("move %+v is number %d to its target, for replicas %v", move, incoming[move.target], group.Replicas)
@@ -167,8 +167,8 @@ func TestMoveIsNotPlannedTwiceBeforeItIsRecorded(t *testing.T) {
 			busyShards[move.shard] = &move
 		}
 	}
-	if len(busyShards) != maxMovesPerTarget {
-		t.Fatalf("%d moves to one node are in progress, expected %d", len(busyShards), maxMovesPerTarget)
+	if len(busyShards) != raisedMoveFactor*maxMovesPerTarget {
+		t.Fatalf("%d moves to one node are in progress, expected %d", len(busyShards), raisedMoveFactor*maxMovesPerTarget)
 	}
 }
 

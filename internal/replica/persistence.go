@@ -115,7 +115,8 @@ func (p *persistence) startSync() {
 	if !p.canSync() {
 		return
 	}
-	p.frame = append(p.frame[:0], walVersion)
+	// Growing by appends would allocate a burst five times over, and fault it in under the Host's mutex.
+	p.frame = append(slices.Grow(p.frame[:0], p.unsyncedBytes+p.unsyncedBytes/8), walVersion)
 	p.hasDrops = p.areDropsDue
 	p.areDropsDue = false
 	if p.hasDrops {
