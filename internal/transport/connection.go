@@ -63,9 +63,9 @@ func (link *connection) attachLocked(socket net.Conn, header http.Header) {
 
 // writeFrameLocked writes as much of the frame as the socket takes without
 // blocking, and queues the rest.
-func (link *connection) writeFrameLocked(stream uint32, payload []byte) {
+func (link *connection) writeFrameLocked(stream uint32, payload []byte, flags uint32) {
 	link.active.Store(true)
-	header := appendFrameHeader(link.header[:0], stream, payload)
+	header := appendFlaggedHeader(link.header[:0], stream, payload, flags)
 	if link.direct != nil && !link.flushing {
 		count, _ := link.direct.TryWrite(header, payload) // The write of the queued remainder reports an error.
 		payload = payload[max(0, count-len(header)):]
@@ -107,7 +107,7 @@ func (link *connection) flushQueue() {
 // receiveFrames delivers frames until the connection fails, or until the peer
 // retires it, in which case the result is nil.
 func (link *connection) receiveFrames() error {
-	reader := frameReader{source: link.socket}
+	reader := frameReader{source: link.socket, allowsCompression: true}
 	for {
 		stream, payload, err := reader.readFrame()
 		if err != nil {
@@ -140,7 +140,7 @@ func (link *connection) retireLocked() {
 	if link.peer.sender == link {
 		link.peer.sender = nil
 	}
-	link.writeFrameLocked(controlStream, nil)
+	link.writeFrameLocked(controlStream, nil, 0)
 }
 
 func (link *connection) checkIdleLocked() {

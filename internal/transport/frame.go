@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // MaxFrameBytes limits a frame and the request body of a call.
@@ -32,7 +33,11 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
 func appendFrameHeader(dst []byte, stream uint32, payload []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(payload)))
+	return appendFlaggedHeader(dst, stream, payload, 0)
+}
+
+func appendFlaggedHeader(dst []byte, stream uint32, payload []byte, flags uint32) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(payload))|flags)
 	dst = binary.LittleEndian.AppendUint32(dst, stream)
 	dst = binary.LittleEndian.AppendUint32(dst, computeChecksum(payload))
 	return binary.LittleEndian.AppendUint32(dst, computeChecksum(dst[len(dst)-12:]))
@@ -45,10 +50,17 @@ type frameReader struct {
 	buffer     []byte
 	start, end int // The unparsed bytes of buffer.
 	smallReads int
+
+	allowsCompression bool
+	decompressed      *[]byte // Holds the last payload, or is nil.
 }
 
 // readFrame returns the next frame; payload is valid until the next call.
 func (reader *frameReader) readFrame() (stream uint32, payload []byte, err error) {
+	if reader.decompressed != nil {
+		compressionBuffers.Put(reader.decompressed)
+		reader.decompressed = nil
+	}
 	if err := reader.fillBuffer(frameHeaderBytes); err != nil {
 		return 0, nil, err
 	}
@@ -57,6 +69,10 @@ func (reader *frameReader) readFrame() (stream uint32, payload []byte, err error
 		return 0, nil, fmt.Errorf("%w: frame header has checksum %08x, expected %08x", ErrCorruption, actual, expected)
 	}
 	payloadBytes := binary.LittleEndian.Uint32(header)
+	isCompressed := reader.allowsCompression && payloadBytes&compressedFlag != 0
+	if isCompressed {
+		payloadBytes &^= compressedFlag
+	}
 	expected := binary.LittleEndian.Uint32(header[8:])
 	stream = binary.LittleEndian.Uint32(header[4:])
 	if payloadBytes > MaxFrameBytes {
@@ -72,7 +88,14 @@ func (reader *frameReader) readFrame() (stream uint32, payload []byte, err error
 	if actual := computeChecksum(payload); actual != expected {
 		return 0, nil, fmt.Errorf("%w: frame of %d bytes has checksum %08x, expected %08x", ErrCorruption, payloadBytes, actual, expected)
 	}
-	return stream, payload, nil
+	if !isCompressed {
+		return stream, payload, nil
+	}
+	reader.decompressed, err = decompressFrame(payload)
+	if err != nil {
+		return 0, nil, err
+	}
+	return stream, slices.Clip(*reader.decompressed), nil
 }
 
 // fillBuffer reads until at least neededBytes are unparsed.

@@ -65,6 +65,18 @@ func (remote *peer) setAddress(address string) {
 }
 
 func (remote *peer) sendFrame(frame []byte) bool {
+	var compressed *[]byte
+	if remote.transport.format.Allows(topology.Format3) {
+		compressed = compressFrame(frame)
+	}
+	if compressed == nil {
+		return remote.sendPayload(frame, 0)
+	}
+	defer compressionBuffers.Put(compressed)
+	return remote.sendPayload(*compressed, compressedFlag)
+}
+
+func (remote *peer) sendPayload(frame []byte, flags uint32) bool {
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	if remote.sender == nil {
@@ -77,7 +89,7 @@ func (remote *peer) sendFrame(frame []byte) bool {
 	if queued := len(sender.queue) + sender.flushingBytes; queued > 0 && queued+len(frame) > remote.transport.config.MaxQueueBytes {
 		return false
 	}
-	sender.writeFrameLocked(sender.stream, frame)
+	sender.writeFrameLocked(sender.stream, frame, flags)
 	return true
 }
 
