@@ -15,10 +15,20 @@ func TestOnlyRepetitiveFramesAreCompressed(t *testing.T) {
 	noise := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // It never fails.
 	repetitive := bytes.Repeat(noise[:1000], 1000)
-	if compressFrame(noise) != nil || compressFrame(repetitive[:minCompressedBytes-1]) != nil {
+	var c compressor
+	if c.compressFrame(noise) != nil || c.compressFrame(repetitive[:minCompressedBytes-1]) != nil {
 		t.Error("a random or small frame is compressed")
 	}
-	compressed := *compressFrame(repetitive)
+	compressed := *c.compressFrame(repetitive)
+	for range 1000 {
+		c.compressFrame(noise)
+	}
+	for range maxSkippedFrames {
+		c.compressFrame(repetitive)
+	}
+	if c.compressFrame(repetitive) == nil {
+		t.Errorf("compression has not resumed after %d repetitive frames", maxSkippedFrames)
+	}
 	if len(compressed) > len(repetitive)/10 {
 		t.Errorf("%d repetitive bytes are compressed to %d, expected at most a tenth", len(repetitive), len(compressed))
 	}

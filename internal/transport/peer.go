@@ -45,6 +45,8 @@ type peer struct {
 	nextDial          time.Time
 	lastWarning       string
 
+	compressor compressor
+
 	// receiveMutex is held during calls to the Receiver.
 	receiveMutex    sync.Mutex
 	receiveInstance string
@@ -67,7 +69,7 @@ func (remote *peer) setAddress(address string) {
 func (remote *peer) sendFrame(frame []byte) bool {
 	var compressed *[]byte
 	if remote.transport.format.Allows(topology.Format3) {
-		compressed = compressFrame(frame)
+		compressed = remote.compressor.compressFrame(frame)
 	}
 	if compressed == nil {
 		return remote.sendPayload(frame, 0)
