@@ -229,7 +229,7 @@ var mutants = []mutant{
 		{"consensus/election.go", "if r.log.lastIndex() == 0 {", "if false {"},
 	}},
 	{"refusal by a later process is final", "simulation.TestRefusalOfADuplicateFrameByALaterProcessProvesNothing", false, []substitution{
-		{"replica/routing/proposal.go", "r.incarnations[p.node] != p.incarnation", "false"},
+		{"replica/routing/proposal.go", "r.senders[p.node].incarnation != p.incarnation", "false"},
 	}},
 	{"removed founder is recreated", "simulation.TestRemovedFoundersAreNotRecreated", false, []substitution{
 		{"replica/lifecycle.go", "len(c.options.FoundingReplicas[key.shard]) == 0", "false"},

@@ -13,6 +13,9 @@ const (
 	// suspectTicks is how long a write waits for an answer before it asks whether its leaders have changed.
 	// Silence alone causes no resend: under overload that would only add load.
 	suspectTicks = 8
+	// liveSuspectTicks replaces it while frames arrive from the leader's node, which answers by itself once it no longer leads.
+	// On a congested network the queries would otherwise be most of the frames: journal/scale-with-dashboards.md.
+	liveSuspectTicks = 40
 	// retryTicks is the interval between checks of a slow write, and the longest delay of an ordinary retry.
 	retryTicks = 4
 	// overloadTicks is the delay before the one retry of a part that an overloaded leader has refused.
@@ -72,8 +75,7 @@ func (r *Router) dispatch(p *proposal) {
 	route := p.route
 	write := p.write
 	isLeaderUnknown := route.Leader == 0 || route.Term < p.part.Term
-	isSlow := p.attempt.Number > 1 || r.now-write.startTick >= suspectTicks
-	if isLeaderUnknown || isSlow && r.now >= route.trustTick {
+	if isLeaderUnknown || r.suspectsLeader(p) {
 		r.queryLeader(p.part.Shard, route, isLeaderUnknown)
 	}
 	switch {
@@ -86,6 +88,15 @@ func (r *Router) dispatch(p *proposal) {
 	case !p.isInFlight:
 		write.scanTick = min(write.scanTick, p.retryTick)
 	}
+}
+
+// suspectsLeader reports whether p has waited long enough for its shard's known leader to have been replaced.
+func (r *Router) suspectsLeader(p *proposal) bool {
+	age := r.now - p.write.startTick
+	if p.isInFlight && r.now < r.senders[p.node].silenceTick {
+		return age >= liveSuspectTicks && r.now >= p.route.trustTick+liveSuspectTicks
+	}
+	return (p.attempt.Number > 1 || age >= suspectTicks) && r.now >= p.route.trustTick
 }
 
 // endAttempt stops waiting for the answer to p's last attempt, and allows another after delayTicks.
@@ -115,7 +126,7 @@ func (r *Router) sendAttempt(p *proposal) {
 	p.attempt.Number++
 	p.node = route.Leader
 	p.term = route.Term
-	p.incarnation = r.incarnations[route.Leader]
+	p.incarnation = r.senders[route.Leader].incarnation
 	p.isInFlight = true
 	r.options.Outbox.AddProposal(route.Leader, shard, &frame.Proposal{
 		Attempt: p.attempt, Term: p.term, IsResend: p.isUncertain, IsBackfill: p.write.IsBackfill, SearchAfter: p.searchAfter,
@@ -132,7 +143,7 @@ func (r *Router) HandleUnsent(attempt frame.Attempt) {
 
 // RecordIncarnation precedes the records of each frame from node.
 func (r *Router) RecordIncarnation(node topology.NodeID, incarnation uint64) {
-	r.incarnations[node] = incarnation
+	r.senders[node] = sender{incarnation: incarnation, silenceTick: r.now + suspectTicks}
 }
 
 // HandleResult processes a leader's answer. It retains nothing of result.
@@ -168,7 +179,7 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 	switch result.Outcome {
 	case frame.NotLeader:
 		// A later process cannot tell whether its predecessor appended a duplicate of the frame.
-		p.isUncertain = p.isUncertain || r.incarnations[p.node] != p.incarnation
+		p.isUncertain = p.isUncertain || r.senders[p.node].incarnation != p.incarnation
 	case frame.Unknown:
 		p.isUncertain = true
 	case frame.Compacted:

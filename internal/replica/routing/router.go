@@ -79,8 +79,7 @@ type Router struct {
 	routes            map[topology.ShardID]*route
 	confirmationCount uint64
 	queries           queryQueue
-	// incarnations holds the incarnation in each node's last frame.
-	incarnations map[topology.NodeID]uint64
+	senders           map[topology.NodeID]sender
 
 	// writes holds all unfinished writes, and held those that wait for Release, in order of arrival.
 	writes, held []*Write
@@ -93,10 +92,17 @@ type Router struct {
 	finishedBytes, resendCount int64
 }
 
+// sender describes a node's last frame.
+type sender struct {
+	incarnation uint64
+	// silenceTick is suspectTicks after its arrival.
+	silenceTick uint64
+}
+
 // NewRouter returns a Router without a placement.
 func NewRouter(options Options) *Router {
 	return &Router{
-		options: options, routes: map[topology.ShardID]*route{}, incarnations: map[topology.NodeID]uint64{},
+		options: options, routes: map[topology.ShardID]*route{}, senders: map[topology.NodeID]sender{},
 		proposals: proposalTable{lastID: options.FirstRequestID},
 	}
 }
