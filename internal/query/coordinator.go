@@ -240,7 +240,6 @@ type stream struct {
 	attempt
 	node topology.NodeID
 
-	callTime                time.Time // Zero for the node itself.
 	hasHeader, hasDelivered bool
 	matchedCount            int
 	heldPages               []heldPage
@@ -301,14 +300,10 @@ func (s *stream) readAnswer(isLocal bool) error {
 	if err := s.buffers.resize(baseBufferBytes + exchangeBufferBytes); err != nil {
 		return err
 	}
-	s.callTime = time.Now()
 	return s.service.callPeer(s.ctx, s.node, s.plan, s.assignment, s)
 }
 
 func (s *stream) writeHeader(answer header) error {
-	if s.maySpread && !s.callTime.IsZero() {
-		s.service.avoided.recordLatency(s.node, time.Since(s.callTime))
-	}
 	if len(answer.refuted) > 0 {
 		return s.discardPlan(answer.refuted)
 	}

@@ -9,8 +9,6 @@ import (
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
-func (s *Service) SetSlowLatency(latency time.Duration) { s.avoided.slowLatency = latency }
-
 // ExhaustMemory charges all that running queries may use, until release is called.
 func (s *Service) ExhaustMemory() (release func()) {
 	buffers := &bufferCharge{account: s.openAccount(&plan{})}

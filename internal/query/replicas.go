@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,74 +13,50 @@ const (
 	failureAvoidance = 30 * time.Second
 	// refusalAvoidance is the same for a node whose replica was behind.
 	refusalAvoidance = time.Second
-	// defaultSlowLatency is a few times that of a panel's read on one shard, its two round trips included.
-	defaultSlowLatency = 25 * time.Millisecond
 )
 
-// avoidedNodes holds the nodes that have failed or delayed a read.
+// avoidedNodes holds the nodes that recently failed a read.
 type avoidedNodes struct {
-	mutex sync.Mutex
-	// slowLatency, unless zero, replaces defaultSlowLatency. Tests use it.
-	slowLatency time.Duration
-	nodes       map[topology.NodeID]nodeHistory
-}
-
-type nodeHistory struct{ avoidanceEnd, lastSlowTime time.Time }
-
-func (a *avoidedNodes) updateHistory(node topology.NodeID, update func(*nodeHistory)) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.nodes == nil {
-		a.nodes = map[topology.NodeID]nodeHistory{}
-	}
-	history := a.nodes[node]
-	update(&history)
-	a.nodes[node] = history
+	mutex    sync.Mutex
+	endTimes map[topology.NodeID]time.Time
 }
 
 func (a *avoidedNodes) avoidNode(node topology.NodeID, duration time.Duration) {
-	a.updateHistory(node, func(history *nodeHistory) {
-		if endTime := time.Now().Add(duration); endTime.After(history.avoidanceEnd) {
-			history.avoidanceEnd = endTime
-		}
-	})
-}
-
-// recordLatency takes the time from a request to node until the header of its answer.
-func (a *avoidedNodes) recordLatency(node topology.NodeID, latency time.Duration) {
-	if latency > cmp.Or(a.slowLatency, defaultSlowLatency) {
-		a.updateHistory(node, func(history *nodeHistory) { history.lastSlowTime = time.Now() })
-	}
-}
-
-// chooseReplica returns the replica that was slow least recently, or 0 if all are avoided. A node thus stays with one replica
-// until that is slow, and spends little time on one that often is. Ties go to the first replica from the index offset on.
-func (a *avoidedNodes) chooseReplica(replicas []topology.NodeID, offset int) (chosen topology.NodeID) {
-	now := time.Now()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for index := range replicas {
-		node := replicas[(offset+index)%len(replicas)]
-		history := a.nodes[node]
-		if !now.Before(history.avoidanceEnd) && (chosen == 0 || history.lastSlowTime.Before(a.nodes[chosen].lastSlowTime)) {
-			chosen = node
-		}
+	if a.endTimes == nil {
+		a.endTimes = map[topology.NodeID]time.Time{}
 	}
-	return chosen
+	if endTime := time.Now().Add(duration); endTime.After(a.endTimes[node]) {
+		a.endTimes[node] = endTime
+	}
+}
+
+func (a *avoidedNodes) isAvoided(node topology.NodeID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	endTime, isFound := a.endTimes[node]
+	if isFound && time.Now().After(endTime) {
+		delete(a.endTimes, node)
+	}
+	return isFound
 }
 
 // spreadOverReplicas returns a replica of each shard for a linearizable read, or nil to ask the leaders. Any replica
-// confirms a read with one exchange, so the panels of a popular farm need not all reach its leader.
+// confirms a read with one exchange, so the panels of a popular farm need not all reach its leader. The choice depends
+// only on the node, which therefore keeps few connections.
 func (s *Service) spreadOverReplicas(shards []topology.ShardID) []topology.NodeID {
 	nodes := make([]topology.NodeID, len(shards))
 	isLocal := true
 	for index, shard := range shards {
 		replicas := s.config.Placement(shard)
-		if slices.Contains(replicas, s.config.Node) {
-			replicas = []topology.NodeID{s.config.Node}
+		switch {
+		case slices.Contains(replicas, s.config.Node):
+			nodes[index] = s.config.Node
+		case len(replicas) > 0:
+			nodes[index] = replicas[int(s.config.Node)%len(replicas)]
 		}
-		nodes[index] = s.avoided.chooseReplica(replicas, int(s.config.Node))
-		if nodes[index] == 0 {
+		if nodes[index] == 0 || s.avoided.isAvoided(nodes[index]) {
 			return nil
 		}
 		isLocal = isLocal && nodes[index] == s.config.Node

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -38,9 +37,6 @@ func TestPanelsSpreadOverLiveReplicas(t *testing.T) {
 			written.write(cluster, querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), fmt.Sprint("m", turbineModel, "f", field), timestamp, row.IntValue(int64(random.Uint64())>>field))
 		}
 	}
-	for _, service := range cluster.Services {
-		service.SetSlowLatency(time.Hour)
-	}
 	readPanels := func() {
 		for _, service := range cluster.Services[3:] {
 			request, actual := makeRequest(t, `{turbine!=""}`), map[string][]string{}
@@ -56,25 +52,5 @@ func TestPanelsSpreadOverLiveReplicas(t *testing.T) {
 	readPanels()
 	if callCounts[deadNode] != 4 {
 		t.Errorf("the dead node had %d calls, expected 4: one more from each of its callers", callCounts[deadNode])
-	}
-}
-
-func TestPanelsLeaveASlowReplica(t *testing.T) {
-	var calledNodes []topology.NodeID // One query makes one call.
-	cluster := querytest.NewCluster(t, interceptCalls(querytest.Options{NodeCount: 4, ShardCount: 1, AllowsPeerReads: true},
-		func(_ context.Context, node topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
-			calledNodes = append(calledNodes, node)
-			return call()
-		}))
-	service := cluster.Services[3]
-	const slow, fast = time.Nanosecond, time.Hour
-	for _, threshold := range []time.Duration{fast, slow, fast, slow, slow, fast, fast} {
-		service.SetSlowLatency(threshold)
-		if err := service.Latest(t.Context(), makeRequest(t, `power`), collectLatest(t, map[string][]string{})); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if actual, expected := fmt.Sprint(calledNodes), "[2 2 3 3 1 2 2]"; actual != expected {
-		t.Errorf("called nodes = %s, expected %s", actual, expected)
 	}
 }
