@@ -32,6 +32,8 @@ type Socket struct {
 	read, write direction
 	// isDrained means that nothing can be read before the next event. read.mutex guards it.
 	isDrained bool
+	// hasSmallSendBuffer is set by limitSendBuffer. write.mutex guards it.
+	hasSmallSendBuffer bool
 	// hasEnded means that an event has reported the end of the input, which a short read may precede.
 	hasEnded atomic.Bool
 	// burstBytes counts the bytes read since the last write, or the last wait for more.
@@ -198,6 +200,7 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (writtenBytes int, err error) {
 	s.write.mutex.Lock()
 	defer s.write.mutex.Unlock()
 	runqueue.ShareIfDelayed()
+	s.limitSendBuffer(vectors)
 	for {
 		count, err := s.TryWrite(vectors...)
 		writtenBytes += count
