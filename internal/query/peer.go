@@ -12,6 +12,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/wire"
@@ -74,7 +75,7 @@ func (s *Service) newPeerHandler(path string, execute peerExecutor) transport.Ex
 func (s *Service) servePeer(ctx context.Context, path string, execute peerExecutor, request []byte, response *transport.Reply) {
 	writer := &frameWriter{response: response}
 	writer.mutex.Lock() // After a pause, the timer can fire before the assignment.
-	writer.keepalive = time.AfterFunc(keepaliveInterval, writer.sendKeepalive)
+	writer.keepalive = runqueue.AfterFunc(keepaliveInterval, writer.sendKeepalive)
 	writer.mutex.Unlock()
 	defer writer.close()
 	// A failed write means that the coordinator is gone.
@@ -99,7 +100,7 @@ func (s *Service) executeForPeer(ctx context.Context, path string, execute peerE
 	s.memory.queryCount.Add(1)
 	defer s.memory.queryCount.Add(-1)
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
-	defer time.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
+	defer runqueue.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
 	if p.aggregation.Grouping == nil { // Its answer is as large as its input, so sharing would save little and hold much.
 		return execute(ctx, p, assigned, frameSink(writer.sendFrame))
 	}
@@ -175,7 +176,7 @@ var errPeerSilent = errors.New("no data or keepalive within the idle timeout")
 func (s *Service) callPeer(ctx context.Context, node topology.NodeID, p *plan, assigned assignment, sink resultSink) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	source := &idleReader{timeout: headerIdleTimeout, timer: time.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
+	source := &idleReader{timeout: headerIdleTimeout, timer: runqueue.AfterFunc(headerIdleTimeout, func() { cancel(errPeerSilent) })}
 	defer source.timer.Stop()
 	path := peerPath
 	if assigned.isRelayed {
@@ -201,7 +202,7 @@ type idleReader struct {
 }
 
 func (r *idleReader) Read(dst []byte) (int, error) {
-	r.timer.Reset(r.timeout)
+	runqueue.ResetTimer(r.timer, r.timeout)
 	defer r.timer.Stop()
 	return r.reader.Read(dst)
 }

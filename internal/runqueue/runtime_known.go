@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime/debug"
 	"sync/atomic"
+	_ "unsafe" // For go:linkname.
 )
 
 // schedulerPrefix has the layout of the start of runtime.schedt in Go 1.26.
@@ -18,6 +19,11 @@ type schedulerPrefix struct {
 
 // locateScheduler returns the address of runtime.sched.
 func locateScheduler() *schedulerPrefix
+
+// wakeThread starts an idle thread. Starting a goroutine would too, but the thread that found it would wake a third.
+//
+//go:linkname wakeThread runtime.wakep
+func wakeThread()
 
 // spinningThreadCount is nil if the runtime's layout is not the expected one.
 var spinningThreadCount = findSpinningThreadCount()

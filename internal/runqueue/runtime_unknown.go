@@ -6,3 +6,5 @@ import "sync/atomic"
 
 // spinningThreadCount is nil, which leaves all scheduling to the runtime.
 var spinningThreadCount *atomic.Int32
+
+func wakeThread() {}
