@@ -113,6 +113,16 @@ func (f *File) readUnverified(dst []byte, offset int64) (err error) {
 	return err
 }
 
+// startReadahead makes the kernel load the pages of extent in the background, if the file is open.
+func (f *File) startReadahead(extent Extent) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if f.handle != nil {
+		firstPage := extent.Offset / pagePayloadBytes
+		vfs.StartReadahead(f.handle, firstPage*pageBytes, (extent.end()/pagePayloadBytes+1-firstPage)*pageBytes)
+	}
+}
+
 // readPages appends the verified pages [firstPage, endPage) to dst, with their checksums.
 func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
 	start := len(dst)
@@ -220,6 +230,7 @@ type readBuffer struct {
 	useCache        bool
 	readaheadBytes  int64 // The least size of a read from the file.
 	adaptsReadahead bool
+	requested       Extent // The last that the kernel was asked to load in the background.
 
 	offset  int64
 	payload []byte
@@ -247,19 +258,27 @@ func (b *readBuffer) contains(extent Extent) bool {
 	return extent.Offset >= b.offset && extent.end() <= b.offset+int64(len(b.payload))
 }
 
-// adaptReadahead doubles the readahead if extent starts in the buffer or soon after it, and otherwise ends it.
-func (b *readBuffer) adaptReadahead(extent Extent) {
-	const maxSkippedBytes, maxReadaheadBytes = 4 * pageBytes, 64 << 10
-	if len(b.payload) > 0 && extent.Offset >= b.offset && extent.Offset <= b.offset+int64(len(b.payload))+maxSkippedBytes {
-		b.readaheadBytes = min(2*int64(len(b.payload)), maxReadaheadBytes)
-	} else {
+// maxSkippedBytes is the greatest distance between reads that count as sequential.
+const maxSkippedBytes = 4 * pageBytes
+
+// adaptReadahead doubles the readahead if extent starts in the buffer or soon after it, and otherwise ends it. While it
+// lasts, the kernel loads further ahead, so that a query of many sources waits for the disk once per tile and file.
+func (b *readBuffer) adaptReadahead(file *File, extent Extent) {
+	const maxReadaheadBytes, backgroundBytes = 64 << 10, 256 << 10
+	if len(b.payload) == 0 || extent.Offset < b.offset || extent.Offset > b.offset+int64(len(b.payload))+maxSkippedBytes {
 		b.readaheadBytes = 0
+		return
+	}
+	b.readaheadBytes = min(2*int64(len(b.payload)), maxReadaheadBytes)
+	if file.disablesReadahead && (extent.Offset < b.requested.Offset || extent.Offset+2*b.readaheadBytes > b.requested.end()) {
+		b.requested = Extent{Offset: extent.Offset, Length: backgroundBytes}
+		file.startReadahead(b.requested)
 	}
 }
 
 func (b *readBuffer) load(file *File, extent Extent) (err error) {
 	if b.adaptsReadahead {
-		b.adaptReadahead(extent)
+		b.adaptReadahead(file, extent)
 	}
 	end := min(extent.Offset+max(extent.Length, b.readaheadBytes), computePayloadSize(file.Size))
 	page := extent.Offset / pagePayloadBytes

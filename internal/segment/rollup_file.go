@@ -80,8 +80,8 @@ func NewRollupFile(cache *Cache, fileSystem vfs.FS, path string, size int64, inf
 	pages := info.describePages()
 	pages.sourceTable = info.sourceTable
 	file := NewFile(cache, fileSystem, path, size, pages)
-	// For one sensor of the fleet by day, the kernel would read five times the bytes, in every shard.
-	file.disablesReadahead = info.Level == LevelDay
+	// Merged files of these levels are ordered by field. For one sensor, the kernel would read five to seven times the bytes.
+	file.disablesReadahead = info.Level <= LevelHour
 	return file
 }
 
@@ -148,6 +148,27 @@ func (r *Reader) ReadChunks(dst []Chunk, entry SourceEntry, level Level) ([]Chun
 		offset = extent.end()
 	}
 	return dst, r.checkDecoding(parser.Finish("chunk list"))
+}
+
+// PrefetchChunks makes the kernel load, in the background, those of a source's chunks that belong to the ascending fields
+// and overlap times. It skips those that follow each other closely, which one read fetches.
+func (f *File) PrefetchChunks(chunks []Chunk, fields []row.FieldIndex, times row.TimeRange) {
+	if len(fields) < 2 || !f.disablesReadahead {
+		return
+	}
+	previousEnd := int64(-1)
+	for _, chunk := range chunks {
+		for len(fields) > 0 && fields[0] < chunk.Field {
+			fields = fields[1:]
+		}
+		if len(fields) == 0 || fields[0] != chunk.Field || !chunk.Times.Overlaps(times) {
+			continue
+		}
+		if previousEnd >= 0 && (chunk.Offset < previousEnd || chunk.Offset > previousEnd+maxSkippedBytes) {
+			f.startReadahead(chunk.Extent)
+		}
+		previousEnd = chunk.end()
+	}
 }
 
 // ReadRecords appends the records of a chunk to dst. The omitted fields may be left zero.

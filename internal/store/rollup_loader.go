@@ -96,6 +96,7 @@ func (r *Reader) findChunks(stored *storedRollup, field row.FieldIndex, times ro
 		}
 		cursor.source = r.source
 		cursor.hasSource = true
+		stored.PrefetchChunks(cursor.chunks, r.headers.Fields(), times)
 	}
 	chunks := cursor.chunks
 	start := sort.Search(len(chunks), func(i int) bool {

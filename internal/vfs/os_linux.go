@@ -68,3 +68,10 @@ func bypassPageCache(file File) bool {
 	_, err := unix.FcntlInt(opened.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	return err == nil
 }
+
+// StartReadahead makes the kernel load a range of file in the background, if it belongs to OS.
+func StartReadahead(file File, offset, length int64) {
+	if opened, isOS := file.(osFile); isOS {
+		_ = unix.Fadvise(int(opened.Fd()), offset, length, unix.FADV_WILLNEED) // It is only a hint.
+	}
+}

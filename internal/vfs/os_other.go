@@ -11,3 +11,6 @@ func (osFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_W
 func DisableReadahead(File) {}
 
 func bypassPageCache(File) bool { return false }
+
+// StartReadahead does nothing, because the hint is not portable.
+func StartReadahead(File, int64, int64) {}

@@ -64,6 +64,9 @@ func (c *Cache) Reset(fields []row.FieldIndex) {
 	clear(c.byKey)
 }
 
+// Fields returns the fields of the last Reset in ascending order. They must not be modified.
+func (c *Cache) Fields() []row.FieldIndex { return c.fields }
+
 // Trim bounds the memory of an idle cache.
 func (c *Cache) Trim() {
 	clear(c.byKey)
