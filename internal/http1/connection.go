@@ -39,6 +39,7 @@ type connection struct {
 	reader        *bufio.Reader
 	header        http.Header // Of the response; reused.
 	usage         usage
+	scanned       scannedRequest // The current request, if it is ordinary.
 
 	mutex                       sync.Mutex
 	readDeadline, writeDeadline deadline
@@ -168,31 +169,45 @@ func (c *connection) serveRequests() (successor net.Conn) {
 			continue
 		}
 		isPost := received[0] == http.MethodPost[0]
-		isRefused, err := c.refuseRequest(received)
-		if err != nil {
+		isHandled, isReusable := c.handleRequest(received)
+		if !isHandled {
+			return c.newReplaySocket(received)
+		}
+		if !isReusable {
 			return nil
 		}
-		if isRefused {
-			skippableBytes = countSkippableBytes(isPost)
-			continue
-		}
-		// With the whole header in the buffer, ReadRequest neither blocks nor overwrites received.
-		if bytes.Contains(received, []byte("\r\n\r\n")) {
-			if request, err := http.ReadRequest(c.reader); err == nil && isPlainRequest(request) {
-				if !c.serveRequest(request) {
-					return nil
-				}
-				skippableBytes = countSkippableBytes(isPost)
-				continue
-			}
-		}
-		replay := replaySocket{Conn: c.socket, owner: c, unread: received}
-		if c.tlsState != nil {
-			return &encryptedReplaySocket{replay, c.tlsState}
-		}
-		return &replay
+		skippableBytes = countSkippableBytes(isPost)
 	}
 	return nil
+}
+
+// handleRequest answers the request at the start of received, which is buffered, unless it is not plain.
+func (c *connection) handleRequest(received []byte) (isHandled, isReusable bool) {
+	isOrdinary := c.scanned.scan(received)
+	if isOrdinary {
+		isRefused, err := c.refuseRequest()
+		if isRefused {
+			return true, err == nil
+		}
+		var request http.Request
+		isValid := c.scanned.readRequest(c.reader, &request)
+		return isValid, isValid && c.serveRequest(&request)
+	}
+	// With the whole header in the buffer, ReadRequest neither blocks nor overwrites received.
+	if !bytes.Contains(received, []byte("\r\n\r\n")) {
+		return false, false
+	}
+	request, err := http.ReadRequest(c.reader)
+	isPlain := err == nil && isPlainRequest(request)
+	return isPlain, isPlain && c.serveRequest(request)
+}
+
+func (c *connection) newReplaySocket(unread []byte) net.Conn {
+	replay := replaySocket{Conn: c.socket, owner: c, unread: unread}
+	if c.tlsState != nil {
+		return &encryptedReplaySocket{replay, c.tlsState}
+	}
+	return &replay
 }
 
 func countSkippableBytes(followsPost bool) int {
@@ -219,13 +234,13 @@ func isPlainRequest(request *http.Request) bool {
 }
 
 // serveRequest reports whether the connection can serve another request.
-func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
+func (c *connection) serveRequest(parsed *http.Request) (isReusable bool) {
 	ctx, cancel := context.WithCancel(c.server.baseContext)
-	running := &runningRequest{cancel: cancel, body: requestBody{reader: request.Body, usage: &c.usage}}
-	if request.ContentLength == 0 {
+	running := &runningRequest{cancel: cancel, body: requestBody{reader: parsed.Body, usage: &c.usage}}
+	if parsed.ContentLength == 0 {
 		running.body.markComplete()
 	}
-	request = request.WithContext(ctx)
+	request := parsed.WithContext(ctx)
 	request.RemoteAddr = c.remoteAddress
 	request.TLS = c.tlsState
 	request.Body = &running.body

@@ -1,11 +1,8 @@
 package http1
 
 import (
-	"bytes"
 	"fmt"
 	"net"
-	"net/http"
-	"strconv"
 	"time"
 )
 
@@ -30,35 +27,25 @@ func NewRefusal(body []byte, isLast bool) *Refusal {
 	return &Refusal{fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", header, len(body), body), isLast}
 }
 
-const (
-	// contentLengthBits bounds the bodies that are discarded to 128 MiB.
-	contentLengthBits = 27
-	// discardStepBytes is what any client can send within the timeout for a header.
-	discardStepBytes = 256 << 10
-)
+// discardStepBytes is what any client can send within the timeout for a header.
+const discardStepBytes = 256 << 10
 
-var lineEnd = []byte("\r\n")
-
-// refuseRequest answers and discards the request at the start of received, which is buffered, if the Refuser wants that.
+// refuseRequest answers and discards c.scanned, if the Refuser wants that.
 // After an error the connection must be closed. It does not allocate.
-func (c *connection) refuseRequest(received []byte) (isRefused bool, err error) {
+func (c *connection) refuseRequest() (isRefused bool, err error) {
 	refuse := c.server.refuser.Load()
 	if refuse == nil {
 		return false, nil
 	}
-	path, requestBytes := scanRequest(received)
-	if requestBytes == 0 {
-		return false, nil
-	}
 	c.usage.busyCount.Add(1) // The Refuser may wait.
-	refusal := (*refuse)(path)
+	refusal := (*refuse)(c.scanned.findPath())
 	c.usage.busyCount.Add(-1)
 	if refusal == nil {
 		return false, nil
 	}
 	c.renewDeadlines()
 	if !refusal.isLast { // A client may not read before it has sent everything.
-		err = c.discardInput(requestBytes)
+		err = c.discardInput(len(c.scanned.header) + c.scanned.bodyBytes)
 	}
 	if err == nil {
 		_, err = c.socket.Write(refusal.response)
@@ -91,43 +78,4 @@ func (c *connection) discardInput(byteCount int) (err error) {
 		c.renewDeadlines()
 	}
 	return err
-}
-
-// scanRequest returns the path and the size of the first request in received. The size is 0 if the header
-// is incomplete, the body is large, or anything in it could make net/http find another end or close the connection.
-func scanRequest(received []byte) (path []byte, requestBytes int) {
-	line, rest, _ := bytes.Cut(received, lineEnd)
-	method, target, _ := bytes.Cut(line, []byte(" "))
-	target, protocol, _ := bytes.Cut(target, []byte(" "))
-	if string(method) != http.MethodGet && string(method) != http.MethodPost || string(protocol) != "HTTP/1.1" || bytes.IndexByte(target, '\n') >= 0 {
-		return nil, 0
-	}
-	bodyBytes := -1
-	for {
-		var isComplete bool
-		line, rest, isComplete = bytes.Cut(rest, lineEnd)
-		if isComplete && len(line) == 0 {
-			break
-		}
-		name, value, hasColon := bytes.Cut(line, []byte(":"))
-		switch {
-		case !isComplete || !hasColon || bytes.IndexByte(line, '\n') >= 0 || len(bytes.TrimSpace(name)) != len(name):
-			return nil, 0
-		case isEqualFold(name, "Content-Length"):
-			size, err := strconv.ParseUint(string(bytes.Trim(value, " ")), 10, contentLengthBits)
-			if err != nil || bodyBytes >= 0 {
-				return nil, 0
-			}
-			bodyBytes = int(size)
-		case isEqualFold(name, "Connection") && !isEqualFold(bytes.Trim(value, " "), "keep-alive"),
-			isEqualFold(name, "Transfer-Encoding"), isEqualFold(name, "Expect"), isEqualFold(name, "Upgrade"):
-			return nil, 0
-		}
-	}
-	path, _, _ = bytes.Cut(target, []byte("?"))
-	return path, len(received) - len(rest) + max(bodyBytes, 0)
-}
-
-func isEqualFold(text []byte, expected string) bool {
-	return len(text) == len(expected) && bytes.EqualFold(text, []byte(expected))
 }

@@ -1,7 +1,7 @@
 // Package http1 serves plain keep-alive HTTP/1.1 requests with fewer thread wake-ups than net/http,
 // which starts a goroutine and resets several timers for each (journal/wake-ups.md).
 //
-// net/http still parses every request. At the first one that is malformed or unusual
+// net/http parses any request that is not a scannedRequest. At the first one that is malformed or unusual
 // (see isPlainRequest), it takes over the connection for good.
 package http1
 
