@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -21,10 +22,15 @@ type csvWriter struct {
 	ordinal     int
 	labelValues [][]byte
 	prefix      []byte // The label cells of the current series, each before a comma.
+	// The series of one source share key, and the cells before and after that of the name.
+	key, cellsBeforeName, cellsAfterName []byte
+	hasKey                               bool
+	nameColumn                           int // -1 if there is none.
 }
 
 func newCSVWriter(destination *output, table Table) Writer {
 	w := &csvWriter{output: destination, table: table, labelValues: make([][]byte, len(table.LabelNames))}
+	w.nameColumn = slices.Index(table.LabelNames, row.FieldLabel)
 	for _, name := range table.LabelNames {
 		w.buffer = append(appendCSVText(w.buffer, []byte(nameLabelColumn(name))), ',')
 	}
@@ -39,15 +45,37 @@ func newCSVWriter(destination *output, table Table) Writer {
 	return w
 }
 
-func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error {
-	if series.Ordinal != w.ordinal {
+func (w *csvWriter) beginSeries(series *query.Series) error {
+	if !w.hasKey || !bytes.Equal(w.key, series.Key) || w.nameColumn < 0 {
 		if err := w.table.spreadLabels(w.labelValues, series); err != nil {
 			return err
 		}
-		w.ordinal = series.Ordinal
-		w.prefix = w.prefix[:0]
-		for _, value := range w.labelValues {
-			w.prefix = append(appendCSVText(w.prefix, value), ',')
+		w.key = append(w.key[:0], series.Key...)
+		w.hasKey = true
+		w.cellsBeforeName = appendCSVCells(w.cellsBeforeName[:0], w.labelValues[:max(w.nameColumn, 0)])
+		w.cellsAfterName = appendCSVCells(w.cellsAfterName[:0], w.labelValues[w.nameColumn+1:])
+	}
+	w.ordinal = series.Ordinal
+	w.prefix = append(w.prefix[:0], w.cellsBeforeName...)
+	if w.nameColumn >= 0 {
+		w.prefix = append(appendCSVText(w.prefix, series.Name), ',')
+	}
+	w.prefix = append(w.prefix, w.cellsAfterName...)
+	return nil
+}
+
+// appendCSVCells appends each text before a comma.
+func appendCSVCells(dst []byte, texts [][]byte) []byte {
+	for _, text := range texts {
+		dst = append(appendCSVText(dst, text), ',')
+	}
+	return dst
+}
+
+func (w *csvWriter) WriteRows(series *query.Series, timestamps []int64, columns []codec.Column) error {
+	if series.Ordinal != w.ordinal {
+		if err := w.beginSeries(series); err != nil {
+			return err
 		}
 	}
 	for index, timestamp := range timestamps {
