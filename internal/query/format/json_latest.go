@@ -8,6 +8,9 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
+// piecePaddingBytes is the length up to which joinSeries keeps the longest piece of a SeriesLayout in registers.
+const piecePaddingBytes = 96
+
 // SeriesLayout holds the constant pieces of the text of a series with one reading.
 // The name precedes AfterName, and the timestamp BeforeValue. The pieces around the name include its quotes.
 type SeriesLayout struct {
@@ -18,7 +21,7 @@ type SeriesLayout struct {
 
 // SeriesPrinter prints the series of one source that have one reading each. Its zero value is ready for use.
 type SeriesPrinter struct {
-	layout             SeriesLayout // Each piece has copyBlockBytes of further capacity, like names.
+	layout             SeriesLayout // Each piece has piecePaddingBytes of further capacity.
 	names              []byte
 	timestamps, values valueTexts
 }
@@ -38,8 +41,8 @@ func (p *SeriesPrinter) listPieces() [4]*[]byte {
 // beginSource returns a padded copy of names.
 func (p *SeriesPrinter) beginSource(names []byte) []byte {
 	for _, piece := range p.listPieces() {
-		if cap(*piece)-len(*piece) < copyBlockBytes {
-			*piece = slices.Grow(*piece, copyBlockBytes)
+		if cap(*piece)-len(*piece) < piecePaddingBytes {
+			*piece = slices.Grow(*piece, piecePaddingBytes)
 		}
 	}
 	p.names = slices.Grow(append(p.names[:0], names...), copyBlockBytes)
@@ -79,7 +82,7 @@ func (p *SeriesPrinter) appendBlock(dst, names []byte, count int) (extended, rem
 	layout := &p.layout
 	if hasKernels {
 		seriesBytes := len(layout.BeforeName) + len(layout.AfterName) + numberSlotBytes + len(layout.BeforeValue) + len(layout.AfterValue)
-		dst = slices.Grow(dst, len(names)+count*seriesBytes+len(p.values.text)+copyBlockBytes)
+		dst = slices.Grow(dst, len(names)+count*seriesBytes+len(p.values.text)+piecePaddingBytes)
 		textBytes, nameBytes := joinSeries(&dst[:cap(dst)][len(dst)], p, &names[0], count)
 		if textBytes > 0 {
 			return dst[:len(dst)+textBytes], names[nameBytes:]

@@ -172,3 +172,33 @@ func BenchmarkLatest(b *testing.B) {
 		})
 	}
 }
+
+func TestSamplesEqualTheirPieces(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var printer SeriesPrinter
+	for iteration := range 300 {
+		limitKernels(t, iteration < 250, iteration < 150)
+		beforeName := strings.Repeat("b", random.IntN(100))
+		afterName := strings.Repeat("a", random.IntN(200))
+		layout := printer.ResetLayout()
+		layout.BeforeName = append(layout.BeforeName, beforeName+`"`...)
+		layout.AfterName = append(layout.AfterName, `"`+afterName...)
+		layout.BeforeValue = append(layout.BeforeValue, "="...)
+		layout.AfterValue = append(layout.AfterValue, ";"...)
+		var names, expected []byte
+		var values codec.Column
+		for range 1 + random.IntN(2*blockValues) {
+			name := bytes.Repeat([]byte("n"), 1+random.IntN(127+iteration%2*3))
+			if iteration%3 == 0 && random.IntN(100) == 0 {
+				name[random.IntN(len(name))] = "\"\\\n\xff"[random.IntN(4)]
+			}
+			number := []float64{math.Inf(1), math.NaN(), 1e-9, 0.25, random.Float64()}[random.IntN(5)]
+			names = wire.AppendBytes(names, name)
+			values.Append(row.FloatValue(number))
+			expected = fmt.Appendf(expected, "%s%s%s=%s;", beforeName, AppendJSONString(nil, name), afterName, formatWithStrconv(nil, number))
+		}
+		if actual := printer.AppendSamples(nil, names, &values, 0, values.Len()); !bytes.Equal(actual, expected) {
+			t.Fatalf("iteration %d gives\n%s, expected\n%s", iteration, actual, expected)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func printNumbers(dst *valueTexts, kinds *row.Kind, bits *uint64, count int, pow
 func printLongIntegers(dst *valueTexts, integers *int64, count int) (hasRest bool)
 
 // joinSeries writes the pieces of count series, and returns their size and that of their names. It returns zeros if a
-// name needs escaping or has 128 bytes or more. It reads and writes up to copyBlockBytes past each piece.
+// name needs escaping or has 128 bytes or more. It reads and writes up to piecePaddingBytes past each piece.
 //
 //go:noescape
 func joinSeries(dst *byte, printer *SeriesPrinter, names *byte, count int) (textBytes, nameBytes int)

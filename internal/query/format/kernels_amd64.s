@@ -143,16 +143,32 @@ CONSTANT(spaces, $0x2020202020202020)
 CONSTANT(quotes, $0x2222222222222222)
 CONSTANT(backslashes, $0x5c5c5c5c5c5c5c5c)
 
-// COPY_PIECE appends the CX bytes at AX to DI.
-#define COPY_PIECE(loop) \
-	XORL    BX, BX;         \
+// COPY_REST copies the piece at AX from offset on, and continues at label. The piece has CX bytes, and DI is at its end.
+#define COPY_REST(offset, loop, label) \
+	MOVQ    $offset, BX;    \
+	SUBQ    CX, DI;         \
 loop:                       \
 	VMOVDQU (AX)(BX*1), Y0; \
 	VMOVDQU Y0, (DI)(BX*1); \
 	ADDQ    $32, BX;        \
 	CMPQ    BX, CX;         \
 	JB      loop;           \
-	ADDQ    CX, DI
+	ADDQ    CX, DI;         \
+	JMP     label
+
+// COPY_NAME copies 32 bytes of the name at R8, of which AX are left. It refuses a character that needs escaping.
+// As a signed byte, one that is not ASCII is also less than a space.
+#define COPY_NAME(source, target) \
+	VMOVDQU   source, Y0;  \
+	VMOVDQU   Y0, target;  \
+	VPCMPGTB  Y0, Y5, Y1;  \
+	VPCMPEQB  Y0, Y6, Y2;  \
+	VPCMPEQB  Y0, Y7, Y3;  \
+	VPOR      Y2, Y1, Y1;  \
+	VPOR      Y3, Y1, Y1;  \
+	VPMOVMSKB Y1, R9;      \
+	BZHIL     AX, R9, R9;  \
+	JNZ       refuse
 
 // func joinSeries(dst *byte, printer *SeriesPrinter, names *byte, count int) (textBytes, nameBytes int)
 TEXT ·joinSeries(SB), NOSPLIT, $0-48
@@ -168,43 +184,39 @@ TEXT ·joinSeries(SB), NOSPLIT, $0-48
 	VMOVDQU spaces<>(SB), Y5
 	VMOVDQU quotes<>(SB), Y6
 	VMOVDQU backslashes<>(SB), Y7
+	MOVQ    SeriesPrinter_layout+SeriesLayout_BeforeName(SI), AX
+	MOVQ    SeriesPrinter_layout+SeriesLayout_BeforeName+8(SI), R13
+	VMOVDQU (AX), Y9
+	MOVQ    SeriesPrinter_layout+SeriesLayout_AfterName(SI), AX
+	MOVQ    SeriesPrinter_layout+SeriesLayout_AfterName+8(SI), R14
+	VMOVDQU (AX), Y10
+	VMOVDQU 32(AX), Y11
+	VMOVDQU 64(AX), Y12
 	XORL    DX, DX
 
 next:
-	MOVQ SeriesPrinter_layout+SeriesLayout_BeforeName(SI), AX
-	MOVQ SeriesPrinter_layout+SeriesLayout_BeforeName+8(SI), CX
-	COPY_PIECE(beforeName)
-
-	MOVBQSX (R8), CX
-	TESTQ   CX, CX
-	JS      refuse
-	INCQ    R8
-	XORL    BX, BX
+	VMOVDQU Y9, (DI)
+	ADDQ    R13, DI
+	CMPQ    R13, $32
+	JA      longBeforeName
 
 name:
-	// As a signed byte, one that is not ASCII is also less than a space.
-	VMOVDQU   (R8)(BX*1), Y0
-	VMOVDQU   Y0, (DI)(BX*1)
-	VPCMPGTB  Y0, Y5, Y1
-	VPCMPEQB  Y0, Y6, Y2
-	VPCMPEQB  Y0, Y7, Y3
-	VPOR      Y2, Y1, Y1
-	VPOR      Y3, Y1, Y1
-	VPMOVMSKB Y1, R9
-	MOVQ      CX, AX
-	SUBQ      BX, AX
-	BZHIL     AX, R9, R9
-	JNZ       refuse
-	ADDQ      $32, BX
-	CMPQ      BX, CX
-	JB        name
-	ADDQ      CX, R8
-	ADDQ      CX, DI
+	MOVBLZX (R8), AX
+	CMPL    AX, $32
+	JA      longName
+	COPY_NAME(1(R8), (DI))
+	LEAQ    1(R8)(AX*1), R8
+	ADDQ    AX, DI
 
-	MOVQ SeriesPrinter_layout+SeriesLayout_AfterName(SI), AX
-	MOVQ SeriesPrinter_layout+SeriesLayout_AfterName+8(SI), CX
-	COPY_PIECE(afterName)
+afterName:
+	VMOVDQU Y10, (DI)
+	VMOVDQU Y11, 32(DI)
+	VMOVDQU Y12, 64(DI)
+	ADDQ    R14, DI
+	CMPQ    R14, $const_piecePaddingBytes
+	JA      longAfterName
 
+timestamp:
 	MOVL    SeriesPrinter_timestamps+valueTexts_offsets(SI)(DX*4), AX
 	MOVL    SeriesPrinter_timestamps+valueTexts_lengths(SI)(DX*4), CX
 	VMOVDQU (R10)(AX*1), Y0
@@ -213,10 +225,15 @@ name:
 	VMOVDQU X8, (DI)
 	ADDQ    SeriesPrinter_layout+SeriesLayout_BeforeValue+8(SI), DI
 
-	MOVL SeriesPrinter_values+valueTexts_offsets(SI)(DX*4), AX
-	MOVL SeriesPrinter_values+valueTexts_lengths(SI)(DX*4), CX
-	ADDQ R11, AX
-	COPY_PIECE(value)
+	MOVL    SeriesPrinter_values+valueTexts_offsets(SI)(DX*4), AX
+	MOVL    SeriesPrinter_values+valueTexts_lengths(SI)(DX*4), CX
+	VMOVDQU (R11)(AX*1), Y0
+	VMOVDQU Y0, (DI)
+	ADDQ    CX, DI
+	CMPL    CX, $32
+	JA      longValue
+
+afterValue:
 	MOVQ R12, (DI)
 	ADDQ SeriesPrinter_layout+SeriesLayout_AfterValue+8(SI), DI
 
@@ -229,6 +246,35 @@ name:
 	MOVQ R8, nameBytes+40(FP)
 	VZEROUPPER
 	RET
+
+longBeforeName:
+	MOVQ SeriesPrinter_layout+SeriesLayout_BeforeName(SI), AX
+	MOVQ R13, CX
+	COPY_REST(32, beforeNameLoop, name)
+
+longAfterName:
+	MOVQ SeriesPrinter_layout+SeriesLayout_AfterName(SI), AX
+	MOVQ R14, CX
+	COPY_REST(const_piecePaddingBytes, afterNameLoop, timestamp)
+
+longValue:
+	ADDQ R11, AX
+	COPY_REST(32, valueLoop, afterValue)
+
+longName:
+	CMPL AX, $0x80
+	JAE  refuse
+	INCQ R8
+
+nameLoop:
+	COPY_NAME((R8), (DI))
+	ADDQ $32, R8
+	ADDQ $32, DI
+	SUBQ $32, AX
+	JG   nameLoop
+	ADDQ AX, R8
+	ADDQ AX, DI
+	JMP  afterName
 
 refuse:
 	MOVQ $0, textBytes+32(FP)
