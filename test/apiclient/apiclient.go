@@ -226,15 +226,21 @@ func (c *Client) readLines(endpoint string, query Query) ([]Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	readings := make([]Reading, 0, bytes.Count(body, []byte{'\n'}))
-	tagSets := map[string]map[string]string{}
-	for decoder := lineprotocol.NewDecoderWithBytes(body); decoder.Next(); {
-		readings, err = appendLine(readings, decoder, tagSets)
-		if err != nil {
-			return nil, fmt.Errorf("%s for %s: %w", endpoint, query.Selector, err)
-		}
+	readings, err := DecodeLines(body)
+	if err != nil {
+		return nil, fmt.Errorf("%s for %s: %w", endpoint, query.Selector, err)
 	}
 	return readings, nil
+}
+
+// DecodeLines returns the readings of an answer with format=line.
+func DecodeLines(body []byte) (readings []Reading, err error) {
+	readings = make([]Reading, 0, bytes.Count(body, []byte{'\n'}))
+	tagSets := map[string]map[string]string{}
+	for decoder := lineprotocol.NewDecoderWithBytes(body); err == nil && decoder.Next(); {
+		readings, err = appendLine(readings, decoder, tagSets)
+	}
+	return readings, err
 }
 
 // decodeTags returns one map for all lines with the same tags, and keeps it in tagSets.

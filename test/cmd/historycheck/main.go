@@ -1,4 +1,4 @@
-// Command historycheck runs the recording workload, the dashboards and a background load
+// Command historycheck runs the recording workload, the dashboards, irregular lines and a background load
 // against a running cluster, and checks every answer. It injects no faults: inject them
 // from outside, and end them before the last round does.
 package main
@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/juniper-grid/sensorlog/test/dashboard"
 	"github.com/juniper-grid/sensorlog/test/history"
+	"github.com/juniper-grid/sensorlog/test/irregular"
 	"github.com/juniper-grid/sensorlog/test/load"
 )
 
@@ -64,6 +65,8 @@ func (c *command) runRound(seed uint64) error {
 	defer dashboards.Abort()
 	background := load.Start(load.Options{URLs: c.URL, Seed: seed, Farms: (c.Groups + 3) / 4, ReadingsPerSecond: c.ReadingsPerSecond})
 	defer background.Abort()
+	gateways := irregular.Start(irregular.Options{URLs: c.URL, Seed: seed})
+	defer gateways.Abort()
 	recorder, err := history.Start(history.Options{
 		URLs: c.URL, Seed: seed, GroupCount: c.Groups, OperationsPerSecond: c.OperationsPerSecond, ChecksLatency: c.CheckLatency,
 	})
@@ -74,6 +77,7 @@ func (c *command) runRound(seed uint64) error {
 	recorder.Stop()
 	loadErr := background.Finish(c.RecoveryTimeout)
 	dashboardErr := dashboards.Finish(c.RecoveryTimeout)
+	gatewayErr := gateways.Finish(c.RecoveryTimeout)
 	record := recorder.Finish(c.RecoveryTimeout)
 	if loadErr == nil {
 		loadErr = background.VerifyAllNodes(c.URL, c.RecoveryTimeout)
@@ -81,7 +85,11 @@ func (c *command) runRound(seed uint64) error {
 	if dashboardErr == nil {
 		dashboardErr = dashboards.VerifyAllNodes(c.URL, c.RecoveryTimeout)
 	}
+	if gatewayErr == nil {
+		gatewayErr = gateways.VerifyAllNodes(c.URL, c.RecoveryTimeout)
+	}
 	fmt.Printf("operations: %v; background readings: %d\n", record.CountOperations(), background.ReadingCount())
 	fmt.Printf("dashboard operations: %v\n", dashboards.CountOperations())
-	return errors.Join(loadErr, dashboardErr, record.Verify())
+	fmt.Printf("irregular operations: %v\n", gateways.CountOperations())
+	return errors.Join(loadErr, dashboardErr, gatewayErr, record.Verify())
 }
