@@ -70,12 +70,15 @@ func newHTTPClient(target Target) *httpClient {
 	return c
 }
 
+// maxIdleDashboardConnections closes the thousands that a stall leaves. Scanning their goroutines' stacks would delay all requests.
+const maxIdleDashboardConnections = 1000
+
 // newDashboardClient returns a client with connections of its own, as dashboards and gateways are different programs.
 // They take at most two thirds of the process's file descriptors, so that no write fails for lack of one.
 func newDashboardClient(target Target, dashboardCount int) *httpClient {
 	c := newHTTPClient(target)
 	transport := c.client.Transport.(*http.Transport)
-	transport.MaxIdleConnsPerHost = dashboardCount
+	transport.MaxIdleConnsPerHost = maxIdleDashboardConnections
 	var descriptors syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {
 		transport.MaxConnsPerHost = int(max(1, min(uint64(dashboardCount), descriptors.Cur/3*2/uint64(len(target.URLs)))))
