@@ -123,7 +123,7 @@ func BenchmarkDecompress(b *testing.B) {
 			slot.Gateway.Fill(&batch, slot.Tick)
 			plain := batch.AppendLineProtocol(nil)
 			bodies[index] = compressInPieces(b, plain, gzip.DefaultCompression, 1<<30)
-			plainBytes = plainBytes + len(plain)
+			plainBytes += len(plain)
 		}
 		var library fastgzip.Reader
 		for name, decompress := range map[string]func(dst, compressed []byte) bool{

@@ -165,27 +165,27 @@ func (d *decoder) decodeSymbols() bool {
 		if current&isLiteral != 0 {
 			// Only the low 6 bits of bitCount count, so whole entries are subtracted.
 			*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
-			out = out + 1
-			bits = bits >> (current & 63)
-			bitCount = bitCount - uint32(current)
+			out++
+			bits >>= current & 63
+			bitCount -= uint32(current)
 			current = d.symbols[bits%(1<<symbolTableBits)]
 			if current&isLiteral != 0 {
 				*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
-				out = out + 1
-				bits = bits >> (current & 63)
-				bitCount = bitCount - uint32(current)
+				out++
+				bits >>= current & 63
+				bitCount -= uint32(current)
 				current = d.symbols[bits%(1<<symbolTableBits)]
 				if current&isLiteral != 0 {
 					*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
-					out = out + 1
-					bits = bits >> (current & 63)
-					bitCount = bitCount - uint32(current)
+					out++
+					bits >>= current & 63
+					bitCount -= uint32(current)
 					current = d.symbols[bits%(1<<symbolTableBits)]
 					if current&isLiteral != 0 {
 						*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
-						out = out + 1
-						bits = bits >> (current & 63)
-						bitCount = bitCount - uint32(current)
+						out++
+						bits >>= current & 63
+						bitCount -= uint32(current)
 						continue
 					}
 				}
@@ -211,7 +211,7 @@ func (d *decoder) decodeSymbols() bool {
 					return current&isBlockEnd != 0 && out <= len(d.output)
 				}
 				*(*byte)(addressAt(d.output, out)) = byte(current >> 16)
-				out = out + 1
+				out++
 				continue
 			}
 		}

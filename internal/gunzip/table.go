@@ -68,7 +68,7 @@ func (t *table) build(lengths []uint8, symbols []entry, tableBits int) bool {
 	maxLength := 0
 	for length := 1; length <= maxCodeBits; length++ {
 		starts[length] = usedCount
-		usedCount = usedCount + counts[length]
+		usedCount += counts[length]
 		unusedCodes = 2*unusedCodes - counts[length]
 		if counts[length] > 0 {
 			maxLength = length

@@ -62,7 +62,8 @@ func (s *scannedRequest) scan(received []byte) (isOrdinary bool) {
 	s.fieldCount = 0
 	s.bodyBytes = -1
 	position := len(received) - len(rest)
-	for isValid := true; !bytes.HasPrefix(received[position:], lineEnd); {
+	for !bytes.HasPrefix(received[position:], lineEnd) {
+		var isValid bool
 		position, isValid = s.scanField(position)
 		if !isValid {
 			return false
@@ -168,7 +169,7 @@ func (b *declaredBody) Read(dst []byte) (count int, err error) {
 	switch {
 	case b.remainingBytes == 0:
 		return count, io.EOF
-	case err == io.EOF: //nolint:errorlint // A Reader returns it unwrapped.
+	case err == io.EOF:
 		return count, io.ErrUnexpectedEOF
 	}
 	return count, err

@@ -48,10 +48,10 @@ func (e *queueEngine) Write(parts []replica.Part, deadline time.Time, _ bool) {
 	for index := range parts {
 		if part := &parts[index]; int64(part.Shard) < e.failedShards.Load() {
 			part.Outcome = replica.Unknown
-			failedBytes = failedBytes + int64(len(part.Command))
+			failedBytes += int64(len(part.Command))
 		} else {
 			part.Outcome = replica.Committed
-			healthyBytes = healthyBytes + int64(len(part.Command))
+			healthyBytes += int64(len(part.Command))
 		}
 	}
 	e.pendingBytes.Add(healthyBytes + failedBytes)

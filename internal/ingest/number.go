@@ -91,7 +91,7 @@ func (t paddedText) parseScalar(start int) (kind row.Kind, payload uint64, end i
 	}
 	if t.byteAt(end)|0x20 == 'e' {
 		exponent, exponentEnd := t.parseExponent(end + 1)
-		scale = scale - exponent
+		scale -= exponent
 		end = exponentEnd
 	}
 	if digitCount > maxDigits || mantissa == 0 || uint(scale) >= uint(len(powersOfFive)) || !isTerminator(t.byteAt(end)) {
@@ -147,8 +147,8 @@ func divideByPowerOfTen(mantissa uint64, scale int) uint64 {
 	divisor := powersOfFive[scale]
 	mantissaShift := bits.LeadingZeros64(mantissa) & 63
 	divisorShift := bits.LeadingZeros64(divisor) & 63
-	mantissa = mantissa << mantissaShift
-	divisor = divisor << divisorShift
+	mantissa <<= mantissaShift
+	divisor <<= divisorShift
 	quotient, remainder := bits.Div64(mantissa>>2, mantissa<<62, divisor)
 	if remainder != 0 {
 		quotient |= 1

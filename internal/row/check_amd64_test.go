@@ -44,7 +44,7 @@ func requireValidPrefix(t *testing.T, rows []byte) {
 				t.Fatalf("the kernel accepted %x: %v", rest, err)
 			}
 			rest = rest[len(current):]
-			expectedCount = expectedCount + valueCount
+			expectedCount += valueCount
 		}
 		if checksText && actualCount != expectedCount {
 			t.Fatalf("the kernel counted %d values in %x, expected %d", actualCount, rows[:length], expectedCount)

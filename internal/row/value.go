@@ -181,20 +181,20 @@ func CompactFloat(number float64) (Kind, uint64) {
 // trimZeros removes up to 15 trailing zeros from mantissa while scale stays non-negative.
 func trimZeros(mantissa int64, scale int) (int64, int) {
 	if scale >= 8 && mantissa%1e8 == 0 {
-		mantissa = mantissa / 1e8
-		scale = scale - 8
+		mantissa /= 1e8
+		scale -= 8
 	}
 	if scale >= 4 && mantissa%1e4 == 0 {
-		mantissa = mantissa / 1e4
-		scale = scale - 4
+		mantissa /= 1e4
+		scale -= 4
 	}
 	if scale >= 2 && mantissa%100 == 0 {
-		mantissa = mantissa / 100
-		scale = scale - 2
+		mantissa /= 100
+		scale -= 2
 	}
 	if scale >= 1 && mantissa%10 == 0 {
-		mantissa = mantissa / 10
-		scale = scale - 1
+		mantissa /= 10
+		scale--
 	}
 	return mantissa, scale
 }
