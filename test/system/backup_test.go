@@ -1,6 +1,8 @@
 package system
 
 import (
+	"crypto/rand"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
@@ -29,8 +31,12 @@ type backup struct {
 	err                         error
 }
 
+// newBackups uses a temporary directory, or a new prefix in the bucket that SENSORLOG_TEST_BUCKET names.
 func newBackups(w *workload, dashboards *dashboard.Workload) *backups {
 	created := &backups{workload: w, dashboards: dashboards, directory: w.t.TempDir()}
+	if bucketURL := os.Getenv("SENSORLOG_TEST_BUCKET"); bucketURL != "" {
+		created.directory = bucketURL + "/" + rand.Text()
+	}
 	w.t.Cleanup(created.running.Wait)
 	return created
 }

@@ -35,7 +35,7 @@ func TestIrregularLinesAtTheSeriesLimit(t *testing.T) {
 	options.TLS = seed%4 >= 2
 	options.Flags = []string{"--series-limit", "400"}
 	cluster := harness.Start(t, options)
-	writeUntilAcknowledged(cluster, cluster.Nodes[0], "", formatFleetLines(0)) // A forced recovery writes these series.
+	cluster.WaitUntil("the series that a forced recovery writes are defined", func() error { return writeFleetLines(cluster, cluster.Nodes[0]) })
 	s := &schedule{
 		workload:         startWorkload(t, cluster, load.Options{Seed: seed}),
 		random:           rand.New(rand.NewPCG(seed, 2)),

@@ -232,11 +232,10 @@ func (s *schedule) loseMajority(first *harness.Node) {
 	s.random.Shuffle(len(others), reflect.Swapper(others))
 	second, survivor := others[0], others[1]
 	commitInEachGroup := func() error {
-		result := s.cluster.Credentials.NewClient(harness.Timeout).Write(survivor.URL, apiclient.WriteRequest{Body: []byte(formatFleetLines(1))})
-		if result.Status != http.StatusNoContent {
-			return fmt.Errorf("%s answered %+v", survivor.Name, result)
+		err := writeFleetLines(s.cluster, survivor)
+		if err == nil {
+			_, err = survivor.Run(s.retentionCommand...)
 		}
-		_, err := survivor.Run(s.retentionCommand...)
 		return err
 	}
 	s.disksBeforeDrain = nil // Two given-up disks must not return together.
@@ -251,6 +250,15 @@ func (s *schedule) loseMajority(first *harness.Node) {
 		}
 		return commitInEachGroup()
 	})
+}
+
+// writeFleetLines sends one request that reaches many shards.
+func writeFleetLines(cluster *harness.Cluster, node *harness.Node) error {
+	result := cluster.Credentials.NewClient(harness.Timeout).Write(node.URL, apiclient.WriteRequest{Body: []byte(formatFleetLines(1))})
+	if result.Status != http.StatusNoContent {
+		return fmt.Errorf("%s answered %+v", node.Name, result)
+	}
+	return nil
 }
 
 func (s *schedule) sleepUpTo(limit time.Duration) {
