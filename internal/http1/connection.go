@@ -189,6 +189,7 @@ func (c *connection) handleRequest(received []byte) (isHandled, isReusable bool)
 		if isRefused {
 			return true, err == nil
 		}
+		defer c.scanned.releaseRequest()
 		var request http.Request
 		isValid := c.scanned.readRequest(c.reader, &request)
 		return isValid, isValid && c.serveRequest(&request)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -16,6 +17,8 @@ const (
 	contentLengthBits = 27
 	// maxScannedFields exceeds the header fields of collectors and of browsers.
 	maxScannedFields = 24
+	// maxKnownTargetBytes bounds what an idle connection retains.
+	maxKnownTargetBytes = 256
 )
 
 var lineEnd = []byte("\r\n")
@@ -31,6 +34,15 @@ type scannedRequest struct {
 	fields     [maxScannedFields]struct{ name, value byteRange }
 	fieldCount int
 	bodyBytes  int
+
+	// The parts of the http.Request. New memory is not in the processor's cache, so a connection reuses them.
+	valuesByName http.Header
+	values       [maxScannedFields]string
+	url          url.URL
+	body         declaredBody
+	// knownURL is the parsed form of knownTarget. A writer repeats its target.
+	knownTarget string
+	knownURL    url.URL
 }
 
 func (s *scannedRequest) slice(part byteRange) []byte { return s.header[part.start:part.end] }
@@ -121,14 +133,17 @@ func isEqualFold(text []byte, expected string) bool {
 }
 
 // readRequest sets request as http.ReadRequest would, and consumes the header from reader, whose buffer was scanned.
-// It consumes nothing and reports false unless the target and the Host are valid.
+// It consumes nothing and reports false unless the target and the Host are valid. request is valid until releaseRequest.
 func (s *scannedRequest) readRequest(reader *bufio.Reader, request *http.Request) (isValid bool) {
 	text := string(s.header)
+	if s.valuesByName == nil {
+		s.valuesByName = http.Header{}
+	}
 	*request = http.Request{
 		Method: s.method, RequestURI: text[s.target.start:s.target.end], Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-		Header: make(http.Header, s.fieldCount), ContentLength: int64(s.bodyBytes), Body: http.NoBody,
+		Header: s.valuesByName, URL: &s.url, ContentLength: int64(s.bodyBytes), Body: http.NoBody,
 	}
-	values := make([]string, s.fieldCount)
+	values := &s.values
 	hostCount := 0
 	for index, field := range s.fields[:s.fieldCount] {
 		name := http.CanonicalHeaderKey(text[field.name.start:field.name.end])
@@ -143,16 +158,45 @@ func (s *scannedRequest) readRequest(reader *bufio.Reader, request *http.Request
 			request.Header[name] = values[index : index+1 : index+1]
 		}
 	}
-	var err error
-	request.URL, err = url.ParseRequestURI(request.RequestURI)
+	err := s.parseTarget(request.RequestURI)
 	if err != nil || hostCount != 1 || request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
 		return false
 	}
 	if s.bodyBytes > 0 {
-		request.Body = &declaredBody{reader: reader, remainingBytes: s.bodyBytes}
+		s.body = declaredBody{reader: reader, remainingBytes: s.bodyBytes}
+		request.Body = &s.body
 	}
 	_, _ = reader.Discard(len(text)) // It is buffered.
 	return true
+}
+
+// parseTarget sets s.url.
+func (s *scannedRequest) parseTarget(target string) error {
+	if target == s.knownTarget {
+		s.url = s.knownURL
+		return nil
+	}
+	isKept := s.method == http.MethodPost && len(target) <= maxKnownTargetBytes
+	if isKept {
+		target = strings.Clone(target) // It must not retain the whole header.
+	}
+	parsed, err := url.ParseRequestURI(target)
+	if err != nil {
+		return err
+	}
+	s.url = *parsed
+	if isKept {
+		s.knownTarget = target
+		s.knownURL = *parsed
+	}
+	return nil
+}
+
+// releaseRequest follows readRequest, once the handler has returned.
+func (s *scannedRequest) releaseRequest() {
+	clear(s.valuesByName)
+	clear(s.values[:s.fieldCount])
+	s.url = url.URL{}
 }
 
 // declaredBody is a request body with a Content-Length.

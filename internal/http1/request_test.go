@@ -22,8 +22,8 @@ func describeRequest(request *http.Request, reader io.Reader) string {
 }
 
 // requireStandardRequest reports whether input was scanned.
-func requireStandardRequest(t *testing.T, input string) bool {
-	var scanned scannedRequest
+func requireStandardRequest(t *testing.T, scanned *scannedRequest, input string) bool {
+	defer scanned.releaseRequest()
 	var request http.Request
 	reader := bufio.NewReader(strings.NewReader(input))
 	received, _ := reader.Peek(min(len(input), reader.Size()))
@@ -52,6 +52,7 @@ func TestScannedRequestsEqualThoseOfNetHTTP(t *testing.T) {
 	}
 	const caseCount = 50000
 	scannedCount := 0
+	var scanned scannedRequest // As on one connection.
 	for range caseCount {
 		input := []byte(sampleRequest)
 		for range random.IntN(3) {
@@ -62,7 +63,7 @@ func TestScannedRequestsEqualThoseOfNetHTTP(t *testing.T) {
 				input = slices.Delete(input, position, min(len(input), position+1+random.IntN(8)))
 			}
 		}
-		isScanned := requireStandardRequest(t, string(input))
+		isScanned := requireStandardRequest(t, &scanned, string(input))
 		if isScanned {
 			scannedCount++
 		}
@@ -83,7 +84,7 @@ func FuzzScanRequest(f *testing.F) {
 		f.Add(start + header + "\r\n0\r\n\r\nGET / HTTP/1.1\r\n\r\n")
 		f.Add(start + header)
 	}
-	f.Fuzz(func(t *testing.T, input string) { requireStandardRequest(t, input) })
+	f.Fuzz(func(t *testing.T, input string) { requireStandardRequest(t, &scannedRequest{}, input) })
 }
 
 func TestScanRequestDoesNotAllocate(t *testing.T) {
@@ -114,6 +115,7 @@ func BenchmarkReadRequest(b *testing.B) {
 			return err == nil && isPlainRequest(request)
 		},
 		"scanned": func() bool {
+			defer scanned.releaseRequest()
 			received, _ := reader.Peek(len(input))
 			return scanned.scan(received) && scanned.readRequest(reader, &http.Request{})
 		},

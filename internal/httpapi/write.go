@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
@@ -43,19 +44,47 @@ var writePrecisions = map[string]time.Duration{
 	"auto": ingest.AutoPrecision,
 }
 
-// parseWriteRequest collects the parameters that all write endpoints share.
-func parseWriteRequest(request *http.Request) (*ingest.Request, error) {
-	parameters, err := url.ParseQuery(request.URL.RawQuery)
+// writeParameters are the query parameters that all write endpoints share.
+type writeParameters struct {
+	path, query string
+	bucket      string
+	precision   time.Duration
+}
+
+// writeParser parses the requests of one route. Writers repeat their query string, so it keeps the last one's parameters.
+type writeParser struct {
+	last atomic.Pointer[writeParameters]
+}
+
+func (p *writeParser) parseParameters(target *url.URL) (*writeParameters, error) {
+	last := p.last.Load()
+	if last != nil && last.query == target.RawQuery && last.path == target.Path {
+		return last, nil
+	}
+	parameters, err := url.ParseQuery(target.RawQuery)
 	if err != nil {
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("the query string is invalid: %v", err)}
 	}
 	precisionName := parameters.Get("precision")
-	if precisionName == "" && request.URL.Path == "/api/v3/write_lp" {
+	if precisionName == "" && target.Path == "/api/v3/write_lp" {
 		precisionName = "auto"
 	}
 	precision, known := writePrecisions[precisionName]
 	if !known {
 		return nil, &ingest.Error{Class: ingest.Invalid, Message: fmt.Sprintf("precision is %.32q, expected ns, us, ms, s, m, h or auto", precisionName)}
+	}
+	parsed := &writeParameters{
+		path: target.Path, query: target.RawQuery, precision: precision,
+		bucket: row.FormatBucket(cmp.Or(parameters.Get("bucket"), parameters.Get("db")), parameters.Get("rp")),
+	}
+	p.last.Store(parsed)
+	return parsed, nil
+}
+
+func (p *writeParser) parseRequest(request *http.Request) (*ingest.Request, error) {
+	parameters, err := p.parseParameters(request.URL)
+	if err != nil {
+		return nil, err
 	}
 	batchIDs := request.Header["Idempotency-Key"]
 	if len(batchIDs) > 1 || (len(batchIDs) == 1 && batchIDs[0] == "") {
@@ -65,16 +94,17 @@ func parseWriteRequest(request *http.Request) (*ingest.Request, error) {
 		Body:          request.Body,
 		ContentLength: request.ContentLength,
 		Encoding:      strings.ToLower(request.Header.Get("Content-Encoding")),
-		Bucket:        row.FormatBucket(cmp.Or(parameters.Get("bucket"), parameters.Get("db")), parameters.Get("rp")),
-		Precision:     precision,
+		Bucket:        parameters.bucket,
+		Precision:     parameters.precision,
 		BatchID:       cmp.Or(batchIDs...),
 		Client:        request.RemoteAddr,
 	}, nil
 }
 
 func newWriteHandler(write func(*ingest.Request) error) http.HandlerFunc {
+	var parser writeParser
 	return func(response http.ResponseWriter, request *http.Request) {
-		parsed, err := parseWriteRequest(request)
+		parsed, err := parser.parseRequest(request)
 		if err == nil {
 			err = write(parsed)
 		}
@@ -106,8 +136,9 @@ func newRemoteWriteHandler(writer *ingest.Writer) http.HandlerFunc {
 }
 
 func newBinaryHandler(answer func(*ingest.Request) ([]byte, error)) http.HandlerFunc {
+	var parser writeParser
 	return func(response http.ResponseWriter, request *http.Request) {
-		parsed, err := parseWriteRequest(request)
+		parsed, err := parser.parseRequest(request)
 		var results []byte
 		if err == nil {
 			results, err = answer(parsed)
