@@ -11,14 +11,17 @@ import (
 // Polling at intervals saves wake-ups from one event per interval on. The rate is measured over sampleIntervals.
 const sampleIntervals = 32
 
-// interval and lead are the arguments of SetInterval.
-var interval, lead atomic.Int64
+var (
+	origin = time.Now()
+	// interval and phase are the arguments of SetInterval. phase is a duration since origin.
+	interval, phase atomic.Int64
+)
 
-// SetInterval lets Deferrable sockets be polled only at the multiples of newInterval, minus newLead, on the system's clock.
+// SetInterval lets Deferrable sockets be polled only at multiples of newInterval after start, which is in the past.
 // That happens while they have at least one event per interval. With zero, they wake the process at once.
-func SetInterval(newInterval, newLead time.Duration) {
+func SetInterval(newInterval time.Duration, start time.Time) {
 	interval.Store(int64(newInterval))
-	lead.Store(int64(newLead))
+	phase.Store(int64(start.Sub(origin)))
 }
 
 // deferral belongs to the loop's goroutine.
@@ -52,6 +55,6 @@ func (l *eventLoop) updateDeferral(eventCount int) {
 		}
 	}
 	if d.isFrequent {
-		setTimer(d.timer, period-time.Duration(now.UnixNano()+lead.Load())%period)
+		setTimer(d.timer, period-(now.Sub(origin)-time.Duration(phase.Load()))%period)
 	}
 }

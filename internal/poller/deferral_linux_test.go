@@ -8,8 +8,8 @@ import (
 
 func TestDeferralFollowsTheEventRate(t *testing.T) {
 	const period = 5 * time.Millisecond
-	defer SetInterval(0, 0)
-	SetInterval(period, 0)
+	defer SetInterval(0, time.Now())
+	SetInterval(period, time.Now())
 	var senders []*Socket
 	for range 16 {
 		dialed, accepted := connectSockets(t, Deferrable)
@@ -30,7 +30,7 @@ func TestDeferralFollowsTheEventRate(t *testing.T) {
 	waitUntilDeferring(true, senders)
 	waitUntilDeferring(false, senders[:1])
 	waitUntilDeferring(true, senders)
-	SetInterval(0, 0)
+	SetInterval(0, time.Now())
 	waitUntilDeferring(false, senders)
 	checkEcho(t, 0)
 }

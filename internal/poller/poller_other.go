@@ -39,7 +39,7 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (int, error) {
 }
 
 // SetInterval has no effect.
-func SetInterval(_, _ time.Duration) {}
+func SetInterval(time.Duration, time.Time) {}
 
 // Alarm is a runtime timer. alarm_linux.go describes its methods.
 type Alarm struct {

@@ -97,9 +97,9 @@ func checkEcho(t *testing.T, seed uint64) {
 }
 
 func TestConcurrentStreamsArriveIntact(t *testing.T) {
-	defer SetInterval(0, 0)
+	defer SetInterval(0, time.Now())
 	for _, period := range []time.Duration{0, 2 * time.Millisecond} {
-		SetInterval(period, 0)
+		SetInterval(period, time.Now())
 		var streams sync.WaitGroup
 		for seed := range uint64(8) {
 			streams.Go(func() { checkEcho(t, seed) })

@@ -15,7 +15,7 @@ func (h *Host) HasFrames() bool { return len(h.sendQueue) > 0 || h.outbox.Queued
 // SendFrames sends one frame to each node that has messages, proposals or results waiting, whatever the batching.
 func (h *Host) SendFrames() {
 	h.collectMessages()
-	h.outbox.Flush(false)
+	h.outbox.Flush(frame.Unbatched)
 }
 
 // collectMessages moves the messages of all groups, appends included, into the outbox.
@@ -103,10 +103,10 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 	if hasProposals {
 		h.proposalSequences[header.Incarnation] = header.Sequence
 	}
-	if hasProposals && header.IsBatched {
-		h.scheduler.RecordProposals(from)
+	if hasProposals && header.Batching >= frame.Batched {
+		h.scheduler.RecordProposals(from, header.Batching >= frame.Aligned)
 	}
-	if hasEntries && header.IsBatched {
+	if hasEntries && header.Batching >= frame.Batched {
 		h.scheduler.RecordEntries(from)
 	}
 	return decoder.Err()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica/batching"
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -37,7 +38,14 @@ func (h *Host) EmitOutputs(now time.Duration) (due time.Duration) {
 	if plan.SendAppends {
 		h.collectMessages()
 	}
-	h.outbox.Flush(isBatched || plan.IsBatched)
+	switch {
+	case isBatched && h.scheduler.IsAligned():
+		h.outbox.Flush(frame.Aligned)
+	case isBatched || plan.IsBatched:
+		h.outbox.Flush(frame.Batched)
+	default:
+		h.outbox.Flush(frame.Unbatched)
+	}
 	if plan.StartSync {
 		h.StartSync()
 	}

@@ -40,6 +40,8 @@ type Scheduler struct {
 	heldCount, heldBytes int
 	// isBatched means that the held writes wait for others. isAligned means that they wait for a multiple of maxDelay.
 	isBatched, isAligned bool
+	// isPeerAligned describes the last batch of proposals that has arrived.
+	isPeerAligned bool
 	// lastBoundary is the releaseDue of the last aligned batch, which a peer's batch may have released earlier.
 	lastBoundary time.Duration
 	// concurrentUntil is maxDelay after the last time that minConcurrentWrites were in progress.
@@ -70,7 +72,11 @@ func NewScheduler(maxDelay time.Duration) Scheduler {
 
 // AddWrite records a new write that is held. concurrentCount is the number of this node's unfinished writes, with the new one.
 func (s *Scheduler) AddWrite(now time.Duration, sizeBytes, concurrentCount int) {
-	isHolding := s.policy.recordArrival(now)
+	arrival := now
+	if s.releaseDue != 0 { // The writes of the last poll belong to the end of their period, even if parsing has overrun it.
+		arrival = min(now, s.releaseDue-1)
+	}
+	isHolding := s.policy.recordArrival(arrival)
 	s.heldCount++
 	s.heldBytes += sizeBytes
 	if concurrentCount >= minConcurrentWrites {
@@ -115,8 +121,9 @@ func (s *Scheduler) IsBatchPassing(now time.Duration) bool {
 }
 
 func (s *Scheduler) isReleaseDue(now time.Duration) bool {
-	// Joining a peer's batch aligns nodes whose clocks differ.
-	isJoining := s.appends.hasArrival && now >= s.releaseDue-s.maxDelay/2
+	// Joining a peer's batch aligns nodes whose clocks differ. Joining the frequent batches of a peer that
+	// is not aligned would cut many periods short, so that few arrivals are late and this node stops holding too.
+	isJoining := s.appends.hasArrival && (s.isPeerAligned || !s.isAligned) && now >= s.releaseDue-s.maxDelay/2
 	return s.releaseDue != 0 && (now >= s.releaseDue || isJoining || s.heldBytes >= maxBatchBytes)
 }
 
@@ -149,7 +156,13 @@ func (s *Scheduler) TakeRelease(now time.Duration) (isDue, isBatched bool) {
 }
 
 // RecordProposals records a frame with batched proposals from a peer.
-func (s *Scheduler) RecordProposals(from topology.NodeID) { s.appends.recordArrival(from) }
+func (s *Scheduler) RecordProposals(from topology.NodeID, isAligned bool) {
+	s.appends.recordArrival(from)
+	s.isPeerAligned = isAligned
+}
+
+// IsAligned reports whether the held writes, or else the last released ones, wait for a multiple of the batch delay.
+func (s *Scheduler) IsAligned() bool { return s.isAligned }
 
 // RecordEntries records a frame with batched log entries from a peer.
 func (s *Scheduler) RecordEntries(from topology.NodeID) { s.sync.recordArrival(from) }

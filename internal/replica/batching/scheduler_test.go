@@ -78,7 +78,7 @@ func TestOpenLoopLoadIsReleasedOncePerDelay(t *testing.T) {
 	}
 }
 
-// The arrivals repeat every 500 ms, and some periods have none in their last quarter.
+// The arrivals repeat every 500 ms, and some periods have none in their late part.
 func TestEvenlySpacedLoadIsHeldAtEveryPhase(t *testing.T) {
 	const interval, duration = 500 * time.Millisecond / 61, 10 * time.Second
 	for phase := time.Duration(0); phase < interval; phase += 500 * time.Microsecond {
@@ -166,13 +166,23 @@ func TestNodeJoinsThePeerWhoseClockIsAheadOncePerDelay(t *testing.T) {
 		expected bool
 	}{{15 * time.Millisecond, false}, {5 * time.Millisecond, true}, {4 * time.Millisecond, false}} {
 		scheduler.AddWrite(boundary-test.lead, 1, 1)
-		scheduler.RecordProposals(2)
+		scheduler.RecordProposals(2, true)
 		if actual, _ := scheduler.TakeRelease(boundary - test.lead); actual != test.expected {
 			t.Errorf("%v before the boundary: isDue = %t, expected %t", test.lead, actual, test.expected)
 		}
 	}
 	if actual := scheduler.ReleaseDue(); actual != boundary+testDelay {
 		t.Errorf("the next release is %v after the boundary, expected %v", actual-boundary, testDelay)
+	}
+}
+
+func TestHoldingNodeJoinsNoUnalignedBatch(t *testing.T) {
+	scheduler := newHoldingScheduler()
+	scheduler.AddWrite(startTime, 1, 1)
+	scheduler.RecordProposals(2, false)
+	isDue, _ := scheduler.TakeRelease(scheduler.ReleaseDue() - time.Millisecond)
+	if isDue {
+		t.Error("the writes were released with the peer's batch, expected them to wait")
 	}
 }
 
@@ -219,28 +229,61 @@ func TestOutputsWaitForExpectedPeersUntilTheTimeout(t *testing.T) {
 		return plan
 	}
 	requirePlan("without a batch", true, true)
-	scheduler.RecordProposals(2)
-	scheduler.RecordProposals(3)
+	scheduler.RecordProposals(2, true)
+	scheduler.RecordProposals(3, true)
 	scheduler.RecordEntries(2)
 	requirePlan("no peer is expected", true, true)
 
 	now += testDelay
-	scheduler.RecordProposals(2)
+	scheduler.RecordProposals(2, true)
 	requirePlan("node 3 has not proposed", false, false)
-	scheduler.RecordProposals(3)
+	scheduler.RecordProposals(3, true)
 	requirePlan("node 2 has sent no entries", true, false)
 	scheduler.RecordEntries(2)
 	requirePlan("all have arrived", true, true)
 
 	for range maxMissedBatches {
 		now += testDelay
-		scheduler.RecordProposals(2)
+		scheduler.RecordProposals(2, true)
 		scheduler.RecordEntries(2)
 		now = requirePlan("node 3 has failed", false, false).Due
 		requirePlan("after the timeout", true, true)
 	}
 	now += testDelay
-	scheduler.RecordProposals(2)
+	scheduler.RecordProposals(2, true)
 	scheduler.RecordEntries(2)
 	requirePlan("node 3 is no longer expected", true, true)
+}
+
+// runPolledLoad offers 400 writes a second, which the node sees every pollInterval. A peer's batch arrives 3 ms before its own.
+func runPolledLoad(pollInterval, pollPhase time.Duration) Counts {
+	const writeInterval = 2500 * time.Microsecond
+	scheduler := NewScheduler(testDelay)
+	waitingCount := 0
+	for now := startTime; now < startTime+20*time.Second; now += resolution {
+		if now%writeInterval == 0 {
+			waitingCount++
+		}
+		if !scheduler.IsHolding(now) || (now+pollPhase)%testDelay%pollInterval < resolution {
+			for ; waitingCount > 0; waitingCount-- {
+				scheduler.AddWrite(now, 1000, minConcurrentWrites)
+			}
+		}
+		if (now+3*time.Millisecond)%testDelay == 0 {
+			scheduler.RecordProposals(2, true)
+		}
+		isDue, _ := scheduler.TakeRelease(now)
+		scheduler.PlanOutputs(now, Backlog{CanSync: isDue})
+	}
+	return scheduler.Counts()
+}
+
+func TestPolledArrivalsAreHeldAtEveryPhase(t *testing.T) {
+	const pollInterval = 8400 * time.Microsecond
+	for phase := time.Duration(0); phase < testDelay; phase += time.Millisecond {
+		counts := runPolledLoad(pollInterval, phase)
+		if counts.Aligned < 4*(counts.Concurrent+counts.Immediate) {
+			t.Errorf("phase %v: batches = %+v, expected at least four fifths to be aligned", phase, counts)
+		}
+	}
 }

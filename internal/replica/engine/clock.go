@@ -13,8 +13,8 @@ const tickTolerance = replica.TickInterval / 2
 // A node that holds writes for their batch polls its clients only pollsPerBatch times per batch. The last poll
 // precedes the batch by pollLead, so that its writes are parsed in time.
 const (
-	pollsPerBatch = 5
-	pollLead      = time.Millisecond
+	pollsPerBatch = 3
+	pollLead      = 2 * time.Millisecond
 )
 
 // clock is monotonic, and counts from the Unix epoch as the system knew it at start, so that the batches of all nodes coincide.
@@ -24,6 +24,10 @@ func (c clock) now() time.Duration { return time.Duration(c.start.UnixNano()) + 
 
 func (c clock) convertTime(t time.Time) time.Duration {
 	return time.Duration(c.start.UnixNano()) + t.Sub(c.start)
+}
+
+func (c clock) convertDuration(sinceEpoch time.Duration) time.Time {
+	return c.start.Add(sinceEpoch - time.Duration(c.start.UnixNano()))
 }
 
 // tickSchedule says when the Host's logical clock advances. Waking up for each tick is most of an idle node's CPU time (journal/scale.md).
@@ -108,9 +112,14 @@ func (e *Engine) advanceClock(now time.Duration) {
 	}
 	s.due = max(s.due+interval, now+tickTolerance)
 	e.memtableMemory.Resize(h.MemoryBytes())
-	if h.Scheduler().IsHolding(now) {
-		poller.SetInterval(e.pollInterval, pollLead)
-	} else {
-		poller.SetInterval(0, 0)
+	e.schedulePolls(now)
+}
+
+func (e *Engine) schedulePolls(now time.Duration) {
+	if !e.host.Scheduler().IsHolding(now) {
+		poller.SetInterval(0, e.clock.start)
+		return
 	}
+	lastBatch := now - now%e.batchDelay
+	poller.SetInterval(e.batchDelay/pollsPerBatch, e.clock.convertDuration(lastBatch-pollLead))
 }

@@ -85,8 +85,7 @@ type Engine struct {
 	startedWriteBytes, finishedWriteBytes atomic.Int64
 	clock                                 clock
 	alarm                                 *poller.Alarm
-	// pollInterval applies to client sockets while writes are held for their batch.
-	pollInterval time.Duration
+	batchDelay                            time.Duration
 
 	mutex     sync.Mutex
 	host      *replica.Host
@@ -113,7 +112,7 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e.alarm = alarm
-	e.pollInterval = config.MaxBatchDelay / pollsPerBatch
+	e.batchDelay = config.MaxBatchDelay
 	e.clock = clock{start: time.Now()}
 	e.ticks.due = e.clock.now() + replica.TickInterval
 	e.memtableMemory = config.Memory.NewReservation(memory.Memtables)

@@ -12,9 +12,20 @@ import (
 
 const (
 	version = 1
-	// batchingOffset locates the byte that is at least batchedValue in a batched frame.
+	// batchingOffset locates the header's Batching.
 	batchingOffset = 1
-	batchedValue   = 4
+)
+
+// Batching tells a frame's receiver what else to expect. Each value includes the promises of the lower ones.
+type Batching byte
+
+const (
+	// Unbatched promises nothing.
+	Unbatched Batching = 0
+	// Batched means that other nodes probably send proposals or entries at the same time.
+	Batched Batching = 4
+	// Aligned means that the proposals were held until a multiple of the batch delay.
+	Aligned Batching = 5
 )
 
 // Kind is the type of a record.
@@ -37,23 +48,15 @@ const (
 
 // Header starts a frame.
 type Header struct {
-	// IsBatched means that other nodes probably send proposals or entries at the same time.
-	IsBatched bool
+	Batching Batching
 	// Incarnation identifies the sending process. Sequence increases with each of its frames.
 	Incarnation, Sequence uint64
 }
 
 // Append encodes the header.
 func (h Header) Append(dst []byte) []byte {
-	dst = append(dst, version, encodeBatching(h.IsBatched))
+	dst = append(dst, version, byte(h.Batching))
 	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, h.Incarnation), h.Sequence)
-}
-
-func encodeBatching(isBatched bool) byte {
-	if isBatched {
-		return batchedValue
-	}
-	return 0
 }
 
 // DecodeHeader returns an error for another version. decoder reports any other failure.
@@ -61,7 +64,7 @@ func DecodeHeader(decoder *wire.Decoder) (Header, error) {
 	if actual := decoder.Byte(); actual != version {
 		return Header{}, fmt.Errorf("frame has version %d, expected %d", actual, version)
 	}
-	return Header{IsBatched: decoder.Byte() >= batchedValue, Incarnation: decoder.Uint64(), Sequence: decoder.Uvarint()}, nil
+	return Header{Batching: Batching(decoder.Byte()), Incarnation: decoder.Uint64(), Sequence: decoder.Uvarint()}, nil
 }
 
 // DecodeRecordHeader reads the start of a record.

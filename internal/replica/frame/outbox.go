@@ -139,11 +139,11 @@ func (o *Outbox) HasFrame(node topology.NodeID) bool {
 // SentCount returns the number of frames that were sent so far.
 func (o *Outbox) SentCount() int64 { return o.sentCount }
 
-// Flush sends the frames for other nodes, with isBatched in their headers.
-func (o *Outbox) Flush(isBatched bool) {
+// Flush sends the frames for other nodes, with batching in their headers.
+func (o *Outbox) Flush(batching Batching) {
 	for _, f := range o.queue {
 		f.isQueued = false
-		f.data[batchingOffset] = encodeBatching(isBatched)
+		f.data[batchingOffset] = byte(batching)
 		o.sendFrame(f)
 	}
 	o.queue = o.queue[:0]
