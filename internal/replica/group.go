@@ -51,6 +51,7 @@ type group struct {
 	// unstaggeredIndex ends the last segment that a catch-up has cut, at about the same time in all shards.
 	unstaggeredIndex      topology.LogIndex
 	isSealDue             bool
+	nextDueSealTick       uint64
 	isFlushing, isMerging bool
 	// retryTick delays flushes and merges after an error.
 	retryTick uint64

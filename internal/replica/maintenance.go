@@ -15,6 +15,8 @@ const (
 	// peerWindowBytes is the unacknowledged entries that all of a node's leaders may have sent to one peer.
 	peerWindowBytes = 24 << 20
 	idleSealTicks   = 15 * ticksPerSecond
+	// dueSealTicks is the least time between seals for deletions and floors. A new replica downloads each segment by itself.
+	dueSealTicks = 3 * ticksPerSecond
 	// idleMergeTicks outlasts the usual absence of a follower, which needs only unmerged segments.
 	idleMergeTicks = 120 * ticksPerSecond
 	// scrubBytesPerSecond paces the background verification of segment files.
@@ -103,7 +105,11 @@ func (m *maintenance) sealIfDue(g *group, unsealedBytes int64) {
 		}
 		// Rows in a memtable have no rollups and hold back the WAL, so a shard that has gone quiet writes them out.
 		isIdle := m.now-g.applyTick >= idleSealTicks && unsealedBytes >= m.sealBytes/32
-		if unsealedBytes >= threshold || g.isSealDue || isIdle {
+		isDue := g.isSealDue && m.now >= g.nextDueSealTick
+		if isDue && g.core.IsReady() {
+			g.nextDueSealTick = m.now + dueSealTicks
+		}
+		if unsealedBytes >= threshold || isDue || isIdle {
 			g.core.ProposeSeal()
 		}
 	} else if unsealedBytes >= 2*threshold {
