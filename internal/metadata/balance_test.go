@@ -202,14 +202,14 @@ func TestShardsWithOneReplicaGetMoreConcurrentMoves(t *testing.T) {
 		model.shardBytes[group.Shard] = smallShardBytes + 1
 	}
 	actual := len(model.computePlan().moves)
-	expected := raisedMoveFactor * maxMovesPerSource
+	expected := soleReplicaMoveFactor * maxMovesPerSource
 	if actual != expected {
 		t.Fatalf("%d moves, expected %d", actual, expected)
 	}
 }
 
 func TestOnlySmallShardsGetMoreConcurrentMoves(t *testing.T) {
-	for shardBytes, expected := range map[int64]int{smallShardBytes: raisedMoveFactor * maxMovesPerTarget, smallShardBytes + 1: maxMovesPerTarget} {
+	for shardBytes, expected := range map[int64]int{smallShardBytes: smallShardMoveFactor * maxMovesPerTarget, smallShardBytes + 1: maxMovesPerTarget} {
 		model := newPlanModel(t, newTestMap(3, 1, 1, 60))
 		model.clusterMap.addNode(newTestNode(3, 1, 1))
 		model.markDead(3)

@@ -12,10 +12,12 @@ const (
 	// leader sends at most maxMovesPerSource.
 	maxMovesPerTarget = 4
 	maxMovesPerSource = 4
-	// raisedMoveFactor raises both limits for a shard that has one replica, or is small. The target's byte budget still applies.
-	raisedMoveFactor = 4
-	// The move of a shard of at most smallShardBytes waits for round trips and syncs rather than for its bytes.
-	smallShardBytes = 64 << 20
+	// soleReplicaMoveFactor raises both limits for a shard that has one replica. The target's byte budget still applies.
+	soleReplicaMoveFactor = 4
+	// The move of a shard of at most smallShardBytes waits for round trips and syncs rather than for its bytes, so
+	// smallShardMoveFactor raises the limits: journal/replica-moves.md.
+	smallShardBytes      = 16 << 20
+	smallShardMoveFactor = 12
 )
 
 // plannedMove is a move whose new replica does not exist yet.
@@ -157,8 +159,10 @@ func (p *planner) startMove(group *Group, target topology.NodeID, remove topolog
 	move := plannedMove{group.Shard, target, remove, group.Version}
 	source := p.observed.findLeader(move.shard).ID.Node()
 	factor := 1
-	if len(group.Replicas) == 1 || p.observed.measureShardBytes(group.Shard) <= smallShardBytes {
-		factor = raisedMoveFactor
+	if p.observed.measureShardBytes(group.Shard) <= smallShardBytes {
+		factor = smallShardMoveFactor
+	} else if len(group.Replicas) == 1 {
+		factor = soleReplicaMoveFactor
 	}
 	if move.target == 0 || p.incoming[move.target] < factor*maxMovesPerTarget && p.outgoing[source] < factor*maxMovesPerSource {
 		p.accountForMove(move)

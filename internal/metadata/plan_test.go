@@ -79,7 +79,7 @@ func (model *planModel) converge() int {
 				incoming[move.target]++
 				limit := maxMovesPerTarget
 				if model.shardBytes[move.shard] <= smallShardBytes {
-					limit *= raisedMoveFactor
+					limit *= smallShardMoveFactor
 				}
 				if incoming[move.target] > limit || group.replicaOn(move.target) != 0 {
 					model.t.Fatalf("move %+v is number %d to its target, for replicas %v", move, incoming[move.target], group.Replicas)
@@ -161,14 +161,17 @@ func TestGrowAndShrinkWithFewMoves(t *testing.T) {
 func TestMoveIsNotPlannedTwiceBeforeItIsRecorded(t *testing.T) {
 	model := newPlanModel(t, newTestMap(3, 1, 1, 120))
 	model.clusterMap.addNode(newTestNode(3, 1, 1))
+	for _, group := range model.clusterMap.Groups {
+		model.shardBytes[group.Shard] = smallShardBytes + 1
+	}
 	busyShards := map[topology.ShardID]*plannedMove{}
 	for range 10 {
 		for _, move := range computePlan(model.buildObservation(), planConstraints{busyShards: busyShards}).moves {
 			busyShards[move.shard] = &move
 		}
 	}
-	if len(busyShards) != raisedMoveFactor*maxMovesPerTarget {
-		t.Fatalf("%d moves to one node are in progress, expected %d", len(busyShards), raisedMoveFactor*maxMovesPerTarget)
+	if len(busyShards) != maxMovesPerTarget {
+		t.Fatalf("%d moves to one node are in progress, expected %d", len(busyShards), maxMovesPerTarget)
 	}
 }
 
