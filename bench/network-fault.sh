@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the third of three nodes behind a link of its own, degrades that link under load, and prints the write latency.
-# It needs root, for two network namespaces.
+# It needs root, for two network namespaces. Nothing else can reach them, so the nodes run without TLS.
 #
 # Usage: bench/network-fault.sh BINARY cut|MEGABITS [BENCH_FLAG...]
 #
@@ -46,7 +46,7 @@ set_link() {
 namespaces=("$near" "$near" "$far")
 hosts=(10.0.0.1 10.0.0.1 10.0.0.2)
 for index in 0 1 2; do
-	ip netns exec "${namespaces[index]}" taskset -c "${server_cpus[index]:-$all_cpus}" "$binary" server --name "n$((index + 1))" \
+	ip netns exec "${namespaces[index]}" taskset -c "${server_cpus[index]:-$all_cpus}" "$binary" server --name "n$((index + 1))" --insecure \
 		--data-dir "$directory/n$index" --witness-dir "$witness_directory" --memory-limit 4GiB --shards "${SHARDS:-120}" \
 		--seeds 10.0.0.1:9090,10.0.0.1:9091,10.0.0.2:9092 --http-address "${hosts[index]}:808$index" --peer-address "${hosts[index]}:909$index" \
 		2>"$directory/server$index.log" &
