@@ -61,9 +61,9 @@ ip netns exec "$near" taskset -c "${CLIENT_CPUS:-$all_cpus}" "${CLIENT:-$binary}
 pids+=($!)
 sleep "$fault_second"
 if [[ $fault == cut ]]; then
-	set_link netem loss 100%
+	set_link pfifo limit 0
 	sleep 3
-	set_link pfifo
+	set_link pfifo limit 1000
 else
 	kill -STOP "${pids[2]}"
 	set_link tbf rate "${fault}mbit" burst 64k latency 50ms

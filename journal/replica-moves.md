@@ -40,6 +40,34 @@ With 300 nodes on 8 saturated cores and a heal delay of 20 s, killing 15 nodes (
   would adopt that membership and drop the survivor. The map now records each group's epoch.
 - **Replacing a replica that a wiped node lacks** by removal and addition was written and then deleted: the node recreates it as recovering, which keeps the group at three.
 
+## Small shards on a starved machine
+
+`TestRandomFaultsWithChurn` allows 90 s for the 122 additions after a forced recovery, and twice exceeded that on a busy machine. Seed 7330001 on two shared cores repeated it, with a log line for each call and download.
+
+| Finding | Change |
+|---|---|
+| A call that does nothing took 90 ms, and a download of 200 bytes 300 ms. So a move is about 25 waits, and the rate follows the concurrency. Once each shard had two replicas, four moves ran at a time, and four hot shards held those slots for 50 s | Up to 48 moves of shards of at most 16 MiB |
+| A hot shard took up to 91 downloads. Each deletion sealed a segment, and a learner that had installed one was far enough behind for a seal on demand | A seal for deletions at most every 3 s. Entries follow a seal on demand for 2.4 s |
+| Each segment waited for a sync, an acknowledgment and a new offer | An offer says how far only segments exist, and the receiver goes on by itself |
+| A chunk was a quarter of the seal size, 67 KB here | At least 1/64 of the memory for memtables |
+| The controller made three calls to learn that a learner was still behind, 3,900 in all | The leader repeats the promotion by itself for 1 s |
+| Each move writes the map twice, and those writes queued: 824 ms each | Changes that arrive during a commit share the next version |
+
+Seed 2, two versions at a time on four cores that other jobs also used (load average 50 to 80). The time is from the forced recovery, and the emptied nodes return after about 14 s.
+
+| Pair | Version | Result |
+|---|---|---|
+| 1 | Before | **Failed.** 61 additions after 72 s, and no further one |
+| 1 | All changes but the seals for deletions, with 16 moves at a time | 122 after 84 s |
+| 2 | All changes, with 16 | 122 after 81 s |
+| 2 | **All changes, with 48** | 122 after 60 s, 34 s after the first |
+
+Only the concurrency was measured by itself. Seed 7330001 passed on two cores with the second version, in 82 s, where the first had made 82 additions in 108 s.
+
+**Wrong guess:** that only repairs need more slots. The same test also waits for a balancing after a node has joined, which then took 90 s.
+At a load average of 105, on two cores, elections never settled and the test failed before the forced recovery; no change here addresses that.
+Not built: fetching the next segment while one is installed, which would at most halve a hot shard's time.
+
 ## Later work
 
 See [balancing.md](balancing.md) for unequal nodes and stalled moves, and [tail-latency.md](tail-latency.md) for the p99 during moves.
