@@ -1,6 +1,8 @@
 package query
 
 import (
+	"math"
+
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
@@ -44,6 +46,7 @@ func (a *aggregator) setPart(part *aggregate.Plan) {
 
 func (a *aggregator) BeginSeries(field row.FieldIndex) {
 	a.field = field
+	a.recorder.lastSentTimestamp = math.MinInt64
 	a.selectField(field)
 }
 

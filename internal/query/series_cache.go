@@ -14,8 +14,8 @@ import (
 
 const (
 	// The result cache takes ungrouped queries of more than largeSpan, on at most largeSeriesCount series of a node.
-	// A shorter range is mostly within the reach of late readings.
-	largeSpan        = 30 * time.Minute
+	// A shorter range is mostly in memtables, whose whole time range counts as changed.
+	largeSpan        = 10 * time.Minute
 	largeSeriesCount = 1000
 	// maxCachedBuckets bounds the expected buckets of one source that the result cache takes.
 	maxCachedBuckets = 64 << 10
@@ -26,15 +26,16 @@ const (
 )
 
 // seriesRecords holds the ascending buckets of a source's series as records of a page, at about 11 bytes per
-// mean. The result of a window is the Sum of a bucket that starts at the window's end.
+// mean. The result of a window is the Sum, or for WindowLatest the Last, of a bucket that starts at the window's end.
 type seriesRecords map[row.FieldIndex][]byte
 
 // seriesRecorder is the state of aggregateSource.
 type seriesRecorder struct {
-	cacheableBuckets int64
-	records          seriesRecords // Unless nil, it takes the results.
-	isSending        bool          // The results also go to the encoder.
-	memory           reservation
+	cacheableBuckets  int64
+	records           seriesRecords // Unless nil, it takes the results.
+	isSending         bool          // The results also go to the encoder.
+	memory            reservation
+	lastSentTimestamp int64 // Of the current series, for WindowLatest.
 	// Scratch memory.
 	decoded    decoderBuffers
 	buckets    []aggregate.Bucket
@@ -48,7 +49,7 @@ func (p *plan) countCacheableBuckets() int64 {
 	switch {
 	case p.aggregation.Grouping != nil || p.isTimeWeighted() || span <= uint64(largeSpan) || span > 1<<62:
 		return 0
-	case p.operation == operationWindows && p.windows.Function > aggregate.WindowLatest && p.windows.Count > 1:
+	case p.operation == operationWindows && p.windows.Function >= aggregate.WindowLatest && p.windows.Count > 1:
 		return int64(p.windows.Count)
 	case p.aggregation.Step > 0:
 		return min(int64(span)/p.aggregation.Step+1, maxCachedBuckets+1)
@@ -64,6 +65,9 @@ func (a *aggregator) recordBuckets(buckets []aggregate.Bucket) error {
 	needed := a.part.Statistics()
 	if a.part.HasWindows() {
 		needed = aggregate.StatisticSum
+		if a.plan.windows.Function == aggregate.WindowLatest {
+			needed = aggregate.StatisticLast
+		}
 	}
 	previous := recorder.records[a.field]
 	records := appendBucketRecord(previous, buckets, needed)
@@ -77,8 +81,15 @@ func (a *aggregator) recordBuckets(buckets []aggregate.Bucket) error {
 	recorder.timestamps = recorder.timestamps[:0]
 	recorder.values.Reset()
 	for index := range buckets {
-		recorder.timestamps = append(recorder.timestamps, buckets[index].Start)
-		recorder.values.Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(buckets[index].Sum)})
+		switch bucket := &buckets[index]; {
+		case needed == aggregate.StatisticSum:
+			recorder.timestamps = append(recorder.timestamps, bucket.Start)
+			recorder.values.Append(row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(bucket.Sum)})
+		case bucket.LastTimestamp != recorder.lastSentTimestamp:
+			recorder.lastSentTimestamp = bucket.LastTimestamp
+			recorder.timestamps = append(recorder.timestamps, bucket.LastTimestamp)
+			recorder.values.Append(bucket.Last.Value())
+		}
 	}
 	return a.encoder.appendReadings(recorder.timestamps, &recorder.values)
 }
@@ -112,7 +123,9 @@ func (a *aggregator) aggregateSource(selection catalog.Selection) error {
 	key := resultKey{generation: result.revision.Generation, query: a.encodeCacheQuery(), source: selection.Source}
 	cached, _ := a.service.results.Get(key)
 	reused, missing := a.evaluator.SplitPlan(a.findValidRange(cached))
+	a.evaluator.SetRepeatsLatest(true)
 	defer func() {
+		a.evaluator.SetRepeatsLatest(false)
 		recorder.memory.release()
 		recorder.records = nil
 		recorder.isSending = false

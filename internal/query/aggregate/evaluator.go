@@ -42,12 +42,13 @@ type Output interface {
 
 // Evaluator turns the series of one shard at a time into buckets or window results. It is not safe for concurrent use.
 type Evaluator struct {
-	plan        *Plan
-	output      Output
-	locator     bucketLocator
-	scanner     store.Scanner
-	windower    *windower // Nil unless the plan has Windows.
-	recentStart int64     // A range from here on is short, even if it has no end.
+	plan          *Plan
+	output        Output
+	locator       bucketLocator
+	scanner       store.Scanner
+	windower      *windower // Nil unless the plan has Windows.
+	repeatsLatest bool
+	recentStart   int64 // A range from here on is short, even if it has no end.
 
 	// The current shard and source.
 	snapshot     *store.Snapshot
@@ -94,6 +95,10 @@ func (e *Evaluator) SetShard(snapshot *store.Snapshot, reader *store.Reader) {
 
 // SetPlan makes the following calls evaluate part, which is the original plan or a result of its SplitPlan.
 func (e *Evaluator) SetPlan(part *Plan) { e.plan = part }
+
+// SetRepeatsLatest makes an ungrouped WindowLatest output a bucket for each non-empty window, in place of each reading
+// once. Its Start is the window's end, and its Last and LastTimestamp, in milliseconds, are the reading.
+func (e *Evaluator) SetRepeatsLatest(isRepeated bool) { e.repeatsLatest = isRepeated }
 
 // EvaluateSource outputs the selected series of one source.
 func (e *Evaluator) EvaluateSource(selection catalog.Selection) error {

@@ -183,6 +183,8 @@ func (w *windower) slideWindows() error {
 		case low == high:
 		case w.function == WindowLatest && w.plan.aggregation.Grouping != nil:
 			err = w.emitValue(end, panes[high-1].Last)
+		case w.function == WindowLatest && w.repeatsLatest:
+			err = w.emitLatest(end, &panes[high-1])
 		case w.function == WindowLatest:
 			if high > previousHigh {
 				err = w.emitValue(TruncateTimestamp(panes[high-1].LastTimestamp), panes[high-1].Last)
@@ -209,6 +211,17 @@ func (w *windower) slideWindows() error {
 		}
 	}
 	return nil
+}
+
+func (w *windower) emitLatest(end int64, newest *pane) error {
+	bucket := w.appendBucket(end)
+	bucket.Count = 1
+	bucket.Last = newest.Last
+	bucket.LastTimestamp = TruncateTimestamp(newest.LastTimestamp)
+	if len(w.buckets) < MaxChunkBuckets {
+		return nil
+	}
+	return w.flushBuckets()
 }
 
 func (w *windower) emitWindow(end int64, window *pane) (err error) {
