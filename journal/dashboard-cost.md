@@ -1,6 +1,6 @@
 # What 1,000 dashboards cost
 
-This continues [live-queries.md](live-queries.md). The main number's targets allow 0.82 cores in all on `tidy` and 1.65 on `fleet`. Dashboards alone took about 0.75 and 1.6.
+This continues [live-queries.md](live-queries.md), and [panel-cost.md](panel-cost.md) continues it. The main number's targets allow 0.82 cores in all on `tidy` and 1.65 on `fleet`. Dashboards alone took about 0.75 and 1.6.
 They now take about 0.7 and 1.3, so **the target is missed, and most of the rest is the kernel.**
 
 "Quiet" is an idle 32-core virtual machine. "Shared" is 9 to 12 reserved cores of one whose load average was 10 to 170, where repeats differed by 20%; figures from there are single runs unless several are given.
