@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	gatewayCount   = 4
-	batchInterval  = 50 * time.Millisecond
-	requestTimeout = 8 * time.Second
+	gatewayCount  = 4
+	batchInterval = 50 * time.Millisecond
+	// requestTimeout is short, so that a paused node delays a gateway little, and retries overlap their originals.
+	requestTimeout = 2 * time.Second
 )
 
 // Options configures a Workload.
@@ -102,6 +103,7 @@ func (w *Workload) Finish(timeout time.Duration) error {
 // VerifyAllNodes follows Finish. It compares every reading, with the turbines divided among the nodes, and allows
 // timeout for each answer. Only a follower read may differ meanwhile.
 func (w *Workload) VerifyAllNodes(urls []string, timeout time.Duration) error {
+	w.client = w.options.Credentials.NewClient(timeout)
 	for gatewayIndex, g := range w.gateways {
 		w.running.Go(func() {
 			for turbineIndex, t := range g.turbines {
