@@ -17,6 +17,9 @@ const (
 	// A request is delayed if it takes this much longer than the baseline and an eighth.
 	queryDelayTarget = 5 * time.Millisecond
 	writeDelayTarget = 25 * time.Millisecond
+	// While slices fill busyShare of the cores' time, more than busyQueriesPerCore would only wait, whatever the baseline says.
+	busyShare          = 0.5
+	busyQueriesPerCore = 4
 	// With more slices waiting for a core, no query starts.
 	maxSliceWaitersPerCore = 4
 	// A baseline starts as the mean of initialSampleCount latencies, and then moves by an eighth and minBaselineStep at most.
@@ -84,13 +87,34 @@ func (m *delayMeter) takeCounts() (totalCount, delayedCount int) {
 	return totalCount, delayedCount
 }
 
-// canStartQuery lets the queries that have begun go first, and leaves one query per core while live writes are held up.
+// sliceUsage is the part of the cores' time that the slices of live writes and panels took in the last paceInterval.
+type sliceUsage struct {
+	share                  float64
+	service, intervalStart time.Duration
+}
+
+func (u *sliceUsage) recordSlice(service, now time.Duration, coreCount int) {
+	u.service += service
+	if elapsed := now - u.intervalStart; elapsed >= paceInterval {
+		*u = sliceUsage{share: float64(u.service) / float64(elapsed) / float64(coreCount), intervalStart: now}
+	}
+}
+
+// canStartQuery lets the queries that have begun go first, here or on another node. While those of
+// other nodes or live writes are held up, it leaves one query per core.
 func (q *Queue) canStartQuery(c *class, now time.Duration) bool {
 	if len(q.classes[Dashboard].waiters) > maxSliceWaitersPerCore*q.coreCount {
 		return false
 	}
+	if c.heldCount < q.coreCount {
+		return true
+	}
+	peers := &q.classes[PeerQuery]
+	if c != peers && len(peers.waiters) > 0 {
+		return false
+	}
 	writes := q.classes[LiveWrite].waiters
-	return c.heldCount < q.coreCount || !q.congestion.isPresent(now) && (len(writes) == 0 || now-writes[0].since < writeDelayTarget)
+	return !q.congestion.isPresent(now) && (len(writes) == 0 || now-writes[0].since < writeDelayTarget)
 }
 
 // endQuery records that slot has been released after latency.
@@ -113,7 +137,7 @@ func (q *Queue) adjustQueryLimit(c *class, slot *Slot, latency time.Duration) {
 	c.promptCount++
 	isBinding := len(c.waiters) > 0 && c.heldCount >= c.slotCount
 	switch {
-	case c.delays.isDelayed(latency, queryDelayTarget):
+	case c.delays.isDelayed(latency, queryDelayTarget), q.usage.share > busyShare && c.slotCount > busyQueriesPerCore*q.coreCount:
 		c.promptCount = 0
 		if slot.concurrency > minLimit {
 			c.queryLimit -= queryLimitStep

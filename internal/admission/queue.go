@@ -65,6 +65,7 @@ type Queue struct {
 	// overdueCount is the number of goroutines that still compute after their lease.
 	overdueCount int
 	backfill     backfillPace
+	usage        sliceUsage
 	congestion   congestion
 	timer        *time.Timer
 	timerDue     time.Duration // Zero while timer is stopped.
@@ -262,9 +263,12 @@ func (s *Slot) Release() {
 	s.account.service.Add(int64(service))
 	c.unattributedService += service
 	c.guaranteedFrom = min(max(c.guaranteedFrom, now-maxGuaranteeSkew)+time.Duration(c.guaranteeDivisor)*service, now+maxGuaranteeSkew)
-	if s.priority == Backfill {
+	switch {
+	case s.priority <= Dashboard:
+		q.usage.recordSlice(service, now, q.coreCount)
+	case s.priority == Backfill:
 		q.paceBackfill(service, now)
-	} else if c.isAdaptive {
+	case c.isAdaptive:
 		q.endQuery(c, s, service, now)
 	}
 	switch s.state {

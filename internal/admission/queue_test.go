@@ -349,3 +349,20 @@ func TestOnlyALongStandingQueueIsShed(t *testing.T) {
 		})
 	}
 }
+
+func TestBusyCoresKeepFewQueriesInFlightAfterASlowStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(1)
+		start := time.Now()
+		end := start.Add(5 * time.Second)
+		queries := &load{priority: Dashboard, sliceCount: 1, afterSlices: func() { time.Sleep(max(time.Millisecond, time.Second-time.Since(start))) }}
+		var requests sync.WaitGroup
+		for ; time.Now().Before(end); time.Sleep(200 * time.Microsecond) {
+			requests.Go(func() { queries.serveRequest(q, end) })
+		}
+		if limit := q.SlotCount(Query); limit > 2*busyQueriesPerCore {
+			t.Errorf("the limit is %d, expected about %d", limit, busyQueriesPerCore)
+		}
+		requests.Wait()
+	})
+}
