@@ -69,7 +69,7 @@ func (s *Service) newCoordinator(ctx context.Context, cancel context.CancelCause
 	}
 	c.pacer.account = c.account
 	c.pacer.slot.MayBlock = true
-	c.openBarrier = sync.OnceFunc(func() { close(c.barrier) })
+	c.openBarrier = sync.OnceFunc(func() { runqueue.KeepLocal(func() { close(c.barrier) }) })
 	return c
 }
 
@@ -142,7 +142,7 @@ func (c *coordinator) dispatch(current attempt) {
 			return
 		}
 		if next := (&stream{coordinator: c, attempt: current, node: node}); remainingCount > 0 {
-			c.tasks.Go(next.run)
+			runqueue.KeepLocal(func() { c.tasks.Go(next.run) })
 		} else {
 			next.run()
 		}
