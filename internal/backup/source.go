@@ -30,7 +30,7 @@ const (
 	writeTimeout = time.Minute
 )
 
-// Engine runs the node's replicas; see replica.Engine.
+// Engine runs the node's replicas; see engine.Engine.
 type Engine interface {
 	FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID
 	Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult

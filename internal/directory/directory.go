@@ -37,7 +37,7 @@ type Environment interface {
 	Acquire(semaphore chan<- struct{}, deadline time.Time) bool
 	// Wait reports whether done is closed before deadline.
 	Wait(done <-chan struct{}, deadline time.Time) bool
-	// Write and Read are those of replica.Engine.
+	// Write and Read are those of engine.Engine.
 	Write(parts []replica.Part, deadline time.Time)
 	Read(shard topology.ShardID, isLinearizable bool, deadline time.Time) replica.ReadResult
 	// FindLeader returns zero if no leader answers before deadline. With refresh it ignores the cached leader.

@@ -65,11 +65,15 @@ type deadline struct {
 func (d *deadline) set(due time.Time) {
 	d.due = due
 	if d.isExpired {
-		d.isExpired, _ = false, d.apply(time.Time{})
+		d.isExpired = false
+		_ = d.apply(time.Time{})
 	}
 }
 
-func (d *deadline) expire() { d.isExpired, _ = true, d.apply(time.Unix(1, 0)) }
+func (d *deadline) expire() {
+	d.isExpired = true
+	_ = d.apply(time.Unix(1, 0))
+}
 
 func (d *deadline) expireIfDue(now time.Time) {
 	if !d.isExpired && !d.due.IsZero() && now.After(d.due) {

@@ -45,7 +45,8 @@ func (r *response) WriteHeader(status int) {
 	if r.status != 0 || status < http.StatusOK {
 		return
 	}
-	r.status, r.buffers = status, bufferPool.Get().(*responseBuffers)
+	r.status = status
+	r.buffers = bufferPool.Get().(*responseBuffers)
 	if values := r.Header()["Content-Length"]; len(values) > 0 {
 		if size, err := strconv.ParseUint(values[0], 10, 63); err == nil {
 			r.declaredBytes = int64(size)

@@ -117,7 +117,8 @@ func FuzzResponsesEqualThoseOfNetHTTP(f *testing.F) {
 	} {
 		f.Add(input)
 	}
-	actualListener, expectedListener := listen(f), listen(f)
+	actualListener := listen(f)
+	expectedListener := listen(f)
 	startServer(f, actualListener, newStandardServer(serveTestRoutes))
 	go func() { _ = newStandardServer(serveTestRoutes).Serve(expectedListener) }()
 	f.Fuzz(func(t *testing.T, input string) {
@@ -160,7 +161,8 @@ func TestTLSStateSurvivesTheHandover(t *testing.T) {
 }
 
 func TestOnlyADisconnectCancelsARequest(t *testing.T) {
-	listener, results := listen(t), make(chan error, 3)
+	listener := listen(t)
+	results := make(chan error, 3)
 	startServer(t, listener, newStandardServer(func(_ http.ResponseWriter, request *http.Request) {
 		duration, _ := time.ParseDuration(request.URL.RawQuery)
 		select {
@@ -185,14 +187,17 @@ func TestOnlyADisconnectCancelsARequest(t *testing.T) {
 
 func TestDeadlinesExpireOnlyWithoutProgress(t *testing.T) {
 	const timeout, byteCount = time.Second, 25
-	listener, results := listen(t), make(chan string, 1)
+	listener := listen(t)
+	results := make(chan string, 1)
 	standard := newStandardServer(func(response http.ResponseWriter, request *http.Request) {
-		controller, receivedBytes := http.NewResponseController(response), 0
+		controller := http.NewResponseController(response)
+		receivedBytes := 0
 		var readErr, writeErr error
 		for readErr == nil {
 			_ = controller.SetReadDeadline(time.Now().Add(timeout))
 			count, err := request.Body.Read(make([]byte, 1<<16))
-			receivedBytes, readErr = receivedBytes+count, err
+			receivedBytes = receivedBytes + count
+			readErr = err
 		}
 		for _ = controller.SetWriteDeadline(time.Now().Add(timeout)); writeErr == nil; {
 			_, writeErr = response.Write(make([]byte, 1<<20))
@@ -201,7 +206,8 @@ func TestDeadlinesExpireOnlyWithoutProgress(t *testing.T) {
 	})
 	standard.ReadHeaderTimeout = timeout
 	startServer(t, listener, standard)
-	silent, slow := dial(t, listener, ""), dial(t, listener, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 100000\r\n\r\n")
+	silent := dial(t, listener, "")
+	slow := dial(t, listener, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 100000\r\n\r\n")
 	for range byteCount {
 		time.Sleep(timeout / 10)
 		_, _ = io.WriteString(slow, "x")
@@ -239,7 +245,8 @@ func TestSmallRequestsFollowLargeOnes(t *testing.T) {
 }
 
 func TestShutdownFinishesRunningRequests(t *testing.T) {
-	listener, started := listen(t), make(chan struct{})
+	listener := listen(t)
+	started := make(chan struct{})
 	server := startServer(t, listener, newStandardServer(func(response http.ResponseWriter, request *http.Request) {
 		started <- struct{}{}
 		if request.URL.Path == "/endless" {
@@ -249,7 +256,9 @@ func TestShutdownFinishesRunningRequests(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		response.WriteHeader(http.StatusNoContent)
 	}))
-	idle, running, endless := dial(t, listener, ""), dial(t, listener, "GET / HTTP/1.1\r\nHost: a\r\n\r\n"), dial(t, listener, "GET /endless HTTP/1.1\r\nHost: a\r\n\r\n")
+	idle := dial(t, listener, "")
+	running := dial(t, listener, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+	endless := dial(t, listener, "GET /endless HTTP/1.1\r\nHost: a\r\n\r\n")
 	<-started
 	<-started
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -59,7 +59,7 @@ const (
 
 var protocolNames = [...]string{"line", "remote_write", "binary"}
 
-// Engine replicates commands; see replica.Engine.
+// Engine replicates commands; see engine.Engine.
 type Engine interface {
 	Write(parts []replica.Part, deadline time.Time, backfill bool)
 	PendingWriteBytes() int64

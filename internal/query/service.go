@@ -30,7 +30,7 @@ import (
 
 const cachePartitionCount = 16
 
-// Engine is the part of replica.Engine that queries use.
+// Engine is the part of engine.Engine that queries use.
 type Engine interface {
 	Read(ctx context.Context, shards []topology.ShardID, linearizable bool) []replica.ReadResult
 	ReadWithPeers(ctx context.Context, shards []topology.ShardID) []replica.ReadResult

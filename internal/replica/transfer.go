@@ -168,8 +168,8 @@ func (r *segmentReceiver) startRepair(g *group) {
 		r.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
 		return
 	}
-	if t.repairIndex < topology.LogIndex(damaged[0].First) || t.repairIndex > topology.LogIndex(damaged[0].Last) {
-		t.repairIndex = topology.LogIndex(damaged[0].First)
+	if t.repairIndex < damaged[0].First || t.repairIndex > topology.LogIndex(damaged[0].Last) {
+		t.repairIndex = damaged[0].First
 	}
 	d.index = t.repairIndex
 	r.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))

@@ -32,7 +32,7 @@ type Cluster interface {
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
 }
 
-// Engine runs the node's replicas; see replica.Engine.
+// Engine runs the node's replicas; see engine.Engine.
 type Engine interface {
 	Status() []replica.Status
 	Read(ctx context.Context, shards []topology.ShardID, isLinearizable bool) []replica.ReadResult

@@ -25,6 +25,9 @@ func BeginBatch() { shareDue.Store(int64(time.Since(origin) + maxLocalDelay)) }
 // KeepLocal calls action, which must not block. The goroutines that it makes runnable and the timers
 // that it starts wake no other thread. The caller should block or finish soon afterwards.
 func KeepLocal(action func()) {
+	if shareDue.Load() == 0 { // The thread that shared the last batch may be idle again.
+		BeginBatch()
+	}
 	if spinningThreadCount != nil {
 		// The runtime wakes no thread while it believes that one is already looking for work.
 		spinningThreadCount.Add(1)

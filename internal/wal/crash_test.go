@@ -40,7 +40,8 @@ func (state *model) openAndCheck(system *memfs.FS) *Log {
 	if recovery.Sequence == uint64(len(state.durable))+1 && len(actual) > 0 {
 		last := actual[len(actual)-1]
 		if incarnation, ok := state.failed[last.payload]; ok {
-			state.durable, state.incarnation = append(state.durable, last), incarnation
+			state.durable = append(state.durable, last)
+			state.incarnation = incarnation
 			clear(state.failed)
 		}
 	}
@@ -74,7 +75,8 @@ func (state *model) runAppends(log *Log, count int) {
 			continue
 		}
 		clear(state.failed)
-		state.durable, state.incarnation = append(state.durable, frame{position.File, payload}), state.openCount
+		state.durable = append(state.durable, frame{position.File, payload})
+		state.incarnation = state.openCount
 		state.guaranteedFile = max(state.guaranteedFile, releasedFile)
 		if position.Sequence != uint64(len(state.durable)) {
 			state.t.Fatalf("%s: sequence = %d, expected %d", state.description, position.Sequence, len(state.durable))
@@ -137,7 +139,8 @@ func TestFaultAtEveryOperation(t *testing.T) {
 func TestRandomFaultSequences(t *testing.T) {
 	for seed := range uint64(3000) {
 		state := newModel(t, seed, fmt.Sprintf("seed %d", seed))
-		system, random := memfs.New(), state.random
+		system := memfs.New()
+		random := state.random
 		for range 10 {
 			errorPercent := []int{0, 3, 20}[random.IntN(3)]
 			remainingOperations := random.IntN(150)

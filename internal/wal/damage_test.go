@@ -48,7 +48,8 @@ func formatTestPath(number uint64, suffix string) string {
 func TestFlippedByteAtEveryOffset(t *testing.T) {
 	original, frames := buildRecycledLog(t)
 	for offset := range 3 * 1024 {
-		system, frameIndex := original.Clone(), offset/256
+		system := original.Clone()
+		frameIndex := offset / 256
 		requireNoError(t, system.FlipBits(formatTestPath(uint64(4+offset/1024), logSuffix), int64(offset%1024), 1<<(offset%8)))
 		requireIntactPrefix(t, fmt.Sprintf("flip at offset %d", offset), system, frames[:frameIndex], frameIndex < len(frames)-1)
 	}
@@ -57,7 +58,8 @@ func TestFlippedByteAtEveryOffset(t *testing.T) {
 func TestTruncationAtEveryOffset(t *testing.T) {
 	original, frames := buildRecycledLog(t)
 	for offset := range 3 * 1024 {
-		system, number := original.Clone(), uint64(4+offset/1024)
+		system := original.Clone()
+		number := uint64(4 + offset/1024)
 		requireNoError(t, system.TruncateFile(formatTestPath(number, logSuffix), int64(offset%1024)))
 		requireIntactPrefix(t, fmt.Sprintf("truncation at offset %d", offset), system, frames[:offset/256], number < 6)
 	}

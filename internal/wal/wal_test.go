@@ -68,7 +68,8 @@ func requireFrames(t *testing.T, actual, expected []frame) {
 }
 
 func TestFramesOfAnySizeSurviveReopenOnDisk(t *testing.T) {
-	directory, random := t.TempDir(), rand.NewChaCha8([32]byte{})
+	directory := t.TempDir()
+	random := rand.NewChaCha8([32]byte{})
 	var expected []frame
 	for incarnation := range uint64(3) {
 		log, recovery, actual, err := replayLog(vfs.OS, directory, Options{FileBytes: 1 << 20, Incarnation: incarnation + 1})
