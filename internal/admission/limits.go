@@ -106,10 +106,14 @@ func (q *Queue) canStartQuery(c *class, now time.Duration) bool {
 	if len(q.classes[Dashboard].waiters) > maxSliceWaitersPerCore*q.coreCount {
 		return false
 	}
+	peers := &q.classes[PeerQuery]
+	// If writes and a single query are both slow, they share a bottleneck on which an answer lingers after its query has ended.
+	if c != peers && q.congestion.isLasting(now) && c.delays.baseline > 2*queryDelayTarget && now-c.lastStart < queryLeaseDuration/time.Duration(q.coreCount) {
+		return false
+	}
 	if c.heldCount < q.coreCount {
 		return true
 	}
-	peers := &q.classes[PeerQuery]
 	if c != peers && len(peers.waiters) > 0 {
 		return false
 	}
@@ -161,7 +165,7 @@ type backfillPace struct {
 	wasIdle       bool // In the previous one.
 }
 
-// RecordLiveWrite notes the end of a write that is not backfill, and the time since its body arrived.
+// RecordLiveWrite notes a write that is not backfill and has not timed out, and the time since its body arrived.
 func (q *Queue) RecordLiveWrite(account *Account, latency time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -172,9 +176,7 @@ func (q *Queue) RecordLiveWrite(account *Account, latency time.Duration) {
 	}
 	now := q.readClock()
 	q.classes[LiveWrite].delays.recordLatency(latency, writeDelayTarget, now, load)
-	if account.hasStarted[LiveWrite] {
-		q.congestion.recordWrite(latency-account.waited, now)
-	}
+	q.congestion.recordWrite(latency-account.waited, now)
 	q.adjustBackfillPace(now)
 }
 

@@ -251,10 +251,23 @@ func TestQueriesThatOnlyWaitAreNotRefused(t *testing.T) {
 		},
 	} {
 		queries := &load{priority: Dashboard, requestsPerSecond: 500, sliceCount: 1, afterSlices: wait}
-		slowWrites := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: func() { time.Sleep(time.Second) }}
+		slowWrites := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: func() {
+			wait()
+			time.Sleep(200 * time.Millisecond)
+		}}
 		offerLoads(t, queries, slowWrites)
 		if queries.refusalCount > 0 {
 			t.Errorf("%s: %d queries were refused", name, queries.refusalCount)
+		}
+	}
+}
+
+func TestSlowWritesThrottleQueriesOnlyIfThoseAreSlowToo(t *testing.T) {
+	for queryLatency, isThrottled := range map[time.Duration]bool{time.Millisecond: false, 30 * time.Millisecond: true} {
+		queries := &load{priority: Dashboard, requestsPerSecond: 20, afterSlices: func() { time.Sleep(queryLatency) }}
+		offerLoads(t, queries, &load{priority: LiveWrite, requestsPerSecond: 50, afterSlices: func() { time.Sleep(time.Second) }})
+		if (len(queries.latencies) < 150) != isThrottled || (queries.refusalCount > 0) != isThrottled {
+			t.Errorf("%d queries of %v were served and %d refused, expected throttling = %v", len(queries.latencies), queryLatency, queries.refusalCount, isThrottled)
 		}
 	}
 }
@@ -313,7 +326,7 @@ func TestWriteRefusalsAreHeldOnlyWhileMostWritesAreSlow(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			q := NewQueue(1)
 			for index := range 100 {
-				account := Account{hasStarted: [priorityCount]bool{LiveWrite: true}}
+				var account Account
 				if index%slowInterval != 0 {
 					account.waited = 800 * time.Millisecond
 				}

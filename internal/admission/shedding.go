@@ -152,14 +152,26 @@ const (
 type congestion struct {
 	share     float64
 	lastWrite time.Duration
+	// Slow writes have ended from firstSlowWrite to lastSlowWrite, at most SheddingDuration apart.
+	firstSlowWrite, lastSlowWrite time.Duration
 }
 
 func (c *congestion) recordWrite(latency, now time.Duration) {
 	c.lastWrite = now
 	c.share *= 15.0 / 16
-	if latency > congestedLatency {
-		c.share += 1.0 / 16
+	if latency <= congestedLatency {
+		return
 	}
+	c.share += 1.0 / 16
+	if now-c.lastSlowWrite > SheddingDuration {
+		c.firstSlowWrite = now
+	}
+	c.lastSlowWrite = now
+}
+
+// isLasting reports whether a tenth of the writes are slow, and not just those that one stall has ended together.
+func (c *congestion) isLasting(now time.Duration) bool {
+	return c.share > 0.1 && c.lastSlowWrite-c.firstSlowWrite > congestedLatency && now-c.lastSlowWrite < SheddingDuration
 }
 
 func (c *congestion) isPresent(now time.Duration) bool {

@@ -133,6 +133,7 @@ func (b *batch) admitParts() error {
 }
 
 func (b *batch) endSubmission() {
+	b.hasFinishedInTime = time.Now().Before(b.deadline)
 	if b.holdsBackfillTurn {
 		b.flow.backfillWriteCount.Add(-1)
 	}

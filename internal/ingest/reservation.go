@@ -16,13 +16,15 @@ type reservation struct {
 	flow    *flowControl
 	slot    admission.Slot
 	account admission.Account
-	// receiveTime is when the body had arrived, or zero.
+	// receiveTime is when the body had arrived.
 	receiveTime, deadline time.Time
 	buffers               [][]byte
 	usedBytes             int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
 	isBackfill       bool
+	// hasFinishedInTime means that its parts were submitted, and had their outcomes before the deadline.
+	hasFinishedInTime bool
 }
 
 // chargeBytes accounts for size more bytes, until releaseAll.
@@ -111,10 +113,10 @@ func (r *reservation) growBuffer(buffer []byte, size int) ([]byte, error) {
 // releaseAll returns every slot, buffer and byte.
 func (r *reservation) releaseAll() {
 	r.slot.Release()
-	if !r.receiveTime.IsZero() && !r.isBackfill {
+	if r.hasFinishedInTime && !r.isBackfill { // Writes to a shard without a majority say nothing about the load.
 		r.flow.queue.RecordLiveWrite(&r.account, time.Since(r.receiveTime))
 	}
-	r.receiveTime = time.Time{}
+	r.hasFinishedInTime = false
 	r.account = admission.Account{}
 	for len(r.buffers) > 0 {
 		r.freeBuffer(r.buffers[0])
