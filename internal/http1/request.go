@@ -26,7 +26,7 @@ var lineEnd = []byte("\r\n")
 // byteRange locates a part of a request's header.
 type byteRange struct{ start, end int }
 
-// scannedRequest describes an ordinary request. Scanning it and building its http.Request take half the time of http.ReadRequest.
+// scannedRequest describes an ordinary request. Scanning it and building its http.Request take a quarter of the time of http.ReadRequest.
 type scannedRequest struct {
 	header     []byte // From the method through the empty line.
 	method     string

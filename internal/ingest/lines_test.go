@@ -161,7 +161,7 @@ func drawValueText(random *rand.Rand) string {
 	sign := pick(random, "", "", "-")
 	switch random.IntN(10) {
 	case 0:
-		return pick(random, "t", "T", "true", "True", "TRUE", "f", "F", "false", "False", "FALSE", "-0", "-0.0", "-0i", "0u",
+		return pick(random, "t", "T", "true", "True", "TRUE", "f", "F", "false", "False", "FALSE", "-0", "-0.0", "-0i", "0u", "0e99", "-0.0e+00", "1e100", "1e1e1", "1e+", "-e1",
 			"9223372036854775807i", "-9223372036854775808i", "18446744073709551615u", "1e308", "4e-324", "9007199254740993")
 	case 1:
 		return `"` + pick(random, "", "OK (0x0)", `a\"b`, `a\\`, "x\ny", `\n\t\r\q`, "é, =", strings.Repeat("long ", 20), strings.Repeat("x", 30+random.IntN(5))) + `"`
@@ -172,7 +172,7 @@ func drawValueText(random *rand.Rand) string {
 	case 4:
 		return sign + "0" + drawDigits(random, 3) + "." + drawDigits(random, 22)
 	case 5:
-		return sign + "1" + drawDigits(random, 3) + pick(random, "e", "E-", "e+", ".5e-") + strconv.Itoa(random.IntN(40))
+		return sign + "1" + drawDigits(random, 3) + pick(random, "e", "E-", "e+", ".5e-", ".250000e+0", ".123456789012E", "ie", ".e") + strconv.Itoa(random.IntN(40)>>random.IntN(3))
 	case 6:
 		return sign + "1" + drawDigits(random, 11) + pick(random, "", ".", "."+drawDigits(random, 9)) + strings.Repeat("0", random.IntN(9))
 	default:

@@ -18,7 +18,7 @@ var hasVectorScan = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu
 const minVectorPosition = 32
 
 // scanCommonFields consumes fields while their names are cached,
-// their values are numbers without an exponent, booleans or short plain strings, and output has room.
+// their values are common numbers, booleans or short plain strings, and output has room.
 // It reports whether it consumed a field that no comma follows. Otherwise it has
 // stopped at the start of a field, which it leaves to scanAnyField.
 func (s *fieldScan) scanCommonFields() (finished bool) {
@@ -63,6 +63,8 @@ const (
 	scanKindJump         = row.KindJump
 	scanMaxShortMantissa = int(row.MaxShortMantissa)
 	scanMaxDigits        = int(row.MaxScale)
+	// scanExponentFlag is added to the kind of a mantissa that an exponent follows. It exceeds every kind.
+	scanExponentFlag = 64
 	// scanFieldBytes is the output space that a jump, a number and the text of a short string need.
 	scanFieldBytes = 2*row.MaxNumberBytes + 32
 	// scanMaxSkippedSlots is about where a hash lookup becomes cheaper than comparing names in turn.
@@ -77,11 +79,11 @@ const (
 
 // scanTables holds the constant operands of scanFieldsAVX2.
 type scanTables struct {
-	minus, point, zero, nine [32]byte
-	quote, backslash, space  [32]byte
-	newline, equals          [32]byte
-	tens                     [32]byte   // The weights that combine two digits.
-	hundreds, tenThousands   [16]uint16 // The weights that combine two pairs; two quadruples.
+	minus, point, zero, nine  [32]byte
+	quote, backslash, space   [32]byte
+	newline, equals, exponent [32]byte
+	tens                      [32]byte   // The weights that combine two digits.
+	hundreds, tenThousands    [16]uint16 // The weights that combine two pairs; two quadruples.
 	// suffixMask, read from offset n, selects the last n of 32 bytes.
 	suffixMask [64]byte
 	// The low bits of the tag and the encoded size, by the leading zeros of a payload.
@@ -98,7 +100,7 @@ var vectorTables = func() (tables scanTables) {
 	fill := func(character byte) [32]byte { return [32]byte(bytes.Repeat([]byte{character}, 32)) }
 	tables = scanTables{
 		minus: fill('-'), point: fill('.'), zero: fill('0'), nine: fill(9), quote: fill('"'), backslash: fill('\\'), space: fill(' '),
-		newline: fill('\n'), equals: fill('='), nameMultipliers: nameMultipliers,
+		newline: fill('\n'), equals: fill('='), exponent: fill('e'), nameMultipliers: nameMultipliers,
 		suffixKinds: [256]row.Kind{'i': row.KindInt, 'u': row.KindUint},
 	}
 	for index := range 32 {

@@ -107,7 +107,7 @@ done:
 	RET
 
 // func scanFieldsAVX2(scan *fieldScan, tables *scanTables) (finished bool)
-TEXT ·scanFieldsAVX2(SB), NOSPLIT, $88-17
+TEXT ·scanFieldsAVX2(SB), NOSPLIT, $96-17
 	MOVQ scan+0(FP), BX
 	MOVQ tables+8(FP), TABLES
 	MOVQ fieldScan_text(BX), FIELD
@@ -125,6 +125,7 @@ TEXT ·scanFieldsAVX2(SB), NOSPLIT, $88-17
 	MOVQ CX, slotCount-16(SP)
 	MOVQ $const_scanMaxSkippedSlots, maxSkippedSlots-48(SP)
 	MOVQ $0, fieldCount-24(SP)
+	MOVQ $0, exponentFlag-96(SP)
 
 	// outputLimit = &output[min(cap-scanFieldBytes, len+scanMaxOutputBytes)]
 	MOVQ    fieldScan_output+8(BX), OUTPUT
@@ -174,6 +175,7 @@ parseValue:
 	LEAQ      (BX)(CX*1), END
 
 	// DX marks the characters that are neither digits nor a leading minus sign.
+markCharacters:
 	VPSUBB    ZERO, Y0, Y1
 	VPMAXUB   NINE, Y1, Y1
 	VPCMPEQB  NINE, Y1, Y1
@@ -224,6 +226,7 @@ parseValue:
 	// The kind is the scale, or that of the suffix, where the scale is 0.
 	ANDL $31, CX
 	ADDL CX, KIND
+	ADDL exponentFlag-96(SP), KIND
 
 	// Reduce to three numbers of 8 digits, and combine those.
 	VPMADDUBSW   TENS, Y0, Y0
@@ -243,7 +246,7 @@ parseValue:
 
 signedNumber:
 	CMPL KIND, $const_scanKindUint
-	JEQ  unsignedNumber
+	JHS  rareNumber
 	ADDQ PAYLOAD, PAYLOAD
 	SUBQ SIGN, PAYLOAD
 	JCS  save // Negative zero.
@@ -280,7 +283,8 @@ save:
 	VZEROUPPER
 	RET
 
-unsignedNumber:
+rareNumber:
+	JHI   applyExponent
 	TESTL SIGN, SIGN
 	JEQ   putValue
 	JMP   save
@@ -416,6 +420,11 @@ compareNextBlock:
 
 	// CX is the length minus 1. Compare the value with "true" and "false" without a branch between them.
 notNumber:
+	MOVQ    END, BX
+	SUBQ    CX, BX
+	DECQ    BX
+	CMPB    (BX), $0x39
+	JLS     findExponent
 	TESTL   CX, CX
 	JEQ     letter
 	SUBL    $3, CX
@@ -436,6 +445,64 @@ notNumber:
 	JNE     save
 	MOVL    $const_scanKindBool, KIND
 	JMP     putValue
+
+	// The value starts at BX and ends at END, or at the plus sign there. Its mantissa is parsed again by itself.
+findExponent:
+	CMPL      exponentFlag-96(SP), $0
+	JNE       save
+	VPOR      scanTables_space(TABLES), Y0, Y1
+	VPCMPEQB  scanTables_exponent(TABLES), Y1, Y1
+	VPMOVMSKB Y1, DX
+	TZCNTL    DX, DX
+	CMPL      DX, CX
+	JHI       save
+	MOVL      DX, CX
+	LEAQ      (BX)(CX*1), END
+	MOVL      $const_scanExponentFlag, exponentFlag-96(SP)
+	JMP       markCharacters
+
+	// END is at the letter e. DX becomes the exponent of one or two digits, and KIND the scale.
+applyExponent:
+	MOVL    $0, exponentFlag-96(SP)
+	SUBL    $const_scanExponentFlag, KIND
+	CMPL    KIND, $const_scanMaxDigits
+	JHI     save
+	MOVBLZX 1(END), BX
+	LEAL    -0x2b(BX), CX
+	TESTL   $-3, CX                       // A plus or a minus sign gives 0.
+	SETEQ   CX
+	MOVBLZX CX, CX
+	LEAQ    2(END)(CX*1), END
+	MOVBLZX -1(END), DX
+	SUBL    $0x30, DX
+	CMPL    DX, $9
+	JHI     save
+	MOVBLZX (END), CX
+	SUBL    $0x30, CX
+	CMPL    CX, $9
+	JHI     endExponent
+	LEAL    (DX)(DX*4), DX
+	LEAL    (CX)(DX*2), DX
+	INCQ    END
+
+endExponent:
+	CMPB    (END), $0x2d
+	JHS     save
+	MOVL    DX, CX
+	NEGL    CX
+	CMPB    BX, $0x2d
+	CMOVLEQ CX, DX
+	SUBL    DX, KIND
+
+raiseScale:
+	CMPQ   PAYLOAD, $const_scanMaxShortMantissa
+	JHI    save
+	CMPL   KIND, $const_scanMaxDigits
+	JLS    signedNumber
+	JGT    save
+	IMUL3Q $10, PAYLOAD, PAYLOAD
+	INCL   KIND
+	JMP    raiseScale
 
 	// The value is one character. 't' and 'f' differ in bit 4.
 letter:

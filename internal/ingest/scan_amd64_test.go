@@ -47,7 +47,7 @@ func TestVectorLoopFindsFieldsInAnyOrder(t *testing.T) {
 		names = appendEscapedName(names, fmt.Appendf(nil, "%s%s%d", pick(random, "", "a=b"), strings.Repeat("n", index/2), index))
 		ends = append(ends, uint32(len(names)))
 		indexes = append(indexes, row.FieldIndex(index))
-		fields = append(fields, string(names[start:])+pick(random, "1.5", "7u", "-3i", "t", "F", "True", "false", `"ok"`))
+		fields = append(fields, string(names[start:])+pick(random, "1.5", "1.250000e+02", "-2.5E-7", "1e6", "7u", "-3i", "t", "F", "True", "false", `"ok"`))
 	}
 	random.Shuffle(len(fields), func(first, second int) { fields[first], fields[second] = fields[second], fields[first] })
 	known := newDictionary(names, ends)
