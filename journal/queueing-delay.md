@@ -49,6 +49,20 @@ and 3% for the reads. The send includes the client's side of TCP on loopback, so
 **A standing queue.** At 1.25 times the capacity nothing was refused and every panel took 3.5 s: a dashboard has one query in flight, so the server's delay stayed at 1.2 s, below the 2 s allowed for a burst.
 Half a second of delay that lasts for 2 s now starts the shedding too, and the same load has a median of 20 ms.
 
+## Five nodes
+
+On three nodes every panel is local. With five one-core nodes at 11,000 queries/s, the first version was worse than 0.3.0. One run each:
+
+| Version | Write p99, ms | Served per second | Queries in flight per node |
+|---|---|---|---|
+| 0.3.0 | 58 | 2,929 | |
+| Queueing delay alone | 213, 198 | 3,102, 2,874 | Up to 520 |
+| A fixed limit of 4 | 62 | 3,403 | Up to 8 |
+| At most 4 per core while slices fill half of the time, and peers' queries first (chosen) | 62, 64 | 3,231, 2,950 | Up to 17 |
+
+**Wrong guess:** that latency alone would do. The baselines had been measured during the cold start, at 20 to 90 ms, and the queries that waited in other nodes' queues kept them there.
+A faster decay cost a distant cluster a fifth of its goodput in the model. Whether more concurrency can help is told by the cores' idle time, so the queue now uses its own slices' share.
+
 ## Backfill
 
 `--profile reconnect --dashboards 1000` on three unpinned nodes with `GOMAXPROCS=4` that share 8 vCPUs with the generator. One run each.
@@ -83,6 +97,10 @@ The first version collapsed to 0.5 M/s, where 0.3.0 carried 2.7 M/s and refused 
 
 - 83 queries ran on each node. A query stopped counting after 200 ms, and changed the limit only when it ended, seconds later. Now the end of its lease counts as a delay, and live writes that wait leave one query per core.
 - Each node received twice the offered bytes, because a held refusal still reads its body. While writes are slow, the node now closes the connection instead.
+
+Those two gave 1.7 to 2.2 M/s. An answer still fills the tunnel after its query has ended, so one query in flight was too many. With 4 queries a second while more than 50%, 20% or 5% of the writes
+took over 500 ms, the machines carried 2.7, 2.8 and 3.5 M/s. **So a rate limit came back,** at 10%, with two conditions that the old throttle lacked: the slow writes must have committed and must keep coming,
+and queries must be slow too. An election, a slow disk or a shard without a majority meets only one of them.
 
 On 18 such machines at the density of 48, no panel was refused. `SO_SNDBUF` of 128 KiB on client sockets halved the turbine panel's p99 there, raised the farm panel's median by 60%, and did not change the writes. It was not kept.
 

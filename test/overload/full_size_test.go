@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -428,8 +429,13 @@ func TestFullSizeOneShard(t *testing.T) {
 	c.runBesideLiveWrites(func() {
 		termSum := c.sumTerms()
 		start := time.Now()
-		if result := c.client.Write(c.Nodes[0].URL, apiclient.WriteRequest{Body: body}); result.Status != http.StatusNoContent {
-			t.Errorf("the body of %d bytes: %+v", len(body), result)
+		response, err := heavyClient.Post(c.Nodes[0].URL+"/write?atomic=false", "text/plain", bytes.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if response.StatusCode != http.StatusNoContent {
+			t.Errorf("the body of %d bytes got the status %d", len(body), response.StatusCode)
 		}
 		t.Logf("the body of %d bytes took %v", len(body), time.Since(start))
 		if actual := c.sumTerms(); actual != termSum {
