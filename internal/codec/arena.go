@@ -31,13 +31,16 @@ type bumpAllocator[T any] struct {
 	usedCount int
 }
 
+// arenaPadding is the number of elements after any allocation that a kernel may read.
+const arenaPadding = 2 * vectorLanes
+
 // allocate returns count elements of unspecified content. When the buffer is
 // replaced, earlier allocations remain valid in the previous one.
 func (b *bumpAllocator[T]) allocate(count int) []T {
 	start := b.usedCount
 	b.usedCount += count
-	if b.usedCount > len(b.buffer) {
-		b.buffer = make([]T, b.usedCount+b.usedCount/2)
+	if b.usedCount+arenaPadding > len(b.buffer) {
+		b.buffer = make([]T, b.usedCount+b.usedCount/2+arenaPadding)
 	}
 	return b.buffer[start:b.usedCount:b.usedCount]
 }

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 
@@ -165,16 +166,8 @@ func findFittingScale(sample []float64, first floatModel, endScale row.Kind) (sc
 // sampleWindows examines vectorLanes values at the start, the middle and the end of more than that many. It returns
 // a median of the values and one of their deltas, and the sum of the residuals' bit lengths under each fixed predictor.
 func sampleWindows(values []uint64) (center, drift uint64, centerBits, deltaBits, driftBits int) {
-	last := len(values) - vectorLanes - 1
-	windows := [3]*[vectorLanes + 1]uint64{(*[vectorLanes + 1]uint64)(values), (*[vectorLanes + 1]uint64)(values[last/2:]), (*[vectorLanes + 1]uint64)(values[last:])}
-	var levels, deltas [3]uint64
-	for ordinal := range levels {
-		lane := 3 * ordinal
-		levels[ordinal] = computeMedian(windows[0][lane+1], windows[1][lane+1], windows[2][lane+1])
-		deltas[ordinal] = computeMedian(windows[0][lane+1]-windows[0][lane], windows[1][lane+1]-windows[1][lane], windows[2][lane+1]-windows[2][lane])
-	}
-	center = computeMedian(levels[0], levels[1], levels[2])
-	drift = computeMedian(deltas[0], deltas[1], deltas[2])
+	windows := locateWindows(values)
+	center, drift = windows.computeMedians()
 	for _, window := range windows {
 		for lane := range vectorLanes {
 			delta := window[lane+1] - window[lane]
@@ -184,6 +177,23 @@ func sampleWindows(values []uint64) (center, drift uint64, centerBits, deltaBits
 		}
 	}
 	return center, drift, centerBits, deltaBits, driftBits
+}
+
+// sampledWindows holds the values of sampleWindows, each window with the value before it.
+type sampledWindows [3]*[vectorLanes + 1]uint64
+
+func locateWindows(values []uint64) sampledWindows {
+	last := len(values) - vectorLanes - 1
+	return sampledWindows{(*[vectorLanes + 1]uint64)(values), (*[vectorLanes + 1]uint64)(values[last/2:]), (*[vectorLanes + 1]uint64)(values[last:])}
+}
+
+// computeMedians returns the median of three medians of three values, and that of their deltas.
+func (w *sampledWindows) computeMedians() (center, drift uint64) {
+	a, b, c := w[0], w[1], w[2]
+	center = computeMedian(computeMedian(a[1], b[1], c[1]), computeMedian(a[4], b[4], c[4]), computeMedian(a[7], b[7], c[7]))
+	drift = computeMedian(computeMedian(a[1]-a[0], b[1]-b[0], c[1]-c[0]), computeMedian(a[4]-a[3], b[4]-b[3], c[4]-c[3]),
+		computeMedian(a[7]-a[6], b[7]-b[6], c[7]-c[6]))
+	return center, drift
 }
 
 // divideResiduals sets quotients to the signed values of the zigzag codes, divided by the divisor. It returns the index
@@ -233,6 +243,7 @@ func accumulateGaps(positions []uint16, gaps []uint64) (total, union uint64) {
 }
 
 // writeUnaryCodes writes the unary code word of each min(code>>shift, riceEscape) to buffer, which has paddingBytes spare bytes.
+// codes belongs to an arena.
 func writeUnaryCodes(buffer []byte, codes []uint64, shift uint64) (byteCount int, hasEscape bool) {
 	var writer bitWriter
 	var union uint64
@@ -339,20 +350,43 @@ func writePrefixCodes(buffer, symbols []byte, code *prefixCode) (byteCount int) 
 	return writer.offset + int(writer.pendingCount+7)/8
 }
 
-// readUnaryCodes fills the non-empty symbols with the lengths, modulo 256, of the
-// runs of zeros before the ones in data. If data has too few ones, byteCount
-// exceeds len(data). data has paddingBytes and symbols has symbolPadding spare capacity.
-func readUnaryCodes(symbols, data []byte) (byteCount int) {
-	count := 0
-	next := 0
-	for offset := 0; offset < len(data); offset += 8 {
-		for word := loadBits(data, 8*uint64(offset)); word != 0; word &= word - 1 {
-			position := 8*offset + bits.TrailingZeros64(word)
-			symbols[count], next = byte(position-next), position+1
-			count++
-			if count == len(symbols) {
-				return position/8 + 1
+// unaryByte describes a byte of unary code words.
+type unaryByte struct {
+	runs      uint64 // One byte per one: the number of zeros before it.
+	oneCount  uint8
+	zeroCount uint8 // After the last one.
+	runMask   uint8 // 0xff if the byte continues the previous run to its end.
+}
+
+var unaryBytes = func() (table [256]unaryByte) {
+	for value := range table {
+		entry := &table[value]
+		for bit := range 8 {
+			entry.zeroCount++
+			if value>>bit&1 != 0 {
+				entry.runs |= uint64(entry.zeroCount-1) << (8 * entry.oneCount)
+				entry.oneCount++
+				entry.zeroCount = 0
 			}
+		}
+	}
+	table[0].runMask = math.MaxUint8
+	return table
+}()
+
+// readUnaryCodes fills the non-empty symbols with the lengths of the runs of zeros before the ones in data, which are
+// unspecified around a run of over 200. If data has too few ones, byteCount exceeds len(data). data has paddingBytes and
+// symbols has symbolPadding spare capacity.
+func readUnaryCodes(symbols, data []byte) (byteCount int) {
+	var count int
+	var pendingZeros uint8
+	for offset, value := range data {
+		entry := &unaryBytes[value]
+		binary.LittleEndian.PutUint64(symbols[count:count+8], entry.runs+uint64(pendingZeros))
+		pendingZeros = pendingZeros&entry.runMask + entry.zeroCount
+		count += int(entry.oneCount)
+		if count >= len(symbols) {
+			return offset + 1
 		}
 	}
 	return len(data) + 1

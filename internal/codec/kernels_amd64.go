@@ -14,7 +14,7 @@ func init() {
 	x86 := &cpu.X86
 	if !x86.HasAVX512F || !x86.HasAVX512BW || !x86.HasAVX512CD || !x86.HasAVX512DQ || !x86.HasAVX512VL ||
 		!x86.HasAVX512VBMI || !x86.HasAVX512VBMI2 || !x86.HasBMI1 || !x86.HasBMI2 || !x86.HasPOPCNT {
-		if x86.HasAVX2 {
+		if x86.HasAVX2 && x86.HasBMI2 && x86.HasPOPCNT {
 			kernels = avx2Kernels
 		}
 		return

@@ -15,4 +15,8 @@ func TestAVX2KernelsProduceIdenticalBlocks(t *testing.T) {
 	defer func(selected kernelSet) { kernels = selected }(kernels)
 	kernels = avx2Kernels
 	TestKernelSetsProduceIdenticalBlocks(t)
+	TestKernelSetsProduceIdenticalSums(t)
+	TestKernelSetsConvertAlike(t)
+	TestKernelSetsPackRemaindersAlike(t)
+	checkPresenceRoundTrips(t)
 }

@@ -136,3 +136,21 @@ func TestVarintsEqualThoseOfTheStandardLibrary(t *testing.T) {
 		}
 	}
 }
+
+func TestKernelSetsConvertAlike(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 13))
+	for kind := range row.KindString {
+		for count := range 40 {
+			var column Column
+			for range count {
+				column.Append(generateExtremeValue(random, kind))
+				column.Append(row.Value{Kind: kind, Bits: uint64(int64(random.Uint64()) >> random.IntN(64))})
+			}
+			for index, actual := range column.AppendFloats(nil) {
+				if expected := column.Value(index).Float64(); math.Float64bits(actual) != math.Float64bits(expected) {
+					t.Fatalf("%v converts to %v, expected %v", column.Value(index), actual, expected)
+				}
+			}
+		}
+	}
+}

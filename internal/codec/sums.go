@@ -51,21 +51,31 @@ func sumIntegers(words []uint64, origin int64) (least, greatest, offsets, square
 	return least, greatest, offsets, squares
 }
 
-// sumFloats adds in the order of a vector kernel, so that both round alike.
+// floatLanes holds sums by vector lane, so that all kernel sets round alike.
+type floatLanes struct {
+	offsets, squares [vectorLanes]float64
+	minKey, maxKey   int64
+}
+
 func sumFloats(words []uint64, kinds []row.Kind, origin float64) (minKey, maxKey int64, offsets, squares float64) {
-	minKey = math.MaxInt64
-	maxKey = math.MinInt64
-	var laneOffsets, laneSquares [vectorLanes]float64
+	lanes := floatLanes{minKey: math.MaxInt64, maxKey: math.MinInt64}
+	return lanes.finish(words, kinds, origin)
+}
+
+// finish adds more values from lane 0 on, and returns the results of sumFloats.
+func (l *floatLanes) finish(words []uint64, kinds []row.Kind, origin float64) (minKey, maxKey int64, offsets, squares float64) {
+	minKey = l.minKey
+	maxKey = l.maxKey
 	for index, kind := range kinds {
 		value := row.ToFloat64(kind, words[index])
 		key := flipNegative(int64(math.Float64bits(value)))
 		offset := value - origin
 		minKey = min(minKey, key)
 		maxKey = max(maxKey, key)
-		laneOffsets[index%vectorLanes] += offset
-		laneSquares[index%vectorLanes] += float64(offset * offset) // The conversion prevents fusing.
+		l.offsets[index%vectorLanes] += offset
+		l.squares[index%vectorLanes] += float64(offset * offset) // The conversion prevents fusing.
 	}
-	return minKey, maxKey, sumLanes(&laneOffsets), sumLanes(&laneSquares)
+	return minKey, maxKey, sumLanes(&l.offsets), sumLanes(&l.squares)
 }
 
 func sumLanes(lanes *[vectorLanes]float64) float64 {

@@ -4,6 +4,8 @@ import "math"
 
 // The loops of this file touch every reading. Their vector versions differ only in rounding.
 
+const vectorLanes = 4
+
 // intervalSums describes the intervals between neighboring readings.
 type intervalSums struct {
 	longestGap        int64
@@ -13,13 +15,14 @@ type intervalSums struct {
 // sumIntervals sets sums from the leading readings, at least one, and returns their number. It stops before a
 // timestamp above limit, a gap above maxGap or a NaN.
 func sumIntervals(sums *intervalSums, timestamps []int64, floats []float64, limit, maxGap int64) (count int) {
-	if hasVectorKernels && len(timestamps) > 1 {
-		return sumIntervalsAVX512(sums, timestamps, floats, limit, maxGap)
-	}
-	var leading, trailing float64
-	var longestGap int64
+	*sums = intervalSums{}
 	floats = floats[:len(timestamps)]
-	for count = 1; count < len(timestamps); count++ {
+	count = 1
+	if hasVectorKernels && len(timestamps) > vectorLanes {
+		count = sumIntervalsAVX2(sums, timestamps, floats, limit, maxGap)
+	}
+	longestGap, leading, trailing := sums.longestGap, sums.leading, sums.trailing
+	for ; count < len(timestamps); count++ {
 		gap := timestamps[count] - timestamps[count-1]
 		if timestamps[count] > limit || gap > maxGap || math.IsNaN(floats[count]) {
 			break
@@ -34,9 +37,11 @@ func sumIntervals(sums *intervalSums, timestamps []int64, floats []float64, limi
 
 // sumDirections returns the sums of ComputeDirection.
 func sumDirections(degrees []float64) (sineSum, cosineSum float64) {
-	if hasVectorKernels && len(degrees) > 1 {
-		if sineSum, cosineSum, isExact := sumDirectionsAVX512(degrees); isExact {
-			return sineSum, cosineSum
+	if count := len(degrees) &^ (vectorLanes - 1); hasVectorKernels && count > 0 {
+		if sines, cosines, isExact := sumDirectionsAVX2(degrees[:count]); isExact {
+			sineSum = sines
+			cosineSum = cosines
+			degrees = degrees[count:]
 		}
 	}
 	for _, angle := range degrees {

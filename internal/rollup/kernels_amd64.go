@@ -8,32 +8,38 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// Processors older than VBMI2 lower their clock for AVX-512.
-var hasVectorKernels = cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
+// AVX-512 would gain little more: see journal/column-at-a-time.md.
+var hasVectorKernels = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 
-//go:noescape
-func sumIntervalsAVX512(sums *intervalSums, timestamps []int64, floats []float64, limit, maxGap int64) (count int)
-
-// sumDirectionsAVX512 reports false if an angle is too large for its reduction, or NaN.
+// sumIntervalsAVX2 is sumIntervals for whole vectors of intervals. It stops before the first that has any reason to stop.
 //
 //go:noescape
-func sumDirectionsAVX512(degrees []float64) (sineSum, cosineSum float64, isExact bool)
+func sumIntervalsAVX2(sums *intervalSums, timestamps []int64, floats []float64, limit, maxGap int64) (count int)
 
-// angleConstants reduce an angle to a quadrant and x within [-π/4, π/4].
+// sumDirectionsAVX2 takes whole vectors. It reports false if an angle is too large for its reduction, or NaN.
+//
+//go:noescape
+func sumDirectionsAVX2(degrees []float64) (sineSum, cosineSum float64, isExact bool)
+
+// angleConstants reduce an angle to a quadrant and x within [-π/4, π/4]. Each fills a vector.
 type angleConstants struct { //nolint:unused // Used by the assembly kernel.
-	maxDegrees, inverseQuadrant, quadrant, radiansPerDegree float64
+	maxDegrees, inverseQuadrant, quadrant, radiansPerDegree, roundingOffset [vectorLanes]float64
 	// The Taylor coefficients of sin(x)/x and cos(x) in x², highest first. The next terms are below 1e-17.
-	sine, cosine [9]float64
+	sine, cosine [9][vectorLanes]float64
 }
 
 var angles = func() angleConstants { //nolint:unused // Used by the assembly kernel.
-	constants := angleConstants{maxDegrees: 1 << 40, inverseQuadrant: 1.0 / 90, quadrant: 90, radiansPerDegree: math.Pi / 180}
+	fill := func(value float64) [vectorLanes]float64 { return [...]float64{value, value, value, value} }
+	constants := angleConstants{
+		maxDegrees: fill(1 << 40), inverseQuadrant: fill(1.0 / 90), quadrant: fill(90), radiansPerDegree: fill(math.Pi / 180),
+		roundingOffset: fill(3 << 51),
+	}
 	signedFactorial := 1.0
 	for degree := range len(constants.sine) {
 		index := len(constants.sine) - 1 - degree
-		constants.cosine[index] = 1 / signedFactorial
+		constants.cosine[index] = fill(1 / signedFactorial)
 		signedFactorial *= float64(2*degree + 1)
-		constants.sine[index] = 1 / signedFactorial
+		constants.sine[index] = fill(1 / signedFactorial)
 		signedFactorial *= -float64(2*degree + 2)
 	}
 	return constants

@@ -4,10 +4,10 @@ package rollup
 
 var hasVectorKernels = false
 
-func sumIntervalsAVX512(*intervalSums, []int64, []float64, int64, int64) int {
-	panic("sumIntervalsAVX512 requires hasVectorKernels")
+func sumIntervalsAVX2(*intervalSums, []int64, []float64, int64, int64) int {
+	panic("sumIntervalsAVX2 requires hasVectorKernels")
 }
 
-func sumDirectionsAVX512([]float64) (float64, float64, bool) {
-	panic("sumDirectionsAVX512 requires hasVectorKernels")
+func sumDirectionsAVX2([]float64) (float64, float64, bool) {
+	panic("sumDirectionsAVX2 requires hasVectorKernels")
 }

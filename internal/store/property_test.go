@@ -271,7 +271,9 @@ func (s *scenario) compareWithoutRollups(m *member) {
 	fileSystem := m.fileSystem.Clone()
 	derived := m.version.rollups.listDerived()
 	for _, stored := range derived {
-		requireNoError(s.t, fileSystem.DeleteFile(stored.Path()))
+		if err := fileSystem.DeleteFile(stored.Path()); !stored.Damaged() { // damageRollups may have deleted it.
+			requireNoError(s.t, err)
+		}
 	}
 	copied := openReplica(s.t, fileSystem, makeSmallOptions())
 	defer copied.Close()

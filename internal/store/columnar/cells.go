@@ -34,10 +34,10 @@ type presentCells struct {
 	rows   codec.Bitmap
 }
 
-// compressPaddingCells is the spare capacity of its outputs that compressPresent may overwrite.
+// compressPaddingCells is the spare capacity of its inputs and outputs that compressPresent may access.
 const compressPaddingCells = 64
 
-// selectFrom takes the cells that have a value. It keeps the text of values.
+// selectFrom takes the cells that have a value. It keeps the text of values. Both slices have compressPaddingCells spare capacity.
 func (p *presentCells) selectFrom(kinds []row.Kind, bits []uint64) {
 	capacity := len(kinds) + compressPaddingCells
 	outputKinds := slices.Grow(p.values.Kinds[:0], capacity)[:capacity]
@@ -45,9 +45,12 @@ func (p *presentCells) selectFrom(kinds []row.Kind, bits []uint64) {
 	wordCount := (len(kinds) + 63) / 64
 	p.rows = slices.Grow(p.rows[:0], wordCount)[:wordCount]
 	var count int
-	if hasCellKernels {
+	switch {
+	case hasCellKernels:
 		count = compressPresent(outputKinds, outputBits, p.rows, kinds, bits[:len(kinds)])
-	} else {
+	case hasAVX2:
+		count = compressPresentAVX2(outputKinds, outputBits, p.rows, kinds[:capacity][:len(kinds)], bits[:capacity])
+	default:
 		count = compressPresentPortable(outputKinds, outputBits, p.rows, kinds, bits)
 	}
 	p.values.Kinds = outputKinds[:count]

@@ -33,7 +33,8 @@ func (m *matrix) reset(fieldCount, rowCount, valueBytes int) bool {
 	if cellCount > min(maxMatrixCells, 8*valueBytes+4096) {
 		return false
 	}
-	m.kinds, m.bits = slices.Grow(m.kinds[:0], cellCount)[:cellCount], slices.Grow(m.bits[:0], cellCount)[:cellCount]
+	m.kinds = slices.Grow(m.kinds[:0], cellCount+compressPaddingCells)[:cellCount]
+	m.bits = slices.Grow(m.bits[:0], cellCount+compressPaddingCells)[:cellCount]
 	fillAbsent(m.kinds)
 	return true
 }
@@ -163,12 +164,11 @@ func (m *matrix) selectColumn(cells *presentCells, field, rowCount int, data []b
 	cells.selectFrom(m.kinds[start:start+rowCount], m.bits[start:start+rowCount])
 	values := &cells.values
 	values.Text = values.Text[:0]
-	switch count := values.Len() &^ 3; {
+	switch count := (values.Len() + 3) &^ 3; {
 	case hasCellKernels:
 		decodeCells(values.Kinds, values.Bits)
 	case hasAVX2:
 		decodeCellsAVX2(values.Kinds[:count], values.Bits[:count])
-		decodeCellsPortable(values.Kinds[count:], values.Bits[count:])
 	default:
 		decodeCellsPortable(values.Kinds, values.Bits)
 	}

@@ -12,7 +12,7 @@ import (
 
 var (
 	hasLaneKernel = true
-	hasAVX2       = cpu.X86.HasAVX2
+	hasAVX2       = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasPOPCNT
 	// Processors older than VBMI2 lower their clock for AVX-512.
 	hasCellKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
 )
@@ -46,3 +46,24 @@ func decodeCellsAVX2(kinds []row.Kind, bits []uint64)
 //
 //go:noescape
 func compressPresent(outputKinds []row.Kind, outputBits, rows []uint64, kinds []row.Kind, bits []uint64) (count int)
+
+// compressPresentAVX2 is compressPresentPortable for processors with hasAVX2.
+//
+//go:noescape
+func compressPresentAVX2(outputKinds []row.Kind, outputBits, rows []uint64, kinds []row.Kind, bits []uint64) (count int)
+
+// byteSelections holds, for each mask of eight bytes, the indexes of the selected ones. wordSelections holds the indexes
+// of the selected doublewords for each mask of four quadwords.
+var byteSelections, wordSelections = func() (bytes [256][8]byte, words [16][8]uint32) { //nolint:unused // Used by the assembly kernel.
+	for mask := range bytes {
+		for ordinal, rest := 0, uint8(mask); rest != 0; ordinal, rest = ordinal+1, rest&(rest-1) {
+			index := bits.TrailingZeros8(rest)
+			bytes[mask][ordinal] = byte(index)
+			if mask < len(words) {
+				words[mask][2*ordinal] = uint32(2 * index)
+				words[mask][2*ordinal+1] = uint32(2*index + 1)
+			}
+		}
+	}
+	return bytes, words
+}()

@@ -291,3 +291,108 @@ wordCheck:
 	JLT  wordLoop
 	VZEROUPPER
 	RET
+
+// SELECT_WORDS appends the 4 words at offset whose bits are set in the low 4 bits of AX, and shifts those out.
+#define SELECT_WORDS(offset) \
+	MOVL    AX, DX; \
+	ANDL    $15, DX; \
+	SHLL    $5, DX; \
+	VMOVDQU (R13)(DX*1), Y0; \
+	VPERMD  offset(R11)(BX*8), Y0, Y0; \
+	VMOVDQU Y0, (R8)(R10*8); \
+	POPCNTL DX, DX; \
+	ADDQ    DX, R10; \
+	SHRQ    $4, AX
+
+#define FEW_CELLS 20 // Up to this many of 64 cells are copied one by one.
+
+// Each iteration takes 64 cells. R10 counts those that were copied.
+TEXT ·compressPresentAVX2(SB), NOSPLIT, $0-128
+	MOVQ     outputKinds_base+0(FP), DI
+	MOVQ     outputBits_base+24(FP), R8
+	MOVQ     rows_base+48(FP), R9
+	MOVQ     kinds_base+72(FP), SI
+	MOVQ     kinds_len+80(FP), CX
+	MOVQ     bits_base+96(FP), R11
+	LEAQ     ·byteSelections(SB), R12
+	LEAQ     ·wordSelections(SB), R13
+	VPCMPEQB Y3, Y3, Y3 // kindAbsent
+	XORL     R10, R10
+	TESTQ    CX, CX
+	JLE      done
+
+word:
+	VMOVDQU   (SI), Y4
+	VMOVDQU   32(SI), Y5
+	VPCMPEQB  Y4, Y3, Y0
+	VPCMPEQB  Y5, Y3, Y1
+	VPMOVMSKB Y0, AX
+	VPMOVMSKB Y1, DX
+	SHLQ      $32, DX
+	ORQ       DX, AX
+	CMPQ      CX, $64
+	JGE       masked
+	MOVQ      $-1, DX
+	SHLQ      CX, DX
+	ORQ       DX, AX
+
+masked:
+	XORL    BX, BX
+	NOTQ    AX
+	MOVQ    AX, (R9)
+	POPCNTQ AX, DX
+	JZ      next
+	CMPL    DX, $FEW_CELLS
+	JLE     cell
+	CMPL    DX, $64
+	JEQ     full
+
+group:
+	MOVBLZX AX, DX
+	VMOVQ   (SI)(BX*1), X0
+	VMOVQ   (R12)(DX*8), X1
+	VPSHUFB X1, X0, X0
+	VMOVQ   X0, (DI)(R10*1)
+	SELECT_WORDS(0)
+	SELECT_WORDS(32)
+	ADDL    $8, BX
+	TESTQ   AX, AX
+	JNZ     group
+	JMP     next
+
+full:
+	VMOVDQU Y4, (DI)(R10*1)
+	VMOVDQU Y5, 32(DI)(R10*1)
+
+copy:
+	VMOVDQU (R11)(BX*8), Y0
+	VMOVDQU 32(R11)(BX*8), Y1
+	VMOVDQU Y0, (R8)(R10*8)
+	VMOVDQU Y1, 32(R8)(R10*8)
+	ADDQ    $8, R10
+	ADDL    $8, BX
+	CMPL    BX, $64
+	JLT     copy
+	JMP     next
+
+cell:
+	TZCNTQ  AX, BX
+	MOVBLZX (SI)(BX*1), DX
+	MOVB    DX, (DI)(R10*1)
+	MOVQ    (R11)(BX*8), DX
+	MOVQ    DX, (R8)(R10*8)
+	INCQ    R10
+	BLSRQ   AX, AX
+	JNZ     cell
+
+next:
+	ADDQ $64, SI
+	ADDQ $512, R11
+	ADDQ $8, R9
+	SUBQ $64, CX
+	JG   word
+
+done:
+	MOVQ R10, count+120(FP)
+	VZEROUPPER
+	RET

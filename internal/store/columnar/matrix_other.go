@@ -17,3 +17,7 @@ func compressPresent([]row.Kind, []uint64, []uint64, []row.Kind, []uint64) int {
 func decodeCells([]row.Kind, []uint64) { panic("decodeCells requires hasCellKernels") }
 
 func decodeCellsAVX2([]row.Kind, []uint64) { panic("decodeCellsAVX2 requires hasAVX2") }
+
+func compressPresentAVX2([]row.Kind, []uint64, []uint64, []row.Kind, []uint64) int {
+	panic("compressPresentAVX2 requires hasAVX2")
+}

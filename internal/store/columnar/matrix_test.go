@@ -79,14 +79,16 @@ func checkRowDecoders(t *testing.T, seed uint64) {
 }
 
 func TestSelectionKeepsExactlyThePresentCells(t *testing.T) {
-	defer func(supported bool) { hasCellKernels = supported }(hasCellKernels)
-	for _, hasCellKernels = range []bool{hasCellKernels, false} {
+	for round, kernel := range []*bool{new(bool), &hasCellKernels, &hasAVX2} {
+		supported := *kernel
+		t.Cleanup(func() { *kernel = supported })
+		*kernel = false
 		for seed := range uint64(500) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			var actual, expected segment.Column
 			for firstRow := 0; firstRow < 400; {
 				count, absentPercent := 1+random.IntN(200), random.IntN(120)-10
-				kinds, bits := make([]row.Kind, count), make([]uint64, count)
+				kinds, bits := make([]row.Kind, count, count+compressPaddingCells), make([]uint64, count, count+compressPaddingCells)
 				for i := range kinds {
 					kinds[i], bits[i] = kindAbsent, random.Uint64()
 					if random.IntN(100) >= absentPercent {
@@ -101,7 +103,7 @@ func TestSelectionKeepsExactlyThePresentCells(t *testing.T) {
 			}
 			if !slices.Equal(actual.Positions(), expected.Positions()) || !slices.Equal(actual.Values.Kinds, expected.Values.Kinds) ||
 				!slices.Equal(actual.Values.Bits, expected.Values.Bits) {
-				t.Fatalf("seed %d, kernel %t: column = %v, expected %v", seed, hasCellKernels, actual, expected)
+				t.Fatalf("seed %d, round %d: column = %v, expected %v", seed, round, actual, expected)
 			}
 		}
 	}

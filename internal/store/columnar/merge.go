@@ -115,8 +115,8 @@ type Merger struct {
 
 // cellArray has a cell for each row of a block.
 type cellArray struct {
-	kinds [segment.MaxBlockRows]row.Kind
-	bits  [segment.MaxBlockRows]uint64
+	kinds [segment.MaxBlockRows + compressPaddingCells]row.Kind
+	bits  [segment.MaxBlockRows + compressPaddingCells]uint64
 }
 
 // columnPiece is the part of an input column that belongs to a pass.
