@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -152,6 +153,10 @@ func (s *scenario) install(m *member, index topology.LogIndex) bool {
 		if sender := s.members[senderIndex]; sender != m && sender.Durable().Index >= index {
 			if index > m.applied {
 				s.coverage["catch-up"]++
+			}
+			// A sender that has lost final files of expired days refuses until its background work has covered those days.
+			if findFinalGap(sender.version.rollups.finals, math.MinInt64, nil) < sender.version.finalFloor {
+				requireNoError(s.t, sender.mergeAll())
 			}
 			requireNoError(s.t, m.installFrom(sender.Store, index))
 			for rank, stored := range m.version.segments {
