@@ -58,10 +58,13 @@ On three nodes every panel is local. With five one-core nodes at 11,000 queries/
 | 0.3.0 | 58 | 2,929 | |
 | Queueing delay alone | 213, 198 | 3,102, 2,874 | Up to 520 |
 | A fixed limit of 4 | 62 | 3,403 | Up to 8 |
-| At most 4 per core while slices fill half of the time, and peers' queries first (chosen) | 62, 64 | 3,231, 2,950 | Up to 17 |
+| At most 4 per core while slices fill half of the time, and peers' queries first | 62, 64 | 3,231, 2,950 | Up to 17 |
+| The same with 8 (chosen) | 69 | 3,608 | |
 
 **Wrong guess:** that latency alone would do. The baselines had been measured during the cold start, at 20 to 90 ms, and the queries that waited in other nodes' queues kept them there.
 A faster decay cost a distant cluster a fifth of its goodput in the model. Whether more concurrency can help is told by the cores' idle time, so the queue now uses its own slices' share.
+
+On three nodes, 4 against 8, alternately: 1,909 and 2,157 served against 2,216 and 2,553 at 25,000 queries/s, and a turbine panel p99 of 120 and 344 ms against 36 and 20 ms at 1,500. Four large answers kept small panels out.
 
 ## Backfill
 

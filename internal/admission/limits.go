@@ -19,7 +19,7 @@ const (
 	writeDelayTarget = 25 * time.Millisecond
 	// While slices fill busyShare of the cores' time, more than busyQueriesPerCore would only wait, whatever the baseline says.
 	busyShare          = 0.5
-	busyQueriesPerCore = 4
+	busyQueriesPerCore = 8
 	// With more slices waiting for a core, no query starts.
 	maxSliceWaitersPerCore = 4
 	// A baseline starts as the mean of initialSampleCount latencies, and then moves by an eighth and minBaselineStep at most.
