@@ -114,3 +114,7 @@ zstd gains too little to offer both. The benchmark's client accepts no encoding,
 
 A read copied and transposed all of a source's memtable rows before its first reading: 0.3 s for 60 MB of strings, and over 2 s under the race detector.
 It now does so a megabyte at a time, as the cursor reaches them: 14 to 20 ms, and 66 to 89 ms.
+
+## Tests
+
+Six faults were planted, such as extending an entry's subset without searching the older layers, ignoring a frozen memtable after the four newest rows, and splitting the rows of one timestamp. The tests caught all six.
