@@ -39,7 +39,7 @@ func (r *Replica) ReadState() ReadState {
 		for _, recorded := range r.hard.PeerLineages {
 			if recorded.Replica == follower.id {
 				state.Voters[count] = recorded
-				count = count + 1
+				count++
 				break
 			}
 		}

@@ -151,7 +151,7 @@ func TestStalledMoveTimesOutAndItsTargetIsAvoided(t *testing.T) {
 		group.Move.Add = topology.NewReplicaID(4, generation)
 		for second := range 1000 {
 			now = now.Add(time.Second)
-			commitIndex = commitIndex + 10
+			commitIndex += 10
 			observed := model.buildObservation()
 			leader := observed.findLeader(0)
 			leader.CommitIndex = commitIndex

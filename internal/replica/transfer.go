@@ -168,7 +168,7 @@ func (r *segmentReceiver) startRepair(g *group) {
 		r.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
 		return
 	}
-	if t.repairIndex < damaged[0].First || t.repairIndex > topology.LogIndex(damaged[0].Last) {
+	if t.repairIndex < damaged[0].First || t.repairIndex > damaged[0].Last {
 		t.repairIndex = damaged[0].First
 	}
 	d.index = t.repairIndex

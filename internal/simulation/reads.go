@@ -235,8 +235,8 @@ var aggregateQuery = query{
 				dst = append(dst, point{timestamp: start, first: value.Float64()})
 			}
 			bucket := &dst[len(dst)-1]
-			bucket.count = bucket.count + 1
-			bucket.sum = bucket.sum + value.Float64()
+			bucket.count++
+			bucket.sum += value.Float64()
 			bucket.max = max(bucket.max, value.Float64())
 		}
 		return dst
