@@ -52,15 +52,17 @@ The p99 of writes stays within 2 ms, since they wait for their batch in any case
 | One thread only below 0.9 cores | Flushes crossed the limit. A saturated thread makes long batches, which are shared in any case |
 | Pinning each node to one core, for warm caches | 0.94, 0.93 |
 | Reading peers only at the polls too, each node at its own phase | Not built. It would save an estimated 6% more, but a read would take one to two intervals, and so miss 15 ms |
+| Profile-guided optimization, four pairs side by side | 0.98, 1.03, 1.02, 1.14, for 290 CPU seconds per clean build |
 | A batch delay of 50 ms | Not adopted again: an estimated 5%, against the margin of four latency targets |
 
 ## Failures
 
 - **Holding collapsed in whole clusters.** On `narrow` with 1,200 requests a second, four clusters of four stayed at three times the syncs: 0.25 to 0.28 M per CPU second. The code before the poller had such runs too.
   A node that did not hold its writes sent a batch every few milliseconds. Its peers joined them, their periods became short, few arrivals were late, and they stopped holding too.
-  A frame now says whether its batch is aligned, and a holding node joins no other. With the next item, two clusters of two reached 0.42.
-- **Polls hid the late arrivals.** With three per period, some phases had none in the last quarter. The late part is now three eighths.
-- **25 ms has no third in nanoseconds.** Counted from the epoch, the polls were anywhere in the period. They are now counted from the last batch.
+  A frame now says whether its batch is aligned, and a holding node joins no other. With the third item, two clusters of two reached 0.42.
+- **Polls hid the late arrivals.** With three per period, a node that follows a peer's clock could have none in the last quarter. Widening that to three eighths kept two sequential
+  clients held for seconds, whenever their commits took about 8 ms: a p99 of 22 to 30 ms in three runs of four. The polls now count from the node's last release instead.
+- **25 ms has no third in nanoseconds.** Counted from the epoch, the polls were anywhere in the period. Counting from the last release mends that too.
 
 ## Wrong guess
 

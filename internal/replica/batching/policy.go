@@ -10,15 +10,13 @@ const (
 	minSustainedLoad = loadPeriods * 6 / 10
 
 	// Clients that wait for each answer send nothing more while their writes are held, so hardly any write
-	// arrives after lateEighths of a period. Such a late arrival adds lateCredit, and any other takes one.
-	// The late part is longer than the interval at which a holding node polls its clients.
-	lateEighths   = 5
+	// arrives in the last quarter of a period. Such a late arrival adds lateCredit, and any other takes one.
 	lateCredit    = 8
 	initialCredit = 4
 	maxCredit     = 48
 	// One stall of the clients or of a commit affects all writes of a period, so a period changes the credit by at most this.
 	maxPeriodCredit = 12
-	// Arrivals may be evenly spaced, and then miss the late part of one or two periods.
+	// Arrivals may be evenly spaced, and then miss the last quarter of one or two periods.
 	minTrialPeriods = 3
 	// A trial ends after one period if that has cut the arrivals by throttlingFactor, from at least minThrottledArrivals.
 	throttlingFactor     = 3
@@ -88,7 +86,7 @@ func (p *holdPolicy) recordArrival(now time.Duration) bool {
 	if !p.isBusy || now < p.suspendedUntil {
 		return false
 	}
-	if (now-p.lastRelease)%p.period >= p.period*lateEighths/8 {
+	if (now-p.lastRelease)%p.period >= p.period*3/4 {
 		p.periodCredit += lateCredit
 	} else {
 		p.periodCredit--

@@ -115,6 +115,10 @@ func (s *Scheduler) IsHolding(now time.Duration) bool {
 	return p.isBusy && p.heldPeriodCount >= minTrialPeriods && now < p.lastRelease+loadPeriods*p.period
 }
 
+// LastAlignedRelease returns when the last aligned batch left, which a peer whose clock is ahead may have caused.
+// A node that polls its clients must do so in the last quarter of each batch delay from then on, or it stops holding.
+func (s *Scheduler) LastAlignedRelease() time.Duration { return s.policy.lastRelease }
+
 // IsBatchPassing reports whether a batch is about to leave this node, or has just reached it. Other work can share its wake-up and frames.
 func (s *Scheduler) IsBatchPassing(now time.Duration) bool {
 	return s.isReleaseDue(now) || s.appends.hasArrival || s.sync.hasArrival

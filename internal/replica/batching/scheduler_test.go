@@ -78,7 +78,7 @@ func TestOpenLoopLoadIsReleasedOncePerDelay(t *testing.T) {
 	}
 }
 
-// The arrivals repeat every 500 ms, and some periods have none in their late part.
+// The arrivals repeat every 500 ms, and some periods have none in their last quarter.
 func TestEvenlySpacedLoadIsHeldAtEveryPhase(t *testing.T) {
 	const interval, duration = 500 * time.Millisecond / 61, 10 * time.Second
 	for phase := time.Duration(0); phase < interval; phase += 500 * time.Microsecond {
@@ -255,21 +255,23 @@ func TestOutputsWaitForExpectedPeersUntilTheTimeout(t *testing.T) {
 	requirePlan("node 3 is no longer expected", true, true)
 }
 
-// runPolledLoad offers 400 writes a second, which the node sees every pollInterval. A peer's batch arrives 3 ms before its own.
-func runPolledLoad(pollInterval, pollPhase time.Duration) Counts {
+// runPolledLoad offers 400 writes a second, which a holding node sees at three polls per delay. A peer's clock is ahead by peerLead.
+func runPolledLoad(peerLead time.Duration) Counts {
 	const writeInterval = 2500 * time.Microsecond
+	const pollInterval = 8400 * time.Microsecond
+	const pollLead = 2 * time.Millisecond
 	scheduler := NewScheduler(testDelay)
 	waitingCount := 0
 	for now := startTime; now < startTime+20*time.Second; now += resolution {
 		if now%writeInterval == 0 {
 			waitingCount++
 		}
-		if !scheduler.IsHolding(now) || (now+pollPhase)%testDelay%pollInterval < resolution {
+		if !scheduler.IsHolding(now) || (now+pollLead-scheduler.LastAlignedRelease())%testDelay%pollInterval < resolution {
 			for ; waitingCount > 0; waitingCount-- {
 				scheduler.AddWrite(now, 1000, minConcurrentWrites)
 			}
 		}
-		if (now+3*time.Millisecond)%testDelay == 0 {
+		if (now+peerLead)%testDelay == 0 {
 			scheduler.RecordProposals(2, true)
 		}
 		isDue, _ := scheduler.TakeRelease(now)
@@ -278,12 +280,11 @@ func runPolledLoad(pollInterval, pollPhase time.Duration) Counts {
 	return scheduler.Counts()
 }
 
-func TestPolledArrivalsAreHeldAtEveryPhase(t *testing.T) {
-	const pollInterval = 8400 * time.Microsecond
-	for phase := time.Duration(0); phase < testDelay; phase += time.Millisecond {
-		counts := runPolledLoad(pollInterval, phase)
+func TestPolledArrivalsAreHeldAtEveryClockOffset(t *testing.T) {
+	for peerLead := time.Duration(0); peerLead < testDelay; peerLead += time.Millisecond {
+		counts := runPolledLoad(peerLead)
 		if counts.Aligned < 4*(counts.Concurrent+counts.Immediate) {
-			t.Errorf("phase %v: batches = %+v, expected at least four fifths to be aligned", phase, counts)
+			t.Errorf("peerLead %v: batches = %+v, expected at least four fifths to be aligned", peerLead, counts)
 		}
 	}
 }

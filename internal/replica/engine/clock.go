@@ -120,6 +120,6 @@ func (e *Engine) schedulePolls(now time.Duration) {
 		poller.SetInterval(0, e.clock.start)
 		return
 	}
-	lastBatch := now - now%e.batchDelay
-	poller.SetInterval(e.batchDelay/pollsPerBatch, e.clock.convertDuration(lastBatch-pollLead))
+	lastBatch := e.host.Scheduler().LastAlignedRelease()
+	poller.SetInterval(e.batchDelay/pollsPerBatch, e.clock.convertDuration(lastBatch-min(pollLead, e.batchDelay/8)))
 }
