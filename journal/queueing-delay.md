@@ -104,6 +104,7 @@ The first version collapsed to 0.5 M/s, where 0.3.0 carried 2.7 M/s and refused 
 Those two gave 1.7 to 2.2 M/s. An answer still fills the tunnel after its query has ended, so one query in flight was too many. With 4 queries a second while more than 50%, 20% or 5% of the writes
 took over 500 ms, the machines carried 2.7, 2.8 and 3.5 M/s. **So a rate limit came back,** at 10%, with two conditions that the old throttle lacked: the slow writes must have committed and must keep coming,
 and queries must be slow too. An election, a slow disk or a shard without a majority meets only one of them.
+With that and the [other changes for small machines](scale-with-dashboards.md), one run carried 4.1 M/s, abandoned 20 batches against 1,331, and served 30% of the panels. Its write p99 was 400 to 600 ms.
 
 On 18 such machines at the density of 48, no panel was refused. `SO_SNDBUF` of 128 KiB on client sockets halved the turbine panel's p99 there, raised the farm panel's median by 60%, and did not change the writes. It was not kept.
 
