@@ -14,7 +14,10 @@ import (
 
 // At a cold start every node reads the placement. A random delay of up to placementDelayPerNode
 // for each node keeps them from overloading the few nodes of the metadata group.
-const placementDelayPerNode = 10 * time.Millisecond
+const (
+	placementDelayPerNode = 10 * time.Millisecond
+	leaderSearchTimeout   = 200 * time.Millisecond
+)
 
 // ReadPlacement implements engine.Config.ReadPlacement.
 func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error) {
@@ -22,9 +25,9 @@ func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.
 	if isForMetadata {
 		refresh = a.collectMaps
 	} else {
-		isRunning := sleep(ctx, rand.N(a.Map().scaleInterval(time.Millisecond, placementDelayPerNode)))
-		if !isRunning {
-			return nil, ctx.Err()
+		err := a.waitForMetadataLeader(ctx)
+		if err != nil {
+			return nil, err
 		}
 	}
 	err := refresh(ctx)
@@ -37,6 +40,27 @@ func (a *Agent) ReadPlacement(ctx context.Context, isForMetadata bool) (replica.
 		replicas := slices.DeleteFunc(slices.Clone(group.members()), func(id topology.ReplicaID) bool { return id == group.Move.Remove })
 		return consensus.Placement{Replicas: replicas, Epoch: group.Epoch}
 	}, nil
+}
+
+// waitForMetadataLeader returns after a random delay and a short search that has found the leader. Searching without
+// a pause would load the group while it forms, and then send all nodes to its first leader at once.
+func (a *Agent) waitForMetadataLeader(ctx context.Context) error {
+	for {
+		isRunning := sleep(ctx, rand.N(a.Map().scaleInterval(time.Millisecond, placementDelayPerNode)))
+		if !isRunning {
+			return ctx.Err()
+		}
+		engine := a.engine.Load()
+		if engine == nil {
+			return errStarting
+		}
+		searchCtx, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
+		leader := engine.FindLeaders(searchCtx, []topology.ShardID{topology.MetadataShard}, false)[0]
+		cancel()
+		if leader != 0 {
+			return nil
+		}
+	}
 }
 
 // collectMaps installs the newest map that the other nodes have cached, without the metadata group. A majority of that

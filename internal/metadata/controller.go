@@ -139,7 +139,7 @@ func (c *controller) reconcile(ctx context.Context) {
 	busyShards := maps.Clone(c.busyShards)
 	c.mutex.Unlock()
 	clusterMap := c.agent.Map()
-	observed := c.agent.observeNodes(ctx, clusterMap, clusterMap.listNodeIDs())
+	observed := c.agent.observeNodesPaced(ctx, clusterMap, clusterMap.listNodeIDs(), controllerCallInterval)
 	if ctx.Err() != nil {
 		return
 	}

@@ -47,12 +47,26 @@ func newObservation(clusterMap *Map, reports map[topology.NodeID]*nodeReport) *o
 	return s
 }
 
+// A new controller has no connections. Opening hundreds at once stalls a small machine for long enough to cost it its
+// leadership, and the next controller does the same: journal/cluster-formation.md. So it asks only unpacedNodeCount nodes at once.
+const (
+	unpacedNodeCount       = 64
+	controllerCallInterval = 5 * time.Millisecond
+)
+
 // observeNodes asks the given nodes of clusterMap for their reports.
 func (a *Agent) observeNodes(ctx context.Context, clusterMap *Map, nodes []topology.NodeID) *observation {
+	return a.observeNodesPaced(ctx, clusterMap, nodes, 0)
+}
+
+// observeNodesPaced is observeNodes with callInterval between the calls after the first unpacedNodeCount.
+func (a *Agent) observeNodesPaced(ctx context.Context, clusterMap *Map, nodes []topology.NodeID, callInterval time.Duration) *observation {
+	startTime := time.Now()
 	var mutex sync.Mutex
 	reports := map[topology.NodeID]*nodeReport{}
 	timeout := clusterMap.scaleInterval(callTimeout, 2*time.Millisecond)
-	forEachConcurrently(nodes, func(_ int, node topology.NodeID) {
+	forEachConcurrently(nodes, func(index int, node topology.NodeID) {
+		sleep(ctx, time.Until(startTime.Add(time.Duration(index-unpacedNodeCount)*callInterval)))
 		report, err := a.reportProcedure.call(ctx, node, timeout, struct{}{})
 		if err == nil && report != nil {
 			mutex.Lock()

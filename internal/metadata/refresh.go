@@ -21,7 +21,7 @@ func (a *Agent) RefreshMap(ctx context.Context) error {
 		leader := engine.FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]
 		if leader != 0 {
 			var encoded []byte
-			encoded, err = a.refreshProcedure.call(ctx, leader, callTimeout, a.Map().Version)
+			encoded, err = a.refreshProcedure.call(ctx, leader, a.Map().scaleInterval(callTimeout, 3*time.Millisecond), a.Map().Version)
 			if err == nil {
 				if encoded == nil {
 					return nil
