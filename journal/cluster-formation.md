@@ -52,3 +52,22 @@ A node that has surveyed the cluster holds about one connection per node (1,021 
 
 `UpdateRecord` took "the record now has my value" as success. Four nodes that each incremented a counter 10 times ended at 14.
 The controller now reports a conflict explicitly.
+
+## 600 processes on 21 machines
+
+984 machines took 68 to 78 s to form. A cheaper model has 20 processes per core on 18 one-core and 3 four-core machines, with 600 shards, and each member of the metadata group on another machine.
+Idle, they keep the cores 40 to 60% busy. Seconds from the start, one run each:
+
+| Build | All are members | First controller | Controllers in all | `/ready` on one process per machine |
+|---|---|---|---|---|
+| 0.3.0 | 9 | 20 | 5 | 36 to 46 |
+| Later, before these changes | 14 | 28 | 4 | 54 to 62 |
+| Nodes search for the metadata leader briefly, after random delays | 12 | 19 | 8 | Not within 62 |
+| And the controller starts one call per 5 ms | 10 | 16 | 7 | 38 to 45 |
+
+- Every node must read the placement from the metadata leader. Its random delay had passed before there was a leader, so all nodes searched during the election and then called at once.
+- A new controller pushed the map and opened 256 connections at a time for its first reports. Its machine was then full, its commits were slow, and it lost or handed over its leadership. In the third run that repeated every 7 s.
+- The last 10 s are the probe of `/ready` itself, which dials every leader at 100 a second.
+
+The last row is no better than the first, and the runs vary as much as the builds. The leadership still changes, mostly because these members share a core with 19 other processes. So the target remains unproved.
+With all five members of the metadata group on one such core, 720 processes did not form within 76 s.

@@ -125,3 +125,20 @@ but the machine had a load of 90 to 180 and one shared disk. No run had a 503. A
 - Under the directory, the p99 of all three classes rises during the drain: 1.5 to 2.1 times in the first run, and 3.4 to 5.8 times in the second. The farms that share nothing rise almost as much as the neighbors.
   Here they still share the disk and the receiving nodes, so this does not show what separate machines would isolate.
 - The first row of latencies has only 15 to 31 batches under the directory and the farm's hash, so its p99 is their maximum. The other figures have 230 to 1,300.
+
+## Reads during an outage of a large cluster, and bulk lookups
+
+Above 16 nodes a read of an uncached name got 503 until its own node had read every catalog, which began after 5.5 s on 984 nodes. A model's review of the rules found no lost, doubled or missed reading, and one more gap:
+a leader that answers but cannot commit, for example with full disks, failed every lookup and started no scan.
+
+| Option | Verdict |
+|---|---|
+| Keep each node's cache on disk | A second mechanism, and it misses the turbines that the node has never seen |
+| Answer from any replica of the metadata group | Fails when that group's machines are down, which is the usual cause |
+| Copy the relay's whole cache to its nodes | 6 MB for each of 32 nodes at 300,000 turbines, before the first answer |
+| **Only relays scan, and answer each key from their cache** | Built. √N scans instead of N, so they can start after 0.8 s |
+
+A relay's reply now says that it is incomplete, so that one new turbine in a shared call does not fail the known ones. A node leaves a relay that answers with errors after 8 s instead of 8 errors, since each further relay is another scan.
+
+The same extension carries up to 8,192 routes that were not asked for, in the order of their assignment. A cursor names the position, and a wrong cursor costs only misses. Writes ask for none: a node sees the same farms each time.
+[small-machines.md](small-machines.md) has the effect, and corrects the backlog's drain time above.

@@ -47,3 +47,8 @@ connection and the queued frames. Calls use 15 s on the caller's side only, beca
 
 - Go listens with Multipath TCP by default, and that socket refused the filter option. The listener now uses plain TCP.
 - A handler that returned because `Close` canceled its context produced a reply that read as complete. It is now aborted.
+
+## Compression
+
+[small-machines.md](small-machines.md#an-empty-cluster-at-three-times-the-load) has the measurements. The transport decides by a sample, not by a flag from the replicas: a large batch in a steady state often has a few rows with names,
+and compressing all of it would gain little.
