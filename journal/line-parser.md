@@ -73,9 +73,31 @@ On a cluster, descending timestamps cost the same as ascending ones, and a cache
   The first version required all of a source's fields, and never matched `vibration`, whose sources send two kinds of lines. The kernel was later removed: [runtime-tricks.md](runtime-tricks.md).
 - **Failed:** scalar arithmetic for up to 8 digits in the AVX2 loop, which has a shorter dependency chain: 46.8, 47.6, 48.4 → 46.5, 48.1, 48.6 in the same kind of test.
 
+## Cold dictionaries, and names in any order
+
+On a cluster the field loop took 33 ns per `fleet` reading, more than the whole benchmark. Its annotated profile had 45% of the samples on loads from the dictionary: between two requests, everything leaves the processor's cache.
+With 30% of the fields on each line it took 86 ns, and the hash lookup in Go 38 more. There each source had merged its own, partly wrong order, and so had its own dictionary.
+
+| Change | Gain by itself |
+|---|---|
+| After a name that is not among the next 24, the loop hashes names itself | Shuffled fields: 213, 190, 134 → 130, 111, 67 |
+| Unsigned integers and every short boolean in the loop | Fixed decimals with unsigned integers: 59, 58, 58 → 49, 49, 48 |
+| Exponents in the loop | 146, 186, 149 → 58, 76, 72 |
+| Sources with one set of names share a dictionary, whose order their rows correct | Sparse lines on a cluster: 578, 583 → 460, 483 in all, without first touches |
+| Each round of lookups prefetches its layouts and names; no struct is copied per line | Parsing's share of a cluster's CPU with small batches: 9.3, 9.4, 10.3% → 7.3, 8.5, 9.3%. Nothing clear on `narrow` |
+| Line ends are found by a vector loop; a lookup reuses the previous destination | Not timed alone |
+| All of these but the exponents | `fleet` 65, 94, 91 → 56, 80, 77; `narrow` 352, 398, 305 → 317, 289, 254; remote write 444, 573, 375 → 390, 546, 348; `tidy` and `vibration` unchanged |
+
+Figures without a unit are nanoseconds per reading. Those of the benchmark are with both versions on one vCPU at the same time, so they are doubled; run in turn, they varied by half on that machine.
+
+- **Wrong guess:** that hashing after 4 names would be better than scanning 24. `fleet` often skips more than 4, and the hash table is one more cold array.
+- Two struct copies, of a row's record and of an empty error, were half of `parseCachedLine`'s own samples. Each loaded 16 bytes that had just been stored in narrower pieces.
+- Decimals with a mantissa just below 2^53, 1% of full-precision doubles, sent their whole row to the scalar structure check on every replica: 6.5% of such a cluster's CPU. The parser now encodes them as float64.
+- **Not built:** a loop in two phases that converts eight long floats at a time with AVX-512. What remains of the loop is the latency of one field's chain, and at most 3% of a cluster's CPU.
+
 ## Left
 
-A new source costs about 2 µs on the receiving node. Fields in a random order cost three times as much as ordered ones, and exponents 2.5 times.
+Fields in a random order still cost two to three times as much to parse as ordered ones.
 
 Names are learned only from a commit, so every line of a source's first request is named. A 60 MB request of 5,000-field lines for two new sources
 took 2.0 s on three nodes, and 0.21 and 0.12 s when repeated. A first request of 2 million readings for 100 new sources still costs 760 to 1,900 ns per reading on a cluster, against 105 to 215 when repeated. Letting later rows refer to an earlier named row of the same batch would remove most of that. [series-creation.md](series-creation.md) has the later work.

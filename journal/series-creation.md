@@ -43,6 +43,18 @@ At first requests waited at the start of every overload. Under the burst of [ove
 0.7, 2.3 and 6.8 M/s, against 10.5, 9.9 and 8.8 without it. Waiting gains nothing unless it makes requests cheaper, hence the condition on named rows.
 Three more pairs with that condition were too noisy to compare (means of 0.2, 8.2 and 13.1 M/s against 6.4, 0.04 and 5.5), since other jobs used the pinned cores.
 
+## Two million sources
+
+`--profile narrow --rate 4e6 --duration 515ms --warm-up 0s`, three nodes on an 8-vCPU machine. Each node defines every source under its replicas' mutex, so that loop is the critical path.
+In it, the lookup of the new key was a cache miss, and each of about 15 atomic stores per source waited for the preceding misses.
+
+| Change | Seconds |
+|---|---|
+| Labels and names are checked for ASCII at once, tokens are cut by words, learning prefetches and skips its sort | One run: 8.6 → 3.6. The first had 503s and probably paid more for first touches, so most of this is not the change |
+| Release stores, and the table slots of 32 rows loaded together | 3.6, 3.5, 3.4 → 3.3, 3.0, 3.0 |
+
+The first touch of memory is 8 to 33% of the CPU, depending on whether the host still backs the guest's pages.
+
 ## Left
 
 Each node still learns each source by itself, and one new field makes a whole row named. Both need a change of the row format or the protocol.
