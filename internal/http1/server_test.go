@@ -196,7 +196,7 @@ func TestDeadlinesExpireOnlyWithoutProgress(t *testing.T) {
 		for readErr == nil {
 			_ = controller.SetReadDeadline(time.Now().Add(timeout))
 			count, err := request.Body.Read(make([]byte, 1<<16))
-			receivedBytes = receivedBytes + count
+			receivedBytes += count
 			readErr = err
 		}
 		for _ = controller.SetWriteDeadline(time.Now().Add(timeout)); writeErr == nil; {
