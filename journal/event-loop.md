@@ -62,6 +62,8 @@ The p99 of writes stays within 2 ms, since they wait for their batch in any case
   A frame now says whether its batch is aligned, and a holding node joins no other. With the third item, two clusters of two reached 0.42.
 - **Polls hid the late arrivals.** With three per period, a node that follows a peer's clock could have none in the last quarter. Widening that to three eighths kept two sequential
   clients held for seconds, whenever their commits took about 8 ms: a p99 of 22 to 30 ms in three runs of four. The polls now count from the node's last release instead.
+- **Bursts failed their trials.** `narrow` fills the last quarter of only every other period, and a period could add no more credit than it could take. A node then waited 4 s for each new trial, and one of six
+  never held in its 19 s. A period now adds up to twice as much: all of twelve nodes held for at least 70% of their run.
 - **25 ms has no third in nanoseconds.** Counted from the epoch, the polls were anywhere in the period. Counting from the last release mends that too.
 
 ## Wrong guess

@@ -14,8 +14,10 @@ const (
 	lateCredit    = 8
 	initialCredit = 4
 	maxCredit     = 48
-	// One stall of the clients or of a commit affects all writes of a period, so a period changes the credit by at most this.
+	// One stall of the clients or of a commit affects all writes of a period, so a period takes at most maxPeriodCredit.
+	// It adds up to maxPeriodGain, or independent clients whose bursts miss every other last quarter would fail their trials.
 	maxPeriodCredit = 12
+	maxPeriodGain   = 2 * maxPeriodCredit
 	// Arrivals may be evenly spaced, and then miss the last quarter of one or two periods.
 	minTrialPeriods = 3
 	// A trial ends after one period if that has cut the arrivals by throttlingFactor, from at least minThrottledArrivals.
@@ -100,7 +102,7 @@ func (p *holdPolicy) recordAlignedRelease(now time.Duration, writeCount int) {
 	isThrottling := p.heldPeriodCount == 0 && p.periodCredit < 0 && expectedCount >= max(minThrottledArrivals, throttlingFactor*writeCount)
 	p.lastRelease = now
 	p.heldPeriodCount++
-	p.credit += min(max(p.periodCredit, -maxPeriodCredit), maxPeriodCredit)
+	p.credit += min(max(p.periodCredit, -maxPeriodCredit), maxPeriodGain)
 	p.periodCredit = 0
 	switch {
 	case isThrottling:
