@@ -106,17 +106,14 @@ func (s *Store) writeMemtable(file vfs.File, table *memtable, tombstones []*segm
 		if dropped.FindCoverage(source) == series.AllFields {
 			continue
 		}
-		fieldCount := names.FieldCount(source)
-		prefetchNext := func() {}
 		if len(tombstones) == 0 {
 			workspace.partitions.copyRows(&transposer.Rows, ordinal)
-			prefetchNext = func() { workspace.partitions.prefetchNext(ordinal, max(fieldCount, 1)) }
 		} else {
 			view.collectRows(&transposer.Rows, source, nil, row.AllTime)
 		}
 		writer.BeginSource(source)
-		transposer.Begin(fieldCount, nil, view.findDeletions(source))
-		transposer.WriteBlocks(writer, s.shared.options.BlockRows, prefetchNext)
+		transposer.Begin(names.FieldCount(source), nil, view.findDeletions(source))
+		transposer.WriteBlocks(writer, s.shared.options.BlockRows)
 		writer.EndSource()
 	}
 

@@ -146,22 +146,8 @@ func (p *rowPartitions) copyRows(dst *columnar.Rows, ordinal int) {
 	dst.Entries = dst.Sort(entries)
 }
 
-const (
-	// prefetchStepRows is the least number of rows by which loading from memory runs ahead of the copy.
-	prefetchStepRows = 32
-	// maxPrefetchedRows of the next source fit the processor's cache beside the current one.
-	maxPrefetchedRows = 1024
-)
-
-// prefetchNext starts to load a few more rows of the source after the one with the given ordinal. Spread over the
-// encoding of that source, their cache misses cost no time.
-func (p *rowPartitions) prefetchNext(ordinal, fieldCount int) {
-	if ordinal+1 < len(p.ends) {
-		end := int(p.ends[ordinal+1])
-		rowCount := min(end-int(p.ends[ordinal]), maxPrefetchedRows)
-		p.prefetchThrough(min(p.prefetchedCount+rowCount/fieldCount+1, int(p.ends[ordinal])+rowCount))
-	}
-}
+// prefetchStepRows is the least number of rows by which loading from memory runs ahead of the copy.
+const prefetchStepRows = 32
 
 func (p *rowPartitions) prefetchThrough(end int) {
 	end = min(end, len(p.rows))

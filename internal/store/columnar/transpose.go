@@ -106,8 +106,8 @@ func (t *Transposer) FillBlock(block *segment.Block, maxRows int) bool {
 	return true
 }
 
-// WriteBlocks writes all rows as blocks of the writer's current source. It calls afterColumn for most of their columns.
-func (t *Transposer) WriteBlocks(writer *segment.Writer, maxRows int, afterColumn func()) {
+// WriteBlocks writes all rows as blocks of the writer's current source.
+func (t *Transposer) WriteBlocks(writer *segment.Writer, maxRows int) {
 	block := &t.block
 	for t.nextRow < len(t.Rows.Entries) {
 		isInMatrix := t.transposeNext(block, maxRows)
@@ -123,7 +123,6 @@ func (t *Transposer) WriteBlocks(writer *segment.Writer, maxRows int, afterColum
 			if t.cells.values.Len() > 0 {
 				writer.WriteColumn(t.resolveField(row.FieldIndex(field)), &t.cells.values, t.cells.rows)
 			}
-			afterColumn()
 		}
 		writer.EndBlock()
 	}
