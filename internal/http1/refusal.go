@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A Refuser sees the path of a request before its header is parsed, and returns nil to serve it. It must not keep path.
-type Refuser func(path []byte) *Refusal
+// A Refuser sees the path and the body size of a request before its header is parsed, and returns nil to serve it. It must not keep path.
+type Refuser func(path []byte, bodyBytes int) *Refusal
 
 // SetRefuser makes the server consult refuse for each plain request whose header arrives in one piece.
 func (s *Server) SetRefuser(refuse Refuser) { s.refuser.Store(&refuse) }
@@ -38,7 +38,7 @@ func (c *connection) refuseRequest() (isRefused bool, err error) {
 		return false, nil
 	}
 	c.usage.busyCount.Add(1) // The Refuser may wait.
-	refusal := (*refuse)(c.scanned.findPath())
+	refusal := (*refuse)(c.scanned.findPath(), c.scanned.bodyBytes)
 	c.usage.busyCount.Add(-1)
 	if refusal == nil {
 		return false, nil

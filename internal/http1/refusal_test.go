@@ -9,7 +9,7 @@ import (
 func startRefusingServer(t *testing.T, isLast bool) net.Listener {
 	listener := listen(t)
 	refusal := NewRefusal([]byte("{}"), isLast)
-	startServer(t, listener, newStandardServer(serveTestRoutes)).SetRefuser(func(path []byte) *Refusal {
+	startServer(t, listener, newStandardServer(serveTestRoutes)).SetRefuser(func(path []byte, _ int) *Refusal {
 		if string(path) == "/refused" {
 			return refusal
 		}

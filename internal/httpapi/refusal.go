@@ -17,7 +17,7 @@ func newRefusal(body any, isLast bool) *http1.Refusal {
 // newRefuser refuses the excess of frequent requests before their headers are parsed, with the bodies that their handlers would send.
 // All others are refused by their handlers.
 func newRefuser(service *query.Service, writer *ingest.Writer) http1.Refuser {
-	checks := map[string]func() *http1.Refusal{}
+	checks := map[string]func(bodyBytes int) *http1.Refusal{}
 	for _, name := range []string{"readings", "latest", "gaps", "aggregate", "query", "query_range", "series", "labels"} {
 		checks["/api/v1/"+name] = newQueryCheck(service)
 	}
@@ -26,17 +26,17 @@ func newRefuser(service *query.Service, writer *ingest.Writer) http1.Refuser {
 	}
 	checks["/api/v1/write"] = newWriteCheck(writer, ingest.RemoteWrite)
 	checks[binarywrite.Path] = newWriteCheck(writer, ingest.Binary)
-	return func(path []byte) *http1.Refusal {
+	return func(path []byte, bodyBytes int) *http1.Refusal {
 		if check := checks[string(path)]; check != nil {
-			return check()
+			return check(bodyBytes)
 		}
 		return nil
 	}
 }
 
-func newQueryCheck(service *query.Service) func() *http1.Refusal {
+func newQueryCheck(service *query.Service) func(bodyBytes int) *http1.Refusal {
 	refusal := newRefusal(describeError("unavailable", query.ErrQueueFull.Error()), false)
-	return func() *http1.Refusal {
+	return func(int) *http1.Refusal {
 		if service.CheckQueue() != nil {
 			return refusal
 		}
@@ -44,14 +44,14 @@ func newQueryCheck(service *query.Service) func() *http1.Refusal {
 	}
 }
 
-func newWriteCheck(writer *ingest.Writer, protocol ingest.Protocol) func() *http1.Refusal {
+func newWriteCheck(writer *ingest.Writer, protocol ingest.Protocol) func(bodyBytes int) *http1.Refusal {
 	message := ingest.ErrQueueFull.Message
 	body := writeErrorBody{Error: message, Code: writeFailures[ingest.Rejected].code, Message: message, Outcome: ingest.Rejected.String()}
 	ordinary := newRefusal(body, false)
 	congested := newRefusal(body, true)
 	checkQueue := writer.NewQueueCheck(protocol)
-	return func() *http1.Refusal {
-		switch isRefused, isCongested := checkQueue(); {
+	return func(bodyBytes int) *http1.Refusal {
+		switch isRefused, isCongested := checkQueue(int64(bodyBytes)); {
 		case !isRefused:
 			return nil
 		case isCongested:

@@ -31,6 +31,7 @@ type flowControl struct {
 	window           *commitWindow
 	shards           []shardLoad // By shard ID.
 	failedShardCount atomic.Int64
+	meanBodyBytes    atomic.Int64 // A moving average.
 	// backfillWriteCount is the number of backfill requests in the engine.
 	backfillWriteCount atomic.Int64
 }

@@ -226,3 +226,15 @@ func TestFailedShardsDoNotStarveOthers(t *testing.T) {
 		requireAllAcknowledged(t, offerLoad(writer, wideBody, 160, 2*time.Second))
 	})
 }
+
+func TestSmallWritesAreNotShedForLargeOnes(t *testing.T) {
+	runModel(t, 25*time.Millisecond, func(t *testing.T, writer *Writer, _ *queueEngine) {
+		overload := make(chan loadResult)
+		go func() { overload <- offerLoad(writer, formatModelBody("", listTurbines()...), 600, 15*time.Second) }()
+		time.Sleep(6 * time.Second) // The queue of the overload's start has drained.
+		requireAllAcknowledged(t, offerLoad(writer, "m,turbine=a v=1\n", 20, 5*time.Second))
+		if len((<-overload).refused) == 0 {
+			t.Error("no large write was refused")
+		}
+	})
+}

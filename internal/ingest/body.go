@@ -12,7 +12,6 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/gunzip"
 )
 
@@ -44,7 +43,7 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodySize
 	}
-	if err := r.flow.queue.Admit(admission.LiveWrite); err != nil {
+	if err := r.flow.admitWrite(request.ContentLength); err != nil {
 		return nil, rejectRequest(err)
 	}
 	expectedBytes := int(max(request.ContentLength, 0))
@@ -57,6 +56,7 @@ func (r *reservation) receiveBody(request *Request) ([]byte, error) {
 		// The connection failed or timed out, so the client should send the batch again.
 		return nil, classifyError(err, Rejected, "the request body is incomplete")
 	}
+	r.flow.recordBody(len(body))
 	r.receiveTime = time.Now()
 	r.deadline = r.receiveTime.Add(requestTimeout - min(r.receiveTime.Sub(start), maxUploadDeduction))
 	if err := r.acquireSlot(); err != nil {

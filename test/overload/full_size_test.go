@@ -429,7 +429,7 @@ func TestFullSizeOneShard(t *testing.T) {
 	c.runBesideLiveWrites(func() {
 		termSum := c.sumTerms()
 		start := time.Now()
-		response, err := heavyClient.Post(c.Nodes[0].URL+"/write?atomic=false", "text/plain", bytes.NewReader(body))
+		response, err := heavyClient.Post(c.Nodes[0].URL+"/write", "text/plain", bytes.NewReader(body))
 		if err != nil {
 			t.Fatal(err)
 		}
