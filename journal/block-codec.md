@@ -74,7 +74,7 @@ needs 3 bits per value, which costs Kelmarsh 1,301 bytes.
 
 ## Left to do
 
-- Float32 values printed with 8 or 9 digits have no vector kernel: 26 to 34 ns to encode and 10 to 17 ns to decode.
+- Float32 values printed with 8 or 9 digits have a kernel only for AVX-512. Without it they take 26 to 34 ns to encode and 10 to 17 ns to decode.
 - Huffman decoding and the linear predictor's decoding are serial: 4.5 and 9.4 ns per value.
-- There are no AVX2 or NEON kernels.
+- There are no NEON kernels.
 - Float32 noise is predicted on its bits, not its value, which fails across zero.

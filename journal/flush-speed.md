@@ -47,3 +47,4 @@ Merges are bound by memory: 16 decoded blocks and the output take about 3 MB, ag
 
 The dense merge showed no gain: 5.6 to 9.0 ns on `tidy` before, and 7.1 to 11.6 after, with other inputs because merge phases changed.
 Copying encoded blocks was again not built, since late rows make nearly all neighbors overlap. Encoding each output column as soon as it is merged is the untried half.
+It was built later: see [column-at-a-time.md](column-at-a-time.md).

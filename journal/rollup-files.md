@@ -83,6 +83,25 @@ Warm, all three are within the noise. The turbine has slack and the fleet has no
 The kernel's readahead (8 MiB here) fetched 54 MB for the shard's sensor, and 11 MB without it, at the same latency. For a farm's months it fetched 140 MB instead of 20, but took 231 to 559 ms instead of 435 to 686.
 So only daily files turn it off.
 
+## Loading in the background
+
+Cold queries waited for one small read after the other. Hourly files now turn the kernel's readahead off too. Once reads are consecutive, the reader asks the kernel for the next 256 KiB,
+and for a source with several selected fields it asks for all their chunks at once. 100 days of the `shard` profile, cold ms, three alternating runs on a disk that other loads shared:
+
+| | Before | 256 KiB ahead | MB from disk |
+|---|---|---|---|
+| Energy of 100 turbines by local month | 151, 173, 204 | 109, 172, 144 | 31 to 18 |
+| Their mean direction | 211, 165, 196 | 131, 126, 129 | 49 to 19 |
+| The shard's mean by day | 180, 205, 235 | 106, 115, 127 | 26 to 15 |
+| A turbine by local day | 412, 597, 437 | 463, 387, 478 | |
+
+| In a later series, on a slower disk | Before | Also all selected chunks |
+|---|---|---|
+| A turbine by day | 210, 190, 365 | 33, 45, 50 |
+| A turbine by local day | 1,666, 907, 1,013 | 176, 153, 454 |
+
+Warm medians were within the noise, or a few ms higher. A whole year was not run again.
+
 ## A year
 
 `bench/year.sh` loads the `shard` profile: 250 turbines with periods 1,200 times as long, in segments as much smaller. That gave 2,085 segments, and 108 rollup files of 10.8 GB. Real rates would give about 37 GB,
