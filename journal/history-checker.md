@@ -285,3 +285,56 @@ The server's code last changed at f8231c6, which ec3f1c5 includes. Each run on s
 
 No server crashed, and each run ended with equal digests. The 24 nodes saturated their machines, and 63% of the dashboard queries got 503 or no response, so only 109 answers by step over the whole fleet were compared there.
 `TestUpgradeFromPreviousRelease` from f3bd1e0 passed at 256ea19. S3 backups, splits and the series limit were not part of these runs.
+
+## Fifth review
+
+A fifth model, which wrote none of the server, repeated the check after the socket poller, read confirmation in frames, joined rows, more vector kernels, compressed answers and frames,
+early refusals, concurrent replay, the failure detector and shutdown tokens in larger groups. It read most of those changes for counterexamples, but not the assembly, and found none.
+
+### What was not checked
+
+| Gap | Now |
+|---|---|
+| Only remote write reached joined rows. No workload sent one field per line with repeats and invalid lines, or checked a line number other than 1 | `test/irregular`, which `historycheck` also runs |
+| Exact values were read only as line protocol, and parsed before the comparison | JSON, CSV and line protocol at four precisions. JSON and CSV are compared as decimal text, so a needless digit is a violation. The minimum, maximum, first and last of a bucket must be exact too |
+| The series limit under faults | `TestIrregularLinesAtTheSeriesLimit`. Exactly the lines that the answer does not list must be stored, also after attempts with an unknown outcome, and a duplicate must list the same lines |
+| Every client was Go's, which sends whole requests and reads at once | `TestConnectionsThatStallAndEndAnywhere`: pipelined requests in random fragments, slow readers, half-closed connections, and uploads that end with a close or a reset. Under load, with and without TLS |
+| Backups to S3 under faults | `SENSORLOG_TEST_BUCKET`, here with SeaweedFS. The faults do not include the S3 server |
+
+Each gateway of `test/irregular` writes in sequence, so it needs no search. It abandons a batch whose attempts were all rejected, so a rejected write that takes effect shows as a wrong reading.
+
+| Bug inserted into the server; 12 s on one node, no faults | `test/irregular` | The other workloads |
+|---|---|---|
+| A joined row has its lines in reverse order | Found by every gateway, within 13 batches | Found in the final check |
+| The scalar path of the latest cache keeps the earlier of two readings with one timestamp | Found by every gateway, within 67 batches | **Missed** |
+
+Five more are planted by a proxy in `TestIrregularLinesFindPlantedBugs`.
+
+### Changed tests
+
+| Change since e4fd0fe | As strict? |
+|---|---|
+| 37df9e7: the test of a removed token holder drops the messages in flight | Stricter. A late poll voided the token, so the test passed without the rule. Two mutants now depend on it |
+| 8bffc14: the full-size test of batch IDs has 1,000 clients per node, not 3,000 in all | The test is newer than e4fd0fe, and three nodes get the same load |
+| The upgrade test runs once for each earlier release | Stricter. Its body is unchanged |
+| A clean reboot beside a dead peer is excused only on the target of a move | Stricter. Any shard with four members was excused |
+| The churn workload has no series that is never deleted, and the simulation no longer excuses a repeated reading after a rebuild | Stricter |
+| `TestFullDirectoryIsFreedByARebuild`, `TestGoClientFollowsTheDirectory`, `TestDeletedTurbineKeepsItsShard`; one mutant in place of two | They test other behavior, which changed on purpose: no rebuild reassigns a turbine, and the client reports a full directory. The new behavior is asserted. The first test's last batch omits one turbine of nine |
+| The simulation adds a read through frames to each linearizable read | Stricter. The former kinds must still occur |
+| The overload test sums its live readings from its own start on | Yes. The assertions and limits are unchanged |
+| a18f510: in the store's property test, a sender that has lost final rollup files merges before an install | Yes, by reading. It applies only in that state, and the install must still succeed |
+| Mutants follow the source, and four were added; Spin has two more models | Stricter |
+| Plain statements in the tests of the WAL and the simulation | Yes. One rewrite in `tasks_test.go` reuses the variable `isResumed`, which changes no assertion |
+| `TestFailureInMidStreamAbortsResponse` runs under the race detector again | Stricter |
+
+Five unit tests were deleted with the query throttle and the directory fallback that they tested. Their successors were not compared with them.
+
+### Failures
+
+No run showed a wrong answer, a lost or doubled reading, a data race or a crash. Three runs failed before the last change to the server. The first two were not repeated.
+
+| Run | Cause | Change |
+|---|---|---|
+| Seed 8110005 at 06dfb7a: six servers built with the race detector, load average 135 on 20 cores | After a forced recovery, three voters per shard took more than 90 s. The log shows moves finishing until the end | None for this run. Two later commits speed up such moves |
+| Churn seed 8110009 at 06dfb7a with S3, load average 240 | No attempt at a backup succeeded in 180 s. The last one spanned a rebuild of the directory, which the command refuses, and the workload made one about every 12 s. The other errors were not saved. The history was not checked | `backup.md` and `guarantees.md` did not mention this refusal, and now do |
+| Seed 8110002 of the new test | Its setup wrote without the cluster's certificate | Fixed in the test; the seed then passed |
