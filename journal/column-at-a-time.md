@@ -30,6 +30,9 @@ AVX2 is the same processor with `GODEBUG=cpu.avx512vbmi2=off`.
 Bold runs were worse. The sum fell by about 35% on `fleet` and by 15 to 27% on `tidy`. **That misses the aim, and the flush of `tidy` did not gain.**
 Part of the merges' gain is that they now suffer less from other load: in its quietest run, the old first merge of `fleet` took 11.7 ns.
 
+In one pair of 60 s on three nodes with 12 shards at 8 M/s of `fleet`, against release 0.3.0, the flushes of all three took 37 ns per reading instead of 47, and merges 46% less per byte written.
+After all merges, `bench/storage.sh` gave 0.366 bytes per reading on `tidy`, 0.970 on `fleet` and 0.199 on `narrow`, and 3.0, 3.1 and 11.7 times that written.
+
 | Bytes per reading | Flushed | First merge | Dense |
 |---|---|---|---|
 | `tidy` | 0.4220 to 0.4208 | 0.3704 to 0.3675 | 0.3397, unchanged |
