@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -91,6 +92,12 @@ func (c *fakeCluster) Call(node topology.NodeID, request []byte, _ time.Time) ([
 	return encodeReply((&lookup{table: c.table}).answerWithPrefetch(lookupRequest, &Config{}).encode(), c.leaderErr), nil
 }
 
+func (c *fakeCluster) copyCallCounts() map[byte]int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.callCounts)
+}
+
 func (c *fakeCluster) listInventory(shard topology.ShardID) *inventory {
 	found := &inventory{}
 	for name, known := range c.table.turbines {
@@ -131,7 +138,7 @@ func TestColdNodesReadKnownTurbinesWithoutTheDirectory(t *testing.T) {
 				}
 				readers.Wait()
 				time.Sleep(time.Minute) // The last calls end.
-				if actual := cluster.callCounts[callInventory]; actual != nodeCount {
+				if actual := cluster.copyCallCounts()[callInventory]; actual != nodeCount {
 					t.Errorf("%d nodes, %v: %d catalogs were read, expected one scan of %d", nodeCount, leaderErr, actual, nodeCount)
 				}
 			})
@@ -158,7 +165,7 @@ func TestReadsFillTheCacheInBulk(t *testing.T) {
 				cluster.requirePlan(t, 2, turbineCount-1-index)
 			}
 			time.Sleep(time.Minute) // The last calls end.
-			for kind, actual := range cluster.callCounts {
+			for kind, actual := range cluster.copyCallCounts() {
 				if actual > maxCallCount {
 					t.Errorf("%d nodes: %d calls of kind %d, expected at most %d", nodeCount, actual, kind, maxCallCount)
 				}
