@@ -100,7 +100,10 @@ and for a source with several selected fields it asks for all their chunks at on
 | A turbine by day | 210, 190, 365 | 33, 45, 50 |
 | A turbine by local day | 1,666, 907, 1,013 | 176, 153, 454 |
 
-Warm medians were within the noise, or a few ms higher. A whole year was not run again.
+Warm medians were within the noise, or a few ms higher.
+
+A whole year, five cold runs while the host's load fell: energy took 316, 260, 242, 234 and 174 ms, and direction 279, 234, 194, 186 and 160. **Three of those ten still miss 250 ms.**
+A turbine took 18 to 32 ms, and the shard's mean 122 to 217. The previous release cannot open that directory, so these have no paired baseline.
 
 ## A year
 
