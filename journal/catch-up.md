@@ -60,3 +60,9 @@ margin to 0.4 is within the choice of baseline. Most of the leaders' share is fl
 
 **Longer absences,** one run each of `tidy` with 10,000 turbines on 40 shards at 3.3 M/s, on shared and overloaded cores: after 10 minutes the node was current in 7.2 s, at a p99 of 147 ms against 55 before.
 An empty node took 3.5 s for 5 minutes of data, at 74 ms against 38.
+
+## CPU with 0.4.0
+
+One pair each, a 50 s pause at 10 M/s, three cores per node: `tidy` took 6.4 s by segments and 15.3 s by entries (0.42), and `fleet` 5.8 and 11.2 s (0.52). **Both miss the target of 0.4.**
+In a profile of the 5 s after the return, flushes were 22% of the servers' samples, first touches of memory 13%, garbage collection 12% and the downloads 9%. The flushes are the seals on demand, which were due within a minute anyway, and
+the measure does not credit that. Reusing the download's buffers could save about 0.5 s; it was not built.

@@ -19,3 +19,14 @@ A suspicion does what a reset connection does: pre-votes start, and fail unless 
 - A node counts its own ticks, which it does not replay, so its own pause makes it suspect nobody.
 
 Two followers may reach their thresholds at different ticks. If the first has the newer log, its pre-vote is refused, and so is the second's. A replica without a leader therefore campaigns at the next tick when a candidate with an older log asks it.
+
+## Measurements
+
+The worst acknowledgment at the fault. Three nodes of three cores on one machine, at 10 M/s, with writes to the two that stay up.
+
+| Fault | Election timeout only, ms | With suspicion, ms |
+|---|---|---|
+| Paused (`bench/catch-up.sh`) | 708 | 308 on a busy machine; 188, 192, 218, 197 |
+| Cut off (`bench/network-fault.sh`) | 752, 799 | 199, 233, 193, 194 |
+
+The rule for a candidate with an older log was not measured by itself. Neither was the number of needless failovers on saturated one-core machines, nor a large cluster, where a node without a replica of the shard must also learn of the new leader.

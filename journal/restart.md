@@ -30,6 +30,28 @@ The process needed 3.1 s to open its replicas, on one core, and then 1.7 s to ca
 
 The disk was shared with other work, so part of each difference is noise.
 
+Alternated with 0.3.0, killed after 55 s, while other jobs used the machine's remaining cores and its disk:
+
+| | Ready, s | Current, s |
+|---|---|---|
+| 0.3.0 | 4.3, 4.3, 3.7 | 6.1, 5.7, 5.1 |
+| Now | 2.0, 1.4, 1.1 | 3.2, 2.3, 1.6 |
+
+## All nodes, without the page cache
+
+`FAULT=cold:70:0 bench/run.sh`, `fleet` at 4 M/s with 1,000 dashboards. The three nodes share one disk. The figure is the time from the start of the processes until the p99 of all queries stays below 45 ms. One run each.
+
+| Version | Time |
+|---|---|
+| The changes above | 18 s |
+| And cheaper named rows in the parser | 11 s |
+| And a WAL frame that is sized in advance | Queries were delayed for 12 s, and the machine was too busy to tell when they were back to normal |
+| The release's code, on a quieter machine | 7 s |
+
+The runs differ in the machine's load as much as in the code, so no change has a gain of its own here. The writes that queued during the outage go first, and every source travels by name until its first commit.
+All requests that wait for the directory are parsed before that, so the first frame held tens of MB. Growing it by appends took 0.5 to 0.9 s per node under the replicas' mutex, nearly all in page faults.
+Not built: counting those requests in the write window, which would hold up known turbines while the directory is down.
+
 ## Roofline
 
 The disk reads 0.57 GB/s with one request in flight and 0.88 GB/s with eight. A node's WAL reaches 1.5 GB, so reading it takes 1.7 s, whatever the history. The goal of 1 s needs a shorter WAL, which means smaller seals

@@ -16,3 +16,15 @@ leader's connection, so that leader sees a current follower. The follower cannot
 Only the starved leader knows, so it now says so every 200 ms. Its notices are late, but they keep coming, and each holds for 3 s.
 
 Two later runs of the last version, at 42 and 55 Mbit/s, had a worst p99 of 73 and 61 ms, against 45 before. At 38 Mbit/s the node never became current in 70 s, and never led. Returning shards one at a time was not measured by itself. It lets the lag check stop a return that overloads the link.
+
+## With 0.4.0
+
+`SHARDS=40 bench/network-fault.sh BINARY 42 --profile tidy --turbines 10000 --rate 1.35e6`, six runs on a machine whose disk other jobs used. The p99 before the pause was 32 to 48 ms.
+
+| | Worst second's p99, ms |
+|---|---|
+| The node took its shards back within 50 s | 97, 117, 131 |
+| It did not | 110, 105, 50 |
+
+**The target of twice the p99 is not shown.** Such seconds also occurred before the pause, and while the node was paused, so they do not come from its link alone; their cause was not found. In the one run whose series was kept and in which leadership returned,
+the last seconds had 32 to 41 ms against 32 before. Nothing was changed.
