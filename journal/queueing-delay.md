@@ -108,6 +108,26 @@ With that and the [other changes for small machines](scale-with-dashboards.md), 
 
 On 18 such machines at the density of 48, no panel was refused. `SO_SNDBUF` of 128 KiB on client sockets halved the turbine panel's p99 there, raised the farm panel's median by 60%, and did not change the writes. It was not kept.
 
+## Results of 0.4.0
+
+Three runs each on one 8-vCPU machine, alternately with 0.3.0, with the same generator.
+
+| | 0.4.0 | 0.3.0 |
+|---|---|---|
+| 25,000 queries/s: acknowledged of 2.03 M/s; write p99, ms | All; 83, 86, 76 | 1.81, 1.90, 1.85; 299, 275, 302 |
+| Served per second, against 2,247, 2,655 and 2,788 at 3,500 queries/s | 2,079, 2,373, 2,331 | 602, 645, 738 |
+| Refusal p99, ms | 51, 54, 54 | 12,700 to 13,000 |
+| Backlog with 1,000 dashboards: live p99, ms | 75, 98, 80 | 145, 153, 115 |
+| The backlog's rate, M/s | 9.1, 8.5, 6.7 | 11.8, 10.8, 12.9 |
+| Writes at 36 M/s: goodput, M/s; refusal p99, ms | 8.8, 12.3, 10.5; 83, 59, 53 | 7.5, 5.9, 7.1; 3,600 |
+| Writes at 12 M/s, about the capacity: goodput | 11.8, 9.5, 9.5 | |
+
+**Left.** A backlog is slower without dashboards too: 7.0 against 13.0 M/s in one pair, at a live p99 of 60 against 103 ms. A higher `writeDelayTarget` should give that back, but the row above has no margin.
+At 1.3 times the capacity, a second without a refusal ends the overload, and the next one again starts with panels of up to 2 s.
+With peers 50 ms away, the model serves 83 to 88% of an overloaded link's capacity, because the baseline's decay drains the limit every few seconds. A slower decay or a faster growth raised the write p99 instead.
+
+A burst of 1,000 bodies of 1 MB for one shard made a node refuse a small write to another, because a body's shard is unknown until it is parsed. Writes far below the mean size are now not shed.
+
 ## Merges and memory
 
 Merges and rollups take slots below scans, with a quarter of the cores guaranteed, up to one. Flushes take none, because writes wait for them.
