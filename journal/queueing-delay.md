@@ -122,6 +122,9 @@ Three runs each on one 8-vCPU machine, alternately with 0.3.0, with the same gen
 | Writes at 36 M/s: goodput, M/s; refusal p99, ms | 8.8, 12.3, 10.5; 83, 59, 53 | 7.5, 5.9, 7.1; 3,600 |
 | Writes at 12 M/s, about the capacity: goodput | 11.8, 9.5, 9.5 | |
 
+**A restart of all nodes without the page cache met its target in one run of three.** Under 4.1 M/s, seconds 10 to 20 had a p99 of 17, 75 and 576 ms for a turbine, 42, 198 and 1,254 ms for a farm,
+and 47, 2,232 and 1,931 ms for the fleet mean; 0, 0.4 and 28% of the panels failed. Writes go first, and in the last run their backlog took 16 s to drain, against 6 s. That run has no profile.
+
 **Left.** A backlog is slower without dashboards too: 7.0 against 13.0 M/s in one pair, at a live p99 of 60 against 103 ms. A higher `writeDelayTarget` should give that back, but the row above has no margin.
 At 1.3 times the capacity, a second without a refusal ends the overload, and the next one again starts with panels of up to 2 s.
 With peers 50 ms away, the model serves 83 to 88% of an overloaded link's capacity, because the baseline's decay drains the limit every few seconds. A slower decay or a faster growth raised the write p99 instead.
