@@ -42,6 +42,21 @@ The confirmations in frames were not timed by themselves. With the first row and
 The polls cost latency. On `fleet` the turbine panel's median and p99 were 3.9 and 7.7 ms with 5 ms, and 6.0 and 11.3 ms with 8.3. On `tidy` they had been 0.9 and 2.5.
 The p99 of writes stays within 2 ms, since they wait for their batch in any case.
 
+## The release against 0.3.0
+
+Alternating runs of 15 to 20 s on one 8-vCPU machine, with all other changes of the release, in million readings per server CPU second.
+
+| With 1,000 dashboards | 0.4.0 | 0.3.0 |
+|---|---|---|
+| `tidy`; its context switches per second | 4.63, 3.52, 3.98; 3,100 to 3,400 | 2.93, 2.67, 2.74; 8,500 to 8,700 |
+| `fleet` | 2.47, 2.53, 2.65 | 1.91, 1.26, 1.82 |
+| `fleet` on 24 nodes | 1.29, 1.34, 1.18 | 1.06, 0.85, 1.26 |
+
+24 nodes have 0.45 to 0.53 of the efficiency of 3, which misses 0.6. A node there gets too few requests to poll at intervals, so three nodes gained more. An earlier profile of them had 18% in queries for other nodes,
+12% in the scheduler, 6% in the WAL, 5% in sending frames and 4% in the runtime's monitor thread. The last four grow with the number of nodes and batches, so a longer batch delay is the next step.
+
+With TLS, a goroutine writes each frame, and starting it woke a thread. Keeping it local gained 13, 7 and 4% in three pairs side by side, on four cores each. The write p99 was 1 to 12 ms higher, and the turbine panel's 1 to 5 ms.
+
 ## Tried, and not kept
 
 | Idea | Result |

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/juniper-grid/sensorlog/internal/poller"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -78,7 +79,7 @@ func (link *connection) writeFrameLocked(stream uint32, payload []byte, flags ui
 func (link *connection) startFlushLocked() {
 	if len(link.queue) > 0 && link.socket != nil && !link.flushing {
 		link.flushing = true
-		go link.flushQueue()
+		runqueue.KeepLocal(func() { go link.flushQueue() })
 	}
 }
 
