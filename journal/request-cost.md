@@ -33,3 +33,20 @@ A differential test mutates a request 50,000 times, and requires that whatever t
 | A smaller heap headroom | The heap's first touch is 15 to 25% of the first minute, for memtables that fill and for the collector's headroom. By arithmetic, half the headroom saves as much once as it costs in ten minutes of collections |
 | No structure check in `Apply` | 1.5 to 2%, but it is what keeps a malformed entry from crashing every replica ([malformed-rows.md](malformed-rows.md)) |
 | A flat table of recent batch IDs | Its map is 0.8% |
+
+## The write rows against 0.3.0
+
+Three nodes and the generator on one 8-vCPU machine whose host was contended, alternated, without the data check. Millions of readings per CPU second, after 10 to 30 s of warm-up, so the heap was still growing.
+
+| | This release | 0.3.0 | Target |
+|---|---|---|---|
+| Small batches | 3.12, 3.04, 3.68 | 2.32, 2.42, 3.11 | 4: missed |
+| `narrow` with 200 dashboards | 0.35, 0.43, 0.49 | 0.35, 0.36, 0.48 | 0.5: missed |
+| `reconnect` | 4.36, 4.39, 4.92 | 4.12, 4.37, 4.67 | 5: missed |
+| Its backlog, M/s | 7.0, 7.2, 9.2 | 13.0, 13.8, 15.1 | |
+| `vibration` | 5.38, 5.42, 6.45 | 6.40, 5.18, 7.57 | 5 |
+| The Go client | 6.95, 6.64, 6.66 | 6.65, 5.98, 6.68 | 8: missed by both here |
+| Two million sources, seconds | 2.8, 3.2, 3.1 | 5.1, 2.6, 4.0 | 5 |
+
+`vibration` was worse in two pairs. One run of both at the same time, with a profiler, gave 3.80 against 3.62, and a quarter of each was the heap's first touch. That does not settle it.
+On `narrow` the receiving node's handler is a sixth of the CPU. The rest is dashboards, and what three replicas spend on each row of 29 bytes.
