@@ -1,6 +1,7 @@
 # The cost of a panel, from the handler to the bytes
 
 This continues [dashboard-cost.md](dashboard-cost.md). Serving 1,000 dashboards was 39% of the CPU time on `tidy` and 52% on `fleet`, and the aim was half of that.
+**That aim is missed:** on `fleet` the path from the handler to the bytes fell by 1 to 27% in whole runs, and a third of it is the kernel's.
 Wake-ups and read confirmations are in [event-loop.md](event-loop.md).
 
 ## Method
@@ -114,6 +115,23 @@ zstd gains too little to offer both. The benchmark's client accepts no encoding,
 
 A read copied and transposed all of a source's memtable rows before its first reading: 0.3 s for 60 MB of strings, and over 2 s under the race detector.
 It now does so a megabyte at a time, as the cursor reaches them: 14 to 20 ms, and 66 to 89 ms.
+
+## Whole runs
+
+`de7e26d` against 0.3.0 on `fleet` with 1,000 dashboards, alternating on the 8-vCPU machine. The versions also differ in their write paths and wake-ups. The profiles are each run's last 15 or 20 s.
+
+| | Native, 5 minutes of data, 60 s: 0.3.0 | Now | PromQL, 1 minute of data, 30 s: 0.3.0 | Now |
+|---|---|---|---|---|
+| Handler to bytes, without confirmations | 1,374, 1,637 | 1,362, 1,355 | 1,897, 1,637, 2,064 | 1,471, 1,344, 1,504 |
+| Server cores | 2.82, 3.05 | 2.31, 2.59 | 3.31, 2.90, 3.68 | 2.59, 2.41, 2.68 |
+| p99 in ms: a turbine | 13.8, 15.7 | **16.8, 19.4** | 17.4, 13.9, 30.1 | 17.2, 15.4, 18.0 |
+| A farm | 24.9, 29.5 | **29.7, 35.6** | 36.3, 27.5, 58.8 | 33.2, 28.2, 33.2 |
+| One sensor's hour | 14.1, 16.1 | **16.6, 20.5** | 18.3, 14.3, 31.6 | 18.3, 16.3, 18.0 |
+| The fleet mean | 42, 53 | 52, 63 | 58, 53, 136 | 71, 62, 72 |
+
+The native gain is smaller than the gains measured within one cluster add up to. The machine's speed differs between runs, and there are only two pairs; whether that explains all of it was not settled.
+The medians rose by about 5 ms, presumably because clients are now [polled in batches](event-loop.md), and the p99s with them.
+One run of nine minutes (`65a6006`) had a fleet mean p99 of 72 ms, but its caches reached only 88% of their limit, so it does not test the eviction.
 
 ## Tests
 
