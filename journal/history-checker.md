@@ -327,7 +327,17 @@ Five more are planted by a proxy in `TestIrregularLinesFindPlantedBugs`.
 | Plain statements in the tests of the WAL and the simulation | Yes. One rewrite in `tasks_test.go` reuses the variable `isResumed`, which changes no assertion |
 | `TestFailureInMidStreamAbortsResponse` runs under the race detector again | Stricter |
 
-Five unit tests were deleted with the query throttle and the directory fallback that they tested. Their successors were not compared with them.
+A further model read the remaining changes:
+
+| Change since e4fd0fe | As strict? |
+|---|---|
+| The sender that merges first (a18f510) | It hides no fault. Without the merge, seed 3129 fails at a sender whose gap is below the rollups floor and whose `NeedsMerge` is true, so a node closes that gap by itself. Installs from a sender in that state are no longer tried |
+| The property test ignores an error when it deletes a damaged rollup file from its copy | Yes. That is its setup; the comparison is unchanged |
+| The store's model allows dropping a series that has only expired strings or staleness markers | Looser, and right: no query can return those. `TestDeletionDropsExactlyTheSeriesThatItEmpties` adds which series must be dropped and kept, but has no string |
+| The excuse after a clean reboot, again | Narrower, except for a move's target in a shard of three members. It covers any target, not only one that its log does not name yet |
+| The planner's model allows 48 moves per target for small shards | Its shards are empty by default, so growing and shrinking were no longer tested at the limit of 4. They are again, at both limits |
+| The directory's outage test | Stricter for known turbines, which must be planned exactly. That an unknown name does not reach all shards at once is no longer asserted; the count of catalog scans is |
+| The four tests of the query throttle and of utilization | Their successors cover a node's own queries, backfill and delayed refusals. No unit test offers `peer_query` any load, as the throttle's test did |
 
 ### Failures
 

@@ -126,19 +126,26 @@ func TestNewClusterNeedsNoMove(t *testing.T) {
 }
 
 func TestGrowAndShrinkWithFewMoves(t *testing.T) {
-	for _, zoneCount := range []int{1, 3} {
-		model := newPlanModel(t, newTestMap(3, zoneCount, 1, 120))
+	// The shard size selects the limit on concurrent moves.
+	for _, test := range []struct {
+		zoneCount  int
+		shardBytes int64
+	}{{1, 0}, {3, 0}, {1, smallShardBytes + 1}, {3, smallShardBytes + 1}} {
+		model := newPlanModel(t, newTestMap(3, test.zoneCount, 1, 120))
 		m := model.clusterMap
+		for shard := range topology.ShardID(120) {
+			model.shardBytes[shard] = test.shardBytes
+		}
 		for index := 3; index < 12; index++ {
-			m.addNode(newTestNode(index, zoneCount, 1))
+			m.addNode(newTestNode(index, test.zoneCount, 1))
 		}
 		const minimumMoveCount = 9 * 30
 		moveCount := model.converge()
 		if moveCount > minimumMoveCount*11/10 {
-			t.Errorf("%d zones: growing took %d moves, expected about %d", zoneCount, moveCount, minimumMoveCount)
+			t.Errorf("%+v: growing took %d moves, expected about %d", test, moveCount, minimumMoveCount)
 		}
 		model.requireEven(m.listNodeIDs())
-		requireSeparateDomains(t, m, zoneCount)
+		requireSeparateDomains(t, m, test.zoneCount)
 		if size := len(m.Group(topology.MetadataShard).Replicas); size != largeMetadataGroupSize {
 			t.Errorf("the metadata group of 12 nodes has %d voters", size)
 		}
@@ -147,7 +154,7 @@ func TestGrowAndShrinkWithFewMoves(t *testing.T) {
 		}
 		moveCount = model.converge()
 		if moveCount != minimumMoveCount {
-			t.Errorf("%d zones: shrinking took %d moves, expected %d", zoneCount, moveCount, minimumMoveCount)
+			t.Errorf("%+v: shrinking took %d moves, expected %d", test, moveCount, minimumMoveCount)
 		}
 		model.requireEven(m.listNodeIDs()[9:])
 		for _, id := range m.listNodeIDs()[:9] {
