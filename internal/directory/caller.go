@@ -50,6 +50,7 @@ type caller struct {
 	nextCallTime, relayExpiry  time.Time
 	relayFailureTime           time.Time // Since when the current relay has failed.
 	cursor                     keyCursor
+	nextPrefetchTime           time.Time
 }
 
 // sharedCall is the union of some lookups. It starts after all of them have arrived, so its answer is current for each.
@@ -188,7 +189,10 @@ func (c *caller) exchangeLookup(request *lookupRequest, nodes []topology.NodeID,
 	request.directoryEpoch = r.DirectoryEpoch()
 	request.shardEpochs = r.epochs.listShardEpochs()
 	request.isExtended = true
-	if request.hasRead() && r.hasRoomForPrefetch() {
+	if request.hasWrite() {
+		c.nextPrefetchTime = startTime.Add(prefetchDelay)
+	}
+	if request.hasRead() && !startTime.Before(c.nextPrefetchTime) && r.hasRoomForPrefetch() {
 		request.cursor = new(c.cursor)
 	}
 	if startTime.After(c.relayExpiry) {

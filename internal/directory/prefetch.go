@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
@@ -12,7 +13,9 @@ const (
 	maxPrefetchKeys = 8192
 	// maxPrefetchedRoutes is the cache size from which a node asks only for the keys that it needs.
 	maxPrefetchedRoutes = maxCachedKeys / 2
-	keyBytes            = 16
+	// prefetchDelay follows a lookup for a write. New turbines mean a busy cluster, whose relays a prefetch stalled for seconds.
+	prefetchDelay = 3 * time.Second
+	keyBytes      = 16
 )
 
 // keyLog lists turbines (Key.Turbine alone) and farms (Key.Farm alone) in the order in which their answers became known.
@@ -56,6 +59,10 @@ func (l *keyLog) listKeys(cursor keyCursor) (*lookupRequest, keyCursor) {
 // hasRead reports whether a read waits for the request.
 func (r *lookupRequest) hasRead() bool {
 	return len(r.farms) > 0 || slices.ContainsFunc(r.demands, func(demand sharding.Demand) bool { return demand.Weight == 0 })
+}
+
+func (r *lookupRequest) hasWrite() bool {
+	return slices.ContainsFunc(r.demands, func(demand sharding.Demand) bool { return demand.Weight > 0 })
 }
 
 // answerWithPrefetch is answerRequest. The prefetch assigns nothing, since its demands have no weight.

@@ -173,3 +173,21 @@ func TestReadsFillTheCacheInBulk(t *testing.T) {
 		})
 	}
 }
+
+func TestPrefetchWaitsWhileWritesNeedLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(3, 1000)
+		router := cluster.findServer(2).router
+		_, _, err := router.ResolveRoutes([]sharding.Demand{{Key: sharding.Key{Turbine: hashTurbine(0)}}}, time.Now().Add(time.Second))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index, expected := range []int{2, 1000} {
+			cluster.requirePlan(t, 2, 1+index)
+			time.Sleep(prefetchDelay)
+			if actual := len(router.routes); actual != expected {
+				t.Errorf("read %d leaves %d cached routes, expected %d", index, actual, expected)
+			}
+		}
+	})
+}
