@@ -99,3 +99,25 @@ On one shared machine, a repeat gave the directory the lead by as much. The diff
 A query of such a shard waited 6 s, and held its dashboard meanwhile. After the first one, a node now fails them within 20 ms, until a leader answers.
 With 3 of 18 shards down, 40% of the readings failed. The median write of the three generators went from 13 to 28 ms to 22 to 44, and stayed there. It rises because the retries make the nodes busy enough to use the batch delay.
 Failed writes are still held until their timeout: a quick refusal would only bring the same megabytes back sooner.
+
+## 48 machines, and a regression at the start
+
+de7e26d and 0.3.0 alternately, three runs each. docs/scale.md has the figures. No panel was refused, against 1.4 to 2.9%, and a CPU second carried 0.64 to 0.67 million readings, against 0.55 to 0.59.
+
+But the first seconds had become slower, which the runs on 18 machines had hidden in their warm-up. The slowest write of each run, in seconds:
+
+| Build | Slowest write |
+|---|---|
+| 0.3.0 | 0.8, 0.9, 0.8, 1.0 |
+| de7e26d | 2.4, 6.9, 3.4, 7.0 |
+| Without compression; the later leader queries; the send buffer; dashboards | 2.0; 2.2; 1.6; 0.6 |
+| Without the prefetch of routes | 1.1 |
+| No prefetch within 3 s of a lookup for a write | 1.4, 1.9, 5.0 |
+
+The prefetch makes each relay encode every route for each of its nodes while the series are being created, and a relay also leads shards. The delay removes part of the regression. Its three runs had no 503, where two of the three before had some.
+In the third, one generator also had a p99 of 743 ms after the warm-up, for an unknown reason. The rest is probably that 0.3.0 refused 1,700 to 1,900 requests in those seconds and de7e26d 110 to 260; that was not tested.
+The six runs in docs/scale.md are the three of de7e26d and these three.
+
+On 12 machines, a build with the final query trickle acknowledged 4.1 M/s once, and de7e26d 2.6 and 4.1 M/s on other machines. So the collapse is less likely, and not gone.
+
+936 processes on the 54 machines formed in 39 to 46 s, and those of 0.3.0 in 45 to 53 s, once each.
