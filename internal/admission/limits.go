@@ -10,10 +10,12 @@ const (
 	minQueriesPerCore  = 2
 	idleQueriesPerCore = 16
 	maxQueriesPerCore  = 256
+	// Queries that start with at most this many in flight measure the baseline. With fewer, a link to distant peers would idle meanwhile.
+	baselineQueriesPerCore = 2 * minQueriesPerCore
 	// queryLimitStep is its change after each query.
 	queryLimitStep = 0.25
 	// After fastGrowthCount queries in a row without a delay the change is 1, which doubles the limit per round trip.
-	fastGrowthCount = 16
+	fastGrowthCount = 64
 	// A request is delayed if it takes this much longer than the baseline and an eighth.
 	queryDelayTarget = 5 * time.Millisecond
 	writeDelayTarget = 25 * time.Millisecond
@@ -38,7 +40,7 @@ const (
 
 // delayMeter tells which requests of one kind were delayed by the load.
 type delayMeter struct {
-	// baseline estimates the median latency at the least load that the limit allows. It covers distant peers and slow disks.
+	// baseline estimates the median latency at a light load. It covers distant peers and slow disks.
 	baseline    time.Duration
 	sampleCount int64
 	lastRecord  time.Duration
@@ -124,7 +126,7 @@ func (q *Queue) canStartQuery(c *class, now time.Duration) bool {
 // endQuery records that slot has been released after latency.
 func (q *Queue) endQuery(c *class, slot *Slot, latency, now time.Duration) {
 	load := loadOrdinary
-	if slot.concurrency <= minQueriesPerCore*q.coreCount {
+	if slot.concurrency <= baselineQueriesPerCore*q.coreCount {
 		load = loadLeast
 	} else if int64(now) < c.shedUntil.Load() {
 		load = loadExcessive

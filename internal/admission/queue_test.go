@@ -51,7 +51,11 @@ func (l *load) serveRequest(q *Queue, end time.Time) {
 		slot.Release()
 	}
 	if err == nil && l.afterSlices != nil {
+		// The runtime orders the goroutines of one instant at random. A few microseconds, different for each request, separate them.
+		offset := time.Duration(start.UnixNano()%9973) + time.Duration(l.priority) + 1
+		time.Sleep(offset)
 		l.afterSlices()
+		time.Sleep(offset)
 	}
 	ticket.Release()
 	if err == nil && l.priority == LiveWrite {
@@ -230,13 +234,13 @@ func (b *bottleneck) newUse(serviceTime, propagationTime time.Duration) func() {
 }
 
 func TestQueriesAreLimitedByABottleneckOutsideTheirSlices(t *testing.T) {
-	for _, propagationTime := range []time.Duration{0, 50 * time.Millisecond} {
+	for propagationTime, minServedPercent := range map[time.Duration]int{0: 95, 50 * time.Millisecond: 85} {
 		var link bottleneck
 		writes := &load{priority: LiveWrite, requestsPerSecond: 100, afterSlices: link.newUse(4*time.Millisecond, propagationTime)}
 		queries := &load{priority: Dashboard, requestsPerSecond: 1200, afterSlices: link.newUse(5*time.Millisecond, propagationTime)}
 		offerLoads(t, writes, queries)
 		capacity := int(0.6 * loadDuration.Seconds() / 0.005)
-		if writes.refusalCount > 0 || writes.findPercentile(99) > propagationTime+100*time.Millisecond || len(queries.latencies) < capacity*85/100 {
+		if writes.refusalCount > 0 || writes.findPercentile(99) > propagationTime+100*time.Millisecond || len(queries.latencies) < capacity*minServedPercent/100 {
 			t.Errorf("with a propagation time of %v, %d writes were refused, their p99 is %v, and %d of %d possible queries were served",
 				propagationTime, writes.refusalCount, writes.findPercentile(99), len(queries.latencies), capacity)
 		}
