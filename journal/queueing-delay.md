@@ -127,9 +127,26 @@ and 47, 2,232 and 1,931 ms for the fleet mean; 0, 0.4 and 28% of the panels fail
 
 **Left.** A backlog is slower without dashboards too: 7.0 against 13.0 M/s in one pair, at a live p99 of 60 against 103 ms. A higher `writeDelayTarget` should give that back, but the row above has no margin.
 At 1.3 times the capacity, a second without a refusal ends the overload, and the next one again starts with panels of up to 2 s.
-With peers 50 ms away, the model serves 83 to 88% of an overloaded link's capacity, because the baseline's decay drains the limit every few seconds. A slower decay or a faster growth raised the write p99 instead.
 
 A burst of 1,000 bodies of 1 MB for one shard made a node refuse a small write to another, because a body's shard is unknown until it is parsed. Writes far below the mean size are now not shed.
+
+## Distant peers
+
+The test of a shared link with peers 50 ms away failed at random, with 83 to 88% of the capacity served against its bound of 85%. Over 30 seeds of arrivals the shortfall was larger, so the fault was the queue's.
+A trace showed why. The decaying baseline pushed the limit down for two seconds, until it reached 2 and the baseline was measured again. Doubling then overshot to 20, which delayed the writes.
+
+| Model, 30 seeds; the bounds are 2,040 served of 2,400, and a write p99 of 150 ms | Served: least; median | Write p99: median; worst |
+|---|---|---|
+| Before | 1,804; 1,936 | 143; 189 |
+| Doubling after 8 prompt queries, not 16. It passes on the test's seed alone | 1,830; 1,940 | 151; 189 |
+| No decay, which a baseline from a slow period needs | 2,250; 2,327 | 188; 202 |
+| Doubling after 64 | 1,790; 1,887 | 112; 127 |
+| The baseline is measured with up to 4 queries per core, not 2 | 2,159; 2,210 | 172; 197 |
+| Both (chosen) | 2,135; 2,195 | 125; 144 |
+
+Nine pairs at 25,000 queries/s on two 8-vCPU machines show no difference beyond their noise. Served per second: 910 to 2,200 with the change, and 1,190 to 2,350 without.
+The write p99 was 82 to 109 ms and once 1,499, against 80 to 131 and once 390; each outlier was a machine's first run. Both versions exceeded 100 ms in four or five runs of nine.
+With a backlog and dashboards the live p99 was 69 to 77 ms against 81 to 87, in three pairs. The change was not run on 12 or 48 machines.
 
 ## Merges and memory
 
