@@ -30,6 +30,9 @@ func (c *testCluster) stop(id topology.ReplicaID, peers ...topology.ReplicaID) D
 	c.t.Helper()
 	c.nodes[id].BeginShutdown()
 	c.tick(electionTicks+1, append(peers, id)...)
+	if !c.nodes[id].IsShutdownDone() && c.nodes[peers[0]].isFrozen() { // That holder confirms nothing.
+		c.tick(holderTimeoutElections*electionTicks, append(peers, id)...)
+	}
 	if !c.nodes[id].IsShutdownDone() {
 		c.t.Fatalf("the shutdown of replica %v has not ended", id)
 	}

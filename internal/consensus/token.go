@@ -21,10 +21,14 @@ type claim struct {
 	lineage uint64
 }
 
+// holderTimeoutElections bounds the wait for a holder to answer the poll, and again to confirm the token. A busy peer may need that long.
+const holderTimeoutElections = 2
+
 // shutdown is the state of a replica whose process is about to end.
 type shutdown struct {
-	nonce    uint64
-	deadline uint64
+	nonce uint64
+	// A member that is silent at silenceDeadline counts as down. holderDeadline ends the present wait for a holder.
+	silenceDeadline, holderDeadline uint64
 	// responders are the peers that have answered the poll with nonce, and trustedResponders those of them that are not recovering.
 	responders, trustedResponders []topology.ReplicaID
 	// isFrozen means that the token is written, so that the replica must not promise anything more.
@@ -32,14 +36,18 @@ type shutdown struct {
 }
 
 // BeginShutdown polls the other members. If one stays silent and a majority answers, the replica stops working and
-// leaves a token with one that has answered. IsShutdownDone reports the end, which takes at most one election timeout.
+// leaves a token with one that has answered. IsShutdownDone reports the end, which takes at most twice holderTimeoutElections.
 func (r *Replica) BeginShutdown() {
 	if r.shutdown != nil {
 		return
 	}
-	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), deadline: r.now + r.config.ElectionTicks/2}
+	r.shutdown = &shutdown{nonce: r.config.Random.Uint64(), silenceDeadline: r.now + r.config.ElectionTicks/2, holderDeadline: r.computeHolderDeadline()}
 	r.shutdown.isDone = !r.needsToken()
 	r.tickShutdown()
+}
+
+func (r *Replica) computeHolderDeadline() uint64 {
+	return r.now + holderTimeoutElections*r.config.ElectionTicks
 }
 
 // IsShutdownDone reports whether the steps that BeginShutdown started have ended.
@@ -76,9 +84,9 @@ func (r *Replica) tickShutdown() {
 	state := r.shutdown
 	switch {
 	case state.isDone:
-	case r.now < state.deadline && state.isFrozen:
+	case r.now < state.holderDeadline && state.isFrozen:
 		r.sendToken()
-	case r.now < state.deadline:
+	case r.now < state.silenceDeadline, r.now < state.holderDeadline && r.chooseTokenHolder() == 0:
 		for _, id := range r.listSilentMembers() {
 			r.send(Message{Kind: MessagePoll, Flag: true, To: id, Nonce: state.nonce})
 		}
@@ -86,7 +94,7 @@ func (r *Replica) tickShutdown() {
 		state.isDone = true
 	default:
 		state.isFrozen = true
-		state.deadline = r.now + r.config.ElectionTicks/2
+		state.holderDeadline = r.computeHolderDeadline()
 		r.becomeFollower(r.hard.Term, 0)
 		r.unansweredPolls = nil
 		r.hard.OwnToken = Token{r.chooseTokenHolder(), r.config.Random.Uint64() | 1}

@@ -82,3 +82,30 @@ func TestValidWitnessDoesNotAwaitARemovedHolder(t *testing.T) {
 	c.start(B, c.stopAndRemoveHolder())
 	c.requireProgress(A, B, D)
 }
+
+// The only live peer, A, answers the poll and then the token more than an election timeout late.
+func TestTokenIsLeftWithASlowPeer(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[B].BeginShutdown()
+	c.tick(electionTicks+1, B)
+	c.run(A, B)
+	c.tick(electionTicks+1, B)
+	if c.nodes[B].IsShutdownDone() {
+		t.Fatal("the shutdown has ended before the holder has the token")
+	}
+	c.run(A, B)
+	if !c.nodes[B].IsShutdownDone() {
+		t.Fatal("the shutdown continues after the holder has confirmed the token")
+	}
+	c.restore(B, c.copyDisk(B))
+	c.requireProgress(A, B)
+}
+
+func TestShutdownWithoutPeersEnds(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[B].BeginShutdown()
+	c.tick(holderTimeoutElections*electionTicks, B)
+	if !c.nodes[B].IsShutdownDone() {
+		t.Fatalf("the shutdown continues after %d election timeouts", holderTimeoutElections)
+	}
+}
