@@ -326,6 +326,7 @@ Five more are planted by a proxy in `TestIrregularLinesFindPlantedBugs`.
 | Mutants follow the source, and four were added; Spin has two more models | Stricter |
 | Plain statements in the tests of the WAL and the simulation | Yes. One rewrite in `tasks_test.go` reuses the variable `isResumed`, which changes no assertion |
 | `TestFailureInMidStreamAbortsResponse` runs under the race detector again | Stricter |
+| 815c5cf, by this reviewer: the consensus tests' `stop` waits for the new timeout if the holder is itself stopping | Looser in that case, since the timeout changed on purpose. Another model read it |
 
 A further model read the remaining changes:
 
@@ -341,10 +342,12 @@ A further model read the remaining changes:
 
 ### Failures
 
-No run showed a wrong answer, a lost or doubled reading, a data race or a crash. Three runs failed before the last change to the server. The first two were not repeated.
+No run showed a wrong answer, a lost or doubled reading, a data race or a crash. Five runs failed for other reasons, and their histories were not checked.
 
 | Run | Cause | Change |
 |---|---|---|
+| **Churn seed 8140017 at de7e26d, six nodes on two cores: after a clean reboot beside a dead peer, a node stayed recovering** | By reading, not proved for this run: the poll at the shutdown and the handover of the token had 300 ms each. A peer that answers later gets no token, and the replica then awaits the dead one | 815c5cf gives a holder 1.2 s for each. `TestTokenIsLeftWithASlowPeer` fails without that. A stop with all peers down takes 0.9 s longer, and a still slower peer has the same effect, which the manual now says |
 | Seed 8110005 at 06dfb7a: six servers built with the race detector, load average 135 on 20 cores | After a forced recovery, three voters per shard took more than 90 s. The log shows moves finishing until the end | None for this run. Two later commits speed up such moves |
 | Churn seed 8110009 at 06dfb7a with S3, load average 240 | No attempt at a backup succeeded in 180 s. The last one spanned a rebuild of the directory, which the command refuses, and the workload made one about every 12 s. The other errors were not saved. The history was not checked | `backup.md` and `guarantees.md` did not mention this refusal, and now do |
+| Churn seed 8140011 at de7e26d, six nodes on two cores | The same error of a backup, to a directory | **None.** The test depends on one backup fitting between two rebuilds. Since a rebuild no longer moves a deleted turbine, the refusal may be needless without a forced recovery |
 | Seed 8110002 of the new test | Its setup wrote without the cluster's certificate | Fixed in the test; the seed then passed |
