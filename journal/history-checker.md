@@ -326,6 +326,7 @@ Five more are planted by a proxy in `TestIrregularLinesFindPlantedBugs`.
 | Mutants follow the source, and four were added; Spin has two more models | Stricter |
 | Plain statements in the tests of the WAL and the simulation | Yes. One rewrite in `tasks_test.go` reuses the variable `isResumed`, which changes no assertion |
 | `TestFailureInMidStreamAbortsResponse` runs under the race detector again | Stricter |
+| 69d2368: the model of a query bottleneck is deterministic | Yes. One bound stays at 85% and the other rose to 95%. Two constants of the server changed to meet them |
 | 815c5cf, by this reviewer: the consensus tests' `stop` waits for the new timeout if the holder is itself stopping | Looser in that case, since the timeout changed on purpose. Another model read it |
 
 A further model read the remaining changes:
@@ -342,12 +343,43 @@ A further model read the remaining changes:
 
 ### Failures
 
-No run showed a wrong answer, a lost or doubled reading, a data race or a crash. Five runs failed for other reasons, and their histories were not checked.
+No run showed a wrong answer, a lost or doubled reading, a data race or a crash. Seven runs failed for other reasons, and their histories were not checked.
 
 | Run | Cause | Change |
 |---|---|---|
 | **Churn seed 8140017 at de7e26d, six nodes on two cores: after a clean reboot beside a dead peer, a node stayed recovering** | By reading, not proved for this run: the poll at the shutdown and the handover of the token had 300 ms each. A peer that answers later gets no token, and the replica then awaits the dead one | 815c5cf gives a holder 1.2 s for each. `TestTokenIsLeftWithASlowPeer` fails without that. A stop with all peers down takes 0.9 s longer, and a still slower peer has the same effect, which the manual now says |
+| **The same seed at 815c5cf,** on the same kind of machine | It passed the clean reboot and all other faults. The dashboards' closing reads then got 503 for overload until the timeout of 90 s, while the other workloads still ran at a load average of 18 | **None.** Whether the query limits of 0.3.0 would have served them is not known |
+| Seed 8160009 at 815c5cf, six nodes on two cores | The run's own limit of 10 minutes ended it while the checker was computing | None |
 | Seed 8110005 at 06dfb7a: six servers built with the race detector, load average 135 on 20 cores | After a forced recovery, three voters per shard took more than 90 s. The log shows moves finishing until the end | None for this run. Two later commits speed up such moves |
 | Churn seed 8110009 at 06dfb7a with S3, load average 240 | No attempt at a backup succeeded in 180 s. The last one spanned a rebuild of the directory, which the command refuses, and the workload made one about every 12 s. The other errors were not saved. The history was not checked | `backup.md` and `guarantees.md` did not mention this refusal, and now do |
 | Churn seed 8140011 at de7e26d, six nodes on two cores | The same error of a backup, to a directory | **None.** The test depends on one backup fitting between two rebuilds. Since a rebuild no longer moves a deleted turbine, the refusal may be needless without a forced recovery |
 | Seed 8110002 of the new test | Its setup wrote without the cluster's certificate | Fixed in the test; the seed then passed |
+
+### Counts
+
+The server's code last changed at 815c5cf. After de7e26d, only the shutdown timeouts, two constants of the query limits, a wake-up for TLS frames and the delay of route prefetches changed.
+The runs on separate machines had the setup of the fourth review, for 13 minutes each. Answers are those of `test/dashboard` and `test/irregular` that were compared with their models. Only complete checks are counted.
+
+| Commit | Where | Histories | Operations | Answers | Result |
+|---|---|---|---|---|---|
+| fb96825 | Three machines, with 3 power losses | 2 | | | No violation, and equal digests |
+| 4e20ed7 to 28596f7 | One machine; one seed each with S3, the race detector, and without AVX-512 | 9 | | | Passed; three more failed, see above |
+| de7e26d | One machine, one seed with S3 | 10 | 461,152 | 66,500 | All passed |
+| de7e26d | A whole cluster on a 2-core machine | 20 | 1,016,290 | 95,914 | Passed; two more failed, and two were stopped to free their machines |
+| de7e26d | Six machines | 6 | 323,313 | 185,453 | No violation, and equal digests |
+| 815c5cf | Six machines. For their first 140 s the nodes lacked the two constants | 6 | 331,553 | 149,270 | No violation, and equal digests |
+| 815c5cf | A whole cluster on a 2-core machine | 7 | 387,473 | 30,932 | Passed; two more failed |
+
+[The hour of load](long-runs.md#one-hour-at-de7e26d) had further histories. The simulation passed 1,500 new seeds with the change of 815c5cf.
+
+| Faults on six machines | de7e26d | 815c5cf |
+|---|---|---|
+| Power loss with unsynced writes dropped: one machine; all six | 2; 3 | 2; 4 |
+| Partitions, two of them one-way; a slow and lossy link; a slow disk | 5; 1; 1 | 5; 1; 1 |
+| Kills, pauses, stops and reboots | 33 | 27 |
+| Erased disks; old disks | 3; 4 | 6; 7 |
+| Drains; changes of a group | 6; 748 | 6; 625 |
+| Rebuilds of the directory; raised floors | 58; 105 | 64; 96 |
+
+In each run, one power loss of all six fell into a partition and also removed the witnesses. No node found its WAL behind its witness more often than its disk was erased or replaced.
+Separate machines ran without TLS. Splits, upgrades and faults of the S3 server were not part of these runs, and no check confirms that an answer was compressed.
