@@ -53,3 +53,35 @@ Goroutines stepped up at the first pause, in minute 22, and then did not grow; i
 **The step in goroutines** was reproduced with one pause at 10 M/s: 194 before it and 388 afterwards, of which 139 and 325 waited for a client's next request. While writes stall, an open-loop client opens a connection for each
 new batch, and the benchmark's client never closed one. The server does after 10 minutes, and the soak's faults came more often. It is no leak: each connection is charged to the memory budget, and idle ones are closed first when that is short.
 The benchmark's client now closes a connection after 30 s without use.
+
+## One hour at de7e26d
+
+A model ran it once, after a rehearsal of 150 s. Four small changes to the server followed: the timeouts for shutdown tokens, two constants of the query limits, a wake-up for TLS frames and the delay of route prefetches.
+
+Three 4-core machines served, half the size of the earlier runs', and one 8-core machine generated. Two processes shared `tidy` with batch IDs: one through the Go client, and one as **line protocol, which had failed twice before.**
+Together they sent 4.1 M/s with a 10 s burst to 10 M/s every 2 minutes, and ran 200 dashboards. The 35 faults of up to 60 s were 9 kills, 8 reboots, 7 pauses, 4 erased disks, 3 clean reboots, 2 stops and 2 old disks.
+With other machines, protocols and faults, the figures are not comparable with those above. Line protocol at the whole rate was not tried.
+
+| | |
+|---|---|
+| Data check, in 81 s | 16.1 billion readings; no mismatch in the count and sum of every series, or in 12 million readings compared one by one. No server crashed |
+| `historycheck`, throughout | 9 histories: 468,637 operations, and 379,252 answers compared with the models. No violation |
+| Acknowledgment p50; p99; p99.9; worst, Go client | 32 ms; 128 ms; 735 ms; 4.2 s |
+| The same, line protocol | 34 ms; 212 ms; 5.1 s; 5.2 s. No attempt got 503; 3,930 timed out or lost their connection |
+| Dashboards | 4% failed, nearly all in the Go client's process. The p50 was 13 to 25 ms for latest values and raw hours; the p99 was 24 to 39 s, about the length of a pause |
+| Readings per server CPU second | 1.63 M, on 2.8 cores. That includes 17 GiB of segments for catch-up, and the checker's load |
+
+| Per node, median / peak of samples 5 s apart | Minutes 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| Memory, GB | 1.9 / 2.4 | 2.2 / 2.7 | 2.1 / 3.2 | 2.5 / 3.3 | 2.5 / 3.3 | 2.3 / 3.3 |
+| WAL, GB | 1.38 / 1.51 | 1.51 / 1.51 | 1.51 / 1.51 | 1.51 / 1.51 | 1.51 / 1.51 | 1.51 / 1.51 |
+| Goroutines | 123 / 326 | 153 / 1,264 | 141 / 1,566 | 162 / 1,700 | 157 / 676 | 133 / 294 |
+| Replicas with a merge due | 1 / 7 | 2 / 15 | 2 / 11 | 2 / 19 | 2 / 37 | 3 / 22 |
+| Files | 879 / 1,554 | 1,874 / 2,076 | 1,906 / 2,003 | 1,990 / 2,146 | 2,029 / 2,271 | 2,310 / 2,447 |
+| Segments, GB | 0.5 / 1.1 | 1.6 / 2.1 | 2.7 / 3.1 | 3.6 / 4.2 | 4.6 / 5.2 | 5.7 / 6.2 |
+
+Memory, the WAL and goroutines stayed level. The peaks of goroutines fall into the intervals with pauses, and no step remains after one. The median backlog rose from 2 to 3; the benchmark's own samples, taken each second, peaked at 100.
+**The file count did not stay level:** it grew by 23% from the second interval to the last, most of that in the last, while the data grew 3.5 times. Which files those were was not recorded.
+No process lived for more than 20 minutes, so a slow leak would not have shown.
+
+Nearly all acknowledgments above 4 s were line protocol sent to a paused node, which the client retries after its timeout of 5 s. The Go client's worst seconds came just after a pause that ended at the close of a burst.
