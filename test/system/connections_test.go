@@ -137,6 +137,8 @@ func (c *rawClient) runConnection() error {
 
 // TestConnectionsThatStallAndEndAnywhere runs under load, so that the nodes poll their clients at intervals and reuse descriptors quickly.
 func TestConnectionsThatStallAndEndAnywhere(t *testing.T) {
+	// The workload's operations come at a fixed rate, and a fast machine would end before there are enough to check.
+	const minDuration = 10 * time.Second
 	t.Parallel()
 	for _, usesTLS := range []bool{false, true} {
 		t.Run(fmt.Sprint("TLS=", usesTLS), func(t *testing.T) {
@@ -150,7 +152,7 @@ func TestConnectionsThatStallAndEndAnywhere(t *testing.T) {
 			for index := range uint64(32) {
 				c := &rawClient{cluster: cluster, random: rand.New(rand.NewPCG(seed, index)), name: fmt.Sprint("raw", index), comparedCount: &comparedCount}
 				clients.Go(func() {
-					for range connectionCount {
+					for count := 0; count < connectionCount || w.recorder.Now() < minDuration; count++ {
 						err := c.runConnection()
 						if err != nil {
 							t.Error(err)
