@@ -326,6 +326,7 @@ Five more are planted by a proxy in `TestIrregularLinesFindPlantedBugs`.
 | Mutants follow the source, and four were added; Spin has two more models | Stricter |
 | Plain statements in the tests of the WAL and the simulation | Yes. One rewrite in `tasks_test.go` reuses the variable `isResumed`, which changes no assertion |
 | `TestFailureInMidStreamAbortsResponse` runs under the race detector again | Stricter |
+| The test of connections runs for at least 10 s, since a fast machine ended it with too few operations to check | Stricter. Its assertions and its least number of connections are unchanged |
 | 69d2368: the model of a query bottleneck is deterministic | Yes. One bound stays at 85% and the other rose to 95%. Two constants of the server changed to meet them |
 | 815c5cf, by this reviewer: the consensus tests' `stop` waits for the new timeout if the holder is itself stopping | Looser in that case, since the timeout changed on purpose. Another model read it |
 

@@ -84,4 +84,6 @@ Memory, the WAL and goroutines stayed level. The peaks of goroutines fall into t
 **The file count did not stay level:** it grew by 23% from the second interval to the last, most of that in the last, while the data grew 3.5 times. Which files those were was not recorded.
 No process lived for more than 20 minutes, so a slow leak would not have shown.
 
-Nearly all acknowledgments above 4 s were line protocol sent to a paused node, which the client retries after its timeout of 5 s. The Go client's worst seconds came just after a pause that ended at the close of a burst.
+Nearly all acknowledgments above 4 s were line protocol sent to a paused node, which the client retries after its timeout of 5 s. The Go client's worst seconds came about 10 s after a pause of 30 s that had covered a burst.
+
+The data check used leader reads. `sensorlog verify` was stopped after 190 s without a result, so the replicas were not compared with each other.
