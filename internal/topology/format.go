@@ -11,8 +11,9 @@ const (
 	Format1 FormatVersion = 1
 	Format2 FormatVersion = 2
 	Format3 FormatVersion = 3
+	Format4 FormatVersion = 4
 	// NewestFormat is the greatest version that this program supports.
-	NewestFormat = Format3
+	NewestFormat = Format4
 )
 
 // ClusterFormat is one node's copy of the cluster's format version, which only increases. It is safe for
