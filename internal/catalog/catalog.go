@@ -47,7 +47,8 @@ type index struct {
 	fields     fieldRuns
 
 	fieldNames    dictionary
-	sourcesByName postings // Slots, like all postings of sources.
+	nameHashes    vector[uint64] // The row.HashName of each of fieldNames.
+	sourcesByName postings       // Slots, like all postings of sources.
 
 	wideFields       dictionary // Slot and name ID.
 	wideFieldIndexes vector[row.FieldIndex]
@@ -247,7 +248,7 @@ func (x *index) pairValue(pair uint32) string { return x.labelPairs.stringOf(pai
 // SizeBytes returns the memory of the definitions. That of dropped ones counts until a Compaction.
 func (c *Catalog) SizeBytes() int64 {
 	return c.sourceKeys.sizeBytes() + c.sourceIDs.sizeBytes() + c.fields.sizeBytes() +
-		c.fieldNames.sizeBytes() + c.sourcesByName.sizeBytes() + c.wideFields.sizeBytes() + c.wideFieldIndexes.sizeBytes() +
+		c.fieldNames.sizeBytes() + c.nameHashes.sizeBytes() + c.sourcesByName.sizeBytes() + c.wideFields.sizeBytes() + c.wideFieldIndexes.sizeBytes() +
 		c.labelNames.sizeBytes() + c.labelPairs.sizeBytes() + c.pairsByLabel.sizeBytes() + c.sourcesByPair.sizeBytes() +
 		16*int64(len(c.dropped))
 }
@@ -259,7 +260,7 @@ func EstimateSourceBytes(key []byte) int64 { return 128 + 2*int64(len(key)) }
 func (c *Catalog) EstimateFieldBytes(name []byte, field int) int64 {
 	sizeBytes := int64(16)
 	if _, isNameKnown := c.fieldNames.lookup(name); !isNameKnown {
-		sizeBytes += 48 + int64(len(name))
+		sizeBytes += 60 + int64(len(name))
 	}
 	if field >= scannedFieldCount {
 		sizeBytes += 40

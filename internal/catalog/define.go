@@ -131,6 +131,7 @@ func (x *index) defineName(name []byte) uint32 {
 	if !found {
 		x.sourcesByName.addList()
 		x.pendingIndexes = append(x.pendingIndexes, 0)
+		x.nameHashes.appendItem(row.HashName(name))
 		nameID = x.fieldNames.insert(name)
 	}
 	return nameID

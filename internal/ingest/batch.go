@@ -65,8 +65,9 @@ type rowRecord struct {
 	sizeBytes    uint32
 	line         uint32
 	readingCount uint32
-	hashIndex    int32 // The index in batch.namedHashes, or -1 for a numbered row.
-	next         int32 // The next record of the same destination, or -1.
+	hashIndex    int32            // The index in batch.namedHashes, or -1 for a numbered row.
+	next         int32            // The next record of the same destination, or -1.
+	nameChecksum row.NameChecksum // Zero for a named row.
 }
 
 var (

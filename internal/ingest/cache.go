@@ -38,6 +38,7 @@ func (n namespace) hashSource(spelling []byte) sourceHash {
 type cachedSource struct {
 	layout      *layout // Nil if the source is not cached.
 	id          row.SourceID
+	keyHash     uint64 // The row.HashName of the source key.
 	destination sharding.Destination
 	epoch       sharding.Epoch
 }
@@ -46,6 +47,7 @@ type cachedSource struct {
 // order. So a reader may pair an old epoch with new IDs, which the leader refuses, but never the reverse.
 type cacheEntry struct {
 	hash     sourceHash
+	keyHash  uint64
 	location atomic.Uint64 // Generation, shard (16 bits each) and epoch.
 	target   atomic.Uint64 // Source ID and layout ID.
 }
@@ -161,7 +163,7 @@ func (c *sourceCache) readSource(number entryNumber) cachedSource {
 	entry := c.locateEntry(number)
 	destination, epoch := decodeLocation(entry.location.Load())
 	target := entry.target.Load()
-	return cachedSource{layout: (*c.layouts.Load())[uint32(target)].Load(), id: row.SourceID(target >> 32), destination: destination, epoch: epoch}
+	return cachedSource{layout: (*c.layouts.Load())[uint32(target)].Load(), id: row.SourceID(target >> 32), keyHash: entry.keyHash, destination: destination, epoch: epoch}
 }
 
 func decodeLocation(location uint64) (sharding.Destination, sharding.Epoch) {
@@ -187,6 +189,7 @@ func (c *sourceCache) storeSource(number entryNumber, hash sourceHash, source ca
 	}
 	entry := c.locateEntry(number)
 	entry.hash = hash
+	entry.keyHash = source.keyHash
 	entry.target.Store(target)
 	entry.location.Store(location)
 	c.lastNumber.Store(uint32(number))
@@ -216,10 +219,11 @@ func (c *sourceCache) acquireLayout(merged *mergedFields) *layout {
 	shared := c.layoutsByHash[hash]
 	if shared == nil {
 		shared = &layout{
-			dictionary: c.acquireDictionary(merged),
-			indexes:    append([]row.FieldIndex(nil), merged.indexes...),
-			id:         c.layoutCount,
-			hash:       hash,
+			dictionary:  c.acquireDictionary(merged),
+			indexes:     append([]row.FieldIndex(nil), merged.indexes...),
+			sortedSlots: sortSlots(merged.indexes),
+			id:          c.layoutCount,
+			hash:        hash,
 		}
 		shared.nameList = shared.dictionary.nameList
 		c.layoutsByHash[hash] = shared

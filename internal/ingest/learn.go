@@ -104,7 +104,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 	}
 	if len(c.merger.nodes) > knownCount {
 		merged := c.acquireOrderedLayout(rows)
-		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, destination: first.destination, epoch: first.epoch})
+		c.storeSource(number, first.hash, cachedSource{layout: merged, id: first.source, keyHash: row.HashName(first.key), destination: first.destination, epoch: first.epoch})
 		if number == 0 {
 			c.appendKey(first.key)
 		}

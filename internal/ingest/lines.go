@@ -161,7 +161,7 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 		p.batch.fragmentCount++
 	}
 	row.PutHeader(scan.output[len(rows):], source.id, timestamp)
-	p.batch.addRow(scan.output, source.destinationIndex, p.line, scan.fieldCount)
+	p.batch.addNumberedRow(scan.output, source, p.line, scan.fieldCount)
 	return newline, true
 }
 

@@ -18,6 +18,7 @@ type foundSource struct {
 	layout           *layout // Nil if the source is not cached, or not valid in this batch.
 	id               row.SourceID
 	destinationIndex destinationIndex
+	keyHash          uint64
 }
 
 // sourceLookup finds the sources of a round of lines. The caller sets hashes, and findSources sets sources.
@@ -70,7 +71,7 @@ func (b *batch) findSources(count int) {
 			destination = b.useLocation(location)
 		}
 		if destination != noDestination {
-			*source = foundSource{layout: layouts[uint32(target)].Load(), id: row.SourceID(target >> 32), destinationIndex: destination}
+			*source = foundSource{layout: layouts[uint32(target)].Load(), id: row.SourceID(target >> 32), destinationIndex: destination, keyHash: entry.keyHash}
 		}
 	}
 }

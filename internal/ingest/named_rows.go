@@ -6,7 +6,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
 
-// A deletion can drop a series whose IDs are cached. Its leader then refuses the part, whose text is gone by then.
+// A deletion can drop a series whose IDs are cached, and a shard can lose it. Its leader then refuses the part, whose text is gone by then.
 // So the cache keeps enough to turn numbered rows back into named ones, and the client notices nothing.
 
 const keyChunkBytes = 32 << 10
@@ -23,14 +23,31 @@ func (c *sourceCache) appendKey(key []byte) {
 	c.keys[last] = wire.AppendBytes(c.keys[last], key)
 }
 
-// sourceNames are the cached names of one source.
-type sourceNames struct {
-	key    []byte
-	fields map[row.FieldIndex]string
+// sourceNames are the cached field names of one source ID, by source key.
+// An ID has several keys if its shard has lost entries and then assigned it again.
+type sourceNames map[string]map[row.FieldIndex]string
+
+// appendNamedRow appends the named form of a numbered row, and reports whether s has the names with the expected checksum.
+func (s sourceNames) appendNamedRow(dst []byte, numbered row.Row, expected row.NameChecksum) (extended []byte, isFound bool) {
+	var fields []row.NamedField
+	for key, names := range s {
+		sourceHash := row.HashSource(numbered.Source(), row.HashName([]byte(key)))
+		var actual row.NameChecksum
+		fields = fields[:0]
+		for cursor := numbered.Values(); cursor.Next(); {
+			name := names[cursor.Field]
+			actual += sourceHash.ChecksumField(cursor.Field, row.HashName([]byte(name)))
+			fields = append(fields, row.NamedField{Name: name, Value: cursor.Value})
+		}
+		if actual == expected {
+			return row.AppendNamedRow(dst, []byte(key), numbered.Timestamp(), fields...), true
+		}
+	}
+	return dst, false
 }
 
 // findNames fills in the sources of a destination from all their spellings. It scans the whole cache.
-func (c *sourceCache) findNames(state *destinationState, sources map[row.SourceID]*sourceNames) {
+func (c *sourceCache) findNames(state *destinationState, sources map[row.SourceID]sourceNames) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var number entryNumber
@@ -42,10 +59,13 @@ func (c *sourceCache) findNames(state *destinationState, sources map[row.SourceI
 			if cached.destination != state.Destination || cached.epoch != state.epoch || sources[cached.id] == nil {
 				continue
 			}
-			names := sources[cached.id]
-			names.key = key
+			names := sources[cached.id][string(key)]
+			if names == nil {
+				names = map[row.FieldIndex]string{}
+				sources[cached.id][string(key)] = names
+			}
 			for slot, field := range cached.layout.indexes {
-				names.fields[field] = unescapeName(cached.layout.dictionary.name(slot))
+				names[field] = unescapeName(cached.layout.dictionary.name(slot))
 			}
 		}
 	}
@@ -66,35 +86,29 @@ func unescapeName(escaped []byte) string {
 
 // nameRows replaces the numbered rows of part with named ones, and reports whether the cache and the memory allow that.
 func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
-	sources := map[row.SourceID]*sourceNames{}
+	sources := map[row.SourceID]sourceNames{}
 	for rows := part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		if !current.Named() && sources[current.Source()] == nil {
-			sources[current.Source()] = &sourceNames{fields: map[row.FieldIndex]string{}}
+			sources[current.Source()] = sourceNames{}
 		}
 	}
 	b.cache.findNames(state, sources)
 
 	command := append([]byte(nil), part.Command[:row.BatchHeaderBytes]...)
-	var fields []row.NamedField
-	for rows := part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
+	for rows, next := part.Command[row.BatchHeaderBytes:], state.firstRecord; len(rows) > 0; next = b.records[next].next {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		chargedBytes := cap(command)
 		if current.Named() {
 			command = append(command, current...)
 		} else {
-			names := sources[current.Source()]
-			fields = fields[:0]
-			for cursor := current.Values(); cursor.Next(); {
-				name, isCached := names.fields[cursor.Field]
-				if !isCached {
-					return false
-				}
-				fields = append(fields, row.NamedField{Name: name, Value: cursor.Value})
+			var isFound bool
+			command, isFound = sources[current.Source()].appendNamedRow(command, current, b.records[next].nameChecksum)
+			if !isFound {
+				return false
 			}
-			command = row.AppendNamedRow(command, names.key, current.Timestamp(), fields...)
 		}
 		err := b.chargeBytes(int64(cap(command) - chargedBytes))
 		if err != nil || len(command) >= maxRowsBytes {

@@ -294,7 +294,7 @@ func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sou
 		}
 		output = row.AppendNumber(output, kind, payload)
 		row.PutHeader(output[len(b.rows):], source.id, timestamp)
-		b.addRow(output, source.destinationIndex, p.ordinal, 1)
+		b.addNumberedRow(output, source, p.ordinal, 1)
 		b.fragmentCount++
 		return nil
 	}

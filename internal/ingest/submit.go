@@ -65,6 +65,7 @@ func (b *batch) submitParts() error {
 	defer b.endSubmission()
 	var tally outcomeTally
 	for pending := b.parts; len(pending) > 0; {
+		b.setNameChecksums(pending)
 		b.attachOmissions(pending)
 		b.writeParts(pending)
 		detachOmissions(pending)

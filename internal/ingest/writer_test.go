@@ -358,7 +358,7 @@ func TestSourcesWithSparseLinesShareADictionary(t *testing.T) {
 func TestFullCacheStaysBoundedAndIsReplaced(t *testing.T) {
 	engine := &ingesttest.Engine{}
 	writer := newTestWriter(engine)
-	const limitBytes = 64 << 10
+	const limitBytes = 72 << 10
 	full := newSourceCache(limitBytes)
 	writer.cache.Store(full)
 	body := formatTurbineLines(20000, 1, 1)

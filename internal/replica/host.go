@@ -136,7 +136,7 @@ func (h *Host) initializeRouting() {
 		Node: h.options.Node, Incarnation: h.options.WAL.Incarnation, Send: h.env.Send,
 		HandleUnsent: func(attempt frame.Attempt) { h.router.HandleUnsent(attempt) },
 	})
-	h.router = routing.NewRouter(routing.Options{Outbox: h.outbox, FirstRequestID: h.options.Random.Uint64(), FindLocalReplica: h.findLocalRoute})
+	h.router = routing.NewRouter(routing.Options{Outbox: h.outbox, Format: h.options.Format, FirstRequestID: h.options.Random.Uint64(), FindLocalReplica: h.findLocalRoute})
 	h.router.SetPlacement(h.options.Placement)
 	h.scheduler = batching.NewScheduler(h.options.MaxBatchDelay)
 	h.proposalSequences = map[uint64]uint64{}

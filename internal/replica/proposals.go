@@ -188,10 +188,10 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 		return
 	}
 	if err == nil {
-		err = g.store.CheckIDs(header, rows, g.deletions.pendingDrops)
+		err = g.store.CheckIDs(header, rows, p.NameChecksum, g.deletions.pendingDrops)
 	}
 	switch {
-	case errors.Is(err, store.ErrDroppedSeries):
+	case errors.Is(err, store.ErrDroppedSeries), errors.Is(err, store.ErrStaleIDs) && (p.NameChecksum != 0 || !header.Untrusted):
 		h.answer(g, p, Dropped, nil)
 	case err != nil:
 		h.answer(g, p, Invalid, []byte(err.Error()))

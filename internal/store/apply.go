@@ -31,13 +31,17 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 		rows, resolution = s.resolveNames(rows)
 	}
 	s.mutex.Lock()
-	s.active.addRows(rows, s.catalog.Load(), s.floors.Readings)
+	undefinedCount := s.active.addRows(rows, s.catalog.Load(), s.floors.Readings)
 	if header.HasID {
 		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
 		omissionCount := s.active.batches.addOmissions(header.Key, row.ParseOmissions(command).Fingerprints)
 		s.active.sizeBytes += batchOverheadBytes * int64(1+omissionCount)
 	}
 	s.mutex.Unlock()
+	if undefinedCount > 0 { // Only a leader before 0.5.0 appends them.
+		s.shared.malformedBatches.Add(1)
+		s.shared.options.Logger.Error("skipped rows with undefined source IDs", "directory", s.directory, "index", index, "rows", undefinedCount)
+	}
 	return resolution
 }
 

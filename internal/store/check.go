@@ -13,19 +13,22 @@ import (
 // ErrDroppedSeries refuses a batch with the ID of a series that a deletion has dropped. It can be sent again with names.
 var ErrDroppedSeries = errors.New("a deletion has removed the series of a cached ID")
 
+// ErrStaleIDs refuses a batch whose IDs are from entries that the shard has lost. It can be sent again with names.
+var ErrStaleIDs = errors.New("the cached IDs do not name the sender's series")
+
 // SeriesBudget is what the new series of a batch may take.
 type SeriesBudget struct {
 	SeriesCount int
 	SizeBytes   int64
 }
 
-// CheckIDs examines a well-formed batch before the leader appends it. It returns ErrDroppedSeries if a numbered row has
-// a series that is dropped or in pendingDrops, and another error if the batch is untrusted and uses an undefined ID.
-func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, pendingDrops series.Set) error {
+// CheckIDs examines a well-formed batch before the leader appends it, so that Apply stores every row under the series
+// that its sender means. It returns ErrDroppedSeries if a numbered row has a series that is dropped or in pendingDrops,
+// and ErrStaleIDs if an ID is undefined or the names do not match expected, which is zero if the sender has stated none.
+func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, expected row.NameChecksum, pendingDrops series.Set) error {
 	names := s.catalog.Load()
-	if !header.Untrusted && len(names.Dropped()) == 0 && len(pendingDrops) == 0 {
-		return nil
-	}
+	hasDrops := len(names.Dropped()) > 0 || len(pendingDrops) > 0
+	var actual row.NameChecksum
 	for ordinal := 0; len(rows) > 0; ordinal++ {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
@@ -33,14 +36,18 @@ func (s *Store) CheckIDs(header row.BatchHeader, rows []byte, pendingDrops serie
 		case encoded.Named() && !header.HasNamedRows:
 			return fmt.Errorf("row %d is named, but the batch header declares no named rows", ordinal)
 		case encoded.Named():
-		case hasSeriesOf(encoded, names.Dropped()) || hasSeriesOf(encoded, pendingDrops):
+		case hasDrops && (hasSeriesOf(encoded, names.Dropped()) || hasSeriesOf(encoded, pendingDrops)):
 			return ErrDroppedSeries
-		case !header.Untrusted:
-		case uint32(encoded.Source()) >= names.Mark().Sources:
-			return fmt.Errorf("row %d has the undefined source ID %d", ordinal, encoded.Source())
-		case encoded.FieldLimit() > names.FieldCount(encoded.Source()):
-			return fmt.Errorf("row %d has the undefined field index %d of source %d", ordinal, encoded.FieldLimit()-1, encoded.Source())
+		default:
+			checksum, isDefined := names.ChecksumRow(encoded)
+			if !isDefined {
+				return fmt.Errorf("%w: row %d has an undefined source ID (%d) or field index", ErrStaleIDs, ordinal, encoded.Source())
+			}
+			actual += checksum
 		}
+	}
+	if expected != 0 && actual != expected {
+		return fmt.Errorf("%w: their names have the checksum %x, expected %x", ErrStaleIDs, actual, expected)
 	}
 	return nil
 }

@@ -82,8 +82,9 @@ func newMemtable(first topology.LogIndex, startMark catalog.Mark) *memtable {
 	}
 }
 
-// addRows indexes numbered rows. It skips those of undefined sources and those below floor.
-func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
+// addRows indexes numbered rows. It skips those below floor, and skips and counts those without a defined source.
+// A leader appends neither; see CheckIDs and FindExpiredRows.
+func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) (undefinedCount int) {
 	*m.commands.extend(m.commandCount) = rows
 	rowCount := m.rowCount
 	times := m.times
@@ -96,7 +97,11 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 		if uint32(source) >= m.sourceLimit {
 			m.sourceLimit = names.Mark().Sources
 		}
-		if encoded.Named() || uint32(source) >= m.sourceLimit || timestamp < floor {
+		if encoded.Named() || uint32(source) >= m.sourceLimit {
+			undefinedCount++
+			continue
+		}
+		if timestamp < floor {
 			continue
 		}
 		rowCount++
@@ -123,6 +128,7 @@ func (m *memtable) addRows(rows []byte, names *catalog.Catalog, floor int64) {
 	}
 	m.sizeBytes += int64(len(rows)) + commandOverheadBytes + int64(rowCount-m.rowCount)*rowOverheadBytes
 	m.commandCount, m.rowCount, m.times = m.commandCount+1, rowCount, times
+	return undefinedCount
 }
 
 // prefetchSlots starts to load what addRows touches for rows, which are not checked yet.

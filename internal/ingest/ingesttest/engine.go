@@ -41,8 +41,10 @@ type shard struct {
 }
 
 type source struct {
-	indexes map[string]row.FieldIndex
-	series  []string
+	indexes    map[string]row.FieldIndex
+	series     []string
+	hash       row.SourceHash
+	nameHashes []uint64
 }
 
 // PendingWriteBytes returns 0, so admission never waits for this engine.
@@ -77,6 +79,13 @@ func (e *Engine) ChangeEpoch() {
 	e.shards = nil
 }
 
+// RollBackIDs is ChangeEpoch in the same epoch, as after a loss that nobody has noticed.
+func (e *Engine) RollBackIDs() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.shards = nil
+}
+
 // Write implements ingest.Engine.
 func (e *Engine) Write(parts []replica.Part, _ time.Time, backfill bool) {
 	for index := range parts {
@@ -105,6 +114,10 @@ func (e *Engine) applyPart(part *replica.Part) {
 	part.Outcome = replica.Committed
 	if header.Epoch != e.epoch {
 		part.Outcome = replica.StaleEpoch
+		return
+	}
+	if part.NameChecksum != 0 && part.NameChecksum != target.checksumNames(rows) {
+		part.Outcome = replica.Dropped
 		return
 	}
 	part.RefusedRows, err = target.checkRows(rows, e.SeriesLimit)
@@ -170,6 +183,25 @@ func (s *shard) checkRows(rows []byte, seriesLimit int) (refusedRows []int, err 
 	return refusedRows, nil
 }
 
+// checksumNames returns 0 if an ID is not defined.
+func (s *shard) checksumNames(rows []byte) (checksum row.NameChecksum) {
+	for len(rows) > 0 {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if current.Named() {
+			continue
+		}
+		if id := int(current.Source()); id >= len(s.sources) || current.FieldLimit() > len(s.sources[id].series) {
+			return 0
+		}
+		defined := s.sources[current.Source()]
+		for field := range current.Fields() {
+			checksum += defined.hash.ChecksumField(field, defined.nameHashes[field])
+		}
+	}
+	return checksum
+}
+
 func (s *source) hasField(name []byte) bool {
 	_, found := s.indexes[string(name)]
 	return found
@@ -199,7 +231,7 @@ func (s *shard) defineNames(named row.Row) (id row.SourceID, fields []row.FieldI
 	if !found {
 		id = row.SourceID(len(s.sources))
 		s.sourceIDs[string(key)] = id
-		s.sources = append(s.sources, &source{indexes: map[string]row.FieldIndex{}})
+		s.sources = append(s.sources, &source{indexes: map[string]row.FieldIndex{}, hash: row.HashSource(id, row.HashName(key))})
 	}
 	defined := s.sources[id]
 	for len(names) > 0 {
@@ -208,6 +240,7 @@ func (s *shard) defineNames(named row.Row) (id row.SourceID, fields []row.FieldI
 		if !defined.hasField(name) {
 			defined.indexes[string(name)] = row.FieldIndex(len(defined.series))
 			defined.series = append(defined.series, FormatSeries(name, key))
+			defined.nameHashes = append(defined.nameHashes, row.HashName(name))
 			s.seriesCount++
 		}
 		fields = append(fields, defined.indexes[string(name)])

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -105,10 +106,27 @@ type Proposal struct {
 	// IsResend means that an earlier attempt may be in the log, after SearchAfter.
 	IsResend, IsBackfill bool
 	SearchAfter          topology.LogIndex
+	// NameChecksum describes the command's numbered rows. Any value but zero needs format version 4.
+	NameChecksum row.NameChecksum
 }
 
+// The flags in the second byte of a proposal.
+const (
+	flagIsBackfill = 1 << iota
+	flagHasNameChecksum
+)
+
 func (p *Proposal) append(dst, command []byte) []byte {
-	dst = wire.AppendBool(wire.AppendBool(dst, p.IsResend), p.IsBackfill)
+	var flags byte
+	if p.IsBackfill {
+		flags = flagIsBackfill
+	}
+	dst = wire.AppendBool(dst, p.IsResend)
+	if p.NameChecksum == 0 {
+		dst = append(dst, flags)
+	} else {
+		dst = binary.LittleEndian.AppendUint64(append(dst, flags|flagHasNameChecksum), uint64(p.NameChecksum))
+	}
 	dst = wire.AppendUvarints(dst, p.Number, uint64(p.Term), uint64(p.SearchAfter), uint64(RequestIDBytes+len(command)))
 	return append(binary.LittleEndian.AppendUint64(dst, p.RequestID), command...)
 }
@@ -116,7 +134,11 @@ func (p *Proposal) append(dst, command []byte) []byte {
 // DecodeProposal reads the body of a KindProposal record. entryData is the request ID followed by the command.
 func DecodeProposal(decoder *wire.Decoder) (p Proposal, entryData []byte) {
 	p.IsResend = decoder.Bool()
-	p.IsBackfill = decoder.Bool()
+	flags := decoder.Byte()
+	p.IsBackfill = flags&flagIsBackfill != 0
+	if flags&flagHasNameChecksum != 0 {
+		p.NameChecksum = row.NameChecksum(decoder.Uint64())
+	}
 	p.Number = decoder.Uvarint()
 	p.Term = topology.Term(decoder.Uvarint())
 	p.SearchAfter = topology.LogIndex(decoder.Uvarint())

@@ -26,7 +26,7 @@ const (
 	SeriesLimit // Some rows would exceed the series limit.
 	Invalid     // The command is malformed.
 	Expired     // Some rows are older than the retention floor.
-	Dropped     // A deletion has dropped the series of one of its cached IDs.
+	Dropped     // One of its cached IDs no longer names the sender's series, after a deletion or a loss of entries.
 	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows.
 )
 

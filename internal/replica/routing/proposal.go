@@ -128,9 +128,11 @@ func (r *Router) sendAttempt(p *proposal) {
 	p.term = route.Term
 	p.incarnation = r.senders[route.Leader].incarnation
 	p.isInFlight = true
-	r.options.Outbox.AddProposal(route.Leader, shard, &frame.Proposal{
-		Attempt: p.attempt, Term: p.term, IsResend: p.isUncertain, IsBackfill: p.write.IsBackfill, SearchAfter: p.searchAfter,
-	}, p.part.Command)
+	sent := frame.Proposal{Attempt: p.attempt, Term: p.term, IsResend: p.isUncertain, IsBackfill: p.write.IsBackfill, SearchAfter: p.searchAfter}
+	if r.options.Format.Allows(topology.Format4) {
+		sent.NameChecksum = p.part.NameChecksum
+	}
+	r.options.Outbox.AddProposal(route.Leader, shard, &sent, p.part.Command)
 }
 
 // HandleUnsent notes that the frame with this attempt never left the node.
@@ -194,7 +196,7 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 	case frame.StaleEpoch:
 		r.refuse(p, frame.StaleEpoch, "the shard epoch has changed")
 	case frame.Dropped:
-		r.refuse(p, frame.Dropped, "a deletion has removed some of its series")
+		r.refuse(p, frame.Dropped, "a deletion or a loss of data has invalidated the cached IDs of its series")
 	case frame.SeriesLimit:
 		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
 		r.refuse(p, frame.SeriesLimit, "the series limit is reached")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -16,6 +17,8 @@ type Part struct {
 	Command []byte
 	// Term, if not zero, is the only leader term that may append the command.
 	Term topology.Term
+	// NameChecksum, if not zero, is that of the numbered rows in Command. Other names on the leader cause the outcome Dropped.
+	NameChecksum row.NameChecksum
 
 	Outcome frame.Outcome
 	Reason  string
@@ -63,6 +66,8 @@ func (w *Write) SizeBytes() (sizeBytes int) {
 // Options configures a Router.
 type Options struct {
 	Outbox *frame.Outbox
+	// Format is the cluster's. Nil means the newest.
+	Format *topology.ClusterFormat
 	// FirstRequestID must be random, so that the request IDs of different processes do not meet.
 	FirstRequestID uint64
 	// FindLocalReplica returns the state of this node's replica of shard, if it has one.
@@ -151,7 +156,7 @@ func (r *Router) Hold(write *Write) {
 	r.recordDeadline(write.Deadline)
 	for i := range write.Parts {
 		part := &write.Parts[i]
-		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term}
+		*part = Part{Shard: part.Shard, Command: part.Command, Term: part.Term, NameChecksum: part.NameChecksum}
 		write.proposals[i] = proposal{write: write, part: part, route: r.findRoute(part.Shard)}
 		r.proposals.add(&write.proposals[i])
 	}

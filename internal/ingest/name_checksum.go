@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// sortSlots returns the slots of indexes, ascending by field index.
+func sortSlots(indexes []row.FieldIndex) []uint32 {
+	slots := make([]uint32, len(indexes))
+	for slot := range slots {
+		slots[slot] = uint32(slot)
+	}
+	slices.SortFunc(slots, func(first, second uint32) int { return cmp.Compare(indexes[first], indexes[second]) })
+	return slots
+}
+
+// checksumRow returns the checksum of a numbered row that was built from s.
+func (s *foundSource) checksumRow(numbered row.Row) (checksum row.NameChecksum) {
+	known := s.layout
+	indexes := known.indexes
+	nameHashes := known.dictionary.nameHashes
+	sourceHash := row.HashSource(s.id, s.keyHash)
+	slot := 0
+	for field := range numbered.Fields() {
+		if slot >= len(indexes) || indexes[slot] != field {
+			slot = known.findFieldSlot(field)
+		}
+		checksum += sourceHash.ChecksumField(field, nameHashes[slot])
+		slot++
+	}
+	return checksum
+}
+
+// findFieldSlot returns the slot of one of l.indexes.
+func (l *layout) findFieldSlot(field row.FieldIndex) int {
+	position := int(field) // Unless the layout lacks a lower field index.
+	if position >= len(l.sortedSlots) || l.indexes[l.sortedSlots[position]] != field {
+		position, _ = slices.BinarySearchFunc(l.sortedSlots, field, func(slot uint32, field row.FieldIndex) int { return cmp.Compare(l.indexes[slot], field) })
+	}
+	return int(l.sortedSlots[position])
+}
+
+// addNumberedRow is addRow for a numbered row of source.
+func (b *batch) addNumberedRow(extended []byte, source *foundSource, line, readingCount int) {
+	checksum := source.checksumRow(extended[len(b.rows):])
+	b.addRow(extended, source.destinationIndex, line, readingCount)
+	b.records[len(b.records)-1].nameChecksum = checksum
+}
+
+// setNameChecksums gives each part the checksum of the numbered rows that it has now.
+func (b *batch) setNameChecksums(parts []replica.Part) {
+	for index := range parts {
+		part := &parts[index]
+		state := b.findState(part)
+		part.NameChecksum = 0
+		if state.namedRowCount == state.rowCount {
+			continue
+		}
+		next := state.firstRecord
+		for range state.rowCount {
+			part.NameChecksum += b.records[next].nameChecksum
+			next = b.records[next].next
+		}
+	}
+}
