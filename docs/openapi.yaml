@@ -701,6 +701,7 @@ components:
       required: [line, cause, message]
       properties:
         line: {type: integer, minimum: 1}
+        last_line: {type: integer, minimum: 2, description: The end of a line that has a string with newlines}
         cause: {type: string}
         message: {type: string}
         text: {type: string, description: The start of the line}

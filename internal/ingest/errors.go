@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,10 +59,12 @@ func newError(class ErrorClass, format string, arguments ...any) *Error {
 
 // InvalidLine describes a line, or a remote write series, that was not written.
 type InvalidLine struct {
-	Line    int    `json:"line"` // 1-based.
-	Cause   string `json:"cause"`
-	Message string `json:"message"`
-	Text    string `json:"text,omitempty"` // The start of the line.
+	Line int `json:"line"` // 1-based.
+	// LastLine is set if the line has a string with newlines, and could not be parsed.
+	LastLine int    `json:"last_line,omitempty"`
+	Cause    string `json:"cause"`
+	Message  string `json:"message"`
+	Text     string `json:"text,omitempty"` // The start of the line.
 }
 
 // cause is the reason for which a line is rejected.
@@ -97,7 +100,9 @@ const maxReportedTextBytes = 256
 
 // rejections collects the invalid lines of one request.
 type rejections struct {
-	invalidLines []InvalidLine
+	// hasTextLines is false for remote write, whose lines are series.
+	hasTextLines bool
+	invalidLines []InvalidLine // The first MaxReportedLines, ascending.
 	invalidCount int
 	countByCause [causeCount]int
 }
@@ -105,16 +110,24 @@ type rejections struct {
 func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {
 	r.invalidCount++
 	r.countByCause[problem.cause]++
-	if len(r.invalidLines) == MaxReportedLines {
+	// The directory and the shards refuse lines after the parser has, so they arrive in any order.
+	index, _ := slices.BinarySearchFunc(r.invalidLines, line+1, func(listed InvalidLine, target int) int { return listed.Line - target })
+	if index == MaxReportedLines {
 		return
+	}
+	if index > 0 && r.invalidLines[index-1].Line == line && r.invalidLines[index-1].Cause == causeNames[problem.cause] {
+		return // Another sample of the same remote write series.
 	}
 	message := problem.err.Error()
 	if len(problem.subject) > 0 {
 		message = fmt.Sprintf("%.64q: %s", problem.subject, message)
 	}
-	r.invalidLines = append(r.invalidLines, InvalidLine{
-		Line: line, Cause: causeNames[problem.cause], Message: message, Text: string(text[:min(len(text), maxReportedTextBytes)]),
-	})
+	listed := InvalidLine{Line: line, Cause: causeNames[problem.cause], Message: message, Text: string(text[:min(len(text), maxReportedTextBytes)])}
+	if newlineCount := bytes.Count(text, []byte{'\n'}); newlineCount > 0 && r.hasTextLines {
+		listed.LastLine = line + newlineCount
+		listed.Message += fmt.Sprintf("; a string continues this line through line %d", listed.LastLine)
+	}
+	r.invalidLines = slices.Insert(r.invalidLines[:min(len(r.invalidLines), MaxReportedLines-1)], index, listed)
 }
 
 // RejectedLine is an entry of the node's list of recent invalid lines.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/juniper-grid/sensorlog/internal/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -177,7 +178,11 @@ func (p *lineParser) appendString(output []byte, start int) (extended []byte, en
 		if !utf8.Valid(content) {
 			return output, 0, errStringEncoding
 		}
-		p.stringLineCount += bytes.Count(content, []byte{'\n'})
+		newlineCount := bytes.Count(content, []byte{'\n'})
+		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && linesplit.IsOpeningQuote(p.text, quote) {
+			return output, 0, errUnclosedString
+		}
+		p.stringLineCount += newlineCount
 		content = p.unescapeString(content)
 	}
 	if len(content) > row.MaxStringBytes {
@@ -241,7 +246,7 @@ func (t paddedText) skipInvalidLine(start int) int {
 		if t.byteAt(position) != '=' || t.byteAt(position+1) != '"' {
 			continue
 		}
-		if quote, _ := t.findClosingQuote(position + 2); quote >= 0 && isTerminator(t.byteAt(quote+1)) {
+		if quote := linesplit.FindStringEnd(t, position+2); quote >= 0 {
 			position = quote
 		}
 	}

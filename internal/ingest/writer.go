@@ -11,7 +11,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -230,6 +229,7 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if b.hasID {
 		b.setContent(protocol, precision, xxh3.Hash(body))
 	}
+	b.hasTextLines = protocol == LineProtocol
 	b.nextYield = yieldBytes
 	if b.flow.queue.IsShedding(admission.Backfill) {
 		b.nextYield = classificationBytes
@@ -259,7 +259,6 @@ func (b *batch) reportRejections(request *Request) error {
 		return nil
 	}
 	lines := b.invalidLines
-	slices.SortStableFunc(lines, func(first, second InvalidLine) int { return cmp.Compare(first.Line, second.Line) })
 	b.writer.rejectionLog.addLines(request, lines)
 	// InfluxDB clients recognize the first two words, and do not send the batch again.
 	message := fmt.Sprintf("partial write: %d invalid lines, all others are stored; line %d: %s",

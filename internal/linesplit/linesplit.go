@@ -1,0 +1,97 @@
+// Package linesplit decides where a line of line protocol ends. A string may hold newlines, so after a line that
+// is cut inside a string, the opening quote of a later line looks like a closing quote.
+package linesplit
+
+import "bytes"
+
+// FindStringEnd returns the position of the quote that closes the string whose content is at start,
+// or -1 if the string is unclosed or malformed. Its line then ends at the next newline.
+func FindStringEnd(text []byte, start int) int {
+	quote := findQuote(text, start)
+	switch {
+	case quote < 0 || !isValueEnd(text, quote+1):
+		return -1
+	case bytes.IndexByte(text[start:quote], '\n') < 0:
+		return quote
+	case !isLineRemainder(text, quote+1) || IsOpeningQuote(text, quote):
+		return -1
+	}
+	return quote
+}
+
+// IsOpeningQuote reports whether the quote at position, the first after a newline in a string, opens a string of its own line.
+// That holds if it follows an equals sign, and the next quote can only be a closing one.
+func IsOpeningQuote(text []byte, position int) bool {
+	if text[position-1] != '=' {
+		return false
+	}
+	next := findQuote(text, position+1)
+	if next < 0 || text[next-1] == '=' || !isLineRemainder(text, next+1) {
+		return false
+	}
+	lineStart := bytes.LastIndexByte(text[:next], '\n') + 1
+	isInComment := bytes.HasPrefix(bytes.TrimLeft(text[lineStart:next], " "), []byte{'#'})
+	return !isInComment
+}
+
+// findQuote returns the position of the first unescaped quote from position on, or -1.
+func findQuote(text []byte, position int) int {
+	for ; position < len(text); position++ {
+		switch text[position] {
+		case '"':
+			return position
+		case '\\':
+			position++
+		}
+	}
+	return -1
+}
+
+func isValueEnd(text []byte, position int) bool {
+	return position == len(text) || bytes.IndexByte([]byte(", \r\n"), text[position]) >= 0
+}
+
+// isLineRemainder reports whether the text from position to the next newline has the shape of what follows a field value:
+// further fields, and a timestamp. It does not check their values.
+func isLineRemainder(text []byte, position int) bool {
+	rest, _, _ := bytes.Cut(text[position:], []byte{'\n'})
+	for len(rest) > 0 && rest[0] == ',' {
+		var hasName bool
+		rest, hasName = skipFieldName(rest[1:])
+		if !hasName {
+			return false
+		}
+		if len(rest) == 0 || rest[0] != '"' {
+			rest = skipToken(rest)
+			continue
+		}
+		quote := findQuote(rest, 1)
+		if quote < 0 { // This string continues in the next line too.
+			return true
+		}
+		rest = rest[quote+1:]
+	}
+	if len(rest) > 0 && rest[0] == ' ' {
+		rest = skipToken(bytes.TrimLeft(rest, " "))
+	}
+	return len(bytes.TrimRight(rest, " \r")) == 0
+}
+
+// skipFieldName returns the text after a field name and its equals sign.
+func skipFieldName(text []byte) (rest []byte, hasName bool) {
+	for index, character := range text {
+		isEscaped := index > 0 && text[index-1] == '\\'
+		if !isEscaped && (character == '=' || character == ',' || character == ' ') {
+			return text[index+1:], character == '='
+		}
+	}
+	return nil, false
+}
+
+// skipToken returns the text after an unquoted value or a timestamp.
+func skipToken(text []byte) []byte {
+	if end := bytes.IndexAny(text, `, ="`); end >= 0 {
+		return text[end:]
+	}
+	return nil
+}

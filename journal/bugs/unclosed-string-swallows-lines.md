@@ -1,0 +1,19 @@
+# An unclosed string swallowed valid lines
+
+**Found by** an independent model's test of the write endpoints on real processes.
+
+**Symptom.** After a line that was cut inside a string, the answer said that all other lines were stored. None of the next 1,000 was stored or listed.
+
+**Cause.** The parser skips the strings of an invalid line, so that their content never parses as lines. It took any later quote before a space, a comma or a newline for the closing one,
+also the opening quote of `status=" OK"`. If that later string began with a newline, the cut line even parsed as valid, with the lines between as its value.
+
+**Fix.** Package `linesplit`. A string continues across a newline only if the text after its closing quote has the shape of a line's remainder, and the quote does not read as the opening one of a later line.
+An invalid line that still spans newlines is listed with `last_line`, so that every line is stored or listed.
+
+**Rejected:** ending every invalid line at its first newline. A too long or expired string with line protocol in it would then be stored as readings.
+
+**Limit.** Two cut lines can form one well-formed line. Nothing distinguishes that from a string with newlines.
+
+**Cost.** None for lines without newlines in strings.
+
+**Tests.** `TestLinesAfterUnclosedStringAreStored`, `TestQuoteInLaterTagClosesNoString`, `TestInvalidLineWithMultilineStringIsListedWhole`. `TestMultilineStringMayEndInEqualsSign` checks that valid bodies keep their meaning.
