@@ -80,6 +80,10 @@ func (s *groupSet) withGroup(shard topology.ShardID, action func(*group) error) 
 }
 
 func (s *groupSet) answer(g *group, p *proposal, outcome Outcome, detail []byte) {
+	if isFinalRefusal(outcome) {
+		s.confirmRefusal(g, p, outcome, detail)
+		return
+	}
 	s.outbox.AddResult(p.origin, g.shard, &frame.Result{Attempt: p.Attempt, Outcome: outcome, Route: g.route(), Detail: detail})
 }
 
