@@ -62,6 +62,8 @@ type part struct {
 	directoryEpoch sharding.DirectoryEpoch
 	rows           []pendingRow
 	sent           binarywrite.Part
+	// needsNames means that no further attempt uses cached IDs.
+	needsNames bool
 
 	// isStale means that the destination may have changed.
 	isFinished, isStale bool
@@ -142,8 +144,7 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 	var pending []*part
 	for _, p := range d.parts {
 		if !p.isFinished {
-			shardEpoch, encoded := d.session.shards[p.Shard].encodeRows(p.rows)
-			p.sent = binarywrite.Part{Destination: p.Destination, Epoch: sharding.JoinEpochs(p.directoryEpoch, shardEpoch), Rows: encoded}
+			d.session.encodePart(p)
 			p.err = nil
 			pending = append(pending, p)
 		}
@@ -169,10 +170,11 @@ const maxResultsBytes = 256 << 20
 // sendParts makes one request and updates parts, which ascend by destination.
 func (d *delivery) sendParts(target *node, parts []*part) {
 	request := binarywrite.Request{ClusterHash: d.session.hash, Fingerprint: d.fingerprint, MaxTimestamp: d.maxTimestamp, UnroutedRows: d.unroutedRows}
+	request.HasNameChecksums = d.session.sendsNameChecksums()
 	sizeBytes := 64
 	for _, p := range parts {
 		request.Parts = append(request.Parts, p.sent)
-		sizeBytes += 16 + len(p.sent.Rows)
+		sizeBytes += 24 + len(p.sent.Rows)
 	}
 	var results []binarywrite.Result
 	body := binarywrite.AppendRequest(make([]byte, 0, sizeBytes), &request)
@@ -217,6 +219,9 @@ func (d *delivery) post(target *node, request call, decode func(encoded []byte) 
 
 func (p *part) applyResult(result *binarywrite.Result, current *session) {
 	ids := &current.shards[p.Shard]
+	if result.Reason == binarywrite.ReasonNameChecksums {
+		current.isUpgraded.Store(true)
+	}
 	switch result.Outcome {
 	case binarywrite.Committed:
 		p.isFinished = true
@@ -233,6 +238,8 @@ func (p *part) applyResult(result *binarywrite.Result, current *session) {
 			ids.learnResolution(p.sent, result)
 		}
 		p.removeRows(result)
+	case binarywrite.NeedsNames:
+		p.needsNames = true
 	case binarywrite.Conflict:
 		p.isFinished = true
 		p.err = ErrConflict

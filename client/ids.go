@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unique"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
@@ -19,6 +20,17 @@ type session struct {
 	hash   uint64
 	shards []shardIDs
 	routes routeCache
+	// isUpgraded means that the cluster has begun to check name checksums after the handshake.
+	isUpgraded atomic.Bool
+}
+
+// sendsNameChecksums reports whether every node of the cluster accepts name checksums.
+func (s *session) sendsNameChecksums() bool { return s.HasNameChecksums || s.isUpgraded.Load() }
+
+// encodePart sets p.sent.
+func (s *session) encodePart(p *part) {
+	shardEpoch, encoded, checksum := s.shards[p.Shard].encodeRows(p.rows, p.needsNames)
+	p.sent = binarywrite.Part{Destination: p.Destination, Epoch: sharding.JoinEpochs(p.directoryEpoch, shardEpoch), Rows: encoded, NameChecksum: checksum}
 }
 
 // shardIDs caches the IDs of one shard in one shard epoch.
@@ -37,13 +49,14 @@ type fieldKey struct {
 
 type sourceIDs struct {
 	id row.SourceID
-	// names and indexes belong to the widest learned row, which most rows repeat.
-	names   unique.Handle[string]
-	indexes []row.FieldIndex
+	// names, indexes and checksum belong to the widest learned row, which most rows repeat.
+	names    unique.Handle[string]
+	indexes  []row.FieldIndex
+	checksum row.NameChecksum
 }
 
-// encodeRows returns the named rows, each in its numbered form if all its names are cached.
-func (s *shardIDs) encodeRows(named []pendingRow) (epoch uint32, encoded []byte) {
+// encodeRows returns the named rows, each in its numbered form if all its names are cached, unless needsNames is set.
+func (s *shardIDs) encodeRows(named []pendingRow, needsNames bool) (epoch uint32, encoded []byte, checksum row.NameChecksum) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var indexes []row.FieldIndex
@@ -51,8 +64,12 @@ func (s *shardIDs) encodeRows(named []pendingRow) (epoch uint32, encoded []byte)
 		current := named[index].Row
 		key, names := current.Names()
 		source := s.sources[string(key)]
+		if needsNames {
+			source = nil
+		}
 		if source != nil && source.names.Value() == string(names) {
 			encoded = row.AppendResolvedRow(encoded, current, source.id, source.indexes)
+			checksum += source.checksum
 			continue
 		}
 		isCached := source != nil
@@ -65,11 +82,12 @@ func (s *shardIDs) encodeRows(named []pendingRow) (epoch uint32, encoded []byte)
 		}
 		if isCached {
 			encoded = row.AppendResolvedRow(encoded, current, source.id, indexes)
+			checksum += row.ChecksumNames(current, source.id, indexes)
 		} else {
 			encoded = append(encoded, current...)
 		}
 	}
-	return s.epoch, encoded
+	return s.epoch, encoded, checksum
 }
 
 // learnResolution caches the IDs of the named rows of part that result has not refused. Its RefusedRows ascend.
@@ -122,7 +140,7 @@ func (s *shardIDs) learnRow(named row.Row, id row.SourceID, indexes []row.FieldI
 		s.fields[fieldKey{id, nameID}] = indexes[position]
 	}
 	if source := s.sources[string(key)]; source == nil || len(indexes) >= len(source.indexes) {
-		s.sources[string(key)] = &sourceIDs{id: id, names: unique.Make(string(names)), indexes: slices.Clip(indexes)}
+		s.sources[string(key)] = &sourceIDs{id: id, names: unique.Make(string(names)), indexes: slices.Clip(indexes), checksum: row.ChecksumNames(named, id, indexes)}
 	}
 	return true
 }

@@ -52,11 +52,11 @@ func (c *routeCache) storeRoutes(demands []sharding.Demand, fetched binarywrite.
 	}
 }
 
-// forgetRoutes empties the cache after a shard has reported epoch.
+// forgetRoutes empties the cache after a shard has reported epoch. That is lower than the cached one after a rollback of the cluster.
 func (c *routeCache) forgetRoutes(epoch sharding.Epoch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.epoch = max(c.epoch, sharding.DirectoryEpochOf(epoch))
+	c.epoch = sharding.DirectoryEpochOf(epoch)
 	c.destinations = nil
 }
 

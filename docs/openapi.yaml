@@ -723,6 +723,7 @@ components:
         shard_count: {type: integer}
         shard_key: {type: string}
         locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
+        name_checksums: {type: boolean, description: True once every node accepts requests of version 2}
     SeriesList:
       type: object
       required: [series]

@@ -26,10 +26,19 @@ const ContentType = "application/vnd.sensorlog.rows"
 // magic starts both messages. Its last byte is the version.
 const magic = "SLW\x01"
 
+// checksumMagic starts a request whose parts have name checksums.
+const checksumMagic = "SLW\x02"
+
+// ReasonNameChecksums is the Result.Reason of a part that would get or use IDs, in a request without name checksums
+// to a cluster that checks them. Such a client can send only names.
+const ReasonNameChecksums = "IDs need a request with name checksums; upgrade the client"
+
 // Cluster is what a client needs to split rows by shard.
 type Cluster struct {
 	ID string `json:"cluster_id"`
 	sharding.Layout
+	// HasNameChecksums means that every node accepts requests with name checksums, and IDs only in those.
+	HasNameChecksums bool `json:"name_checksums,omitempty"`
 }
 
 // Hash identifies the cluster whose source IDs a request uses. A client that ignores the locality key gets another value.
@@ -51,6 +60,8 @@ type Request struct {
 	Parts        []Part // Strictly ascending by CompareDestinations.
 	// UnroutedRows identifies the rows of the batch that a full directory has refused. Releases before 0.4.0 refuse a request that has any.
 	UnroutedRows row.Fingerprints
+	// HasNameChecksums selects version 2, which nodes before 0.5.0 refuse. Version 1 omits Part.NameChecksum.
+	HasNameChecksums bool
 }
 
 const (
@@ -63,8 +74,9 @@ const (
 // Part is the rows of one destination.
 type Part struct {
 	sharding.Destination
-	Epoch sharding.Epoch // That of Destination and of the IDs in Rows.
-	Rows  []byte
+	Epoch        sharding.Epoch // That of Destination and of the IDs in Rows.
+	Rows         []byte
+	NameChecksum row.NameChecksum // That of the numbered rows.
 }
 
 func encodeDestination(destination sharding.Destination) uint64 {
@@ -86,13 +98,20 @@ func CompareDestinations(first, second sharding.Destination) int {
 
 // AppendRequest appends the encoding of request.
 func AppendRequest(dst []byte, request *Request) []byte {
-	dst = append(dst, magic...)
+	if request.HasNameChecksums {
+		dst = append(dst, checksumMagic...)
+	} else {
+		dst = append(dst, magic...)
+	}
 	for _, number := range [...]uint64{request.ClusterHash, request.Fingerprint, uint64(request.MaxTimestamp)} {
 		dst = binary.LittleEndian.AppendUint64(dst, number)
 	}
 	dst = wire.AppendUvarints(dst, uint64(len(request.Parts)))
 	for _, part := range request.Parts {
 		dst = wire.AppendBytes(wire.AppendUvarints(dst, encodeDestination(part.Destination), uint64(part.Epoch)), part.Rows)
+		if request.HasNameChecksums {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(part.NameChecksum))
+		}
 	}
 	if len(request.UnroutedRows) > 0 {
 		dst = wire.AppendBytes(dst, request.UnroutedRows)
@@ -106,9 +125,16 @@ const MaxParts = 1 << 16
 // DecodeRequest decodes data into request, reusing its Parts. The rows alias data, and are not validated.
 func DecodeRequest(request *Request, data []byte) error {
 	decoder := openMessage(data)
-	*request = Request{decoder.Uint64(), decoder.Uint64(), int64(decoder.Uint64()), request.Parts[:0], nil}
+	content, hasNameChecksums := bytes.CutPrefix(data, []byte(checksumMagic))
+	if hasNameChecksums {
+		decoder = wire.NewDecoder(content)
+	}
+	*request = Request{decoder.Uint64(), decoder.Uint64(), int64(decoder.Uint64()), request.Parts[:0], nil, hasNameChecksums}
 	for index := range readPartCount(&decoder) {
-		part := Part{decodeDestination(&decoder), readUint32(&decoder), decoder.Bytes()}
+		part := Part{decodeDestination(&decoder), readUint32(&decoder), decoder.Bytes(), 0}
+		if hasNameChecksums {
+			part.NameChecksum = row.NameChecksum(decoder.Uint64())
+		}
 		if len(part.Rows) == 0 || (index > 0 && CompareDestinations(part.Destination, request.Parts[index-1].Destination) <= 0) {
 			decoder.Fail()
 			break
@@ -127,7 +153,7 @@ func DecodeRequest(request *Request, data []byte) error {
 // Outcome is what happened to a Part. The values are part of the wire format.
 type Outcome uint8
 
-// The outcomes. The part was not appended after StaleEpoch, Conflict and Invalid.
+// The outcomes. The part was not appended after StaleEpoch, Conflict, Invalid and NeedsNames.
 const (
 	Committed   Outcome = iota // Persisted on a majority, now or by an earlier attempt.
 	Unavailable                // A temporary failure; send the part again.
@@ -135,6 +161,7 @@ const (
 	RowsRefused                // Send the part again without Result.RefusedRows. The shard has recorded that they are missing.
 	Conflict                   // The batch ID was recently used with different content.
 	Invalid                    // The rows have IDs that the shard does not know.
+	NeedsNames                 // Send the part again with names. Only a request with name checksums gets this outcome.
 )
 
 // Result answers the Part at the same position.
@@ -172,7 +199,7 @@ func DecodeResults(data []byte) ([]Result, error) {
 		for range decoder.Count() {
 			result.RefusedRows = append(result.RefusedRows, int(readUint32(&decoder)))
 		}
-		if result.Outcome > Invalid {
+		if result.Outcome > NeedsNames {
 			decoder.Fail()
 		}
 	}

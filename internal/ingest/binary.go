@@ -10,11 +10,12 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // Cluster describes the cluster to clients of WriteBinary.
 func (w *Writer) Cluster() binarywrite.Cluster {
-	return binarywrite.Cluster{ID: w.config.ClusterID, Layout: w.layout}
+	return binarywrite.Cluster{ID: w.config.ClusterID, Layout: w.layout, HasNameChecksums: w.config.Format.Allows(topology.Format4)}
 }
 
 // binaryPart is the state of one part of a binary request.
@@ -28,6 +29,8 @@ type binaryPart struct {
 	omissions row.Omissions
 	// isFinished means that the part is not submitted again.
 	isFinished bool
+	// needsNames means that NameChecksum covers refused rows. Only the client knows their names.
+	needsNames bool
 }
 
 // WriteBinary writes a binarywrite.Request and returns its encoded results. After
@@ -86,9 +89,10 @@ func (b *batch) buildBinaryParts(body []byte) error {
 		header := row.BatchHeader{Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch}
 		commands = append(row.AppendBatchHeader(commands, header), part.Rows...)
 		b.binaryParts = append(b.binaryParts, binaryPart{
-			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:])}, summary: summary,
+			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:]), NameChecksum: part.NameChecksum}, summary: summary,
 			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64},
 		})
+		b.requireNameChecksum(&b.binaryParts[len(b.binaryParts)-1])
 		b.readingCount += summary.ReadingCount
 	}
 	return b.checkRoutes(decoded.Parts)

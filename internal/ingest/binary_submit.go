@@ -48,8 +48,11 @@ func (b *batch) submitBinaryParts() error {
 		sizeBytes := 0
 		for index := range b.binaryParts {
 			part := &b.binaryParts[index]
+			if !part.isFinished && part.needsNames {
+				part.rejectTemporarily("a part with refused numbered rows needs names")
+			}
 			if !part.isFinished && sizeBytes < MaxAtomicBytes {
-				b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: part.Command})
+				b.parts = append(b.parts, replica.Part{Shard: part.Shard, Command: part.Command, NameChecksum: part.NameChecksum})
 				sizeBytes += len(part.Command)
 				if b.recordsOmissions() {
 					appendOmissions(&b.parts[len(b.parts)-1], part.omissions)
@@ -147,6 +150,7 @@ func (p *binaryPart) removeRows() {
 	header.HasNamedRows = false
 	kept := p.Command[:row.BatchHeaderBytes]
 	keptOrdinals := make([]int, 0, p.countRows())
+	var keepsNumberedRow, removesNumberedRow bool
 	for position := 0; len(rows) > 0; position++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
@@ -157,15 +161,21 @@ func (p *binaryPart) removeRows() {
 		_, isRefused := slices.BinarySearch(p.RefusedRows, position)
 		if !isRefused {
 			header.HasNamedRows = header.HasNamedRows || current.Named()
+			keepsNumberedRow = keepsNumberedRow || !current.Named()
 			kept = append(kept, current...)
 			keptOrdinals = append(keptOrdinals, ordinal)
 			continue
 		}
 		removed.ordinals = append(removed.ordinals, ordinal)
+		removesNumberedRow = removesNumberedRow || !current.Named()
 		if p.Outcome == replica.SeriesLimit {
 			p.omissions.Fingerprints = p.omissions.Fingerprints.AppendRow(current)
 		}
 	}
+	if !keepsNumberedRow {
+		p.NameChecksum = 0
+	}
+	p.needsNames = removesNumberedRow && p.NameChecksum != 0
 	row.PutBatchHeader(kept, header)
 	p.Command = kept
 	p.ordinals = keptOrdinals
@@ -193,6 +203,7 @@ func (b *batch) encodeBinaryResults() []byte {
 		} else {
 			result = binarywrite.Result{Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution}
 		}
+		b.restrictIDs(part, &result)
 		if result.Outcome != binarywrite.Committed {
 			b.readingCount -= part.summary.ReadingCount
 		}

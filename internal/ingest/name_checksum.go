@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // sortSlots returns the slots of indexes, ascending by field index.
@@ -65,5 +67,25 @@ func (b *batch) setNameChecksums(parts []replica.Part) {
 			part.NameChecksum += b.records[next].nameChecksum
 			next = b.records[next].next
 		}
+	}
+}
+
+// requireNameChecksum refuses a client's numbered rows without a checksum, once every leader can check one.
+func (b *batch) requireNameChecksum(part *binaryPart) {
+	if part.NameChecksum == 0 && part.summary.NamedRowCount < part.summary.RowCount && b.writer.config.Format.Allows(topology.Format4) {
+		part.Outcome = replica.Invalid
+		part.Reason = binarywrite.ReasonNameChecksums
+		part.isFinished = true
+	}
+}
+
+// restrictIDs changes result so that the client uses no IDs that a leader could not check.
+func (b *batch) restrictIDs(part *binaryPart, result *binarywrite.Result) {
+	switch {
+	case part.needsNames && part.Outcome == replica.Rejected:
+		result.Outcome = binarywrite.NeedsNames
+	case len(result.Resolution) > 0 && !b.binaryRequest.HasNameChecksums && b.writer.config.Format.Allows(topology.Format4):
+		result.Resolution = nil
+		result.Reason = cmp.Or(result.Reason, binarywrite.ReasonNameChecksums)
 	}
 }
