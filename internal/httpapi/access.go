@@ -24,6 +24,8 @@ type accessControl struct {
 	logger *slog.Logger // Receives the audit log.
 	// isLoopback says that the listener accepts local connections only.
 	isLoopback bool
+	// listenAddress is the listener's IP address, which may be unspecified.
+	listenAddress netip.Addr
 	// hostNames holds the lowercase names under which the node is known to be reached.
 	hostNames   []string
 	crossOrigin http.CrossOriginProtection
@@ -42,12 +44,15 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 	exactRoutes := map[methodAndPath]route{}
 	for _, route := range routes.routes {
 		handler := func(response http.ResponseWriter, request *http.Request) {
-			if refusal := a.checkRequest(request, route.role); refusal != nil {
+			if refusal := a.checkRequest(request, route); refusal != nil {
 				sendRefusal(response, request, refusal)
 				return
 			}
 			if route.role == roleAdmin {
 				request = a.attachAuditLogger(request)
+				if secret := findSecret(request); secret != "" || !security.IsMember(request.TLS) {
+					request = request.WithContext(security.WithAuthor(request.Context(), secret))
+				}
 			}
 			route.handler(response, request)
 		}
@@ -72,12 +77,16 @@ func (a *accessControl) buildHandler(routes *routeTable) http.Handler {
 
 type methodAndPath struct{ method, path string }
 
-func (a *accessControl) checkRequest(request *http.Request, accepted role) *accessRefusal {
+func (a *accessControl) checkRequest(request *http.Request, target route) *accessRefusal {
+	accepted := target.role
 	if accepted == rolePublic {
 		return nil
 	}
 	if accepted&roleRead == 0 && a.isCrossOrigin(request) {
 		return &accessRefusal{http.StatusForbidden, "forbidden", "a web page of another origin may not write or administer"}
+	}
+	if err := a.confirmTokens(request, target); err != nil && !a.tokens.IsRequired() {
+		return &accessRefusal{http.StatusServiceUnavailable, "unavailable", err.Error()}
 	}
 	if !a.tokens.IsRequired() {
 		return a.checkHost(request)

@@ -172,7 +172,7 @@ func BenchmarkCheckRequest(b *testing.B) {
 	request.Header.Set("Authorization", "Token "+fixture.createSecret(b, security.Admin))
 	b.ReportAllocs()
 	for b.Loop() {
-		if refusal := fixture.checkRequest(request, roleWrite); refusal != nil {
+		if refusal := fixture.checkRequest(request, route{role: roleWrite}); refusal != nil {
 			b.Fatal(refusal.message)
 		}
 	}

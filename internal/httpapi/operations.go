@@ -11,6 +11,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/node"
+	"github.com/juniper-grid/sensorlog/internal/security"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -68,6 +69,8 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent) {
 func writeResult(response http.ResponseWriter, result any, err error) {
 	if _, isRefusal := errors.AsType[*metadata.RefusalError](err); isRefusal {
 		writeError(response, http.StatusConflict, "conflict", err.Error())
+	} else if errors.Is(err, security.ErrInvalidToken) {
+		writeError(response, http.StatusUnauthorized, "unauthorized", err.Error())
 	} else if err != nil {
 		writeError(response, http.StatusServiceUnavailable, "unavailable", err.Error())
 	} else {

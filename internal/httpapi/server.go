@@ -34,7 +34,8 @@ type Server struct {
 func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 	s := &Server{node: n, failure: make(chan error, 1), access: &accessControl{
 		tokens: n.Tokens, logger: config.Logger, isLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
-		hostNames: []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
+		listenAddress: listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
+		hostNames:     []string{extractHostName(config.HTTPAddress), extractHostName(config.AdvertisedHTTPAddress)},
 	}}
 	s.slowWriters = newSlowClients(config.Memory, memory.Writes)
 	s.slowReaders = newSlowClients(config.Memory, memory.Queries)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -74,6 +75,7 @@ type Agent struct {
 	removed    chan struct{}
 	// stale is closed once the node is known to be on the stale side of a split.
 	stale chan struct{}
+	saver fileSaver
 
 	// mutex serializes changes of the identity, the map and the peer addresses.
 	mutex sync.Mutex
@@ -107,6 +109,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a := &Agent{
 		config: config, nonce: rand.Text(), removed: make(chan struct{}), stale: make(chan struct{}),
 		announced: map[topology.NodeID]string{}, staleNodes: map[string]staleNode{},
+		saver: fileSaver{fileSystem: config.FS, directory: config.Directory, logger: config.Logger, unsaved: map[string][]byte{}},
 	}
 	if err := checkStaleFile(config.FS, config.Directory); err != nil {
 		return nil, err
@@ -179,6 +182,7 @@ func (a *Agent) Attach(replicas *engine.Engine) {
 // Run keeps the map current, and runs the controller whenever this node leads the
 // metadata group. It returns nil when ctx ends, and an error if the node must stop.
 func (a *Agent) Run(ctx context.Context) error {
+	defer a.awaitSavedMap(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
@@ -238,7 +242,7 @@ func (a *Agent) publishLocked(next *Map) {
 	}
 }
 
-// install publishes a committed map if it is newer than the current one.
+// install publishes a committed map if it is newer than the current one, and saves it in the background.
 func (a *Agent) install(next *Map) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -255,20 +259,24 @@ func (a *Agent) install(next *Map) {
 		close(a.removed)
 		return
 	}
-	fileNames := []string{mapFileName}
-	if next.FormatVersion > current.FormatVersion {
-		// An earlier release then finds no copy that it can read, and leaves the replicas alone.
-		fileNames = append(fileNames, identityFileName)
+	// The files are only a cache: a node that restarts with an older map fetches the newer one.
+	encoded := identity{a.NodeID(), next}.encode()
+	a.saver.save(mapFileName, encoded)
+	isFormatRaised := next.FormatVersion > current.FormatVersion
+	// An earlier release then finds no copy that it can read, and leaves the replicas alone.
+	// Damage to one copy must not bring back earlier tokens either.
+	if isFormatRaised || !maps.Equal(next.Records, current.Records) {
+		a.saver.save(identityFileName, encoded)
+	}
+	if isFormatRaised {
 		a.config.Logger.Info("the cluster's format version was raised", "format_version", next.FormatVersion)
 	}
-	for _, name := range fileNames {
-		// The file is only a cache: a node that restarts with an older map fetches the newer one.
-		err := (identity{a.NodeID(), next}).write(a.config.FS, a.config.Directory, name)
-		if err != nil {
-			a.config.Logger.Warn("cannot save the cluster map", "file", name, "version", next.Version, "error", err)
-		}
-	}
 	a.publishLocked(next)
+}
+
+// awaitSavedMap returns once the current map is on disk, unless the disk fails or stalls.
+func (a *Agent) awaitSavedMap(ctx context.Context) {
+	_ = a.saver.flush(ctx) // The saver logs a failure, and the status shows a stall.
 }
 
 func (a *Agent) installEncoded(encoded []byte) error {

@@ -180,6 +180,7 @@ func (a *Agent) checkStoredIdentity(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.awaitSavedMap(ctx)
 	select {
 	case <-a.removed:
 		return fmt.Errorf("data directory %s: %w", a.config.Directory, ErrRemoved)
@@ -277,6 +278,8 @@ func (m *Map) listNodeIDs() []topology.NodeID {
 type pushRequest struct {
 	Map        []byte            `json:"map"`
 	Recipients []topology.NodeID `json:"recipients,omitempty"`
+	// MustSave delays the reply until the map is on the callee's disk. Releases before 0.5.0 always do that.
+	MustSave bool `json:"must_save,omitempty"`
 }
 
 func (a *Agent) handlePush(ctx context.Context, request pushRequest) (struct{}, error) {
@@ -287,6 +290,9 @@ func (a *Agent) handlePush(ctx context.Context, request pushRequest) (struct{}, 
 	if err == nil && len(request.Recipients) > 0 {
 		go a.pushMap(context.WithoutCancel(ctx), request.Map, request.Recipients)
 	}
+	if err == nil && request.MustSave {
+		err = a.saver.flush(ctx)
+	}
 	return struct{}{}, err
 }
 
@@ -296,7 +302,7 @@ func (a *Agent) pushMap(ctx context.Context, encoded []byte, recipients []topolo
 	subtrees := slices.Collect(slices.Chunk(recipients, max(1, (len(recipients)+pushFanOut-1)/pushFanOut)))
 	forEachConcurrently(subtrees, func(_ int, subtree []topology.NodeID) {
 		for index, root := range subtree {
-			_, err := a.pushProcedure.call(ctx, root, callTimeout, pushRequest{encoded, subtree[index+1:]})
+			_, err := a.pushProcedure.call(ctx, root, callTimeout, pushRequest{Map: encoded, Recipients: subtree[index+1:]})
 			if err == nil {
 				return
 			}

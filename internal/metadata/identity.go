@@ -13,7 +13,7 @@ import (
 )
 
 // A data directory holds two files of one format, so that either can replace the
-// other. identityFileName is written once per format version; mapFileName with every new map.
+// other. identityFileName is written when the format version or a record changes; mapFileName with every new map.
 const (
 	identityFileName = "identity"
 	mapFileName      = "cluster-map"

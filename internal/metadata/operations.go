@@ -88,6 +88,12 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 	if group.Version != request.GroupVersion {
 		return reply, fmt.Errorf("group has version %d, and the request %d", group.Version, request.GroupVersion)
 	}
+	if slices.Contains([]replicaOperation{operationCreate, operationDrop, operationForceRecovery}, request.Operation) {
+		// After a crash, the stored map must not precede the one on which the replica's files were changed.
+		if err := a.saver.flush(ctx); errors.Is(err, errSaveStalled) {
+			return reply, err
+		}
+	}
 	switch request.Operation {
 	case operationInspect:
 		status, _ := a.findLocalStatus(shard)

@@ -107,6 +107,7 @@ func (s Status) FindProblems() []Problem {
 	}
 	for _, node := range s.Nodes {
 		problems.addNodeProblems(node, s.IsHealingSuspended)
+		problems.addDiskProblems(node)
 	}
 	problems.addWaitingRecoveries(s)
 	zones := map[string]string{}
@@ -115,7 +116,7 @@ func (s Status) FindProblems() []Problem {
 	}
 	hasSeveralZones := slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Zone != s.Nodes[0].Zone })
 	for _, shard := range s.ListGroups() {
-		problems.addShardProblems(shard, len(s.Nodes))
+		problems.addShardProblems(shard, s.Nodes)
 		if hasSeveralZones {
 			problems.addSharedZone(shard, zones)
 		}
@@ -192,7 +193,7 @@ func (r ReplicaStatus) isWaiting(s Status, shard ShardStatus) bool {
 	return r.State == ReplicaRecovering && !r.IsMajorityLost && (len(r.AwaitedNodes) > 0 || s.Metadata.Leader == "" && shard.Leader == "")
 }
 
-func (list *problemList) addShardProblems(shard ShardStatus, nodeCount int) {
+func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus) {
 	name := FormatShard(shard.ID)
 	if shard.Leader == "" {
 		severity := SeverityCritical
@@ -204,7 +205,12 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodeCount int) {
 		list.add(severity, condition, name,
 			"An election takes a few seconds and a majority. Only if a majority is lost for good, see `sensorlog node force-recovery`.")
 	}
+	hasDiskFailure := func(name string) bool {
+		return slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.Name == name && node.DiskFailure != "" })
+	}
 	switch {
+	case shard.MovingTo != "" && hasDiskFailure(shard.MovingTo):
+		list.add(SeverityWarning, "Shards that cannot move to "+shard.MovingTo+" because of its disk", name, diskRemedy)
 	case shard.MoveWait != nil:
 		list.add(SeverityWarning, "Shards whose move waits because "+shard.MoveWait.Reason, name, shard.MoveWait.Remedy)
 	case shard.MovingFrom != "" || shard.MovingTo != "":
@@ -212,12 +218,13 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodeCount int) {
 	}
 	if len(shard.Replicas) < ReplicationFactor {
 		severity := SeverityWarning
-		if nodeCount == 1 {
+		if len(nodes) == 1 {
 			severity = SeverityNotice
 		}
 		list.add(severity, fmt.Sprintf("Shards with fewer than %d replicas", ReplicationFactor), name, "Replicas are added as soon as there are nodes with free disk space.")
 	}
 	for _, replica := range shard.Replicas {
+		isCatchingUp := replica.State == ReplicaCatchingUp || replica.State == ReplicaRecovering && len(replica.AwaitedNodes) == 0 && shard.Leader != ""
 		switch {
 		case replica.IsMajorityLost:
 			list.add(SeverityWarning, "Shards whose majority has empty, old or damaged disks", name,
@@ -225,8 +232,11 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodeCount int) {
 		case replica.State == ReplicaDiverged:
 			list.add(SeverityWarning, "Shards that have stopped on "+replica.Node+" because their log contradicts the leader's", name,
 				"More than one old disk has returned. Find out which nodes ran on old disks, and start those on empty data directories.")
-		case replica.State == ReplicaRecovering && len(replica.AwaitedNodes) == 0 && shard.Leader != "", replica.State == ReplicaCatchingUp:
-			list.add(SeverityWarning, "Shards that are catching up on "+replica.Node, name, "No action is needed.")
+		case isCatchingUp && hasDiskFailure(replica.Node):
+			list.add(SeverityWarning, "Shards that cannot catch up on "+replica.Node+" because of its disk", name, diskRemedy)
+		case isCatchingUp:
+			list.add(SeverityWarning, "Shards that are catching up on "+replica.Node, name,
+				"Wait. If the lag does not fall, check the node's disk, its network to the leaders, and --transfer-rate.")
 		case replica.State == ReplicaDamaged:
 			list.add(SeverityWarning, "Shards with damaged files on "+replica.Node, name, "They are repaired from a peer. Check the disk.")
 		case replica.State == ReplicaMissing:

@@ -18,6 +18,9 @@ type nodeReport struct {
 	// IsStale means that the node is on the stale side of a split. StaleNodes names such nodes that it has met, by peer address.
 	IsStale    bool              `json:"is_stale,omitempty"`
 	StaleNodes map[string]string `json:"stale_nodes,omitempty"`
+	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge. Releases before 0.5.0 report neither.
+	DiskFailure  string `json:"disk_failure,omitempty"`
+	MergeFailure string `json:"merge_failure,omitempty"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
 	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
@@ -82,11 +85,12 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 		return nil, errStarting
 	}
 	// After an error the node reports no free space, and so receives no replica.
-	freeBytes, _ := a.config.FS.FreeBytes(a.config.Directory)
+	freeBytes, err := a.config.FS.FreeBytes(a.config.Directory)
 	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: admission.CountCores()}
 	report.SupportedFormat = topology.NewestFormat
 	report.IsStale = a.CheckStale() != nil
 	report.StaleNodes = a.listStaleNodes()
+	report.describeDisk(engine.DiskStatus(), err, a.saver.isStalled())
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
 	}

@@ -71,10 +71,7 @@ func (a *Agent) compareAncestryLocked(other ancestry) bool {
 		a.config.Logger.Error("the cluster has split, and this node is on the stale side; its replicas stop",
 			"map_version", own.Version, "present_map_version", other.Version)
 		// Without the file, the next start finds the split again.
-		err := vfs.WriteFileAtomically(a.config.FS, filepath.Join(a.config.Directory, staleFileName), []byte(ErrStale.Error()+"\n"))
-		if err != nil {
-			a.config.Logger.Warn("cannot mark the data directory as stale", "error", err)
-		}
+		a.saver.save(staleFileName, []byte(ErrStale.Error()+"\n"))
 		a.presentAncestry = other
 		close(a.stale)
 	}

@@ -50,6 +50,9 @@ type NodeStatus struct {
 	LeaderCount  int       `json:"leader_count"`
 	DiskBytes    int64     `json:"disk_bytes"`
 	FreeBytes    int64     `json:"free_bytes"`
+	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge segments.
+	DiskFailure  string `json:"disk_failure,omitempty"`
+	MergeFailure string `json:"merge_failure,omitempty"`
 	// SupportedFormat is the newest format version that the node's release supports.
 	SupportedFormat topology.FormatVersion `json:"supported_format_version,omitempty"`
 }
@@ -144,6 +147,8 @@ func (s *observation) buildStatus() Status {
 		}
 		if report != nil {
 			nodeStatus.FreeBytes = report.FreeBytes
+			nodeStatus.DiskFailure = report.DiskFailure
+			nodeStatus.MergeFailure = report.MergeFailure
 			nodeStatus.SupportedFormat = parseSupportedFormat(report.SupportedFormat)
 			for _, replica := range report.Replicas {
 				nodeStatus.DiskBytes += replica.DiskBytes

@@ -82,6 +82,7 @@ func (a *Agent) requestUpdate(ctx context.Context, request updateRequest) error 
 			reply, err := a.updateProcedure.call(ctx, leader, operationTimeout, request)
 			if err == nil {
 				err = a.installEncoded(reply.Map)
+				a.awaitSavedMap(ctx)
 				if err == nil && reply.IsRecordConflict {
 					return errRecordConflict
 				}

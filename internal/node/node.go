@@ -203,6 +203,7 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.Retention.Run(ctx)
+	go n.Tokens.Run(ctx)
 	return n.Agent.Run(ctx)
 }
 

@@ -62,5 +62,5 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if count := len(result.unconfirmedShards); count > 0 {
 		return fmt.Errorf("%d shards have no reachable leader, among them shard %d", count, result.unconfirmedShards[0])
 	}
-	return nil
+	return n.Tokens.Confirm(ctx)
 }

@@ -54,7 +54,8 @@ type group struct {
 	nextDueSealTick       uint64
 	isFlushing, isMerging bool
 	// retryTick delays flushes and merges after an error.
-	retryTick uint64
+	retryTick                  uint64
+	flushFailure, mergeFailure jobFailure
 
 	appliedBytes int64
 	applyTick    uint64

@@ -132,6 +132,7 @@ func (m *maintenance) startFlushes() {
 			m.flushCount--
 			g.isFlushing = false
 			m.hasFlushFailed = err != nil
+			g.flushFailure.record(err, m.now)
 			m.recordJobResult(g, "flush", &m.counters.Flushes, err)
 			m.updateDurableIndex(g)
 			m.startFlushes()
@@ -158,6 +159,7 @@ func (m *maintenance) startMerges() {
 		m.runGroupJob(g, func() { err = merge(g.store, m.ctx) }, func() {
 			m.mergeCount--
 			g.isMerging = false
+			g.mergeFailure.record(err, m.now)
 			m.recordJobResult(g, "merge", &m.counters.Merges, err)
 		})
 	}

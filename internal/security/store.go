@@ -8,17 +8,10 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
-)
-
-const (
-	// refreshInterval bounds the rate at which unknown tokens reach the metadata group.
-	refreshInterval = 250 * time.Millisecond
-	refreshTimeout  = 2 * time.Second
 )
 
 // ErrInvalidToken reports a token that is certainly not valid.
@@ -28,6 +21,8 @@ var ErrInvalidToken = errors.New("the token is unknown, revoked or expired")
 type Cluster interface {
 	Subscribe(observe func(*metadata.Map))
 	RefreshMap(ctx context.Context) error
+	CompareMaps(ctx context.Context) error
+	ReplicateMap(ctx context.Context) error
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
 }
 
@@ -36,12 +31,13 @@ type TokenStore struct {
 	cluster         Cluster
 	hasCertificates bool
 	index           atomic.Pointer[tokenIndex]
+	// isAnnounced says that the map has the record at announcementKey.
+	isAnnounced atomic.Bool
 
-	// mutex guards the two fields below.
-	mutex sync.Mutex
-	// pendingRefresh has not started yet, so a request that arrives now may join it.
-	pendingRefresh  *refresh
-	lastRefreshTime time.Time
+	// refresh brings the index up to every change that was committed before it started.
+	refresh, confirmation sharedCall
+	// confirmationTime is the start of the last successful confirmation, or nil.
+	confirmationTime atomic.Pointer[time.Time]
 }
 
 // tokenIndex is the immutable, decoded form of one version of the token record.
@@ -52,15 +48,11 @@ type tokenIndex struct {
 	err    error
 }
 
-// refresh is one request for the committed cluster map. err is valid once done is closed.
-type refresh struct {
-	done chan struct{}
-	err  error
-}
-
 // NewTokenStore follows the tokens of cluster. hasCertificates says that the node runs with TLS.
 func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 	s := &TokenStore{cluster: cluster, hasCertificates: hasCertificates}
+	s.refresh.function = cluster.RefreshMap
+	s.confirmation.function = s.runConfirmation
 	s.index.Store(&tokenIndex{})
 	cluster.Subscribe(func(clusterMap *metadata.Map) {
 		if encoded := clusterMap.Records[recordKey]; encoded != s.index.Load().encoded {
@@ -71,11 +63,13 @@ func NewTokenStore(cluster Cluster, hasCertificates bool) *TokenStore {
 			}
 			s.index.Store(index)
 		}
+		s.isAnnounced.Store(clusterMap.Records[announcementKey] != "")
 	})
 	return s
 }
 
 // IsRequired reports whether clients must authenticate: always with TLS, and otherwise from the first token on.
+// A false result holds only after Confirm.
 func (s *TokenStore) IsRequired() bool { return s.hasCertificates || s.index.Load().encoded != "" }
 
 // Authenticate returns the roles of a secret. An error other than ErrInvalidToken
@@ -87,7 +81,7 @@ func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, er
 	token := s.FindToken(secret)
 	if token == nil {
 		// The token may be newer than this node's map, and clients discard their data on 401.
-		err := errors.Join(s.awaitRefresh(ctx), s.index.Load().err)
+		err := errors.Join(s.refresh.await(ctx), s.index.Load().err)
 		token = s.FindToken(secret)
 		if token == nil && err != nil {
 			return 0, fmt.Errorf("this node cannot check the token yet: %w", err)
@@ -113,32 +107,4 @@ var secretPattern = regexp.MustCompile(secretPrefix + `\w+`)
 // RedactSecrets hides the secrets in text that is to be logged.
 func RedactSecrets(text string) string {
 	return secretPattern.ReplaceAllString(text, secretPrefix+"...")
-}
-
-// awaitRefresh returns nil once the index has every change that was committed before the call.
-func (s *TokenStore) awaitRefresh(ctx context.Context) error {
-	s.mutex.Lock()
-	if s.pendingRefresh == nil {
-		s.pendingRefresh = &refresh{done: make(chan struct{})}
-		time.AfterFunc(time.Until(s.lastRefreshTime.Add(refreshInterval)), s.runRefresh)
-	}
-	joined := s.pendingRefresh
-	s.mutex.Unlock()
-	select {
-	case <-joined.done:
-		return joined.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s *TokenStore) runRefresh() {
-	s.mutex.Lock()
-	started := s.pendingRefresh
-	s.pendingRefresh, s.lastRefreshTime = nil, time.Now()
-	s.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
-	defer cancel()
-	started.err = s.cluster.RefreshMap(ctx)
-	close(started.done)
 }

@@ -41,8 +41,15 @@ func (a *fakeAgent) RefreshMap(context.Context) error {
 	return nil
 }
 
+func (a *fakeAgent) CompareMaps(context.Context) error { return errors.New("no other node answers") }
+
+func (a *fakeAgent) ReplicateMap(context.Context) error { return nil }
+
 // UpdateRecord runs change twice, as the agent does after a controller failure.
 func (a *fakeAgent) UpdateRecord(_ context.Context, key string, change func(string) (string, error)) error {
+	if key != recordKey {
+		return nil
+	}
 	a.group.mutex.Lock()
 	defer a.group.mutex.Unlock()
 	for range 2 {

@@ -87,16 +87,25 @@ func refusef(format string, arguments ...any) error {
 // errUnknownID does not repeat the ID, since a secret may have been given in its place.
 var errUnknownID = refusef("no token has that ID; see sensorlog token list")
 
+func hashSecret(secret string) string {
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
 func generateToken() (secret string, token storedToken) {
 	secret = secretPrefix + rand.Text()
-	hash := sha256.Sum256([]byte(secret))
-	token.Hash = hex.EncodeToString(hash[:])
+	token.Hash = hashSecret(secret)
 	token.ID, token.CreatedAt = token.Hash[:idLength], time.Now().UTC().Truncate(time.Second)
 	return secret, token
 }
 
 // Create adds a token.
 func (s *TokenStore) Create(ctx context.Context, roles Roles, description string) (IssuedToken, error) {
+	if !s.IsRequired() && roles&Admin != 0 {
+		if err := s.announceFirstToken(ctx); err != nil {
+			return IssuedToken{}, err
+		}
+	}
 	secret, token := generateToken()
 	token.Roles = roles
 	token.Description = description
@@ -146,21 +155,32 @@ func (s *TokenStore) Revoke(ctx context.Context, id string) error {
 
 // List returns the unexpired tokens of the committed cluster map, oldest first.
 func (s *TokenStore) List(ctx context.Context) ([]Token, error) {
-	if err := s.awaitRefresh(ctx); err != nil {
+	if err := s.refresh.await(ctx); err != nil {
 		return nil, err
 	}
-	record, err := decodeRecord(s.index.Load().encoded)
+	encoded := s.index.Load().encoded
+	record, err := decodeRecord(encoded)
+	if err == nil {
+		err = checkAuthor(ctx, encoded, record)
+	}
+	if err != nil {
+		return nil, err
+	}
 	tokens := []Token{}
 	for _, token := range record.Tokens {
 		tokens = append(tokens, token.Token)
 	}
-	return tokens, err
+	return tokens, nil
 }
 
 // updateRecord commits the result of change, which may run again on its own result.
 func (s *TokenStore) updateRecord(ctx context.Context, change func(*tokenRecord) error) error {
+	var ownResult []byte
 	return s.cluster.UpdateRecord(ctx, recordKey, func(previous string) (string, error) {
 		record, err := decodeRecord(previous)
+		if err == nil && previous != string(ownResult) { // The change itself may have locked its author out.
+			err = checkAuthor(ctx, previous, record)
+		}
 		if err == nil {
 			err = change(&record)
 		}
@@ -174,7 +194,7 @@ func (s *TokenStore) updateRecord(ctx context.Context, change func(*tokenRecord)
 		if !s.hasCertificates && !slices.ContainsFunc(record.Tokens, isPermanentAdmin) {
 			return "", refusef("a cluster without --tls-dir needs an admin token before any other, and must keep one; create an admin token first")
 		}
-		encoded, err := json.Marshal(record)
-		return string(encoded), err
+		ownResult, err = json.Marshal(record)
+		return string(ownResult), err
 	})
 }

@@ -1,0 +1,74 @@
+package metadata
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
+)
+
+func buildMapWithRecord(current *Map, value string) *Map {
+	next := current.clone()
+	next.Version++
+	next.Records = map[string]string{"tokens": value}
+	next.encode()
+	return next
+}
+
+func TestStalledDiskDelaysNoMap(t *testing.T) {
+	machines := newTestMachines(t, 1)
+	startAll(machines)
+	requireOneCluster(t, machines)
+	agent, disk := machines[0].agent, machines[0].disk
+	resumed := make(chan struct{})
+	disk.SetHook(func(memfs.Operation, string) error {
+		<-resumed
+		return nil
+	})
+	for _, value := range []string{"first", "second"} {
+		agent.install(buildMapWithRecord(agent.Map(), value))
+		if actual := agent.Map().Records["tokens"]; actual != value {
+			t.Fatalf("record = %q, expected %q", actual, value)
+		}
+	}
+	if err := agent.saver.flush(t.Context()); !errors.Is(err, errSaveStalled) {
+		t.Errorf("flush returned %v, expected %v", err, errSaveStalled)
+	}
+	close(resumed)
+	for errors.Is(agent.saver.flush(t.Context()), errSaveStalled) {
+	}
+	// Either copy has the latest record.
+	if err := disk.DeleteFile("/data/" + mapFileName); err != nil {
+		t.Fatal(err)
+	}
+	if stored, err := loadIdentity(disk, "/data"); err != nil || stored.clusterMap.Records["tokens"] != "second" {
+		t.Fatalf("loadIdentity = %+v, %v; expected the second record", stored, err)
+	}
+}
+
+func TestReplicatedRecordReachesANodeThatMissedIt(t *testing.T) {
+	machines := newTestMachines(t, 4)
+	startAll(machines)
+	requireOneCluster(t, machines)
+	first, failing, lagging := machines[0], machines[1], machines[3]
+	lagging.stop()
+	failing.disk.SetHook(func(memfs.Operation, string) error { return syscall.EIO })
+	first.agent.install(buildMapWithRecord(first.agent.Map(), "first"))
+	if err := first.agent.ReplicateMap(t.Context()); err == nil || !strings.Contains(err.Error(), "[n2 n4]") {
+		t.Fatalf("ReplicateMap returned %v, expected an error that names n2 and n4", err)
+	}
+	failing.disk.SetHook(nil)
+	if err := first.agent.ReplicateMap(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, machine := range machines {
+		machine.stop()
+	}
+	failing.open()
+	lagging.open()
+	if err := lagging.agent.CompareMaps(t.Context()); err != nil || lagging.agent.Map().Records["tokens"] != "first" {
+		t.Fatalf("CompareMaps returned %v with records %v, expected the record", err, lagging.agent.Map().Records)
+	}
+}

@@ -1,0 +1,67 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// ReplicateMap and CompareMaps let a node learn of a record without the metadata group: the
+// first puts it on the disks of all nodes but one, and the second reads the maps of two.
+
+// peerSampleSize is the number of nodes that CompareMaps asks at a time.
+const peerSampleSize = 8
+
+// ReplicateMap returns nil once all nodes but at most one have saved the local map, or a newer one.
+func (a *Agent) ReplicateMap(ctx context.Context) error {
+	current := a.Map()
+	names := make([]string, len(current.Nodes))
+	forEachConcurrently(current.Nodes, func(index int, node Node) {
+		_, err := a.pushProcedure.call(ctx, node.ID, saveStallTimeout, pushRequest{Map: current.encoded, MustSave: true})
+		if err != nil {
+			names[index] = node.Name
+		}
+	})
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	if len(names) > min(1, len(current.Nodes)-1) {
+		return fmt.Errorf("%d nodes have not saved the cluster map, among them %v: start them, or remove them with `sensorlog node remove`",
+			len(names), names[:min(len(names), 10)])
+	}
+	return nil
+}
+
+// CompareMaps returns nil once the local map has the records of every ReplicateMap that succeeded before the call.
+// It needs one other node, if the cluster has any, and retries until ctx ends.
+func (a *Agent) CompareMaps(ctx context.Context) error {
+	for {
+		current := a.Map()
+		if current == nil {
+			return errStarting
+		}
+		peers := slices.DeleteFunc(current.listNodeIDs(), func(id topology.NodeID) bool { return id == a.NodeID() })
+		if len(peers) == 0 {
+			return nil
+		}
+		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		// One answer suffices. Awaiting the others also covers a peer on an old disk.
+		var hasAnswer atomic.Bool
+		forEachConcurrently(a.findAddresses(peers[:min(len(peers), peerSampleSize)]...), func(_ int, address string) {
+			if a.exchangeHello(ctx, address) == current.ClusterID {
+				hasAnswer.Store(true)
+			}
+		})
+		if hasAnswer.Load() {
+			return nil
+		}
+		isRunning := sleep(ctx, current.scaleInterval(100*time.Millisecond, 2*time.Millisecond))
+		if !isRunning {
+			return errors.New("no other node answers")
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package security
+
+import (
+	"context"
+	"slices"
+)
+
+// authorKey is the context key of the secret that an admin request carries, which may be empty.
+type authorKey struct{}
+
+// WithAuthor makes the methods that list or change tokens check secret again, against the committed tokens.
+// The node's own copy, which admitted the request, may lack the first token or a revocation.
+func WithAuthor(ctx context.Context, secret string) context.Context {
+	return context.WithValue(ctx, authorKey{}, secret)
+}
+
+// checkAuthor returns ErrInvalidToken if ctx has an author that the encoded record does not authorize.
+func checkAuthor(ctx context.Context, encoded string, record tokenRecord) error {
+	secret, hasAuthor := ctx.Value(authorKey{}).(string)
+	if !hasAuthor || encoded == "" {
+		return nil
+	}
+	hash := hashSecret(secret)
+	if !slices.ContainsFunc(record.Tokens, func(token storedToken) bool { return token.Hash == hash && token.Roles.Grants(Admin) }) {
+		return ErrInvalidToken
+	}
+	return nil
+}

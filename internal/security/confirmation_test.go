@@ -1,0 +1,75 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+)
+
+// agentWithPeer reaches one other node, whose map has peerRecords.
+type agentWithPeer struct {
+	fakeAgent
+	peerRecords map[string]string
+}
+
+func (a *agentWithPeer) CompareMaps(context.Context) error {
+	a.observe(&metadata.Map{Records: a.peerRecords})
+	return nil
+}
+
+func TestPeerConfirmsOnlyWithoutAnAnnouncement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for announcement, expected := range map[string]bool{"": true, "true": false} {
+			store := NewTokenStore(&agentWithPeer{fakeAgent{group: &fakeGroup{isDown: true}}, map[string]string{announcementKey: announcement}}, false)
+			if err := store.Confirm(t.Context()); (err == nil) != expected {
+				t.Errorf("announcement %q: Confirm returned %v, expected success %t", announcement, err, expected)
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAdminRequestLearnsOfAMissedFirstToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{}
+		lagging := group.newStore(false)
+		if err := lagging.Confirm(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		createToken(t, group.newStore(false), Admin)
+		time.Sleep(recentConfirmationAge)
+		if err := lagging.ConfirmRecently(t.Context()); err != nil || !lagging.IsRequired() {
+			t.Fatalf("ConfirmRecently returned %v with IsRequired %t, expected nil and true", err, lagging.IsRequired())
+		}
+	})
+}
+
+func TestTokenChangeChecksItsAuthorAgainstTheCommittedTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{}
+		store := group.newStore(false)
+		revoked, err := store.Create(WithAuthor(t.Context(), ""), Admin, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		admin, writer := createToken(t, store, Admin), createToken(t, store, Write)
+		if err := store.Revoke(WithAuthor(t.Context(), revoked.Secret), revoked.ID); err != nil {
+			t.Fatal(err)
+		}
+		for name, secret := range map[string]string{"no token": "", "a revoked token": revoked.Secret, "a write token": writer.Secret} {
+			lagging, ctx := group.newStore(false), WithAuthor(t.Context(), secret)
+			_, createErr := lagging.Create(ctx, Admin, "")
+			_, rotateErr := lagging.Rotate(ctx, admin.ID, 0)
+			_, listErr := lagging.List(ctx)
+			for _, err := range []error{createErr, rotateErr, listErr, lagging.Revoke(ctx, writer.ID)} {
+				if !errors.Is(err, ErrInvalidToken) {
+					t.Errorf("with %s: error %v, expected ErrInvalidToken", name, err)
+				}
+			}
+		}
+	})
+}

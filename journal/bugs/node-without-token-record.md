@@ -1,0 +1,27 @@
+# A node that missed the first token was open
+
+**Found by** an independent model's reading of the access checks, reproduced on real processes.
+
+**Symptom.** Without TLS, a node that was down while the first token was created, or whose `cluster-map` was damaged, started without tokens. An anonymous `POST /api/v1/tokens` waited for the peers and got an admin token for the whole cluster.
+
+**Cause.** The node took "my stored map has no token" for "the cluster has no token". The second copy of the map dated from the node's join, so damage to the first also brought revoked tokens back, with TLS too. A request was authorized once, by the node's copy, and then waited up to 10 s for the metadata group.
+
+**Fix.**
+
+- The first token is preceded by an announcement that all nodes but one have saved. A starting node asks one other node, so one of the two has it. With an announcement and no token, only the metadata group can tell.
+- An admin request needs such an answer from the last second, which covers a node that was paused.
+- Listing and changing tokens check the caller again, against the committed record.
+- Both copies of the map are rewritten when a record changes.
+
+**Rejected.**
+
+- Asking the metadata group at every start: restarts must work while it is down.
+- A majority for both steps: `TestDataPathWorksWithoutMetadataGroup` restarts a node with two of six up. The cost went to the creation, which happens once.
+- Replicating the token itself, without an announcement: a failure after the commit would lose the only admin secret.
+- Refusing every request of a lone node: it cannot tell "I missed the first token" from "my peers are gone for good", and the second needs `node force-recovery`. The status, the metrics, vouching and forced recovery stay open to the node's own machine, which reaches the unprotected peer address anyway.
+
+**What remains.** A running node that is cut off during the creation serves follower reads without a token, as it accepts a revoked one: follower reads must work without any peer. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
+
+**Cost.** The first token needs all nodes but one. On a cluster without tokens, a lone node refuses remote admin requests, and after a restart the remote status too. An admin request waits up to 2 s on an isolated node.
+
+**Tests.** `TestNodeThatMissedTheFirstTokenIsClosed` and `TestDamagedMapKeepsTokensAndRevocations` fail on 0.4.0. `TestTokenChangeChecksItsAuthorAgainstTheCommittedTokens`, `TestPeerConfirmsOnlyWithoutAnAnnouncement` and `TestReplicatedRecordReachesANodeThatMissedIt` cover the parts.

@@ -1,0 +1,41 @@
+package operations_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+func TestStatusNamesAFailedDiskUntilItWorks(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Nodes: 3, Shards: 2})
+	healthy, failing := cluster.Nodes[0], cluster.Nodes[2]
+	setFileSizeLimit := func(limit uint64) {
+		if err := unix.Prlimit(failing.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: unix.RLIM_INFINITY}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	setFileSizeLimit(0)
+	writeBatch(t, cluster, healthy, 0)
+	waitForStatus(cluster, healthy, "the status names the disk", func(status metadata.Status) error {
+		isNamed := slices.ContainsFunc(status.Problems, func(problem metadata.Problem) bool {
+			return strings.Contains(problem.Condition, "disk is full, failed or stalled") && slices.Equal(problem.Subjects, []string{failing.Name})
+		})
+		if !isNamed || status.Health == metadata.Healthy || strings.Contains(fmt.Sprint(status.Problems), "No action") {
+			return fmt.Errorf("health %s, problems %v", status.Health, status.Problems)
+		}
+		return nil
+	})
+	setFileSizeLimit(unix.RLIM_INFINITY)
+	waitForStatus(cluster, healthy, "the cluster is healthy", func(status metadata.Status) error {
+		if status.Health != metadata.Healthy {
+			return fmt.Errorf("problems %v", status.Problems)
+		}
+		return nil
+	})
+}
