@@ -21,11 +21,17 @@ func (g *group) isAtForcedRecovery() bool {
 		slices.Equal(consensus.UnmarshalMembership(next.Data).Voters, []topology.ReplicaID{g.core.ID()})
 }
 
+// hasOutlivedForcedRecovery reports whether the group has had other members since the forced recovery that is applied next.
+// The replica then replays that entry after a loss of its disk, and has received its files from those members.
+func (g *group) hasOutlivedForcedRecovery() bool {
+	return g.core.Membership().Position.Index > g.core.Applied()+1 || g.core.Leader() != 0 && !g.isLeader()
+}
+
 // prepareNextEntry reports whether the next committed entry may be applied. The first entry of a forced recovery waits
 // until no final rollup file reflects discarded entries. Before that entry is committed, the files are still valid,
 // and a restart replays it until they are truncated.
 func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
-	if !g.isAtForcedRecovery() {
+	if !g.isAtForcedRecovery() || g.hasOutlivedForcedRecovery() {
 		return true
 	}
 	if g.transfer.download != nil { // It may be installing a final rollup file.
@@ -35,7 +41,8 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 	if !g.store.HasRollupsAfter(g.core.Applied()) {
 		return true
 	}
-	if !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
+	// Only its election proves that the replica is still the only voter.
+	if g.isLeader() && !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
 		m.startRollupTruncation(g)
 	}
 	return false
@@ -54,4 +61,24 @@ func (m *maintenance) startRollupTruncation(g *group) {
 		m.updateDurableIndex(g)
 		g.sealedIndex = max(g.sealedIndex, g.durableIndex)
 	})
+}
+
+// maxPaddingEntries bounds the empty entries that padLog appends in one tick.
+const maxPaddingEntries = 8192
+
+// padLog extends the log to the index of the discarded entries that received segments reflect. Until then,
+// followers answer no read, no rollup is written, and no backup can be taken.
+func (m *maintenance) padLog(g *group) {
+	if consensus.EpochOf(g.term) == 0 || !g.core.IsReady() || g.transfer.isInstalling || m.isMemoryFull {
+		return
+	}
+	target := min(g.store.MinReadableIndex(), g.core.Applied()+maxPaddingEntries)
+	if g.core.LastIndex() >= target {
+		return
+	}
+	for g.core.LastIndex() < target {
+		g.core.Propose(consensus.EntryNoop, nil)
+	}
+	g.isSealDue = true
+	m.queueAdvance(g)
 }

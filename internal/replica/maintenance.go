@@ -75,6 +75,7 @@ func (m *maintenance) tick() {
 			largest = g
 			largestBytes = unsealedBytes
 		}
+		m.padLog(g)
 		m.sealIfDue(g, unsealedBytes)
 	}
 	if m.usedBytes > m.options.MemoryBytes*3/4 && largest != nil && m.flushCount == 0 {

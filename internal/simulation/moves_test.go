@@ -102,7 +102,6 @@ func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
 		s.runFor(time.Second)
 		s.setIsolated(s.c, false)
 		s.waitUntil("c has a purged segment", func() bool { return errors.Is(readError(false), replica.ErrRecovering) })
-		purgedIndex := uint64(len(s.model.entries))
 		for _, n := range []*node{s.a, s.b} {
 			n.wipeDisk()
 			n.isAbandoned = true
@@ -115,7 +114,6 @@ func TestForcedRecoveryInMidCatchUpServesLeaderReads(t *testing.T) {
 		if err := readError(true); err != nil {
 			s.fail("the leader cannot be read: %v", err)
 		}
-		s.writeLines(int(purgedIndex)) // Followers can be read only from that index on.
 		s.schedule(moveInterval, s.stepMove)
 	})
 }
@@ -162,7 +160,6 @@ func TestForcedRecoveryTruncatesReceivedRollups(t *testing.T) {
 			writeReading(turbine, slotsPerDay)
 		}
 		s.checkReads(s.c)
-		s.writeLines(lostIndex) // Followers can be read only from that index on.
 		s.schedule(moveInterval, s.stepMove)
 	})
 }

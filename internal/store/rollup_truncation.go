@@ -27,6 +27,13 @@ func (s *Store) HasRollupsAfter(index topology.LogIndex) bool {
 	return len(s.version.selectFinalsAfter(index)) > 0
 }
 
+// MinReadableIndex is Snapshot.MinReadableIndex for the current state.
+func (s *Store) MinReadableIndex() topology.LogIndex {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.purgedIndex
+}
+
 // TruncateRollups replaces the final rollup files that reflect entries after applied, which a forced recovery has
 // discarded. Other entries then reuse those indexes and series IDs. The originals are copied to quarantine.
 //
