@@ -33,6 +33,11 @@ type batch struct {
 
 	rows    []byte
 	staging []byte // The charged buffer; rows leaves it if one line outgrows the spare capacity.
+	// stagedChunks hold the rows that precede rows, and stagedChunkBytes is their size.
+	stagedChunks     [][]byte
+	stagedChunkBytes int
+	// bodyBytes is the capacity of the body. spellingBytes is at least the input that has the names of the rows, once for each row.
+	bodyBytes, spellingBytes int
 	// checkProgress does its work once the input position or the size of rows reaches these.
 	nextYield, rowsLimit int
 
@@ -126,8 +131,11 @@ func (b *batch) checkProgress(position int) error {
 var errRowsSize = newError(TooLarge, "the request exceeds the limit of %d bytes of binary rows; send smaller batches", maxRowsBytes)
 
 func (b *batch) renewResources(position int) error {
+	if err := b.checkUncachedLimits(); err != nil {
+		return err
+	}
 	if len(b.rows) >= b.rowsLimit {
-		if err := b.growStaging(2 * len(b.rows)); err != nil {
+		if err := b.extendStaging(); err != nil {
 			return err
 		}
 	}
@@ -141,10 +149,55 @@ func (b *batch) renewResources(position int) error {
 	return b.yieldSlot()
 }
 
+// stagingChunkBytes is the size from which the staging buffer no longer doubles, which would take three times the size of the rows.
+const stagingChunkBytes = 1 << 20
+
+// extendStaging makes room for more rows.
+func (b *batch) extendStaging() error {
+	isInStaging := unsafe.SliceData(b.rows) == unsafe.SliceData(b.staging)
+	if !isInStaging || cap(b.staging) < stagingChunkBytes {
+		return b.growStaging(max(len(b.rows), min(2*len(b.rows), stagingChunkBytes)))
+	}
+	b.stagedChunks = append(b.stagedChunks, b.rows)
+	b.stagedChunkBytes += len(b.rows)
+	b.rows = nil
+	b.staging = nil
+	return b.growStaging(stagingChunkBytes)
+}
+
+func (b *batch) sumStagedBytes() int { return b.stagedChunkBytes + len(b.rows) }
+
+// visitStagedRows calls visit for each row, in line order.
+func (b *batch) visitStagedRows(visit func(record *rowRecord, encoded []byte)) {
+	index := 0
+	visitChunk := func(rows []byte) {
+		for ; len(rows) > 0; index++ {
+			record := &b.records[index]
+			visit(record, rows[:record.sizeBytes])
+			rows = rows[record.sizeBytes:]
+		}
+	}
+	for _, chunk := range b.stagedChunks {
+		visitChunk(chunk)
+	}
+	visitChunk(b.rows)
+}
+
+func (b *batch) freeStaging() {
+	for _, chunk := range b.stagedChunks {
+		b.freeBuffer(chunk)
+	}
+	b.freeBuffer(b.staging)
+	b.stagedChunks = nil
+	b.stagedChunkBytes = 0
+	b.rows = nil
+	b.staging = nil
+}
+
 // growStaging moves rows to a buffer of at least size bytes. An eighth stays spare, so a
 // line outgrows the buffer only if the line is large enough to amortize the copy.
 func (b *batch) growStaging(size int) error {
-	if len(b.rows) >= maxRowsBytes {
+	if b.sumStagedBytes() >= maxRowsBytes {
 		return errRowsSize
 	}
 	grown, err := b.allocateBuffer(size)
@@ -154,7 +207,7 @@ func (b *batch) growStaging(size int) error {
 	b.rows = append(grown, b.rows...)
 	b.freeBuffer(b.staging)
 	b.staging = grown
-	b.rowsLimit = min(cap(grown)/8*7, maxRowsBytes)
+	b.rowsLimit = cap(grown) / 8 * 7
 	return nil
 }
 
@@ -179,20 +232,25 @@ func (b *batch) release() {
 	if max(b.recordBytes(), 4*cap(b.resolvedIndexes), 128*cap(b.resolvedRows), cap(b.parser.values), cap(b.parser.unescaped), cap(b.parser.key), b.joiner.SizeBytes()) > maxPooledBytes {
 		return
 	}
-	b.resetDestinations()
+	b.resetRows()
 	clear(b.parts)
 	clear(b.lookup.sources[:])
 	clear(b.binaryParts)
 	b.binaryParts = b.binaryParts[:0]
 	clear(b.parser.tags[:cap(b.parser.tags)])
+	b.parts = b.parts[:0]
+	b.cache = nil
+	b.writer.batches.Put(b)
+}
+
+// resetRows undoes the work of a parser.
+func (b *batch) resetRows() {
+	b.freeStaging()
+	b.resetDestinations()
 	b.records = b.records[:0]
 	b.namedHashes = b.namedHashes[:0]
-	b.parts = b.parts[:0]
 	b.rejections = rejections{}
-	b.rows = nil
-	b.staging = nil
-	b.cache = nil
 	b.readingCount = 0
 	b.fragmentCount = 0
-	b.writer.batches.Put(b)
+	b.spellingBytes = 0
 }

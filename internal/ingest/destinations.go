@@ -155,7 +155,7 @@ func (b *batch) linkRecords() {
 
 // splitRows builds parts from rows.
 func (b *batch) splitRows() error {
-	if len(b.rows) >= maxRowsBytes {
+	if b.sumStagedBytes() >= maxRowsBytes {
 		return errRowsSize
 	}
 	if err := b.chargeBytes(int64(b.recordBytes())); err != nil {
@@ -165,7 +165,7 @@ func (b *batch) splitRows() error {
 		return err
 	}
 	b.linkRecords()
-	commands, err := b.allocateBuffer(len(b.rows) + len(b.destinations)*row.BatchHeaderBytes)
+	commands, err := b.allocateBuffer(b.sumStagedBytes() + len(b.destinations)*row.BatchHeaderBytes)
 	if err != nil {
 		return err
 	}
@@ -181,18 +181,13 @@ func (b *batch) splitRows() error {
 		b.parts = append(b.parts, replica.Part{Shard: state.Shard, Command: commands[offset:end:end]})
 		offset = end
 	}
-	rows := b.rows
-	for index := range b.records {
-		record := &b.records[index]
+	b.visitStagedRows(func(record *rowRecord, encoded []byte) {
 		if record.destination != noDestination {
 			state := &b.destinations[record.destination]
-			state.command = append(state.command, rows[:record.sizeBytes]...)
+			state.command = append(state.command, encoded...)
 		}
-		rows = rows[record.sizeBytes:]
-	}
-	b.freeBuffer(b.staging)
-	b.rows = nil
-	b.staging = nil
+	})
+	b.freeStaging()
 	return nil
 }
 

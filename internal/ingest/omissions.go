@@ -59,18 +59,20 @@ func (b *batch) omitUnroutedRows() error {
 		return errUnroutedOmissions
 	}
 	var fingerprints row.Fingerprints
-	rows := b.rows
-	for _, record := range b.records {
+	b.visitStagedRows(func(record *rowRecord, encoded []byte) {
 		if record.destination == noDestination {
-			fingerprints = fingerprints.AppendRow(rows[:record.sizeBytes])
+			fingerprints = fingerprints.AppendRow(encoded)
 		}
-		rows = rows[record.sizeBytes:]
-	}
+	})
 	for index := range b.destinations {
 		b.destinations[index].omittedRows = slices.Clip(fingerprints)
 	}
 	// attachOmissions copies each command.
-	return b.chargeBytes(int64(len(b.rows) + len(fingerprints)*len(b.destinations)))
+	copiedBytes := int64(b.sumStagedBytes() + len(fingerprints)*len(b.destinations))
+	if b.usedBytes+copiedBytes+int64(2*b.sumStagedBytes()) > b.flow.computeRequestLimit() { // The batch fits once the directory has room.
+		return errUnroutedOmissions
+	}
+	return b.chargeBytes(copiedBytes)
 }
 
 // attachOmissions appends its omissions to the command of each part that has any.

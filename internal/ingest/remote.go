@@ -35,8 +35,10 @@ var (
 // and exemplars. InvalidLine.Line is the ordinal of a series.
 func (w *Writer) WriteRemote(request *Request) error {
 	return w.handleRequest(RemoteWrite, request, func(b *batch, body []byte) error {
-		parser := remoteParser{batch: b, namespace: newNamespace(RemoteWrite, b.bucket)}
-		return b.writeParsedRows(RemoteWrite, time.Millisecond, body, func() error { return parser.parseRequest(body) })
+		return b.writeParsedRows(RemoteWrite, time.Millisecond, body, func() error {
+			parser := remoteParser{batch: b, namespace: newNamespace(RemoteWrite, b.bucket)}
+			return parser.parseRequest(body)
+		})
 	})
 }
 
@@ -93,12 +95,13 @@ func (r *messageReader) isField(number protowire.Number, kind protowire.Type) bo
 
 // remoteParser converts each sample to a row with one value.
 type remoteParser struct {
-	batch     *batch
-	namespace namespace
-	ordinal   int // The 1-based number of the current series.
-	position  int // About its offset in the request.
-	tags      []tag
-	key, name []byte
+	batch      *batch
+	namespace  namespace
+	ordinal    int // The 1-based number of the current series.
+	position   int // About its offset in the request.
+	labelBytes int // The size of its encoded labels.
+	tags       []tag
+	key, name  []byte
 }
 
 // remoteSeries is one TimeSeries message.
@@ -132,6 +135,7 @@ func (p *remoteParser) parseRequest(body []byte) error {
 		p.batch.findSources(count)
 		for index := range count {
 			p.ordinal++
+			p.labelBytes = lookaheads[index].labelsEnd
 			if err := p.parseSeries(&lookaheads[index], lookup.hashes[index], &lookup.sources[index]); err != nil {
 				return err
 			}
@@ -285,6 +289,7 @@ func (p *remoteParser) parseSample(encoded []byte, source *foundSource, hash sou
 		b.rejectLine(p.ordinal, *problem, nil)
 		return nil
 	}
+	b.spellingBytes += p.labelBytes
 	kind, compactBits := row.CompactFloat(math.Float64frombits(valueBits))
 	payload := row.Payload(kind, compactBits)
 	if source.layout != nil {

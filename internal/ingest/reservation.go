@@ -27,10 +27,12 @@ type reservation struct {
 	hasFinishedInTime bool
 }
 
+// computeRequestLimit returns the most memory of one request. One that needs nearly all would be refused forever under live traffic.
+func (f *flowControl) computeRequestLimit() int64 { return f.limitBytes / 4 * 3 }
+
 // chargeBytes accounts for size more bytes, until releaseAll.
 func (r *reservation) chargeBytes(size int64) error {
-	// A request that needs nearly all memory would be refused forever under live traffic.
-	if requestLimit := r.flow.limitBytes / 4 * 3; r.usedBytes+size > requestLimit {
+	if requestLimit := r.flow.computeRequestLimit(); r.usedBytes+size > requestLimit {
 		return newError(TooLarge, "the request needs more than %d bytes of memory, the limit for one request on this node; send smaller batches", requestLimit)
 	}
 	if err := r.flow.memory.Charge(memory.Writes, size); err != nil {

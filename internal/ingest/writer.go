@@ -152,7 +152,11 @@ func (w *Writer) WriteLines(request *Request) error {
 		parser.precision = cmp.Or(request.Precision, time.Nanosecond)
 		now := time.Now().UnixNano()
 		parser.defaultTimestamp = now - now%int64(max(parser.precision, 1))
-		return b.writeParsedRows(LineProtocol, parser.precision, body, func() error { return parser.parseLines(padText(body)) })
+		return b.writeParsedRows(LineProtocol, parser.precision, body, func() error {
+			b.hasTextLines = true
+			b.spellingBytes = len(body)
+			return parser.parseLines(padText(body))
+		})
 	})
 }
 
@@ -229,15 +233,7 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if b.hasID {
 		b.setContent(protocol, precision, xxh3.Hash(body))
 	}
-	b.hasTextLines = protocol == LineProtocol
-	b.nextYield = yieldBytes
-	if b.flow.queue.IsShedding(admission.Backfill) {
-		b.nextYield = classificationBytes
-	}
-	if err := b.growStaging(len(body) / 2); err != nil {
-		return err
-	}
-	if err := parse(); err != nil {
+	if err := b.parseRows(body, parse); err != nil {
 		return err
 	}
 	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.

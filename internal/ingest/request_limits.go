@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"errors"
+	"unsafe"
+
+	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// Rows with names are several times as large as rows with cached IDs. A client discards a batch that is too large, and its retry
+// may reach any node. So a request that could exceed a limit with names is parsed without the cache, as on a node that has just started.
+
+var (
+	emptySourceCache = newSourceCache(0)
+	// errMayExceedLimits ends the parsing of a request with the cache.
+	errMayExceedLimits = errors.New("the request may exceed a limit without the cache")
+)
+
+const (
+	// keyOverheadBytes exceeds what a source key has beyond its spelling and the bucket name.
+	keyOverheadBytes = 8 + len(row.MeasurementLabel) + len(row.BucketLabel)
+	// maxRecordBytes is the most that recordBytes counts for one row.
+	maxRecordBytes = int(unsafe.Sizeof(rowRecord{})+unsafe.Sizeof(sourceHash{})+unsafe.Sizeof(unroutedRow{})) + demandBytes
+)
+
+// parseRows calls parse, which stages the rows of body. No error for a limit depends on the cache, then or later.
+func (b *batch) parseRows(body []byte, parse func() error) error {
+	b.bodyBytes = cap(body)
+	err := b.runParser(body, parse)
+	if err == nil {
+		err = b.checkUncachedLimits()
+	}
+	if !errors.Is(err, errMayExceedLimits) {
+		return err
+	}
+	b.resetRows()
+	cache := b.cache
+	b.cache = emptySourceCache
+	defer func() { b.cache = cache }()
+	return b.runParser(body, parse)
+}
+
+func (b *batch) runParser(body []byte, parse func() error) error {
+	b.nextYield = yieldBytes
+	if b.flow.queue.IsShedding(admission.Backfill) {
+		b.nextYield = classificationBytes
+	}
+	if err := b.growStaging(min(len(body)/2, stagingChunkBytes)); err != nil {
+		return err
+	}
+	return parse()
+}
+
+// checkUncachedLimits returns errMayExceedLimits unless the staged rows would be within every limit if all had names.
+func (b *batch) checkUncachedLimits() error {
+	if b.cache == emptySourceCache {
+		return nil
+	}
+	// A length of 128 or more takes a further byte.
+	namedBytes := b.sumStagedBytes() + b.spellingBytes + b.spellingBytes/64 + len(b.records)*(keyOverheadBytes+len(b.bucket)+row.BatchHeaderBytes)
+	// Buffers are up to twice their content. The commands are built after the body is freed.
+	memoryBytes := max(b.bodyBytes+3*namedBytes, 4*namedBytes+len(b.records)*maxRecordBytes)
+	memoryBytes += min(2*stagingChunkBytes, 2*b.bodyBytes+4*namedBytes) // The unused end of the staging buffer.
+	if b.hasID && namedBytes > MaxAtomicBytes || namedBytes >= maxRowsBytes || int64(memoryBytes) > b.flow.computeRequestLimit() {
+		return errMayExceedLimits
+	}
+	return nil
+}
