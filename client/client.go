@@ -67,11 +67,10 @@ type Client struct {
 	wake         chan struct{}
 	overlaps     overlapIndex
 
-	mutex      sync.Mutex
-	queue      []*Receipt // Not yet dispatched, oldest first.
-	unfinished map[*Receipt]struct{}
-	// unreported holds the failures that neither Flush nor Receipt.Wait has returned.
-	unreported  []*Receipt
+	mutex       sync.Mutex
+	queue       []*Receipt // Not yet dispatched, oldest first.
+	unfinished  map[*Receipt]struct{}
+	unreported  failureList
 	lastFailure error // Of an attempt.
 }
 
@@ -98,6 +97,12 @@ func New(config Config) (*Client, error) {
 		c.spool, spooled, err = openSpool(config.SpoolDirectory)
 		if err != nil {
 			return nil, err
+		}
+		c.cluster.confirmedID = c.spool.clusterID
+		c.cluster.saveClusterID = func(id string) {
+			if err := c.spool.saveClusterID(id); err != nil {
+				c.reportAttempt(err)
+			}
 		}
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -126,6 +131,8 @@ type Receipt struct {
 	// id and rows are empty while the batch is only in the spool.
 	id   string
 	rows []byte
+	// failureState is guarded by Client.mutex.
+	failureState failureState
 }
 
 // Wait returns nil once every row is persisted on a majority. If ctx ends first,
@@ -138,7 +145,7 @@ func (r *Receipt) Wait(ctx context.Context) error {
 		r.markReported()
 		r.client.mutex.Lock()
 		defer r.client.mutex.Unlock()
-		r.client.unreported = slices.DeleteFunc(r.client.unreported, func(failed *Receipt) bool { return failed == r })
+		r.client.unreported.removeFailure(r)
 	}
 	return r.err
 }
@@ -240,14 +247,17 @@ func (c *Client) Flush(ctx context.Context) error {
 		}
 	}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var err error
-	for _, failed := range c.unreported {
-		err = errors.Join(err, failed.err)
+	failures, unlistedCount := c.unreported.takeFailures()
+	c.mutex.Unlock()
+	var errs []error
+	for _, failed := range failures {
+		errs = append(errs, failed.err)
 		failed.markReported()
 	}
-	c.unreported = nil
-	return err
+	if unlistedCount > 0 {
+		errs = append(errs, fmt.Errorf("%d more batches have failed; their errors exceed the limit of %d bytes between calls of Flush", unlistedCount, maxFailureBytes))
+	}
+	return errors.Join(errs...)
 }
 
 // Close stops at once; call Flush first to wait for acknowledgments. Without a
@@ -260,6 +270,7 @@ func (c *Client) Close() error {
 	c.cancel(ErrClosed)
 	c.enqueueMutex.Unlock()
 	c.workers.Wait()
+	<-c.cluster.handshake.DoChan("", func() (any, error) { return nil, ErrClosed }) // A running handshake may write to the spool.
 	for receipt := c.dequeue(); receipt != nil; receipt = c.dequeue() {
 		c.finishBatch(receipt, ErrClosed)
 	}
@@ -335,13 +346,10 @@ func (c *Client) loadSpooledBatch(receipt *Receipt) (err error) {
 	return err
 }
 
-// maxUnreported bounds the failures that are kept for Flush.
-const maxUnreported = 100
-
 func (c *Client) finishBatch(receipt *Receipt, err error) {
 	if receipt.spoolName != "" && receipt.err == nil && !errors.Is(err, ErrClosed) {
 		// If this fails, the next Client sends the batch again, which its ID makes harmless.
-		if spoolErr := c.spool.retireBatch(receipt.spoolName, err); spoolErr != nil {
+		if spoolErr := c.spool.retireBatch(receipt, err); spoolErr != nil {
 			c.reportAttempt(spoolErr)
 		}
 	}
@@ -355,8 +363,8 @@ func (c *Client) finishBatch(receipt *Receipt, err error) {
 	delete(c.unfinished, receipt)
 	if err == nil {
 		c.lastFailure = nil
-	} else if len(c.unreported) < maxUnreported {
-		c.unreported = append(c.unreported, receipt)
+	} else {
+		c.unreported.addFailure(receipt)
 	}
 	c.mutex.Unlock()
 	c.queuedBytes.Release(receipt.chargedBytes)

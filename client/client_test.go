@@ -50,6 +50,7 @@ func (f *fakeCluster) replace(config ingest.Config) {
 func (f *fakeCluster) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	switch status := f.status.Load(); {
 	case request.URL.Path == "/ping":
+		response.Header().Set("X-Influxdb-Build", "sensorlog")
 	case request.URL.Path == "/api/v1/cluster" && status != nil:
 		fmt.Fprint(response, *status)
 	case request.URL.Path != binarywrite.Path:

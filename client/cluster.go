@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-
-	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 )
 
 const (
@@ -38,8 +36,12 @@ type cluster struct {
 	scheme     string
 	seeds      []*node
 
-	session      atomic.Pointer[session]
-	handshake    singleflight.Group
+	session   atomic.Pointer[session]
+	handshake singleflight.Group
+	// confirmedID is the cluster that a majority of the URLs has named, also to an earlier Client of the spool. handshake guards it.
+	confirmedID   string
+	saveClusterID func(id string)
+
 	view         atomic.Pointer[leaderView]
 	isRefreshing atomic.Bool
 	refreshedAt  atomic.Int64 // Unix nanoseconds.
@@ -55,7 +57,7 @@ func newCluster(config *Config) (*cluster, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("no URL is given")
 	}
-	c := &cluster{config: config, scheme: "http"}
+	c := &cluster{config: config, scheme: "http", saveClusterID: func(string) {}}
 	for _, address := range config.URLs {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
@@ -106,30 +108,6 @@ func (c *cluster) getJSON(path string, destination any) error {
 	})
 }
 
-// openSession returns the current session, asking a node to describe the cluster if there is none.
-func (c *cluster) openSession() (*session, error) {
-	if current := c.session.Load(); current != nil {
-		return current, nil
-	}
-	opened, err, _ := c.handshake.Do("", func() (any, error) {
-		if current := c.session.Load(); current != nil {
-			return current, nil
-		}
-		var described binarywrite.Cluster
-		if err := c.getJSON(binarywrite.Path, &described); err != nil {
-			return nil, err
-		}
-		if described.ShardCount < 1 || described.ShardCount > binarywrite.MaxParts {
-			return nil, fmt.Errorf("the cluster reports %d shards, expected 1 to %d", described.ShardCount, binarywrite.MaxParts)
-		}
-		created := &session{Cluster: described, hash: described.Hash(), shards: make([]shardIDs, described.ShardCount)}
-		c.session.Store(created)
-		return created, nil
-	})
-	current, _ := opened.(*session)
-	return current, err
-}
-
 // refreshLeaders updates the view in the background if it is older than maxAge.
 func (c *cluster) refreshLeaders(maxAge time.Duration) {
 	if c.config.DisableRouting || time.Since(time.Unix(0, c.refreshedAt.Load())) < maxAge {
@@ -143,7 +121,8 @@ func (c *cluster) refreshLeaders(maxAge time.Duration) {
 		defer c.isRefreshing.Store(false)
 		var status clusterStatus
 		err := c.getJSON("/api/v1/cluster", &status)
-		if err == nil { // A token may lack the right; writes work without it.
+		current := c.session.Load()
+		if err == nil && current != nil && status.ClusterID == current.ID { // A token may lack the right; writes work without it.
 			c.view.Store(c.buildView(&status))
 		}
 		c.refreshedAt.Store(time.Now().UnixNano())
@@ -151,7 +130,8 @@ func (c *cluster) refreshLeaders(maxAge time.Duration) {
 }
 
 type clusterStatus struct {
-	Nodes []struct {
+	ClusterID string `json:"cluster_id"`
+	Nodes     []struct {
 		Name        string `json:"name"`
 		HTTPAddress string `json:"http_address"`
 	} `json:"nodes"`
@@ -160,8 +140,8 @@ type clusterStatus struct {
 	} `json:"shards"`
 }
 
-// buildView keeps the health of known addresses. A new one is down until it answers a
-// ping, because it may be unreachable from here.
+// buildView keeps the health of known addresses. A new one is down until it passes
+// probeNode, because it may be unreachable from here, or belong to another server.
 func (c *cluster) buildView(status *clusterStatus) *leaderView {
 	view := &leaderView{nodes: slices.Clone(c.seeds)}
 	nodeByURL := map[string]*node{}

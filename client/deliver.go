@@ -109,10 +109,8 @@ func (c *Client) isPermanent(err error) bool {
 	switch refusal.StatusCode {
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
 		return c.spool == nil || refusal.Code != ""
-	case http.StatusRequestTimeout, http.StatusPreconditionFailed, http.StatusTooManyRequests:
-		return false
 	}
-	return c.spool == nil && refusal.StatusCode < http.StatusInternalServerError
+	return c.spool == nil && isFinalStatus(refusal.StatusCode)
 }
 
 // waitBeforeRetry sleeps for a random time that doubles with failureCount, from about 10 ms to 2 s.
@@ -128,7 +126,7 @@ func waitBeforeRetry(ctx context.Context, failureCount int) bool {
 
 // runAttempt sends each unfinished part once.
 func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
-	current, err := d.client.cluster.openSession()
+	current, err := d.client.cluster.openSession(d.client.ctx)
 	if err != nil {
 		return false, err
 	}
@@ -198,23 +196,19 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 	}
 }
 
-// post makes one binary request. It ends the session if the node belongs to another cluster.
+// post makes one binary request.
 func (d *delivery) post(target *node, request call, decode func(encoded []byte) error) error {
 	cluster := d.client.cluster
 	ctx, cancel := context.WithTimeout(cluster.ctx, d.client.config.RequestTimeout)
 	defer cancel()
 	request.contentType = binarywrite.ContentType
-	err := cluster.call(ctx, target, request, func(body io.Reader) error {
+	return cluster.call(ctx, target, request, func(body io.Reader) error {
 		encoded, err := io.ReadAll(io.LimitReader(body, maxResultsBytes))
 		if err != nil {
 			return err
 		}
 		return decode(encoded)
 	})
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.StatusCode == http.StatusPreconditionFailed {
-		cluster.session.CompareAndSwap(d.session, nil)
-	}
-	return err
 }
 
 func (p *part) applyResult(result *binarywrite.Result, current *session) {

@@ -24,6 +24,8 @@ const (
 	// A node that is down is pinged at most once per probeInterval, for at most probeTimeout.
 	probeInterval = time.Second
 	probeTimeout  = 5 * time.Second
+
+	pingPath = "/ping"
 )
 
 // node is one base URL and its health.
@@ -32,6 +34,8 @@ type node struct {
 	isUp      atomic.Bool
 	nextProbe atomic.Int64 // Unix nanoseconds.
 	diagnosis singleflight.Group
+	// isRefusing means that its latest answer was a final status without binarywrite.ClusterHeader.
+	isRefusing atomic.Bool
 }
 
 // StatusError is an HTTP response that reports a failure.
@@ -50,12 +54,13 @@ func (e *StatusError) Error() string {
 type call struct {
 	path, contentType, batchID string
 	body                       []byte
+	acceptsAnyCluster, isRead  bool
 }
 
 var errUnresponsive = errors.New("the node does not answer pings, although another does")
 
 // call makes one request, and passes the body of a successful response to consume.
-// It marks the node as down if no response arrives.
+// It marks the node as down if no response of the cluster arrives.
 func (c *cluster) call(parent context.Context, target *node, request call, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
@@ -90,11 +95,15 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 	if request.batchID != "" {
 		outgoing.Header.Set("Idempotency-Key", request.batchID)
 	}
-	if c.config.Token != "" {
+	if c.config.Token != "" && request.path != pingPath {
 		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
 	response, err := c.httpClient.Do(outgoing)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkResponder(target, request, response); err != nil {
+		response.Body.Close()
 		return nil, err
 	}
 	// A body that ends with its connection looks complete when it is cut.
@@ -106,17 +115,21 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 	if response.StatusCode/100 == 2 {
 		return nil, fmt.Errorf("%s answered with neither a Content-Length nor chunked encoding, so the answer may be incomplete", target.url+request.path)
 	}
+	return nil, readStatusError(target, request, response)
+}
+
+func readStatusError(target *node, request call, response *http.Response) *StatusError {
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // The status alone is an answer.
 	var body struct{ Code, Message string }
 	_ = json.Unmarshal(text, &body) // A proxy may answer with anything.
-	return nil, &StatusError{
+	return &StatusError{
 		URL: target.url + request.path, StatusCode: response.StatusCode, Code: body.Code,
 		Message: cmp.Or(body.Message, strings.TrimSpace(string(text))),
 	}
 }
 
 func (c *cluster) ping(ctx context.Context, target *node) bool {
-	response, err := c.send(ctx, target, call{path: "/ping"})
+	response, err := c.send(ctx, target, call{path: pingPath})
 	if err == nil {
 		response.Body.Close()
 	}
@@ -163,7 +176,7 @@ func (c *cluster) diagnoseNode(target *node) error {
 	return nil
 }
 
-// isUsable reports whether target is up. If not, it may start a ping that can change that.
+// isUsable reports whether target is up. If not, it may start a probe that can change that.
 func (c *cluster) isUsable(target *node) bool {
 	if target.isUp.Load() {
 		return true
@@ -175,8 +188,8 @@ func (c *cluster) isUsable(target *node) bool {
 		go func() {
 			ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 			defer cancel()
-			isAnswered := c.ping(ctx, target)
-			if isAnswered {
+			isMember := c.probeNode(ctx, target)
+			if isMember {
 				target.isUp.Store(true)
 			}
 		}()

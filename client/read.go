@@ -146,18 +146,21 @@ const maxReadAttempts = 8
 
 // streamRecords retries a read until its first record arrives. Later, a retry could repeat records.
 func streamRecords[Result any](ctx context.Context, c *Client, path string, form url.Values, decode func(record) (Result, error)) iter.Seq2[Result, error] {
-	request := call{path: path, contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode())}
+	request := call{path: path, contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()), isRead: true}
 	return func(yield func(Result, error) bool) {
 		var target *node
 		for attempt, hasStarted := 1, false; ; attempt++ {
-			target = c.cluster.selectNode(target)
-			err := c.cluster.call(ctx, target, request, func(body io.Reader) error {
-				return readRecords(body, func(line record) (bool, error) {
-					hasStarted = true
-					result, err := decode(line)
-					return err == nil && yield(result, nil), err
+			err := c.cluster.prepareRead(ctx)
+			if err == nil {
+				target = c.cluster.selectNode(target)
+				err = c.cluster.call(ctx, target, request, func(body io.Reader) error {
+					return readRecords(body, func(line record) (bool, error) {
+						hasStarted = true
+						result, err := decode(line)
+						return err == nil && yield(result, nil), err
+					})
 				})
-			})
+			}
 			if err == nil {
 				return
 			}
@@ -171,6 +174,18 @@ func streamRecords[Result any](ctx context.Context, c *Client, path string, form
 			}
 		}
 	}
+}
+
+// prepareRead selects the cluster if there is a choice, so that the answer of another one is recognized.
+func (c *cluster) prepareRead(ctx context.Context) error {
+	if len(c.seeds) == 1 {
+		return nil
+	}
+	_, err := c.openSession(ctx)
+	if errors.Is(err, errUndecidedCluster) || ctx.Err() != nil {
+		return err
+	}
+	return nil // The read reports other failures itself. A node before 0.5.0 describes its cluster only to writers.
 }
 
 // readRecords calls visit for each line of a CSV answer, until it returns false.

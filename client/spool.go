@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -26,16 +27,23 @@ const (
 	failedSuffix = ".failed"
 	// unreportedSuffix names the file that holds the error of a failed batch until the program has received it.
 	unreportedSuffix = ".unreported"
+	// unexplainedSuffix replaces failedSuffix until the program has received an error that could not be stored.
+	unexplainedSuffix = ".unexplained"
+	// clusterFileName holds the ID of the cluster that the batches are for.
+	clusterFileName = "cluster"
 )
 
 // ErrDamagedSpoolFile is the result of a spooled batch that cannot be decoded.
 var ErrDamagedSpoolFile = errors.New("damaged spool file")
+
+var errUnexplainedFailure = errors.New("its error could not be written to the spool")
 
 // spool keeps one file per unacknowledged batch, named by its sequence number.
 type spool struct {
 	directory    string
 	lock         *flock.Flock
 	lastSequence uint64 // Guarded by Client.enqueueMutex.
+	clusterID    string // As found by openSpool; empty if no Client has reached a cluster.
 }
 
 type spoolFile struct {
@@ -65,10 +73,19 @@ func openSpool(directory string) (*spool, []spoolFile, error) {
 		return nil, nil, fmt.Errorf("spool directory %s is in use by another client", directory)
 	}
 	files, err := s.listBatches()
+	clusterID, readErr := os.ReadFile(filepath.Join(directory, clusterFileName))
+	s.clusterID = string(clusterID)
+	if !errors.Is(readErr, fs.ErrNotExist) {
+		err = errors.Join(err, readErr)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, s.lock.Unlock())
 	}
 	return s, files, nil
+}
+
+func (s *spool) saveClusterID(id string) error {
+	return vfs.WriteFileAtomically(vfs.OS, filepath.Join(s.directory, clusterFileName), []byte(id))
 }
 
 func (s *spool) listBatches() (files []spoolFile, err error) {
@@ -87,7 +104,7 @@ func (s *spool) listBatches() (files []spoolFile, err error) {
 		// With its batch file, which sorts before it, the batch is sent again and fails anew.
 		isSentAgain := len(files) > 0 && files[len(files)-1].name == name
 		switch suffix {
-		case vfs.TemporarySuffix, unreportedSuffix + vfs.TemporarySuffix: // Its write never returned.
+		case vfs.TemporarySuffix, unreportedSuffix + vfs.TemporarySuffix, failedSuffix + vfs.TemporarySuffix: // Its write never returned.
 			err = os.Remove(filepath.Join(s.directory, entry.Name()))
 		case unreportedSuffix:
 			if isSentAgain {
@@ -95,6 +112,8 @@ func (s *spool) listBatches() (files []spoolFile, err error) {
 			} else {
 				files = append(files, spoolFile{name: name, failure: s.readFailure(name)})
 			}
+		case unexplainedSuffix:
+			files = append(files, spoolFile{name: name, failure: s.describeFailure(name, errUnexplainedFailure)})
 		case "":
 			var info os.FileInfo
 			info, err = entry.Info()
@@ -135,8 +154,8 @@ func (s *spool) readBatch(name string) (id string, rows []byte, err error) {
 }
 
 // retireBatch deletes the file of an acknowledged batch. It renames that of a failed one, and stores failure until markReported.
-func (s *spool) retireBatch(name string, failure error) error {
-	path := filepath.Join(s.directory, name)
+func (s *spool) retireBatch(receipt *Receipt, failure error) error {
+	path := filepath.Join(s.directory, receipt.spoolName)
 	if failure == nil {
 		return os.Remove(path)
 	}
@@ -149,7 +168,36 @@ func (s *spool) retireBatch(name string, failure error) error {
 	if err == nil {
 		err = vfs.WriteFileAtomically(vfs.OS, path+unreportedSuffix, content)
 	}
+	if err != nil { // A rename needs no space. Sending the batch again would put it after later ones.
+		_ = os.Remove(path + unreportedSuffix) // It exists only if the directory sync failed.
+		return errors.Join(err, os.Rename(path, path+unexplainedSuffix))
+	}
+	if isRefusal {
+		err = vfs.WriteFileAtomically(vfs.OS, path+failedSuffix, encodeRefusedRows(receipt, refusal.Rows))
+		if err == nil {
+			return os.Remove(path)
+		}
+	}
 	return errors.Join(err, os.Rename(path, path+failedSuffix))
+}
+
+// encodeRefusedRows returns a spool file of the refused rows alone. They need a new ID, since a refusal is final for the old one.
+func encodeRefusedRows(receipt *Receipt, refused []RefusedRow) []byte {
+	var selected []byte
+	for index, rows := 0, receipt.rows; len(refused) > 0; index++ {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if index == refused[0].Index {
+			selected = append(selected, current...)
+			refused = refused[1:]
+		}
+	}
+	return encodeSpoolFile(deriveBatchID(receipt.id, "refused"), selected)
+}
+
+// deriveBatchID returns the ID of a batch that takes over rows from the batch parentID.
+func deriveBatchID(parentID, label string) string {
+	return fmt.Sprintf("%x", xxh3.HashString128(parentID+" "+label).Bytes())
 }
 
 // readFailure returns the error that retireBatch has stored, or why that is unreadable.
@@ -167,11 +215,19 @@ func (s *spool) readFailure(name string) error {
 	default:
 		err = errors.New(stored.Message)
 	}
-	return fmt.Errorf("an earlier client's batch %s failed: %w", path+failedSuffix, err)
+	return s.describeFailure(name, err)
+}
+
+func (s *spool) describeFailure(name string, cause error) error {
+	return fmt.Errorf("an earlier client's batch %s failed: %w", filepath.Join(s.directory, name+failedSuffix), cause)
 }
 
 func (s *spool) markReported(name string) error {
-	return os.Remove(filepath.Join(s.directory, name+unreportedSuffix))
+	path := filepath.Join(s.directory, name)
+	if err := os.Remove(path + unreportedSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Rename(path+unexplainedSuffix, path+failedSuffix)
 }
 
 func encodeSpoolFile(id string, rows []byte) []byte {

@@ -81,7 +81,7 @@ paths:
   /api/v1/write_binary:
     get:
       summary: The values that a binary writer needs to split batches
-      x-roles: [write]
+      x-roles: [read, write]
       responses:
         "200": {description: Fixed at creation, content: {application/json: {schema: {$ref: "#/components/schemas/Sharding"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -720,6 +720,7 @@ components:
       required: [cluster_id, shard_count, shard_key]
       properties:
         cluster_id: {type: string}
+        restored_from: {type: string, description: The ID of the cluster from whose backup this one was created}
         shard_count: {type: integer}
         shard_key: {type: string}
         locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}

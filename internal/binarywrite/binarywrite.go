@@ -36,6 +36,8 @@ const ReasonNameChecksums = "IDs need a request with name checksums; upgrade the
 // Cluster is what a client needs to split rows by shard.
 type Cluster struct {
 	ID string `json:"cluster_id"`
+	// RestoredFrom is the ID of the cluster from whose backup this one was created, or empty.
+	RestoredFrom string `json:"restored_from,omitempty"`
 	sharding.Layout
 	// HasNameChecksums means that every node accepts requests with name checksums, and IDs only in those.
 	HasNameChecksums bool `json:"name_checksums,omitempty"`

@@ -73,6 +73,7 @@ func Serve(listener net.Listener, n *node.Node, config node.Config) *Server {
 // Activate serves all routes. The node must be started.
 func (s *Server) Activate() {
 	s.setRoutes(s.buildRoutes())
+	s.handler.Store(new(addClusterHeader(s.node.Writer.Cluster(), *s.handler.Load())))
 	s.server.SetRefuser(newRefuser(s.node.Queries, s.node.Writer))
 }
 

@@ -25,7 +25,7 @@ func registerWriteRoutes(routes *routeTable, writer *ingest.Writer) {
 	routes.add("POST /api/v1/write", roleWrite, newRemoteWriteHandler(writer))
 	routes.add("POST "+binarywrite.Path, roleWrite, newBinaryHandler(writer.WriteBinary))
 	routes.add("POST "+binarywrite.RoutesPath, roleWrite, newBinaryHandler(writer.ResolveRoutes))
-	routes.add("GET "+binarywrite.Path, roleWrite, func(response http.ResponseWriter, _ *http.Request) {
+	routes.add("GET "+binarywrite.Path, roleRead|roleWrite, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, http.StatusOK, writer.Cluster())
 	})
 	routes.add("GET /api/v1/rejected_lines", roleRead, func(response http.ResponseWriter, _ *http.Request) {

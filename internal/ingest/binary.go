@@ -15,7 +15,9 @@ import (
 
 // Cluster describes the cluster to clients of WriteBinary.
 func (w *Writer) Cluster() binarywrite.Cluster {
-	return binarywrite.Cluster{ID: w.config.ClusterID, Layout: w.layout, HasNameChecksums: w.config.Format.Allows(topology.Format4)}
+	return binarywrite.Cluster{
+		ID: w.config.ClusterID, RestoredFrom: w.config.RestoredFrom, Layout: w.layout, HasNameChecksums: w.config.Format.Allows(topology.Format4),
+	}
 }
 
 // binaryPart is the state of one part of a binary request.
@@ -188,9 +190,6 @@ func (b *batch) markStale(part *binaryPart) {
 // ResolveRoutes answers a binarywrite.RoutesRequest with encoded binarywrite.Routes.
 func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 	err = w.handleRequest(Binary, request, func(b *batch, body []byte) error {
-		if !w.layout.HasDirectory() {
-			return newError(Invalid, "%v", directory.ErrNoDirectory)
-		}
 		if err := b.chargeBytes(int64(len(body)) * demandBytes / minEncodedDemandBytes); err != nil {
 			return err
 		}
@@ -200,6 +199,9 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		}
 		if err := w.checkClusterHash(decoded.ClusterHash); err != nil {
 			return err
+		}
+		if !w.layout.HasDirectory() {
+			return newError(Invalid, "%v", directory.ErrNoDirectory)
 		}
 		b.slot.Release()
 		routes, epoch, err := w.router.ResolveRoutes(decoded.Demands, b.deadline)

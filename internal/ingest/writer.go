@@ -66,9 +66,11 @@ type Engine interface {
 
 // Config configures a Writer.
 type Config struct {
-	ClusterID  string
-	ShardCount int
-	ShardKey   string
+	ClusterID string
+	// RestoredFrom is the ID of the cluster whose backup this one was created from, or empty.
+	RestoredFrom string
+	ShardCount   int
+	ShardKey     string
 	// Router must have that ShardCount and ShardKey. Default: one that hashes ShardKey.
 	Router *directory.Router
 	Engine Engine

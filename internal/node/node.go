@@ -181,7 +181,7 @@ func (n *Node) Start(ctx context.Context) error {
 	})
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
-		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(),
+		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[restoredFromRecordKey],
 		RetentionFloor: func() int64 { return n.Retention.ReadingsFloor() },
 	})
 	n.Queries = query.NewService(query.Config{

@@ -20,6 +20,9 @@ import (
 // restoreMarkerName exists from before a restored node has an identity until its replicas are complete.
 const restoreMarkerName = "restore-incomplete"
 
+// restoredFromRecordKey names the record of the cluster map that holds the ID of the backed-up cluster.
+const restoredFromRecordKey = "restored_from"
+
 // Restore names the backup from which a cluster is created.
 type Restore struct {
 	Directory  backup.Directory
@@ -34,8 +37,11 @@ func (r *Restore) describeOrigin() metadata.Origin {
 		return metadata.Origin{}
 	}
 	return metadata.Origin{
-		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
-		Records: map[string]string{retention.RecordKey: retention.EncodeRestoredSettings(r.Manifest.Floors(), r.Directions)},
+		Backup: fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
+		Records: map[string]string{
+			retention.RecordKey:   retention.EncodeRestoredSettings(r.Manifest.Floors(), r.Directions),
+			restoredFromRecordKey: r.Manifest.ClusterID,
+		},
 	}
 }
 
