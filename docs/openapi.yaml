@@ -780,6 +780,8 @@ components:
               leader_count: {type: integer}
               disk_bytes: {type: integer}
               free_bytes: {type: integer}
+              disk_failure: {type: string, description: "Why the node cannot write: its disk is full, failed or stalled. Absent on a working disk."}
+              merge_failure: {type: string, description: Why the node cannot merge segments.}
     Shard:
       type: object
       required: [id, leader, term, commit_index, replicas]

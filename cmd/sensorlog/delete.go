@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,24 @@ type deleteCommand struct {
 	Confirm   bool     `env:"-" help:"Delete. Without it, the command only shows what it would delete."`
 }
 
+// deletionReply has a nil Preview if the node has not counted.
+type deletionReply struct {
+	*retention.Preview
+	Warning string `json:"warning"`
+}
+
+// describeResult says what a confirmed deletion has removed.
+func (r deletionReply) describeResult() string {
+	switch {
+	case r.Preview == nil:
+		return fmt.Sprintf("Deleted, but %s.", cmp.Or(r.Warning, "the node's release does not count the deleted data"))
+	case r.SeriesCount == 0:
+		return "Deleted nothing: no matching series has a reading in the range."
+	}
+	return fmt.Sprintf("Deleted from %d series: %d numeric readings, and any strings in the range. The disk space is freed in the background.",
+		r.SeriesCount, r.NumericReadingCount)
+}
+
 func (c *deleteCommand) Run(ctx context.Context) error {
 	form := buildRemovalForm(c.Confirm, map[string]*string{"start": c.Start, "end": c.End})
 	form["match[]"] = c.Selectors
@@ -31,24 +50,16 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	if hasLocalBounds != (c.TimeZone != "") {
 		return errors.New("--time-zone is required for a --start or --end without an offset, and applies to nothing else")
 	}
-	var preview struct {
-		retention.Preview
-		Warning string `json:"warning"`
-	}
+	var preview deletionReply
 	if err := c.postForm(ctx, "/api/v1/delete", form, 0, &preview); err != nil {
 		return err
 	}
-	switch {
-	case preview.Warning != "":
-		fmt.Printf("Deleted, but %s.\n", preview.Warning)
+	if c.Confirm {
+		fmt.Println(preview.describeResult())
 		return nil
-	case c.Confirm && preview.SeriesCount == 0:
-		fmt.Println("Deleted nothing: no matching series has a reading in the range.")
-		return nil
-	case c.Confirm:
-		fmt.Printf("Deleted from %d series: %d numeric readings, and any strings in the range. The disk space is freed in the background.\n",
-			preview.SeriesCount, preview.NumericReadingCount)
-		return nil
+	}
+	if preview.Preview == nil {
+		return errors.New("the node's reply has no counts")
 	}
 	fmt.Printf("This would permanently delete from %d series: %d numeric readings, and any strings in the range.\n",
 		preview.SeriesCount, preview.NumericReadingCount)

@@ -17,9 +17,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// clockSlack is how far past the node's clock a range ends that implies "until now".
-const clockSlack = 10 * time.Minute
-
 // commonReadParameters are those of every native read.
 var commonReadParameters = []string{"match[]", "start", "end", "consistency", "format", "precision", "timeout", "max_series"}
 
@@ -58,7 +55,7 @@ func registerReadRoutes(routes *routeTable, service *query.Service, getReadingsF
 				}
 				call := &readCall{request: parameters.parseRequest(), table: format.Table{Precision: parameters.parsePrecision()}}
 				if parameters.get("end") == "" && strings.HasPrefix(parameters.get("start"), "now") {
-					call.request.Range.Max = parameters.now.Add(clockSlack).UnixNano() - 1
+					call.request.Range.Max = parameters.now.Add(query.ClockSlack).UnixNano() - 1
 				}
 				endpoint.prepare(service, parameters, call)
 				if parameters.err != nil {
@@ -99,7 +96,7 @@ func prepareLatest(service *query.Service, parameters *readParameters, call *rea
 	call.isLatest = true
 	reference := call.request.Range.Max
 	if parameters.get("end") == "" {
-		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(clockSlack).UnixNano()-1
+		reference, call.request.Range.Max = parameters.now.UnixNano(), parameters.now.Add(query.ClockSlack).UnixNano()-1
 	}
 	silence := parameters.parseDuration("silent_for")
 	call.run = func(ctx context.Context, writer format.Writer) error {

@@ -90,7 +90,11 @@ func (p *readParameters) parsePeriod(name string) *retention.Period {
 		return nil
 	}
 	var period retention.Period
-	if err := period.UnmarshalText([]byte(p.get(name))); err != nil {
+	err := period.UnmarshalText([]byte(p.get(name)))
+	if err == nil {
+		err = period.CheckWholeDays()
+	}
+	if err != nil {
 		p.fail("%s: %v", name, err)
 	}
 	return &period

@@ -22,7 +22,7 @@ const (
 // deletionQueue holds the deletions that a leader resolves in background jobs, oldest first. See store.Deletion.
 type deletionQueue struct {
 	queued []*queuedDeletion
-	// holdsNamedRows is set between the first deletion's two passes and its append, so that no series is defined.
+	// holdsNamedRows is set between the first deletion's first pass and its append, so that no series is defined.
 	holdsNamedRows bool
 	// pendingDrops are the series that the first deletion may drop, or that the unapplied entry at barrierIndex drops.
 	pendingDrops series.Set
@@ -80,7 +80,7 @@ func (r *deletionResolver) advanceDeletions(g *group) {
 	case r.now >= first.expiryTick:
 		r.refuseDeletion(g, Rejected, "matching the selectors took more than 10 s; use fewer or simpler ones")
 	case first.cancel != nil || !isBarrierApplied:
-	case q.holdsNamedRows || !r.isResolvingDeletion: // First passes take one core at most. Second passes delay writes.
+	case q.holdsNamedRows || !r.isResolvingDeletion: // First passes take one core at most. Later passes delay writes.
 		r.runDeletionPass(g, first)
 	}
 }
@@ -104,7 +104,7 @@ func (r *deletionResolver) runDeletionPass(g *group, first *queuedDeletion) {
 			r.refuseDeletion(g, frame.NotReady, "")
 		case err != nil:
 			r.refuseDeletion(g, Invalid, err.Error())
-		case isFirstPass:
+		case !first.deletion.IsFinal():
 			q.holdsNamedRows = true
 			q.pendingDrops = first.deletion.DroppedSeries()
 			q.barrierIndex = g.core.LastIndex()

@@ -319,6 +319,10 @@ func (h *proposalHandler) runLookup(g *group, p *proposal, search func() error, 
 }
 
 func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchHeader) {
+	if err := g.store.CheckDeletion(p.data[RequestIDBytes:], g.proposedFloor); err != nil {
+		h.answer(g, p, Invalid, []byte(err.Error()))
+		return
+	}
 	if reason := h.checkOverload(g); reason != "" {
 		h.answer(g, p, Rejected, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
 		return

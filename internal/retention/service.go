@@ -29,6 +29,7 @@ const (
 type Cluster interface {
 	Map() *metadata.Map
 	Subscribe(observe func(*metadata.Map))
+	RefreshMap(ctx context.Context) error
 	UpdateRecord(ctx context.Context, key string, change func(previous string) (string, error)) error
 }
 
@@ -53,6 +54,7 @@ type Config struct {
 type Service struct {
 	config  Config
 	current atomic.Pointer[settings]
+	clock   clockWatch
 }
 
 // NewService returns a Service for a node that is a member of a cluster.
@@ -95,6 +97,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 		return Status{}, &metadata.RefusalError{Message: "directions can be declared once every node has been upgraded"}
 	}
 	var next settings
+	var now time.Time
 	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
@@ -107,12 +110,15 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 				"rollups would be kept for %v and readings for %v; rollups must be kept at least as long", next.Rollups, next.Readings)}
 		}
 		var err error
-		next, err = s.computeDueFloors(ctx, next)
+		next, now, err = s.computeDueFloors(ctx, next)
 		if err == nil && next.Floors != previous.Floors && !isConfirmed {
 			err = errNotConfirmed
 		}
 		return next, err
 	})
+	if err == nil && isConfirmed && !now.IsZero() {
+		s.clock.trust(now)
+	}
 	status := next.describe()
 	if errors.Is(err, errNotConfirmed) {
 		status.Applied = false
@@ -136,24 +142,32 @@ func (s *Service) updateSettings(ctx context.Context, change func(previous setti
 	})
 }
 
-func (s *Service) computeDueFloors(ctx context.Context, current settings) (settings, error) {
+// computeDueFloors also returns the agreed time, or zero if it has read no clock.
+func (s *Service) computeDueFloors(ctx context.Context, current settings) (settings, time.Time, error) {
 	if current.Readings == Forever {
-		return current, nil
+		return current, time.Time{}, nil
 	}
 	now, err := readAgreedTime(ctx, s.config.Cluster.Map().ShardNodes(topology.MetadataShard), s.config.ReadClock)
 	if err != nil {
-		return current, err
+		return current, now, err
 	}
-	return current.raiseFloors(now), nil
+	return current.raiseFloors(now), now, nil
 }
 
 func (s *Service) planAdvance(ctx context.Context, current settings) (settings, error) {
-	next, err := s.computeDueFloors(ctx, current)
-	return next, cmp.Or(err, current.checkAutomaticAdvance(next))
+	next, now, err := s.computeDueFloors(ctx, current)
+	if err != nil || now.IsZero() {
+		return next, err
+	}
+	if len(s.config.Cluster.Map().ShardNodes(topology.MetadataShard)) == 1 {
+		return next, cmp.Or(s.clock.checkJump(now), current.checkAutomaticAdvance(next, maxSingleClockAdvance))
+	}
+	return next, current.checkAutomaticAdvance(next, maxAutomaticAdvance)
 }
 
 // Run raises the floors of the record and of the shards that this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	s.clock.trust(time.Now().Round(0))
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
 	s.runPeriodically(ctx, logInterval, s.logFloors)
@@ -204,20 +218,37 @@ func (s *Service) advanceFloors(ctx context.Context) error {
 // logFloors writes the record's floors and directions to the led shards that lack them.
 func (s *Service) logFloors(ctx context.Context) error {
 	current := *s.current.Load()
+	lagging, hasOtherDirections := s.findLaggingShards(ctx, current)
+	if hasOtherDirections {
+		// Unlike floors, directions have no order: those of the shard may be newer than this node's map.
+		refreshCtx, cancel := context.WithTimeout(ctx, logInterval)
+		defer cancel()
+		if err := s.config.Cluster.RefreshMap(refreshCtx); err != nil {
+			return err
+		}
+		current = *s.current.Load()
+		lagging, _ = s.findLaggingShards(ctx, current)
+	}
+	return s.writeSettings(lagging, current)
+}
+
+// findLaggingShards returns the led shards whose log differs from current, and whether the directions of any do.
+func (s *Service) findLaggingShards(ctx context.Context, current settings) (lagging []topology.ShardID, hasOtherDirections bool) {
 	floors := current.Floors
 	shards, _ := s.listLedShards()
-	var lagging []topology.ShardID
 	for index, result := range s.config.Engine.Read(ctx, shards, false) {
 		if result.Err != nil {
 			continue
 		}
 		logged := result.Snapshot.LoggedFloors()
-		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || current.HasDirections && result.Snapshot.Directions() != current.Directions {
+		isDifferent := current.HasDirections && result.Snapshot.Directions() != current.Directions
+		hasOtherDirections = hasOtherDirections || isDifferent
+		if logged.Readings < floors.Readings || logged.Rollups < floors.Rollups || isDifferent {
 			lagging = append(lagging, shards[index])
 		}
 		result.Snapshot.Release()
 	}
-	return s.writeSettings(lagging, current)
+	return lagging, hasOtherDirections
 }
 
 // writeSettings logs the directions before the floors, so that no reading expires under an earlier declaration.

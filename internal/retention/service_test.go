@@ -66,6 +66,11 @@ func (c *testCluster) UpdateRecord(_ context.Context, key string, change func(st
 	return err
 }
 
+func (c *testCluster) RefreshMap(context.Context) error {
+	c.observe(c.Map())
+	return nil
+}
+
 func (c *testCluster) Status() []replica.Status {
 	return []replica.Status{{IsLeader: true}, {Shard: topology.MetadataShard, IsLeader: true}}
 }

@@ -25,6 +25,9 @@ const (
 	maxPeriod = Period(200 * 365 * day)
 	// maxAutomaticAdvance is the furthest that a floor moves at once without an operator's confirmation.
 	maxAutomaticAdvance = 7 * day
+	// maxSingleClockAdvance replaces it on a single node, which cannot tell a clock jump across a restart from a shutdown.
+	maxSingleClockAdvance = day
+	resumeAdvice          = "check the nodes' clocks, then run sensorlog retention set --confirm"
 )
 
 // Period is how long data is kept. Its text is "forever" or a Prometheus duration such as 90d.
@@ -55,6 +58,14 @@ func (p *Period) UnmarshalText(text []byte) error {
 			text, minPeriod, maxPeriod)
 	}
 	*p = Period(duration)
+	return nil
+}
+
+// CheckWholeDays refuses a period such as 1y6m, which means a year and six minutes. A stored record may still have one.
+func (p Period) CheckWholeDays() error {
+	if time.Duration(p)%day != 0 {
+		return fmt.Errorf("retention period is %v, expected whole days, weeks or years, such as 548d; m means minutes", p)
+	}
 	return nil
 }
 
@@ -112,11 +123,10 @@ func (s settings) raiseFloors(now time.Time) settings {
 }
 
 // checkAutomaticAdvance refuses an advance that only a wrong clock or a long outage explains.
-func (s settings) checkAutomaticAdvance(next settings) error {
-	const limit = int64(maxAutomaticAdvance)
+func (s settings) checkAutomaticAdvance(next settings, maxAdvance time.Duration) error {
+	limit := int64(maxAdvance)
 	if next.Floors.Readings > s.Floors.Readings+limit || next.Floors.Rollups > s.Floors.Rollups+limit {
-		return fmt.Errorf("retention is suspended: a floor would move by more than %v at once; "+
-			"check the nodes' clocks, then run sensorlog retention set --confirm", model.Duration(maxAutomaticAdvance))
+		return fmt.Errorf("retention is suspended: a floor would move by more than %v at once; %s", model.Duration(maxAdvance), resumeAdvice)
 	}
 	return nil
 }

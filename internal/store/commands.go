@@ -54,7 +54,7 @@ func (f Floors) CheckDeletion(times row.TimeRange) error {
 	return nil
 }
 
-// alignDeletion shrinks times to whole days below floor. It matters only if the floor rose after CheckDeletion.
+// alignDeletion shrinks times to whole days below floor. It matters only for entries of releases before 0.5.0, whose leaders did not check.
 func alignDeletion(times row.TimeRange, floor int64) row.TimeRange {
 	if day := segment.LocateBucket(times.Min, segment.Day); times.Min < floor && day.Min != times.Min {
 		times.Min = day.Max + 1

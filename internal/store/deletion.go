@@ -65,7 +65,7 @@ func (c *selectorCompiler) compileSelectors(selectors []string) ([][]*labels.Mat
 // Deletion turns a command of EncodeDeletion into one that lists series IDs, so that Apply evaluates no selector.
 //
 // The leader calls Resolve while writes continue. It then appends no named row and no row of DroppedSeries, waits
-// until its log is applied, calls Resolve again, and appends Command. The second call examines only what changed.
+// until its log is applied, calls Resolve again, and appends Command once IsFinal. Later calls examine only what changed.
 type Deletion struct {
 	store    *Store
 	proposed []byte
@@ -73,6 +73,7 @@ type Deletion struct {
 	resolver catalog.Resolver
 	dropped  series.Set
 	command  []byte
+	isFinal  bool
 }
 
 // NewDeletion retains command, and does not decode it yet.
@@ -83,6 +84,10 @@ func (d *Deletion) Command() []byte { return d.command }
 
 // DroppedSeries returns the series that Command removes from the catalog, because they have no other data.
 func (d *Deletion) DroppedSeries() series.Set { return d.dropped }
+
+// IsFinal reports whether the last Resolve has dropped only series whose rows were held before it. Otherwise one of
+// them may have a later reading outside the range. The third call is final, because no series appears after the second.
+func (d *Deletion) IsFinal() bool { return d.isFinal }
 
 func (d *Deletion) decodeCommand() (err error) {
 	if len(d.proposed) < 2 || d.proposed[1] != commandVersion {
@@ -112,18 +117,16 @@ func (d *Deletion) Resolve(ctx context.Context) error {
 	snapshot := d.store.Snapshot()
 	defer snapshot.Release()
 	names := snapshot.Catalog()
+	examined := d.resolver.Matched
 	if err := d.resolver.Update(ctx, names); err != nil {
 		return err
 	}
-	// A series that appeared after the first call may get a reading outside the range at any moment.
-	candidates := d.dropped
-	if isFirstCall || d.times == row.AllTime {
-		candidates = d.resolver.Matched
-	}
+	candidates := d.dropped.Union(d.resolver.Matched.Subtract(examined))
 	dropped, err := findEmptiedSeries(ctx, snapshot, candidates, d.times)
 	if err != nil {
 		return err
 	}
+	d.isFinal = !isFirstCall && (d.times == row.AllTime || len(dropped.Subtract(d.dropped)) == 0)
 	d.dropped = dropped
 	command := segment.AppendTimeRange([]byte{commandResolvedDeletion, commandVersion}, d.times)
 	command = segment.AppendBytes(command, names.WidenToSources(d.resolver.Matched).Append(nil))
@@ -216,6 +219,18 @@ func FindProposedCommand(command []byte) []byte {
 		return proposed
 	}
 	return command
+}
+
+// CheckDeletion returns an ErrSplitsRollup if command is a deletion, resolved or not, that Apply would
+// shrink, now or once the readings floor has risen to pendingFloor.
+func (s *Store) CheckDeletion(command []byte, pendingFloor int64) error {
+	if len(command) < 2 || command[0] != commandDeletion && command[0] != commandResolvedDeletion {
+		return nil
+	}
+	arguments := segment.NewParser(command[2:])
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Floors{Readings: max(s.floors.Readings, pendingFloor), Rollups: s.floors.Rollups}.CheckDeletion(arguments.TimeRange())
 }
 
 // applySelectors applies a deletion that a leader of format version 1 has logged unresolved.
