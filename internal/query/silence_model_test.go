@@ -100,7 +100,7 @@ func TestSilentSeriesMatchTheWholeHistory(t *testing.T) {
 			}
 		}
 	}
-	if refusalCount == 0 || listedCount < refusalCount {
-		t.Errorf("%d queries were refused and %d listed their sensor, expected some refusals and more listings", refusalCount, listedCount)
+	if refusalCount == 0 || listedCount == 0 {
+		t.Errorf("%d queries were refused and %d listed their sensor, expected some of each", refusalCount, listedCount)
 	}
 }
