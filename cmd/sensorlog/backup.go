@@ -77,6 +77,9 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	result, err := directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
+		RebuildDirectory: func(ctx context.Context) error {
+			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
+		},
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
 			// Rotating the URLs spreads the load, and passes over a node that has stalled.
 			flags := c.clientFlags

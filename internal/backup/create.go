@@ -21,6 +21,8 @@ import (
 const (
 	// maxAttemptCount bounds a shard's consecutive attempts that add no file.
 	maxAttemptCount = 5
+	// maxRoundCount bounds the copies of all shards in one backup.
+	maxRoundCount = 7
 	// stallTimeout ends an attempt that receives nothing, as from a paused node.
 	stallTimeout = 90 * time.Second
 	// incomingName is the file of a shard that is being received.
@@ -40,6 +42,8 @@ type Options struct {
 	// TrustsPresentFiles skips reading the files of earlier backups that the new one shares.
 	TrustsPresentFiles bool
 	RetryDelay         time.Duration
+	// RebuildDirectory returns once a rebuild of the cluster's directory has ended.
+	RebuildDirectory func(ctx context.Context) error
 	// OnShardDone is called concurrently, once per shard.
 	OnShardDone func()
 }
@@ -68,28 +72,46 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, Shards: make([]Shard, options.ShardCount),
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
-	var copiedBytes atomic.Int64
-	err = d.forEachShard(ctx, options.ShardCount, func(ctx context.Context, shard topology.ShardID) (err error) {
-		receiver := &shardReceiver{Directory: d, options: options, shard: shard}
-		manifest.Shards[shard], err = receiver.receiveShard(ctx)
-		if err == nil {
-			copiedBytes.Add(receiver.copiedBytes)
-			options.OnShardDone()
-		}
-		return err
-	})
+	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
 	if err != nil {
 		return Result{}, err
-	}
-	// A rebuild between two shards' copies may have moved a deleted turbine, which both would then hold.
-	if slices.ContainsFunc(manifest.Shards, func(shard Shard) bool { return shard.DirectoryEpoch != manifest.Shards[0].DirectoryEpoch }) {
-		return Result{}, errors.New("the shards are in different directory epochs; repeat the backup once sensorlog directory rebuild has finished")
 	}
 	encoded, err := manifest.encode()
 	if err == nil {
 		err = d.writeManifest(ctx, filepath.Join(d.Path, manifest.Name+manifestSuffix), encoded)
 	}
-	return Result{manifest, copiedBytes.Load()}, err
+	return Result{manifest, copiedBytes}, err
+}
+
+// copyShards fills shards with copies that agree on the last rebuild of the directory. A rebuild between two shards' copies
+// may have moved a deleted turbine, which both would then hold. A further round copies only the files that are new.
+func (d Directory) copyShards(ctx context.Context, options Options, shards []Shard) (int64, error) {
+	var copiedBytes atomic.Int64
+	var rebuildErr error
+	for round := range maxRoundCount {
+		err := d.forEachShard(ctx, len(shards), func(ctx context.Context, shard topology.ShardID) (err error) {
+			receiver := &shardReceiver{Directory: d, options: options, shard: shard}
+			shards[shard], err = receiver.receiveShard(ctx)
+			copiedBytes.Add(receiver.copiedBytes)
+			if err == nil && round == 0 {
+				options.OnShardDone()
+			}
+			return err
+		})
+		if err != nil || !slices.ContainsFunc(shards, func(shard Shard) bool { return shard.LacksRebuild || shard.DirectoryEpoch != shards[0].DirectoryEpoch }) {
+			return copiedBytes.Load(), err
+		}
+		if round%2 == 1 { // A running rebuild has had its time. Only a new one repairs a shard that has lost the last.
+			rebuildErr = options.RebuildDirectory(ctx)
+			continue
+		}
+		select {
+		case <-time.After(options.RetryDelay):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+	return 0, errors.Join(errors.New("the shards are in different directory epochs; repeat the backup once sensorlog directory rebuild has finished"), rebuildErr)
 }
 
 func (d Directory) writeManifest(ctx context.Context, path string, encoded []byte) error {

@@ -59,7 +59,9 @@ type Segment struct {
 type Shard struct {
 	Floors         store.Floors            `json:"floors"`
 	DirectoryEpoch sharding.DirectoryEpoch `json:"directory_epoch,omitempty"`
-	Segments       []Segment               `json:"segments"`
+	// LacksRebuild means that the shard has no record of the rebuild that began DirectoryEpoch. No manifest has it set.
+	LacksRebuild bool      `json:"lacks_rebuild,omitempty"`
+	Segments     []Segment `json:"segments"`
 }
 
 func (s Shard) validate() error {

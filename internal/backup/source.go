@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
-	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/transport"
@@ -113,39 +113,39 @@ func (s *Source) WriteShard(ctx context.Context, dst io.Writer, shard topology.S
 }
 
 // takeDurableSnapshot returns a snapshot whose segments are a prefix of the log with every acknowledged write,
-// and the directory epoch of that prefix.
-func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (*store.Snapshot, sharding.DirectoryEpoch, error) {
+// and the listing of that prefix, without its files.
+func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.ShardID) (*store.Snapshot, Shard, error) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	for {
 		// The read proves that this replica has applied every acknowledged write.
 		confirmed := engine.Read(ctx, []topology.ShardID{shard}, true)[0]
 		if confirmed.Err != nil {
-			return nil, 0, confirmed.Err
+			return nil, Shard{}, confirmed.Err
 		}
 		directoryEpoch := confirmed.Snapshot.FindDirectoryEpoch(0)
+		lacksRebuild := directoryEpoch > 0 && directory.FindRebuiltEpoch(confirmed.Snapshot) < directoryEpoch
 		confirmed.Snapshot.Release()
 		if err := engine.Flush(ctx, shard); err != nil {
-			return nil, 0, err
+			return nil, Shard{}, err
 		}
 		flushed := engine.Read(ctx, []topology.ShardID{shard}, false)[0]
 		if flushed.Err != nil {
-			return nil, 0, flushed.Err
+			return nil, Shard{}, flushed.Err
 		}
 		// A segment from a peer may reflect a deletion that the flush did not reach.
 		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
-			return flushed.Snapshot, directoryEpoch, nil
+			return flushed.Snapshot, Shard{Floors: flushed.Snapshot.Floors(), DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild}, nil
 		}
 		flushed.Snapshot.Release()
 	}
 }
 
 func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request peerRequest) error {
-	snapshot, directoryEpoch, err := takeDurableSnapshot(ctx, engine, request.Shard)
+	snapshot, listing, err := takeDurableSnapshot(ctx, engine, request.Shard)
 	if err != nil {
 		return err
 	}
-	listing := Shard{Floors: snapshot.Floors(), DirectoryEpoch: directoryEpoch}
 	pinned, err := snapshot.PinRollups()
 	if err != nil {
 		snapshot.Release()

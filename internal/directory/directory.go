@@ -64,6 +64,8 @@ type Config struct {
 	EntryLimit int
 	// GroupSize is the number of turbines of one farm that are placed together. Zero means DefaultGroupSize.
 	GroupSize int
+	// Format is the cluster's. Nil means the newest.
+	Format *topology.ClusterFormat
 	// Memory is charged for the cached routes, and for the table on the leader. Nil means no budget.
 	Memory *memory.Budget
 	Logger *slog.Logger

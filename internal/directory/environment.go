@@ -27,7 +27,7 @@ type NodeConfig struct {
 	Registerer prometheus.Registerer
 }
 
-// Start serves other nodes' calls, and returns the node's Router. It sets config.Environment.
+// Start serves other nodes' calls, and returns the node's Router. It sets config.Environment and config.Format.
 func Start(config Config, node NodeConfig) *Router {
 	environment := &nodeEnvironment{NodeConfig: node, node: config.Node}
 	environment.callDurations = promauto.With(node.Registerer).NewHistogramVec(prometheus.HistogramOpts{
@@ -35,6 +35,7 @@ func Start(config Config, node NodeConfig) *Router {
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 	}, []string{"result"})
 	config.Environment = environment
+	config.Format = node.Transport.Format()
 	router := NewRouter(config)
 	environment.server = NewServer(router)
 	node.Transport.HandleExchange(callPath, func(_ context.Context, request []byte, reply *transport.Reply) {

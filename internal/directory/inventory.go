@@ -12,6 +12,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -24,6 +25,22 @@ type inventory struct {
 	entries      []inventoryEntry
 	// marks has the farm and shardCount of each markerFarm of epoch.
 	marks []farmMark
+	// hasUnlistedDrops means that turbines were dropped in a directory epoch in which no rebuild has listed the shard yet.
+	hasUnlistedDrops bool
+}
+
+// isListed reports whether the rebuild that began the shard's directory epoch has recorded the shard's turbines.
+func (v *inventory) isListed() bool { return v.rebuiltEpoch == sharding.DirectoryEpochOf(v.epoch) }
+
+// FindRebuiltEpoch returns the epoch of the last rebuild that has recorded the shard's turbines. If that is below the shard's
+// directory epoch, a rebuild is running or a forced recovery has lost one, and the catalog may not prove their generations.
+func FindRebuiltEpoch(snapshot *store.Snapshot) (epoch sharding.DirectoryEpoch) {
+	for marker := range snapshot.Markers() {
+		if decoder := wire.NewDecoder(marker); decoder.Byte() == markerRebuild {
+			epoch = sharding.DirectoryEpoch(decoder.Uvarint())
+		}
+	}
+	return epoch
 }
 
 // inventoryEntry describes the sources with one key. With a seriesCount of 0, it is a turbine whose series were all deleted.
@@ -71,6 +88,8 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 			found.entries = append(found.entries, inventoryEntry{key: sharding.Key{Turbine: name}, generation: generations[name]})
 		}
 	}
+	// This follows the entries, so that it covers every drop that they reflect.
+	found.hasUnlistedDrops = !found.isListed() && snapshot.HasDropsSinceEpoch(sharding.DirectoryEpochOf(found.epoch))
 	if epoch := snapshot.FindDirectoryEpoch(0); epoch != sharding.DirectoryEpochOf(found.epoch) {
 		return nil, fmt.Errorf("the directory epoch rose to %d while the catalog was read", epoch)
 	}
@@ -113,7 +132,7 @@ func (v *inventory) encode() []byte {
 	for _, mark := range v.marks {
 		encoded = wire.AppendUvarints(binary.LittleEndian.AppendUint64(encoded, uint64(mark.farm)), uint64(mark.shardCount))
 	}
-	return encoded
+	return wire.AppendBool(encoded, v.hasUnlistedDrops)
 }
 
 func decodeInventory(encoded []byte) (*inventory, error) {
@@ -125,6 +144,7 @@ func decodeInventory(encoded []byte) (*inventory, error) {
 	for range decoder.Count() {
 		v.marks = append(v.marks, farmMark{farm: sharding.NameHash(decoder.Uint64()), shardCount: int(decoder.Uvarint())})
 	}
+	v.hasUnlistedDrops = decoder.Len() > 0 && decoder.Bool() // Releases before 0.5.0 omit it.
 	return v, decoder.Err()
 }
 

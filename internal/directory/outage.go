@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
+	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -98,25 +100,53 @@ func (r *Router) hasScanned(lookupErr error) bool {
 // scanShards caches the routes and lists that the reachable shards prove.
 func (r *Router) scanShards() {
 	inventories := make([]*inventory, r.config.ShardCount)
-	// A shard without a reachable replica cannot be written or read either, so its error does not matter.
-	_ = r.config.forEachShard(func(shard topology.ShardID) (err error) {
-		for _, node := range r.config.Environment.ListReplicaNodes(shard) {
-			var found *inventory
+	startEpoch := r.DirectoryEpoch()
+	// The second pass is for the shards that an interrupted rebuild has not reached. Only the others reveal its epoch.
+	for range 2 {
+		// A shard without a reachable replica cannot be written or read either, so its error does not matter.
+		_ = r.config.forEachShard(func(shard topology.ShardID) error {
+			if found := inventories[shard]; found == nil || sharding.DirectoryEpochOf(found.epoch) < r.DirectoryEpoch() {
+				inventories[shard] = r.scanShard(shard)
+			}
+			return nil
+		})
+		if r.DirectoryEpoch() == startEpoch {
+			break
+		}
+	}
+	r.storeLists(inventories)
+}
+
+// scanShard caches the routes that a replica of shard proves, and returns its inventory or nil.
+func (r *Router) scanShard(shard topology.ShardID) *inventory {
+	for _, node := range r.config.Environment.ListReplicaNodes(shard) {
+		found, err := r.config.fetchInventory(node, shard)
+		if err != nil {
+			continue
+		}
+		// A rebuild keeps what a shard has in its epoch; see listShard. But after a forced recovery, it may have ended long ago.
+		isKept := sharding.ShardEpochOf(found.epoch) == 0 && r.config.Format.Allows(topology.Format4)
+		if epoch := r.LoadEpoch(shard); isKept && sharding.DirectoryEpochOf(found.epoch) < sharding.DirectoryEpochOf(epoch) {
+			raise := []replica.Part{{Shard: shard, Command: store.EncodeMarkers(epoch)}}
+			if r.writeParts(raise, r.config.Environment.Now().Add(rebuildAttemptTimeout)) != nil {
+				return nil
+			}
 			found, err = r.config.fetchInventory(node, shard)
-			// Until a rebuild has listed the shard, it may still drop a turbine that the shard has now.
-			if err == nil && found.rebuiltEpoch == sharding.DirectoryEpochOf(found.epoch) {
-				inventories[shard] = found
-				r.storeInventory(shard, found)
-				break
+			if err != nil || found.epoch != epoch {
+				continue
 			}
 		}
-		return err
-	})
-	r.storeLists(inventories)
+		if isKept || found.isListed() {
+			r.storeInventory(shard, found)
+			return found
+		}
+	}
+	return nil
 }
 
 // storeInventory caches the routes of a shard's sources. Each source was written after its shard was on its farm's list.
 func (r *Router) storeInventory(shard topology.ShardID, found *inventory) {
+	r.ObserveEpoch(shard, found.epoch)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range found.entries {

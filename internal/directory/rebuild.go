@@ -44,6 +44,47 @@ func (s *Server) checkAvailableLocked(leader *leaderState) error {
 	return errRebuilding
 }
 
+// checkShardsLocked starts a rebuild if a shard of recovered has lost the last one. Turbines that are assigned to it later
+// have a generation that only the table knows, so a restore would not recognize the retries of their batches.
+func (s *Server) checkShardsLocked(leader *leaderState, recovered []shardEpoch) {
+	epoch := leader.table.epoch
+	if epoch == 0 || leader.isChecking || slices.Equal(recovered, leader.checkedShards) || s.config.Environment.Now().Before(leader.nextCheckTime) {
+		return
+	}
+	leader.isChecking = true
+	s.config.Environment.Go(func() {
+		isChecked, hasLostRebuild := true, false
+		for _, known := range recovered {
+			found, err := s.fetchLeaderInventory(known.shard, 0)
+			isChecked = isChecked && err == nil
+			hasLostRebuild = hasLostRebuild || err == nil && found.rebuiltEpoch < epoch
+		}
+		if hasLostRebuild {
+			isChecked = s.requestRebuild(leader) == nil
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		leader.isChecking = false
+		if isChecked {
+			leader.checkedShards = recovered
+		} else {
+			leader.nextCheckTime = s.config.Environment.Now().Add(rebuildRetryTimeout)
+		}
+	})
+}
+
+// requestRebuild rebuilds the table, unless a rebuild is running.
+func (s *Server) requestRebuild(leader *leaderState) error {
+	s.mutex.Lock()
+	wasRebuilding := leader.isRebuilding
+	leader.isRebuilding = true
+	s.mutex.Unlock()
+	if wasRebuilding {
+		return errRebuilding
+	}
+	return s.runRebuild(leader)
+}
+
 // Summary describes the directory.
 type Summary struct {
 	Epoch        sharding.DirectoryEpoch `json:"epoch"`
@@ -61,14 +102,7 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 		return nil, err
 	}
 	if isRebuildRequested {
-		s.mutex.Lock()
-		wasRebuilding := leader.isRebuilding
-		leader.isRebuilding = true
-		s.mutex.Unlock()
-		if wasRebuilding {
-			return nil, errRebuilding
-		}
-		if err := s.runRebuild(leader); err != nil {
+		if err := s.requestRebuild(leader); err != nil {
 			return nil, err
 		}
 	}
@@ -120,18 +154,21 @@ func (s *Server) rebuildTable(leader *leaderState) error {
 	}
 	rebuilt := newTable(s.config.ShardCount)
 	rebuilt.addRecord(record{kind: recordBegin, epoch: uint32(epoch), number: consensus.EpochOf(leader.term)})
+	// The records may need several log entries. A later leader that finds only some of them rebuilds again.
+	rebuilt.addRecord(record{kind: recordRebuild, epoch: uint32(epoch) + 1})
 	// A shard that has lost a rebuild in a forced recovery may list a deleted turbine that has series elsewhere.
 	for _, isDeleted := range []bool{false, true} {
 		for shard, found := range inventories {
 			entries := slices.DeleteFunc(slices.Clone(found.entries), func(entry inventoryEntry) bool { return isDeleted != (entry.seriesCount == 0) })
-			rebuilt.addEntries(topology.ShardID(shard), entries, previous)
+			rebuilt.addEntries(topology.ShardID(shard), entries, previous.turbines)
 		}
 	}
+	rebuilt.addRecord(record{kind: recordRebuild, epoch: uint32(epoch)})
 	return s.replaceTable(leader, rebuilt)
 }
 
-// beginEpoch stops the answers from leader's table. It returns the next epoch, and the turbines of that table.
-func (s *Server) beginEpoch(leader *leaderState) (epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine, err error) {
+// beginEpoch stops the answers from leader's table. It returns the next epoch, and that table.
+func (s *Server) beginEpoch(leader *leaderState) (epoch sharding.DirectoryEpoch, previous *table, err error) {
 	s.mutex.Lock()
 	t := leader.table
 	// The metadata epoch makes the result differ from an epoch that a forced recovery of every group has lost.
@@ -142,7 +179,7 @@ func (s *Server) beginEpoch(leader *leaderState) (epoch sharding.DirectoryEpoch,
 	}
 	t.addRecord(record{kind: recordRebuild, epoch: next})
 	s.mutex.Unlock()
-	return sharding.DirectoryEpoch(next), t.turbines, s.commitRecords(leader, s.config.Environment.Now().Add(rebuildRetryTimeout))
+	return sharding.DirectoryEpoch(next), t, s.commitRecords(leader, s.config.Environment.Now().Add(rebuildRetryTimeout))
 }
 
 // retryUntilTimeout calls attempt until it succeeds or rebuildRetryTimeout has passed.
@@ -178,7 +215,7 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
 // It then reads the shard's turbines, and records on the shard that they are kept.
-func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous map[sharding.NameHash]turbine) (*inventory, error) {
+func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous *table) (*inventory, error) {
 	err := s.retryUntilTimeout(func(deadline time.Time) error {
 		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
@@ -193,12 +230,16 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	if sharding.DirectoryEpochOf(found.epoch) != epoch {
 		return nil, fmt.Errorf("another node has begun a rebuild on shard %d", shard)
 	}
+	// A scan may have cached a route in this epoch whose farm the inventory no longer shows. The next rebuild invalidates it.
+	if found.hasUnlistedDrops {
+		return nil, fmt.Errorf("a deletion on shard %d has overlapped the rebuild", shard)
+	}
 	var kept []keptTurbine
 	for index := range found.entries {
 		entry := &found.entries[index]
-		// The shard may have lost its last markerRebuild in a forced recovery.
-		if known, isKnown := previous[entry.key.NameTurbine()]; isKnown && known.Shard == shard {
-			entry.generation = max(entry.generation, known.Generation)
+		// The shard may have lost its last markerRebuild in a forced recovery. The later of the two records is right.
+		if known, isKnown := previous.turbines[entry.key.NameTurbine()]; isKnown && known.Shard == shard && found.rebuiltEpoch < previous.epoch {
+			entry.generation = known.Generation
 		}
 		kept = append(kept, keptTurbine{entry.key.NameTurbine(), entry.generation})
 	}
@@ -232,7 +273,7 @@ func (t *table) addEntries(shard topology.ShardID, entries []inventoryEntry, pre
 	}
 }
 
-// replaceTable commits the records of rebuilt in one log entry, and then deletes all earlier ones.
+// replaceTable commits the records of rebuilt, and then deletes all earlier ones.
 func (s *Server) replaceTable(leader *leaderState, rebuilt *table) error {
 	deadline := s.config.Environment.Now().Add(rebuildTimeout)
 	if !s.config.Environment.Acquire(leader.commitMutex, deadline) {

@@ -294,11 +294,17 @@ func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {
 // ErrNoDirectory is the error of directory operations in a cluster that hashes the shard key.
 var ErrNoDirectory = errors.New("the cluster hashes its shard key, and has no directory")
 
+// ErrUpgradePending refuses a rebuild that a node of 0.3.0 could lead. That release forgets the shards of deleted turbines.
+var ErrUpgradePending = errors.New("the directory is not rebuilt until every node runs 0.4.0 or later; finish the upgrade")
+
 // Summarize describes the directory. With rebuild it first rebuilds it from the shards, which frees the entries of
 // the turbines and farms that have no series.
 func (r *Router) Summarize(rebuild bool) (Summary, error) {
 	if !r.config.HasDirectory() {
 		return Summary{}, ErrNoDirectory
+	}
+	if rebuild && !r.config.Format.Allows(topology.Format3) {
+		return Summary{}, ErrUpgradePending
 	}
 	environment := r.config.Environment
 	request := wire.AppendBool([]byte{callVersion, callSummary}, rebuild)

@@ -39,6 +39,10 @@ type leaderState struct {
 	isRebuilding    bool
 	rebuildErr      error
 	nextRebuildTime time.Time
+	// checkedShards are the shards with forced recoveries that are known to have the last rebuild.
+	checkedShards []shardEpoch
+	isChecking    bool
+	nextCheckTime time.Time
 
 	// commitMutex is held by the one caller that writes records for all.
 	commitMutex chan struct{}
@@ -138,6 +142,7 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 		s.mutex.Unlock()
 		return nil, err
 	}
+	s.checkShardsLocked(leader, l.shardEpochs)
 	l.table = leader.table
 	reply := l.answerWithPrefetch(request, &s.config)
 	s.charge.Resize(int64(len(l.table.turbines)*routeBytes + len(l.table.farms)*listBytes + len(l.table.keys)*keyBytes))
@@ -162,8 +167,7 @@ func (s *Server) commitRecords(leader *leaderState, deadline time.Time) error {
 	for leader.committedBytes < requiredBytes { // Only the holder of commitMutex changes it.
 		if leader.unconfirmedCommand == nil {
 			s.mutex.Lock()
-			records := leader.table.pending
-			leader.table.pending = nil
+			records := leader.table.takeRecords(maxEntryBytes)
 			leader.takenBytes += int64(len(records))
 			s.mutex.Unlock()
 			leader.unconfirmedCommand, leader.nextTimestamp = encodeRecords(records, leader.nextTimestamp, leader.term)

@@ -18,6 +18,8 @@ const (
 	recordsField       = "records"
 	// maxChunkBytes is the size of one reading. A record may span readings of one log entry.
 	maxChunkBytes = 32 << 10
+	// maxEntryBytes is about the most records in one log entry. A large entry would delay the group's heartbeats.
+	maxEntryBytes = 256 << 10
 )
 
 var recordsSourceKey = row.AppendLabel(nil, row.MeasurementLabel, recordsMeasurement)

@@ -81,7 +81,7 @@ const (
 	recordGroup
 	// recordMarked says that the first shard of key.Farm has the markers for number shards in epoch.
 	recordMarked
-	// recordRebuild reserves epoch for a rebuild, so that no other leader uses it.
+	// recordRebuild reserves epoch for a rebuild, so that no other leader uses it. With the table's own epoch, it ends the rebuild.
 	recordRebuild
 )
 
@@ -99,13 +99,32 @@ func (t *table) addRecord(r record) {
 	t.pending = wire.AppendUvarints(t.pending, uint64(r.shard), uint64(r.epoch), uint64(r.number))
 }
 
+func decodeRecord(decoder *wire.Decoder) record {
+	return record{
+		kind: recordKind(decoder.Byte()), key: sharding.DecodeKey(decoder), shard: topology.ShardID(decoder.Uvarint()),
+		epoch: uint32(decoder.Uvarint()), number: uint32(decoder.Uvarint()),
+	}
+}
+
+// takeRecords removes the first whole records from pending, until they have minBytes.
+func (t *table) takeRecords(minBytes int) (records []byte) {
+	if len(t.pending) <= minBytes {
+		records, t.pending = t.pending, nil
+		return records
+	}
+	decoder := wire.NewDecoder(t.pending)
+	for len(t.pending)-decoder.Len() < minBytes {
+		decodeRecord(&decoder)
+	}
+	size := len(t.pending) - decoder.Len()
+	records, t.pending = t.pending[:size], t.pending[size:]
+	return records
+}
+
 // replayRecords applies records from the log.
 func (t *table) replayRecords(encoded []byte) error {
 	for decoder := wire.NewDecoder(encoded); decoder.Len() > 0; {
-		r := record{
-			kind: recordKind(decoder.Byte()), key: sharding.DecodeKey(&decoder), shard: topology.ShardID(decoder.Uvarint()),
-			epoch: uint32(decoder.Uvarint()), number: uint32(decoder.Uvarint()),
-		}
+		r := decodeRecord(&decoder)
 		needsFarm := r.kind == recordGroup || r.kind == recordMarked || r.kind == recordTurbine && r.key.Farm != 0
 		if decoder.Err() != nil || r.kind > recordRebuild || int64(r.shard) >= int64(len(t.loads)) || needsFarm && t.farms[r.key.Farm] == nil {
 			return fmt.Errorf("%w: directory record %+v", wire.ErrMalformed, r)
@@ -183,7 +202,8 @@ func (t *table) assignKey(demand sharding.Demand, config *Config) (destination s
 	}
 	limit := cmp.Or(config.EntryLimit, DefaultEntryLimit)
 	if t.countEntries(limit) >= limit {
-		return destination, false
+		// A read shares its lookup with writes of the same key, and would take a refusal for absence.
+		return destination, isAssigned && demand.Farm == 0
 	}
 	groupSize := cmp.Or(config.GroupSize, DefaultGroupSize)
 	switch {

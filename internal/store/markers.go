@@ -162,6 +162,20 @@ func (s *Snapshot) HasMarker(marker []byte) bool {
 	return found
 }
 
+// HasDropsSinceEpoch reports whether a deletion has dropped turbines since the shard reached a directory epoch above 0.
+func (s *Snapshot) HasDropsSinceEpoch(epoch sharding.DirectoryEpoch) bool {
+	key := encodeEpochMarker(epoch)
+	definitions := s.Catalog()
+	first, found := definitions.LookupSource(key[:])
+	prefix := append([]byte(markerPrefix), MarkerDropped)
+	for source := first; found && uint32(source) < definitions.Mark().Sources; source++ {
+		if bytes.HasPrefix(definitions.SourceKey(source), prefix) {
+			return true
+		}
+	}
+	return false
+}
+
 // Markers yields the markers in the order in which they were added.
 func (s *Snapshot) Markers() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
