@@ -155,7 +155,7 @@ func (c *connection) serveRequests() (successor net.Conn) {
 		err := encrypted.HandshakeContext(c.server.baseContext)
 		c.tlsState = new(encrypted.ConnectionState())
 		if err != nil || c.tlsState.NegotiatedProtocol == "h2" {
-			if c.charge(MaxHTTP2HeaderBytes, false) != nil {
+			if refusePlainPost(err) || c.charge(MaxHTTP2HeaderBytes, false) != nil {
 				return nil
 			}
 			return encrypted // net/http gets the same error again, and reports it.

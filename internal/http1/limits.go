@@ -3,6 +3,8 @@ package http1
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -29,6 +31,9 @@ const (
 	// minEvictedWait spares the connections of clients that send at once. One with more than largeHeaderBytes is not spared.
 	minEvictedWait   = time.Second
 	largeHeaderBytes = 256 << 10
+	// A client that accepts nothing of a response is disconnected after writeStallTimeout, and may be evicted after minEvictedStall.
+	writeStallTimeout = time.Minute
+	minEvictedStall   = 2 * time.Second
 )
 
 // computeConnectionBytes returns what a connection is charged. It is high enough to leave half of the descriptors to files and peers.
@@ -108,7 +113,7 @@ func (c *connection) chargeHeader(byteCount int) error {
 	return c.charge(int64(headerCopyFactor*byteCount), true)
 }
 
-// evictConnections closes the idle connections and unfinished requests that have held the most memory for the longest time.
+// evictConnections closes the idle connections, unfinished requests and unread responses that have held the most memory for the longest time.
 func (s *Server) evictConnections() {
 	s.evictionMutex.Lock()
 	defer s.evictionMutex.Unlock()
@@ -128,6 +133,8 @@ func (s *Server) evictConnections() {
 		sizeBytes := current.usage.readSizeBytes()
 		if current.usage.busyCount.Load() == 0 && (wait >= minEvictedWait || sizeBytes > s.connectionBytes+largeHeaderBytes) {
 			candidates = append(candidates, candidate{current, float64(sizeBytes) * max(wait, minEvictedWait).Seconds()})
+		} else if stall := current.findTCPSocket().MeasureWriteStall(now); stall >= minEvictedStall {
+			candidates = append(candidates, candidate{current, -1 / stall.Seconds()}) // These go last.
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.cost, a.cost) })
@@ -141,12 +148,52 @@ func (s *Server) evictConnections() {
 	s.nextEviction = now.Add(sweepInterval) // Another search would find no more.
 }
 
+// tcpSocket is a poller.Socket, or the wrapper below TLS.
+type tcpSocket interface {
+	net.Conn
+	MeasureWriteStall(now time.Time) time.Duration
+}
+
+func (c *connection) findTCPSocket() tcpSocket {
+	if encrypted, isEncrypted := c.socket.(*tls.Conn); isEncrypted {
+		return encrypted.NetConn().(tcpSocket)
+	}
+	return c.socket.(tcpSocket)
+}
+
+// closeStalledConnections covers every response, also one whose handler sets no deadline.
+func (s *Server) closeStalledConnections(now time.Time) {
+	for _, current := range s.listConnections(true) {
+		if socket := current.findTCPSocket(); socket.MeasureWriteStall(now) >= writeStallTimeout {
+			socket.Close()
+		}
+	}
+}
+
+// refusePlainPost reports whether handshakeErr is due to a POST without TLS, which it then answers. net/http would send 400, on which collectors discard a batch.
+func refusePlainPost(handshakeErr error) bool {
+	failure, isPlain := errors.AsType[tls.RecordHeaderError](handshakeErr)
+	if !isPlain || failure.Conn == nil || string(failure.RecordHeader[:]) != "POST " {
+		return false
+	}
+	_, err := io.WriteString(failure.Conn, formatClosingRefusal("this port expects TLS; use an https:// URL"))
+	if err == nil && closeWrite(failure.Conn) == nil {
+		time.Sleep(lingerTime)
+	}
+	return true
+}
+
+// formatClosingRefusal returns a response with status 503. message must need no escapes in JSON.
+func formatClosingRefusal(message string) string {
+	return "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\n\r\n" +
+		`{"code":"unavailable","outcome":"rejected","error":"` + message + `","message":"` + message + `"}`
+}
+
 // refuseConnection answers a connection that cannot be charged. The reset that unread data causes may overtake the answer.
 func refuseConnection(socket net.Conn, cause error) {
 	plain, isPlain := socket.(*poller.Socket)
 	if isPlain { // The send buffer of a new connection is empty, so this does not block.
-		_, _ = io.WriteString(plain, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\n\r\n"+
-			`{"code":"unavailable","outcome":"rejected","error":"`+cause.Error()+`","message":"`+cause.Error()+`"}`)
+		_, _ = io.WriteString(plain, formatClosingRefusal(cause.Error()))
 	}
 	socket.Close()
 }

@@ -146,6 +146,7 @@ func (s *Server) sweepConnections() {
 			for _, current := range s.listConnections(false) {
 				current.sweep(now)
 			}
+			s.closeStalledConnections(now)
 		case <-s.handover.closed:
 			return
 		}

@@ -5,7 +5,10 @@
 // interval, so that one wake-up serves several requests. journal/event-loop.md has the measurements.
 package poller
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 // Class says how soon a socket's data must be noticed.
 type Class uint8
@@ -27,15 +30,25 @@ func NewListener(inner net.Listener, class Class) net.Listener { return listener
 
 func (l listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	if err != nil {
+	if errors.Is(err, net.ErrClosed) {
 		return nil, err
+	} else if err != nil {
+		return nil, temporaryError{err}
 	}
 	socket, err := Adopt(accepted, l.class)
 	if err != nil {
-		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: err}
+		return nil, temporaryError{&net.OpError{Op: "accept", Net: "tcp", Addr: l.Addr(), Err: err}}
 	}
 	return socket, nil
 }
+
+// temporaryError makes an http.Server back off and accept again. On any other error it stops for good,
+// although a lack of kernel memory or of epoll watches concerns only one connection.
+type temporaryError struct{ error }
+
+func (e temporaryError) Unwrap() error { return e.error }
+func (temporaryError) Temporary() bool { return true }
+func (temporaryError) Timeout() bool   { return false }
 
 // signal wakes the goroutine that waits on a channel of capacity 1, or else its next wait.
 func signal(channel chan struct{}) {

@@ -38,6 +38,9 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (int, error) {
 	return int(count), err
 }
 
+// MeasureWriteStall detects no stall.
+func (s *Socket) MeasureWriteStall(time.Time) time.Duration { return 0 }
+
 // SetInterval has no effect.
 func SetInterval(time.Duration, time.Time) {}
 

@@ -38,6 +38,8 @@ type Socket struct {
 	hasEnded atomic.Bool
 	// burstBytes counts the bytes read since the last write, or the last wait for more.
 	burstBytes atomic.Int64
+	// stallStart is when a write began to wait for room, in Unix nanoseconds, or zero.
+	stallStart atomic.Int64
 
 	eventsMutex sync.Mutex
 	// immediateEvents is the socket's registration with eventLoop.immediate.
@@ -204,6 +206,9 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (writtenBytes int, err error) {
 	for {
 		count, err := s.TryWrite(vectors...)
 		writtenBytes += count
+		if count > 0 || err != nil {
+			s.stallStart.Store(0)
+		}
 		vectors = skipBytes(vectors, count)
 		if err == nil {
 			err = s.setImmediate(unix.EPOLLOUT, len(vectors) > 0)
@@ -213,9 +218,18 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (writtenBytes int, err error) {
 			return writtenBytes, err
 		}
 		if count == 0 {
+			s.stallStart.CompareAndSwap(0, time.Now().UnixNano())
 			<-s.write.ready
 		}
 	}
+}
+
+// MeasureWriteStall returns for how long a write has been blocked without any progress at now, or zero.
+func (s *Socket) MeasureWriteStall(now time.Time) time.Duration {
+	if start := s.stallStart.Load(); start != 0 {
+		return now.Sub(time.Unix(0, start))
+	}
+	return 0
 }
 
 // skipBytes removes the first count bytes of vectors, and the empty vectors after them.
