@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -87,18 +88,35 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 		return true
 	}
 	// A client discards refused lines, so they wait while a deletion is freeing memory, or while only estimates fill it.
-	isTemporary := s.options.Shared.IsFreeingCatalogs()
-	if !isTemporary && unreserved != budget {
-		certainRows, _ := g.store.ReserveSeries(rows, budget)
-		isTemporary = len(certainRows) == 0
+	// Neither makes room under the limit on the shard's series count.
+	if s.options.Shared.IsFreeingCatalogs() {
+		budget.SizeBytes = math.MaxInt64 / 2
 	}
-	if isTemporary {
+	if unreserved != budget {
+		refusedRows, _ = g.store.ReserveSeries(rows, budget)
+	}
+	switch {
+	case len(refusedRows) == 0:
 		s.answer(g, p, frame.NotReady, []byte("new series are waiting for memory"))
-	} else {
-		g.seriesRefusalExpiry = s.now + seriesRefusalTicks
+		return false
+	case s.mayTrimWithoutRecord(p, len(refusedRows)):
+		s.answer(g, p, Rejected, []byte("the series limit is reached; until the cluster's upgrade is complete, a batch with an ID is not stored without its refused lines"))
+	default:
 		s.answer(g, p, SeriesLimit, frame.EncodeOrdinals(refusedRows))
 	}
+	g.seriesRefusalExpiry = s.now + seriesRefusalTicks
 	return false
+}
+
+// mayTrimWithoutRecord reports whether the sender of p may be a release that would send the other rows under the same batch ID, and not record
+// the refused ones. A retry would then succeed without them. 0.2.0 does that for all batches, and 0.3.0 for those of the Go client.
+func (s *seriesMemory) mayTrimWithoutRecord(p *proposal, refusedCount int) bool {
+	header, rows, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
+	if !header.HasID || s.options.Format.Allows(topology.Format3) || s.options.Format.Allows(topology.Format2) && !header.Untrusted {
+		return false
+	}
+	summary, _ := row.Validate(rows)
+	return refusedCount < summary.RowCount
 }
 
 // isNearSeriesLimit reports whether g has lately refused a new series, or soon will.

@@ -1,0 +1,8 @@
+# A retry with `rp` across an upgrade from 0.2.0
+
+**Found by** a model's reading of the changelog, and reproduced on a real node.
+
+**Symptom.** 0.2.0 stored `db=d&rp=week` in the bucket `d`. After the upgrade, the same request with the same batch ID got 422. Once the ID is no longer recent, it would be stored in `d/week`.
+
+**Not changed.** The bucket is part of a batch's content, and 0.3.0 changed the bucket on purpose. A shard cannot tell this retry from a write to `d/week` that reuses the ID of one to `d`, and must never answer the second as a duplicate.
+The upgrade step of 0.3.0 covers it: without `rp`, the retry got 204 and one reading was stored. Nothing is lost or overwritten either way.
