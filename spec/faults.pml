@@ -31,6 +31,10 @@ inline inject_fault() {
 		peer = (actor + 1) % REPLICA_COUNT; wipe_disk(peer);
 		peer = (actor + 2) % REPLICA_COUNT; wipe_disk(peer)
 	}
+	:: d_step {
+		FAULT_ALLOWED(THREE_EMPTY_DISKS) && actor == 0 ->
+		fault_count++; has_lost_majority = 1; wipe_disk(0); wipe_disk(1); wipe_disk(2)
+	}
 	/* A copy and the later return to it count as one fault. */
 	:: d_step {
 		FAULT_ALLOWED(OLD_DISK) && copy_owner == NOBODY ->

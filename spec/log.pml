@@ -34,6 +34,7 @@
 #define OLD_DISK 8       /* The disk returns to a copy. The witness does not. */
 #define STALE_WITNESS 16 /* A node runs on another host, then returns to its old disk and witness. */
 #define TWO_EMPTY_DISKS 32 /* Needs FOUNDING. The group must wait if the third disk has a log. */
+#define THREE_EMPTY_DISKS 64 /* Needs FOUNDING. The group must not be founded again. */
 #ifndef FAULT_KINDS
 #define FAULT_KINDS 31
 #endif

@@ -229,13 +229,20 @@ inline handle_poll() {
 	REPLY(REPORT, LAST_POSITION(RECEIVER))
 }
 
-/* Two of the three disks are in term 0, and the poll shows a log. */
+/* Faults follow the first election, so a disk in term 0 is not the one that the first cluster map names. */
+#ifdef FOUND_AGAIN
+#define ARE_ALL_REPLACED(r) false
+#else
+#define ARE_ALL_REPLACED(r) (disk[r].term == 0 && memory[r].empty_disks == PEERS_OF(r))
+#endif
+
+/* Two of the three disks are in term 0, and the poll shows a log or that the third is too. */
 #if !FOUNDING || defined(RECOVER_EMPTY_MAJORITY)
 #define IS_MAJORITY_LOST(r) false
 #else
 #define IS_MAJORITY_LOST(r) (memory[r].is_polling && \
 	(disk[r].term == 0 -> memory[r].empty_disks != 0 : memory[r].empty_disks == PEERS_OF(r)) && \
-	(disk[r].last > 0 || !COVERS_REPORTS(r, 0)))
+	(disk[r].last > 0 || !COVERS_REPORTS(r, 0) || ARE_ALL_REPLACED(r)))
 #endif
 
 inline end_poll(r) {

@@ -115,7 +115,7 @@ var errNotConfirmed = errors.New("nothing was changed; repeat the command with -
 
 type nodeForceRecoveryCommand struct {
 	clientFlags
-	Confirm bool `help:"Proceed. Without it, the command only states what may be lost."`
+	Confirm bool `env:"-" help:"Proceed. Without it, the command only states what may be lost."`
 }
 
 func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
@@ -133,8 +133,7 @@ func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
 			unrecoverable = append(unrecoverable, shard.Shard)
 			fmt.Printf("shard %s: no replica is reachable (%s)\n", shard.Shard, formatList(shard.LostNodes))
 		} else {
-			fmt.Printf("shard %s: keeps the log of %s through index %d; gives up %s\n",
-				shard.Shard, shard.Node, shard.LastIndex, cmp.Or(formatList(shard.LostNodes), "what that log lacks"))
+			fmt.Println(describeForcedRecovery(shard))
 		}
 	}
 	fmt.Println("\nEvery write that only the given-up replicas hold is lost, even if it was acknowledged. Writes whose")
@@ -148,4 +147,19 @@ func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("\nRecovered %d shards. Replicas are added as nodes are available.\n", len(result.Shards))
 	return nil
+}
+
+func describeForcedRecovery(shard metadata.ForcedRecovery) string {
+	text := fmt.Sprintf("shard %s: keeps the log of %s through index %d", shard.Shard, shard.Node, shard.LastIndex)
+	if shard.IsDamaged {
+		text += ", which has damaged files"
+	}
+	text += "; gives up " + cmp.Or(formatList(shard.LostNodes), "what that log lacks")
+	if shard.DiscardedLastIndex != 0 {
+		text += fmt.Sprintf("\n  also gives up a newer log through index %d, whose replica is damaged", shard.DiscardedLastIndex)
+	}
+	if len(shard.RebuiltNodes) > 0 {
+		text += "\n  deletes the other replicas, on " + formatList(shard.RebuiltNodes)
+	}
+	return text
 }

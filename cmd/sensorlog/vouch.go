@@ -13,7 +13,7 @@ type nodeVouchCommand struct {
 	clientFlags
 	Node    string `arg:"" optional:"" help:"Name of the node."`
 	All     bool   `env:"SENSORLOG_VOUCH_ALL" help:"Vouch for every reachable node whose recovery waits, as after a power loss."`
-	Confirm bool   `help:"Proceed. Without it, the command only lists the recovering replicas, and what you affirm."`
+	Confirm bool   `env:"-" help:"Proceed. Without it, the command only lists the recovering replicas, and what you affirm."`
 }
 
 func (c *nodeVouchCommand) Run(ctx context.Context) error {

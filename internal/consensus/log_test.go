@@ -107,7 +107,7 @@ func TestSegmentOfALaterTermOrEarlierEpochIsRefused(t *testing.T) {
 	if !n.CanInstall(1, term) || n.CanInstall(1, term+1) || n.CanInstall(n.Applied()+2, term) {
 		t.Fatalf("C must accept exactly the segments from term %d that leave no gap", term)
 	}
-	n.ForceRecovery()
+	n.ForceRecovery(0)
 	c.requireProgress(C)
 	if n.CanInstall(1, term) {
 		t.Fatal("C accepts a segment from before its forced recovery")

@@ -190,10 +190,10 @@ func (r *Replica) appendMembership(next Membership) topology.LogIndex {
 	return next.Position.Index
 }
 
-// ForceRecovery makes this replica the only voter of a new shard epoch. Entries
-// that only other replicas hold are lost, including acknowledged ones.
-func (r *Replica) ForceRecovery() {
-	r.becomeFollower(topology.Term(EpochOf(r.hard.Term)+1)<<epochShift, 0)
+// ForceRecovery makes this replica the only voter of a new shard epoch, which starts in minimumTerm
+// or later. Entries that only other replicas hold are lost, including acknowledged ones.
+func (r *Replica) ForceRecovery(minimumTerm topology.Term) {
+	r.becomeFollower(max(minimumTerm, NewEpochTerm(EpochOf(r.hard.Term)+1, 0)), 0)
 	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
 	r.hasDiverged = false
 	if r.isPrePolling() {

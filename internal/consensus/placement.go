@@ -36,7 +36,7 @@ func (r *Replica) RequestPlacement() (PlacementRequest, bool) {
 func (r *Replica) ConfirmPlacement(request PlacementRequest, placement Placement) {
 	current, _ := r.RequestPlacement()
 	r.isContested = false
-	if placement.Epoch < EpochOf(r.reportedMembership().Position.Term) { // The map lags behind a forced recovery.
+	if placement.Epoch < EpochOf(max(r.reportedMembership().Position.Term, r.Membership().Position.Term)) { // The map lags behind a forced recovery.
 		placement.Replicas = nil
 	}
 	placed := findOnNode(placement.Replicas, r.id.Node())

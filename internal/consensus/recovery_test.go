@@ -312,7 +312,7 @@ func TestFloorIgnoresALearnerWhosePromotionWasReplaced(t *testing.T) {
 // The only member awaits no report, so the recovery that MessageDistrust starts ends within the same call.
 func TestOnlyMemberRecoversFromDistrust(t *testing.T) {
 	c := newCluster(t)
-	c.nodes[A].ForceRecovery()
+	c.nodes[A].ForceRecovery(0)
 	c.requireProgress(A)
 	lineage := c.nodes[A].hard.Lineage
 	recordedLineage := lineage + 1<<40

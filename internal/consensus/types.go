@@ -31,6 +31,24 @@ const epochShift = 40
 // EpochOf returns the shard epoch of a term. Only a forced recovery changes it.
 func EpochOf(term topology.Term) uint32 { return uint32(term >> epochShift) }
 
+// MaxEpoch is the greatest shard epoch that a write can state.
+const MaxEpoch = 1<<16 - 1
+
+// NewEpochTerm returns a term in which a forced recovery can start epoch. Different values of offset
+// keep the entries of two recoveries apart that reach the same epoch without knowing of each other.
+func NewEpochTerm(epoch uint32, offset uint64) topology.Term {
+	return topology.Term(epoch)<<epochShift | topology.Term(offset%(1<<(epochShift-1)))
+}
+
+// maxElectionGap is below the difference of the offsets of any two forced recoveries.
+const maxElectionGap = 64
+
+// AreOfOneHistory reports whether no forced recovery lies between two terms, so that an index which is committed
+// in one is committed in the other. It is also false for terms that are many elections apart.
+func AreOfOneHistory(a, b topology.Term) bool {
+	return EpochOf(a) == EpochOf(b) && max(a, b)-min(a, b) < maxElectionGap
+}
+
 // EntryKind says how an entry's data is interpreted.
 type EntryKind uint8
 

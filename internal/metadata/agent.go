@@ -44,6 +44,8 @@ type Config struct {
 	LocalityKey *string
 	// Origin must match the cluster's too. The zero value accepts any, except in a founding node.
 	Origin Origin
+	// CreationDelay is how long the members of an existing cluster have to greet its emptied seeds, before those create a new one.
+	CreationDelay time.Duration
 	// HealDelay is how long a node is unreachable before its replicas are rebuilt.
 	HealDelay  time.Duration
 	FS         vfs.FS
@@ -76,11 +78,17 @@ type Agent struct {
 	// stale is closed once the node is known to be on the stale side of a split.
 	stale chan struct{}
 	saver fileSaver
+	// greetingDeadline ends the wait of a stored identity for nodes that have a newer map.
+	greetingDeadline time.Time
+	announcedMap     atomic.Pointer[announcedMap]
+	preview          atomic.Pointer[recoveryPreview]
 
 	// mutex serializes changes of the identity, the map and the peer addresses.
 	mutex sync.Mutex
 	// pollCount is the number of formation polls answered with "not a member".
 	pollCount uint64
+	// memberAddress is the value of helloReply.MemberAddress.
+	memberAddress string
 	// announced holds the peer addresses that nodes have announced and the map lacks so far.
 	announced   map[topology.NodeID]string
 	subscribers []func(*Map)
@@ -128,6 +136,10 @@ func NewAgent(config Config) (*Agent, error) {
 			return nil, fmt.Errorf("data directory %s: %w", config.Directory, err)
 		}
 		a.setIdentityLocked(stored)
+		a.greetingDeadline = time.Now().Add(greetingTimeout)
+	}
+	if err := a.loadDiskID(); err != nil {
+		return nil, err
 	}
 	open := config.Transport.HandleOpen
 	member := config.Transport.Handle
@@ -189,6 +201,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	failure := make(chan error, 1)
 	goroutines.Go(func() { failure <- a.runGossip(ctx) })
+	goroutines.Go(func() { a.runGreetings(ctx) })
 	goroutines.Go(func() { a.registerLocation(ctx) })
 	goroutines.Go(func() { a.runControllers(ctx) })
 	goroutines.Go(func() { a.stopWhenStale(ctx) })

@@ -65,9 +65,12 @@ func (a *Agent) waitForMetadataLeader(ctx context.Context) error {
 
 // collectMaps installs the newest map that the other nodes have cached, without the metadata group. A majority of that
 // group's present voters have their data and a map that lists them, so fewer nodes than that may stay silent.
+// Nodes that the map lacks have until the greeting deadline to announce theirs.
 func (a *Agent) collectMaps(ctx context.Context) error {
 	hasAnswered := map[topology.NodeID]bool{a.NodeID(): true}
 	for attempt := 1; ; attempt++ {
+		announcementErr := a.fetchAnnouncedMap(ctx)
+		isGreetingOver := time.Now().After(a.greetingDeadline)
 		current := a.Map()
 		silent := slices.DeleteFunc(slices.Clone(current.Nodes), func(node Node) bool { return node.Dead || hasAnswered[node.ID] })
 		isAnswered := make([]bool, len(silent))
@@ -85,8 +88,8 @@ func (a *Agent) collectMaps(ctx context.Context) error {
 		if a.Map() != current { // It may list further nodes.
 			continue
 		}
-		if len(names) <= len(current.Group(topology.MetadataShard).Replicas)/2 {
-			return nil
+		if isGreetingOver && len(names) <= len(current.Group(topology.MetadataShard).Replicas)/2 {
+			return announcementErr
 		}
 		isRunning := sleep(ctx, current.scaleInterval(100*time.Millisecond, 2*time.Millisecond))
 		if !isRunning {

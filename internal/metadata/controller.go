@@ -156,6 +156,7 @@ func (c *controller) reconcile(ctx context.Context) {
 	err := c.update(func(next *Map) error {
 		isChanged := c.updateNodes(next) || len(weights) > 0
 		isChanged = raiseFormat(next, observed) || isChanged
+		isChanged = clearFounderDiskIDs(next, observed) || isChanged
 		for shard, weight := range weights {
 			next.Group(shard).Weight = weight
 		}
@@ -186,7 +187,7 @@ func (c *controller) reconcile(ctx context.Context) {
 		if _, isBusy := busyShards[group.Shard]; isBusy || leader == nil {
 			continue
 		}
-		isSettled := group.Move == (Move{}) && len(leader.Learners) == 0 && haveSameElements(leader.Voters, group.Replicas)
+		isSettled := group.Move == (Move{}) && len(leader.Learners) == 0 && group.isRecordOf(leader)
 		if !isSettled || len(orphans) > 0 {
 			c.startWorker(ctx, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), orphans: orphans})
 		} else if move := planned[group.Shard]; move != nil {

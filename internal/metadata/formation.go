@@ -59,6 +59,8 @@ type formation struct {
 	isCoordinator bool
 	// answers holds each seed's answer to the coordinator's first poll.
 	answers []*helloReply
+	// isDelayOver means that Config.CreationDelay has passed since all seeds first answered.
+	isDelayOver bool
 }
 
 // attempt returns nil once the node has an identity.
@@ -87,6 +89,9 @@ func (f *formation) coordinate(ctx context.Context) error {
 	a := f.agent
 	err := f.poll(ctx, f.answers)
 	secondAnswers := make([]*helloReply, len(f.answers))
+	if err == nil && !f.isDelayOver {
+		f.isDelayOver = sleep(ctx, a.config.CreationDelay)
+	}
 	if err == nil {
 		err = f.poll(ctx, secondAnswers)
 	}
@@ -132,6 +137,8 @@ func (f *formation) poll(ctx context.Context, answers []*helloReply) error {
 			failures[index] = fmt.Errorf("seed %s: %w", seed, err)
 		case reply.ClusterID != "":
 			failures[index] = &memberFoundError{seed}
+		case reply.MemberAddress != "":
+			failures[index] = &memberFoundError{reply.MemberAddress}
 		default:
 			answers[index] = &reply
 		}
@@ -234,7 +241,9 @@ func (a *Agent) joinThrough(ctx context.Context, address string) (helloReply, er
 	}
 	if err == nil && clusterMap.FindNode(a.config.Self.Name) == nil {
 		var encoded []byte
-		encoded, err = a.joinProcedure.callAddress(ctx, address, operationTimeout, joinRequest{reply.ClusterID, a.config.Self})
+		request := joinRequest{reply.ClusterID, a.config.Self}
+		request.Node.FounderDiskID = ""
+		encoded, err = a.joinProcedure.callAddress(ctx, address, operationTimeout, request)
 		if err == nil {
 			clusterMap, err = decodeMap(encoded)
 		}

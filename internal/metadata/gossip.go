@@ -33,6 +33,7 @@ type helloRequest struct {
 	Name        string          `json:"name,omitempty"`
 	Ancestry    ancestry        `json:"ancestry,omitzero"`
 	IsStale     bool            `json:"is_stale,omitempty"`
+	SeedsHash   uint64          `json:"seeds_hash,omitempty"`
 }
 
 type helloReply struct {
@@ -46,6 +47,8 @@ type helloReply struct {
 	ShardKey    string  `json:"shard_key,omitempty"`
 	LocalityKey *string `json:"locality_key,omitempty"`
 	Backup      string  `json:"backup,omitempty"`
+	// MemberAddress is that of a member of a cluster with the same seeds, which has greeted this node.
+	MemberAddress string `json:"member_address,omitempty"`
 	// A member reports its cluster.
 	ClusterID string   `json:"cluster_id,omitempty"`
 	Map       []byte   `json:"map,omitempty"`
@@ -65,6 +68,11 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 			a.pollCount++
 		}
 		reply.SeedsHash = a.hashSeeds()
+		// A restore is meant to replace the earlier cluster.
+		if request.ClusterID != "" && !request.IsStale && request.SeedsHash == reply.SeedsHash && a.config.Origin.Backup == "" {
+			a.memberAddress = request.PeerAddress
+		}
+		reply.MemberAddress = a.memberAddress
 		reply.ShardCount = a.config.ShardCount
 		reply.ShardKey = a.config.ShardKey
 		reply.LocalityKey = a.config.LocalityKey
@@ -82,6 +90,9 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		}
 		caller := Node{ID: request.NodeID, Name: request.Name, PeerAddress: request.PeerAddress}
 		isSameSide = a.meetPeerLocked(caller, callerAncestry, request.IsStale)
+		if known := a.announcedMap.Load(); isSameSide && (known == nil || request.MapVersion >= known.version) {
+			a.announcedMap.Store(&announcedMap{request.MapVersion, request.PeerAddress})
+		}
 		reply.Ancestry = a.describeAncestryLocked()
 		abbreviated := reply.Ancestry.abbreviate()
 		_, canCallerComplete := abbreviated.complete(callerAncestry)
@@ -134,7 +145,7 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 	ownAncestry := a.describeAncestryLocked()
 	request := helloRequest{
 		ExpectsMap: true, ClusterID: current.ClusterID, MapVersion: current.Version, NodeID: a.NodeID(), PeerAddress: a.config.Self.PeerAddress,
-		Name: a.config.Self.Name, Ancestry: ownAncestry.abbreviate(), IsStale: a.CheckStale() != nil,
+		Name: a.config.Self.Name, Ancestry: ownAncestry.abbreviate(), IsStale: a.CheckStale() != nil, SeedsHash: a.hashSeeds(),
 	}
 	a.mutex.Unlock()
 	reply, err := a.helloProcedure.callAddress(ctx, address, callTimeout, request)

@@ -50,6 +50,8 @@ type Node struct {
 	State       NodeState       `json:"state,omitempty"`
 	// Dead is set once the node has been unreachable for the heal delay.
 	Dead bool `json:"dead,omitempty"`
+	// FounderDiskID identifies the data directory with which the node created the cluster, until its groups have been founded.
+	FounderDiskID string `json:"founder_disk_id,omitempty"`
 }
 
 // withLocation returns the node with the addresses, zone and host of other.
@@ -81,7 +83,7 @@ type Group struct {
 	// Founders is the membership at log index 0.
 	Founders []topology.NodeID `json:"founders"`
 	Move     Move              `json:"move,omitzero"`
-	// Epoch counts forced recoveries. A leader of an older epoch is ignored.
+	// Epoch rises with each forced recovery. A leader of an older epoch is ignored.
 	Epoch uint32 `json:"epoch,omitempty"`
 	// Weight is the shard's load relative to the mean; zero means 1. A change leaves Version as it is.
 	Weight float64 `json:"weight,omitempty"`

@@ -29,6 +29,7 @@ const (
 	operationCreate        replicaOperation = "create"
 	operationDrop          replicaOperation = "drop"
 	operationVouch         replicaOperation = "vouch"
+	operationRepair        replicaOperation = "repair"
 	operationForceRecovery replicaOperation = "force_recovery"
 	// On the leader.
 	operationDescribe   replicaOperation = "describe"
@@ -47,6 +48,9 @@ type replicaRequest struct {
 	// outdated placement. A callee with an older one fetches the map from Caller.
 	GroupVersion uint64          `json:"group_version"`
 	Caller       topology.NodeID `json:"caller"`
+	// A forced recovery starts in Term, if the replica's log reaches LastIndex. Releases before 0.5.0 ignore both.
+	Term      topology.Term     `json:"term,omitempty"`
+	LastIndex topology.LogIndex `json:"last_index,omitempty"`
 }
 
 type replicaReply struct {
@@ -57,13 +61,21 @@ type replicaReply struct {
 }
 
 func (a *Agent) callReplica(ctx context.Context, node topology.NodeID, group *Group, operation replicaOperation, id topology.ReplicaID) (replicaReply, error) {
+	return a.sendReplicaRequest(ctx, node, group, replicaRequest{Operation: operation, Replica: id})
+}
+
+// sendReplicaRequest completes request with the group and the caller.
+func (a *Agent) sendReplicaRequest(ctx context.Context, node topology.NodeID, group *Group, request replicaRequest) (replicaReply, error) {
+	request.Shard = group.Shard
+	request.GroupVersion = group.Version
+	request.Caller = a.NodeID()
 	timeout := operationTimeout
-	if operation == operationDigest {
+	if request.Operation == operationDigest {
 		timeout = digestTimeout
 	}
-	reply, err := a.replicaProcedure.call(ctx, node, timeout, replicaRequest{operation, group.Shard, id, group.Version, a.NodeID()})
+	reply, err := a.replicaProcedure.call(ctx, node, timeout, request)
 	if err != nil {
-		err = fmt.Errorf("%s for shard %s on node %s: %w", operation, FormatShard(group.Shard), a.Map().nodeName(node), err)
+		err = fmt.Errorf("%s for shard %s on node %s: %w", request.Operation, FormatShard(group.Shard), a.Map().nodeName(node), err)
 	}
 	return reply, err
 }
@@ -104,11 +116,13 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		if slices.Contains(group.members(), request.Replica) {
 			return reply, fmt.Errorf("replica %v is a member in group version %d", request.Replica, group.Version)
 		}
-		err = engine.DropReplica(ctx, shard, request.Replica)
+		err = engine.DropReplica(ctx, shard, request.Replica, group.Epoch)
 	case operationVouch:
 		err = engine.Vouch(ctx, shard)
+	case operationRepair:
+		err = engine.RepairFromRecoveringPeers(ctx, shard)
 	case operationForceRecovery:
-		err = engine.ForceRecovery(ctx, shard)
+		err = a.handleForceRecovery(ctx, request)
 	case operationDescribe:
 		reply.Report, err = a.describeGroup(ctx, shard)
 	case operationAddLearner:

@@ -1,8 +1,8 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,39 +13,31 @@ import (
 // ForcedRecovery describes the forced recovery of one shard.
 type ForcedRecovery struct {
 	Shard string `json:"shard"`
-	// Node holds the newest reachable log, which ends at LastIndex. It is empty if
-	// no replica is reachable, and the shard is then left as it is.
+	// Node holds the log that is kept, which ends at LastIndex. It is empty if none
+	// of the shard's nodes is reachable, and the shard is then left as it is.
 	Node      string            `json:"node"`
 	LastIndex topology.LogIndex `json:"last_index"`
+	// IsDamaged means that the kept replica has damaged files, and no other can replace it.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 	// LostNodes hold the replicas that are given up, with whatever only they have.
 	LostNodes []string `json:"lost_nodes"`
+	// RebuiltNodes hold the other replicas, also former ones. They are deleted, and new ones are copied from Node.
+	RebuiltNodes []string `json:"rebuilt_nodes,omitempty"`
+	// DiscardedLastIndex is set if a damaged one of those has a newer log than Node.
+	DiscardedLastIndex topology.LogIndex `json:"discarded_last_index,omitempty"`
 
 	group    *Group
 	survivor topology.ReplicaID
+	// isAbsent means that the survivor's node no longer has that replica.
+	isAbsent bool
+	// damaged is the replica with the newest log, if that has damaged files.
+	damaged topology.ReplicaID
 }
 
 // ForcedRecoveryResult is the body of POST /api/v1/force-recovery.
 type ForcedRecoveryResult struct {
 	Shards  []ForcedRecovery `json:"shards"`
 	Applied bool             `json:"applied"`
-}
-
-// ForceRecovery restarts each group that has lost its majority from its newest
-// reachable replica. Unless isConfirmed, it only says what it would do.
-func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedRecoveryResult, error) {
-	current := a.Map()
-	result := ForcedRecoveryResult{Shards: planForcedRecovery(a.observeNodes(ctx, current, current.listNodeIDs())), Applied: isConfirmed}
-	if !isConfirmed {
-		return result, nil
-	}
-	failures := make([]error, len(result.Shards))
-	forEachConcurrently(result.Shards, func(index int, recovery ForcedRecovery) {
-		if recovery.survivor != 0 {
-			a.config.Logger.Warn("forcing recovery", "shard", recovery.Shard, "node", recovery.Node, "lost_nodes", recovery.LostNodes)
-			_, failures[index] = a.callReplica(ctx, recovery.survivor.Node(), recovery.group, operationForceRecovery, recovery.survivor)
-		}
-	})
-	return result, errors.Join(failures...)
 }
 
 // planForcedRecovery selects the groups without a leader or a healthy majority
@@ -59,31 +51,71 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			continue
 		}
 		recovery := ForcedRecovery{Shard: FormatShard(group.Shard), group: group}
-		var newest *replicaReport
-		for _, id := range group.members() {
-			if report := observed.findReplica(group.Shard, id); report != nil && (newest == nil || newest.logEnd().IsOlderThan(report.logEnd())) {
-				newest = report
-			}
+		newest := observed.findNewestReplica(group, func(*replicaReport) bool { return true })
+		kept := observed.chooseSurvivor(group, newest)
+		missingIndex := slices.IndexFunc(group.members(), func(id topology.ReplicaID) bool { return observed.isMissing(group.Shard, id) })
+		switch {
+		case kept != nil:
+			recovery.survivor = kept.ID
+			recovery.LastIndex = kept.LastIndex
+			recovery.IsDamaged = kept.IsDamaged
+		case missingIndex >= 0:
+			recovery.survivor = group.members()[missingIndex]
+			recovery.isAbsent = true
 		}
-		isMajorityLost := false
+		if newest != nil && newest.IsDamaged {
+			recovery.damaged = newest.ID
+		}
 		for _, id := range group.members() {
-			report := observed.findReplica(group.Shard, id)
-			if report == nil || report != newest && (report.HasLostData || report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0) {
+			switch report := observed.findReplica(group.Shard, id); {
+			case id == recovery.survivor:
+			case report == nil, report.HasLostData, report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0:
 				recovery.LostNodes = append(recovery.LostNodes, m.nodeName(id.Node()))
+			default:
+				recovery.RebuiltNodes = append(recovery.RebuiltNodes, m.nodeName(id.Node()))
 			}
-			isMajorityLost = isMajorityLost || report != nil && report.IsMajorityLost
 		}
+		for _, id := range observed.findOrphans(group) {
+			recovery.RebuiltNodes = append(recovery.RebuiltNodes, m.nodeName(id.Node()))
+		}
+		isMajorityLost := recovery.isAbsent || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {
+			return report.IsMajorityLost && slices.Contains(group.members(), report.ID)
+		})
 		if len(recovery.LostNodes) == 0 && !isMajorityLost || observed.hasHealthyMajority(group, newest) {
 			continue
 		}
-		if newest != nil {
-			recovery.survivor = newest.ID
-			recovery.Node = m.nodeName(newest.ID.Node())
-			recovery.LastIndex = newest.LastIndex
+		if recovery.survivor != 0 {
+			recovery.Node = m.nodeName(recovery.survivor.Node())
+		}
+		if kept != newest && kept.logEnd().IsOlderThan(newest.logEnd()) {
+			recovery.DiscardedLastIndex = newest.LastIndex
 		}
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
+}
+
+// findNewestReplica returns the report of the eligible member with the newest log, or nil.
+func (s *observation) findNewestReplica(group *Group, isEligible func(*replicaReport) bool) (newest *replicaReport) {
+	for _, id := range group.members() {
+		report := s.findReplica(group.Shard, id)
+		if report != nil && isEligible(report) && (newest == nil || newest.logEnd().IsOlderThan(report.logEnd())) {
+			newest = report
+		}
+	}
+	return newest
+}
+
+// chooseSurvivor returns newest, unless that is damaged and an intact voter has a log that is as new or not known to have lost data.
+// A sole replica that is damaged can be neither repaired nor copied.
+func (s *observation) chooseSurvivor(group *Group, newest *replicaReport) *replicaReport {
+	if newest == nil || !newest.IsDamaged {
+		return newest
+	}
+	return cmp.Or(s.findNewestReplica(group, func(report *replicaReport) bool {
+		isComplete := report.LastIndex > 0 && !report.HasLostData && report.ID != group.Move.Add
+		return !report.IsDamaged && (isComplete || report.logEnd() == newest.logEnd())
+	}), newest)
 }
 
 // hasHealthyMajority reports whether the voters in the newest log can elect a leader. The target of a move counts only once it is one of them.

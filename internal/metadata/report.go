@@ -21,6 +21,9 @@ type nodeReport struct {
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge. Releases before 0.5.0 report neither.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
+	// RouteEpochs are those of the leaders that the node has heard of.
+	RouteEpochs replica.Epochs   `json:"route_epochs,omitzero"`
+	Preview     *recoveryPreview `json:"preview,omitempty"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
 	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
@@ -88,6 +91,8 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	freeBytes, err := a.config.FS.FreeBytes(a.config.Directory)
 	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: admission.CountCores()}
 	report.SupportedFormat = topology.NewestFormat
+	report.RouteEpochs = engine.FindRouteEpochs()
+	report.Preview = a.describePreview()
 	report.IsStale = a.CheckStale() != nil
 	report.StaleNodes = a.listStaleNodes()
 	report.describeDisk(engine.DiskStatus(), err, a.saver.isStalled())

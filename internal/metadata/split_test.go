@@ -65,6 +65,7 @@ func requireSplitIsFound(t *testing.T, machines []*testMachine, callerIndex int)
 	if stale.Map() != staleMap || present.Map() != presentMap {
 		t.Fatalf("the maps have versions %d and %d, expected %d and %d", stale.Map().Version, present.Map().Version, staleMap.Version, presentMap.Version)
 	}
+	stale.awaitSavedMap(t.Context())
 	_, err = NewAgent(machines[0].config)
 	if !errors.Is(err, ErrStale) {
 		t.Fatalf("opening the stale directory gave error %v", err)

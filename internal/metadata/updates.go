@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +130,9 @@ func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) (update
 	if err != nil && !isConflict {
 		return updateReply{}, err
 	}
-	notify(c.reconcileDue)
+	if cmp.Or(request.Join, request.Relocate, request.SetState) != nil {
+		notify(c.reconcileDue)
+	}
 	return updateReply{a.Map().encoded, isConflict}, nil
 }
 

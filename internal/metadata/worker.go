@@ -111,7 +111,7 @@ func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader 
 			return false, w.transferLeadership(ctx, group, leader)
 		}
 		return false, w.callLeader(ctx, group, operationRemove, remove)
-	case group.Move != (Move{}) || !haveSameElements(leader.Voters, group.Replicas):
+	case group.Move != (Move{}) || !group.isRecordOf(leader):
 		w.orphans = append(w.orphans, remove)
 		w.logger.Info("group changed", "shard", FormatShard(w.shard), "from", group.Replicas, "to", leader.Voters)
 		return false, w.updateGroup(group, func(next *Group) {
@@ -120,6 +120,9 @@ func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader 
 			next.Epoch = consensus.EpochOf(leader.Term)
 		})
 	}
+	if leader.IsDamaged && len(leader.Voters) == 1 && len(w.orphans) > 0 {
+		return true, fmt.Errorf("replicas %v are kept, because the only voter %v is damaged", w.orphans, leader.ID)
+	}
 	for _, orphan := range w.orphans {
 		if orphan != 0 && !slices.Contains(leader.Voters, orphan) && w.measureDowntime(orphan.Node()) == 0 {
 			_, dropErr := w.agent.callReplica(ctx, orphan.Node(), group, operationDrop, orphan)
@@ -127,6 +130,11 @@ func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader 
 		}
 	}
 	return true, err
+}
+
+// isRecordOf reports whether the group has the voters and the epoch of leader.
+func (g *Group) isRecordOf(leader *replicaReport) bool {
+	return haveSameElements(leader.Voters, g.Replicas) && g.Epoch == consensus.EpochOf(leader.Term)
 }
 
 // isRemovalSuperseded reports whether the move would remove a working voter and keep a lost one. Every

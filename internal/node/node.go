@@ -112,7 +112,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.Agent, err = metadata.NewAgent(metadata.Config{
 		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey, HealDelay: config.HealDelay,
 		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
-		Origin: config.Restore.describeOrigin(),
+		Origin: config.Restore.describeOrigin(), CreationDelay: metadata.DefaultCreationDelay,
 	})
 	if err == nil && n.Agent.Map() == nil {
 		err = checkNoReplicaData(config.DataDirectory)
@@ -162,7 +162,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Engine, err = engine.Start(engine.Config{
 		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(),
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
-		Machine:   identifyMachine(config.Host),
+		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.IsFoundingDisk(),
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,

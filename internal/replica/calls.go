@@ -64,7 +64,9 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	case g == nil:
 		return nil, ErrNoReplica
 	case kind == callDescribe && len(arguments) == 1:
-		return h.sender.prepareDescribe(g, topology.LogIndex(arguments[0]))
+		return h.sender.prepareDescribe(g, topology.LogIndex(arguments[0]), 0)
+	case kind == callDescribe && len(arguments) == 2:
+		return h.sender.prepareDescribe(g, topology.LogIndex(arguments[0]), topology.LogIndex(arguments[1]))
 	case kind == callDescribeRollups && len(arguments) == 1:
 		return h.sender.prepareDescribeRollups(g, int64(arguments[0]))
 	case kind == callRead && len(arguments) == 5:
@@ -85,9 +87,9 @@ func (s *segmentSender) findLease(g *group, key [2]uint64) *lease {
 	return nil
 }
 
-func (s *segmentSender) prepareDescribe(g *group, index topology.LogIndex) (Reply, error) {
-	// A recovering replica may have forgotten the term in which its segments were committed.
-	if g.core.IsPolling() {
+func (s *segmentSender) prepareDescribe(g *group, index, callerApplied topology.LogIndex) (Reply, error) {
+	// A recovering replica may have forgotten the term in which its segments were committed. A caller that has applied them acknowledges nothing new.
+	if last, _, _ := g.FindSegment(index); g.core.IsPolling() && last > callerApplied {
 		return nil, ErrRecovering
 	}
 	pinned := g.store.PinSegment(index)

@@ -44,6 +44,8 @@ type HostOptions struct {
 	// FoundingReplicas lists the founding voters of each group in which this node
 	// is still a founding member. A replica that is absent on disk is created as recovering.
 	FoundingReplicas map[topology.ShardID][]topology.NodeID
+	// IsFoundingOver means that the node's replicas may have run before, on this disk or another. One without state has then lost data.
+	IsFoundingOver bool
 
 	CatchUp CatchUp
 	// EntryRetentionBytes limits the entries that CatchUpEntries keeps for lagging followers.

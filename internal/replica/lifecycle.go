@@ -51,6 +51,9 @@ func (c *lifecycle) startGroup(replayed *replayedGroup, isRecovering bool) {
 	g := replayed.group
 	state := replayed.state
 	state.HardState.Recovering = state.HardState.Recovering || isRecovering
+	if isRecovering && !replayed.hasState && c.options.IsFoundingOver {
+		state.HardState.DataLoss = consensus.LossProven
+	}
 	if replayed.isReplaced {
 		state.Entries = nil
 	}
@@ -124,17 +127,21 @@ func (c *lifecycle) dropReplica(shard topology.ShardID, id topology.ReplicaID) e
 	if g.isLeader() {
 		return fmt.Errorf("cannot drop replica %v: it leads shard %d", id, shard)
 	}
+	c.dropGroup(g)
+	return nil
+}
+
+func (c *lifecycle) dropGroup(g *group) {
 	g.isDropped = true
 	g.dropSyncCount = c.persistence.startCount + 1
 	c.proposals.failWaiters(g)
 	g.failReads(ErrNotLeader)
 	g.cancelTransfer()
-	c.groups.set(shard, nil)
+	c.groups.set(g.shard, nil)
 	c.sortedGroups = slices.DeleteFunc(slices.Clone(c.sortedGroups), func(other *group) bool { return other == g })
-	c.persistence.addTombstone(replicaKey{shard, id})
+	c.persistence.addTombstone(replicaKey{g.shard, g.core.ID()})
 	c.persistence.areDropsDue = true
 	c.droppedGroups = append(c.droppedGroups, g)
-	return nil
 }
 
 // hasLeftGroup reports whether the replica was dropped, or is a founder that had been removed when this process started.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica/routing"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -57,7 +58,10 @@ func (h *Host) BeginShutdown() Condition {
 }
 
 // ForceRecovery makes the local replica the shard's only voter. Writes that only other replicas hold are lost.
-func (h *Host) ForceRecovery(shard topology.ShardID) error {
+func (h *Host) ForceRecovery(shard topology.ShardID) error { return h.ForceRecoveryInTerm(shard, 0) }
+
+// ForceRecoveryInTerm is ForceRecovery with a new epoch that starts in minimumTerm or later.
+func (h *Host) ForceRecoveryInTerm(shard topology.ShardID, minimumTerm topology.Term) error {
 	return h.withGroup(shard, func(g *group) error {
 		// Either segment could end after the local log, and would replace the new epoch's entries.
 		if g.transfer.isInstalling {
@@ -67,10 +71,26 @@ func (h *Host) ForceRecovery(shard topology.ShardID) error {
 			return errors.New("a segment install has failed, and may still take effect; restart the node and repeat the command")
 		}
 		g.cancelTransfer()
-		g.core.ForceRecovery()
+		g.core.ForceRecovery(minimumTerm)
 		h.options.Logger.Warn("forced recovery", "shard", shard, "epoch", consensus.EpochOf(g.core.Term()), "last_index", g.core.LastIndex())
 		return nil
 	})
+}
+
+// Epochs holds the greatest shard epochs that a node knows.
+type Epochs = routing.Epochs
+
+// FindRouteEpochs returns the epochs of the leaders that this node has heard of.
+func (h *Host) FindRouteEpochs() Epochs { return h.router.FindNewestEpochs() }
+
+// RepairFromRecoveringPeers lets a damaged replica also fetch segments from members whose poll has not ended. The Condition holds once it is intact.
+func (h *Host) RepairFromRecoveringPeers(shard topology.ShardID) (condition Condition, err error) {
+	err = h.withGroup(shard, func(g *group) error {
+		g.transfer.repairsFromPollingPeers = h.options.Format.Allows(topology.Format4)
+		condition = func() (bool, error) { return g.isDropped || !g.store.NeedsRepair(), nil }
+		return nil
+	})
+	return condition, err
 }
 
 // Flush seals the replica's applied entries. The Condition holds once segments cover them.
@@ -101,4 +121,11 @@ func (h *Host) CreateReplica(shard topology.ShardID) (topology.ReplicaID, Condit
 // DropReplica deletes replica id, which a settled membership must exclude. It does nothing if id is not here.
 func (h *Host) DropReplica(shard topology.ShardID, id topology.ReplicaID) error {
 	return h.lifecycle.dropReplica(shard, id)
+}
+
+// DropEarlierEpoch deletes replica id if its epoch precedes epoch, even if it leads. As the only voter of its epoch, it would never step down.
+func (h *Host) DropEarlierEpoch(shard topology.ShardID, id topology.ReplicaID, epoch uint32) {
+	if g := h.groups.find(shard); g != nil && g.core.ID() == id && consensus.EpochOf(g.core.Term()) < epoch {
+		h.lifecycle.dropGroup(g)
+	}
 }

@@ -78,6 +78,7 @@ func (r *replay) run() error {
 	hasLostData := recovery.Damaged || hasWitness && recovery.Sequence < sequence
 	isCurrent := hasWitness && !hasLostData && recovery.Incarnation == incarnation
 	if hasLostData {
+		h.options.IsFoundingOver = true
 		h.options.Logger.Error("the data directory lacks synced writes; its replicas count as lost until they have recovered from their peers",
 			"is_wal_damaged", recovery.Damaged, "wal_sequence", recovery.Sequence, "witness_sequence", sequence)
 	} else if !isCurrent && recovery.Sequence > 0 {

@@ -41,6 +41,8 @@ type groupTransfer struct {
 	// repairIndex is the next index of a damaged range to fetch; repairCount rotates the peers.
 	repairIndex topology.LogIndex
 	repairCount int
+	// repairsFromPollingPeers is set before a forced recovery, which would delete their segments.
+	repairsFromPollingPeers bool
 }
 
 // download fetches and installs the segment that covers one index, and the final rollups that it needs first.
@@ -172,7 +174,11 @@ func (r *segmentReceiver) startRepair(g *group) {
 		t.repairIndex = damaged[0].First
 	}
 	d.index = t.repairIndex
-	r.startDownload(d, encodeCall(callDescribe, g.shard, uint64(d.index)))
+	arguments := []uint64{uint64(d.index)}
+	if t.repairsFromPollingPeers {
+		arguments = append(arguments, uint64(g.core.Applied()))
+	}
+	r.startDownload(d, encodeCall(callDescribe, g.shard, arguments...))
 }
 
 func (r *segmentReceiver) startDownload(d *download, describeCall []byte) {

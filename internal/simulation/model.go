@@ -146,6 +146,8 @@ func (model *shardModel) checkOutcome(r *request, part *replica.Part) {
 		s.counts["stale epoch refused"]++
 	case outcome == replica.Dropped && model.hasDeletion():
 		s.counts["dropped series refused"]++
+	case outcome == replica.Dropped && s.settings.keepsCaches:
+		s.counts["IDs of a lost history refused"]++
 	case outcome == replica.SeriesLimit && (s.settings.seriesLimit > 0 || s.settings.nodeWithoutSeriesMemory != 0) && len(part.RefusedRows) > 0:
 		s.counts["series over the limit refused"]++
 	case outcome == replica.Expired && model.mayBeExpired(r, part.RefusedRows):

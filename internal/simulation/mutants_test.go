@@ -234,9 +234,18 @@ var mutants = []mutant{
 	{"removed founder is recreated", "simulation.TestRemovedFoundersAreNotRecreated", false, []substitution{
 		{"replica/lifecycle.go", "len(c.options.FoundingReplicas[key.shard]) == 0", "false"},
 	}},
+	{"emptied founders found the group again", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
+		{"replica/lifecycle.go", "!replayed.hasState && c.options.IsFoundingOver", "false"},
+	}},
+	{"IDs of a lost history are accepted", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
+		{"replica/routing/proposal.go", "sent.NameChecksum = p.part.NameChecksum", "sent.NameChecksum = 0"},
+	}},
+	{"resend searches after an index of a lost history", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
+		{"consensus/types.go", " && max(a, b)-min(a, b) < maxElectionGap", ""},
+	}},
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{
 		{"consensus/persistence.go", " && EpochOf(senderTerm) == EpochOf(r.hard.Term)", ""},
-		{"replica/membership.go", "g.cancelTransfer()\n\t\tg.core.ForceRecovery()", "g.core.ForceRecovery()"},
+		{"replica/membership.go", "g.cancelTransfer()\n\t\tg.core.ForceRecovery(", "g.core.ForceRecovery("},
 		{"replica/forced_recovery.go", "if g.transfer.download != nil {", "if false {"},
 	}},
 	{"row of a dropped series is appended", "", true, []substitution{

@@ -43,6 +43,8 @@ type node struct {
 	view    clusterView
 	copies  []diskCopy
 	process *process
+	// caches are those of the latest process.
+	caches []sourceCache
 
 	// hasLostData means that the disk was replaced or corrupted at some time.
 	hasLostData bool
@@ -110,7 +112,7 @@ func (n *node) drawOptions(p *process) replica.HostOptions {
 	}
 	return replica.HostOptions{
 		Node: n.id, FS: n.disk, Directory: "/data", Witness: (*processWitness)(p), Machine: n.machine,
-		Placement: n.view.placement, FoundingReplicas: founding,
+		Placement: n.view.placement, FoundingReplicas: founding, IsFoundingOver: n.hasLostData,
 		CatchUp: s.settings.catchUp, EntryRetentionBytes: 8 * s.settings.sealBytes, SeriesLimitPerShard: s.settings.seriesLimit,
 		MemoryBytes: 8 * s.settings.sealBytes, SealBytes: s.settings.sealBytes, WorkerCount: 2, MaxBatchDelay: p.batchDelay,
 		TransferBytesPerSecond: pick[int64](s, 0, 8<<10, 64<<10),

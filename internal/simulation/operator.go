@@ -85,6 +85,7 @@ func (s *simulation) vouch(model *shardModel) {
 
 // forcedRecovery is the operator's response to the loss of a majority of shard 0.
 type forcedRecovery struct {
+	// survivor is nil until the operator has acted.
 	survivor *node
 	// process is the one that accepted the command; isSynced holds once its result is durable.
 	process  *process
@@ -132,14 +133,19 @@ func (s *simulation) loseMajority() {
 func (s *simulation) forceRecovery(survivor *node) (isAccepted bool) {
 	model := s.shards[0]
 	survivor.withProcess(func(host *replica.Host) {
-		status, _ := survivor.findStatus(model.shard)
-		err := host.ForceRecovery(model.shard)
+		status, hasReplica := survivor.findStatus(model.shard)
+		if !hasReplica {
+			s.record("replica created for a forced recovery", survivor.id)
+			_, _, _ = host.CreateReplica(model.shard) // The caller repeats the command.
+			return
+		}
+		err := host.ForceRecoveryInTerm(model.shard, s.recoveryTerm)
 		if err != nil {
 			s.record("forced recovery refused", survivor.id, err)
 			return
 		}
 		s.record("forced recovery", survivor.id)
-		if s.forced == nil {
+		if s.forced == nil || s.forced.survivor == nil {
 			model.truncate(status.AppliedIndex)
 		}
 		isAccepted = true
@@ -151,6 +157,9 @@ func (s *simulation) forceRecovery(survivor *node) (isAccepted bool) {
 // stepForcedRecovery repeats the command after a restart, until the new membership is committed and durable.
 func (s *simulation) stepForcedRecovery() {
 	f := s.forced
+	if f.survivor == nil {
+		return
+	}
 	if f.process != f.survivor.process {
 		s.forceRecovery(f.survivor)
 		return

@@ -43,7 +43,10 @@ type job struct {
 }
 
 func newProcess(n *node) *process {
-	p := &process{node: n, disk: n.disk, caches: make([]sourceCache, len(n.s.shards))}
+	if n.caches == nil || !n.s.settings.keepsCaches {
+		n.caches = make([]sourceCache, len(n.s.shards))
+	}
+	p := &process{node: n, disk: n.disk, caches: n.caches}
 	if len(n.s.settings.faultWeights) > 0 && n.s.chance(0.5) { // Scripted scenarios have no weights.
 		p.batchDelay = pick(n.s, 5*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond, 200*time.Millisecond)
 		p.clockOffset = time.Hour + n.s.delay(pick(n.s, time.Millisecond, time.Second))

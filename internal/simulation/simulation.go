@@ -60,7 +60,9 @@ type simulation struct {
 	suspended *job
 	move      *move
 	forced    *forcedRecovery
-	batches   []*batch
+	// recoveryTerm is the least term in which a forced recovery starts its epoch.
+	recoveryTerm topology.Term
+	batches      []*batch
 	// observer, if set, takes the place of shards.
 	observer groupObserver
 }
@@ -93,6 +95,8 @@ type settings struct {
 	hasCorruption               bool
 	hasMoves, hasStaleWitnesses bool
 	hasForcedRecovery           bool
+	// keepsCaches lets the cached source IDs outlive a process, like those of a running client.
+	keepsCaches bool
 }
 
 func newSimulation(seed uint64, trace io.Writer) *simulation {

@@ -171,6 +171,7 @@ func (s *simulation) send(b *batch, n *node) {
 			cache := &p.caches[r.model.shard]
 			part := replica.Part{Shard: r.model.shard, Term: b.term}
 			part.Command, named[i] = r.encode(cache)
+			part.NameChecksum = r.checksumNames(cache)
 			r.model.requests[string(part.Command)] = r
 			r.sendCount++
 			write.Parts = append(write.Parts, part)
@@ -230,13 +231,31 @@ func (r *request) encode(cache *sourceCache) (command []byte, named []line) {
 			command = row.AppendRow(command, source.id, convertSlot(l.slot), fields...)
 			continue
 		}
-		key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: fmt.Sprint("t", l.turbine)}})
-		command = row.AppendNamedRow(command, key, convertSlot(l.slot), l.fields...)
+		command = row.AppendNamedRow(command, l.encodeSourceKey(), convertSlot(l.slot), l.fields...)
 		named = append(named, l)
 	}
 	header.HasNamedRows = len(named) > 0
 	row.PutBatchHeader(command, header)
 	return command, named
+}
+
+func (l line) encodeSourceKey() []byte {
+	return row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: fmt.Sprint("t", l.turbine)}})
+}
+
+// checksumNames covers the lines that encode sends by their IDs.
+func (r *request) checksumNames(cache *sourceCache) (checksum row.NameChecksum) {
+	for _, l := range r.lines {
+		source := cache.sources[l.turbine]
+		if slices.ContainsFunc(l.fields, func(field row.NamedField) bool { _, isCached := source.fields[field.Name]; return !isCached }) {
+			continue
+		}
+		sourceHash := row.HashSource(source.id, row.HashName(l.encodeSourceKey()))
+		for _, field := range l.fields {
+			checksum += sourceHash.ChecksumField(source.fields[field.Name], row.HashName([]byte(field.Name)))
+		}
+	}
+	return checksum
 }
 
 func (s *simulation) cacheResolution(cache *sourceCache, named []line, resolution []byte) {

@@ -101,9 +101,12 @@ func (e *Engine) TransferLeadership(shard topology.ShardID, node topology.NodeID
 	return err
 }
 
-// DropReplica deletes replica id, which a committed membership must exclude.
-func (e *Engine) DropReplica(ctx context.Context, shard topology.ShardID, id topology.ReplicaID) error {
-	return e.performDurably(ctx, func() error { return e.host.DropReplica(shard, id) })
+// DropReplica deletes replica id, which a committed membership must exclude. It deletes a leader only if that is of an earlier epoch than epoch.
+func (e *Engine) DropReplica(ctx context.Context, shard topology.ShardID, id topology.ReplicaID, epoch uint32) error {
+	return e.performDurably(ctx, func() error {
+		e.host.DropEarlierEpoch(shard, id, epoch)
+		return e.host.DropReplica(shard, id)
+	})
 }
 
 // Vouch ends the replica's recovery on the operator's word that its disk is current.
@@ -111,9 +114,20 @@ func (e *Engine) Vouch(ctx context.Context, shard topology.ShardID) error {
 	return e.performDurably(ctx, func() error { return e.host.Vouch(shard) })
 }
 
-// ForceRecovery makes the local replica the shard's only voter, in a new epoch.
-func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID) error {
-	return e.performDurably(ctx, func() error { return e.host.ForceRecovery(shard) })
+// ForceRecovery makes the local replica the shard's only voter, in a new epoch that starts in minimumTerm or later.
+func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID, minimumTerm topology.Term) error {
+	return e.performDurably(ctx, func() error { return e.host.ForceRecoveryInTerm(shard, minimumTerm) })
+}
+
+// RepairFromRecoveringPeers returns once the replica has no damaged file. The repair outlasts ctx.
+func (e *Engine) RepairFromRecoveringPeers(ctx context.Context, shard topology.ShardID) error {
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.RepairFromRecoveringPeers(shard) })
+}
+
+// FindRouteEpochs returns the epochs of the leaders that this node has heard of.
+func (e *Engine) FindRouteEpochs() (epochs replica.Epochs) {
+	e.update(func() { epochs = e.host.FindRouteEpochs() })
+	return epochs
 }
 
 // Flush returns once segments cover everything that the local replica has applied.

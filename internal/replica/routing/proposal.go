@@ -109,17 +109,16 @@ func (r *Router) endAttempt(p *proposal, delayTicks uint64) {
 func (r *Router) sendAttempt(p *proposal) {
 	route := p.route
 	shard := p.part.Shard
-	epoch := consensus.EpochOf(route.Term)
 	p.isUncertain = p.isUncertain || p.isInFlight
 	if p.isUncertain {
 		r.resendCount++
-		if epoch != consensus.EpochOf(p.term) { // A forced recovery reuses indexes.
+		if !consensus.AreOfOneHistory(route.Term, p.term) { // A forced recovery reuses indexes.
 			p.searchAfter = 0
 		}
 	} else {
 		p.searchAfter = route.Commit
 		local, hasReplica := r.options.FindLocalReplica(shard)
-		if hasReplica && consensus.EpochOf(local.Term) == epoch {
+		if hasReplica && consensus.AreOfOneHistory(local.Term, route.Term) {
 			p.searchAfter = max(p.searchAfter, local.Commit)
 		}
 	}

@@ -40,7 +40,7 @@ func (r *Router) UpdateRoute(shard topology.ShardID, reported frame.Route, isFro
 		r.needsScan = true
 		r.hasLeaderChanged = true
 	}
-	if consensus.EpochOf(reported.Term) == consensus.EpochOf(cached.Term) {
+	if consensus.AreOfOneHistory(reported.Term, cached.Term) {
 		reported.Commit = max(reported.Commit, cached.Commit)
 	}
 	cached.Route = reported

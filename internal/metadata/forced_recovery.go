@@ -1,0 +1,197 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+const (
+	// epochRecordKey names the record with the greatest epoch that any forced recovery of a data shard has reserved.
+	epochRecordKey = "shard_epoch"
+	// epochStepDivisor limits the random step between two reserved epochs to that fraction of the unused ones.
+	epochStepDivisor = 64
+	// previewLifetime is how long an unconfirmed forced recovery limits what a confirmed one gives up.
+	previewLifetime = time.Hour
+	// repairTimeout bounds the wait for the repair of a damaged replica that has the newest log.
+	repairTimeout = 5 * time.Second
+)
+
+// recoveryPreview holds the lost nodes that a node has last shown to an operator. One without shards limits nothing.
+type recoveryPreview struct {
+	HasShards bool     `json:"has_shards,omitempty"`
+	LostNodes []string `json:"lost_nodes,omitempty"`
+	// Age is set in a nodeReport, and time elsewhere.
+	Age  time.Duration `json:"age"`
+	time time.Time
+}
+
+func (a *Agent) recordPreview(recoveries []ForcedRecovery) {
+	a.preview.Store(&recoveryPreview{HasShards: len(recoveries) > 0, LostNodes: listLostNodes(recoveries), time: time.Now()})
+}
+
+// describePreview returns this node's preview, or nil once that has expired.
+func (a *Agent) describePreview() *recoveryPreview {
+	preview := a.preview.Load()
+	if preview == nil || time.Since(preview.time) > previewLifetime {
+		return nil
+	}
+	return &recoveryPreview{HasShards: preview.HasShards, LostNodes: preview.LostNodes, Age: time.Since(preview.time)}
+}
+
+// listUnlistedNodes returns the lost nodes of recoveries that the latest preview of any node has not shown.
+func (s *observation) listUnlistedNodes(recoveries []ForcedRecovery) []string {
+	var latest *recoveryPreview
+	for _, report := range s.reports {
+		if report.Preview != nil && (latest == nil || report.Preview.Age < latest.Age) {
+			latest = report.Preview
+		}
+	}
+	if latest == nil || !latest.HasShards {
+		return nil
+	}
+	return slices.DeleteFunc(listLostNodes(recoveries), func(name string) bool { return slices.Contains(latest.LostNodes, name) })
+}
+
+func listLostNodes(recoveries []ForcedRecovery) []string {
+	var names []string
+	for _, recovery := range recoveries {
+		names = append(names, recovery.LostNodes...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// ForceRecovery restarts each group that has lost its majority from its best
+// reachable replica. Unless isConfirmed, it only says what it would do.
+func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedRecoveryResult, error) {
+	observed := a.observeForRecovery(ctx)
+	result := ForcedRecoveryResult{Shards: planForcedRecovery(observed), Applied: isConfirmed}
+	if !isConfirmed {
+		a.recordPreview(result.Shards)
+		return result, nil
+	}
+	if unlisted := observed.listUnlistedNodes(result.Shards); len(unlisted) > 0 {
+		return ForcedRecoveryResult{}, refusef("nothing was changed: the recovery would also give up %v, which the last run without confirmation did not list; "+
+			"restore those nodes, or run it again without confirmation", unlisted)
+	}
+	err := a.applyForcedRecoveries(ctx, result.Shards, observed.findNewestEpochs())
+	if err == nil {
+		a.recordPreview(nil)
+	}
+	return result, err
+}
+
+// observeForRecovery observes all nodes. A damaged replica with the newest log first gets the
+// chance to repair itself from recovering peers, so that neither copy's data is given up.
+func (a *Agent) observeForRecovery(ctx context.Context) *observation {
+	current := a.Map()
+	observed := a.observeNodes(ctx, current, current.listNodeIDs())
+	repairable := slices.DeleteFunc(planForcedRecovery(observed), func(recovery ForcedRecovery) bool { return recovery.damaged == 0 })
+	if len(repairable) == 0 {
+		return observed
+	}
+	repairCtx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	forEachConcurrently(repairable, func(_ int, recovery ForcedRecovery) {
+		// After an error the replica is still reported as damaged.
+		_, _ = a.callReplica(repairCtx, recovery.damaged.Node(), recovery.group, operationRepair, recovery.damaged)
+	})
+	return a.observeNodes(ctx, current, current.listNodeIDs())
+}
+
+// findNewestEpochs returns the greatest epochs that the map or any node that has reported knows.
+func (s *observation) findNewestEpochs() (newest replica.Epochs) {
+	for _, group := range s.clusterMap.Groups {
+		newest.Raise(group.Shard, group.Epoch)
+	}
+	for _, report := range s.reports {
+		newest.Data = max(newest.Data, report.RouteEpochs.Data)
+		newest.Metadata = max(newest.Metadata, report.RouteEpochs.Metadata, uint32(report.MapVersion>>epochVersionShift))
+		for _, replica := range report.Replicas {
+			newest.Raise(replica.Shard, consensus.EpochOf(replica.Term))
+		}
+	}
+	return newest
+}
+
+// applyForcedRecoveries recovers the metadata group first, because the data shards reserve their epoch there.
+func (a *Agent) applyForcedRecoveries(ctx context.Context, recoveries []ForcedRecovery, newest replica.Epochs) error {
+	recoveries = slices.DeleteFunc(slices.Clone(recoveries), func(recovery ForcedRecovery) bool { return recovery.Node == "" })
+	if last := len(recoveries) - 1; last >= 0 && recoveries[last].group.Shard == topology.MetadataShard {
+		if err := a.forceReplica(ctx, recoveries[last], newest.Metadata+1); err != nil {
+			return err
+		}
+		recoveries = recoveries[:last]
+	}
+	if len(recoveries) == 0 {
+		return nil
+	}
+	var epoch uint32
+	err := a.UpdateRecord(ctx, epochRecordKey, func(previous string) (_ string, err error) {
+		epoch, err = drawEpoch(previous, newest.Data)
+		return strconv.FormatUint(uint64(epoch), 10), err
+	})
+	if err != nil {
+		return fmt.Errorf("no data shard was recovered, because that needs a working metadata group; see `sensorlog status`, and repeat the command: %w", err)
+	}
+	failures := make([]error, len(recoveries))
+	forEachConcurrently(recoveries, func(index int, recovery ForcedRecovery) { failures[index] = a.forceReplica(ctx, recovery, epoch) })
+	return errors.Join(failures...)
+}
+
+// drawEpoch returns an epoch above the reserved one and newestEpoch. The step is random,
+// so that a cluster whose nodes were all rolled back is unlikely to reach an epoch that a client has seen.
+func drawEpoch(reservedRecord string, newestEpoch uint32) (uint32, error) {
+	reserved, err := strconv.ParseUint(cmp.Or(reservedRecord, "0"), 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("record %q: %w", epochRecordKey, err)
+	}
+	used := max(uint32(reserved), newestEpoch)
+	if used >= consensus.MaxEpoch {
+		return 0, refusef("the cluster has reached shard epoch %d, the limit for forced recoveries; restore a backup into a new cluster", used)
+	}
+	return used + 1 + rand.Uint32N(1+(consensus.MaxEpoch-used-1)/epochStepDivisor), nil
+}
+
+// forceReplica makes the survivor the only voter of epoch. A node that has lost its replica first creates an empty one.
+func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch uint32) error {
+	a.config.Logger.Warn("forcing recovery", "shard", recovery.Shard, "node", recovery.Node, "epoch", epoch,
+		"lost_nodes", recovery.LostNodes, "rebuilt_nodes", recovery.RebuiltNodes)
+	node := recovery.survivor.Node()
+	request := replicaRequest{
+		Operation: operationForceRecovery, Replica: recovery.survivor, LastIndex: recovery.LastIndex,
+		// With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
+		Term: consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10)),
+	}
+	if recovery.isAbsent {
+		reply, err := a.callReplica(ctx, node, recovery.group, operationCreate, 0)
+		if err != nil {
+			return err
+		}
+		request.Replica = reply.Replica
+	}
+	_, err := a.sendReplicaRequest(ctx, node, recovery.group, request)
+	return err
+}
+
+// handleForceRecovery refuses if the local replica is no longer the one that the plan has listed.
+func (a *Agent) handleForceRecovery(ctx context.Context, request replicaRequest) error {
+	status, _ := a.findLocalStatus(request.Shard)
+	if status.ID != request.Replica || status.LastIndex < request.LastIndex {
+		return refusef("the node has replica %v with last index %d, expected replica %v with %d; repeat the command",
+			status.ID, status.LastIndex, request.Replica, request.LastIndex)
+	}
+	if epoch := consensus.EpochOf(status.Term); request.Term != 0 && epoch >= consensus.EpochOf(request.Term) {
+		return refusef("another forced recovery has started epoch %d meanwhile", epoch)
+	}
+	return a.engine.Load().ForceRecovery(ctx, request.Shard, request.Term)
+}

@@ -1,0 +1,105 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// observeFounders gives the founders n1, n2 and so on their replicas of shard 0. The other nodes do not answer.
+func observeFounders(replicas ...replicaReport) *observation {
+	reports := map[topology.NodeID]*nodeReport{}
+	for index, report := range replicas {
+		report.ID = topology.NewReplicaID(topology.NodeID(index+1), 0)
+		reports[report.ID.Node()] = &nodeReport{Replicas: []replicaReport{report}}
+	}
+	return newObservation(newTestMap(3, 1, 1, 1), reports)
+}
+
+func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
+	damaged := replicaReport{LastTerm: 1, LastIndex: 9, IsDamaged: true}
+	emptied := replicaReport{IsRecovering: true, HasLostData: true, IsMajorityLost: true}
+	for name, test := range map[string]struct {
+		observed *observation
+		expected string
+	}{
+		"equal logs": {
+			observeFounders(damaged, replicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true}),
+			"keeps n2, damaged false, loses [n3], rebuilds [n1], discards 0",
+		},
+		"older intact log": {
+			observeFounders(damaged, replicaReport{LastTerm: 1, LastIndex: 7, IsRecovering: true}),
+			"keeps n2, damaged false, loses [n3], rebuilds [n1], discards 9",
+		},
+		"intact replica is an old copy": {
+			observeFounders(damaged, replicaReport{LastTerm: 1, LastIndex: 2, IsRecovering: true, HasLostData: true}),
+			"keeps n1, damaged true, loses [n2 n3], rebuilds [], discards 0",
+		},
+		"all emptied": {observeFounders(emptied, emptied, emptied), "keeps n1, damaged false, loses [n2 n3], rebuilds [], discards 0"},
+		"no replica on a reachable node": {
+			newObservation(newTestMap(3, 1, 1, 1), map[topology.NodeID]*nodeReport{2: {}}),
+			"keeps n2, damaged false, loses [n1 n3], rebuilds [], discards 0",
+		},
+	} {
+		plan := planForcedRecovery(test.observed)[0]
+		actual := fmt.Sprintf("keeps %s, damaged %t, loses %v, rebuilds %v, discards %d",
+			plan.Node, plan.IsDamaged, plan.LostNodes, plan.RebuiltNodes, plan.DiscardedLastIndex)
+		if plan.Shard != "0" || actual != test.expected {
+			t.Errorf("%s: shard %s %s; expected shard 0 %s", name, plan.Shard, actual, test.expected)
+		}
+	}
+}
+
+func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
+	recoveries := []ForcedRecovery{{LostNodes: []string{"n2", "n3"}}, {LostNodes: []string{"n3", "n4"}}}
+	observed := observeFounders(replicaReport{}, replicaReport{})
+	requireUnlisted := func(situation string, expected ...string) {
+		t.Helper()
+		if actual := observed.listUnlistedNodes(recoveries); !slices.Equal(actual, expected) {
+			t.Errorf("%s: unlisted nodes = %v, expected %v", situation, actual, expected)
+		}
+	}
+	requireUnlisted("without a preview")
+	var agent Agent
+	agent.recordPreview(recoveries[:1])
+	observed.reports[1].Preview = agent.describePreview()
+	observed.reports[2].Preview = &recoveryPreview{HasShards: true, LostNodes: []string{"n4"}, Age: time.Hour}
+	requireUnlisted("after two previews", "n4")
+	observed.reports[1].Preview.Age = time.Minute
+	observed.reports[2].Preview = &recoveryPreview{Age: time.Second}
+	requireUnlisted("after a completed recovery")
+}
+
+func TestNewEpochExceedsEveryKnownOne(t *testing.T) {
+	observed := observeFounders(replicaReport{Term: consensus.NewEpochTerm(3, 9)}, replicaReport{})
+	requireEpochs := func(expected replica.Epochs) {
+		t.Helper()
+		if actual := observed.findNewestEpochs(); actual != expected {
+			t.Errorf("epochs = %+v, expected %+v", actual, expected)
+		}
+	}
+	requireEpochs(replica.Epochs{Data: 3})
+	observed.clusterMap.Group(0).Epoch = 4
+	observed.reports[1].MapVersion = 2 << epochVersionShift
+	requireEpochs(replica.Epochs{Data: 4, Metadata: 2})
+	observed.reports[2].RouteEpochs = replica.Epochs{Data: 5, Metadata: 6}
+	requireEpochs(replica.Epochs{Data: 5, Metadata: 6})
+
+	// No replica needs to have started a reserved epoch.
+	reserved, count := uint32(0), 0
+	for ; reserved < consensus.MaxEpoch; count++ {
+		epoch, err := drawEpoch(fmt.Sprint(reserved), 5)
+		if err != nil || epoch <= max(reserved, 5) || epoch > consensus.MaxEpoch {
+			t.Fatalf("after epoch %d: epoch %d, error %v", reserved, epoch, err)
+		}
+		reserved = epoch
+	}
+	if _, err := drawEpoch(fmt.Sprint(reserved), 0); !isRefusal(err) || count < 500 {
+		t.Errorf("after %d recoveries: error %v, expected a refusal after at least 500", count, err)
+	}
+}

@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/replica"
+)
+
+// c is gone, and b has rebooted, so only its recovering replica has an intact copy of the segment that a has damaged.
+func TestDamagedSurvivorIsRepairedFromARecoveringPeer(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.writeLines(40)
+		s.awaitConvergence(s.model)
+		s.flush(s.a)
+		s.flush(s.b)
+		s.setIsolated(s.c, true)
+		s.b.stop(true)
+		s.b.start()
+		s.a.hasLostData = true
+		for _, file := range s.a.disk.ListFiles("/data/shards") {
+			if strings.HasSuffix(file.Path, ".segment") {
+				if err := s.a.disk.FlipBits(file.Path, file.Size/3, 1); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		s.waitUntil("a finds the damage", func() bool {
+			s.read(s.a.process, readPlan{model: s.model, isThorough: true}, func(error) {})
+			return s.findStatus(s.a).IsDamaged
+		})
+		s.runFor(2 * time.Second)
+		if !s.findStatus(s.a).IsDamaged || !s.findStatus(s.b).IsPolling {
+			s.fail("expected a to stay damaged while b polls")
+		}
+		isRepaired, _ := s.a.process.host.RepairFromRecoveringPeers(0)
+		s.waitUntil("a is repaired", func() bool { isDone, _ := isRepaired(); return isDone })
+		s.checkReads(s.a)
+	})
+}
+
+// The survivor of a forced recovery returns after a later one has given it up.
+func TestSoleLeaderOfAnEarlierEpochCanBeDropped(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		disk := s.a.copyDisk(nil)
+		for _, n := range s.nodes {
+			s.setIsolated(n, true)
+		}
+		s.a.isAbandoned = true
+		term := s.model.lastLeaderTerm
+		s.a.withProcess(func(host *replica.Host) { _ = host.ForceRecovery(0) })
+		s.waitUntil("a leads epoch 1", func() bool { return s.model.lastLeaderTerm > term })
+		for epoch, expected := range []bool{true, true, false} {
+			s.a.process.host.DropEarlierEpoch(0, s.findStatus(s.a).ID, uint32(epoch))
+			if _, actual := s.a.findStatus(0); actual != expected {
+				s.fail("with epoch %d in the map, a has its replica of epoch 1: %t, expected %t", epoch, actual, expected)
+			}
+		}
+		s.a.restoreDisk(disk, false)
+		s.a.isAbandoned = false
+	})
+}

@@ -1,0 +1,23 @@
+# A forced recovery gave up more than it listed
+
+**Found by** independent models' reproductions on real processes.
+
+**Symptoms.** It kept a damaged replica and deleted the intact one, unlisted. `--confirm` planned again, and gave up the node that the listing had promised to keep. `SENSORLOG_CONFIRM` turned a listing into a recovery, and likewise a vouch.
+
+**Causes.** The plan compared only log ends and named only lost replicas. Nothing tied the confirmation to the listing. Every flag has a variable by default.
+
+**Fix.** A damaged replica with the newest log is first repaired from its polling peers; failing that, an intact voter survives. Every replica that will be deleted is listed. Nodes report their latest listing, and `--confirm` refuses to give up a node that it lacks.
+The survivor checks that it is still the listed replica. `--confirm` has no variable.
+
+**Review of the code that deletes replicas.**
+
+| Where | Result |
+|---|---|
+| The controller, for replicas outside the map | It now keeps them while the only voter is damaged. Damage that nobody has noticed by then is not covered |
+| A recovering replica, for its successor | It could delete the survivor of a forced recovery: group-founded-twice.md |
+| At start: dropped, unused, or the second of one shard | Unchanged. The last needs a WAL that has lost a drop record, and both then count as lost |
+| A failed creation | Unchanged. It deletes only the new, empty directory |
+
+**Cost.** A listing can take 5 s longer, and may repair a file.
+
+**Tests.** `TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther`, `TestDamagedSurvivorIsRepairedFromARecoveringPeer`, `TestConfirmationGivesUpOnlyTheNodesOfThePreview`, `TestConfirmationNeverComesFromTheEnvironment`.
