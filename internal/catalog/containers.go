@@ -254,6 +254,20 @@ func (p *postings) appendValues(dst []uint32, list uint32) []uint32 {
 	return dst
 }
 
+// containsFunc reports whether isMatch accepts a value of list.
+func (p *postings) containsFunc(list uint32, isMatch func(value uint32) bool) bool {
+	for next := uint32(atomic.LoadUint64(p.heads.at(int(list)))); next != 0; {
+		current := p.linkAt(next - 1)
+		for offset := range current.count.Load() {
+			if isMatch(current.first + offset) {
+				return true
+			}
+		}
+		next = current.previous
+	}
+	return false
+}
+
 // publishCell changes an element of a vector, which readers load atomically.
 func publishCell(cell *uint64, value uint64) {
 	publish.Uint64((*atomic.Uint64)(unsafe.Pointer(cell)), value)

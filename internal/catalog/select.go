@@ -69,7 +69,9 @@ func (c *Catalog) VisitLabelNames(visit func(name string)) {
 		visit(row.FieldLabel)
 	}
 	for id := range uint32(c.labelNames.len()) {
-		visit(c.labelNames.stringOf(id))
+		if c.pairsByLabel.containsFunc(id, c.isPairInUse) {
+			visit(c.labelNames.stringOf(id))
+		}
 	}
 }
 
@@ -77,13 +79,41 @@ func (c *Catalog) VisitLabelNames(visit func(name string)) {
 func (c *Catalog) VisitLabelValues(name string, visit func(value string)) {
 	if name == row.FieldLabel {
 		for id := range uint32(c.fieldNames.len()) {
-			visit(c.fieldNames.stringOf(id))
+			if c.isNameInUse(id) {
+				visit(c.fieldNames.stringOf(id))
+			}
 		}
 	} else if label, ok := c.labelNames.lookup(viewBytes(name)); ok {
 		for _, pair := range c.pairsByLabel.appendValues(nil, label) {
-			visit(c.pairValue(pair))
+			if c.isPairInUse(pair) {
+				visit(c.pairValue(pair))
+			}
 		}
 	}
+}
+
+// isPairInUse reports whether a series that is not dropped has a label pair. Only a Compaction removes the others from the index.
+func (c *Catalog) isPairInUse(pair uint32) bool {
+	if len(c.dropped) == 0 {
+		return true
+	}
+	sources := c.listVisibleSources()
+	var buffer []row.FieldIndex
+	return c.sourcesByPair.containsFunc(pair, func(slot uint32) bool {
+		return int(slot) < len(sources) && len(c.removeDropped(&buffer, sources[slot], ListFields(len(c.fields.list(slot))))) > 0
+	})
+}
+
+// isNameInUse is isPairInUse for a field name.
+func (c *Catalog) isNameInUse(nameID uint32) bool {
+	slotCount := len(c.listVisibleSources())
+	return len(c.dropped) == 0 || c.sourcesByName.containsFunc(nameID, func(slot uint32) bool {
+		if int(slot) >= slotCount {
+			return false
+		}
+		_, found := c.findField(slot, nameID)
+		return found
+	})
 }
 
 // selectSeries reads the postings of the most selective matcher, and tests the

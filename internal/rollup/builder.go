@@ -72,14 +72,21 @@ func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, e
 			index++
 			continue
 		}
-		record := Record{HasDirections: b.hasDirections}
+		record := Record{HasIntegrals: true, HasDirections: b.hasDirections}
 		count := b.integrateRun(&record, timestamps[index:], b.floats[index:])
 		if count == 1 {
 			record.SetReading(timestamps[index], Number{run.Kinds[index], run.Bits[index]})
 		} else {
 			record.AddColumn(timestamps, &run, index, index+count)
 		}
-		record.HasIntegrals = !record.mayOverflowIntegrals()
+		if !IsFinite(record.HeldIntegral+record.LinearIntegral) && record.hasExtremeReadings() {
+			scaled := make([]float64, count)
+			for offset := range scaled {
+				scaled[offset] = b.floats[index+offset] * OverflowScale
+			}
+			b.integrateRun(&record, timestamps[index:index+count], scaled)
+			record.IsIntegralScaled = true
+		}
 		if b.hasDirections {
 			record.SineSum, record.CosineSum = sumDirections(b.floats[index : index+count])
 		}

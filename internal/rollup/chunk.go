@@ -37,6 +37,11 @@ const (
 	flagRegular    = 1 << 5 // All gaps are equal, and the integrals follow from the sum.
 	flagDirections = 1 << 6
 	flagScaled     = 1 << 7
+
+	// flagsScaledIntegrals, without flagIntegrals, means that the end of streamIntegrals has scaled integrals.
+	// Releases before 0.5.0 ignore both, and see a record without integrals.
+	flagsScaledIntegrals = flagRegular
+	scaledIntegralsBytes = 24
 )
 
 var timeUnits = [...]uint64{1e9, 1e6, 1e3, 1}
@@ -90,11 +95,14 @@ func (r *Record) computeFlags() byte {
 		return flags | typeSingle
 	}
 	flags |= typeMultiple
-	if r.HasIntegrals {
+	switch {
+	case !r.HasIntegrals:
+	case r.IsIntegralScaled:
+		flags |= flagsScaledIntegrals
+	case r.isRegular():
+		flags |= flagIntegrals | flagRegular
+	default:
 		flags |= flagIntegrals
-	}
-	if r.HasIntegrals && r.isRegular() {
-		flags |= flagRegular
 	}
 	if r.HasDirections {
 		flags |= flagDirections
@@ -135,6 +143,7 @@ func (e *ChunkEncoder) AppendChunk(dst []byte, records []Record) []byte {
 			e.putValues(record, flags, unit)
 		}
 	}
+	e.putScaledIntegrals(records)
 	dst = binary.AppendUvarint(dst, uint64(len(records))<<2|uint64(unitIndex))
 	dst = binary.AppendUvarint(dst, zigzag(records[0].FirstTimestamp))
 	for i := range e.streams {
@@ -162,11 +171,40 @@ func (e *ChunkEncoder) putValues(record *Record, flags byte, unit uint64) {
 	}
 }
 
+// putScaledIntegrals appends them in reverse order, because a decoder takes them from the end of the stream.
+func (e *ChunkEncoder) putScaledIntegrals(records []Record) {
+	stream := &e.streams[streamIntegrals]
+	for i := len(records) - 1; i >= 0; i-- {
+		if record := &records[i]; record.IsIntegralScaled && record.computeFlags()&(flagIntegrals|flagRegular) == flagsScaledIntegrals {
+			for _, number := range [...]uint64{uint64(record.LongestGap), math.Float64bits(record.HeldIntegral), math.Float64bits(record.LinearIntegral)} {
+				stream.data = binary.LittleEndian.AppendUint64(stream.data, number)
+			}
+		}
+	}
+}
+
+func (d *chunkDecoder) readScaledIntegrals(record *Record) {
+	start := len(d.integrals) - scaledIntegralsBytes
+	if start < 0 {
+		d.streams[streamIntegrals].Fail()
+		return
+	}
+	input := wire.NewDecoder(d.integrals[start:])
+	d.integrals = d.integrals[:start]
+	record.LongestGap = int64(input.Uint64())
+	record.HeldIntegral = math.Float64frombits(input.Uint64())
+	record.LinearIntegral = math.Float64frombits(input.Uint64())
+	record.HasIntegrals = true
+	record.IsIntegralScaled = true
+}
+
 // chunkDecoder is the state of DecodeChunk.
 type chunkDecoder struct {
 	streams [streamCount]numberReader
 	needed  Fields
 	unit    uint64
+	// integrals is streamIntegrals, without the scaled integrals that have been read from its end.
+	integrals []byte
 }
 
 // DecodeChunk appends the records of a chunk to dst. The omitted fields may be left zero. After an error, which
@@ -180,7 +218,11 @@ func DecodeChunk(dst []Record, encoded []byte, omitted Fields) ([]Record, error)
 		d.needed |= FieldSum | FieldReadings
 	}
 	for i := range d.streams {
-		d.streams[i].Decoder = wire.NewDecoder(input.Bytes())
+		stream := input.Bytes()
+		d.streams[i].Decoder = wire.NewDecoder(stream)
+		if i == streamIntegrals {
+			d.integrals = stream
+		}
 	}
 	core := &d.streams[streamCore]
 	count := int(min(header>>2, uint64(core.Len())))
@@ -251,6 +293,8 @@ func (d *chunkDecoder) readValues(record *Record, flags byte) {
 	switch {
 	case record.Count < 2:
 		d.streams[streamCore].Fail()
+	case d.needed&FieldIntegrals != 0 && flags&(flagIntegrals|flagRegular) == flagsScaledIntegrals:
+		d.readScaledIntegrals(record)
 	case !record.HasIntegrals:
 	case flags&flagRegular != 0:
 		record.LongestGap = int64(uint64(record.LastTimestamp-record.FirstTimestamp) / (record.Count - 1))

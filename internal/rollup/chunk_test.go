@@ -56,7 +56,7 @@ func isSameRecord(left, right *Record) bool {
 		left.Depth == right.Depth && left.First.Value().Equal(right.First.Value()) && left.Last.Value().Equal(right.Last.Value()) &&
 		left.Min.Value().Equal(right.Min.Value()) && left.Max.Value().Equal(right.Max.Value()) &&
 		isSameFloat(left.Sum, right.Sum, 0) && isSameFloat(left.M2, right.M2, maxDerivationError) && left.HasIntegrals == right.HasIntegrals &&
-		(!left.HasIntegrals || left.LongestGap == right.LongestGap && isSameFloat(left.HeldIntegral, right.HeldIntegral, maxDerivationError) &&
+		(!left.HasIntegrals || left.IsIntegralScaled == right.IsIntegralScaled && left.LongestGap == right.LongestGap && isSameFloat(left.HeldIntegral, right.HeldIntegral, maxDerivationError) &&
 			isSameFloat(left.LinearIntegral, right.LinearIntegral, maxDerivationError)) &&
 		(!left.HasDirections || right.HasDirections && isSameFloat(left.SineSum, right.SineSum, 0) && isSameFloat(left.CosineSum, right.CosineSum, 0))
 }

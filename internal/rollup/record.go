@@ -34,6 +34,8 @@ type Record struct {
 	SineSum, CosineSum float64
 
 	HasIntegrals, HasDirections bool
+	// IsIntegralScaled means that the integrals are those of the readings times OverflowScale, because they would overflow.
+	IsIntegralScaled bool
 	// IsStale marks a record that a deletion has cut. Only its timestamps are valid.
 	IsStale bool
 	// Depth, in a record of a day, is the finest level that is stored for that day.
@@ -59,27 +61,43 @@ func ComputeDirection(degrees float64) (sine, cosine float64) {
 // extend adds the readings of next, which follow those of r.
 func (r *Record) extend(next *Record) {
 	gap := next.FirstTimestamp - r.LastTimestamp
-	seconds := float64(gap) / 1e9
-	before := r.Last.Float64()
-	after := next.First.Float64()
-	r.HeldIntegral += before*seconds + next.HeldIntegral
-	r.LinearIntegral += (before+after)/2*seconds + next.LinearIntegral
+	held, linear := r.joinIntegrals(next, 1)
+	if r.IsIntegralScaled || next.IsIntegralScaled || !IsFinite(held+linear) && (r.hasExtremeReadings() || next.hasExtremeReadings()) {
+		held, linear = r.joinIntegrals(next, OverflowScale)
+		r.IsIntegralScaled = true
+	}
+	r.HeldIntegral, r.LinearIntegral = held, linear
 	r.LongestGap = max(r.LongestGap, gap, next.LongestGap)
 	r.SineSum += next.SineSum
 	r.CosineSum += next.CosineSum
 	r.Merge(&next.Summary)
-	r.HasIntegrals = r.HasIntegrals && next.HasIntegrals && !r.mayOverflowIntegrals()
+	r.HasIntegrals = r.HasIntegrals && next.HasIntegrals
 	r.HasDirections = r.HasDirections && next.HasDirections
+}
+
+// joinIntegrals returns the integrals over r, next and the gap between them, for the readings times scale.
+func (r *Record) joinIntegrals(next *Record, scale float64) (held, linear float64) {
+	seconds := float64(next.FirstTimestamp-r.LastTimestamp) / 1e9
+	before := r.Last.Float64() * scale
+	after := next.First.Float64() * scale
+	held, linear = r.scaleIntegrals(scale)
+	nextHeld, nextLinear := next.scaleIntegrals(scale)
+	return held + (before*seconds + nextHeld), linear + ((before+after)/2*seconds + nextLinear)
+}
+
+// scaleIntegrals leaves scaled integrals as they are.
+func (r *Record) scaleIntegrals(scale float64) (held, linear float64) {
+	if r.IsIntegralScaled {
+		scale = 1
+	}
+	return r.HeldIntegral * scale, r.LinearIntegral * scale
 }
 
 // maxIntegrableMagnitude bounds the readings whose integral over a day, in value-nanoseconds, cannot overflow.
 const maxIntegrableMagnitude = 1e290
 
-// mayOverflowIntegrals reports whether an integral may be infinite although no reading is.
-func (r *Record) mayOverflowIntegrals() bool {
-	if IsFinite(r.HeldIntegral + r.LinearIntegral) {
-		return false
-	}
+// hasExtremeReadings reports whether an integral may be infinite although no reading is.
+func (r *Record) hasExtremeReadings() bool {
 	magnitude := max(-r.Min.Float64(), r.Max.Float64())
 	return magnitude > maxIntegrableMagnitude && IsFinite(magnitude)
 }

@@ -93,8 +93,8 @@ func (b *Bucket) addRecord(record *rollup.Record, needed Statistics, isLinear bo
 	}
 	b.CoveredNanoseconds += float64(record.LastTimestamp - record.FirstTimestamp)
 	if isLinear {
-		b.addIntegral(record.LinearIntegral, false)
+		b.addIntegral(record.LinearIntegral, record.IsIntegralScaled)
 	} else {
-		b.addIntegral(record.HeldIntegral, false)
+		b.addIntegral(record.HeldIntegral, record.IsIntegralScaled)
 	}
 }

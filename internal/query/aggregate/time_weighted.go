@@ -29,7 +29,7 @@ const (
 // refusalMessages explains the refusals that are not an edge within a rollup.
 var refusalMessages = map[refusal]string{
 	refusalNoDirections: "they lack the sums for circular_mean, because the series was not declared with retention set --directions when its readings expired",
-	refusalNoIntegrals:  "they lack integrals, because an earlier release wrote them or the readings exceed 1e290",
+	refusalNoIntegrals:  "they lack integrals, because an earlier release wrote them",
 	refusalLongGap:      "they cannot resolve a max_gap below " + time.Duration(rollup.MaxFinestGap).String(),
 }
 
