@@ -123,7 +123,7 @@ func (r *Replica) ConfirmedReadRound() uint64 {
 }
 
 func (r *Replica) isActive(follower *progress) bool {
-	return r.now-follower.lastContact <= r.config.ElectionTicks*3/2
+	return r.now-max(follower.lastContact, follower.lastCongestion) <= r.config.ElectionTicks*3/2
 }
 
 // hasActiveMajority reports whether a majority of membership responds. If excluded

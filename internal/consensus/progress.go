@@ -38,7 +38,7 @@ type progress struct {
 	// isAfterSeal means that the offered segments end with one that was sealed for this follower.
 	isAfterSeal bool
 	// The remaining fields are tick numbers.
-	lastContact, lastAdvance, currentSince, sealDeadline uint64
+	lastContact, lastCongestion, lastAdvance, currentSince, sealDeadline uint64
 }
 
 // FollowerStatus is a leader's view of one follower.

@@ -52,12 +52,14 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 	isInOrder := header.Sequence > h.proposalSequences[header.Incarnation]
 	hasProposals := false
 	hasEntries := false
+	hasHeartbeat := false
 	for decoder.Len() > 0 {
 		kind, shard := frame.DecodeRecordHeader(&decoder)
 		switch kind {
 		case frame.KindMessage:
 			messageHasEntries := h.receiveMessage(from, shard, &decoder)
 			hasEntries = hasEntries || messageHasEntries
+			hasHeartbeat = hasHeartbeat || isHeartbeatOrResponse(&h.scratchMessage)
 		case frame.KindProposal:
 			p := proposal{origin: from, shard: shard}
 			p.Proposal, p.data = frame.DecodeProposal(&decoder)
@@ -99,6 +101,9 @@ func (h *Host) HandleFrame(from topology.NodeID, data []byte) error {
 		default:
 			decoder.Fail()
 		}
+	}
+	if hasHeartbeat {
+		h.recordHeartbeat(from)
 	}
 	if hasProposals {
 		h.proposalSequences[header.Incarnation] = header.Sequence

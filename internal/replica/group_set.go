@@ -27,6 +27,8 @@ type groupSet struct {
 	// advanceQueue holds the groups that may have work for Host.Advance.
 	advanceQueue []*group
 
+	contacts map[topology.NodeID]peerContact
+
 	outbox *frame.Outbox
 	// unsentBytes and unsyncedBytes estimate the commands that wait for SendFrames and StartSync.
 	unsentBytes, unsyncedBytes int

@@ -108,7 +108,7 @@ func (link *connection) flushQueue() {
 // receiveFrames delivers frames until the connection fails, or until the peer
 // retires it, in which case the result is nil.
 func (link *connection) receiveFrames() error {
-	reader := frameReader{source: link.socket, allowsCompression: true}
+	reader := frameReader{source: &progressReader{source: link.socket, peer: link.peer}, allowsCompression: true}
 	for {
 		stream, payload, err := reader.readFrame()
 		if err != nil {
