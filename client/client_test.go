@@ -58,7 +58,9 @@ func (f *fakeCluster) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	case request.Method == http.MethodGet:
 		_ = json.NewEncoder(response).Encode(f.writer.Load().Cluster())
 	default:
-		results, err := f.writer.Load().WriteBinary(&ingest.Request{Body: request.Body, BatchID: request.Header.Get("Idempotency-Key")})
+		results, err := f.writer.Load().WriteBinary(&ingest.Request{
+			Body: request.Body, BatchID: request.Header.Get("Idempotency-Key"), IsFromEarlierSpool: request.Header.Get(binarywrite.EarlierSpoolHeader) == "true",
+		})
 		if failure, failed := errors.AsType[*ingest.Error](err); failed {
 			response.WriteHeader(map[ingest.ErrorClass]int{
 				ingest.Invalid: http.StatusBadRequest, ingest.TooLarge: http.StatusRequestEntityTooLarge,

@@ -176,7 +176,7 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 	}
 	var results []binarywrite.Result
 	body := binarywrite.AppendRequest(make([]byte, 0, sizeBytes), &request)
-	err := d.post(target, call{path: binarywrite.Path, batchID: d.id, body: body}, func(encoded []byte) (err error) {
+	err := d.post(target, call{path: binarywrite.Path, batchID: d.id, body: body, isFromEarlierSpool: len(d.rows) > MaxBatchBytes}, func(encoded []byte) (err error) {
 		results, err = binarywrite.DecodeResults(encoded)
 		if err == nil && len(results) != len(parts) {
 			err = fmt.Errorf("received %d results for %d parts", len(results), len(parts))

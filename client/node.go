@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 )
 
 const (
@@ -55,6 +57,7 @@ type call struct {
 	path, contentType, batchID string
 	body                       []byte
 	acceptsAnyCluster, isRead  bool
+	isFromEarlierSpool         bool
 }
 
 var errUnresponsive = errors.New("the node does not answer pings, although another does")
@@ -94,6 +97,9 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 	}
 	if request.batchID != "" {
 		outgoing.Header.Set("Idempotency-Key", request.batchID)
+	}
+	if request.isFromEarlierSpool {
+		outgoing.Header.Set(binarywrite.EarlierSpoolHeader, "true")
 	}
 	if c.config.Token != "" && request.path != pingPath {
 		outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)

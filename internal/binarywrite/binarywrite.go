@@ -67,10 +67,12 @@ type Request struct {
 }
 
 const (
-	// MaxBatchBytes is the limit on the rows of a new batch. A part is one log entry, and a larger one can cause an election.
+	// MaxBatchBytes is the limit on the rows of a new batch, and on Part.Rows. A part is one log entry, and a larger one stalls its nodes.
 	MaxBatchBytes = 16 << 20
-	// MaxPartBytes is the limit on Part.Rows. Spools from before 0.4.0 hold batches of this size, which only their own ID makes safe to retry.
+	// MaxPartBytes is the limit on Part.Rows with EarlierSpoolHeader. Spools from before 0.4.0 hold batches of this size, which only their own ID makes safe to retry.
 	MaxPartBytes = 64 << 20
+	// EarlierSpoolHeader, with the value "true", marks the requests of such a batch.
+	EarlierSpoolHeader = "Sensorlog-Earlier-Spool"
 )
 
 // Part is the rows of one destination.

@@ -141,6 +141,7 @@ func newBinaryHandler(answer func(*ingest.Request) ([]byte, error)) http.Handler
 		parsed, err := parser.parseRequest(request)
 		var results []byte
 		if err == nil {
+			parsed.IsFromEarlierSpool = request.Header.Get(binarywrite.EarlierSpoolHeader) == "true"
 			results, err = answer(parsed)
 		}
 		if err != nil {

@@ -43,7 +43,7 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 		if !b.hasID || len(b.bucket) > 0 {
 			return newError(Invalid, "a binary request needs an Idempotency-Key, and names its buckets in its rows only")
 		}
-		if err := b.buildBinaryParts(body); err != nil {
+		if err := b.buildBinaryParts(body, findPartLimit(request)); err != nil {
 			return err
 		}
 		b.freeBuffer(body)
@@ -56,7 +56,14 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 	return results, err
 }
 
-func (b *batch) buildBinaryParts(body []byte) error {
+func findPartLimit(request *Request) int {
+	if request.IsFromEarlierSpool {
+		return binarywrite.MaxPartBytes
+	}
+	return MaxAtomicBytes
+}
+
+func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 	decoded := &b.binaryRequest
 	defer func() {
 		clear(decoded.Parts)
@@ -79,9 +86,9 @@ func (b *batch) buildBinaryParts(body []byte) error {
 		return err
 	}
 	for _, part := range decoded.Parts {
-		if len(part.Rows) > binarywrite.MaxPartBytes {
+		if len(part.Rows) > partLimitBytes {
 			return newError(TooLarge, "the request has %d bytes of rows for shard %d, more than the limit of %d; send smaller batches",
-				len(part.Rows), part.Shard, binarywrite.MaxPartBytes)
+				len(part.Rows), part.Shard, partLimitBytes)
 		}
 		summary, err := b.validatePart(part)
 		if err != nil {

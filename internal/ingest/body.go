@@ -95,7 +95,11 @@ func (r *reservation) readAll(reader io.Reader, initialBytes, expectedBytes int)
 			return buffer, nil
 		case err != nil:
 		case len(buffer) == cap(buffer)-paddingBytes:
-			buffer, err = r.growBuffer(buffer, min(max(expectedBytes+paddingBytes+1, 2*cap(buffer)), uploadGrowthFactor*cap(buffer)))
+			size := 2 * cap(buffer)
+			if len(buffer) <= expectedBytes {
+				size = min(expectedBytes+paddingBytes+1, uploadGrowthFactor*cap(buffer))
+			}
+			buffer, err = r.growBuffer(buffer, size)
 		case r.slot.IsHeld() && len(buffer) >= nextYield:
 			nextYield = len(buffer) + yieldBytes
 			err = r.yieldSlot()

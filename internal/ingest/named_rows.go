@@ -84,7 +84,8 @@ func unescapeName(escaped []byte) string {
 	return string(name)
 }
 
-// nameRows replaces the numbered rows of part with named ones, and reports whether the cache and the memory allow that.
+// nameRows replaces the numbered rows of part with named ones, and reports whether the cache, the memory and the limit on an entry allow that.
+// Otherwise the client sends the request again, and it is then parsed without the cache.
 func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 	sources := map[row.SourceID]sourceNames{}
 	for rows := part.Command[row.BatchHeaderBytes:]; len(rows) > 0; {
@@ -111,7 +112,7 @@ func (b *batch) nameRows(part *replica.Part, state *destinationState) bool {
 			}
 		}
 		err := b.chargeBytes(int64(cap(command) - chargedBytes))
-		if err != nil || len(command) >= maxRowsBytes {
+		if err != nil || len(command) > row.BatchHeaderBytes+MaxAtomicBytes {
 			return false
 		}
 	}

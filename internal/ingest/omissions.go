@@ -69,7 +69,7 @@ func (b *batch) omitUnroutedRows() error {
 	}
 	// attachOmissions copies each command.
 	copiedBytes := int64(b.sumStagedBytes() + len(fingerprints)*len(b.destinations))
-	if b.usedBytes+copiedBytes+int64(2*b.sumStagedBytes()) > b.flow.computeRequestLimit() { // The batch fits once the directory has room.
+	if b.usedBytes+copiedBytes+int64(2*b.sumStagedBytes()) > b.computeRequestLimit() { // The batch fits once the directory has room.
 		return errUnroutedOmissions
 	}
 	return b.chargeBytes(copiedBytes)

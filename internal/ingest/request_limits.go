@@ -62,7 +62,7 @@ func (b *batch) checkUncachedLimits() error {
 	// Buffers are up to twice their content. The commands are built after the body is freed.
 	memoryBytes := max(b.bodyBytes+3*namedBytes, 4*namedBytes+len(b.records)*maxRecordBytes)
 	memoryBytes += min(2*stagingChunkBytes, 2*b.bodyBytes+4*namedBytes) // The unused end of the staging buffer.
-	if b.hasID && namedBytes > MaxAtomicBytes || namedBytes >= maxRowsBytes || int64(memoryBytes) > b.flow.computeRequestLimit() {
+	if b.hasID && namedBytes > MaxAtomicBytes || namedBytes >= maxRowsBytes || int64(memoryBytes) > b.computeRequestLimit() {
 		return errMayExceedLimits
 	}
 	return nil

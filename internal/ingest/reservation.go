@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 )
 
@@ -20,6 +21,8 @@ type reservation struct {
 	receiveTime, deadline time.Time
 	buffers               [][]byte
 	usedBytes             int64
+	// minLimitBytes raises the limit on usedBytes, up to all write memory.
+	minLimitBytes int64
 	// lowPriorityBytes is the part of usedBytes that counts against the low-priority share.
 	lowPriorityBytes int64
 	isBackfill       bool
@@ -28,11 +31,13 @@ type reservation struct {
 }
 
 // computeRequestLimit returns the most memory of one request. One that needs nearly all would be refused forever under live traffic.
-func (f *flowControl) computeRequestLimit() int64 { return f.limitBytes / 4 * 3 }
+func (r *reservation) computeRequestLimit() int64 {
+	return max(r.flow.limitBytes/4*3, min(r.flow.limitBytes, r.minLimitBytes))
+}
 
 // chargeBytes accounts for size more bytes, until releaseAll.
 func (r *reservation) chargeBytes(size int64) error {
-	if requestLimit := r.flow.computeRequestLimit(); r.usedBytes+size > requestLimit {
+	if requestLimit := r.computeRequestLimit(); r.usedBytes+size > requestLimit {
 		return newError(TooLarge, "the request needs more than %d bytes of memory, the limit for one request on this node; send smaller batches", requestLimit)
 	}
 	if err := r.flow.memory.Charge(memory.Writes, size); err != nil {
@@ -70,19 +75,31 @@ func (r *reservation) setLowPriority(isLowPriority bool) error {
 // bufferPools holds idle buffers by the binary logarithm of their capacity.
 var bufferPools [32]sync.Pool
 
-const minBufferClass = 12
+const (
+	minBufferClass = 12
+	// A buffer above maxPooledBufferBytes is rounded up to a multiple of largeBufferStepBytes, not to a power of two, and is not reused.
+	maxPooledBufferBytes = 8 << 20
+	largeBufferStepBytes = 256 << 10
+	// maxBinaryRequestBytes is the memory of the Go client's largest batch: its body and its commands.
+	// The size of its requests depends on the IDs that it has cached, so none may be too large.
+	maxBinaryRequestBytes = 2 * (binarywrite.MaxBatchBytes + 4*largeBufferStepBytes)
+)
 
 // allocateBuffer returns an empty buffer with a capacity of at least size, and charges for it.
 func (r *reservation) allocateBuffer(size int) ([]byte, error) {
 	class := max(bits.Len(uint(max(size, 1)-1)), minBufferClass)
-	if err := r.chargeBytes(1 << class); err != nil {
+	capacity := 1 << class
+	if size > maxPooledBufferBytes {
+		capacity = (size + largeBufferStepBytes - 1) / largeBufferStepBytes * largeBufferStepBytes
+	}
+	if err := r.chargeBytes(int64(capacity)); err != nil {
 		return nil, err
 	}
 	var buffer []byte
 	if first, ok := bufferPools[class].Get().(*byte); ok {
-		buffer = unsafe.Slice(first, 1<<class)[:0] // Pooling a pointer does not allocate; a slice would.
+		buffer = unsafe.Slice(first, capacity)[:0] // Pooling a pointer does not allocate; a slice would.
 	} else {
-		buffer = make([]byte, 0, 1<<class)
+		buffer = make([]byte, 0, capacity)
 	}
 	r.buffers = append(r.buffers, buffer)
 	return buffer, nil
@@ -93,7 +110,9 @@ func (r *reservation) freeBuffer(buffer []byte) {
 	for index, owned := range r.buffers {
 		if unsafe.SliceData(owned) == unsafe.SliceData(buffer) {
 			r.buffers = slices.Delete(r.buffers, index, index+1)
-			bufferPools[bits.Len(uint(cap(owned)))-1].Put(unsafe.SliceData(owned))
+			if cap(owned) <= maxPooledBufferBytes {
+				bufferPools[bits.Len(uint(cap(owned)))-1].Put(unsafe.SliceData(owned))
+			}
 			r.usedBytes -= int64(cap(owned))
 			r.flow.memory.Release(memory.Writes, int64(cap(owned)))
 			return

@@ -144,6 +144,8 @@ type Request struct {
 	Precision     time.Duration // The unit of line protocol timestamps; 0 means nanoseconds.
 	BatchID       string        // The Idempotency-Key; empty for none.
 	Client        string        // The sender's address, for the list of rejected lines.
+	// IsFromEarlierSpool means that a binary request has binarywrite.EarlierSpoolHeader.
+	IsFromEarlierSpool bool
 }
 
 // WriteLines writes line protocol. It returns nil once every line is persisted on a majority.
@@ -177,6 +179,10 @@ func (w *Writer) handleRequest(protocol Protocol, request *Request, write func(b
 func (w *Writer) runRequest(protocol Protocol, request *Request, write func(b *batch, body []byte) error) error {
 	b := w.batches.Get().(*batch)
 	defer b.release()
+	b.minLimitBytes = 0
+	if protocol == Binary {
+		b.minLimitBytes = maxBinaryRequestBytes
+	}
 	err := b.beginRequest(request)
 	if err == nil {
 		var body []byte
