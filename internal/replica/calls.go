@@ -94,6 +94,9 @@ func (s *segmentSender) prepareDescribe(g *group, index, callerApplied topology.
 	}
 	pinned := g.store.PinSegment(index)
 	if pinned == nil {
+		if g.sealedIndex < index && index <= g.core.Applied() { // The caller repairs a segment that it has cut by itself, and asks again.
+			g.sealMemtable()
+		}
 		return nil, fmt.Errorf("no intact segment of shard %d covers index %d", g.shard, index)
 	}
 	return s.leaseFile(g, pinned), nil

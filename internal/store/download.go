@@ -65,6 +65,9 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 		}
 		download.discard()
 	}
+	if err := s.shrinkQuarantine(descriptor); err != nil {
+		s.shared.options.Logger.Warn("cannot free the quarantine's space for a download", "directory", s.directory, "error", err)
+	}
 	number, err := download.allocateNumber()
 	if err != nil {
 		return nil, err
@@ -72,7 +75,7 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 	download.path = filepath.Join(s.directory, fmt.Sprintf("%012d%s", number, partialSuffix))
 	download.file, err = s.fileSystem.Create(download.path)
 	if err != nil {
-		return nil, err
+		return nil, s.recreateDirectory(err)
 	}
 	return download, nil
 }

@@ -69,7 +69,7 @@ func (s *Store) createSegment(flushSeconds int64, write func(vfs.File) (segment.
 	}
 	file, err := s.fileSystem.Create(s.locateSegment(number))
 	if err != nil {
-		return nil, err
+		return nil, s.recreateDirectory(err)
 	}
 	result, err := write(file)
 	if err = errors.Join(err, file.Close()); err == nil {

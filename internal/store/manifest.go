@@ -211,11 +211,20 @@ func (s *Store) settleManifest() error {
 	return s.writeManifest(s.version.segments)
 }
 
+// recreateDirectory returns the error of a file's creation. If the store's directory was removed, it creates it for the next attempt.
+// The files that were in it count as damaged, and are repaired.
+func (s *Store) recreateDirectory(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, s.fileSystem.MkdirAll(s.directory))
+	}
+	return err
+}
+
 // allocateFileNumber returns an unused segment number. The manifest precedes the first segment, so that
 // segments without a manifest prove damage.
 func (s *Store) allocateFileNumber() (uint64, error) {
 	if err := s.settleManifest(); err != nil {
-		return 0, err
+		return 0, s.recreateDirectory(err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

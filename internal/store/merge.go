@@ -104,10 +104,43 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
 	}
+	if errors.Is(err, syscall.ENOSPC) && s.reclaimSpace(ctx, snapshot) {
+		err = nil
+	}
 	s.updateMergeNeeds(snapshot.version)
 	snapshot.Release()
 	s.releaseTombstones()
 	return task != nil || inputs != nil, errors.Join(err, s.removeObsolete())
+}
+
+// reclaimSpace follows a job that did not fit on the disk, and would otherwise be chosen again. It attempts one of the jobs that
+// lead to the removal of deleted or expired data, and reports whether that succeeded. After a failure it turns to the next.
+func (s *Store) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bool) {
+	current := snapshot.version
+	if current.lacksTombstones || s.removeObsolete() != nil {
+		return false
+	}
+	var jobs []func() error
+	floors := choosePurgeFloors(current)
+	for rank, stored := range current.segments {
+		if needsCleanup(current, stored, floors) {
+			jobs = append(jobs, func() error { return s.mergeSegments(ctx, snapshot, current.segments[rank:rank+1], codec.Compact) })
+		}
+	}
+	// Readings expire only once final rollups replace them.
+	for _, task := range []rollupTask{s.planAfterMerges(current, math.MinInt64), planRollupCleanup(current)} {
+		if task != nil && current.canWriteRollups() && (floors.Readings < current.floors.Readings || planRollupCleanup(current) != nil) {
+			jobs = append(jobs, func() error { return s.runRollupJob(ctx, snapshot, task) })
+		}
+	}
+	if len(jobs) == 0 {
+		return false
+	}
+	isDone = jobs[s.reclaimCursor%len(jobs)]() == nil
+	if !isDone {
+		s.reclaimCursor++
+	}
+	return isDone
 }
 
 func (s *Store) mergeSegments(ctx context.Context, snapshot *Snapshot, inputs []*storedSegment, effort codec.Effort) error {

@@ -171,11 +171,15 @@ func (s *Store) limitInputs(run []*storedSegment) []*storedSegment {
 func planCleanup(current *version) []*storedSegment {
 	floors := choosePurgeFloors(current)
 	for rank, stored := range current.segments {
-		if !stored.Damaged() && (hasExpiredData(stored, floors) || len(findPendingTombstones(current, stored)) > 0) {
+		if needsCleanup(current, stored, floors) {
 			return current.segments[rank : rank+1]
 		}
 	}
 	return nil
+}
+
+func needsCleanup(current *version, stored *storedSegment, floors segment.Floors) bool {
+	return !stored.Damaged() && (hasExpiredData(stored, floors) || len(findPendingTombstones(current, stored)) > 0)
 }
 
 // choosePurgeFloors returns the floors that a merge enforces. Readings stay until final rollups durably replace them.

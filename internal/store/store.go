@@ -48,6 +48,7 @@ type Store struct {
 	// hasDamagedRollups requests a Merge, after a read has found a damaged derived rollup file.
 	hasDamagedRollups atomic.Bool
 	hasMergedLast     bool // The last job under mergeMutex did no work on the rollups.
+	reclaimCursor     int  // Under mergeMutex: the number of failures of reclaimSpace.
 
 	mutex          sync.Mutex
 	active         *memtable
