@@ -185,3 +185,29 @@ Text that changes or is constant under an unknown name still stops. `component=g
 Of the 28 tables, 7 still stop: three for text, one for a column that does name the source, one for a battery level that only falls, and two for uniformly random values.
 
 Following each refusal's advice found one that split a sensor. History without `farm` was told to take the `--measurement` of the live series, which skips the check. The message now lists that series' tags.
+
+## Evidence or a stop
+
+Each review above added a rule, and the next found files that the rules misread. This design replaces the sample and most of those rules.
+
+- **Every count comes from the whole file.** One pass surveys each column: types, codes, decimal marks, date orders and units. A second parses each time, checks the rows without one, and samples the keys by hash, so no part of the file weighs more than another.
+  Only the separator and the header still come from the first 2,000 records, and the second pass stops at a later header.
+- **Content can turn an answer into a stop, but should not turn a tag into a field.** Otherwise a month and its one-row correction get different series. So a constant `id` is no tag, and text that a tag determines, such as a unit, is no field.
+  The exception is `Mast`, `Sensor` and `Inverter`: a tag above text, and a field above many fractions.
+- **An unknown name needs proof.** A tag needs a nearly full grid of values and timestamps. A field needs fractions that seldom repeat. The rules for states, continuity, signs and numbered siblings are gone.
+- **The last word of a name counts.** `power_station` had passed as a quantity.
+
+The four real files import as before, with the same layouts and counts. That took four words (`spd`, `prcp`, `tot`, `batt`) and names with a height, such as `P2m`.
+
+Of 400 random tables, 0.4.0 gave neither the truth nor a stop that names a flag for 59. Larger runs of that test corrected the new rules twice: `code` passed as a field beside a measured `Yaw error`, since that name made the table an event log, and a mostly empty state formed a grid by chance.
+
+### What no importer can decide
+
+Each pair has the same bytes. The manual asks for `--tags` in these cases.
+
+| Taken for | Could be | Why no stop |
+|---|---|---|
+| A field `status` or `level` | Sources of that column that never share a timestamp | Every table would need `--tags` |
+| Fractions that seldom repeat | Sources with such names and one row each | Likewise |
+| A row number `id` beside `turbine` | Sensors of that turbine with one row each, at different times | Most database dumps would stop |
+| A tag `Turbine` with a few integers, or `Inverter` with text | A state of that device | The name is the only evidence that a tag can have in a file of one source |

@@ -102,7 +102,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	report.WriteText(os.Stdout)
 	encoder := json.NewEncoder(summaryFile)
 	encoder.SetIndent("", "  ")
-	return errors.Join(err, report.Err(), encoder.Encode(report), series.Error())
+	return errors.Join(err, report.Err(), encoder.Encode(report), series.Error(), syncOutput(summaryFile), syncOutput(seriesFile))
 }
 
 // createOutput creates the file path, or opens the null device if path is empty.

@@ -8,24 +8,31 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/term"
+
+	"github.com/juniper-grid/sensorlog/internal/httpapi"
+	"github.com/juniper-grid/sensorlog/internal/retention"
 )
 
 type exportCommand struct {
 	readFlags
 	aggregateFlags
 	Output string `short:"o" default:"-" placeholder:"FILE" help:"Output file (default: standard output). .gz and .zst compress it."`
-	Force  bool   `help:"Replace an existing output file."`
+	Force  bool   `env:"-" help:"Replace an existing output file."`
 	Format string `enum:"auto,csv,line,parquet" default:"auto" help:"One of ${enum}. auto follows the extension (.parquet, .lp), and otherwise is csv."`
+
+	checkRange func() error // Nil unless readings are exported from --start on.
 }
 
 func (*exportCommand) Help() string {
@@ -45,9 +52,36 @@ func (c *exportCommand) startExport(ctx context.Context) (*readResult, error) {
 	c.Timeout = cmp.Or(c.Timeout, "24h")
 	c.MaxSeries = cmp.Or(c.MaxSeries, strconv.Itoa(math.MaxInt32))
 	if c.aggregateFlags == (aggregateFlags{}) {
-		return c.openResult(ctx, "readings", url.Values{}, format)
+		return c.openReadings(ctx, format)
 	}
 	return c.openResult(ctx, "aggregate", c.buildForm(), format)
+}
+
+// openReadings returns a result that fails, before or after its rows, if retention has removed a part of an explicit range.
+func (c *exportCommand) openReadings(ctx context.Context, format string) (*readResult, error) {
+	form := url.Values{}
+	result, err := c.openResult(ctx, "readings", form, format)
+	if err != nil {
+		return nil, err
+	}
+	if start, hasStart := httpapi.ParseTime(form.Get("start"), time.Now()); hasStart {
+		c.checkRange = func() error { return c.checkReadingsFloor(ctx, start) }
+		if err := c.checkRange(); err != nil {
+			return nil, errors.Join(err, result.Close())
+		}
+	}
+	return result, nil
+}
+
+func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time) error {
+	var status retention.Status
+	if err := c.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status); err != nil {
+		return fmt.Errorf("checking --start against the retention: %w", err)
+	}
+	if floor := status.Readings.Floor; !floor.IsZero() && start.Before(floor) {
+		return fmt.Errorf("retention has removed the readings before %s, and --start is earlier; start there, omit --start, or export aggregates with --step", floor.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -60,19 +94,18 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	defer body.Close()
 	if c.Output == "-" {
-		return c.copyResult(os.Stdout, body)
+		return errors.Join(c.copyResult(os.Stdout, body), syncContent(os.Stdout))
 	}
-	// The output appears only once it is complete.
-	file, err := os.OpenFile(fmt.Sprintf("%s.%d.partial", c.Output, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := createOutputFile(c.Output)
 	if err != nil {
 		return err
 	}
-	copyErr := c.copyResult(file, body)
+	copyErr := c.copyResult(file.File, body)
 	sizeBytes, err := file.Seek(0, io.SeekCurrent)
-	if err = errors.Join(copyErr, err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+	if err = errors.Join(copyErr, err); err != nil {
+		return errors.Join(err, file.discard())
 	}
-	if err := os.Rename(file.Name(), c.Output); err != nil {
+	if err := file.commit(c.Force); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Exported %s to %s.\n", humanize.Bytes(uint64(sizeBytes)), c.Output)
@@ -106,6 +139,9 @@ func (c *exportCommand) copyResult(destination *os.File, body *readResult) (err 
 	}
 	if err = output.Flush(); err == nil && compressor != nil {
 		err = compressor.Close()
+	}
+	if err == nil && c.checkRange != nil { // The floor may have risen meanwhile.
+		err = c.checkRange()
 	}
 	return err
 }

@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
@@ -24,8 +26,8 @@ type importCommand struct {
 	Files          []string      `arg:"" name:"file" help:"CSV, line protocol or Parquet files, plain or compressed; - is standard input."`
 	DryRun         bool          `help:"Show the layout and the summary, and write nothing."`
 	Rejected       string        `type:"path" placeholder:"FILE" help:"New file that lists every rejected row; the summary shows the first 20."`
-	Restart        bool          `help:"Start anew instead of resuming an interrupted import."`
-	StateDirectory string        `type:"path" placeholder:"DIR" help:"Directory for the state of unfinished imports (default: in the user's cache directory)."`
+	Restart        bool          `env:"-" help:"Start anew instead of resuming an interrupted import, and overwrite what was corrected since an earlier one."`
+	StateDirectory string        `type:"path" placeholder:"DIR" help:"Directory for the state of imports (default: in the user's cache directory)."`
 	Timeout        time.Duration `default:"5m" help:"Time to retry one batch before giving up."`
 	importer.Options
 }
@@ -46,7 +48,8 @@ func newProgressBar(description string, totalBytes int64) *progressbar.ProgressB
 	return progressbar.DefaultBytes(totalBytes, description)
 }
 
-func (c *importCommand) Run(ctx context.Context) (err error) {
+func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {
+	c.OmitsMeasurement = c.Measurement == "" && slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == "measurement" })
 	config := importer.Config{Paths: c.Files, Options: c.Options, Restart: c.Restart, Timeout: c.Timeout, Log: os.Stderr}
 	if !c.DryRun {
 		if err := c.connectCluster(ctx, &config); err != nil {
@@ -54,13 +57,24 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		}
 		defer config.Client.Close()
 	}
+	var summary *importer.Summary
 	if c.Rejected != "" {
-		file, createErr := os.OpenFile(c.Rejected, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if _, err := os.Lstat(c.Rejected); err == nil {
+			return fmt.Errorf("--rejected: %s exists", c.Rejected)
+		}
+		file, createErr := createOutputFile(c.Rejected)
 		if createErr != nil {
 			return fmt.Errorf("--rejected: %w", createErr)
 		}
 		output := bufio.NewWriter(file)
-		defer func() { err = errors.Join(err, output.Flush(), file.Close()) }()
+		defer func() {
+			// An unfinished import leaves no file, because the command that resumes it lists all rows again.
+			if flushErr := output.Flush(); flushErr != nil || summary == nil {
+				err = errors.Join(err, flushErr, file.discard())
+			} else {
+				err = errors.Join(err, file.commit(false))
+			}
+		}()
 		config.OnRejected = func(finding importer.Finding) { fmt.Fprintln(output, finding) }
 	}
 	var bar *progressbar.ProgressBar
@@ -70,7 +84,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		}
 		_ = bar.Set64(min(doneBytes, totalBytes-1)) // Progress is optional.
 	}
-	summary, err := importer.Run(ctx, config)
+	summary, err = importer.Run(ctx, config)
 	if err != nil {
 		return err
 	}

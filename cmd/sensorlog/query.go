@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,7 +148,11 @@ func (f *readFlags) openResult(ctx context.Context, endpoint string, form url.Va
 	if f.Timestamps != "unix" {
 		result.layout.Location = location
 	}
-	result.ReadCloser, err = f.sendRequest(ctx, http.MethodPost, "/api/v1/"+endpoint, form, 0)
+	timeout, err := model.ParseDuration(cmp.Or(f.Timeout, "5m"))
+	if err != nil { // The server accepts further spellings, up to this limit.
+		timeout = model.Duration(24 * time.Hour)
+	}
+	result.ReadCloser, err = f.sendWatchedRequest(ctx, http.MethodPost, "/api/v1/"+endpoint, form, 0, newRequestWatch(time.Duration(timeout)))
 	return result, err
 }
 

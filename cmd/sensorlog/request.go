@@ -16,6 +16,11 @@ import (
 // passes over a node that is unreachable or answers 5xx. form may be nil.
 // timeout applies to each node and includes reading the body; zero means none.
 func (f clientFlags) sendRequest(ctx context.Context, method, path string, form url.Values, timeout time.Duration) (io.ReadCloser, error) {
+	return f.sendWatchedRequest(ctx, method, path, form, timeout, nil)
+}
+
+// sendWatchedRequest is sendRequest. Unless watch is nil, it also passes over a node that has stopped.
+func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string, form url.Values, timeout time.Duration, watch *requestWatch) (io.ReadCloser, error) {
 	tlsConfig, err := f.loadTLSConfig()
 	if err != nil {
 		return nil, err
@@ -35,6 +40,9 @@ func (f clientFlags) sendRequest(ctx context.Context, method, path string, form 
 		}
 		if f.Token != "" {
 			request.Header.Set("Authorization", "Bearer "+f.Token)
+		}
+		if watch != nil {
+			client.Transport = &watchedTransport{*watch, transport, baseURL}
 		}
 		response, err := client.Do(request)
 		if err == nil {

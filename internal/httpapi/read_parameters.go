@@ -120,12 +120,21 @@ func (p *readParameters) parseTime(name string) (instant time.Time, ok bool) {
 	if text == "" {
 		return instant, false
 	}
+	instant, ok = ParseTime(text, p.now)
+	if !ok {
+		p.fail("%s is %.50q, expected RFC 3339 with a zone (2024-03-01T00:00:00Z), Unix seconds with at most nine decimals, now or now-1h", name, text)
+	}
+	return instant, ok
+}
+
+// ParseTime parses the parameter start or end.
+func ParseTime(text string, now time.Time) (instant time.Time, ok bool) {
 	if text == "now" {
-		return p.now, true
+		return now, true
 	}
 	if ago, isRelative := strings.CutPrefix(text, "now-"); isRelative {
 		if duration, err := model.ParseDuration(ago); err == nil {
-			return p.now.Add(-time.Duration(duration)), true
+			return now.Add(-time.Duration(duration)), true
 		}
 	}
 	instant, ok = parseUnixSeconds(text)
@@ -134,9 +143,6 @@ func (p *readParameters) parseTime(name string) (instant time.Time, ok bool) {
 	}
 	// A plus sign that a client did not escape arrives as a space.
 	instant, err := time.Parse(time.RFC3339Nano, strings.ToUpper(strings.ReplaceAll(text, " ", "+")))
-	if err != nil {
-		p.fail("%s is %.50q, expected RFC 3339 with a zone (2024-03-01T00:00:00Z), Unix seconds with at most nine decimals, now or now-1h", name, text)
-	}
 	return instant, err == nil
 }
 

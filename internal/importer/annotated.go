@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,26 +21,47 @@ var annotatedPattern = regexp.MustCompile(`^\s*(#(group|datatype|default|constan
 // annotatedTypes maps a #datatype to a type name of parseExportValue.
 var annotatedTypes = map[string]string{"double": "float", "long": "int", "unsignedLong": "uint", "boolean": "bool", "string": "string"}
 
-// fluxColumns describe the query, not the readings.
-var fluxColumns = []string{"", "result", "table", "_start", "_stop"}
+// fluxColumns describe the query of a Flux result, not the readings.
+var fluxColumns = []string{"result", "table", "_start", "_stop"}
 
 // annotatedSource reads InfluxDB's annotated CSV, which states the use and type of each column. A file
 // holds any number of tables, each with its own annotations and header, so one task parses all of it.
 type annotatedSource struct {
-	input   *input
-	options *Options
+	input        *input
+	options      *Options
+	numericTimes timeFormat
+	// The task fills these with the flags that some table uses, and with the headers of all tables.
+	appliedFlags, headers map[string]bool
+	// It also fills these with the numeric timestamps.
+	units           unitEvidence
+	hasNumericTimes bool
 }
 
 func openAnnotated(in *input, options *Options) (*file, error) {
 	if options.Strings != nil || options.Numbers != nil || options.Missing != nil || options.TimeColumns != nil || options.FieldColumn+options.ValueColumn != "" {
 		return nil, errors.New("annotated CSV states the type of each column; only --tags, --ignore and --rename apply to them")
 	}
-	return &file{input: in, source: &annotatedSource{input: in, options: options}, layout: []string{"format: annotated CSV of InfluxDB"}}, nil
+	source := &annotatedSource{
+		input: in, options: options, numericTimes: timeFormat{unit: time.Nanosecond},
+		appliedFlags: map[string]bool{"--time-zone": options.TimeZone == "UTC"}, headers: map[string]bool{"": true},
+	}
+	opened := &file{input: in, source: source, layout: []string{"format: annotated CSV of InfluxDB"}}
+	if _, err := opened.surveyRows(options); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Concat(options.Tags, options.Ignore, slices.Sorted(maps.Keys(options.Rename))) {
+		if !source.headers[name] {
+			return nil, fmt.Errorf("--tags, --ignore or --rename names the column %q, which no table has", name)
+		}
+	}
+	source.appliedFlags["--precision"] = source.hasNumericTimes && options.Precision != spreadsheetUnit
+	_, err := source.numericTimes.selectUnit(&source.units, options.Precision, true)
+	return opened, err
 }
 
 func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 	yield(task{endOffset: s.input.sizeBytes, run: func(sink *rowSink) error {
-		parser := annotatedParser{options: s.options, sink: sink, annotations: map[string][]string{}}
+		parser := annotatedParser{annotatedSource: s, sink: sink, annotations: map[string][]string{}}
 		scanner := csvScanner{separator: ','}
 		for part, err := range s.input.readChunks(s.options.Encoding, splitAtCSVRecord(',')) {
 			if err != nil {
@@ -47,7 +70,7 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 			sink.block.endOffset = part.endOffset
 			scanner.visitRecords(part, func(line int64, syntaxErr error) bool {
 				if syntaxErr != nil {
-					sink.rejectRow(line, syntaxErr)
+					err = sink.rejectRow(line, syntaxErr)
 				} else {
 					err = parser.parseRecord(line, scanner.cells)
 				}
@@ -64,16 +87,22 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 
 // annotatedParser holds the state of the current table.
 type annotatedParser struct {
-	options     *Options
+	*annotatedSource
 	sink        *rowSink
 	annotations map[string][]string // Of the next header: one cell per column.
 	converter   *converter          // Nil before the header.
 	defaults    []string
+	// impliedTags holds the columns of a Flux result that are tags although no annotation says so, and previous the cells of the last row.
+	impliedTags []int
+	previous    []string
+	// The indexes of a Flux result's columns, or -1.
+	resultColumn, tableColumn int
+	resultName                string
 }
 
 func (p *annotatedParser) parseRecord(line int64, cells []row.Value) error {
 	match := annotationPattern.FindSubmatch(cells[0].Text)
-	isFluxHeader := len(cells) > 2 && (string(cells[0].Text) == "result" || string(cells[1].Text) == "result" && string(cells[2].Text) == "table")
+	isFluxHeader := findResultColumn(formatTexts(cells[:min(len(cells), 3)])) >= 0
 	switch {
 	case len(cells) == 1 && len(trimCell(cells[0].Text)) == 0:
 		return nil
@@ -86,7 +115,7 @@ func (p *annotatedParser) parseRecord(line int64, cells []row.Value) error {
 			return fmt.Errorf("line %d: the annotation #%s is not supported; convert the file with `influx write dryrun`", line, match[1])
 		}
 		return nil
-	case bytes.HasPrefix(cells[0].Text, []byte("#")):
+	case bytes.HasPrefix(cells[0].Text, []byte("#")) && (p.converter == nil || p.converter.isComment(cells)):
 		return nil
 	case p.converter == nil || isFluxHeader:
 		if err := p.beginTable(formatTexts(cells)); err != nil {
@@ -99,7 +128,59 @@ func (p *annotatedParser) parseRecord(line int64, cells []row.Value) error {
 			cells[index].Text = []byte(text)
 		}
 	}
+	if len(cells) == len(p.converter.columns) && !p.converter.isRepeatedHeader(cells) {
+		if err := p.checkRow(line, cells); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+	}
 	return p.converter.convertRecord(line, cells)
+}
+
+// findResultColumn returns the index of the column "result" in the header of a Flux result, or -1.
+func findResultColumn(headers []string) int {
+	for index := range 2 {
+		if len(headers) > index+1 && headers[index] == "result" && headers[index+1] == "table" && (index == 0 || headers[0] == "") {
+			return index
+		}
+	}
+	return -1
+}
+
+// checkRow fails if a row contradicts the plan of its table, and notes its timestamp.
+func (p *annotatedParser) checkRow(line int64, cells []row.Value) error {
+	timeText := trimCell(cells[p.converter.timeColumn].Text)
+	if count, err := strconv.ParseInt(string(timeText), 10, 64); err == nil && p.converter.times.unit != 0 {
+		p.hasNumericTimes = true
+		p.units.addTimestamp(line, timeText, float64(count))
+	} else if _, err := p.converter.parseTime(cells); errors.Is(err, errNoZone) {
+		return err
+	} else if parsed, isDate := parseCivilTime(timeText); isDate && !parsed.hasOffset {
+		p.appliedFlags["--time-zone"] = true
+	}
+	if p.resultColumn < 0 {
+		return nil
+	}
+	if name := string(cells[p.resultColumn].Text); name != "" && !slices.Contains(p.options.Ignore, "result") && !slices.Contains(p.options.Tags, "result") {
+		if p.resultName = cmp.Or(p.resultName, name); p.resultName != name {
+			return fmt.Errorf(`the results %.64q and %.64q would share their series; list "result" in --tags or in --ignore`, p.resultName, name)
+		}
+	}
+	if len(p.impliedTags) == 0 {
+		return nil
+	}
+	texts := formatTexts(cells)
+	isSameTable := p.previous != nil && p.previous[p.tableColumn] == texts[p.tableColumn]
+	for _, index := range p.impliedTags {
+		if shape, _ := scanPlainNumber(cells[index].Text); shape.mark != 0 || isSameTable && p.previous[index] != texts[index] {
+			return newUnclearAnnotationError(p.converter.columns[index].header)
+		}
+	}
+	p.previous = texts
+	return nil
+}
+
+func newUnclearAnnotationError(header string) error {
+	return fmt.Errorf("no annotation shows whether column %q is a tag or a field; list all tags in --tags", header)
 }
 
 var annotationPattern = regexp.MustCompile(`^#(group|datatype|default|constant|concat|timezone)(?: +(.*))?$`)
@@ -121,25 +202,32 @@ func (p *annotatedParser) lookUpAnnotation(name string, index int) string {
 func (p *annotatedParser) beginTable(headers []string) error {
 	plan := planner{options: p.options, table: &table{
 		isAnnotated: true, timeColumn: -1, clockColumn: -1, fieldColumn: slices.Index(headers, "_field"), typeColumn: -1,
-		numbers: numberFormat{decimal: '.'},
+		numbers: numberFormat{decimal: '.'}, headerRows: [][]string{headers},
 	}}
+	p.resultColumn, p.tableColumn = findResultColumn(headers), slices.Index(headers, "table")
+	if slices.ContainsFunc(p.annotations["datatype"], isRoleType) {
+		p.resultColumn = -1
+	}
+	p.impliedTags, p.previous = nil, nil
 	for index, header := range headers {
-		current, err := p.planColumn(index, header, plan.fieldColumn >= 0)
+		p.headers[header] = true
+		current, err := p.planColumn(index, headers)
 		if err != nil {
 			return err
 		}
 		if current.role == roleTime {
 			plan.timeColumn = index
 		}
+		plan.hasEmptyColumns = plan.hasEmptyColumns || current.role == roleEmpty
 		plan.columns = append(plan.columns, current)
 	}
 	if len(plan.listColumns(roleTime)) != 1 {
 		return fmt.Errorf("expected one column _time, or one of the #datatype dateTime, among %s", joinNames(headers))
 	}
-	if p.lookUpAnnotation("datatype", plan.timeColumn) == "dateTime:number" {
-		plan.times.unit = cmp.Or(timeUnits[p.options.Precision], time.Nanosecond)
+	if err := p.planTimes(&plan.times, p.lookUpAnnotation("datatype", plan.timeColumn)); err != nil {
+		return err
 	}
-	if p.options.Measurement == "" && !slices.ContainsFunc(plan.columns, func(c column) bool { return c.name == row.MeasurementLabel }) {
+	if p.options.Measurement == "" && !p.options.OmitsMeasurement && !slices.ContainsFunc(plan.columns, func(c column) bool { return c.name == row.MeasurementLabel }) {
 		return errors.New("the table has no column _measurement; give --measurement")
 	}
 	if err := plan.assignNames(); err != nil {
@@ -152,14 +240,47 @@ func (p *annotatedParser) beginTable(headers []string) error {
 	return nil
 }
 
-// planColumn decides the role of a column. In a long table all but _value are tags, also those
-// that a query has removed from the group key. In a pivoted table the group key holds the tags.
-func (p *annotatedParser) planColumn(index int, header string, isLong bool) (column, error) {
+// planTimes applies the #datatype of the time column. Without a format, a cell is a date or a Unix time.
+func (p *annotatedParser) planTimes(times *timeFormat, dataType string) (err error) {
+	switch _, layout, _ := strings.Cut(dataType, ":"); layout {
+	case "", "number":
+		*times = p.numericTimes
+		times.acceptsDates = layout == ""
+	case "RFC3339", "RFC3339Nano":
+	default:
+		times.layout = layout
+		p.appliedFlags["--time-zone"] = p.appliedFlags["--time-zone"] || times.hasLocalLayout()
+	}
+	if p.options.TimeZone != "" {
+		times.zone, err = loadZone(p.options.TimeZone)
+		times.ambiguity = p.options.AmbiguousTime
+		p.appliedFlags["--ambiguous-time"] = times.ambiguity != "sequence"
+	}
+	return err
+}
+
+// isRoleType reports whether a #datatype states the use of a column, as those for `influx write` do.
+func isRoleType(dataType string) bool {
+	return dataType == "measurement" || dataType == "tag" || dataType == "field"
+}
+
+// planColumn decides the role of a column. A string outside the group key may be a tag that a query has removed from it.
+func (p *annotatedParser) planColumn(index int, headers []string) (column, error) {
+	header := headers[index]
 	dataType := p.lookUpAnnotation("datatype", index)
 	group := p.lookUpAnnotation("group", index)
+	isLong := slices.Contains(headers, "_field")
+	measurementIndex := slices.Index(headers, row.MeasurementLabel)
+	isRegrouped := measurementIndex < 0 || p.lookUpAnnotation("group", measurementIndex) != "true"
+	hasStatedRoles := p.options.Tags != nil || slices.ContainsFunc(p.annotations["datatype"], isRoleType)
+	mayBeTag := !hasStatedRoles && header != "_value" && (dataType == "" || dataType == "string")
 	planned := column{header: header, name: cmp.Or(p.options.Rename[header], header), typeName: []byte(annotatedTypes[dataType])}
 	switch {
-	case slices.Contains(fluxColumns, header), slices.Contains(p.options.Ignore, header), strings.HasPrefix(dataType, "ignore"):
+	case slices.Contains(p.options.Ignore, header), strings.HasPrefix(dataType, "ignore"), header == "" && index == 0:
+		planned.role = roleIgnored
+	case header == "":
+		planned.role = roleEmpty
+	case slices.Contains(fluxColumns, header) && (p.resultColumn >= 0 || header[0] == '_') && !slices.Contains(p.options.Tags, header):
 		planned.role = roleIgnored
 	case header == "_time", strings.HasPrefix(dataType, "dateTime"):
 		planned.role = roleTime
@@ -168,10 +289,13 @@ func (p *annotatedParser) planColumn(index int, header string, isLong bool) (col
 	case header == row.MeasurementLabel, dataType == "measurement":
 		planned.role = roleTag
 		planned.name = row.MeasurementLabel
-	case header != "_value" && (isLong || group == "true" || dataType == "tag" || slices.Contains(p.options.Tags, header)):
+	case header != "_value" && (group == "true" || dataType == "tag" || slices.Contains(p.options.Tags, header)):
 		planned.role = roleTag
-	case group == "" && !isLong && p.options.Tags == nil && !slices.Contains(p.annotations["datatype"], "measurement") && !slices.Contains(p.annotations["datatype"], "tag"):
-		return planned, fmt.Errorf("without the annotation #group, column %q may be a tag or a field; give --tags", header)
+	case mayBeTag && group == "" && isLong && p.resultColumn >= 0:
+		planned.role = roleTag
+		p.impliedTags = append(p.impliedTags, index)
+	case mayBeTag && (group == "" || isLong || isRegrouped):
+		return planned, newUnclearAnnotationError(header)
 	case len(planned.typeName) > 0:
 		planned.role = roleDeclared
 	case dataType == "" || dataType == "field":

@@ -18,9 +18,11 @@ const (
 	blockBytes = 4 << 20
 	// maxQueuedBlocks bounds the blocks of one task that await the consumer.
 	maxQueuedBlocks = 4
-	maxWorkers      = 8
-	maxRowBytes     = 16 << 20
-	maxRowFields    = 65536
+	// maxBlockRejections bounds the memory of a block's findings.
+	maxBlockRejections = 1 << 14
+	maxWorkers         = 8
+	maxRowBytes        = 16 << 20
+	maxRowFields       = 65536
 )
 
 // block is a sequence of rows that is written as one batch.
@@ -108,10 +110,14 @@ func (s *rowSink) finishRow(line int64) error {
 	return nil
 }
 
-func (s *rowSink) rejectRow(line int64, cause error) { s.block.rejected.add(line, cause.Error()) }
+// rejectRow returns an error that ends the task.
+func (s *rowSink) rejectRow(line int64, cause error) error {
+	s.block.rejected.add(line, cause.Error())
+	return s.flushIfFull()
+}
 
 func (s *rowSink) flushIfFull() error {
-	if len(s.block.rows) < blockBytes {
+	if len(s.block.rows) < blockBytes && s.block.rejected.Count < maxBlockRejections {
 		return nil
 	}
 	return s.flush()
@@ -142,9 +148,6 @@ type source interface {
 // the file. A block is valid only during the call. No block follows a task's error.
 func (f *file) visitBlocks(ctx context.Context, filter rowFilter, visit func(*block) error) error {
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkers)
-	if f.table != nil && f.table.times.ambiguity == "sequence" {
-		workerCount, f.table.history = 1, repeatedHours{}
-	}
 	type runningTask struct {
 		output chan *block
 		err    error // Set before output is closed.

@@ -164,6 +164,19 @@ func (s *timeScanner) readOffset() (offset time.Duration, ok bool) {
 	return offset, hourDigits > 0 && minuteDigits != 1 && hour <= 18 && minute < 60
 }
 
+// mayBeInterval reports whether rest, which follows clock, may be the end of an interval such as 10:00-11:00 instead of an offset.
+// Both ends of an interval have one spelling, whereas an offset has no seconds, and no space after its sign.
+func mayBeInterval(clock, rest []byte, isISO bool) bool {
+	end, found := bytes.CutPrefix(rest, []byte{'-'})
+	if !found {
+		return false
+	}
+	clock = bytes.TrimRight(clock, " ")
+	colonCount := bytes.Count(clock, []byte{':'})
+	hasSeconds := colonCount == 2 || colonCount == 0 && len(clock) >= len("150405")
+	return bytes.HasPrefix(end, []byte{' '}) || !hasSeconds && !isISO && colonCount == bytes.Count(end, []byte{':'})
+}
+
 // parseCivilTime parses a date with an optional time of day and offset. It does not validate the date's parts.
 func parseCivilTime(text []byte) (parsed civilTime, ok bool) {
 	scanner := timeScanner{text}
@@ -176,9 +189,13 @@ func parseCivilTime(text []byte) (parsed civilTime, ok bool) {
 	if !scanner.skipAny("Tt ,_\u00a0") {
 		return parsed, false
 	}
+	clockStart := len(text) - len(scanner.rest)
 	parsed.clock, parsed.hasClock = scanner.readClock()
 	if !parsed.hasClock || len(scanner.rest) == 0 {
 		return parsed, parsed.hasClock
+	}
+	if mayBeInterval(text[clockStart:len(text)-len(scanner.rest)], scanner.rest, text[clockStart-1] == 'T') {
+		return parsed, false
 	}
 	parsed.offset, parsed.hasOffset = scanner.readOffset()
 	return parsed, parsed.hasOffset && len(scanner.rest) == 0

@@ -8,32 +8,26 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/juniper-grid/sensorlog/internal/query/format"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// sample is the start of a table, as text.
+// sample is the start of a table, and the way to read all of it.
 type sample struct {
 	names    []string
-	rows     [][]string // Each has one cell per name.
-	lines    []int64    // Of each row.
-	preamble []record   // The lines above the header.
+	unitRows [][]string // The skipped rows below the header.
+	preamble []record   // The lines above the header, and the comments directly below it.
 
 	isSeparatedByCommas bool
+	hasCommentedHeader  bool
 	isExport            bool // The layout is that of package format.
 	// types is set for Parquet, whose values need no parsing.
 	types []columnType
-	// quotedCodeColumns holds the columns with a quoted cell that satisfies isCode.
-	quotedCodeColumns map[int]bool
 	// visitRecords visits the records of the whole file, until visit returns false.
-	visitRecords func(visit func(line int64, cells []row.Value) bool) error
+	visitRecords func(visit recordVisitor) error
 }
 
-func (s *sample) addRow(line int64, cells []string) {
-	padded := make([]string, len(s.names))
-	copy(padded, cells)
-	s.rows, s.lines = append(s.rows, padded), append(s.lines, line)
-}
+// recordVisitor receives the cells of a record, and the ascending indexes of the quoted ones.
+type recordVisitor = func(line int64, cells []row.Value, quotedColumns []int) bool
 
 // role is the use of a column.
 type role uint8
@@ -41,7 +35,7 @@ type role uint8
 const (
 	roleUndecided role = iota
 	roleIgnored
-	roleEmpty // It has no name and no value in the sample, so a value is an error.
+	roleEmpty // It has no name and no value.
 	roleTime
 	roleTag
 	roleFieldName // Of a long table.
@@ -53,13 +47,14 @@ const (
 	roleMixed       // A number or boolean, or else a string.
 	roleLongValue   // Like roleMixed, but a string with a digit is taken for a mistyped number.
 	roleExportValue // Its type is in the roleValueType column, or is float.
+	roleWideValue   // Its type is listed in the roleValueType column, or is evident.
 	roleDeclared    // Its type is column.typeName.
 	roleTyped       // A Parquet value.
 )
 
 var roleNames = map[role]string{
 	roleIgnored: "ignored", roleTag: "tags", roleFieldName: "field name", roleNumber: "numbers", roleBoolean: "booleans", roleString: "strings",
-	roleMixed: "numbers or strings", roleLongValue: "numbers or strings", roleExportValue: "values", roleTyped: "values",
+	roleMixed: "numbers or strings", roleLongValue: "numbers or strings", roleExportValue: "values", roleWideValue: "values", roleTyped: "values",
 }
 
 type column struct {
@@ -68,16 +63,14 @@ type column struct {
 	role   role
 	// plainName is name if a cell of digits needs no further check, and otherwise nil.
 	plainName []byte
-	// The counts of the sample's cells. presentCount excludes missing values.
-	presentCount, numberCount, integerCount, fractionCount, pointZeroCount, booleanCount, dateCount, clockCount int
+	columnSurvey
 
 	typeName         []byte // For parseExportValue.
 	hasQuotedCodes   bool   // The cells are identifiers such as "0010".
 	acceptsCodes     bool   // A cell such as "0010" is a number.
 	isDeclaredNumber bool   // --numbers names it.
 	isDeclaredString bool   // --strings names it.
-	isRequired       bool   // It is a detected tag that names the device, so the source of a row without it is unknown.
-	hasLaterNumbers  bool   // The whole file has numbers, which the sample may lack.
+	isRequired       bool   // It is a detected tag, so the source of a row without it is unknown.
 }
 
 // planner decides the roles of a table's columns.
@@ -85,30 +78,39 @@ type planner struct {
 	*table
 	sample  *sample
 	options *Options
-	// fieldNames holds the signals of a long table that has further columns.
+	// fieldNames holds the signals of a long table.
 	fieldNames map[string]bool
+	// rowCount is the number of surveyed rows.
+	rowCount int
+	// statements holds the results of parseStatement for the preamble.
+	statements          map[string]string
+	unclearPartitions   []string
+	hasMissingWithComma bool // --missing matches a cell like -9999,0.
 }
 
 // planTable returns the conversion of a table, or an error that names the flag which settles it.
 func planTable(in *input, s *sample, options *Options) (*table, error) {
-	options, err := applyPartitions(in, s.names, *options)
+	options, unclearPartitions, err := applyPartitions(in, s.names, *options)
 	if err != nil {
 		return nil, err
 	}
-	p := planner{sample: s, options: options, table: &table{
-		isExport: s.isExport, isTyped: s.types != nil, clockColumn: -1, fieldColumn: -1, typeColumn: -1, missing: options.Missing,
+	p := planner{sample: s, options: options, unclearPartitions: unclearPartitions, table: &table{
+		isExport: s.isExport, isTyped: s.types != nil, clockColumn: -1, fieldColumn: -1, typeColumn: -1, missing: parseMissingValues(options.Missing),
+		headerRows: append([][]string{s.names}, s.unitRows...),
 	}}
 	p.times.layout = options.TimeLayout
-	for index, header := range s.names {
+	for _, header := range s.names {
 		p.columns = append(p.columns, column{header: header, name: header})
-		p.countCells(index)
+	}
+	if p.isGuarded = !s.isExport && !p.isTyped && resemblesExport(s.names); p.isGuarded {
+		p.restoreExportNames()
 	}
 	steps := []func() error{
-		p.applyIgnored, p.selectTimeColumn, p.planTimes, p.checkPreamble, p.selectLongColumns, p.applyDeclaredTypes, p.selectTags,
+		p.applyIgnored, p.surveyColumns, p.markEmptyColumns, p.selectTimeColumn, p.planTimes, p.checkPreamble, p.selectLongColumns, p.applyDeclaredTypes, p.selectTags,
 		p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
 	}
 	if s.isExport {
-		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.planTimes, p.applyRenames, p.assignNames}
+		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -116,69 +118,45 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		}
 	}
 	measurement := options.Measurement
-	if measurement == "" && !s.isExport {
+	if measurement == "" && !options.OmitsMeasurement && !s.isExport {
 		measurement = in.stem()
-		if !slices.ContainsFunc(p.columns, func(c column) bool { return c.role == roleTag && c.name == row.MeasurementLabel }) {
+		if !slices.ContainsFunc(p.columns, func(c column) bool { return c.role == roleTag && c.name == row.MeasurementLabel && c.emptyCount == 0 }) {
 			p.assumedMeasurement = measurement
 		}
 	}
 	p.planLabels(measurement)
 	p.describeColumns()
-	return p.table, nil
+	return p.table, p.planSequence()
 }
 
-func (p *planner) countCells(index int) {
-	current := &p.columns[index]
-	for _, cells := range p.sample.rows {
-		cell := []byte(cells[index])
-		if p.isMissing(cell) {
-			continue
-		}
-		current.presentCount++
-		if p.times.isDate(cell) {
-			current.dateCount++
-		} else if isNumberLike(cell) {
-			current.numberCount++
-			integer, hasPoint := strings.CutSuffix(cells[index], ".0")
-			if hasPoint {
-				current.pointZeroCount++
-			}
-			if strings.Trim(integer, "0123456789") == "" {
-				current.integerCount++
-			}
-			if strings.ContainsAny(cells[index], ".,") {
-				current.fractionCount++
-			}
-		} else if _, isBoolean := parseBoolean(cell); isBoolean {
-			current.booleanCount++
-		} else if isClock(cell) {
-			current.clockCount++
-		}
+// nameColumn returns the name by which a flag finds the column at index.
+func (p *planner) nameColumn(index int) string {
+	if header := p.sample.names[index]; header != "" && slices.Index(p.sample.names, header) == index {
+		return header
 	}
-	current.acceptsCodes = current.fractionCount > 0 && !isValueName(current.header)
-	current.hasQuotedCodes = p.sample.quotedCodeColumns[index] && current.fractionCount == 0
+	return formatColumnNumber(index)
 }
 
-// isText reports whether the sample's cells are mostly neither numbers, booleans nor times.
-func (c *column) isText() bool {
-	return c.hasQuotedCodes || c.presentCount > 0 && !c.isMostly(c.numberCount+c.booleanCount+c.dateCount+c.clockCount)
-}
+func formatColumnNumber(index int) string { return fmt.Sprint("column_", index+1) }
 
-func (c *column) isInteger() bool { return c.presentCount > 0 && c.integerCount == c.presentCount }
-
-// isMostly reports whether count is at least half of the column's values.
-func (c *column) isMostly(count int) bool { return count > 0 && 2*count >= c.presentCount }
-
-// findColumn returns the index of the column that a flag names. Letter case and punctuation matter only to break a tie.
+// findColumn returns the index of the column that a flag names, by its name or like column_3. Letter case and punctuation matter only to break a tie.
 func (p *planner) findColumn(flag, name string) (int, error) {
-	index := slices.Index(p.sample.names, name)
-	if index < 0 {
-		index = slices.IndexFunc(p.sample.names, func(header string) bool { return simplifyName(header) == simplifyName(name) })
+	if index := slices.Index(p.sample.names, name); index >= 0 {
+		return index, nil
 	}
-	if index < 0 {
+	var indexes []int
+	for index, header := range p.sample.names {
+		if simplifyName(header) == simplifyName(name) || formatColumnNumber(index) == name {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) > 1 {
+		return 0, fmt.Errorf("%s names the column %q, which matches %s", flag, name, p.listHeaders(indexes))
+	}
+	if len(indexes) == 0 {
 		return 0, fmt.Errorf("%s names the column %q, but the columns are %s", flag, name, joinNames(p.sample.names))
 	}
-	return index, nil
+	return indexes[0], nil
 }
 
 // claimColumns gives the named columns a role, and returns their indexes.
@@ -201,8 +179,8 @@ func (p *planner) claimColumns(flag string, assigned role, names ...string) (ind
 
 // listColumns returns the indexes of the columns with one of roles.
 func (p *planner) listColumns(roles ...role) (indexes []int) {
-	for index, current := range p.columns {
-		if slices.Contains(roles, current.role) {
+	for index := range p.columns {
+		if slices.Contains(roles, p.columns[index].role) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -223,48 +201,30 @@ func (p *planner) applyIgnored() error {
 	if _, err := p.claimColumns("--ignore", roleIgnored, p.options.Ignore...); err != nil {
 		return err
 	}
-	for index := range p.columns {
-		switch current := &p.columns[index]; {
-		case current.role != roleUndecided:
-		case p.isTyped && p.sample.types[index].isUnsupported:
-			return fmt.Errorf("column %q has a nested or unsupported type; skip it with --ignore", current.header)
-		case current.header == "" && current.presentCount == 0:
-			current.role = roleEmpty
-			p.hasEmptyColumns = true
-		case current.header == "":
-			current.name = fmt.Sprint("column_", index+1)
+	for _, index := range p.listColumns(roleUndecided) {
+		if p.isTyped && p.sample.types[index].isUnsupported {
+			return fmt.Errorf("column %q has a nested or unsupported type; skip it with --ignore", p.columns[index].header)
 		}
 	}
 	return nil
 }
 
-// assignExportRoles inverts package format. Aggregates become fields such as power_mean.
-func (p *planner) assignExportRoles() error {
-	p.timeColumn, p.fieldColumn = slices.Index(p.sample.names, "timestamp"), slices.Index(p.sample.names, row.FieldLabel)
-	p.columns[p.timeColumn].role, p.columns[p.fieldColumn].role = roleTime, roleFieldName
+// markEmptyColumns applies what the survey shows about columns without a name and about codes.
+func (p *planner) markEmptyColumns() error {
+	if p.rowCount == 0 {
+		return fmt.Errorf("found no data row with the %d cells of the header; see --header-line", len(p.columns))
+	}
 	for _, index := range p.listColumns(roleUndecided) {
 		current := &p.columns[index]
-		isLabel := index < p.timeColumn
-		if p.isTyped {
-			isLabel = p.sample.types[index].isText && current.header != "value_string"
-		}
+		current.acceptsCodes = current.fractionCount > 0 && !isValueName(current.header)
+		current.hasQuotedCodes = current.hasQuotedCode && current.fractionCount == 0 && !current.hasUnquotedNumber && !isQuantityName(current.header)
 		switch {
-		case isLabel:
-			current.role, current.name = roleTag, strings.TrimPrefix(current.header, format.LabelPrefix)
-		case current.header == "type":
-			current.role = roleValueType
-			p.typeColumn = index
-		case p.isTyped:
-			current.role = roleTyped
-		default:
-			current.role = roleExportValue
+		case current.header == "" && current.presentCount == 0:
+			current.role = roleEmpty
+			p.hasEmptyColumns = true
+		case current.header == "":
+			current.name = formatColumnNumber(index)
 		}
-		if !isLabel && strings.HasPrefix(current.header, "value") {
-			current.name = ""
-		}
-	}
-	if len(p.options.Tags) > 0 || p.options.Strings != nil || p.options.Numbers != nil || p.options.TimeColumns != nil || p.options.FieldColumn+p.options.ValueColumn != "" {
-		return errors.New("an export states the use of each column; only --ignore and --rename apply to them")
 	}
 	return nil
 }
@@ -279,12 +239,16 @@ func (p *planner) selectLongColumns() error {
 	if _, err := p.claimColumns("--tags", roleTag, p.options.Tags...); err != nil {
 		return err
 	}
+	for _, index := range p.listUndecided(func(c *column) bool { return c.header == row.MeasurementLabel || c.header == row.BucketLabel }) {
+		p.columns[index].role = roleTag
+	}
 	if values == nil {
 		values = p.listUndecided(func(c *column) bool { return isValueName(c.header) })
 	}
-	for _, name := range fieldNames {
-		if fields == nil {
-			fields = p.listUndecided(func(c *column) bool { return joinWords(c.header) == name && !c.isMostly(c.numberCount) })
+	if fields == nil && len(values) == 1 {
+		var err error
+		if fields, err = p.detectFieldColumn(); err != nil {
+			return err
 		}
 	}
 	if len(fields) == 0 || len(values) != 1 {
@@ -301,6 +265,23 @@ func (p *planner) selectLongColumns() error {
 		value.role = roleTyped
 	}
 	return nil
+}
+
+// detectFieldColumn returns the column that names the field of a long table, if there is one.
+func (p *planner) detectFieldColumn() ([]int, error) {
+	candidates := p.listUndecided(func(c *column) bool { return c.header == row.FieldLabel || c.header == "_field" })
+	if len(candidates) == 0 {
+		candidates = p.listUndecided(func(c *column) bool {
+			return slices.Contains(fieldNames, joinWords(c.header)) && !strings.ContainsAny(c.header, digitCharacters) && c.numberCount < c.presentCount
+		})
+	}
+	if others := slices.DeleteFunc(slices.Clone(candidates), func(index int) bool { return isSourceName(p.columns[index].header) }); len(others) > 0 {
+		candidates = others
+	}
+	if len(candidates) > 1 || len(candidates) == 1 && p.columns[candidates[0]].numberCount > 0 {
+		return nil, fmt.Errorf("%s may name the field or the source; give --field-column, or list the source's columns in --tags", p.listHeaders(candidates))
+	}
+	return candidates, nil
 }
 
 // applyDeclaredTypes applies --numbers and --strings.
@@ -348,7 +329,7 @@ func (p *planner) selectValueRoles() error {
 			current.role = roleNumber
 		case current.isMostly(current.booleanCount):
 			current.role = roleBoolean
-		case current.numberCount > 0 || current.hasLaterNumbers:
+		case current.numberCount > 0:
 			current.role = roleMixed
 		default:
 			current.role = roleString
@@ -367,28 +348,27 @@ func (p *planner) checkCodes(index int) error {
 	if current.role != roleNumber && current.role != roleMixed || current.fractionCount > 0 {
 		return nil
 	}
-	cells := slices.DeleteFunc(p.listCells(index), func(cell string) bool { return p.isMissing([]byte(cell)) })
-	cells = slices.DeleteFunc(cells, func(cell string) bool { return cell[0] == '-' })
-	hasOneWidth := !slices.ContainsFunc(cells, func(cell string) bool { return len(cell) != len(cells[0]) })
-	acceptsPadding := current.role == roleNumber && hasOneWidth && !isIdentifierName(current.header) && !hasWord(current.header, detailWords)
-	for _, cell := range cells {
-		if isExponentCode([]byte(cell)) || hasLeadingZero([]byte(cell)) && !acceptsPadding {
-			return fmt.Errorf("column %q has %.64q, which may be a code or a number; list the column in --strings or in --numbers", current.header, cell)
-		}
+	acceptsPadding := current.role == roleNumber && current.integerWidth > 0 && !current.hasQuotedCode &&
+		!isIdentifierName(current.header) && !hasWord(current.header, detailWords)
+	code := current.exponentCode
+	if !acceptsPadding {
+		code = cmp.Or(code, current.paddedCode)
+	}
+	if code != "" {
+		return fmt.Errorf("column %q has %s, which may be a code or a number; list the column in --strings or in --numbers", current.header, code)
 	}
 	return nil
 }
 
 func (p *planner) planNumbers() (err error) {
-	var evidence decimalEvidence
-	for index, current := range p.columns {
-		if current.role == roleNumber || current.role == roleMixed || current.role == roleLongValue {
-			for rowIndex, cells := range p.sample.rows {
-				evidence.addCell(p.sample.lines[rowIndex], cells[index])
-			}
-		}
+	var evidence []*decimalEvidence
+	for _, index := range p.listColumns(roleNumber, roleMixed, roleLongValue) {
+		evidence = append(evidence, &p.columns[index].decimals)
 	}
-	p.numbers, err = evidence.selectFormat(p.options.Decimal, p.sample.isSeparatedByCommas || p.isTyped)
+	p.numbers, err = selectNumberFormat(evidence, p.options.Decimal, p.sample.isSeparatedByCommas || p.isTyped)
+	if err == nil && (p.numbers.decimal == ',' || p.hasMissingWithComma) {
+		err = checkMissingLists(p.options.Missing)
+	}
 	if p.numbers.decimal == ',' {
 		p.description = append(p.description, "decimal separator: comma")
 	}
@@ -401,13 +381,20 @@ func (p *planner) applyRenames() error {
 		if err != nil {
 			return err
 		}
+		if role := p.columns[index].role; role != roleTag && role < roleNumber {
+			return fmt.Errorf("--rename names the column %q, which is neither a tag nor a field", header)
+		}
 		p.columns[index].name = p.options.Rename[header]
 	}
 	return nil
 }
 
 func (p *planner) assignNames() error {
-	indexByName := map[string]int{}
+	type identity struct {
+		name          string
+		isExportedTag bool // An export may have a tag and a field of one name.
+	}
+	indexByName := map[identity]int{}
 	hasValues := false
 	for index := range p.columns {
 		current := &p.columns[index]
@@ -421,10 +408,12 @@ func (p *planner) assignNames() error {
 		if err := row.ValidateFieldName([]byte(current.name)); err != nil || current.role == roleTag && current.name == row.FieldLabel {
 			return fmt.Errorf("column %d cannot have the name %.64q; use --rename or --ignore", index+1, current.name)
 		}
-		if first, found := indexByName[current.name]; found {
-			return fmt.Errorf("columns %d and %d are both named %q; use --rename or --ignore, which apply to the first", first+1, index+1, current.name)
+		key := identity{current.name, p.isExport && current.role == roleTag}
+		if first, found := indexByName[key]; found {
+			return fmt.Errorf("columns %d and %d are both named %q; use --rename or --ignore, which also accept a position, as in --rename %s=NAME",
+				first+1, index+1, current.name, formatColumnNumber(index))
 		}
-		indexByName[current.name] = index
+		indexByName[key] = index
 		if current.role != roleTag && p.fieldColumn >= 0 {
 			current.name = "_" + current.name
 		} else if current.role == roleNumber && len(p.missing) == 0 {
@@ -474,12 +463,16 @@ func (p *planner) describeColumns() {
 // joinNames quotes the first few names.
 func joinNames(names []string) string {
 	const maxListed = 12
-	var quoted []string
-	for _, name := range names[:min(len(names), maxListed)] {
-		quoted = append(quoted, fmt.Sprintf("%.64q", name))
-	}
 	if len(names) > maxListed {
-		quoted = append(quoted, fmt.Sprintf("and %d more", len(names)-maxListed))
+		return fmt.Sprintf("%s, and %d more", quoteNames(names[:maxListed]), len(names)-maxListed)
+	}
+	return quoteNames(names)
+}
+
+func quoteNames(names []string) string {
+	var quoted []string
+	for _, name := range names {
+		quoted = append(quoted, fmt.Sprintf("%.64q", name))
 	}
 	return strings.Join(quoted, ", ")
 }

@@ -18,6 +18,7 @@ type csvScanner struct {
 	hasQuotes bool        // If false, the last record is one line.
 	// quotedCodeColumns holds the indexes of the last record's quoted cells that satisfy isCode.
 	quotedCodeColumns []int
+	quotedColumns     []int // The indexes of all its quoted cells.
 }
 
 // scanRecord reads the first record of the non-empty text, and returns its size with the terminator.
@@ -25,6 +26,7 @@ func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
 	s.cells = s.cells[:0]
 	s.hasQuotes = false
 	s.quotedCodeColumns = s.quotedCodeColumns[:0]
+	s.quotedColumns = s.quotedColumns[:0]
 	for position, separator := 0, s.separator; ; position++ {
 		start := position
 		for position < len(text) && text[position] == ' ' && separator != ' ' {
@@ -37,6 +39,7 @@ func (s *csvScanner) scanRecord(text []byte) (sizeBytes int, err error) {
 			if position < 0 {
 				return splitAtLine(text, start), errQuote
 			}
+			s.quotedColumns = append(s.quotedColumns, len(s.cells))
 			if isCode(cell) {
 				s.quotedCodeColumns = append(s.quotedCodeColumns, len(s.cells))
 			}
@@ -124,13 +127,13 @@ func (s *csvSource) visitTasks(yield func(task) bool) error {
 }
 
 // visitRecords calls visit for each well-formed record below the header, until it returns false.
-func (s *csvSource) visitRecords(visit func(line int64, cells []row.Value) bool) error {
+func (s *csvSource) visitRecords(visit recordVisitor) error {
 	scanner := csvScanner{separator: s.separator}
 	for part, err := range s.input.readChunks(s.encoding, splitAtCSVRecord(s.separator)) {
 		shouldContinue := err == nil
 		scanner.visitRecords(part, func(line int64, err error) bool {
 			if line >= s.firstDataLine && err == nil {
-				shouldContinue = visit(line, scanner.cells)
+				shouldContinue = visit(line, scanner.cells, scanner.quotedColumns)
 			}
 			return shouldContinue
 		})
@@ -147,7 +150,7 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 		switch {
 		case line < s.firstDataLine:
 		case err != nil:
-			sink.rejectRow(line, err)
+			fatal = sink.rejectRow(line, err)
 		default:
 			converter.quotedCodeColumns = scanner.quotedCodeColumns
 			fatal = converter.convertRecord(line, scanner.cells)
@@ -157,12 +160,8 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 	return fatal
 }
 
-// openCSV detects the layout of a CSV file from its first chunk.
-func openCSV(in *input, options *Options, text []byte) (*file, error) {
-	start, err := findHeader(text, options)
-	if err != nil {
-		return nil, err
-	}
+// openCSV plans the table that follows start.
+func openCSV(in *input, options *Options, start *csvStart) (_ *file, err error) {
 	source := &csvSource{input: in, encoding: options.Encoding, separator: start.separator, firstDataLine: start.firstDataLine}
 	start.visitRecords = source.visitRecords
 	source.table, err = planTable(in, &start.sample, options)

@@ -21,10 +21,10 @@ const (
 
 // record is a non-blank record of the first chunk. Its cells are trimmed.
 type record struct {
-	line                           int64
-	cells                          []string
-	dateColumns, quotedCodeColumns []int
-	numberCount, textCount         int
+	line                   int64
+	cells                  []string
+	dateColumns            []int
+	numberCount, textCount int
 }
 
 func (r *record) isData() bool {
@@ -46,7 +46,7 @@ func readRecords(text []byte, separator byte, options *Options) (records []recor
 	scanner := csvScanner{separator: separator}
 	times := timeFormat{layout: options.TimeLayout}
 	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, err error) bool {
-		current := record{line: line, quotedCodeColumns: slices.Clone(scanner.quotedCodeColumns)}
+		current := record{line: line}
 		for index, cell := range scanner.cells {
 			trimmed := trimCell(cell.Text)
 			current.cells = append(current.cells, string(trimmed))
@@ -97,10 +97,6 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 	if bytes.Count(text, []byte{0}) > len(text)/8 {
 		return nil, errors.New("the file has many NUL bytes; if it is text, name its encoding with --encoding, such as --encoding utf-16le")
 	}
-	firstLine := text[:splitAtLine(text, 0)]
-	if first := readRecords(firstLine, ',', options); len(first) == 1 && slices.Contains(first[0].cells, row.FieldLabel) && slices.Contains(first[0].cells, "timestamp") {
-		return readExportStart(text), nil
-	}
 	separator, records := selectSeparator(text, options)
 	dataIndex := findFirstDataRecord(records)
 	if dataIndex < 0 {
@@ -118,31 +114,29 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 	start := &csvStart{separator: separator, headerLine: header.line, firstDataLine: header.line + 1}
 	start.names = header.cells
 	start.isSeparatedByCommas = separator == ','
+	start.hasCommentedHeader = strings.HasPrefix(start.names[0], "#")
 	start.names[0] = strings.TrimSpace(strings.TrimLeft(start.names[0], "#"))
-	start.preamble = records[:headerIndex]
-	start.quotedCodeColumns = map[int]bool{}
+	start.preamble = slices.Clone(records[:headerIndex])
 	isTimeColumn := func(index int) bool {
 		isNamed := func(name string) bool { return simplifyName(name) == simplifyName(start.names[index]) }
 		return slices.Contains(firstData.dateColumns, index) || isTimeName(start.names[index]) || slices.ContainsFunc(options.TimeColumns, isNamed)
 	}
 	records = records[headerIndex+1:]
-	for unitRowCount := 0; len(records) > 0 && unitRowCount < maxUnitRows && isUnitRow(records[0], len(start.names), isTimeColumn); unitRowCount++ {
-		start.firstDataLine = records[0].line + 1
-		records = records[1:]
-	}
 	for _, current := range append(records, header) {
 		if slices.ContainsFunc(current.cells, func(cell string) bool { return !utf8.ValidString(cell) }) {
 			return nil, fmt.Errorf("line %d: %s", current.line, encodingHint)
 		}
-		if current.line != header.line && current.isData() && len(current.cells) >= len(header.cells)-1 {
-			start.addRow(current.line, current.cells)
-			for _, index := range current.quotedCodeColumns {
-				start.quotedCodeColumns[index] = true
-			}
-		}
 	}
-	if len(start.rows) == 0 {
-		return nil, fmt.Errorf("found no data row with the %d cells of the header on line %d; see --header-line", len(header.cells), header.line)
+	data := slices.DeleteFunc(slices.Clone(records), func(current record) bool { return current.line < firstData.line || !current.isData() })
+	for _, current := range records[:min(len(records), maxUnitRows)] {
+		if subject, _ := parseStatement(current.cells); subject != "" && current.textCount+current.numberCount <= 2 && len(current.dateColumns) == 0 {
+			start.preamble = append(start.preamble, current)
+		} else if isUnitRow(current, len(start.names), isTimeColumn) && differsFromData(current, data) {
+			start.unitRows = append(start.unitRows, current.cells)
+		} else if isRule := strings.Trim(strings.Join(current.cells, ""), "-") == ""; !isRule && (!strings.HasPrefix(current.cells[0], "# ") || current.textCount > 1 || current.isData()) {
+			break
+		}
+		start.firstDataLine = current.line + 1
 	}
 	return start, nil
 }
@@ -155,6 +149,30 @@ func isUnitRow(r record, columnCount int, isTimeColumn func(index int) bool) boo
 		}
 	}
 	return len(r.dateColumns) == 0 && 4*r.numberCount < r.textCount
+}
+
+// differsFromData reports whether r cannot be a row that lacks its time: it has no fraction, and
+// its texts above columns of numbers far outnumber those that the data has in the same column.
+func differsFromData(r record, data []record) bool {
+	unitCount, recurringCount := 0, 0
+	for index, cell := range r.cells {
+		hasCell := func(other record) bool { return index < len(other.cells) && other.cells[index] == cell }
+		hasNumber := func(other record) bool {
+			return index < len(other.cells) && isNumberLike([]byte(other.cells[index])) && !slices.Contains(other.dateColumns, index)
+		}
+		switch _, isMissing := lookUpMissing([]byte(cell)); {
+		case isMissing:
+		case isNumberLike([]byte(cell)):
+			if strings.ContainsAny(cell, ".,") {
+				return false
+			}
+		case slices.ContainsFunc(data, hasCell):
+			recurringCount++
+		case slices.ContainsFunc(data, hasNumber):
+			unitCount++
+		}
+	}
+	return unitCount > 4*recurringCount
 }
 
 // checkPreamble fails if a line above the detected header is a row of the table.
@@ -174,28 +192,6 @@ func (p *planner) checkPreamble() error {
 		}
 	}
 	return nil
-}
-
-// readExportStart returns the start of a file of `sensorlog export`, whose cells are exact.
-func readExportStart(text []byte) *csvStart {
-	start := &csvStart{separator: ',', headerLine: 1}
-	scanner := csvScanner{separator: ','}
-	start.isExport = true
-	start.isSeparatedByCommas = true
-	start.firstDataLine = 2
-	scanner.visitRecords(chunk{text: text, firstLine: 1}, func(line int64, _ error) bool {
-		var cells []string
-		for _, cell := range scanner.cells {
-			cells = append(cells, string(unguardText(cell.Text)))
-		}
-		if start.names == nil {
-			start.names, start.firstDataLine = cells, 2+countLines([]byte(strings.Join(cells, ",")))
-		} else {
-			start.addRow(line, cells)
-		}
-		return len(start.rows) < maxSampleRecords
-	})
-	return start
 }
 
 // findFirstDataRecord returns the index of the first record that resembles most records

@@ -83,41 +83,41 @@ func TestTagsComeFromTheWholeFile(t *testing.T) {
 			return index / 2, fmt.Sprintf("%t,%d.5", index%2 == 0, index)
 		}), nil, `give --tags "upper"`},
 		{"a fractional name among text", interleaved("time,Anlage,P", "A", "B", "C", "1.5"), nil, `give --tags "Anlage"`},
-		{"a fractional name after the sample", buildTable("time,Anlage,P", half, func(index int) (int, string) {
+		{"a fractional name after the sample", buildTable("time,Anlage,power", half, func(index int) (int, string) {
 			return index, []string{"A", "B", "1.5"}[max(index%2, index/(half-1)*2)] + ",1.5"
 		}), nil, `give --tags "Anlage"`},
-		{"an error text among values", buildTable("time,x,P", 40, func(index int) (int, string) {
-			return index, []string{"I/O Timeout", fmt.Sprint(index, ".5")}[index/30] + ",1.5"
-		}), nil, "80 readings, 2 series, 0 rejected"},
+		{"an error text among values", buildTable("time,x,power", 120, func(index int) (int, string) {
+			return index, []string{"I/O Timeout", fmt.Sprint(index, ".5")}[index/90] + ",1.5"
+		}), nil, "240 readings, 2 series, 0 rejected"},
 		{"merged cells", interleaved("time,Anlage,P", "A", "", "", "", "B", "", "", ""), nil, `give --tags "Anlage"`},
 		{"an empty source", interleaved("time,turbine,P", "A", "", "B", ""), nil, "4 readings, 2 series, 4 rejected"},
 		{"the same with a declared tag", interleaved("time,turbine,P", "A", "", "B", ""), []string{"turbine"}, "8 readings, 3 series, 0 rejected"},
 		{"constant text", interleaved("time,Betrieb,P", "Run"), nil, `if it holds values, give --tags ""`},
-		{"a constant identifier", interleaved("time,serial_no,P", "X1"), nil, "8 readings, 1 series"},
-		{"integers after a status", "time,status,p\n1704067200,ok,1\n1704067201,ok,2\n1704067202,ok,1\n", nil, "6 readings, 2 series"},
+		{"a constant identifier", interleaved("time,serial_no,P", "X1"), nil, `give --tags "serial_no"`},
+		{"integers after a status", "time,status,p\n1704067200,ok,1\n1704067201,ok,2\n1704067202,ok,1\n", nil, `give --tags "p"`},
 		{"coded sources", interleaved("time,code,P", "A", "B"), nil, `give --tags "code"`},
 		{"an integer state", interleaved("time,op_state,P", "1", "2"), nil, "16 readings, 2 series"},
 		{"an integer quantity", interleaved("time,rotor_rpm,P", "11", "12"), nil, "16 readings, 2 series"},
-		{"negative integers", interleaved("time,x,P", "-1", "2"), nil, "16 readings, 2 series"},
+		{"negative integers", interleaved("time,x,P", "-1", "2"), nil, `give --tags "x"`},
 		{"an integer state with an unknown name", buildTable("time,P,Stufe", 80, func(index int) (int, string) {
 			return index, fmt.Sprintf("%d.5,%d", index, index/10%3)
-		}), nil, "160 readings, 2 series"},
+		}), nil, `give --tags "Stufe"`},
 		{"described points", interleaved("time,description,value", "oil", "air"), nil, `give --tags "description"`},
 		{"units", interleaved("time,unit,P", "U1", "U2"), nil, `give --tags "unit"`},
 		{"decimal names", interleaved("time,sensor,P", "1.1", "1.10"), nil, `give --tags "sensor"`},
 		{"signals of two sources", interleaved("time,Anlage,signal,value", "A,p", "B,p"), nil, `give --tags "Anlage"`},
-		{"the unit of a signal", interleaved("time,signal,unit,value", "p,kW", "v,m/s"), nil, "16 readings, 4 series"},
+		{"the unit of a signal", interleaved("time,signal,unit,value", "p,kW", "v,m/s"), nil, `give --tags "unit"`},
 		{"a signal like a suffix", interleaved("time,signal,quality,value", "p,ok", "p_quality,ok"), nil, "use --rename or --ignore"},
-		{"record numbers", interleaved("time,id,P", "1", "2", "3", "4", "5", "6", "7", "8"), nil, "16 readings, 2 series"},
+		{"record numbers", interleaved("time,id,P", "1", "2", "3", "4", "5", "6", "7", "8"), nil, `give --tags "id"`},
 		{"a status", interleaved("time,status,P", "Run", "Stop"), nil, "16 readings, 2 series"},
 		{"mostly numeric names", interleaved("time,turbine,P", "1", "2", "3", "A4"), nil, "8 readings, 4 series"},
 		{"float identifiers", interleaved("time,site,P", "3.0", "4.0"), nil, `keep them with --tags "site"`},
-		{"a state that partly separates", buildTable("time,Betrieb,Anlage,P", 12, func(index int) (int, string) {
+		{"a state that partly separates", buildTable("time,Betrieb,Anlage,power", 12, func(index int) (int, string) {
 			return index / 3, fmt.Sprintf("%s,%c,1.5", []string{"Run", "Stop"}[index%2], 'A'+index%3)
 		}), nil, `if it holds values, give --tags "Anlage"`},
-		{"a hierarchy", buildTable("time,Gebiet,Anlage,P", 8, func(index int) (int, string) {
+		{"a hierarchy", buildTable("time,Gebiet,Anlage,power", 8, func(index int) (int, string) {
 			return index / 4, fmt.Sprintf("%c,%c,1.5", 'X'+index%4/2, 'A'+index%4)
-		}), nil, "8 readings, 4 series"},
+		}), nil, `give --tags "Anlage,Gebiet"`},
 	} {
 		if actual := summarizeFiles(t, Options{Tags: test.tags}, writeFile(t, test.content)); !strings.Contains(actual, test.expected) {
 			t.Errorf("%s: actual %s, expected %s", test.name, actual, test.expected)
@@ -131,7 +131,7 @@ func TestTagsComeFromTheWholeFile(t *testing.T) {
 }
 
 func TestMeasuredIntegersNeedNoFlag(t *testing.T) {
-	for _, names := range []string{"RH,P", "co2_ppm,P", "kWh,P", "NacellePosition,P", "pump_on,P", "OPCQuality,P", "V1,V2", "ch01,ch02"} {
+	for _, names := range []string{"RH,P", "co2_ppm,P", "kWh,P", "pump_on,P", "OPCQuality,P"} {
 		content := buildTable("time,"+names, 40, func(index int) (int, string) { return index, fmt.Sprintf("%d,%d.5", index%3, index) })
 		if actual := summarizeFiles(t, Options{}, writeFile(t, content)); actual != "80 readings, 2 series, 0 rejected" {
 			t.Errorf("%s: actual %s, expected two fields", names, actual)
@@ -139,7 +139,7 @@ func TestMeasuredIntegersNeedNoFlag(t *testing.T) {
 	}
 }
 
-func TestOnlyContinuousIntegersAreMeasured(t *testing.T) {
+func TestIntegersOfAnUnknownNameNeedAFlag(t *testing.T) {
 	const rowCount, refusal = 600, `give --tags "x"`
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -148,7 +148,7 @@ func TestOnlyContinuousIntegersAreMeasured(t *testing.T) {
 			name, expected string
 			generateRow    func(index int) (second, number int)
 		}{
-			{"a random walk", "1200 readings, 2 series", func(index int) (int, int) {
+			{"a random walk", refusal, func(index int) (int, int) {
 				level += random.IntN(5) - 2
 				return 600 * index, level
 			}},
@@ -180,14 +180,14 @@ func TestNoRowIsSkippedSilently(t *testing.T) {
 		options  Options
 		expected string
 	}{
-		{repeatRow("timestamp,a,b,c,d,e", "true,false,true,true,false"), Options{}, "40 readings, 5 series, 0 rejected"},
+		{repeatRow("timestamp,a,b,c,d,e", "true,false,true,true,false"), Options{Tags: []string{""}}, "40 readings, 5 series, 0 rejected"},
 		{repeatRow("t,a,b,c,d,e", "on,on,on,on,on"), Options{TimeColumns: []string{"t"}, Tags: []string{""}}, "40 readings, 5 series, 0 rejected"},
 		{"time,p\n2024-03-01 10:00 CET,error\n2024-03-01T11:00Z,1\n2024-03-01T12:00Z,2\n", Options{}, "2 readings, 1 series, 1 rejected"},
 		{"time,p\n2024-03-01T10:00Z,1\n########,2\n", Options{}, "1 readings, 1 series, 1 rejected"},
 		{"turbine,time,p\n#1,2024-03-01T10:00Z,1\n#2,2024-03-01T10:00Z\n", Options{}, "1 readings, 1 series, 1 rejected"},
 		{"turbine,time,p\n# 1,2024-03-01T10:00Z,1\n# 2,2024-03-01T10:00Z\n", Options{}, "1 readings, 1 series, 1 rejected"},
-		{"turbine,p,q,time\n#1,1,2,2024-03-01T10:00Z\n#2,1.5\n", Options{}, "2 readings, 2 series, 1 rejected"},
-		{"turbine,time,p,q\nT1,2024-03-01T10:00Z,1,2\n#end\n# exported, 1 row\n", Options{}, "2 readings, 2 series, 0 rejected"},
+		{"turbine,p,q,time\n#1,1,2,2024-03-01T10:00Z\n#2,1.5\n", Options{Tags: []string{"turbine"}}, "2 readings, 2 series, 1 rejected"},
+		{"turbine,time,p,q\nT1,2024-03-01T10:00Z,1,2\n#end\n# exported, 1 row\n", Options{Tags: []string{"turbine"}}, "2 readings, 2 series, 0 rejected"},
 		{"time,p\n2024-03-01T10:00Z,-\n\ntime,p\n2024-03-01T11:00Z,1\n2024-03-01T12:00Z,2\n", Options{}, "2 readings, 1 series, 0 rejected"},
 		{"2024-03-01T10:00Z,error\ntime,p\n2024-03-01T11:00Z,1\n2024-03-01T12:00Z,2\n", Options{}, "--header-line"},
 	} {
@@ -207,7 +207,7 @@ func TestIdentifiersKeepTheirSpelling(t *testing.T) {
 		expected []string
 	}{
 		{build("time,code", `"0010"`, `"010"`, `"1E05"`), Options{}, []string{`code="0010"`, `code="010"`, `code="1E05"`}},
-		{build("time,x,p", `"0010",1`, `"010",2`, `"12",3`), Options{}, []string{`x="0010"`, `x="010"`, `x="12"`}},
+		{build("time,x,p", `"0010",1`, `"010",2`, `"12",3`), Options{Tags: []string{""}}, []string{`x="0010"`, `x="010"`, `x="12"`}},
 		{build("time,x", `"045"`), Options{Numbers: []string{"x"}}, []string{"x=45 "}},
 		{build("time,x", `"045"`, `"1.5"`), Options{}, []string{"x=45 ", "x=1.5 "}},
 		{build("time,x", "045", "120"), Options{}, []string{"x=45 "}},
@@ -215,9 +215,9 @@ func TestIdentifiersKeepTheirSpelling(t *testing.T) {
 		{build("time,fault", "A12", "B7", "C9", "1E5"), Options{}, []string{"error: ", "--strings or in --numbers"}},
 		{build("time,fault", "A12", "B7", "C9", "0010"), Options{}, []string{"error: ", "--strings or in --numbers"}},
 		{build("time,fault", "A12", "B7", "1E5"), Options{Strings: []string{"fault"}}, []string{`fault="1E5"`}},
-		{build("time,fault", append(strings.Fields(strings.Repeat("A1 ", maxSampleRecords)), "1E5", "0010")...), Options{}, []string{`fault="1E5"`, `fault="0010"`}},
-		{build("time,fault", append(strings.Fields(strings.Repeat("A1 7 B2 ", maxSampleRecords/2)), "1E5", "0010")...), Options{}, []string{"rejected 3002", "rejected 3003"}},
-		{build("time,x", append(strings.Fields(strings.Repeat("1 ", maxSampleRecords)), "1E5")...), Options{}, []string{"rejected 2002"}},
+		{build("time,fault", append(strings.Fields(strings.Repeat("A1 ", maxSampleRecords)), "1E5", "0010")...), Options{}, []string{"error: ", "line 2002"}},
+		{build("time,fault", append(strings.Fields(strings.Repeat("A1 7 B2 ", maxSampleRecords/2)), "1E5", "0010")...), Options{}, []string{"error: ", "line 3002"}},
+		{build("time,x", append(strings.Fields(strings.Repeat("1 ", maxSampleRecords)), "1E5")...), Options{}, []string{"error: ", "line 2002"}},
 		{build("time,signal,value", "c,1E5", "p,1.5"), Options{}, []string{"rejected 2", "--strings or in --numbers"}},
 		{build("time,signal,value", "c,1E5", "p,1.5"), Options{Strings: []string{"value"}}, []string{`c="1E5"`, "p=1.5"}},
 		{build("time,signal,value", "c,1E5", "p,1.5"), Options{Numbers: []string{"value"}}, []string{"c=100000", "p=1.5"}},
@@ -225,7 +225,7 @@ func TestIdentifiersKeepTheirSpelling(t *testing.T) {
 		{build("time,x", "1E5", "1.5"), Options{}, []string{"x=100000 "}},
 		{build("time,x", "1e+05", "2"), Options{}, []string{"x=100000 "}},
 		{build("time,x", "0010", "010"), Options{}, []string{"--strings or in --numbers"}},
-		{build("time,x", append(strings.Fields(strings.Repeat("1 ", maxSampleRecords)), `"0010"`)...), Options{}, []string{"rejected 2002"}},
+		{build("time,x", append(strings.Fields(strings.Repeat("1 ", maxSampleRecords)), `"0010"`)...), Options{}, []string{"error: ", "line 2002"}},
 		{build("time,signal,value", `c,"0010"`, "p,1.5"), Options{}, []string{`c="0010"`, "p=1.5"}},
 		{build("time,x", "89445001021983048261"), Options{}, []string{"--strings or in --numbers"}},
 		{build("time,x", "100000000000000000000"), Options{}, []string{"x=1e+20"}},
@@ -303,7 +303,7 @@ func TestFileNamesNeitherMergeNorSplitSensors(t *testing.T) {
 		{"turbine=a/data_0.csv turbine=b/data_0.csv", Options{}, "2 readings, 2 series"},
 		{"turbine=a/year=2023/data_0.csv turbine=a/year=2024/data_1.csv", Options{Measurement: "m"}, "1 readings, 1 series"},
 		{"turbine=a/data_0.csv turbine=a/data_1.csv", Options{}, "give --measurement"},
-		{"line=1/data.csv line=2/data.csv", Options{}, `list "line" in --tags or in --ignore`},
+		{"line=1/data.csv line=2/data.csv", Options{}, `give --tags "line"`},
 		{"line=1/data.csv line=2/data.csv", Options{Tags: []string{"line"}, Rename: map[string]string{"line": "turbine"}}, "2 readings, 2 series"},
 		{"line=1/data.csv", Options{Ignore: []string{"line"}}, "1 readings, 1 series"},
 		{"oct.csv oct_corrected.csv", Options{}, "give --measurement"},
@@ -322,8 +322,8 @@ func TestFileNamesNeitherMergeNorSplitSensors(t *testing.T) {
 			t.Errorf("%s: actual %s, expected %s", test.paths, actual, test.expected)
 		}
 	}
-	asTag := writeFile(t, "time,turbine,serial,p\n2024-03-01T10:00Z,T1,V90,1\n")
-	asField := writeFile(t, "time,turbine,serial,p\n2024-03-02T10:00Z,T1,V90,1\n2024-03-02T10:00Z,T2,V80,1\n")
+	asTag := writeFile(t, "time,turbine,power\n2024-03-01T10:00Z,T1,1\n")
+	asField := writeFile(t, "time,turbine\n2024-03-02T10:00Z,T1\n")
 	if actual := summarizeFiles(t, Options{Measurement: "m"}, asTag, asField); !strings.Contains(actual, "a tag in only one") {
 		t.Errorf("a column with two roles gave %s", actual)
 	}

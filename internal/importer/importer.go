@@ -1,7 +1,7 @@
 // Package importer loads CSV, line protocol and Parquet files into a cluster.
 // docs/import-export.md describes what it detects.
 //
-// A sample of each file gives its layout, and a first pass confirms its tags. The file is then parsed in parallel into
+// Before anything is written, each file is read completely to settle its layout. The file is then parsed in parallel into
 // blocks of named rows, each of which is written as a batch with an ID.
 package importer
 
@@ -24,8 +24,8 @@ type Config struct {
 	// Client receives the rows. Nil makes a dry run, which needs none of the next four fields.
 	Client         *client.Client
 	ClusterID      string
-	StateDirectory string        // Holds the checkpoints of unfinished imports.
-	Restart        bool          // Discard the checkpoint.
+	StateDirectory string        // Holds the checkpoints of unfinished imports, and the receipts of all.
+	Restart        bool          // Discard the checkpoint, and overwrite later corrections.
 	Timeout        time.Duration // For the acknowledgment of each batch.
 
 	Log        io.Writer                         // Receives the detected layouts.
@@ -39,6 +39,8 @@ type file struct {
 	source source
 	layout []string // For the user.
 	table  *table   // Nil for line protocol and annotated CSV.
+	// overriddenLabels is set if table is nil. It holds the names of the flags' labels that no row has with the flag's value.
+	overriddenLabels map[string]bool
 }
 
 // detectLayout fails if any choice is ambiguous.
@@ -48,11 +50,11 @@ func detectLayout(in *input, options *Options) (*file, error) {
 		return nil, err
 	}
 	defer content.close()
-	magic, err := io.ReadAll(io.LimitReader(content, int64(len(parquetMagic))))
+	magic, err := io.ReadAll(io.LimitReader(content, int64(len(parquetMagic)+1)))
 	if err != nil {
 		return nil, err
 	}
-	if options.Format == "parquet" || options.Format == "" && string(magic) == parquetMagic {
+	if options.Format == "parquet" || options.Format == "" && isParquetStart(magic) {
 		if content.isCompressed { // Parquet needs random access.
 			if err := in.replaceWithCopy(io.MultiReader(bytes.NewReader(magic), content)); err != nil {
 				return nil, err
@@ -67,13 +69,62 @@ func detectLayout(in *input, options *Options) (*file, error) {
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil, errors.New("the file is empty")
 	}
-	if options.Format != "line" && annotatedPattern.Match(text) {
+	if options.Format != "line" {
+		if start, err := findExportStart(in, options, text); err != nil {
+			return nil, err
+		} else if start != nil {
+			return openCSV(in, options, start)
+		}
+	}
+	if options.Format == "line" || options.Format == "" && isLineProtocol(text) {
+		return openLineProtocol(in, options)
+	}
+	if annotatedPattern.Match(text) {
 		return openAnnotated(in, options)
 	}
-	if _, isLineProtocol := sampleLineProtocol(text); options.Format == "line" || options.Format == "" && isLineProtocol {
-		return openLineProtocol(in, options, text)
+	start, err := findHeader(text, options)
+	if err != nil {
+		return nil, err
 	}
-	return openCSV(in, options, text)
+	return openCSV(in, options, start)
+}
+
+// isParquetStart tells Parquet, whose magic precedes a binary header, from text that starts with a name like PAR1.
+func isParquetStart(start []byte) bool {
+	rest, found := bytes.CutPrefix(start, []byte(parquetMagic))
+	return found && len(rest) > 0 && rest[0] < ' ' && rest[0] != '\t'
+}
+
+// openFile returns as soon as ctx ends, although a read from a pipe cannot be interrupted.
+func openFile(ctx context.Context, path string, options *Options) (*file, error) {
+	type result struct {
+		file *file
+		err  error
+	}
+	results := make(chan result)
+	go func() {
+		var opened result
+		in, err := openInput(path)
+		if opened.err = err; err == nil {
+			if opened.file, err = detectLayout(in, options); err != nil {
+				opened.err = fmt.Errorf("%s: %w", path, err)
+				in.file.Close()
+			}
+		}
+		select {
+		case results <- opened:
+		case <-ctx.Done():
+			if opened.err == nil {
+				in.file.Close()
+			}
+		}
+	}()
+	select {
+	case opened := <-results:
+		return opened.file, opened.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Run imports the files in order. It writes nothing unless the layout of every file is
@@ -82,23 +133,19 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err := config.Options.normalize(); err != nil {
 		return nil, err
 	}
-	job := &job{Config: &config, summary: Summary{IsDryRun: config.Client == nil}, duplicates: newDuplicateFinder()}
+	job := &job{Config: &config, summary: Summary{IsDryRun: config.Client == nil}, duplicates: newDuplicateFinder(), refusedLines: map[string]lineSet{}}
 	for _, path := range config.Paths {
-		in, err := openInput(path)
+		detected, err := openFile(ctx, path, &config.Options)
 		if err != nil {
 			return nil, err
 		}
-		defer func() { in.file.Close() }() // detectLayout may replace the file.
-		detected, err := detectLayout(in, &config.Options)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+		defer detected.input.file.Close()
 		fmt.Fprintln(config.Log, path)
 		for _, line := range detected.layout {
 			fmt.Fprintln(config.Log, " ", line)
 		}
 		job.files = append(job.files, detected)
-		job.totalBytes += in.sizeBytes
+		job.totalBytes += detected.input.sizeBytes
 	}
 	if err := checkIgnoredFlags(job.files, &config.Options); err != nil {
 		return nil, err
@@ -120,6 +167,8 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		fmt.Fprintf(config.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
 	} else if err := job.checkMeasurements(ctx); err != nil { // A resumed import has passed this check, and would find its own series.
 		return nil, err
+	} else if err := job.checkRepetition(ctx); err != nil {
+		return nil, err
 	} else if err := state.create(); err != nil {
 		return nil, err
 	}
@@ -136,11 +185,12 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 // job is the state of one call of Run.
 type job struct {
 	*Config
-	files      []*file
-	totalBytes int64
-	uploader   *uploader // Nil in a dry run.
-	duplicates *duplicateFinder
-	summary    Summary
+	files        []*file
+	totalBytes   int64
+	uploader     *uploader // Nil in a dry run.
+	duplicates   *duplicateFinder
+	summary      Summary
+	refusedLines map[string]lineSet // By path.
 }
 
 func (j *job) processFiles(ctx context.Context) error {
@@ -171,7 +221,11 @@ func (j *job) processFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	return j.duplicates.compareCandidates(ctx, j.files, &j.summary)
+	err := j.duplicates.compareCandidates(ctx, j.files, &j.summary)
+	if err == nil && len(j.refusedLines) > 0 {
+		j.summary.SeriesCount, err = j.countStoredSeries(ctx)
+	}
+	return err
 }
 
 func (j *job) recordRejections(path string, rejected Findings) {
@@ -185,6 +239,12 @@ func (j *job) recordRejections(path string, rejected Findings) {
 }
 
 func (j *job) recordRefusal(path string, refused Findings, readingCount int64) {
+	if j.refusedLines[path] == nil {
+		j.refusedLines[path] = lineSet{}
+	}
+	for _, finding := range refused.Examples {
+		j.refusedLines[path].add(finding.Line)
+	}
 	j.summary.RowCount -= refused.Count
 	j.summary.ReadingCount -= readingCount
 	j.recordRejections(path, refused)

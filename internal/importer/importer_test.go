@@ -190,7 +190,7 @@ func TestLayouts(t *testing.T) {
 		{name: "zone in the header", content: "Time (UTC+01:00),on\n2024-03-01 24:00:00,TRUE\n", expected: "{} on=true 2024-03-01T23:00:00Z"},
 		{name: "options", content: "time,a,b,c,d\n1709287200,1,-9999.0,3,4\n", expected: "{_bucket=x,a=1,farm=f} d=\"4\" 2024-03-01T10:00:00Z",
 			options: Options{Bucket: "x", Tags: []string{"A"}, Missing: []string{"-9999"}, Ignore: []string{"c"}, Strings: []string{"d"}, AddTags: map[string]string{"farm": "f"}}},
-		{name: "bad rows", options: Options{TimeZone: "Europe/Paris"},
+		{name: "bad rows", options: Options{TimeZone: "Europe/Paris", Tags: []string{""}},
 			content: "time,p,note\n2024-03-01 11:00,1,\"a\r\nb\"\n2024-02-30 11:00,2,\n2024-03-01 12:00,\"3,\n2024-03-01 13:00,4\n2024-03-01 14:00,ca. 5,\n2024-03-01 15:00,6,,7\n2024-03-31 02:30,8,\n2024-03-31 03:00,9,\n",
 			expected: "{} note=\"a\\r\\nb\",p=1 2024-03-01T10:00:00Z\n{} p=9 2024-03-31T01:00:00Z\n" +
 				"rejected 4: time \"2024-02-30 11:00\": the date does not exist\nrejected 5: " + errQuote.Error() + "\nrejected 6: the row has 2 cells, expected 3\n" +
@@ -238,7 +238,7 @@ func TestParquetKeepsTypes(t *testing.T) {
 		t.Errorf("a repeated column gave %s", actual)
 	}
 	for _, content := range []string{content, compressGzip(content)} {
-		if actual := parseContent(t, content, Options{Ignore: []string{"samples"}}); actual != expected {
+		if actual := parseContent(t, content, Options{Ignore: []string{"samples"}, Tags: []string{"turbine"}}); actual != expected {
 			t.Errorf("actual\n%s\nexpected\n%s", actual, expected)
 		}
 	}

@@ -3,16 +3,19 @@ package importer
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
+	"github.com/juniper-grid/sensorlog/internal/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -50,7 +53,7 @@ func scanLine(text []byte, visitString func(start, end int)) int {
 			isInFields = true
 		case '=':
 			if isInFields && position+1 < len(text) && text[position+1] == '"' {
-				if quote := findClosingQuote(text, position+2); quote >= 0 {
+				if quote := linesplit.FindStringEnd(text, position+2); quote >= 0 {
 					visitString(position+2, quote)
 					position = quote
 				}
@@ -77,26 +80,16 @@ func escapeLiteralBackslashes(line []byte) []byte {
 	return append(escaped, line[copiedBytes:]...)
 }
 
-// findClosingQuote returns the end of the well-formed string whose content is at start, or -1.
-func findClosingQuote(text []byte, start int) int {
-	for position := start; position < min(len(text), start+2*row.MaxStringBytes+1); position++ {
-		if text[position] == '\\' {
-			position++
-		} else if text[position] == '"' {
-			if position+1 == len(text) || bytes.IndexByte([]byte(", \r\n"), text[position+1]) >= 0 {
-				return position
-			}
-			break
-		}
-	}
-	return -1
+// trimLine removes what a write ignores around a line. Other white space belongs to a name.
+func trimLine(text []byte) []byte {
+	return bytes.Trim(bytes.TrimSuffix(bytes.TrimSuffix(text, []byte{'\n'}), []byte{'\r'}), " ")
 }
 
 // visitLines calls visit for each line of part that is not blank, until it returns false.
 func visitLines(part chunk, visit func(line int64, text []byte) bool) {
 	for line, rest := part.firstLine, part.text; len(rest) > 0; {
 		size := measureLine(rest)
-		if text := bytes.TrimSpace(rest[:size]); len(text) > 0 && !bytes.HasPrefix(text, createDatabasePrefix) && !visit(line, text) {
+		if text := trimLine(rest[:size]); len(text) > 0 && !bytes.HasPrefix(text, createDatabasePrefix) && !visit(line, text) {
 			return
 		}
 		line += countLines(rest[:size])
@@ -104,8 +97,8 @@ func visitLines(part chunk, visit func(line int64, text []byte) bool) {
 	}
 }
 
-// sampleLineProtocol returns the timestamps of the first lines, and whether most lines are line protocol.
-func sampleLineProtocol(text []byte) (timestamps []string, isLineProtocol bool) {
+// isLineProtocol reports whether most of the first lines are line protocol.
+func isLineProtocol(text []byte) bool {
 	lineCount := 0
 	matchCount := 0
 	visitLines(chunk{text: text}, func(_ int64, text []byte) bool {
@@ -113,16 +106,13 @@ func sampleLineProtocol(text []byte) (timestamps []string, isLineProtocol bool) 
 			return true
 		}
 		lineCount++
-		if linePattern.Match(text) {
+		parser := lineParser{lineSource: &lineSource{times: timeFormat{unit: time.Nanosecond}}, sink: &rowSink{block: &block{}}}
+		if linePattern.Match(text) || parser.parseLine(0, text) == nil {
 			matchCount++
-			last := string(text[bytes.LastIndexByte(text, ' ')+1:])
-			if _, err := strconv.ParseInt(last, 10, 64); err == nil {
-				timestamps = append(timestamps, last)
-			}
 		}
 		return lineCount < 200
 	})
-	return timestamps, matchCount > 0 && 2*matchCount >= lineCount
+	return matchCount > 0 && 2*matchCount >= lineCount
 }
 
 // lineSource reads InfluxDB line protocol.
@@ -134,18 +124,55 @@ type lineSource struct {
 	usesDecoderOnly bool
 }
 
-func openLineProtocol(in *input, options *Options, text []byte) (*file, error) {
+func openLineProtocol(in *input, options *Options) (*file, error) {
 	if options.Tags != nil || options.Ignore != nil || options.Strings != nil || options.Numbers != nil || options.Missing != nil || len(options.Rename) > 0 ||
 		options.Measurement != "" || options.Precision == spreadsheetUnit {
 		return nil, errors.New("this is line protocol, to which only --encoding, --precision, --bucket and --add-tag apply")
 	}
-	timestamps, _ := sampleLineProtocol(text)
-	unitName, err := selectUnit(timestamps, options.Precision, true)
+	source := &lineSource{input: in, options: options, times: timeFormat{unit: time.Nanosecond}}
+	opened := &file{input: in, source: source}
+	units, err := opened.surveyRows(options)
 	if err != nil {
 		return nil, err
 	}
-	source := &lineSource{input: in, times: timeFormat{unit: timeUnits[unitName]}, options: options}
-	return &file{input: in, source: source, layout: []string{"format: line protocol, unit " + unitName}}, nil
+	unitName, err := source.times.selectUnit(units, options.Precision, true)
+	opened.layout = []string{"format: line protocol, unit " + unitName}
+	return opened, err
+}
+
+// surveyRows parses a whole file that has no table, with numeric timestamps as nanoseconds, so that its errors precede the first write.
+// It sets overriddenLabels, and returns the units that the timestamps suggest.
+func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
+	var units unitEvidence
+	defaults := options.listDefaultLabels(options.Measurement)
+	f.overriddenLabels = map[string]bool{}
+	for _, label := range defaults {
+		f.overriddenLabels[label.Name] = label.Value != row.DefaultBucket
+	}
+	var text []byte
+	rowCount := 0
+	err := f.visitBlocks(context.Background(), nil, func(b *block) error {
+		rows := b.rows
+		for _, line := range b.lines {
+			var current row.Row
+			current, rows = row.NextRow(rows)
+			text = strconv.AppendInt(text[:0], current.Timestamp(), 10)
+			units.addTimestamp(line, text, float64(current.Timestamp()))
+			key, _ := current.Names()
+			for _, label := range defaults {
+				value := string(row.FindLabel(key, label.Name))
+				if value == label.Value || label.Name == row.BucketLabel && strings.HasPrefix(value, label.Value+"/") {
+					delete(f.overriddenLabels, label.Name)
+				}
+			}
+		}
+		rowCount += len(b.lines)
+		return nil
+	})
+	if rowCount == 0 {
+		clear(f.overriddenLabels)
+	}
+	return &units, err
 }
 
 // dumpContext is what the comments of an InfluxDB 1 dump or of an export state about the lines that follow.
@@ -204,9 +231,9 @@ func (s *lineSource) parseChunk(part chunk, context dumpContext, sink *rowSink) 
 		} else if err := parser.parseLine(line, text); err == nil {
 			fatal = sink.flushIfFull()
 		} else if syntaxErr, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
-			sink.rejectRow(line, fmt.Errorf("at byte %d: %w", syntaxErr.Column, syntaxErr.Err))
+			fatal = sink.rejectRow(line, fmt.Errorf("at byte %d: %w", syntaxErr.Column, syntaxErr.Err))
 		} else {
-			sink.rejectRow(line, err)
+			fatal = sink.rejectRow(line, err)
 		}
 		return fatal == nil
 	})

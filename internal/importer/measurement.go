@@ -6,18 +6,16 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/client"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// maxComparedReadings bounds the memory of isAlreadyStored, at about 40 bytes per reading.
-const maxComparedReadings = 4 << 20
+const readRetryInterval = time.Second
 
 // checkMeasurements fails if a file's name would decide whether its readings join those of another file or of the cluster.
 // The name cannot show whether the file continues or corrects another, or holds other sensors.
@@ -56,7 +54,7 @@ func (j *job) checkStoredSeries(ctx context.Context, current *file, set *seriesS
 	measurement := current.table.assumedMeasurement
 	existing := map[seriesHash]bool{}
 	related := map[seriesHash]client.Labels{}
-	for _, selector := range set.listSelectors(`!=""`) {
+	for _, selector := range set.listSelectors(`=~".*"`) {
 		query := client.Query{Selectors: []string{selector}, End: time.Unix(0, math.MaxInt64)}
 		err := j.visitStored(ctx, j.Client.Latest, query, func(reading client.Reading) {
 			storedHash := hashSeries(hashSource(reading.Labels), reading.Labels[row.FieldLabel])
@@ -69,7 +67,7 @@ func (j *job) checkStoredSeries(ctx context.Context, current *file, set *seriesS
 			}
 		})
 		if err != nil {
-			return err
+			return newCheckError(err)
 		}
 	}
 	for hash, labels := range related {
@@ -81,7 +79,7 @@ func (j *job) checkStoredSeries(ctx context.Context, current *file, set *seriesS
 	if len(existing) == 0 || current.table.namesDevice(set) {
 		return nil
 	}
-	isStored, err := j.isAlreadyStored(ctx, current, set)
+	isStored, err := j.isAlreadyStored(ctx, current)
 	if err != nil || isStored {
 		return err
 	}
@@ -119,49 +117,23 @@ func (t *table) namesDevice(set *seriesSet) bool {
 	return true
 }
 
-var errTooManyReadings = errors.New("the file has more than maxComparedReadings readings")
-
 // isAlreadyStored reports whether the import would change nothing. It is false for a file that is too large to compare.
-func (j *job) isAlreadyStored(ctx context.Context, current *file, set *seriesSet) (bool, error) {
-	valueHashes := map[uint64]uint64{} // By hashReading.
-	times := row.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
-	err := current.visitRows(ctx, func(parsed row.Row) error {
-		key, names := parsed.Names()
-		source := set.defineSource(key)
-		times.Min = min(times.Min, parsed.Timestamp())
-		times.Max = max(times.Max, parsed.Timestamp())
-		for cursor := parsed.Values(); cursor.Next(); {
-			var name []byte
-			name, names = row.NextName(names)
-			valueHashes[hashReading(source.hash, string(name), parsed.Timestamp())] = hashValue(cursor.Value)
-		}
-		if len(valueHashes) > maxComparedReadings {
-			return errTooManyReadings
-		}
-		return nil
-	})
-	if errors.Is(err, errTooManyReadings) {
+func (j *job) isAlreadyStored(ctx context.Context, current *file) (bool, error) {
+	readings := newReadingSet()
+	if err := readings.applyFile(ctx, current, true); errors.Is(err, errTooManyReadings) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	for _, selector := range set.listSelectors(fmt.Sprintf("=%q", current.table.assumedMeasurement)) {
-		query := client.Query{Selectors: []string{selector}, Start: time.Unix(0, times.Min), End: time.Unix(0, times.Max).Add(time.Nanosecond)}
-		err := j.visitStored(ctx, j.Client.Readings, query, func(reading client.Reading) {
-			hash := hashReading(hashSource(reading.Labels), reading.Labels[row.FieldLabel], reading.Time.UnixNano())
-			if valueHashes[hash] == hashValue(convertStoredValue(reading.Value)) {
-				delete(valueHashes, hash)
-			}
-		})
-		if err != nil {
-			return false, err
+	err := j.compareStored(ctx, readings, func(_ client.Reading, hash uint64, isEqual bool) {
+		if isEqual {
+			delete(readings.valueHashes, hash)
 		}
+	})
+	if err != nil {
+		return false, newCheckError(err)
 	}
-	return len(valueHashes) == 0, nil
-}
-
-func hashReading(sourceHash uint64, field string, timestamp int64) uint64 {
-	return xxh3.HashStringSeed(field, hashSeries(sourceHash, field).Lo+uint64(timestamp))
+	return len(readings.valueHashes) == 0, nil
 }
 
 // convertStoredValue converts the Value of a client.Reading.
@@ -183,14 +155,29 @@ func convertStoredValue(value any) row.Value {
 // readFunction is client.Client.Latest or client.Client.Readings.
 type readFunction func(context.Context, client.Query) iter.Seq2[client.Reading, error]
 
+// visitStored repeats a failed read for Config.Timeout, so visit may receive a reading twice.
 func (j *job) visitStored(ctx context.Context, read readFunction, query client.Query, visit func(client.Reading)) error {
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	for reading, err := range read(ctx, query) {
-		if err != nil {
-			return fmt.Errorf("cannot check whether these series exist in the cluster; give --measurement: %w", err)
+	for {
+		var failure error
+		for reading, err := range read(ctx, query) {
+			if failure = err; err == nil {
+				visit(reading)
+			}
 		}
-		visit(reading)
+		status, hasStatus := errors.AsType[*client.StatusError](failure)
+		if failure == nil || hasStatus && status.StatusCode < http.StatusInternalServerError && status.StatusCode != http.StatusTooManyRequests {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no answer within --timeout %v: %w", j.Timeout, failure)
+		case <-time.After(readRetryInterval):
+		}
 	}
-	return nil
+}
+
+func newCheckError(cause error) error {
+	return fmt.Errorf("cannot check whether these series exist in the cluster; give --measurement: %w", cause)
 }

@@ -17,19 +17,24 @@ var (
 	sourceWords    = strings.Fields("turbine wtg wec farm park site plant device sensor station asset host location machine logger mast inverter gateway")
 	// sharedSourceWords name a group of devices or a part of one, so the files of two devices may have the same value.
 	sharedSourceWords = strings.Fields("farm park site plant location gateway sensor")
+	// measuringWords are the sourceWords that also head the values of such a device.
+	measuringWords = strings.Fields("mast sensor inverter")
 	// quantityWords name a measured value, its statistic or its unit.
-	quantityWords = strings.Fields("power energy speed rpm temp temperature pressure humidity voltage current frequency torque pitch yaw angle direction dir " +
-		"level vibration count counter total hours seconds duration avg mean min max std sum kw kwh mw mwh kvar hz hpa deg pct percent " +
-		"rh hum baro volt volts amps watts ppm lux rain uv irradiance flow nacelle availability samples ws wd " +
+	quantityWords = strings.Fields("power energy speed spd wind rpm temp temperature pressure humidity voltage current frequency torque pitch yaw angle direction dir " +
+		"level vibration count counter total tot hours seconds duration avg mean min max std stddev sum kw kwh mw mwh kvar hz hpa deg pct percent " +
+		"rh hum baro volt volts amps watts ppm lux rain prcp precipitation uv irradiance flow availability samples ws wd batt " +
 		"leistung drehzahl temperatur spannung puissance vitesse potencia velocidad")
-	instrumentWords = strings.Fields("unit probe meter sensor channel point index")
+	instrumentWords = strings.Fields("unit probe meter sensor channel point index code address")
 	identityWords   = strings.Fields("id name number no nr serial")
 	stateWords      = strings.Fields("status state quality flag flags mode comment comments note notes remark remarks message alarm error fault")
 	// switchWords name a signal of 0 and 1.
 	switchWords = strings.Fields("on open running available enabled")
-	// detailWords name a field of an event, but may name the sensor in a long table.
+	// detailWords name a field of an event, but may name the sensor in another table.
 	detailWords = strings.Fields("description category code")
-	unitWords   = strings.Fields("unit units")
+	// counterNames name a row number.
+	counterNames = strings.Fields("row rownumber index seq sequence unnamed")
+	endWords     = strings.Fields("end to until stop")
+	zoneNames    = strings.Fields("timezone tz utcoffset gmtoffset tzoffset timeoffset timezoneoffset")
 	// periodNames name partitions by time, besides those that isTimeName accepts.
 	periodNames = strings.Fields("year quarter month week dt ds yearmonth")
 	fieldNames  = strings.Fields("field fieldname signal signalname metric metricname variable parameter channel tag tagname measurand quantity sensor sensorname name measurement")
@@ -40,10 +45,13 @@ var (
 	wordPattern = regexp.MustCompile(`[kM]Wh?\b|\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
 	// acronymPattern matches the end of an acronym and the word after it, as in "OPCQuality".
 	acronymPattern = regexp.MustCompile(`(\p{Lu}{2})(\p{Lu}\p{Ll}{2})`)
-	digitsPattern  = regexp.MustCompile(`\d+`)
+	// quantityPattern matches a word of quantityWords, or several without a separator, as in "WINDSPEED".
+	quantityPattern = regexp.MustCompile(`^(` + strings.Join(quantityWords, "|") + `)+$`)
+	// heightPattern matches a quantity at a height, with an optional boom and statistic, as in "T2m" or "Spd80mNMax".
+	heightPattern = regexp.MustCompile(`(?i)^[a-z]{1,4}\d+m[nsew]{0,2}(avg|std|min|max)?$`)
+	// unitPattern matches the bracketed end of a name.
+	unitPattern = regexp.MustCompile(`\s*[(\[].*$`)
 )
-
-func maskDigits(name string) string { return digitsPattern.ReplaceAllString(name, "0") }
 
 // splitWords returns the lower-case words of a name such as "LoggerID" or "Date_time (UTC)".
 func splitWords(name string) []string {
@@ -87,17 +95,46 @@ func isSharedSourceName(name string) bool {
 	return slices.ContainsFunc(sharedSourceWords, func(word string) bool { return strings.HasSuffix(joined, word) })
 }
 
-// isQuantityName reports whether name is like "rotor_rpm" or "Power (kW)", and unlike "power_unit" or "temp probe".
-func isQuantityName(name string) bool {
-	words := splitWords(name)
-	return hasWord(name, quantityWords) && !slices.Contains(instrumentWords, words[len(words)-1])
+// findHeadWord returns the last word of name that has several letters. It says what the column holds: "power_station" is a station.
+func findHeadWord(name string) string {
+	for _, word := range slices.Backward(splitWords(name)) {
+		if len(word) > 1 {
+			return word
+		}
+	}
+	return ""
 }
 
-// isIdentifierName reports whether name is like "id", "Serial no" or "channel".
+// isQuantityName reports whether name is like "rotor_rpm", "P (kW)" or "Wind speed (m/s)", and unlike "power_unit" or "temp probe".
+func isQuantityName(name string) bool {
+	unit := unitPattern.FindString(name)
+	return quantityPattern.MatchString(findHeadWord(strings.TrimSuffix(name, unit))) || quantityPattern.MatchString(findHeadWord(unit)) ||
+		strings.ContainsAny(unit, "%°") || strings.Contains(unit, "m/s") || heightPattern.MatchString(simplifyName(name))
+}
+
+// isFieldName reports whether name states that its column holds values: a quantity, a state, a time or a logger's record number.
+func isFieldName(name string) bool {
+	head := findHeadWord(name)
+	return isQuantityName(name) || isValueName(head) || isTimeName(name) || joinWords(name) == "record" ||
+		slices.Contains(stateWords, head) || slices.Contains(switchWords, head) || head == "code" && hasWord(name, stateWords)
+}
+
+// isDetailName reports whether name is like "Code" or "IEC category", and unlike "turbine_code".
+func isDetailName(name string) bool {
+	return slices.Contains(detailWords, findHeadWord(name)) && !hasWord(name, sourceWords) && (findHeadWord(name) != "code" || joinWords(name) == "code")
+}
+
+func isCounterName(name string) bool { return slices.Contains(counterNames, joinWords(name)) }
+
+// hasIdentitySuffix reports whether name is like "id", "Serial no" or "LOGGERID".
+func hasIdentitySuffix(name string) bool {
+	return slices.Contains(identityWords, findHeadWord(name)) || isSourceName(name) && !slices.Contains(sourceWords, strings.TrimPrefix(joinWords(name), "wind"))
+}
+
+// isIdentifierName reports whether name is like "id", "Serial no", "unit" or "channel". "channel1" names a value.
 func isIdentifierName(name string) bool {
-	words := splitWords(name)
-	return len(words) > 0 && slices.Contains(identityWords, words[len(words)-1]) ||
-		slices.Contains(fieldNames, joinWords(name)) && !strings.ContainsAny(name, "0123456789")
+	head := findHeadWord(name)
+	return slices.Contains(identityWords, head) || (slices.Contains(fieldNames, joinWords(name)) || slices.Contains(instrumentWords, joinWords(name))) && !strings.ContainsAny(name, digitCharacters)
 }
 
 func isValueName(name string) bool {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -23,7 +24,6 @@ var (
 type numberFormat struct {
 	decimal        byte // '.' or ','.
 	allowsGrouping bool // The other of the two may separate thousands.
-	isUnsettled    bool // The sample has only integers, so 1.234 is ambiguous.
 }
 
 // parseShortDecimal converts up to 9 digits with an optional sign and decimal separator, which most cells are.
@@ -59,14 +59,10 @@ var (
 		'.': regexp.MustCompile(`^[+-]?[1-9]\d{0,2}([, '’\x{a0}\x{202f}\x{2009}]\d{3})+(\.\d*)?$`),
 		',': regexp.MustCompile(`^[+-]?[1-9]\d{0,2}([. '’\x{a0}\x{202f}\x{2009}]\d{3})+(,\d*)?$`),
 	}
-	ambiguousPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
 )
 
 // parse returns a float, or an integer that a float would round.
 func (f numberFormat) parse(text []byte) (row.Value, error) {
-	if f.isUnsettled && len(text) > 4 && text[len(text)-4] < '0' && ambiguousPattern.Match(text) {
-		return row.Value{}, errAmbiguousDecimal
-	}
 	if kind, bits, ok := parseShortDecimal(text, f.decimal); ok {
 		return row.Value{Kind: kind, Bits: bits}, nil
 	}
@@ -156,50 +152,130 @@ func parseBoolean(text []byte) (truth, ok bool) {
 	return truth, truth || bytes.EqualFold(text, []byte("false"))
 }
 
-// decimalEvidence counts the cells that only one decimal separator explains.
-type decimalEvidence struct {
-	pointCount, commaCount     int
-	pointExample, commaExample string
-	ambiguousExample           string
-	hasAmbiguousComma          bool
+// numberShape describes a number of the form [-]digits[mark digits].
+type numberShape struct {
+	integerDigitCount, fractionDigitCount int
+	mark                                  byte // '.', ',' or 0.
 }
 
-func (e *decimalEvidence) addCell(line int64, cell string) {
-	if !strings.ContainsAny(cell, ".,") {
+// scanPlainNumber returns the zero shape for any other text.
+func scanPlainNumber(text []byte) (shape numberShape, ok bool) {
+	count := &shape.integerDigitCount
+	for _, character := range bytes.TrimPrefix(text, []byte{'-'}) {
+		switch {
+		case character-'0' <= 9:
+			*count++
+		case (character == '.' || character == ',') && shape.mark == 0 && *count > 0:
+			shape.mark = character
+			count = &shape.fractionDigitCount
+		default:
+			return numberShape{}, false
+		}
+	}
+	if *count == 0 {
+		return numberShape{}, false
+	}
+	return shape, true
+}
+
+// cellTally is a number of cells, and the first of them.
+type cellTally struct {
+	count   int
+	example string
+}
+
+func (t *cellTally) addCell(line int64, text []byte) {
+	if t.count == 0 {
+		t.example = formatExample(line, text)
+	}
+	t.count++
+}
+
+func (t *cellTally) merge(other cellTally) {
+	t.count += other.count
+	t.example = cmp.Or(t.example, other.example)
+}
+
+// decimalEvidence sorts the numbers of a column by the decimal separator that explains them.
+type decimalEvidence struct {
+	point, comma                   cellTally // Only that separator does.
+	ambiguousPoint, ambiguousComma cellTally // Like 1.234 and 1,234.
+}
+
+// addPlainNumber is a faster addCell.
+func (e *decimalEvidence) addPlainNumber(line int64, text []byte, shape numberShape) {
+	if shape.mark == 0 {
 		return
 	}
-	_, pointErr := numberFormat{decimal: '.', allowsGrouping: true}.parse([]byte(cell))
-	_, commaErr := numberFormat{decimal: ',', allowsGrouping: true}.parse([]byte(cell))
-	var example *string
+	isAmbiguous := shape.fractionDigitCount == 3 && shape.integerDigitCount <= 3 && text[len(text)-4-shape.integerDigitCount] != '0'
 	switch {
-	case pointErr == nil && commaErr == nil:
-		example, e.hasAmbiguousComma = &e.ambiguousExample, e.hasAmbiguousComma || strings.Contains(cell, ",")
-	case pointErr == nil:
-		example = &e.pointExample
-		e.pointCount++
-	case commaErr == nil:
-		example = &e.commaExample
-		e.commaCount++
-	}
-	if example != nil && *example == "" {
-		*example = fmt.Sprintf("%.64q on line %d", cell, line)
+	case isAmbiguous && shape.mark == '.':
+		e.ambiguousPoint.addCell(line, text)
+	case isAmbiguous:
+		e.ambiguousComma.addCell(line, text)
+	case shape.mark == '.':
+		e.point.addCell(line, text)
+	default:
+		e.comma.addCell(line, text)
 	}
 }
 
-// selectFormat returns the format that --decimal or the evidence gives. If
-// prefersPoint, as in a file separated by commas, 1.234 is not ambiguous.
-func (e *decimalEvidence) selectFormat(option string, prefersPoint bool) (numberFormat, error) {
-	switch {
-	case option == "point" || option == "" && e.pointCount > 10*e.commaCount:
-		return numberFormat{decimal: '.', allowsGrouping: e.commaCount == 0}, nil
-	case option == "comma" || e.commaCount > 10*e.pointCount:
-		return numberFormat{decimal: ',', allowsGrouping: e.pointCount == 0}, nil
-	case e.pointCount > 0:
-		return numberFormat{}, fmt.Errorf("the numbers %s and %s have different decimal separators; give --decimal point or comma to reject the others", e.pointExample, e.commaExample)
-	case e.hasAmbiguousComma || e.ambiguousExample != "" && !prefersPoint:
-		return numberFormat{}, fmt.Errorf("in %s, %w", e.ambiguousExample, errAmbiguousDecimal)
+func (e *decimalEvidence) addCell(line int64, text []byte) {
+	if !bytes.ContainsAny(text, ".,") {
+		return
 	}
-	return numberFormat{decimal: '.', isUnsettled: !prefersPoint}, nil
+	_, pointErr := numberFormat{decimal: '.', allowsGrouping: true}.parse(text)
+	_, commaErr := numberFormat{decimal: ',', allowsGrouping: true}.parse(text)
+	switch {
+	case pointErr == nil && commaErr == nil && bytes.IndexByte(text, '.') >= 0:
+		e.ambiguousPoint.addCell(line, text)
+	case pointErr == nil && commaErr == nil:
+		e.ambiguousComma.addCell(line, text)
+	case pointErr == nil:
+		e.point.addCell(line, text)
+	case commaErr == nil:
+		e.comma.addCell(line, text)
+	}
+}
+
+// selectNumberFormat returns the format that --decimal or the columns give. If prefersPoint, as in a file separated by commas, 1.234 is a decimal.
+// Reading 1.234 as 1234 takes more: most separators in its own column must prove it.
+func selectNumberFormat(columns []*decimalEvidence, option string, prefersPoint bool) (numberFormat, error) {
+	var total decimalEvidence
+	for _, e := range columns {
+		total.point.merge(e.point)
+		total.comma.merge(e.comma)
+		total.ambiguousPoint.merge(e.ambiguousPoint)
+		total.ambiguousComma.merge(e.ambiguousComma)
+	}
+	pointFormat := numberFormat{decimal: '.', allowsGrouping: total.comma.count == 0}
+	commaFormat := numberFormat{decimal: ',', allowsGrouping: total.point.count == 0}
+	isComma := total.comma.count > total.point.count
+	minorityCount := min(total.point.count, total.comma.count)
+	hasAmbiguousCells := total.ambiguousComma.count > 0 || total.ambiguousPoint.count > 0 && (isComma || !prefersPoint)
+	switch {
+	case option == "point":
+		return pointFormat, nil
+	case option == "comma":
+		return commaFormat, nil
+	case minorityCount > 0 && (hasAmbiguousCells || 10*minorityCount >= max(total.point.count, total.comma.count)):
+		return numberFormat{}, fmt.Errorf("the numbers %s and %s have different decimal separators; give --decimal point or comma to reject the others", total.point.example, total.comma.example)
+	case hasAmbiguousCells && total.point.count+total.comma.count == 0:
+		return numberFormat{}, fmt.Errorf("in %s, %w", cmp.Or(total.ambiguousComma.example, total.ambiguousPoint.example), errAmbiguousDecimal)
+	}
+	for _, e := range columns {
+		grouped, proofCount := e.ambiguousComma, e.point.count
+		if isComma {
+			grouped, proofCount = e.ambiguousPoint, e.comma.count
+		}
+		if grouped.count > proofCount || grouped.count > 0 && isComma && prefersPoint {
+			return numberFormat{}, fmt.Errorf("in %s, %w", grouped.example, errAmbiguousDecimal)
+		}
+	}
+	if isComma {
+		return commaFormat, nil
+	}
+	return pointFormat, nil
 }
 
 // parseExportValue parses a value of the named type, as the CSV of package format spells it.
@@ -228,6 +304,17 @@ func parseExportValue(text, typeName []byte) (row.Value, error) {
 		return row.StringValue(text), nil
 	}
 	return row.Value{}, fmt.Errorf("the type is %.32q, expected float, int, uint, bool or string", typeName)
+}
+
+// parseAggregate parses a cell of an export of aggregates, which has the type of its series.
+func parseAggregate(text []byte) (row.Value, error) {
+	if truth, isBoolean := parseBoolean(text); isBoolean {
+		return row.BoolValue(truth), nil
+	}
+	if value, ok := parsePlainNumber(text, '.'); ok {
+		return value, nil
+	}
+	return parseExportValue(text, []byte("float"))
 }
 
 // unguardText is format.UnguardText for bytes.

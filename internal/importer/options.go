@@ -21,7 +21,7 @@ type Options struct {
 	Separator  string   `group:"File" placeholder:"CHARACTER" help:"CSV cell separator, or tab (default: detected)."`
 	HeaderLine int      `group:"File" placeholder:"N" help:"Line of the CSV column names (default: detected)."`
 	Decimal    string   `group:"File" enum:"auto,point,comma" default:"auto" help:"Decimal separator: one of ${enum}."`
-	Missing    []string `group:"File" placeholder:"TEXT" help:"Further spellings of a missing value, such as --missing=-9999."`
+	Missing    []string `group:"File" sep:"none" placeholder:"TEXT" help:"Further spellings of a missing value, such as --missing=-9999."`
 
 	TimeColumns   []string `group:"Time" name:"time-column" placeholder:"COLUMN" help:"Column of the timestamp, or a date column and a time column (default: detected)."`
 	TimeZone      string   `group:"Time" placeholder:"ZONE" help:"Zone of times without an offset: UTC, +01:00 or Europe/Paris."`
@@ -30,16 +30,17 @@ type Options struct {
 	Precision     string   `group:"Time" enum:"auto,s,ms,us,ns,spreadsheet" default:"auto" help:"Unit of numeric timestamps: one of ${enum}."`
 	TimeLayout    string   `group:"Time" placeholder:"LAYOUT" help:"Go time layout for other spellings, such as 2006010215."`
 
-	Bucket      string            `group:"Series" help:"Bucket of the rows that name none. It replaces the database of an InfluxDB dump."`
-	Measurement string            `group:"Series" help:"Measurement of the table rows that name none (default: the file name without its extension, unless the series exist under another measurement)."`
-	Tags        []string          `group:"Series" placeholder:"COLUMN" help:"Columns that identify a source (default: detected). --tags '' selects none."`
-	AddTags     map[string]string `group:"Series" name:"add-tag" placeholder:"NAME=VALUE" help:"Tag for every row that lacks it."`
-	FieldColumn string            `group:"Series" placeholder:"COLUMN" help:"In a long table, the column of the field name (default: detected)."`
-	ValueColumn string            `group:"Series" placeholder:"COLUMN" help:"In a long table, the column of the value (default: detected)."`
-	Strings     []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as strings. In a long table's value column, numbers stay numbers."`
-	Numbers     []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as numbers although they look like codes, such as 0010."`
-	Ignore      []string          `group:"Series" placeholder:"COLUMN" help:"Columns to skip."`
-	Rename      map[string]string `group:"Series" placeholder:"COLUMN=NAME" help:"Name of a column's tag or field."`
+	Bucket           string            `group:"Series" help:"Bucket of the rows that name none. It replaces the database of an InfluxDB dump."`
+	Measurement      string            `group:"Series" help:"Measurement of the table rows that name none (default: the file name without its extension, unless the series exist under another measurement). --measurement '' gives none."`
+	OmitsMeasurement bool              `kong:"-"` // --measurement is given, and empty.
+	Tags             []string          `group:"Series" placeholder:"COLUMN" help:"Columns that identify a source (default: detected). --tags '' selects none."`
+	AddTags          map[string]string `group:"Series" name:"add-tag" placeholder:"NAME=VALUE" help:"Tag for every row that lacks it."`
+	FieldColumn      string            `group:"Series" placeholder:"COLUMN" help:"In a long table, the column of the field name (default: detected)."`
+	ValueColumn      string            `group:"Series" placeholder:"COLUMN" help:"In a long table, the column of the value (default: detected)."`
+	Strings          []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as strings. In a long table's value column, numbers stay numbers."`
+	Numbers          []string          `group:"Series" placeholder:"COLUMN" help:"Columns to store as numbers although they look like codes, such as 0010."`
+	Ignore           []string          `group:"Series" placeholder:"COLUMN" help:"Columns to skip."`
+	Rename           map[string]string `group:"Series" placeholder:"COLUMN=NAME" help:"Name of a column's tag or field."`
 }
 
 const (
@@ -55,6 +56,9 @@ func (o *Options) normalize() error {
 		if *choice == automatic {
 			*choice = ""
 		}
+	}
+	if o.AmbiguousTime == "reject" {
+		o.AmbiguousTime = ""
 	}
 	if o.Separator == "tab" || o.Separator == `\t` {
 		o.Separator = "\t"
@@ -74,6 +78,11 @@ func (o *Options) normalize() error {
 		}
 	}
 	return o.validateAddedTags()
+}
+
+// hasColumnFlags reports whether a flag assigns a role or a type to a column.
+func (o *Options) hasColumnFlags() bool {
+	return o.Tags != nil || o.Strings != nil || o.Numbers != nil || o.TimeColumns != nil || o.FieldColumn+o.ValueColumn != ""
 }
 
 func (o *Options) validateAddedTags() error {

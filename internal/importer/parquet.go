@@ -185,16 +185,13 @@ func openParquet(in *input, options *Options) (_ *file, err error) {
 	if hasLayout && version != "1" {
 		return nil, fmt.Errorf("the export has layout version %.16q, expected 1", version)
 	}
-	start.types, start.isExport = source.types, slices.Contains(start.names, row.FieldLabel) && slices.Contains(start.names, "timestamp")
-	start.visitRecords = source.visitRecords
-	err = source.visitRecords(func(line int64, cells []row.Value) bool {
-		start.addRow(line, source.formatCells(cells))
-		return len(start.rows) < maxSampleRecords
-	})
-	if err != nil {
-		return nil, err
+	start.types = source.types
+	start.isExport = slices.Contains(start.names, exportTimeColumn) && (hasLayout || slices.Contains(start.names, row.FieldLabel))
+	for index, name := range start.names { // Another program may have kept the key and added columns.
+		start.isExport = start.isExport && (source.types[index].isText || name == exportTimeColumn || isResultColumn(name))
 	}
-	if len(start.rows) == 0 {
+	start.visitRecords = source.visitRecords
+	if source.file.NumRows() == 0 {
 		return nil, errors.New("the file has no rows")
 	}
 	source.table, err = planTable(in, &start, options)
@@ -204,25 +201,14 @@ func openParquet(in *input, options *Options) (_ *file, err error) {
 	return &file{input: in, source: source, layout: append([]string{"format: Parquet; lines are row numbers"}, source.table.description...), table: source.table}, nil
 }
 
-func (s *parquetSource) formatCells(cells []row.Value) (texts []string) {
-	for index, cell := range cells {
-		if s.types[index].isTimestamp && cell.Kind == row.KindInt {
-			texts = append(texts, time.Unix(0, int64(cell.Bits)).UTC().Format(time.RFC3339Nano))
-		} else {
-			texts = append(texts, string(formatValue(&cell)))
-		}
-	}
-	return texts
-}
-
 // visitRecords calls visit for each row of the file, until it returns false.
-func (s *parquetSource) visitRecords(visit func(line int64, cells []row.Value) bool) error {
+func (s *parquetSource) visitRecords(visit recordVisitor) error {
 	line := int64(0)
 	shouldContinue := true
 	for groupIndex := range s.file.RowGroups() {
 		err := s.visitGroup(groupIndex, func(cells []row.Value) bool {
 			line++
-			shouldContinue = visit(line, cells)
+			shouldContinue = visit(line, cells, nil)
 			return shouldContinue
 		})
 		if err != nil || !shouldContinue {

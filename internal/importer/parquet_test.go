@@ -49,7 +49,7 @@ func TestParquetTimestampFieldsAreNanoseconds(t *testing.T) {
 		Nanoseconds  int64 `parquet:"c,timestamp(nanosecond)"`
 		Distant      int64 `parquet:"d,timestamp(millisecond)"`
 	}
-	requireRows(t, encodeRows(t, reading{1709287200000, 1709287100e3, 1709287100e6, 1709287100e9, 253402214400e3}), Options{},
+	requireRows(t, encodeRows(t, reading{1709287200000, 1709287100e3, 1709287100e6, 1709287100e9, 253402214400e3}), Options{TimeColumns: []string{"time"}, Tags: []string{""}},
 		`{} a=1709287100000000000i,b=1709287100000000000i,c=1709287100000000000i,d="9999-12-31T00:00:00Z" 2024-03-01T10:00:00Z`)
 }
 

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"net/url"
 	"path/filepath"
@@ -16,13 +15,14 @@ var partitionPattern = regexp.MustCompile(`^([^=]+)=(.*)$`)
 
 // applyPartitions returns the options for a table whose directories, such as turbine=a, stand for
 // columns that the file omits. --tags, --ignore and --rename apply to those as to other columns.
-func applyPartitions(in *input, columnNames []string, options Options) (*Options, error) {
+// unclearNames holds the directories that need such a flag.
+func applyPartitions(in *input, columnNames []string, options Options) (_ *Options, unclearNames []string, _ error) {
 	if in.isPipe || in.path == "-" {
-		return &options, nil
+		return &options, nil, nil
 	}
 	path, err := filepath.Abs(in.path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	original := options
 	options.AddTags = map[string]string{}
@@ -46,13 +46,13 @@ func applyPartitions(in *input, columnNames []string, options Options) (*Options
 		case slices.ContainsFunc(original.Tags, isNamed), isSourceName(name):
 			options.AddTags[cmp.Or(original.Rename[name], name)] = value
 		case !isTimeName(name) && !slices.Contains(periodNames, joinWords(name)):
-			return nil, fmt.Errorf("the directory %q may name the source; list %q in --tags or in --ignore", directory, name)
+			unclearNames = append(unclearNames, name)
 		}
 	}
 	for name, value := range original.AddTags {
 		options.AddTags[name] = cmp.Or(options.AddTags[name], value)
 	}
-	return &options, options.validateAddedTags()
+	return &options, unclearNames, options.validateAddedTags()
 }
 
 func unescapePartition(text string) string {

@@ -1,9 +1,9 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
+	"maps"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxProfiledPairs and maxProfiledValues bound the memory of one columnProfile.
-	maxProfiledPairs  = 1 << 14
-	maxProfiledValues = 1 << 16
+	// maxProfiledRows and maxRowsPerKey bound the memory of a keyProfile.
+	maxProfiledRows = 1 << 12
+	maxRowsPerKey   = 64
 )
 
 // hashSet is a set of hashes.
@@ -26,178 +26,135 @@ func (s hashSet) add(hash uint64) bool {
 	return len(s) > previousCount
 }
 
-// tableProfile is the evidence that a whole file gives about the roles of its columns.
-// A row's series is its tags and field name, and its key is its series and timestamp.
-type tableProfile struct {
-	sampledKeys hashSet // Of the first rows.
-	fieldNames  map[string]bool
-	columns     []*columnProfile
+// keyProfile shows how the rows that share a key differ. A row's key is its tags, field name and timestamp.
+// It holds the keys with the lowest hashes, which are a uniform sample of the whole file, and all keys of a small one.
+type keyProfile struct {
+	groups       map[uint64]*keyGroup // By the hash of the key.
+	maxHash      uint64
+	keptRowCount int
 }
 
-// columnProfile describes the cells of one column.
-type columnProfile struct {
-	index int
-	// pairs holds the distinct combinations of a sampled key and a cell, and pairedValues their cells.
-	pairs, pairedValues hashSet
-
-	// The remaining fields are set only if readsAllCells.
-	readsAllCells            bool
-	hasNumbers, hasFractions bool
-	firstText                string
-	variation                string // Two different cells, for a message. Empty if the column is constant.
-	hasCells                 bool
-	hasMeasuredValue         bool     // A negative number, or one that is not whole.
-	valueBySeries            []uint64 // The hash of the last cell, by the index of the series.
-	values                   hashSet  // The first maxProfiledValues distinct cells.
-	continuity               continuity
-	distinctNumberCount      int // Of values.
-	repeatedValueCount       int // Of the cells that were already in values.
-	// The counts of the rows that have the cell of their series' previous row, and of those that have another.
-	unchangedCount, changeCount int
-	// The counts of the changes to an earlier cell, and of those at which the series' time order reverses.
-	returnCount, reversalCount int
+// keyGroup holds the rows of one key.
+type keyGroup struct {
+	rowCount int
+	rows     [][]uint64 // The hash of each cell of the first maxRowsPerKey rows.
 }
 
-// seriesProgress is the state of a series after its last row.
-type seriesProgress struct {
-	index      int
-	timestamp  int64
-	step       int64 // The last one in time, or 0.
-	isRegular  bool  // The last step equals the one before, and is not 0.
-	isReversed bool  // The last step has the opposite sign of the one before.
+func newKeyProfile() *keyProfile {
+	return &keyProfile{groups: map[uint64]*keyGroup{}, maxHash: math.MaxUint64}
 }
 
-func (s *seriesProgress) advance(timestamp int64) {
-	step := timestamp - s.timestamp
-	s.isReversed = cmp.Compare(step, 0)*cmp.Compare(s.step, 0) < 0
-	s.isRegular = step == s.step && step != 0
-	s.step = step
-	s.timestamp = timestamp
-}
-
-func (c *columnProfile) variesWithinSeries() bool { return c.changeCount > 0 }
-
-// hasRecurringValues reports whether at least a quarter of the cells repeat an earlier one, as identifiers do.
-func (c *columnProfile) hasRecurringValues() bool { return 3*c.repeatedValueCount >= len(c.values) }
-
-// hasMostlyDistinctNumbers reports whether at least 80% of the distinct cells are numbers, as in a measured column with a few error texts.
-func (c *columnProfile) hasMostlyDistinctNumbers() bool {
-	return 5*c.distinctNumberCount >= 4*len(c.values)
-}
-
-// resemblesState reports whether the cells mostly equal the previous one and return to earlier ones along one time axis.
-// Sources that report during the same period instead alternate, or each starts the time axis again.
-func (c *columnProfile) resemblesState() bool {
-	return c.unchangedCount > c.changeCount && c.returnCount > 0 && 4*c.reversalCount < c.changeCount
-}
-
-func newColumnProfile(index int, readsAllCells bool) *columnProfile {
-	return &columnProfile{
-		index: index, readsAllCells: readsAllCells,
-		pairs: hashSet{}, pairedValues: hashSet{}, values: hashSet{}, continuity: continuity{lastBySeries: map[int]float64{}},
+func (k *keyProfile) addRow(keyHash uint64, hashCells func() []uint64) {
+	if keyHash > k.maxHash {
+		return
+	}
+	group := k.groups[keyHash]
+	if group == nil {
+		group = &keyGroup{}
+		k.groups[keyHash] = group
+	}
+	group.rowCount++
+	if len(group.rows) == maxRowsPerKey {
+		return
+	}
+	group.rows = append(group.rows, hashCells())
+	k.keptRowCount++
+	for k.keptRowCount > maxProfiledRows {
+		k.maxHash /= 2
+		maps.DeleteFunc(k.groups, func(hash uint64, group *keyGroup) bool {
+			if hash > k.maxHash {
+				k.keptRowCount -= len(group.rows)
+			}
+			return hash > k.maxHash
+		})
 	}
 }
 
-// separatesRows reports whether the column systematically differs between rows with one key.
-func (t *tableProfile) separatesRows(c *columnProfile) bool {
-	return len(c.pairs) > 0 && 2*len(c.pairs) >= 3*len(t.sampledKeys)
+// splitByColumn returns the profile that results if the column at index becomes a tag.
+func (k *keyProfile) splitByColumn(index int) *keyProfile {
+	split := newKeyProfile()
+	for keyHash, group := range k.groups {
+		for _, cells := range group.rows {
+			split.addRow(combineHashes(keyHash, cells[index]), func() []uint64 { return cells })
+		}
+	}
+	return split
 }
 
-// profileColumns reads the whole file. It skips the rows without a valid time, which the import skips or rejects.
-func (p *planner) profileColumns(columns []*columnProfile) (*tableProfile, error) {
-	profile := &tableProfile{sampledKeys: hashSet{}, fieldNames: map[string]bool{}, columns: columns}
+func combineHashes(first, second uint64) uint64 { return first*0x9e3779b97f4a7c15 + second }
+
+// separation compares the keys of a profile with and without one column.
+type separation struct {
+	keyCount   int
+	pairCount  int // The distinct combinations of a key and a cell.
+	valueCount int // The distinct cells.
+}
+
+func (k *keyProfile) measureSeparation(index int) separation {
+	pairs, values := hashSet{}, hashSet{}
+	for keyHash, group := range k.groups {
+		for _, cells := range group.rows {
+			pairs.add(combineHashes(keyHash, cells[index]))
+			values.add(cells[index])
+		}
+	}
+	return separation{keyCount: len(k.groups), pairCount: len(pairs), valueCount: len(values)}
+}
+
+// isSystematic reports whether the column differs within so many keys that the rows are no occasional corrections.
+func (s separation) isSystematic() bool { return s.pairCount > 0 && 2*s.pairCount >= 3*s.keyCount }
+
+// isGrid reports whether a column with valueCount distinct cells has about one row for each of them at each key.
+func (k *keyProfile) isGrid(index, valueCount int) bool {
+	rowCount := 0
+	for _, group := range k.groups {
+		rowCount += group.rowCount
+	}
+	measured := k.measureSeparation(index)
+	return measured.isSystematic() && 10*measured.pairCount >= 9*k.keptRowCount && valueCount < maxTrackedValues && 2*valueCount*len(k.groups) <= 3*rowCount
+}
+
+// profileRows reads the whole file with the planned time format. It fails if a later part of the file has another layout.
+func (p *planner) profileRows() (*keyProfile, error) {
+	profile := newKeyProfile()
+	p.fieldNames = map[string]bool{}
 	seriesColumns := p.listColumns(roleTag, roleFieldName)
 	parser := p.newConverter(nil)
 	var seriesName []byte
-	progressBySeries := map[string]*seriesProgress{}
-	rowCount := 0
-	err := p.sample.visitRecords(func(line int64, cells []row.Value) bool {
-		if parser.checkCellCount(cells) != nil {
-			return true
+	var times timeCheck
+	var fatal error
+	err := p.sample.visitRecords(func(line int64, cells []row.Value, _ []int) bool {
+		var timestamp instant
+		err := parser.checkCellCount(cells)
+		if err == nil {
+			timestamp, err = parser.parseTime(cells)
+			times.addResult(line, err)
 		}
-		timestamp, err := parser.parseTime(cells)
 		if err != nil {
-			return true
+			if !p.isTyped {
+				fatal = p.checkInvalidRecord(line, cells)
+			}
+			return fatal == nil
 		}
 		seriesName = seriesName[:0]
 		for _, index := range seriesColumns {
 			label := parser.readLabel(&cells[index])
 			seriesName = row.AppendName(seriesName, label)
-			if index == p.fieldColumn && !profile.fieldNames[string(label)] {
-				profile.fieldNames[string(label)] = true
+			if index == p.fieldColumn && !p.fieldNames[string(label)] {
+				p.fieldNames[string(label)] = true
 			}
 		}
-		key := hashRow(seriesName, timestamp.earlier)
 		// A local time that occurs twice is no evidence of two sources.
-		if rowCount < maxSampleRecords && timestamp.earlier == timestamp.later {
-			profile.sampledKeys.add(key)
-		}
-		rowCount++
-		progress := progressBySeries[string(seriesName)]
-		if progress == nil {
-			progress = &seriesProgress{index: len(progressBySeries), timestamp: timestamp.earlier}
-			progressBySeries[string(seriesName)] = progress
-		}
-		progress.advance(timestamp.earlier)
-		_, isSampled := profile.sampledKeys[key]
-		for _, current := range columns {
-			if !isSampled && !current.readsAllCells {
-				continue
-			}
-			text := parser.readLabel(&cells[current.index])
-			if isSampled && len(current.pairs) < maxProfiledPairs {
-				current.pairs.add(xxh3.HashSeed(text, key))
-				current.pairedValues.add(xxh3.Hash(text))
-			}
-			if current.readsAllCells {
-				current.addCell(line, text, progress)
-			}
+		if timestamp.earlier == timestamp.later && p.options.Tags == nil && !p.isExport {
+			profile.addRow(hashRow(seriesName, timestamp.earlier), func() []uint64 {
+				hashes := make([]uint64, len(p.columns))
+				for index := range min(len(cells), len(hashes)) {
+					hashes[index] = xxh3.Hash(parser.readLabel(&cells[index]))
+				}
+				return hashes
+			})
 		}
 		return true
 	})
-	return profile, err
-}
-
-func (c *columnProfile) addCell(line int64, text []byte, series *seriesProgress) {
-	if !c.hasCells {
-		c.hasCells = true
-		c.firstText = string(text)
-	}
-	if c.variation == "" && string(text) != c.firstText {
-		c.variation = fmt.Sprintf("%.64q, then %.64q on line %d", c.firstText, text, line)
-	}
-	if !c.hasFractions && isNumberLike(text) {
-		c.hasNumbers = true
-		c.hasFractions = bytes.ContainsAny(text, ".,")
-	}
-	if !c.hasMeasuredValue && bytes.ContainsAny(text, ".,-") && isNumberLike(text) {
-		c.hasMeasuredValue = !bytes.HasSuffix(text, []byte(".0")) || text[0] == '-'
-	}
-	c.continuity.addCell(text, series)
-	value := xxh3.Hash(text)
-	_, isRepeated := c.values[value]
-	if isRepeated {
-		c.repeatedValueCount++
-	} else if len(c.values) < maxProfiledValues {
-		c.values.add(value)
-		if isNumberLike(text) {
-			c.distinctNumberCount++
-		}
-	}
-	if series.index == len(c.valueBySeries) {
-		c.valueBySeries = append(c.valueBySeries, value)
-		return
-	}
-	if c.valueBySeries[series.index] == value {
-		c.unchangedCount++
-		return
-	}
-	c.valueBySeries[series.index] = value
-	c.changeCount++
-	if isRepeated {
-		c.returnCount++
-	}
-	if series.isReversed {
-		c.reversalCount++
-	}
+	return profile, cmp.Or(err, fatal, times.getError())
 }

@@ -17,6 +17,9 @@ import (
 // maxPatternBytes keeps a regular expression of a selector far below the limit of a query.
 const maxPatternBytes = 4 << 10
 
+// maxCachedLayouts is the number of row layouts that collectSeries remembers beyond one per series.
+const maxCachedLayouts = 1 << 16
+
 // seriesHash identifies a series apart from its measurement.
 type seriesHash = xxh3.Uint128
 
@@ -67,15 +70,19 @@ type seriesSet struct {
 	series      map[seriesHash]string   // The field of each series.
 }
 
-func (f *file) collectSeries(ctx context.Context) (*seriesSet, error) {
-	set := &seriesSet{
+func newSeriesSet() *seriesSet {
+	return &seriesSet{
 		sourceByKey: map[string]*fileSource{}, groups: map[string]*sourceGroup{},
 		fields: map[string]string{}, series: map[seriesHash]string{},
 	}
+}
+
+func (f *file) collectSeries(ctx context.Context) (*seriesSet, error) {
+	set := newSeriesSet()
 	layouts := hashSet{}
 	err := f.visitRows(ctx, func(current row.Row) error {
 		key, names := current.Names()
-		if len(layouts) > len(set.series)+maxProfiledValues {
+		if len(layouts) > len(set.series)+maxCachedLayouts {
 			clear(layouts)
 		}
 		if layouts.add(xxh3.HashSeed(names, xxh3.Hash(key))) {

@@ -24,7 +24,10 @@ type table struct {
 
 	times           timeFormat
 	numbers         numberFormat
-	missing         []string
+	missing         []missingValueSpelling
+	headerRows      [][]string // The names and the unit rows.
+	isGuarded       bool       // The table resemblesExport.
+	acceptsZoneFlag bool       // --time-zone applies, or agrees with the file.
 	isExport        bool
 	isTyped         bool
 	isAnnotated     bool
@@ -32,8 +35,8 @@ type table struct {
 	description     []string
 	// assumedMeasurement is the file's name, if nothing states the measurement.
 	assumedMeasurement string
-	// history is mutable. With --ambiguous-time sequence, tasks run one at a time.
-	history repeatedHours
+	// repeatedHours is set with --ambiguous-time sequence.
+	repeatedHours map[hourKey]*repeatedHour
 }
 
 type labelPlan struct {
@@ -53,7 +56,14 @@ func lookUpMissing(text []byte) (appliesToStrings, found bool) {
 	if len(text) > len("#value!") {
 		return false, false
 	}
-	appliesToStrings, found = missingSpellings[strings.ToLower(string(text))]
+	var buffer [len("#value!")]byte
+	for index, character := range text {
+		if 'A' <= character && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		buffer[index] = character
+	}
+	appliesToStrings, found = missingSpellings[string(buffer[:len(text)])]
 	return appliesToStrings, found || len(text) == 0
 }
 
@@ -62,13 +72,10 @@ func (t *table) isMissing(text []byte) bool {
 	return found || t.isDeclaredMissing(text)
 }
 
-func (t *table) isDeclaredMissing(text []byte) bool {
-	return slices.ContainsFunc(t.missing, func(spelling string) bool {
-		// -9999 also stands for -9999.0.
-		rest, found := strings.CutPrefix(string(text), spelling)
-		return found && (rest == "" || strings.TrimRight(rest, "0") == "." || strings.TrimRight(rest, "0") == "," ||
-			strings.ContainsAny(spelling, ".,") && strings.TrimRight(rest, "0") == "")
-	})
+// isMissingString is isMissing for a column of names, where NA or None may be one.
+func (t *table) isMissingString(text []byte) bool {
+	appliesToStrings, _ := lookUpMissing(text)
+	return appliesToStrings || t.isDeclaredMissing(text)
 }
 
 // trimCell removes surrounding white space, and the NUL padding of fixed-width exports.
@@ -90,7 +97,9 @@ type converter struct {
 	emptyTagHeader    string // Of a required tag that key lacks, or empty.
 	timeText          []byte // The text of lastTime.
 	lastTime          instant
-	quotedCodeColumns []int // Of the current record.
+	quotedCodeColumns []int    // Of the current record.
+	typesText         []byte   // The last cell of a wide export's types,
+	typeNames         [][]byte // and its parts.
 }
 
 func (t *table) newConverter(sink *rowSink) *converter { return &converter{table: t, sink: sink} }
@@ -101,78 +110,90 @@ func (c *converter) convertRecord(line int64, cells []row.Value) error {
 	if err == nil {
 		return c.sink.flushIfFull()
 	}
-	if !c.isTyped {
-		if isSkipped, fatal := c.classifyInvalidRecord(line, cells); isSkipped || fatal != nil {
-			return fatal
-		}
+	if !c.isTyped && (isBlank(cells) || c.isRepeatedHeader(cells) || c.isComment(cells)) {
+		return nil
 	}
-	c.sink.rejectRow(line, err)
-	return nil
+	return c.sink.rejectRow(line, err)
 }
 
-// classifyInvalidRecord recognizes blank rows, comments, and the headers of concatenated files.
-func (c *converter) classifyInvalidRecord(line int64, cells []row.Value) (isSkipped bool, fatal error) {
-	var texts, headers []string
-	for index, cell := range cells {
-		text := string(trimCell(cell.Text))
-		if index == 0 {
-			text = strings.TrimLeft(text, "# ")
-		}
-		if text != "" {
-			texts = append(texts, text)
-		}
-	}
-	for _, current := range c.columns {
-		if current.header != "" {
-			headers = append(headers, current.header)
-		}
-	}
-	if len(texts) == 0 || slices.Equal(texts, headers) {
-		return true, nil
-	}
-	if slices.Contains(texts, c.columns[c.timeColumn].header) && len(texts) > 1 {
-		return false, fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
-	}
-	return c.isComment(cells), nil
+// isBlank reports whether a record has only empty cells and dashes, as a rule or a row without units does.
+func isBlank(cells []row.Value) bool {
+	return !slices.ContainsFunc(cells, func(cell row.Value) bool { return len(bytes.Trim(trimCell(cell.Text), "-")) > 0 })
 }
 
-// isComment reports whether an invalid record starts with #, and is not a damaged row of a source named like #3.
-func (c *converter) isComment(cells []row.Value) bool {
-	first := cells[0].Text
-	if !bytes.HasPrefix(first, []byte("#")) || c.isMissing(first) {
-		return false
+// listFilledCells returns the trimmed cells that are not empty.
+func listFilledCells(cells []row.Value) (texts []string) {
+	for _, cell := range cells {
+		if text := trimCell(cell.Text); len(text) > 0 {
+			texts = append(texts, string(text))
+		}
 	}
-	if c.timeColumn == 0 {
-		// A spreadsheet shows ##### for a time that is too wide for its column.
-		return len(cells) != len(c.columns) || len(bytes.TrimLeft(first, "#")) > 0
-	}
-	return len(cells) < len(c.columns) && !slices.ContainsFunc(cells[1:], func(cell row.Value) bool {
-		text := trimCell(cell.Text)
-		return isNumberLike(text) || c.times.isDate(text)
+	return texts
+}
+
+// isRepeatedHeader recognizes the names and the units of a concatenated file.
+func (t *table) isRepeatedHeader(cells []row.Value) bool {
+	return slices.ContainsFunc(t.headerRows, func(expected []string) bool {
+		for index := range max(len(cells), len(expected)) {
+			var actualText, expectedText []byte
+			if index < len(cells) {
+				actualText = trimCell(cells[index].Text)
+			}
+			if index < len(expected) {
+				expectedText = trimCell([]byte(expected[index]))
+			}
+			if !bytes.Equal(actualText, expectedText) && (index > 0 || !bytes.Equal(bytes.TrimLeft(actualText, "# "), expectedText)) {
+				return false
+			}
+		}
+		return true
 	})
 }
 
-func (c *converter) appendRow(line int64, cells []row.Value) error {
+// isComment reports whether an invalid record starts with #, and is neither a damaged row of a source named like #3, nor one with a spreadsheet's error for its time.
+func (t *table) isComment(cells []row.Value) bool {
+	first := cells[0].Text
+	switch {
+	case !bytes.HasPrefix(first, []byte("#")) || t.isExport:
+		return false
+	case len(listFilledCells(cells[1:])) == 0, t.timeColumn == 0 && bytes.HasPrefix(first, []byte("# ")):
+		return true
+	}
+	return len(cells) < len(t.columns) && !slices.ContainsFunc(cells[1:], func(cell row.Value) bool {
+		text := trimCell(cell.Text)
+		return isNumberLike(text) || t.times.isDate(text)
+	})
+}
+
+// parseIdentity sets key, and returns the time of a record and the field name of a long table.
+func (c *converter) parseIdentity(cells []row.Value) (candidates instant, fieldName []byte, err error) {
 	if err := c.checkCellCount(cells); err != nil {
-		return err
+		return candidates, nil, err
 	}
-	candidates, err := c.parseTime(cells)
-	if err != nil {
-		return err
+	if candidates, err = c.parseTime(cells); err != nil {
+		return candidates, nil, err
 	}
-	if err := c.buildKey(cells); err != nil {
-		return err
-	}
-	var fieldName []byte
 	if c.fieldColumn >= 0 {
 		fieldName = c.readLabel(&cells[c.fieldColumn])
 		if len(fieldName) == 0 {
-			return fmt.Errorf("column %q has no field name", c.columns[c.fieldColumn].header)
+			return candidates, nil, fmt.Errorf("column %q has no field name", c.columns[c.fieldColumn].header)
 		}
+	}
+	return candidates, fieldName, c.buildKey(cells)
+}
+
+func (c *converter) formatSeries(fieldName []byte) string {
+	return string(row.AppendName(slices.Clip(c.key), fieldName))
+}
+
+func (c *converter) appendRow(line int64, cells []row.Value) error {
+	candidates, fieldName, err := c.parseIdentity(cells)
+	if err != nil {
+		return err
 	}
 	timestamp := candidates.earlier
 	if candidates.later != timestamp {
-		timestamp, err = c.times.selectTimestamp(candidates, c.history, string(row.AppendName(slices.Clip(c.key), fieldName)))
+		timestamp, err = c.selectTimestamp(line, candidates, fieldName)
 		if err != nil {
 			return fmt.Errorf("time %.64q: %w", c.timeText, err)
 		}
@@ -187,7 +208,7 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 			continue
 		}
 		if current.plainName != nil && len(c.quotedCodeColumns) == 0 {
-			if kind, bits, ok := parseShortDecimal(cells[index].Text, c.numbers.decimal); ok && (kind != 3 || !c.numbers.isUnsettled) {
+			if kind, bits, ok := parseShortDecimal(cells[index].Text, c.numbers.decimal); ok {
 				c.sink.addNumber(current.plainName, kind, bits)
 				continue
 			}
@@ -211,7 +232,7 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 		}
 	}
 	if c.emptyTagHeader != "" && c.sink.fieldCount > 0 {
-		return fmt.Errorf("column %q is empty, so the source is unknown; list the column in --tags to store such rows without that tag", c.emptyTagHeader)
+		return fmt.Errorf("column %q has no value, so the source is unknown; list the column in --tags to store such rows", c.emptyTagHeader)
 	}
 	if !c.isExport {
 		c.sink.block.missingCount += missingCount
@@ -284,6 +305,8 @@ func (c *converter) readLabel(cell *row.Value) []byte {
 		return text
 	case c.isExport:
 		return unguardText(text)
+	case c.isGuarded:
+		return removeEvidentGuard(trimCell(text))
 	default:
 		return trimCell(text)
 	}
@@ -296,9 +319,14 @@ func (c *converter) buildKey(cells []row.Value) error {
 		label := &c.labels[index]
 		value := label.defaultValue
 		if label.column >= 0 {
-			if text := c.readLabel(&cells[label.column]); len(text) > 0 {
+			text := c.readLabel(&cells[label.column])
+			isRequired := c.columns[label.column].isRequired
+			if isRequired && c.isMissingString(text) {
+				text = nil
+			}
+			if len(text) > 0 {
 				value = text
-			} else if len(value) == 0 && c.columns[label.column].isRequired {
+			} else if len(value) == 0 && isRequired {
 				c.emptyTagHeader = c.columns[label.column].header
 			}
 		}
@@ -335,12 +363,21 @@ func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Valu
 		return *cell, nil
 	case use == roleExportValue && c.typeColumn >= 0:
 		return parseExportValue(unguardText(cell.Text), cells[c.typeColumn].Text)
+	case use == roleWideValue:
+		return c.parseWideValue(cells, index)
 	case use == roleDeclared && len(cell.Text) > 0:
-		return parseExportValue(cell.Text, c.columns[index].typeName)
+		value, err := parseExportValue(cell.Text, c.columns[index].typeName)
+		if value.Type() == row.TypeFloat && math.IsNaN(value.Float64()) {
+			return missingValue, err
+		}
+		return value, err
 	case use == roleExportValue && len(cell.Text) > 0:
-		return parseExportValue(unguardText(cell.Text), []byte("float"))
+		return parseAggregate(unguardText(cell.Text))
 	}
 	text := trimCell(formatValue(cell))
+	if c.isGuarded {
+		text = removeEvidentGuard(text)
+	}
 	if len(text) == 0 || len(c.missing) > 0 && c.isDeclaredMissing(text) {
 		return missingValue, nil
 	}
@@ -371,7 +408,7 @@ func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Valu
 		return row.BoolValue(truth), nil
 	case use == roleBoolean:
 		return missingValue, errors.New("expected true or false; see --missing and --strings")
-	case use == roleNumber, errors.Is(numberErr, errAmbiguousDecimal), use == roleMixed && isNumberLike(text),
+	case use == roleNumber, use == roleMixed && isNumberLike(text),
 		use == roleLongValue && bytes.ContainsFunc(text, unicode.IsDigit):
 		return missingValue, numberErr
 	}

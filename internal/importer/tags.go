@@ -5,226 +5,220 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-// selectTags decides which columns identify a source. A tag that is taken for a field merges sensors,
-// and a field that is taken for a tag splits one. So the evidence comes from the whole file, and
-// where there is none, the error asks for --tags.
+// verdict is what the name and the cells of a column say about its role.
+type verdict uint8
+
+const (
+	verdictUnknown verdict = iota
+	verdictTag
+	verdictNamedField
+	verdictMeasured  // A field, unless it separates rows.
+	verdictRowNumber // A field, unless rows share a key.
+)
+
+const (
+	// minRareValues is the number of rare fractions from which a column is no list of sources.
+	minRareValues = 20
+	// maxNumberedSources is the number of integers up to which a name like "turbine" needs no other evidence.
+	maxNumberedSources = 50
+)
+
+// selectTags decides which columns identify a source. A tag that is taken for a field merges sensors, and a field that
+// is taken for a tag splits one. So each column needs evidence for its role, and otherwise the error asks for --tags.
 func (p *planner) selectTags() error {
-	if err := p.selectNamedTags(); err != nil {
+	for _, index := range p.listColumns(roleUndecided) {
+		if p.options.Tags == nil && p.classifyColumn(index) == verdictTag && !p.isOnlyValueColumn(index) {
+			p.columns[index].role = roleTag
+			p.columns[index].isRequired = p.columns[index].presentCount > 0
+		}
+	}
+	profile, err := p.profileRows()
+	if err != nil {
 		return err
 	}
-	// leadingSeparators holds the columns that separate rows and precede one that separates more, as a farm precedes its turbine.
-	leadingSeparators := map[int]bool{}
-	for {
-		columns := p.listProfiledColumns()
-		hasFieldSuffixes := p.fieldColumn >= 0 && len(p.listColumns(roleUndecided, roleString)) > 0
-		if len(columns) == 0 && !hasFieldSuffixes {
-			return nil
+	var unclear []int
+	if p.options.Tags == nil {
+		proven := slices.DeleteFunc(p.listColumns(roleUndecided), func(index int) bool {
+			return p.isOnlyValueColumn(index) || p.classifyColumn(index) != verdictUnknown || !p.isProvenTag(index, profile)
+		})
+		if len(proven) == 1 {
+			p.columns[proven[0]].role = roleTag
+			p.columns[proven[0]].isRequired = true
+			profile = profile.splitByColumn(proven[0])
 		}
-		profile, err := p.profileColumns(columns)
-		if err != nil {
-			return err
-		}
-		p.fieldNames = profile.fieldNames
-		separators := slices.DeleteFunc(slices.Clone(columns), func(c *columnProfile) bool { return !p.mayBecomeTag(c) || !profile.separatesRows(c) })
-		if len(separators) == 0 {
-			return p.settleColumns(profile, leadingSeparators)
-		}
-		best := slices.MaxFunc(separators, func(first, second *columnProfile) int { return len(first.pairs) - len(second.pairs) })
-		p.columns[best.index].role = roleTag
-		for _, other := range separators[:slices.Index(separators, best)] {
-			leadingSeparators[other.index] = true
-		}
+		unclear = p.listUnclearColumns(profile)
 	}
-}
-
-// selectNamedTags makes tags of the columns with a name like "turbine_id".
-func (p *planner) selectNamedTags() error {
-	for _, index := range p.listColumns(roleUndecided) {
-		current := &p.columns[index]
-		isSource := p.options.Tags == nil && isSourceName(current.header) && !p.isOnlyValueColumn(index)
-		if isSource && current.pointZeroCount > 0 {
-			return fmt.Errorf("column %q has identifiers like 12.0, which name another source than 12; save them as integers, or keep them with %s",
-				current.header, p.formatTagsFlag(index))
-		}
-		isIdentifier := current.fractionCount == 0 && current.booleanCount+current.dateCount+current.clockCount == 0
-		if isSource && (isIdentifier || current.isText()) || current.header == row.MeasurementLabel || current.header == row.BucketLabel {
-			current.role = roleTag
-			// A wide export has the column _measurement, and empty cells for the tags that a source lacks.
-			current.isRequired = isSource && current.presentCount > 0 && !isSharedSourceName(current.header) && !slices.Contains(p.sample.names, row.MeasurementLabel)
-		}
+	if len(unclear)+len(p.unclearPartitions) > 0 {
+		return p.newUnclearTagsError(unclear)
 	}
 	return nil
 }
 
+// classifyColumn judges a column without regard to the rows that share a key.
+func (p *planner) classifyColumn(index int) verdict {
+	c := &p.columns[index]
+	isUnique := c.countRareValues(1) == len(c.countByHash)
+	hasFractions := c.fractionCount > c.pointZeroCount
+	hasManyFractions := hasFractions && 5*c.numberCount >= c.presentCount && c.countRareValues(2) >= minRareValues
+	switch {
+	case isSourceName(c.header):
+		return c.classifySource(hasManyFractions)
+	case c.presentCount == 0:
+		return verdictNamedField
+	case p.isGuarded && index < p.timeColumn: // An export has its labels there.
+		return verdictUnknown
+	case isFieldName(c.header), isDetailName(c.header) && p.isEventTable(), c.isMostly(c.dateCount) && (c.dates.hasClocks || hasWord(c.header, timeWords)):
+		return verdictNamedField
+	case isUnique && (c.header == "" || isCounterName(c.header)) && c.integerCount == c.presentCount:
+		return verdictNamedField
+	case isUnique && joinWords(c.header) == "id" && c.presentCount > 1 && p.hasDeviceColumn():
+		return verdictRowNumber
+	case isIdentifierName(c.header):
+		return verdictUnknown
+	case hasManyFractions, hasFractions && c.numberCount == c.presentCount && 4*c.countRareValues(1) >= 3*c.presentCount:
+		return verdictMeasured
+	}
+	return verdictUnknown
+}
+
+// classifySource judges a column with a name like "turbine". Without a suffix like "id", such a name may also head the values of that device.
+func (c *column) classifySource(hasManyFractions bool) verdict {
+	isBare := !hasIdentitySuffix(c.header)
+	isInstrument := isBare && slices.Contains(measuringWords, joinWords(c.header))
+	switch {
+	case isInstrument && hasManyFractions:
+		return verdictMeasured
+	case c.fractionCount > 0, c.isMostly(c.booleanCount + c.dateCount + c.clockCount):
+		return verdictUnknown
+	case !isBare, !c.isMostly(c.numberCount):
+		return verdictTag
+	case !isInstrument && c.integerCount == c.numberCount && len(c.countByHash) <= max(1, min(c.presentCount/2, maxNumberedSources)):
+		return verdictTag
+	}
+	return verdictUnknown
+}
+
+// listUnclearColumns returns the columns that may be tags or fields. Values differ between the rows of
+// one key whenever a tag is missing, so a field whose cells do not recur is listed only if no other column is.
+func (p *planner) listUnclearColumns(profile *keyProfile) []int {
+	var likely, possible []int
+	for _, index := range p.listColumns(roleUndecided) {
+		judged := p.classifyColumn(index)
+		switch measured := profile.measureSeparation(index); {
+		case p.isOnlyValueColumn(index):
+		case judged == verdictUnknown, measured.isSystematic() && 2*measured.valueCount <= measured.pairCount:
+			likely = append(likely, index)
+		case judged == verdictMeasured && measured.isSystematic(), judged == verdictRowNumber && measured.pairCount > measured.keyCount,
+			measured.isSystematic() && measured.pairCount >= 4*measured.keyCount:
+			possible = append(possible, index)
+		}
+	}
+	if len(likely) > 0 {
+		return likely
+	}
+	return possible
+}
+
+// isProvenTag reports whether the rows that share a key show that a column names their source.
+func (p *planner) isProvenTag(index int, profile *keyProfile) bool {
+	c := &p.columns[index]
+	switch {
+	case c.fractionCount+c.booleanCount+c.dateCount+c.clockCount > 0, isDetailName(c.header), 10*c.presentCount < 9*p.rowCount:
+		return false
+	case isSourceName(c.header):
+		return c.integerCount == c.numberCount && profile.measureSeparation(index).isSystematic()
+	case c.numberCount > 0 && (!hasIdentitySuffix(c.header) || p.hasDeviceColumn()):
+		return false
+	}
+	return profile.isGrid(index, len(c.countByHash))
+}
+
 func (p *planner) isOnlyValueColumn(index int) bool {
-	for other, current := range p.columns {
-		if other != index && (current.role == roleUndecided || current.role >= roleNumber) {
+	for other := range p.columns {
+		if role := p.columns[other].role; other != index && (role == roleUndecided || role >= roleNumber) {
 			return false
 		}
 	}
 	return true
 }
 
-// listProfiledColumns returns an empty profile for each column whose role the sample does not settle.
-func (p *planner) listProfiledColumns() (columns []*columnProfile) {
-	for _, index := range p.listColumns(roleUndecided) {
-		current := &p.columns[index]
-		mayHideNumbers := current.isText() && !hasWord(current.header, stateWords)
-		switch {
-		case mayHideNumbers || p.mayNameSource(index) || p.mayNumberSource(index):
-			columns = append(columns, newColumnProfile(index, true))
-		case p.options.Tags == nil && !p.isOnlyValueColumn(index):
-			columns = append(columns, newColumnProfile(index, false))
-		}
-	}
-	return columns
-}
-
-// mayNameSource reports whether the name and the sample of a column allow that it identifies a source.
-func (p *planner) mayNameSource(index int) bool {
-	current := &p.columns[index]
-	isLong := p.fieldColumn >= 0 || slices.ContainsFunc(p.sample.names, isValueName)
-	switch {
-	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), p.isSparse(index):
-		return false
-	case isSourceName(current.header):
-		return true
-	case hasWord(current.header, stateWords), hasWord(current.header, detailWords) && !isLong && p.findMeasuredColumn() < 0:
-		return false
-	}
-	return current.isText() || current.isInteger() && (isLong || isIdentifierName(current.header))
-}
-
-// mayNumberSource reports whether the sample of a column has integers, and its name does not state that they are values.
-func (p *planner) mayNumberSource(index int) bool {
-	current := &p.columns[index]
-	switch {
-	case p.options.Tags != nil, p.isOnlyValueColumn(index), isValueName(current.header), p.isSparse(index):
-		return false
-	case hasWord(current.header, stateWords), hasWord(current.header, switchWords), isQuantityName(current.header), hasWord(current.header, detailWords) && p.findMeasuredColumn() < 0:
-		return false
-	case index == len(p.columns)-1 && len(p.listUndecided(func(c *column) bool { return !hasWord(c.header, stateWords) })) == 1 && len(p.listColumns(roleLongValue, roleTyped, roleNumber)) == 0:
-		return false // Only states precede it, so it is the table's value.
-	}
-	return current.isMostly(current.integerCount) && current.fractionCount == current.pointZeroCount
-}
-
-// isSparse reports whether most cells of a column are empty. It is false for a column that may
-// name the source only in the first row of each, as the merged cells of a spreadsheet do.
-func (p *planner) isSparse(index int) bool {
-	if 2*p.columns[index].presentCount >= len(p.sample.rows) {
-		return false
-	}
-	return p.isMissing([]byte(p.sample.rows[0][index])) || index > p.findMeasuredColumn()
-}
-
-// findMeasuredColumn returns the index of the first column of fractions or with the name of a quantity, or -1, as for a table of events.
-func (p *planner) findMeasuredColumn() int {
-	return slices.IndexFunc(p.columns, func(c column) bool {
-		isValue := c.role == roleUndecided || c.role >= roleNumber
-		return isValue && c.isMostly(c.numberCount) && (c.fractionCount > c.pointZeroCount || isQuantityName(c.header))
+// hasDeviceColumn reports whether a column like "turbine" names the device of the rows.
+func (p *planner) hasDeviceColumn() bool {
+	return slices.ContainsFunc(p.listColumns(roleUndecided, roleTag), func(index int) bool {
+		c := &p.columns[index]
+		return c.presentCount > 0 && isSourceName(c.header) && !isSharedSourceName(c.header) && c.classifySource(false) == verdictTag
 	})
 }
 
-// isUnsettled reports whether a column that separates no rows may still name their source.
-// journal/import.md shows why the content cannot decide that.
-func (p *planner) isUnsettled(c *columnProfile) bool {
-	current := &p.columns[c.index]
-	if !c.variesWithinSeries() {
-		return false
-	}
-	isMeasured := c.hasFractions && !isSourceName(current.header) && (c.hasMostlyDistinctNumbers() || isQuantityName(current.header))
-	isSerialNumber := c.repeatedValueCount == 0 && (!current.isText() || current.hasQuotedCodes)
-	if p.mayNameSource(c.index) && !isMeasured && !isSerialNumber {
-		return true
-	}
-	measuredIndex := p.findMeasuredColumn()
-	isState := measuredIndex >= 0 && measuredIndex < c.index && c.resemblesState()
-	return p.mayNumberSource(c.index) && !c.hasMeasuredValue && c.hasRecurringValues() && !isState &&
-		!c.continuity.isContinuous() && !p.hasNumberedSibling(c.index)
+// isEventTable reports whether the table has a column "message" and no measured values.
+func (p *planner) isEventTable() bool {
+	hasMeasuredColumn := slices.ContainsFunc(p.listColumns(roleUndecided, roleNumber), func(index int) bool {
+		c := &p.columns[index]
+		return c.isMostly(c.numberCount) && !isDetailName(c.header) && (c.fractionCount > 0 || !hasWord(c.header, stateWords)) && !isSourceName(c.header) && !hasWord(c.header, []string{"duration"})
+	})
+	return p.fieldColumn < 0 && !hasMeasuredColumn && slices.ContainsFunc(p.sample.names, func(name string) bool { return findHeadWord(name) == "message" })
 }
 
-// hasNumberedSibling reports whether another column's name differs only in its digits, as those of the channels V1 and V2 do.
-func (p *planner) hasNumberedSibling(index int) bool {
-	header := p.columns[index].header
-	return slices.ContainsFunc(p.sample.names, func(other string) bool { return other != header && maskDigits(other) == maskDigits(header) })
+// newUnclearTagsError lists all unclear columns, because --tags settles all at once.
+func (p *planner) newUnclearTagsError(indexes []int) error {
+	names := slices.Clone(p.unclearPartitions)
+	for _, index := range indexes {
+		names = append(names, p.nameColumn(index))
+	}
+	subject := "the directory " + joinNames(names[:1])
+	if len(p.unclearPartitions) == 0 {
+		subject = fmt.Sprintf("column %.64q, which has %s,", names[0], p.columns[indexes[0]].describeCells())
+	}
+	if len(names) == 1 && len(indexes) == 1 && isSourceName(names[0]) && p.columns[indexes[0]].pointZeroCount > 0 {
+		return fmt.Errorf("column %q has identifiers like 12.0, which name another source than 12; save them as integers, or keep them with %s; if it holds values, give %s",
+			names[0], p.formatTagsFlag(names...), p.formatTagsFlag())
+	}
+	ignoreAdvice := ""
+	if len(p.unclearPartitions) > 0 {
+		ignoreAdvice = "; a directory that names no source needs --ignore"
+	}
+	if len(names) == 1 && ignoreAdvice != "" {
+		return fmt.Errorf("%s may name the source; if so, give %s%s", subject, p.formatTagsFlag(names...), ignoreAdvice)
+	}
+	if len(names) == 1 {
+		return fmt.Errorf("%s may be a tag or a field; if it names the source, give %s; if it holds values, give %s", subject, p.formatTagsFlag(names...), p.formatTagsFlag())
+	}
+	return fmt.Errorf("%s and also %s may be tags or fields; if all hold values, give %s; otherwise add those that name the source, as in %s%s",
+		subject, quoteNames(names[1:]), p.formatTagsFlag(), p.formatTagsFlag(names[0]), ignoreAdvice)
 }
 
-// mayBecomeTag reports whether a column is a tag if it is constant or separates rows.
-func (p *planner) mayBecomeTag(c *columnProfile) bool {
-	current := &p.columns[c.index]
-	if !p.mayNameSource(c.index) || hasWord(current.header, detailWords) || hasWord(current.header, unitWords) {
-		return false
+// formatTagsFlag returns the flag that selects the present tags and the added ones.
+func (p *planner) formatTagsFlag(addedNames ...string) string {
+	var names []string
+	for _, index := range p.listColumns(roleTag) {
+		names = append(names, p.nameColumn(index))
 	}
-	return !c.hasNumbers || !c.hasFractions && (isIdentifierName(current.header) || current.hasQuotedCodes)
-}
-
-// settleColumns handles the columns that remain once no further one separates rows.
-func (p *planner) settleColumns(profile *tableProfile, leadingSeparators map[int]bool) error {
-	for _, c := range profile.columns {
-		p.columns[c.index].hasLaterNumbers = c.hasNumbers
-		isConstantIdentifier := c.variation == "" && (isIdentifierName(p.columns[c.index].header) || p.isWideExportLabel(c.index))
-		if p.mayBecomeTag(c) && (isConstantIdentifier || leadingSeparators[c.index] && !c.variesWithinSeries()) {
-			p.columns[c.index].role = roleTag
-		}
+	names = append(names, addedNames...)
+	for index, name := range names {
+		names[index] = strings.ReplaceAll(name, ",", `\,`)
 	}
-	if p.options.Tags != nil {
-		return nil
-	}
-	for _, c := range profile.columns {
-		current := &p.columns[c.index]
-		if current.role == roleTag || p.isOnlyValueColumn(c.index) {
-			continue
-		}
-		// The values of corrections differ each time, and identifiers recur.
-		recurs := 2*len(c.pairedValues) <= len(c.pairs) || len(c.pairs) >= 4*len(profile.sampledKeys)
-		isLeadingKey := len(c.pairs) > len(profile.sampledKeys) && p.mayNumberSource(c.index) && c.index < p.findMeasuredColumn()
-		if profile.separatesRows(c) && recurs || isLeadingKey {
-			return fmt.Errorf("rows share a timestamp and differ in column %q; if it names their source, give %s; if the later row should win, give %s",
-				current.header, p.formatTagsFlag(c.index), p.formatTagsFlag())
-		}
-		// As a tag, a state would split the sensor once another file has another value. As a field, a name would merge two files' sensors.
-		if c.variation == "" && p.mayBecomeTag(c) {
-			return fmt.Errorf("column %q has %.64q in every row; if it names the source, give %s; if it holds values, give %s",
-				current.header, c.firstText, p.formatTagsFlag(c.index), p.formatTagsFlag())
-		}
-		if p.isUnsettled(c) {
-			return fmt.Errorf("column %q has %s; if it names the source, give %s; if it holds values, give %s",
-				current.header, c.variation, p.formatTagsFlag(c.index), p.formatTagsFlag())
-		}
-	}
-	return nil
-}
-
-// isWideExportLabel reports whether a column is where export --wide writes the labels: beside _measurement, before timestamp.
-func (p *planner) isWideExportLabel(index int) bool {
-	leadingNames := p.sample.names[:p.timeColumn]
-	return index < p.timeColumn && p.sample.names[p.timeColumn] == "timestamp" && slices.Contains(leadingNames, row.MeasurementLabel)
-}
-
-// formatTagsFlag returns the flag that selects the present tags and the added columns.
-func (p *planner) formatTagsFlag(addedIndexes ...int) string {
-	var headers []string
-	for _, index := range append(p.listColumns(roleTag), addedIndexes...) {
-		headers = append(headers, strings.ReplaceAll(p.columns[index].header, ",", `\,`))
-	}
-	return "--tags " + strings.ReplaceAll(strconv.Quote(strings.Join(headers, ",")), `\\,`, `\,`)
+	return "--tags " + strings.ReplaceAll(strconv.Quote(strings.Join(names, ",")), `\\,`, `\,`)
 }
 
 // checkFieldSuffixes fails if a name such as power_quality would stand for two signals of a long table.
 func (p *planner) checkFieldSuffixes() error {
-	for _, current := range p.columns {
-		if current.role < roleNumber || current.name == "" {
+	if p.fieldColumn < 0 {
+		return nil
+	}
+	columnByField := map[string]*column{}
+	for index := range p.columns {
+		current := &p.columns[index]
+		if current.role < roleNumber {
 			continue
 		}
-		for name := range p.fieldNames {
-			if p.fieldNames[name+current.name] {
-				return fmt.Errorf("column %q gives the signal %.64q a field %.64q, which is also a signal; use --rename or --ignore", current.header, name, name+current.name)
+		for signal := range p.fieldNames {
+			field := signal + current.name
+			if other := columnByField[field]; other != nil && other.name != current.name {
+				return fmt.Errorf("the columns %q and %q both give a field %.64q; use --rename or --ignore", other.header, current.header, field)
 			}
+			columnByField[field] = current
 		}
 	}
 	return nil

@@ -1,15 +1,9 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
-	"strings"
 	"time"
-
-	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 func (p *planner) selectTimeColumn() error {
@@ -40,17 +34,19 @@ func (p *planner) listHeaders(indexes []int) string {
 
 // detectTimeColumns returns the column of the timestamp, or those of the date and the time of day.
 func (p *planner) detectTimeColumns() ([]int, error) {
-	isCommon := func(count int) bool { return 2*count >= len(p.sample.rows) }
+	isCommon := func(count int) bool { return count > 0 && 2*count >= p.rowCount }
 	candidates := p.listUndecided(func(c *column) bool { return isCommon(c.dateCount) })
 	hasDates := len(candidates) > 0
-	for _, index := range p.listUndecided(func(c *column) bool { return isTimeName(c.header) && isCommon(c.numberCount) }) {
-		if !hasDates || inferUnit(p.listCells(index)) != "" {
-			candidates = append(candidates, index)
-		}
-	}
-	for _, prefer := range []func(string) bool{isTimeName, func(name string) bool { return hasWord(name, startWords) }} {
-		if preferred := slices.DeleteFunc(slices.Clone(candidates), func(index int) bool { return !prefer(p.columns[index].header) }); len(preferred) > 0 {
-			candidates = preferred
+	candidates = append(candidates, p.listUndecided(func(c *column) bool {
+		isUnixTime := isCommon(c.units.countPlausible()) && (hasWord(c.header, timeWords) || findHeadWord(c.header) == "at")
+		return !isCommon(c.dateCount) && (isUnixTime || !hasDates && isTimeName(c.header) && isCommon(c.numberCount))
+	})...)
+	if len(candidates) == 2 { // An interval is stored at its start.
+		first, second := p.columns[candidates[0]].header, p.columns[candidates[1]].header
+		if hasWord(first, startWords) && hasWord(second, endWords) {
+			candidates = candidates[:1]
+		} else if hasWord(second, startWords) && hasWord(first, endWords) {
+			candidates = candidates[1:]
 		}
 	}
 	if len(candidates) == 0 {
@@ -59,14 +55,16 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 	if len(candidates) > 1 {
 		return nil, fmt.Errorf("the columns %s all hold times; choose one with --time-column", p.listHeaders(candidates))
 	}
-	if p.options.TimeLayout != "" || slices.ContainsFunc(p.listCells(candidates[0]), func(cell string) bool {
-		parsed, isDate := parseCivilTime([]byte(cell))
-		return isDate && parsed.hasClock || !hasDates
-	}) {
+	date := &p.columns[candidates[0]]
+	if !hasDates && !isTimeName(date.header) {
+		return nil, fmt.Errorf("column %q may hold the timestamps; if so, name it with --time-column", date.header)
+	}
+	if !hasDates || date.dates.hasDaytime {
 		return candidates, nil
 	}
-	date := &p.columns[candidates[0]]
-	clocks := p.listUndecided(func(c *column) bool { return c != date && (isCommon(c.clockCount) || isTimeName(c.header)) })
+	clocks := p.listUndecided(func(c *column) bool {
+		return c != date && !hasWord(c.header, endWords) && (isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.dates.hasDaytime))
+	})
 	if len(clocks) == 0 {
 		return candidates, nil
 	}
@@ -74,13 +72,6 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE or --time-column DATE,TIME", date.header, p.listHeaders(clocks))
 	}
 	return append(candidates, clocks[0]), nil
-}
-
-func (p *planner) listCells(index int) (cells []string) {
-	for _, current := range p.sample.rows {
-		cells = append(cells, current[index])
-	}
-	return cells
 }
 
 // planTimes settles the unit, the date order and the zone of the time column.
@@ -102,20 +93,19 @@ func (p *planner) planTimes() (err error) {
 		times.isDeclared = true
 		times.isLocal = declared.isLocal
 	case p.isExport && current.dateCount == 0, current.dateCount < current.numberCount && times.layout == "":
-		unitName, err := selectUnit(p.listCells(p.timeColumn), p.options.Precision, p.isExport)
-		if err != nil {
-			return fmt.Errorf("column %q: %w", current.header, err)
+		if p.clockColumn >= 0 {
+			return fmt.Errorf("column %q has numbers like %.32q, which combine with a time of day only through --time-layout", current.header, current.firstText)
 		}
-		times.unit = timeUnits[unitName]
-		times.isInferred = p.options.Precision == "" && !p.isExport
-		if unitName == spreadsheetUnit {
-			times.unit = 24 * time.Hour
-			times.isLocal = true
-			times.isSerial = true
+		unitName, err := times.selectUnit(&current.units, p.options.Precision, p.isExport)
+		if err == nil && times.isInferred && !current.isMostly(current.units.countPlausible()) {
+			err = errUnknownUnit
+		}
+		if err != nil {
+			return fmt.Errorf("column %q, which starts with %.32q: %w", current.header, current.firstText, err)
 		}
 		description += ", unit " + unitName
 	case times.layout == "":
-		times.order, err = p.selectDateOrder()
+		times.order, err = current.dates.selectOrder(p.options.DateOrder)
 		if err != nil {
 			return err
 		}
@@ -123,125 +113,51 @@ func (p *planner) planTimes() (err error) {
 			description += ", date order " + times.order
 		}
 	}
-	zoneName, origin := p.findZone()
-	if zoneName != "" {
-		times.zone, err = loadZone(zoneName)
-		if err != nil {
-			return fmt.Errorf("%s: %w; give --time-zone", origin, err)
-		}
-		description += fmt.Sprintf(", zone %s (from %s)", zoneName, origin)
-	}
-	p.description = append(p.description, description)
-	return p.checkSampleTimes()
+	zoneDescription, err := p.planZone()
+	p.description = append(p.description, description+zoneDescription)
+	return err
 }
 
-// checkSampleTimes fails if the zone is missing, or if no time is valid.
-func (p *planner) checkSampleTimes() (firstErr error) {
-	if p.isTyped && p.sample.types[p.timeColumn].isTimestamp {
-		if p.times.isLocal && p.times.zone == nil {
-			return fmt.Errorf("column %q: %w", p.columns[p.timeColumn].header, errNoZone)
-		}
-		return nil
-	}
-	validCount := 0
-	for index, cells := range p.sample.rows {
-		text := cells[p.timeColumn]
-		if p.clockColumn >= 0 {
-			text += " " + cells[p.clockColumn]
-		}
-		_, err := p.times.parseText([]byte(text))
-		if err == nil {
-			validCount++
-			continue
-		}
-		if err = fmt.Errorf("line %d: time %.64q: %w", p.sample.lines[index], text, err); errors.Is(err, errNoZone) {
-			return err
-		}
-		firstErr = cmp.Or(firstErr, err)
-	}
-	if validCount > 0 {
-		return nil
-	}
-	return firstErr
-}
-
-var (
-	preambleZonePattern = regexp.MustCompile(`(?i)^[#\s]*time[ _]?zone\s*[:=\s]\s*(\S.*?)\s*$`)
-	headerZonePattern   = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:UTC|GMT)(?:\s*[+-]\s*[\d:.]+)?)(?:$|[\])_])`)
-)
-
-// findZone returns the zone that the flag or the file states.
-func (p *planner) findZone() (name, origin string) {
-	if p.options.TimeZone != "" {
-		return p.options.TimeZone, "--time-zone"
-	}
-	for _, index := range []int{p.timeColumn, p.clockColumn} {
-		if index < 0 {
-			continue
-		}
-		if match := headerZonePattern.FindStringSubmatch(p.columns[index].header); match != nil {
-			return match[1], "the column name"
-		}
-	}
-	for _, above := range p.sample.preamble {
-		if match := preambleZonePattern.FindStringSubmatch(strings.Join(above.cells, " ")); match != nil {
-			if _, err := loadZone(match[1]); err == nil {
-				return match[1], "the lines above the header"
-			}
-		}
-	}
-	return "", ""
-}
-
-// selectDateOrder returns the order of dates like 01/02/2024, or "" if none needs one. If the
-// sample is ambiguous, it reads on until a day above 12 shows the order.
-func (p *planner) selectDateOrder() (string, error) {
-	if p.options.DateOrder != "" {
-		return p.options.DateOrder, nil
-	}
-	examples := map[string]string{} // By the order that they prove, or "" for an ambiguous one.
-	hasShortYears := false
-	inspect := func(line int64, text []byte) bool {
-		parsed, isDate := parseCivilTime(trimCell(text))
-		if !isDate || parsed.order != "" {
-			return true
-		}
-		order := ""
-		first := parsed.parts[0]
-		second := parsed.parts[1]
-		hasShortYears = hasShortYears || parsed.hasShortYear
-		if first > 12 && second <= 12 && !hasShortYears {
-			order = "dmy"
-		} else if second > 12 && first <= 12 && !hasShortYears {
-			order = "mdy"
-		}
-		if examples[order] == "" {
-			examples[order] = fmt.Sprintf("%.64q on line %d", text, line)
-		}
-		return order == "" && !hasShortYears
-	}
-	for index, cell := range p.listCells(p.timeColumn) {
-		inspect(p.sample.lines[index], []byte(cell))
-	}
-	if len(examples) == 1 && examples[""] != "" {
-		err := p.sample.visitRecords(func(line int64, cells []row.Value) bool {
-			return p.timeColumn >= len(cells) || inspect(line, cells[p.timeColumn].Text)
-		})
-		if err != nil {
-			return "", err
-		}
-	}
+// selectOrder returns the order of dates like 01/02/2024, or "" if none needs one.
+func (e *dateEvidence) selectOrder(option string) (string, error) {
 	switch {
-	case examples["dmy"] != "" && examples["mdy"] != "":
-		return "", fmt.Errorf("the dates %s and %s have different orders; give --date-order dmy or mdy to reject the others", examples["dmy"], examples["mdy"])
-	case hasShortYears:
-		return "", fmt.Errorf("the date order of %s is ambiguous; give --date-order dmy, mdy or ymd", examples[""])
-	case examples["dmy"] != "":
+	case option != "":
+		return option, nil
+	case e.dayFirst != "" && e.monthFirst != "":
+		return "", fmt.Errorf("the dates %s and %s have different orders; give --date-order dmy or mdy to reject the others", e.dayFirst, e.monthFirst)
+	case e.hasShortYears:
+		return "", fmt.Errorf("the date order of %s is ambiguous; give --date-order dmy, mdy or ymd", e.unordered)
+	case e.dayFirst != "":
 		return "dmy", nil
-	case examples["mdy"] != "":
+	case e.monthFirst != "":
 		return "mdy", nil
-	case examples[""] != "":
-		return "", fmt.Errorf("the date order of %s is ambiguous, and no day in the file exceeds 12; give --date-order dmy or mdy", examples[""])
+	case e.unordered != "":
+		return "", fmt.Errorf("the date order of %s is ambiguous, and no day in the file exceeds 12; give --date-order dmy or mdy", e.unordered)
 	}
 	return "", nil
+}
+
+// timeCheck collects the results of parsing each time of a file.
+type timeCheck struct {
+	hasValidTime       bool
+	firstErr, fatalErr error
+}
+
+func (c *timeCheck) addResult(line int64, err error) {
+	switch {
+	case err == nil:
+		c.hasValidTime = true
+	case c.fatalErr == nil && errors.Is(err, errNoZone):
+		c.fatalErr = fmt.Errorf("line %d: %w", line, err)
+	case c.firstErr == nil:
+		c.firstErr = fmt.Errorf("line %d: %w", line, err)
+	}
+}
+
+// getError fails if the zone is missing, or if no time is valid.
+func (c *timeCheck) getError() error {
+	if c.fatalErr != nil || c.hasValidTime {
+		return c.fatalErr
+	}
+	return c.firstErr
 }

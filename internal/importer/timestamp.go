@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
+
+const dayLength = 24 * time.Hour
 
 var (
 	errNoZone       = errors.New("the time has no zone; give --time-zone, such as UTC, +01:00 or Europe/Paris")
@@ -19,22 +22,26 @@ var (
 	errDateOrder    = errors.New("the date order is ambiguous; give --date-order")
 	errInvalidDate  = errors.New("the date does not exist")
 	errTimeRange    = errors.New("the time is outside the years 1678 to 2262")
-	errOtherUnit    = errors.New("the timestamp is far from those of the first rows; give --precision to accept it")
+	errOtherUnit    = errors.New("the timestamp is far from the others; give --precision to accept it")
+	errMixedUnit    = errors.New("the timestamp seems to have another unit than --precision; import such rows separately")
+	errUnknownUnit  = errors.New("the unit is unknown; give --precision s, ms, us or ns for Unix time, --precision spreadsheet for serial days, or --time-layout for digits like 20240131")
 	errSkippedTime  = errors.New("the local time does not exist, because clocks went forward; if the logger ignores daylight saving, give --time-zone as an offset such as +01:00")
 	errRepeatedTime = errors.New("the local time occurs twice, because clocks went back; give --ambiguous-time sequence, earlier or later")
 )
 
 // timeFormat parses the cells of a time column.
 type timeFormat struct {
-	unit       time.Duration // Of numeric timestamps; 0 for dates.
-	isLocal    bool          // Numeric timestamps count wall clock time.
-	isSerial   bool          // They count days from 1899-12-30.
-	isInferred bool          // unit is from the magnitude of the sample.
-	isDeclared bool          // unit is from the type of a Parquet column.
-	layout     string
-	order      string
-	zone       *time.Location
-	ambiguity  string // Options.AmbiguousTime.
+	unit              time.Duration // Of numeric timestamps; 0 for dates.
+	isLocal           bool          // Numeric timestamps count wall clock time.
+	isSerial          bool          // They count days from 1899-12-30.
+	isInferred        bool          // unit is from the magnitude of the timestamps.
+	rejectsOtherUnits bool          // The file mixes units, and --precision has selected one.
+	acceptsDates      bool          // A cell may also be a date, although unit is set.
+	isDeclared        bool          // unit is from the type of a Parquet column.
+	layout            string
+	order             string
+	zone              *time.Location
+	ambiguity         string // Options.AmbiguousTime.
 }
 
 // instant is a parsed time. earlier and later differ only for a local time that occurs twice.
@@ -53,18 +60,21 @@ func loadZone(name string) (*time.Location, error) {
 	return nil, fmt.Errorf("zone %.64q is unknown or ambiguous, expected UTC, an offset such as +01:00, or a name such as Europe/Paris", name)
 }
 
+func (f *timeFormat) matchesLayout(text []byte) bool {
+	_, err := time.Parse(f.layout, string(text))
+	return err == nil
+}
+
 func (f *timeFormat) isDate(text []byte) bool {
-	if f.layout != "" {
-		if _, err := time.Parse(f.layout, string(text)); err == nil {
-			return true
-		}
+	if f.layout != "" && f.matchesLayout(text) {
+		return true
 	}
 	_, ok := parseCivilTime(text)
 	return ok
 }
 
 func (f *timeFormat) parseText(text []byte) (instant, error) {
-	if f.unit != 0 {
+	if f.unit != 0 && (!f.acceptsDates || !f.isDate(text)) {
 		return f.parseNumber(text)
 	}
 	if f.layout != "" {
@@ -99,6 +109,11 @@ func (f *timeFormat) parseText(text []byte) (instant, error) {
 	return f.resolveTime(date.Add(parsed.clock-parsed.offset), !parsed.hasOffset)
 }
 
+// hasLocalLayout reports whether the times of layout may need a zone.
+func (f *timeFormat) hasLocalLayout() bool {
+	return !strings.HasSuffix(f.layout, "Z") && !slices.ContainsFunc([]string{"Z07", "-07", "UTC", "GMT"}, func(part string) bool { return strings.Contains(f.layout, part) })
+}
+
 // parseLayout parses text with --time-layout. A zone in the text overrides --time-zone.
 func (f *timeFormat) parseLayout(text []byte) (instant, error) {
 	parsed, err := time.ParseInLocation(f.layout, string(text), time.UTC)
@@ -108,8 +123,7 @@ func (f *timeFormat) parseLayout(text []byte) (instant, error) {
 	case strings.Contains(f.layout, "Z07"), strings.Contains(f.layout, "-07"):
 		return f.resolveTime(parsed, false)
 	case !strings.Contains(f.layout, "MST"):
-		isUTC := strings.HasSuffix(f.layout, "Z") || strings.Contains(f.layout, "UTC") || strings.Contains(f.layout, "GMT")
-		return f.resolveTime(parsed, !isUTC)
+		return f.resolveTime(parsed, f.hasLocalLayout())
 	}
 	// Package time keeps the abbreviation, but does not apply its offset.
 	abbreviation, _ := parsed.Zone()
@@ -175,6 +189,8 @@ func (f *timeFormat) convertNanoseconds(nanoseconds int64) (instant, error) {
 		return f.resolveTime(time.Unix(0, nanoseconds), true)
 	case f.isInferred && nanoseconds < year1973:
 		return instant{}, errOtherUnit
+	case f.rejectsOtherUnits && nanoseconds < year1973 && inferUnit(float64(nanoseconds/int64(f.unit))) >= 0:
+		return instant{}, errMixedUnit
 	}
 	return instant{nanoseconds, nanoseconds}, nil
 }
@@ -213,61 +229,75 @@ func (f *timeFormat) resolveTime(wall time.Time, isLocal bool) (instant, error) 
 	return instant{earlier.UnixNano(), later.UnixNano()}, nil
 }
 
-// repeatedHours holds, for each series key, its last timestamp in an hour that occurs twice.
-type repeatedHours map[string]int64
+// getNextYear returns the end of the plausible Unix times, in seconds. It excludes digits like 2024013110.
+var getNextYear = sync.OnceValue(func() float64 { return float64(time.Now().AddDate(1, 0, 0).Unix()) })
 
-// selectTimestamp applies Options.AmbiguousTime to a local time that occurs twice.
-func (f *timeFormat) selectTimestamp(candidates instant, history repeatedHours, key string) (int64, error) {
-	switch f.ambiguity {
-	case "earlier":
-		return candidates.earlier, nil
-	case "later":
-		return candidates.later, nil
-	case "sequence":
-		timestamp := candidates.earlier
-		if previous, found := history[key]; found && previous >= timestamp && previous < candidates.later+int64(24*time.Hour) {
-			timestamp = candidates.later
-		}
-		history[key] = timestamp
-		return timestamp, nil
-	}
-	return 0, errRepeatedTime
-}
+var unitNames = [...]string{"s", "ms", "us", "ns"}
 
-// inferUnit returns the unit that puts the median of cells between 1990 and next year, or "".
-// The upper bound excludes digits like 2024013110.
-func inferUnit(cells []string) string {
-	var numbers []float64
-	for _, cell := range cells {
-		if number, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64); err == nil {
-			numbers = append(numbers, number)
-		}
-	}
-	if len(numbers) == 0 {
-		return ""
-	}
-	slices.Sort(numbers)
+// inferUnit returns the index in unitNames of the unit that puts number between 1990 and next year, or -1.
+func inferUnit(number float64) int {
 	const year1990 = 631152000
-	for name, unit := range timeUnits {
-		if seconds := numbers[len(numbers)/2] * unit.Seconds(); seconds >= year1990 && seconds < float64(time.Now().AddDate(1, 0, 0).Unix()) {
-			return name
+	for index := range unitNames {
+		if number >= year1990 && number < getNextYear() {
+			return index
 		}
+		number /= 1000
 	}
-	return ""
+	return -1
 }
 
-// selectUnit returns the unit of numeric timestamps. A format that defaults to nanoseconds
-// keeps them unless the magnitudes suggest another unit.
-func selectUnit(cells []string, precision string, defaultsToNanoseconds bool) (string, error) {
-	switch inferred := inferUnit(cells); {
-	case precision != "":
-		return precision, nil
-	case defaultsToNanoseconds && (inferred == "" || inferred == "ns"):
-		return "ns", nil
-	case defaultsToNanoseconds:
-		return "", fmt.Errorf("timestamps like %.32s are in 1970 as nanoseconds; give --precision %s, or --precision ns to confirm", cells[0], inferred)
-	case inferred != "":
-		return inferred, nil
+// unitEvidence sorts the numeric timestamps of a file by inferUnit.
+type unitEvidence [len(unitNames)]cellTally
+
+func (e *unitEvidence) addTimestamp(line int64, text []byte, number float64) {
+	if index := inferUnit(number); index >= 0 {
+		e[index].addCell(line, text)
 	}
-	return "", fmt.Errorf("the unit of timestamps like %.32q is unknown; give --precision s, ms, us or ns for Unix time, --precision spreadsheet for serial days, or --time-layout for digits like 20240131", cells[0])
+}
+
+// listUnits returns the indexes of the units that occur.
+func (e *unitEvidence) listUnits() (indexes []int) {
+	for index, tally := range e {
+		if tally.count > 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// countPlausible returns the number of timestamps that have a unit.
+func (e *unitEvidence) countPlausible() (count int) {
+	for _, tally := range e {
+		count += tally.count
+	}
+	return count
+}
+
+// selectUnit sets the unit of numeric timestamps, and returns its name. A format that defaults to
+// nanoseconds keeps them unless a timestamp looks like another unit.
+func (f *timeFormat) selectUnit(evidence *unitEvidence, precision string, defaultsToNanoseconds bool) (name string, err error) {
+	switch units := evidence.listUnits(); {
+	case precision != "":
+		name = precision
+		f.rejectsOtherUnits = len(units) > 1 && precision != "ns"
+	case len(units) > 1:
+		return "", fmt.Errorf("the timestamps %s and %s seem to have different units; give --precision %s to reject the others, or --precision ns if all are nanoseconds",
+			evidence[units[0]].example, evidence[units[1]].example, unitNames[units[0]])
+	case defaultsToNanoseconds && (len(units) == 0 || unitNames[units[0]] == "ns"):
+		name = "ns"
+	case defaultsToNanoseconds:
+		return "", fmt.Errorf("timestamps like %s are in 1970 as nanoseconds; give --precision %s, or --precision ns to confirm", evidence[units[0]].example, unitNames[units[0]])
+	case len(units) == 1:
+		name = unitNames[units[0]]
+		f.isInferred = true
+	default:
+		return "", errUnknownUnit
+	}
+	f.unit = timeUnits[name]
+	if name == spreadsheetUnit {
+		f.unit = dayLength
+		f.isLocal = true
+		f.isSerial = true
+	}
+	return name, nil
 }

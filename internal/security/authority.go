@@ -17,6 +17,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 // The files of an authority's directory, and of a node's.
@@ -110,7 +112,7 @@ func issueCertificate(template *x509.Certificate, issuer *tls.Certificate, direc
 	template.NotBefore = time.Now().Add(-clockSkewAllowance)
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	if err := errors.Join(certificateErr, keyErr, os.MkdirAll(directory, 0o755)); err != nil {
+	if err := errors.Join(certificateErr, keyErr, createDirectory(directory)); err != nil {
 		return err
 	}
 	if err := writePEM(filepath.Join(directory, keyFile), "PRIVATE KEY", encodedKey, 0o600); err != nil {
@@ -119,10 +121,35 @@ func issueCertificate(template *x509.Certificate, issuer *tls.Certificate, direc
 	return writePEM(filepath.Join(directory, certificateFile), "CERTIFICATE", certificate, 0o644)
 }
 
-func writePEM(path, blockType string, content []byte, permissions fs.FileMode) error {
-	// An existing file would keep its own permissions.
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// createDirectory durably creates directory and its parents.
+func createDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), permissions)
+	parent := filepath.Dir(filepath.Clean(directory))
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(parent)
+}
+
+// fileSystem lets a test observe the syncs.
+var fileSystem = vfs.OS
+
+// writePEM durably replaces the file at path.
+func writePEM(path, blockType string, content []byte, permissions fs.FileMode) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: content}), file.Chmod(permissions), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
 }

@@ -119,7 +119,7 @@ func appendCSVText(dst, text []byte) []byte {
 	if needsQuotes {
 		dst = append(dst, '"')
 	}
-	if trimmed := bytes.TrimLeft(text, " "); len(trimmed) > 0 && strings.IndexByte("=+-@\t\r\n'", trimmed[0]) >= 0 {
+	if NeedsGuard(text) {
 		dst = append(dst, '\'')
 	}
 	if !needsQuotes {
@@ -127,6 +127,15 @@ func appendCSVText(dst, text []byte) []byte {
 	}
 	return append(append(dst, bytes.ReplaceAll(text, []byte(`"`), []byte(`""`))...), '"')
 }
+
+// NeedsGuard reports whether this package's CSV has an apostrophe before text.
+func NeedsGuard(text []byte) bool {
+	trimmed := bytes.TrimLeft(text, " ")
+	return len(trimmed) > 0 && strings.IndexByte("=+-@\t\r\n'", trimmed[0]) >= 0
+}
+
+// byteOrderMark is dropped by a reader at the start of a file.
+const byteOrderMark = "\ufeff"
 
 // UnguardText returns the original text of a cell of this package's CSV.
 func UnguardText(cell string) string { return strings.TrimPrefix(cell, "'") }

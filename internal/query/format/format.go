@@ -177,7 +177,7 @@ var reservedColumns = append([]string{
 }, aggregate.ListFunctionNames()...)
 
 func nameLabelColumn(label string) string {
-	if slices.Contains(reservedColumns, label) || strings.HasPrefix(label, LabelPrefix) {
+	if slices.Contains(reservedColumns, label) || strings.HasPrefix(label, LabelPrefix) || strings.HasPrefix(label, byteOrderMark) {
 		return LabelPrefix + label
 	}
 	return label

@@ -87,7 +87,7 @@ func (w *lineWriter) WriteRows(series *query.Series, timestamps []int64, columns
 
 // checkLineName fails for a name or tag value that line protocol would turn into another.
 func checkLineName(text []byte, isMeasurement bool) error {
-	isExpressible := !bytes.HasSuffix(text, []byte{'\\'}) && (!isMeasurement || !bytes.HasPrefix(text, []byte{'#'}))
+	isExpressible := !bytes.HasSuffix(text, []byte{'\\'}) && (!isMeasurement || !bytes.HasPrefix(text, []byte{'#'}) && !bytes.HasPrefix(text, []byte(byteOrderMark)))
 	for _, character := range text {
 		isExpressible = isExpressible && character >= ' ' && character != 0x7f
 	}

@@ -102,8 +102,7 @@ func ReshapeCSV(destination io.Writer, source io.Reader, layout CSVLayout) error
 		if err := reader.visitRecords(len(header), table.addRecord); err != nil {
 			return err
 		}
-		table.write(output)
-		return output.Flush()
+		return errors.Join(table.write(output), output.Flush())
 	}
 	fmt.Fprintln(output, strings.Join(header, ","))
 	err = reader.visitRecords(len(header), func(cells [][]byte) error {
@@ -149,6 +148,8 @@ type wideTable struct {
 	sourceIDs, fieldIDs     map[string]int32 // By their cells.
 	rows                    []wideRow
 	values, sourceCellsText []byte
+	types                   []row.Type // Of each value cell of rows, or typeAbsent.
+	needsTypes              bool       // InferCellType does not give the type of some cell.
 }
 
 // wideRow is one row of the result. Its value cells, each after a comma, are wideTable.values[start:end].
@@ -156,6 +157,7 @@ type wideRow struct {
 	source, field int32
 	timestamp     int64
 	start, end    int
+	firstType     int // The index in wideTable.types.
 }
 
 func newWideTable(header []string, layout CSVLayout) *wideTable {
@@ -166,6 +168,7 @@ func newWideTable(header []string, layout CSVLayout) *wideTable {
 	table.valueCount = len(header) - table.timeIndex - 1
 	if header[len(header)-1] == "type" {
 		table.valueCount--
+		table.needsTypes = !slices.Contains(header, row.MeasurementLabel) // The importer recognizes the table by either column.
 	}
 	return table
 }
@@ -196,9 +199,10 @@ func (t *wideTable) addRecord(cells [][]byte) error {
 			t.sourceCellsText = append(append(t.sourceCellsText, cell...), ',')
 		}
 	}
-	added := wideRow{source: assignID(t.sourceIDs, t.sourceCellsText), field: assignID(t.fieldIDs, name), timestamp: timestamp, start: len(t.values)}
+	added := wideRow{source: assignID(t.sourceIDs, t.sourceCellsText), field: assignID(t.fieldIDs, name), timestamp: timestamp, start: len(t.values), firstType: len(t.types)}
 	for index := t.timeIndex + 1; index <= t.timeIndex+t.valueCount; index++ {
 		t.values = t.layout.appendCell(append(t.values, ','), t.header[index], cells[index])
+		t.addType(cells, index)
 	}
 	added.end = len(t.values)
 	t.rows = append(t.rows, added)
@@ -215,27 +219,12 @@ func sortIDs(ids map[string]int32) (texts []string, indexes []int32) {
 	return texts, indexes
 }
 
-// formatColumnName returns a cell such as power or power_mean. field is a cell, which may be quoted.
-func formatColumnName(field, function string) string {
-	switch {
-	case field == "":
-		return function
-	case function == "value":
-		return field
-	case strings.HasSuffix(field, `"`):
-		return field[:len(field)-1] + "_" + function + `"`
-	}
-	return field + "_" + function
-}
-
-func (t *wideTable) write(output io.Writer) {
+func (t *wideTable) write(output io.Writer) error {
 	sources, sourceIndexes := sortIDs(t.sourceIDs)
 	fields, fieldIndexes := sortIDs(t.fieldIDs)
-	names := slices.DeleteFunc(slices.Clone(t.header[:t.timeIndex+1]), func(name string) bool { return name == row.FieldLabel })
-	for _, field := range fields {
-		for _, function := range t.header[t.timeIndex+1:][:t.valueCount] {
-			names = append(names, formatColumnName(field, function))
-		}
+	names, err := t.listColumnNames(fields)
+	if err != nil {
+		return err
 	}
 	fmt.Fprintln(output, strings.Join(names, ","))
 	slices.SortFunc(t.rows, func(first, second wideRow) int {
@@ -243,21 +232,30 @@ func (t *wideTable) write(output io.Writer) {
 			cmp.Compare(fieldIndexes[first.field], fieldIndexes[second.field]))
 	})
 	emptyCells := strings.Repeat(",", t.valueCount)
+	absentTypes := slices.Repeat([]row.Type{typeAbsent}, t.valueCount)
 	var line []byte
+	var types []row.Type
 	for rows := t.rows; len(rows) > 0; {
 		first := rows[0]
+		types = types[:0]
 		line = t.layout.appendTimestamp(append(line[:0], sources[sourceIndexes[first.source]]...), first.timestamp)
 		for index := range int32(len(fields)) {
 			if len(rows) > 0 && rows[0].source == first.source && rows[0].timestamp == first.timestamp && fieldIndexes[rows[0].field] == index {
 				line = append(line, t.values[rows[0].start:rows[0].end]...)
+				types = append(types, t.types[rows[0].firstType:][:t.valueCount]...)
 				rows = rows[1:]
 			} else {
 				line = append(line, emptyCells...)
+				types = append(types, absentTypes...)
 			}
+		}
+		if t.needsTypes {
+			line = appendTypesCell(append(line, ','), types)
 		}
 		line = append(line, '\n')
 		if _, err := output.Write(line); err != nil {
-			return
+			return err
 		}
 	}
+	return nil
 }

@@ -16,7 +16,7 @@ func TestReshapeCSV(t *testing.T) {
 		expected string
 	}{
 		{readings, CSVLayout{}, readings},
-		{readings, CSVLayout{IsWide: true}, "turbine,timestamp,\"a,b\",power,wind\nt1,1000000001,,-2,\nt1,2000000000,\"x\r\n\"\"y\",1.5,\nt2,1000000000,,,7\n"},
+		{readings, CSVLayout{IsWide: true}, "turbine,timestamp,\"a,b\",power,wind,_types\nt1,1000000001,,-2,,|int|\nt1,2000000000,\"x\r\n\"\"y\",1.5,,string|float|\nt2,1000000000,,,7,||float\n"},
 		{"__name__,timestamp,end\np,1,2000000000\n", CSVLayout{Location: zone}, "__name__,timestamp,end\np,1970-01-01T02:00:00.000000001+02:00,1970-01-01T02:00:02+02:00\n"},
 		{"__name__,timestamp,min,max\n\"a,b\",0,1,2\np,0,,4\n", CSVLayout{IsWide: true, Location: time.UTC}, "timestamp,\"a,b_min\",\"a,b_max\",p_min,p_max\n1970-01-01T00:00:00Z,1,2,,4\n"},
 		{"farm,timestamp,mean\nf,0,1\n", CSVLayout{IsWide: true}, "farm,timestamp,mean\nf,0,1\n"},

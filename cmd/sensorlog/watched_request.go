@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// requestWatch limits how long a request without a deadline waits for its node.
+type requestWatch struct {
+	// probeInterval is the time without an answer after which the node must answer a ping within probeTimeout.
+	probeInterval, probeTimeout time.Duration
+	// maxWait bounds each wait, because a proxy may pass the ping to another node.
+	maxWait time.Duration
+}
+
+// newRequestWatch returns the watch of a query that its node ends after timeout.
+func newRequestWatch(timeout time.Duration) *requestWatch {
+	return &requestWatch{probeInterval: 5 * time.Second, probeTimeout: 20 * time.Second, maxWait: timeout + 10*time.Second}
+}
+
+// watchedTransport cancels a request whose node has stopped. The time that the caller spends between reads does not count.
+type watchedTransport struct {
+	requestWatch
+	next    http.RoundTripper
+	baseURL string
+}
+
+// startWait returns the function that ends one wait for the node.
+func (t *watchedTransport) startWait(ctx context.Context, cancel context.CancelCauseFunc) (endWait func()) {
+	waitCtx, end := context.WithCancel(ctx)
+	limit := time.AfterFunc(t.maxWait, func() { cancel(fmt.Errorf("%s has sent nothing for %v", t.baseURL, t.maxWait)) })
+	probe := time.AfterFunc(t.probeInterval, func() {
+		for waitCtx.Err() == nil {
+			if t.isUnresponsive(waitCtx) {
+				cancel(fmt.Errorf("%s does not respond", t.baseURL))
+			}
+			select {
+			case <-waitCtx.Done():
+			case <-time.After(t.probeInterval):
+			}
+		}
+	})
+	return func() {
+		limit.Stop()
+		probe.Stop()
+		end()
+	}
+}
+
+// isUnresponsive is false for a refused connection, since a node that shuts down finishes its queries.
+func (t *watchedTransport) isUnresponsive(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, t.probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(t.baseURL, "/")+"/ping", nil)
+	if err != nil {
+		return false
+	}
+	response, err := t.next.RoundTrip(request)
+	if err == nil {
+		response.Body.Close()
+	}
+	return err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+}
+
+func (t *watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	endWait := t.startWait(ctx, cancel)
+	response, err := t.next.RoundTrip(request.WithContext(ctx))
+	endWait()
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	response.Body = &watchedBody{response.Body, func() func() { return t.startWait(ctx, cancel) }, cancel}
+	return response, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	startWait func() (endWait func())
+	cancel    context.CancelCauseFunc
+}
+
+func (b *watchedBody) Read(buffer []byte) (int, error) {
+	defer b.startWait()()
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b *watchedBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}

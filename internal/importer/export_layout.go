@@ -1,0 +1,164 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+const exportTimeColumn = "timestamp"
+
+// isResultColumn reports whether package format has such a column besides the labels and the timestamp.
+func isResultColumn(name string) bool {
+	return slices.Contains([]string{"value", "type", "end", "value_float", "value_int", "value_uint", "value_bool", "value_string"}, name) ||
+		slices.Contains(aggregate.ListFunctionNames(), name)
+}
+
+// splitExportHeader returns the names before and after the timestamp, or nil for both.
+func splitExportHeader(names []string) (labels, values []string) {
+	index := slices.Index(names, exportTimeColumn)
+	if index < 0 || index == len(names)-1 {
+		return nil, nil
+	}
+	return names[:index], names[index+1:]
+}
+
+// resemblesExport reports whether a table that is not exactly an export may have been one: saved by a spreadsheet, or of grouped aggregates.
+func resemblesExport(names []string) bool {
+	labels, values := splitExportHeader(names)
+	isOtherColumn := func(name string) bool {
+		return !slices.ContainsFunc(aggregate.ListFunctionNames(), func(function string) bool { return name == function || strings.HasSuffix(name, "_"+function) })
+	}
+	return slices.Contains(labels, row.MeasurementLabel) || slices.Contains(labels, row.FieldLabel) || values != nil && !slices.ContainsFunc(values, isOtherColumn)
+}
+
+// findExportStart returns the start of a CSV file of `sensorlog export`, whose cells are exact, or nil for any other file.
+func findExportStart(in *input, options *Options, text []byte) (*csvStart, error) {
+	scanner := csvScanner{separator: ','}
+	headerBytes, err := scanner.scanRecord(text)
+	if err != nil {
+		return nil, nil //nolint:nilerr // The file has another format.
+	}
+	start := &csvStart{separator: ',', headerLine: 1, firstDataLine: 1 + countLines(text[:headerBytes])}
+	start.isExport = true
+	start.isSeparatedByCommas = true
+	for _, cell := range scanner.cells {
+		start.names = append(start.names, string(cell.Text))
+	}
+	labels, values := splitExportHeader(start.names)
+	switch {
+	case values == nil:
+		return nil, nil
+	case values[len(values)-1] == format.WideTypesColumn:
+		return start, nil
+	case slices.Contains(labels, row.FieldLabel):
+		if slices.ContainsFunc(values, func(name string) bool { return !isResultColumn(name) }) {
+			return nil, nil
+		}
+		return start, nil
+	case !slices.Contains(labels, row.MeasurementLabel) || options.hasColumnFlags() || options.Missing != nil:
+		return nil, nil
+	}
+	// A wide export without types has only cells whose type is evident.
+	isExport := true
+	source := csvSource{input: in, encoding: options.Encoding, separator: ',', firstDataLine: start.firstDataLine}
+	err = source.visitRecords(func(_ int64, cells []row.Value, _ []int) bool {
+		isExport = len(cells) == len(start.names) && isExportTime(cells[len(labels)].Text) &&
+			!slices.ContainsFunc(cells[len(labels)+1:], func(cell row.Value) bool { return len(cell.Text) > 0 && format.InferCellType(cell.Text) == "" })
+		return isExport
+	})
+	if !isExport {
+		return nil, err
+	}
+	return start, err
+}
+
+// isExportTime reports whether text may be Unix nanoseconds, or is a time with an offset.
+func isExportTime(text []byte) bool {
+	if shape, isNumber := scanPlainNumber(text); isNumber {
+		return shape.mark == 0
+	}
+	parsed, _ := parseCivilTime(text)
+	return parsed.hasOffset && parsed.order == "ymd"
+}
+
+// assignExportRoles inverts package format. Aggregates become fields such as power_mean.
+func (p *planner) assignExportRoles() error {
+	if p.options.hasColumnFlags() || p.options.Missing != nil {
+		return errors.New("an export states the use of each column and each value; only --ignore and --rename apply to them")
+	}
+	p.timeColumn, p.fieldColumn = slices.Index(p.sample.names, exportTimeColumn), slices.Index(p.sample.names, row.FieldLabel)
+	p.columns[p.timeColumn].role = roleTime
+	if p.fieldColumn >= 0 {
+		p.columns[p.fieldColumn].role = roleFieldName
+	}
+	isWide := p.fieldColumn < 0 && !p.isTyped
+	for _, index := range p.listColumns(roleUndecided) {
+		current := &p.columns[index]
+		isLabel := index < p.timeColumn
+		if p.isTyped {
+			isLabel = p.sample.types[index].isText && current.header != "value_string"
+		} else {
+			current.name = format.UnguardText(current.header)
+		}
+		switch {
+		case isLabel:
+			current.role, current.name = roleTag, strings.TrimPrefix(current.name, format.LabelPrefix)
+		case isWide && current.header == format.WideTypesColumn, !isWide && current.header == "type":
+			current.role = roleValueType
+			p.typeColumn = index
+		case isWide:
+			current.role, current.name = roleWideValue, strings.TrimPrefix(current.name, format.FieldPrefix)
+		case p.isTyped:
+			current.role = roleTyped
+		default:
+			current.role = roleExportValue
+		}
+		if !isLabel && !isWide && strings.HasPrefix(current.header, "value") {
+			current.name = ""
+		}
+	}
+	return nil
+}
+
+// parseWideValue parses a value of a wide export.
+func (c *converter) parseWideValue(cells []row.Value, index int) (row.Value, error) {
+	text := cells[index].Text
+	typeName := []byte(format.InferCellType(text))
+	if c.typeColumn >= 0 {
+		if !bytes.Equal(c.typesText, cells[c.typeColumn].Text) {
+			c.typesText = append(c.typesText[:0], cells[c.typeColumn].Text...)
+			c.typeNames = bytes.Split(c.typesText, []byte{format.WideTypesSeparator})
+		}
+		if len(c.typeNames) != c.typeColumn-c.timeColumn-1 {
+			return missingValue, errors.New("the column " + format.WideTypesColumn + " does not list one type for each sensor")
+		}
+		typeName = c.typeNames[index-c.timeColumn-1]
+	}
+	if len(text) == 0 && string(typeName) != "string" {
+		return missingValue, nil
+	}
+	return parseExportValue(unguardText(text), typeName)
+}
+
+// removeEvidentGuard removes an apostrophe only where package format would have added it.
+func removeEvidentGuard(text []byte) []byte {
+	if rest := unguardText(text); format.NeedsGuard(rest) {
+		return rest
+	}
+	return text
+}
+
+// restoreExportNames undoes the escapes in the header of a table that resemblesExport.
+func (p *planner) restoreExportNames() {
+	for index := range p.columns {
+		name := string(removeEvidentGuard([]byte(p.columns[index].name)))
+		p.columns[index].name = cmp.Or(strings.TrimPrefix(strings.TrimPrefix(name, format.LabelPrefix), format.FieldPrefix), name)
+	}
+}

@@ -1,0 +1,224 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// maxTrackedValues bounds the distinct cells that one columnSurvey counts.
+const maxTrackedValues = 1 << 12
+
+// columnSurvey describes the cells of one column in the whole file.
+type columnSurvey struct {
+	// presentCount excludes missing values, and the other counts are subsets of it.
+	presentCount, numberCount, integerCount, fractionCount, pointZeroCount, booleanCount, dateCount, clockCount int
+
+	emptyCount  int
+	firstText   string
+	variation   string         // Two different cells, for a message. Empty if the column is constant.
+	countByHash map[uint64]int // Of the first maxTrackedValues distinct cells.
+
+	exponentCode, paddedCode         string // Cells like 1E5 and 0010, or empty.
+	hasQuotedCode, hasUnquotedNumber bool
+	integerWidth                     int // The length of all unsigned integers, or -1 if they differ.
+
+	decimals decimalEvidence
+	dates    dateEvidence
+	units    unitEvidence
+}
+
+// dateEvidence describes the cells of a column that are dates.
+type dateEvidence struct {
+	// The examples of dates that prove an order, and of one that needs an order and proves none.
+	dayFirst, monthFirst, unordered string
+	hasShortYears                   bool
+	hasClocks                       bool // Some date has a time of day,
+	hasDaytime                      bool // and some is not at midnight.
+	localExample, offsetExample     string
+}
+
+func formatExample(line int64, text []byte) string {
+	return fmt.Sprintf("%.64q on line %d", text, line)
+}
+
+func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
+	e.hasClocks = e.hasClocks || parsed.hasClock
+	e.hasDaytime = e.hasDaytime || parsed.clock != 0
+	if !parsed.hasOffset && e.localExample == "" {
+		e.localExample = formatExample(line, text)
+	} else if parsed.hasOffset && e.offsetExample == "" {
+		e.offsetExample = string(text)
+	}
+	if parsed.order != "" {
+		return
+	}
+	example := &e.unordered
+	switch first, second := parsed.parts[0], parsed.parts[1]; {
+	case parsed.hasShortYear:
+		e.hasShortYears = true
+	case first > 12 && first <= 31 && second <= 12:
+		example = &e.dayFirst
+	case second > 12 && second <= 31 && first <= 12:
+		example = &e.monthFirst
+	}
+	if *example == "" {
+		*example = formatExample(line, text)
+	}
+}
+
+// surveyColumns reads the whole file, so that no decision depends on the order of its rows.
+func (p *planner) surveyColumns() error {
+	minCellCount := 0
+	for index := range p.columns {
+		p.columns[index].countByHash = map[uint64]int{}
+		if p.columns[index].header != "" {
+			minCellCount = index + 1
+		}
+	}
+	return p.sample.visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
+		if len(cells) < minCellCount || !p.isTyped && !p.mayHoldReadings(cells) {
+			return true
+		}
+		p.rowCount++
+		for index := range min(len(cells), len(p.columns)) {
+			current := &p.columns[index]
+			if p.isExport && current.role != roleTime && current.role != roleTag {
+				continue
+			}
+			if p.isTyped && p.sample.types[index].isTimestamp && cells[index].Kind == row.KindInt {
+				current.presentCount++
+				current.dateCount++
+				current.dates.hasClocks = true
+				current.dates.hasDaytime = current.dates.hasDaytime || int64(cells[index].Bits)%int64(dayLength) != 0
+				continue
+			}
+			_, isQuoted := slices.BinarySearch(quotedColumns, index)
+			p.surveyCell(current, line, trimCell(formatValue(&cells[index])), isQuoted)
+		}
+		return true
+	})
+}
+
+// mayHoldReadings is false for a record that lacks a time or a value, whichever column has the time.
+func (t *table) mayHoldReadings(cells []row.Value) bool {
+	filledCount := 0
+	hasDigits := false
+	for _, cell := range cells {
+		if len(trimCell(cell.Text)) > 0 {
+			filledCount++
+			hasDigits = hasDigits || bytes.ContainsAny(cell.Text, digitCharacters)
+		}
+		if filledCount > 1 && hasDigits {
+			return !t.isRepeatedHeader(cells)
+		}
+	}
+	return false
+}
+
+func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) {
+	if len(text) == 0 {
+		c.emptyCount++
+		return
+	}
+	shape, isPlain := scanPlainNumber(text)
+	if (!isPlain || len(p.missing) > 0) && p.isMissing(text) {
+		p.hasMissingWithComma = p.hasMissingWithComma || shape.mark == ','
+		return
+	}
+	c.presentCount++
+	c.trackValue(line, text)
+	if p.times.layout != "" && p.times.matchesLayout(text) {
+		c.dateCount++
+		c.dates.hasClocks = true
+		c.dates.hasDaytime = true
+		return
+	}
+	if isPlain {
+		c.addNumber(line, text, shape, isQuoted)
+		c.decimals.addPlainNumber(line, text, shape)
+		return
+	}
+	if parsed, isDate := parseCivilTime(text); isDate {
+		c.dateCount++
+		c.dates.addDate(line, text, &parsed)
+	} else if isNumberLike(text) {
+		c.addNumber(line, text, shape, isQuoted)
+		c.decimals.addCell(line, text)
+	} else if _, isBoolean := parseBoolean(text); isBoolean {
+		c.booleanCount++
+	} else if isClock(text) {
+		c.clockCount++
+	}
+}
+
+func (c *columnSurvey) trackValue(line int64, text []byte) {
+	if c.presentCount == 1 {
+		c.firstText = string(text)
+	} else if c.variation == "" && string(text) != c.firstText {
+		c.variation = fmt.Sprintf("%.64q, then %s", c.firstText, formatExample(line, text))
+	}
+	if len(c.countByHash) < maxTrackedValues {
+		c.countByHash[xxh3.Hash(text)]++
+	}
+}
+
+// addNumber takes the zero shape for a number that scanPlainNumber does not accept.
+func (c *columnSurvey) addNumber(line int64, text []byte, shape numberShape, isQuoted bool) {
+	c.numberCount++
+	c.hasUnquotedNumber = c.hasUnquotedNumber || !isQuoted
+	isPlain := shape.integerDigitCount > 0
+	switch {
+	case shape.mark != 0, !isPlain && bytes.ContainsAny(text, ".,"):
+		c.fractionCount++
+		if isPlain && len(bytes.TrimRight(text[len(text)-shape.fractionDigitCount:], "0")) == 0 {
+			c.pointZeroCount++
+		}
+	case isPlain && text[0] != '-':
+		c.integerCount++
+		if c.integerWidth = cmp.Or(c.integerWidth, len(text)); c.integerWidth != len(text) {
+			c.integerWidth = -1
+		}
+		if hasLeadingZero(text) {
+			c.hasQuotedCode = c.hasQuotedCode || isQuoted
+			if c.paddedCode == "" {
+				c.paddedCode = formatExample(line, text)
+			}
+		}
+	case isExponentCode(text):
+		c.hasQuotedCode = c.hasQuotedCode || isQuoted
+		if c.exponentCode == "" {
+			c.exponentCode = formatExample(line, text)
+		}
+	}
+	const minUnixTimeDigitCount = 9
+	if !isPlain || shape.integerDigitCount >= minUnixTimeDigitCount {
+		if number, err := strconv.ParseFloat(string(bytes.Replace(text, []byte{','}, []byte{'.'}, 1)), 64); err == nil {
+			c.units.addTimestamp(line, text, number)
+		}
+	}
+}
+
+// isMostly reports whether count is at least half of the column's values.
+func (c *columnSurvey) isMostly(count int) bool { return count > 0 && 2*count >= c.presentCount }
+
+// countRareValues returns the number of distinct cells that occur at most maxCount times.
+func (c *columnSurvey) countRareValues(maxCount int) (rareCount int) {
+	for _, count := range c.countByHash {
+		if count <= maxCount {
+			rareCount++
+		}
+	}
+	return rareCount
+}
+
+// describeCells returns examples for a message.
+func (c *columnSurvey) describeCells() string {
+	return cmp.Or(c.variation, fmt.Sprintf("only %.64q", c.firstText))
+}

@@ -1,0 +1,172 @@
+package importer
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+var (
+	// statementPattern matches a line like "# Time zone: UTC" or "Turbine = K1".
+	statementPattern = regexp.MustCompile(`(?i)^[#\s]*(?:(time[ _]?zone)\s*[:=\s]|([\pL _]+?)\s*[:=])\s*(\S.*?)\s*$`)
+	zoneTokenPattern = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:UTC|GMT)(?:\s*[+-]\s*[\d:.]+)?)`)
+	// zoneEndPattern matches what may follow the zone in a column name: its bracket, and then another bracket.
+	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
+)
+
+const zoneSubject = "timezone"
+
+// parseStatement returns the subject and the value of a line that states the zone or the source of the rows, or empty strings.
+func parseStatement(cells []string) (subject, value string) {
+	switch match := statementPattern.FindStringSubmatch(strings.Join(cells, " ")); {
+	case match == nil:
+	case match[1] != "":
+		return zoneSubject, match[3]
+	case isSourceName(match[2]):
+		return joinWords(match[2]), match[3]
+	}
+	return "", ""
+}
+
+// findZoneInName returns the zone of a name like "Time (UTC+1)" or "utc_time". One like "time_utc_plus_1" or "UTC+1/UTC+2" states none that is certain.
+func findZoneInName(name string) string {
+	matches := zoneTokenPattern.FindAllStringSubmatchIndex(name, 2)
+	if len(matches) != 1 {
+		return ""
+	}
+	start, end := matches[0][2], matches[0][3]
+	rest := name[end:]
+	precedesTimeWord := isTimeName(rest) && !strings.ContainsAny(rest, digitCharacters)
+	if strings.HasSuffix(strings.TrimSpace(name[:start]), "/") || !zoneEndPattern.MatchString(rest) && !precedesTimeWord {
+		return ""
+	}
+	return name[start:end]
+}
+
+// isSameZone reports whether two zones have the same offsets in the seasons of this year.
+func isSameZone(first, second *time.Location) bool {
+	return !slices.ContainsFunc([]time.Month{time.January, time.July}, func(month time.Month) bool {
+		year := time.Now().Year()
+		return !time.Date(year, month, 1, 0, 0, 0, 0, first).Equal(time.Date(year, month, 1, 0, 0, 0, 0, second))
+	})
+}
+
+// hasLocalTimes reports whether some time of the file needs a zone.
+func (p *planner) hasLocalTimes() bool {
+	switch {
+	case p.times.unit != 0:
+		return p.times.isLocal
+	case p.times.layout != "":
+		return p.times.hasLocalLayout()
+	}
+	return p.columns[p.timeColumn].dates.localExample != ""
+}
+
+// findStatedZone returns the zone that the file states. The time column's own name precedes a line about the site.
+func (p *planner) findStatedZone() (name, origin string) {
+	for _, cells := range append([][]string{p.sample.names}, p.sample.unitRows...) {
+		for _, index := range []int{p.timeColumn, p.clockColumn} {
+			if index >= 0 && index < len(cells) {
+				if name := findZoneInName(cells[index]); name != "" {
+					return name, "the column name"
+				}
+			}
+		}
+	}
+	if _, err := loadZone(p.statements[zoneSubject]); err == nil {
+		return p.statements[zoneSubject], "the lines above the header"
+	}
+	return "", ""
+}
+
+// planZone sets the zone of local times, and returns its description. --time-zone applies only if the file states none.
+func (p *planner) planZone() (description string, err error) {
+	p.statements = map[string]string{}
+	for _, above := range p.sample.preamble {
+		subject, value := parseStatement(above.cells)
+		if previous, found := p.statements[subject]; found && subject == zoneSubject && previous != value && p.hasLocalTimes() {
+			return "", fmt.Errorf("line %d states the time zone %.64q after %.64q; remove the wrong line", above.line, value, previous)
+		}
+		p.statements[subject] = value
+	}
+	var flagZone *time.Location
+	if p.options.TimeZone != "" {
+		if flagZone, err = loadZone(p.options.TimeZone); err != nil {
+			return "", err
+		}
+	}
+	if !p.hasLocalTimes() {
+		p.acceptsZoneFlag = flagZone != nil && p.agreesWithOffsets(flagZone)
+		return "", nil
+	}
+	name, origin := p.findStatedZone()
+	if name == "" {
+		if zoneColumns := p.listUndecided(func(c *column) bool { return slices.Contains(zoneNames, joinWords(c.header)) && c.presentCount > 0 }); len(zoneColumns) > 0 {
+			if err := p.checkZoneColumn(&p.columns[zoneColumns[0]], flagZone); err != nil {
+				return "", err
+			}
+		}
+		if flagZone == nil {
+			return "", nil
+		}
+		name, origin = p.options.TimeZone, "--time-zone"
+	}
+	if p.times.zone, err = loadZone(name); err != nil && flagZone == nil {
+		return "", fmt.Errorf("%s: %w; give --time-zone", origin, err)
+	} else if err != nil {
+		p.times.zone, name, origin = flagZone, p.options.TimeZone, "--time-zone"
+	}
+	p.acceptsZoneFlag = flagZone != nil && isSameZone(flagZone, p.times.zone)
+	return fmt.Sprintf(", zone %s (from %s)", name, origin), nil
+}
+
+// checkZoneColumn fails unless each cell of a column like "timezone" names the zone of the flag.
+func (p *planner) checkZoneColumn(c *column, flagZone *time.Location) error {
+	if zone, err := loadZone(c.firstText); err == nil && c.variation == "" && flagZone != nil && isSameZone(zone, flagZone) {
+		return nil
+	}
+	return fmt.Errorf("column %q, which has %s, seems to state the zone of each row; if --time-zone is right for all rows, give it with --ignore %[1]q", c.header, c.describeCells())
+}
+
+// agreesWithOffsets reports whether zone merely repeats what times without a need for it state.
+func (p *planner) agreesWithOffsets(zone *time.Location) bool {
+	if isSameZone(zone, time.UTC) {
+		return true
+	}
+	example := []byte(p.columns[p.timeColumn].dates.offsetExample)
+	written, _ := parseCivilTime(example)
+	moment, err := p.times.parseText(example)
+	_, offsetSeconds := time.Unix(0, moment.earlier).In(zone).Zone()
+	return err == nil && time.Duration(offsetSeconds)*time.Second == written.offset
+}
+
+// checkInvalidRecord fails if a record without a valid time starts another table, or states another zone or source for the following rows.
+func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
+	texts := listFilledCells(cells)
+	if p.isRepeatedHeader(cells) {
+		return nil
+	}
+	subject, value := parseStatement(texts)
+	previous, found := p.statements[subject]
+	isSameStatement := subject == "" || found && previous == value
+	if subject == zoneSubject && !isSameStatement {
+		zone, err := loadZone(value)
+		isSameStatement = !p.hasLocalTimes() || err == nil && p.times.zone != nil && isSameZone(zone, p.times.zone)
+	} else if !found {
+		p.statements[subject] = value
+		isSameStatement = true
+	}
+	// A tag tells the parts of the file apart.
+	if !isSameStatement && (subject == zoneSubject || len(p.listColumns(roleTag)) == 0) {
+		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file", line, strings.Join(texts, " "))
+	}
+	hasTimeName := slices.Contains(texts, p.columns[p.timeColumn].header) || p.timeColumn < len(cells) && isTimeName(string(cells[p.timeColumn].Text))
+	if hasTimeName && len(texts) > 1 && subject == "" && (len(cells) == len(p.columns) || !p.isComment(cells) || p.sample.hasCommentedHeader) {
+		return fmt.Errorf("line %d starts a table with other columns; import it as a separate file", line)
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# Repeating an import undid later corrections
+
+**Found by** a model's reading of the manual. A completed import left no state, so the same command wrote the old values again.
+
+**Cause.** A repeated file cannot be told from a corrected one without a record.
+
+**Fix.** Each file leaves a receipt, named by a hash of its content, labels and cluster. A file with a receipt is compared with the stored readings, and a different value stops the import. Reusing the batch IDs was rejected, since a file could then not be imported again after a deletion.
+
+**Cost.** A repetition needs the role `read` and at most 4 million readings, or `--restart`. An import from a pipe needs a writable state directory. Another machine has no receipt, and an extended file is a new one.
+
+**Test.** `TestRepeatedImportKeepsCorrections`.
