@@ -59,7 +59,10 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 			Flag: r.recovery != nil, Commit: Position{Index: r.applied},
 		}
 		if r.config.DeclinesTransfers {
-			response.Position.Index = 1
+			response.Position.Index = declinesAnyTransfer
+			if r.config.IsOnlySlow {
+				response.Position.Index = declinesAsSlow
+			}
 		}
 		r.send(response)
 	case MessageSegmentOffer:

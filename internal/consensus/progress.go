@@ -24,6 +24,12 @@ const (
 // sealWaitElections bounds stateSealing, in election timeouts.
 const sealWaitElections = 4
 
+// The values of Position.Index in the heartbeat response of a follower that declines a transfer.
+const (
+	declinesAnyTransfer = 1
+	declinesAsSlow      = 2
+)
+
 // progress is a leader's knowledge of one follower.
 type progress struct {
 	id    topology.ReplicaID
@@ -32,9 +38,9 @@ type progress struct {
 	match, next topology.LogIndex
 	applied     topology.LogIndex
 	// epoch changes whenever earlier responses become meaningless. Responses echo it.
-	epoch                          uint64
-	readRound                      uint64
-	isRecovering, declinesTransfer bool
+	epoch                                      uint64
+	readRound                                  uint64
+	isRecovering, declinesTransfer, isOnlySlow bool
 	// isAfterSeal means that the offered segments end with one that was sealed for this follower.
 	isAfterSeal bool
 	// The remaining fields are tick numbers.
@@ -49,15 +55,15 @@ type FollowerStatus struct {
 	State string
 	// CurrentTicks is how long the follower has been current without interruption.
 	CurrentTicks uint64
-	// DeclinesTransfers is the follower's Config.DeclinesTransfers.
-	DeclinesTransfers bool
+	// These are the fields of the follower's Config.
+	DeclinesTransfers, IsOnlySlow bool
 }
 
 // Followers returns the state of each other member. It is empty unless this replica leads.
 func (r *Replica) Followers() []FollowerStatus {
 	statuses := make([]FollowerStatus, len(r.leadership.followers))
 	for i, follower := range r.leadership.followers {
-		status := FollowerStatus{ID: follower.id, MatchIndex: follower.match, State: "lagging", DeclinesTransfers: follower.declinesTransfer}
+		status := FollowerStatus{ID: follower.id, MatchIndex: follower.match, State: "lagging", DeclinesTransfers: follower.declinesTransfer, IsOnlySlow: follower.isOnlySlow}
 		switch {
 		case follower.isRecovering && r.isActive(follower):
 			status.State = "recovering"
@@ -195,6 +201,7 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 	case m.Kind == MessageHeartbeatResponse:
 		p.isRecovering = m.Flag
 		p.declinesTransfer = m.Position.Index != 0
+		p.isOnlySlow = m.Position.Index == declinesAsSlow
 		if isPeriodic {
 			r.chooseCatchUp(p)
 			r.resendLostAppends(p)

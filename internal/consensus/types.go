@@ -107,6 +107,8 @@ type Config struct {
 	IsCampaignDisabled bool
 	// DeclinesTransfers tells leaders that this node has been failing or slow recently.
 	DeclinesTransfers bool
+	// IsOnlySlow adds that its disk works, so that it is a better leader than one whose disk does not.
+	IsOnlySlow bool
 	// Machine identifies the machine that the process runs on.
 	Machine uint64
 	Random  *rand.Rand

@@ -37,7 +37,10 @@ type group struct {
 	earlierCommit topology.LogIndex
 	waiters       []waiter
 	deferral      deferral
+	diskProbe     diskProbe
 	deletions     deletionQueue
+	// reservedSeriesCount is at least the number of series that the entries of waiters define.
+	reservedSeriesCount int
 	// seriesRefusalExpiry is the tick until which the status shows that new series were refused.
 	seriesRefusalExpiry uint64
 	reads               []pendingRead

@@ -46,9 +46,14 @@ type leaderHealth struct {
 
 func (h *leaderHealth) hasDiskFailed() bool { return h.now < h.diskHealthyTick }
 
-func (h *leaderHealth) isUnhealthyLeader() bool {
+// refusesWrites reports whether this node's leaders can commit nothing, whatever their followers do.
+func (h *leaderHealth) refusesWrites() bool {
 	m := h.maintenance
-	return h.config.IsCampaignDisabled || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind) || h.slowScore >= slowScoreLimit
+	return h.config.IsCampaignDisabled || m.hasFlushFailed && (m.isMemoryFull || m.isFlushBehind)
+}
+
+func (h *leaderHealth) isUnhealthyLeader() bool {
+	return h.refusesWrites() || h.slowScore >= slowScoreLimit
 }
 
 func (h *leaderHealth) tick() {
@@ -65,7 +70,7 @@ func (h *leaderHealth) tick() {
 	case h.slowSyncCount >= slowSyncLimit:
 		h.slowScore = 2 * slowScoreLimit
 		h.slowSyncCount = 0
-	case h.areCommitsSlow():
+	case h.persistence.failure == nil && h.areCommitsSlow(): // A full disk has its own backoff.
 		h.slowScore = min(h.slowScore+1, 2*slowScoreLimit)
 	case h.slowScore > 0:
 		h.slowScore--
@@ -82,6 +87,7 @@ func (h *leaderHealth) tick() {
 	}
 	// When every node is overloaded, all decline, and leadership stays where it is.
 	h.config.DeclinesTransfers = h.hasDiskFailed() || h.now < max(h.fastTick, h.caughtUpTick) || h.slowScore >= slowScoreLimit/2
+	h.config.IsOnlySlow = !h.hasDiskFailed()
 	if h.now%lagCheckTicks == 0 {
 		h.recordLaggingPeers()
 	}

@@ -15,7 +15,16 @@ const (
 	returnTicks = HeartbeatTicks
 	// earlyCampaignTicks is how long after its start the preferred leader campaigns without waiting for a timeout.
 	earlyCampaignTicks = ElectionTicks
+	// diskProbeTicks is how long a diskProbe shows that its followers' disks work.
+	diskProbeTicks = 2 * ticksPerSecond
 )
+
+// diskProbe is the empty entry that a leader appends before it hands over. A leader that is not ready yet has its term's first entry instead.
+type diskProbe struct {
+	term       topology.Term
+	index      topology.LogIndex
+	expiryTick uint64
+}
 
 // leadership starts campaigns and leadership transfers.
 type leadership struct {
@@ -74,16 +83,40 @@ func (l *leadership) handOver(g *group) bool {
 		slices.Reverse(followers)
 	}
 	if !l.isStopping {
-		followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
-			return follower.DeclinesTransfers || follower.State != "current" || !g.core.Membership().IsVoter(follower.ID)
-		})
-		// The successor needs votes, and a vote needs WAL space. A leader that stays still serves reads.
-		if l.health.hasDiskFailed() && len(followers) <= len(g.core.Membership().Voters)/2 {
-			return false
-		}
+		followers = l.selectSuccessors(g, followers)
 	}
 	l.queueAdvance(g)
 	return slices.ContainsFunc(followers, func(follower consensus.FollowerStatus) bool { return g.core.TransferLeadership(follower.ID) })
+}
+
+// selectSuccessors returns those of followers that can win an election, and would lead better than this node.
+// A successor's term deposes the leader at once, but votes need WAL space. A leader that stays still serves reads.
+func (l *leadership) selectSuccessors(g *group, followers []consensus.FollowerStatus) []consensus.FollowerStatus {
+	requiredCount := 1
+	if l.health.hasDiskFailed() {
+		requiredCount = len(g.core.Membership().Voters)/2 + 1
+	}
+	followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
+		isWorse := follower.DeclinesTransfers && (!follower.IsOnlySlow || !l.health.refusesWrites())
+		return isWorse || follower.State != "current" || !g.core.Membership().IsVoter(follower.ID)
+	})
+	if len(followers) < requiredCount {
+		return nil
+	}
+	// An idle follower does not know that its disk is full, so it must first persist an entry.
+	if probe := &g.diskProbe; (probe.term != g.core.Term() || l.now >= probe.expiryTick) && g.core.IsReady() {
+		*probe = diskProbe{term: g.core.Term(), index: g.core.Propose(consensus.EntryNoop, nil), expiryTick: l.now + diskProbeTicks}
+	}
+	followers = slices.DeleteFunc(followers, func(follower consensus.FollowerStatus) bool {
+		return g.diskProbe.term == g.core.Term() && follower.MatchIndex < g.diskProbe.index
+	})
+	if len(followers) < requiredCount {
+		return nil
+	}
+	if willing := slices.DeleteFunc(slices.Clone(followers), func(follower consensus.FollowerStatus) bool { return follower.DeclinesTransfers }); len(willing) > 0 {
+		return willing
+	}
+	return followers
 }
 
 // HandOverLeadership starts to move every leadership away for good. It returns the number of transfers in progress.

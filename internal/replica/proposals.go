@@ -34,8 +34,9 @@ type proposal struct {
 	checkedThrough topology.LogIndex
 	// isPartialOnDisk means that a disk lookup has found the batch, with omitted rows.
 	isPartialOnDisk bool
-	// reservedBytes is the memory that the series which data defines may take.
-	reservedBytes int64
+	// reservedBytes is the memory that the series which data defines may take, and reservedSeriesCount bounds their number.
+	reservedBytes       int64
+	reservedSeriesCount int
 }
 
 // validateCommands fails decoder if a command entry lacks its request ID or its command.
@@ -59,8 +60,9 @@ type waiter struct {
 	// isPartial means that the entry omits rows of its batch.
 	isPartial bool
 	// isOriginal is false for a copy of an entry at or before index, whose resolution is not the copy's.
-	isOriginal    bool
-	reservedBytes int64 // Its part of seriesMemory.reservedBytes.
+	isOriginal          bool
+	reservedBytes       int64 // Its part of seriesMemory.reservedBytes.
+	reservedSeriesCount int   // Its part of group.reservedSeriesCount.
 }
 
 // proposalHandler validates, deduplicates and appends the commands that are proposed to this node's leaders, and answers them.
@@ -124,6 +126,7 @@ func (h *proposalHandler) handleCommand(g *group, p *proposal) {
 
 func (h *proposalHandler) answerWaiter(g *group, w *waiter, outcome Outcome, detail []byte) {
 	h.seriesMemory.reservedBytes -= w.reservedBytes
+	g.reservedSeriesCount -= w.reservedSeriesCount
 	h.outbox.AddResult(w.origin, g.shard, &frame.Result{Attempt: w.attempt, Outcome: outcome, Route: g.route(), Detail: detail})
 }
 
@@ -342,9 +345,11 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	g.proposedDirectoryEpoch = max(g.proposedDirectoryEpoch, sharding.DirectoryEpochOf(epoch))
 	index := g.core.Propose(consensus.EntryCommand, p.data)
 	h.seriesMemory.reservedBytes += p.reservedBytes
+	g.reservedSeriesCount += p.reservedSeriesCount
 	g.waiters = append(g.waiters, waiter{
 		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
-		isPartial: header.HasID && row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() > 0,
+		reservedSeriesCount: p.reservedSeriesCount,
+		isPartial:           header.HasID && row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() > 0,
 	})
 	h.queueAdvance(g)
 }

@@ -82,9 +82,11 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	budget := s.findSeriesBudget(g)
 	unreserved := budget
 	unreserved.SizeBytes -= s.reservedBytes
-	refusedRows, reservedBytes := g.store.ReserveSeries(rows, unreserved)
+	unreserved.SeriesCount -= g.reservedSeriesCount
+	refusedRows, reserved := g.store.ReserveSeries(rows, unreserved)
 	if len(refusedRows) == 0 {
-		p.reservedBytes = reservedBytes
+		p.reservedBytes = reserved.SizeBytes
+		p.reservedSeriesCount = reserved.SeriesCount
 		return true
 	}
 	// A client discards refused lines, so they wait while a deletion is freeing memory, or while only estimates fill it.
@@ -97,7 +99,7 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	}
 	switch {
 	case len(refusedRows) == 0:
-		s.answer(g, p, frame.NotReady, []byte("new series are waiting for memory"))
+		s.answer(g, p, frame.NotReady, []byte("new series are waiting for memory, or for earlier ones to commit"))
 		return false
 	case s.mayTrimWithoutRecord(p, len(refusedRows)):
 		s.answer(g, p, Rejected, []byte("the series limit is reached; until the cluster's upgrade is complete, a batch with an ID is not stored without its refused lines"))

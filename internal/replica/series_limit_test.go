@@ -82,3 +82,24 @@ func TestKnownIssueRetryOfBatchThatAnEarlierReleaseTrimmed(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, result)
 }
+
+func TestUnappliedEntriesCountAgainstTheSeriesLimit(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 3
+	m.isolateLeader()
+	var parts []*Part
+	for _, field := range []string{"a", "a", "b", "c", "d"} {
+		parts = append(parts, m.startCommand(originNode, encodeNamedBatch(field)))
+	}
+	m.runTicks(1)
+	m.releaseFrames()
+	m.runTicks(ElectionTicks)
+	var outcomes []Outcome
+	for _, part := range parts {
+		outcomes = append(outcomes, part.Outcome)
+	}
+	slices.Sort(outcomes[2:])
+	if expected := []Outcome{Committed, Committed, Committed, SeriesLimit, SeriesLimit}; !slices.Equal(outcomes, expected) {
+		t.Fatalf("outcomes = %v, expected %v", outcomes, expected)
+	}
+}

@@ -70,9 +70,9 @@ func hasSeriesOf(numbered row.Row, set series.Set) bool {
 // maxCatalogBytesPerRowByte exceeds the catalog's estimates for any named row, over the row's size.
 const maxCatalogBytesPerRowByte = 48
 
-// ReserveSeries returns the ordinals of the well-formed rows whose new series exceed budget, and at least the memory
-// that those of the other rows will take. Rows of known series are never refused.
-func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []int, reservedBytes int64) {
+// ReserveSeries returns the ordinals of the well-formed rows whose new series exceed budget, and at least the count
+// and the memory of those of the other rows. Rows of known series are never refused.
+func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []int, reserved SeriesBudget) {
 	reservation := seriesReservation{names: s.catalog.Load(), remaining: budget, sources: map[string]*reservedSource{}, rowNumbers: map[string]*int{}}
 	if !hasSpareIDs(reservation.names.Mark()) {
 		reservation.remaining = SeriesBudget{}
@@ -81,7 +81,7 @@ func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []i
 	upperBytes := maxCatalogBytesPerRowByte * int64(len(rows))
 	_, limitBytes := s.shared.CatalogMemory()
 	if len(rows) <= reservation.remaining.SeriesCount && upperBytes <= reservation.remaining.SizeBytes-limitBytes/2 {
-		return nil, upperBytes
+		return nil, SeriesBudget{SeriesCount: len(rows), SizeBytes: upperBytes}
 	}
 	for ordinal := 0; len(rows) > 0; ordinal++ {
 		var encoded row.Row
@@ -90,14 +90,15 @@ func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []i
 			refusedRows = append(refusedRows, ordinal)
 		}
 	}
-	return refusedRows, reservation.sizeBytes
+	return refusedRows, SeriesBudget{SeriesCount: reservation.seriesCount, SizeBytes: reservation.sizeBytes}
 }
 
 // seriesReservation tracks the series that a batch's accepted rows will define.
 type seriesReservation struct {
-	names     *catalog.Catalog
-	remaining SeriesBudget
-	sizeBytes int64
+	names       *catalog.Catalog
+	remaining   SeriesBudget
+	sizeBytes   int64
+	seriesCount int
 	// sources holds, by key, the sources that get new fields.
 	sources map[string]*reservedSource
 	// rowNumbers holds, by field name, the last row that had it as a new field.
@@ -132,6 +133,7 @@ func (r *seriesReservation) addRow(named row.Row) bool {
 	r.remaining.SeriesCount -= cost.SeriesCount
 	r.remaining.SizeBytes -= cost.SizeBytes
 	r.sizeBytes += cost.SizeBytes
+	r.seriesCount += cost.SeriesCount
 	if reserved != nil {
 		reserved.addNames(names)
 	} else {

@@ -1,0 +1,18 @@
+# Full disks lost leaders, or kept the wrong ones
+
+**Found by** an independent model's reproductions on real processes, with full volumes and with a limit on file sizes.
+
+**Symptoms.** When all disks filled together, shards lost their leaders and reads got 503. After several such episodes, writes stayed refused for minutes although only one disk was still full.
+
+**Causes.** A leader with a full disk handed over to idle followers, which had not yet noticed that theirs were full too. The successor's term deposed the leader, and no vote could be saved.
+And each episode counted as slow commits, which doubles the time for which a node declines leadership. A full leader respected that, and stayed.
+
+**Fix.** Before any handover but that of a shutdown, the leader appends an empty entry. Only followers that have persisted it within the last 2 s count, and enough of them for an election must have.
+A follower now says whether it declines because of its disk or only because it is slow, and a leader that cannot write ignores the latter. Earlier releases read both as before. A failed WAL no longer counts as slowness.
+The rules for votes and commits are unchanged.
+
+**What remains.** A disk that fills in the few milliseconds between the entry and the vote still costs the shard its leader until space is freed.
+
+**Cost.** The handover of an idle shard from a failed disk takes 300 ms longer, because the leader waits for its own copy of the entry.
+
+**Tests.** `TestLeaderStaysWhileIdleFollowersHaveFullDisks`, `TestLeaderWithFullDiskHandsOverToSlowFollowers`, `TestFullDiskIsNotTakenForASlowNode`.
