@@ -42,6 +42,12 @@ type Config struct {
 	SpoolDirectory string
 	// RequestTimeout bounds one attempt, upload included. Default: 1 minute.
 	RequestTimeout time.Duration
+	// SplitLargeBatches delivers a batch that gets status 413 in pieces, in order and each row at most once, but not
+	// atomically. Every Client that sends one Batch.ID must have the same setting.
+	SplitLargeBatches bool
+	// StopOnFailure ends all later batches with ErrClosed once a batch fails with another error than a RefusedRowsError.
+	// Sending the same batches again then keeps their order.
+	StopOnFailure bool
 
 	// OnError, if set, receives the error of each failed attempt and of each batch that
 	// fails for good. It must not block, and may be called from several goroutines at once.
@@ -109,7 +115,7 @@ func New(config Config) (*Client, error) {
 	c.cluster.ctx = c.ctx
 	c.queuedBytes = semaphore.NewWeighted(config.MaxQueuedBytes)
 	for _, file := range spooled {
-		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name, err: file.failure}
+		receipt := &Receipt{client: c, done: make(chan struct{}), spoolName: file.name, isInherited: true, err: file.failure}
 		hasRoom := c.queuedBytes.TryAcquire(file.sizeBytes)
 		if hasRoom { // The limit may have been lowered.
 			receipt.chargedBytes = file.sizeBytes
@@ -128,6 +134,7 @@ type Receipt struct {
 	err          error // Before done is closed, it is set only for the unreported failure of an earlier Client.
 	chargedBytes int64
 	spoolName    string
+	isInherited  bool // From the spool of an earlier Client.
 	// id and rows are empty while the batch is only in the spool.
 	id   string
 	rows []byte
@@ -216,7 +223,7 @@ func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
 	c.enqueueMutex.Lock()
 	defer c.enqueueMutex.Unlock()
 	if c.ctx.Err() != nil {
-		return ErrClosed
+		return context.Cause(c.ctx)
 	}
 	if c.spool != nil {
 		receipt.spoolName, err = c.spool.appendBatch(id, rows)
@@ -271,9 +278,6 @@ func (c *Client) Close() error {
 	c.enqueueMutex.Unlock()
 	c.workers.Wait()
 	<-c.cluster.handshake.DoChan("", func() (any, error) { return nil, ErrClosed }) // A running handshake may write to the spool.
-	for receipt := c.dequeue(); receipt != nil; receipt = c.dequeue() {
-		c.finishBatch(receipt, ErrClosed)
-	}
 	c.cluster.httpClient.CloseIdleConnections()
 	switch {
 	case c.spool != nil:
@@ -298,6 +302,11 @@ func (c *Client) dequeue() (receipt *Receipt) {
 
 // dispatchBatches starts the queued batches in order, until the Client is closed.
 func (c *Client) dispatchBatches() {
+	defer func() {
+		for receipt := c.dequeue(); receipt != nil; receipt = c.dequeue() {
+			c.finishBatch(receipt, context.Cause(c.ctx))
+		}
+	}()
 	inFlight := semaphore.NewWeighted(int64(c.config.MaxInFlight))
 	for inFlight.Acquire(c.ctx, 1) == nil {
 		receipt := c.dequeue()
@@ -311,6 +320,7 @@ func (c *Client) dispatchBatches() {
 		err := receipt.err
 		if err == nil {
 			err = c.loadSpooledBatch(receipt)
+			c.stopAfterFailure(err)
 		}
 		if err != nil {
 			c.finishBatch(receipt, err)
@@ -323,11 +333,22 @@ func (c *Client) dispatchBatches() {
 			for _, predecessor := range predecessors {
 				<-predecessor.done
 			}
-			err := c.deliverBatch(receipt.id, receipt.rows)
+			err := c.deliverBatch(receipt)
+			c.stopAfterFailure(err)
 			c.overlaps.releaseClaims(claims, receipt)
 			c.finishBatch(receipt, err)
 		})
 	}
+}
+
+// stopAfterFailure applies Config.StopOnFailure to the result of a batch.
+func (c *Client) stopAfterFailure(err error) {
+	if _, isRefusal := errors.AsType[*RefusedRowsError](err); err == nil || isRefusal || !c.config.StopOnFailure {
+		return
+	}
+	c.enqueueMutex.Lock()
+	defer c.enqueueMutex.Unlock()
+	c.cancel(fmt.Errorf("%w, because a batch has failed: %w", ErrClosed, err))
 }
 
 // loadSpooledBatch retries a failed read, because skipping the batch would reorder it.

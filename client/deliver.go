@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -39,21 +40,39 @@ func (e *RefusedRowsError) Error() string {
 // ErrConflict means that Batch.ID was recently used with different rows.
 var ErrConflict = errors.New("the batch ID was recently used with different content")
 
-// delivery is the progress of one batch. Each attempt has the same ID, so the cluster
-// applies each part at most once, whatever happened to earlier attempts.
+// delivery is the progress of one batch, or of one successor. Each attempt has the same ID,
+// so the cluster applies each part at most once, whatever happened to earlier attempts.
 type delivery struct {
-	client       *Client
-	id           string
-	rows         []byte
-	fingerprint  uint64
+	*deliveryPlan
 	maxTimestamp int64
 	session      *session
 	// Each row is in one of unsplitRows, parts and refused.
 	unsplitRows []pendingRow
 	parts       []*part // Ascending by destination.
 	refused     []RefusedRow
-	// unroutedRows identifies the elements of refused for which the directory had no room.
+	// unroutedRows identifies the rows of the batch for which the directory had no room.
 	unroutedRows row.Fingerprints
+}
+
+// deliveryPlan is the state of a delivery that beginSession keeps.
+type deliveryPlan struct {
+	client *Client
+	id     string
+	// rows and fingerprint are those of the whole batch, also in a successor.
+	rows        []byte
+	fingerprint uint64
+	// isInherited means that an earlier Client may have sent the batch.
+	isInherited bool
+	// isUncertain means that an attempt had an unknown outcome, so it may still take effect.
+	isUncertain atomic.Bool
+
+	// span is the range of row indexes that the ID covers.
+	span rowSpan
+	// The other fields are set for a successor only.
+	predecessor *delivery
+	indexes     []int // The rows within span that it delivers, ascending.
+	// isRecorded means that the shards have applied these rows under id, so an attempt only lists the refused ones.
+	isRecorded bool
 }
 
 // part is the rows of one destination. One goroutine at a time uses it.
@@ -68,22 +87,42 @@ type part struct {
 	// isStale means that the destination may have changed.
 	isFinished, isStale bool
 	refused             []RefusedRow
+	succession          succession // Set if it is finished, but a successor must deliver its rows.
 	// err is why the part failed for good if it is finished, and otherwise why its
 	// last attempt failed. Nil for an unfinished part means that it needs no backoff.
 	err error
 }
 
-// deliverBatch returns once every part has a final outcome, or the Client is closed.
-func (c *Client) deliverBatch(id string, rows []byte) error {
-	d := &delivery{client: c, id: id, rows: rows, fingerprint: xxh3.Hash(rows)}
+// deliverBatch returns once no attempt of the batch can take effect any more, or the Client is closed.
+func (c *Client) deliverBatch(receipt *Receipt) error {
+	for {
+		refused, err := deliverRows(&deliveryPlan{
+			client: c, id: receipt.id, rows: receipt.rows, fingerprint: xxh3.Hash(receipt.rows), isInherited: receipt.isInherited,
+		})
+		switch {
+		case errors.Is(err, errClusterChanged):
+		case err != nil || len(refused) == 0:
+			return err
+		default:
+			slices.SortFunc(refused, func(first, second RefusedRow) int { return cmp.Compare(first.Index, second.Index) })
+			return &RefusedRowsError{Rows: refused}
+		}
+	}
+}
+
+// deliverRows makes attempts until every part of plan has a final outcome.
+func deliverRows(plan *deliveryPlan) (refused []RefusedRow, err error) {
+	c := plan.client
+	d := &delivery{deliveryPlan: plan}
+	d.isUncertain.Store(d.isInherited)
 	for failureCount, attempt := 0, 0; c.ctx.Err() == nil; attempt++ {
 		isFinished, err := d.runAttempt(attempt)
 		switch {
 		case isFinished:
-			return d.collectErrors()
+			return d.finishDelivery()
 		case c.ctx.Err() != nil:
-		case c.isPermanent(err):
-			return err
+		case errors.Is(err, errClusterChanged), c.isPermanent(err) && !d.isUncertain.Load():
+			return nil, err
 		case err != nil:
 			if len(d.unroutedRows) > 0 {
 				d.session = nil // The next attempt starts anew, since the directory may have room by then.
@@ -96,7 +135,7 @@ func (c *Client) deliverBatch(id string, rows []byte) error {
 			failureCount++
 		}
 	}
-	return ErrClosed
+	return nil, context.Cause(c.ctx)
 }
 
 // isPermanent reports whether a retry would get err again. A spool also outlasts
@@ -129,6 +168,9 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 	current, err := d.client.cluster.openSession(d.client.ctx)
 	if err != nil {
 		return false, err
+	}
+	if d.predecessor != nil && d.predecessor.session.hash != current.hash {
+		return false, errClusterChanged
 	}
 	if d.session == nil || d.session.hash != current.hash {
 		d.beginSession(current)
@@ -165,35 +207,55 @@ func (d *delivery) runAttempt(attempt int) (isFinished bool, err error) {
 // maxResultsBytes exceeds the results of any request.
 const maxResultsBytes = 256 << 20
 
-// sendParts makes one request and updates parts, which ascend by destination.
+// sendParts sends parts, which ascend by destination, to one node and updates them.
 func (d *delivery) sendParts(target *node, parts []*part) {
-	request := binarywrite.Request{ClusterHash: d.session.hash, Fingerprint: d.fingerprint, MaxTimestamp: d.maxTimestamp, UnroutedRows: d.unroutedRows}
-	request.HasNameChecksums = d.session.sendsNameChecksums()
-	sizeBytes := 64
+	request := binarywrite.Request{UnroutedRows: d.unroutedRows}
 	for _, p := range parts {
 		request.Parts = append(request.Parts, p.sent)
-		sizeBytes += 24 + len(p.sent.Rows)
 	}
-	var results []binarywrite.Result
-	body := binarywrite.AppendRequest(make([]byte, 0, sizeBytes), &request)
-	err := d.post(target, call{path: binarywrite.Path, batchID: d.id, body: body, isFromEarlierSpool: len(d.rows) > MaxBatchBytes}, func(encoded []byte) (err error) {
-		results, err = binarywrite.DecodeResults(encoded)
-		if err == nil && len(results) != len(parts) {
-			err = fmt.Errorf("received %d results for %d parts", len(results), len(parts))
-		}
-		return err
-	})
+	var connectionCount atomic.Int32
+	results, err := d.postParts(target, &request, &connectionCount)
+	// The transport repeats a request on another connection if the first breaks.
+	if count := connectionCount.Load(); count > 1 || count == 1 && err != nil && !provesNoEffect(err) {
+		d.isUncertain.Store(true)
+	}
 	refusal, isRefused := errors.AsType[*StatusError](err)
 	if isRefused && refusal.StatusCode == http.StatusBadRequest && len(d.unroutedRows) > 0 && strings.Contains(refusal.Message, "binary write message") {
 		// A node before 0.4.0 cannot decode UnroutedRows.
-		err = sharding.ErrDirectoryFull
+		err, isRefused = sharding.ErrDirectoryFull, false
 	}
 	for index, p := range parts {
 		p.err = err
-		if err == nil {
-			p.applyResult(&results[index], d.session)
+		if err != nil {
+			continue
+		}
+		p.applyResult(&results[index], d.session)
+		if results[index].Outcome == binarywrite.Unavailable {
+			d.isUncertain.Store(true)
 		}
 	}
+	if isRefused {
+		d.handleRefusal(target, parts, refusal)
+	}
+}
+
+// postParts completes request and sends it. It adds the connections that may have carried it to connectionCount.
+func (d *delivery) postParts(target *node, request *binarywrite.Request, connectionCount *atomic.Int32) (results []binarywrite.Result, err error) {
+	request.ClusterHash, request.Fingerprint, request.MaxTimestamp = d.session.hash, d.fingerprint, d.maxTimestamp
+	request.HasNameChecksums = d.session.sendsNameChecksums()
+	sizeBytes := 64
+	for _, sent := range request.Parts {
+		sizeBytes += 24 + len(sent.Rows)
+	}
+	body := binarywrite.AppendRequest(make([]byte, 0, sizeBytes), request)
+	err = d.post(target, call{path: binarywrite.Path, batchID: d.id, body: body, isFromEarlierSpool: len(d.rows) > MaxBatchBytes, connectionCount: connectionCount}, func(encoded []byte) (err error) {
+		results, err = binarywrite.DecodeResults(encoded)
+		if err == nil && len(results) != len(request.Parts) {
+			err = fmt.Errorf("received %d results for %d parts", len(results), len(request.Parts))
+		}
+		return err
+	})
+	return results, err
 }
 
 // post makes one binary request.
@@ -234,6 +296,8 @@ func (p *part) applyResult(result *binarywrite.Result, current *session) {
 		p.removeRows(result)
 	case binarywrite.NeedsNames:
 		p.needsNames = true
+	case binarywrite.Canceled:
+		p.finishWithSuccessor(underNewID)
 	case binarywrite.Conflict:
 		p.isFinished = true
 		p.err = ErrConflict
@@ -261,18 +325,19 @@ func (p *part) removeRows(result *binarywrite.Result) {
 	p.isFinished = keptCount == 0
 }
 
-// collectErrors returns the result of a batch whose parts are all finished.
-func (d *delivery) collectErrors() error {
-	refused := d.refused
+// finishDelivery returns the result of a delivery whose parts are all finished, after delivering their successors.
+func (d *delivery) finishDelivery() (refused []RefusedRow, err error) {
+	refused = d.refused
 	for _, p := range d.parts {
-		if p.err != nil {
-			return p.err
-		}
 		refused = append(refused, p.refused...)
+		err = cmp.Or(err, p.err)
 	}
-	if len(refused) == 0 {
-		return nil
+	for _, plan := range d.planSuccessors() {
+		more, successorErr := deliverRows(plan)
+		if successorErr != nil { // The later rows of a series must not be stored before the earlier ones.
+			return nil, successorErr
+		}
+		refused = append(refused, more...)
 	}
-	slices.SortFunc(refused, func(first, second RefusedRow) int { return cmp.Compare(first.Index, second.Index) })
-	return &RefusedRowsError{Rows: refused}
+	return refused, err
 }

@@ -21,6 +21,8 @@ import (
 // errUndecidedCluster means that the URLs name several clusters, or too few of them name a new one.
 var errUndecidedCluster = errors.New("the URLs do not agree on a cluster")
 
+var errForeignAnswer = errors.New("the answer does not name the client's cluster")
+
 // maxWitnessCount bounds the advertised addresses that are asked whether the client's cluster still runs.
 const maxWitnessCount = 16
 
@@ -66,6 +68,7 @@ func (c *cluster) updateSession() (any, error) {
 	}
 	current := c.session.Load()
 	if current != nil && current.hash == selected.Hash() {
+		current.isUpgraded.CompareAndSwap(false, selected.HasNameChecksums)
 		return nil, nil
 	}
 	c.view.Store(&leaderView{nodes: c.seeds})
@@ -213,7 +216,7 @@ func (c *cluster) checkResponder(target *node, request call, response *http.Resp
 		if !request.acceptsAnyCluster {
 			c.noteOtherCluster(target)
 		}
-		return fmt.Errorf("%s answered %d for another cluster, expected the cluster %s", target.url+request.path, response.StatusCode, current.ID)
+		return fmt.Errorf("%w: %s answered %d for another cluster, expected %s", errForeignAnswer, target.url+request.path, response.StatusCode, current.ID)
 	}
 	if request.path == pingPath {
 		return nil
@@ -238,7 +241,7 @@ func (c *cluster) checkResponder(target *node, request call, response *http.Resp
 	if slices.Contains(c.seeds, target) && c.isMajority(refusingCount) {
 		return nil
 	}
-	return fmt.Errorf("%s, but did not identify itself as a node of the cluster", readStatusError(target, request, response).Error())
+	return fmt.Errorf("%w: %s", errForeignAnswer, readStatusError(target, request, response).Error())
 }
 
 // isFinalStatus reports whether statusCode is a failure that does not pass by itself.

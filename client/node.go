@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ type call struct {
 	body                       []byte
 	acceptsAnyCluster, isRead  bool
 	isFromEarlierSpool         bool
+	connectionCount            *atomic.Int32 // If set, it counts the connections that the request gets.
 }
 
 var errUnresponsive = errors.New("the node does not answer pings, although another does")
@@ -87,6 +89,9 @@ func (c *cluster) send(ctx context.Context, target *node, request call) (*http.R
 	method := http.MethodGet
 	if request.body != nil {
 		method = http.MethodPost
+	}
+	if request.connectionCount != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { request.connectionCount.Add(1) }})
 	}
 	outgoing, err := http.NewRequestWithContext(ctx, method, target.url+request.path, bytes.NewReader(request.body))
 	if err != nil {

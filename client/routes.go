@@ -1,7 +1,10 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -70,17 +73,29 @@ type pendingRow struct {
 
 // beginSession starts the delivery anew, in another cluster.
 func (d *delivery) beginSession(current *session) {
-	*d = delivery{client: d.client, id: d.id, rows: d.rows, fingerprint: d.fingerprint, session: current, maxTimestamp: math.MinInt64}
+	*d = delivery{deliveryPlan: d.deliveryPlan, session: current, maxTimestamp: math.MinInt64}
+	if d.predecessor != nil {
+		d.unroutedRows = slices.Clip(d.predecessor.unroutedRows)
+	}
+	selected := d.indexes
 	for index, rows := 0, d.rows; len(rows) > 0; index++ {
 		pending := pendingRow{index: index}
 		pending.Row, rows = row.NextRow(rows)
+		d.maxTimestamp = max(d.maxTimestamp, pending.Timestamp())
+		switch {
+		case d.predecessor == nil:
+			d.span.end = index + 1
+		case len(selected) > 0 && selected[0] == index:
+			selected = selected[1:]
+		default:
+			continue
+		}
 		sourceKey, _ := pending.Names()
 		pending.key = current.FindKey(sourceKey)
 		if pending.key == (sharding.Key{}) {
 			pending.destination = current.HashSource(sourceKey)
 		}
 		d.unsplitRows = append(d.unsplitRows, pending)
-		d.maxTimestamp = max(d.maxTimestamp, pending.Timestamp())
 	}
 }
 
@@ -138,20 +153,39 @@ func (d *delivery) fetchRoutes() (sharding.DirectoryEpoch, error) {
 			demandIndexes[index] = demands.AddRow(pending.key, pending.CountNames(), pending.Timestamp())
 		}
 	}
-	request := binarywrite.RoutesRequest{ClusterHash: d.session.hash, Demands: demands.ListDemands()}
-	var fetched binarywrite.Routes
-	err := d.post(d.client.cluster.selectNode(nil), call{path: binarywrite.RoutesPath, body: request.Encode()}, func(encoded []byte) (err error) {
-		fetched, err = binarywrite.DecodeRoutes(encoded, len(request.Demands), d.session.ShardCount)
-		return err
-	})
+	listed := demands.ListDemands()
+	fetched, err := d.requestRoutes(listed)
 	if err != nil {
 		return 0, err
 	}
-	d.session.routes.storeRoutes(request.Demands, fetched)
+	d.session.routes.storeRoutes(listed, fetched)
 	for index := range d.unsplitRows {
 		if pending := &d.unsplitRows[index]; pending.key != (sharding.Key{}) {
 			pending.destination = fetched.Routes[demandIndexes[index]].Destination
 		}
 	}
 	return fetched.Epoch, nil
+}
+
+// requestRoutes halves a request that is too large.
+func (d *delivery) requestRoutes(demands []sharding.Demand) (fetched binarywrite.Routes, err error) {
+	body := binarywrite.RoutesRequest{ClusterHash: d.session.hash, Demands: demands}.Encode()
+	err = d.post(d.client.cluster.selectNode(nil), call{path: binarywrite.RoutesPath, body: body}, func(encoded []byte) (err error) {
+		fetched, err = binarywrite.DecodeRoutes(encoded, len(demands), d.session.ShardCount)
+		return err
+	})
+	refusal, isRefused := errors.AsType[*StatusError](err)
+	if !isRefused || refusal.StatusCode != http.StatusRequestEntityTooLarge || len(body) <= minSplitBytes {
+		return fetched, err
+	}
+	fetched, err = d.requestRoutes(demands[:len(demands)/2])
+	if err != nil {
+		return fetched, err
+	}
+	rest, err := d.requestRoutes(demands[len(demands)/2:])
+	if err == nil && rest.Epoch != fetched.Epoch {
+		err = fmt.Errorf("the directory epoch changed from %d to %d between two requests for routes", fetched.Epoch, rest.Epoch)
+	}
+	fetched.Routes = append(fetched.Routes, rest.Routes...)
+	return fetched, err
 }

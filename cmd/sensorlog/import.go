@@ -121,6 +121,6 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 	if err != nil {
 		return err
 	}
-	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig})
+	config.Client, err = client.New(client.Config{URLs: c.URL, Token: c.Token, TLS: tlsConfig, SplitLargeBatches: true, StopOnFailure: true})
 	return err
 }

@@ -75,7 +75,7 @@ const (
 	EarlierSpoolHeader = "Sensorlog-Earlier-Spool"
 )
 
-// Part is the rows of one destination.
+// Part is the rows of one destination. In version 2, a part without rows cancels the batch ID there, unless the shard has recorded it.
 type Part struct {
 	sharding.Destination
 	Epoch        sharding.Epoch // That of Destination and of the IDs in Rows.
@@ -139,7 +139,7 @@ func DecodeRequest(request *Request, data []byte) error {
 		if hasNameChecksums {
 			part.NameChecksum = row.NameChecksum(decoder.Uint64())
 		}
-		if len(part.Rows) == 0 || (index > 0 && CompareDestinations(part.Destination, request.Parts[index-1].Destination) <= 0) {
+		if (len(part.Rows) == 0 && !hasNameChecksums) || (index > 0 && CompareDestinations(part.Destination, request.Parts[index-1].Destination) <= 0) {
 			decoder.Fail()
 			break
 		}
@@ -157,7 +157,7 @@ func DecodeRequest(request *Request, data []byte) error {
 // Outcome is what happened to a Part. The values are part of the wire format.
 type Outcome uint8
 
-// The outcomes. The part was not appended after StaleEpoch, Conflict, Invalid and NeedsNames.
+// The outcomes. The part was not appended after StaleEpoch, Conflict, Invalid, NeedsNames and Canceled.
 const (
 	Committed   Outcome = iota // Persisted on a majority, now or by an earlier attempt.
 	Unavailable                // A temporary failure; send the part again.
@@ -166,6 +166,7 @@ const (
 	Conflict                   // The batch ID was recently used with different content.
 	Invalid                    // The rows have IDs that the shard does not know.
 	NeedsNames                 // Send the part again with names. Only a request with name checksums gets this outcome.
+	Canceled                   // An earlier part without rows has canceled the batch ID. The shard stores no rows under it.
 )
 
 // Result answers the Part at the same position.
@@ -203,7 +204,7 @@ func DecodeResults(data []byte) ([]Result, error) {
 		for range decoder.Count() {
 			result.RefusedRows = append(result.RefusedRows, int(readUint32(&decoder)))
 		}
-		if result.Outcome > NeedsNames {
+		if result.Outcome > Canceled {
 			decoder.Fail()
 		}
 	}

@@ -23,8 +23,6 @@ type checkpoint struct {
 	ImportID string `json:"import_id"`
 	// AcknowledgedCount is the number of leading blocks that need not be sent again.
 	AcknowledgedCount int `json:"acknowledged_count"`
-	// MaxBatchBytes is the size at which a block is split into batches, or 0 before the first 413.
-	MaxBatchBytes int `json:"max_batch_bytes"`
 
 	path string // Empty if the import cannot resume.
 }

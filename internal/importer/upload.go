@@ -1,28 +1,23 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/juniper-grid/sensorlog/client"
-	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
 const (
 	maxPendingBlocks   = 8
 	checkpointInterval = time.Second
-	// minBatchBytes is the size below which a 413 is an error.
-	minBatchBytes = 4 << 10
 )
 
-// uploader sends blocks. The client keeps the order of those that overlap.
+// uploader sends blocks. The client keeps the order of those that overlap, and divides those that are too large.
 type uploader struct {
 	config     *Config
 	checkpoint *checkpoint
@@ -38,16 +33,9 @@ type uploader struct {
 type pendingBlock struct {
 	index       int
 	path        string
-	rows        []byte
 	lines       []int64
 	fieldCounts []int32
-	batches     []pendingBatch
-}
-
-// pendingBatch is a whole block, or after a 413 a part of it.
-type pendingBatch struct {
-	firstRow int
-	receipt  *client.Receipt
+	receipt     *client.Receipt
 }
 
 func (u *uploader) sendBlock(ctx context.Context, path string, b *block) error {
@@ -61,92 +49,39 @@ func (u *uploader) sendBlock(ctx context.Context, path string, b *block) error {
 			return err
 		}
 	}
-	added := &pendingBlock{index: index, path: path, rows: slices.Clone(b.rows), lines: slices.Clone(b.lines), fieldCounts: slices.Clone(b.fieldCounts)}
-	u.pending = append(u.pending, added)
-	return u.sendBatches(ctx, added)
-}
-
-func (u *uploader) sendBatches(ctx context.Context, b *pendingBlock) error {
-	b.batches = nil
-	limitBytes := cmp.Or(u.checkpoint.MaxBatchBytes, len(b.rows))
-	for rows, rowIndex := b.rows, 0; len(rows) > 0; {
-		firstRow := rowIndex
-		rest := rows
-		for len(rest) > 0 && len(rows)-len(rest) < limitBytes {
-			_, rest = row.NextRow(rest)
-			rowIndex++
-		}
-		batchRows := rows[:len(rows)-len(rest)]
-		rows = rest
-		u.batch.Reset()
-		u.batch.ID = fmt.Sprintf("import-%s-%d-r%d.%d.%x", u.checkpoint.ImportID, b.index, firstRow, u.checkpoint.MaxBatchBytes, xxh3.Hash(batchRows))
-		if err := u.batch.AddEncodedRows(batchRows); err != nil {
-			return err
-		}
-		receipt, err := u.config.Client.Send(ctx, &u.batch)
-		if err != nil {
-			return err
-		}
-		b.batches = append(b.batches, pendingBatch{firstRow, receipt})
-	}
-	return nil
-}
-
-// awaitBlock waits for all batches of a block, and returns the rows that the cluster refused.
-func (u *uploader) awaitBlock(ctx context.Context, b *pendingBlock) (refused []client.RefusedRow, isTooLarge bool, err error) {
-	for _, batch := range b.batches {
-		waitCtx, cancel := context.WithTimeout(ctx, u.config.Timeout)
-		err := batch.receipt.Wait(waitCtx)
-		cancel()
-		refusal, isRefused := errors.AsType[*client.RefusedRowsError](err)
-		status, hasStatus := errors.AsType[*client.StatusError](err)
-		switch {
-		case isRefused:
-			for _, refusedRow := range refusal.Rows {
-				refused = append(refused, client.RefusedRow{Index: batch.firstRow + refusedRow.Index, Reason: refusedRow.Reason})
-			}
-		case hasStatus && status.StatusCode == http.StatusRequestEntityTooLarge && cmp.Or(u.checkpoint.MaxBatchBytes, blockBytes) > minBatchBytes:
-			isTooLarge = true
-		case errors.Is(err, context.DeadlineExceeded):
-			return nil, false, fmt.Errorf("no acknowledgment within --timeout %v: %w", u.config.Timeout, err)
-		case err != nil:
-			return nil, false, err
-		}
-	}
-	return refused, isTooLarge, nil
-}
-
-// resendSmallerBatches follows a 413, as from a proxy. It sends all pending blocks again under
-// new IDs, also those that were accepted, because their rows must overwrite those of the first.
-func (u *uploader) resendSmallerBatches(ctx context.Context) error {
-	for _, b := range u.pending {
-		if _, _, err := u.awaitBlock(ctx, b); err != nil {
-			return err
-		}
-	}
-	u.checkpoint.MaxBatchBytes = cmp.Or(u.checkpoint.MaxBatchBytes, blockBytes) / 4
-	if err := u.checkpoint.save(); err != nil {
+	u.batch.Reset()
+	u.batch.ID = fmt.Sprintf("import-%s-%d-%x", u.checkpoint.ImportID, index, xxh3.Hash(b.rows))
+	if err := u.batch.AddEncodedRows(b.rows); err != nil {
 		return err
 	}
-	for _, b := range u.pending {
-		if err := u.sendBatches(ctx, b); err != nil {
-			return err
-		}
+	receipt, err := u.config.Client.Send(ctx, &u.batch)
+	if err != nil {
+		return err
 	}
+	u.pending = append(u.pending, &pendingBlock{index: index, path: path, lines: slices.Clone(b.lines), fieldCounts: slices.Clone(b.fieldCounts), receipt: receipt})
 	return nil
+}
+
+// awaitBlock waits for the batch of a block, and returns the rows that the cluster refused.
+func (u *uploader) awaitBlock(ctx context.Context, b *pendingBlock) (refused []client.RefusedRow, err error) {
+	ctx, cancel := context.WithTimeout(ctx, u.config.Timeout)
+	defer cancel()
+	err = b.receipt.Wait(ctx)
+	if refusal, isRefused := errors.AsType[*client.RefusedRowsError](err); isRefused {
+		return refusal.Rows, nil
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("no acknowledgment within --timeout %v: %w", u.config.Timeout, err)
+	}
+	return nil, err
 }
 
 func (u *uploader) awaitOldest(ctx context.Context) error {
 	oldest := u.pending[0]
-	refusedRows, isTooLarge, err := u.awaitBlock(ctx, oldest)
+	refusedRows, err := u.awaitBlock(ctx, oldest)
 	switch {
 	case err != nil:
 		return err
-	case isTooLarge:
-		if err := u.resendSmallerBatches(ctx); err != nil {
-			return err
-		}
-		return u.awaitOldest(ctx)
 	case len(refusedRows) > 0:
 		// The checkpoint stays before this block, so a resumed import reports these rows too.
 		var refused Findings

@@ -102,6 +102,9 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64},
 		})
 		b.requireNameChecksum(&b.binaryParts[len(b.binaryParts)-1])
+		if summary.RowCount == 0 {
+			b.prepareCancellation(&b.binaryParts[len(b.binaryParts)-1])
+		}
 		b.readingCount += summary.ReadingCount
 	}
 	return b.checkRoutes(decoded.Parts)

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -89,6 +90,7 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		switch {
 		case admissionErr != nil:
 			part.rejectTemporarily(admissionErr.Error())
+		case part.isCanceled():
 		case part.Outcome == replica.Omitted: // The other rows are stored.
 			part.removeRows()
 			part.Outcome = replica.Committed
@@ -99,7 +101,7 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 			part.rejectTemporarily(unrecordedLimitReason)
 		case len(part.RefusedRows) > 0:
 			part.removeRows()
-			part.isFinished = part.countRows() == 0
+			part.isFinished = part.countRows() == 0 && !b.recordsEmptyParts()
 		default:
 			part.rejectTemporarily(part.Reason)
 		}
@@ -117,7 +119,6 @@ func (b *batch) removeExpiredRows(part *binaryPart) {
 		current, rows = row.NextRow(rows)
 		if current.Timestamp() < b.retentionFloor {
 			part.RefusedRows = append(part.RefusedRows, ordinal)
-			part.omissions.RequiredFloor = max(part.omissions.RequiredFloor, current.Timestamp()+1)
 		}
 	}
 	if len(part.RefusedRows) < part.countRows() && !b.mayOmitRows() {
@@ -125,7 +126,19 @@ func (b *batch) removeExpiredRows(part *binaryPart) {
 		return
 	}
 	part.removeRows()
-	part.isFinished = part.countRows() == 0
+	part.isFinished = part.countRows() == 0 && !b.recordsEmptyParts()
+}
+
+// prepareCancellation makes a part that has arrived without rows cancel its batch ID.
+func (b *batch) prepareCancellation(part *binaryPart) {
+	part.omissions.Fingerprints = binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)
+	if !b.recordsEmptyParts() {
+		part.rejectTemporarily("a batch ID cannot be canceled until the cluster's upgrade is complete")
+	}
+}
+
+func (p *binaryPart) isCanceled() bool {
+	return p.Outcome == replica.Omitted && len(p.RefusedRows) == 0
 }
 
 func (p *binaryPart) rejectTemporarily(reason string) {
@@ -168,8 +181,11 @@ func (p *binaryPart) removeRows() {
 		}
 		removed.ordinals = append(removed.ordinals, ordinal)
 		removesNumberedRow = removesNumberedRow || !current.Named()
-		if p.Outcome == replica.SeriesLimit {
+		switch p.Outcome {
+		case replica.SeriesLimit:
 			p.omissions.Fingerprints = p.omissions.Fingerprints.AppendRow(current)
+		case replica.Expired:
+			p.omissions.RequiredFloor = max(p.omissions.RequiredFloor, current.Timestamp()+1)
 		}
 	}
 	if !keepsNumberedRow {
@@ -198,9 +214,13 @@ func (b *batch) encodeBinaryResults() []byte {
 	for index := range b.binaryParts {
 		part := &b.binaryParts[index]
 		var result binarywrite.Result
-		if len(part.refusals) > 0 && (part.Outcome == replica.Committed || part.countRows() == 0) {
+		isUnrecorded := part.Outcome == replica.SeriesLimit || part.Outcome == replica.Expired // No row is left, before format version 4.
+		switch {
+		case part.isCanceled():
+			result = binarywrite.Result{Outcome: binarywrite.Canceled, Epoch: part.Epoch}
+		case len(part.refusals) > 0 && (part.Outcome == replica.Committed || isUnrecorded):
 			result = b.reportRefusals(part)
-		} else {
+		default:
 			result = binarywrite.Result{Outcome: binaryOutcomes[part.Outcome], Epoch: part.Epoch, Reason: part.Reason, Resolution: part.Resolution}
 		}
 		b.restrictIDs(part, &result)

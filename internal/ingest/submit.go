@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // outcomeTally combines the outcomes of a request's parts.
@@ -76,13 +77,19 @@ func (b *batch) submitParts() error {
 			isRevised := b.revisePart(part)
 			if !isRevised {
 				tally.addPart(part)
-			} else if len(part.Command) > row.BatchHeaderBytes {
+			} else if len(part.Command) > row.BatchHeaderBytes || b.recordsEmptyParts() && len(b.findState(part).omittedRows) > 0 {
 				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
 			}
 		}
 		pending = retries
 	}
 	return tally.toError()
+}
+
+// recordsEmptyParts reports whether a part whose rows are all refused is submitted without them. The shard then records
+// the refusal, which keeps a delayed attempt from storing the rows (journal/bugs/refusal-is-not-final.md).
+func (b *batch) recordsEmptyParts() bool {
+	return b.hasID && b.writer.config.Format.Allows(topology.Format4)
 }
 
 // writeParts makes one call of the engine, and reports its outcomes to the window and the list of failed shards.

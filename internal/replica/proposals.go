@@ -284,6 +284,7 @@ func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
 	names := g.store.Catalog()
 	var ordinals []int
+	var isCanceled bool
 	h.runLookup(g, &p, func() error {
 		header, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
 		if header.IsJoined { // After any refusal its sender sends the rows unjoined.
@@ -291,9 +292,12 @@ func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchK
 		} else if err == nil {
 			ordinals, err = g.store.FindOmittedRows(key, rows, names)
 		}
+		if err == nil && len(ordinals) == 0 {
+			isCanceled, err = g.store.IsBatchCanceled(key)
+		}
 		return err
 	}, func() {
-		if len(ordinals) == 0 {
+		if len(ordinals) == 0 && !isCanceled {
 			h.answerDuplicate(g, &p, 0)
 			return
 		}

@@ -13,6 +13,9 @@ const (
 	fingerprintBytes     = 8
 )
 
+// CancellationFingerprint, as the only omission of a batch without rows, omits every row of that batch ID. It needs format version 4.
+const CancellationFingerprint = 1
+
 // Omissions describes the rows of a request with a batch ID that were refused before the others were submitted.
 // The shard records them with the ID, so that a retry is not acknowledged without them (journal/partial-batches.md).
 type Omissions struct {

@@ -68,6 +68,15 @@ func (s *Store) FindOmittedRows(key row.BatchKey, rows []byte, names *catalog.Ca
 	return ordinals, err
 }
 
+// IsBatchCanceled reports whether the applied batch with key has row.CancellationFingerprint. It may read segments.
+func (s *Store) IsBatchCanceled(key row.BatchKey) (isCanceled bool, err error) {
+	content := deriveOmissionKey(key, row.CancellationFingerprint).Content
+	err = s.visitRecordsNear(deriveOmissionKey(key, partialFingerprint), func(record segment.Batch) {
+		isCanceled = isCanceled || record.Content == content
+	})
+	return isCanceled, err
+}
+
 func fingerprintRow(encoded row.Row, names *catalog.Catalog) uint64 {
 	if encoded.Named() {
 		return row.FingerprintNamedRow(encoded)

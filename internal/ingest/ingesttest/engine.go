@@ -2,6 +2,8 @@
 package ingesttest
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"strings"
@@ -38,6 +40,8 @@ type shard struct {
 	sources     []*source
 	seriesCount int
 	contentByID map[uint64]uint64
+	// omissionsByID serves only to recognize a canceled ID.
+	omissionsByID map[uint64]row.Fingerprints
 }
 
 type source struct {
@@ -106,7 +110,7 @@ func (e *Engine) applyPart(part *replica.Part) {
 		panic(err)
 	}
 	summary, err := row.Validate(rows)
-	if err != nil || summary.RowCount == 0 || header.HasNamedRows != (summary.NamedRowCount > 0) || summary.Times.Max > header.Key.MaxTimestamp {
+	if err != nil || summary.RowCount == 0 && len(part.Command) == row.BatchHeaderBytes || header.HasNamedRows != (summary.NamedRowCount > 0) || summary.Times.Max > header.Key.MaxTimestamp {
 		panic(fmt.Sprintf("header %+v does not describe rows %+v (error: %v)", header, summary, err))
 	}
 	target := e.findShard(part.Shard)
@@ -132,8 +136,11 @@ func (e *Engine) applyPart(part *replica.Part) {
 		part.Outcome = replica.SeriesLimit
 	case isRetry && content != header.Key.Content:
 		part.Outcome = replica.Conflict
+	case isRetry && bytes.Equal(target.omissionsByID[header.Key.ID], binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)):
+		part.Outcome = replica.Omitted
 	case !isRetry:
 		if header.HasID {
+			target.omissionsByID[header.Key.ID] = bytes.Clone(row.ParseOmissions(part.Command).Fingerprints)
 			target.contentByID[header.Key.ID] = header.Key.Content
 		}
 		part.Resolution = e.applyRows(target, rows)
@@ -148,7 +155,7 @@ func (e *Engine) findShard(id topology.ShardID) *shard {
 		e.shards = map[topology.ShardID]*shard{}
 	}
 	if e.shards[id] == nil {
-		e.shards[id] = &shard{sourceIDs: map[string]row.SourceID{}, contentByID: map[uint64]uint64{}}
+		e.shards[id] = &shard{sourceIDs: map[string]row.SourceID{}, contentByID: map[uint64]uint64{}, omissionsByID: map[uint64]row.Fingerprints{}}
 	}
 	return e.shards[id]
 }

@@ -27,7 +27,7 @@ const (
 	Invalid     // The command is malformed.
 	Expired     // Some rows are older than the retention floor.
 	Dropped     // One of its cached IDs no longer names the sender's series, after a deletion or a loss of entries.
-	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows.
+	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows. If it lists none, that attempt has canceled the ID.
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.
