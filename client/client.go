@@ -104,9 +104,9 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.cluster.confirmedID = c.spool.clusterID
-		c.cluster.saveClusterID = func(id string) {
-			if err := c.spool.saveClusterID(id); err != nil {
+		c.cluster.selection = c.spool.selection
+		c.cluster.saveSelection = func(selection clusterSelection) {
+			if err := c.spool.saveSelection(selection); err != nil {
 				c.reportAttempt(err)
 			}
 		}

@@ -36,11 +36,11 @@ type cluster struct {
 	scheme     string
 	seeds      []*node
 
-	session   atomic.Pointer[session]
-	handshake singleflight.Group
-	// confirmedID is the cluster that a majority of the URLs has named, also to an earlier Client of the spool. handshake guards it.
-	confirmedID   string
-	saveClusterID func(id string)
+	session          atomic.Pointer[session]
+	handshake        singleflight.Group
+	selection        clusterSelection // Guarded by handshake.
+	saveSelection    func(clusterSelection)
+	confirmationTime atomic.Pointer[time.Time] // When to ask the URLs again; nil if that is not pending.
 
 	view         atomic.Pointer[leaderView]
 	isRefreshing atomic.Bool
@@ -57,7 +57,7 @@ func newCluster(config *Config) (*cluster, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("no URL is given")
 	}
-	c := &cluster{config: config, scheme: "http", saveClusterID: func(string) {}}
+	c := &cluster{config: config, scheme: "http", saveSelection: func(clusterSelection) {}}
 	for _, address := range config.URLs {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {

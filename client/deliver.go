@@ -220,9 +220,17 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 		d.isUncertain.Store(true)
 	}
 	refusal, isRefused := errors.AsType[*StatusError](err)
-	if isRefused && refusal.StatusCode == http.StatusBadRequest && len(d.unroutedRows) > 0 && strings.Contains(refusal.Message, "binary write message") {
-		// A node before 0.4.0 cannot decode UnroutedRows.
+	isUndecodable := isRefused && refusal.StatusCode == http.StatusBadRequest && strings.Contains(refusal.Message, "binary write message")
+	switch {
+	case isUndecodable && request.HasNameChecksums: // No node of this cluster is older than 0.5.0.
+		d.client.cluster.noteOtherCluster(target)
+		err, isRefused = fmt.Errorf("%w: %s", errForeignAnswer, refusal.Error()), false
+	case isUndecodable && len(d.unroutedRows) > 0: // A node before 0.4.0 cannot decode UnroutedRows.
 		err, isRefused = sharding.ErrDirectoryFull, false
+	case isRefused && refusal.StatusCode == http.StatusRequestEntityTooLarge && len(parts) > 1:
+		d.sendParts(target, parts[:len(parts)/2])
+		d.sendParts(target, parts[len(parts)/2:])
+		return
 	}
 	for index, p := range parts {
 		p.err = err

@@ -23,12 +23,26 @@ var errUndecidedCluster = errors.New("the URLs do not agree on a cluster")
 
 var errForeignAnswer = errors.New("the answer does not name the client's cluster")
 
-// maxWitnessCount bounds the advertised addresses that are asked whether the client's cluster still runs.
-const maxWitnessCount = 16
+const (
+	// maxWitnessCount bounds the advertised addresses that are asked whether the client's cluster still runs.
+	maxWitnessCount = 16
+	// confirmationInterval is how often a client in use asks the URLs again, until a majority has named one cluster.
+	confirmationInterval = 2 * time.Second
+)
+
+// clusterSelection is the client's cluster. A spool keeps it as JSON.
+type clusterSelection struct {
+	ID string `json:"cluster_id"`
+	// IsConfirmed means that a majority of the URLs has named it. Until then, any majority replaces it.
+	IsConfirmed bool `json:"confirmed"`
+}
 
 // openSession returns the current session, asking the URLs to describe the cluster if there is none. ctx bounds only the wait.
 func (c *cluster) openSession(ctx context.Context) (*session, error) {
 	if current := c.session.Load(); current != nil {
+		if due := c.confirmationTime.Load(); due != nil && time.Now().After(*due) && c.confirmationTime.CompareAndSwap(due, nil) {
+			c.handshake.DoChan("", c.updateSession)
+		}
 		return current, nil
 	}
 	select {
@@ -49,6 +63,11 @@ func (c *cluster) noteOtherCluster(target *node) {
 
 // updateSession runs under c.handshake. It keeps the session, with its cached IDs, unless the URLs select another cluster.
 func (c *cluster) updateSession() (any, error) {
+	defer func() {
+		if !c.selection.IsConfirmed {
+			c.confirmationTime.Store(new(time.Now().Add(confirmationInterval)))
+		}
+	}()
 	votes, err := c.pollSeeds()
 	if len(votes) == 0 {
 		return nil, err
@@ -62,9 +81,9 @@ func (c *cluster) updateSession() (any, error) {
 			seed.isUp.Store(vote.ID == selected.ID)
 		}
 	}
-	if isConfirmed && selected.ID != c.confirmedID {
-		c.confirmedID = selected.ID
-		c.saveClusterID(selected.ID)
+	if next := (clusterSelection{selected.ID, isConfirmed}); next != c.selection {
+		c.selection = next
+		c.saveSelection(next)
 	}
 	current := c.session.Load()
 	if current != nil && current.hash == selected.Hash() {
@@ -81,20 +100,21 @@ func (c *cluster) updateSession() (any, error) {
 func (c *cluster) selectCluster(votes []clusterVote) (selected binarywrite.Cluster, isConfirmed bool, err error) {
 	leading := votes[0]
 	hasMajority := c.isMajority(len(leading.seeds))
-	ownIndex := slices.IndexFunc(votes, func(vote clusterVote) bool { return vote.ID == c.confirmedID })
+	own := c.selection
+	ownIndex := slices.IndexFunc(votes, func(vote clusterVote) bool { return vote.ID == own.ID })
 	switch {
-	case c.confirmedID == "" && (len(votes) == 1 || len(leading.seeds) > len(votes[1].seeds)):
-		return leading.Cluster, hasMajority, nil
-	case c.confirmedID == "":
-		return selected, false, fmt.Errorf("%w: they name the clusters %s and %s", errUndecidedCluster, leading.ID, votes[1].ID)
-	case hasMajority && leading.RestoredFrom == c.confirmedID:
+	case hasMajority && (!own.IsConfirmed || leading.RestoredFrom == own.ID):
 		return leading.Cluster, true, nil
 	case ownIndex >= 0:
-		return votes[ownIndex].Cluster, true, nil
+		return votes[ownIndex].Cluster, own.IsConfirmed, nil
+	case own.ID == "" && (len(votes) == 1 || len(leading.seeds) > len(votes[1].seeds)):
+		return leading.Cluster, false, nil
+	case own.ID == "":
+		return selected, false, fmt.Errorf("%w: they name the clusters %s and %s", errUndecidedCluster, leading.ID, votes[1].ID)
 	case hasMajority && !c.isAnyAdvertisedNodeUp():
 		return leading.Cluster, true, nil
 	}
-	return selected, false, fmt.Errorf("%w: %d of %d name the cluster %s, expected %s", errUndecidedCluster, len(leading.seeds), len(c.seeds), leading.ID, c.confirmedID)
+	return selected, false, fmt.Errorf("%w: %d of %d name the cluster %s, expected %s", errUndecidedCluster, len(leading.seeds), len(c.seeds), leading.ID, own.ID)
 }
 
 func (c *cluster) isMajority(seedCount int) bool { return 2*seedCount > len(c.seeds) }
@@ -140,7 +160,7 @@ func (c *cluster) pollSeeds() (votes []clusterVote, err error) {
 			votes = append(votes, clusterVote{Cluster: received.described})
 		}
 		votes[index].seeds = append(votes[index].seeds, received.seed)
-		if c.isMajority(len(votes[index].seeds)) && (c.confirmedID == "" || c.confirmedID == received.described.ID) {
+		if c.isMajority(len(votes[index].seeds)) && (!c.selection.IsConfirmed || c.selection.ID == received.described.ID) {
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // namedCluster is a fakeCluster that identifies itself, and answers every read with its ID.
@@ -254,4 +256,43 @@ func TestWrongURLFailsABatch(t *testing.T) {
 	if refusal, isRefused := errors.AsType[*StatusError](err); !isRefused || refusal.StatusCode != http.StatusNotFound {
 		t.Fatalf("error = %v, expected status 404", err)
 	}
+}
+
+func TestClientThatStartedWithoutAMajorityKeepsItsCluster(t *testing.T) {
+	t.Parallel()
+	own, other := newNamedCluster("own", ""), newNamedCluster("other", "")
+	first, second := startReusableAddress(t, own), startReusableAddress(t, nil)
+	var failureCount atomic.Int64
+	client, ctx := startClient(t, Config{URLs: []string{first.url, second.url}, OnError: func(error) { failureCount.Add(1) }})
+	expected := readings{}
+	requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 1, 1)))
+	first.setHandler(nil)
+	second.setHandler(other)
+	receipt := requirePendingBatch(ctx, t, client, buildBatch(t, expected, 1, 2, 2), &failureCount)
+	first.setHandler(own)
+	requireNoError(t, receipt.Wait(ctx))
+	requireReadings(t, &own.engine, expected)
+}
+
+// Release 0.4.0 refuses the version of the request before it compares the cluster, and sends no header.
+func TestClientFollowsARestoreByAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	address := startReusableAddress(t, newNamedCluster("own", ""))
+	client, ctx := startClient(t, Config{URLs: []string{address.url}})
+	requireNoError(t, client.Write(ctx, buildBatch(t, nil, 1, 1, 1)))
+	engine := &ingesttest.Engine{}
+	restored := &fakeCluster{}
+	restored.replace(ingest.Config{ClusterID: "restored", Engine: engine, ShardCount: 1, Format: new(topology.ClusterFormat)})
+	address.setHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // A cut body fails to decode.
+		if bytes.HasPrefix(body, []byte("SLW\x02")) {
+			http.Error(response, `{"code": "invalid", "message": "expected a binary write message of version 1"}`, http.StatusBadRequest)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		restored.ServeHTTP(response, request)
+	}))
+	expected := readings{}
+	requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 2, 2)))
+	requireReadings(t, engine, expected)
 }

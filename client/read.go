@@ -44,6 +44,9 @@ func (c *Client) Readings(ctx context.Context, query Query) iter.Seq2[Reading, e
 
 // Latest streams the newest reading of each selected series. An error ends the sequence.
 func (c *Client) Latest(ctx context.Context, query Query) iter.Seq2[Reading, error] {
+	if query.End.IsZero() { // The node's default is 10 minutes from now.
+		query.End = maxTime.Add(time.Nanosecond)
+	}
 	return streamRecords(ctx, c, "/api/v1/latest", query.encode(), decodeReading)
 }
 
@@ -61,7 +64,7 @@ type Aggregation struct {
 type Bucket struct {
 	Labels Labels
 	Start  time.Time
-	Values []float64 // One per function; NaN where it has no result.
+	Values []float64 // One per function; NaN where it has no result. A boolean is 0 or 1.
 }
 
 // Aggregate streams buckets, series by series in ascending time. An error ends the sequence.
@@ -132,13 +135,20 @@ func parseFloat(text string) (float64, error) {
 func decodeBucket(line record) (bucket Bucket, err error) {
 	bucket = Bucket{Labels: line.labels, Start: line.time, Values: make([]float64, len(line.cells))}
 	for index, cell := range line.cells {
-		if cell == "" {
+		switch cell {
+		case "":
 			bucket.Values[index] = math.NaN()
-		} else if bucket.Values[index], err = strconv.ParseFloat(decodeCell(cell), 64); err != nil {
-			break
+		case "false":
+		case "true":
+			bucket.Values[index] = 1
+		default:
+			bucket.Values[index], err = parseFloat(decodeCell(cell))
+			if err != nil {
+				return bucket, err
+			}
 		}
 	}
-	return bucket, err
+	return bucket, nil
 }
 
 // maxReadAttempts, with the backoff between them, outlasts an election.
@@ -165,7 +175,7 @@ func streamRecords[Result any](ctx context.Context, c *Client, path string, form
 				return
 			}
 			refusal, isAnswered := errors.AsType[*StatusError](err)
-			isFinal := hasStarted || attempt == maxReadAttempts || (isAnswered && refusal.StatusCode != http.StatusServiceUnavailable)
+			isFinal := hasStarted || attempt == maxReadAttempts || (isAnswered && !refusal.isGatewayFailure())
 			isRetried := !isFinal && waitBeforeRetry(ctx, attempt)
 			if !isRetried {
 				var zero Result
@@ -174,6 +184,11 @@ func streamRecords[Result any](ctx context.Context, c *Client, path string, form
 			}
 		}
 	}
+}
+
+// isGatewayFailure reports whether another node may answer the read. A node's own 504 means that the query has used up its time.
+func (e *StatusError) isGatewayFailure() bool {
+	return e.StatusCode == http.StatusServiceUnavailable || e.StatusCode == http.StatusBadGateway || e.StatusCode == http.StatusGatewayTimeout && e.Code == ""
 }
 
 // prepareRead selects the cluster if there is a choice, so that the answer of another one is recognized.

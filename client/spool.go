@@ -29,7 +29,7 @@ const (
 	unreportedSuffix = ".unreported"
 	// unexplainedSuffix replaces failedSuffix until the program has received an error that could not be stored.
 	unexplainedSuffix = ".unexplained"
-	// clusterFileName holds the ID of the cluster that the batches are for.
+	// clusterFileName holds the clusterSelection.
 	clusterFileName = "cluster"
 )
 
@@ -42,8 +42,8 @@ var errUnexplainedFailure = errors.New("its error could not be written to the sp
 type spool struct {
 	directory    string
 	lock         *flock.Flock
-	lastSequence uint64 // Guarded by Client.enqueueMutex.
-	clusterID    string // As found by openSpool; empty if no Client has reached a cluster.
+	lastSequence uint64           // Guarded by Client.enqueueMutex.
+	selection    clusterSelection // As found by openSpool; empty if no Client has reached a cluster.
 }
 
 type spoolFile struct {
@@ -73,10 +73,8 @@ func openSpool(directory string) (*spool, []spoolFile, error) {
 		return nil, nil, fmt.Errorf("spool directory %s is in use by another client", directory)
 	}
 	files, err := s.listBatches()
-	clusterID, readErr := os.ReadFile(filepath.Join(directory, clusterFileName))
-	s.clusterID = string(clusterID)
-	if !errors.Is(readErr, fs.ErrNotExist) {
-		err = errors.Join(err, readErr)
+	if err == nil {
+		err = s.readSelection()
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, s.lock.Unlock())
@@ -84,8 +82,24 @@ func openSpool(directory string) (*spool, []spoolFile, error) {
 	return s, files, nil
 }
 
-func (s *spool) saveClusterID(id string) error {
-	return vfs.WriteFileAtomically(vfs.OS, filepath.Join(s.directory, clusterFileName), []byte(id))
+func (s *spool) readSelection() error {
+	path := filepath.Join(s.directory, clusterFileName)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &s.selection)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w; without that file, the URLs select the cluster anew", path, err)
+	}
+	return nil
+}
+
+func (s *spool) saveSelection(selection clusterSelection) error {
+	content, err := json.Marshal(selection)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS, filepath.Join(s.directory, clusterFileName), content)
 }
 
 func (s *spool) listBatches() (files []spoolFile, err error) {

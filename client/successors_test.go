@@ -142,10 +142,10 @@ func TestRefusalDoesNotEndABatchWithAnUnknownAttempt(t *testing.T) {
 		proxy, engine, config := startFaultyProxy(t, format)
 		client, ctx := startClient(t, config)
 		proxy.limitBodies(unlimitedBytes, status)
-		requireStatus(t, client.Write(ctx, buildBatch(t, nil, 10, 0, 1)), int(status))
+		requireStatus(t, client.Write(ctx, buildBatch(t, nil, 1, 0, 1)), int(status))
 		proxy.limitBodies(unlimitedBytes, delayRequest, status, status)
 		expected := readings{}
-		requireNoError(t, client.Write(ctx, buildBatch(t, expected, 10, 1, 1)))
+		requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 1, 1)))
 		requireReadings(t, engine, expected)
 	}
 }
@@ -221,4 +221,14 @@ func TestStopOnFailureSendsNoLaterBatch(t *testing.T) {
 		}
 	}
 	requireReadings(t, engine, nil)
+}
+
+func TestRequestThatIsTooLargeIsDividedByShard(t *testing.T) {
+	proxy, engine, config := startFaultyProxy(t, nil)
+	client, ctx := startClient(t, config)
+	expected := readings{}
+	batch := buildBatch(t, expected, 400, 1, 1)
+	proxy.limitBodies(batch.SizeBytes() / 2)
+	requireNoError(t, client.Write(ctx, batch))
+	requireReadings(t, engine, expected)
 }

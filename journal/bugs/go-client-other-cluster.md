@@ -15,6 +15,9 @@ Two related finds: a web server at an advertised address failed batches for good
 | Follow only such a cluster | A re-created cluster at the same addresses was followed before |
 | **A majority of `URLs`, and either a restore of the client's cluster or no sign of that cluster** | Chosen |
 
+**Holes in the first version,** found by another independent model. A client that had started without a majority of its URLs followed any single URL; it now keeps its choice until a majority decides, and keeps asking.
+After a restore by 0.4.0, version 2 of the request got 400, which failed every batch; that answer now counts as another cluster's.
+
 **Limits.** If a majority of `URLs` is reused while the whole cluster is unreachable, that cannot be told from a replacement. A new client without a spool takes the only URL that answers.
 Nodes before 0.5.0 send no header: their writes are still checked by the cluster hash, their reads only when an address comes back up.
 
