@@ -44,7 +44,7 @@ func (f backupSelectionFlags) readManifest(ctx context.Context) (directory backu
 type backupCreateCommand struct {
 	backupDirectoryFlags
 	clientFlags
-	Keep    *int `placeholder:"COUNT" help:"After a successful backup, remove all but this many (default: keep all)."`
+	Keep    *int `placeholder:"COUNT" help:"After a successful backup, remove all but this many of the same cluster (default: keep all)."`
 	Recheck bool `default:"true" negatable:"" help:"Verify the files that earlier backups copied, and replace damaged ones."`
 }
 
@@ -76,6 +76,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	result, err := directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
+		RequiresTokens:    c.Token != "" || c.TLSDir != "",
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))

@@ -19,8 +19,8 @@ import (
 // bucketLease is how long the lock of a crashed backup command lasts.
 const bucketLease = time.Minute
 
-// remotePattern matches a URL, or a location like host:path or remote:bucket.
-var remotePattern = regexp.MustCompile(`^[A-Za-z][^/:]*:`)
+// remotePattern matches a URL, or a location like host:path, [::1]:path or remote:bucket. As for scp, that is any colon before the first slash.
+var remotePattern = regexp.MustCompile(`^[^/]*:`)
 
 // backupDirectoryFlags name a directory of backups.
 type backupDirectoryFlags struct {

@@ -10,7 +10,8 @@ import (
 func TestBackupLocationIsNeverTakenForARelativePath(t *testing.T) {
 	directory := t.TempDir()
 	t.Chdir(directory)
-	for _, location := range []string{"gs://bucket/x", "https://host/x", "file:///x", "s3:/bucket", "S3://bucket", "user@host:/x", "remote:bucket"} {
+	for _, location := range []string{"gs://bucket/x", "https://host/x", "file:///x", "s3:/bucket", "S3://bucket", "user@host:/x", "remote:bucket",
+		"127.0.0.1:/x", "[::1]:/x", "2nd-host:x", "_backup@10.0.0.1:/x", ":s3:bucket"} {
 		_, err := backupDirectoryFlags{Directory: location, Concurrency: 1}.openDirectory(t.Context())
 		if err == nil || !strings.Contains(err.Error(), "not supported") {
 			t.Errorf("%s: error %v, expected a refusal", location, err)

@@ -13,6 +13,9 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	if c.Backup != "" && node.IsRestoredFrom(c.DataDir, c.Backup) { // The backup may be gone by now.
+		return c.serverCommand.Run(ctx)
+	}
 	directory, manifest, err := c.readManifest(ctx)
 	if err != nil {
 		return err

@@ -197,7 +197,7 @@ func TestPowerLossDuringBackupAndPruneLeavesOnlyCompleteBackups(t *testing.T) {
 			requireNoError(t, err)
 			_, err = directory.Prune(1)
 			requireNoError(t, errors.Join(err, directory.Verify(t.Context(), last.Manifest)))
-			if present, _ := directory.listSegments(0); len(present) != 2 {
+			if present, _ := directory.listSegments(0, nil); len(present) != 2 {
 				t.Fatalf("after %d operations: %d segments remain, expected 2", operationCount, len(present))
 			}
 		}
@@ -226,7 +226,7 @@ func TestOnlyNewAndDamagedSegmentsAreCopied(t *testing.T) {
 	second, err := directory.Create(t.Context(), engine.buildOptions(nil))
 	requireNoError(t, err)
 	segments := second.Manifest.Shards[0].Segments
-	requireNoError(t, vfs.WriteFileAtomically(directory.FS, directory.locateSegment(0, segments[1].Hash), make([]byte, segments[1].SizeBytes)))
+	requireNoError(t, vfs.WriteFileAtomically(directory.FS, directory.locateSegment(0, segments[1]), make([]byte, segments[1].SizeBytes)))
 	if err := directory.Verify(t.Context(), second.Manifest); !errors.Is(err, store.ErrCorruption) {
 		t.Fatalf("Verify returned %v, expected corruption", err)
 	}
@@ -246,7 +246,7 @@ func TestDamagedStreamIsNeverStored(t *testing.T) {
 	} {
 		directory := newDirectory(memfs.New())
 		_, err := directory.Create(t.Context(), engine.buildOptions(func(stream []byte, _ int) []byte { return damage(stream) }))
-		if present, _ := directory.listSegments(0); err == nil || len(present) > 0 {
+		if present, _ := directory.listSegments(0, nil); err == nil || len(present) > 0 {
 			t.Fatalf("%s stream: error %v and %d segments, expected an error and none", name, err, len(present))
 		}
 		_, err = directory.Create(t.Context(), engine.buildOptions(func(stream []byte, attempt int) []byte {

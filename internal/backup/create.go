@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,10 +32,11 @@ const (
 
 // Options describe the cluster that Create copies.
 type Options struct {
-	ClusterID   string
-	ShardCount  int
-	ShardKey    string
-	LocalityKey string
+	ClusterID      string
+	ShardCount     int
+	ShardKey       string
+	LocalityKey    string
+	RequiresTokens bool
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
@@ -56,6 +58,11 @@ type Result struct {
 
 // Create adds a backup. After an error or a crash there is no new backup, and the next call reuses the copied files.
 func (d Directory) Create(ctx context.Context, options Options) (Result, error) {
+	if bucket, isBucket := d.FS.(*s3.FS); isBucket {
+		var cancel context.CancelFunc
+		ctx, cancel = bucket.BindContext(ctx)
+		defer cancel()
+	}
 	if err := d.FS.MkdirAll(d.Path); err != nil {
 		return Result{}, err
 	}
@@ -69,18 +76,24 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	}
 	manifest := &Manifest{
 		Version: selectVersion(options.LocalityKey), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
-		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, Shards: make([]Shard, options.ShardCount),
+		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
 	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)
 	if err != nil {
-		return Result{}, err
+		return Result{}, cmp.Or(context.Cause(ctx), err)
 	}
 	encoded, err := manifest.encode()
 	if err == nil {
-		err = d.writeManifest(ctx, filepath.Join(d.Path, manifest.Name+manifestSuffix), encoded)
+		err = d.writeManifest(ctx, d.locateManifest(manifest.Name), encoded)
 	}
-	return Result{manifest, copiedBytes}, err
+	if err != nil {
+		return Result{}, err
+	}
+	if err := d.confirmFiles(manifest); err != nil {
+		return Result{}, errors.Join(err, d.FS.Remove(d.locateManifest(manifest.Name)))
+	}
+	return Result{manifest, copiedBytes}, nil
 }
 
 // copyShards fills shards with copies that agree on the last rebuild of the directory. A rebuild between two shards' copies
@@ -132,6 +145,7 @@ type shardReceiver struct {
 	shard   topology.ShardID
 	// present holds the files on disk that are not known to be damaged; intact those whose hash was checked.
 	present, intact map[Hash]bool
+	announced       announcedFiles
 	copiedBytes     int64
 }
 
@@ -140,7 +154,10 @@ func (r *shardReceiver) receiveShard(ctx context.Context) (_ Shard, err error) {
 		return Shard{}, err
 	}
 	if !r.options.IsUploadedByNodes {
-		r.present, err = r.listSegments(r.shard)
+		r.announced, err = r.readAnnouncedFiles()
+		if err == nil {
+			r.present, err = r.listSegments(r.shard, r.announced)
+		}
 		if err != nil {
 			return Shard{}, err
 		}
@@ -195,7 +212,9 @@ func (r *shardReceiver) receiveStream(ctx context.Context, attempt int) (listing
 	if err := errors.Join(json.NewDecoder(io.LimitReader(archive, maxListingBytes)).Decode(&listing), listing.validate()); err != nil {
 		return Shard{}, fmt.Errorf("reading the list of segments: %w", err)
 	}
-	for _, listed := range listing.Segments {
+	for index, listed := range listing.Segments {
+		listed.Copy = r.announced.findCopy(segmentFile{Shard: r.shard, Hash: listed.Hash})
+		listing.Segments[index] = listed
 		if r.present[listed.Hash] {
 			continue
 		}
@@ -225,7 +244,7 @@ func advanceToEntry(archive *tar.Reader, expectedName string) error {
 // writeSegment gives a file its name only once it is verified and synced.
 func (r *shardReceiver) writeSegment(ctx context.Context, src io.Reader, listed Segment) error {
 	if bucket, isBucket := r.FS.(*s3.FS); isBucket {
-		return bucket.Upload(ctx, r.locateSegment(r.shard, listed.Hash), listed.SizeBytes, func(dst io.Writer) error { return copyVerified(ctx, dst, src, listed) })
+		return bucket.Upload(ctx, r.locateSegment(r.shard, listed), listed.SizeBytes, func(dst io.Writer) error { return copyVerified(ctx, dst, src, listed) })
 	}
 	path := filepath.Join(r.locateShard(r.shard), incomingName)
 	file, err := r.FS.Create(path)
@@ -238,7 +257,7 @@ func (r *shardReceiver) writeSegment(ctx context.Context, src io.Reader, listed 
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, r.FS.Remove(path))
 	}
-	return r.FS.Rename(path, r.locateSegment(r.shard, listed.Hash))
+	return r.FS.Rename(path, r.locateSegment(r.shard, listed))
 }
 
 // checkPresentFiles verifies the files that earlier backups copied. The next attempt replaces the damaged ones.

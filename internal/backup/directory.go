@@ -47,8 +47,27 @@ func (d Directory) locateShard(shard topology.ShardID) string {
 	return filepath.Join(d.Path, segmentsDirectory, strconv.Itoa(int(shard)))
 }
 
-func (d Directory) locateSegment(shard topology.ShardID, hash Hash) string {
-	return filepath.Join(d.locateShard(shard), hash.String()+segmentSuffix)
+// segmentFile identifies one file under segmentsDirectory.
+type segmentFile struct {
+	Shard topology.ShardID `json:"shard"`
+	Hash  Hash             `json:"hash"`
+	Copy  int              `json:"copy,omitempty"`
+}
+
+func (d Directory) locateFile(file segmentFile) string {
+	name := file.Hash.String()
+	if file.Copy > 0 {
+		name += "." + strconv.Itoa(file.Copy)
+	}
+	return filepath.Join(d.locateShard(file.Shard), name+segmentSuffix)
+}
+
+func (d Directory) locateSegment(shard topology.ShardID, listed Segment) string {
+	return d.locateFile(segmentFile{shard, listed.Hash, listed.Copy})
+}
+
+func (d Directory) locateManifest(name string) string {
+	return filepath.Join(d.Path, name+manifestSuffix)
 }
 
 // forEachShard calls visit concurrently, and stops at the first error.
@@ -102,7 +121,11 @@ func (d Directory) ReadManifest(name string) (*Manifest, error) {
 	case !slices.Contains(names, name):
 		return nil, fmt.Errorf("%s has no backup %q; its newest is %s", d, name, names[len(names)-1])
 	}
-	encoded, err := vfs.ReadFile(d.FS, filepath.Join(d.Path, name+manifestSuffix))
+	return d.readNamedManifest(name)
+}
+
+func (d Directory) readNamedManifest(name string) (*Manifest, error) {
+	encoded, err := vfs.ReadFile(d.FS, d.locateManifest(name))
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +154,7 @@ func (d Directory) Verify(ctx context.Context, manifest *Manifest) error {
 
 // readSegment copies a segment's file to dst, and then returns an error unless it is intact.
 func (d Directory) readSegment(ctx context.Context, shard topology.ShardID, listed Segment, dst io.Writer) error {
-	path := d.locateSegment(shard, listed.Hash)
+	path := d.locateSegment(shard, listed)
 	file, err := d.FS.Open(path)
 	if err != nil {
 		return err
@@ -165,67 +188,28 @@ func (write writerFunc) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// listSegments returns the hashes of a shard's complete files.
-func (d Directory) listSegments(shard topology.ShardID) (map[Hash]bool, error) {
+// listFiles returns the complete files of a shard.
+func (d Directory) listFiles(shard topology.ShardID) (files []segmentFile, err error) {
 	fileNames, err := d.FS.List(d.locateShard(shard))
-	hashes := map[Hash]bool{}
 	for _, fileName := range fileNames {
-		var hash Hash
-		if digits, found := strings.CutSuffix(fileName, segmentSuffix); found && hash.UnmarshalText([]byte(digits)) == nil {
-			hashes[hash] = true
+		file := segmentFile{Shard: shard}
+		digits, copyDigits, _ := strings.Cut(strings.TrimSuffix(fileName, segmentSuffix), ".")
+		file.Copy, _ = strconv.Atoi(copyDigits) // The comparison below rejects any other text.
+		if file.Hash.UnmarshalText([]byte(digits)) == nil && filepath.Base(d.locateFile(file)) == fileName {
+			files = append(files, file)
+		}
+	}
+	return files, err
+}
+
+// listSegments returns the hashes of a shard's complete files that a new backup may use.
+func (d Directory) listSegments(shard topology.ShardID, announced announcedFiles) (map[Hash]bool, error) {
+	files, err := d.listFiles(shard)
+	hashes := map[Hash]bool{}
+	for _, file := range files {
+		if file.Copy == announced.findCopy(file) {
+			hashes[file.Hash] = true
 		}
 	}
 	return hashes, err
-}
-
-// Prune removes all but the newest keepCount backups, and then the segments that no backup lists.
-// It removes nothing unless it can read every manifest that it keeps.
-func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
-	names, err := d.ListNames()
-	if err != nil {
-		return nil, err
-	}
-	removedNames = names[:max(0, len(names)-keepCount)]
-	usedPaths := map[string]bool{}
-	for _, name := range names[len(removedNames):] {
-		manifest, err := d.ReadManifest(name)
-		if err != nil {
-			return nil, err
-		}
-		for id, shard := range manifest.Shards {
-			for _, listed := range shard.Segments {
-				usedPaths[d.locateSegment(topology.ShardID(id), listed.Hash)] = true
-			}
-		}
-	}
-	for _, name := range removedNames {
-		if err := d.FS.Remove(filepath.Join(d.Path, name+manifestSuffix)); err != nil {
-			return nil, err
-		}
-	}
-	// No crash may bring back a manifest whose segments are gone.
-	if err := d.FS.SyncDirectory(d.Path); err != nil {
-		return nil, err
-	}
-	shardNames, err := d.FS.List(filepath.Join(d.Path, segmentsDirectory))
-	if err != nil {
-		return nil, err
-	}
-	for _, shardName := range shardNames {
-		id, err := strconv.Atoi(shardName)
-		if err != nil {
-			continue
-		}
-		shard := topology.ShardID(id)
-		hashes, err := d.listSegments(shard)
-		for hash := range hashes {
-			if path := d.locateSegment(shard, hash); !usedPaths[path] {
-				err = errors.Join(err, d.FS.Remove(path))
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return removedNames, nil
 }

@@ -52,6 +52,8 @@ type Segment struct {
 	Hash         Hash              `json:"hash"`
 	FlushSeconds int64             `json:"flush_seconds"`
 	Days         row.TimeRange     `json:"days,omitzero"` // Of rollups.
+	// Copy selects another name for the file, because a delayed removal may reach those with lower numbers.
+	Copy int `json:"copy,omitempty"`
 }
 
 // Shard is the state of one shard after a prefix of its log.
@@ -86,8 +88,10 @@ type Manifest struct {
 	StartTime time.Time `json:"start_time"`
 	ShardKey  string    `json:"shard_key"`
 	// LocalityKey is empty for a cluster that hashes the shard key. A restore rebuilds the directory from the shards.
-	LocalityKey string  `json:"locality_key,omitempty"`
-	Shards      []Shard `json:"shards"`
+	LocalityKey string `json:"locality_key,omitempty"`
+	// RequiresTokens means that the backup was made with credentials, so a restored cluster must not be open.
+	RequiresTokens bool    `json:"requires_tokens,omitempty"`
+	Shards         []Shard `json:"shards"`
 
 	// Name is unique in the directory. Checksum identifies the contents.
 	Name     string `json:"-"`
@@ -102,6 +106,15 @@ func (m *Manifest) SizeBytes() (total int64) {
 		}
 	}
 	return total
+}
+
+func (m *Manifest) listFiles() (files []segmentFile) {
+	for id, shard := range m.Shards {
+		for _, listed := range shard.Segments {
+			files = append(files, segmentFile{topology.ShardID(id), listed.Hash, listed.Copy})
+		}
+	}
+	return files
 }
 
 // Floors returns the greatest retention floors of any shard.

@@ -89,7 +89,7 @@ func (d Directory) ReadDirections(manifest *Manifest) (store.Directions, error) 
 
 func (d Directory) openSegment(shard topology.ShardID, listed Segment) *segment.File {
 	info := segment.Info{Header: segment.Header{First: listed.First, Last: store.Position{Index: listed.Last}}}
-	return segment.NewFile(segment.NewCache(memory.NewBudget(chunkBytes), 1), d.FS, d.locateSegment(shard, listed.Hash), listed.SizeBytes, info)
+	return segment.NewFile(segment.NewCache(memory.NewBudget(chunkBytes), 1), d.FS, d.locateSegment(shard, listed), listed.SizeBytes, info)
 }
 
 // installRollups installs a file of final rollups, unless an earlier attempt has reached the segments.

@@ -117,17 +117,26 @@ func (a *accessControl) isCrossOrigin(request *http.Request) bool {
 
 // checkHost stops DNS rebinding, where a page's own host name comes to resolve to
 // this node. A listener on another address has names that the node does not know,
-// so there the check covers only what browsers mark with Origin: all but GET and HEAD.
+// so there the check covers only what a browser may have sent.
 func (a *accessControl) checkHost(request *http.Request) *accessRefusal {
-	if !a.isLoopback && request.Header["Origin"] == nil {
+	host := extractHostName(request.Host)
+	if !a.isLoopback && request.Header["Origin"] == nil && !mayBeReboundRead(request, host) {
 		return nil
 	}
-	host := extractHostName(request.Host)
 	if _, err := netip.ParseAddr(host); err == nil || host == "" || host == "localhost" || slices.Contains(a.hostNames, host) {
 		return nil
 	}
 	return &accessRefusal{http.StatusForbidden, "forbidden", fmt.Sprintf(
 		"the Host header is %.64q; a node without tokens expects an IP address, localhost, or the host of --advertise-http-address", host)}
+}
+
+// mayBeReboundRead reports whether a web page of a public domain may have sent a request that has no Origin, as a GET has none.
+// A page can change Accept-Language, but not remove it, and it cannot set Sec-Fetch-Mode, which Node.js sends without Sec-Fetch-Site.
+func mayBeReboundRead(request *http.Request, host string) bool {
+	host = strings.TrimSuffix(host, ".")
+	isPublic := strings.Contains(host, ".") && !strings.HasSuffix(host, ".local") && !strings.HasSuffix(host, ".internal")
+	isNodeJS := request.Header["Sec-Fetch-Mode"] != nil && request.Header["Sec-Fetch-Site"] == nil
+	return isPublic && request.Header["Accept-Language"] != nil && !isNodeJS
 }
 
 func extractHostName(address string) string {

@@ -109,16 +109,17 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, n.transport)
+	origin := config.Restore.describeOrigin()
 	n.Agent, err = metadata.NewAgent(metadata.Config{
 		Self: self, Seeds: config.Seeds, ShardCount: config.ShardCount, ShardKey: config.ShardKey, LocalityKey: config.LocalityKey, HealDelay: config.HealDelay,
 		FS: vfs.OS, Directory: config.DataDirectory, Transport: n.transport, Registerer: n.Registry, Logger: config.Logger,
-		Origin: config.Restore.describeOrigin(), CreationDelay: metadata.DefaultCreationDelay,
+		Origin: origin, CreationDelay: metadata.DefaultCreationDelay,
 	})
 	if err == nil && n.Agent.Map() == nil {
 		err = checkNoReplicaData(config.DataDirectory)
 	}
 	if err == nil {
-		err = n.prepareRestore()
+		err = n.prepareRestore(origin)
 	}
 	if err != nil {
 		return nil, err

@@ -7,11 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/retention"
+	"github.com/juniper-grid/sensorlog/internal/security"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
@@ -23,11 +25,22 @@ const restoreMarkerName = "restore-incomplete"
 // restoredFromRecordKey names the record of the cluster map that holds the ID of the backed-up cluster.
 const restoredFromRecordKey = "restored_from"
 
+// adminTokenName holds the secret of a restored cluster's first token, on the node that has created the cluster.
+const adminTokenName = "admin-token"
+
 // Restore names the backup from which a cluster is created.
 type Restore struct {
 	Directory  backup.Directory
 	Manifest   *backup.Manifest
 	Directions store.Directions // The result of Directory.ReadDirections.
+
+	releasePin func() error
+}
+
+// IsRestoredFrom reports whether dataDirectory has completed its restore of the backup with the given name.
+func IsRestoredFrom(dataDirectory, backupName string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, restoreMarkerName))
+	return errors.Is(err, fs.ErrNotExist) && strings.HasPrefix(metadata.ReadRestoredBackup(vfs.OS, dataDirectory), backupName+"/")
 }
 
 // describeOrigin accepts a nil receiver. The retention periods are not restored,
@@ -58,15 +71,59 @@ func (n *Node) isRestoreIncomplete() (bool, error) {
 }
 
 // prepareRestore marks an empty data directory that is to be restored, and refuses to serve a marked one.
-func (n *Node) prepareRestore() error {
-	if n.config.Restore != nil && n.Agent.Map() == nil {
-		return vfs.WriteFileAtomically(vfs.OS, n.locateRestoreMarker(), nil)
+// It completes origin, which the Agent uses only from Bootstrap on.
+func (n *Node) prepareRestore(origin metadata.Origin) error {
+	restore := n.config.Restore
+	if restore != nil && n.Agent.Map() == nil {
+		if err := errors.Join(vfs.WriteFileAtomically(vfs.OS, n.locateRestoreMarker(), nil), n.offerAdminToken(origin)); err != nil {
+			return err
+		}
 	}
 	isIncomplete, err := n.isRestoreIncomplete()
-	if isIncomplete && n.config.Restore == nil {
+	if !isIncomplete {
+		return err
+	}
+	if restore == nil {
 		return fmt.Errorf("data directory %s holds an incomplete restore; repeat sensorlog restore, or empty the directory", n.config.DataDirectory)
 	}
+	restore.releasePin, err = restore.Directory.Pin(restore.Manifest.Name, n.config.Name)
+	if err != nil && !errors.Is(err, backup.ErrBackupRemoved) { // Keys that may only read must suffice for a restore.
+		n.config.Logger.Warn("the backup is not protected from backup --keep during this restore", "error", err)
+		return nil
+	}
 	return err
+}
+
+// offerAdminToken keeps a cluster without TLS from being open if the backed-up one was not. Restoring the old
+// tokens instead would revive those that were revoked after the backup. The secret is durable before any map has it.
+func (n *Node) offerAdminToken(origin metadata.Origin) error {
+	if !n.config.Restore.Manifest.RequiresTokens || n.config.PeerTLS != nil {
+		return nil
+	}
+	secret := security.GenerateSecret()
+	if err := vfs.WriteFileAtomically(vfs.OS, filepath.Join(n.config.DataDirectory, adminTokenName), []byte(secret+"\n")); err != nil {
+		return err
+	}
+	return security.AddFirstToken(origin.Records, secret, "created by restore")
+}
+
+// reportAdminToken logs where the secret is, or removes it if the cluster has another node's.
+func (n *Node) reportAdminToken() error {
+	path := filepath.Join(n.config.DataDirectory, adminTokenName)
+	secret, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	isValid, recordErr := security.HasToken(n.Agent.Map().Records, strings.TrimSpace(string(secret)))
+	if err := errors.Join(err, recordErr); err != nil {
+		return err
+	}
+	if isValid {
+		n.config.Logger.Warn("the backed-up cluster required tokens; this file has the restored cluster's only token, so move it to a safe place", "path", path)
+		return nil
+	}
+	n.config.Logger.Info("the backed-up cluster required tokens; the first seed's data directory has an admin token", "file", adminTokenName)
+	return vfs.OS.Remove(path)
 }
 
 // completeRestore fills the node's founding replicas before they first run. They
@@ -81,6 +138,13 @@ func (n *Node) completeRestore(ctx context.Context) error {
 		directory := replica.LocateDirectory(filepath.Join(n.config.DataDirectory, replicaDirectoryName), shard, topology.NewReplicaID(n.Agent.NodeID(), 0))
 		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders}
 	}
+	if !n.Agent.IsFoundingDisk() && checkNoReplicaData(n.config.DataDirectory) == nil {
+		// The cluster has run since. With the backup's old state, an empty disk would pass for a current one.
+		clear(targets)
+	}
+	if err := n.reportAdminToken(); err != nil {
+		return err
+	}
 	reason := "restoring backup " + restore.Manifest.Name
 	n.Agent.SetWaitReason(reason)
 	n.config.Logger.Info(reason)
@@ -91,5 +155,11 @@ func (n *Node) completeRestore(ctx context.Context) error {
 		return err
 	}
 	n.config.Logger.Info("this node's replicas are restored; retention periods and tokens are not part of a backup")
-	return vfs.OS.SyncDirectory(n.config.DataDirectory)
+	if err := vfs.OS.SyncDirectory(n.config.DataDirectory); err != nil {
+		return err
+	}
+	if err := restore.releasePin(); err != nil {
+		n.config.Logger.Warn("backup --keep keeps the restored backup until its pin expires", "error", err)
+	}
+	return nil
 }

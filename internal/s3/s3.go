@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -24,7 +26,7 @@ import (
 const (
 	// PartBytes is the memory of one upload. An object has at most 10,000 parts.
 	PartBytes = 8 << 20
-	// readTimeout bounds one call of ReadAt.
+	// readTimeout bounds one call of ReadAt, and the wait for the next object of a listing.
 	readTimeout = 90 * time.Second
 )
 
@@ -46,6 +48,9 @@ type FS struct {
 	client *minio.Client
 	bucket string
 	Root   string // /PREFIX
+
+	removals    *removalCounter
+	listTimeout time.Duration
 }
 
 // New makes no request. The end of ctx releases the connections.
@@ -67,15 +72,43 @@ func New(ctx context.Context, config Config) (*FS, error) {
 	if err != nil {
 		return nil, err
 	}
+	removals := &removalCounter{transport: transport}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
-		Secure: isSecure, Region: config.Region, Transport: transport,
+		Secure: isSecure, Region: config.Region, Transport: removals,
 	})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return &FS{ctx: ctx, client: client, bucket: bucket, Root: path.Join("/", prefix)}, nil
+	return &FS{ctx: ctx, client: client, bucket: bucket, Root: path.Join("/", prefix), removals: removals, listTimeout: readTimeout}, nil
+}
+
+// removalCounter sees each request, also those that the client repeats.
+type removalCounter struct {
+	transport    http.RoundTripper
+	unknownCount atomic.Int64
+}
+
+func (c *removalCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.transport.RoundTrip(request)
+	if request.Method == http.MethodDelete && (err != nil || response.StatusCode >= http.StatusInternalServerError) {
+		c.unknownCount.Add(1)
+	}
+	return response, err
+}
+
+// CountUnknownRemovals returns how many requests to remove an object have had no final answer. They may still take effect.
+func (f *FS) CountUnknownRemovals() int64 { return f.removals.unknownCount.Load() }
+
+// BindContext returns a context that also ends when f does, as after the loss of its lock.
+func (f *FS) BindContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(f.ctx) // A child ends with f.ctx at once, and AfterFunc only later.
+	stop := context.AfterFunc(parent, func() { cancel(context.Cause(parent)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 func formatKey(filePath string) string { return strings.TrimPrefix(filePath, "/") }
@@ -108,15 +141,20 @@ func (f *FS) Remove(filePath string) error {
 
 func (f *FS) listObjects(directory string) (objects []minio.ObjectInfo, err error) {
 	prefix := formatKey(strings.TrimSuffix(directory, "/") + "/")
-	for object := range f.client.ListObjectsIter(f.ctx, f.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(f.listTimeout, func() { cancel(fmt.Errorf("received no object for %v", f.listTimeout)) })
+	defer watchdog.Stop()
+	for object := range f.client.ListObjectsIter(ctx, f.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, f.wrapError("list", directory, object.Err)
+			return nil, f.wrapError("list", directory, cmp.Or(context.Cause(ctx), object.Err))
 		}
+		watchdog.Reset(f.listTimeout)
 		if object.Key != prefix {
 			objects = append(objects, object)
 		}
 	}
-	return objects, f.wrapError("list", directory, f.ctx.Err()) // The iteration ends silently with its context.
+	return objects, f.wrapError("list", directory, context.Cause(ctx)) // The iteration ends silently with its context.
 }
 
 // List implements vfs.FS. A prefix without objects is an empty directory.
@@ -132,9 +170,8 @@ func (f *FS) List(directory string) ([]string, error) {
 
 // Upload stores the sizeBytes that write produces. The object appears only if write returns nil.
 func (f *FS) Upload(ctx context.Context, filePath string, sizeBytes int64, write func(io.Writer) error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := f.BindContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(f.ctx, cancel)()
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {

@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
+)
+
+// Prune removes all but the newest keepCount backups of the cluster that made the newest one, except those that
+// a restore has pinned. It then removes the segments that no backup lists, provided that it can read every manifest.
+func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
+	expiredNames, err := d.listExpiredNames(keepCount)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range expiredNames {
+		isRemoved, err := d.removeManifest(name)
+		if err != nil {
+			return removedNames, err
+		}
+		if isRemoved {
+			removedNames = append(removedNames, name)
+		}
+	}
+	// No crash may bring back a manifest whose segments are gone.
+	if err := d.FS.SyncDirectory(d.Path); err != nil {
+		return removedNames, err
+	}
+	return removedNames, d.removeUnusedSegments()
+}
+
+// listExpiredNames returns the backups that Prune may remove, oldest first. A damaged manifest of any cluster is as old as its name.
+func (d Directory) listExpiredNames(keepCount int) (expiredNames []string, err error) {
+	names, err := d.ListNames()
+	if err != nil {
+		return nil, err
+	}
+	var clusterID string
+	keptCount := 0
+	for _, name := range slices.Backward(names) {
+		manifest, err := d.readNamedManifest(name)
+		switch {
+		case keptCount == keepCount && (errors.Is(err, store.ErrCorruption) || err == nil && manifest.ClusterID == clusterID):
+			expiredNames = append(expiredNames, name)
+		case err != nil:
+			return nil, err
+		case keptCount == 0 || manifest.ClusterID == clusterID:
+			clusterID = manifest.ClusterID
+			keptCount++
+		}
+	}
+	slices.Reverse(expiredNames)
+	return expiredNames, nil
+}
+
+// removeManifest removes a backup unless it is pinned.
+func (d Directory) removeManifest(name string) (isRemoved bool, err error) {
+	path := d.locateManifest(name)
+	if !d.isRemote() {
+		unlock, isLocked, err := d.lockManifest(name)
+		if !isLocked {
+			return false, err
+		}
+		defer unlock()
+		return true, d.FS.Remove(path)
+	}
+	if isPinned, err := d.isPinned(name); isPinned || err != nil {
+		return false, err
+	}
+	encoded, err := vfs.ReadFile(d.FS, path)
+	if err == nil {
+		err = d.FS.Remove(path)
+	}
+	if err != nil {
+		return false, err
+	}
+	// A restore writes its pin and then finds the manifest, so one that has begun meanwhile shows now.
+	if isPinned, err := d.isPinned(name); isPinned || err != nil {
+		return false, errors.Join(err, d.writeManifest(context.Background(), path, encoded))
+	}
+	return true, nil
+}
+
+func (d Directory) removeUnusedSegments() error {
+	files, err := d.listAllFiles()
+	if err == nil {
+		files, err = d.selectUnusedFiles(files)
+	}
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	endRemoval := func() error { return nil }
+	if remote, isRemote := d.FS.(remoteFS); isRemote {
+		endRemoval, err = d.announceRemoval(remote, files)
+		if err == nil { // The lock may have expired, and another command may have added a backup.
+			files, err = d.selectUnusedFiles(files)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, unused := range files {
+		if err := d.FS.Remove(d.locateFile(unused)); err != nil {
+			return err
+		}
+	}
+	return endRemoval()
+}
+
+func (d Directory) listAllFiles() (files []segmentFile, err error) {
+	shardNames, err := d.FS.List(filepath.Join(d.Path, segmentsDirectory))
+	if err != nil {
+		return nil, err
+	}
+	for _, shardName := range shardNames {
+		id, err := strconv.Atoi(shardName)
+		if err != nil {
+			continue
+		}
+		shardFiles, err := d.listFiles(topology.ShardID(id))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, shardFiles...)
+	}
+	return files, nil
+}
+
+// selectUnusedFiles returns the files that no manifest lists.
+func (d Directory) selectUnusedFiles(files []segmentFile) ([]segmentFile, error) {
+	names, err := d.ListNames()
+	if err != nil {
+		return nil, err
+	}
+	isUsed := map[segmentFile]bool{}
+	for _, name := range names {
+		manifest, err := d.readNamedManifest(name)
+		if err != nil {
+			return nil, fmt.Errorf("no segment was removed: %w", err)
+		}
+		for _, used := range manifest.listFiles() {
+			isUsed[used] = true
+		}
+	}
+	return slices.DeleteFunc(files, func(file segmentFile) bool { return isUsed[file] }), nil
+}

@@ -1,0 +1,67 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func startBucket(ctx context.Context, t *testing.T, handler http.HandlerFunc) *FS {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	bucket, err := New(ctx, Config{URL: "s3://backups/wind", Endpoint: server.URL, Region: "test", AccessKeyID: "key", SecretAccessKey: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bucket
+}
+
+func TestStalledListingFails(t *testing.T) {
+	bucket := startBucket(t.Context(), t, func(response http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(response).Flush()
+		<-request.Context().Done()
+	})
+	bucket.listTimeout = 50 * time.Millisecond
+	if _, err := bucket.List(bucket.Root); err == nil || !strings.Contains(err.Error(), "received no object") {
+		t.Fatalf("error = %v, expected a timeout", err)
+	}
+}
+
+func TestRepeatedRemovalCountsAsUnknown(t *testing.T) {
+	var requestCount atomic.Int64
+	bucket := startBucket(t.Context(), t, func(response http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 2 {
+			response.WriteHeader(http.StatusGatewayTimeout)
+		} else {
+			response.WriteHeader(http.StatusNoContent)
+		}
+	})
+	for expected := range int64(2) {
+		if err := bucket.Remove("/wind/file"); err != nil || bucket.CountUnknownRemovals() != expected {
+			t.Fatalf("error = %v with %d unknown removals, expected success with %d", err, bucket.CountUnknownRemovals(), expected)
+		}
+	}
+}
+
+func TestNothingIsUploadedAfterTheLockIsLost(t *testing.T) {
+	ctx, cancel := context.WithCancelCause(t.Context())
+	bucket := startBucket(ctx, t, func(_ http.ResponseWriter, request *http.Request) {
+		t.Errorf("the server received %s %s", request.Method, request.URL.Path)
+	})
+	cancel(errLeaseExpired)
+	for range 200 {
+		err := bucket.Upload(t.Context(), "/wind/file", 1, func(destination io.Writer) error {
+			_, err := destination.Write([]byte{0})
+			return err
+		})
+		if !errors.Is(err, errLeaseExpired) {
+			t.Fatalf("error = %v, expected %v", err, errLeaseExpired)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/apiclient"
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+func TestRestoreOfAClusterWithTokensIsNotOpen(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
+	directory := t.TempDir()
+	oldSecret := regexp.MustCompile(`slt_\w+`).FindString(requireOutput(t, source.Nodes[0], "slt_", "token", "create", "--role", "admin"))
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory, "--token", oldSecret)
+
+	cluster := harness.New(t, harness.Options{Shards: shardCount})
+	for _, node := range cluster.Nodes {
+		startRestore(t, cluster, node, directory)
+	}
+	waitUntilAllReady(cluster)
+	var secrets []string
+	for _, node := range cluster.Nodes {
+		if result := apiclient.New(harness.Timeout).Write(node.URL, apiclient.WriteRequest{Body: []byte("m v=1")}); result.Status != http.StatusUnauthorized {
+			t.Errorf("a write to %s without a token gave %+v, expected status 401", node.Name, result)
+		}
+		if secret, err := os.ReadFile(filepath.Join(node.DataDirectory, "admin-token")); err == nil {
+			secrets = append(secrets, strings.TrimSpace(string(secret)))
+		}
+	}
+	if len(secrets) != 1 {
+		t.Fatalf("%d nodes have an admin token, expected 1", len(secrets))
+	}
+	requireOutput(t, cluster.Nodes[2], "created by restore", "token", "list", "--token", secrets[0])
+	requireFailure(t, cluster.Nodes[2], "unknown", "token", "list", "--token", oldSecret)
+}
+
+func TestRestoredNodeStartsWithoutItsBackup(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
+	directory := filepath.Join(t.TempDir(), "backups")
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
+	name, _, _ := strings.Cut(requireOutput(t, source.Nodes[0], "000001-", "backup", directory), ":")
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount, Backup: directory, Flags: []string{"--backup", name}})
+	node := cluster.Nodes[0]
+	node.Stop()
+	if err := os.RemoveAll(directory); err != nil {
+		t.Fatal(err)
+	}
+	node.Start()
+	cluster.WaitUntilReady()
+	requireDigests(t, node, readDigests(t, source.Nodes[0]))
+}
+
+// With the backup's files, the disk would not count as empty, and an operator could vouch for it.
+func TestRestoreLeavesAReplacedDiskEmpty(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+	directory := t.TempDir()
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory)
+	cluster := harness.Start(t, harness.Options{Shards: 1, Backup: directory})
+	replaced := cluster.Nodes[0]
+	cluster.KillAll()
+	cluster.Nodes[2].Start() // It cannot lead alone, so it sends no segments.
+	replaced.WipeDisk()
+	replaced.Start()
+	cluster.WaitUntil("the node has started", func() error {
+		response, err := http.Get(replaced.URL + "/ping")
+		if err == nil {
+			response.Body.Close()
+			if response.StatusCode != http.StatusNoContent {
+				err = fmt.Errorf("status %d", response.StatusCode)
+			}
+		}
+		return err
+	})
+	if files := listSegmentFiles(replaced.DataDirectory); len(files) > 0 {
+		t.Fatalf("the replaced disk has the segments %v, expected none while its shard has no leader", files)
+	}
+}
