@@ -39,6 +39,7 @@ type leaderState struct {
 	isRebuilding    bool
 	rebuildErr      error
 	nextRebuildTime time.Time
+	audit           audit
 	// checkedShards are the shards with forced recoveries that are known to have the last rebuild.
 	checkedShards []shardEpoch
 	isChecking    bool
@@ -137,6 +138,7 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 	if err != nil {
 		return nil, err
 	}
+	s.awaitAudit(leader)
 	s.mutex.Lock()
 	if err := s.checkAvailableLocked(leader); err != nil {
 		s.mutex.Unlock()

@@ -17,10 +17,12 @@
 - A node rebuilt the names of refused rows from its cache by ID. After a rollback that cache can hold two sources for one ID, so each row is now matched by its own checksum.
 - An earlier Go client cannot state a checksum, so it gets no IDs at format version 4, and sends names. Until that version, leaders check only that IDs are defined.
 - A node cannot recompute a client's checksum after it has removed expired numbered rows. The client then sends that part with names.
-- The caches of queries are keyed by a generation of one store in one process, so they cannot outlive a loss.
+- The caches of queries are keyed by a generation of one store in one process, so they cannot outlive a loss. The directory had [the same mistake](directory-rollback.md).
 
 **Cost.** `BenchmarkWriteLines`, three alternating runs on two cores of a busy machine, in ns per reading: `tidy` 16.4, 15.4, 18.2 before and 25.5, 27.5, 25.4 after; `fleet` 36.5, 32.3, 26.5 and 32.8, 40.8, 47.2; `narrow` 132, 153, 152 and 193, 164, 125. The leader walks each value once more. A cached source takes 8 more bytes.
 
 **Tests.** `TestLeaderAppendsOnlyIDsThatNameTheSendersSeries`, `TestRowsKeepTheirSeriesAfterUnnoticedRollback` in `ingest` and `client`, `TestRequestsOfVersion1KeepTheirSeriesAfterUnnoticedRollback`.
+
+On nine processes, a shard was rolled back on all three disks without witnesses. The rows of a node, of the Go client and of the client of 0.4.0 then kept their turbines.
 
 **Failed attempt.** The first version lost the checksum, because the router resets each part. The tests with the in-memory engine passed, and the one with real hosts showed it.
