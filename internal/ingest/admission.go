@@ -7,7 +7,9 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/runqueue"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 const (
@@ -23,8 +25,10 @@ const (
 // gates close while too many bytes wait for their commit. journal/overload.md has the measurements.
 type flowControl struct {
 	engine Engine
-	queue  *admission.Queue
-	memory *memory.Budget
+	// loadStalls is the engine's, if it is a stallReporter.
+	loadStalls func() replica.Stalls
+	queue      *admission.Queue
+	memory     *memory.Budget
 	// limitBytes is that of memory.Writes. Backfill and requests that wait for a shard share half of it.
 	limitBytes       int64
 	lowPriorityBytes atomic.Int64
@@ -36,10 +40,17 @@ type flowControl struct {
 	backfillWriteCount atomic.Int64
 }
 
+// stallReporter is an Engine that knows which shards answer no write, as engine.Engine does.
+type stallReporter interface{ LoadStalls() replica.Stalls }
+
 func newFlowControl(config Config) *flowControl {
 	f := &flowControl{
 		engine: config.Engine, queue: config.Queue, memory: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Writes),
 		window: newCommitWindow(config.Queue.CoreCount()), shards: make([]shardLoad, config.ShardCount),
+	}
+	f.loadStalls = func() replica.Stalls { return replica.Stalls{} }
+	if reporter, isReporter := config.Engine.(stallReporter); isReporter {
+		f.loadStalls = reporter.LoadStalls
 	}
 	for index := range f.shards {
 		f.shards[index].firstWaiter = make(chan struct{}, 1)
@@ -50,19 +61,23 @@ func newFlowControl(config Config) *flowControl {
 }
 
 // hasRoomForLiveWrite counts each shard only up to its share of the window, so that a few slow shards cannot fill it.
+// Stalled shards, however many, have a window of their own: see hasRoomInShard.
 func (f *flowControl) hasRoomForLiveWrite() bool {
-	pendingBytes := f.engine.PendingWriteBytes()
+	stalls := f.loadStalls()
+	pendingBytes := f.engine.PendingWriteBytes() - stalls.PendingBytes
 	windowBytes := f.window.sizeBytes.Load()
 	shareBytes := f.computeShardShare()
 	for index := 0; pendingBytes >= windowBytes && index < len(f.shards); index++ {
-		pendingBytes -= max(0, f.shards[index].pendingBytes.Load()-shareBytes)
+		if !stalls.Includes(topology.ShardID(index)) {
+			pendingBytes -= max(0, f.shards[index].pendingBytes.Load()-shareBytes)
+		}
 	}
 	return pendingBytes < windowBytes
 }
 
 // hasRoomForBackfill lets one backfill request at a time proceed in any case, so that live writes cannot starve it.
 func (f *flowControl) hasRoomForBackfill() bool {
-	return f.backfillWriteCount.Load() == 0 || f.engine.PendingWriteBytes() < f.window.backfillBytes.Load()
+	return f.backfillWriteCount.Load() == 0 || f.engine.PendingWriteBytes()-f.loadStalls().PendingBytes < f.window.backfillBytes.Load()
 }
 
 func rejectRequest(cause error) *Error {

@@ -37,14 +37,23 @@ type shardCharge struct {
 
 func (f *flowControl) computeShardShare() int64 { return f.window.sizeBytes.Load() / shardShareDivisor }
 
+// hasRoomInShard lets one request at a time try a stalled shard in any case, so that its recovery is noticed.
+func (f *flowControl) hasRoomInShard(shard topology.ShardID) bool {
+	pendingBytes := f.shards[shard].pendingBytes.Load()
+	if pendingBytes == 0 {
+		return true
+	}
+	stalls := f.loadStalls()
+	return pendingBytes < f.window.shardBytes.Load() && (stalls.PendingBytes < f.window.sizeBytes.Load() || !stalls.Includes(shard))
+}
+
 // waitForShards returns once every shard of the request has had room.
 func (b *batch) waitForShards() error {
 	var deadline time.Time
-	limitBytes := &b.flow.window.shardBytes
 	for index := range b.parts {
 		shard := b.parts[index].Shard
 		load := &b.flow.shards[shard]
-		if load.pendingBytes.Load() < limitBytes.Load() && load.waiterCount.Load() == 0 {
+		if b.flow.hasRoomInShard(shard) && load.waiterCount.Load() == 0 {
 			continue
 		}
 		if deadline.IsZero() {
@@ -53,11 +62,11 @@ func (b *batch) waitForShards() error {
 		if err := b.setLowPriority(true); err != nil {
 			return err
 		}
-		hasRoom := load.waitForRoom(limitBytes, deadline)
+		hasRoom := load.waitForRoom(func() bool { return b.flow.hasRoomInShard(shard) }, deadline)
 		if !hasRoom {
 			load.refusalTime.Store(new(time.Now()))
-			return newError(Rejected, "shard %d is overloaded or has no majority: earlier writes fill its limit of %d bytes in flight; nothing was stored, send the batch again",
-				shard, limitBytes.Load())
+			return newError(Rejected, "shard %d is overloaded or has no majority: %d bytes of earlier writes are in flight; nothing was stored, send the batch again",
+				shard, load.pendingBytes.Load())
 		}
 	}
 	return b.setLowPriority(b.isBackfill)
@@ -65,7 +74,7 @@ func (b *batch) waitForShards() error {
 
 // waitForRoom admits requests in order of arrival. Their number is unlimited until one
 // reaches its deadline, so a stall or a burst causes no refusal. Then the excess is refused at once.
-func (l *shardLoad) waitForRoom(limitBytes *atomic.Int64, deadline time.Time) (hasRoom bool) {
+func (l *shardLoad) waitForRoom(hasRoom func() bool, deadline time.Time) bool {
 	waiterCount := l.waiterCount.Add(1)
 	defer l.waiterCount.Add(-1)
 	refusalTime := l.refusalTime.Load()
@@ -80,7 +89,7 @@ func (l *shardLoad) waitForRoom(limitBytes *atomic.Int64, deadline time.Time) (h
 	case <-timer.C:
 		return false
 	}
-	for l.pendingBytes.Load() >= limitBytes.Load() {
+	for !hasRoom() {
 		if time.Now().After(deadline) {
 			return false
 		}

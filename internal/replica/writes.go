@@ -5,6 +5,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/replica/batching"
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
+	"github.com/juniper-grid/sensorlog/internal/replica/routing"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -60,6 +61,12 @@ func (h *Host) Scheduler() *batching.Scheduler { return &h.scheduler }
 
 // FinishedWriteBytes returns the total size of the commands that have got an outcome.
 func (h *Host) FinishedWriteBytes() int64 { return h.router.FinishedBytes() }
+
+// Stalls describes the shards that answer no write of this node.
+type Stalls = routing.Stalls
+
+// LoadStalls returns them as of the last tick. It may be called concurrently with the other methods.
+func (h *Host) LoadStalls() Stalls { return h.router.LoadStalls() }
 
 // ConfirmationCount returns a value for FindLeader that every later answer of a leader exceeds.
 func (h *Host) ConfirmationCount() uint64 { return h.router.ConfirmationCount() }

@@ -67,3 +67,6 @@ func (e *Engine) PendingWriteBytes() int64 {
 	finishedBytes := e.finishedWriteBytes.Load()
 	return e.startedWriteBytes.Load() - finishedBytes
 }
+
+// LoadStalls returns the shards that answer no write, and their part of PendingWriteBytes. It takes no lock.
+func (e *Engine) LoadStalls() replica.Stalls { return e.host.LoadStalls() }

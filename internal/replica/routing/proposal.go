@@ -219,6 +219,10 @@ func (r *Router) refuse(p *proposal, outcome frame.Outcome, reason string) {
 }
 
 func (r *Router) finish(p *proposal, outcome frame.Outcome, reason string) {
+	if outcome != frame.Unknown && outcome != frame.Rejected {
+		p.route.answerTick = r.now
+		p.route.isStalled = false
+	}
 	p.isDone = true
 	p.isInFlight = false
 	p.part.Outcome = outcome

@@ -4,6 +4,7 @@ package routing
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica/frame"
@@ -95,6 +96,7 @@ type Router struct {
 	needsScan, hasLeaderChanged bool
 
 	finishedBytes, resendCount int64
+	stalls                     atomic.Pointer[Stalls]
 }
 
 // sender describes a node's last frame.
@@ -128,6 +130,7 @@ func (r *Router) SetPlacement(placement map[topology.ShardID][]topology.NodeID) 
 func (r *Router) Tick() {
 	r.now++
 	r.tickLeaderQueries()
+	r.updateStalls()
 	r.needsScan = true
 }
 

@@ -18,6 +18,9 @@ type route struct {
 	nextQueryTick, queryIntervalTicks uint64
 	// isQueryUnanswered means that no answer has followed the last query; isQueryQueued that the next one waits for the budget.
 	isQueryUnanswered, isQueryQueued bool
+	// answerTick is when the shard last committed a command, or refused one for its content. That ends isStalled.
+	answerTick uint64
+	isStalled  bool
 }
 
 func (r *Router) findRoute(shard topology.ShardID) *route {
