@@ -211,3 +211,17 @@ Each pair has the same bytes. The manual asks for `--tags` in these cases.
 | Fractions that seldom repeat | Sources with such names and one row each | Likewise |
 | A row number `id` beside `turbine` | Sensors of that turbine with one row each, at different times | Most database dumps would stop |
 | A tag `Turbine` with a few integers, or `Inverter` with text | A state of that device | The name is the only evidence that a tag can have in a file of one source |
+
+### What it costs
+
+Dry runs on three cores of a busy machine, 0.4.0 and this design alternately, in wall seconds:
+
+| File | Before | After |
+|---|---|---|
+| Wide CSV, 94 MB, 12 million floats | 0.94, 0.77, 1.00 | 1.82, 1.89, 1.61 |
+| Line protocol, 82 MB, 6 million readings | 0.42, 0.47, 0.51 | 0.81, 0.89, 0.77 |
+
+### Found by reading the new rules
+
+`24-Jan-01` was read as the year 2001, `13.01.2024` proved the order of `02/01/2024`, `time_ms` could be taken for seconds, and a spreadsheet's `1.70407E+12` was stored as if exact.
+A `turbine` column without any value gave series without that tag, and a handwritten `_measurement,rpm,timestamp,wind` passed as a wide export although its rows were not sorted as one. Each now stops.

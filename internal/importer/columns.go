@@ -118,7 +118,8 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		}
 	}
 	measurement := options.Measurement
-	if measurement == "" && !options.OmitsMeasurement && !s.isExport {
+	hasExactSeries := s.isExport && (!p.isTyped || p.fieldColumn >= 0) // Fields of groups, such as mean, do not name their sensor.
+	if measurement == "" && !options.OmitsMeasurement && !hasExactSeries {
 		measurement = in.stem()
 		if !slices.ContainsFunc(p.columns, func(c column) bool { return c.role == roleTag && c.name == row.MeasurementLabel && c.emptyCount == 0 }) {
 			p.assumedMeasurement = measurement

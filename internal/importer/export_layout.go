@@ -65,12 +65,20 @@ func findExportStart(in *input, options *Options, text []byte) (*csvStart, error
 	case !slices.Contains(labels, row.MeasurementLabel) || options.hasColumnFlags() || options.Missing != nil:
 		return nil, nil
 	}
-	// A wide export without types has only cells whose type is evident.
+	// A wide export without types has only cells whose type is evident, and is sorted by its labels.
 	isExport := true
 	source := csvSource{input: in, encoding: options.Encoding, separator: ',', firstDataLine: start.firstDataLine}
-	err = source.visitRecords(func(_ int64, cells []row.Value, _ []int) bool {
+	var labelText, previousText []byte
+	err = source.visitRecords(func(_ int64, cells []row.Value, quotedColumns []int) bool {
 		isExport = len(cells) == len(start.names) && isExportTime(cells[len(labels)].Text) &&
 			!slices.ContainsFunc(cells[len(labels)+1:], func(cell row.Value) bool { return len(cell.Text) > 0 && format.InferCellType(cell.Text) == "" })
+		if isExport && len(quotedColumns) == 0 {
+			labelText, previousText = previousText[:0], labelText
+			for _, cell := range cells[:len(labels)] {
+				labelText = append(append(labelText, cell.Text...), ',')
+			}
+			isExport = bytes.Compare(previousText, labelText) <= 0
+		}
 		return isExport
 	})
 	if !isExport {

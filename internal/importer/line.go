@@ -369,6 +369,9 @@ func convertLineValue(kind lineprotocol.ValueKind, text []byte) (row.Value, erro
 		if shortKind, bits, ok := parseShortDecimal(text, '.'); ok {
 			return row.Value{Kind: shortKind, Bits: bits}, nil
 		}
+		if bytes.ContainsAny(text, "_xX") { // The decoder accepts Go's digit separators and hexadecimal floats, and a write does not.
+			return row.Value{}, errors.New("invalid float value syntax")
+		}
 	}
 	switch value, err := lineprotocol.NewValueFromBytes(kind, text); {
 	case err != nil:

@@ -41,6 +41,9 @@ var (
 	valueNames  = strings.Fields("value val reading wert valeur valor")
 )
 
+// unitsByWord maps a word in the name of a time column to the unit that it states.
+var unitsByWord = map[string]string{"s": "s", "sec": "s", "seconds": "s", "ms": "ms", "millis": "ms", "us": "us", "ns": "ns"}
+
 var (
 	wordPattern = regexp.MustCompile(`[kM]Wh?\b|\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
 	// acronymPattern matches the end of an acronym and the word after it, as in "OPCQuality".

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -41,7 +42,13 @@ type dateEvidence struct {
 	hasShortYears                   bool
 	hasClocks                       bool // Some date has a time of day,
 	hasDaytime                      bool // and some is not at midnight.
-	localExample, offsetExample     string
+	// provenSeparators and unorderedSeparators hold the first separator of those two kinds of date.
+	provenSeparators, unorderedSeparators string
+	// For dates like 31-Jan-24: the last one, an example, and how much more often its last number changes than its first.
+	lastNamedParts              [3]int
+	namedExample                string
+	excessYearChanges           int
+	localExample, offsetExample string
 }
 
 func formatExample(line int64, text []byte) string {
@@ -55,6 +62,9 @@ func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
 		e.localExample = formatExample(line, text)
 	} else if parsed.hasOffset && e.offsetExample == "" {
 		e.offsetExample = string(text)
+	}
+	if parsed.order == "dmy" && parsed.hasShortYear {
+		e.addNamedMonth(line, text, parsed.parts)
 	}
 	if parsed.order != "" {
 		return
@@ -71,6 +81,26 @@ func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
 	if *example == "" {
 		*example = formatExample(line, text)
 	}
+	separators := &e.provenSeparators
+	if example == &e.unordered {
+		separators = &e.unorderedSeparators
+	}
+	if separator := bytes.TrimLeft(text, digitCharacters)[0]; strings.IndexByte(*separators, separator) < 0 {
+		*separators += string(rune(separator))
+	}
+}
+
+func (e *dateEvidence) addNamedMonth(line int64, text []byte, parts [3]int) {
+	if e.namedExample == "" {
+		e.namedExample, e.lastNamedParts = formatExample(line, text), parts
+	}
+	if parts[2] != e.lastNamedParts[2] {
+		e.excessYearChanges++
+	}
+	if parts[0] != e.lastNamedParts[0] {
+		e.excessYearChanges--
+	}
+	e.lastNamedParts = parts
 }
 
 // surveyColumns reads the whole file, so that no decision depends on the order of its rows.
@@ -220,5 +250,8 @@ func (c *columnSurvey) countRareValues(maxCount int) (rareCount int) {
 
 // describeCells returns examples for a message.
 func (c *columnSurvey) describeCells() string {
+	if c.presentCount == 0 {
+		return "no values"
+	}
 	return cmp.Or(c.variation, fmt.Sprintf("only %.64q", c.firstText))
 }

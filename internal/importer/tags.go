@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -63,6 +64,8 @@ func (p *planner) classifyColumn(index int) verdict {
 	hasFractions := c.fractionCount > c.pointZeroCount
 	hasManyFractions := hasFractions && 5*c.numberCount >= c.presentCount && c.countRareValues(2) >= minRareValues
 	switch {
+	case isSourceName(c.header) && c.presentCount == 0 && c.emptyCount > 0 && p.options.AddTags[cmp.Or(p.options.Rename[c.header], c.header)] == "":
+		return verdictUnknown
 	case isSourceName(c.header):
 		return c.classifySource(hasManyFractions)
 	case c.presentCount == 0:
@@ -227,8 +230,8 @@ func (p *planner) checkFieldSuffixes() error {
 // checkColumnRoles fails if a column is a tag in one file and a field in another.
 func checkColumnRoles(files []*file) error {
 	type use struct {
-		path  string
-		isTag bool
+		path string
+		role role // roleNumber for every field.
 	}
 	firstUses := map[string]use{}
 	for _, current := range files {
@@ -236,14 +239,14 @@ func checkColumnRoles(files []*file) error {
 			continue
 		}
 		for _, column := range current.table.columns {
-			if column.role != roleTag && column.role < roleNumber {
+			if column.role != roleTag && column.role != roleFieldName && column.role < roleNumber {
 				continue
 			}
 			first, found := firstUses[column.header]
 			if !found {
-				firstUses[column.header] = use{current.input.path, column.role == roleTag}
-			} else if first.isTag != (column.role == roleTag) {
-				return fmt.Errorf("column %q is a tag in only one of %s and %s; give --tags", column.header, first.path, current.input.path)
+				firstUses[column.header] = use{current.input.path, min(column.role, roleNumber)}
+			} else if first.role != min(column.role, roleNumber) {
+				return fmt.Errorf("column %q is a tag in only one, or names the field in only one, of %s and %s; give --tags", column.header, first.path, current.input.path)
 			}
 		}
 	}

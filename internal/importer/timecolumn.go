@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -100,6 +103,10 @@ func (p *planner) planTimes() (err error) {
 		if err == nil && times.isInferred && !current.isMostly(current.units.countPlausible()) {
 			err = errUnknownUnit
 		}
+		isOtherUnit := func(word string) bool { return unitsByWord[word] != "" && unitsByWord[word] != unitName }
+		if err == nil && times.isInferred && slices.ContainsFunc(splitWords(current.header), isOtherUnit) {
+			err = fmt.Errorf("the values look like Unix time in %s, but the name states another unit; give --precision", unitName)
+		}
 		if err != nil {
 			return fmt.Errorf("column %q, which starts with %.32q: %w", current.header, current.firstText, err)
 		}
@@ -127,6 +134,10 @@ func (e *dateEvidence) selectOrder(option string) (string, error) {
 		return "", fmt.Errorf("the dates %s and %s have different orders; give --date-order dmy or mdy to reject the others", e.dayFirst, e.monthFirst)
 	case e.hasShortYears:
 		return "", fmt.Errorf("the date order of %s is ambiguous; give --date-order dmy, mdy or ymd", e.unordered)
+	case e.excessYearChanges > 0:
+		return "", fmt.Errorf("dates like %s may start with the day or with the year; give --date-order dmy or ymd", e.namedExample)
+	case e.provenSeparators != "" && strings.Trim(e.unorderedSeparators, e.provenSeparators) != "":
+		return "", fmt.Errorf("the date %s shows its order, but others have another separator; give --date-order if all have that order", cmp.Or(e.dayFirst, e.monthFirst))
 	case e.dayFirst != "":
 		return "dmy", nil
 	case e.monthFirst != "":

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -141,10 +142,16 @@ func (f *timeFormat) parseLayout(text []byte) (instant, error) {
 	return f.resolveTime(parsed, false)
 }
 
+// roundedTimestampPattern matches the six digits that a spreadsheet's general format keeps of a long number.
+var roundedTimestampPattern = regexp.MustCompile(`^\d([.,]\d{1,5})?E\+\d\d$`)
+
 // parseNumber parses a numeric timestamp exactly.
 func (f *timeFormat) parseNumber(text []byte) (instant, error) {
 	if count, err := strconv.ParseInt(string(text), 10, 64); err == nil && !f.isSerial {
 		return f.convertCount(count)
+	}
+	if roundedTimestampPattern.Match(text) {
+		return instant{}, errors.New("a spreadsheet has rounded the timestamp; save the column with all its digits")
 	}
 	// Long exponents would make big.Rat allocate without bound.
 	_, exponent, _ := bytes.Cut(bytes.ToLower(text), []byte("e"))

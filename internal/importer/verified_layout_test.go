@@ -53,6 +53,8 @@ func TestColumnRolesNeedEvidence(t *testing.T) {
 		{name: "numbered turbines", content: takingTurns("time,power,turbine", "1", "2"), expected: "{turbine=2} power=119.5"},
 		{name: "all unclear columns", content: "time,power,a,b\n1704067200,1.5,1,2\n", expected: `and also "b"`},
 		{name: "an empty sensor", content: "time,sensor_id,power\n1704067200,s1,1.5\n1704067800,,2.5\n", expected: `rejected 3: column "sensor_id" has no value`},
+		{name: "no turbine in any row", content: "time,turbine,power\n1704067200,,1.5\n", expected: "which has no values"},
+		{name: "values where an export has labels", content: "_measurement,rpm,timestamp,wind\nm,12,2024-01-31T10:00:00Z,1.5\nm,11,2024-01-31T10:10:00Z,2.5\n", expected: `column "rpm"`},
 		{name: "a missing site", content: "time,site,power\n1704067200,s1,1.5\n1704067800,N/A,2.5\n", expected: `rejected 3: column "site" has no value`},
 		{name: "a table of Prometheus", content: "timestamp,__name__,turbine,value\n2024-01-31T10:00:00Z,power,1,1.5\n", expected: "{turbine=1} power=1.5"},
 		{name: "a late mast", content: buildLateChange("time,power,Mast", "1.5,", func(index int) string { return fmt.Sprintf("1.5,%d.25", index) }), expected: "{} Mast=2399.25,power=1.5"},
@@ -82,6 +84,10 @@ func TestTimesNeedEvidence(t *testing.T) {
 		{name: "a date beside a timestamp", content: "date,event_time,power\n2024-01-31,2024-01-31 10:00,1.5\n", options: utc, expected: "choose one with --time-column"},
 		{name: "a date beside Unix time", content: "date,created_at,power\n2024-01-31,1706695200,1.5\n", options: utc, expected: "choose one with --time-column"},
 		{name: "midnight beside a clock", content: "Date,Time,power\n2024-01-31 00:00:00,10:00,1.5\n", options: utc, expected: "error: "},
+		{name: "a leading short year", content: "time,power\n24-Jan-01 10:00,1.5\n24-Jan-02 10:00,2.5\n", options: utc, expected: "give --date-order dmy or ymd"},
+		{name: "two spellings of dates", content: "time,power\n13.01.2024 10:00,1.5\n02/01/2024 10:00,2.5\n", options: utc, expected: "give --date-order"},
+		{name: "a unit in the name", content: "time_ms,power\n1704067200,1.5\n", expected: "give --precision"},
+		{name: "a rounded timestamp", content: "time,power\n1.70407E+12,1.5\n", expected: "a spreadsheet has rounded"},
 		{name: "an interval", content: "Date;Time;power\n31.01.2024;10:00 - 10:15;1,5\n", options: utc, expected: "error: "},
 		{name: "an interval of an hour", content: "time,power\n2024-01-31 10:00-11:00,1.5\n", options: utc, expected: "error: "},
 		{name: "an offset", content: "time,power\n2024-01-31 10:00:00-11:00,1.5\n", expected: "2024-01-31T21:00:00Z"},
@@ -93,6 +99,7 @@ func TestTimesNeedEvidence(t *testing.T) {
 		{name: "a second zone", content: "# Time zone: UTC+1\ntime,power" + row + "# Time zone: UTC+2\ntime,power" + row, expected: "error: line 4"},
 		{name: "the same zone", content: "# Time zone: UTC+1\ntime,power" + row + "# Time zone: UTC+1\ntime,power\n2024-01-31 11:00,2.5\n", expected: "2024-01-31T10:00:00Z"},
 		{name: "a second turbine", content: "# Turbine: K1\ntime,power" + row + "# Turbine: K2\ntime,power" + row, options: utc, expected: "error: line 4"},
+		{name: "a second turbine with a tag", content: "# Turbine: K1\ntime,Code,state\n1704067200,1,a\n# Turbine: K2\n1704067800,1,b\n", options: Options{Tags: []string{"Code"}}, expected: "error: line 4"},
 		{name: "late milliseconds", content: buildTable("time,power", 3000, func(index int) (int, string) { return index, "1.5" }) + "1704067200000,1.5\n", expected: "different units"},
 		{name: "late seconds in lines", content: strings.Repeat("m v=1 1704067200000000000\n", 300) + "m v=1 1704067200\n", expected: "different units"},
 		{name: "seconds among milliseconds", content: "m v=1 1704067200000\nm v=1 1704067200\n", options: Options{Precision: "ms"}, expected: "rejected 2"},
@@ -197,6 +204,7 @@ func TestFlagsWithoutEffectAreRefused(t *testing.T) {
 func TestLinesAreSplitAsInAWrite(t *testing.T) {
 	checkLayoutCases(t, []layoutCase{
 		{name: "a no-break space", content: "\u00a0m v=1 1\n", expected: "{_measurement=\u00a0m} v=1"},
+		{name: "Go's spellings of numbers", content: "m v=1_0 1\nm v=0x1p3 2\n", expected: "syntax\nrejected 2"},
 		{name: "a cut string", content: "m s=\"cut 1\nm v=2 2\nm s=\" x\" 3\n", expected: "{} v=2 "},
 		{name: "a name like Parquet's magic", content: "PAR1 v=1 1\n", expected: "{_measurement=PAR1} v=1"},
 	})

@@ -156,12 +156,10 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 	if subject == zoneSubject && !isSameStatement {
 		zone, err := loadZone(value)
 		isSameStatement = !p.hasLocalTimes() || err == nil && p.times.zone != nil && isSameZone(zone, p.times.zone)
-	} else if !found {
-		p.statements[subject] = value
-		isSameStatement = true
+	} else if !isSameStatement {
+		isSameStatement = !found || p.hasDeviceColumn() // Its tag tells the parts of the file apart.
 	}
-	// A tag tells the parts of the file apart.
-	if !isSameStatement && (subject == zoneSubject || len(p.listColumns(roleTag)) == 0) {
+	if !isSameStatement {
 		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file", line, strings.Join(texts, " "))
 	}
 	hasTimeName := slices.Contains(texts, p.columns[p.timeColumn].header) || p.timeColumn < len(cells) && isTimeName(string(cells[p.timeColumn].Text))

@@ -4,6 +4,6 @@
 
 **Cause.** The importer trimmed more than a write does, and had its own search for the end of a string.
 
-**Fix.** It trims only spaces and the line end, and shares that search with the server.
+**Fix.** It trims only spaces and the line end, and shares that search with the server. Sending 6,000 randomly damaged lines through both then showed one more difference: the importer accepted `0_07`, which it now rejects.
 
 **Test.** `TestLinesAreSplitAsInAWrite` and `TestRandomSeriesSurviveEachExportFormat`.
