@@ -120,7 +120,7 @@ func (t *table) namesDevice(set *seriesSet) bool {
 // isAlreadyStored reports whether the import would change nothing. It is false for a file that is too large to compare.
 func (j *job) isAlreadyStored(ctx context.Context, current *file) (bool, error) {
 	readings := newReadingSet()
-	if err := readings.applyFile(ctx, current, true); errors.Is(err, errTooManyReadings) {
+	if err := readings.applyFile(ctx, current, math.MaxInt64); errors.Is(err, errTooManyReadings) {
 		return false, nil
 	} else if err != nil {
 		return false, err

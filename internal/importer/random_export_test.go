@@ -104,7 +104,7 @@ func importReadings(t *testing.T, content string) (readings []string, err error)
 		return nil, err
 	}
 	defer detected.input.file.Close()
-	err = detected.visitRows(t.Context(), func(current row.Row) error {
+	err = detected.visitRows(t.Context(), func(_ int64, current row.Row) error {
 		key, names := current.Names()
 		for cursor := current.Values(); cursor.Next(); {
 			var name []byte

@@ -9,9 +9,10 @@ import (
 	"io/fs"
 	"maps"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,42 +23,84 @@ import (
 )
 
 // receiptDirectory is the subdirectory of Config.StateDirectory with one empty file for each imported file.
+// Its path is LABELS/SIZE-CONTENT: a hash of the cluster and the added labels, and the size and hash of the file.
 const receiptDirectory = "imported"
 
-// locateReceipt returns the path that shows whether the content of a file was imported with these labels into this cluster.
-func (j *job) locateReceipt(current *file) (string, error) {
-	hash := xxh3.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(current.input.file, 0, current.input.sizeBytes)); err != nil {
-		return "", err
-	}
+func (j *job) locateReceipts(current *file) string {
 	measurement := j.Options.Measurement
 	if current.table != nil {
 		measurement = cmp.Or(measurement, current.table.assumedMeasurement)
 	}
-	fmt.Fprintf(hash, "%q%q", j.ClusterID, j.Options.listDefaultLabels(measurement))
-	return filepath.Join(j.StateDirectory, receiptDirectory, fmt.Sprintf("%x", hash.Sum128().Bytes())), nil
+	hash := xxh3.HashString128(fmt.Sprintf("%q%q", j.ClusterID, j.Options.listDefaultLabels(measurement)))
+	return filepath.Join(j.StateDirectory, receiptDirectory, fmt.Sprintf("%x", hash.Bytes()))
 }
 
-// checkRepetition fails if a file was imported before, and importing it again would undo a later write. It then saves the receipts.
-func (j *job) checkRepetition(ctx context.Context) error {
-	var newPaths []string
-	var repeated []*file
-	for _, current := range j.files {
-		path, err := j.locateReceipt(current)
-		if err != nil {
-			return err
+// matchReceipts returns the size of the longest start of a file that one of the sorted names stands for, and the name for the whole file.
+func matchReceipts(in *input, names []string) (importedBytes int64, name string, err error) {
+	hash := xxh3.New()
+	var hashedBytes int64
+	formatName := func(sizeBytes int64) string {
+		if err == nil && sizeBytes > hashedBytes {
+			_, err = io.Copy(hash, io.NewSectionReader(in.file, hashedBytes, sizeBytes-hashedBytes))
+			hashedBytes = sizeBytes
 		}
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			newPaths = append(newPaths, path)
-		} else if err != nil {
-			return fmt.Errorf("--state-directory: %w", err)
-		} else if !j.Restart {
-			repeated = append(repeated, current)
+		return fmt.Sprintf("%020d-%x", hashedBytes, hash.Sum128().Bytes())
+	}
+	for _, candidate := range names {
+		digits, _, _ := strings.Cut(candidate, "-")
+		if sizeBytes, parseErr := strconv.ParseInt(digits, 10, 64); parseErr == nil && sizeBytes <= in.sizeBytes && formatName(sizeBytes) == candidate {
+			importedBytes = sizeBytes
 		}
 	}
-	if len(repeated) > 0 {
-		if err := j.findLaterWrite(ctx, repeated); err != nil {
-			return fmt.Errorf("%s was imported before, and %w; give --restart to overwrite the stored readings", repeated[0].input.path, err)
+	name = formatName(in.sizeBytes)
+	return importedBytes, name, err
+}
+
+// findLastImportedLine returns the last complete line within the first importedBytes of a file, which a logger may have extended since.
+func (j *job) findLastImportedLine(current *file, importedBytes int64) (line int64, err error) {
+	if importedBytes == current.input.sizeBytes {
+		return math.MaxInt64, nil
+	}
+	start := input{file: current.input.file, sizeBytes: importedBytes}
+	for part, err := range start.readChunks(j.Options.Encoding, splitAtLine) {
+		if err != nil {
+			return 0, err
+		}
+		line += countLines(part.text)
+	}
+	return line, nil
+}
+
+// checkRepetition fails if rows were imported before, and importing them again would undo a later write. It then saves the receipts.
+func (j *job) checkRepetition(ctx context.Context) error {
+	var newPaths []string
+	var firstRepeated *file
+	lastImportedLines := map[*file]int64{}
+	namesByDirectory := map[string][]string{}
+	for _, current := range j.files {
+		directory := j.locateReceipts(current)
+		if _, found := namesByDirectory[directory]; !found {
+			names, err := vfs.OS.List(directory)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("--state-directory: %w", err)
+			}
+			namesByDirectory[directory] = names
+		}
+		importedBytes, name, err := matchReceipts(current.input, namesByDirectory[directory])
+		if err == nil && importedBytes > 0 && !j.Restart {
+			firstRepeated = cmp.Or(firstRepeated, current)
+			lastImportedLines[current], err = j.findLastImportedLine(current, importedBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", current.input.path, err)
+		}
+		if importedBytes < current.input.sizeBytes {
+			newPaths = append(newPaths, filepath.Join(directory, name))
+		}
+	}
+	if firstRepeated != nil {
+		if err := j.findLaterWrite(ctx, j.files[slices.Index(j.files, firstRepeated):], lastImportedLines); err != nil {
+			return fmt.Errorf("rows of %s were imported before, and %w; give --restart to overwrite the stored readings", firstRepeated.input.path, err)
 		}
 	}
 	if err := saveReceipts(newPaths); err != nil {
@@ -75,13 +118,12 @@ func saveReceipts(paths []string) error {
 	return nil
 }
 
-// findLaterWrite fails if the import would end with the value of a repeated file where the cluster has another.
-func (j *job) findLaterWrite(ctx context.Context, repeated []*file) error {
+// findLaterWrite fails if the import would end with the value of a repeated row where the cluster has another.
+func (j *job) findLaterWrite(ctx context.Context, files []*file, lastImportedLines map[*file]int64) error {
 	readings := newReadingSet()
-	for _, current := range j.files[slices.Index(j.files, repeated[0]):] {
-		isRepeated := slices.Contains(repeated, current)
-		if err := readings.applyFile(ctx, current, isRepeated); errors.Is(err, errTooManyReadings) {
-			return errors.New("is too large to check whether that would undo a later correction")
+	for _, current := range files {
+		if err := readings.applyFile(ctx, current, lastImportedLines[current]); errors.Is(err, errTooManyReadings) {
+			return errors.New("they are too many to check for later corrections")
 		} else if err != nil {
 			return err
 		}
@@ -96,7 +138,7 @@ func (j *job) findLaterWrite(ctx context.Context, repeated []*file) error {
 		return fmt.Errorf("the check for later corrections failed: %w", err)
 	}
 	if example != "" {
-		return fmt.Errorf("importing it again would undo a later write: %s", example)
+		return fmt.Errorf("importing them again would undo a later write: %s", example)
 	}
 	return nil
 }
@@ -121,9 +163,10 @@ func hashReading(sourceHash uint64, measurement, field string, timestamp int64) 
 	return xxh3.HashStringSeed(measurement, hashSeries(sourceHash, field).Lo+uint64(timestamp))
 }
 
-// applyFile adds the readings of a file to the set or, unless isAdded, removes them.
-func (s *readingSet) applyFile(ctx context.Context, current *file, isAdded bool) error {
-	return current.visitRows(ctx, func(parsed row.Row) error {
+// applyFile adds the readings of a file to the set up to lastAddedLine, and removes those that follow.
+func (s *readingSet) applyFile(ctx context.Context, current *file, lastAddedLine int64) error {
+	return current.visitRows(ctx, func(line int64, parsed row.Row) error {
+		isAdded := line <= lastAddedLine
 		key, names := parsed.Names()
 		source := s.defineSource(key)
 		if isAdded {

@@ -80,7 +80,7 @@ func newSeriesSet() *seriesSet {
 func (f *file) collectSeries(ctx context.Context) (*seriesSet, error) {
 	set := newSeriesSet()
 	layouts := hashSet{}
-	err := f.visitRows(ctx, func(current row.Row) error {
+	err := f.visitRows(ctx, func(_ int64, current row.Row) error {
 		key, names := current.Names()
 		if len(layouts) > len(set.series)+maxCachedLayouts {
 			clear(layouts)
@@ -94,12 +94,13 @@ func (f *file) collectSeries(ctx context.Context) (*seriesSet, error) {
 }
 
 // visitRows calls visit for each valid row of the file, in order.
-func (f *file) visitRows(ctx context.Context, visit func(row.Row) error) error {
+func (f *file) visitRows(ctx context.Context, visit func(line int64, current row.Row) error) error {
 	return f.visitBlocks(ctx, nil, func(b *block) error {
-		for rows := b.rows; len(rows) > 0; {
+		rows := b.rows
+		for _, line := range b.lines {
 			var current row.Row
 			current, rows = row.NextRow(rows)
-			if err := visit(current); err != nil {
+			if err := visit(line, current); err != nil {
 				return err
 			}
 		}

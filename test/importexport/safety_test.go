@@ -21,6 +21,10 @@ func TestRepeatedImportKeepsCorrections(t *testing.T) {
 		f.runCommand(append([]string{"import", "--measurement", "scada"}, files...)...)
 	}
 	f.requireFailure("would undo a later write", "import", "--measurement", "scada", "march.csv")
+	f.writeFile("extended.csv", "time,turbine,power\n1700000000,t1,1.5\n1700000600,t1,2.5\n1700001200,t1,3.5\n")
+	f.requireFailure("would undo a later write", "import", "--measurement", "scada", "extended.csv")
+	f.writeFile("extended.csv", "time,turbine,power\n1700000000,t1,9.5\n1700000600,t1,7.5\n")
+	f.runCommand("import", "--measurement", "scada", "extended.csv")
 	if actual := f.readReadings("power")[0].Value; actual != 9.5 {
 		t.Errorf("the corrected reading is %v, expected 9.5", actual)
 	}
