@@ -224,4 +224,4 @@ Dry runs on three cores of a busy machine, 0.4.0 and this design alternately, in
 ### Found by reading the new rules
 
 `24-Jan-01` was read as the year 2001, `13.01.2024` proved the order of `02/01/2024`, `time_ms` could be taken for seconds, and a spreadsheet's `1.70407E+12` was stored as if exact.
-A `turbine` column without any value gave series without that tag, and a handwritten `_measurement,rpm,timestamp,wind` passed as a wide export although its rows were not sorted as one. Each now stops.
+A `turbine` column without any value gave series without that tag, and a handwritten `_measurement,rpm,timestamp,wind` passed as a wide export although its rows were not sorted as one. `T10:00-10:15` still passed as an offset, and a column of `AM` and `PM` formed a grid. Each now stops.

@@ -15,6 +15,7 @@ type civilTime struct {
 	offset       time.Duration
 
 	hasClock, hasOffset bool
+	mayBeInterval       bool // The offset is spelled like the end of 10:00-11:00.
 }
 
 // timeScanner consumes the tokens of a date or time.
@@ -166,7 +167,7 @@ func (s *timeScanner) readOffset() (offset time.Duration, ok bool) {
 
 // mayBeInterval reports whether rest, which follows clock, may be the end of an interval such as 10:00-11:00 instead of an offset.
 // Both ends of an interval have one spelling, whereas an offset has no seconds, and no space after its sign.
-func mayBeInterval(clock, rest []byte, isISO bool) bool {
+func mayBeInterval(clock, rest []byte) bool {
 	end, found := bytes.CutPrefix(rest, []byte{'-'})
 	if !found {
 		return false
@@ -174,7 +175,7 @@ func mayBeInterval(clock, rest []byte, isISO bool) bool {
 	clock = bytes.TrimRight(clock, " ")
 	colonCount := bytes.Count(clock, []byte{':'})
 	hasSeconds := colonCount == 2 || colonCount == 0 && len(clock) >= len("150405")
-	return bytes.HasPrefix(end, []byte{' '}) || !hasSeconds && !isISO && colonCount == bytes.Count(end, []byte{':'})
+	return bytes.HasPrefix(end, []byte{' '}) || !hasSeconds && colonCount == bytes.Count(end, []byte{':'})
 }
 
 // parseCivilTime parses a date with an optional time of day and offset. It does not validate the date's parts.
@@ -194,7 +195,8 @@ func parseCivilTime(text []byte) (parsed civilTime, ok bool) {
 	if !parsed.hasClock || len(scanner.rest) == 0 {
 		return parsed, parsed.hasClock
 	}
-	if mayBeInterval(text[clockStart:len(text)-len(scanner.rest)], scanner.rest, text[clockStart-1] == 'T') {
+	parsed.mayBeInterval = mayBeInterval(text[clockStart:len(text)-len(scanner.rest)], scanner.rest)
+	if parsed.mayBeInterval && text[clockStart-1] != 'T' { // After a T it is valid ISO 8601, so the whole file decides.
 		return parsed, false
 	}
 	parsed.offset, parsed.hasOffset = scanner.readOffset()

@@ -45,9 +45,12 @@ type dateEvidence struct {
 	// provenSeparators and unorderedSeparators hold the first separator of those two kinds of date.
 	provenSeparators, unorderedSeparators string
 	// For dates like 31-Jan-24: the last one, an example, and how much more often its last number changes than its first.
-	lastNamedParts              [3]int
-	namedExample                string
-	excessYearChanges           int
+	lastNamedParts    [3]int
+	namedExample      string
+	excessYearChanges int
+	// intervalExample is a time like T10:00-11:00, and hasProvenOffset shows one like T12:00-11:00, which is no interval.
+	intervalExample             string
+	hasProvenOffset             bool
 	localExample, offsetExample string
 }
 
@@ -62,6 +65,12 @@ func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
 		e.localExample = formatExample(line, text)
 	} else if parsed.hasOffset && e.offsetExample == "" {
 		e.offsetExample = string(text)
+	}
+	if parsed.mayBeInterval && parsed.offset < 0 {
+		e.hasProvenOffset = e.hasProvenOffset || -parsed.offset <= parsed.clock
+		if e.intervalExample == "" {
+			e.intervalExample = formatExample(line, text)
+		}
 	}
 	if parsed.order == "dmy" && parsed.hasShortYear {
 		e.addNamedMonth(line, text, parsed.parts)

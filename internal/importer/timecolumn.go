@@ -24,6 +24,11 @@ func (p *planner) selectTimeColumn() error {
 	for _, index := range indexes {
 		p.columns[index].role = roleTime
 	}
+	if halves := p.listUndecided(func(c *column) bool {
+		return len(c.countByHash) <= 2 && (strings.EqualFold(c.firstText, "am") || strings.EqualFold(c.firstText, "pm"))
+	}); len(halves) > 0 {
+		return fmt.Errorf("column %s seems to hold the AM or PM of each time; append it to the times, or skip it with --ignore", p.listHeaders(halves))
+	}
 	return nil
 }
 
@@ -111,6 +116,8 @@ func (p *planner) planTimes() (err error) {
 			return fmt.Errorf("column %q, which starts with %.32q: %w", current.header, current.firstText, err)
 		}
 		description += ", unit " + unitName
+	case times.layout == "" && current.dates.intervalExample != "" && !current.dates.hasProvenOffset:
+		return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, give --time-layout 2006-01-02T15:04Z07:00", current.dates.intervalExample)
 	case times.layout == "":
 		times.order, err = current.dates.selectOrder(p.options.DateOrder)
 		if err != nil {
