@@ -171,7 +171,12 @@ func (r *Replica) isMembershipReplicated(voters []topology.ReplicaID) bool {
 			count++
 		}
 	}
-	return count >= min(len(voters), len(voters)/2+2)
+	return count >= CountRemovalConfirmations(len(voters))
+}
+
+// CountRemovalConfirmations returns how many of the voters that remain after a removal must have synced the present membership.
+func CountRemovalConfirmations(remainingCount int) int {
+	return min(remainingCount, remainingCount/2+2)
 }
 
 // IsMembershipSettled reports whether this replica leads and a majority has persisted that the

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -30,6 +31,9 @@ const (
 
 // ErrRemoved reports that the node is no longer a member of its cluster.
 var ErrRemoved = errors.New("this node was removed from the cluster; start it on an empty data directory to join again")
+
+// removedFileName marks the data directory of a node that has learned of its removal.
+const removedFileName = "removed"
 
 var errStarting = errors.New("node is starting")
 
@@ -78,10 +82,14 @@ type Agent struct {
 	// stale is closed once the node is known to be on the stale side of a split.
 	stale chan struct{}
 	saver fileSaver
+	// duplicateFound wakes reclaimAddress.
+	duplicateFound chan struct{}
 	// greetingDeadline ends the wait of a stored identity for nodes that have a newer map.
 	greetingDeadline time.Time
-	announcedMap     atomic.Pointer[announcedMap]
-	preview          atomic.Pointer[recoveryPreview]
+	// reservedEpoch is the greatest with which an operator has tried to recover the metadata group.
+	reservedEpoch atomic.Uint32
+	announcedMap  atomic.Pointer[announcedMap]
+	preview       atomic.Pointer[recoveryPreview]
 
 	// mutex serializes changes of the identity, the map and the peer addresses.
 	mutex sync.Mutex
@@ -90,9 +98,11 @@ type Agent struct {
 	// memberAddress is the value of helloReply.MemberAddress.
 	memberAddress string
 	// announced holds the peer addresses that nodes have announced and the map lacks so far.
-	announced   map[topology.NodeID]string
-	subscribers []func(*Map)
-	isRemoved   bool
+	announced map[topology.NodeID]string
+	// movedAddresses holds the helloReply.MovedAddresses that announceAddress has not tried yet.
+	movedAddresses map[string]bool
+	subscribers    []func(*Map)
+	isRemoved      bool
 	// staleNodes is keyed by peer address. presentAncestry is set once stale is closed.
 	staleNodes      map[string]staleNode
 	presentAncestry ancestry
@@ -108,6 +118,7 @@ type Agent struct {
 	reportProcedure  *procedure[struct{}, *nodeReport]
 	updateProcedure  *procedure[updateRequest, updateReply]
 	refreshProcedure *procedure[uint64, []byte]
+	reserveProcedure *procedure[uint32, struct{}]
 	replicaProcedure *procedure[replicaRequest, replicaReply]
 }
 
@@ -116,10 +127,12 @@ func NewAgent(config Config) (*Agent, error) {
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
 	a := &Agent{
 		config: config, nonce: rand.Text(), removed: make(chan struct{}), stale: make(chan struct{}),
+		duplicateFound: make(chan struct{}, 1), movedAddresses: map[string]bool{},
 		announced: map[topology.NodeID]string{}, staleNodes: map[string]staleNode{},
 		saver: fileSaver{fileSystem: config.FS, directory: config.Directory, logger: config.Logger, unsaved: map[string][]byte{}},
 	}
-	if err := checkStaleFile(config.FS, config.Directory); err != nil {
+	err := cmp.Or(checkMarkerFile(config.FS, config.Directory, staleFileName, ErrStale), checkMarkerFile(config.FS, config.Directory, removedFileName, ErrRemoved))
+	if err != nil {
 		return nil, err
 	}
 	stored, err := loadIdentity(config.FS, config.Directory)
@@ -149,6 +162,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.reportProcedure = newProcedure(a, member, "/cluster/v1/report", a.handleReport)
 	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
 	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
+	a.reserveProcedure = newProcedure(a, member, "/cluster/v1/reserve", a.handleReserve)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
 	for _, register := range a.registrations {
 		register()
@@ -199,10 +213,11 @@ func (a *Agent) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	failure := make(chan error, 1)
+	failure := make(chan error, 2)
 	goroutines.Go(func() { failure <- a.runGossip(ctx) })
 	goroutines.Go(func() { a.runGreetings(ctx) })
-	goroutines.Go(func() { a.registerLocation(ctx) })
+	goroutines.Go(func() { failure <- a.registerLocation(ctx) })
+	goroutines.Go(func() { a.reclaimAddress(ctx) })
 	goroutines.Go(func() { a.runControllers(ctx) })
 	goroutines.Go(func() { a.stopWhenStale(ctx) })
 	select {
@@ -269,6 +284,7 @@ func (a *Agent) install(next *Map) {
 	}
 	if next.Node(a.NodeID()) == nil {
 		a.isRemoved = true
+		a.saver.save(removedFileName, []byte(ErrRemoved.Error()+"\n"))
 		close(a.removed)
 		return
 	}

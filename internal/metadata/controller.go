@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/fatal"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -22,18 +24,22 @@ type controller struct {
 	agent  *Agent
 	term   topology.Term
 	logger *slog.Logger
+	// isResumed is the value of Timeline.IsResumed.
+	isResumed bool
 	// reconcileDue and pushDue wake the reconciliation and push loops.
 	reconcileDue, pushDue chan struct{}
 
 	writer mapWriter
 
-	// mutex guards the three fields below.
+	// mutex guards the four fields below.
 	mutex sync.Mutex
 	// busyShards holds the shards that have a worker, each with the worker's planned move.
 	busyShards map[topology.ShardID]*plannedMove
 	// downSince holds, for each unreachable node, when it first missed a request for its report.
 	downSince map[topology.NodeID]time.Time
 	moves     *moveMonitor
+	// failedNodes is the latest result of trackFailedNodes.
+	failedNodes map[topology.NodeID]bool
 
 	latestObservation atomic.Pointer[observation]
 	workers           sync.WaitGroup
@@ -43,11 +49,18 @@ type controller struct {
 	weights weightTracker
 	// fullSince holds, for each nearly full node, when it became so.
 	fullSince map[topology.NodeID]time.Time
+	// failingSince holds, for each node that reports a disk failure, when it first did.
+	failingSince map[topology.NodeID]time.Time
 }
 
 // runControllers runs a controller for each term in which this node leads the metadata group.
 func (a *Agent) runControllers(ctx context.Context) {
+	isResumed := false
 	for sleep(ctx, leadershipCheckInterval) {
+		if a.Map().Group(topology.MetadataShard).replicaOn(a.NodeID()) != 0 {
+			status, _ := a.findLocalStatus(topology.MetadataShard)
+			isResumed = status.IsPolling || isResumed && (status.Leader == 0 || status.IsLeader)
+		}
 		term := a.findControllerTerm()
 		if term == 0 {
 			continue
@@ -63,7 +76,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 			}
 		})
 		c := &controller{
-			agent: a, term: term, logger: a.config.Logger.With("controller_term", term),
+			agent: a, term: term, isResumed: isResumed, logger: a.config.Logger.With("controller_term", term),
 			reconcileDue: make(chan struct{}, 1), pushDue: make(chan struct{}, 1),
 			busyShards: map[topology.ShardID]*plannedMove{}, downSince: map[topology.NodeID]time.Time{},
 			moves: newMoveMonitor(max(2*a.config.HealDelay, minStallTimeout)),
@@ -73,6 +86,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 		if err != nil && termCtx.Err() == nil {
 			c.logger.Warn("cannot start the controller", "error", err)
 		}
+		isResumed = isResumed && err != nil
 		cancel()
 		watcher.Wait()
 	}
@@ -95,7 +109,9 @@ func (c *controller) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	storedVersion := uint64(1)
 	if stored != nil {
+		storedVersion = stored.Version
 		a.install(stored)
 	}
 	c.logger.Info("controller started", "map_version", a.Map().Version)
@@ -103,8 +119,14 @@ func (c *controller) run(ctx context.Context) error {
 		// A forced recovery may have lost versions that other nodes have cached.
 		c.synchronizeMaps(ctx, a.observeNodes(ctx, a.Map(), a.Map().listNodeIDs()))
 	}
+	status, _ := a.findLocalStatus(topology.MetadataShard)
 	err = c.update(func(next *Map) error {
+		// The cached map only advances, so it is at least the one that next continues.
+		if err := checkMapOrigin(a.Map(), storedVersion, status.Membership.Voters, consensus.EpochOf(c.term)); err != nil {
+			return err
+		}
 		next.beginTimeline(consensus.EpochOf(c.term), time.Now())
+		next.Timelines[len(next.Timelines)-1].IsResumed = c.isResumed
 		return nil
 	})
 	if err != nil {
@@ -113,6 +135,7 @@ func (c *controller) run(ctx context.Context) error {
 	a.controller.Store(c)
 	defer c.workers.Wait()
 	defer a.controller.Store(nil)
+	defer fatal.ExitOnPanic() // The workers end only with ctx.
 	c.workers.Go(func() { c.runPushes(ctx) })
 	for {
 		c.reconcile(ctx)
@@ -129,6 +152,18 @@ func (c *controller) run(ctx context.Context) error {
 		case <-c.reconcileDue:
 		}
 	}
+}
+
+// checkMapOrigin refuses a cached map that is ahead of the controller's log and lists other voters. That log is
+// on old disks, and a version that continued the map would pass for one of the present cluster.
+func checkMapOrigin(cached *Map, storedVersion uint64, voters []topology.ReplicaID, epoch uint32) error {
+	group := cached.Group(topology.MetadataShard)
+	startsEpoch := cached.Version < uint64(epoch)<<epochVersionShift
+	if cached.Version <= storedVersion || startsEpoch || haveSameElements(voters, group.Replicas) || haveSameElements(voters, group.members()) {
+		return nil
+	}
+	return fmt.Errorf("cluster map version %d lists the metadata group %v, but the local log has version %d and the voters %v",
+		cached.Version, group.members(), storedVersion, voters)
 }
 
 // reconcile collects the nodes' reports and starts whatever work the observation calls for.
@@ -151,7 +186,7 @@ func (c *controller) reconcile(ctx context.Context) {
 	c.moves.observe(observed, now)
 	avoidedNodes := c.moves.findAvoidedNodes(now)
 	c.mutex.Unlock()
-	decision := computePlan(observed, planConstraints{busyShards, avoidedNodes, c.trackFullNodes(observed, now)})
+	decision := computePlan(observed, planConstraints{busyShards, avoidedNodes, c.trackFullNodes(observed, now), c.trackFailedNodes(observed, now)})
 	weights := c.weights.computeChanges(observed, now)
 	err := c.update(func(next *Map) error {
 		isChanged := c.updateNodes(next) || len(weights) > 0
@@ -184,6 +219,9 @@ func (c *controller) reconcile(ctx context.Context) {
 		group := &clusterMap.Groups[index]
 		leader := observed.findLeader(group.Shard)
 		orphans := observed.findOrphans(group)
+		if planned[group.Shard] != nil { // A replica that cannot be dropped must not delay the move.
+			orphans = slices.DeleteFunc(orphans, func(id topology.ReplicaID) bool { return observed.hasDiskFailure(id.Node()) })
+		}
 		if _, isBusy := busyShards[group.Shard]; isBusy || leader == nil {
 			continue
 		}
@@ -282,6 +320,46 @@ func (c *controller) trackFullNodes(observed *observation, now time.Time) map[to
 	}
 	c.fullSince = fullSince
 	return fullNodes
+}
+
+// trackFailedNodes returns the nodes that cannot write, and either have not for the heal delay or are to give up their replicas anyway.
+func (c *controller) trackFailedNodes(observed *observation, now time.Time) map[topology.NodeID]bool {
+	failingSince := map[topology.NodeID]time.Time{}
+	failedNodes := map[topology.NodeID]bool{}
+	for _, node := range observed.clusterMap.Nodes {
+		if !observed.hasDiskFailure(node.ID) {
+			continue
+		}
+		failingSince[node.ID] = cmp.Or(c.failingSince[node.ID], now)
+		if node.State != NodeActive || now.Sub(failingSince[node.ID]) >= c.agent.config.HealDelay {
+			failedNodes[node.ID] = true
+		}
+	}
+	c.failingSince = failingSince
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failedNodes = failedNodes
+	return failedNodes
+}
+
+func (s *observation) hasDiskFailure(id topology.NodeID) bool {
+	return s.reports[id] != nil && s.reports[id].DiskFailure != ""
+}
+
+// isReplicaLost reports whether the replica is not expected to sync anything again.
+func (c *controller) isReplicaLost(id topology.ReplicaID) bool {
+	node := c.agent.Map().Node(id.Node())
+	isDown := c.measureDowntime(id.Node()) > 0
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return node != nil && node.isLost(isDown) || c.failedNodes[id.Node()]
+}
+
+// avoidTarget lets the planner choose other nodes for a few observations.
+func (c *controller) avoidTarget(id topology.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.moves.avoidedUntil[id] = time.Now().Add(c.agent.Map().scaleInterval(minStallTimeout, 150*time.Millisecond))
 }
 
 // isMoveStalled reports whether the shard's new replica has stopped gaining on its leader.

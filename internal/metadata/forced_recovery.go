@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -83,7 +84,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 		return ForcedRecoveryResult{}, refusef("nothing was changed: the recovery would also give up %v, which the last run without confirmation did not list; "+
 			"restore those nodes, or run it again without confirmation", unlisted)
 	}
-	err := a.applyForcedRecoveries(ctx, result.Shards, observed.findNewestEpochs())
+	err := a.applyForcedRecoveries(ctx, result.Shards, observed)
 	if err == nil {
 		a.recordPreview(nil)
 	}
@@ -124,9 +125,11 @@ func (s *observation) findNewestEpochs() (newest replica.Epochs) {
 }
 
 // applyForcedRecoveries recovers the metadata group first, because the data shards reserve their epoch there.
-func (a *Agent) applyForcedRecoveries(ctx context.Context, recoveries []ForcedRecovery, newest replica.Epochs) error {
+func (a *Agent) applyForcedRecoveries(ctx context.Context, recoveries []ForcedRecovery, observed *observation) error {
+	newest := observed.findNewestEpochs()
 	recoveries = slices.DeleteFunc(slices.Clone(recoveries), func(recovery ForcedRecovery) bool { return recovery.Node == "" })
 	if last := len(recoveries) - 1; last >= 0 && recoveries[last].group.Shard == topology.MetadataShard {
+		a.reserveMetadataEpoch(ctx, slices.Collect(maps.Keys(observed.reports)), newest.Metadata+1)
 		if err := a.forceReplica(ctx, recoveries[last], newest.Metadata+1); err != nil {
 			return err
 		}
@@ -146,6 +149,20 @@ func (a *Agent) applyForcedRecoveries(ctx context.Context, recoveries []ForcedRe
 	failures := make([]error, len(recoveries))
 	forEachConcurrently(recoveries, func(index int, recovery ForcedRecovery) { failures[index] = a.forceReplica(ctx, recovery, epoch) })
 	return errors.Join(failures...)
+}
+
+// reserveMetadataEpoch makes nodes report epoch from now on, so that a later recovery exceeds it even if nobody hears from this one's survivor.
+func (a *Agent) reserveMetadataEpoch(ctx context.Context, nodes []topology.NodeID, epoch uint32) {
+	forEachConcurrently(nodes, func(_ int, node topology.NodeID) {
+		_, _ = a.reserveProcedure.call(ctx, node, callTimeout, epoch) // One node that remembers it is enough.
+	})
+}
+
+func (a *Agent) handleReserve(_ context.Context, epoch uint32) (struct{}, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.reservedEpoch.Store(max(a.reservedEpoch.Load(), epoch))
+	return struct{}{}, nil
 }
 
 // drawEpoch returns an epoch above the reserved one and newestEpoch. The step is random,

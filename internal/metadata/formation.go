@@ -271,7 +271,7 @@ func (a *Agent) checkNameIsFree(ctx context.Context, clusterMap *Map) error {
 	if node.PeerAddress == a.config.Self.PeerAddress {
 		return nil
 	}
-	reply, err := a.helloProcedure.callAddress(ctx, node.PeerAddress, callTimeout, helloRequest{})
+	reply, err := a.helloProcedure.callAddress(ctx, node.PeerAddress, callTimeout, helloRequest{Name: node.Name})
 	if err == nil && reply.Nonce != a.nonce && reply.Node.Name == node.Name && cmp.Or(reply.ClusterID, clusterMap.ClusterID) == clusterMap.ClusterID {
 		return refusef("node %q of cluster %s is already running at %s", node.Name, clusterMap.ClusterID, node.PeerAddress)
 	}

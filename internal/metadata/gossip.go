@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -54,6 +55,8 @@ type helloReply struct {
 	Map       []byte   `json:"map,omitempty"`
 	Ancestry  ancestry `json:"ancestry,omitzero"`
 	IsStale   bool     `json:"is_stale,omitempty"`
+	// MovedAddresses have been announced to the callee, and its map lacks them so far. Only a caller that has moved gets them.
+	MovedAddresses []string `json:"moved_addresses,omitempty"`
 	// NeedsTimelines asks the caller to repeat the request with an ancestry that is not abbreviated.
 	NeedsTimelines bool `json:"needs_timelines,omitempty"`
 }
@@ -81,6 +84,9 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 	}
 	reply.ClusterID = current.ClusterID
 	reply.Node.ID = a.NodeID()
+	if request.ClusterID == "" && request.Name == a.config.Self.Name {
+		notify(a.duplicateFound)
+	}
 	isSameSide := request.ClusterID == "" && a.CheckStale() == nil
 	if request.ClusterID == current.ClusterID {
 		callerAncestry, isComplete := request.Ancestry.complete(current.describeAncestry())
@@ -92,6 +98,9 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		isSameSide = a.meetPeerLocked(caller, callerAncestry, request.IsStale)
 		if known := a.announcedMap.Load(); isSameSide && (known == nil || request.MapVersion >= known.version) {
 			a.announcedMap.Store(&announcedMap{request.MapVersion, request.PeerAddress})
+		}
+		if _, hasMoved := a.announced[request.NodeID]; hasMoved && isSameSide {
+			reply.MovedAddresses = slices.Collect(maps.Values(a.announced))
 		}
 		reply.Ancestry = a.describeAncestryLocked()
 		abbreviated := reply.Ancestry.abbreviate()
@@ -172,6 +181,9 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 	if !isSameSide {
 		return ""
 	}
+	for _, moved := range reply.MovedAddresses {
+		a.movedAddresses[moved] = true
+	}
 	return reply.ClusterID
 }
 
@@ -183,6 +195,7 @@ func (a *Agent) exchangeHellos(ctx context.Context, addresses []string) {
 // checkStoredIdentity refuses a data directory of another cluster, of a removed
 // node, or of a node that is running elsewhere. It does not wait for peers that are down.
 func (a *Agent) checkStoredIdentity(ctx context.Context) error {
+	a.fetchMapAnonymously(ctx) // The stored map may lack this node's replacement or removal.
 	err := a.checkNameIsFree(ctx, a.Map())
 	if err != nil {
 		return err
@@ -205,10 +218,10 @@ func (a *Agent) checkStoredIdentity(ctx context.Context) error {
 func (a *Agent) compareWithSeeds(ctx context.Context) (isConfirmed bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sample := rand.Perm(len(a.config.Seeds))[:min(len(a.config.Seeds), seedSampleSize)]
+	sample := sampleAddresses(a.config.Seeds)
 	clusterIDs := make(chan string, len(sample))
-	for _, index := range sample {
-		go func() { clusterIDs <- a.exchangeHello(ctx, a.config.Seeds[index]) }()
+	for _, seed := range sample {
+		go func() { clusterIDs <- a.exchangeHello(ctx, seed) }()
 	}
 	counts := map[string]int{}
 	for range sample {
@@ -254,9 +267,9 @@ func (a *Agent) runGossip(ctx context.Context) error {
 	return nil
 }
 
-// registerLocation keeps this node's addresses, zone and host in the map. It never
-// finishes, because a match may come from the outdated map of an old disk.
-func (a *Agent) registerLocation(ctx context.Context) {
+// registerLocation keeps this node's addresses, zone and host in the map. It goes on after a match, which may
+// come from the outdated map of an old disk. It refuses if another process runs as this node at the map's address.
+func (a *Agent) registerLocation(ctx context.Context) error {
 	for ctx.Err() == nil {
 		current := a.Map()
 		known := *current.Node(a.NodeID())
@@ -266,7 +279,10 @@ func (a *Agent) registerLocation(ctx context.Context) {
 			continue
 		}
 		if known.PeerAddress != expected.PeerAddress {
-			a.exchangeHellos(ctx, append(a.findAddresses(current.listNodeIDs()...), a.config.Seeds...))
+			if err := a.checkNameIsFree(ctx, current); err != nil {
+				return err
+			}
+			a.announceAddress(ctx)
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		err := a.requestUpdate(attemptCtx, updateRequest{Relocate: &expected})
@@ -275,6 +291,22 @@ func (a *Agent) registerLocation(ctx context.Context) {
 			sleep(ctx, current.scaleInterval(100*time.Millisecond, 20*time.Millisecond))
 		}
 	}
+	return nil
+}
+
+// announceAddress greets every node and seed, and then the addresses to which those say that others have moved.
+// Two nodes that have both moved find each other only in that way while the metadata group is down.
+func (a *Agent) announceAddress(ctx context.Context) {
+	known := append(a.findAddresses(a.Map().listNodeIDs()...), a.config.Seeds...)
+	a.exchangeHellos(ctx, known)
+	a.mutex.Lock()
+	for _, address := range append(known, a.config.Self.PeerAddress) {
+		delete(a.movedAddresses, address)
+	}
+	moved := slices.Collect(maps.Keys(a.movedAddresses))
+	clear(a.movedAddresses)
+	a.mutex.Unlock()
+	a.exchangeHellos(ctx, moved)
 }
 
 func (m *Map) listNodeIDs() []topology.NodeID {

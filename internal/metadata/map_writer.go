@@ -3,6 +3,8 @@ package metadata
 import (
 	"errors"
 	"sync"
+
+	"github.com/juniper-grid/sensorlog/internal/fatal"
 )
 
 // errUnchanged ends an update that has nothing to write.
@@ -38,6 +40,7 @@ func (w *mapWriter) update(change func(next *Map) error) error {
 
 	w.commitMutex.Lock()
 	defer w.commitMutex.Unlock()
+	defer fatal.ExitOnPanic()
 	w.commitQueue()
 	if errors.Is(queued.err, errUnchanged) {
 		return nil

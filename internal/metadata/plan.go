@@ -43,6 +43,8 @@ type planConstraints struct {
 	avoidedNodes map[topology.NodeID]bool
 	// fullNodes have been above highDiskUtilization for a while.
 	fullNodes map[topology.NodeID]bool
+	// failedNodes answer, but cannot write. Their replicas are rebuilt like those of dead nodes.
+	failedNodes map[topology.NodeID]bool
 }
 
 // planner decides which replicas and preferred leaders move next. It does no I/O.
@@ -72,7 +74,8 @@ func computePlan(observed *observation, constraints planConstraints) plan {
 	for shard, move := range p.busyShards {
 		p.moving[shard] = true
 		// A move that the map does not show yet would otherwise be planned a second time, on another shard.
-		if move != nil && move.groupVersion == clusterMap.Group(shard).Version {
+		// Its target may have been removed meanwhile.
+		if move != nil && move.groupVersion == clusterMap.Group(shard).Version && (move.target == 0 || clusterMap.Node(move.target) != nil) {
 			p.accountForMove(*move)
 		}
 	}
@@ -110,6 +113,7 @@ func newPlanner(observed *observation, constraints planConstraints) *planner {
 		node.isAvoided = p.avoidedNodes[node.ID]
 		switch {
 		case node.State != NodeActive:
+		case p.failedNodes[node.ID]:
 		case observed.reports[node.ID] != nil:
 			p.targets = append(p.targets, node)
 		case node.Dead:
@@ -174,7 +178,7 @@ func (p *planner) startMove(group *Group, target topology.NodeID, remove topolog
 func (p *planner) chooseTarget(group *Group, replaced topology.ReplicaID, isEligible func(*nodeLoad) bool) *nodeLoad {
 	demand := p.measureDemand(group.Shard)
 	candidates := slices.DeleteFunc(slices.Clone(p.targets), func(node *nodeLoad) bool {
-		return node.ID == replaced.Node() || !node.disk.canHold(demand.diskBytes) || !isEligible(node)
+		return node.ID == replaced.Node() || !node.disk.canHold(demand.diskBytes) || p.observed.hasDiskFailure(node.ID) || !isEligible(node)
 	})
 	return chooseNode(candidates, p.findHosts(group.Replicas, replaced), demand)
 }
@@ -185,8 +189,12 @@ func (p *planner) planRepair(group *Group) bool {
 	evicted := p.findEvictedReplica(group)
 	switch size := p.expectedSize(group.Shard); {
 	case len(group.Replicas) > size:
-		p.startMove(group, 0, cmp.Or(p.findLostReplica(group), evicted, p.chooseSurplus(group)))
-		return true
+		evicted = cmp.Or(p.findLostReplica(group), evicted, p.chooseSurplus(group))
+		// With a second lost voter, only a new one can complete the confirmations of the removal.
+		if !isRemovalBlocked(group.Replicas, evicted, p.isReplicaLost) {
+			p.startMove(group, 0, evicted)
+			return true
+		}
 	case len(group.Replicas) < size:
 		evicted = 0
 	case evicted == 0:
@@ -207,8 +215,8 @@ func (p *planner) findEvictedReplica(group *Group) topology.ReplicaID {
 	var evicted topology.ReplicaID
 	for _, id := range group.Replicas {
 		node := p.nodesByID[id.Node()]
-		isDown := p.observed.reports[id.Node()] == nil
-		isDead := isDown && node.Dead && !isMassFailure(p.downCount, p.activeCount)
+		isDown := p.observed.reports[id.Node()] == nil || p.failedNodes[id.Node()]
+		isDead := p.isReplicaLost(id) && !isMassFailure(p.downCount, p.activeCount)
 		if (isDead || node.State != NodeActive) && (evicted == 0 || isDown) {
 			evicted = id
 		}
@@ -219,11 +227,15 @@ func (p *planner) findEvictedReplica(group *Group) topology.ReplicaID {
 // findLostReplica returns a voter whose node is not expected to return, or zero.
 func (p *planner) findLostReplica(group *Group) topology.ReplicaID {
 	for _, id := range group.Replicas {
-		if p.nodesByID[id.Node()].isLost(p.observed.reports[id.Node()] == nil) {
+		if p.isReplicaLost(id) {
 			return id
 		}
 	}
 	return 0
+}
+
+func (p *planner) isReplicaLost(id topology.ReplicaID) bool {
+	return p.nodesByID[id.Node()].isLost(p.observed.reports[id.Node()] == nil) || p.failedNodes[id.Node()]
 }
 
 // chooseSurplus returns the replica that the group needs least: an unhealthy one,

@@ -21,7 +21,7 @@ type nodeReport struct {
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge. Releases before 0.5.0 report neither.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
-	// RouteEpochs are those of the leaders that the node has heard of.
+	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
 	RouteEpochs replica.Epochs   `json:"route_epochs,omitzero"`
 	Preview     *recoveryPreview `json:"preview,omitempty"`
 	// CoreCount is zero from a version that does not report it.
@@ -92,6 +92,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	report := &nodeReport{MapVersion: a.Map().Version, FreeBytes: freeBytes, CoreCount: admission.CountCores()}
 	report.SupportedFormat = topology.NewestFormat
 	report.RouteEpochs = engine.FindRouteEpochs()
+	report.RouteEpochs.Raise(topology.MetadataShard, a.reservedEpoch.Load())
 	report.Preview = a.describePreview()
 	report.IsStale = a.CheckStale() != nil
 	report.StaleNodes = a.listStaleNodes()

@@ -42,13 +42,14 @@ func (a *Agent) CheckStale() error {
 	}
 }
 
-func checkStaleFile(fileSystem vfs.FS, directory string) error {
-	_, err := vfs.ReadFile(fileSystem, filepath.Join(directory, staleFileName))
+// checkMarkerFile returns refusal if directory has the named file.
+func checkMarkerFile(fileSystem vfs.FS, directory, name string, refusal error) error {
+	_, err := vfs.ReadFile(fileSystem, filepath.Join(directory, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
-		err = ErrStale
+		err = refusal
 	}
 	return fmt.Errorf("data directory %s: %w", directory, err)
 }

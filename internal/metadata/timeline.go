@@ -25,7 +25,9 @@ const (
 type Timeline struct {
 	ID           string `json:"id"`
 	FirstVersion uint64 `json:"first_version"`
-	// StartTime is in Unix milliseconds. It only breaks ties.
+	// IsResumed means that the controller's replica had polled its peers, as after a reboot, and had followed no leader since.
+	IsResumed bool `json:"is_resumed,omitempty"`
+	// StartTime is in Unix milliseconds. It only breaks the ties for which there is no other evidence.
 	StartTime int64 `json:"start_time"`
 	// ParentVersion is the version from which a forced recovery continued. Only the first timeline of an epoch has one.
 	ParentVersion uint64 `json:"parent_version,omitempty"`
@@ -145,7 +147,7 @@ func (a ancestry) findBranch(other ancestry) Timeline {
 }
 
 // isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it left
-// their shared versions earlier, or else its metadata group has not moved since, or else it began later.
+// their shared versions earlier, or else its metadata group has not moved since, or else only it began after a reboot, or else it began later.
 func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
 		return false
@@ -159,6 +161,9 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	hasOtherMoved := other.MetadataVersion >= otherBranch.FirstVersion
 	if hasOwnMoved != hasOtherMoved {
 		return hasOtherMoved
+	}
+	if ownBranch.IsResumed != otherBranch.IsResumed {
+		return ownBranch.IsResumed
 	}
 	return cmp.Or(cmp.Compare(ownBranch.StartTime, otherBranch.StartTime), cmp.Compare(ownBranch.ID, otherBranch.ID)) > 0
 }

@@ -86,6 +86,7 @@ func (w *groupWorker) beginMove(ctx context.Context) error {
 	if w.planned.target != 0 {
 		reply, err := w.agent.callReplica(ctx, w.planned.target, group, operationCreate, 0)
 		if err != nil {
+			w.avoidTarget(w.planned.target)
 			return err
 		}
 		move.Add = reply.Replica
@@ -137,21 +138,25 @@ func (g *Group) isRecordOf(leader *replicaReport) bool {
 	return haveSameElements(leader.Voters, g.Replicas) && g.Epoch == consensus.EpochOf(leader.Term)
 }
 
-// isRemovalSuperseded reports whether the move would remove a working voter and keep a lost one. Every
-// remaining voter must confirm a removal, so the move ends with a surplus voter, and the planner removes the lost one.
+// isRemovalSuperseded reports whether the move would remove a working voter and keep a lost one, or needs a lost one to
+// confirm the removal. The move then ends with a surplus voter, and the planner removes or replaces the lost one.
 func (w *groupWorker) isRemovalSuperseded(group *Group) bool {
-	isLost := func(id topology.ReplicaID) bool {
-		node := w.agent.Map().Node(id.Node())
-		return node != nil && node.isLost(w.measureDowntime(node.ID) > 0)
-	}
-	return !isLost(group.Move.Remove) && slices.ContainsFunc(group.members(), isLost)
+	return !w.isReplicaLost(group.Move.Remove) && slices.ContainsFunc(group.members(), w.isReplicaLost) ||
+		isRemovalBlocked(group.members(), group.Move.Remove, w.isReplicaLost)
+}
+
+// isRemovalBlocked reports whether too many of the voters besides removed are lost to confirm its removal.
+func isRemovalBlocked(voters []topology.ReplicaID, removed topology.ReplicaID, isLost func(topology.ReplicaID) bool) bool {
+	working := slices.DeleteFunc(slices.Clone(voters), func(id topology.ReplicaID) bool { return id == removed || isLost(id) })
+	return len(working) < consensus.CountRemovalConfirmations(len(voters)-1)
 }
 
 // addVoter adds or promotes the move's new replica, or cancels the move if that replica is lost or stalled.
 func (w *groupWorker) addVoter(ctx context.Context, group *Group, isLearner bool) error {
 	add := group.Move.Add
 	isStalled := w.isMoveStalled(group)
-	isLost := isStalled || w.agent.Map().Node(add.Node()).State != NodeActive || w.measureDowntime(add.Node()) > min(w.agent.config.HealDelay, time.Minute)
+	target := w.agent.Map().Node(add.Node()) // A later controller may have removed it.
+	isLost := isStalled || target == nil || target.State != NodeActive || w.isReplicaLost(add) || w.measureDowntime(target.ID) > min(w.agent.config.HealDelay, time.Minute)
 	if !isLost {
 		// From this call on, the node's map lists the replica, and the node refuses to drop it.
 		reply, err := w.agent.callReplica(ctx, add.Node(), group, operationInspect, 0)

@@ -68,6 +68,10 @@ func (r *replay) run() error {
 	if err := r.openDirectories(); err != nil {
 		return err
 	}
+	// The error may be transient, so a log with the only copy of a shard is never discarded for it.
+	h.options.WAL.IsReplicated = !slices.ContainsFunc(slices.Collect(maps.Values(h.options.Placement)), func(nodes []topology.NodeID) bool {
+		return len(nodes) < 3 && slices.Contains(nodes, h.options.Node)
+	})
 	log, recovery, err := wal.Open(h.options.FS, filepath.Join(h.options.Directory, "wal"), h.options.WAL, r.replayFrame)
 	if err != nil {
 		return fmt.Errorf("open the write-ahead log: %w", err)
@@ -76,7 +80,12 @@ func (r *replay) run() error {
 	h.persistence.areDropsDue = len(h.persistence.tombstones) > 0
 	incarnation, sequence, hasWitness := h.options.Witness.Load()
 	hasLostData := recovery.Damaged || hasWitness && recovery.Sequence < sequence
-	isCurrent := hasWitness && !hasLostData && recovery.Incarnation == incarnation
+	// A process that died between its first sync and the witness has left one frame, and sent nothing that depends on it.
+	followsWitness := log.PreviousIncarnation() == incarnation && recovery.Sequence == sequence+1
+	isCurrent := hasWitness && !hasLostData && (recovery.Incarnation == incarnation || followsWitness)
+	if isCurrent && followsWitness { // This process may die in the same way.
+		h.options.Witness.Store(recovery.Incarnation, recovery.Sequence)
+	}
 	if hasLostData {
 		h.options.IsFoundingOver = true
 		h.options.Logger.Error("the data directory lacks synced writes; its replicas count as lost until they have recovered from their peers",

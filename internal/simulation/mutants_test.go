@@ -26,7 +26,7 @@ var mutants = []mutant{
 		{"consensus/membership.go", " || r.findFollower(id).match < current.Position.Index", ""},
 	}},
 	{"removal ignores a lagging voter", "simulation.TestRemovalWaitsForEveryRemainingVoter", false, []substitution{
-		{"consensus/membership.go", "len(voters)/2+2", "len(voters)/2+1"},
+		{"consensus/membership.go", "remainingCount/2+2", "remainingCount/2+1"},
 	}},
 	{"commit passes the synced index of the leader", "consensus.TestCommitStaysWithinTheLeadersSyncedLog", false, []substitution{
 		{"consensus/leader.go", "min(r.log.synced, findMajorityValue(r, ", "min(r.log.lastIndex(), findMajorityValue(r, "},

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,9 @@ type Recovery struct {
 	// a torn write and is not reported; a Witness detects that.
 	Damaged bool
 }
+
+// PreviousIncarnation returns that of the frame before the last one that Open visited, or 0.
+func (log *Log) PreviousIncarnation() uint64 { return log.previousIncarnation }
 
 // replayer holds the state of one Open.
 type replayer struct {
@@ -70,7 +74,8 @@ func (log *Log) recoverState(visit func(file uint64, payload []byte) error) (Rec
 	if log.last.File == 0 && log.marker.number > 0 {
 		replay.recovery.Damaged = true
 	}
-	return replay.recovery, replay.syncLastFrame()
+	err = replay.syncLastFrame()
+	return replay.recovery, err
 }
 
 // listFiles loads the marker and the spare files, and returns the ascending
@@ -124,7 +129,7 @@ func (replay *replayer) findChain(numbers []uint64) ([]frameHeader, error) {
 			continue
 		}
 		header, ok, err := replay.readFirstHeader(number)
-		if err != nil {
+		if err = replay.noteReadError(err); err != nil {
 			return nil, err
 		}
 		if len(chain) > 0 && (!ok || number != expected) {
@@ -142,6 +147,15 @@ func (replay *replayer) findChain(numbers []uint64) ([]frameHeader, error) {
 	}
 	slices.Reverse(chain)
 	return chain, nil
+}
+
+// noteReadError sets Damaged and returns nil if err shows a bad sector, and other copies of the data exist.
+func (replay *replayer) noteReadError(err error) error {
+	if replay.log.options.IsReplicated && errors.Is(err, syscall.EIO) {
+		replay.recovery.Damaged = true
+		return nil
+	}
+	return err
 }
 
 // readFirstHeader returns the header at the start of a file, if it is intact.
@@ -209,14 +223,15 @@ func (replay *replayer) replayFile(first frameHeader, endSequence uint64) (uint6
 	for ; sequence < endSequence; sequence++ {
 		header, ok, err := replay.readFrame(first, sequence, size-offset)
 		if err != nil {
-			return 0, err
+			return sequence, replay.noteReadError(err)
 		}
 		if !ok {
-			return sequence, replay.scanForDamage(file, first.file, offset)
+			return sequence, replay.noteReadError(replay.scanForDamage(file, first.file, offset))
 		}
 		if err := replay.visit(first.file, replay.payload); err != nil {
 			return 0, err
 		}
+		replay.log.previousIncarnation = replay.lastHeader.incarnation
 		replay.lastHeader = header
 		replay.lastOffset = offset
 		offset += headerBytes + int64(header.payloadBytes) + int64(header.paddingBytes)
@@ -300,7 +315,7 @@ func (replay *replayer) syncLastFrame() error {
 	defer file.Close()
 	payload := slices.Grow(replay.payload[:0], int(header.payloadBytes))[:header.payloadBytes]
 	if count, err := file.ReadAt(payload, replay.lastOffset+headerBytes); count < len(payload) {
-		return err
+		return replay.noteReadError(err)
 	}
 	if xxh3.Hash(payload) != header.payloadHash {
 		return fmt.Errorf("%s: frame %d at offset %d changed during replay", path, header.sequence, replay.lastOffset)

@@ -39,6 +39,8 @@ type Options struct {
 	// BlockBytes is the alignment of frames: a power of two from 64 to 4096.
 	// Only an in-memory file system accepts less than the default of 4096.
 	BlockBytes int
+	// IsReplicated lets Open treat an EIO from a read as damage, and so discard the frames from there on.
+	IsReplicated bool
 }
 
 // Position identifies a frame. Sequence is 1 for the first frame and increases
@@ -63,6 +65,8 @@ type Log struct {
 	// garbageNames are removed once a new frame has superseded them, so that
 	// every Open until then reports the same damage.
 	garbageNames []string
+
+	previousIncarnation uint64
 
 	active *activeFile // Nil after Open and after an error.
 	buffer []byte

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
+	"github.com/juniper-grid/sensorlog/internal/fatal"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/poller"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -151,6 +152,7 @@ func Start(config Config) (*Engine, error) {
 func (e *Engine) update(input func()) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	defer fatal.ExitOnPanic()
 	if e.isStopped {
 		return false
 	}

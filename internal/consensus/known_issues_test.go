@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// checkRecovery connects ids, and returns nil if none of them is still recovering afterwards.
+func (c *testCluster) checkRecovery(ids ...topology.ReplicaID) error {
+	c.tick(10*electionTicks, ids...)
+	if index := slices.IndexFunc(ids, func(id topology.ReplicaID) bool { return c.nodes[id].IsRecovering() }); index >= 0 {
+		n := c.nodes[ids[index]]
+		return fmt.Errorf("replica %v awaits %v (majority lost: %t)", n.id, n.AwaitedPeers(), n.IsMajorityLost())
+	}
+	return nil
+}
+
+func TestKnownIssueCleanRebootBesideADeadAndASlowPeer(t *testing.T) {
+	c := newCluster(t)
+	c.nodes[B].BeginShutdown()
+	c.tick(2*holderTimeoutElections*electionTicks, B)
+	c.dropMessages()
+	c.reboot(B)
+	knownissue.ExpectFailure(t, c.checkRecovery(A, B))
+}
+
+func TestKnownIssueCleanRebootOfANewLearnerBesideADeadPeer(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.commit(A, B)
+	c.restore(D, c.stop(D))
+	knownissue.ExpectFailure(t, c.checkRecovery(A, B, D))
+}
+
+func TestKnownIssueUncleanRebootBesideADeadPeer(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B)
+	c.reboot(B)
+	knownissue.ExpectFailure(t, c.checkRecovery(A, B))
+}
+
+// The copy of B polls both peers and promises nothing, so only C has lost data.
+func TestKnownIssueAbandonedCopyCountsAsASecondLostDisk(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, B, C)
+	original := c.copyDisk(B)
+	c.reboot(B)
+	c.runHolding(MessageReport, A, B, C)
+	c.dropMessages()
+	c.start(B, original)
+	c.tick(electionTicks, A, B)
+	c.wipe(C)
+	knownissue.ExpectFailure(t, c.checkRecovery(A, B, C))
+}
