@@ -51,6 +51,8 @@ type controller struct {
 	fullSince map[topology.NodeID]time.Time
 	// failingSince holds, for each node that reports a disk failure, when it first did.
 	failingSince map[topology.NodeID]time.Time
+	// removalTime is when a node last left the map.
+	removalTime time.Time
 }
 
 // runControllers runs a controller for each term in which this node leads the metadata group.
@@ -189,8 +191,7 @@ func (c *controller) reconcile(ctx context.Context) {
 	decision := computePlan(observed, planConstraints{busyShards, avoidedNodes, c.trackFullNodes(observed, now), c.trackFailedNodes(observed, now)})
 	weights := c.weights.computeChanges(observed, now)
 	err := c.update(func(next *Map) error {
-		isChanged := c.updateNodes(next) || len(weights) > 0
-		isChanged = raiseFormat(next, observed) || isChanged
+		isChanged := c.updateNodesAndFormat(next, observed, now) || len(weights) > 0
 		isChanged = clearFounderDiskIDs(next, observed) || isChanged
 		for shard, weight := range weights {
 			next.Group(shard).Weight = weight
@@ -377,6 +378,17 @@ func (c *controller) measureDowntime(id topology.NodeID) time.Duration {
 		return max(1, time.Since(since))
 	}
 	return 0
+}
+
+// updateNodesAndFormat reports whether it changed next. The format rises only once
+// a removed node has been sent a map without it, which an earlier release must still be able to decode.
+func (c *controller) updateNodesAndFormat(next *Map, observed *observation, now time.Time) bool {
+	nodeCount := len(next.Nodes)
+	isChanged := c.updateNodes(next)
+	if len(next.Nodes) < nodeCount {
+		c.removalTime = now
+	}
+	return now.Sub(c.removalTime) > next.scaleInterval(3*callTimeout, 10*time.Millisecond) && raiseFormat(next, observed) || isChanged
 }
 
 // updateNodes sets each node's Dead flag and deletes the leaving nodes that hold

@@ -23,7 +23,8 @@ const (
 	epochStepDivisor = 64
 	// previewLifetime is how long an unconfirmed forced recovery limits what a confirmed one gives up.
 	previewLifetime = time.Hour
-	// repairTimeout bounds the wait for the repair of a damaged replica that has the newest log.
+	// verifyTimeout and repairTimeout bound the waits for a replica to check and repair its files. Their sum is below operationTimeout.
+	verifyTimeout = 4 * time.Second
 	repairTimeout = 5 * time.Second
 )
 
@@ -74,7 +75,7 @@ func listLostNodes(recoveries []ForcedRecovery) []string {
 // ForceRecovery restarts each group that has lost its majority from its best
 // reachable replica. Unless isConfirmed, it only says what it would do.
 func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedRecoveryResult, error) {
-	observed := a.observeForRecovery(ctx)
+	observed, verifying := a.observeForRecovery(ctx)
 	result := ForcedRecoveryResult{Shards: planForcedRecovery(observed), Applied: isConfirmed}
 	if !isConfirmed {
 		a.recordPreview(result.Shards)
@@ -84,6 +85,12 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 		return ForcedRecoveryResult{}, refusef("nothing was changed: the recovery would also give up %v, which the last run without confirmation did not list; "+
 			"restore those nodes, or run it again without confirmation", unlisted)
 	}
+	for _, recovery := range result.Shards {
+		if verifying[shardReplica{recovery.group.Shard, recovery.survivor}] {
+			return ForcedRecoveryResult{}, fmt.Errorf("nothing was changed: node %q is still checking the files of shard %s, before the other copies are deleted; repeat the command",
+				recovery.Node, recovery.Shard)
+		}
+	}
 	err := a.applyForcedRecoveries(ctx, result.Shards, observed)
 	if err == nil {
 		a.recordPreview(nil)
@@ -91,22 +98,52 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 	return result, err
 }
 
-// observeForRecovery observes all nodes. A damaged replica with the newest log first gets the
-// chance to repair itself from recovering peers, so that neither copy's data is given up.
-func (a *Agent) observeForRecovery(ctx context.Context) *observation {
+// observeForRecovery observes all nodes. Where a recovery has a choice of replicas, they first check their files and repair
+// them from each other, so that no copy's data is given up. It also returns the replicas whose check is still running.
+func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifying map[shardReplica]bool) {
 	current := a.Map()
 	observed := a.observeNodes(ctx, current, current.listNodeIDs())
-	repairable := slices.DeleteFunc(planForcedRecovery(observed), func(recovery ForcedRecovery) bool { return recovery.damaged == 0 })
-	if len(repairable) == 0 {
-		return observed
+	var candidates []shardReplica
+	for _, recovery := range planForcedRecovery(observed) {
+		reports := slices.DeleteFunc(slices.Clone(observed.replicas[recovery.group.Shard]), func(report *replicaReport) bool {
+			return report.LastIndex == 0 || !slices.Contains(recovery.group.members(), report.ID)
+		})
+		for index := 0; index < len(reports) && len(reports) > 1; index++ {
+			candidates = append(candidates, shardReplica{recovery.group.Shard, reports[index].ID})
+		}
 	}
-	repairCtx, cancel := context.WithTimeout(ctx, repairTimeout)
-	defer cancel()
-	forEachConcurrently(repairable, func(_ int, recovery ForcedRecovery) {
-		// After an error the replica is still reported as damaged.
-		_, _ = a.callReplica(repairCtx, recovery.damaged.Node(), recovery.group, operationRepair, recovery.damaged)
+	if len(candidates) == 0 {
+		return observed, nil
+	}
+	replies := make([]replicaReply, len(candidates))
+	forEachConcurrently(candidates, func(index int, candidate shardReplica) {
+		// After an error the next observation shows whatever damage is known.
+		replies[index], _ = a.callReplica(ctx, candidate.id.Node(), current.Group(candidate.shard), operationRepair, candidate.id)
 	})
-	return a.observeNodes(ctx, current, current.listNodeIDs())
+	verifying = map[shardReplica]bool{}
+	for index, candidate := range candidates {
+		verifying[candidate] = replies[index].IsVerifying
+	}
+	return a.observeNodes(ctx, current, current.listNodeIDs()), verifying
+}
+
+type shardReplica struct {
+	shard topology.ShardID
+	id    topology.ReplicaID
+}
+
+// handleRepair checks and repairs the local replica. Both go on after their timeouts.
+func (a *Agent) handleRepair(ctx context.Context, shard topology.ShardID) (isVerifying bool, err error) {
+	verifyCtx, cancelVerify := context.WithTimeout(ctx, verifyTimeout)
+	defer cancelVerify()
+	if err := a.engine.Load().VerifyFiles(verifyCtx, shard); errors.Is(err, context.DeadlineExceeded) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	repairCtx, cancelRepair := context.WithTimeout(ctx, repairTimeout)
+	defer cancelRepair()
+	return false, a.engine.Load().RepairFromRecoveringPeers(repairCtx, shard)
 }
 
 // findNewestEpochs returns the greatest epochs that the map or any node that has reported knows.

@@ -57,6 +57,7 @@ type replicaReply struct {
 	Report          *replicaReport     `json:"report,omitempty"`
 	Replica         topology.ReplicaID `json:"replica,omitempty"`
 	IsLearnerBehind bool               `json:"is_learner_behind,omitempty"`
+	IsVerifying     bool               `json:"is_verifying,omitempty"`
 	Verification    Verification       `json:"verification,omitzero"`
 }
 
@@ -120,7 +121,7 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 	case operationVouch:
 		err = engine.Vouch(ctx, shard)
 	case operationRepair:
-		err = engine.RepairFromRecoveringPeers(ctx, shard)
+		reply.IsVerifying, err = a.handleRepair(ctx, shard)
 	case operationForceRecovery:
 		err = a.handleForceRecovery(ctx, request)
 	case operationDescribe:

@@ -30,8 +30,6 @@ type ForcedRecovery struct {
 	survivor topology.ReplicaID
 	// isAbsent means that the survivor's node no longer has that replica.
 	isAbsent bool
-	// damaged is the replica with the newest log, if that has damaged files.
-	damaged topology.ReplicaID
 }
 
 // ForcedRecoveryResult is the body of POST /api/v1/force-recovery.
@@ -62,9 +60,6 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		case missingIndex >= 0:
 			recovery.survivor = group.members()[missingIndex]
 			recovery.isAbsent = true
-		}
-		if newest != nil && newest.IsDamaged {
-			recovery.damaged = newest.ID
 		}
 		for _, id := range group.members() {
 			switch report := observed.findReplica(group.Shard, id); {

@@ -144,3 +144,27 @@ func TestEveryReachableNodeRemembersTheEpochOfTheMetadataGroup(t *testing.T) {
 		}
 	}
 }
+
+// A node of an earlier release cannot decode a map of a later format, and so would never learn of its removal.
+func TestFormatWaitsUntilARemovedNodeHasHadItsMap(t *testing.T) {
+	model := newPlanModel(t, newTestMap(3, 1, 1, 1))
+	next := model.clusterMap
+	next.FormatVersion = topology.Format2
+	next.addNode(Node{Name: "n4"})
+	next.Node(4).State = NodeLeaving
+	observed := model.buildObservation()
+	for id := range topology.NodeID(3) {
+		observed.reports[id+1].SupportedFormat = topology.NewestFormat
+	}
+	c := &controller{agent: &Agent{}}
+	now := time.Now()
+	for _, step := range []struct {
+		elapsed  time.Duration
+		expected topology.FormatVersion
+	}{{0, topology.Format2}, {time.Second, topology.Format2}, {time.Minute, topology.NewestFormat}} {
+		c.updateNodesAndFormat(next, observed, now.Add(step.elapsed))
+		if next.Node(4) != nil || next.FormatVersion != step.expected {
+			t.Fatalf("%v after the removal: node %v, format version %d, expected none and %d", step.elapsed, next.Node(4), next.FormatVersion, step.expected)
+		}
+	}
+}

@@ -41,6 +41,13 @@ type replay struct {
 	host    *Host
 	groups  map[replicaKey]*replayedGroup
 	entries []consensus.Entry
+	// unopened are the replicas whose directory is gone and cannot be created. That is an error unless a later record drops them.
+	unopened []unopenedGroup
+}
+
+type unopenedGroup struct {
+	*replayedGroup
+	err error
 }
 
 // OpenHost recovers the replicas in options.Directory. Every replica is recovering
@@ -77,6 +84,11 @@ func (r *replay) run() error {
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
 	h.persistence.log = log
+	for _, unopened := range r.unopened {
+		if !h.persistence.isDropped(unopened.replicaKey) {
+			return unopened.err
+		}
+	}
 	h.persistence.areDropsDue = len(h.persistence.tombstones) > 0
 	incarnation, sequence, hasWitness := h.options.Witness.Load()
 	hasLostData := recovery.Damaged || hasWitness && recovery.Sequence < sequence
@@ -167,15 +179,21 @@ func (r *replay) applyCommitted() {
 	})
 }
 
-func (r *replay) findGroup(key replicaKey) (*replayedGroup, error) {
+func (r *replay) findGroup(key replicaKey) *replayedGroup {
 	if replayed := r.groups[key]; replayed != nil {
-		return replayed, nil
+		return replayed
+	}
+	if index := slices.IndexFunc(r.unopened, func(unopened unopenedGroup) bool { return unopened.replicaKey == key }); index >= 0 {
+		return r.unopened[index].replayedGroup
 	}
 	replayed, err := r.host.lifecycle.openGroup(key)
-	if err == nil {
+	if err != nil {
+		replayed = &replayedGroup{replicaKey: key, group: &group{}}
+		r.unopened = append(r.unopened, unopenedGroup{replayed, err})
+	} else {
 		r.groups[key] = replayed
 	}
-	return replayed, err
+	return replayed
 }
 
 func decodeStorePosition(position store.Position) (consensus.Position, consensus.Membership) {
@@ -200,10 +218,7 @@ func (r *replay) replayFrame(file uint64, payload []byte) error {
 			h.persistence.dropsFile = file
 			continue
 		}
-		replayed, err := r.findGroup(key)
-		if err != nil {
-			return err
-		}
+		replayed := r.findGroup(key)
 		if kind == walState {
 			replayed.state.HardState = consensus.DecodeHardState(&decoder)
 			replayed.group.founding = consensus.DecodeMembership(&decoder)

@@ -43,6 +43,7 @@ type groupTransfer struct {
 	repairCount int
 	// repairsFromPollingPeers is set before a forced recovery, which would delete their segments.
 	repairsFromPollingPeers bool
+	verification            fileVerification
 }
 
 // download fetches and installs the segment that covers one index, and the final rollups that it needs first.

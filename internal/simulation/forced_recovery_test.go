@@ -26,10 +26,11 @@ func TestDamagedSurvivorIsRepairedFromARecoveringPeer(t *testing.T) {
 				}
 			}
 		}
-		s.waitUntil("a finds the damage", func() bool {
-			s.read(s.a.process, readPlan{model: s.model, isThorough: true}, func(error) {})
-			return s.findStatus(s.a).IsDamaged
-		})
+		isVerified, _ := s.a.process.host.VerifyFiles(0)
+		s.waitUntil("a has checked its files", func() bool { isDone, _ := isVerified(); return isDone })
+		if !s.findStatus(s.a).IsDamaged {
+			s.fail("a has not found the damage")
+		}
 		s.runFor(2 * time.Second)
 		if !s.findStatus(s.a).IsDamaged || !s.findStatus(s.b).IsPolling {
 			s.fail("expected a to stay damaged while b polls")

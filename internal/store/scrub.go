@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -48,15 +47,9 @@ func (s *Store) Scrub(maxBytes int64) error {
 			state.number = next.number
 			state.offset = 0
 		}
-		if state.offset == 0 {
-			next.Close() // An open descriptor would hide that the file was deleted.
-		}
-		size, err := next.ReadVerified(buffer, state.offset)
-		if err != nil && !errors.Is(err, ErrCorruption) {
+		size, err := s.verifyRange(next, buffer, state.offset)
+		if err != nil {
 			return err
-		}
-		if err != nil && filepath.Ext(next.Path()) == rollupSuffix {
-			s.hasDamagedRollups.Store(true)
 		}
 		maxBytes -= int64(size)
 		state.offset += int64(size)

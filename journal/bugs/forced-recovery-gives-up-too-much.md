@@ -6,18 +6,18 @@
 
 **Causes.** The plan compared only log ends and named only lost replicas. Nothing tied the confirmation to the listing. Every flag has a variable by default.
 
-**Fix.** A damaged replica with the newest log is first repaired from its polling peers; failing that, an intact voter survives. Every replica that will be deleted is listed. Nodes report their latest listing, and `--confirm` refuses to give up a node that it lacks.
+**Fix.** Where there is a choice, the replicas check all their files, since the scrub may be hours from the damage. A damaged replica with the newest log is first repaired from its polling peers; failing that, an intact voter survives. Every replica that will be deleted is listed. Nodes report their latest listing, and `--confirm` refuses to give up a node that it lacks.
 The survivor checks that it is still the listed replica. `--confirm` has no variable.
 
 **Review of the code that deletes replicas.**
 
 | Where | Result |
 |---|---|
-| The controller, for replicas outside the map | It now keeps them while the only voter is damaged. Damage that nobody has noticed by then is not covered |
+| The controller, for replicas outside the map | It now keeps them while the only voter is damaged. |
 | A recovering replica, for its successor | It could delete the survivor of a forced recovery: group-founded-twice.md |
 | At start: dropped, unused, or the second of one shard | Unchanged. The last needs a WAL that has lost a drop record, and both then count as lost |
 | A failed creation | Unchanged. It deletes only the new, empty directory |
 
-**Cost.** A listing can take 5 s longer, and may repair a file.
+**Cost.** A listing can take 9 s longer, and may repair a file. With two copies left, the recovery waits until the kept one has been read once.
 
 **Tests.** `TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther`, `TestDamagedSurvivorIsRepairedFromARecoveringPeer`, `TestConfirmationGivesUpOnlyTheNodesOfThePreview`, `TestConfirmationNeverComesFromTheEnvironment`.

@@ -119,6 +119,11 @@ func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID, mini
 	return e.performDurably(ctx, func() error { return e.host.ForceRecoveryInTerm(shard, minimumTerm) })
 }
 
+// VerifyFiles returns once the replica has checked all of its files. The check outlasts ctx.
+func (e *Engine) VerifyFiles(ctx context.Context, shard topology.ShardID) error {
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.VerifyFiles(shard) })
+}
+
 // RepairFromRecoveringPeers returns once the replica has no damaged file. The repair outlasts ctx.
 func (e *Engine) RepairFromRecoveringPeers(ctx context.Context, shard topology.ShardID) error {
 	return e.perform(ctx, func() (replica.Condition, error) { return e.host.RepairFromRecoveringPeers(shard) })

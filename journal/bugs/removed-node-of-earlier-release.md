@@ -1,0 +1,11 @@
+# The removed last node of an earlier release never exited
+
+**Found by** an independent model's reproduction on real processes.
+
+**Cause.** The version of the map that removed the node also raised the format, so the node could not decode it.
+
+**Fix.** The format rises no sooner than 3 s after a removal.
+
+**Limit.** Such a node that is down in that time never learns of its removal, and answers 503. Only its own release could change that.
+
+**Test.** `TestFormatWaitsUntilARemovedNodeHasHadItsMap`.
