@@ -30,10 +30,6 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("backup %s has locality key %q, which a restore cannot change; omit --locality-key", manifest.Name, manifest.LocalityKey)
 	}
 	c.LocalityKey = &manifest.LocalityKey
-	directions, err := directory.ReadDirections(manifest)
-	if err != nil {
-		return fmt.Errorf("backup %s: %w", manifest.Name, err)
-	}
-	c.restore = &node.Restore{Directory: directory, Manifest: manifest, Directions: directions}
+	c.restore = &node.Restore{Directory: directory, Manifest: manifest}
 	return c.serverCommand.Run(ctx)
 }

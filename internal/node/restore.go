@@ -14,7 +14,6 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/retention"
 	"github.com/juniper-grid/sensorlog/internal/security"
-	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
@@ -30,9 +29,8 @@ const adminTokenName = "admin-token"
 
 // Restore names the backup from which a cluster is created.
 type Restore struct {
-	Directory  backup.Directory
-	Manifest   *backup.Manifest
-	Directions store.Directions // The result of Directory.ReadDirections.
+	Directory backup.Directory
+	Manifest  *backup.Manifest
 
 	releasePin func() error
 }
@@ -43,18 +41,14 @@ func IsRestoredFrom(dataDirectory, backupName string) bool {
 	return errors.Is(err, fs.ErrNotExist) && strings.HasPrefix(metadata.ReadRestoredBackup(vfs.OS, dataDirectory), backupName+"/")
 }
 
-// describeOrigin accepts a nil receiver. The retention periods are not restored,
-// because they would remove an old backup's data as soon as the cluster runs.
+// describeOrigin accepts a nil receiver. completeOrigin adds the other records.
 func (r *Restore) describeOrigin() metadata.Origin {
 	if r == nil {
 		return metadata.Origin{}
 	}
 	return metadata.Origin{
-		Backup: fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
-		Records: map[string]string{
-			retention.RecordKey:   retention.EncodeRestoredSettings(r.Manifest.Floors(), r.Directions),
-			restoredFromRecordKey: r.Manifest.ClusterID,
-		},
+		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
+		Records: map[string]string{restoredFromRecordKey: r.Manifest.ClusterID},
 	}
 }
 
@@ -75,7 +69,7 @@ func (n *Node) isRestoreIncomplete() (bool, error) {
 func (n *Node) prepareRestore(origin metadata.Origin) error {
 	restore := n.config.Restore
 	if restore != nil && n.Agent.Map() == nil {
-		if err := errors.Join(vfs.WriteFileAtomically(vfs.OS, n.locateRestoreMarker(), nil), n.offerAdminToken(origin)); err != nil {
+		if err := vfs.WriteFileAtomically(vfs.OS, n.locateRestoreMarker(), nil); err != nil {
 			return err
 		}
 	}
@@ -87,11 +81,28 @@ func (n *Node) prepareRestore(origin metadata.Origin) error {
 		return fmt.Errorf("data directory %s holds an incomplete restore; repeat sensorlog restore, or empty the directory", n.config.DataDirectory)
 	}
 	restore.releasePin, err = restore.Directory.Pin(restore.Manifest.Name, n.config.Name)
-	if err != nil && !errors.Is(err, backup.ErrBackupRemoved) { // Keys that may only read must suffice for a restore.
+	if errors.Is(err, backup.ErrBackupRemoved) {
+		return err
+	}
+	if err != nil { // Keys that may only read must suffice for a restore.
 		n.config.Logger.Warn("the backup is not protected from backup --keep during this restore", "error", err)
+	}
+	if n.Agent.Map() != nil {
 		return nil
 	}
-	return err
+	return n.completeOrigin(origin)
+}
+
+// completeOrigin reads a segment, so it follows the pin. The retention periods are not restored,
+// because they would remove an old backup's data as soon as the cluster runs.
+func (n *Node) completeOrigin(origin metadata.Origin) error {
+	restore := n.config.Restore
+	directions, err := restore.Directory.ReadDirections(restore.Manifest)
+	if err != nil {
+		return fmt.Errorf("backup %s: %w", restore.Manifest.Name, err)
+	}
+	origin.Records[retention.RecordKey] = retention.EncodeRestoredSettings(restore.Manifest.Floors(), directions)
+	return n.offerAdminToken(origin)
 }
 
 // offerAdminToken keeps a cluster without TLS from being open if the backed-up one was not. Restoring the old

@@ -13,6 +13,8 @@
 
 Waiting for a delayed DELETE to expire was rejected: it depends on each server's tolerance for old signatures. A conditional DELETE does not help, since the new file has the same content.
 
+The first version pinned only after reading the directions from a segment, so the reproduction with a restore still failed.
+
 **What remains.** A restore whose keys cannot write is not protected in a bucket, nor is a node between two attempts in a directory. Either fails with an error.
 A delayed upload of a manifest can appear after its command has reported a failure, unchecked.
 
