@@ -15,10 +15,12 @@ export class RequestError extends Error {
 /** @type {Promise<void> | undefined} Shared by all requests that wait for a token. */
 let pendingPrompt;
 
-function promptForToken() {
+/** @param {string} problem Why the last token was refused, or empty. */
+function promptForToken(problem) {
   pendingPrompt ??= new Promise((resolve) => {
     const dialog = /** @type {HTMLDialogElement} */ (document.querySelector("dialog"));
     const input = /** @type {HTMLInputElement} */ (dialog.querySelector("input"));
+    Object.assign(/** @type {HTMLElement} */ (dialog.querySelector("#token-error")), { textContent: problem, hidden: !problem });
     dialog.onclose = () => {
       sessionStorage.setItem(TOKEN_KEY, input.validity.valid ? input.value.trim() : "");
       input.value = "";
@@ -49,7 +51,8 @@ export async function fetchText(path, parameters, signal) {
       const body = await response.json().catch(() => ({}));
       throw new RequestError(response.status, body.message ?? `HTTP status ${response.status}`);
     }
-    if (token === sessionStorage.getItem(TOKEN_KEY)) await promptForToken();
+    const problem = response.status === 401 ? "The token is unknown, revoked or expired." : "The token has no read access, or the node refuses this address.";
+    if (token === sessionStorage.getItem(TOKEN_KEY)) await promptForToken(token ? problem : "");
   }
 }
 

@@ -4,7 +4,7 @@ import { RequestError } from "./api.js";
 import { parseDuration, sortSeries } from "./format.js";
 import { changeState, createElement, createLink, createNote, readState, updateChildren } from "./page.js";
 import { createAnglePicker } from "./pickers.js";
-import { MAX_LINES, Plot, SENSOR_LABELS, chooseStep, fetchBuckets, formatRange } from "./plot.js";
+import { INCOMPLETE_NOTE, MAX_LINES, Plot, SENSOR_LABELS, fetchBuckets, formatRange } from "./plot.js";
 import { createSelectorForm, explainEmptyAnswer, formatSharedLabels } from "./selector.js";
 
 const RANGES = ["10s", "1m", "15m", "1h", "6h", "1d", "7d", "30d", "1y"];
@@ -61,19 +61,21 @@ export function createChartView() {
   async function refresh(signal) {
     if (!match) return Infinity;
     const range = readRange();
-    let description = `Mean, minimum and maximum per ${chooseStep(range)}. Drag to zoom.`;
-    const series = await fetchBuckets({ "match[]": match, max_series: String(MAX_LINES) }, range, signal).catch((error) => {
+    let description = "";
+    const answer = await fetchBuckets({ "match[]": match, max_series: String(MAX_LINES) }, range, signal).catch((error) => {
       if (!(error instanceof RequestError && error.status === 422)) throw error;
-      description += ` More than ${MAX_LINES} series match, so those of one sensor are combined.`;
+      description += ` More than ${MAX_LINES} series match, so those of one sensor are combined. ${INCOMPLETE_NOTE}`;
       return fetchBuckets({ "match[]": match, group_by: SENSOR_LABELS }, range, signal);
     });
+    const { series, step } = answer;
+    description = `Mean, minimum and maximum per ${step}. Drag to zoom.${description}`;
     if (series.length > MAX_LINES) description += ` Showing ${MAX_LINES} of ${series.length} sensors.`;
     if (series.some((item) => item.isDirection)) description += " Directions show their circular mean.";
     updateChildren(note, series.length > 0 ? description : await explainEmptyAnswer(match, "No numeric readings in this range.", signal));
     const names = formatSharedLabels(series);
     updateChildren(heading, ...names.length > 0 ? names : [match]);
-    plot.show(sortSeries(series).slice(0, MAX_LINES), range);
-    return range.duration ? Math.max(1000, Math.min(parseDuration(chooseStep(range)), 60_000)) : Infinity;
+    plot.show({ ...answer, series: sortSeries(series).slice(0, MAX_LINES) });
+    return range.duration ? Math.max(1000, Math.min(parseDuration(step), 60_000)) : Infinity;
   }
   return { element, refresh };
 }

@@ -7,7 +7,7 @@ import { readState } from "./page.js";
 /** @import {Labels} from "./api.js" */
 
 /** Narrower than the server's rule for rollups, which also covers values such as yaw_motor_current. */
-const NAME_PATTERN = /direction|azimuth|heading|(yaw|nacelle).?(angle|pos)|(^|[^a-z])(dir|yaw$)/i;
+const NAME_PATTERN = /direction(?!al)|azimuth|heading|(yaw|nacelle).?(angle|pos(?!s|itive))|(^|[^a-z])(dir([^a-z]|$)|yaw$)/i;
 const MAX_DECLARATION_AGE_MILLISECONDS = 60_000;
 
 /** The series that `retention set --directions` declares: their formatted selectors, and their field names. */
@@ -23,6 +23,11 @@ function formatSeriesKey(labels) {
   return formatSelector(Object.fromEntries(Object.entries(labels).sort(([first], [second]) => (first < second ? -1 : 1))));
 }
 
+/** A capital letter after a small one starts a word, as in WindDir. @param {Labels} labels */
+function hasDirectionName(labels) {
+  return NAME_PATTERN.test(labels.__name__.replace(/([a-z])([A-Z])/g, "$1_$2"));
+}
+
 /** Must complete before a call of isDirection or isGroupDirection. @param {AbortSignal} signal */
 export async function refreshDeclaration(signal) {
   if (performance.now() - declared.fetchTime < MAX_DECLARATION_AGE_MILLISECONDS) return;
@@ -36,7 +41,7 @@ export async function refreshDeclaration(signal) {
 export function isDirection(labels) {
   const { angles } = readState();
   if (angles) return angles === "yes";
-  return NAME_PATTERN.test(labels.__name__) || (declared.fields.has(labels.__name__) && declared.selectors.has(formatSeriesKey(labels)));
+  return hasDirectionName(labels) || (declared.fields.has(labels.__name__) && declared.selectors.has(formatSeriesKey(labels)));
 }
 
 /**
@@ -44,7 +49,7 @@ export function isDirection(labels) {
  * @param {Labels} group Its labels. @param {string} groupBy Their comma-separated names. @param {string} match @param {AbortSignal} signal
  */
 export async function isGroupDirection(group, groupBy, match, signal) {
-  if (readState().angles || NAME_PATTERN.test(group.__name__) || !declared.fields.has(group.__name__)) return isDirection(group);
+  if (readState().angles || hasDirectionName(group) || !declared.fields.has(group.__name__)) return isDirection(group);
   const members = (await fetchSeries(match, signal)).filter((labels) => groupBy.split(",").every((name) => labels[name] === group[name]));
   return members.length > 0 && members.every(isDirection);
 }

@@ -19,8 +19,29 @@ export function formatDuration(milliseconds) {
   return `${Math.floor(milliseconds / length)} ${unit}`;
 }
 
+const MIN_PRECISE_DIGITS = 7;
+const MAX_PRECISE_DIGITS = 17;
+
+/** Marks a rounded number. One beyond 2^53 may have been rounded on its way here. @param {number} number @param {number} digitCount */
+function formatDigits(number, digitCount) {
+  const isSafe = Math.abs(number) <= Number.MAX_SAFE_INTEGER;
+  const text = number.toLocaleString("en", isSafe
+    ? { maximumSignificantDigits: digitCount, maximumFractionDigits: 0, roundingPriority: "morePrecision" }
+    : { maximumSignificantDigits: digitCount, notation: "scientific" });
+  return isSafe && Number(text.replaceAll(",", "")) === number ? text : `≈${text}`;
+}
+
+/** Formats numbers with enough digits to tell the least from the greatest. @param {number[]} numbers */
+export function formatPrecisely(...numbers) {
+  const [min, max] = [Math.min(...numbers), Math.max(...numbers)];
+  let digitCount = MIN_PRECISE_DIGITS;
+  while (min < max && digitCount < MAX_PRECISE_DIGITS && min.toPrecision(digitCount) === max.toPrecision(digitCount)) digitCount++;
+  return numbers.map((number) => formatDigits(number, digitCount));
+}
+
 /** @param {number} number */
 export function formatNumber(number) {
+  if (Math.abs(number) > Number.MAX_SAFE_INTEGER) return formatDigits(number, MIN_PRECISE_DIGITS);
   return number.toLocaleString("en", Math.abs(number) < 1000 ? { maximumSignificantDigits: 4 } : { maximumFractionDigits: 0 });
 }
 

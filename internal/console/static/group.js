@@ -33,12 +33,12 @@ function buildTurbineRows(readings, sensor, label) {
 /** @param {Reading[]} readings Of one sensor. */
 function summarizeSensor(readings) {
   if (readings.length === 0) return {};
-  const { total, mean, timestamp, silentCount } = summarizeReadings(readings);
+  const { total, mean, timestamp, reportingCount } = summarizeReadings(readings);
   return {
     ...total && { "Total": total },
     "Mean": mean,
     "Age": createAgeBadge(timestamp),
-    "Reporting": `${readings.length - silentCount} of ${readings.length}`,
+    "Reporting": `${reportingCount} of ${readings.length}`,
   };
 }
 

@@ -14,10 +14,12 @@ const MAX_TILES = 500;
 
 /** @param {string} label @param {string} group @param {import("./readings.js").Reading[]} readings */
 function createTile(label, group, readings) {
-  const { total, mean, timestamp, silentCount } = summarizeReadings(readings);
+  const { total, mean, timestamp, reportingCount, silentCount } = summarizeReadings(readings);
+  const nonNumericCount = readings.length - reportingCount - silentCount;
+  const problem = nonNumericCount > 0 ? `${reportingCount} of ${readings.length} reporting` : silentCount > 0 && `${silentCount} of ${readings.length} silent`;
   return createElement("a", { className: "tile", href: buildLink({ view: "group", by: label, group }) },
     createElement("span", { className: "muted" }, group || `no ${label}`),
-    silentCount > 0 ? createBadge(`${silentCount} of ${readings.length} silent`, "bad") : createElement("small", { className: "muted" }, `${readings.length} series`),
+    problem ? createBadge(problem, "bad") : createElement("small", { className: "muted" }, `${readings.length} series`),
     createElement("strong", {}, total || mean),
     createAgeBadge(timestamp),
     createElement("small", { className: "muted" }, total && `total; mean ${mean}`));
@@ -54,11 +56,11 @@ export function createOverviewView() {
       return 2000;
     }
     const [readings] = await Promise.all([fetchLatest(formatSelector(sensor), signal), plot.refresh(sensor, signal)]);
-    const silentCount = readings.filter(({ isSilent }) => isSilent).length;
+    const { reportingCount, silentCount } = summarizeReadings(readings);
     updateChildren(figures, ...createFigures({
       ...summarizeCluster(cluster),
-      [`Reporting ${sensor.__name__}`]: formatNumber(readings.length - silentCount),
-      [`Silent for ${readSilentAge()}`]: formatNumber(silentCount),
+      [`Reporting ${sensor.__name__}`]: formatNumber(reportingCount),
+      [`${sensor.__name__} silent for ${readSilentAge()}`]: formatNumber(silentCount),
     }));
     const groups = [...Map.groupBy(readings, ({ labels }) => labels[label] ?? "")].sort(([a], [b]) => compareTexts(a, b));
     updateChildren(tiles, ...groups.slice(0, MAX_TILES).map(([group, members]) => createTile(label, group, members)));

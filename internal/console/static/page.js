@@ -43,15 +43,28 @@ export function readState() {
   return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 }
 
-/** Returns a link to the current state with changes. An empty value removes its key. @param {Record<string, string>} changes */
+/** Returns a text that is equal for two states that show the same sensor. @param {Record<string, string | undefined>} state */
+function identifySensor({ view, match, sensor, bucket, measurement, group }) {
+  const parts = view === "chart" || view === "latest" ? [match] : [sensor, bucket, measurement, !sensor && view === "group" ? group : ""];
+  return JSON.stringify(parts.map((part) => part ?? ""));
+}
+
+/**
+ * Returns a link to the current state with changes. An empty value removes its key. The choice of angles ends with its sensor.
+ * @param {Record<string, string>} changes
+ */
 export function buildLink(changes) {
-  const entries = Object.entries({ ...readState(), ...changes }).filter(([, value]) => value);
+  const state = readState();
+  if (identifySensor(state) !== identifySensor({ ...state, ...changes })) delete state.angles;
+  const entries = Object.entries({ ...state, ...changes }).filter(([, value]) => value);
   return `#${new URLSearchParams(/** @type {string[][]} */ (entries))}`;
 }
 
-/** @param {Record<string, string>} changes */
+/** Without a change, it loads the view again. @param {Record<string, string>} changes */
 export function changeState(changes) {
+  const previousHash = location.hash;
   location.hash = buildLink(changes);
+  if (location.hash === previousHash) dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
 /** @param {string} text @param {Record<string, string>} changes @param {boolean} isCurrent */

@@ -1,13 +1,15 @@
 // A plot of the mean of each series, inside a band from its minimum to its maximum.
 
-import { fetchJSON } from "./api.js";
+import { readSilentAge } from "./age.js";
+import { RequestError, fetchJSON } from "./api.js";
 import { isDirection, isGroupDirection, refreshDeclaration } from "./directions.js";
-import { formatNumber, formatSelector, parseDuration, splitLabels } from "./format.js";
-import { changeState, createCard, createElement } from "./page.js";
+import { formatPrecisely, formatSelector, parseDuration, splitLabels } from "./format.js";
+import { changeState, createCard, createElement, createNote, readState } from "./page.js";
 
 /** @import {Labels} from "./api.js" */
-/** @typedef {{labels: Labels, timestamps: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], isDirection?: boolean}} Buckets */
+/** @typedef {{labels: Labels, timestamps: number[], count: number[], mean: unknown[], min: unknown[], max: unknown[], circular_mean: unknown[], isDirection?: boolean}} Buckets */
 /** @typedef {{start: number, end: number}} TimeRange In Unix milliseconds. */
+/** @typedef {{series: Buckets[], step: string, range: TimeRange}} BucketAnswer Its range is the one to draw. */
 
 const COLORS = ["#0d9488", "#6366f1", "#f59e0b", "#ec4899", "#0ea5e9", "#84cc16", "#a855f7", "#ef4444", "#64748b", "#b45309"];
 export const MAX_LINES = COLORS.length;
@@ -15,27 +17,65 @@ export const MAX_LINES = COLORS.length;
 /** From 10 minutes on, each step is a multiple of a rollup's. */
 const STEPS = "1ms 10ms 50ms 100ms 500ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 20m 1h 3h 6h 1d 7d 30d".split(" ");
 const MAX_BUCKETS = 400;
+/** The shortest step where only rollups remain. */
+const ROLLUP_STEP = "10m";
 /** The legend shows a bucket only within this distance of the cursor. */
 const HOVER_PIXELS = 12;
 const RECENT_PERIOD = "5m";
+
+export const INCOMPLETE_NOTE = "The newest points appear once they have the usual number of readings.";
 
 /** Series are combined only if these labels are equal. */
 export const SENSOR_LABELS = "__name__,_bucket,_measurement";
 
 /** @param {TimeRange} range */
-export function chooseStep({ start, end }) {
+function chooseStep({ start, end }) {
   return STEPS.find((step) => (end - start) / parseDuration(step) <= MAX_BUCKETS) ?? "1y";
 }
 
-/** @param {Record<string, string>} parameters @param {TimeRange} range @param {AbortSignal} signal @returns {Promise<Buckets[]>} */
-export async function fetchBuckets(parameters, range, signal) {
-  const step = chooseStep(range);
+/** Widens range to whole buckets. @param {TimeRange} range @param {string} step */
+function alignRange({ start, end }, step) {
   const length = parseDuration(step);
-  const start = new Date(Math.floor(range.start / length) * length).toISOString();
-  const end = new Date(Math.ceil(range.end / length) * length).toISOString();
+  return { start: Math.floor(start / length) * length, end: Math.ceil(end / length) * length };
+}
+
+/** @param {Record<string, string>} parameters @param {TimeRange} range @param {AbortSignal} signal @returns {Promise<BucketAnswer>} */
+export async function fetchBuckets(parameters, range, signal) {
+  let step = chooseStep(range);
+  const series = await fetchStep(parameters, range, step, signal).catch(async (error) => {
+    if (!(error instanceof RequestError && error.status === 400 && parseDuration(step) < parseDuration(ROLLUP_STEP))) throw error;
+    const { readings } = await fetchJSON("retention", {}, signal);
+    if (!(alignRange(range, step).start < Date.parse(readings.floor))) throw error;
+    step = ROLLUP_STEP;
+    range = alignRange(range, step);
+    return fetchStep(parameters, range, step, signal);
+  });
+  return { series: parameters.group_by ? series.map((item) => dropIncompleteBuckets(item, step)) : series, step, range };
+}
+
+/** @param {number[]} numbers @param {number} fraction */
+function findQuantile(numbers, fraction) {
+  return numbers.toSorted((a, b) => a - b)[Math.floor(fraction * (numbers.length - 1))];
+}
+
+/**
+ * Removes the newest buckets of combined series while they have fewer readings than usual, since their
+ * mean is that of the senders which happen to be first. A sender that is silent is no longer awaited.
+ * @param {Buckets} series @param {string} step @returns {Buckets}
+ */
+function dropIncompleteBuckets(series, step) {
+  const awaitedStart = Date.now() - parseDuration(readSilentAge()) - parseDuration(step);
+  const usualCount = findQuantile(series.count, 0.5);
+  const lastIndex = series.timestamps.findLastIndex((timestamp, index) => timestamp <= awaitedStart || series.count[index] >= usualCount);
+  return { ...series, timestamps: series.timestamps.slice(0, lastIndex + 1) };
+}
+
+/** @param {Record<string, string>} parameters @param {TimeRange} range @param {string} step @param {AbortSignal} signal @returns {Promise<Buckets[]>} */
+async function fetchStep(parameters, range, step, signal) {
+  const [start, end] = Object.values(alignRange(range, step)).map((time) => new Date(time).toISOString());
   /** @param {string} functions @returns {Promise<Buckets[]>} */
   const fetchFunctions = async (functions) => (await fetchJSON("aggregate", { ...parameters, start, end, step, functions, precision: "ms" }, signal)).series;
-  const series = await fetchFunctions("mean,min,max");
+  const series = await fetchFunctions("count,mean,min,max");
   await refreshDeclaration(signal);
   const directions = new Set();
   for (const { labels } of series) {
@@ -44,14 +84,14 @@ export async function fetchBuckets(parameters, range, signal) {
     if (holdsAngles) directions.add(formatSelector(labels));
   }
   if (directions.size === 0) return series;
-  return (await fetchFunctions("mean,min,max,circular_mean")).map((item) =>
+  return (await fetchFunctions("count,mean,min,max,circular_mean")).map((item) =>
     directions.has(formatSelector(item.labels)) ? { ...item, isDirection: true, mean: item.circular_mean, min: [], max: [] } : item);
 }
 
-/** Returns the columns of a series, with nulls that break the line where buckets are much further apart than usual. @param {Buckets} series */
+/** Returns the columns of a series, with nulls that break the line where buckets are further apart than usual. @param {Buckets} series */
 function buildColumns({ timestamps, mean, min, max }) {
   const intervals = timestamps.slice(1).map((timestamp, index) => timestamp - timestamps[index]);
-  const maxInterval = 3 * intervals.toSorted((a, b) => a - b)[intervals.length >> 1];
+  const maxInterval = Math.min(3 * findQuantile(intervals, 0.5), 1.5 * findQuantile(intervals, 0.9));
   /** @type {(number | null)[][]} */
   const rows = timestamps.flatMap((timestamp, index) => {
     // A value that is not finite arrives as a string.
@@ -74,6 +114,8 @@ export class Plot {
   #titles = "";
   /** @type {TimeRange} */
   #range = { start: 0, end: 1 };
+  /** The start of the bucket that was unfinished when it was fetched. */
+  #unfinishedStart = Infinity;
   #height;
   #onZoom;
 
@@ -89,8 +131,9 @@ export class Plot {
     observer.observe(this.element);
   }
 
-  /** @param {Buckets[]} series At most MAX_LINES. @param {TimeRange} range */
-  show(series, range) {
+  /** @param {BucketAnswer} answer With at most MAX_LINES series. */
+  show({ series, step, range }) {
+    this.#unfinishedStart = alignRange({ start: Date.now(), end: Date.now() }, step).start;
     const titles = buildTitles(series);
     const data = series.length > 0 ? uPlot.join(series.map(buildColumns)) : /** @type {uPlot.AlignedData} */ ([[]]);
     this.#range = range;
@@ -106,16 +149,23 @@ export class Plot {
     const lines = { stroke: "#8080802a", width: 1 };
     const axis = { stroke: getComputedStyle(this.element).color, font: "12px system-ui, sans-serif", grid: lines, ticks: lines };
     const edge = { stroke: "transparent", points: { show: false }, class: "band-edge" };
+    /** @param {uPlot} plot @param {number | null} mean @param {number} column @param {number | null} index */
+    const formatValue = (plot, mean, column, index) => {
+      const text = formatLegendValue(plot, mean, column, index);
+      return text && plot.data[0][Number(index)] === this.#unfinishedStart ? `${text} so far` : text;
+    };
+    /** @param {uPlot} _ @param {number[]} ticks */
+    const formatTicks = (_, ticks) => ticks.map((tick) => tick.toLocaleString("en", { maximumSignificantDigits: 15, notation: Math.abs(tick) < 1e15 ? "standard" : "scientific" }));
     return {
       width: this.element.clientWidth,
       height: this.#height,
       ms: 1,
       fmtDate: (template) => uPlot.fmtDate(convertDateTemplate(template)),
       scales: { x: { range: () => [this.#range.start, this.#range.end] } },
-      axes: [{ ...axis, space: 90 }, { ...axis, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
+      axes: [{ ...axis, space: 90 }, { ...axis, values: formatTicks, size: (_, texts) => 24 + 7 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
       // Each series has three columns: mean, maximum and minimum.
       series: [{ value: "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}.{fff}" }, ...titles.flatMap((label, index) => [
-        { label, stroke: COLORS[index], width: 1.6, value: formatLegendValue, points: { filter: listLonePoints } }, edge, edge,
+        { label, stroke: COLORS[index], width: 1.6, value: formatValue, points: { filter: listLonePoints } }, edge, edge,
       ])],
       bands: titles.map((_, index) => ({ series: [3 * index + 2, 3 * index + 3], fill: `${COLORS[index]}2a` })),
       cursor: { y: false, drag: { setScale: false }, hover: { prox: HOVER_PIXELS } },
@@ -137,14 +187,14 @@ export class Plot {
 /** A card with the last minutes of one sensor, combined over its series. */
 export class RecentPlot {
   #match = "";
-  #plot = new Plot(240, (range) => changeState({ view: "chart", match: this.#match, ...formatRange(range) }));
-  element = createCard(`Last ${RECENT_PERIOD}`, this.#plot.element);
+  #plot = new Plot(240, (range) => changeState({ view: "chart", match: this.#match, angles: readState().angles ?? "", ...formatRange(range) }));
+  element = createCard(`Last ${RECENT_PERIOD}`, createNote(INCOMPLETE_NOTE), this.#plot.element);
 
   /** @param {Labels} sensor @param {AbortSignal} signal */
   async refresh(sensor, signal) {
     const range = { start: Date.now() - parseDuration(RECENT_PERIOD), end: Date.now() };
     this.#match = formatSelector(sensor);
-    this.#plot.show(await fetchBuckets({ "match[]": this.#match, group_by: SENSOR_LABELS }, range, signal), range);
+    this.#plot.show(await fetchBuckets({ "match[]": this.#match, group_by: SENSOR_LABELS }, range, signal));
   }
 }
 
@@ -178,7 +228,9 @@ function convertDateTemplate(template) {
 function formatLegendValue(plot, mean, column, index) {
   if (index === null || mean == null) return "";
   const [max, min] = [1, 2].map((offset) => plot.data[column + offset][index]);
-  return min == null || max == null ? formatNumber(mean) : `${formatNumber(mean)} (${formatNumber(min)} to ${formatNumber(max)})`;
+  if (min == null || max == null) return formatPrecisely(mean)[0];
+  const [meanText, minText, maxText] = formatPrecisely(Math.min(Math.max(mean, min), max), min, max);
+  return `${meanText} (${minText} to ${maxText})`;
 }
 
 /** @param {TimeRange} range */

@@ -47,19 +47,28 @@ function formatCircularMean(degrees) {
   return `${(Math.round(Math.atan2(sine, cosine) * 1800 / Math.PI) + 3600) % 3600 / 10}°`;
 }
 
+/** Returns the sum, which is exact if all readings are integers. @param {Reading[]} readings Numeric ones. */
+function computeTotal(readings) {
+  return readings.every(({ text }) => /^-?\d+$/.test(text))
+    ? Number(readings.reduce((sum, { text }) => sum + BigInt(text), 0n))
+    : computeSum(readings.map(({ number }) => Number(number)));
+}
+
 /**
- * Summarizes the current readings of one sensor. A direction has no total. The timestamp is the oldest
- * that the figures include or, if all series are silent, the newest.
- * @param {Reading[]} readings At least one.
+ * Summarizes the current readings of one sensor. A direction has no total. Where some series have numbers, one with
+ * a text or a NaN is not reporting. The timestamp is the oldest that the figures include or, if they include none, the newest.
+ * @param {Reading[]} readings
  */
 export function summarizeReadings(readings) {
   const current = readings.filter(({ isSilent }) => !isSilent);
-  const numbers = current.flatMap(({ number }) => number ?? []);
-  const timestamp = current.length > 0
-    ? current.reduce((oldest, reading) => Math.min(oldest, reading.timestamp), Infinity)
+  const numeric = current.filter(({ number }) => number !== undefined);
+  const reporting = readings.some(({ number }) => number !== undefined) ? numeric : current;
+  const timestamp = reporting.length > 0
+    ? reporting.reduce((oldest, reading) => Math.min(oldest, reading.timestamp), Infinity)
     : readings.reduce((newest, reading) => Math.max(newest, reading.timestamp), -Infinity);
-  const summary = { timestamp, silentCount: readings.length - current.length, total: "", mean: "no data" };
-  if (numbers.length === 0) return summary;
-  if (readings.every(({ labels }) => isDirection(labels))) return { ...summary, mean: formatCircularMean(numbers) };
-  return { ...summary, total: formatNumber(computeSum(numbers)), mean: formatNumber(computeSum(numbers) / numbers.length) };
+  const summary = { timestamp, reportingCount: reporting.length, silentCount: readings.length - current.length, total: "", mean: "no data" };
+  if (numeric.length === 0) return summary;
+  if (readings.every(({ labels }) => isDirection(labels))) return { ...summary, mean: formatCircularMean(numeric.map(({ number }) => Number(number))) };
+  const total = computeTotal(numeric);
+  return { ...summary, total: formatNumber(total), mean: formatNumber(total / numeric.length) };
 }

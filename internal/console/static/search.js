@@ -29,10 +29,11 @@ export function createSearch(groupLabel, turbineLabel) {
     const pattern = JSON.stringify(`(?i).*${text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")}.*`);
     try {
       const [groups, turbines] = await Promise.all([groupLabel, turbineLabel].map((label) =>
-        fetchLabelValues(label, formatSelector({ _bucket: readState().bucket ?? "" }, `${quoteName(label)}=~${pattern}`), signal, MAX_RESULTS)));
+        fetchLabelValues(label, formatSelector({ _bucket: readState().bucket ?? "" }, `${quoteName(label)}=~${pattern}`), signal, MAX_RESULTS + 1)));
       const links = [
-        ...groups.map((group) => createLink(`${groupLabel} ${group}`, { view: "group", by: groupLabel, group })),
-        ...turbines.map((turbine) => createLink(`${turbineLabel} ${turbine}`, buildTurbineState(turbineLabel, turbine))),
+        ...groups.slice(0, MAX_RESULTS).map((group) => createLink(`${groupLabel} ${group}`, { view: "group", by: groupLabel, group })),
+        ...turbines.slice(0, MAX_RESULTS).map((turbine) => createLink(`${turbineLabel} ${turbine}`, buildTurbineState(turbineLabel, turbine))),
+        ...Math.max(groups.length, turbines.length) > MAX_RESULTS ? [createNote(`More than ${MAX_RESULTS} match. Type more of the name.`)] : [],
       ];
       results.replaceChildren(...links.length > 0 ? links : [createNote(`No ${groupLabel} or ${turbineLabel} contains "${text}".`)]);
     } catch (error) {

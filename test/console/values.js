@@ -1,0 +1,163 @@
+// Checks that the console shows no stale, partial or rounded figure as a true one. values_test.go writes the readings.
+// Usage: node values.js CHROMIUM URL TOKEN BASE_SECOND
+
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+
+const [executablePath, url, token, baseSecond] = process.argv.slice(2);
+const base = Number(baseSecond) * 1000;
+const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
+const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
+page.setDefaultTimeout(30_000);
+const problems = [];
+page.on("pageerror", (error) => problems.push(error.message));
+
+const waitForText = (text) => page.getByText(text).filter({ visible: true }).first().waitFor();
+const getPicker = (name) => page.getByRole("combobox", { name, exact: true });
+const formatTime = (milliseconds) => new Date(milliseconds).toISOString();
+
+/** Waits for the first refresh of a state. */
+async function showState(state) {
+  await page.evaluate((hash) => {
+    history.pushState(null, "", `#${hash}`);
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  }, String(new URLSearchParams({ silent: "1d", ...state })));
+  await waitForText("Updated");
+}
+
+const showChart = (match, start, end) => showState({ view: "chart", match, start: formatTime(start), end: formatTime(end) });
+
+async function readFarmFigures(sensor) {
+  await showState({ view: "group", group: "a", sensor });
+  return page.locator(".figures").innerText();
+}
+
+/** Returns the means that were last drawn. */
+const readMeans = () => page.evaluate(() => window.drawnColumns[1]);
+
+async function readLegend(fraction) {
+  const plot = await page.locator(".u-over").boundingBox();
+  await page.mouse.move(plot.x + fraction * plot.width, plot.y + 100, { steps: 3 });
+  return page.locator(".u-value").filter({ hasText: " to " }).innerText();
+}
+
+async function callAPI(path, body) {
+  const response = await fetch(url + path, { method: "POST", body, headers: { Authorization: `Bearer ${token}` } });
+  assert.ok(response.ok, await response.text());
+}
+
+async function checkWrongToken() {
+  await page.goto(url);
+  await page.getByLabel("Token").fill("slt_wrong");
+  await page.keyboard.press("Enter");
+  try {
+    await waitForText("The token is unknown");
+  } finally {
+    await page.getByLabel("Token").fill(token);
+    await page.keyboard.press("Enter");
+    await waitForText("Updated");
+    await page.evaluate(() => {
+      const { join } = uPlot;
+      uPlot.join = (tables) => window.drawnColumns = join(tables);
+    });
+  }
+}
+
+async function checkDirectionNames() {
+  assert.match(await readFarmFigures("direct_current"), /Mean\s+850\s/);
+  assert.match(await readFarmFigures("dirt_level"), /Mean\s+185\s/);
+  assert.match(await readFarmFigures("WindDir"), /Mean\s+5°/);
+}
+
+async function checkAnglesEndWithTheirSensor() {
+  await readFarmFigures("vane_angle");
+  await getPicker("Angles").selectOption("yes");
+  await waitForText("5°");
+  await getPicker("Sensor").selectOption("power");
+  await page.getByRole("button", { name: "power" }).waitFor();
+  assert.match(await page.locator(".figures").innerText(), /Mean\s+150\s/);
+}
+
+async function checkReportingCounts() {
+  assert.match(await readFarmFigures("power"), /Total\s+300\s.*Reporting\s+2 of 3/s);
+  await showState({ view: "overview", sensor: "power" });
+  assert.match(await page.locator(".tile").innerText(), /2 of 3 reporting/);
+  assert.match(await page.locator(".figures").innerText(), /Reporting power\s+2\s/);
+}
+
+async function checkSilentCountNamesItsSensor() {
+  await showState({ view: "overview", sensor: "direct_current" });
+  assert.match(await page.locator(".figures").innerText(), /direct_current silent for 1d\s+0/);
+}
+
+async function checkLargeIntegers() {
+  assert.match(await readFarmFigures("energy"), /Total\s+≈9\.007199E15/);
+  assert.match(await readFarmFigures("balance"), /Total\s+1\s/);
+  await showChart("energy", base - 5000, base + 5000);
+  assert.match(await readLegend(0.5), /^≈9\.007199E15/);
+}
+
+async function checkCloseValues() {
+  await showChart("frequency", base - 900_000, base + 900_000);
+  assert.equal(await readLegend(0.5), "≈50.00033 (49.996 to 50.004)");
+}
+
+async function checkShowLoadsAgain() {
+  await showChart("speed", base, base + 10_000);
+  await callAPI("/write?precision=ms", `m,farm=a,turbine=a1 speed=9 ${base + 5000}`);
+  await page.getByRole("button", { name: "Show" }).click();
+  await page.waitForFunction(() => window.drawnColumns[1].includes(9));
+}
+
+async function checkDeletedRangeIsAGap() {
+  await callAPI("/api/v1/delete", new URLSearchParams({ "match[]": "speed", start: formatTime(base + 400_000), end: formatTime(base + 410_000), confirm: "true" }));
+  await showChart("speed", base, base + 900_000);
+  assert.equal((await readMeans()).filter((mean) => mean === null).length, 1);
+}
+
+async function checkChartBelowTheReadingsFloor() {
+  const time = base - 200 * 86_400_000;
+  for (const halfLength of [43_200_000, 30_000]) {
+    await showChart("archived", time - halfLength, time + halfLength);
+    await waitForText("per 10m");
+    assert.deepEqual(await readMeans(), [7]);
+  }
+}
+
+async function checkPhoneShowsValueAndAge() {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await showState({ view: "latest", match: '{farm="a"}' });
+  const rightEdges = await page.locator("td :is(strong, .badge)").evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
+  const table = await page.locator(".table").boundingBox();
+  await page.setViewportSize({ width: 1280, height: 860 });
+  assert.ok(rightEdges.length > 20 && Math.max(...rightEdges) <= table.x + table.width, `a cell ends at ${Math.max(...rightEdges)}`);
+}
+
+async function checkCutSearch() {
+  await showState({ view: "overview", sensor: "state" });
+  await page.getByLabel("Find a farm or turbine").fill("many");
+  await waitForText("More than 12 match");
+  await page.getByLabel("Find a farm or turbine").fill("many1");
+  await page.getByText("More than 12 match").waitFor({ state: "detached" });
+}
+
+async function checkIncompleteBuckets() {
+  await page.clock.setFixedTime(base - 500);
+  await showState({ view: "overview", sensor: "load" });
+  assert.deepEqual([...new Set(await readMeans())], [200]);
+  await showChart('load{farm="a"}', base - 900_000, base + 900_000);
+  assert.equal(await readLegend(0.4975), "100 (100 to 100) so far");
+  // Once the other farm counts as silent, the points are shown.
+  await page.clock.setFixedTime(base + 20_000);
+  await showState({ view: "overview", sensor: "load", silent: "10s" });
+  assert.deepEqual([...new Set(await readMeans())], [200, 100]);
+}
+
+for (const check of [
+  checkWrongToken, checkDirectionNames, checkAnglesEndWithTheirSensor, checkReportingCounts, checkSilentCountNamesItsSensor, checkLargeIntegers, checkCloseValues,
+  checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch, checkIncompleteBuckets,
+]) {
+  await check().catch((error) => problems.push(`${check.name}: ${error.message}`));
+}
+await browser.close();
+assert.deepEqual(problems, []);

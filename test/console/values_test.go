@@ -1,0 +1,65 @@
+//go:build linux
+
+package console
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// buildValueLines returns the readings that values.js expects. base is a multiple of 10 minutes, about an hour ago.
+func buildValueLines(base int64) string {
+	var lines strings.Builder
+	addLine := func(tags, fields string, second int64) { fmt.Fprintf(&lines, "m,%s %s %d\n", tags, fields, second) }
+	addLine("farm=a,turbine=a1", "direct_current=800,dirt_level=350,WindDir=350,vane_angle=350,power=100,energy=9007199254740993i,balance=9007199254740993i", base)
+	addLine("farm=a,turbine=a2", "direct_current=900,dirt_level=20,WindDir=20,vane_angle=20,power=200,balance=-9007199254740992i", base)
+	addLine("farm=a,turbine=a3", `power="sensor fault"`, base)
+	addLine("farm=a,turbine=a1,position=gearbox_high_speed_shaft", "gearbox_bearing_temperature_non_drive_end=71.12345678901234", base)
+	for index, frequency := range []string{"50.004", "50.001", "49.996"} {
+		addLine("farm=a,turbine=a1", "frequency="+frequency, base+int64(index))
+	}
+	for second := base; second < base+900; second++ {
+		addLine("farm=a,turbine=a1", "speed=1", second)
+	}
+	// One of two farms has not sent its last 3 seconds yet.
+	for second := base - 300; second < base; second++ {
+		addLine("farm=a,turbine=a1", "load=100", second)
+		if second < base-3 {
+			addLine("farm=b,turbine=b1", "load=300", second)
+		}
+	}
+	for turbine := range 13 {
+		addLine(fmt.Sprint("farm=c,turbine=many", turbine), "state=1", base)
+	}
+	addLine("farm=a,turbine=a1", "archived=7", base-200*86400)
+	return lines.String()
+}
+
+func TestConsoleShowsTrueValues(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if _, modulesErr := os.Stat("node_modules"); err != nil || modulesErr != nil || testing.Short() {
+		t.Skip("needs the chromium command and `npm ci` in this directory, and starts server processes")
+	}
+	node := harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]
+	base := time.Now().Add(-time.Hour).Truncate(10 * time.Minute).Unix()
+	writeLines(t, node.URL+"/write?precision=s", buildValueLines(base))
+	var output string
+	for _, arguments := range [][]string{{"retention", "set", "--readings", "90d", "--rollups", "10y", "--confirm"}, {"token", "create", "--role", "admin"}} {
+		if output, err = node.Run(arguments...); err != nil {
+			t.Fatalf("%v: %v\n%s", arguments, err, output)
+		}
+	}
+	script := exec.CommandContext(t.Context(), "node", "values.js", chromium, node.URL, regexp.MustCompile(`slt_\w+`).FindString(output), fmt.Sprint(base))
+	script.Stdout, script.Stderr, script.SysProcAttr = t.Output(), t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	if err := script.Run(); err != nil {
+		t.Fatalf("values.js: %v", err)
+	}
+}
