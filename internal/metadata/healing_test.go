@@ -1,10 +1,12 @@
 package metadata
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/fatal/fataltest"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -98,5 +100,23 @@ func TestTwoLostVotersOfFiveAreReplacedBeforeTheGroupShrinks(t *testing.T) {
 	model.converge()
 	if len(group.Replicas) != 3 || slices.Contains(group.Replicas, lost[0]) || slices.Contains(group.Replicas, lost[1]) {
 		t.Errorf("replicas = %v, expected three without %v", group.Replicas, lost)
+	}
+}
+
+// The move's target is down, so a worker that still pursued the move would leave the survivor alone for up to a minute.
+func TestForcedRecoveryCancelsTheMove(t *testing.T) {
+	current := newTestMap(3, 1, 1, 1).clone()
+	current.addNode(Node{Name: "n4"})
+	group := current.Group(0)
+	group.Move = Move{Add: topology.NewReplicaID(4, 7), Remove: group.Replicas[0]}
+	leader := &replicaReport{ID: group.Replicas[1], Voters: group.Replicas[1:2], Term: consensus.NewEpochTerm(9, 0)}
+	worker := &groupWorker{controller: &controller{agent: &Agent{}, logger: slog.New(slog.DiscardHandler)}}
+	worker.agent.current.Store(current)
+	worker.moves = newMoveMonitor(time.Minute)
+	worker.downSince = map[topology.NodeID]time.Time{4: time.Now()}
+	worker.writer = mapWriter{loadMap: worker.agent.Map, commitMap: func(next *Map) error { worker.agent.current.Store(next); return nil }}
+	_, err := worker.applyNextChange(t.Context(), group, leader)
+	if actual := worker.agent.Map().Group(0); err != nil || actual.Move != (Move{}) || !actual.isRecordOf(leader) {
+		t.Errorf("group = %+v, error %v; expected the survivor alone in epoch 9", actual, err)
 	}
 }

@@ -103,8 +103,10 @@ func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader 
 			return false, w.callLeader(ctx, group, operationRemove, learner)
 		}
 	}
+	// A forced recovery cancels the move, whose target may be among the lost nodes.
+	isForced := consensus.EpochOf(leader.Term) > group.Epoch
 	switch {
-	case add != 0 && !slices.Contains(leader.Voters, add):
+	case !isForced && add != 0 && !slices.Contains(leader.Voters, add):
 		return false, w.addVoter(ctx, group, slices.Contains(leader.Learners, add))
 	case remove != 0 && haveSameElements(leader.Voters, group.members()) && !w.isRemovalSuperseded(group):
 		// Other voters than the planned ones, as after a forced recovery, cancel the removal.

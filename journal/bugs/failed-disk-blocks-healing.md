@@ -13,3 +13,6 @@ The rule for removing a voter is unchanged. Weakening it would let old disks of 
 **Cost.** A node whose disk stays full for the heal delay gives up all replicas that other nodes can hold. Two dead voters of five need a spare node.
 
 **Tests.** `TestRemovalThatKeepsAFailedVoterIsSuperseded`, `TestFailedDiskIsHealedAroundAndReceivesNoReplica`, `TestTwoLostVotersOfFiveAreReplacedBeforeTheGroupShrinks`.
+
+**A move outlived a forced recovery.** The log of an overloaded fault run showed a shard with one voter whose worker kept inspecting the lost target of its former move. That lasts up to a minute.
+A new epoch now cancels the move: `TestForcedRecoveryCancelsTheMove`.
