@@ -6,3 +6,7 @@
 
 **Not changed.** The bucket is part of a batch's content, and 0.3.0 changed the bucket on purpose. A shard cannot tell this retry from a write to `d/week` that reuses the ID of one to `d`, and must never answer the second as a duplicate.
 The upgrade step of 0.3.0 covers it: without `rp`, the retry got 204 and one reading was stored. Nothing is lost or overwritten either way.
+
+**Rejected:** also looking for the batch under the bucket `d`. Neither a batch's record nor the cluster says which release wrote it. So a file that is sent with the same IDs first to `d` and later to `d/week` would get 204 and not be stored, which is worse than a copy in a second bucket.
+
+**Test.** `TestKnownIssueRetryWithRetentionPolicyAfterUpgrade`.

@@ -1,0 +1,38 @@
+package ingest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+func TestKnownIssueRetryWithRetentionPolicyAfterUpgrade(t *testing.T) {
+	writer := newTestWriter(&ingesttest.Engine{})
+	original := newRequestWithID("id", "m v=1 1")
+	original.Bucket = "scada" // 0.2.0 ignores rp.
+	requireWritten(t, writer, original)
+	retry := newRequestWithID("id", "m v=1 1")
+	retry.Bucket = row.FormatBucket("scada", "week")
+	knownissue.ExpectFailure(t, writer.WriteLines(retry))
+}
+
+func TestKnownIssueOversizedRequestWithoutIDIsNotAtomic(t *testing.T) {
+	partCount := 0
+	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+		part.Outcome = replica.Rejected
+		if partCount++; partCount == 1 {
+			apply()
+		}
+	}}
+	body, expected := formatOversizedBody()
+	err := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(256 << 20)}).WriteLines(newRequest(body))
+	var result error
+	if count := len(engine.Readings()); count > 0 && count < len(expected) {
+		result = fmt.Errorf("the shard has %d of %d readings after the answer %w", count, len(expected), err)
+	}
+	knownissue.ExpectFailure(t, result)
+}
