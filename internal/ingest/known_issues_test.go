@@ -12,10 +12,10 @@ import (
 
 func TestKnownIssueRetryWithRetentionPolicyAfterUpgrade(t *testing.T) {
 	writer := newTestWriter(&ingesttest.Engine{})
-	original := newRequestWithID("id", "m v=1 1")
+	original := newRequestWithID("id", "m,turbine=t v=1 1")
 	original.Bucket = "scada" // 0.2.0 ignores rp.
 	requireWritten(t, writer, original)
-	retry := newRequestWithID("id", "m v=1 1")
+	retry := newRequestWithID("id", "m,turbine=t v=1 1")
 	retry.Bucket = row.FormatBucket("scada", "week")
 	knownissue.ExpectFailure(t, writer.WriteLines(retry))
 }
