@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -50,4 +51,24 @@ func TestLeaderRebuildsATableThatLacksStoredTurbines(t *testing.T) {
 			}
 		})
 	}
+}
+
+// unreachableShards is a singleNode whose shard has no reachable replica.
+type unreachableShards struct{ *singleNode }
+
+func (unreachableShards) ListReplicaNodes(topology.ShardID) []topology.NodeID { return nil }
+
+func TestKnownIssueRolledBackTableDeniesATurbineOfAnUnreachableShard(t *testing.T) {
+	n := newSingleNode(t, nil)
+	n.server.config.Environment = unreachableShards{n}
+	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+	sourceKey := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
+	n.applyCommand(0, row.AppendNamedRow(command, sourceKey, 1, row.NamedField{Name: "power", Value: row.IntValue(1)}))
+
+	request := &lookupRequest{demands: []sharding.Demand{{Key: sharding.Key{Turbine: sharding.HashName([]byte("t1"))}}}}
+	var result error
+	if reply, err := n.server.answerLookup(request, time.Now().Add(lookupTimeout)); err == nil && reply.routes[0].Shard == sharding.NoShard {
+		result = errors.New("the directory denies a stored turbine, expected its shard or an error")
+	}
+	knownissue.ExpectFailure(t, result)
 }

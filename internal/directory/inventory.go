@@ -27,6 +27,8 @@ type inventory struct {
 	marks []farmMark
 	// hasUnlistedDrops means that turbines were dropped in a directory epoch in which no rebuild has listed the shard yet.
 	hasUnlistedDrops bool
+	// isChecked means that the shard has the markerChecked of its shard epoch.
+	isChecked bool
 }
 
 // isListed reports whether the rebuild that began the shard's directory epoch has recorded the shard's turbines.
@@ -106,6 +108,8 @@ func (v *inventory) addMarker(marker []byte, generations map[sharding.NameHash]s
 		if mark.epoch == v.epoch {
 			v.marks = append(v.marks, mark)
 		}
+	case markerChecked:
+		v.isChecked = v.isChecked || decoder.Uvarint() == uint64(sharding.ShardEpochOf(v.epoch))
 	case markerDropped:
 		for decoder.Uint64(); decoder.Len() > 0; {
 			name := sharding.NameHash(decoder.Uint64())
@@ -132,7 +136,7 @@ func (v *inventory) encode() []byte {
 	for _, mark := range v.marks {
 		encoded = wire.AppendUvarints(binary.LittleEndian.AppendUint64(encoded, uint64(mark.farm)), uint64(mark.shardCount))
 	}
-	return wire.AppendBool(encoded, v.hasUnlistedDrops)
+	return wire.AppendBool(wire.AppendBool(encoded, v.hasUnlistedDrops), v.isChecked)
 }
 
 func decodeInventory(encoded []byte) (*inventory, error) {
@@ -144,7 +148,9 @@ func decodeInventory(encoded []byte) (*inventory, error) {
 	for range decoder.Count() {
 		v.marks = append(v.marks, farmMark{farm: sharding.NameHash(decoder.Uint64()), shardCount: int(decoder.Uvarint())})
 	}
-	v.hasUnlistedDrops = decoder.Len() > 0 && decoder.Bool() // Releases before 0.5.0 omit it.
+	if decoder.Len() > 0 { // Releases before 0.5.0 omit these.
+		v.hasUnlistedDrops, v.isChecked = decoder.Bool(), decoder.Bool()
+	}
 	return v, decoder.Err()
 }
 

@@ -21,6 +21,8 @@ const (
 	// markerRebuild lists the turbines that a rebuild kept on this shard. Any other was assigned in the rebuild's epoch.
 	markerRebuild
 	markerDropped = store.MarkerDropped
+	// markerChecked says that in a shard epoch, the shard was found to have the last rebuild.
+	markerChecked = markerDropped + 1
 )
 
 // farmMark is the length of a farm's list, as its first shard is to record it.

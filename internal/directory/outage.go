@@ -124,8 +124,8 @@ func (r *Router) scanShard(shard topology.ShardID) *inventory {
 		if err != nil {
 			continue
 		}
-		// A rebuild keeps what a shard has in its epoch; see listShard. But after a forced recovery, it may have ended long ago.
-		isKept := sharding.ShardEpochOf(found.epoch) == 0 && r.config.Format.Allows(topology.Format4)
+		// A rebuild keeps what a shard has in its epoch; see listShard. But a forced recovery may have lost one that has ended.
+		isKept := (sharding.ShardEpochOf(found.epoch) == 0 || found.isChecked) && r.config.Format.Allows(topology.Format4)
 		if epoch := r.LoadEpoch(shard); isKept && sharding.DirectoryEpochOf(found.epoch) < sharding.DirectoryEpochOf(epoch) {
 			raise := []replica.Part{{Shard: shard, Command: store.EncodeMarkers(epoch)}}
 			if r.writeParts(raise, r.config.Environment.Now().Add(rebuildAttemptTimeout)) != nil {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,29 +49,46 @@ func (s *Server) checkAvailableLocked(leader *leaderState) error {
 // have a generation that only the table knows, so a restore would not recognize the retries of their batches.
 func (s *Server) checkShardsLocked(leader *leaderState, recovered []shardEpoch) {
 	epoch := leader.table.epoch
-	if epoch == 0 || leader.isChecking || slices.Equal(recovered, leader.checkedShards) || s.config.Environment.Now().Before(leader.nextCheckTime) {
+	if leader.isChecking || slices.Equal(recovered, leader.checkedShards) || s.config.Environment.Now().Before(leader.nextCheckTime) {
 		return
 	}
 	leader.isChecking = true
 	s.config.Environment.Go(func() {
 		isChecked, hasLostRebuild := true, false
 		for _, known := range recovered {
-			found, err := s.fetchLeaderInventory(known.shard, 0)
+			err := s.checkShard(known, epoch)
 			isChecked = isChecked && err == nil
-			hasLostRebuild = hasLostRebuild || err == nil && found.rebuiltEpoch < epoch
+			hasLostRebuild = hasLostRebuild || errors.Is(err, errLostRebuild)
 		}
-		if hasLostRebuild {
-			isChecked = s.requestRebuild(leader) == nil
-		}
+		isRebuilt := hasLostRebuild && s.requestRebuild(leader) == nil
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		leader.isChecking = false
 		if isChecked {
 			leader.checkedShards = recovered
-		} else {
+		} else if !isRebuilt {
 			leader.nextCheckTime = s.config.Environment.Now().Add(rebuildRetryTimeout)
 		}
 	})
+}
+
+var errLostRebuild = errors.New("the shard has lost the last rebuild")
+
+// checkShard records on shard that it has the rebuild of epoch, or returns errLostRebuild. The table was
+// confirmed after recovered.epoch had begun, so that recovery cannot have lost a later rebuild.
+func (s *Server) checkShard(recovered shardEpoch, epoch sharding.DirectoryEpoch) error {
+	found, err := s.fetchLeaderInventory(recovered.shard, 0)
+	switch {
+	case err != nil:
+		return err
+	case found.rebuiltEpoch < epoch:
+		return errLostRebuild
+	case found.isChecked:
+		return nil
+	}
+	marker := wire.AppendUvarints([]byte{markerChecked}, uint64(recovered.epoch))
+	parts := []replica.Part{{Shard: recovered.shard, Command: store.EncodeMarkers(sharding.JoinEpochs(epoch, recovered.epoch), marker)}}
+	return s.router.writeParts(parts, s.config.Environment.Now().Add(rebuildAttemptTimeout))
 }
 
 // requestRebuild rebuilds the table, unless a rebuild is running.

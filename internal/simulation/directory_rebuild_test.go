@@ -22,7 +22,7 @@ func (r *directoryRun) requireRebuild(f *frontend) directory.Summary {
 
 // raiseEpoch does the first step of a rebuild on shard 0.
 func (r *directoryRun) raiseEpoch(f *frontend) {
-	parts := []replica.Part{{Command: store.EncodeMarkers(sharding.JoinEpochs(1, 0))}}
+	parts := []replica.Part{{Command: store.EncodeMarkers(sharding.JoinEpochs(1, f.router.LoadEpoch(0)))}}
 	f.Write(parts, time.Now().Add(writeTimeout))
 	if parts[0].Outcome != replica.Committed {
 		r.fail("the directory epoch was not raised: %s", parts[0].Reason)
@@ -70,5 +70,24 @@ func TestKnownTurbinesAreWrittenAfterAnInterruptedRebuild(t *testing.T) {
 		for _, turbine := range turbines {
 			r.writeAndRead(turbine)
 		}
+	})
+}
+
+func TestRecoveredShardIsWrittenAfterAnInterruptedRebuild(t *testing.T) {
+	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
+		r.settings = settings{nodeCount: maxNodeCount, shardCount: 1, sealBytes: 4 << 10, clockRate: 1, maxDiskDelay: time.Millisecond}
+		r.network.maxDelay = time.Millisecond
+		r.config = directory.Config{Layout: sharding.Layout{ShardCount: 1, ShardKey: "turbine", LocalityKey: "farm"}}
+		r.view.placement = map[topology.ShardID][]topology.NodeID{0: {1, 2, 5}, topology.MetadataShard: {3, 4, 1}}
+		r.startCluster()
+		turbine := &fleetTurbine{name: "t0", farm: "f0"}
+		r.writeAndRead(turbine)
+		r.loseFirstTwoNodes()
+		r.writeAndRead(turbine)
+		r.runFor(time.Second)
+		r.nodes[2].stop(false)
+		r.nodes[2].downUntil = forever
+		r.runTask(5, r.raiseEpoch)
+		r.writeAndRead(turbine)
 	})
 }

@@ -8,4 +8,4 @@
 
 **Limits.** Waiting for every shard would let one dead shard stop all new turbines after any election. So a turbine on a shard that answers late can still be missed or assigned again. So can one that a node had cached but not written yet.
 
-**Test.** `TestLeaderRebuildsATableThatLacksStoredTurbines`.
+**Test.** `TestLeaderRebuildsATableThatLacksStoredTurbines`. `TestKnownIssueRolledBackTableDeniesATurbineOfAnUnreachableShard` shows the first limit.

@@ -8,6 +8,6 @@
 
 **Rejected.** A marker by which a scanning node aborts the rebuild: every slow rebuild causes scans, and would never end.
 
-**Limit.** A shard that has had a forced recovery is still skipped until it is listed. It may have lost a rebuild that ended long ago, and looks the same.
+A shard that has lost a finished rebuild in a forced recovery looks the same, and its catalog proves less. The first version therefore skipped every shard that had ever had one. The directory now leaves a marker once it has [checked](lost-rebuild-forgets-batch-ids.md) such a shard.
 
-**Tests.** `TestKnownTurbinesAreWrittenAfterAnInterruptedRebuild`, `TestRebuildStartsAgainAfterAnOverlappingDeletion`.
+**Tests.** `TestKnownTurbinesAreWrittenAfterAnInterruptedRebuild`, `TestRecoveredShardIsWrittenAfterAnInterruptedRebuild`, `TestRebuildStartsAgainAfterAnOverlappingDeletion`.
