@@ -149,5 +149,9 @@ func (c *devCommand) runLoad(ctx context.Context, urls []string, summary *atomic
 	_, err = bench.Run(ctx, bench.Config{Fleet: fleet, Target: bench.Target{URLs: urls}, OnInterval: func(interval bench.Interval) {
 		summary.Store(fmt.Sprintf(", %d readings/s, p99 %.1f ms", interval.LiveReadings+interval.BackfillReadings, interval.LiveLatency.P99))
 	}})
-	return err
+	if err != nil && ctx.Err() == nil { // The nodes keep their data, as when the first token makes them refuse the generator.
+		fmt.Printf("\nThe generator has stopped, and the cluster keeps running: %v\n", err)
+		summary.Store("")
+	}
+	return nil
 }

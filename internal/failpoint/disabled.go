@@ -7,3 +7,6 @@ func Reach(string) {}
 
 // Stall marks a disk operation that a test may block.
 func Stall() {}
+
+// StallFlush marks a flush, which a test may block separately.
+func StallFlush() {}

@@ -32,9 +32,14 @@ func Reach(name string) {
 }
 
 // Stall marks a disk operation that a test may block.
-func Stall() {
+func Stall() { waitWhileExists(stallFile) }
+
+// StallFlush marks a flush, which a test may block separately.
+func StallFlush() { waitWhileExists(stallFile + ".flush") }
+
+func waitWhileExists(path string) {
 	for stallFile != "" {
-		if _, err := os.Stat(stallFile); err != nil {
+		if _, err := os.Stat(path); err != nil {
 			return
 		}
 		time.Sleep(10 * time.Millisecond)

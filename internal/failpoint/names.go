@@ -1,7 +1,7 @@
 // Package failpoint lets crash tests kill the process at a named step. A binary
 // built with the failpoints tag sends itself SIGKILL when it reaches the step in
 // SENSORLOG_FAILPOINT=name[:count] for the count-th time, and blocks WAL writes
-// while the file in SENSORLOG_FAILPOINT_STALL_FILE exists. Other builds contain no checks.
+// while the file in SENSORLOG_FAILPOINT_STALL_FILE exists, and flushes while that path with ".flush" does. Other builds contain no checks.
 package failpoint
 
 // The steps of building, swapping, sending and installing a segment.

@@ -73,6 +73,11 @@ func (a *Agent) sendReplicaRequest(ctx context.Context, node topology.NodeID, gr
 	timeout := operationTimeout
 	if request.Operation == operationDigest {
 		timeout = digestTimeout
+		if node != a.NodeID() {
+			var cancel context.CancelFunc
+			ctx, cancel = a.config.Transport.WatchPeer(ctx, node)
+			defer cancel()
+		}
 	}
 	reply, err := a.replicaProcedure.call(ctx, node, timeout, request)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/failpoint"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -129,7 +130,10 @@ func (m *maintenance) startFlushes() {
 		m.flushCount++
 		g.isFlushing = true
 		var err error
-		m.runGroupJob(g, func() { err = g.store.Flush() }, func() {
+		m.runGroupJob(g, func() {
+			failpoint.StallFlush()
+			err = g.store.Flush()
+		}, func() {
 			m.flushCount--
 			g.isFlushing = false
 			m.hasFlushFailed = err != nil

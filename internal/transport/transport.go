@@ -79,6 +79,9 @@ type Transport struct {
 	receiver  atomic.Pointer[Receiver]
 	admission atomic.Pointer[peerAdmission]
 
+	// unresponsivePeers is the set of NodeIDs whose last watch has timed out.
+	unresponsivePeers sync.Map
+
 	lifetime   context.Context // Canceled by Close.
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

@@ -137,7 +137,7 @@ func (e *Engine) FindRouteEpochs() (epochs replica.Epochs) {
 
 // Flush returns once segments cover everything that the local replica has applied.
 func (e *Engine) Flush(ctx context.Context, shard topology.ShardID) error {
-	return e.perform(ctx, func() (replica.Condition, error) { return e.host.Flush(shard) })
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.FlushOrResign(shard) })
 }
 
 // Digest returns every member's digest at one new index. It must run on the shard's leader.
@@ -159,6 +159,11 @@ func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests re
 }
 
 func (e *Engine) fetchDigest(ctx context.Context, node topology.NodeID, shard topology.ShardID, index topology.LogIndex) (store.Digest, error) {
+	if node != e.node {
+		var cancel context.CancelFunc
+		ctx, cancel = e.transport.WatchPeer(ctx, node)
+		defer cancel()
+	}
 	for deadline := time.Now().Add(digestWait); time.Now().Before(deadline); time.Sleep(replica.TickInterval) {
 		reply, err := (*engineEnvironment)(e).Call(ctx, node, replica.EncodeDigestCall(shard, index))
 		if err != nil {
