@@ -70,7 +70,7 @@ func (h *leaderHealth) tick() {
 	case h.slowSyncCount >= slowSyncLimit:
 		h.slowScore = 2 * slowScoreLimit
 		h.slowSyncCount = 0
-	case h.persistence.failure == nil && h.areCommitsSlow(): // A full disk has its own backoff.
+	case h.persistence.failure == nil && h.now >= h.largeEntryExpiry && h.areCommitsSlow(): // A full disk has its own backoff.
 		h.slowScore = min(h.slowScore+1, 2*slowScoreLimit)
 	case h.slowScore > 0:
 		h.slowScore--
