@@ -19,7 +19,7 @@
 - A node cannot recompute a client's checksum after it has removed expired numbered rows. The client then sends that part with names.
 - The caches of queries are keyed by a generation of one store in one process, so they cannot outlive a loss. The directory had [the same mistake](directory-rollback.md).
 
-**Cost.** `BenchmarkWriteLines`, three alternating runs on two cores of a busy machine, in ns per reading: `tidy` 16.4, 15.4, 18.2 before and 25.5, 27.5, 25.4 after; `fleet` 36.5, 32.3, 26.5 and 32.8, 40.8, 47.2; `narrow` 132, 153, 152 and 193, 164, 125. The leader walks each value once more. A cached source takes 8 more bytes.
+**Cost.** `BenchmarkWriteLines`, three alternating runs on two cores of a busy machine, in ns per reading: `tidy` 16.4, 15.4, 18.2 before and 25.5, 27.5, 25.4 after; `fleet` 36.5, 32.3, 26.5 and 32.8, 40.8, 47.2; `narrow` 132, 153, 152 and 193, 164, 125. The leader walks each value once more. A cached source takes 8 more bytes. On three nodes at 1 million `tidy` readings per second, whole runs took 17.0, 16.3 and 17.5 server CPU seconds before, and 16.0, 15.4 and 20.5 after, which is within the noise. Every data check passed.
 
 **Tests.** `TestLeaderAppendsOnlyIDsThatNameTheSendersSeries`, `TestRowsKeepTheirSeriesAfterUnnoticedRollback` in `ingest` and `client`, `TestRequestsOfVersion1KeepTheirSeriesAfterUnnoticedRollback`.
 
