@@ -20,7 +20,12 @@ func startDashboards(t *testing.T, cluster *harness.Cluster, options dashboard.O
 	options.Credentials = cluster.Credentials
 	options.SpoolDirectory = t.TempDir()
 	dashboards := dashboard.Start(options)
-	t.Cleanup(dashboards.Abort)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("errors of the dashboards in the failed test: %v", dashboards.Finish(failureCheckTimeout))
+		}
+		dashboards.Abort()
+	})
 	return dashboards
 }
 
@@ -72,6 +77,7 @@ func TestDashboardsFindPlantedBugs(t *testing.T) {
 		{"interpolation is ignored", "interpolation=linear", rewriteQuery("=linear", "=previous")},
 		{"rate is instant", "query=rate", rewriteQuery("query=rate", "query=irate")},
 		{"gaps are too long", "/gaps", rewriteQuery("max_gap=", "max_gap=9")},
+		{"CSV is stale", "format=csv", serveStale},
 		{"CSV omits a turbine", "format=csv", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
 		{"Parquet omits a turbine", "format=parquet", rewriteQuery("%7B", url.QueryEscape(`{turbine!="t0",`))},
 		{"churn: a farm's list is stale", "farm%3D", rewriteQuery("%7B", url.QueryEscape(`{turbine!~".*2",`))},

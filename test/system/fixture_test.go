@@ -129,12 +129,16 @@ func waitForIncrease(cluster *harness.Cluster, node *harness.Node, metric string
 	})
 }
 
+// failureCheckTimeout bounds the closing requests of a workload whose test has already failed.
+const failureCheckTimeout = 20 * time.Second
+
 // workload is the recorded workload and the background load on one cluster.
 type workload struct {
 	t          *testing.T
 	cluster    *harness.Cluster
 	recorder   *history.Recorder
 	background *load.Load
+	isVerified bool
 }
 
 func startWorkload(t *testing.T, cluster *harness.Cluster, loadOptions load.Options) *workload {
@@ -155,6 +159,9 @@ func startWorkload(t *testing.T, cluster *harness.Cluster, loadOptions load.Opti
 			node.Resume()
 		}
 		w.background.Abort()
+		if t.Failed() && !w.isVerified {
+			t.Logf("violations in the history of the failed test: %v", w.recorder.Finish(failureCheckTimeout).Verify())
+		}
 		w.recorder.Abort()
 	})
 	return w
@@ -163,13 +170,15 @@ func startWorkload(t *testing.T, cluster *harness.Cluster, loadOptions load.Opti
 // recordFault records the time that inject takes as a fault, during which the given nodes may be paused.
 func (w *workload) recordFault(description string, inject func(), pausedNodes ...*harness.Node) {
 	fault := history.Fault{Description: description, Interval: history.Interval{Call: w.recorder.Now()}}
+	defer func() { // inject may end the test.
+		fault.Return = w.recorder.Now()
+		for _, node := range pausedNodes {
+			fault.PausedURLs = append(fault.PausedURLs, node.URL)
+		}
+		w.recorder.RecordFault(fault)
+		w.t.Logf("%7.2fs to %7.2fs: %s", fault.Call.Seconds(), fault.Return.Seconds(), description)
+	}()
 	inject()
-	fault.Return = w.recorder.Now()
-	for _, node := range pausedNodes {
-		fault.PausedURLs = append(fault.PausedURLs, node.URL)
-	}
-	w.recorder.RecordFault(fault)
-	w.t.Logf("%7.2fs to %7.2fs: %s", fault.Call.Seconds(), fault.Return.Seconds(), description)
 }
 
 // finishAndVerify ends the workload on a cluster without faults, and checks every promise.
@@ -179,6 +188,7 @@ func (w *workload) finishAndVerify() {
 	w.cluster.WaitUntilReady()
 	requireNoError(t, w.background.Finish(harness.Timeout))
 	record := w.recorder.Finish(harness.Timeout)
+	w.isVerified = true
 	counts := record.CountOperations()
 	t.Logf("operations: %v; background readings: %d", counts, w.background.ReadingCount())
 	if err := record.Verify(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -301,11 +302,11 @@ func (s *schedule) runEpisode(first fault) {
 	}
 }
 
-// runSchedule injects episodeCount kinds of fault once each, in an order that the seed determines,
+// runSchedule injects every kind of fault once, in an order that the seed determines,
 // shortens the retention periods three times, and takes two backups during the faults. An odd seed also adds, drains and
 // activates a node. The seed also selects TLS, --batch-delay and the size of the load's batches.
 // With hasChurn, the dashboards are those of dashboard.Options.Churn, which set the retention periods themselves.
-func runSchedule(t *testing.T, seed uint64, nodeCount, episodeCount int, hasChurn bool) {
+func runSchedule(t *testing.T, seed uint64, nodeCount int, hasChurn bool) {
 	runInParallel(t)
 	options := newCompactingOptions()
 	options.Nodes, options.Proxies = nodeCount, true
@@ -327,7 +328,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount, episodeCount int, hasChur
 	}
 	backups := newBackups(s.workload, s.dashboards)
 	const episodesPerPlacementChange = 5
-	for episode, index := range s.random.Perm(len(faults))[:episodeCount] {
+	for episode, index := range s.random.Perm(len(faults)) {
 		if (episode+1)%episodesPerPlacementChange == 0 && seed%2 == 1 && episode/episodesPerPlacementChange < len(placementChanges) {
 			placementChanges[episode/episodesPerPlacementChange](s)
 		}
@@ -335,7 +336,7 @@ func runSchedule(t *testing.T, seed uint64, nodeCount, episodeCount int, hasChur
 			s.retentionCommand = formatRetentionCommand(floorYears[episode/episodesPerPlacementChange-1])
 			s.runUntilSuccess(s.retentionCommand...)
 		}
-		if episode == 3 || episode == episodeCount-3 {
+		if episode == 3 || episode == len(faults)-3 {
 			backups.startBackup()
 		}
 		s.runEpisode(faults[index])
@@ -355,30 +356,26 @@ func runSchedule(t *testing.T, seed uint64, nodeCount, episodeCount int, hasChur
 	}
 }
 
-// TestRandomFaults runs one fixed seed. SENSORLOG_TEST_ROUNDS=N runs N new seeds
+// TestRandomFaults runs fixed seeds with three and five nodes. SENSORLOG_TEST_ROUNDS=N runs N new seeds
 // instead, or N consecutive ones from SENSORLOG_TEST_SEED. One seed in three uses five nodes.
-func TestRandomFaults(t *testing.T) { runSeeds(t, 1, false) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, []int{1, 3}, false) }
 
 // TestRandomFaultsWithChurn is TestRandomFaults while farms grow, series are deleted, readings expire and the directory is rebuilt.
-func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, churnSeed, true) }
+func TestRandomFaultsWithChurn(t *testing.T) { runSeeds(t, []int{2}, true) }
 
-// churnSeed, the default, has a shorter schedule than the others.
-const churnSeed = 2
-
-func runSeeds(t *testing.T, firstSeed int, hasChurn bool) {
+func runSeeds(t *testing.T, seeds []int, hasChurn bool) {
 	roundCount := readIntegerSetting(t, "SENSORLOG_TEST_ROUNDS", 0)
-	if roundCount > 0 {
-		firstSeed = rand.IntN(1e9)
-	}
-	firstSeed = readIntegerSetting(t, "SENSORLOG_TEST_SEED", firstSeed)
-	t.Parallel()
-	for seed := firstSeed; seed < firstSeed+max(1, roundCount); seed++ {
-		episodeCount := len(faults)
-		if hasChurn && seed == churnSeed {
-			episodeCount = 8
+	if roundCount > 0 || os.Getenv("SENSORLOG_TEST_SEED") != "" {
+		firstSeed := readIntegerSetting(t, "SENSORLOG_TEST_SEED", rand.IntN(1e9))
+		seeds = nil
+		for round := range max(1, roundCount) {
+			seeds = append(seeds, firstSeed+round)
 		}
+	}
+	t.Parallel()
+	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]), episodeCount, hasChurn)
+			runSchedule(t, uint64(seed), readIntegerSetting(t, "SENSORLOG_TEST_NODES", []int{5, 3, 3}[seed%3]), hasChurn)
 		})
 	}
 }
