@@ -180,8 +180,9 @@ func serveTexts(parameters *prometheusParameters, writer *prometheusWriter, list
 		return parameters.err
 	}
 	if slices.ContainsFunc(selection.Selectors, matchesAllSeries) {
-		selection.Selectors = nil // The index answers this without visiting the series.
+		selection.Selectors = nil // Without a range, the index answers this without visiting the series.
 	}
+	selection.FiltersLabels = true
 	texts, err := listTexts(selection)
 	if err != nil {
 		return err

@@ -149,8 +149,6 @@ func (r *rewriter) visitExpression(expression parser.Node, times schedule) {
 				return
 			}
 		}
-	case *parser.BinaryExpr:
-		balanceUnion(node)
 	case *parser.StepInvariantExpr:
 		times.count = min(times.count, 1)
 	case *parser.SubqueryExpr:

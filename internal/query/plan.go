@@ -72,6 +72,9 @@ func (p *plan) prepare() (err error) {
 			return err
 		}
 	}
+	if len(p.Selectors) == 0 && p.filtersLabels() {
+		p.Selectors = allSeries
+	}
 	p.Timeout = cmp.Or(p.Timeout, DefaultTimeout)
 	p.MaxSeries = cmp.Or(p.MaxSeries, DefaultMaxSeries)
 	if p.now == 0 && (p.isTimeWeighted() || p.listsSilentSeries()) {
@@ -122,7 +125,8 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
 	dst = directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
-	return wire.AppendBool(dst, true) // It accepts packed pages.
+	dst = wire.AppendBool(dst, true) // It accepts packed pages.
+	return wire.AppendBool(dst, p.FiltersLabels)
 }
 
 func appendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
@@ -179,6 +183,9 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 		p.now = readInt64()
 		assigned.conditions = directory.DecodeConditions(&decoder)
 		p.packsPages = decoder.Bool()
+	}
+	if decoder.Len() > 0 {
+		p.FiltersLabels = decoder.Bool()
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -49,6 +49,8 @@ type Request struct {
 	Consistency Consistency
 	Timeout     time.Duration // Zero means DefaultTimeout.
 	MaxSeries   int           // Limit on the series that Selectors match. Zero means DefaultMaxSeries.
+	// FiltersLabels limits LabelNames and LabelValues to the series with a reading or a rollup in Range.
+	FiltersLabels bool
 }
 
 var selectorParser = parser.NewParser(parser.Options{})

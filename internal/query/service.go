@@ -159,7 +159,7 @@ func (s *Service) Series(ctx context.Context, request Request, visit func(*Serie
 }
 
 // LabelNames returns the sorted label names of the matching series, or of all
-// series if there is no selector. It includes series without readings in the range.
+// series if there is no selector. Only Request.FiltersLabels makes the range count.
 func (s *Service) LabelNames(ctx context.Context, request Request) ([]string, error) {
 	return s.collectTexts(ctx, &plan{Request: request, operation: operationLabelNames})
 }

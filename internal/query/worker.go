@@ -170,10 +170,10 @@ func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Select
 func (w *worker) processShard(task *shardTask) error {
 	w.snapshot = task.snapshot
 	w.catalog = task.snapshot.Catalog()
+	w.reader = w.snapshot.NewReader()
 	if w.plan.operation >= operationLabelNames {
 		return w.listLabels()
 	}
-	w.reader = w.snapshot.NewReader()
 	if w.aggregator != nil {
 		w.aggregator.evaluator.SetShard(w.snapshot, w.reader)
 		if w.plan.hasCacheableGroups() {
@@ -328,6 +328,15 @@ func (w *worker) listLabels() (err error) {
 		return err
 	}
 	return w.selectSources(w.catalog, func(selection catalog.Selection) error {
+		cost := seriesCost + len(selection.Fields)
+		if w.plan.filtersLabels() {
+			selection.Fields, err = w.selectFieldsInRange(selection)
+			if err != nil {
+				return err
+			} else if len(selection.Fields) == 0 {
+				return w.charge(cost)
+			}
+		}
 		if listsNames {
 			send(row.FieldLabel)
 		} else if w.plan.labelName == row.FieldLabel {
@@ -345,6 +354,6 @@ func (w *worker) listLabels() (err error) {
 		if err != nil {
 			return err
 		}
-		return w.charge(seriesCost + len(selection.Fields))
+		return w.charge(cost)
 	})
 }
