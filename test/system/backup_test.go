@@ -3,11 +3,13 @@ package system
 import (
 	"crypto/rand"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/dashboard"
 	"github.com/juniper-grid/sensorlog/test/harness"
 	"github.com/juniper-grid/sensorlog/test/history"
@@ -68,8 +70,14 @@ func (b *backups) verifyRestores() {
 		restored := harness.Start(b.t, harness.Options{
 			Nodes: 1, Shards: newCompactingOptions().Shards, Backup: b.directory, Flags: []string{"--backup", current.name},
 		})
-		requireNoError(b.t, b.recorder.RecordCopy(client, restored.Nodes[0].URL, current.interval))
-		requireNoError(b.t, b.dashboards.VerifyCopy(client, restored.Nodes[0].URL, current.firstVersions, current.lastVersions))
+		reader := client
+		if b.cluster.Credentials.Token != "" { // The restored cluster then requires tokens too.
+			secret, err := os.ReadFile(filepath.Join(restored.Nodes[0].DataDirectory, "admin-token"))
+			requireNoError(b.t, err)
+			reader = apiclient.Credentials{Token: strings.TrimSpace(string(secret))}.NewClient(harness.Timeout)
+		}
+		requireNoError(b.t, b.recorder.RecordCopy(reader, restored.Nodes[0].URL, current.interval))
+		requireNoError(b.t, b.dashboards.VerifyCopy(reader, restored.Nodes[0].URL, current.firstVersions, current.lastVersions))
 		restored.KillAll()
 	}
 }
