@@ -117,8 +117,18 @@ func FindRows(timestamps []int64, times row.TimeRange) (start, end int) {
 	return start, end
 }
 
-// Reset empties the block and keeps its buffers.
-func (b *Block) Reset() { b.Timestamps, b.Columns = b.Timestamps[:0], b.Columns[:0] }
+// maxKeptTextBytes bounds a column's text buffer between blocks. Otherwise each column would keep the longest text that it has had.
+const maxKeptTextBytes = 4 << 10
+
+// Reset empties the block and keeps its buffers, except long text.
+func (b *Block) Reset() {
+	for i := range b.Columns {
+		if values := &b.Columns[i].Values; cap(values.Text) > maxKeptTextBytes {
+			values.Text = nil
+		}
+	}
+	b.Timestamps, b.Columns = b.Timestamps[:0], b.Columns[:0]
+}
 
 // AddColumn appends an empty column. The result is valid until the next call.
 func (b *Block) AddColumn(field row.FieldIndex) *Column {

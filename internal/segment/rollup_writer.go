@@ -16,6 +16,9 @@ const (
 	chunkRecords = 256
 	// A chunk also ends at a longer gap, so that a wrong clock does not widen the file's times.
 	maxChunkGap = 30 * Day
+	// A gap up to maxRegularGap ends no chunk if the series has had half of it before. The writer keeps each chunk's
+	// descriptor, so monthly readings must not get a chunk each.
+	maxRegularGap = 400 * Day
 )
 
 // RollupWriter writes one rollup file. The order of calls is: Reset; AddRecords for ascending sources, fields and
@@ -35,6 +38,8 @@ type RollupWriter struct {
 	// The records of the current series that are in no chunk yet.
 	series  writtenChunk
 	pending []rollup.Record
+	// regularGap is the longest gap of the current series up to maxRegularGap.
+	regularGap uint64
 }
 
 type writtenChunk struct {
@@ -62,6 +67,7 @@ func (w *RollupWriter) Reset(file vfs.File, header RollupHeader, tileBytes int) 
 	w.tileStart = 0
 	w.tileBytes = tileBytes
 	w.pending = w.pending[:0]
+	w.regularGap = 0
 }
 
 // Err returns the first write error. Finish returns it too.
@@ -76,6 +82,7 @@ func (w *RollupWriter) SumCapacity() int {
 func (w *RollupWriter) AddRecords(source row.SourceID, field row.FieldIndex, nameHash uint64, records []rollup.Record) {
 	if w.series.source != source || w.series.Field != field {
 		w.endChunk()
+		w.regularGap = 0
 	}
 	w.series = writtenChunk{Chunk: Chunk{Field: field}, source: source, nameHash: nameHash}
 	width := w.info.Level.Width()
@@ -83,8 +90,12 @@ func (w *RollupWriter) AddRecords(source row.SourceID, field row.FieldIndex, nam
 		if count := len(w.pending); count > 0 {
 			previous := w.pending[count-1].LastTimestamp
 			next := records[i].FirstTimestamp
-			if uint64(next-previous) > uint64(maxChunkGap) || count >= chunkRecords && next > LocateBucket(previous, width).Max {
+			gap := uint64(next - previous)
+			if gap > min(max(uint64(maxChunkGap), 2*w.regularGap), uint64(maxRegularGap)) || count >= chunkRecords && next > LocateBucket(previous, width).Max {
 				w.endChunk()
+			}
+			if gap <= uint64(maxRegularGap) {
+				w.regularGap = max(w.regularGap, gap)
 			}
 		}
 		w.pending = append(w.pending, records[i])

@@ -13,6 +13,8 @@ import (
 const (
 	// A segment of at least MaxSegmentBytes/fullSegmentDivisor is merged no further.
 	fullSegmentDivisor = 8
+	// maxMergedDefinitionsBytes bounds the definitions in a merge's inputs, dropped ones included. Merges and starts load them whole.
+	maxMergedDefinitionsBytes = 16 << 20
 	// Segments of less weight count as equal, so that tiny ones merge away.
 	minSegmentWeight = 16 << 10
 	// minExpiredQuantiles is the share of a segment, in eighths, that must have expired to justify a rewrite.
@@ -73,7 +75,7 @@ func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
 		var totalBytes int64
 		for start := len(run) - 1; start >= max(0, len(run)-2*s.shared.options.MergeFanIn); start-- {
 			weight := computeWeight(run[start])
-			total, greatest, totalBytes = total+weight, max(greatest, weight), totalBytes+run[start].Size
+			total, greatest, totalBytes = total+weight, max(greatest, weight), totalBytes+s.measureInput(run[start])
 			if total >= minIdleGrowth*greatest && totalBytes <= s.shared.options.MaxSegmentBytes {
 				inputs = run[start:]
 			}
@@ -88,7 +90,12 @@ func (s *Store) planIdleMerge(current *version) (inputs []*storedSegment) {
 }
 
 func (s *Store) isFull(stored *storedSegment) bool {
-	return stored.Size >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
+	return s.measureInput(stored) >= s.shared.options.MaxSegmentBytes/fullSegmentDivisor
+}
+
+// measureInput returns the segment's share of MaxSegmentBytes: its size, or its share of maxMergedDefinitionsBytes if that is greater.
+func (s *Store) measureInput(stored *storedSegment) int64 {
+	return max(stored.Size, stored.Definitions.Length*(s.shared.options.MaxSegmentBytes/maxMergedDefinitionsBytes))
 }
 
 func sumSizes(segments []*storedSegment) (total int64) {
@@ -159,7 +166,7 @@ func chooseInputCount(oldest *storedSegment, fanIn int) int {
 func (s *Store) limitInputs(run []*storedSegment) []*storedSegment {
 	var totalBytes int64
 	for count, stored := range run {
-		totalBytes += stored.Size
+		totalBytes += s.measureInput(stored)
 		if totalBytes > s.shared.options.MaxSegmentBytes || count == 2*s.shared.options.MergeFanIn {
 			return run[:count]
 		}

@@ -155,10 +155,13 @@ func (s *scenario) install(m *member, index topology.LogIndex) bool {
 				s.coverage["catch-up"]++
 			}
 			// A sender that has lost final files of expired days refuses until its background work has covered those days.
-			if findFinalGap(sender.version.rollups.finals, math.MinInt64, nil) < sender.version.finalFloor {
+			err := m.installFrom(sender.Store, index)
+			if err != nil && findFinalGap(sender.version.rollups.finals, math.MinInt64, nil) < sender.version.finalFloor &&
+				strings.Contains(err.Error(), "the sender has no final rollups") {
 				requireNoError(s.t, sender.mergeAll())
+				err = m.installFrom(sender.Store, index)
 			}
-			requireNoError(s.t, m.installFrom(sender.Store, index))
+			requireNoError(s.t, err)
 			for rank, stored := range m.version.segments {
 				if rank > 0 && stored.First <= m.version.segments[rank-1].Last.Index {
 					s.coverage["overlapping install"]++

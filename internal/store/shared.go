@@ -16,12 +16,15 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
+// DefaultMaxOpenFiles is the default number of segments and rollup files that stay open.
+const DefaultMaxOpenFiles = 8192
+
 // SharedOptions configures all stores of a node. A zero field takes its default.
 type SharedOptions struct {
 	Memory       *memory.Budget   // The node's budget. Default: one of its own, with CacheBytes for caches.
 	Queue        *admission.Queue // Merges and rollups wait in it for a core. Default: they never wait.
 	CacheBytes   int64            // Used only without Memory. Default 64 MiB.
-	MaxOpenFiles int              // Default 8,192.
+	MaxOpenFiles int              // Default DefaultMaxOpenFiles.
 	Now          func() time.Time // Default time.Now.
 	Logger       *slog.Logger     // Default: none.
 	// Format limits the file formats that the stores write. Default: the newest.
@@ -126,7 +129,7 @@ func NewShared(options SharedOptions) *Shared {
 	options.RollupTileBytes = cmp.Or(options.RollupTileBytes, int(min(8<<20, options.Memory.LimitBytes(memory.Maintenance)/4)))
 	shared := &Shared{
 		options:       options,
-		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, 8192)),
+		cache:         segment.NewCache(options.Memory, cmp.Or(options.MaxOpenFiles, DefaultMaxOpenFiles)),
 		maxWindowSpan: defaultMaxWindowSpan, tailWindowSpan: defaultTailWindowSpan,
 	}
 	shared.recent.initialize(options.Now, options.Memory)

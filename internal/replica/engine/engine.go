@@ -106,6 +106,7 @@ func Start(config Config) (*Engine, error) {
 	e := &Engine{
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout,
+			MaxOpenFiles: computeMaxOpenFiles(),
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
