@@ -33,7 +33,7 @@ func registerRetentionRoutes(routes *routeTable, service *retention.Service) {
 	routes.addNative("POST /api/v1/delete", roleAdmin, []string{"match[]", "start", "end", "confirm"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
 		isConfirmed := parameters.parseConfirmation()
-		deletion := retention.Deletion{Selectors: parameters.form["match[]"], Range: parameters.parseRequest().Range}
+		deletion := parameters.parseDeletion()
 		if parameters.err != nil {
 			writeQueryError(response, parameters.err)
 			return
@@ -71,6 +71,16 @@ func runDeletion(ctx context.Context, service *retention.Service, deletion reten
 		result = deletionResult{Applied: true, Warning: "the deleted data could not be counted: " + err.Error()}
 	}
 	return result, service.Delete(deletion)
+}
+
+// parseDeletion refuses an edge outside the range of timestamps. A query takes that for no bound, but it is usually in another unit.
+func (p *readParameters) parseDeletion() retention.Deletion {
+	for _, name := range []string{"start", "end"} {
+		if edge, isGiven := p.parseTime(name); isGiven && !time.Unix(0, edge.UnixNano()).Equal(edge) {
+			p.fail("%s %.50q is outside the years 1678 to 2262; a number means Unix seconds, and an omitted edge is unbounded", name, p.get(name))
+		}
+	}
+	return retention.Deletion{Selectors: p.form["match[]"], Range: p.parseRequest().Range}
 }
 
 // parseConfirmation returns the parameter confirm. It refuses empty parameters,

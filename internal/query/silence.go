@@ -65,6 +65,12 @@ func (s *fieldSearch) findExpired(selection catalog.Selection, times row.TimeRan
 	})
 }
 
+// selectExistingFields returns the selection's fields without those that were defined after the snapshot.
+func (w *worker) selectExistingFields(selection catalog.Selection) ([]row.FieldIndex, error) {
+	later, err := w.snapshot.FindLaterSeries()
+	return slices.DeleteFunc(slices.Clone(selection.Fields), func(field row.FieldIndex) bool { return later.Contains(selection.Source, field) }), err
+}
+
 // listSeries sends the series that have a reading or a rollup within the range.
 func (w *worker) listSeries(selection catalog.Selection) error {
 	search := fieldSearch{worker: w, missing: selection}
@@ -189,11 +195,15 @@ func (s *silenceSearch) decideMissingFields() error {
 	if len(s.missing.Fields) == 0 || times.Min > times.Max {
 		return nil
 	}
+	fields, err := s.selectExistingFields(s.missing)
+	if err != nil {
+		return err
+	}
 	traces, err := s.collectTraces()
 	if err != nil {
 		return err
 	}
-	for _, field := range s.missing.Fields {
+	for _, field := range fields {
 		trace := traces[field]
 		// Numbers expire without a trace below the rollups floor, and strings below the readings floor.
 		tracelessFloor := floors.Readings

@@ -268,10 +268,11 @@ func (w *worker) listGaps(selection catalog.Selection) error {
 		return err
 	}
 	// A series whose readings are all deleted has no gaps, but one whose readings have expired does.
-	fields := selection.Fields
+	var fields []row.FieldIndex
 	var err error
-	if w.snapshot.Floors().Readings == row.AllTime.Min {
-		fields = nil
+	if w.snapshot.Floors().Readings != row.AllTime.Min {
+		fields, err = w.selectExistingFields(selection)
+	} else {
 		err = w.reader.Latest(selection, row.AllTime, func(field row.FieldIndex, _ int64, _ row.Value) error {
 			fields = append(fields, field)
 			return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -32,6 +33,7 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	}
 	s.mutex.Lock()
 	undefinedCount := s.active.addRows(rows, s.catalog.Load(), s.floors.Readings)
+	s.definitionStep = s.catalogState.lastStep // Only this goroutine, or an install instead of it, changes that.
 	if header.HasID {
 		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
 		omissionCount := s.active.batches.addOmissions(header.Key, row.ParseOmissions(command).Fingerprints)
@@ -72,6 +74,7 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	defer s.catalogState.mutex.Unlock()
 	definitions := s.catalog.Load()
 	startMark := definitions.Mark()
+	startCount := len(s.active.definedFields)
 	for unprefetched := rows; len(rows) > 0; {
 		if len(rows) == len(unprefetched) {
 			unprefetched = definitions.PrefetchSources(rows)
@@ -94,6 +97,7 @@ func (s *Store) resolveNames(rows []byte) (numbered, resolution []byte) {
 	}
 	if definitions.Mark() != startMark {
 		s.chargeCatalog()
+		s.addDefinitionStep(&definitionStep{fields: slices.Clone(s.active.definedFields[startCount:])})
 	}
 	workspace.numbered = numbered
 	workspace.resolution = resolution

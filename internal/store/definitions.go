@@ -21,6 +21,7 @@ type catalogState struct {
 	dropIndex    topology.LogIndex
 	chargedBytes int64
 	isClosed     bool
+	lastStep     *definitionStep
 }
 
 // Catalog returns the current catalog. A later deletion replaces it.

@@ -71,6 +71,7 @@ type Deletion struct {
 	proposed []byte
 	times    row.TimeRange
 	resolver catalog.Resolver
+	examined series.Set
 	dropped  series.Set
 	command  []byte
 	isFinal  bool
@@ -117,11 +118,16 @@ func (d *Deletion) Resolve(ctx context.Context) error {
 	snapshot := d.store.Snapshot()
 	defer snapshot.Release()
 	names := snapshot.Catalog()
-	examined := d.resolver.Matched
 	if err := d.resolver.Update(ctx, names); err != nil {
 		return err
 	}
-	candidates := d.dropped.Union(d.resolver.Matched.Subtract(examined))
+	later, err := snapshot.FindLaterSeries()
+	if err != nil {
+		return err
+	}
+	visible := d.resolver.Matched.Subtract(later)
+	candidates := d.dropped.Union(visible.Subtract(d.examined))
+	d.examined = visible
 	dropped, err := findEmptiedSeries(ctx, snapshot, candidates, d.times)
 	if err != nil {
 		return err

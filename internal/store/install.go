@@ -66,12 +66,14 @@ func (s *Store) Install(download *Download, applied Position) error {
 			if err := names.LoadDefinitions(download.definitions); err != nil {
 				panic(fmt.Sprintf("%s: segment [%d, %d] contradicts the catalog: %v", s.directory, stored.First, stored.Last.Index, err))
 			}
+			s.addDefinitionStep(&definitionStep{isInstall: true})
 		}
 		return func() {
 			s.catalog.Store(names)
 			s.chargeCatalog()
 			s.active = newMemtable(s.version.durable.Index+1, names.Mark())
 			s.cache = nil
+			s.definitionStep = s.catalogState.lastStep
 			s.directions = Directions(s.version.directions)
 		}
 	})

@@ -37,6 +37,8 @@ type OpenReport struct {
 // unreadable, it keeps the intact prefix of the segments and moves the others to the quarantine subdirectory.
 func Open(fileSystem vfs.FS, directory string, shared *Shared) (*Store, OpenReport, error) {
 	s := &Store{fileSystem: fileSystem, directory: directory, shared: shared, floors: segment.NoFloors}
+	s.definitionStep = &definitionStep{}
+	s.catalogState.lastStep = s.definitionStep
 	s.batchFilters = cache.New[int64, *tickFilter](shared.Memory(), 1)
 	report, err := s.recoverState()
 	if err != nil {

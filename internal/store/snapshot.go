@@ -25,6 +25,8 @@ type Snapshot struct {
 	directions   Directions
 	cache        *cacheGeneration // Nil if the snapshot has no memtables.
 	seals        []sealRecord
+	// definitionStep precedes the definitions that the snapshot has no rows of.
+	definitionStep *definitionStep
 	// ordinal grows with the rows of a store. It affects speed only.
 	ordinal uint64
 
@@ -43,6 +45,7 @@ func (s *Store) Snapshot() *Snapshot {
 		s.cache = newCacheGeneration(s.shared)
 	}
 	snapshot.cache, snapshot.seals, snapshot.memtables = s.cache, s.seals, snapshot.memtableArray[:0]
+	snapshot.definitionStep = s.definitionStep
 	for _, table := range s.frozen {
 		snapshot.addMemtable(table)
 	}
@@ -118,7 +121,7 @@ func (s *Snapshot) isRecent(times row.TimeRange) bool {
 	return len(segments) > 0 && segments[len(segments)-1].Times.Overlaps(times)
 }
 
-// Catalog returns the shard's catalog. It may define series that have no readings in the snapshot.
+// Catalog returns the shard's catalog. It may define series that have no readings in the snapshot; see FindLaterSeries.
 func (s *Snapshot) Catalog() *catalog.Catalog { return s.catalog }
 
 // Floors returns the retention floors. Reads hide everything below them.

@@ -57,6 +57,7 @@ type Store struct {
 	floors         segment.Floors   // In force at the last applied entry.
 	directions     Directions       // Likewise.
 	cache          *cacheGeneration // Nil until the next snapshot.
+	definitionStep *definitionStep  // The last one whose rows snapshots see.
 	seals          []sealRecord     // Oldest first. Never modified in place.
 	lastFileNumber uint64
 	files          map[uint64]*segment.File // By number: every file on disk, also those that only snapshots and pins use.

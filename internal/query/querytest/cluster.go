@@ -50,6 +50,8 @@ type Cluster struct {
 	index           topology.LogIndex
 	leaders         []topology.NodeID
 	refuse          func(node topology.NodeID, shard topology.ShardID) error
+
+	buildRacingCommand func() []byte
 }
 
 // NewCluster starts a cluster that ends with the test.
@@ -193,6 +195,13 @@ func (c *Cluster) SetRefusal(refuse func(node topology.NodeID, shard topology.Sh
 	c.refuse = refuse
 }
 
+// SetRacingCommand makes each shard apply a result of buildCommand just after a read has taken its snapshot.
+func (c *Cluster) SetRacingCommand(buildCommand func() []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buildRacingCommand = buildCommand
+}
+
 type engine struct {
 	*Cluster
 	node topology.NodeID
@@ -214,6 +223,10 @@ func (e engine) Read(_ context.Context, shards []topology.ShardID, linearizable 
 		}
 		if result.Err == nil {
 			result.Snapshot = e.stores[shard].Snapshot()
+			if e.buildRacingCommand != nil {
+				e.index++
+				e.stores[shard].Apply(e.index, e.buildRacingCommand())
+			}
 		}
 	}
 	return results

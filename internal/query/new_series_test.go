@@ -1,0 +1,39 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+// A snapshot shares the catalog of its store, so it also sees the names of later series.
+func TestSeriesThatAppearsDuringAQueryIsNeitherSilentNorAGap(t *testing.T) {
+	now := time.Now().UnixNano()
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	cluster.ApplyEverywhere(store.EncodeRetention(origin, math.MinInt64))
+	writeCount := 0
+	cluster.SetRacingCommand(func() []byte {
+		writeCount++
+		command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+		for _, turbine := range []string{"t0", fmt.Sprint("t", writeCount)} {
+			command = row.AppendNamedRow(command, querytest.MakeKey("turbine", turbine), now, row.NamedField{Name: fmt.Sprint("s", writeCount), Value: row.IntValue(1)})
+		}
+		return command
+	})
+	request := makeRequest(t, `{turbine!=""}`)
+	actual := map[string][]string{}
+	request.Range = row.TimeRange{Min: math.MinInt64, Max: now + minute}
+	if err := cluster.Services[0].Silent(t.Context(), request, now-hour, collectLatest(t, actual)); err != nil || len(actual) > 0 {
+		t.Errorf("Silent = %v, %v; expected no series", actual, err)
+	}
+	clear(actual)
+	request.Range.Min = now - minute
+	if err := cluster.Services[0].Gaps(t.Context(), request, 90*time.Second, collectReadings(t, actual)); err != nil || len(actual) > 0 {
+		t.Errorf("Gaps = %v, %v; expected none", actual, err)
+	}
+}
