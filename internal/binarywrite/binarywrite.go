@@ -71,7 +71,7 @@ const (
 	MaxBatchBytes = 16 << 20
 	// MaxPartBytes is the limit on Part.Rows with EarlierSpoolHeader. Spools from before 0.4.0 hold batches of this size, which only their own ID makes safe to retry.
 	MaxPartBytes = 64 << 20
-	// EarlierSpoolHeader, with the value "true", marks the requests of such a batch.
+	// EarlierSpoolHeader marks the requests of such a batch, with the value "true".
 	EarlierSpoolHeader = "Sensorlog-Earlier-Spool"
 )
 
