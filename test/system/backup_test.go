@@ -74,7 +74,7 @@ func (b *backups) verifyRestores() {
 		if b.cluster.Credentials.Token != "" { // The restored cluster then requires tokens too.
 			secret, err := os.ReadFile(filepath.Join(restored.Nodes[0].DataDirectory, "admin-token"))
 			requireNoError(b.t, err)
-			reader = apiclient.Credentials{Token: strings.TrimSpace(string(secret))}.NewClient(harness.Timeout)
+			reader = apiclient.Credentials{Token: strings.TrimSpace(string(secret))}.NewClient(10 * time.Second)
 		}
 		requireNoError(b.t, b.recorder.RecordCopy(reader, restored.Nodes[0].URL, current.interval))
 		requireNoError(b.t, b.dashboards.VerifyCopy(reader, restored.Nodes[0].URL, current.firstVersions, current.lastVersions))
