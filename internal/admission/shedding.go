@@ -59,6 +59,9 @@ var policies = func() [priorityCount]policy {
 // Refusal returns the error with which Admit refuses a request of p.
 func (p Priority) Refusal() error { return policies[p].refusal }
 
+// MaxDelay returns how long a request of p may queue.
+func (p Priority) MaxDelay() time.Duration { return policies[p].burstDelay }
+
 func (p Priority) String() string { return policies[p].name }
 
 // overload is what a priority needs to estimate its queueing delay.

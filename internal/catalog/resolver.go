@@ -42,7 +42,7 @@ func (r *Resolver) Update(ctx context.Context, c *Catalog) error {
 			return ctx.Err() == nil
 		}
 		if !r.hasRun {
-			c.selectSeries(matchers, collect)
+			c.Select([][]*labels.Matcher{matchers}, collect)
 		} else if len(changedSlots) > 0 {
 			c.newFilter(matchers, nil).visitSlots(changedSlots, collect)
 		}

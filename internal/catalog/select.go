@@ -47,20 +47,50 @@ func (s Selection) Retain(storage *[]row.FieldIndex) Selection {
 // string, and a selector without matchers matches every series.
 // Selection.Fields is valid only during the call, and must not be modified.
 func (c *Catalog) Select(selectors [][]*labels.Matcher, visit func(Selection) bool) {
+	_ = c.SelectWithBudget(selectors, func(int) error { return nil }, visit) // Only charge can fail.
+}
+
+// SelectWithBudget is Select for selectors of any size. It passes the number of tests of a matcher to charge as it proceeds, and ends with its first error.
+func (c *Catalog) SelectWithBudget(selectors [][]*labels.Matcher, charge func(testCount int) error, visit func(Selection) bool) error {
+	meter := &searchMeter{charge: charge}
 	if len(selectors) == 1 {
-		c.selectSeries(selectors[0], visit)
-		return
+		c.selectSeries(selectors[0], meter, visit)
+		return meter.err
 	}
 	var union series.Set
 	for _, matchers := range selectors {
 		var matched series.Set
-		c.selectSeries(matchers, func(selection Selection) bool {
+		c.selectSeries(matchers, meter, func(selection Selection) bool {
 			matched = matched.AddFields(selection.Source, selection.Fields)
 			return true
 		})
+		if meter.err != nil {
+			return meter.err
+		}
 		union = union.Union(matched)
 	}
 	c.VisitSet(union, visit)
+	return nil
+}
+
+// chargedTestCount is how many tests of a matcher one call of searchMeter.charge covers at least.
+const chargedTestCount = 4096
+
+// searchMeter counts the work of one search.
+type searchMeter struct {
+	charge    func(testCount int) error
+	testCount int
+	err       error
+}
+
+// addTests reports whether the search may continue.
+func (m *searchMeter) addTests(count int) bool {
+	m.testCount += count
+	if m.testCount >= chargedTestCount && m.err == nil {
+		m.err = m.charge(m.testCount)
+		m.testCount = 0
+	}
+	return m.err == nil
 }
 
 // VisitLabelNames visits the name of every label in use, row.FieldLabel included, in no particular order.
@@ -118,17 +148,17 @@ func (c *Catalog) isNameInUse(nameID uint32) bool {
 
 // selectSeries reads the postings of the most selective matcher, and tests the
 // other matchers against each of those sources.
-func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection) bool) {
+func (c *Catalog) selectSeries(matchers []*labels.Matcher, meter *searchMeter, visit func(Selection) bool) {
 	// A source that is being defined may lack index entries, and one defined later is not needed.
 	slotCount := uint32(len(c.listVisibleSources()))
-	best := c.chooseCandidates(matchers)
-	if best.count == 0 {
+	best := c.chooseCandidates(matchers, meter)
+	if best.count == 0 || meter.err != nil {
 		return
 	}
 	filter := c.newFilter(matchers, best.matcher)
 	if best.matcher == nil {
 		for slot := range slotCount {
-			if !filter.visitSlot(slot, visit) {
+			if !meter.addTests(len(matchers)) || !filter.visitSlot(slot, visit) {
 				return
 			}
 		}
@@ -140,7 +170,11 @@ func (c *Catalog) selectSeries(matchers []*labels.Matcher, visit func(Selection)
 	}
 	slots = sortUnique(slots)
 	end, _ := slices.BinarySearch(slots, slotCount)
-	filter.visitSlots(slots[:end], visit)
+	for _, slot := range slots[:end] {
+		if !meter.addTests(len(matchers)) || !filter.visitSlot(slot, visit) {
+			return
+		}
+	}
 }
 
 // acceptsEverySource recognizes the common test that a label is absent, such as _bucket="", where no source has it.
@@ -157,7 +191,7 @@ type candidates struct {
 	count    int // Upper bound on the number of sources.
 }
 
-func (c *Catalog) chooseCandidates(matchers []*labels.Matcher) candidates {
+func (c *Catalog) chooseCandidates(matchers []*labels.Matcher, meter *searchMeter) candidates {
 	best := candidates{count: c.sourceIDs.len()}
 	// Literals go first: the fewer sources they leave, the fewer patterns are worth a scan of their label's values.
 	for _, literalPass := range [...]bool{true, false} {
@@ -168,6 +202,9 @@ func (c *Catalog) chooseCandidates(matchers []*labels.Matcher) candidates {
 			literals := ListLiterals(matcher)
 			if (literals != nil) != literalPass || matcher.Name != row.FieldLabel && matcher.Matches("") {
 				continue
+			}
+			if literals == nil && !meter.addTests(best.count) { // A pattern is tested against up to that many values.
+				return best
 			}
 			current := candidates{matcher: matcher, postings: &c.sourcesByPair}
 			var ok bool

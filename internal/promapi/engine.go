@@ -94,10 +94,9 @@ func (e *Engine) Prepare(ctx context.Context, request Request) (promql.Query, er
 	if err != nil {
 		return nil, err
 	}
-	prepared.loader.labelBytes = estimateLabelBytes(prepared.Statement())
-	if prepared.loader.labelBytes > maxLabelBytes {
+	if err := prepared.loader.labelGrowth.inspectExpression(prepared.Statement()); err != nil {
 		prepared.Close()
-		return nil, fmt.Errorf("label_join or label_replace could build a value longer than the limit of %d bytes", maxLabelBytes)
+		return nil, err
 	}
 	statement := prepared.Statement().(*parser.EvalStmt)
 	prepared.expansion.inspectNode(statement.Expr, float64(statement.End.UnixMilli()-statement.Start.UnixMilli()), float64(newSchedule(statement).count))
@@ -195,6 +194,7 @@ func (q *preparedQuery) evaluate(ctx context.Context) *promql.Result {
 	for _, counter := range q.expansion.valueCounters {
 		defer counter.attach(&q.loader)()
 	}
+	defer watchRangeCalls(ctx, statement.Expr)()
 	var result *promql.Result
 	run := func() { result = q.Query.Exec(ctx) }
 	if !isHeavy {

@@ -120,7 +120,9 @@ func (c *valueCounter) chargeValues(vector promql.Vector) error {
 		}
 		c.seen[[2]uint64{group, math.Float64bits(sample.F)}] = struct{}{}
 	}
-	addedBytes := (len(c.seen) - previousCount) * (seriesBytes + c.loader.labelBytes + countPreallocatedBytes(c.stepCount))
+	addedCount := len(c.seen) - previousCount
+	labelBytes, _ := c.loader.labelGrowth.addSeries(addedCount, 0) // Only a longer value can fail.
+	addedBytes := labelBytes + addedCount*(seriesBytes+countPreallocatedBytes(c.stepCount))
 	if err := c.loader.memory.Grow(addedBytes); err != nil {
 		return fmt.Errorf("count_values creates %d series or more: %w", len(c.seen), err)
 	}

@@ -30,11 +30,10 @@ const (
 
 // loader brings the data of one query into memory. It is safe for concurrent use.
 type loader struct {
-	service  *query.Service
-	template query.Request
-	memory   *query.Reservation
-	// labelBytes is what the expression may add to the labels of each series.
-	labelBytes int
+	service     *query.Service
+	template    query.Request
+	memory      *query.Reservation
+	labelGrowth labelGrowth
 	// sampleCount estimates the samples that the engine will process.
 	sampleCount atomic.Int64
 	values      *codec.Column // Of a SourceVector.
@@ -168,7 +167,11 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	if series.Ordinal != c.ordinal {
 		c.ordinal = series.Ordinal
 		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
-		addedBytes = addedBytes + seriesBytes + c.labelBytes + 2*(len(series.Key)+len(series.Name))
+		labelBytes, err := c.labelGrowth.addSeries(1, c.measureInputLabels())
+		if err != nil {
+			return nil, err
+		}
+		addedBytes = addedBytes + seriesBytes + labelBytes + 2*(len(series.Key)+len(series.Name))
 		addedSamples += c.stepCount
 		c.prepaidBytes = countPreallocatedBytes(c.stepCount)
 		addedBytes += c.prepaidBytes
@@ -180,6 +183,16 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	points := &c.series[len(c.series)-1].Floats
 	*points = slices.Grow(*points, pointCount)
 	return points, c.memory.Grow(addedBytes)
+}
+
+// measureInputLabels returns the longest value, in the last result of buildLabels, that the expression reads to build or copy a label.
+func (c *seriesCollector) measureInputLabels() (sizeBytes int) {
+	for _, label := range c.labels {
+		if len(label.Value) > assumedLabelBytes && c.labelGrowth.inputNames[label.Name] {
+			sizeBytes = max(sizeBytes, len(label.Value))
+		}
+	}
+	return sizeBytes
 }
 
 // buildLabels adds the next series to its run. Unlike query.Series.Labels, it parses and sorts once per run.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 )
@@ -108,7 +109,10 @@ func (r *rewriter) rewriteExpression(ctx context.Context, expression parser.Expr
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentLoads)
 		for _, load := range r.loads {
-			group.Go(func() error { return load(groupContext) })
+			group.Go(func() (err error) {
+				defer query.RecoverPanic(&err)
+				return load(groupContext)
+			})
 		}
 		err = group.Wait()
 	}

@@ -228,3 +228,10 @@ func reportPanic(recovered any) error {
 	slog.Error("query panicked", "panic", recovered, "stack", string(debug.Stack()))
 	return fmt.Errorf("query panicked: %v", recovered)
 }
+
+// RecoverPanic must be deferred. It turns a panic of a query's goroutine, which would end the process, into *err.
+func RecoverPanic(err *error) {
+	if recovered := recover(); recovered != nil {
+		*err = reportPanic(recovered)
+	}
+}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -76,7 +77,10 @@ func (s *Service) RunEvaluation(ctx context.Context, work func()) error {
 		return wrapOverload(err)
 	}
 	var slot admission.Slot
-	if err := s.config.Queue.Acquire(ctx, &slot, new(admission.Account), admission.Evaluation, time.Time{}); err != nil {
+	err := s.config.Queue.Acquire(ctx, &slot, new(admission.Account), admission.Evaluation, time.Now().Add(admission.Evaluation.MaxDelay()))
+	if errors.Is(err, admission.ErrOverloaded) {
+		return wrapOverload(err)
+	} else if err != nil {
 		return err
 	}
 	defer slot.Release()

@@ -42,7 +42,7 @@ func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) 
 	task.version = readCatalogVersion(task.snapshot) // Before the search, which may see later definitions.
 	first := len(l.selections)
 	isRetained := true
-	task.snapshot.Catalog().Select(w.plan.Selectors, func(selection catalog.Selection) bool {
+	err = task.snapshot.Catalog().SelectWithBudget(w.plan.Selectors, w.charge, func(selection catalog.Selection) bool {
 		isRetained = isRetained && len(l.selections) < maxRetainedSelections && len(l.fields) < maxRetainedSelections
 		if isRetained {
 			l.selections = append(l.selections, selection.Retain(&l.fields))
@@ -50,6 +50,9 @@ func (l *selectionList) searchCatalog(w *worker, task *shardTask, maxCount int) 
 		seriesCount += len(selection.Fields)
 		return seriesCount <= maxCount
 	})
+	if err != nil {
+		return 0, err
+	}
 	if isRetained && seriesCount <= maxCount {
 		task.selections = slices.Clip(l.selections[first:])
 	} else {

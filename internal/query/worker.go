@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
@@ -157,11 +158,11 @@ func (w *worker) startHelpersIfDue() {
 
 // selectSources passes the query's series in one catalog to visit, source by source.
 func (w *worker) selectSources(index *catalog.Catalog, visit func(catalog.Selection) error) (err error) {
-	index.Select(w.plan.Selectors, func(selection catalog.Selection) bool {
+	searchErr := index.SelectWithBudget(w.plan.Selectors, w.charge, func(selection catalog.Selection) bool {
 		err = visit(selection)
 		return err == nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, searchErr); err != nil {
 		return err
 	}
 	return w.charge(seriesCost + index.SourceCount()/8)
