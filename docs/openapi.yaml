@@ -749,6 +749,7 @@ components:
         shard_key: {type: string}
         locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
         healing_suspended: {type: boolean}
+        requires_tokens: {type: boolean, description: Absent if false}
         health: {type: string, enum: [healthy, degraded, unavailable], description: "Unavailable with a critical problem, degraded with a warning"}
         problems:
           type: array

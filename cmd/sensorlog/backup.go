@@ -76,7 +76,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	result, err := directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
-		RequiresTokens:    c.Token != "" || c.TLSDir != "",
+		RequiresTokens:    status.RequiresTokens || status.FormatVersion < topology.Format4 && (c.Token != "" || c.TLSDir != ""), // An earlier release does not tell.
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))

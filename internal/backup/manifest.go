@@ -89,7 +89,7 @@ type Manifest struct {
 	ShardKey  string    `json:"shard_key"`
 	// LocalityKey is empty for a cluster that hashes the shard key. A restore rebuilds the directory from the shards.
 	LocalityKey string `json:"locality_key,omitempty"`
-	// RequiresTokens means that the backup was made with credentials, so a restored cluster must not be open.
+	// RequiresTokens means that a restored cluster must not be open.
 	RequiresTokens bool    `json:"requires_tokens,omitempty"`
 	Shards         []Shard `json:"shards"`
 

@@ -29,10 +29,12 @@ func registerHealthRoutes(routes *routeTable, n *node.Node) {
 }
 
 // registerClusterRoutes adds the routes that show and change the cluster.
-func registerClusterRoutes(routes *routeTable, agent *metadata.Agent) {
+func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *security.TokenStore) {
 	// Writers use the status to send each batch to its leader.
 	routes.addNative("GET /api/v1/cluster", roleRead|roleWrite, nil, func(response http.ResponseWriter, request *http.Request) {
-		writeJSON(response, http.StatusOK, agent.CollectStatus(request.Context()))
+		status := agent.CollectStatus(request.Context())
+		status.RequiresTokens = tokens.IsRequired()
+		writeJSON(response, http.StatusOK, status)
 	})
 	for action, state := range map[string]metadata.NodeState{
 		"drain": metadata.NodeDraining, "remove": metadata.NodeLeaving, "activate": metadata.NodeActive,

@@ -80,7 +80,7 @@ func (s *Server) Activate() {
 func (s *Server) buildRoutes() *routeTable {
 	routes := &routeTable{}
 	registerHealthRoutes(routes, s.node)
-	registerClusterRoutes(routes, s.node.Agent)
+	registerClusterRoutes(routes, s.node.Agent, s.node.Tokens)
 	registerDirectoryRoutes(routes, s.node.Router)
 	registerTokenRoutes(routes, s.node.Tokens)
 	registerRetentionRoutes(routes, s.node.Retention)

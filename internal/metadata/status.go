@@ -20,6 +20,8 @@ type Status struct {
 	Metadata    ShardStatus   `json:"metadata"`
 	// FormatVersion is the cluster's. It is zero from a release that has only version 1.
 	FormatVersion topology.FormatVersion `json:"format_version"`
+	// RequiresTokens is set by the HTTP handler. Releases before 0.5.0 omit it.
+	RequiresTokens bool `json:"requires_tokens,omitempty"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
 	IsHealingSuspended bool `json:"healing_suspended"`
 	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.

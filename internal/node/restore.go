@@ -133,7 +133,7 @@ func (n *Node) reportAdminToken() error {
 		n.config.Logger.Warn("the backed-up cluster required tokens; this file has the restored cluster's only token, so move it to a safe place", "path", path)
 		return nil
 	}
-	n.config.Logger.Info("the backed-up cluster required tokens; the first seed's data directory has an admin token", "file", adminTokenName)
+	n.config.Logger.Info("the backed-up cluster required tokens; another seed's data directory has an admin token", "file", adminTokenName)
 	return vfs.OS.Remove(path)
 }
 

@@ -24,7 +24,7 @@
 
 A final refusal would also have made a `.failed` file useless, so it now holds the refused rows under a new ID.
 
-**What remains.** Before format version 4 the old behavior of a refusal stays, and `import` fails at a 413. A line that a full directory refuses has no shard that could record it; see the known issues in README.md.
+**What remains.** Before format version 4 the old behavior of a refusal stays, and `import` fails at a 413. A line that a full directory refuses has no shard that could record it; and a rebuild of the directory gives a turbine without data a new batch key. An independent model showed both with line protocol; see the known issues in README.md.
 By reading only: if a delayed attempt commits between a refusal and its record, rows are reported as refused although they are stored. They are stored before that answer, so they overwrite nothing later.
 
 **Cost.** A refusal of all rows takes a log entry and 1 batch record per row. Each 413 takes two more small requests, for every block, where the import used to learn a size once.

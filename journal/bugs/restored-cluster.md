@@ -4,13 +4,15 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Without TLS, a restored cluster was open | A backup knew nothing of tokens | The manifest records that the command had credentials. The cluster is created with one new admin token, in a file of the first seed | `TestRestoreOfAClusterWithTokensIsNotOpen` |
+| Without TLS, a restored cluster was open | A backup knew nothing of tokens | The manifest records that the cluster required tokens. The cluster is created with one new admin token, in a file of the seed that creates it | `TestRestoreOfAClusterWithTokensIsNotOpen` |
 | A restored node did not start once its backup was pruned | `restore` always read the manifest | With `--backup`, a node that has completed that restore reads nothing | `TestRestoredNodeStartsWithoutItsBackup` |
 | A vouch for an emptied disk was accepted, and lost a write | `restore` refilled any empty disk with the old backup | Only a founding disk gets the backup | `TestRestoreLeavesAReplacedDiskEmpty` |
 | With `--insecure` and no tokens, DNS rebinding could read by GET | Only requests with `Origin` were checked | Requests with a browser's `Accept-Language` are checked too, for names that a stranger can own | `TestReboundReadIsRefusedOnANonLoopbackAddress` |
 
 Restoring the old tokens would keep collectors working, but revive every token that was revoked after the backup. Checking the `Host` of every request would lock out Prometheus and Grafana wherever they use a DNS name.
 
-**What remains.** Backups from before 0.5.0 do not say whether tokens were required, nor does one made through a proxy that adds the token. The rebinding test uses the headers of the Fetch standard, and no real browser.
+The first version went by the command's own flags. Another independent model passed the token in the URL and got an open cluster, so the status now tells.
+
+**What remains.** Backups from before 0.5.0 do not say whether tokens were required. The rebinding test uses the headers of the Fetch standard, and no real browser.
 
 **Cost.** Collectors get 401 from the restored cluster until they have new tokens. A proxy that passes on a browser's `Accept-Language` must use the advertised name.

@@ -17,7 +17,7 @@ func TestRestoreOfAClusterWithTokensIsNotOpen(t *testing.T) {
 	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
 	directory := t.TempDir()
 	oldSecret := regexp.MustCompile(`slt_\w+`).FindString(requireOutput(t, source.Nodes[0], "slt_", "token", "create", "--role", "admin"))
-	requireOutput(t, source.Nodes[0], "000001-", "backup", directory, "--token", oldSecret)
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory, "--url", strings.Replace(source.Nodes[0].URL, "//", "//user:"+oldSecret+"@", 1))
 
 	cluster := harness.New(t, harness.Options{Shards: shardCount})
 	for _, node := range cluster.Nodes {
