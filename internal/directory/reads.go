@@ -2,7 +2,9 @@ package directory
 
 import (
 	"encoding/binary"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -142,9 +144,39 @@ func findLabelValues(matchers []*labels.Matcher, name string) []string {
 			if literals := catalog.ListLiterals(matcher); literals != nil {
 				return literals
 			}
+			if literals := splitAlternatives(matcher); literals != nil {
+				return literals
+			}
 		}
 	}
 	return nil
+}
+
+// maxAlternatives bounds the names of one pattern that a read looks up. A longer list visits all shards.
+const maxAlternatives = 4096
+
+var (
+	literalPattern = regexp.MustCompile(`^(?:[^\\.+*?()|\[\]{}^$]|\\[[:punct:]])+$`)
+	escapePattern  = regexp.MustCompile(`\\(.)`)
+)
+
+// splitAlternatives returns the values of a pattern like a|b or (a|b), or nil. Matcher.SetMatches ends at 256 values.
+func splitAlternatives(matcher *labels.Matcher) []string {
+	pattern := matcher.Value
+	if matcher.Type != labels.MatchRegexp || strings.Count(pattern, "|") >= maxAlternatives {
+		return nil
+	}
+	if strings.HasPrefix(pattern, "(") && strings.HasSuffix(pattern, ")") {
+		pattern = pattern[1 : len(pattern)-1]
+	}
+	literals := strings.Split(pattern, "|")
+	for index, alternative := range literals {
+		if !literalPattern.MatchString(alternative) {
+			return nil
+		}
+		literals[index] = escapePattern.ReplaceAllString(alternative, "$1")
+	}
+	return literals
 }
 
 // Check reports whether a successful read of c.Shard confirms c. If not, it returns c with the shard's epoch.

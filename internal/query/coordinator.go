@@ -24,6 +24,10 @@ const (
 	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
 	defaultRetryTimeout = 5 * time.Second
+	// maxRenewals bounds how often a shard that has answered for a while gets a new retry timeout, since it may fail each time.
+	maxRenewals = 4
+	// fallbackCycle is the number of attempts in which a follower read without a leader asks three replicas, and the leader again.
+	fallbackCycle       = 4
 	leaderSearchTimeout = time.Second
 	minBackoff          = 5 * time.Millisecond
 	maxBackoff          = 200 * time.Millisecond
@@ -57,9 +61,11 @@ type coordinator struct {
 // attempt is one try at some shards.
 type attempt struct {
 	assignment
-	maySpread    bool // Any replica may answer; see spreadOverReplicas.
-	failureCount int
-	deadline     time.Time // Set at the first failure.
+	maySpread     bool // Any replica may answer; see spreadOverReplicas.
+	failureCount  int
+	deadline      time.Time // Set at the first failure.
+	renewalCount  int       // Of deadline.
+	fallbackCount int       // The attempts of a follower read since its first at the leader.
 }
 
 func (s *Service) newCoordinator(ctx context.Context, cancel context.CancelCauseFunc, p *plan, shardCount int) *coordinator {
@@ -77,8 +83,6 @@ func (s *Service) newCoordinator(ctx context.Context, cancel context.CancelCause
 func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.ReadPlan, decoder *pageDecoder, finish func(*coordinator) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
-	defer runqueue.AfterFunc(p.Timeout, expire).Stop()
 	shards := visited.Shards
 	if p.Consistency == ConsistencyLeader {
 		if err := s.checkLeaderlessShards(ctx, shards); err != nil {
@@ -164,7 +168,9 @@ func (c *coordinator) chooseNodes(current attempt) []topology.NodeID {
 	}
 	nodes := make([]topology.NodeID, len(current.shards))
 	for index, shard := range current.shards {
-		if replicas := config.Placement(shard); slices.Contains(replicas, config.Node) {
+		if replicas := config.Placement(shard); current.fallbackCount > 0 && len(replicas) > 0 {
+			nodes[index] = replicas[(current.fallbackCount-current.fallbackCount/fallbackCycle)%len(replicas)]
+		} else if slices.Contains(replicas, config.Node) {
 			nodes[index] = config.Node
 		} else if len(replicas) > 0 {
 			// The rotation differs by node to spread the load, and by attempt to pass a failed replica.
@@ -207,6 +213,11 @@ func (c *coordinator) retry(failed attempt, cause error) {
 		c.cancel(fmt.Errorf("%w: shard %d, one of %d that did not answer within %v: %s",
 			ErrUnavailable, failed.shards[0], len(failed.shards), c.service.retryTimeout, cause.Error()))
 		return
+	}
+	// A follower read needs no majority, so it does not wait for a leader alone.
+	if c.plan.Consistency != ConsistencyLeader && failed.failureCount > 1 && (failed.linearizable || failed.fallbackCount > 0) {
+		failed.fallbackCount++
+		failed.linearizable = failed.fallbackCount%fallbackCycle == 0
 	}
 	c.service.metrics.retries.Inc()
 	c.tasks.Go(func() {
@@ -265,6 +276,7 @@ func (s *stream) run() {
 		<-s.streams
 	}()
 	isLocal := s.node == s.service.config.Node
+	startTime := time.Now()
 	err := s.readAnswer(isLocal)
 	if err == nil {
 		err = s.deliverHeldPages()
@@ -274,11 +286,15 @@ func (s *stream) run() {
 	case errors.Is(err, ErrInvalid) || errors.Is(err, ErrLimit) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTimeout):
 		s.cancel(err)
 	case s.hasDelivered:
-		s.cancel(fmt.Errorf("%w: node %d failed in mid-stream: %s", ErrUnavailable, s.node, err.Error()))
+		s.cancel(fmt.Errorf("%w: node %d %w: %s", ErrUnavailable, s.node, errMidStream, err.Error()))
 	default:
 		s.service.avoided.avoidNode(s.node, failureAvoidance)
 		if s.hasHeader {
 			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
+		}
+		if s.hasHeader && time.Since(startTime) >= s.service.retryTimeout/5 && s.renewalCount < maxRenewals {
+			s.renewalCount++
+			s.deadline = time.Now().Add(s.service.retryTimeout)
 		}
 		// Asking the node's own damaged replica again would not help.
 		s.linearizable = s.linearizable || isLocal

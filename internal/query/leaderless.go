@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -24,8 +25,9 @@ var errNoLeader = errors.New("no leader is known")
 
 // leaderlessShards holds the shards for which a query has found no leader within its retry timeout, and none since.
 type leaderlessShards struct {
-	mutex    sync.Mutex
-	endTimes map[topology.ShardID]time.Time
+	mutex       sync.Mutex
+	endTimes    map[topology.ShardID]time.Time
+	isSearching atomic.Bool // searchLeaders is running.
 }
 
 func (l *leaderlessShards) addShards(shards []topology.ShardID) {
@@ -67,7 +69,8 @@ func (s *Service) checkLeaderlessShards(ctx context.Context, shards []topology.S
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderlessSearchTimeout)
 	defer cancel()
-	for index, leader := range s.config.Engine.FindLeaders(ctx, suspected, false) {
+	// The last known leader may be paused, so only a new answer counts.
+	for index, leader := range s.config.Engine.FindLeaders(ctx, suspected, true) {
 		if leader != 0 {
 			s.leaderless.removeShard(suspected[index])
 			continue
@@ -75,5 +78,21 @@ func (s *Service) checkLeaderlessShards(ctx context.Context, shards []topology.S
 		s.leaderless.addShards(suspected[index : index+1])
 		err = fmt.Errorf("%w: shard %d has had no leader for more than %v", ErrUnavailable, suspected[index], s.retryTimeout)
 	}
+	if err != nil && s.leaderless.isSearching.CompareAndSwap(false, true) {
+		go s.searchLeaders()
+	}
 	return err
+}
+
+// searchLeaders clears the leaderless shards whose leader answers, but not within leaderlessSearchTimeout.
+func (s *Service) searchLeaders() {
+	defer s.leaderless.isSearching.Store(false)
+	ctx, cancel := context.WithTimeout(context.Background(), leaderSearchTimeout)
+	defer cancel()
+	suspected := s.leaderless.selectShards(s.config.Router.Layout().ListShards())
+	for index, leader := range s.config.Engine.FindLeaders(ctx, suspected, true) {
+		if leader != 0 {
+			s.leaderless.removeShard(suspected[index])
+		}
+	}
 }

@@ -141,6 +141,14 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation ag
 
 // runGrouped merges the partial groups of all nodes, and then visits them.
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
+	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
+		attempted := *p // run prepares it.
+		return s.mergeGroups(ctx, &attempted, visit)
+	})
+}
+
+// mergeGroups visits nothing before every node has answered.
+func (s *Service) mergeGroups(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	merge := func(series *Series, buckets []aggregate.Bucket) error {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/runqueue"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -35,10 +37,14 @@ func (s *Service) ListCurrentShards(request Request) []topology.ShardID {
 
 // visitShards runs p on the shards that its selectors need.
 func (s *Service) visitShards(ctx context.Context, p *plan, decoder *pageDecoder, finish func(*coordinator) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, p.Timeout)) }
+	defer runqueue.AfterFunc(p.Timeout, expire).Stop()
 	for range maxPlanCount {
-		visited, err := s.config.Router.PlanRead(p.Selectors, p.Consistency == ConsistencyLeader)
+		visited, err := s.planRead(ctx, p)
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return err
 		}
 		err = s.coordinate(ctx, p, visited, decoder, finish)
 		if !errors.Is(err, errOutdatedPlan) {
@@ -46,6 +52,41 @@ func (s *Service) visitShards(ctx context.Context, p *plan, decoder *pageDecoder
 		}
 	}
 	return s.coordinate(ctx, p, directory.ReadPlan{Shards: s.config.Router.Layout().ListShards()}, decoder, finish)
+}
+
+// maxLookupDuration exceeds the time for which Router.PlanRead, which cannot be canceled, waits for the directory.
+const maxLookupDuration = 10 * time.Second
+
+// planRead abandons a lookup that outlasts the timeout of p.
+func (s *Service) planRead(ctx context.Context, p *plan) (directory.ReadPlan, error) {
+	selectors, isLinearizable := p.Selectors, p.Consistency == ConsistencyLeader
+	lookUp := func() (visited directory.ReadPlan, err error) {
+		defer func() {
+			if recovered := recover(); recovered != nil {
+				err = reportPanic(recovered)
+			}
+		}()
+		if visited, err = s.config.Router.PlanRead(selectors, isLinearizable); err != nil {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		return visited, err
+	}
+	if p.Timeout >= maxLookupDuration {
+		return lookUp()
+	}
+	var visited directory.ReadPlan
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		visited, err = lookUp()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return visited, err
+	case <-ctx.Done():
+		return directory.ReadPlan{}, context.Cause(ctx)
+	}
 }
 
 // checkConditions returns the conditions of assigned that results refute.

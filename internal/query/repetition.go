@@ -1,0 +1,32 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// maxRepetitions is the number of nodes that may fail in mid-stream during one RepeatAfterNodeFailure.
+const maxRepetitions = 2
+
+// errMidStream means that a node failed after a part of its answer was visited. It accompanies ErrUnavailable.
+var errMidStream = errors.New("failed in mid-stream")
+
+// RepeatAfterNodeFailure calls read again if a node fails in mid-stream. Each call must discard what the previous one has visited.
+// timeout is the Request.Timeout of read, and applies to all calls together.
+func RepeatAfterNodeFailure(ctx context.Context, timeout time.Duration, read func(context.Context) error) error {
+	startTime := time.Now()
+	err := read(ctx)
+	if !errors.Is(err, errMidStream) {
+		return err
+	}
+	timeout = cmp.Or(timeout, DefaultTimeout)
+	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(timeout), fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, timeout))
+	defer cancel()
+	for count := 0; count < maxRepetitions && errors.Is(err, errMidStream); count++ {
+		err = read(ctx)
+	}
+	return err
+}

@@ -1,0 +1,155 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// blockedRouter answers once its test has ended.
+type blockedRouter struct {
+	query.Router
+	done <-chan struct{}
+}
+
+func (r blockedRouter) PlanRead([][]*labels.Matcher, bool) (directory.ReadPlan, error) {
+	<-r.done
+	return directory.ReadPlan{}, nil
+}
+
+func TestTimeoutCoversTheDirectoryLookup(t *testing.T) {
+	options := threeNodes
+	options.WrapRouter = func(base query.Router) query.Router { return blockedRouter{base, t.Context().Done()} }
+	request := makeRequest(t, `power`)
+	request.Timeout = time.Millisecond
+	if err := querytest.NewCluster(t, options).Services[0].Readings(t.Context(), request, discardReadings); !errors.Is(err, query.ErrTimeout) {
+		t.Errorf("Readings returned %v, expected ErrTimeout", err)
+	}
+}
+
+func TestSecondFailureGetsItsOwnRetryTimeout(t *testing.T) {
+	const retryTimeout = 2 * time.Second
+	var callCount atomic.Int64
+	options := querytest.Options{NodeCount: 2, ShardCount: 1}
+	cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		switch callCount.Add(1) {
+		case 1:
+			return nil, errors.New("connection refused")
+		case 2: // It fails after its header, and after the first retry timeout.
+			body, err := call()
+			if err != nil {
+				return nil, err
+			}
+			failLater := readerFunction(func() error {
+				time.Sleep(retryTimeout)
+				return io.ErrUnexpectedEOF
+			})
+			return struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(body, 50_000), failLater), body}, nil
+		}
+		return call()
+	}))
+	cluster.Services[1].SetRetryTimeout(retryTimeout)
+	requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `log`))
+}
+
+func TestFollowerReadWithoutLeaderFindsTheIntactReplica(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 4, ShardCount: 1})
+	written, request := writeSmallFleet(cluster), makeRequest(t, `power`)
+	request.Consistency = query.ConsistencyFollower
+	cluster.SetLeader(0, 0)
+	for _, intact := range cluster.ListReplicas(0) {
+		cluster.SetRefusal(func(node topology.NodeID, _ topology.ShardID) error {
+			if node != intact {
+				return replica.ErrRecovering
+			}
+			return nil
+		})
+		for _, service := range cluster.Services {
+			requireCompleteReadings(t, service, written, request)
+		}
+	}
+}
+
+// staleEngine still knows the former leader of each shard, which confirms nothing.
+type staleEngine struct{ query.Engine }
+
+func (e staleEngine) FindLeaders(ctx context.Context, shards []topology.ShardID, refresh bool) []topology.NodeID {
+	leaders := e.Engine.FindLeaders(ctx, shards, refresh)
+	for index := range leaders {
+		if leaders[index] == 0 && !refresh {
+			leaders[index] = 2
+		}
+	}
+	return leaders
+}
+
+func TestRememberedLeaderDoesNotEndFailingFast(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	service := cluster.Services[0]
+	service.WrapEngine(func(base query.Engine) query.Engine { return staleEngine{base} })
+	service.SetRetryTimeout(20 * time.Millisecond)
+	cluster.SetLeader(0, 0)
+	for _, expected := range []string{"did not answer", "has had no leader"} {
+		if err := service.Readings(t.Context(), makeRequest(t, `power`), discardReadings); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Readings returned %v, expected %q", err, expected)
+		}
+	}
+}
+
+// startClusterWithOneCut ends the first answer of a peer in mid-stream. Services[1] reads everything from that peer.
+func startClusterWithOneCut(t *testing.T) (cluster *querytest.Cluster, isCut *atomic.Bool) {
+	isCut = new(atomic.Bool)
+	options := querytest.Options{NodeCount: 2, ShardCount: 1}
+	return querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		if isCut.CompareAndSwap(false, true) {
+			return truncateAnswer(400_000, call)
+		}
+		return call()
+	})), isCut
+}
+
+func TestGroupedQueryOutlastsAFailureInMidStream(t *testing.T) {
+	const turbineCount = 2000
+	cluster, _ := startClusterWithOneCut(t)
+	for index := range turbineCount {
+		cluster.Write(querytest.MakeKey("turbine", fmt.Sprintf("%0400d", index)), origin, row.NamedField{Name: "power", Value: row.IntValue(1)})
+	}
+	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCount}, Grouping: &aggregate.Grouping{Labels: []string{"turbine"}}}
+	readingCount := 0
+	err := cluster.Services[1].Aggregate(t.Context(), makeRequest(t, `power`), aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
+		readingCount += int(buckets[0].Summary.Count)
+		return nil
+	})
+	if err != nil || readingCount != turbineCount {
+		t.Errorf("Aggregate counted %d readings and returned %v, expected %d", readingCount, err, turbineCount)
+	}
+}
+
+func TestKnownIssueReadingsFailWhenANodeFailsInMidStream(t *testing.T) {
+	cluster, isCut := startClusterWithOneCut(t)
+	writeLongSeries(cluster)
+	err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
+	if !isCut.Load() {
+		t.Fatal("no answer was cut")
+	}
+	knownissue.ExpectFailure(t, err)
+}
