@@ -271,7 +271,9 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 	group := p.lookUpAnnotation("group", index)
 	isLong := slices.Contains(headers, "_field")
 	measurementIndex := slices.Index(headers, row.MeasurementLabel)
-	isRegrouped := measurementIndex < 0 || p.lookUpAnnotation("group", measurementIndex) != "true"
+	startIndex := slices.Index(headers, "_start")
+	isOutsideKey := func(index int) bool { return index < 0 || p.lookUpAnnotation("group", index) != "true" }
+	isRegrouped := isOutsideKey(measurementIndex) || isOutsideKey(startIndex) && dataType == "string"
 	hasStatedRoles := p.options.Tags != nil || slices.ContainsFunc(p.annotations["datatype"], isRoleType)
 	mayBeTag := !hasStatedRoles && header != "_value" && (dataType == "" || dataType == "string")
 	planned := column{header: header, name: cmp.Or(p.options.Rename[header], header), typeName: []byte(annotatedTypes[dataType])}
@@ -294,7 +296,7 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 	case mayBeTag && group == "" && isLong && p.resultColumn >= 0:
 		planned.role = roleTag
 		p.impliedTags = append(p.impliedTags, index)
-	case mayBeTag && (group == "" || isLong || isRegrouped):
+	case mayBeTag && (group == "" || isLong || isRegrouped), !hasStatedRoles && isSourceName(header) && dataType != "double":
 		return planned, newUnclearAnnotationError(header)
 	case len(planned.typeName) > 0:
 		planned.role = roleDeclared

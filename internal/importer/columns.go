@@ -110,7 +110,7 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
 	}
 	if s.isExport {
-		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
+		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.checkWideValues, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -364,7 +364,10 @@ func (p *planner) checkCodes(index int) error {
 func (p *planner) planNumbers() (err error) {
 	var evidence []*decimalEvidence
 	for _, index := range p.listColumns(roleNumber, roleMixed, roleLongValue) {
-		evidence = append(evidence, &p.columns[index].decimals)
+		c := &p.columns[index]
+		proofCount := c.decimals.point.count + c.decimals.comma.count
+		c.decimals.isMeasured = isQuantityName(c.header) || min(proofCount, len(c.countByHash)) >= minRareValues && !hasWord(c.header, stateWords)
+		evidence = append(evidence, &c.decimals)
 	}
 	p.numbers, err = selectNumberFormat(evidence, p.options.Decimal, p.sample.isSeparatedByCommas || p.isTyped)
 	if err == nil && (p.numbers.decimal == ',' || p.hasMissingWithComma) {

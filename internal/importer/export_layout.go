@@ -135,6 +135,28 @@ func (p *planner) assignExportRoles() error {
 	return nil
 }
 
+// isUnmarkedWide reports whether the table is taken for a wide export by its shape alone.
+func (p *planner) isUnmarkedWide() bool {
+	return p.isExport && !p.isTyped && p.fieldColumn < 0 && p.typeColumn < 0
+}
+
+// checkWideValues fails if such a table may be a foreign one that names its source after the timestamp.
+func (p *planner) checkWideValues() error {
+	if !p.isUnmarkedWide() {
+		return nil
+	}
+	hasDevice := p.hasDeviceColumn()
+	unclear := slices.DeleteFunc(p.listColumns(roleWideValue), func(index int) bool {
+		judged := p.classifyColumn(index)
+		header := p.columns[index].header
+		return p.isOnlyValueColumn(index) || judged != verdictTag && (judged != verdictUnknown || hasDevice && !isSourceName(header) && !isIdentifierName(header))
+	})
+	if len(unclear) > 0 {
+		return p.newUnclearTagsError(unclear)
+	}
+	return nil
+}
+
 // parseWideValue parses a value of a wide export.
 func (c *converter) parseWideValue(cells []row.Value, index int) (row.Value, error) {
 	text := cells[index].Text

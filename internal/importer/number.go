@@ -200,6 +200,7 @@ func (t *cellTally) merge(other cellTally) {
 type decimalEvidence struct {
 	point, comma                   cellTally // Only that separator does.
 	ambiguousPoint, ambiguousComma cellTally // Like 1.234 and 1,234.
+	isMeasured                     bool      // The column holds measured values, so its separator also speaks for other columns.
 }
 
 // addPlainNumber is a faster addCell.
@@ -242,7 +243,9 @@ func (e *decimalEvidence) addCell(line int64, text []byte) {
 // Reading 1.234 as 1234 takes more: most separators in its own column must prove it.
 func selectNumberFormat(columns []*decimalEvidence, option string, prefersPoint bool) (numberFormat, error) {
 	var total decimalEvidence
+	hasMeasuredProof := false
 	for _, e := range columns {
+		hasMeasuredProof = hasMeasuredProof || e.isMeasured && e.point.count+e.comma.count > 0
 		total.point.merge(e.point)
 		total.comma.merge(e.comma)
 		total.ambiguousPoint.merge(e.ambiguousPoint)
@@ -264,9 +267,12 @@ func selectNumberFormat(columns []*decimalEvidence, option string, prefersPoint 
 		return numberFormat{}, fmt.Errorf("in %s, %w", cmp.Or(total.ambiguousComma.example, total.ambiguousPoint.example), errAmbiguousDecimal)
 	}
 	for _, e := range columns {
-		grouped, proofCount := e.ambiguousComma, e.point.count
+		grouped, fractional, proofCount := e.ambiguousComma, e.ambiguousPoint, e.point.count
 		if isComma {
-			grouped, proofCount = e.ambiguousPoint, e.comma.count
+			grouped, fractional, proofCount = e.ambiguousPoint, e.ambiguousComma, e.comma.count
+		}
+		if fractional.count > 0 && proofCount == 0 && !hasMeasuredProof && (isComma || !prefersPoint) {
+			return numberFormat{}, fmt.Errorf("in %s, %w", fractional.example, errAmbiguousDecimal)
 		}
 		if grouped.count > proofCount || grouped.count > 0 && isComma && prefersPoint {
 			return numberFormat{}, fmt.Errorf("in %s, %w", grouped.example, errAmbiguousDecimal)

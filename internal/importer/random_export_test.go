@@ -146,7 +146,12 @@ func TestRandomSeriesSurviveEachExportFormat(t *testing.T) {
 			} else if err != nil {
 				t.Fatalf("seed %d, %+v: %v", seed, variant, err)
 			}
-			if actual, err := importReadings(t, content); err != nil && len(expected) > 0 || !slices.Equal(actual, expected) {
+			actual, err := importReadings(t, content)
+			// Without its column of types, a wide table may be a foreign one.
+			if variant.layout.IsWide && err != nil && strings.Contains(err.Error(), "give --tags") && !strings.Contains(content, ","+format.WideTypesColumn+"\n") {
+				continue
+			}
+			if err != nil && len(expected) > 0 || !slices.Equal(actual, expected) {
 				t.Errorf("seed %d, %+v: %.600q gave %v and\n%s\nexpected\n%s", seed, variant, content, err, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -128,7 +129,7 @@ func (p *planner) surveyColumns() error {
 		p.rowCount++
 		for index := range min(len(cells), len(p.columns)) {
 			current := &p.columns[index]
-			if p.isExport && current.role != roleTime && current.role != roleTag {
+			if p.isExport && !p.isUnmarkedWide() && current.role != roleTime && current.role != roleTag {
 				continue
 			}
 			if p.isTyped && p.sample.types[index].isTimestamp && cells[index].Kind == row.KindInt {
@@ -173,11 +174,13 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	}
 	c.presentCount++
 	c.trackValue(line, text)
-	if p.times.layout != "" && p.times.matchesLayout(text) {
-		c.dateCount++
-		c.dates.hasClocks = true
-		c.dates.hasDaytime = true
-		return
+	if p.times.layout != "" {
+		if parsed, err := time.Parse(p.times.layout, string(text)); err == nil {
+			c.dateCount++
+			c.dates.hasDaytime = c.dates.hasDaytime || parsed.Hour()+parsed.Minute()+parsed.Second() > 0
+			c.dates.hasClocks = c.dates.hasDaytime
+			return
+		}
 	}
 	if isPlain {
 		c.addNumber(line, text, shape, isQuoted)

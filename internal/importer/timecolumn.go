@@ -68,15 +68,23 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 		return nil, fmt.Errorf("column %q may hold the timestamps; if so, name it with --time-column", date.header)
 	}
 	if !hasDates || date.dates.hasDaytime {
+		rivals := p.listUndecided(func(c *column) bool {
+			isNamedLikeTime := isTimeName(c.header) || hasWord(c.header, timeWords) && !isTimeName(date.header)
+			return c != date && isNamedLikeTime && isCommon(c.presentCount) && !hasWord(c.header, endWords) && !hasWord(c.header, []string{"day", "hour"})
+		})
+		if len(rivals) > 0 {
+			return nil, fmt.Errorf("the time may be in %q or, in another spelling, in %s; choose one with --time-column, and see --time-layout", date.header, p.listHeaders(rivals))
+		}
 		return candidates, nil
 	}
 	clocks := p.listUndecided(func(c *column) bool {
-		return c != date && !hasWord(c.header, endWords) && (isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.dates.hasDaytime))
+		return c != date && !(hasWord(c.header, endWords) && hasWord(date.header, startWords)) &&
+			(isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.dates.hasDaytime || hasWord(c.header, timeWords)))
 	})
 	if len(clocks) == 0 {
 		return candidates, nil
 	}
-	if clock := &p.columns[clocks[0]]; len(clocks) > 1 || !isTimeName(clock.header) || !isCommon(clock.clockCount) {
+	if clock := &p.columns[clocks[0]]; len(clocks) > 1 || !isTimeName(clock.header) || hasWord(clock.header, endWords) || !isCommon(clock.clockCount) {
 		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE or --time-column DATE,TIME", date.header, p.listHeaders(clocks))
 	}
 	return append(candidates, clocks[0]), nil

@@ -245,3 +245,26 @@ func TestCancellationEndsTheReadOfAPipe(t *testing.T) {
 		t.Errorf("actual %v, expected %v", err, context.Canceled)
 	}
 }
+
+func TestWeakEvidenceStopsTheImport(t *testing.T) {
+	const (
+		table = "time,turbine,power\n1704067200,T1,1.5\n"
+		pivot = "#group,false,false,false,true,true,false,false\n#datatype,string,long,dateTime:RFC3339,string,string,string,double\n,result,table,_time,_measurement,farm,"
+	)
+	tagged := Options{TimeZone: "UTC", Tags: []string{""}}
+	checkLayoutCases(t, []layoutCase{
+		{name: "an end time", content: "Date,End time,power\n2024-01-31,10:00,1.5\n", options: tagged, expected: "--time-column DATE,TIME"},
+		{name: "an hour", content: "Date,Hour Ending,power\n2024-01-31,10,1.5\n", options: tagged, expected: "--time-column DATE,TIME"},
+		{name: "a layout of dates", content: "date,time,power\n20240131,10:00,1.5\n", options: Options{TimeZone: "UTC", Tags: []string{""}, TimeLayout: "20060102"}, expected: "error: "},
+		{name: "an unparsed timestamp", content: "timestamp,power,received_at\n2024-01-31 10:00:00 CET,1.5,2024-02-01T10:00:00Z\n", expected: "choose one with --time-column"},
+		{name: "a second farm", content: "# Farm: North\n" + table + "# Farm: South\n" + table, expected: "error: line 4"},
+		{name: "a second serial number", content: "# Serial number: 1\n" + table + "# Serial number: 2\n" + table, expected: "error: line 4"},
+		{name: "a comment without a colon", content: "# Logger K1\n" + table + "# Logger K2\n" + table, expected: "error: line 4"},
+		{name: "a list beside thousands", content: "time,power,alarm\n1704067200,\"1,037\",\"12,45\"\n", expected: "give --decimal"},
+		{name: "a status beside thousands", content: "time;power;status\n1704067200;1.037;3.1\n", expected: "give --decimal"},
+		{name: "a measured proof", content: "time;wind;power\n1704067200;7,125;1523,4\n", expected: "power=1523.4,wind=7.125"},
+		{name: "a source after the timestamp", content: "_measurement,timestamp,power,turbine\nm,2024-01-31T10:00:00Z,1.5,T1\n", expected: `give --tags "_measurement,turbine"`},
+		{name: "an unknown name there", content: "_measurement,timestamp,Anlage,power\nm,2024-01-31T10:00:00Z,A,1.5\n", expected: `give --tags "_measurement,Anlage"`},
+		{name: "a regrouped pivot", content: pivot + "Anlage,power\n,,0,2024-01-31T10:00:00Z,m,f,T1,1.5\n", expected: "list all tags in --tags"},
+	})
+}

@@ -24,9 +24,13 @@ const zoneSubject = "timezone"
 func parseStatement(cells []string) (subject, value string) {
 	switch match := statementPattern.FindStringSubmatch(strings.Join(cells, " ")); {
 	case match == nil:
+		// A comment like "# Turbine K1" needs no colon.
+		if words := strings.Fields(strings.TrimLeft(strings.Join(cells, " "), "#")); len(words) == 2 && isSourceName(words[0]) && strings.HasPrefix(cells[0], "#") {
+			return joinWords(words[0]), words[1]
+		}
 	case match[1] != "":
 		return zoneSubject, match[3]
-	case isSourceName(match[2]):
+	case isSourceName(match[2]), hasWord(match[2], []string{"serial"}):
 		return joinWords(match[2]), match[3]
 	}
 	return "", ""
@@ -157,7 +161,8 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 		zone, err := loadZone(value)
 		isSameStatement = !p.hasLocalTimes() || err == nil && p.times.zone != nil && isSameZone(zone, p.times.zone)
 	} else if !isSameStatement {
-		isSameStatement = !found || p.hasDeviceColumn() // Its tag tells the parts of the file apart.
+		// A tag of that name tells the parts of the file apart.
+		isSameStatement = !found || slices.ContainsFunc(p.listColumns(roleTag), func(index int) bool { return joinWords(p.columns[index].header) == subject })
 	}
 	if !isSameStatement {
 		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file", line, strings.Join(texts, " "))

@@ -1,0 +1,16 @@
+# The new import rules still accepted weak evidence
+
+**Found by** an independent model's attempt with new files, on real processes. Each of these ended with exit status 0.
+
+| File | Was | Cause | Now |
+|---|---|---|---|
+| `_measurement,timestamp,turbine,power` | Turbines merged | Its shape alone made it a wide export. The fix of wide exports had introduced this | Without `_types`, a value column that may name a source needs `--tags` |
+| `"1,037"` beside one alarm `"12,45"` | 1.037 | Only the reading as thousands needed proof in its own column | The other needs it there or in a measured column |
+| An unparsed `timestamp` beside `received_at` | Stored at the upload time | Only parsed columns were candidates | Stops |
+| `Date` and `End time` or `Hour Ending` | Midnight | The exception for an interval's end applied without a start | Stops |
+| `# Farm: South` above a second part | Two farms' turbines merged | Any turbine column excused a changed statement | Only a tag of that name does |
+| A pivot that is regrouped by `_measurement` and `farm` | Turbines merged | Only `_measurement` showed a regrouping | `_start` and a source's name do too |
+
+**Cost.** Some real wide exports need `--tags` to import back.
+
+**Test.** `TestWeakEvidenceStopsTheImport`.
