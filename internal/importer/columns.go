@@ -90,7 +90,7 @@ type planner struct {
 
 // planTable returns the conversion of a table, or an error that names the flag which settles it.
 func planTable(in *input, s *sample, options *Options) (*table, error) {
-	options, unclearPartitions, err := applyPartitions(in, s.names, *options)
+	options, unclearPartitions, err := applyPartitions(in, s, *options)
 	if err != nil {
 		return nil, err
 	}

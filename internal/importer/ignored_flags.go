@@ -90,7 +90,10 @@ func (f *file) isOverridingLabel(label row.Label) bool {
 	if f.table == nil {
 		return f.overriddenLabels[label.Name]
 	}
-	return slices.ContainsFunc(f.table.columns, func(c column) bool {
+	isPartition := slices.ContainsFunc(f.table.labels, func(plan labelPlan) bool {
+		return plan.name == label.Name && plan.column < 0 && string(plan.defaultValue) != label.Value
+	})
+	return isPartition || slices.ContainsFunc(f.table.columns, func(c column) bool {
 		return c.role == roleTag && c.name == label.Name && c.emptyCount == 0 && c.firstText != label.Value
 	})
 }

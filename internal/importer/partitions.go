@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/url"
 	"path/filepath"
@@ -16,7 +17,7 @@ var partitionPattern = regexp.MustCompile(`^([^=]+)=(.*)$`)
 // applyPartitions returns the options for a table whose directories, such as turbine=a, stand for
 // columns that the file omits. --tags, --ignore and --rename apply to those as to other columns.
 // unclearNames holds the directories that need such a flag.
-func applyPartitions(in *input, columnNames []string, options Options) (_ *Options, unclearNames []string, _ error) {
+func applyPartitions(in *input, s *sample, options Options) (_ *Options, unclearNames []string, _ error) {
 	if in.isPipe || in.path == "-" {
 		return &options, nil, nil
 	}
@@ -34,7 +35,7 @@ func applyPartitions(in *input, columnNames []string, options Options) (_ *Optio
 		}
 		name := unescapePartition(match[1])
 		value := unescapePartition(match[2])
-		if slices.Contains(columnNames, name) {
+		if slices.Contains(s.names, name) {
 			continue
 		}
 		isNamed := func(candidate string) bool { return simplifyName(candidate) == simplifyName(name) }
@@ -43,6 +44,10 @@ func applyPartitions(in *input, columnNames []string, options Options) (_ *Optio
 		delete(options.Rename, name)
 		switch {
 		case slices.ContainsFunc(original.Ignore, isNamed), value == "", value == "__HIVE_DEFAULT_PARTITION__":
+		case s.isExport && original.AddTags[name] != value && !isTimeName(name) && !slices.Contains(periodNames, joinWords(name)):
+			// An export states all of its labels, unless another program has partitioned it.
+			return nil, nil, fmt.Errorf("the directory %q is no label of this export; give --ignore %q, or --add-tag %[1]q to add it", name+"="+value, name)
+		case s.isExport:
 		case slices.ContainsFunc(original.Tags, isNamed), isSourceName(name):
 			options.AddTags[cmp.Or(original.Rename[name], name)] = value
 		case !isTimeName(name) && !slices.Contains(periodNames, joinWords(name)):

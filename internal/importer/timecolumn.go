@@ -78,7 +78,7 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 		return candidates, nil
 	}
 	clocks := p.listUndecided(func(c *column) bool {
-		return c != date && !(hasWord(c.header, endWords) && hasWord(date.header, startWords)) &&
+		return c != date && (!hasWord(c.header, endWords) || !hasWord(date.header, startWords)) &&
 			(isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.dates.hasDaytime || hasWord(c.header, timeWords)))
 	})
 	if len(clocks) == 0 {

@@ -268,3 +268,21 @@ func TestWeakEvidenceStopsTheImport(t *testing.T) {
 		{name: "a regrouped pivot", content: pivot + "Anlage,power\n,,0,2024-01-31T10:00:00Z,m,f,T1,1.5\n", expected: "list all tags in --tags"},
 	})
 }
+
+func TestDirectoriesChangeNoLabelSilently(t *testing.T) {
+	const export = "__name__,timestamp,value,type\npower,1700000000000000000,1.5,float\n"
+	for _, test := range []layoutCase{
+		{content: export, expected: `give --ignore "host"`},
+		{content: export, options: Options{Ignore: []string{"host"}}, expected: "1 readings"},
+		{content: export, options: Options{AddTags: map[string]string{"host": "a"}}, expected: "1 readings"},
+		{content: "time,power\n1704067200,1.5\n", options: Options{AddTags: map[string]string{"host": "b"}}, expected: "--add-tag does not apply"},
+	} {
+		path := filepath.Join(t.TempDir(), "host=a", "data.csv")
+		if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(test.content), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if actual := summarizeFiles(t, test.options, path); !strings.Contains(actual, test.expected) {
+			t.Errorf("%q with %+v: actual %s, expected %s", test.content, test.options, actual, test.expected)
+		}
+	}
+}

@@ -47,14 +47,23 @@ func (l *loader) buildRequest(matchers []*labels.Matcher) query.Request {
 
 // loadSeries returns the result of windows for each series.
 func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, windows aggregate.Windows) ([]promql.Series, error) {
-	output := seriesCollector{loader: l, stepCount: windows.Count}
+	var output seriesCollector
+	err := query.RepeatAfterNodeFailure(ctx, l.template.Timeout, func(ctx context.Context) error {
+		_ = l.memory.Grow(-output.chargedBytes) // The read reports a limit that is still exceeded.
+		output = seriesCollector{loader: l, stepCount: windows.Count}
+		return l.collectSeries(ctx, matchers, windows, &output)
+	})
+	return output.sortSeries(), err
+}
+
+func (l *loader) collectSeries(ctx context.Context, matchers []*labels.Matcher, windows aggregate.Windows, output *seriesCollector) error {
 	read := l.service.Windows
 	hasNanoseconds := windows.Function == aggregate.WindowReadings && windows.Count == 1
 	if hasNanoseconds {
 		read = l.service.ReadingsInWindow
 	}
 	var floats []float64
-	err := read(ctx, l.buildRequest(matchers), windows, func(series *query.Series, timestamps []int64, values *codec.Column) error {
+	return read(ctx, l.buildRequest(matchers), windows, func(series *query.Series, timestamps []int64, values *codec.Column) error {
 		reserved, err := output.reservePoints(series, len(timestamps))
 		if err != nil {
 			return err
@@ -77,7 +86,6 @@ func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, win
 		*reserved = points
 		return nil
 	})
-	return output.sortSeries(), err
 }
 
 // loadMatrix returns the value of a range selector, which needs no evaluation.
@@ -128,9 +136,10 @@ type aggregator struct {
 // seriesCollector gathers the chunks of one result.
 type seriesCollector struct {
 	*loader
-	stepCount int
-	series    []promql.Series
-	ordinal   int
+	stepCount    int
+	series       []promql.Series
+	ordinal      int
+	chargedBytes int
 	// prepaidBytes is what the current series was charged for points that it does not have yet.
 	prepaidBytes int
 
@@ -182,6 +191,7 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	c.sampleCount.Add(int64(addedSamples))
 	points := &c.series[len(c.series)-1].Floats
 	*points = slices.Grow(*points, pointCount)
+	c.chargedBytes += addedBytes
 	return points, c.memory.Grow(addedBytes)
 }
 

@@ -136,7 +136,7 @@ func TestGroupedQueryOutlastsAFailureInMidStream(t *testing.T) {
 	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionCount}, Grouping: &aggregate.Grouping{Labels: []string{"turbine"}}}
 	readingCount := 0
 	err := cluster.Services[1].Aggregate(t.Context(), makeRequest(t, `power`), aggregation, func(_ *query.Series, buckets []aggregate.Bucket) error {
-		readingCount += int(buckets[0].Summary.Count)
+		readingCount += int(buckets[0].Count)
 		return nil
 	})
 	if err != nil || readingCount != turbineCount {

@@ -10,7 +10,8 @@
 | `Date` and `End time` or `Hour Ending` | Midnight | The exception for an interval's end applied without a start | Stops |
 | `# Farm: South` above a second part | Two farms' turbines merged | Any turbine column excused a changed statement | Only a tag of that name does |
 | A pivot that is regrouped by `_measurement` and `farm` | Turbines merged | Only `_measurement` showed a regrouping | `_start` and a source's name do too |
+| An export below `host=backup1/` | A second copy of each series | Directories applied to exports too | Needs `--ignore` or `--add-tag` |
 
 **Cost.** Some real wide exports need `--tags` to import back.
 
-**Test.** `TestWeakEvidenceStopsTheImport`.
+**Test.** `TestWeakEvidenceStopsTheImport` and `TestDirectoriesChangeNoLabelSilently`.
