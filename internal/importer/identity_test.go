@@ -139,6 +139,15 @@ func TestMeasuredIntegersNeedNoFlag(t *testing.T) {
 	}
 }
 
+func TestSiblingsAndUnknownWordsProveNoField(t *testing.T) {
+	for name, other := range map[string]string{"V1": "V2", "ch01": "ch02", "NacellePosition": "P"} {
+		content := buildTable("time,"+name+","+other, 40, func(index int) (int, string) { return index, fmt.Sprintf("%d,%d.5", index%3, index) })
+		if actual := summarizeFiles(t, Options{}, writeFile(t, content)); !strings.Contains(actual, fmt.Sprintf("give --tags %q", name)) {
+			t.Errorf("%s: actual %s, expected advice on --tags", name, actual)
+		}
+	}
+}
+
 func TestIntegersOfAnUnknownNameNeedAFlag(t *testing.T) {
 	const rowCount, refusal = 600, `give --tags "x"`
 	for seed := range uint64(20) {

@@ -32,10 +32,11 @@ const (
 
 // input is a file that can be read several times.
 type input struct {
-	path      string // As the user gave it.
-	file      *os.File
-	sizeBytes int64
-	isPipe    bool
+	path            string // As the user gave it.
+	file            *os.File
+	sizeBytes       int64
+	isPipe          bool
+	maxContentBytes int64 // Unless 0, a stream ends after that much decompressed content.
 }
 
 // openInput opens path, or standard input for "-". A pipe is copied to a temporary file.
@@ -114,6 +115,9 @@ func (in *input) openStream() (*stream, error) {
 		err = errors.New("this is a zip or xz archive or a spreadsheet workbook; unpack it, or save it as CSV")
 	default:
 		s.Reader, s.isCompressed = buffered, false
+	}
+	if in.maxContentBytes > 0 {
+		s.Reader = io.LimitReader(s.Reader, in.maxContentBytes)
 	}
 	return s, err
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,7 +24,7 @@ import (
 )
 
 // receiptDirectory is the subdirectory of Config.StateDirectory with one empty file for each imported file.
-// Its path is LABELS/SIZE-CONTENT: a hash of the cluster and the added labels, and the size and hash of the file.
+// Its path is LABELS/SIZE-CONTENT: a hash of the cluster and the added labels, and the size and hash of the decompressed content.
 const receiptDirectory = "imported"
 
 func (j *job) locateReceipts(current *file) string {
@@ -35,38 +36,42 @@ func (j *job) locateReceipts(current *file) string {
 	return filepath.Join(j.StateDirectory, receiptDirectory, fmt.Sprintf("%x", hash.Bytes()))
 }
 
-// matchReceipts returns the size of the longest start of a file that one of the sorted names stands for, and the name for the whole file.
-func matchReceipts(in *input, names []string) (importedBytes int64, name string, err error) {
+// matchReceipts returns the size of the longest start of a file's decompressed content that one of
+// the sorted names stands for, the size of all of it, and the name for all of it.
+func matchReceipts(in *input, names []string) (importedBytes, totalBytes int64, name string, err error) {
+	content, err := in.openStream()
+	if err != nil {
+		return 0, 0, "", err
+	}
+	defer content.close()
 	hash := xxh3.New()
-	var hashedBytes int64
 	formatName := func(sizeBytes int64) string {
-		if err == nil && sizeBytes > hashedBytes {
-			_, err = io.Copy(hash, io.NewSectionReader(in.file, hashedBytes, sizeBytes-hashedBytes))
-			hashedBytes = sizeBytes
+		if err == nil && sizeBytes > totalBytes {
+			var count int64
+			count, err = io.Copy(hash, io.LimitReader(content, sizeBytes-totalBytes))
+			totalBytes += count
 		}
-		return fmt.Sprintf("%020d-%x", hashedBytes, hash.Sum128().Bytes())
+		return fmt.Sprintf("%020d-%x", totalBytes, hash.Sum128().Bytes())
 	}
 	for _, candidate := range names {
 		digits, _, _ := strings.Cut(candidate, "-")
-		if sizeBytes, parseErr := strconv.ParseInt(digits, 10, 64); parseErr == nil && sizeBytes <= in.sizeBytes && formatName(sizeBytes) == candidate {
+		if sizeBytes, parseErr := strconv.ParseInt(digits, 10, 64); parseErr == nil && formatName(sizeBytes) == candidate {
 			importedBytes = sizeBytes
 		}
 	}
-	name = formatName(in.sizeBytes)
-	return importedBytes, name, err
+	name = formatName(math.MaxInt64)
+	return importedBytes, totalBytes, name, err
 }
 
-// findLastImportedLine returns the last complete line within the first importedBytes of a file, which a logger may have extended since.
+// findLastImportedLine returns the last line that starts within the first importedBytes of a file, which a logger has extended since.
 func (j *job) findLastImportedLine(current *file, importedBytes int64) (line int64, err error) {
-	if importedBytes == current.input.sizeBytes {
-		return math.MaxInt64, nil
-	}
-	start := input{file: current.input.file, sizeBytes: importedBytes}
+	start := *current.input
+	start.maxContentBytes = importedBytes
 	for part, err := range start.readChunks(j.Options.Encoding, splitAtLine) {
 		if err != nil {
 			return 0, err
 		}
-		line += countLines(part.text)
+		line = part.firstLine + countLines(bytes.TrimRight(part.text, "\r\n"))
 	}
 	return line, nil
 }
@@ -86,15 +91,18 @@ func (j *job) checkRepetition(ctx context.Context) error {
 			}
 			namesByDirectory[directory] = names
 		}
-		importedBytes, name, err := matchReceipts(current.input, namesByDirectory[directory])
+		importedBytes, totalBytes, name, err := matchReceipts(current.input, namesByDirectory[directory])
 		if err == nil && importedBytes > 0 && !j.Restart {
 			firstRepeated = cmp.Or(firstRepeated, current)
-			lastImportedLines[current], err = j.findLastImportedLine(current, importedBytes)
+			lastImportedLines[current] = math.MaxInt64
+			if importedBytes < totalBytes {
+				lastImportedLines[current], err = j.findLastImportedLine(current, importedBytes)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", current.input.path, err)
 		}
-		if importedBytes < current.input.sizeBytes {
+		if importedBytes < totalBytes {
 			newPaths = append(newPaths, filepath.Join(directory, name))
 		}
 	}

@@ -4,8 +4,8 @@
 
 **Cause.** A repeated file cannot be told from a corrected one without a record.
 
-**Fix.** Each file leaves a receipt, named by a hash of its content, labels and cluster. A file with a receipt is compared with the stored readings, and a different value stops the import. The first version missed the likeliest case, a logger's file that has grown, so a receipt now also matches the start of a file. Reusing the batch IDs was rejected, since a file could then not be imported again after a deletion.
+**Fix.** Each file leaves a receipt, named by a hash of its content, labels and cluster. A file with a receipt is compared with the stored readings, and a different value stops the import. The first version missed the likeliest case, a logger's file that has grown, so a receipt now also matches the start of a file. An independent model's test then showed that it missed a file that had been compressed since, and a last row without a line break; both now match. Reusing the batch IDs was rejected, since a file could then not be imported again after a deletion.
 
 **Cost.** A repetition needs the role `read` and at most 4 million readings, or `--restart`. An import from a pipe needs a writable state directory. Without a receipt, as on another machine, old values cannot be told from a correction of the correction, and win as any later write does.
 
-**Test.** `TestRepeatedImportKeepsCorrections`.
+**Test.** `TestRepeatedImportKeepsCorrections` and `TestReceiptMatchesCompressedAndExtendedFiles`.
