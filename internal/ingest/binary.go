@@ -47,6 +47,9 @@ func (w *Writer) WriteBinary(request *Request) (results []byte, err error) {
 			return err
 		}
 		b.freeBuffer(body)
+		if err := b.chargeUnroutedRows(); err != nil {
+			return err
+		}
 		if err := b.submitBinaryParts(); err != nil {
 			return err
 		}

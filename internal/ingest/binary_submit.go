@@ -29,14 +29,21 @@ func (b *batch) copyUnroutedRows(request *binarywrite.Request) (row.Fingerprints
 	if request.UnroutedRows.Len()*len(request.Parts) > maxUnroutedOmissions || !b.recordsOmissions() {
 		return nil, errUnroutedOmissions
 	}
-	copiedBytes := len(request.UnroutedRows)
-	for _, part := range request.Parts {
-		copiedBytes += len(part.Rows) + len(request.UnroutedRows) // appendOmissions copies each command.
-	}
-	if err := b.chargeBytes(int64(copiedBytes)); err != nil {
-		return nil, err
-	}
 	return slices.Clip(slices.Clone(request.UnroutedRows)), nil
+}
+
+// chargeUnroutedRows accounts for the copy of each command that appendOmissions makes. The body must have been freed.
+func (b *batch) chargeUnroutedRows() error {
+	var copiedBytes int64
+	for index := range b.binaryParts {
+		if part := &b.binaryParts[index]; len(part.omissions.Fingerprints) > 0 {
+			copiedBytes += int64(len(part.Command) + len(part.omissions.Fingerprints))
+		}
+	}
+	if b.usedBytes+copiedBytes > b.computeRequestLimit() { // The batch fits once the directory has room.
+		return errUnroutedOmissions
+	}
+	return b.chargeBytes(copiedBytes)
 }
 
 // submitBinaryParts gives every part its outcome. It submits about MaxAtomicBytes at a time.

@@ -64,3 +64,17 @@ func TestLargestClientBatchFitsASmallNode(t *testing.T) {
 	}
 	requireNoMemoryHeld(t, writer)
 }
+
+func TestLargestClientBatchWithAnUnroutedRowFitsASmallNode(t *testing.T) {
+	writer := NewWriter(Config{ShardCount: 7, ShardKey: "turbine", Engine: &ingesttest.Engine{Intercept: commitWithoutApplying}, Memory: memory.NewBudget(256 << 20)})
+	request := buildBinaryRequest(writer)
+	request.Parts = request.Parts[:1]
+	part := &request.Parts[0]
+	first, _ := row.NextRow(part.Rows)
+	request.UnroutedRows = request.UnroutedRows.AppendRow(first)
+	part.Rows = bytes.Repeat(part.Rows, binarywrite.MaxBatchBytes/len(part.Rows)-1)
+	if _, err := writer.WriteBinary(newRequestWithID("id", string(binarywrite.AppendRequest(nil, request)))); err != nil {
+		t.Fatal(err)
+	}
+	requireNoMemoryHeld(t, writer)
+}

@@ -11,10 +11,11 @@ That computation had to become cheaper, or requests that fitted a warm node woul
 
 An independent model then found the same fault with the Go client's own cache: on a node of 256 MiB, a batch of 10 MiB fitted with IDs and not with names.
 Buffers above 8 MiB are no longer rounded up to a power of two, and a binary request may use up to 34 MiB of a small node's write memory, so every batch that the client accepts fits.
+A further test broke that with one row that a full directory refused: the copy for the omissions was charged while the body was still held. It is now charged afterward.
 
 **Rejected.** Defining the series in an entry of their own, so that a cold node can send IDs: it leaves series without readings after a failure. A formula in place of the second parse: it would have to repeat the parser's encoding exactly.
 
 **Costs.** A request with a batch ID and more than about 12 MB of text is sent with names, as is any request above about a fifth of the memory limit for one request.
 A request that fitted only a warm cache now gets 413 at its first attempt. Nodes with different memory limits can still disagree. Buffers above 8 MiB are not reused.
 
-**Tests.** `TestSizeLimitsDoNotDependOnTheCache`, `TestUncachedRequestNeedsAboutThreeTimesItsBody`, `TestLargestClientBatchFitsASmallNode`.
+**Tests.** `TestSizeLimitsDoNotDependOnTheCache`, `TestUncachedRequestNeedsAboutThreeTimesItsBody`, `TestLargestClientBatchFitsASmallNode`, `TestLargestClientBatchWithAnUnroutedRowFitsASmallNode`.
