@@ -113,7 +113,7 @@ var mutants = []mutant{
 	{"replay keeps the entries that an install replaced", "simulation.TestInstallSurvivesACrashAtEachOperation", false, []substitution{
 		{"replica/lifecycle.go", "if replayed.isReplaced {", "if false {"},
 	}},
-	{"replay takes replaced entries for a gap", "simulation.TestInstallSurvivesACrashAtEachOperation", false, []substitution{
+	{"replay takes replaced entries for a gap", "simulation.TestKillAfterAnInstallOverUncommittedEntriesLosesNothing", false, []substitution{
 		{"replica/open.go", "previous.Index < base.Index {", "previous != base {"},
 	}},
 	{"newest file wins", "simulation.TestLaterWriteWinsWhenAFlushOverlapsAMerge", true, []substitution{

@@ -87,6 +87,16 @@ func (s *simulation) checkProgressWithMajority() {
 	s.fail("shard %d made no progress within %v after node %d died", model.shard, majorityTimeout, voters[0].id)
 }
 
+// checkNoWorkRemains requires of each node a moment without a write, a sync or a download. A leaked slot for one never ends.
+func (s *simulation) checkNoWorkRemains() {
+	for _, n := range s.nodes {
+		isIdle := s.runUntil(healTimeout, func() bool { return n.process == nil || !n.process.host.HasWorkInFlight() })
+		if !isIdle {
+			s.fail("node %d still has work in flight %v after its shards have converged", n.id, healTimeout)
+		}
+	}
+}
+
 // commitProbe sends new writes until one is acknowledged.
 func (s *simulation) commitProbe(model *shardModel, timeout time.Duration) bool {
 	startIndex := topology.LogIndex(len(model.entries))

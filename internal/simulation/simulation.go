@@ -124,6 +124,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 			return
 		}
 		s.checkProgress()
+		s.checkNoWorkRemains()
 		s.checkProgressWithMajority()
 	})
 	if err != nil {
