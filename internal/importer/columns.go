@@ -17,6 +17,7 @@ type sample struct {
 	unitRows [][]string // The skipped rows below the header.
 	preamble []record   // The lines above the header, and the comments directly below it.
 
+	separator           byte // Of CSV.
 	isSeparatedByCommas bool
 	hasCommentedHeader  bool
 	isExport            bool // The layout is that of package format.

@@ -45,7 +45,7 @@ func findExportStart(in *input, options *Options, text []byte) (*csvStart, error
 	if err != nil {
 		return nil, nil //nolint:nilerr // The file has another format.
 	}
-	start := &csvStart{separator: ',', headerLine: 1, firstDataLine: 1 + countLines(text[:headerBytes])}
+	start := &csvStart{sample: sample{separator: ','}, headerLine: 1, firstDataLine: 1 + countLines(text[:headerBytes])}
 	start.isExport = true
 	start.isSeparatedByCommas = true
 	for _, cell := range scanner.cells {

@@ -34,7 +34,6 @@ func (r *record) isData() bool {
 // csvStart is what precedes the data of a CSV file, and a sample of the data.
 type csvStart struct {
 	sample
-	separator                 byte
 	headerLine, firstDataLine int64
 }
 
@@ -111,7 +110,7 @@ func findHeader(text []byte, options *Options) (*csvStart, error) {
 	}
 	header := records[headerIndex]
 	firstData := records[dataIndex]
-	start := &csvStart{separator: separator, headerLine: header.line, firstDataLine: header.line + 1}
+	start := &csvStart{sample: sample{separator: separator}, headerLine: header.line, firstDataLine: header.line + 1}
 	start.names = header.cells
 	start.isSeparatedByCommas = separator == ','
 	start.hasCommentedHeader = strings.HasPrefix(start.names[0], "#")

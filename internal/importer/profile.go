@@ -1,9 +1,12 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -114,6 +117,29 @@ func (k *keyProfile) isGrid(index, valueCount int) bool {
 	return measured.isSystematic() && 10*measured.pairCount >= 9*k.keptRowCount && valueCount < maxTrackedValues && 2*valueCount*len(k.groups) <= 3*rowCount
 }
 
+// checkQuotedCells fails if a line within a quoted cell has a valid time where a row has it, as two stray quotes cause.
+func (p *planner) checkQuotedCells(line int64, cells []row.Value, quotedColumns []int) error {
+	for _, index := range quotedColumns {
+		if p.isExport || index >= len(p.columns) || p.columns[index].isDeclaredString || !bytes.ContainsAny(cells[index].Text, "\r\n") {
+			continue
+		}
+		parser := p.newConverter(nil)
+		inner := slices.Repeat([]row.Value{{}}, index) // The first line continues the record.
+		for text := range bytes.FieldsFuncSeq(cells[index].Text, func(character rune) bool { return character == '\r' || character == '\n' }) {
+			for cell := range bytes.SplitSeq(text, []byte{p.sample.separator}) {
+				inner = append(inner, row.StringValue(cell))
+			}
+			if len(inner) > max(1, p.timeColumn, p.clockColumn) && inner[p.timeColumn].Kind == row.KindString {
+				if _, err := parser.parseTime(inner); err == nil {
+					return fmt.Errorf("the quote in column %q of line %d encloses other rows; remove it, or give --strings %[1]q if they are its text", p.columns[index].header, line)
+				}
+			}
+			inner = inner[:0]
+		}
+	}
+	return nil
+}
+
 // profileRows reads the whole file with the planned time format. It fails if a later part of the file has another layout.
 func (p *planner) profileRows() (*keyProfile, error) {
 	profile := newKeyProfile()
@@ -123,7 +149,10 @@ func (p *planner) profileRows() (*keyProfile, error) {
 	var seriesName []byte
 	var times timeCheck
 	var fatal error
-	err := p.sample.visitRecords(func(line int64, cells []row.Value, _ []int) bool {
+	err := p.sample.visitRecords(func(line int64, cells []row.Value, quotedColumns []int) bool {
+		if fatal = p.checkQuotedCells(line, cells, quotedColumns); fatal != nil {
+			return false
+		}
 		var timestamp instant
 		err := parser.checkCellCount(cells)
 		if err == nil {

@@ -208,6 +208,10 @@ func (c *columnSurvey) trackValue(line int64, text []byte) {
 	}
 	if len(c.countByHash) < maxTrackedValues {
 		c.countByHash[xxh3.Hash(text)]++
+	} else if c.fractionCount == 0 { // That many fractions are measured, however often they recur.
+		if hash := xxh3.Hash(text); c.countByHash[hash] > 0 {
+			c.countByHash[hash]++
+		}
 	}
 }
 

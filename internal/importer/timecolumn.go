@@ -25,7 +25,8 @@ func (p *planner) selectTimeColumn() error {
 		p.columns[index].role = roleTime
 	}
 	if halves := p.listUndecided(func(c *column) bool {
-		return len(c.countByHash) <= 2 && (strings.EqualFold(c.firstText, "am") || strings.EqualFold(c.firstText, "pm"))
+		letters := joinWords(c.firstText)
+		return len(c.countByHash) <= 2 && (letters == "am" || letters == "pm" || joinWords(c.header) == "ampm")
 	}); len(halves) > 0 {
 		return fmt.Errorf("column %s seems to hold the AM or PM of each time; append it to the times, or skip it with --ignore", p.listHeaders(halves))
 	}

@@ -265,6 +265,10 @@ func TestWeakEvidenceStopsTheImport(t *testing.T) {
 		{name: "a measured proof", content: "time;wind;power\n1704067200;7,125;1523,4\n", expected: "power=1523.4,wind=7.125"},
 		{name: "a source after the timestamp", content: "_measurement,timestamp,power,turbine\nm,2024-01-31T10:00:00Z,1.5,T1\n", expected: `give --tags "_measurement,turbine"`},
 		{name: "an unknown name there", content: "_measurement,timestamp,Anlage,power\nm,2024-01-31T10:00:00Z,A,1.5\n", expected: `give --tags "_measurement,Anlage"`},
+		{name: "stray quotes", content: "time,power,message\n1704067200,1.5,\"Valve\n1704067800,2.5,pipe 5\"\n", expected: "encloses other rows"},
+		{name: "stray quotes before the time", content: "message,time,power\n\"Valve,1704067200,1.5\npipe 5\",1704067800,2.5\n", expected: "encloses other rows"},
+		{name: "dotted halves of the day", content: "time,half,power\n2024-01-31 1:00,a.m.,1.5\n2024-01-31 1:00,p.m.,2.5\n", options: Options{TimeZone: "UTC"}, expected: "the AM or PM"},
+		{name: "many recurring IDs", content: buildTable("time,turbine,id,power", 10_000, func(index int) (int, string) { return index, fmt.Sprintf("T1,%d,1.5", index%5000) }), expected: `give --tags "turbine,id"`},
 		{name: "a regrouped pivot", content: pivot + "Anlage,power\n,,0,2024-01-31T10:00:00Z,m,f,T1,1.5\n", expected: "list all tags in --tags"},
 	})
 }

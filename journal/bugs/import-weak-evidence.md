@@ -11,6 +11,9 @@
 | `# Farm: South` above a second part | Two farms' turbines merged | Any turbine column excused a changed statement | Only a tag of that name does |
 | A pivot that is regrouped by `_measurement` and `farm` | Turbines merged | Only `_measurement` showed a regrouping | `_start` and a source's name do too |
 | An export below `host=backup1/` | A second copy of each series | Directories applied to exports too | Needs `--ignore` or `--add-tag` |
+| Two stray quotes | The rows between them became one string | It is valid CSV | Stops if an enclosed line has a valid time |
+| 5,000 recurring sensors in `id` | Taken for row numbers | Counting ended at 4,096 distinct cells | Those cells are counted to the end |
+| A column of `a.m.` and `p.m.` | A tag | Only `AM` and `PM` were known | Stops |
 
 **Cost.** Some real wide exports need `--tags` to import back.
 
