@@ -156,7 +156,7 @@ func describeForcedRecovery(shard metadata.ForcedRecovery) string {
 	}
 	text += "; gives up " + cmp.Or(formatList(shard.LostNodes), "what that log lacks")
 	if shard.DiscardedLastIndex != 0 {
-		text += fmt.Sprintf("\n  also gives up a newer log through index %d, whose replica is damaged", shard.DiscardedLastIndex)
+		text += fmt.Sprintf("\n  also gives up a newer log through index %d, whose replica is damaged or whose disk is full or failed", shard.DiscardedLastIndex)
 	}
 	if len(shard.RebuiltNodes) > 0 {
 		text += "\n  deletes the other replicas, on " + formatList(shard.RebuiltNodes)

@@ -119,6 +119,7 @@ type Agent struct {
 	updateProcedure  *procedure[updateRequest, updateReply]
 	refreshProcedure *procedure[uint64, []byte]
 	reserveProcedure *procedure[uint32, struct{}]
+	previewProcedure *procedure[*recoveryPreview, *recoveryPreview]
 	replicaProcedure *procedure[replicaRequest, replicaReply]
 }
 
@@ -163,6 +164,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.updateProcedure = newProcedure(a, member, "/cluster/v1/update", a.handleUpdate)
 	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
 	a.reserveProcedure = newProcedure(a, member, "/cluster/v1/reserve", a.handleReserve)
+	a.previewProcedure = newProcedure(a, member, "/cluster/v1/preview", a.handlePreview)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
 	for _, register := range a.registrations {
 		register()

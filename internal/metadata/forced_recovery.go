@@ -28,48 +28,73 @@ const (
 	repairTimeout = 5 * time.Second
 )
 
-// recoveryPreview holds the lost nodes that a node has last shown to an operator. One without shards limits nothing.
+// recoveryPreview holds what an operator was last shown. One without shards limits nothing.
 type recoveryPreview struct {
-	HasShards bool     `json:"has_shards,omitempty"`
-	LostNodes []string `json:"lost_nodes,omitempty"`
-	// Age is set in a nodeReport, and time elsewhere.
+	// GivenUpNodes holds, by shard, the nodes whose data the recovery would lose.
+	GivenUpNodes map[string][]string `json:"given_up_nodes,omitempty"`
+	// Age is set in a reply, and time elsewhere.
 	Age  time.Duration `json:"age"`
 	time time.Time
 }
 
-func (a *Agent) recordPreview(recoveries []ForcedRecovery) {
-	a.preview.Store(&recoveryPreview{HasShards: len(recoveries) > 0, LostNodes: listLostNodes(recoveries), time: time.Now()})
+func newRecoveryPreview(recoveries []ForcedRecovery) *recoveryPreview {
+	preview := &recoveryPreview{GivenUpNodes: map[string][]string{}}
+	for _, recovery := range recoveries {
+		preview.GivenUpNodes[recovery.Shard] = recovery.listGivenUpNodes()
+	}
+	return preview
 }
 
-// describePreview returns this node's preview, or nil once that has expired.
-func (a *Agent) describePreview() *recoveryPreview {
-	preview := a.preview.Load()
-	if preview == nil || time.Since(preview.time) > previewLifetime {
+func (r *ForcedRecovery) listGivenUpNodes() []string {
+	if r.discardedNode != "" {
+		return append(slices.Clip(r.LostNodes), r.discardedNode)
+	}
+	return r.LostNodes
+}
+
+// exchangePreviews gives next, unless it is nil, to every node that has reported, because the
+// confirmation may reach any of them. It returns the latest preview that they have, or nil.
+func (a *Agent) exchangePreviews(ctx context.Context, observed *observation, next *recoveryPreview) *recoveryPreview {
+	previews := make([]*recoveryPreview, len(observed.reports))
+	forEachConcurrently(slices.Collect(maps.Keys(observed.reports)), func(index int, node topology.NodeID) {
+		previews[index], _ = a.previewProcedure.call(ctx, node, callTimeout, next) // The other nodes have it too.
+	})
+	previews = slices.DeleteFunc(previews, func(preview *recoveryPreview) bool { return preview == nil })
+	if len(previews) == 0 {
 		return nil
 	}
-	return &recoveryPreview{HasShards: preview.HasShards, LostNodes: preview.LostNodes, Age: time.Since(preview.time)}
+	return slices.MinFunc(previews, func(left, right *recoveryPreview) int { return cmp.Compare(left.Age, right.Age) })
 }
 
-// listUnlistedNodes returns the lost nodes of recoveries that the latest preview of any node has not shown.
-func (s *observation) listUnlistedNodes(recoveries []ForcedRecovery) []string {
-	var latest *recoveryPreview
-	for _, report := range s.reports {
-		if report.Preview != nil && (latest == nil || report.Preview.Age < latest.Age) {
-			latest = report.Preview
+// handlePreview stores next, or else returns the stored preview unless that has expired.
+func (a *Agent) handlePreview(_ context.Context, next *recoveryPreview) (reply *recoveryPreview, err error) {
+	if next != nil {
+		a.preview.Store(&recoveryPreview{GivenUpNodes: next.GivenUpNodes, time: time.Now()})
+	} else if stored := a.preview.Load(); stored != nil && time.Since(stored.time) <= previewLifetime {
+		reply = &recoveryPreview{GivenUpNodes: stored.GivenUpNodes, Age: time.Since(stored.time)}
+	}
+	return reply, nil
+}
+
+// listUnlistedNodes returns the nodes that recoveries give up and p did not. A shard that p lacks may have
+// had a leader for a moment longer, so it may give up the nodes of any other. It accepts a nil receiver.
+func (p *recoveryPreview) listUnlistedNodes(recoveries []ForcedRecovery) (unlisted []string) {
+	if p == nil || len(p.GivenUpNodes) == 0 {
+		return nil
+	}
+	allListed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(p.GivenUpNodes))...))))
+	for _, recovery := range recoveries {
+		listed, isListed := p.GivenUpNodes[recovery.Shard]
+		if !isListed {
+			listed = allListed
+		}
+		for _, name := range recovery.listGivenUpNodes() {
+			if !slices.Contains(listed, name) && !slices.Contains(unlisted, name) {
+				unlisted = append(unlisted, name)
+			}
 		}
 	}
-	if latest == nil || !latest.HasShards {
-		return nil
-	}
-	return slices.DeleteFunc(listLostNodes(recoveries), func(name string) bool { return slices.Contains(latest.LostNodes, name) })
-}
-
-func listLostNodes(recoveries []ForcedRecovery) []string {
-	var names []string
-	for _, recovery := range recoveries {
-		names = append(names, recovery.LostNodes...)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+	return unlisted
 }
 
 // ForceRecovery restarts each group that has lost its majority from its best
@@ -78,10 +103,10 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 	observed, verifying := a.observeForRecovery(ctx)
 	result := ForcedRecoveryResult{Shards: planForcedRecovery(observed), Applied: isConfirmed}
 	if !isConfirmed {
-		a.recordPreview(result.Shards)
+		a.exchangePreviews(ctx, observed, newRecoveryPreview(result.Shards))
 		return result, nil
 	}
-	if unlisted := observed.listUnlistedNodes(result.Shards); len(unlisted) > 0 {
+	if unlisted := a.exchangePreviews(ctx, observed, nil).listUnlistedNodes(result.Shards); len(unlisted) > 0 {
 		return ForcedRecoveryResult{}, refusef("nothing was changed: the recovery would also give up %v, which the last run without confirmation did not list; "+
 			"restore those nodes, or run it again without confirmation", unlisted)
 	}
@@ -93,7 +118,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 	}
 	err := a.applyForcedRecoveries(ctx, result.Shards, observed)
 	if err == nil {
-		a.recordPreview(nil)
+		a.exchangePreviews(ctx, observed, newRecoveryPreview(nil))
 	}
 	return result, err
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -24,6 +23,8 @@ func observeFounders(replicas ...replicaReport) *observation {
 func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 	damaged := replicaReport{LastTerm: 1, LastIndex: 9, IsDamaged: true}
 	emptied := replicaReport{IsRecovering: true, HasLostData: true, IsMajorityLost: true}
+	failedDisk := observeFounders(replicaReport{LastTerm: 2, LastIndex: 10}, replicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true})
+	failedDisk.reports[1].DiskFailure = "input/output error"
 	for name, test := range map[string]struct {
 		observed *observation
 		expected string
@@ -40,6 +41,7 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 			observeFounders(damaged, replicaReport{LastTerm: 1, LastIndex: 2, IsRecovering: true, HasLostData: true}),
 			"keeps n1, damaged true, loses [n2 n3], rebuilds [], discards 0",
 		},
+		"failed disk": {failedDisk, "keeps n2, damaged false, loses [n3], rebuilds [n1], discards 10"},
 		"all emptied": {observeFounders(emptied, emptied, emptied), "keeps n1, damaged false, loses [n2 n3], rebuilds [], discards 0"},
 		"no replica on a reachable node": {
 			newObservation(newTestMap(3, 1, 1, 1), map[topology.NodeID]*nodeReport{2: {}}),
@@ -56,23 +58,27 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 }
 
 func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
-	recoveries := []ForcedRecovery{{LostNodes: []string{"n2", "n3"}}, {LostNodes: []string{"n3", "n4"}}}
-	observed := observeFounders(replicaReport{}, replicaReport{})
-	requireUnlisted := func(situation string, expected ...string) {
+	listed := []ForcedRecovery{{Shard: "0", LostNodes: []string{"n1"}}, {Shard: "1", LostNodes: []string{"n2"}}}
+	machines := newTestMachines(t, 3)
+	startAll(machines)
+	requireOneCluster(t, machines)
+	observed := observeFounders(replicaReport{}, replicaReport{}, replicaReport{})
+	requireUnlisted := func(recovery ForcedRecovery, expected ...string) {
 		t.Helper()
-		if actual := observed.listUnlistedNodes(recoveries); !slices.Equal(actual, expected) {
-			t.Errorf("%s: unlisted nodes = %v, expected %v", situation, actual, expected)
+		preview := machines[1].agent.exchangePreviews(t.Context(), observed, nil)
+		if actual := preview.listUnlistedNodes([]ForcedRecovery{recovery}); !slices.Equal(actual, expected) {
+			t.Errorf("%+v: unlisted nodes = %v, expected %v", recovery, actual, expected)
 		}
 	}
-	requireUnlisted("without a preview")
-	var agent Agent
-	agent.recordPreview(recoveries[:1])
-	observed.reports[1].Preview = agent.describePreview()
-	observed.reports[2].Preview = &recoveryPreview{HasShards: true, LostNodes: []string{"n4"}, Age: time.Hour}
-	requireUnlisted("after two previews", "n4")
-	observed.reports[1].Preview.Age = time.Minute
-	observed.reports[2].Preview = &recoveryPreview{Age: time.Second}
-	requireUnlisted("after a completed recovery")
+	requireUnlisted(listed[0])
+	machines[0].agent.exchangePreviews(t.Context(), observed, newRecoveryPreview(listed))
+	machines[0].stop() // The node that has served the listing.
+	requireUnlisted(listed[0])
+	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n1", "n2"}}, "n2")
+	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n1"}, discardedNode: "n3"}, "n3")
+	requireUnlisted(ForcedRecovery{Shard: "2", LostNodes: []string{"n2", "n3"}}, "n3")
+	machines[2].agent.exchangePreviews(t.Context(), observed, newRecoveryPreview(nil))
+	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n3"}})
 }
 
 func TestNewEpochExceedsEveryKnownOne(t *testing.T) {

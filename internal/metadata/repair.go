@@ -23,13 +23,15 @@ type ForcedRecovery struct {
 	LostNodes []string `json:"lost_nodes"`
 	// RebuiltNodes hold the other replicas, also former ones. They are deleted, and new ones are copied from Node.
 	RebuiltNodes []string `json:"rebuilt_nodes,omitempty"`
-	// DiscardedLastIndex is set if a damaged one of those has a newer log than Node.
+	// DiscardedLastIndex is set if one of those has a newer log than Node, but is damaged or cannot write.
 	DiscardedLastIndex topology.LogIndex `json:"discarded_last_index,omitempty"`
 
 	group    *Group
 	survivor topology.ReplicaID
 	// isAbsent means that the survivor's node no longer has that replica.
 	isAbsent bool
+	// discardedNode has the log that ends at DiscardedLastIndex.
+	discardedNode string
 }
 
 // ForcedRecoveryResult is the body of POST /api/v1/force-recovery.
@@ -51,7 +53,9 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		recovery := ForcedRecovery{Shard: FormatShard(group.Shard), group: group}
 		newest := observed.findNewestReplica(group, func(*replicaReport) bool { return true })
 		kept := observed.chooseSurvivor(group, newest)
-		missingIndex := slices.IndexFunc(group.members(), func(id topology.ReplicaID) bool { return observed.isMissing(group.Shard, id) })
+		missingIndex := slices.IndexFunc(group.members(), func(id topology.ReplicaID) bool {
+			return observed.isMissing(group.Shard, id) && !observed.hasDiskFailure(id.Node())
+		})
 		switch {
 		case kept != nil:
 			recovery.survivor = kept.ID
@@ -84,6 +88,7 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		}
 		if kept != newest && kept.logEnd().IsOlderThan(newest.logEnd()) {
 			recovery.DiscardedLastIndex = newest.LastIndex
+			recovery.discardedNode = m.nodeName(newest.ID.Node())
 		}
 		recoveries = append(recoveries, recovery)
 	}
@@ -101,15 +106,16 @@ func (s *observation) findNewestReplica(group *Group, isEligible func(*replicaRe
 	return newest
 }
 
-// chooseSurvivor returns newest, unless that is damaged and an intact voter has a log that is as new or not known to have lost data.
+// chooseSurvivor returns newest, unless that is damaged or cannot write, and a working voter has a log that is as new or not known to have lost data.
 // A sole replica that is damaged can be neither repaired nor copied.
 func (s *observation) chooseSurvivor(group *Group, newest *replicaReport) *replicaReport {
-	if newest == nil || !newest.IsDamaged {
+	isWorking := func(report *replicaReport) bool { return !report.IsDamaged && !s.hasDiskFailure(report.ID.Node()) }
+	if newest == nil || isWorking(newest) {
 		return newest
 	}
 	return cmp.Or(s.findNewestReplica(group, func(report *replicaReport) bool {
 		isComplete := report.LastIndex > 0 && !report.HasLostData && report.ID != group.Move.Add
-		return !report.IsDamaged && (isComplete || report.logEnd() == newest.logEnd())
+		return isWorking(report) && (isComplete || report.logEnd() == newest.logEnd())
 	}), newest)
 }
 

@@ -22,8 +22,7 @@ type nodeReport struct {
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
 	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
-	RouteEpochs replica.Epochs   `json:"route_epochs,omitzero"`
-	Preview     *recoveryPreview `json:"preview,omitempty"`
+	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
 	// CoreCount is zero from a version that does not report it.
 	CoreCount int `json:"core_count,omitempty"`
 	// SupportedFormat is the node's topology.NewestFormat; see parseSupportedFormat.
@@ -93,7 +92,6 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	report.SupportedFormat = topology.NewestFormat
 	report.RouteEpochs = engine.FindRouteEpochs()
 	report.RouteEpochs.Raise(topology.MetadataShard, a.reservedEpoch.Load())
-	report.Preview = a.describePreview()
 	report.IsStale = a.CheckStale() != nil
 	report.StaleNodes = a.listStaleNodes()
 	report.describeDisk(engine.DiskStatus(), err, a.saver.isStalled())

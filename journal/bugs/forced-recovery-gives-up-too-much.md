@@ -21,3 +21,6 @@ The survivor checks that it is still the listed replica. `--confirm` has no vari
 **Cost.** A listing can take 9 s longer, and may repair a file. With two copies left, the recovery waits until the kept one has been read once.
 
 **Tests.** `TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther`, `TestDamagedSurvivorIsRepairedFromARecoveringPeer`, `TestConfirmationGivesUpOnlyTheNodesOfThePreview`, `TestConfirmationNeverComesFromTheEnvironment`.
+
+**A second model's attempt to break the fix** found two more cases. The listing lived only on the node that served it, which could be the one that then went missing; every reachable node now stores it, by shard.
+And a survivor on a failed disk could never sync its new epoch; it is now passed over like a damaged one.
