@@ -100,6 +100,9 @@ func (s *fileSaver) runRound(round *saveRound, contents map[string][]byte) {
 	// mapFileName sorts before identityFileName, and is preferred at the start, so it is never the older copy.
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
 		err := vfs.WriteFileAtomically(s.fileSystem, filepath.Join(s.directory, name), contents[name])
+		if err != nil && (name == mapFileName || name == identityFileName) {
+			err = errors.Join(err, raiseStoredFormat(s.fileSystem, filepath.Join(s.directory, name), contents[name]))
+		}
 		if err != nil {
 			s.logger.Warn("cannot save a file of the data directory", "file", name, "error", err)
 			round.err = errors.Join(round.err, err)

@@ -53,6 +53,30 @@ func (i identity) write(fileSystem vfs.FS, directory, fileName string) error {
 	return vfs.WriteFileAtomically(fileSystem, filepath.Join(directory, fileName), i.encode())
 }
 
+// raiseStoredFormat gives the identity at path the format version of the encoded identity unsaved, if that is greater.
+// It overwrites only the first bytes, which works on a full disk, so that an earlier release still refuses the directory.
+func raiseStoredFormat(fileSystem vfs.FS, path string, unsaved []byte) error {
+	const formatOffset = 8
+	encoded, err := vfs.ReadFile(fileSystem, path)
+	if err != nil {
+		return err
+	}
+	if _, err := decodeIdentity(encoded); err != nil || len(unsaved) <= formatOffset || encoded[formatOffset] >= unsaved[formatOffset] {
+		return err
+	}
+	encoded[formatOffset] = unsaved[formatOffset]
+	binary.LittleEndian.PutUint32(encoded, crc32.ChecksumIEEE(encoded[4:]))
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(encoded[:formatOffset+1], 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
 // loadIdentity returns the directory's newest intact identity, and rewrites a
 // damaged or missing copy. Its error is fs.ErrNotExist if neither file exists.
 func loadIdentity(fileSystem vfs.FS, directory string) (identity, error) {

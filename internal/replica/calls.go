@@ -68,7 +68,9 @@ func (h *Host) PrepareCall(request []byte) (Reply, error) {
 	case kind == callDescribe && len(arguments) == 2:
 		return h.sender.prepareDescribe(g, topology.LogIndex(arguments[0]), topology.LogIndex(arguments[1]))
 	case kind == callDescribeRollups && len(arguments) == 1:
-		return h.sender.prepareDescribeRollups(g, int64(arguments[0]))
+		return h.sender.prepareDescribeRollups(g, int64(arguments[0]), 0)
+	case kind == callDescribeRollups && len(arguments) == 2:
+		return h.sender.prepareDescribeRollups(g, int64(arguments[0]), topology.LogIndex(arguments[1]))
 	case kind == callRead && len(arguments) == 5:
 		return h.sender.prepareRead(g, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4])
 	case kind == callDigest && len(arguments) == 1:
@@ -102,8 +104,8 @@ func (s *segmentSender) prepareDescribe(g *group, index, callerApplied topology.
 	return s.leaseFile(g, pinned), nil
 }
 
-func (s *segmentSender) prepareDescribeRollups(g *group, timestamp int64) (Reply, error) {
-	if g.core.IsPolling() {
+func (s *segmentSender) prepareDescribeRollups(g *group, timestamp int64, callerApplied topology.LogIndex) (Reply, error) {
+	if g.core.IsPolling() && callerApplied == 0 {
 		return nil, ErrRecovering
 	}
 	pinned := g.store.PinRollups(timestamp)
@@ -111,7 +113,7 @@ func (s *segmentSender) prepareDescribeRollups(g *group, timestamp int64) (Reply
 		return nil, fmt.Errorf("no intact final rollups of shard %d cover timestamp %d", g.shard, timestamp)
 	}
 	// A forced recovery may discard the entries that such a file reflects.
-	if pinned.Descriptor().Last.Index > g.core.Applied() {
+	if pinned.Descriptor().Last.Index > g.core.Applied() || g.core.IsPolling() && pinned.Descriptor().Last.Index > callerApplied {
 		pinned.Release()
 		return nil, ErrRecovering
 	}

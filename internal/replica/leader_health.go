@@ -53,7 +53,7 @@ func (h *leaderHealth) refusesWrites() bool {
 }
 
 func (h *leaderHealth) isUnhealthyLeader() bool {
-	return h.refusesWrites() || h.slowScore >= slowScoreLimit
+	return h.refusesWrites() || h.maintenance.hasFlushFailed || h.slowScore >= slowScoreLimit
 }
 
 func (h *leaderHealth) tick() {

@@ -168,18 +168,22 @@ func (r *segmentReceiver) startRepair(g *group) {
 	d := &download{group: g, from: peers[t.repairCount%len(peers)].Node(), isRepair: true}
 	// With both kinds of damage, each gets a round of all peers in turn.
 	if lacksRollups && (len(damaged) == 0 || t.repairCount/len(peers)%2 == 0) {
-		r.startDownload(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
+		r.startDownload(d, g.encodeDescribeCall(callDescribeRollups, uint64(timestamp)))
 		return
 	}
 	if t.repairIndex < damaged[0].First || t.repairIndex > damaged[0].Last {
 		t.repairIndex = damaged[0].First
 	}
 	d.index = t.repairIndex
-	arguments := []uint64{uint64(d.index)}
-	if t.repairsFromPollingPeers {
-		arguments = append(arguments, uint64(g.core.Applied()))
+	r.startDownload(d, g.encodeDescribeCall(callDescribe, uint64(d.index)))
+}
+
+// encodeDescribeCall adds the applied index if polling peers may serve the file.
+func (g *group) encodeDescribeCall(kind byte, argument uint64) []byte {
+	if g.transfer.repairsFromPollingPeers {
+		return encodeCall(kind, g.shard, argument, uint64(g.core.Applied()))
 	}
-	r.startDownload(d, encodeCall(callDescribe, g.shard, arguments...))
+	return encodeCall(kind, g.shard, argument)
 }
 
 func (r *segmentReceiver) startDownload(d *download, describeCall []byte) {
@@ -277,7 +281,7 @@ func (r *segmentReceiver) install(d *download) {
 	if timestamp, isNeeded := d.file.FindNeededRollups(); isNeeded {
 		d.waiting = d.receivedFile
 		d.receivedFile = receivedFile{}
-		r.fetchFile(d, encodeCall(callDescribeRollups, g.shard, uint64(timestamp)))
+		r.fetchFile(d, g.encodeDescribeCall(callDescribeRollups, uint64(timestamp)))
 		return
 	}
 	g.transfer.isInstalling = true

@@ -6,39 +6,48 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
-// c is gone, and b has rebooted, so only its recovering replica has an intact copy of the segment that a has damaged.
+// c is gone, and b has rebooted, so only its recovering replica has an intact copy of the files that a has damaged.
 func TestDamagedSurvivorIsRepairedFromARecoveringPeer(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.writeLines(40)
-		s.awaitConvergence(s.model)
-		s.flush(s.a)
-		s.flush(s.b)
-		s.setIsolated(s.c, true)
-		s.b.stop(true)
-		s.b.start()
-		s.a.hasLostData = true
-		for _, file := range s.a.disk.ListFiles("/data/shards") {
-			if strings.HasSuffix(file.Path, ".segment") {
-				if err := s.a.disk.FlipBits(file.Path, file.Size/3, 1); err != nil {
-					t.Fatal(err)
-				}
+	for _, suffix := range []string{".segment", ".rollup"} {
+		t.Run(suffix, func(t *testing.T) { runScenario(t, func(s *scenario) { s.requireRepairFromPollingPeer(suffix) }) })
+	}
+}
+
+func (s *scenario) requireRepairFromPollingPeer(suffix string) {
+	s.writeLines(40)
+	if suffix == ".rollup" { // Only a file whose readings have expired cannot be rebuilt.
+		s.commit(s.newBatch(false, s.shards, &request{floors: store.Floors{Readings: 8 * day}}))
+		s.runFor(5 * time.Second)
+	}
+	s.awaitConvergence(s.model)
+	s.flush(s.a)
+	s.flush(s.b)
+	s.setIsolated(s.c, true)
+	s.b.stop(true)
+	s.b.start()
+	s.a.hasLostData = true
+	for _, file := range s.a.disk.ListFiles("/data/shards") {
+		if strings.HasSuffix(file.Path, suffix) {
+			if err := s.a.disk.FlipBits(file.Path, file.Size/3, 1); err != nil {
+				s.fail("cannot damage %s: %v", file.Path, err)
 			}
 		}
-		isVerified, _ := s.a.process.host.VerifyFiles(0)
-		s.waitUntil("a has checked its files", func() bool { isDone, _ := isVerified(); return isDone })
-		if !s.findStatus(s.a).IsDamaged {
-			s.fail("a has not found the damage")
-		}
-		s.runFor(2 * time.Second)
-		if !s.findStatus(s.a).IsDamaged || !s.findStatus(s.b).IsPolling {
-			s.fail("expected a to stay damaged while b polls")
-		}
-		isRepaired, _ := s.a.process.host.RepairFromRecoveringPeers(0)
-		s.waitUntil("a is repaired", func() bool { isDone, _ := isRepaired(); return isDone })
-		s.checkReads(s.a)
-	})
+	}
+	isVerified, _ := s.a.process.host.VerifyFiles(0)
+	s.waitUntil("a has checked its files", func() bool { isDone, _ := isVerified(); return isDone })
+	if !s.findStatus(s.a).IsDamaged {
+		s.fail("a has not found the damage")
+	}
+	s.runFor(2 * time.Second)
+	if !s.findStatus(s.a).IsDamaged || !s.findStatus(s.b).IsPolling {
+		s.fail("expected a to stay damaged while b polls")
+	}
+	isRepaired, _ := s.a.process.host.RepairFromRecoveringPeers(0)
+	s.waitUntil("a is repaired", func() bool { isDone, _ := isRepaired(); return isDone })
+	s.checkReads(s.a)
 }
 
 // The survivor of a forced recovery returns after a later one has given it up.

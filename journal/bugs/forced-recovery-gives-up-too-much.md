@@ -24,3 +24,4 @@ The survivor checks that it is still the listed replica. `--confirm` has no vari
 
 **A second model's attempt to break the fix** found two more cases. The listing lived only on the node that served it, which could be the one that then went missing; every reachable node now stores it, by shard.
 And a survivor on a failed disk could never sync its new epoch; it is now passed over like a damaged one.
+It also showed that only segments were repaired from polling peers, so a damaged final rollup file cost the newer log. Both kinds now are.
