@@ -16,7 +16,11 @@ var recoveryPatterns = []string{
 
 // confirmTokens brings the node's tokens as far up to date as target needs. After an error, the node may have missed the first token.
 func (a *accessControl) confirmTokens(request *http.Request, target route) error {
-	if target.role != roleAdmin && a.tokens.CheckConfirmed() == nil || security.IsMember(request.TLS) {
+	if security.IsMember(request.TLS) {
+		return nil
+	}
+	if target.role != roleAdmin && a.tokens.CheckConfirmed() == nil {
+		a.tokens.ConfirmAfterPause(request.Context())
 		return nil
 	}
 	isRecovery := slices.Contains(recoveryPatterns, target.pattern)

@@ -36,6 +36,15 @@ func (a *Agent) ReplicateMap(ctx context.Context) error {
 	return nil
 }
 
+// isDiskTrusted reports whether the local replica of the metadata group has recovered. Until then, the map may precede other nodes.
+func (a *Agent) isDiskTrusted() bool {
+	if a.engine.Load() == nil {
+		return false
+	}
+	status, isFound := a.findLocalStatus(topology.MetadataShard)
+	return isFound && !status.IsRecovering
+}
+
 // CompareMaps returns nil once the local map has the records of every ReplicateMap that succeeded before the call.
 // It needs one other node, if the cluster has any, and retries until ctx ends.
 func (a *Agent) CompareMaps(ctx context.Context) error {
@@ -45,7 +54,7 @@ func (a *Agent) CompareMaps(ctx context.Context) error {
 			return errStarting
 		}
 		peers := slices.DeleteFunc(current.listNodeIDs(), func(id topology.NodeID) bool { return id == a.NodeID() })
-		if len(peers) == 0 {
+		if len(peers) == 0 && a.isDiskTrusted() {
 			return nil
 		}
 		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })

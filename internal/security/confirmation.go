@@ -40,10 +40,11 @@ func (s *TokenStore) ConfirmRecently(ctx context.Context) error {
 	return s.confirmation.await(ctx)
 }
 
-// Run repeats Confirm until it succeeds or ctx ends, so that requests need no other node afterwards.
+// Run repeats Confirm until it succeeds, so that requests need no other node afterwards, and then watches for pauses.
 func (s *TokenStore) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if s.Confirm(ctx) == nil {
+			s.watchPauses(ctx)
 			return
 		}
 	}

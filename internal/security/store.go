@@ -38,6 +38,8 @@ type TokenStore struct {
 	refresh, confirmation sharedCall
 	// confirmationTime is the start of the last successful confirmation, or nil.
 	confirmationTime atomic.Pointer[time.Time]
+	// activityTime is when Run last ran, or nil.
+	activityTime atomic.Pointer[time.Time]
 }
 
 // tokenIndex is the immutable, decoded form of one version of the token record.

@@ -20,7 +20,12 @@
 - Replicating the token itself, without an announcement: a failure after the commit would lose the only admin secret.
 - Refusing every request of a lone node: it cannot tell "I missed the first token" from "my peers are gone for good", and the second needs `node force-recovery`. The status, the metrics, vouching and forced recovery stay open to the node's own machine, which reaches the unprotected peer address anyway.
 
-**What remains.** A running node that is cut off during the creation serves follower reads without a token, as it accepts a revoked one: follower reads must work without any peer. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
+**Found in the fix,** by an independent model's test on real processes:
+
+- An old disk from before the cluster grew lists no other node, and confirmed its own map at once; a deletion without a token went through. It now waits until its replica of the metadata group has recovered (`TestSingleNodeConfirmsNoMapBeforeItsDiskIsTrusted`).
+- A node that was paused during the creation accepted the writes that had queued up. It now notices the pause and asks first (`TestResumedNodeAsksForTokensBeforeItAdmitsARequest`). That waits 0.3 s at most.
+
+**What remains.** A running node that is cut off during the creation admits reads and writes without a token until the map reaches it, as it accepts a revoked one. A lease would close that, but follower reads must work without any peer, and renewing it would make every write depend on the control plane's latency. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
 
 **Cost.** The first token needs all nodes but one. On a cluster without tokens, a lone node refuses remote admin requests, and after a restart the remote status too. An admin request waits up to 2 s on an isolated node.
 
