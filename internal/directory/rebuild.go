@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -162,9 +163,16 @@ func (s *Server) rebuildTable(leader *leaderState) error {
 	if err != nil {
 		return err
 	}
+	assigned := make([][]sharding.NameHash, s.config.ShardCount)
+	if previous.metadataEpoch == consensus.EpochOf(leader.term) { // Otherwise a lost rebuild may have reassigned them.
+		for _, name := range slices.Sorted(maps.Keys(previous.turbines)) {
+			shard := previous.turbines[name].Shard
+			assigned[shard] = append(assigned[shard], name)
+		}
+	}
 	inventories := make([]*inventory, s.config.ShardCount)
 	err = s.config.forEachShard(func(shard topology.ShardID) (err error) {
-		inventories[shard], err = s.listShard(shard, epoch, previous)
+		inventories[shard], err = s.listShard(shard, epoch, previous, assigned[shard])
 		return err
 	})
 	if err != nil {
@@ -232,8 +240,8 @@ func (s *Server) fetchLeaderInventory(shard topology.ShardID, minEpoch sharding.
 }
 
 // listShard raises the shard's epoch, after which no write with an earlier assignment can add a turbine to it.
-// It then reads the shard's turbines, and records on the shard that they are kept.
-func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous *table) (*inventory, error) {
+// It then reads the shard's turbines, and records on the shard that they are kept. assigned lists those of previous.
+func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch, previous *table, assigned []sharding.NameHash) (*inventory, error) {
 	err := s.retryUntilTimeout(func(deadline time.Time) error {
 		command := store.EncodeMarkers(sharding.JoinEpochs(epoch, s.epochs.loadEpoch(shard)))
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
@@ -252,6 +260,10 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	if found.hasUnlistedDrops {
 		return nil, fmt.Errorf("a deletion on shard %d has overlapped the rebuild", shard)
 	}
+	if found.rebuiltEpoch <= previous.epoch {
+		// Half of the exempt entries remain for deleted turbines, which cannot be dropped.
+		found.addRowlessTurbines(assigned, previous, cmp.Or(s.config.EntryLimit, DefaultEntryLimit)/2/s.config.ShardCount)
+	}
 	var kept []keptTurbine
 	for index := range found.entries {
 		entry := &found.entries[index]
@@ -266,6 +278,24 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 	return found, s.retryUntilTimeout(func(deadline time.Time) error {
 		return s.router.writeParts([]replica.Part{{Shard: shard, Command: command}}, deadline)
 	})
+}
+
+// addRowlessTurbines lists assigned turbines that the shard has never stored like deleted ones, until it has maxCount of both.
+// The shard may have recorded a refusal or a cancellation of their batches, which another destination would not find.
+func (v *inventory) addRowlessTurbines(assigned []sharding.NameHash, previous *table, maxCount int) {
+	isListed := map[sharding.NameHash]bool{}
+	for _, entry := range v.entries {
+		isListed[entry.key.NameTurbine()] = true
+		if entry.seriesCount == 0 {
+			maxCount--
+		}
+	}
+	for _, name := range assigned {
+		if maxCount > 0 && !isListed[name] {
+			v.entries = append(v.entries, inventoryEntry{key: sharding.Key{Turbine: name}, generation: previous.turbines[name].Generation})
+			maxCount--
+		}
+	}
 }
 
 // addEntries adds the turbines and farms of a shard. A turbine without a previous weight weighs as much as its series.

@@ -153,9 +153,39 @@ func TestRebuildTakesTheGenerationFromTheLaterRecord(t *testing.T) {
 		previous := newTable(1)
 		previous.addRecord(record{kind: recordBegin, epoch: uint32(tableEpoch)})
 		previous.addRecord(record{kind: recordTurbine, key: sharding.Key{Turbine: hashTurbine(0)}, epoch: tableGeneration})
-		found, err := n.server.listShard(0, 5, previous)
+		found, err := n.server.listShard(0, 5, previous, nil)
 		if err != nil || found.entries[0].generation != expected {
 			t.Errorf("after a table of epoch %d the inventory is %+v (error: %v), expected generation %d", tableEpoch, found, err, expected)
+		}
+	}
+}
+
+// The shard may hold the cancellation or the refusal of a batch of such a turbine, under the key of its generation.
+func TestRebuildKeepsTurbinesWithoutRowsWithinHalfOfTheLimit(t *testing.T) {
+	const entryLimit = 10
+	for assignedCount, expectedCount := range map[int]int{3: 3, 9: entryLimit / 2} {
+		n := newSingleNode(t, nil)
+		n.server.config.EntryLimit = entryLimit
+		request := &lookupRequest{}
+		for index := range assignedCount {
+			request.demands = append(request.demands, sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index)}, Weight: 1})
+		}
+		if _, err := n.server.answerLookup(request, time.Now().Add(lookupTimeout)); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			if summary, err := n.server.router.Summarize(true); err != nil || summary.EntryCount != 0 {
+				t.Fatalf("the rebuild returned %+v and %v, expected no entry in use", summary, err)
+			}
+		}
+		keptCount := 0
+		for _, kept := range n.server.leader.table.turbines {
+			if kept.Generation == 0 {
+				keptCount++
+			}
+		}
+		if keptCount != expectedCount {
+			t.Errorf("%d of %d turbines have kept their generation, expected %d", keptCount, assignedCount, expectedCount)
 		}
 	}
 }
