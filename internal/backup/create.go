@@ -37,6 +37,8 @@ type Options struct {
 	ShardKey       string
 	LocalityKey    string
 	RequiresTokens bool
+	// FormatVersion is the cluster's.
+	FormatVersion topology.FormatVersion
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
@@ -77,6 +79,9 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	manifest := &Manifest{
 		Version: selectVersion(options.LocalityKey), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
+	}
+	if options.FormatVersion >= topology.Format4 {
+		manifest.Version = format4Version
 	}
 	manifest.Name = fmt.Sprintf("%06d-%s", sequence, manifest.StartTime.Format("20060102T150405Z"))
 	copiedBytes, err := d.copyShards(ctx, options, manifest.Shards)

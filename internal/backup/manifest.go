@@ -18,7 +18,11 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// selectVersion returns the manifest's format version. A release that ignores the locality key must not restore such a backup.
+// format4Version is the version of a backup of a cluster at format version 4. An earlier release must not restore it:
+// it would take canceled batch IDs for applied ones.
+const format4Version = 3
+
+// selectVersion returns the format version of any other manifest. A release that ignores the locality key must not restore such a backup.
 func selectVersion(localityKey string) int {
 	if localityKey == "" {
 		return 1
@@ -142,8 +146,9 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(document, m); err != nil {
 		return nil, err
 	}
-	if m.Version != selectVersion(m.LocalityKey) || len(m.Shards) == 0 {
-		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d", m.Version, len(m.Shards), selectVersion(m.LocalityKey))
+	if m.Version != selectVersion(m.LocalityKey) && m.Version != format4Version || len(m.Shards) == 0 {
+		return nil, fmt.Errorf("the manifest has format version %d and %d shards, expected version %d or %d",
+			m.Version, len(m.Shards), selectVersion(m.LocalityKey), format4Version)
 	}
 	for id, shard := range m.Shards {
 		if err := shard.validate(); err != nil {
