@@ -121,8 +121,8 @@ func (c *valueCounter) chargeValues(vector promql.Vector) error {
 		c.seen[[2]uint64{group, math.Float64bits(sample.F)}] = struct{}{}
 	}
 	addedCount := len(c.seen) - previousCount
-	labelBytes, _ := c.loader.labelGrowth.addSeries(addedCount, 0) // Only a longer value can fail.
-	addedBytes := labelBytes + addedCount*(seriesBytes+countPreallocatedBytes(c.stepCount))
+	labelBytes, _ := c.loader.labelGrowth.addSeries(nil, addedCount, nil) // Only a longer value can fail.
+	addedBytes := labelBytes + addedCount*(seriesBytes+assumedLabelBytes+countPreallocatedBytes(c.stepCount))
 	if err := c.loader.memory.Grow(addedBytes); err != nil {
 		return fmt.Errorf("count_values creates %d series or more: %w", len(c.seen), err)
 	}

@@ -50,7 +50,7 @@ func (l *loader) loadSeries(ctx context.Context, matchers []*labels.Matcher, win
 	var output seriesCollector
 	err := query.RepeatAfterNodeFailure(ctx, l.template.Timeout, func(ctx context.Context) error {
 		_ = l.memory.Grow(-output.chargedBytes) // The read reports a limit that is still exceeded.
-		output = seriesCollector{loader: l, stepCount: windows.Count}
+		output = seriesCollector{loader: l, matchers: matchers, stepCount: windows.Count}
 		return l.collectSeries(ctx, matchers, windows, &output)
 	})
 	return output.sortSeries(), err
@@ -109,7 +109,7 @@ func (l *loader) loadMatrix(ctx context.Context, found leaf) *promql.Result {
 // isPrecise is false if the engine's compensated sum could differ substantially.
 func (l *loader) loadGroups(ctx context.Context, matchers []*labels.Matcher, windows aggregate.Windows, operator *aggregator, grouping aggregate.Grouping,
 ) (groups []promql.Series, isPrecise bool, err error) {
-	output := seriesCollector{loader: l, stepCount: windows.Count}
+	output := seriesCollector{loader: l, matchers: matchers, stepCount: windows.Count}
 	isPrecise = true
 	err = l.service.AggregateWindows(ctx, l.buildRequest(matchers), windows, operator.functions, grouping,
 		func(series *query.Series, buckets []aggregate.Bucket) error {
@@ -136,6 +136,7 @@ type aggregator struct {
 // seriesCollector gathers the chunks of one result.
 type seriesCollector struct {
 	*loader
+	matchers     []*labels.Matcher
 	stepCount    int
 	series       []promql.Series
 	ordinal      int
@@ -176,11 +177,11 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	if series.Ordinal != c.ordinal {
 		c.ordinal = series.Ordinal
 		c.series = append(c.series, promql.Series{Metric: c.buildLabels(series)})
-		labelBytes, err := c.labelGrowth.addSeries(1, c.measureInputLabels())
+		labelBytes, err := c.labelGrowth.addSeries(c.matchers, 1, c.labels)
 		if err != nil {
 			return nil, err
 		}
-		addedBytes = addedBytes + seriesBytes + labelBytes + 2*(len(series.Key)+len(series.Name))
+		addedBytes = addedBytes + seriesBytes + assumedLabelBytes + labelBytes + 2*(len(series.Key)+len(series.Name))
 		addedSamples += c.stepCount
 		c.prepaidBytes = countPreallocatedBytes(c.stepCount)
 		addedBytes += c.prepaidBytes
@@ -193,16 +194,6 @@ func (c *seriesCollector) reservePoints(series *query.Series, pointCount int) (*
 	*points = slices.Grow(*points, pointCount)
 	c.chargedBytes += addedBytes
 	return points, c.memory.Grow(addedBytes)
-}
-
-// measureInputLabels returns the longest value, in the last result of buildLabels, that the expression reads to build or copy a label.
-func (c *seriesCollector) measureInputLabels() (sizeBytes int) {
-	for _, label := range c.labels {
-		if len(label.Value) > assumedLabelBytes && c.labelGrowth.inputNames[label.Name] {
-			sizeBytes = max(sizeBytes, len(label.Value))
-		}
-	}
-	return sizeBytes
 }
 
 // buildLabels adds the next series to its run. Unlike query.Series.Labels, it parses and sorts once per run.

@@ -36,6 +36,8 @@ func TestBuiltAndCopiedLabelsAreCharged(t *testing.T) {
 		{"copy of a long stored label", "power * on() group_left(note) info", true},
 		{"join of a long stored label", `label_join(info, "joined", ""` + strings.Repeat(`, "note"`, 200) + ")", true},
 		{"expansion of a long stored label", `label_replace(info, "copy", "` + strings.Repeat("$1", 200) + `", "note", "(.*)")`, true},
+		{"copy of a long label to one series", `power{turbine="1"} * on() group_left(note) info + on() group_left() sum(power)`, false},
+		{"copy of a short label beside a long one", `power * on() group_left(short) label_join(info, "joined", "", "note", "note")`, false},
 		{"copy of a short label", "power * on() group_left(short) info", false},
 		{"join of a short label", `label_join(info, "joined", ""` + strings.Repeat(`, "short"`, 200) + ")", false},
 		{"one use of a long label", `label_join(info, "joined", "-", "note", "short")`, false},

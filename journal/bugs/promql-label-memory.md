@@ -8,6 +8,8 @@
 
 **Fix.** The estimate adds up the built and copied values along each path of the expression. It is computed again whenever a longer value of a label that the expression reads is loaded, for the earlier series too.
 
-**Cost.** It is an upper estimate, so a query that reads one long label and joins many short ones can get 422.
+**A first version** used one length for all labels, and charged both sides of a join. An independent model's test showed that one note of 1,000 bytes then refused an ordinary join of 20,000 turbines. Lengths are now kept by label name, and charges by selector.
+
+**Cost.** It is an upper estimate: the longest value of a label counts for every series that could receive it. So one very long value can still give a large join 422.
 
 **Test.** `TestBuiltAndCopiedLabelsAreCharged`.
