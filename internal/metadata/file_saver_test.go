@@ -68,7 +68,8 @@ func TestReplicatedRecordReachesANodeThatMissedIt(t *testing.T) {
 	}
 	failing.open()
 	lagging.open()
-	if err := lagging.agent.CompareMaps(t.Context()); err != nil || lagging.agent.Map().Records["tokens"] != "first" {
-		t.Fatalf("CompareMaps returned %v with records %v, expected the record", err, lagging.agent.Map().Records)
+	hasOwnMap := lagging.agent.compareWithNode(t.Context(), failing.agent.NodeID())
+	if records := lagging.agent.Map().Records; hasOwnMap || records["tokens"] != "first" {
+		t.Fatalf("compareWithNode = %t with records %v, expected the record, and false for a node without a log", hasOwnMap, records)
 	}
 }

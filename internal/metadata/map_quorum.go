@@ -36,6 +36,19 @@ func (a *Agent) ReplicateMap(ctx context.Context) error {
 	return nil
 }
 
+// compareWithNode installs the node's map if it is newer, and reports whether that map is the node's own.
+// A node without any log may have come from an empty disk, and copied the map of the one that ReplicateMap missed.
+func (a *Agent) compareWithNode(ctx context.Context, id topology.NodeID) bool {
+	if id != a.NodeID() {
+		addresses := a.findAddresses(id)
+		if len(addresses) == 0 || a.exchangeHello(ctx, addresses[0]) != a.Map().ClusterID {
+			return false
+		}
+	}
+	report, err := a.reportProcedure.call(ctx, id, callTimeout, struct{}{})
+	return err == nil && slices.ContainsFunc(report.Replicas, func(replica replicaReport) bool { return replica.LastIndex > 0 })
+}
+
 // isDiskTrusted reports whether the local replica of the metadata group has recovered. Until then, the map may precede other nodes.
 func (a *Agent) isDiskTrusted() bool {
 	if a.engine.Load() == nil {
@@ -46,7 +59,7 @@ func (a *Agent) isDiskTrusted() bool {
 }
 
 // CompareMaps returns nil once the local map has the records of every ReplicateMap that succeeded before the call.
-// It needs one other node, if the cluster has any, and retries until ctx ends.
+// It needs two nodes with data, counting this one, unless the cluster has only one, and retries until ctx ends.
 func (a *Agent) CompareMaps(ctx context.Context) error {
 	for {
 		current := a.Map()
@@ -58,19 +71,20 @@ func (a *Agent) CompareMaps(ctx context.Context) error {
 			return nil
 		}
 		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-		// One answer suffices. Awaiting the others also covers a peer on an old disk.
-		var hasAnswer atomic.Bool
-		forEachConcurrently(a.findAddresses(peers[:min(len(peers), peerSampleSize)]...), func(_ int, address string) {
-			if a.exchangeHello(ctx, address) == current.ClusterID {
-				hasAnswer.Store(true)
+		// Two maps suffice. Awaiting the others also covers a peer on an old disk.
+		sample := append(peers[:min(len(peers), peerSampleSize)], a.NodeID())
+		var ownMapCount atomic.Int32
+		forEachConcurrently(sample, func(_ int, id topology.NodeID) {
+			if a.compareWithNode(ctx, id) {
+				ownMapCount.Add(1)
 			}
 		})
-		if hasAnswer.Load() {
+		if ownMapCount.Load() >= 2 {
 			return nil
 		}
 		isRunning := sleep(ctx, current.scaleInterval(100*time.Millisecond, 2*time.Millisecond))
 		if !isRunning {
-			return errors.New("no other node answers")
+			return errors.New("fewer than two nodes with data answer")
 		}
 	}
 }

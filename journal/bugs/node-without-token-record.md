@@ -23,6 +23,7 @@
 **Found in the fix,** by an independent model's test on real processes:
 
 - An old disk from before the cluster grew lists no other node, and confirmed its own map at once; a deletion without a token went through. It now waits until its replica of the metadata group has recovered (`TestSingleNodeConfirmsNoMapBeforeItsDiskIsTrusted`).
+- An emptied node copied the map of the node that had missed the announcement, and the two confirmed each other. Only nodes that hold a log now count (`TestEmptiedNodeDoesNotConfirmAMissedFirstToken`). A node without replicas therefore needs two peers.
 - A node that was paused during the creation accepted the writes that had queued up. It now notices the pause and asks first (`TestResumedNodeAsksForTokensBeforeItAdmitsARequest`). That waits 0.3 s at most.
 
 **What remains.** A running node that is cut off during the creation admits reads and writes without a token until the map reaches it, as it accepts a revoked one. A lease would close that, but follower reads must work without any peer, and renewing it would make every write depend on the control plane's latency. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.

@@ -66,3 +66,20 @@ func TestDamagedMapKeepsTokensAndRevocations(t *testing.T) {
 func computeTokenID(secret string) string {
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))[:12]
 }
+
+func TestEmptiedNodeDoesNotConfirmAMissedFirstToken(t *testing.T) {
+	f := startClusterWithoutTLS(t)
+	emptied, lagging := f.Nodes[1], f.Nodes[2]
+	lagging.Kill()
+	f.runCommand(f.Nodes[0], "token", "create", "--role", "admin")
+	f.KillAll()
+	emptied.WipeDisk()
+	lagging.Start()
+	emptied.Start()
+	for _, node := range []*harness.Node{emptied, lagging} {
+		f.waitForStatus(node, "GET /api/v1/cluster", "", http.StatusOK)
+	}
+	for _, node := range []*harness.Node{emptied, lagging} {
+		f.requireStatus(node, "GET /debug/pprof/goroutine", "", http.StatusServiceUnavailable)
+	}
+}
