@@ -105,10 +105,12 @@ func New(config Config) (*Client, error) {
 			return nil, err
 		}
 		c.cluster.selection = c.spool.selection
-		c.cluster.saveSelection = func(selection clusterSelection) {
-			if err := c.spool.saveSelection(selection); err != nil {
+		c.cluster.saveSelection = func(selection clusterSelection) error {
+			err := c.spool.saveSelection(selection)
+			if err != nil {
 				c.reportAttempt(err)
 			}
+			return err
 		}
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())

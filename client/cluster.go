@@ -36,11 +36,12 @@ type cluster struct {
 	scheme     string
 	seeds      []*node
 
-	session          atomic.Pointer[session]
-	handshake        singleflight.Group
-	selection        clusterSelection // Guarded by handshake.
-	saveSelection    func(clusterSelection)
-	confirmationTime atomic.Pointer[time.Time] // When to ask the URLs again; nil if that is not pending.
+	session            atomic.Pointer[session]
+	handshake          singleflight.Group
+	selection          clusterSelection // Guarded by handshake.
+	isSelectionUnsaved bool             // Guarded by handshake.
+	saveSelection      func(clusterSelection) error
+	confirmationTime   atomic.Pointer[time.Time] // When to ask the URLs again; nil if that is not pending.
 
 	view         atomic.Pointer[leaderView]
 	isRefreshing atomic.Bool
@@ -57,7 +58,7 @@ func newCluster(config *Config) (*cluster, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("no URL is given")
 	}
-	c := &cluster{config: config, scheme: "http", saveSelection: func(clusterSelection) {}}
+	c := &cluster{config: config, scheme: "http", saveSelection: func(clusterSelection) error { return nil }}
 	for _, address := range config.URLs {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {

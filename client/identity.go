@@ -26,7 +26,7 @@ var errForeignAnswer = errors.New("the answer does not name the client's cluster
 const (
 	// maxWitnessCount bounds the advertised addresses that are asked whether the client's cluster still runs.
 	maxWitnessCount = 16
-	// confirmationInterval is how often a client in use asks the URLs again, until a majority has named one cluster.
+	// confirmationInterval is how often a client in use asks the URLs again, until a majority has named one cluster and the spool has its ID.
 	confirmationInterval = 2 * time.Second
 )
 
@@ -64,7 +64,7 @@ func (c *cluster) noteOtherCluster(target *node) {
 // updateSession runs under c.handshake. It keeps the session, with its cached IDs, unless the URLs select another cluster.
 func (c *cluster) updateSession() (any, error) {
 	defer func() {
-		if !c.selection.IsConfirmed {
+		if !c.selection.IsConfirmed || c.isSelectionUnsaved {
 			c.confirmationTime.Store(new(time.Now().Add(confirmationInterval)))
 		}
 	}()
@@ -81,9 +81,9 @@ func (c *cluster) updateSession() (any, error) {
 			seed.isUp.Store(vote.ID == selected.ID)
 		}
 	}
-	if next := (clusterSelection{selected.ID, isConfirmed}); next != c.selection {
+	if next := (clusterSelection{selected.ID, isConfirmed}); next != c.selection || c.isSelectionUnsaved {
 		c.selection = next
-		c.saveSelection(next)
+		c.isSelectionUnsaved = c.saveSelection(next) != nil
 	}
 	current := c.session.Load()
 	if current != nil && current.hash == selected.Hash() {

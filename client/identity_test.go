@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 // namedCluster is a fakeCluster that identifies itself, and answers every read with its ID.
@@ -295,4 +298,19 @@ func TestClientFollowsARestoreByAnEarlierRelease(t *testing.T) {
 	expected := readings{}
 	requireNoError(t, client.Write(ctx, buildBatch(t, expected, 1, 2, 2)))
 	requireReadings(t, engine, expected)
+}
+
+func TestFailedSaveOfTheClusterIsRepeated(t *testing.T) {
+	t.Parallel()
+	config := Config{URLs: []string{startServer(t, newNamedCluster("own", "").ServeHTTP)}, SpoolDirectory: t.TempDir()}
+	path := filepath.Join(config.SpoolDirectory, clusterFileName)
+	requireNoError(t, os.MkdirAll(filepath.Join(path+vfs.TemporarySuffix, "entry"), 0o700)) // It fails the write, as a full disk does.
+	client, ctx := startClient(t, config)
+	requireNoError(t, client.Write(ctx, buildBatch(t, nil, 1, 1, 1)))
+	requireNoError(t, os.RemoveAll(path+vfs.TemporarySuffix))
+	waitUntil(ctx, t, "the spool names its cluster", func() bool {
+		requireNoError(t, client.Write(ctx, buildBatch(t, nil, 1, 1, 1)))
+		_, err := os.Stat(path)
+		return err == nil
+	})
 }

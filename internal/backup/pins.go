@@ -25,7 +25,7 @@ const (
 // ErrBackupRemoved means that Prune has removed a backup before it was pinned.
 var ErrBackupRemoved = errors.New("the backup has just been removed")
 
-// Pin keeps Prune from removing a backup until release. holder is the name of the restoring node. In a directory, which
+// Pin keeps Prune from removing a backup until release. holder identifies the restoring node. In a directory, which
 // may be read-only, the pin is a shared lock and ends with the process. In a bucket it is an object.
 func (d Directory) Pin(name, holder string) (release func() error, err error) {
 	if d.isRemote() {

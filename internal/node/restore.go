@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/juniper-grid/sensorlog/internal/backup"
 	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -80,7 +82,9 @@ func (n *Node) prepareRestore(origin metadata.Origin) error {
 	if restore == nil {
 		return fmt.Errorf("data directory %s holds an incomplete restore; repeat sensorlog restore, or empty the directory", n.config.DataDirectory)
 	}
-	restore.releasePin, err = restore.Directory.Pin(restore.Manifest.Name, n.config.Name)
+	// Another cluster that restores the same backup may have the same node names.
+	location := fmt.Sprint(n.config.Host, " ", n.config.DataDirectory, " ", n.config.Seeds)
+	restore.releasePin, err = restore.Directory.Pin(restore.Manifest.Name, fmt.Sprintf("%s-%016x", n.config.Name, xxh3.HashString(location)))
 	if errors.Is(err, backup.ErrBackupRemoved) {
 		return err
 	}
@@ -150,8 +154,10 @@ func (n *Node) completeRestore(ctx context.Context) error {
 		targets[shard] = backup.Target{FS: vfs.OS, Directory: directory, Founders: founders}
 	}
 	if !n.Agent.IsFoundingDisk() && checkNoReplicaData(n.config.DataDirectory) == nil {
-		// The cluster has run since. With the backup's old state, an empty disk would pass for a current one.
+		// The cluster may have run since. With the backup's old state, an empty disk would pass for a current one.
 		clear(targets)
+		n.config.Logger.Warn("this is not the data directory with which the cluster was created, so it gets its replicas from its peers, not from the backup; " +
+			"if the restore never finished and shards stay unavailable, empty the data directories of all nodes and restore again")
 	}
 	if err := n.reportAdminToken(); err != nil {
 		return err
@@ -165,7 +171,9 @@ func (n *Node) completeRestore(ctx context.Context) error {
 	if err := vfs.OS.Remove(n.locateRestoreMarker()); err != nil {
 		return err
 	}
-	n.config.Logger.Info("this node's replicas are restored; retention periods and tokens are not part of a backup")
+	if len(targets) > 0 {
+		n.config.Logger.Info("this node's replicas are restored; retention periods and tokens are not part of a backup")
+	}
 	if err := vfs.OS.SyncDirectory(n.config.DataDirectory); err != nil {
 		return err
 	}

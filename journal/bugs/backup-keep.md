@@ -15,6 +15,8 @@ Waiting for a delayed DELETE to expire was rejected: it depends on each server's
 
 The first version pinned only after reading the directions from a segment, so the reproduction with a restore still failed.
 
+Two clusters with the same node names removed each other's pins, so the holder now includes the host, the data directory and the seeds.
+
 **What remains.** A restore whose keys cannot write is not protected in a bucket, nor is a node between two attempts in a directory. Either fails with an error.
 A delayed upload of a manifest can appear after its command has reported a failure, unchecked.
 

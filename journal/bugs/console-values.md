@@ -16,4 +16,6 @@
 | On a phone, values were cut and ages hidden | The table scrolled sideways | Rows wrap |
 | "50 (50 to 50)"; no word on a wrong token; a cut list of turbines | 4 digits; no message; no notice | 7 digits or more, with `≈` if rounded; a message; a notice |
 
+The first version hid an unfinished step for its whole length, up to a day. Another independent model found that.
+
 **Cost.** A chart of combined series ends a few seconds earlier. Irregular readings get more breaks in their line. On a phone the columns of readings are not aligned.

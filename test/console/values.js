@@ -151,6 +151,9 @@ async function checkIncompleteBuckets() {
   await page.clock.setFixedTime(base + 20_000);
   await showState({ view: "overview", sensor: "load", silent: "10s" });
   assert.deepEqual([...new Set(await readMeans())], [200, 100]);
+  // A step that is longer than that is shown before its end.
+  await showState({ view: "chart", match: "state", range: "6h", silent: "10s" });
+  assert.deepEqual(await readMeans(), [1, 1, 5]);
 }
 
 for (const check of [

@@ -37,7 +37,11 @@ func buildValueLines(base int64) string {
 		}
 	}
 	for turbine := range 13 {
-		addLine(fmt.Sprint("farm=c,turbine=many", turbine), "state=1", base)
+		tags := fmt.Sprint("farm=c,turbine=many", turbine)
+		for _, age := range []int64{120, 110, 60, 50} {
+			addLine(tags, "state=1", base-age)
+		}
+		addLine(tags, "state=5", base)
 	}
 	addLine("farm=a,turbine=a1", "archived=7", base-200*86400)
 	return lines.String()

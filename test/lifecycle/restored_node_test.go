@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -68,8 +71,15 @@ func TestRestoreLeavesAReplacedDiskEmpty(t *testing.T) {
 	cluster.Nodes[2].Start() // It cannot lead alone, so it sends no segments.
 	replaced.WipeDisk()
 	replaced.Start()
+	waitUntilStarted(cluster, replaced)
+	if files := listSegmentFiles(replaced.DataDirectory); len(files) > 0 {
+		t.Fatalf("the replaced disk has the segments %v, expected none while its shard has no leader", files)
+	}
+}
+
+func waitUntilStarted(cluster *harness.Cluster, node *harness.Node) {
 	cluster.WaitUntil("the node has started", func() error {
-		response, err := http.Get(replaced.URL + "/ping")
+		response, err := http.Get(node.URL + "/ping")
 		if err == nil {
 			response.Body.Close()
 			if response.StatusCode != http.StatusNoContent {
@@ -78,7 +88,41 @@ func TestRestoreLeavesAReplacedDiskEmpty(t *testing.T) {
 		}
 		return err
 	})
-	if files := listSegmentFiles(replaced.DataDirectory); len(files) > 0 {
-		t.Fatalf("the replaced disk has the segments %v, expected none while its shard has no leader", files)
+}
+
+// An emptied node cannot know that no shard has had a leader, so it counts as a lost disk.
+func TestKnownIssueRestoreDoesNotResumeOnTwoEmptiedDirectories(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+	directory, damagedDirectory := t.TempDir(), t.TempDir()
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory)
+	if err := os.CopyFS(damagedDirectory, os.DirFS(directory)); err != nil {
+		t.Fatal(err)
 	}
+	for path := range listSegmentFiles(damagedDirectory) {
+		flipByte(t, path)
+	}
+	cluster := harness.New(t, harness.Options{Shards: 1})
+	nodes := slices.SortedFunc(slices.Values(cluster.Nodes), func(first, second *harness.Node) int { return strings.Compare(first.PeerAddress, second.PeerAddress) })
+	startRestore(t, cluster, nodes[0], directory)
+	var failures sync.WaitGroup
+	for _, node := range nodes[1:] {
+		arguments := append([]string{"restore", damagedDirectory}, buildNodeFlags(t, cluster, node)...)
+		failures.Go(func() {
+			if _, err := node.Run(arguments...); err == nil || !strings.Contains(err.Error(), "became a member") {
+				t.Errorf("%s: error = %v, expected a failure after the node has joined", node.Name, err)
+			}
+		})
+	}
+	failures.Wait()
+	var result error
+	for _, node := range nodes[1:] {
+		node.WipeDisk()
+		startRestore(t, cluster, node, directory)
+		waitUntilStarted(cluster, node)
+		if len(listSegmentFiles(node.DataDirectory)) == 0 {
+			result = fmt.Errorf("%s has restored nothing", node.Name)
+		}
+	}
+	knownissue.ExpectFailure(t, result)
 }

@@ -50,7 +50,7 @@ export async function fetchBuckets(parameters, range, signal) {
     range = alignRange(range, step);
     return fetchStep(parameters, range, step, signal);
   });
-  return { series: parameters.group_by ? series.map((item) => dropIncompleteBuckets(item, step)) : series, step, range };
+  return { series: parameters.group_by ? series.map(dropIncompleteBuckets) : series, step, range };
 }
 
 /** @param {number[]} numbers @param {number} fraction */
@@ -61,10 +61,10 @@ function findQuantile(numbers, fraction) {
 /**
  * Removes the newest buckets of combined series while they have fewer readings than usual, since their
  * mean is that of the senders which happen to be first. A sender that is silent is no longer awaited.
- * @param {Buckets} series @param {string} step @returns {Buckets}
+ * @param {Buckets} series @returns {Buckets}
  */
-function dropIncompleteBuckets(series, step) {
-  const awaitedStart = Date.now() - parseDuration(readSilentAge()) - parseDuration(step);
+function dropIncompleteBuckets(series) {
+  const awaitedStart = Date.now() - parseDuration(readSilentAge());
   const usualCount = findQuantile(series.count, 0.5);
   const lastIndex = series.timestamps.findLastIndex((timestamp, index) => timestamp <= awaitedStart || series.count[index] >= usualCount);
   return { ...series, timestamps: series.timestamps.slice(0, lastIndex + 1) };
