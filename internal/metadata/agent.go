@@ -220,6 +220,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	goroutines.Go(func() { a.runGreetings(ctx) })
 	goroutines.Go(func() { failure <- a.registerLocation(ctx) })
 	goroutines.Go(func() { a.reclaimAddress(ctx) })
+	goroutines.Go(func() { a.inheritPreview(ctx) })
 	goroutines.Go(func() { a.runControllers(ctx) })
 	goroutines.Go(func() { a.stopWhenStale(ctx) })
 	select {

@@ -23,6 +23,8 @@ const (
 	epochStepDivisor = 64
 	// previewLifetime is how long an unconfirmed forced recovery limits what a confirmed one gives up.
 	previewLifetime = time.Hour
+	// probeTimeout bounds the survivor's test of its disk, and leaves the rest of operationTimeout for the recovery.
+	probeTimeout = 5 * time.Second
 	// verifyTimeout and repairTimeout bound the waits for a replica to check and repair its files. Their sum is below operationTimeout.
 	verifyTimeout = 4 * time.Second
 	repairTimeout = 5 * time.Second
@@ -52,11 +54,11 @@ func (r *ForcedRecovery) listGivenUpNodes() []string {
 	return r.LostNodes
 }
 
-// exchangePreviews gives next, unless it is nil, to every node that has reported, because the
+// exchangePreviews gives next, unless it is nil, to nodes, because the
 // confirmation may reach any of them. It returns the latest preview that they have, or nil.
-func (a *Agent) exchangePreviews(ctx context.Context, observed *observation, next *recoveryPreview) *recoveryPreview {
-	previews := make([]*recoveryPreview, len(observed.reports))
-	forEachConcurrently(slices.Collect(maps.Keys(observed.reports)), func(index int, node topology.NodeID) {
+func (a *Agent) exchangePreviews(ctx context.Context, nodes []topology.NodeID, next *recoveryPreview) *recoveryPreview {
+	previews := make([]*recoveryPreview, len(nodes))
+	forEachConcurrently(nodes, func(index int, node topology.NodeID) {
 		previews[index], _ = a.previewProcedure.call(ctx, node, callTimeout, next) // The other nodes have it too.
 	})
 	previews = slices.DeleteFunc(previews, func(preview *recoveryPreview) bool { return preview == nil })
@@ -64,6 +66,16 @@ func (a *Agent) exchangePreviews(ctx context.Context, observed *observation, nex
 		return nil
 	}
 	return slices.MinFunc(previews, func(left, right *recoveryPreview) int { return cmp.Compare(left.Age, right.Age) })
+}
+
+// inheritPreview takes the preview from a few other nodes, since this one may have started after the listing.
+func (a *Agent) inheritPreview(ctx context.Context) {
+	nodes := a.Map().listNodeIDs()
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	if preview := a.exchangePreviews(ctx, nodes[:min(len(nodes), peerSampleSize)], nil); preview != nil {
+		preview.time = time.Now().Add(-preview.Age)
+		a.preview.CompareAndSwap(nil, preview)
+	}
 }
 
 // handlePreview stores next, or else returns the stored preview unless that has expired.
@@ -101,12 +113,13 @@ func (p *recoveryPreview) listUnlistedNodes(recoveries []ForcedRecovery) (unlist
 // reachable replica. Unless isConfirmed, it only says what it would do.
 func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedRecoveryResult, error) {
 	observed, verifying := a.observeForRecovery(ctx)
+	reachable := slices.Collect(maps.Keys(observed.reports))
 	result := ForcedRecoveryResult{Shards: planForcedRecovery(observed), Applied: isConfirmed}
 	if !isConfirmed {
-		a.exchangePreviews(ctx, observed, newRecoveryPreview(result.Shards))
+		a.exchangePreviews(ctx, reachable, newRecoveryPreview(result.Shards))
 		return result, nil
 	}
-	if unlisted := a.exchangePreviews(ctx, observed, nil).listUnlistedNodes(result.Shards); len(unlisted) > 0 {
+	if unlisted := a.exchangePreviews(ctx, reachable, nil).listUnlistedNodes(result.Shards); len(unlisted) > 0 {
 		return ForcedRecoveryResult{}, refusef("nothing was changed: the recovery would also give up %v, which the last run without confirmation did not list; "+
 			"restore those nodes, or run it again without confirmation", unlisted)
 	}
@@ -118,7 +131,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 	}
 	err := a.applyForcedRecoveries(ctx, result.Shards, observed)
 	if err == nil {
-		a.exchangePreviews(ctx, observed, newRecoveryPreview(nil))
+		a.exchangePreviews(ctx, reachable, newRecoveryPreview(nil))
 	}
 	return result, err
 }
@@ -259,6 +272,9 @@ func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch
 		request.Replica = reply.Replica
 	}
 	_, err := a.sendReplicaRequest(ctx, node, recovery.group, request)
+	if err != nil && !isRefusal(err) {
+		return fmt.Errorf("%w; the recovery may still take effect, so keep the given-up nodes stopped and repeat the command", err)
+	}
 	return err
 }
 
@@ -271,6 +287,12 @@ func (a *Agent) handleForceRecovery(ctx context.Context, request replicaRequest)
 	}
 	if epoch := consensus.EpochOf(status.Term); request.Term != 0 && epoch >= consensus.EpochOf(request.Term) {
 		return refusef("another forced recovery has started epoch %d meanwhile", epoch)
+	}
+	// A recovery cannot be undone. One that waited for the disk could replace a majority that has returned meanwhile.
+	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if err := a.engine.Load().ProbeDisk(probeCtx, request.Shard); err != nil {
+		return refusef("the shard was not changed, because the disk has not synced a write within %v (%v); free space on it, or repeat the command", probeTimeout, err)
 	}
 	return a.engine.Load().ForceRecovery(ctx, request.Shard, request.Term)
 }

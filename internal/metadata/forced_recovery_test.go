@@ -25,6 +25,10 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 	emptied := replicaReport{IsRecovering: true, HasLostData: true, IsMajorityLost: true}
 	failedDisk := observeFounders(replicaReport{LastTerm: 2, LastIndex: 10}, replicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true})
 	failedDisk.reports[1].DiskFailure = "input/output error"
+	fullDisks := observeFounders(damaged, replicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true})
+	for _, report := range fullDisks.reports {
+		report.DiskFailure = "0 bytes are free"
+	}
 	for name, test := range map[string]struct {
 		observed *observation
 		expected string
@@ -42,6 +46,7 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 			"keeps n1, damaged true, loses [n2 n3], rebuilds [], discards 0",
 		},
 		"failed disk": {failedDisk, "keeps n2, damaged false, loses [n3], rebuilds [n1], discards 10"},
+		"full disks":  {fullDisks, "keeps n2, damaged false, loses [n3], rebuilds [n1], discards 0"},
 		"all emptied": {observeFounders(emptied, emptied, emptied), "keeps n1, damaged false, loses [n2 n3], rebuilds [], discards 0"},
 		"no replica on a reachable node": {
 			newObservation(newTestMap(3, 1, 1, 1), map[topology.NodeID]*nodeReport{2: {}}),
@@ -62,22 +67,25 @@ func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
 	machines := newTestMachines(t, 3)
 	startAll(machines)
 	requireOneCluster(t, machines)
-	observed := observeFounders(replicaReport{}, replicaReport{}, replicaReport{})
+	nodes := machines[0].agent.Map().listNodeIDs()
 	requireUnlisted := func(recovery ForcedRecovery, expected ...string) {
 		t.Helper()
-		preview := machines[1].agent.exchangePreviews(t.Context(), observed, nil)
+		preview := machines[1].agent.exchangePreviews(t.Context(), nodes, nil)
 		if actual := preview.listUnlistedNodes([]ForcedRecovery{recovery}); !slices.Equal(actual, expected) {
 			t.Errorf("%+v: unlisted nodes = %v, expected %v", recovery, actual, expected)
 		}
 	}
 	requireUnlisted(listed[0])
-	machines[0].agent.exchangePreviews(t.Context(), observed, newRecoveryPreview(listed))
+	machines[0].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(listed))
 	machines[0].stop() // The node that has served the listing.
+	machines[1].open() // The node that serves the confirmation restarts.
+	machines[1].agent.inheritPreview(t.Context())
+	machines[2].open()
 	requireUnlisted(listed[0])
 	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n1", "n2"}}, "n2")
 	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n1"}, discardedNode: "n3"}, "n3")
 	requireUnlisted(ForcedRecovery{Shard: "2", LostNodes: []string{"n2", "n3"}}, "n3")
-	machines[2].agent.exchangePreviews(t.Context(), observed, newRecoveryPreview(nil))
+	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(nil))
 	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n3"}})
 }
 

@@ -113,10 +113,13 @@ func (s *observation) chooseSurvivor(group *Group, newest *replicaReport) *repli
 	if newest == nil || isWorking(newest) {
 		return newest
 	}
-	return cmp.Or(s.findNewestReplica(group, func(report *replicaReport) bool {
+	isIntact := func(report *replicaReport) bool {
 		isComplete := report.LastIndex > 0 && !report.HasLostData && report.ID != group.Move.Add
-		return isWorking(report) && (isComplete || report.logEnd() == newest.logEnd())
-	}), newest)
+		return !report.IsDamaged && (isComplete || report.logEnd() == newest.logEnd())
+	}
+	working := s.findNewestReplica(group, func(report *replicaReport) bool { return isIntact(report) && isWorking(report) })
+	// Space can be freed, but damage stays.
+	return cmp.Or(working, s.findNewestReplica(group, isIntact), newest)
 }
 
 // hasHealthyMajority reports whether the voters in the newest log can elect a leader. The target of a move counts only once it is one of them.

@@ -31,3 +31,11 @@ func (h *Host) VerifyFiles(shard topology.ShardID) (condition Condition, err err
 	})
 	return condition, err
 }
+
+// ProbeDisk writes the replica's unchanged state to the WAL. The Condition holds once that is durable.
+func (h *Host) ProbeDisk(shard topology.ShardID) (Condition, error) {
+	return h.AwaitSync(), h.withGroup(shard, func(g *group) error {
+		g.core.RewriteAfter(g.core.LastIndex())
+		return nil
+	})
+}

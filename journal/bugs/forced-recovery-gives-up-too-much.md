@@ -25,3 +25,11 @@ The survivor checks that it is still the listed replica. `--confirm` has no vari
 **A second model's attempt to break the fix** found two more cases. The listing lived only on the node that served it, which could be the one that then went missing; every reachable node now stores it, by shard.
 And a survivor on a failed disk could never sync its new epoch; it is now passed over like a damaged one.
 It also showed that only segments were repaired from polling peers, so a damaged final rollup file cost the newer log. Both kinds now are.
+
+**Further attempts** found three more.
+
+| Case | Fix | What remains |
+|---|---|---|
+| A recovery that timed out on a failed disk took effect once the disk worked, and replaced a majority that had returned | The survivor first syncs a probe, and refuses if that fails (`TestDiskProbeEndsOnlyAfterASync`) | A disk that fails between the probe and the next sync. The error then says to keep the given-up nodes stopped |
+| Passing over full disks made the damaged replica the fallback, a regression of that fix | An intact replica on a full disk comes before a damaged one | A damaged sole voter forgets its damage at a restart, and the other replicas are then deleted |
+| A node that started after the listing did not know it | A starting node fetches it from its peers | No node that has the listing is reachable, then or at the confirmation |

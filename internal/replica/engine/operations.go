@@ -119,6 +119,11 @@ func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID, mini
 	return e.performDurably(ctx, func() error { return e.host.ForceRecoveryInTerm(shard, minimumTerm) })
 }
 
+// ProbeDisk returns once a write of the replica has been synced.
+func (e *Engine) ProbeDisk(ctx context.Context, shard topology.ShardID) error {
+	return e.perform(ctx, func() (replica.Condition, error) { return e.host.ProbeDisk(shard) })
+}
+
 // VerifyFiles returns once the replica has checked all of its files. The check outlasts ctx.
 func (e *Engine) VerifyFiles(ctx context.Context, shard topology.ShardID) error {
 	return e.perform(ctx, func() (replica.Condition, error) { return e.host.VerifyFiles(shard) })
