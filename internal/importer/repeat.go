@@ -108,7 +108,7 @@ func (j *job) checkRepetition(ctx context.Context) error {
 	}
 	if firstRepeated != nil {
 		if err := j.findLaterWrite(ctx, j.files[slices.Index(j.files, firstRepeated):], lastImportedLines); err != nil {
-			return fmt.Errorf("rows of %s were imported before, and %w; give --restart to overwrite the stored readings", firstRepeated.input.path, err)
+			return fmt.Errorf("rows of %s were imported before, and %w; import a file with only the new rows, or give --restart to overwrite the stored readings", firstRepeated.input.path, err)
 		}
 	}
 	if err := saveReceipts(newPaths); err != nil {

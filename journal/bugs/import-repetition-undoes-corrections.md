@@ -8,4 +8,6 @@
 
 **Cost.** A repetition needs the role `read` and at most 4 million readings, or `--restart`. An import from a pipe needs a writable state directory. Without a receipt, as on another machine, old values cannot be told from a correction of the correction, and win as any later write does.
 
+**Open.** After a correction, a file that has grown is refused until its new rows are imported separately (`TestKnownIssueCorrectionBlocksTheImportOfAGrownFile`). Skipping the corrected rows was not built: the set would have to be part of the checkpoint, since it changes the batches.
+
 **Test.** `TestRepeatedImportKeepsCorrections` and `TestReceiptMatchesCompressedAndExtendedFiles`.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 )
 
 func TestRepeatedImportKeepsCorrections(t *testing.T) {
@@ -81,4 +83,18 @@ func TestExportRefusesExpiredRange(t *testing.T) {
 	})
 	f.runCommand("export", "v", "--start", "now-2d")
 	f.runCommand("export", "v")
+}
+
+func TestKnownIssueCorrectionBlocksTheImportOfAGrownFile(t *testing.T) {
+	f := startFixture(t)
+	const imported = "time,turbine,power\n1700000000,t1,1.5\n"
+	f.writeFile("m.csv", imported)
+	f.writeFile("corrected.lp", "m,turbine=t1 power=9.5 1700000000000000000\n")
+	f.runCommand("import", "m.csv", "corrected.lp")
+	f.writeFile("m.csv", imported+"1700000600,t1,2.5\n")
+	err := f.newCommand("import", "m.csv").Run()
+	if actual := f.readReadings("power")[0].Value; actual != 9.5 {
+		t.Fatalf("the corrected reading is %v, expected 9.5", actual)
+	}
+	knownissue.ExpectFailure(t, err)
 }
