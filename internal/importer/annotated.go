@@ -18,6 +18,8 @@ import (
 // annotatedPattern matches the start of the CSV of InfluxDB 2: an annotation, or the header of a Flux result without any.
 var annotatedPattern = regexp.MustCompile(`^\s*(#(group|datatype|default|constant)[, ]|,?result,table,)`)
 
+var lineIntegerPattern = regexp.MustCompile(`^-?\d+[iu]$`)
+
 // annotatedTypes maps a #datatype to a type name of parseExportValue.
 var annotatedTypes = map[string]string{"double": "float", "long": "int", "unsignedLong": "uint", "boolean": "bool", "string": "string"}
 
@@ -302,6 +304,7 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 		planned.role = roleDeclared
 	case dataType == "" || dataType == "field":
 		planned.role = roleMixed
+		planned.hasLineValues = dataType == "field"
 	default:
 		return planned, fmt.Errorf("column %q has the unsupported #datatype %.64q; skip it with --ignore", header, dataType)
 	}

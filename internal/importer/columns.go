@@ -70,6 +70,7 @@ type column struct {
 	hasQuotedCodes   bool   // The cells are identifiers such as "0010".
 	acceptsCodes     bool   // A cell such as "0010" is a number.
 	isDeclaredNumber bool   // --numbers names it.
+	hasLineValues    bool   // An annotation states that a cell is spelled as in line protocol.
 	isDeclaredString bool   // --strings names it.
 	isRequired       bool   // It is a detected tag, so the source of a row without it is unknown.
 }

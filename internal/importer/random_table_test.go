@@ -82,6 +82,9 @@ func generateTable(random *rand.Rand) randomTable {
 	table := randomTable{explicit: Options{Tags: []string{columns[0].name}, TimeZone: "+02:00", Decimal: "point"}}
 	layout := selectOne(random, time.RFC3339, time.DateTime, "02.01.2006 15:04:05", "1/2/2006 3:04:05 PM", "s", "ms")
 	table.explicit.DateOrder = map[byte]string{'0': "dmy", '1': "mdy"}[layout[0]]
+	if timeUnits[layout] != 0 {
+		table.explicit.Precision = layout
+	}
 	timeName := selectOne(random, "time", "Timestamp", "event_time")
 	table.explicit.TimeColumns = []string{timeName}
 	separator := selectOne(random, ",", ";", "\t")

@@ -31,6 +31,8 @@ type columnSurvey struct {
 	hasQuotedCode, hasUnquotedNumber bool
 	integerWidth                     int // The length of all unsigned integers, or -1 if they differ.
 
+	compactDateCount int // The leading numbers that also read as a date and time, like 1201240950.
+
 	decimals decimalEvidence
 	dates    dateEvidence
 	units    unitEvidence
@@ -243,12 +245,23 @@ func (c *columnSurvey) addNumber(line int64, text []byte, shape numberShape, isQ
 			c.exponentCode = formatExample(line, text)
 		}
 	}
+	if c.compactDateCount == c.numberCount-1 && isCompactDate(text) {
+		c.compactDateCount++
+	}
 	const minUnixTimeDigitCount = 9
 	if !isPlain || shape.integerDigitCount >= minUnixTimeDigitCount {
 		if number, err := strconv.ParseFloat(string(bytes.Replace(text, []byte{','}, []byte{'.'}, 1)), 64); err == nil {
 			c.units.addTimestamp(line, text, number)
 		}
 	}
+}
+
+// isCompactDate reports whether text is a date with a short year and a time of day, without separators.
+func isCompactDate(text []byte) bool {
+	return len(text) == len("0601021504") && slices.ContainsFunc([]string{"0601021504", "0201061504", "0102061504"}, func(layout string) bool {
+		_, err := time.Parse(layout, string(text))
+		return err == nil
+	})
 }
 
 // isMostly reports whether count is at least half of the column's values.

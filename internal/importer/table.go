@@ -363,6 +363,9 @@ func (c *converter) parseValue(use role, cells []row.Value, index int) (row.Valu
 		return *cell, nil
 	case use == roleExportValue && c.typeColumn >= 0:
 		return parseExportValue(unguardText(cell.Text), cells[c.typeColumn].Text)
+	case c.columns[index].hasLineValues && lineIntegerPattern.Match(cell.Text):
+		digits, suffix := cell.Text[:len(cell.Text)-1], cell.Text[len(cell.Text)-1]
+		return parseExportValue(digits, []byte(map[byte]string{'i': "int", 'u': "uint"}[suffix]))
 	case use == roleWideValue:
 		return c.parseWideValue(cells, index)
 	case use == roleDeclared && len(cell.Text) > 0:

@@ -72,6 +72,8 @@ func (p *planner) classifyColumn(index int) verdict {
 		return verdictNamedField
 	case p.isGuarded && index < p.timeColumn: // An export has its labels there.
 		return verdictUnknown
+	case isSourceName(unitPattern.ReplaceAllString(c.header, "")) && !hasManyFractions: // As in "Turbine (2 MW)".
+		return verdictUnknown
 	case isFieldName(c.header), isDetailName(c.header) && p.isEventTable(), c.isMostly(c.dateCount) && (c.dates.hasClocks || hasWord(c.header, timeWords)):
 		return verdictNamedField
 	case isUnique && (c.header == "" || isCounterName(c.header)) && c.integerCount == c.presentCount:

@@ -269,6 +269,10 @@ func TestWeakEvidenceStopsTheImport(t *testing.T) {
 		{name: "stray quotes before the time", content: "message,time,power\n\"Valve,1704067200,1.5\npipe 5\",1704067800,2.5\n", expected: "encloses other rows"},
 		{name: "dotted halves of the day", content: "time,half,power\n2024-01-31 1:00,a.m.,1.5\n2024-01-31 1:00,p.m.,2.5\n", options: Options{TimeZone: "UTC"}, expected: "the AM or PM"},
 		{name: "many recurring IDs", content: buildTable("time,turbine,id,power", 10_000, func(index int) (int, string) { return index, fmt.Sprintf("T1,%d,1.5", index%5000) }), expected: `give --tags "turbine,id"`},
+		{name: "compact dates", content: "time,power\n1201240950,1.5\n1201241000,2.5\n", expected: "give --precision s or --time-layout"},
+		{name: "a source with a unit", content: "time,Turbine (2 MW),power\n1704067200,1,1.5\n", expected: `give --tags "Turbine (2 MW)"`},
+		{name: "an abbreviation below a zone line", content: "# Time zone: UTC\nTime (CET),power\n2024-01-31 10:00,1.5\n", expected: "give --time-zone"},
+		{name: "an integer of line protocol", content: "#datatype measurement,field,dateTime\nm,n,time\nm,5i,1\n", expected: "{} n=5i "},
 		{name: "a regrouped pivot", content: pivot + "Anlage,power\n,,0,2024-01-31T10:00:00Z,m,f,T1,1.5\n", expected: "list all tags in --tags"},
 	})
 }

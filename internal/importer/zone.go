@@ -14,6 +14,8 @@ var (
 	// statementPattern matches a line like "# Time zone: UTC" or "Turbine = K1".
 	statementPattern = regexp.MustCompile(`(?i)^[#\s]*(?:(time[ _]?zone)\s*[:=\s]|([\pL _]+?)\s*[:=])\s*(\S.*?)\s*$`)
 	zoneTokenPattern = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:UTC|GMT)(?:\s*[+-]\s*[\d:.]+)?)`)
+	// zoneAbbreviationPattern matches a zone like (CET) in a column name, which needs --time-zone.
+	zoneAbbreviationPattern = regexp.MustCompile(`[(\[][A-Z]{2,4}T[)\]]`)
 	// zoneEndPattern matches what may follow the zone in a column name: its bracket, and then another bracket.
 	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
 )
@@ -81,7 +83,7 @@ func (p *planner) findStatedZone() (name, origin string) {
 			}
 		}
 	}
-	if _, err := loadZone(p.statements[zoneSubject]); err == nil {
+	if _, err := loadZone(p.statements[zoneSubject]); err == nil && !zoneAbbreviationPattern.MatchString(p.columns[p.timeColumn].header) {
 		return p.statements[zoneSubject], "the lines above the header"
 	}
 	return "", ""

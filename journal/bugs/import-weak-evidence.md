@@ -15,6 +15,9 @@
 | 5,000 recurring sensors in `id` | Taken for row numbers | Counting ended at 4,096 distinct cells | Those cells are counted to the end |
 | A column of `a.m.` and `p.m.` | A tag | Only `AM` and `PM` were known | Stops |
 
+The same model saw four more cases once each, which are fixed too: `1201240950` passed as Unix time, `Turbine (2 MW)` as a quantity, a zone line overrode `Time (CET)`, and an annotated `5i` was a string.
+One stays: a file of a single day with `24-Jan-15` has the same bytes as one of 24 January 2015, and is read as that documented spelling.
+
 **Cost.** Some real wide exports need `--tags` to import back.
 
 **Test.** `TestWeakEvidenceStopsTheImport` and `TestDirectoriesChangeNoLabelSilently`.
