@@ -11,6 +11,9 @@ import (
 // maxRepetitions is the number of nodes that may fail in mid-stream during one RepeatAfterNodeFailure.
 const maxRepetitions = 2
 
+// repetitionDelay lets a leader that has met damage hand over. It quadruples for each repetition.
+const repetitionDelay = 500 * time.Millisecond
+
 // errMidStream means that a node failed after a part of its answer was visited. It accompanies ErrUnavailable.
 var errMidStream = errors.New("failed in mid-stream")
 
@@ -26,7 +29,12 @@ func RepeatAfterNodeFailure(ctx context.Context, timeout time.Duration, read fun
 	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(timeout), fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, timeout))
 	defer cancel()
 	for count := 0; count < maxRepetitions && errors.Is(err, errMidStream); count++ {
-		err = read(ctx)
+		select {
+		case <-time.After(repetitionDelay << (2 * count)):
+			err = read(ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 	return err
 }
