@@ -72,7 +72,7 @@ func (a *Agent) CompareMaps(ctx context.Context) error {
 		}
 		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 		// Two maps suffice. Awaiting the others also covers a peer on an old disk.
-		sample := append(peers[:min(len(peers), peerSampleSize)], a.NodeID())
+		sample := slices.Concat(peers[:min(len(peers), peerSampleSize)], []topology.NodeID{a.NodeID()})
 		var ownMapCount atomic.Int32
 		forEachConcurrently(sample, func(_ int, id topology.NodeID) {
 			if a.compareWithNode(ctx, id) {
