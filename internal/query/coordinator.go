@@ -214,8 +214,10 @@ func (c *coordinator) retry(failed attempt, cause error) {
 			ErrUnavailable, failed.shards[0], len(failed.shards), c.service.retryTimeout, cause.Error()))
 		return
 	}
-	// A follower read needs no majority, so it does not wait for a leader alone.
-	if c.plan.Consistency != ConsistencyLeader && failed.failureCount > 1 && (failed.linearizable || failed.fallbackCount > 0) {
+	// A follower read needs no majority, so it does not wait for a leader alone. But a node whose own replica
+	// has refused may have an old disk, and answers for that shard only through a leader until it has caught up.
+	isFallingBack := c.plan.Consistency != ConsistencyLeader && failed.failureCount > 1 && (failed.linearizable || failed.fallbackCount > 0)
+	if isFallingBack && !slices.ContainsFunc(failed.shards, c.hasLocalReplica) {
 		failed.fallbackCount++
 		failed.linearizable = failed.fallbackCount%fallbackCycle == 0
 	}
@@ -228,6 +230,10 @@ func (c *coordinator) retry(failed attempt, cause error) {
 		case <-c.ctx.Done():
 		}
 	})
+}
+
+func (c *coordinator) hasLocalReplica(shard topology.ShardID) bool {
+	return slices.Contains(c.service.config.Placement(shard), c.service.config.Node)
 }
 
 // recordReached counts shards and their series as reached. Negative counts undo that.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -83,8 +84,17 @@ func TestFollowerReadWithoutLeaderFindsTheIntactReplica(t *testing.T) {
 			}
 			return nil
 		})
-		for _, service := range cluster.Services {
-			requireCompleteReadings(t, service, written, request)
+		for index, service := range cluster.Services {
+			node := topology.NodeID(index + 1)
+			if node == intact || !slices.Contains(cluster.ListReplicas(0), node) {
+				requireCompleteReadings(t, service, written, request)
+				continue
+			}
+			limited := request
+			limited.Timeout = 300 * time.Millisecond
+			if err := service.Readings(t.Context(), limited, collectReadings(t, map[string][]string{})); !errors.Is(err, query.ErrTimeout) {
+				t.Fatalf("node %d returned %v with a recovering replica, expected that it waits for a leader", node, err)
+			}
 		}
 	}
 }

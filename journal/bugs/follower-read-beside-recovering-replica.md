@@ -6,4 +6,6 @@
 
 **Fix.** If that fails too, the read asks each replica in turn, and then the leader again.
 
+**A regression of the first version.** It also applied on a node whose own replica had refused. `TestUntrustedDiskFormsNoMajority` then saw a node on an old disk answer before it had caught up, with the empty prefix of a lagging peer. Such a node now waits for a leader, as it did before.
+
 **Test.** `TestFollowerReadWithoutLeaderFindsTheIntactReplica`.

@@ -117,6 +117,20 @@ func TestOldDiskOfASingleNodeFormsNoSecondCluster(t *testing.T) {
 	}
 	present := cluster.Nodes[1]
 	waitUntilFullyReplicated(cluster)
+	// Healing needs the metadata group, which must outlive the founder.
+	cluster.WaitUntil("the metadata group has three voters", func() error {
+		status, err := present.Status()
+		voterCount := 0
+		for _, replica := range status.Metadata.Replicas {
+			if replica.State == "leader" || replica.State == "follower" {
+				voterCount++
+			}
+		}
+		if voterCount < 3 {
+			return fmt.Errorf("it has the replicas %+v, with error %w", status.Metadata.Replicas, err)
+		}
+		return nil
+	})
 	founder.PowerOff()
 	writeUntilAcknowledged(cluster, present, "second", formatFleetLines(2))
 	cluster.WaitUntil("the founder is in no group", func() error {
