@@ -126,10 +126,10 @@ func TestOldDiskOfASingleNodeFormsNoSecondCluster(t *testing.T) {
 				voterCount++
 			}
 		}
-		if voterCount < 3 {
-			return fmt.Errorf("it has the replicas %+v, with error %w", status.Metadata.Replicas, err)
+		if err == nil && (voterCount < 3 || status.Metadata.Leader == "" || status.Metadata.MovingTo != "") {
+			return fmt.Errorf("its status is %+v", status.Metadata)
 		}
-		return nil
+		return err
 	})
 	founder.PowerOff()
 	writeUntilAcknowledged(cluster, present, "second", formatFleetLines(2))
