@@ -19,7 +19,7 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/bucket"}
       - {$ref: "#/components/parameters/db"}
-      - {name: rp, in: query, schema: {type: string}, description: "Retention policy. Any but autogen gives the bucket db/rp"}
+      - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
@@ -36,6 +36,7 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/bucket"}
       - {$ref: "#/components/parameters/db"}
+      - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
@@ -52,6 +53,7 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/bucket"}
       - {$ref: "#/components/parameters/db"}
+      - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/writePrecision"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
@@ -67,6 +69,8 @@ paths:
   /api/v1/write:
     parameters:
       - {$ref: "#/components/parameters/bucket"}
+      - {$ref: "#/components/parameters/db"}
+      - {$ref: "#/components/parameters/rp"}
       - {$ref: "#/components/parameters/batchID"}
       - {$ref: "#/components/parameters/encoding"}
     post:
@@ -272,13 +276,13 @@ paths:
       - {name: start, in: query, schema: {type: string}, description: "RFC 3339 or Unix seconds"}
       - {name: end, in: query, schema: {type: string}, description: "Inclusive"}
     get:
-      summary: The series with a reading in a range
+      summary: The series with a reading or a rollup in a range
       x-roles: [read]
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: The series with a reading in a range
+      summary: The series with a reading or a rollup in a range
       x-roles: [read]
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
@@ -633,6 +637,7 @@ components:
   parameters:
     bucket: {name: bucket, in: query, schema: {type: string}, description: "Becomes the label _bucket, unless it is default"}
     db: {name: db, in: query, schema: {type: string}, description: "The same as bucket"}
+    rp: {name: rp, in: query, schema: {type: string}, description: "Retention policy. Any but autogen gives the bucket db/rp"}
     writePrecision: {name: precision, in: query, schema: {type: string}, description: "Unit of the timestamps: ns, us, ms, s, m, h or auto. Default: ns, and auto for /api/v3/write_lp"}
     batchID: {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 128}, description: "A retry with the same ID and body applies at most once"}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy]}, description: "Compression of the body"}
