@@ -12,8 +12,9 @@ const (
 	Format2 FormatVersion = 2
 	Format3 FormatVersion = 3
 	Format4 FormatVersion = 4
+	Format5 FormatVersion = 5
 	// NewestFormat is the greatest version that this program supports.
-	NewestFormat = Format4
+	NewestFormat = Format5
 )
 
 // ClusterFormat is one node's copy of the cluster's format version, which only increases. It is safe for
