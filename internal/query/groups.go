@@ -23,6 +23,15 @@ func (t *groupTable) drain(visit BucketsVisitor) error {
 	return visitGroups(t.table.TakeGroups(), visit)
 }
 
+func hasCancellation(group *aggregate.Group) bool {
+	for index := range group.Buckets {
+		if aggregate.HasCancellation(&group.Buckets[index].Summary) {
+			return true
+		}
+	}
+	return false
+}
+
 func visitGroups(groups []*aggregate.Group, visit BucketsVisitor) error {
 	for index, current := range groups {
 		series := Series{Ordinal: index + 1, Key: current.Key, Name: current.Name}

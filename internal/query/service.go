@@ -143,19 +143,36 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation ag
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
 		attempted := *p // run prepares it.
-		return s.mergeGroups(ctx, &attempted, visit)
+		err := s.mergeGroups(ctx, &attempted, nil, visit)
+		if !errors.Is(err, errCancellation) {
+			return err
+		}
+		attempted = *p
+		attempted.aggregation.Grouping = nil
+		return s.mergeGroups(ctx, &attempted, p.aggregation.Grouping, visit)
 	})
 }
 
-// mergeGroups visits nothing before every node has answered.
-func (s *Service) mergeGroups(ctx context.Context, p *plan, visit BucketsVisitor) error {
+// errCancellation means that the rounded sums of partial groups cancel, so the coordinator has to add up the series itself.
+var errCancellation = errors.New("the partial sums of a group cancel")
+
+// mergeGroups visits nothing before every node has answered. If p has no Grouping, it applies ownGrouping to the series.
+func (s *Service) mergeGroups(ctx context.Context, p *plan, ownGrouping *aggregate.Grouping, visit BucketsVisitor) error {
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	merge := func(series *Series, buckets []aggregate.Bucket) error {
-		return groups.add(series.Key, series.Name, buckets, p.evaluation.Statistics())
+		key, name := series.Key, series.Name
+		if ownGrouping != nil {
+			key, name = ownGrouping.FindGroup(key, name)
+		}
+		return groups.add(key, name, buckets, p.evaluation.Statistics())
 	}
 	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
-		return groups.drain(func(series *Series, buckets []aggregate.Bucket) error {
+		merged := groups.table.TakeGroups()
+		if ownGrouping == nil && p.operation == operationAggregate && p.aggregation.HasSum() && slices.ContainsFunc(merged, hasCancellation) {
+			return errCancellation
+		}
+		return visitGroups(merged, func(series *Series, buckets []aggregate.Bucket) error {
 			return c.pacer.runPaced(c.ctx, func() error { return visit(series, buckets) })
 		})
 	})

@@ -1,9 +1,22 @@
 # A window edge's millisecond, and cancellation in sums
 
-**Found by** a model's reading of the journal. No code was changed.
+**Found by** a model's reading of the journal.
 
 **Two readings in an edge's millisecond** were counted in the right window (`TestReadingsInTheMillisecondOfAnEdgeShareAWindow`). Rollup files keep the readings of a bucket's first millisecond apart.
 By the code, the exception remains for the archives of earlier releases, which did not record that. This was not reproduced.
 
-**Cancellation stays open.** The shards sum in plain float64, and fall back to the engine's compensated sum only above a magnitude of 1e9. So `sum_over_time` of 9e8, 1e-8 and -9e8 is 0, where Prometheus gives 1e-8 (`TestKnownIssueCancellationInASum`).
-The error is at most the rounding of the largest reading, per addition. Without the threshold, every window of a signed sensor whose sum is near zero would be read again from its readings. That was not tried.
+**Cancellation.** The shards summed in plain float64, and fell back to a compensated sum only above a magnitude of 1e9. So `sum_over_time` of 9e8, 1e-8 and -9e8 was 0, where Prometheus gives 1e-8.
+`sum` and `avg` had the same threshold, and the native `sum` and `mean` had no fallback at all.
+
+**Fix.** The test is now relative: the readings have both signs, and their mean is under a millionth of both extremes.
+
+- A PromQL window is then summed from its panes, each of which is read once, so overlapping windows do not multiply the reads.
+- A native bucket is read again, with decimals added by their mantissas, so that 0.1, 0.2 and -0.3 still give 0.
+- A native group is requested again by series, and the coordinator adds those with compensation. A compensation term in the pages would have needed a new record, and one in rollups would not help the stored ones.
+
+**Cost.** Native sums and means now also decode and send the extremes. A signed sensor whose sum is nearly 0 is read from its readings, and a grouped query with such a bucket runs twice. Neither was measured.
+
+**What remains.** A sum just short of the threshold can lose 6 of its 16 digits. A bound of 1,024 was rejected by arithmetic: a day of zero-mean noise at 2 Hz has a ratio near 1,700, so most days would bypass the rollups.
+Each series' sum is rounded once before a group adds it. Expired readings cannot be summed again. Integrals round each product, and are not compensated.
+
+**Test.** `TestCancellationInASum` and `TestCancellationInANativeSum`. `TestDominantEdgeReadingIsNotSubtractedFromASum` catches the planted fault that [long-queries.md](../long-queries.md) left uncaught.

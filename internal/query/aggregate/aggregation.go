@@ -66,10 +66,10 @@ type functionDefinition struct {
 
 var functionDefinitions = []functionDefinition{
 	FunctionCount:            {"count", 0},
-	FunctionSum:              {"sum", StatisticSum},
+	FunctionSum:              {"sum", StatisticSum | StatisticMin | StatisticMax}, // The extremes show cancellation.
 	FunctionMin:              {"min", StatisticMin},
 	FunctionMax:              {"max", StatisticMax},
-	FunctionMean:             {"mean", StatisticSum},
+	FunctionMean:             {"mean", StatisticSum | StatisticMin | StatisticMax},
 	FunctionStddev:           {"stddev", StatisticSum | StatisticM2 | StatisticMin | StatisticMax}, // Summary.Merge reads all four.
 	FunctionFirst:            {"first", StatisticFirst},
 	FunctionLast:             {"last", StatisticLast},
@@ -134,6 +134,11 @@ func (a *Aggregation) listStatistics() (needed Statistics) {
 		needed |= functionDefinitions[function].statistics
 	}
 	return needed
+}
+
+// HasSum reports whether Functions has the sum or the mean.
+func (a *Aggregation) HasSum() bool {
+	return slices.Contains(a.Functions, FunctionSum) || slices.Contains(a.Functions, FunctionMean)
 }
 
 func (a *Aggregation) validate() error {

@@ -3,6 +3,8 @@ package aggregate
 import (
 	"math"
 
+	"github.com/prometheus/prometheus/util/kahansum"
+
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 )
 
@@ -16,6 +18,8 @@ type Bucket struct {
 	Integral, CoveredNanoseconds float64
 	// IsIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
 	IsIntegralScaled bool
+	// compensation is the rounding error of Sum in mergeBucket. GroupTable.TakeGroups adds it.
+	compensation float64
 }
 
 func (b *Bucket) addIntegral(integral float64, isScaled bool) {
@@ -58,6 +62,7 @@ func (b *Bucket) mergeSummary(other *rollup.Summary, needed Statistics) {
 }
 
 func (b *Bucket) mergeBucket(other *Bucket, needed Statistics) {
+	_, b.compensation = kahansum.Inc(other.Sum, b.Sum, b.compensation)
 	b.mergeSummary(&other.Summary, needed)
 	if needed&(StatisticDirection|StatisticIntegral) == 0 {
 		return

@@ -270,6 +270,11 @@ func (e *Evaluator) flushBuckets() error {
 		return nil
 	}
 	e.buckets = buckets[:0]
+	if e.windower == nil && e.plan.needsSum() {
+		if err := e.correctSums(buckets); err != nil {
+			return err
+		}
+	}
 	var err error
 	if e.plan.aggregation.Grouping == nil {
 		err = e.output.WriteBuckets(buckets)

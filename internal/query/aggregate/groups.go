@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/wire"
 )
@@ -85,6 +86,13 @@ func (t *GroupTable) TakeGroups() []*Group {
 	t.recent = nil
 	for _, current := range sorted {
 		current.indexes = nil
+		for index := range current.Buckets {
+			bucket := &current.Buckets[index]
+			if !bucket.IsScaled && bucket.compensation != 0 && rollup.IsFinite(bucket.Sum+bucket.compensation) {
+				bucket.Sum += bucket.compensation
+			}
+			bucket.compensation = 0
+		}
 		slices.SortFunc(current.Buckets, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })
 	}
 	return sorted
@@ -101,6 +109,14 @@ func compareKeys(a, b []byte) int {
 		b = bRest
 	}
 	return len(a) - len(b)
+}
+
+// FindGroup returns the key and the name of the group of a series.
+func (g *Grouping) FindGroup(key, name []byte) (groupKey, groupName []byte) {
+	if g.keepsLabel(row.FieldLabel) {
+		groupName = name
+	}
+	return appendGroupKey(nil, key, g), groupName
 }
 
 // appendGroupKey appends the labels of a source key that grouping keeps.

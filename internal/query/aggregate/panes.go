@@ -4,10 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/util/kahansum"
-
-	"github.com/juniper-grid/sensorlog/internal/catalog"
-	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -16,12 +12,12 @@ import (
 const maxCancellation = 1024
 
 // pane holds the readings of the current series between two neighboring edges of windows.
-// For the functions through WindowMean, magnitude replaces all of the summary but its count and sum.
+// For the functions through WindowMean, span replaces all of the summary but its count and sum.
 type pane struct {
 	end           int64 // In milliseconds.
 	lastTimestamp int64 // The last nanosecond of end.
 	isGap         bool  // No window covers the pane.
-	magnitude     float64
+	span          valueSpan
 	rollup.Summary
 }
 
@@ -49,7 +45,7 @@ func (w *windower) addToPane(target *pane, summary *rollup.Summary) {
 		return
 	}
 	target.MergeSum(summary)
-	target.raiseMagnitude(findMagnitude(summary))
+	target.span.addSpan(findSpan(summary))
 }
 
 func (w *windower) mergePanes(target, other *pane) {
@@ -58,13 +54,7 @@ func (w *windower) mergePanes(target, other *pane) {
 		return
 	}
 	target.MergeSum(&other.Summary)
-	target.raiseMagnitude(other.magnitude)
-}
-
-func (p *pane) raiseMagnitude(magnitude float64) {
-	if magnitude > p.magnitude {
-		p.magnitude = magnitude
-	}
+	target.span.addSpan(other.span)
 }
 
 // addRecords adds the leading records that lie within one pane, or that do so without their first reading.
@@ -104,11 +94,11 @@ func (w *windower) splitAtEdge(current *pane, summary *rollup.Summary) bool {
 			return false
 		}
 		current.MergeSum(&rollup.Summary{Count: 1, Sum: first})
-		current.raiseMagnitude(findFiniteMagnitude(first))
+		current.span.addValue(first)
 		next := w.appendPane(nextEnd, isGap)
 		next.Count = summary.Count - 1
 		next.Sum = restSum
-		next.magnitude = findMagnitude(summary)
+		next.span = findSpan(summary)
 		return true
 	}
 	rest, isExact := removeFirstReading(summary, w.function)
@@ -161,6 +151,7 @@ func (w *windower) slideWindows() error {
 	windows := &w.plan.windows
 	panes := w.panes
 	w.panes = panes[:0]
+	w.paneSums = w.paneSums[:0]
 	var tail pane
 	var low, middle, high int
 	for index := 0; low < len(panes); index++ {
@@ -197,14 +188,14 @@ func (w *windower) slideWindows() error {
 			if tail.Count > 0 {
 				tail = pane{}
 			}
-			err = w.emitWindow(end, &panes[low])
+			err = w.emitWindow(end, &panes[low], panes[:high], low)
 		default:
 			for next := previousHigh; next < high; next++ {
 				w.mergePanes(&tail, &panes[next])
 			}
 			total := panes[low]
 			w.mergePanes(&total, &tail)
-			err = w.emitWindow(end, &total)
+			err = w.emitWindow(end, &total, panes[:high], low)
 		}
 		if err != nil {
 			return err
@@ -224,7 +215,8 @@ func (w *windower) emitLatest(end int64, newest *pane) error {
 	return w.flushBuckets()
 }
 
-func (w *windower) emitWindow(end int64, window *pane) (err error) {
+// emitWindow takes the window that merges panes[low:].
+func (w *windower) emitWindow(end int64, window *pane, panes []pane, low int) (err error) {
 	if window.Count == 0 {
 		return nil
 	}
@@ -251,33 +243,55 @@ func (w *windower) emitWindow(end int64, window *pane) (err error) {
 			result = window.Mean()
 			divisor = float64(window.Count)
 		}
-		if !isImpreciseSum(window.Total(), window.magnitude) {
+		if !window.span.mayOverflow() && !window.span.mayCancel(&window.Summary) {
 			break
 		}
-		if times := convertWindow(end-w.plan.windows.Length, end); times.Min >= w.snapshot.Floors().Readings {
-			result, err = w.sumReadings(times, divisor)
-			if err != nil {
-				return err
-			}
+		switch times := convertWindow(end-w.plan.windows.Length, end); {
+		case times.Min < w.snapshot.Floors().Readings:
+		case window.span.mayOverflow():
+			var total compensatedSum
+			total, err = w.sumReadings(times, divisor)
+			result = total.sum + total.compensation
+		default:
+			result, err = w.sumPanes(panes, low, times.Min)
+			result /= divisor
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return w.emitValue(end, makeFloat(result))
 }
 
-// sumReadings returns the compensated sum of the current series' readings, each divided by divisor.
-func (w *windower) sumReadings(times row.TimeRange, divisor float64) (float64, error) {
-	if w.nestedReader == nil {
-		w.nestedReader = w.snapshot.NewReader()
-	}
-	var sum, compensation float64
-	selection := catalog.Selection{Source: w.source, Fields: []row.FieldIndex{w.field}}
-	err := w.nestedReader.Read(selection, times, func(_ row.FieldIndex, _ []int64, values *codec.Column) error {
-		for index, kind := range values.Kinds {
-			if rollup.IsNumeric(kind, values.Bits[index]) {
-				sum, compensation = kahansum.Inc(values.Value(index).Float64()/divisor, sum, compensation)
+// paneSum is the compensated sum of one pane's own readings.
+type paneSum struct {
+	compensatedSum
+	isKnown bool
+}
+
+// sumPanes returns the compensated sum of the window panes[low:], which begins at the timestamp start.
+// It reads a pane once, however many windows share it.
+func (w *windower) sumPanes(panes []pane, low int, start int64) (_ float64, err error) {
+	w.paneSums = append(w.paneSums, make([]paneSum, len(panes)-len(w.paneSums))...)
+	var total compensatedSum
+	for index := low; index < len(panes); index++ {
+		part := &w.paneSums[index]
+		if !part.isKnown {
+			part.isKnown = true
+			part.compensatedSum, err = w.sumReadings(row.TimeRange{Min: start, Max: panes[index].lastTimestamp}, 1)
+			if err != nil {
+				return 0, err
 			}
 		}
-		return w.output.ChargeWork(values.Len())
-	})
-	return sum + compensation, err
+		total.addValue(part.sum)
+		total.addValue(part.compensation)
+		start = panes[index].lastTimestamp + 1
+	}
+	return total.sum + total.compensation, w.output.ChargeWork(len(panes) - low)
+}
+
+// sumReadings returns the sum of the current series' readings, each divided by divisor.
+func (w *windower) sumReadings(times row.TimeRange, divisor float64) (total compensatedSum, err error) {
+	err = w.visitNumbers(times, func(_ int64, number rollup.Number) { total.addValue(number.Float64() / divisor) })
+	return total, err
 }

@@ -53,6 +53,14 @@ func (p *Plan) SuitsWindowCache() bool {
 	return !p.HasWindows() || p.windows.Count == 1 && p.windows.Function >= WindowCount && p.windows.Function <= WindowLast
 }
 
+// needsSum reports whether the result of a series derives from the sum of its readings.
+func (p *Plan) needsSum() bool {
+	if p.HasWindows() {
+		return p.windows.Function == WindowSum || p.windows.Function == WindowMean
+	}
+	return p.aggregation.HasSum()
+}
+
 func (p *Plan) newLocator() bucketLocator {
 	return bucketLocator{Bucketing: p.aggregation.Bucketing, location: p.location}
 }

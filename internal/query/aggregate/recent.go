@@ -27,7 +27,15 @@ func (e *Evaluator) SummarizeRecent(key []byte, selections []catalog.Selection, 
 		}
 	}
 	query.Key = string(key)
-	return e.reader.SummarizeWindow(&query)
+	result, err := e.reader.SummarizeWindow(&query)
+	if result != nil && e.plan.needsSum() {
+		for index := range result.Summaries {
+			if HasCancellation(&result.Summaries[index]) { // Its correction needs single series, and the state of the snapshot.
+				return nil, err
+			}
+		}
+	}
+	return result, err
 }
 
 // WriteRecentGroups outputs all groups of result.

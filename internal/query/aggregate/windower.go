@@ -33,7 +33,8 @@ type windower struct {
 	scanner    store.Scanner
 	calls      *callEvaluator // For WindowCall.
 
-	panes []pane // Ascending.
+	panes    []pane    // Ascending.
+	paneSums []paneSum // By the index in panes, up to the last window with cancellation.
 	// The output of the current series, unless it is grouped.
 	timestamps []int64
 	values     codec.Column

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -33,9 +32,6 @@ const (
 	MaxWindowCount = 100_000
 	// maxWindowMilliseconds keeps all arithmetic on the edges of windows within int64.
 	maxWindowMilliseconds = 1 << 60
-
-	// maxOrdinaryMagnitude bounds the readings whose cancellation in a sum counts as rounding.
-	maxOrdinaryMagnitude = 1e9
 
 	nanosecondsPerMillisecond = 1_000_000
 )
@@ -134,30 +130,4 @@ func convertWindow(start, end int64) row.TimeRange {
 		times.Min = AddClamped(times.Min, 1)
 	}
 	return times
-}
-
-// HasImpreciseSum reports whether the order of summation may have changed
-// summary.Sum substantially: huge readings cancel out, or it may have overflowed.
-func HasImpreciseSum(summary *rollup.Summary) bool {
-	return isImpreciseSum(summary.Total(), findMagnitude(summary))
-}
-
-func isImpreciseSum(sum, magnitude float64) bool {
-	return magnitude > 1e290 || magnitude > maxOrdinaryMagnitude && math.Abs(sum) < magnitude*1e-6
-}
-
-// findMagnitude returns the greater finite magnitude of the extremes. It may return 0 for an ordinary one.
-func findMagnitude(summary *rollup.Summary) float64 {
-	const limit = uint64(maxOrdinaryMagnitude)
-	if summary.Min.Kind <= row.MaxScale && summary.Max.Kind <= row.MaxScale && summary.Min.Bits+limit <= 2*limit && summary.Max.Bits+limit <= 2*limit {
-		return 0 // A decimal is at most its mantissa.
-	}
-	return max(findFiniteMagnitude(summary.Min.Float64()), findFiniteMagnitude(summary.Max.Float64()))
-}
-
-func findFiniteMagnitude(number float64) float64 {
-	if !rollup.IsFinite(number) {
-		return 0
-	}
-	return math.Abs(number)
 }
