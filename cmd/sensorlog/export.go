@@ -25,6 +25,9 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/retention"
 )
 
+// maxExportRepetitions bounds how often an export to a file starts again after the node has aborted its answer.
+const maxExportRepetitions = 3
+
 type exportCommand struct {
 	readFlags
 	aggregateFlags
@@ -88,6 +91,15 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if info, err := os.Lstat(c.Output); c.Output != "-" && err == nil && (!c.Force || !info.Mode().IsRegular()) {
 		return fmt.Errorf("%s exists; --force replaces a regular file", c.Output)
 	}
+	err := c.exportOnce(ctx)
+	for count := 0; count < maxExportRepetitions && c.Output != "-" && errors.Is(err, io.ErrUnexpectedEOF); count++ {
+		fmt.Fprintf(os.Stderr, "Starting again: %v\n", err)
+		err = c.exportOnce(ctx)
+	}
+	return err
+}
+
+func (c *exportCommand) exportOnce(ctx context.Context) error {
 	body, err := c.startExport(ctx)
 	if err != nil {
 		return err

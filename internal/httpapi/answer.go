@@ -1,29 +1,24 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/http1"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/format"
+	"github.com/juniper-grid/sensorlog/internal/spool"
 )
 
 const (
 	// clientStallTimeout ends a response whose client accepts no data.
 	clientStallTimeout = time.Minute
-	// maxSpooledBytes bounds the temporary files of all answers over HTTP/1.0.
-	maxSpooledBytes = 4 << 30
-	spoolCopyBytes  = 256 << 10
+	spoolCopyBytes     = 256 << 10
 )
-
-// totalSpooledBytes is the size of the process's spool files.
-var totalSpooledBytes atomic.Int64
 
 // answerStream sends the body of a successful read in pieces, such that no client can take a part for the whole.
 //
@@ -39,8 +34,7 @@ type answerStream struct {
 	hasPiece   bool
 	compressor *answerCompressor // Nil unless the answer is compressed.
 
-	spool        *os.File // Unlinked.
-	spooledBytes int64
+	spool spool.File
 }
 
 // serveAnswer sends what produce writes, an error status, or, once bytes have been sent, an aborted response.
@@ -74,7 +68,7 @@ func (a *answerStream) writePiece(data []byte, isLast bool) (err error) {
 			return err
 		}
 	}
-	if isLast && !a.hasStarted && a.spool == nil {
+	if isLast && !a.hasStarted && a.spool.SizeBytes() == 0 {
 		a.response.Header()["Content-Length"] = []string{strconv.Itoa(len(data))}
 	} else if !a.request.ProtoAtLeast(1, 1) {
 		return a.spoolPiece(data, isLast)
@@ -105,32 +99,16 @@ func (a *answerStream) Write(data []byte) (int, error) {
 
 func (a *answerStream) spoolPiece(data []byte, isLast bool) error {
 	const remedy = "use HTTP/1.1, in nginx with proxy_http_version 1.1"
-	a.spooledBytes += int64(len(data))
-	if totalSpooledBytes.Add(int64(len(data))) > maxSpooledBytes {
-		return fmt.Errorf("%w: answers over HTTP/1.0 exceed the limit of %d bytes per node; %s", query.ErrLimit, int64(maxSpooledBytes), remedy)
-	}
-	if err := a.appendToSpool(data); err != nil {
+	if err := a.spool.Append(data, spool.MaxTotalBytes); errors.Is(err, spool.ErrLimit) {
+		return fmt.Errorf("%w: over HTTP/1.0, %w; %s", query.ErrLimit, err, remedy)
+	} else if err != nil {
 		return fmt.Errorf("buffering an answer over HTTP/1.0: %w; %s", err, remedy)
 	}
 	if !isLast {
 		return nil
 	}
-	a.response.Header().Set("Content-Length", strconv.FormatInt(a.spooledBytes, 10))
-	_, err := io.CopyBuffer(a, io.NewSectionReader(a.spool, 0, a.spooledBytes), make([]byte, spoolCopyBytes))
-	return err
-}
-
-func (a *answerStream) appendToSpool(data []byte) (err error) {
-	if a.spool == nil {
-		a.spool, err = os.CreateTemp("", "sensorlog-answer-")
-		if err != nil {
-			return err
-		}
-		if err = os.Remove(a.spool.Name()); err != nil {
-			return err
-		}
-	}
-	_, err = a.spool.Write(data)
+	a.response.Header().Set("Content-Length", strconv.FormatInt(a.spool.SizeBytes(), 10))
+	_, err := io.CopyBuffer(a, a.spool.NewReader(), make([]byte, spoolCopyBytes))
 	return err
 }
 
@@ -140,14 +118,7 @@ func (a *answerStream) close() {
 		a.compressor.release()
 		a.compressor = nil
 	}
-	if a.spool != nil {
-		a.spool.Close()
-		a.spool = nil
-	}
-	if a.spooledBytes > 0 {
-		totalSpooledBytes.Add(-a.spooledBytes)
-		a.spooledBytes = 0
-	}
+	a.spool.Close()
 }
 
 // abortIfStarted does not return once the status has been sent. The client sees only a closed

@@ -13,6 +13,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/spool"
 )
 
 func TestLongAnswerOverHTTP10DeclaresItsLength(t *testing.T) {
@@ -45,8 +46,8 @@ func TestLongAnswerOverHTTP10DeclaresItsLength(t *testing.T) {
 }
 
 func TestSpoolLimitGivesErrorStatus(t *testing.T) {
-	totalSpooledBytes.Add(maxSpooledBytes)
-	defer totalSpooledBytes.Add(-maxSpooledBytes)
+	spool.TotalBytes.Add(spool.MaxTotalBytes)
+	defer spool.TotalBytes.Add(-spool.MaxTotalBytes)
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.ProtoMinor = 0
 	answer := answerStream{response: httptest.NewRecorder(), request: request}
@@ -84,5 +85,17 @@ routes:
 	}
 	if checkedCount < 20 {
 		t.Errorf("checked %d routes, expected at least 20", checkedCount)
+	}
+}
+
+func TestJSONAnswersShareTheSpoolLimit(t *testing.T) {
+	cluster, baseURL := startReadServer(t)
+	for timestamp := range int64(40) {
+		cluster.Write(querytest.MakeKey("turbine", "t1"), timestamp, row.NamedField{Name: "log", Value: row.StringValue(fmt.Appendf(nil, "%060000d", timestamp))})
+	}
+	spool.TotalBytes.Add(spool.MaxTotalBytes)
+	defer spool.TotalBytes.Add(-spool.MaxTotalBytes)
+	if _, body, _ := postRead(t, baseURL, "readings?match[]=log"); !strings.Contains(body, "exceed their limit") {
+		t.Errorf("the answer is %.200q, expected a refusal that names the limit", body)
 	}
 }

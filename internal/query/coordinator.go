@@ -18,8 +18,10 @@ import (
 const (
 	// maxStreams bounds the nodes that one query reads from at a time.
 	maxStreams = 64
-	// maxHeldBytes is how much of a node's answer is held back, so that a failure can still be retried.
+	// maxHeldBytes is how much of a node's answer is held back in memory, so that a failure can still be retried.
 	maxHeldBytes = 128 << 10
+	// defaultMaxSpooledBytes is the same with a temporary file. A longer answer is resumed; see resumption.go.
+	defaultMaxSpooledBytes = 32 << 20
 	// maxOwnReadingShards is the number of shards up to which the coordinator decodes raw readings itself.
 	maxOwnReadingShards = 8
 	// defaultRetryTimeout is how long a shard is retried after its first failure. It spans an election.
@@ -42,6 +44,8 @@ type coordinator struct {
 	cancel  context.CancelCauseFunc
 	account *account
 	relay   *relayOutput // Nil on the node that received the query.
+	// decoder is set if the visitors cannot discard what they have received.
+	decoder *pageDecoder
 	tasks   sync.WaitGroup
 	streams chan struct{} // Semaphore of maxStreams.
 
@@ -53,7 +57,8 @@ type coordinator struct {
 	unreachedCount int
 	seriesCount    int
 
-	outputMutex sync.Mutex // Guards the next two fields.
+	outputMutex sync.Mutex // Guards the next three fields.
+	hasDecoded  bool
 	consumePage func(page []byte, unfinished bool) error
 	pacer       pacer
 }
@@ -90,11 +95,10 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 		}
 	}
 	c := s.newCoordinator(ctx, cancel, p, len(shards))
-	hasDecoded := false
-	c.consumePage = func(page []byte, _ bool) error {
-		hasDecoded = true
-		return decoder.decodePage(page)
+	if !p.isRepeatable {
+		c.decoder = decoder
 	}
+	c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
 	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader}}
 	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
@@ -112,7 +116,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 	}
 	c.tasks.Wait()
 	err := context.Cause(ctx)
-	if hasDecoded && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
+	if c.hasDecoded && errors.Is(err, errOutdatedPlan) { // Another plan would repeat those pages.
 		return fmt.Errorf("%w: a shard reported in mid-stream that %s", ErrUnavailable, err.Error())
 	}
 	if err != nil || finish == nil {
@@ -259,15 +263,11 @@ type stream struct {
 
 	hasHeader, hasDelivered bool
 	matchedCount            int
-	heldPages               []heldPage
+	held                    heldPages
+	delivered               *deliveryLog // Nil unless pages have reached decoder before the end of the answer.
 	heldBytes               int
 	output                  seriesLock
 	buffers                 bufferCharge
-}
-
-type heldPage struct {
-	page       []byte
-	unfinished bool
 }
 
 func (s *stream) run() {
@@ -279,20 +279,26 @@ func (s *stream) run() {
 		}
 		s.output.unlock()
 		s.buffers.release()
+		s.held.file.Close()
+		if s.delivered != nil {
+			s.delivered.memory.release()
+		}
 		<-s.streams
 	}()
 	isLocal := s.node == s.service.config.Node
 	startTime := time.Now()
 	err := s.readAnswer(isLocal)
 	if err == nil {
-		err = s.deliverHeldPages()
+		err = s.held.drainPages(s.deliverPage)
 	}
 	switch {
 	case err == nil || s.ctx.Err() != nil:
 	case errors.Is(err, ErrInvalid) || errors.Is(err, ErrLimit) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTimeout):
 		s.cancel(err)
 	case s.hasDelivered:
-		s.cancel(fmt.Errorf("%w: node %d %w: %s", ErrUnavailable, s.node, errMidStream, err.Error()))
+		if err = s.resumeAnswer(err); err != nil {
+			s.cancel(err)
+		}
 	default:
 		s.service.avoided.avoidNode(s.node, failureAvoidance)
 		if s.hasHeader {
@@ -353,31 +359,29 @@ func (s *stream) writeHeader(answer header) error {
 }
 
 func (s *stream) writePage(page []byte, unfinished bool) error {
+	previousBytes := s.heldBytes
 	s.heldBytes += len(page)
 	if s.heldBytes <= maxHeldBytes {
-		s.heldPages = append(s.heldPages, heldPage{append(acquireBuffer(), page...), unfinished})
+		s.held.addPage(page, unfinished)
 		return nil
 	}
-	if !s.hasDelivered {
+	if previousBytes <= maxHeldBytes {
 		if err := s.buffers.grow(streamingBufferBytes); err != nil {
 			return err
 		}
 	}
-	if err := s.deliverHeldPages(); err != nil {
+	if s.decoder != nil && s.delivered == nil {
+		// The node's own replica fails only by damage, and its readings resume well. Sums may differ in rounding between replicas.
+		maySpool := s.heldBytes <= s.service.maxSpooledBytes && (s.node != s.service.config.Node || s.plan.operation == operationAggregate)
+		if maySpool && s.held.spoolPage(page, unfinished, s.service.memory.limitBytes) {
+			return nil
+		}
+		s.delivered = newDeliveryLog(s.decoder, &s.service.memory)
+	}
+	if err := s.held.drainPages(s.deliverPage); err != nil {
 		return err
 	}
 	return s.deliverPage(page, unfinished)
-}
-
-func (s *stream) deliverHeldPages() error {
-	for _, held := range s.heldPages {
-		if err := s.deliverPage(held.page, held.unfinished); err != nil {
-			return err
-		}
-		releaseBuffer(held.page)
-	}
-	s.heldPages = nil
-	return nil
 }
 
 // deliverPage decodes a page. Any failure in it ends the query.
@@ -391,7 +395,14 @@ func (s *stream) deliverPage(page []byte, unfinished bool) error {
 	}
 	s.hasDelivered = true
 	s.output.lock()
-	if err := s.pacer.runPaced(s.ctx, func() error { return s.consumePage(page, unfinished) }); err != nil {
+	s.hasDecoded = true
+	err := s.pacer.runPaced(s.ctx, func() error {
+		if s.delivered != nil {
+			return s.delivered.decoder.decodePage(page)
+		}
+		return s.consumePage(page, unfinished)
+	})
+	if err != nil {
 		s.cancel(err)
 		return err
 	}

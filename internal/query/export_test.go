@@ -9,6 +9,8 @@ import (
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
+func (s *Service) SetMaxSpooledBytes(limitBytes int) { s.maxSpooledBytes = limitBytes }
+
 // ExhaustMemory charges all that running queries may use, until release is called.
 func (s *Service) ExhaustMemory() (release func()) {
 	buffers := &bufferCharge{account: s.openAccount(&plan{})}

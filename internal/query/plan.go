@@ -47,6 +47,8 @@ type plan struct {
 	now int64
 	// packsPages is set for a coordinator on another node.
 	packsPages bool
+	// isRepeatable is set on the coordinator if its caller uses RepeatAfterNodeFailure.
+	isRepeatable bool
 
 	// evaluation is set by prepare for operationAggregate and operationWindows.
 	evaluation *aggregate.Plan

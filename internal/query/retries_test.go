@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
@@ -154,12 +153,10 @@ func TestGroupedQueryOutlastsAFailureInMidStream(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReadingsFailWhenANodeFailsInMidStream(t *testing.T) {
+func TestReadingsSurviveWhenANodeFailsInMidStream(t *testing.T) {
 	cluster, isCut := startClusterWithOneCut(t)
-	writeLongSeries(cluster)
-	err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
+	requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `log`))
 	if !isCut.Load() {
 		t.Fatal("no answer was cut")
 	}
-	knownissue.ExpectFailure(t, err)
 }

@@ -59,16 +59,17 @@ type Config struct {
 
 // Service runs queries. It is safe for concurrent use.
 type Service struct {
-	config        Config
-	retryTimeout  time.Duration
-	memory        memoryBudget
-	pinned        pinnedMemtables
-	results       *resultCache
-	avoided       avoidedNodes
-	leaderless    leaderlessShards
-	sharedAnswers sharingTable[bool]
-	sharedFrames  sharingTable[byte]
-	metrics       struct {
+	config          Config
+	retryTimeout    time.Duration
+	maxSpooledBytes int
+	memory          memoryBudget
+	pinned          pinnedMemtables
+	results         *resultCache
+	avoided         avoidedNodes
+	leaderless      leaderlessShards
+	sharedAnswers   sharingTable[bool]
+	sharedFrames    sharingTable[byte]
+	metrics         struct {
 		durations     *prometheus.HistogramVec
 		failures      *prometheus.CounterVec
 		refusals      prometheus.Counter // One of failures.
@@ -80,6 +81,7 @@ type Service struct {
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{node: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Queries)}}
+	s.maxSpooledBytes = defaultMaxSpooledBytes
 	s.memory.longWorkerBytes.Store(initialLongWorkerBytes)
 	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
 	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
@@ -141,6 +143,7 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation ag
 
 // runGrouped merges the partial groups of all nodes, and then visits them.
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
+	p.isRepeatable = true
 	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
 		attempted := *p // run prepares it.
 		err := s.mergeGroups(ctx, &attempted, nil, visit)
@@ -199,13 +202,20 @@ func (s *Service) collectTexts(ctx context.Context, p *plan) ([]string, error) {
 	texts := map[string]struct{}{}
 	reserved := reservation{budget: &s.memory}
 	defer reserved.release()
-	err := s.run(ctx, p, &pageDecoder{visitText: func(text []byte) error {
+	addText := func(text []byte) error {
 		if _, isKnown := texts[string(text)]; isKnown {
 			return nil
 		}
 		texts[string(text)] = struct{}{}
 		return reserved.grow(len(text) + entryBytes)
-	}}, nil)
+	}
+	p.isRepeatable = true
+	err := RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
+		clear(texts)
+		reserved.release()
+		attempted := *p // run prepares it.
+		return s.run(ctx, &attempted, &pageDecoder{visitText: addText}, nil)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -162,7 +162,7 @@ func TestFailedLeaderIsReplaced(t *testing.T) {
 	}
 }
 
-func TestTruncatedAnswerIsRetriedOrFails(t *testing.T) {
+func TestTruncatedAnswerIsRetried(t *testing.T) {
 	var cutAfter atomic.Int64
 	cluster := querytest.NewCluster(t, interceptCalls(threeNodes, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
 		if byteCount := cutAfter.Swap(0); byteCount > 0 {
@@ -171,13 +171,9 @@ func TestTruncatedAnswerIsRetriedOrFails(t *testing.T) {
 		return call()
 	}))
 	written := writeLongSeries(cluster)
-	for _, byteCount := range []int64{1, 8, 100, 50_000} {
+	for _, byteCount := range []int64{1, 8, 100, 50_000, 400_000} {
 		cutAfter.Store(byteCount)
 		requireCompleteReadings(t, cluster.Services[0], written, makeRequest(t, `{__name__!=""}`))
-	}
-	cutAfter.Store(400_000)
-	if err := cluster.Services[0].Readings(t.Context(), makeRequest(t, `log`), discardReadings); !errors.Is(err, query.ErrUnavailable) {
-		t.Errorf("a failure after the first page returned %v, expected ErrUnavailable", err)
 	}
 	waitUntilIdle(t, cluster)
 }

@@ -4,6 +4,19 @@
 
 **Cause.** The coordinator cannot take back what it has passed on, although PromQL and grouped aggregates only collect it.
 
-**Fix.** Those discard what they have, and start again, at most twice, after 0.5 s and 2 s. Without that delay the reproduction with a damaged page still failed, presumably because the leader had not yet handed over. Holding whole answers in the coordinator was not built, since it would change the memory of every query. Queries that stream series to the client still fail.
+**Fix.** Those discard what they have, and start again, at most twice, after 0.5 s and 2 s. Without that delay the reproduction with a damaged page still failed, presumably because the leader had not yet handed over.
 
-**Test.** `TestExpressionOutlastsAFailureInMidStream` and `TestGroupedQueryOutlastsAFailureInMidStream`. `TestKnownIssueReadingsFailWhenANodeFailsInMidStream` shows the rest.
+Queries that stream series to the client have three further means:
+
+1. The coordinator holds back up to 32 MiB of each node's part in a temporary file, and replaces it after a failure. This works under any writes.
+2. Beyond that it keeps a count and a digest for each series that it has passed on, reads the failed node's shards again, and skips what matches. The result is exactly the second answer.
+3. `export` to a file starts again.
+
+Resuming at the last series and timestamp without the comparison was rejected: it joins two snapshots of a shard, and so can show half of a batch. Other replicas keep no earlier snapshot to resume from.
+The first version passed on latest readings one series at a time, which `TestRenewedShardShowsWholeBatches` caught.
+
+**Cost.** A large answer starts later, passes through a temporary file, and is hashed. None of that was measured. While one part resumes, the others wait.
+
+**What remains.** Beyond the held part, a query fails if a write has changed the series that it has already sent. No answer exists then that is both one snapshot and a continuation.
+
+**Test.** `TestExpressionOutlastsAFailureInMidStream`, `TestGroupedQueryOutlastsAFailureInMidStream`, `TestReadingsSurviveWhenANodeFailsInMidStream`, those of `resumption_test.go`, and `TestExportToAFileStartsAgain`.

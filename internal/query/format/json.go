@@ -4,14 +4,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/spool"
 )
 
 // jsonWriter writes one array per column and series. The timestamps are
@@ -38,7 +39,7 @@ const maxPendingBytes = 1 << 20
 type pendingColumn struct {
 	prefix string
 	text   []byte
-	spill  *os.File // Unlinked. Its content precedes text.
+	spill  spool.File // Its content precedes text.
 }
 
 func newJSONWriter(destination *output, table Table) Writer {
@@ -150,11 +151,11 @@ func (w *jsonWriter) endSeries() error {
 	for index := range w.columns {
 		pending := &w.columns[index]
 		w.buffer = append(w.buffer, pending.prefix...)
-		if pending.spill != nil {
-			if _, err := io.Copy(w.output, io.NewSectionReader(pending.spill, 0, 1<<62)); err != nil {
+		if pending.spill.SizeBytes() > 0 {
+			if _, err := io.Copy(w.output, pending.spill.NewReader()); err != nil {
 				return err
 			}
-			pending.closeSpill()
+			pending.spill.Close()
 		}
 		w.buffer = append(w.buffer, pending.text...)
 		pending.text = pending.text[:0]
@@ -175,7 +176,7 @@ func (w *jsonWriter) Finish() error {
 
 func (w *jsonWriter) Close() {
 	for index := range w.columns {
-		w.columns[index].closeSpill()
+		w.columns[index].spill.Close()
 	}
 	if text := w.columns[0].text; cap(text) <= flushBytes {
 		w.firstColumnText = text
@@ -184,26 +185,13 @@ func (w *jsonWriter) Close() {
 	w.output.Close()
 }
 
-func (c *pendingColumn) spillText() (err error) {
-	if c.spill == nil {
-		c.spill, err = os.CreateTemp("", "sensorlog-query-")
-		if err != nil {
-			return err
-		}
-		if err = os.Remove(c.spill.Name()); err != nil {
-			return err
-		}
-	}
-	_, err = c.spill.Write(c.text)
+func (c *pendingColumn) spillText() error {
+	err := c.spill.Append(c.text, spool.MaxTotalBytes)
 	c.text = c.text[:0]
-	return err
-}
-
-func (c *pendingColumn) closeSpill() {
-	if c.spill != nil {
-		c.spill.Close()
-		c.spill = nil
+	if errors.Is(err, spool.ErrLimit) {
+		return fmt.Errorf("%w: %w", query.ErrLimit, err)
 	}
+	return err
 }
 
 // appendJSONCell appends the value at index of column, whose kind and bits are given.

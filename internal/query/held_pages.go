@@ -1,0 +1,54 @@
+package query
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/juniper-grid/sensorlog/internal/spool"
+)
+
+// heldPages is the start of a node's answer. The coordinator holds it back, so that a failure can still be retried.
+type heldPages struct {
+	pages []heldPage
+	file  spool.File
+}
+
+type heldPage struct {
+	page         []byte // Nil if the page is in the file.
+	spooledBytes int
+	unfinished   bool
+}
+
+func (h *heldPages) addPage(page []byte, unfinished bool) {
+	h.pages = append(h.pages, heldPage{page: append(acquireBuffer(), page...), unfinished: unfinished})
+}
+
+// spoolPage is addPage with a temporary file. It reports whether that has room.
+func (h *heldPages) spoolPage(page []byte, unfinished bool, maxTotalBytes int64) bool {
+	if h.file.Append(page, min(maxTotalBytes, spool.MaxTotalBytes/4)) != nil {
+		return false
+	}
+	h.pages = append(h.pages, heldPage{spooledBytes: len(page), unfinished: unfinished})
+	return true
+}
+
+// drainPages passes the pages to deliver in order, and empties h.
+func (h *heldPages) drainPages(deliver func(page []byte, unfinished bool) error) error {
+	spooled := h.file.NewReader()
+	for _, held := range h.pages {
+		if held.page == nil {
+			held.page = slices.Grow(acquireBuffer(), held.spooledBytes)[:held.spooledBytes]
+			if _, err := io.ReadFull(spooled, held.page); err != nil {
+				return fmt.Errorf("reading a temporary file: %w", err)
+			}
+		}
+		if err := deliver(held.page, held.unfinished); err != nil {
+			return err
+		}
+		releaseBuffer(held.page)
+	}
+	h.pages = nil
+	h.file.Close()
+	return nil
+}

@@ -1,0 +1,152 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/query"
+	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
+	"github.com/juniper-grid/sensorlog/internal/query/querytest"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/store"
+	"github.com/juniper-grid/sensorlog/internal/topology"
+)
+
+// startClusterWithCuts ends the answers of peers after each of byteCounts in turn, and calls beforeRetry once before the second.
+// Services[1] reads all shards from one peer, and holds back up to heldBytes of its answer.
+func startClusterWithCuts(t *testing.T, heldBytes int, beforeRetry func(), byteCounts ...int64) *querytest.Cluster {
+	var callCount atomic.Int64
+	options := querytest.Options{NodeCount: 2, ShardCount: 12}
+	cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		index := int(callCount.Add(1)) - 1
+		if index == 1 {
+			beforeRetry()
+		}
+		if index < len(byteCounts) {
+			return truncateAnswer(byteCounts[index], call)
+		}
+		return call()
+	}))
+	for shard := range topology.ShardID(options.ShardCount) {
+		cluster.SetLeader(shard, 1)
+	}
+	cluster.Services[1].SetMaxSpooledBytes(heldBytes)
+	t.Cleanup(func() {
+		waitUntilIdle(t, cluster)
+		if int(callCount.Load()) <= len(byteCounts) {
+			t.Errorf("the peer got %d requests, expected more than %d", callCount.Load(), len(byteCounts))
+		}
+	})
+	return cluster
+}
+
+func TestReadingsOutlastFailuresInMidStream(t *testing.T) {
+	for _, heldBytes := range []int{0, 1 << 20, 32 << 20} {
+		t.Run(fmt.Sprint(heldBytes), func(t *testing.T) {
+			t.Parallel()
+			var cluster *querytest.Cluster
+			cluster = startClusterWithCuts(t, heldBytes, func() { cluster.Compact() }, 400_000, 1_500_000, 300_000, 3_000_000, 5_000_000)
+			requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `{__name__!=""}`))
+		})
+	}
+}
+
+func TestEachOperationOutlastsAFailureInMidStream(t *testing.T) {
+	const turbineCount = 3000
+	request := makeRequest(t, `power`)
+	for name, read := range map[string]func(*query.Service, func(*query.Series) error) error{
+		"series": func(service *query.Service, visit func(*query.Series) error) error {
+			return service.Series(t.Context(), request, visit)
+		},
+		"latest": func(service *query.Service, visit func(*query.Series) error) error {
+			return service.Latest(t.Context(), request, func(readings *query.LatestReadings) error {
+				return readings.VisitSeries(func(series *query.Series, _ []int64, _ *codec.Column) error { return visit(series) })
+			})
+		},
+		"aggregate": func(service *query.Service, visit func(*query.Series) error) error {
+			aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionMean}}
+			return service.Aggregate(t.Context(), request, aggregation, func(series *query.Series, _ []aggregate.Bucket) error { return visit(series) })
+		},
+		"label values": func(service *query.Service, visit func(*query.Series) error) error {
+			values, err := service.LabelValues(t.Context(), request, "turbine")
+			for index, value := range values {
+				err = errors.Join(err, visit(&query.Series{Ordinal: index + 1, Key: []byte(value), Name: []byte("power")}))
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startClusterWithCuts(t, 0, func() {}, 400_000)
+			for index := range turbineCount {
+				cluster.Write(querytest.MakeKey("turbine", fmt.Sprintf("%0400d", index)), origin, row.NamedField{Name: "power", Value: row.IntValue(1)})
+			}
+			keys := map[string]bool{}
+			err := read(cluster.Services[1], func(series *query.Series) error {
+				keys[string(series.Key)] = true
+				if series.Ordinal != len(keys) || string(series.Name) != "power" {
+					return fmt.Errorf("series %d has the ordinal %d and the name %q", len(keys), series.Ordinal, series.Name)
+				}
+				return nil
+			})
+			if err != nil || len(keys) != turbineCount {
+				t.Errorf("visited %d series with the error %v, expected %d", len(keys), err, turbineCount)
+			}
+		})
+	}
+}
+
+func TestHeldAnswerIsReplacedAfterAWrite(t *testing.T) {
+	var cluster *querytest.Cluster
+	var written model
+	cluster = startClusterWithCuts(t, 32<<20, func() { writeToEachLog(cluster, written, origin) }, 3_000_000)
+	written = writeLongSeries(cluster)
+	requireCompleteReadings(t, cluster.Services[1], written, makeRequest(t, `log`))
+}
+
+func writeToEachLog(cluster *querytest.Cluster, written model, timestamp int64) {
+	for turbine := range 12 {
+		written.write(cluster, querytest.MakeKey("turbine", fmt.Sprint("t", turbine)), "log", timestamp, row.StringValue([]byte("corrected")))
+	}
+}
+
+func TestResumedAnswerNeverMixesSnapshots(t *testing.T) {
+	for name, change := range map[string]func(*querytest.Cluster){
+		"corrected": func(cluster *querytest.Cluster) { writeToEachLog(cluster, model{}, origin) },
+		"extended":  func(cluster *querytest.Cluster) { writeToEachLog(cluster, model{}, origin+day) },
+		"expired":   func(cluster *querytest.Cluster) { cluster.ApplyEverywhere(store.EncodeRetention(origin+2*day, origin)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var cluster *querytest.Cluster
+			cluster = startClusterWithCuts(t, 0, func() { change(cluster) }, 3_000_000)
+			writeLongSeries(cluster)
+			err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
+			if !errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), "has changed") {
+				t.Errorf("Readings returned %v, expected ErrUnavailable for a changed answer", err)
+			}
+		})
+	}
+}
+
+func TestSeveralStreamsResumeInOneQuery(t *testing.T) {
+	var cutNodes sync.Map
+	cluster := querytest.NewCluster(t, interceptCalls(threeNodes, func(_ context.Context, node topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		if _, isCut := cutNodes.LoadOrStore(node, true); !isCut {
+			return truncateAnswer(400_000*int64(node), call)
+		}
+		return call()
+	}))
+	cluster.Services[0].SetMaxSpooledBytes(0)
+	written := writeLongSeries(cluster)
+	for range 10 {
+		cutNodes.Clear()
+		requireCompleteReadings(t, cluster.Services[0], written, makeRequest(t, `{__name__!=""}`))
+	}
+	waitUntilIdle(t, cluster)
+}
