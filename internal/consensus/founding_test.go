@@ -56,9 +56,7 @@ func TestSurvivorOutranksThePlacementOfTheEarlierEpoch(t *testing.T) {
 	c.start(survivor, DurableState{})
 	c.nodes[survivor].ForceRecovery(0)
 	c.run(survivor)
-	disk := c.copyDisk(survivor)
-	disk.Commit = 0
-	c.restore(survivor, disk)
+	c.reboot(survivor)
 	c.run(survivor)
 	if successor := c.nodes[survivor].FindSuccessor(); successor != 0 {
 		t.Fatalf("the survivor would delete itself for replica %v", successor)

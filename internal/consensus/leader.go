@@ -85,6 +85,10 @@ func (r *Replica) ProposeSeal() {
 func (r *Replica) advanceCommit() {
 	index := min(r.log.synced, findMajorityValue(r, r.log.synced, func(p *progress) topology.LogIndex { return p.match }))
 	if index > r.commit && index >= r.leadership.firstIndex {
+		if r.IsForcedRecoveryPending() {
+			r.unsyncedEpochCommit = index
+			r.hardChanged = true // Persists the commit index.
+		}
 		r.commit = index
 	}
 }

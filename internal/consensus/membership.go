@@ -197,6 +197,7 @@ func (r *Replica) appendMembership(next Membership) topology.LogIndex {
 
 // ForceRecovery makes this replica the only voter of a new shard epoch, which starts in minimumTerm
 // or later. Entries that only other replicas hold are lost, including acknowledged ones.
+// Until it has committed, a restart or a timeout cancels the recovery.
 func (r *Replica) ForceRecovery(minimumTerm topology.Term) {
 	r.becomeFollower(max(minimumTerm, NewEpochTerm(EpochOf(r.hard.Term)+1, 0)), 0)
 	r.appendMembership(Membership{Voters: []topology.ReplicaID{r.id}})
@@ -208,5 +209,7 @@ func (r *Replica) ForceRecovery(minimumTerm topology.Term) {
 		r.shutdown = &shutdown{isDone: true}
 	}
 	r.endRecovery()
+	r.unansweredPolls = nil
+	r.forcedRecoveryDeadline = r.now + forcedRecoveryElections*r.config.ElectionTicks
 	r.campaign(false)
 }

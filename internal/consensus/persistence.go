@@ -21,6 +21,7 @@ type Write struct {
 type Receipt struct {
 	Last         Position
 	term         topology.Term
+	commit       topology.LogIndex
 	isRecovering bool
 }
 
@@ -39,7 +40,7 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 		Previous: r.log.position(r.log.unwritten - 1),
 		Entries:  r.log.slice(r.log.unwritten-1, last.Index),
 		Commit:   r.commit,
-		Receipt:  Receipt{Last: last, term: r.hard.Term, isRecovering: r.hard.Recovering},
+		Receipt:  Receipt{Last: last, term: r.hard.Term, commit: r.commit, isRecovering: r.hard.Recovering},
 	}
 	if r.hardChanged {
 		write.HardState = &r.hard
@@ -68,6 +69,9 @@ func (r *Replica) TakeWrite(afterSync []Message) (Write, []Message) {
 func (r *Replica) HandleSynced(receipt Receipt) {
 	r.syncedTerm = receipt.term
 	r.isDiskRecovering = receipt.isRecovering
+	if receipt.commit >= r.unsyncedEpochCommit {
+		r.unsyncedEpochCommit = 0
+	}
 	if r.log.contains(receipt.Last) {
 		r.log.synced = max(r.log.synced, min(receipt.Last.Index, r.log.unwritten-1))
 	}

@@ -41,6 +41,10 @@ type Replica struct {
 	// isContested means that a peer has addressed another replica on this node since the latest Placement.
 	isContested bool
 	hasDiverged bool
+	// forcedRecoveryDeadline is when a pending forced recovery is canceled.
+	forcedRecoveryDeadline uint64
+	// unsyncedEpochCommit is the index at which a forced recovery has committed, until the disk records that.
+	unsyncedEpochCommit topology.LogIndex
 
 	messages          []Message
 	messagesAfterSync []Message
@@ -67,6 +71,8 @@ func New(id topology.ReplicaID, config *Config, segments SegmentIndex, state Dur
 	r.resetElectionDeadline()
 	r.recordMemberLineages()
 	switch {
+	case r.IsForcedRecoveryPending():
+		r.revertForcedRecovery()
 	case r.hard.Recovering:
 		r.startRecovery(r.hard.DataLoss)
 	case r.hard.OwnToken != Token{}:
@@ -89,7 +95,12 @@ func (r *Replica) Term() topology.Term { return r.hard.Term }
 func (r *Replica) Role() Role { return r.role }
 
 // Leader returns the leader of the current term, or zero if it is unknown.
-func (r *Replica) Leader() topology.ReplicaID { return r.leader }
+func (r *Replica) Leader() topology.ReplicaID {
+	if r.IsForcedRecoveryPending() {
+		return 0
+	}
+	return r.leader
+}
 
 // Commit returns the highest index known to be committed.
 func (r *Replica) Commit() topology.LogIndex { return r.commit }
@@ -128,7 +139,7 @@ func (r *Replica) AppliedState() (Position, Membership) {
 // NextCommitted returns the next entry to apply, or nil. Only entries that are
 // committed and locally durable are applied, so segments never hold any others.
 func (r *Replica) NextCommitted() *Entry {
-	if r.applied >= min(r.commit, r.log.synced) {
+	if r.applied >= min(r.commit, r.log.synced) || !r.IsEpochDurable() {
 		return nil
 	}
 	r.applied++
@@ -146,6 +157,9 @@ func (r *Replica) NextCommitted() *Entry {
 // Tick advances the logical clock by one tick.
 func (r *Replica) Tick() {
 	r.now++
+	if r.now >= r.forcedRecoveryDeadline && r.IsForcedRecoveryPending() {
+		r.revertForcedRecovery()
+	}
 	if r.shutdown != nil {
 		r.tickShutdown()
 	}
@@ -168,6 +182,9 @@ func (r *Replica) Tick() {
 
 // HandleMessage processes a message. It copies what it retains of the entries.
 func (r *Replica) HandleMessage(m *Message) {
+	if r.IsForcedRecoveryPending() {
+		return
+	}
 	if r.isFrozen() && m.Kind != MessageToken {
 		return
 	}

@@ -21,18 +21,20 @@ const (
 	epochRecordKey = "shard_epoch"
 	// epochStepDivisor limits the random step between two reserved epochs to that fraction of the unused ones.
 	epochStepDivisor = 64
-	// previewLifetime is how long an unconfirmed forced recovery limits what a confirmed one gives up.
+	// previewLifetime is how long the listing of a forced recovery can be confirmed.
 	previewLifetime = time.Hour
 	// probeTimeout bounds the survivor's test of its disk, and leaves the rest of operationTimeout for the recovery.
-	probeTimeout = 5 * time.Second
+	probeTimeout = 3 * time.Second
 	// verifyTimeout and repairTimeout bound the waits for a replica to check and repair its files. Their sum is below operationTimeout.
 	verifyTimeout = 4 * time.Second
 	repairTimeout = 5 * time.Second
 )
 
-// recoveryPreview holds what an operator was last shown. One without shards limits nothing.
+// recoveryPreview holds what an operator was last shown.
 type recoveryPreview struct {
-	// GivenUpNodes holds, by shard, the nodes whose data the recovery would lose.
+	// Recoveries is nil from a node that knows only GivenUpNodes.
+	Recoveries []ForcedRecovery `json:"recoveries"`
+	// GivenUpNodes holds, by shard, the nodes whose data the recovery would lose. It is sent for those nodes.
 	GivenUpNodes map[string][]string `json:"given_up_nodes,omitempty"`
 	// Age is set in a reply, and time elsewhere.
 	Age  time.Duration `json:"age"`
@@ -40,7 +42,7 @@ type recoveryPreview struct {
 }
 
 func newRecoveryPreview(recoveries []ForcedRecovery) *recoveryPreview {
-	preview := &recoveryPreview{GivenUpNodes: map[string][]string{}}
+	preview := &recoveryPreview{Recoveries: append([]ForcedRecovery{}, recoveries...), GivenUpNodes: map[string][]string{}}
 	for _, recovery := range recoveries {
 		preview.GivenUpNodes[recovery.Shard] = recovery.listGivenUpNodes()
 	}
@@ -61,7 +63,7 @@ func (a *Agent) exchangePreviews(ctx context.Context, nodes []topology.NodeID, n
 	forEachConcurrently(nodes, func(index int, node topology.NodeID) {
 		previews[index], _ = a.previewProcedure.call(ctx, node, callTimeout, next) // The other nodes have it too.
 	})
-	previews = slices.DeleteFunc(previews, func(preview *recoveryPreview) bool { return preview == nil })
+	previews = slices.DeleteFunc(previews, func(preview *recoveryPreview) bool { return preview == nil || preview.Recoveries == nil })
 	if len(previews) == 0 {
 		return nil
 	}
@@ -81,32 +83,54 @@ func (a *Agent) inheritPreview(ctx context.Context) {
 // handlePreview stores next, or else returns the stored preview unless that has expired.
 func (a *Agent) handlePreview(_ context.Context, next *recoveryPreview) (reply *recoveryPreview, err error) {
 	if next != nil {
-		a.preview.Store(&recoveryPreview{GivenUpNodes: next.GivenUpNodes, time: time.Now()})
+		a.preview.Store(&recoveryPreview{Recoveries: next.Recoveries, GivenUpNodes: next.GivenUpNodes, time: time.Now()})
 	} else if stored := a.preview.Load(); stored != nil && time.Since(stored.time) <= previewLifetime {
-		reply = &recoveryPreview{GivenUpNodes: stored.GivenUpNodes, Age: time.Since(stored.time)}
+		reply = &recoveryPreview{Recoveries: stored.Recoveries, GivenUpNodes: stored.GivenUpNodes, Age: time.Since(stored.time)}
 	}
 	return reply, nil
 }
 
-// listUnlistedNodes returns the nodes that recoveries give up and p did not. A shard that p lacks may have
-// had a leader for a moment longer, so it may give up the nodes of any other. It accepts a nil receiver.
-func (p *recoveryPreview) listUnlistedNodes(recoveries []ForcedRecovery) (unlisted []string) {
-	if p == nil || len(p.GivenUpNodes) == 0 {
-		return nil
-	}
-	allListed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(p.GivenUpNodes))...))))
+// checkRecoveries refuses recoveries that give up anything which p has not shown. It accepts a nil receiver.
+func (p *recoveryPreview) checkRecoveries(recoveries []ForcedRecovery) error {
+	const remedy = "run the command without confirmation, check its listing, and confirm that"
 	for _, recovery := range recoveries {
-		listed, isListed := p.GivenUpNodes[recovery.Shard]
-		if !isListed {
-			listed = allListed
+		if recovery.Node == "" { // The shard is left as it is.
+			continue
 		}
-		for _, name := range recovery.listGivenUpNodes() {
-			if !slices.Contains(listed, name) && !slices.Contains(unlisted, name) {
-				unlisted = append(unlisted, name)
-			}
+		if p == nil {
+			return refusef("nothing was changed: no reachable node has a listing from the last %.0f minutes; %s", previewLifetime.Minutes(), remedy)
+		}
+		difference := "was not named"
+		if index := slices.IndexFunc(p.Recoveries, func(listed ForcedRecovery) bool { return listed.Shard == recovery.Shard }); index >= 0 {
+			difference = recovery.describeFurtherLoss(p.Recoveries[index])
+		}
+		if difference != "" {
+			return refusef("nothing was changed, because of a difference from the last listing: shard %s %s; %s", recovery.Shard, difference, remedy)
 		}
 	}
-	return unlisted
+	return nil
+}
+
+// describeFurtherLoss says what r gives up and listed does not, or returns "".
+func (r *ForcedRecovery) describeFurtherLoss(listed ForcedRecovery) string {
+	removeNames := func(names, removed []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
+	}
+	lostNodes := removeNames(r.LostNodes, listed.LostNodes)
+	rebuiltNodes := removeNames(r.RebuiltNodes, slices.Concat(listed.LostNodes, listed.RebuiltNodes))
+	switch {
+	case len(lostNodes) > 0:
+		return fmt.Sprintf("would also give up %v", lostNodes)
+	case r.Node != listed.Node || r.LastIndex < listed.LastIndex:
+		return fmt.Sprintf("would keep the log of %s through index %d", r.Node, r.LastIndex)
+	case r.DiscardedLastIndex != 0 && r.DiscardedLastIndex != listed.DiscardedLastIndex:
+		return fmt.Sprintf("would discard a newer log through index %d", r.DiscardedLastIndex)
+	case r.IsDamaged && !listed.IsDamaged:
+		return "would keep a replica that has damaged files"
+	case len(rebuiltNodes) > 0:
+		return fmt.Sprintf("would also delete the replicas on %v", rebuiltNodes)
+	}
+	return ""
 }
 
 // ForceRecovery restarts each group that has lost its majority from its best
@@ -119,9 +143,8 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 		a.exchangePreviews(ctx, reachable, newRecoveryPreview(result.Shards))
 		return result, nil
 	}
-	if unlisted := a.exchangePreviews(ctx, reachable, nil).listUnlistedNodes(result.Shards); len(unlisted) > 0 {
-		return ForcedRecoveryResult{}, refusef("nothing was changed: the recovery would also give up %v, which the last run without confirmation did not list; "+
-			"restore those nodes, or run it again without confirmation", unlisted)
+	if err := a.exchangePreviews(ctx, reachable, nil).checkRecoveries(result.Shards); err != nil {
+		return ForcedRecoveryResult{}, err
 	}
 	for _, recovery := range result.Shards {
 		if verifying[shardReplica{recovery.group.Shard, recovery.survivor}] {
@@ -203,6 +226,7 @@ func (s *observation) findNewestEpochs() (newest replica.Epochs) {
 func (a *Agent) applyForcedRecoveries(ctx context.Context, recoveries []ForcedRecovery, observed *observation) error {
 	newest := observed.findNewestEpochs()
 	recoveries = slices.DeleteFunc(slices.Clone(recoveries), func(recovery ForcedRecovery) bool { return recovery.Node == "" })
+	recoveryCount := len(recoveries)
 	if last := len(recoveries) - 1; last >= 0 && recoveries[last].group.Shard == topology.MetadataShard {
 		a.reserveMetadataEpoch(ctx, slices.Collect(maps.Keys(observed.reports)), newest.Metadata+1)
 		if err := a.forceReplica(ctx, recoveries[last], newest.Metadata+1); err != nil {
@@ -223,7 +247,11 @@ func (a *Agent) applyForcedRecoveries(ctx context.Context, recoveries []ForcedRe
 	}
 	failures := make([]error, len(recoveries))
 	forEachConcurrently(recoveries, func(index int, recovery ForcedRecovery) { failures[index] = a.forceReplica(ctx, recovery, epoch) })
-	return errors.Join(failures...)
+	err = errors.Join(failures...)
+	if err != nil && (len(recoveries) < recoveryCount || slices.Contains(failures, nil)) {
+		return fmt.Errorf("%w\nthe other listed groups were recovered, so keep the given-up nodes stopped", err)
+	}
+	return err
 }
 
 // reserveMetadataEpoch makes nodes report epoch from now on, so that a later recovery exceeds it even if nobody hears from this one's survivor.
@@ -264,6 +292,11 @@ func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch
 		// With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
 		Term: consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10)),
 	}
+	if recovery.emptyOrphan != 0 {
+		if _, err := a.callReplica(ctx, node, recovery.group, operationDrop, recovery.emptyOrphan); err != nil {
+			return err
+		}
+	}
 	if recovery.isAbsent {
 		reply, err := a.callReplica(ctx, node, recovery.group, operationCreate, 0)
 		if err != nil {
@@ -273,7 +306,7 @@ func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch
 	}
 	_, err := a.sendReplicaRequest(ctx, node, recovery.group, request)
 	if err != nil && !isRefusal(err) {
-		return fmt.Errorf("%w; the recovery may still take effect, so keep the given-up nodes stopped and repeat the command", err)
+		return fmt.Errorf("%w; the recovery may have taken effect, so keep the given-up nodes stopped and repeat the command", err)
 	}
 	return err
 }
@@ -288,11 +321,22 @@ func (a *Agent) handleForceRecovery(ctx context.Context, request replicaRequest)
 	if epoch := consensus.EpochOf(status.Term); request.Term != 0 && epoch >= consensus.EpochOf(request.Term) {
 		return refusef("another forced recovery has started epoch %d meanwhile", epoch)
 	}
-	// A recovery cannot be undone. One that waited for the disk could replace a majority that has returned meanwhile.
+	// A recovery that is canceled for its disk leaves the replica counted as lost.
 	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if err := a.engine.Load().ProbeDisk(probeCtx, request.Shard); err != nil {
 		return refusef("the shard was not changed, because the disk has not synced a write within %v (%v); free space on it, or repeat the command", probeTimeout, err)
 	}
-	return a.engine.Load().ForceRecovery(ctx, request.Shard, request.Term)
+	// The request may have waited for a paused process.
+	if leader := a.observeNodes(ctx, a.Map(), a.Map().ShardNodes(request.Shard)).findLeader(request.Shard); leader != nil {
+		return refusef("the shard was not changed, because node %q leads it by now", a.Map().nodeName(leader.ID.Node()))
+	}
+	if ctx.Err() != nil {
+		return refusef("the shard was not changed: %v", ctx.Err())
+	}
+	err := a.engine.Load().ForceRecovery(ctx, request.Shard, request.Term)
+	if errors.Is(err, replica.ErrForcedRecoveryCanceled) {
+		return refusef("%v; repair the disk and repeat the command", err)
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -63,30 +64,53 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 }
 
 func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
-	listed := []ForcedRecovery{{Shard: "0", LostNodes: []string{"n1"}}, {Shard: "1", LostNodes: []string{"n2"}}}
+	listed := []ForcedRecovery{
+		{Shard: "0", Node: "n3", LastIndex: 7, LostNodes: []string{"n1"}, RebuiltNodes: []string{"n2"}},
+		{Shard: "1", LostNodes: []string{"n1", "n2", "n3"}},
+	}
 	machines := newTestMachines(t, 3)
 	startAll(machines)
 	requireOneCluster(t, machines)
 	nodes := machines[0].agent.Map().listNodeIDs()
-	requireUnlisted := func(recovery ForcedRecovery, expected ...string) {
+	requireRefusal := func(expected string, change func(*ForcedRecovery)) {
 		t.Helper()
-		preview := machines[1].agent.exchangePreviews(t.Context(), nodes, nil)
-		if actual := preview.listUnlistedNodes([]ForcedRecovery{recovery}); !slices.Equal(actual, expected) {
-			t.Errorf("%+v: unlisted nodes = %v, expected %v", recovery, actual, expected)
+		planned := slices.Clone(listed)
+		change(&planned[0])
+		err := machines[1].agent.exchangePreviews(t.Context(), nodes, nil).checkRecoveries(planned)
+		if isRefusal(err) != (expected != "") || !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%+v: error %v, expected refusal %q", planned[0], err, expected)
 		}
 	}
-	requireUnlisted(listed[0])
+	requireRefusal("no reachable node has a listing", func(*ForcedRecovery) {})
 	machines[0].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(listed))
 	machines[0].stop() // The node that has served the listing.
 	machines[1].open() // The node that serves the confirmation restarts.
 	machines[1].agent.inheritPreview(t.Context())
 	machines[2].open()
-	requireUnlisted(listed[0])
-	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n1", "n2"}}, "n2")
-	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n1"}, discardedNode: "n3"}, "n3")
-	requireUnlisted(ForcedRecovery{Shard: "2", LostNodes: []string{"n2", "n3"}}, "n3")
+	for expected, change := range map[string]func(*ForcedRecovery){
+		"":                            func(r *ForcedRecovery) { r.LostNodes, r.RebuiltNodes = nil, []string{"n1", "n2"} },
+		"give up [n2]":                func(r *ForcedRecovery) { r.LostNodes = []string{"n1", "n2"} },
+		"discard a newer log":         func(r *ForcedRecovery) { r.DiscardedLastIndex, r.discardedNode = 9, "n1" },
+		"log of n3 through index 6":   func(r *ForcedRecovery) { r.LastIndex = 6 },
+		"log of n2":                   func(r *ForcedRecovery) { r.Node = "n2" },
+		"damaged files":               func(r *ForcedRecovery) { r.IsDamaged = true },
+		"delete the replicas on [n4]": func(r *ForcedRecovery) { r.RebuiltNodes = []string{"n4"} },
+		"shard 1 would keep the log":  func(r *ForcedRecovery) { r.Shard = "1" },
+		"shard 2 was not named":       func(r *ForcedRecovery) { r.Shard = "2" },
+	} {
+		requireRefusal(expected, change)
+	}
 	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(nil))
-	requireUnlisted(ForcedRecovery{Shard: "0", LostNodes: []string{"n3"}})
+	requireRefusal("shard 0 was not named", func(*ForcedRecovery) {})
+}
+
+// An attempt has created a replica for a shard that had none, and was canceled.
+func TestForcedRecoveryReplacesTheEmptyReplicaOfAnEarlierAttempt(t *testing.T) {
+	orphan := replicaReport{ID: topology.NewReplicaID(2, 7), IsRecovering: true, HasLostData: true}
+	observed := newObservation(newTestMap(3, 1, 1, 1), map[topology.NodeID]*nodeReport{2: {Replicas: []replicaReport{orphan}}})
+	if plan := planForcedRecovery(observed)[0]; plan.Node != "n2" || plan.emptyOrphan != orphan.ID || len(plan.RebuiltNodes) > 0 {
+		t.Errorf("plan = %+v, expected it to replace replica %v on n2", plan, orphan.ID)
+	}
 }
 
 func TestNewEpochExceedsEveryKnownOne(t *testing.T) {

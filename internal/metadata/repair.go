@@ -30,6 +30,8 @@ type ForcedRecovery struct {
 	survivor topology.ReplicaID
 	// isAbsent means that the survivor's node no longer has that replica.
 	isAbsent bool
+	// emptyOrphan is a replica that an earlier attempt has created on that node, and that is in the way of a new one.
+	emptyOrphan topology.ReplicaID
 	// discardedNode has the log that ends at DiscardedLastIndex.
 	discardedNode string
 }
@@ -75,6 +77,10 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			}
 		}
 		for _, id := range observed.findOrphans(group) {
+			if recovery.isAbsent && id.Node() == recovery.survivor.Node() && observed.findReplica(group.Shard, id).LastIndex == 0 {
+				recovery.emptyOrphan = id
+				continue
+			}
 			recovery.RebuiltNodes = append(recovery.RebuiltNodes, m.nodeName(id.Node()))
 		}
 		isMajorityLost := recovery.isAbsent || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {

@@ -123,16 +123,38 @@ func (w *groupWorker) applyNextChange(ctx context.Context, group *Group, leader 
 			next.Epoch = consensus.EpochOf(leader.Term)
 		})
 	}
-	if leader.IsDamaged && len(leader.Voters) == 1 && len(w.orphans) > 0 {
-		return true, fmt.Errorf("replicas %v are kept, because the only voter %v is damaged", w.orphans, leader.ID)
-	}
-	for _, orphan := range w.orphans {
-		if orphan != 0 && !slices.Contains(leader.Voters, orphan) && w.measureDowntime(orphan.Node()) == 0 {
-			_, dropErr := w.agent.callReplica(ctx, orphan.Node(), group, operationDrop, orphan)
-			err = errors.Join(err, dropErr)
+	return true, w.dropOrphans(ctx, group, leader)
+}
+
+func (w *groupWorker) dropOrphans(ctx context.Context, group *Group, leader *replicaReport) (err error) {
+	orphans := slices.DeleteFunc(slices.Clone(w.orphans), func(orphan topology.ReplicaID) bool {
+		return orphan == 0 || slices.Contains(leader.Voters, orphan) || w.measureDowntime(orphan.Node()) > 0
+	})
+	if len(leader.Voters) == 1 && len(orphans) > 0 {
+		if err := w.checkSoleVoter(ctx, group, leader); err != nil {
+			return fmt.Errorf("replicas %v are kept, because the only voter %v %w", orphans, leader.ID, err)
 		}
 	}
-	return true, err
+	for _, orphan := range orphans {
+		_, dropErr := w.agent.callReplica(ctx, orphan.Node(), group, operationDrop, orphan)
+		err = errors.Join(err, dropErr)
+	}
+	return err
+}
+
+// checkSoleVoter returns nil if the leader's process has lately read all of its files, and they are intact. It knows of no damage after a restart.
+func (w *groupWorker) checkSoleVoter(ctx context.Context, group *Group, leader *replicaReport) error {
+	if leader.IsDamaged {
+		return errors.New("is damaged")
+	}
+	reply, err := w.agent.callReplica(ctx, leader.ID.Node(), group, operationRepair, leader.ID)
+	if err != nil {
+		return fmt.Errorf("is not known to be intact: %w", err)
+	}
+	if reply.IsVerifying {
+		return errors.New("is still checking its files")
+	}
+	return nil
 }
 
 // isRecordOf reports whether the group has the voters and the epoch of leader.

@@ -1,11 +1,30 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
+
+// ErrForcedRecoveryCanceled reports a forced recovery that has not taken effect, and never will.
+var ErrForcedRecoveryCanceled = errors.New("the forced recovery was canceled, because the disk has not synced it in time")
+
+// AwaitForcedRecovery returns a Condition that holds once the forced recovery that has just started has committed.
+func (h *Host) AwaitForcedRecovery(shard topology.ShardID) (condition Condition, err error) {
+	err = h.withGroup(shard, func(g *group) error {
+		term := g.core.Term()
+		condition = func() (bool, error) {
+			if g.core.Term() < term {
+				return false, ErrForcedRecoveryCanceled
+			}
+			return !g.core.IsForcedRecoveryPending(), nil
+		}
+		return nil
+	})
+	return condition, err
+}
 
 // isAtForcedRecovery reports whether the next entry to apply is the committed first one of this replica's own forced recovery.
 func (g *group) isAtForcedRecovery() bool {
@@ -42,7 +61,7 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 		return true
 	}
 	// Only its election proves that the replica is still the only voter.
-	if g.isLeader() && !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
+	if g.isLeader() && g.core.IsEpochDurable() && !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
 		m.startRollupTruncation(g)
 	}
 	return false

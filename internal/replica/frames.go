@@ -126,7 +126,7 @@ func (h *Host) findLocalRoute(shard topology.ShardID) (frame.Route, bool) {
 }
 
 func (g *group) route() frame.Route {
-	if g.isDropped {
+	if g.isDropped || g.core.IsForcedRecoveryPending() {
 		return frame.Route{}
 	}
 	return frame.Route{Leader: g.core.Leader().Node(), Term: g.core.Term(), Commit: g.core.Commit()}

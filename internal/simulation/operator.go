@@ -91,6 +91,8 @@ type forcedRecovery struct {
 	process  *process
 	isSynced replica.Condition
 	isDone   bool
+	// term is the first of the new epoch.
+	term topology.Term
 }
 
 // loseMajority takes every node but one voter away. One of them may return with its disk after the forced recovery.
@@ -149,18 +151,19 @@ func (s *simulation) forceRecovery(survivor *node) (isAccepted bool) {
 			model.truncate(status.AppliedIndex)
 		}
 		isAccepted = true
-		s.forced = &forcedRecovery{survivor: survivor, process: survivor.process}
+		status, _ = survivor.findStatus(model.shard)
+		s.forced = &forcedRecovery{survivor: survivor, process: survivor.process, term: status.Term}
 	})
 	return isAccepted
 }
 
-// stepForcedRecovery repeats the command after a restart, until the new membership is committed and durable.
+// stepForcedRecovery repeats the command after a restart or a cancellation, until the new membership is committed and durable.
 func (s *simulation) stepForcedRecovery() {
 	f := s.forced
 	if f.survivor == nil {
 		return
 	}
-	if f.process != f.survivor.process {
+	if status, _ := f.survivor.findStatus(0); f.process != f.survivor.process || status.Term < f.term {
 		s.forceRecovery(f.survivor)
 		return
 	}

@@ -240,7 +240,9 @@ func TestForcedRecoveryRebuildsTheDirectory(t *testing.T) {
 	cluster.ResetConnections()
 	cluster.Heal()
 	cluster.WaitUntil("the survivor leads every group", func() error {
-		requireCommand(t, survivor, "node", "force-recovery", "--confirm")
+		if _, err := runForcedRecovery(survivor); err != nil {
+			return err
+		}
 		return survivor.CheckReady()
 	})
 	writeUntilAcknowledged(cluster, survivor, "lost", lost)

@@ -116,7 +116,19 @@ func (e *Engine) Vouch(ctx context.Context, shard topology.ShardID) error {
 
 // ForceRecovery makes the local replica the shard's only voter, in a new epoch that starts in minimumTerm or later.
 func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID, minimumTerm topology.Term) error {
-	return e.performDurably(ctx, func() error { return e.host.ForceRecoveryInTerm(shard, minimumTerm) })
+	err := e.perform(ctx, func() (replica.Condition, error) {
+		if err := e.host.ForceRecoveryInTerm(shard, minimumTerm); err != nil {
+			return nil, err
+		}
+		return e.host.AwaitForcedRecovery(shard)
+	})
+	if err == nil {
+		// A crash before the next sync would cancel the recovery. It is in effect even if that sync fails.
+		syncCtx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = e.ProbeDisk(syncCtx, shard)
+	}
+	return err
 }
 
 // ProbeDisk returns once a write of the replica has been synced.

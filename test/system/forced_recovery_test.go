@@ -1,0 +1,109 @@
+package system
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/test/harness"
+)
+
+// runForcedRecovery lists a forced recovery, and returns the result of its confirmation.
+func runForcedRecovery(node *harness.Node) (string, error) {
+	_, _ = node.Run("node", "force-recovery") // A listing that names a shard exits with an error.
+	return node.Run("node", "force-recovery", "--confirm")
+}
+
+// waitForListing returns once a listing keeps the node's replica in groupCount groups.
+func waitForListing(cluster *harness.Cluster, node *harness.Node, groupCount int) {
+	cluster.WaitUntil("the listing names every group", func() error {
+		if output, _ := node.Run("node", "force-recovery"); strings.Count(output, "keeps the log of "+node.Name) != groupCount {
+			return fmt.Errorf("the output is:\n%s", output)
+		}
+		return nil
+	})
+}
+
+// The only node that has the listing is down at the confirmation, which would give up that node.
+func TestConfirmationWithoutItsListingChangesNothing(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 1})
+	survivor, lagging := cluster.Nodes[0], cluster.Nodes[2]
+	lagging.Kill()
+	writeUntilAcknowledged(cluster, survivor, "first", formatFleetLines(1))
+	cluster.Nodes[1].WipeDisk()
+	waitForListing(cluster, survivor, 2)
+	survivor.Kill()
+	lagging.Start()
+	waitForStatusText(cluster, lagging, "1/3 nodes up")
+	requireRefusal(t, lagging, "nothing was changed", "node", "force-recovery", "--confirm")
+	survivor.Start()
+	requireFleetValueOnAllNodes(cluster, 1)
+}
+
+// The scrub visits one shard a second, so the controller is faster in most of them.
+func TestRestartedSoleVoterChecksItsFilesBeforeOtherReplicasAreDeleted(t *testing.T) {
+	runInParallel(t)
+	const shardCount = 8
+	options := newCompactingOptions()
+	options.Shards = shardCount
+	options.Flags = append(options.Flags, "--locality-key", "")
+	cluster := harness.Start(t, options)
+	survivor, other := cluster.Nodes[0], cluster.Nodes[1]
+	listSegments := func(shard any) []string {
+		paths, err := filepath.Glob(filepath.Join(survivor.DataDirectory, "replicas", "shards", fmt.Sprint(shard, "-0"), "*.segment"))
+		requireNoError(t, err)
+		return paths
+	}
+	rowCount := 0
+	cluster.WaitUntil("every shard has a segment", func() error {
+		var lines strings.Builder
+		for range 5000 {
+			rowCount++
+			fmt.Fprintf(&lines, "fleet,turbine=t%d note=%q %d\n", rowCount%200, rand.Text()+rand.Text(), 1700000000000000000+rowCount)
+		}
+		writeUntilAcknowledged(cluster, survivor, fmt.Sprint(rowCount), lines.String())
+		for shard := range shardCount {
+			if len(listSegments(shard)) == 0 {
+				return fmt.Errorf("shard %d has none after %d rows", shard, rowCount)
+			}
+		}
+		return nil
+	})
+	cluster.WaitUntilCaughtUp()
+	for _, node := range cluster.Others(survivor) {
+		node.Kill()
+	}
+	waitForListing(cluster, survivor, shardCount+1)
+	requireCommand(t, survivor, "node", "force-recovery", "--confirm")
+	survivor.Kill()
+	for _, path := range listSegments("?") {
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		content[len(content)/4] ^= 1
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	other.Start()
+	waitForStatusText(cluster, other, "1/3 nodes up")
+	survivor.Start()
+	cluster.WaitUntil("the controller has declined to delete each replica", func() error {
+		for shard := range shardCount {
+			if _, err := os.Stat(filepath.Join(other.DataDirectory, "replicas", "shards", fmt.Sprint(shard, "-0"))); err != nil {
+				t.Fatalf("the intact replica of shard %d is gone: %v", shard, err)
+			}
+		}
+		keptShards := map[string]bool{}
+		for line := range strings.Lines(survivor.ReadProcessLog()) {
+			if _, rest, hasShard := strings.Cut(line, "shard="); hasShard && strings.Contains(line, "are kept") && strings.Contains(line, "is damaged") {
+				keptShards[strings.Fields(rest)[0]] = true
+			}
+		}
+		if len(keptShards) < shardCount {
+			return fmt.Errorf("it has kept only those of shards %v", keptShards)
+		}
+		return nil
+	})
+}
