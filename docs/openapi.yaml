@@ -477,6 +477,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/force-recovery:
     parameters:
+      - {name: listing, in: query, description: "The `shards` of an earlier response, as JSON. A confirmation gives up nothing else", schema: {type: string}}
       - {$ref: "#/components/parameters/confirm"}
     post:
       summary: Restart the shards that lost their majority. Acknowledged writes may be lost

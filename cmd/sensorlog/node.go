@@ -119,8 +119,12 @@ type nodeForceRecoveryCommand struct {
 }
 
 func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
-	var result metadata.ForcedRecoveryResult
-	if err := c.callAdmin(ctx, http.MethodPost, fmt.Sprintf("/api/v1/force-recovery?confirm=%t", c.Confirm), operationTimeout, &result); err != nil {
+	request := c.listRecovery
+	if c.Confirm {
+		request = c.confirmRecovery
+	}
+	result, err := request(ctx)
+	if err != nil {
 		return err
 	}
 	if len(result.Shards) == 0 {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -52,8 +53,15 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 		result, err := agent.VouchAll(request.Context(), request.FormValue("confirm") == "true")
 		writeResult(response, result, err)
 	})
-	routes.addNative("POST /api/v1/force-recovery", roleAdmin, []string{"confirm"}, func(response http.ResponseWriter, request *http.Request) {
-		result, err := agent.ForceRecovery(request.Context(), request.FormValue("confirm") == "true")
+	routes.addNative("POST /api/v1/force-recovery", roleAdmin, []string{"confirm", "listing"}, func(response http.ResponseWriter, request *http.Request) {
+		var listing []metadata.ForcedRecovery
+		if request.Form.Has("listing") {
+			if err := json.Unmarshal([]byte(request.FormValue("listing")), &listing); err != nil {
+				writeError(response, http.StatusBadRequest, "invalid", "parameter listing is not the shards of an earlier response: "+err.Error())
+				return
+			}
+		}
+		result, err := agent.ForceRecovery(request.Context(), request.FormValue("confirm") == "true", listing)
 		writeResult(response, result, err)
 	})
 	routes.addNative("POST /api/v1/shards/{id}/verify", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {

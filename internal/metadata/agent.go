@@ -155,6 +155,7 @@ func NewAgent(config Config) (*Agent, error) {
 	if err := a.loadDiskID(); err != nil {
 		return nil, err
 	}
+	a.loadPreview()
 	open := config.Transport.HandleOpen
 	member := config.Transport.Handle
 	a.helloProcedure = newProcedure(a, open, "/cluster/v1/hello", a.handleHello)

@@ -3,10 +3,13 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -14,6 +17,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 const (
@@ -21,8 +25,8 @@ const (
 	epochRecordKey = "shard_epoch"
 	// epochStepDivisor limits the random step between two reserved epochs to that fraction of the unused ones.
 	epochStepDivisor = 64
-	// previewLifetime is how long the listing of a forced recovery can be confirmed.
-	previewLifetime = time.Hour
+	// previewFileName holds the node's recoveryPreview.
+	previewFileName = "recovery-listing"
 	// probeTimeout bounds the survivor's test of its disk, and leaves the rest of operationTimeout for the recovery.
 	probeTimeout = 3 * time.Second
 	// verifyTimeout and repairTimeout bound the waits for a replica to check and repair its files. Their sum is below operationTimeout.
@@ -36,9 +40,11 @@ type recoveryPreview struct {
 	Recoveries []ForcedRecovery `json:"recoveries"`
 	// GivenUpNodes holds, by shard, the nodes whose data the recovery would lose. It is sent for those nodes.
 	GivenUpNodes map[string][]string `json:"given_up_nodes,omitempty"`
-	// Age is set in a reply, and time elsewhere.
+	// IsConsumed marks the preview that replaces a confirmed one, and limits nothing. One that lists no shard permits nothing.
+	IsConsumed bool `json:"is_consumed,omitempty"`
+	// Age is set in a reply. Time is by the clock of the node that stores the preview.
 	Age  time.Duration `json:"age"`
-	time time.Time
+	Time time.Time     `json:"time,omitzero"`
 }
 
 func newRecoveryPreview(recoveries []ForcedRecovery) *recoveryPreview {
@@ -72,33 +78,68 @@ func (a *Agent) exchangePreviews(ctx context.Context, nodes []topology.NodeID, n
 
 // inheritPreview takes the preview from a few other nodes, since this one may have started after the listing.
 func (a *Agent) inheritPreview(ctx context.Context) {
+	previous := a.preview.Load()
 	nodes := a.Map().listNodeIDs()
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	if preview := a.exchangePreviews(ctx, nodes[:min(len(nodes), peerSampleSize)], nil); preview != nil {
-		preview.time = time.Now().Add(-preview.Age)
-		a.preview.CompareAndSwap(nil, preview)
+		preview.Time = time.Now().Add(-preview.Age)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.preview.Load() == previous && (previous == nil || previous.Time.Before(preview.Time)) {
+			a.storePreviewLocked(preview)
+		}
 	}
 }
 
-// handlePreview stores next, or else returns the stored preview unless that has expired.
-func (a *Agent) handlePreview(_ context.Context, next *recoveryPreview) (reply *recoveryPreview, err error) {
-	if next != nil {
-		a.preview.Store(&recoveryPreview{Recoveries: next.Recoveries, GivenUpNodes: next.GivenUpNodes, time: time.Now()})
-	} else if stored := a.preview.Load(); stored != nil && time.Since(stored.time) <= previewLifetime {
-		reply = &recoveryPreview{Recoveries: stored.Recoveries, GivenUpNodes: stored.GivenUpNodes, Age: time.Since(stored.time)}
+func (a *Agent) storePreviewLocked(preview *recoveryPreview) {
+	a.preview.Store(preview)
+	encoded, _ := json.Marshal(preview) // Every field can be encoded.
+	a.saver.save(previewFileName, encoded)
+}
+
+// loadPreview reads the stored preview. One that cannot be read permits nothing.
+func (a *Agent) loadPreview() {
+	encoded, err := vfs.ReadFile(a.config.FS, filepath.Join(a.config.Directory, previewFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
 	}
-	return reply, nil
+	preview := &recoveryPreview{}
+	if err != nil || json.Unmarshal(encoded, preview) != nil {
+		preview = newRecoveryPreview(nil)
+	}
+	a.preview.Store(preview)
+}
+
+// handlePreview stores next, or else returns the stored preview.
+func (a *Agent) handlePreview(ctx context.Context, next *recoveryPreview) (reply *recoveryPreview, err error) {
+	if next == nil {
+		if stored := a.preview.Load(); stored != nil {
+			reply = new(*stored)
+			reply.Age = time.Since(stored.Time).Abs()
+		}
+		return reply, nil
+	}
+	stored := *next
+	stored.Time = time.Now()
+	if stored.Recoveries == nil {
+		stored.Recoveries = []ForcedRecovery{}
+		stored.IsConsumed = len(stored.GivenUpNodes) == 0
+	}
+	a.mutex.Lock()
+	a.storePreviewLocked(&stored)
+	a.mutex.Unlock()
+	return nil, a.saver.flush(ctx)
 }
 
 // checkRecoveries refuses recoveries that give up anything which p has not shown. It accepts a nil receiver.
 func (p *recoveryPreview) checkRecoveries(recoveries []ForcedRecovery) error {
+	if p == nil || p.IsConsumed {
+		return nil
+	}
 	const remedy = "run the command without confirmation, check its listing, and confirm that"
 	for _, recovery := range recoveries {
 		if recovery.Node == "" { // The shard is left as it is.
 			continue
-		}
-		if p == nil {
-			return refusef("nothing was changed: no reachable node has a listing from the last %.0f minutes; %s", previewLifetime.Minutes(), remedy)
 		}
 		difference := "was not named"
 		if index := slices.IndexFunc(p.Recoveries, func(listed ForcedRecovery) bool { return listed.Shard == recovery.Shard }); index >= 0 {
@@ -134,16 +175,18 @@ func (r *ForcedRecovery) describeFurtherLoss(listed ForcedRecovery) string {
 }
 
 // ForceRecovery restarts each group that has lost its majority from its best
-// reachable replica. Unless isConfirmed, it only says what it would do.
-func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedRecoveryResult, error) {
+// reachable replica. Unless isConfirmed, it only says what it would do. Otherwise it gives up no more
+// than the nodes' latest listing, if they have one, nor than the caller's listing, unless that is nil.
+func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []ForcedRecovery) (ForcedRecoveryResult, error) {
 	observed, verifying := a.observeForRecovery(ctx)
 	reachable := slices.Collect(maps.Keys(observed.reports))
-	result := ForcedRecoveryResult{Shards: planForcedRecovery(observed), Applied: isConfirmed}
+	result := ForcedRecoveryResult{ClusterID: observed.clusterMap.ClusterID, Shards: planForcedRecovery(observed), Applied: isConfirmed}
 	if !isConfirmed {
 		a.exchangePreviews(ctx, reachable, newRecoveryPreview(result.Shards))
 		return result, nil
 	}
-	if err := a.exchangePreviews(ctx, reachable, nil).checkRecoveries(result.Shards); err != nil {
+	callersPreview := &recoveryPreview{Recoveries: listing, IsConsumed: listing == nil}
+	if err := cmp.Or(callersPreview.checkRecoveries(result.Shards), a.exchangePreviews(ctx, reachable, nil).checkRecoveries(result.Shards)); err != nil {
 		return ForcedRecoveryResult{}, err
 	}
 	for _, recovery := range result.Shards {
@@ -153,8 +196,8 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool) (ForcedReco
 		}
 	}
 	err := a.applyForcedRecoveries(ctx, result.Shards, observed)
-	if err == nil {
-		a.exchangePreviews(ctx, reachable, newRecoveryPreview(nil))
+	if err == nil && result.IsComplete() {
+		a.exchangePreviews(ctx, reachable, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
 	}
 	return result, err
 }

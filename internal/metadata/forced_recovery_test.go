@@ -81,12 +81,18 @@ func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
 			t.Errorf("%+v: error %v, expected refusal %q", planned[0], err, expected)
 		}
 	}
-	requireRefusal("no reachable node has a listing", func(*ForcedRecovery) {})
+	requireRefusal("", func(*ForcedRecovery) {})
 	machines[0].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(listed))
 	machines[0].stop() // The node that has served the listing.
-	machines[1].open() // The node that serves the confirmation restarts.
-	machines[1].agent.inheritPreview(t.Context())
+	if err := machines[1].disk.DeleteFile("/data/" + previewFileName); err != nil {
+		t.Fatal(err)
+	}
 	machines[2].open()
+	machines[1].open() // The node that serves the confirmation has missed the listing.
+	machines[1].agent.inheritPreview(t.Context())
+	machines[1].agent.awaitSavedMap(t.Context())
+	machines[2].stop()
+	machines[1].open()
 	for expected, change := range map[string]func(*ForcedRecovery){
 		"":                            func(r *ForcedRecovery) { r.LostNodes, r.RebuiltNodes = nil, []string{"n1", "n2"} },
 		"give up [n2]":                func(r *ForcedRecovery) { r.LostNodes = []string{"n1", "n2"} },
@@ -102,6 +108,8 @@ func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
 	}
 	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(nil))
 	requireRefusal("shard 0 was not named", func(*ForcedRecovery) {})
+	machines[1].agent.exchangePreviews(t.Context(), nodes, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
+	requireRefusal("", func(*ForcedRecovery) {})
 }
 
 // An attempt has created a replica for a shard that had none, and was canceled.

@@ -38,8 +38,14 @@ type ForcedRecovery struct {
 
 // ForcedRecoveryResult is the body of POST /api/v1/force-recovery.
 type ForcedRecoveryResult struct {
-	Shards  []ForcedRecovery `json:"shards"`
-	Applied bool             `json:"applied"`
+	ClusterID string           `json:"cluster_id"`
+	Shards    []ForcedRecovery `json:"shards"`
+	Applied   bool             `json:"applied"`
+}
+
+// IsComplete reports whether shards were recovered, and none was left. The listing then limits no further confirmation.
+func (r ForcedRecoveryResult) IsComplete() bool {
+	return r.Applied && len(r.Shards) > 0 && !slices.ContainsFunc(r.Shards, func(recovery ForcedRecovery) bool { return recovery.Node == "" })
 }
 
 // planForcedRecovery selects the groups without a leader or a healthy majority

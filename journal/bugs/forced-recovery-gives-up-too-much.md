@@ -33,3 +33,18 @@ It also showed that only segments were repaired from polling peers, so a damaged
 | A recovery that timed out on a failed disk took effect once the disk worked, and replaced a majority that had returned | The survivor first syncs a probe, and refuses if that fails (`TestDiskProbeEndsOnlyAfterASync`) | A disk that fails between the probe and the next sync. The error then says to keep the given-up nodes stopped |
 | Passing over full disks made the damaged replica the fallback, a regression of that fix | An intact replica on a full disk comes before a damaged one | A damaged sole voter forgets its damage at a restart, and the other replicas are then deleted |
 | A node that started after the listing did not know it | A starting node fetches it from its peers | No node that has the listing is reachable, then or at the confirmation |
+
+**The three remainders** were each reproduced by a test first.
+
+| Case | Fix | Test |
+|---|---|---|
+| The restarted sole voter: the controller deleted the intact replica before the scrub came by | The controller has the voter check all its files first. A durable damage mark would miss damage that nobody has read yet | `TestRestartedSoleVoterChecksItsFilesBeforeOtherReplicasAreDeleted` |
+| The disk fails after the probe | The recovery is silent and revocable until it commits. A timeout or a restart reverts it | `TestForcedRecoveryOnAFailingDiskNeverTakesEffectLater`, `TestCanceledForcedRecoveryCanBeRepeated` |
+| A forgotten or empty listing, and a newer log on a listed node | Nodes and the command store the whole listing on disk, without expiry. The check covers the kept log, damage and every deletion | `TestListingLimitsTheConfirmationOnANodeThatMissedIt`, `TestConfirmationGivesUpOnlyTheNodesOfThePreview` |
+
+**Failed and rejected.** The first revocation applied the entries before their commit was durable; the group-loss simulation found the divergence at seed 21. Further probes only move the window.
+Refusing every confirmation without a listing is complete, and was built, but breaks scripts for 0.4.0.
+
+**Cost.** A canceled survivor counts as lost. A recovery takes up to a second longer, to see that no leader has appeared. A sole voter that runs 0.4.0 cannot check its files, so the other replicas stay until it is upgraded.
+
+**What remains.** If the survivor's answer is lost, the outcome is unknown, as for any call. A confirmation from another machine, which reaches only nodes that never had the listing, is one without a listing.

@@ -11,12 +11,6 @@ import (
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
-// runForcedRecovery lists a forced recovery, and returns the result of its confirmation.
-func runForcedRecovery(node *harness.Node) (string, error) {
-	_, _ = node.Run("node", "force-recovery") // A listing that names a shard exits with an error.
-	return node.Run("node", "force-recovery", "--confirm")
-}
-
 // waitForListing returns once a listing keeps the node's replica in groupCount groups.
 func waitForListing(cluster *harness.Cluster, node *harness.Node, groupCount int) {
 	cluster.WaitUntil("the listing names every group", func() error {
@@ -28,7 +22,7 @@ func waitForListing(cluster *harness.Cluster, node *harness.Node, groupCount int
 }
 
 // The only node that has the listing is down at the confirmation, which would give up that node.
-func TestConfirmationWithoutItsListingChangesNothing(t *testing.T) {
+func TestListingLimitsTheConfirmationOnANodeThatMissedIt(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Shards: 1})
 	survivor, lagging := cluster.Nodes[0], cluster.Nodes[2]

@@ -56,7 +56,7 @@ func requireLaterWrites(t *testing.T, cluster *harness.Cluster, uncached, cached
 
 func forceRecoveryOf(cluster *harness.Cluster, node *harness.Node, shard string) {
 	cluster.WaitUntil("a forced recovery covers shard "+shard, func() error {
-		output, err := runForcedRecovery(node)
+		output, err := node.Run("node", "force-recovery", "--confirm")
 		if err == nil && !strings.Contains(output, "shard "+shard+": keeps") {
 			err = fmt.Errorf("the output lacks the shard:\n%s", output)
 		}

@@ -134,7 +134,7 @@ func TestForcedRecoveryKeepsTheSurvivorsData(t *testing.T) {
 	if output, err := survivor.Run("node", "force-recovery"); err == nil || !strings.Contains(output, "lost") {
 		t.Errorf("force-recovery without --confirm: error %v, expected a refusal that states what is lost:\n%s", err, output)
 	}
-	_, err := runForcedRecovery(survivor)
+	_, err := survivor.Run("node", "force-recovery", "--confirm")
 	requireNoError(t, err)
 	requireFleetValueOnAllNodes(cluster, 1)
 	writeUntilAcknowledged(cluster, survivor, "after", formatFleetLines(2))
@@ -162,7 +162,7 @@ func TestMajorityOfEmptyDisksWaitsForOperator(t *testing.T) {
 	if output, _ := lagging.Run("status"); !strings.Contains(output, "force-recovery") {
 		t.Errorf("status does not name the remedy:\n%s", output)
 	}
-	_, err := runForcedRecovery(lagging)
+	_, err := lagging.Run("node", "force-recovery", "--confirm")
 	requireNoError(t, err)
 	waitUntilFullyReplicated(cluster)
 	requireFleetValueOnAllNodes(cluster, 1)

@@ -240,9 +240,7 @@ func TestForcedRecoveryRebuildsTheDirectory(t *testing.T) {
 	cluster.ResetConnections()
 	cluster.Heal()
 	cluster.WaitUntil("the survivor leads every group", func() error {
-		if _, err := runForcedRecovery(survivor); err != nil {
-			return err
-		}
+		requireCommand(t, survivor, "node", "force-recovery", "--confirm")
 		return survivor.CheckReady()
 	})
 	writeUntilAcknowledged(cluster, survivor, "lost", lost)
