@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,10 +10,15 @@ import (
 )
 
 // A metadata group that returns on old disks may lose assignments without a new epoch. Its table would then deny stored
-// turbines, and assign them to other shards. So each leader compares its table with the shards' catalogs.
+// turbines, and assign them to other shards. So each leader compares its table with the shards' catalogs,
+// and until every shard has answered, it assigns nothing and reports no absence.
 
-// auditTimeout is how long after the start of a term's audit its lookups wait for shards that do not answer.
-const auditTimeout = 500 * time.Millisecond
+const (
+	// auditTimeout is how long after the start of a term's audit its lookups wait for shards that do not answer.
+	auditTimeout = 500 * time.Millisecond
+	// auditRetryDelay separates two passes, and the calls to two replicas of a shard while the first has not answered.
+	auditRetryDelay = 200 * time.Millisecond
+)
 
 // audit is the progress of that comparison in one term. Server.mutex guards it.
 type audit struct {
@@ -55,24 +61,79 @@ func (s *Server) runAuditPass(leader *leaderState, isFirst bool) {
 	wasAudited := slices.Clone(a.isAudited)
 	s.mutex.Unlock()
 	_ = s.config.forEachShard(func(shard topology.ShardID) error { // The next pass repeats a shard that fails.
-		if wasAudited[shard] {
-			return nil
-		}
-		for _, node := range s.config.Environment.ListReplicaNodes(shard) {
-			if found, err := s.config.fetchInventory(node, shard); err == nil {
-				s.auditShard(leader, shard, found)
-				break
-			}
+		if !wasAudited[shard] {
+			s.auditAnyReplica(leader, shard)
 		}
 		return nil
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	a.isRunning = false
-	a.nextPassTime = s.config.Environment.Now().Add(rebuildRetryTimeout)
+	a.nextPassTime = s.config.Environment.Now().Add(auditRetryDelay)
 	if isFirst {
 		close(a.firstPassDone)
 	}
+}
+
+// auditAnyReplica returns once a replica of shard has answered, or all calls have failed.
+func (s *Server) auditAnyReplica(leader *leaderState, shard topology.ShardID) {
+	environment := s.config.Environment
+	awaitSuccess := func(done <-chan struct{}, timeout time.Duration) bool {
+		environment.Wait(done, environment.Now().Add(timeout))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return leader.audit.isAudited[shard]
+	}
+	var calls []chan struct{}
+	for _, node := range environment.ListReplicaNodes(shard) {
+		done := make(chan struct{})
+		calls = append(calls, done)
+		environment.Go(func() {
+			if found, err := s.config.fetchInventory(node, shard); err == nil {
+				s.auditShard(leader, shard, found)
+			}
+			close(done)
+		})
+		if awaitSuccess(done, auditRetryDelay) {
+			return
+		}
+	}
+	for _, done := range calls {
+		if awaitSuccess(done, inventoryTimeout) {
+			return
+		}
+	}
+}
+
+// checkComplete returns nil once every shard has been compared with the table.
+func (a *audit) checkComplete() error {
+	shard := slices.Index(a.isAudited, false)
+	if shard < 0 && a.isAudited != nil {
+		return nil
+	}
+	return fmt.Errorf("no replica of shard %d has listed its turbines since the metadata group's last election", max(shard, 0))
+}
+
+// answerKnownKeys is answerRequest for a table that may lack assignments. If an answer is missing, the reply has failure.
+func (l *lookup) answerKnownKeys(request *lookupRequest, config *Config, failure error) *lookupReply {
+	readOnly := *request
+	readOnly.demands = slices.Clone(request.demands)
+	for index := range readOnly.demands {
+		readOnly.demands[index].Weight = 0
+	}
+	reply := l.answerWithPrefetch(&readOnly, config)
+	for index, demand := range request.demands {
+		if answer := &reply.routes[index]; answer.Shard == sharding.NoShard || !l.table.isListed(demand.Farm, answer.Shard) {
+			*answer = routeAnswer{}
+			answer.Shard, reply.failure = sharding.NoShard, failure
+		}
+	}
+	for index, query := range request.farms {
+		if len(reply.lists[index].shards) < max(query.minShardCount, 1) {
+			reply.lists[index], reply.failure = listAnswer{}, failure
+		}
+	}
+	return reply
 }
 
 // auditShard makes the next lookup start a rebuild if the table lacks what a replica of shard has stored.

@@ -2,11 +2,11 @@ package directory
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -53,22 +53,80 @@ func TestLeaderRebuildsATableThatLacksStoredTurbines(t *testing.T) {
 	}
 }
 
-// unreachableShards is a singleNode whose shard has no reachable replica.
-type unreachableShards struct{ *singleNode }
+// pausedReplicas is a singleNode whose shard is on nodes 2 and 3. Those up to lastPausedNode do not answer.
+type pausedReplicas struct {
+	*singleNode
+	lastPausedNode atomic.Uint32
+}
 
-func (unreachableShards) ListReplicaNodes(topology.ShardID) []topology.NodeID { return nil }
+func (*pausedReplicas) ListNodes() []topology.NodeID { return []topology.NodeID{1, 2, 3} }
 
-func TestKnownIssueRolledBackTableDeniesATurbineOfAnUnreachableShard(t *testing.T) {
-	n := newSingleNode(t, nil)
-	n.server.config.Environment = unreachableShards{n}
-	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
-	sourceKey := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t1"}})
-	n.applyCommand(0, row.AppendNamedRow(command, sourceKey, 1, row.NamedField{Name: "power", Value: row.IntValue(1)}))
+func (*pausedReplicas) ListReplicaNodes(topology.ShardID) []topology.NodeID {
+	return []topology.NodeID{2, 3}
+}
 
-	request := &lookupRequest{demands: []sharding.Demand{{Key: sharding.Key{Turbine: sharding.HashName([]byte("t1"))}}}}
-	var result error
-	if reply, err := n.server.answerLookup(request, time.Now().Add(lookupTimeout)); err == nil && reply.routes[0].Shard == sharding.NoShard {
-		result = errors.New("the directory denies a stored turbine, expected its shard or an error")
+func (p *pausedReplicas) Call(node topology.NodeID, request []byte, deadline time.Time) ([]byte, error) {
+	if node > 1 && uint32(node) <= p.lastPausedNode.Load() {
+		time.Sleep(time.Until(deadline))
+		return nil, errLookupTimeout
 	}
-	knownissue.ExpectFailure(t, result)
+	return p.singleNode.Call(node, request, deadline)
+}
+
+var (
+	retainedKey = sharding.Key{Turbine: sharding.HashName([]byte("t0")), Farm: sharding.HashName([]byte("a"))}
+	lostKey     = sharding.Key{Turbine: sharding.HashName([]byte("t1")), Farm: sharding.HashName([]byte("b"))}
+)
+
+// newRolledBackNode returns a node whose table has retainedKey, and whose shard has stored lostKey.
+func newRolledBackNode(t *testing.T, lastPausedNode uint32) *pausedReplicas {
+	n := &pausedReplicas{singleNode: newSingleNode(t, nil)}
+	n.lastPausedNode.Store(lastPausedNode)
+	n.server.config.Environment, n.server.router.config.Environment = n, n
+	stored := newTable(1)
+	stored.assignKey(sharding.Demand{Key: retainedKey, Weight: 1}, &Config{})
+	records, _ := encodeRecords(stored.pending, 0, 1)
+	n.applyCommand(topology.MetadataShard, records)
+	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
+	sourceKey := row.AppendSourceKey(nil, []row.Label{{Name: "farm", Value: "b"}, {Name: "turbine", Value: "t1"}})
+	n.applyCommand(0, row.AppendNamedRow(command, sourceKey, 1, row.NamedField{Name: "power", Value: row.IntValue(1)}))
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // Background calls must end within the synctest bubble.
+	return n
+}
+
+func TestRolledBackTableDeniesNoTurbineOfAnUnreachableShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newRolledBackNode(t, 3)
+		resolveRequest := func(request lookupRequest) (*lookupReply, error) {
+			return n.server.router.resolve(&request, false, time.Now().Add(10*time.Second))
+		}
+		lostRead := lookupRequest{demands: []sharding.Demand{{Key: sharding.Key{Turbine: lostKey.Turbine}}}}
+		for name, request := range map[string]lookupRequest{
+			"read of the turbine":   lostRead,
+			"read of the farm":      {farms: []farmQuery{{name: lostKey.Farm}}},
+			"write of the turbine":  {demands: []sharding.Demand{{Key: retainedKey, Weight: 1}, {Key: lostKey, Weight: 1}}},
+			"write under that farm": {demands: []sharding.Demand{{Key: sharding.Key{Turbine: retainedKey.Turbine, Farm: lostKey.Farm}, Weight: 1}}},
+		} {
+			if reply, err := resolveRequest(request); err == nil {
+				t.Errorf("%s: the reply is %+v, expected an error", name, reply)
+			}
+		}
+		if _, _, isCached := n.server.router.FindCachedRoutes([]sharding.Demand{{Key: retainedKey}}); !isCached {
+			t.Error("a known turbine that shared a lookup with an unknown one has no route")
+		}
+		n.lastPausedNode.Store(0)
+		if reply, err := resolveRequest(lostRead); err != nil || reply.routes[0].Shard != 0 {
+			t.Errorf("with a reachable shard the lookup returned %+v and %v, expected shard 0", reply, err)
+		}
+	})
+}
+
+func TestPausedReplicaDelaysANewTurbineByLessThanASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := newRolledBackNode(t, 2).server.router
+		_, epoch, err := router.ResolveRoutes([]sharding.Demand{{Key: sharding.Key{Turbine: hashTurbine(9)}}}, time.Now().Add(time.Second))
+		if err != nil || epoch == 0 {
+			t.Errorf("the lookup returned epoch %d and %v, expected the epoch of a rebuild", epoch, err)
+		}
+	})
 }

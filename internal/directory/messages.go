@@ -92,7 +92,8 @@ type lookupReply struct {
 	epoch  sharding.DirectoryEpoch
 	routes []routeAnswer
 	lists  []listAnswer
-	// failure, unless nil, is why a relay has answered only from its cache. A missing answer then proves no absence.
+	// failure, unless nil, is why a relay has answered only from its cache, or a leader before the end of its audit.
+	// A missing answer then proves no absence.
 	failure  error
 	prefetch *prefetch // May be nil.
 }

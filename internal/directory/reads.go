@@ -68,6 +68,10 @@ func (r *Router) PlanRead(selectors [][]*labels.Matcher, isLinearizable bool) (R
 // ListCurrentShards returns shards that hold every matching reading that was acknowledged before the call. It uses no cache.
 func (r *Router) ListCurrentShards(selectors [][]*labels.Matcher) []topology.ShardID {
 	plan, err := r.planSelectors(selectors, func(request *lookupRequest) (*lookupReply, error) {
+		// No marker is checked afterwards, so a table that may lack a farm's shards must not answer.
+		for index := range request.farms {
+			request.farms[index].minShardCount = r.config.ShardCount
+		}
 		return r.leaderCaller.fetchReply(request, r.config.Environment.Now().Add(planTimeout))
 	})
 	if err != nil {

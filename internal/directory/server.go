@@ -146,9 +146,17 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 	}
 	s.checkShardsLocked(leader, l.shardEpochs)
 	l.table = leader.table
-	reply := l.answerWithPrefetch(request, &s.config)
+	var reply *lookupReply
+	if err := leader.audit.checkComplete(); err != nil {
+		reply = l.answerKnownKeys(request, &s.config, err)
+	} else {
+		reply = l.answerWithPrefetch(request, &s.config)
+	}
 	s.charge.Resize(int64(len(l.table.turbines)*routeBytes + len(l.table.farms)*listBytes + len(l.table.keys)*keyBytes))
 	s.mutex.Unlock()
+	if reply.failure != nil && !request.isExtended {
+		return nil, reply.failure
+	}
 	return reply, s.commitRecords(leader, deadline)
 }
 
