@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -189,6 +190,20 @@ func TestUnauthorizedResponseOffersBasicExceptToBrowsers(t *testing.T) {
 		sendRefusal(response, request, &accessRefusal{status: http.StatusUnauthorized})
 		if actual := strings.Join(response.Header().Values("WWW-Authenticate"), ", "); actual != expected {
 			t.Errorf("with the header %s: challenges = %s, expected %s", header, actual, expected)
+		}
+	}
+}
+
+func TestRefusedWriteOfTelegrafIsNotJSON(t *testing.T) {
+	for userAgent, isJSON := range map[string]bool{"Telegraf/1.39.3 Go/1.26": false, "curl/8": true} {
+		for _, status := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+			request := httptest.NewRequest(http.MethodPost, "/write?db=wind", nil)
+			request.Header.Set("User-Agent", userAgent)
+			response := httptest.NewRecorder()
+			sendRefusal(response, request, &accessRefusal{status, "code", "the cause"})
+			if response.Code != status || json.Valid(response.Body.Bytes()) != isJSON || !strings.Contains(response.Body.String(), "the cause") {
+				t.Errorf("%s got status %d and %q, expected status %d and the cause, as JSON: %t", userAgent, response.Code, response.Body, status, isJSON)
+			}
 		}
 	}
 }

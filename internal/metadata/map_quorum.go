@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -19,6 +20,7 @@ import (
 const peerSampleSize = 8
 
 // ReplicateMap returns nil once all nodes but at most one have saved the local map, or a newer one.
+// The remaining node has the map in memory, does not run, or is being removed.
 func (a *Agent) ReplicateMap(ctx context.Context) error {
 	current := a.Map()
 	names := make([]string, len(current.Nodes))
@@ -32,6 +34,16 @@ func (a *Agent) ReplicateMap(ctx context.Context) error {
 	if len(names) > min(1, len(current.Nodes)-1) {
 		return fmt.Errorf("%d nodes have not saved the cluster map, among them %v: start them, or remove them with `sensorlog node remove`",
 			len(names), names[:min(len(names), 10)])
+	}
+	for _, node := range current.Nodes {
+		if !slices.Contains(names, node.Name) || node.State == NodeLeaving {
+			continue
+		}
+		// This call follows the others, so a process that starts after it finds the map on any peer.
+		_, err := a.pushProcedure.call(ctx, node.ID, callTimeout, pushRequest{Map: current.encoded})
+		if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+			return fmt.Errorf("node %s does not answer, and may still serve clients: reconnect it, or stop it and remove it with `sensorlog node remove`", node.Name)
+		}
 	}
 	return nil
 }

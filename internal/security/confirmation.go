@@ -16,8 +16,10 @@ const (
 
 // CheckConfirmed returns nil if IsRequired is known to be right: it is true, or other nodes have confirmed since this
 // process started that the cluster has no token. The stored map alone may precede the first token.
+// After an announcement the token may follow at any time, so a confirmation lasts only for recentConfirmationAge.
 func (s *TokenStore) CheckConfirmed() error {
-	if s.IsRequired() || s.confirmationTime.Load() != nil {
+	last := s.confirmationTime.Load()
+	if s.IsRequired() || last != nil && (!s.isAnnounced.Load() || time.Since(*last) < recentConfirmationAge) {
 		return nil
 	}
 	return errors.New("no other node has confirmed yet that the cluster has no tokens")
@@ -83,7 +85,16 @@ func (s *TokenStore) announceFirstToken(ctx context.Context) error {
 		err = s.cluster.ReplicateMap(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("the first token of a cluster without --tls-dir needs all nodes but one: %w", err)
+		return fmt.Errorf("the first token of a cluster without --tls-dir needs all nodes but one whose process is stopped: %w", err)
 	}
 	return nil
+}
+
+// enforceFirstToken returns once every running node has the committed token, or can no longer rely on an earlier confirmation.
+func (s *TokenStore) enforceFirstToken(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recentConfirmationAge)
+	defer cancel()
+	if s.cluster.ReplicateMap(ctx) != nil {
+		<-ctx.Done()
+	}
 }

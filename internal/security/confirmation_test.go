@@ -73,3 +73,29 @@ func TestTokenChangeChecksItsAuthorAgainstTheCommittedTokens(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeThatIsCutOffAfterTheAnnouncementAdmitsNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isolated := &agentWithPeer{fakeAgent: fakeAgent{group: &fakeGroup{isDown: true}}}
+		store := NewTokenStore(isolated, false)
+		if err := store.Confirm(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		isolated.peerRecords = map[string]string{announcementKey: "true"}
+		isolated.observe(&metadata.Map{Records: isolated.peerRecords})
+		createToken(t, NewTokenStore(&agentWithLostPeer{fakeAgent{group: &fakeGroup{}}}, false), Admin)
+		if err := store.Confirm(t.Context()); err == nil {
+			t.Error("Confirm returned nil after the creation of the first token, expected an error")
+		}
+	})
+}
+
+// agentWithLostPeer replicates the announcement, but not the token.
+type agentWithLostPeer struct{ fakeAgent }
+
+func (a *agentWithLostPeer) ReplicateMap(context.Context) error {
+	if a.group.record != "" {
+		return errors.New("a node does not answer")
+	}
+	return nil
+}

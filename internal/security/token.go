@@ -101,7 +101,8 @@ func generateToken() (secret string, token storedToken) {
 
 // Create adds a token.
 func (s *TokenStore) Create(ctx context.Context, roles Roles, description string) (IssuedToken, error) {
-	if !s.IsRequired() && roles&Admin != 0 {
+	isFirst := !s.IsRequired() && roles&Admin != 0
+	if isFirst {
 		if err := s.announceFirstToken(ctx); err != nil {
 			return IssuedToken{}, err
 		}
@@ -115,6 +116,9 @@ func (s *TokenStore) Create(ctx context.Context, roles Roles, description string
 		}
 		return nil
 	})
+	if err == nil && isFirst {
+		s.enforceFirstToken(ctx)
+	}
 	return IssuedToken{token.Token, secret}, err
 }
 

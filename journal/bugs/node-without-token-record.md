@@ -26,8 +26,16 @@
 - An emptied node copied the map of the node that had missed the announcement, and the two confirmed each other. Only nodes that hold a log now count (`TestEmptiedNodeDoesNotConfirmAMissedFirstToken`). A node without replicas therefore needs two peers.
 - A node that was paused during the creation accepted the writes that had queued up. It now notices the pause and asks first (`TestResumedNodeAsksForTokensBeforeItAdmitsARequest`). That waits 0.3 s at most.
 
-**What remains.** A running node that is cut off during the creation admits reads and writes without a token until the map reaches it, as it accepts a revoked one. A lease would close that, but follower reads must work without any peer, and renewing it would make every write depend on the control plane's latency. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
+**A running node that is cut off** still admitted requests without a token. It cannot notice the creation, so the creation must notice it:
 
-**Cost.** The first token needs all nodes but one. On a cluster without tokens, a lone node refuses remote admin requests, and after a restart the remote status too. An admin request waits up to 2 s on an isolated node.
+- The one node that may miss the announcement must refuse connections, or be in removal. A timeout fails the creation with 503 (`TestFirstTokenIsNotCreatedWhileARunningNodeIsCutOff`).
+- A node that has the announcement and no token trusts a confirmation for 1 s. The creation returns once every node has the token, or after that second (`TestNodeThatIsCutOffAfterTheAnnouncementAdmitsNoRequest`).
+
+A permanent lease was rejected: follower reads must work without any peer. Requiring all nodes would let a stopped one keep the whole cluster open.
+
+**What remains.** A firewall that rejects connections looks like a stopped process. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
+A node that is cut off accepts a revoked token. It sees the same as if nothing had been revoked, where it must serve follower reads, and a revocation must not fail for a dead machine.
+
+**Cost.** The first token needs every node but a stopped one, so a machine that is off must be removed first. On a cluster without tokens, a lone node refuses remote admin requests, and after a restart the remote status too. An admin request waits up to 2 s on an isolated node.
 
 **Tests.** `TestNodeThatMissedTheFirstTokenIsClosed` and `TestDamagedMapKeepsTokensAndRevocations` fail on 0.4.0. `TestTokenChangeChecksItsAuthorAgainstTheCommittedTokens`, `TestPeerConfirmsOnlyWithoutAnAnnouncement` and `TestReplicatedRecordReachesANodeThatMissedIt` cover the parts.

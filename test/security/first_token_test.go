@@ -83,3 +83,16 @@ func TestEmptiedNodeDoesNotConfirmAMissedFirstToken(t *testing.T) {
 		f.requireStatus(node, "GET /debug/pprof/goroutine", "", http.StatusServiceUnavailable)
 	}
 }
+
+func TestFirstTokenIsNotCreatedWhileARunningNodeIsCutOff(t *testing.T) {
+	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true}), t: t, client: newClient(nil)}
+	isolated := f.Nodes[2]
+	f.Isolate(isolated)
+	f.requireStatus(f.Nodes[0], createAdminTokenCall, "", http.StatusServiceUnavailable)
+	f.Heal()
+	f.waitForStatus(f.Nodes[0], createAdminTokenCall, "", http.StatusOK)
+	f.Isolate(isolated)
+	if f.checkStatus(isolated, "GET /api/v1/retention", "", http.StatusOK) == nil {
+		t.Fatal("a request without a token got status 200, expected 401 or 503")
+	}
+}
