@@ -88,9 +88,22 @@ func TestFirstTokenIsNotCreatedWhileARunningNodeIsCutOff(t *testing.T) {
 	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true}), t: t, client: newClient(nil)}
 	isolated := f.Nodes[2]
 	f.Isolate(isolated)
-	f.requireStatus(f.Nodes[0], createAdminTokenCall, "", http.StatusServiceUnavailable)
+	createToken := func(expected int) error {
+		response, err := f.client.Post(f.Nodes[0].URL+"/api/v1/tokens?roles=admin", "", nil)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != expected {
+			return fmt.Errorf("the creation got status %d, expected %d", response.StatusCode, expected)
+		}
+		return nil
+	}
+	if err := createToken(http.StatusServiceUnavailable); err != nil {
+		t.Fatal(err)
+	}
 	f.Heal()
-	f.waitForStatus(f.Nodes[0], createAdminTokenCall, "", http.StatusOK)
+	f.WaitUntil("the first token is created", func() error { return createToken(http.StatusOK) })
 	f.Isolate(isolated)
 	if f.checkStatus(isolated, "GET /api/v1/retention", "", http.StatusOK) == nil {
 		t.Fatal("a request without a token got status 200, expected 401 or 503")
