@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync/atomic"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -13,6 +15,9 @@ import (
 
 // digestTicks is how long a replica keeps the snapshot of a digest entry.
 const digestTicks = 30 * ticksPerSecond
+
+// digestStallTimeout ends a digest whose disk blocks a read.
+const digestStallTimeout = time.Minute
 
 // digestSnapshot is the state at the last digest entry, until it is asked for.
 type digestSnapshot struct {
@@ -75,11 +80,14 @@ func (g *group) prepareDigest(index topology.LogIndex) (Reply, error) {
 	}
 	snapshot := g.digest.snapshot
 	g.digest = digestSnapshot{}
-	return func(ctx context.Context) ([]byte, error) {
+	computeDigest := func(ctx context.Context, progressCount *atomic.Uint64) ([]byte, error) {
 		defer snapshot.Release()
-		digest, err := snapshot.Digest(ctx)
+		digest, err := snapshot.ComputeDigest(ctx, progressCount)
 		expired := digest.Expired
 		return wire.AppendUvarints(nil, digest.ReadingCount, digest.Sum, expired.BucketCount, expired.Sum, math.Float64bits(expired.Means)), err
+	}
+	return func(ctx context.Context) ([]byte, error) {
+		return runWithWatchdog(ctx, digestStallTimeout, computeDigest)
 	}, nil
 }
 

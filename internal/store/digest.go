@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -55,11 +56,17 @@ func (d Digest) Add(other Digest) Digest {
 
 // Digest reads every retained reading of the snapshot, and the rollups of the expired ones.
 func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
+	return s.ComputeDigest(ctx, new(atomic.Uint64))
+}
+
+// ComputeDigest is Digest, and raises progressCount as it reads.
+func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint64) (Digest, error) {
 	digest := Digest{Expired: ExpiredDigest{IsKnown: true}}
 	var selection catalog.Selection
 	reader := s.NewReader()
 	names := s.Catalog()
 	for source := range names.Sources() {
+		progressCount.Add(1)
 		selection.Source = source
 		selection.Fields = selection.Fields[:0]
 		for field := range row.FieldIndex(names.FieldCount(source)) {
@@ -72,11 +79,13 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 				digest.Sum += hashReading(seriesHash, timestamp, values.Value(i))
 			}
 			digest.ReadingCount += uint64(len(timestamps))
+			progressCount.Add(1)
 			return ctx.Err()
 		})
 		if expired := s.floors.clipArchived(row.AllTime); err == nil && expired.Min <= expired.Max {
 			err = reader.Summarize(selection, expired, segment.TenMinutes, func(field row.FieldIndex, _ int64, summary *rollup.Summary) error {
 				digest.Expired.addBucket(xxh3.HashStringSeed(names.FieldName(source, field), sourceHash), summary)
+				progressCount.Add(1)
 				return ctx.Err()
 			})
 		}
