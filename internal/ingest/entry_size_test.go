@@ -2,6 +2,9 @@ package ingest
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
@@ -77,4 +80,31 @@ func TestLargestClientBatchWithAnUnroutedRowFitsASmallNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireNoMemoryHeld(t, writer)
+}
+
+func TestNoLineExceedsTheEntryLimit(t *testing.T) {
+	formatLine := func(fieldCount, valueBytes int) string {
+		fields := make([]string, fieldCount)
+		for index := range fields {
+			fields[index] = fmt.Sprintf(`f%d="%s"`, index, strings.Repeat("x", valueBytes))
+		}
+		return "m " + strings.Join(fields, ",") + " 1\n"
+	}
+	engine := &ingesttest.Engine{}
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(4 << 30)})
+	// The first two lines exceed the limit together, and the third alone.
+	body := formatLine(30, 65_000) + formatLine(240, 65_000) + formatLine(270, 65_000)
+	for range 2 { // With names, and then with cached IDs.
+		engine.Intercept = func(part *replica.Part, _ bool, _ func()) {
+			if len(part.Command) > row.BatchHeaderBytes+MaxAtomicBytes {
+				t.Errorf("a command has %d bytes, expected at most %d of rows", len(part.Command), MaxAtomicBytes)
+			}
+			part.Outcome = replica.Committed
+		}
+		if lines := listInvalidLines(t, writer.WriteLines(newRequest(body))); !slices.Equal(lines, []int{3}) {
+			t.Fatalf("invalid lines = %v, expected [3]", lines)
+		}
+		engine.Intercept = nil
+		requireWritten(t, writer, newRequest(formatLine(270, 1)))
+	}
 }

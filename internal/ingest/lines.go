@@ -154,7 +154,7 @@ func (p *lineParser) parseCachedLine(index int) (newline int, ok bool) {
 		return 0, false
 	}
 	timestamp, newline, problem := p.parseLineEnd(scan.position)
-	if problem != nil {
+	if problem != nil || newline-p.lookaheads[index].start > MaxLineBytes {
 		return 0, false
 	}
 	if scan.fieldCount <= maxFragmentFields && 2*scan.fieldCount <= len(known.indexes) {

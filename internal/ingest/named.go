@@ -23,6 +23,7 @@ var (
 	errStringEncoding   = errors.New("the string is not valid UTF-8")
 	errStringSize       = fmt.Errorf("the string exceeds the limit of %d bytes", row.MaxStringBytes)
 	errSourceSize       = fmt.Errorf("the measurement and tags exceed the limit of %d bytes", row.MaxKeyBytes)
+	errLineSize         = fmt.Errorf("the line exceeds the limit of %d bytes; divide its fields among several lines", MaxLineBytes)
 	errFieldCount       = fmt.Errorf("the line exceeds the limit of %d fields", MaxLineFields)
 	errMissingTimestamp = errors.New("every line of a request with an Idempotency-Key needs a timestamp")
 )
@@ -72,6 +73,9 @@ func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, pr
 	timestamp, newline, endProblem := p.parseLineEnd(position)
 	if endProblem != nil {
 		return 0, *endProblem
+	}
+	if newline-start > MaxLineBytes {
+		return 0, lineProblem{cause: causeLimit, err: errLineSize}
 	}
 	valuesOffset := len(output) - len(p.batch.rows)
 	output = append(output, p.values...)

@@ -84,6 +84,9 @@ func (b *batch) cutPiece(rest *remainder) replica.Part {
 	end := row.BatchHeaderBytes
 	for end < min(len(rest.command), rest.limitBytes) {
 		record := &b.records[rest.firstRecord]
+		if state.rowCount > 0 && end+int(record.sizeBytes) > row.BatchHeaderBytes+MaxAtomicBytes {
+			break
+		}
 		end += int(record.sizeBytes)
 		state.rowCount++
 		if record.hashIndex >= 0 {

@@ -13,7 +13,7 @@ import (
 
 func TestLinesAfterUnclosedStringAreStored(t *testing.T) {
 	const validLineCount = 20
-	for _, content := range []string{"OK", "", " OK", ",OK", "\nOK", "\r\nOK", " ", ",", " 5", ",a=1", ",a=1 5", " 5\nOK"} {
+	for _, content := range []string{"OK", "", " OK", ",OK", "\nOK", "\r\nOK", " ", ",", " 5", ",a=1", ",a=1 5", " 5\nOK", "\nQUI=", "\nQQ==", "\nx\nQUI="} {
 		for _, remainder := range []string{" 99", `,other="x",last=1 99`} {
 			engine := &ingesttest.Engine{}
 			writer := newTestWriter(engine)

@@ -30,7 +30,8 @@ import (
 
 // The limits on a request. Package row has those on names and strings.
 const (
-	MaxBodyBytes     = 128_000_000 // Before and after decompression.
+	MaxBodyBytes     = 128_000_000            // Before and after decompression.
+	MaxLineBytes     = MaxAtomicBytes - 1<<20 // Keeps the row of one line within a log entry.
 	MaxLineFields    = 65536
 	MaxBatchIDBytes  = 128
 	MaxBucketBytes   = 255

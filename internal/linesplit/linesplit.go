@@ -26,12 +26,25 @@ func IsOpeningQuote(text []byte, position int) bool {
 		return false
 	}
 	next := findQuote(text, position+1)
-	if next < 0 || text[next-1] == '=' || !isLineRemainder(text, next+1) {
+	if next < 0 || mayOpenString(text, position, next) || !isLineRemainder(text, next+1) {
 		return false
 	}
 	lineStart := bytes.LastIndexByte(text[:next], '\n') + 1
 	isInComment := bytes.HasPrefix(bytes.TrimLeft(text[lineStart:next], " "), []byte{'#'})
 	return !isInComment
+}
+
+// mayOpenString reports whether the quote at position can open a field value, if the one at previous closes a string.
+func mayOpenString(text []byte, previous, position int) bool {
+	if text[position-1] != '=' {
+		return false
+	}
+	between := text[previous:position]
+	if newline := bytes.LastIndexByte(between, '\n'); newline >= 0 && bytes.IndexByte(between[newline:], ' ') < 0 {
+		return false // The fields of a line follow a space.
+	}
+	closing := findQuote(text, position+1)
+	return closing >= 0 && isValueEnd(text, closing+1)
 }
 
 // findQuote returns the position of the first unescaped quote from position on, or -1.

@@ -1,6 +1,6 @@
 # Late answers, and the limits of atomicity and of 422
 
-**Found by** a model's reading of the journal. Nothing was changed for these.
+**Found by** a model's reading of the journal.
 
 ## "A running node answers a write within 4 s"
 
@@ -14,6 +14,12 @@ The runs on separate machines and the hour of faults were not repeated. So no la
 A request is atomic because it is one log entry, and an entry must be bounded ([large-entry-causes-elections.md](large-entry-causes-elections.md)). Beyond the bound a node can refuse the request or divide it.
 With a batch ID it refuses. Without one it divides, since stock collectors discard a batch on 413. After a failure the answer is 503 with the outcome `unknown`, and a retry completes it.
 Staging the pieces and applying them at once would need a new format for segments; [admission.md](../admission.md) has that option. `TestKnownIssueOversizedRequestWithoutIDIsNotAtomic` shows the limit.
+
+Telegraf 1.39.3 confirmed that against a mock: its `influxdb` output discards the batch on a 413 with JSON. A refusal would also end the documented upload of files up to 128 MB.
+
+## One line exceeded the entry limit
+
+A piece holds whole rows, and a line could have 128 MB of strings. A line above 15 MiB of text is now invalid, on every node alike, and a piece ends before a row that would take it past 16 MiB. `TestNoLineExceedsTheEntryLimit` shows both.
 
 ## A reused batch ID gets 422 only while it is recent
 

@@ -9,4 +9,6 @@ The upgrade step of 0.3.0 covers it: without `rp`, the retry got 204 and one rea
 
 **Rejected:** also looking for the batch under the bucket `d`. Neither a batch's record nor the cluster says which release wrote it. So a file that is sent with the same IDs first to `d` and later to `d/week` would get 204 and not be stored, which is worse than a copy in a second bucket.
 
+Knowing the release would not suffice either. 0.2.0 stored the same bytes for `db=d` and for `db=d&rp=week`. A later request for `d/week` is a new write after the first and a retry after the second, so any answer is wrong for one of them.
+
 **Test.** `TestKnownIssueRetryWithRetentionPolicyAfterUpgrade`.

@@ -9,6 +9,9 @@
 **What remains.** If the leader runs an earlier release too, no code of this release takes part, and the log holds only the ID and the kept rows.
 A later leader could report the retry's rows whose series are undefined. But that misses series that another batch has defined since, and it tells the client to send rows again that a deletion removed.
 
+No exact rule exists. Let batch B have the rows r and s, and let a later batch overwrite s. In one history s was trimmed from B, and in the other it was stored. Once the log is compacted, the shard has the same readings, series and batch IDs in both.
+The retry must report s in the first. In the second, that report makes the client send s again and undo the later write.
+
 **Cost.** During an upgrade from 0.3.0, a Go client's batch with a refused row waits until the upgrade ends or the limit is raised.
 
 **Tests.** `TestEarlierReleaseIsNotToldToTrimABatchWithID`; `TestKnownIssueRetryOfBatchThatAnEarlierReleaseTrimmed` for the rest.

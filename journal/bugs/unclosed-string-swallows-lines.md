@@ -17,3 +17,6 @@ An invalid line that still spans newlines is listed with `last_line`, so that ev
 **Cost.** None for lines without newlines in strings.
 
 **Tests.** `TestLinesAfterUnclosedStringAreStored`, `TestQuoteInLaterTagClosesNoString`, `TestInvalidLineWithMultilineStringIsListedWhole`. `TestMultilineStringMayEndInEqualsSign` checks that valid bodies keep their meaning.
+
+**Found in the fix,** by an independent model's test of the write endpoints. If the later string began with a newline and ended with `=`, as Base64 does, its closing quote passed for an opening one, and the lines were swallowed again.
+A quote now counts as an opening one only among the fields of a line, and if a closing one follows. `TestLinesAfterUnclosedStringAreStored` has those strings.
