@@ -4,6 +4,7 @@ typedef Poll {
 	byte log[REPLICA_COUNT];
 	unsigned reported : 5;
 	unsigned trusted : 5;   /* The reporters that were not recovering. */
+	unsigned leader_term : 3; /* The greatest in which a reporter led and had committed. */
 	unsigned term : 3       /* The greatest that was reported. */
 };
 
@@ -11,11 +12,11 @@ typedef Poll {
 #define SLOW 1   /* The poll of slow_poller. */
 Poll poll[1 + SLOW_POLLS];
 byte slow_poller = NOBODY;
-hidden byte known, latest, awaited, listed_voters, needs_placement, new_floor;
+hidden byte known, latest, awaited, listed_voters, needs_placement, new_floor, is_confirmed_learner;
 
 inline clear_poll(p) {
 	for (i : 0 .. REPLICA_COUNT - 1) { poll[p].log[i] = 0 }
-	poll[p].reported = 0; poll[p].trusted = 0; poll[p].term = 0;
+	poll[p].reported = 0; poll[p].trusted = 0; poll[p].term = 0; poll[p].leader_term = 0;
 	slow_poller = (p == SLOW -> NOBODY : slow_poller)
 }
 
@@ -52,12 +53,16 @@ inline finish_recovery_if_current(r) {
 	fi
 }
 
+#define HAS_COMMITTED_IN_TERM(r) (replica[r].is_committed || entry[LAST(r).parent].term == replica[r].term)
+
 /* The reporter syncs, and forgets the acknowledgments of actor. */
 inline collect_report(p, reporter) {
 	printf("%d reports entry %d to %d: recovering=%d\n", reporter, replica[reporter].log, actor, replica[reporter].is_recovering);
 	replica[reporter].is_unsynced = 0;
 	if
 	:: replica[reporter].role == LEADER ->
+		poll[p].leader_term = (HAS_COMMITTED_IN_TERM(reporter) && !HAS(LAST(reporter).voters, actor) && replica[reporter].term > poll[p].leader_term ->
+			replica[reporter].term : poll[p].leader_term);
 		replica[reporter].replies = replica[reporter].replies & ~BIT(actor);
 		replica[reporter].membership_acks = replica[reporter].membership_acks & ~BIT(actor)
 	:: else
@@ -86,6 +91,7 @@ inline collect_report(p, reporter) {
 
 inline list_membership(p, e) {
 	awaited = awaited | AWAITED_IN(e) | MEMBERS(e) & BIT(actor);
+	is_confirmed_learner = is_confirmed_learner && !HAS(entry[e].voters, actor) && COUNT(entry[e].voters) % 2 == 1 && IS_MAJORITY(poll[p].trusted, entry[e].voters);
 	listed_voters = listed_voters | entry[e].voters;
 	needs_placement = needs_placement || !IS_MAJORITY(poll[p].trusted, entry[e].voters)
 }
@@ -109,6 +115,7 @@ inline evaluate_reports(p) {
 		known = (POSITION(latest) > POSITION(known) -> latest : known)
 	}
 	awaited = 0; listed_voters = 0; needs_placement = 0;
+	is_confirmed_learner = poll[p].leader_term >= poll[p].term && poll[p].leader_term >= replica[actor].term;
 	list_membership(p, known);
 	for (i : 0 .. REPLICA_COUNT - 1) {
 		latest = entry[poll[p].log[i]].membership;
@@ -134,7 +141,7 @@ inline evaluate_reports(p) {
 	needs_placement = needs_placement && (replica[actor].is_polling || POSITION(new_floor) < POSITION(replica[actor].floor));
 #endif
 	if
-	:: (awaited & ~poll[p].reported) == BIT(actor) && (replica[actor].reporters & ~poll[p].reported) == 0 &&
+	:: ((awaited & ~poll[p].reported) == BIT(actor) || is_confirmed_learner && HAS(awaited, actor)) && (replica[actor].reporters & ~poll[p].reported) == 0 &&
 	   (!needs_placement || CONFIRMS_PLACEMENT(poll[p].reported | BIT(actor))) ->
 		replica[actor].reporters = poll[p].reported & awaited; replica[actor].reported_commit = next; replica[actor].floor = new_floor;
 		printf("%d ends its poll: committed=%d floor=%d\n", actor, known, replica[actor].floor);

@@ -28,14 +28,6 @@ func TestKnownIssueCleanRebootBesideADeadAndASlowPeer(t *testing.T) {
 	knownissue.ExpectFailure(t, c.checkRecovery(A, B))
 }
 
-func TestKnownIssueCleanRebootOfANewLearnerBesideADeadPeer(t *testing.T) {
-	c := newCluster(t)
-	c.proposeChange(A, AddLearner, D)
-	c.commit(A, B)
-	c.restore(D, c.stop(D))
-	knownissue.ExpectFailure(t, c.checkRecovery(A, B, D))
-}
-
 func TestKnownIssueUncleanRebootBesideADeadPeer(t *testing.T) {
 	c := newCluster(t)
 	c.commit(A, B)

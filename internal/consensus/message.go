@@ -54,6 +54,8 @@ const (
 	reportIsProvisional
 	// reportRedeemsToken means that the poll presented a valid token.
 	reportRedeemsToken
+	// reportIsFromLeader means that the reporter leads, and has committed an entry of its term.
+	reportIsFromLeader
 )
 
 // Message is a protocol message between two replicas of one group.

@@ -40,6 +40,7 @@ type report struct {
 	last, commit              Position
 	committed, latest         Membership
 	isRecovering, hasLostData bool
+	flags                     uint64
 }
 
 // IsRecovering reports whether this replica must not serve reads.
@@ -258,7 +259,10 @@ func (r *Replica) handlePoll(m *Message) {
 }
 
 func (r *Replica) buildReport(poll *Message) Message {
-	var flags uint64
+	flags := r.describeEvidence()
+	if r.IsReady() {
+		flags |= reportIsFromLeader
+	}
 	if r.hard.DataLoss != LossUnproven {
 		flags |= reportHasLostData
 	}
@@ -307,8 +311,9 @@ func (r *Replica) addReport(m *Message) {
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
 	state.reports = append(state.reports, report{
 		from: m.From, term: m.Term, last: m.Position, commit: m.Commit, committed: m.Memberships[0], latest: m.Memberships[1],
-		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0,
+		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch,
 	})
+	r.applyEvidence()
 	for _, committed := range []Position{m.Commit, m.Memberships[0].Position} {
 		if state.reportedCommit.IsOlderThan(committed) {
 			state.reportedCommit = committed
@@ -329,7 +334,7 @@ func (r *Replica) evaluateReports() {
 		return
 	}
 	state := r.recovery
-	lacksReports := len(r.AwaitedPeers()) > 0 && (!state.isVouched || !r.hasMajorityOfReports())
+	lacksReports := len(r.AwaitedPeers()) > 0 && (!state.isVouched || !r.hasMajorityOfReports()) && !r.isConfirmedLearner()
 	if lacksReports || !r.isReportedMember() || r.IsMajorityLost() || r.needsPlacement() {
 		return
 	}
@@ -368,6 +373,27 @@ func (r *Replica) evaluateReports() {
 	r.checkCaughtUp()
 }
 
+// isConfirmedLearner reports whether the present leader and a majority of trusted voters show that this replica was never promoted by an entry
+// that can still commit. Only that leader could count its acknowledgments. With an odd number of voters, no election can depend on its vote.
+func (r *Replica) isConfirmedLearner() bool {
+	memberships := r.listReportedMemberships()
+	var trusted []topology.ReplicaID
+	var leaderTerm topology.Term
+	term := r.hard.Term
+	for _, report := range r.recovery.reports {
+		term = max(term, report.term)
+		if report.flags&reportIsFromLeader != 0 {
+			leaderTerm = max(leaderTerm, report.term)
+		}
+		if !report.isRecovering {
+			trusted = append(trusted, report.from)
+		}
+	}
+	return leaderTerm > 0 && leaderTerm == term && r.TokenHolder() == 0 && !slices.ContainsFunc(memberships, func(m Membership) bool {
+		return m.IsVoter(r.id) || len(m.Voters)%2 == 0 || !m.hasMajority(trusted)
+	})
+}
+
 // IsMajorityLost reports whether this replica's poll shows that most voters have lost data. Acknowledged
 // entries may be gone, so only a forced recovery or the right disks end the poll.
 func (r *Replica) IsMajorityLost() bool {
@@ -382,7 +408,7 @@ func (r *Replica) IsMajorityLost() bool {
 	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
 	lostCount := 0
 	for _, report := range reports {
-		if membership.IsVoter(report.from) && (report.hasLostData || hasLog && report.term == 0) {
+		if membership.IsVoter(report.from) && (report.hasLostData || hasLog && report.term == 0 || r.isProvenOld(report)) {
 			lostCount++
 		}
 	}

@@ -32,6 +32,7 @@ type Replica struct {
 	ballot           ballot
 
 	acknowledgment acknowledgment
+	lastNotice     commitNotice
 	offer          SegmentOffer
 	leadership     leadership
 	recovery       *recovery

@@ -10,6 +10,7 @@ var (
 	ErrDiskEmpty    = errors.New("its disk is empty")
 	ErrDiskLostData = errors.New("its disk is an old copy, was emptied or is damaged")
 	ErrOtherMachine = errors.New("its disk last ran on another machine, where a copy of it could still start")
+	ErrLacksCommit  = errors.New("it lacks a committed write, and so does another replica, so that one of their disks is an old copy")
 	ErrTokenHeld    = errors.New("it left a shutdown token with a node that has not answered, where an old copy of its disk could redeem it")
 )
 
@@ -26,6 +27,8 @@ func (r *Replica) CheckVouch() error {
 		return ErrOtherMachine
 	case r.TokenHolder() != 0:
 		return ErrTokenHeld
+	case r.isCommitMissingFromMajority():
+		return ErrLacksCommit
 	}
 	return nil
 }

@@ -194,35 +194,8 @@ func (s *schedule) rebootBesideDeadPeer(dead *harness.Node) {
 		node := others[index]
 		node.Stop()
 		node.Reboot()
-		var readinessErr error
-		s.cluster.WaitUntil(node.Name+" is ready without "+dead.Name, func() error {
-			readinessErr = node.CheckReady()
-			if readinessErr != nil && recoversOnlyNewReplicas(node) {
-				return nil
-			}
-			return readinessErr
-		})
-		if readinessErr != nil {
-			return
-		}
+		s.cluster.WaitUntil(node.Name+" is ready without "+dead.Name, node.CheckReady)
 	}
-}
-
-// recoversOnlyNewReplicas reports whether the node has recovering replicas, all of them targets
-// of moves. One whose log does not name it yet leaves no shutdown token.
-func recoversOnlyNewReplicas(node *harness.Node) (isAnyRecovering bool) {
-	status, _ := node.Status() // After an error it has no shards.
-	for _, shard := range status.Shards {
-		for _, replica := range shard.Replicas {
-			if replica.Node == node.Name && replica.State == "recovering" {
-				if shard.MovingTo != node.Name {
-					return false
-				}
-				isAnyRecovering = true
-			}
-		}
-	}
-	return isAnyRecovering
 }
 
 // loseMajority empties two disks and forces a recovery. The first node stops well before the second,
