@@ -36,7 +36,7 @@ bit had_moved, is_clock_wrong, has_stale_side_moved;
 /* Only the stale side's first controller after the fork had rebooted. */
 bit is_only_stale_side_resumed;
 byte a, b;
-hidden byte v, count, older, newer, compared, older_id, newer_id, own_branch, other_branch, is_forked, is_stale, is_same_side, shown;
+hidden byte v, count, older, newer, compared, older_id, newer_id, own_branch, other_branch, is_forked, is_stale, is_same_side, is_tied, shown;
 
 #define TIMELINE_ID(m, first) (2 * (first) + (map[m].is_stale_side && (first) > fork_version))
 /* The truth: both sides have written the version after fork_version, and no forced recovery has given it up. */
@@ -103,9 +103,11 @@ inline compare_maps(own, other) {
 	:: is_forked && (map[own].metadata_version >= own_branch) != (map[other].metadata_version >= other_branch) -> is_stale = map[own].metadata_version < own_branch
 #endif
 #ifdef IGNORE_RESUMED
+	:: else -> is_stale = 1
+#elif defined(BREAK_TIES_BY_CLOCK)
 	:: else -> is_stale = map[own].is_stale_side != is_clock_wrong
 #else
-	:: else -> is_stale = map[own].is_stale_side != (is_clock_wrong && !is_only_stale_side_resumed)
+	:: else -> is_stale = map[own].is_stale_side || !is_only_stale_side_resumed
 #endif
 	fi
 }
@@ -118,7 +120,7 @@ inline receive(n, ancestry) {
 	:: !is_stopped[n] && is_stale ->
 		printf("%d stops\n", n);
 		assert(ARE_SPLIT(n, ancestry));
-		assert(n != PRESENT || !had_moved || is_clock_wrong && has_stale_side_moved && !is_only_stale_side_resumed);
+		assert(n != PRESENT || !had_moved || has_stale_side_moved && !is_only_stale_side_resumed);
 		is_stopped[n] = 1; copy_map(OUTRANKING(n), ancestry)
 	:: !is_stopped[n] && !is_forked && ancestry < OUTRANKING(0) && map[ancestry].version > map[n].version ->
 		printf("%d installs version %d\n", n, map[ancestry].version);
@@ -132,8 +134,11 @@ inline exchange_hello(caller, callee) {
 	printf("%d greets %d\n", caller, callee);
 	is_same_side = is_stopped[caller] || is_stopped[callee] || !ARE_SPLIT(caller, callee);
 	shown = SHOWN(caller); receive(callee, shown);
-	shown = SHOWN(callee); receive(caller, shown);
-	assert(is_same_side || is_stopped[caller] != is_stopped[callee])
+	/* In a tie, a stopped callee shows its own map. */
+	compare_maps(caller, callee); is_tied = is_stale;
+	compare_maps(callee, caller); is_tied = is_tied && is_stale;
+	shown = (is_tied -> callee : SHOWN(callee)); receive(caller, shown);
+	assert(is_same_side || is_stopped[caller] + is_stopped[callee] == 1 + is_tied)
 }
 
 /* A connection or call names the caller's version and last timeline. The callee compares maps unless they fit its own. */

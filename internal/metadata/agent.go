@@ -103,9 +103,10 @@ type Agent struct {
 	movedAddresses map[string]bool
 	subscribers    []func(*Map)
 	isRemoved      bool
-	// staleNodes is keyed by peer address. presentAncestry is set once stale is closed.
+	// staleNodes is keyed by peer address. presentAncestry and staleReason are set once stale is closed.
 	staleNodes      map[string]staleNode
 	presentAncestry ancestry
+	staleReason     error
 
 	// replicaMutex makes checking the map atomic with creating or dropping a replica.
 	replicaMutex     sync.Mutex
@@ -219,6 +220,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	failure := make(chan error, 2)
 	goroutines.Go(func() { failure <- a.runGossip(ctx) })
 	goroutines.Go(func() { a.runGreetings(ctx) })
+	goroutines.Go(func() { a.saver.retryFailedSaves(ctx) })
 	goroutines.Go(func() { failure <- a.registerLocation(ctx) })
 	goroutines.Go(func() { a.reclaimAddress(ctx) })
 	goroutines.Go(func() { a.inheritPreview(ctx) })

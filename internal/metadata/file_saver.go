@@ -117,3 +117,10 @@ func (s *fileSaver) runRound(round *saveRound, contents map[string][]byte) {
 	close(round.done)
 	s.startRoundLocked()
 }
+
+// retryFailedSaves repeats failed writes until ctx ends. The next save may be days away.
+func (s *fileSaver) retryFailedSaves(ctx context.Context) {
+	for sleep(ctx, saveStallTimeout) {
+		_ = s.flush(ctx) // The round logs its failure.
+	}
+}

@@ -1,10 +1,12 @@
 package metadata
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -72,4 +74,27 @@ func TestReplicatedRecordReachesANodeThatMissedIt(t *testing.T) {
 	if records := lagging.agent.Map().Records; hasOwnMap || records["tokens"] != "first" {
 		t.Fatalf("compareWithNode = %t with records %v, expected the record, and false for a node without a log", hasOwnMap, records)
 	}
+}
+
+func TestFailedSaveIsRepeatedWithoutANewMap(t *testing.T) {
+	t.Parallel()
+	machines := newTestMachines(t, 1)
+	startAll(machines)
+	requireOneCluster(t, machines)
+	agent, disk := machines[0].agent, machines[0].disk
+	disk.SetHook(func(memfs.Operation, string) error { return syscall.EIO })
+	agent.install(buildMapWithRecord(agent.Map(), "first"))
+	if err := agent.saver.flush(t.Context()); err == nil {
+		t.Fatal("flush succeeded on a failing disk")
+	}
+	disk.SetHook(nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	go agent.saver.retryFailedSaves(ctx)
+	for sleep(ctx, 20*time.Millisecond) {
+		if stored, err := loadIdentity(disk, "/data"); err == nil && stored.clusterMap.Records["tokens"] == "first" {
+			return
+		}
+	}
+	t.Fatal("the map was never saved")
 }

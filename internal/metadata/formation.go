@@ -97,7 +97,11 @@ func (f *formation) coordinate(ctx context.Context) error {
 	}
 	if memberErr, found := errors.AsType[*memberFoundError](err); found {
 		clear(f.answers)
-		_, err = a.joinThrough(ctx, memberErr.address)
+		var reply helloReply
+		reply, err = a.joinThrough(ctx, memberErr.address)
+		if err != nil && reply.ClusterID == "" {
+			err = fmt.Errorf("a member of an existing cluster was at %s: start it, or restart all seeds to create a new cluster: %w", memberErr.address, err)
+		}
 		return err
 	}
 	if err != nil {

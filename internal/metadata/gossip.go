@@ -103,6 +103,9 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 			reply.MovedAddresses = slices.Collect(maps.Values(a.announced))
 		}
 		reply.Ancestry = a.describeAncestryLocked()
+		if own := current.describeAncestry(); own.isTiedWith(callerAncestry) { // The caller must stop too.
+			reply.Ancestry = own
+		}
 		abbreviated := reply.Ancestry.abbreviate()
 		_, canCallerComplete := abbreviated.complete(callerAncestry)
 		if canCallerComplete {
@@ -174,7 +177,11 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 			a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
 		}
 	}
-	peerAncestry, _ := reply.Ancestry.complete(ownAncestry) // The callee abbreviates only what this node has.
+	peerAncestry, _ := reply.Ancestry.complete(ownAncestry)                                       // The callee abbreviates only what this node has.
+	if request.IsStale && !reply.IsStale && current.describeAncestry().isTiedWith(peerAncestry) { // The callee has seen only its own side.
+		request.Ancestry = current.describeAncestry()
+		_, _ = a.helloProcedure.callAddress(ctx, address, callTimeout, request) // The next hello repeats it.
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isSameSide := a.meetPeerLocked(reply.Node, peerAncestry, reply.IsStale)

@@ -100,6 +100,11 @@ func (list *problemList) add(severity Severity, condition, subject, remedy strin
 // FindProblems returns everything that differs from a healthy cluster at rest. Remedies that risk no data come first.
 func (s Status) FindProblems() []Problem {
 	problems := problemList{}
+	if s.IsSplitTied { // The other remedies would destroy both sides.
+		problems.add(SeverityCritical, "Nodes on both sides of a split, stopped because nothing shows which side ran on old disks",
+			strings.Join(s.StaleNodes, ", "), "Choose "+tieRemedy+".")
+		return problems
+	}
 	for _, name := range s.StaleNodes {
 		problems.add(SeverityWarning, "Stale nodes, stopped after a split of the cluster", name,
 			"They ran on old disks apart from the present cluster, which lacks the writes that they accepted. "+

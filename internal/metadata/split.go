@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 const (
 	// staleFileName marks a data directory that ran on the stale side of a split.
 	staleFileName = "stale"
+	// tieMarker starts that file after a tie.
+	tieMarker = "the cluster has split"
 	// staleNodeRetention is how long the status lists a stale node after the last contact.
 	staleNodeRetention = 10 * time.Minute
 )
@@ -26,17 +29,24 @@ const (
 var ErrStale = errors.New("this node ran on an old disk, with other such nodes, apart from the present cluster; " +
 	"writes that they accepted are not in that cluster; start it on an empty data directory to join again")
 
+// tieRemedy follows the word "choose".
+const tieRemedy = "the side to keep: stop all nodes, move the other side's data directories away, delete the file `" + staleFileName +
+	"` in those of the chosen side, and start all nodes"
+
+// errTied replaces ErrStale on both sides of a split in which either may be the stale one.
+var errTied = errors.New(tieMarker + ", and nothing shows which side ran on old disks, so both have stopped; choose " + tieRemedy)
+
 // staleNode is a process on the stale side of a split.
 type staleNode struct {
 	name        string
 	lastContact time.Time
 }
 
-// CheckStale returns ErrStale once the node has stopped its replicas because of a split.
+// CheckStale returns ErrStale or errTied once the node has stopped its replicas because of a split.
 func (a *Agent) CheckStale() error {
 	select {
 	case <-a.stale:
-		return ErrStale
+		return a.staleReason
 	default:
 		return nil
 	}
@@ -44,12 +54,15 @@ func (a *Agent) CheckStale() error {
 
 // checkMarkerFile returns refusal if directory has the named file.
 func checkMarkerFile(fileSystem vfs.FS, directory, name string, refusal error) error {
-	_, err := vfs.ReadFile(fileSystem, filepath.Join(directory, name))
+	content, err := vfs.ReadFile(fileSystem, filepath.Join(directory, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
 		err = refusal
+	}
+	if bytes.HasPrefix(content, []byte(tieMarker)) {
+		err = errTied
 	}
 	return fmt.Errorf("data directory %s: %w", directory, err)
 }
@@ -69,10 +82,15 @@ func (a *Agent) compareAncestryLocked(other ancestry) bool {
 	}
 	own := a.Map().describeAncestry()
 	if own.isStaleForkOf(other) {
-		a.config.Logger.Error("the cluster has split, and this node is on the stale side; its replicas stop",
-			"map_version", own.Version, "present_map_version", other.Version)
+		a.staleReason = ErrStale
+		message := "the cluster has split, and this node is on the stale side; its replicas stop"
+		if own.isTiedWith(other) {
+			a.staleReason = errTied
+			message = errTied.Error()
+		}
+		a.config.Logger.Error(message, "map_version", own.Version, "present_map_version", other.Version)
 		// Without the file, the next start finds the split again.
-		a.saver.save(staleFileName, []byte(ErrStale.Error()+"\n"))
+		a.saver.save(staleFileName, []byte(a.staleReason.Error()+"\n"))
 		a.presentAncestry = other
 		close(a.stale)
 	}

@@ -90,3 +90,36 @@ func TestNodeThatMissedManyElectionsCatchesUp(t *testing.T) {
 		}
 	}
 }
+
+// Both sides began after a reboot at one version, so only their clocks differ.
+func TestSymmetricSplitStopsBothSides(t *testing.T) {
+	for _, callerIndex := range []int{0, 1} {
+		for _, hasCallerStopped := range []bool{false, true} {
+			machines := startWithMaps(t, func(first *Map) [2]*Map {
+				shared := extendMap(first, 1, 5)
+				return [2]*Map{extendMap(shared, 2, 3), extendMap(shared, 3, 3)}
+			})
+			caller, callee := machines[callerIndex], machines[1-callerIndex]
+			if hasCallerStopped {
+				caller.agent.install(callee.agent.Map())
+			}
+			caller.agent.exchangeHello(t.Context(), callee.config.Self.PeerAddress)
+			for _, machine := range machines {
+				machine.agent.awaitSavedMap(t.Context())
+				_, startErr := NewAgent(machine.config)
+				problems := machine.agent.CollectStatus(t.Context()).FindProblems()
+				for _, message := range []any{machine.agent.CheckStale(), startErr, problems} {
+					if !strings.Contains(fmt.Sprint(message), "hoose the side") {
+						t.Fatalf("caller %d: %s says %v, expected it to ask for a choice", callerIndex, machine.config.Self.Name, message)
+					}
+				}
+			}
+			callee.wipe()
+			if err := caller.disk.DeleteFile("/data/" + staleFileName); err != nil {
+				t.Fatal(err)
+			}
+			startAll([]*testMachine{caller, callee})
+			requireOneCluster(t, machines)
+		}
+	}
+}

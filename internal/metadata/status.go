@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -24,6 +25,8 @@ type Status struct {
 	RequiresTokens bool `json:"requires_tokens,omitempty"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
 	IsHealingSuspended bool `json:"healing_suspended"`
+	// IsSplitTied means that both sides of a split have stopped, and the answering node is on one of them.
+	IsSplitTied bool `json:"is_split_tied,omitempty"`
 	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.
 	StaleNodes []string  `json:"stale_nodes,omitempty"`
 	Health     Health    `json:"health"`
@@ -120,7 +123,9 @@ type ReplicaStatus struct {
 
 // CollectStatus asks every node for its replicas. It works without the metadata group.
 func (a *Agent) CollectStatus(ctx context.Context) Status {
-	return a.loadRecentObservation(ctx).buildStatus()
+	status := a.loadRecentObservation(ctx).buildStatus()
+	status.IsSplitTied = errors.Is(a.CheckStale(), errTied)
+	return status
 }
 
 func (s *observation) buildStatus() Status {

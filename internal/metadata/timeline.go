@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -27,7 +26,7 @@ type Timeline struct {
 	FirstVersion uint64 `json:"first_version"`
 	// IsResumed means that the controller's replica had polled its peers, as after a reboot, and had followed no leader since.
 	IsResumed bool `json:"is_resumed,omitempty"`
-	// StartTime is in Unix milliseconds. It only breaks the ties for which there is no other evidence.
+	// StartTime is in Unix milliseconds. Only earlier releases use it, to break ties.
 	StartTime int64 `json:"start_time"`
 	// ParentVersion is the version from which a forced recovery continued. Only the first timeline of an epoch has one.
 	ParentVersion uint64 `json:"parent_version,omitempty"`
@@ -147,7 +146,8 @@ func (a ancestry) findBranch(other ancestry) Timeline {
 }
 
 // isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it left
-// their shared versions earlier, or else its metadata group has not moved since, or else only it began after a reboot, or else it began later.
+// their shared versions earlier, or else its metadata group has not moved since, or else only it began after a reboot.
+// Where nothing tells the sides apart, it is true for both.
 func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
 		return false
@@ -162,8 +162,10 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if hasOwnMoved != hasOtherMoved {
 		return hasOtherMoved
 	}
-	if ownBranch.IsResumed != otherBranch.IsResumed {
-		return ownBranch.IsResumed
-	}
-	return cmp.Or(cmp.Compare(ownBranch.StartTime, otherBranch.StartTime), cmp.Compare(ownBranch.ID, otherBranch.ID)) > 0
+	return ownBranch.IsResumed || !otherBranch.IsResumed
+}
+
+// isTiedWith reports whether the maps have forked, and either side may be the stale one.
+func (a ancestry) isTiedWith(other ancestry) bool {
+	return a.isStaleForkOf(other) && other.isStaleForkOf(a)
 }

@@ -35,8 +35,6 @@ func TestStaleSideOfAForkIsFound(t *testing.T) {
 		"stale side has the higher version":       {extendMap(shared, 2, 99), extendMap(extendMap(shared, 0, 1), 3, 1)},
 		"equal versions":                          {extendMap(shared, 2, 4), extendMap(shared, 0, 4)},
 		"both restarted, and one has moved":       {extendMap(shared, 2, 9), moved},
-		"both restarted, and none has moved":      {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
-		"disks from before any timeline":          {extendMap(first, 2, 9), shared},
 		"stale side ran before a forced recovery": {extendMap(shared, 2, 9), forceMap(extendMap(shared, 0, 3), 5)},
 		"stale side has had a forced recovery":    {forceMap(extendMap(shared, 2, 1), 5), extendMap(shared, 0, 9)},
 	} {
@@ -44,6 +42,19 @@ func TestStaleSideOfAForkIsFound(t *testing.T) {
 		present := test.present.describeAncestry()
 		if !stale.isStaleForkOf(present) || present.isStaleForkOf(stale) {
 			t.Errorf("%s: the stale side is stale: %t, the present side: %t", name, stale.isStaleForkOf(present), present.isStaleForkOf(stale))
+		}
+	}
+}
+
+func TestForkWithoutEvidenceIsATie(t *testing.T) {
+	first := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
+	shared := extendMap(first, 1, 5)
+	for name, sides := range map[string][2]*Map{
+		"both restarted, and none has moved": {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
+		"disks from before any timeline":     {extendMap(first, 2, 9), shared},
+	} {
+		if !sides[0].describeAncestry().isTiedWith(sides[1].describeAncestry()) {
+			t.Errorf("%s: one side continues", name)
 		}
 	}
 }
