@@ -13,7 +13,11 @@ Seeds that were all emptied wait a second for a greeting from the other nodes, a
 **Rejected.** A flag "founded" in the map, set by the controller: writes are acknowledged up to a second before it is set. Process nonces in place of disk IDs: a power loss during the formation would leave no founder.
 
 **Cost.** Creating a cluster takes a second longer. Nodes that are no seeds send up to 8 hellos a second. If three founders of a group (two, in a restore) lose their disks during the formation, it needs a forced recovery.
-Below format 4, a node that has answered a formation poll still counts as a founder, since an earlier controller drops the IDs.
+
+**Below format 4** the map has no IDs, and a node that had answered a formation poll counted as a founder. Emptied seeds answer one too. Now only the first version of the map allows a founding (`TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup`).
+A map of 0.2.0 that has never changed still does.
+
+**Emptied seeds keep the address of a member that has gone.** That is intended: the greeting proves that the cluster exists, and any other member's greeting replaces the address. The wait now names its remedies.
 
 **Found on the way.** The new simulation showed that a survivor with a new ID deleted itself for its predecessor in the map, if it rebooted before its first entry was known to be committed (seed 3099).
 

@@ -5,8 +5,9 @@
 **The tie.** If both sides left the shared timeline at one version, and both or neither had moved the metadata group, the later start time was stale. A wrong clock could stop the present side.
 Old disks resume only through a poll, so a timeline now records that its controller had polled and followed no leader since. That decides before the clock.
 
-**What remains.** If both or neither did, as after a power loss of the present side at exactly that version, the maps are symmetric, and the clock is the only evidence. The old disks truly resumed later, so it errs only if the clocks differ by more than that delay.
-Stopping both sides was considered and not built: it would turn every such tie into an outage, and a stopped side keeps its data either way.
+**The symmetric tie.** If both or neither did, the clock still decided. Now both sides stop, and name a remedy that keeps one. The usual advice to empty a stale directory would have destroyed both.
+A stopped node normally shows the map that outranks it, which would have stopped only the side that was greeted first; in a tie it shows its own.
+The cost is an outage until an operator chooses. An earlier release still goes by the clock. `TestSymmetricSplitStopsBothSides` and `TestForkWithoutEvidenceIsATie`.
 
 **The controller.** One that old disks had elected took the cached map, even if that was newer than its own log, and wrote a successor that the present cluster accepted.
 It now refuses a newer map whose metadata group is not its own membership, unless it starts an epoch. With the same voters, no second group can be running.

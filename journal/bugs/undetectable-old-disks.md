@@ -10,3 +10,14 @@ Recorded from a model's review of the manual. These are arguments; no change was
 | All nodes of an old map return on old disks, and no later node reaches them | The cluster never grew |
 
 Each needs evidence from outside the nodes, such as a counter in hardware. What is left is to limit the damage: later writes keep their series (the name checksum), and a split stops when its sides meet.
+
+**The argument was too broad.** A second review found evidence that was ignored, and a test showed each case.
+
+| Evidence | Before | Test |
+|---|---|---|
+| C has voted for A in a term, or heard a commit from A, that A's disk lacks. B is empty | Only B counted as lost, and the shard resumed without A's and B's last write | `TestThirdReplicaProvesASecondLostDisk` |
+| The same with B dead, and a vouch for A | Accepted | `TestReportOverridesAWrongVouch` |
+| A has reported a commit that B and C lack, and died | A vouch for B was accepted | `TestVouchIsRefusedIfAMajorityLacksAReportedCommit` |
+
+Reports now carry the first kind, in flags that earlier releases ignore. The first attempt told only A, so B could end its poll with A's earlier report; now every poller compares all reports.
+A longer log or a higher term on C alone shows that one of A and B is old, which the fault model allows, so that must still resume. In the two known issues, C has taken no part since the copies were made.
