@@ -1,12 +1,14 @@
 package client
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 )
 
 // A refusal of one request says nothing about earlier attempts. So the client cancels the batch ID on a shard before it
@@ -83,6 +85,12 @@ func (d *delivery) handleRefusal(target *node, parts []*part, refusal *StatusErr
 
 // cancelParts finishes the parts whose shards answer. The first round records the ID, and the second tells whether it was free.
 func (d *delivery) cancelParts(target *node, parts []*part, refusal *StatusError, maySplit bool) {
+	if err := d.retainTurbines(target, parts); err != nil {
+		for _, p := range parts {
+			p.err = fmt.Errorf("%s; canceling the batch ID: %w", refusal.Error(), err)
+		}
+		return
+	}
 	for round := 0; round < 2 && len(parts) > 0; round++ {
 		var request binarywrite.Request
 		for _, p := range parts {
@@ -107,6 +115,30 @@ func (d *delivery) cancelParts(target *node, parts []*part, refusal *StatusError
 		}
 		parts = recorded
 	}
+}
+
+// retainTurbines makes the directory keep the destinations of the turbines of parts, even if they never get a row.
+// A delayed attempt could otherwise go to a destination that lacks the cancellation.
+func (d *delivery) retainTurbines(target *node, parts []*part) error {
+	var names []sharding.NameHash
+	for _, p := range parts {
+		for _, pending := range p.rows {
+			if pending.key != (sharding.Key{}) {
+				names = append(names, pending.key.NameTurbine())
+			}
+		}
+	}
+	slices.Sort(names)
+	for chunk := range slices.Chunk(slices.Compact(names), binarywrite.MaxCanceledTurbines) {
+		var request binarywrite.Request
+		for _, name := range chunk {
+			request.UnroutedRows = binary.LittleEndian.AppendUint64(request.UnroutedRows, uint64(name))
+		}
+		if _, err := d.postParts(target, &request, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // planSuccessors returns the deliveries that continue the finished parts of d, in the order of their rows.

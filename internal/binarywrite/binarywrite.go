@@ -61,6 +61,7 @@ type Request struct {
 	MaxTimestamp int64
 	Parts        []Part // Strictly ascending by CompareDestinations.
 	// UnroutedRows identifies the rows of the batch that a full directory has refused. Releases before 0.4.0 refuse a request that has any.
+	// In a request without Parts it has up to MaxCanceledTurbines values of sharding.Key.NameTurbine: those of the parts that are canceled next.
 	UnroutedRows row.Fingerprints
 	// HasNameChecksums selects version 2, which nodes before 0.5.0 refuse. Version 1 omits Part.NameChecksum.
 	HasNameChecksums bool
@@ -71,6 +72,8 @@ const (
 	MaxBatchBytes = 16 << 20
 	// MaxPartBytes is the limit on Part.Rows with EarlierSpoolHeader. Spools from before 0.4.0 hold batches of this size, which only their own ID makes safe to retry.
 	MaxPartBytes = 64 << 20
+	// MaxCanceledTurbines keeps a request without parts at about 2 KiB, so that it does not get 413.
+	MaxCanceledTurbines = 256
 	// EarlierSpoolHeader marks the requests of such a batch, with the value "true".
 	EarlierSpoolHeader = "Sensorlog-Earlier-Spool"
 )

@@ -150,7 +150,11 @@ func (r *Router) storeInventory(shard topology.ShardID, found *inventory) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range found.entries {
-		r.storeRouteLocked(entry.key, sharding.Route{Destination: sharding.Destination{Shard: shard, Generation: entry.generation}, Epoch: found.epoch})
+		route := sharding.Route{Destination: sharding.Destination{Shard: shard, Generation: entry.generation}, Epoch: found.epoch}
+		r.storeRouteLocked(entry.key, route)
+		if entry.key.Turbine != 0 {
+			r.storeRouteLocked(sharding.Key{Turbine: entry.key.Turbine, Farm: noFarm}, route)
+		}
 	}
 }
 

@@ -282,6 +282,7 @@ func (s *Server) listShard(shard topology.ShardID, epoch sharding.DirectoryEpoch
 
 // addRowlessTurbines lists assigned turbines that the shard has never stored like deleted ones, until it has maxCount of both.
 // The shard may have recorded a refusal or a cancellation of their batches, which another destination would not find.
+// Only nodes and clients that do not call RetainTurbines depend on this.
 func (v *inventory) addRowlessTurbines(assigned []sharding.NameHash, previous *table, maxCount int) {
 	isListed := map[sharding.NameHash]bool{}
 	for _, entry := range v.entries {

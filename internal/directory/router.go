@@ -33,9 +33,11 @@ type Router struct {
 	// An element of routes or lists is valid only while its epoch is the one in epochs. Its markers have been written.
 	routes map[sharding.Key]sharding.Route
 	lists  map[sharding.NameHash]cachedList
-	keyLog keyLog
-	outage outage
-	charge memory.Reservation
+	// retained holds the turbines whose markers RetainTurbines has written.
+	retained TurbineRoutes
+	keyLog   keyLog
+	outage   outage
+	charge   memory.Reservation
 }
 
 type cachedList struct {
@@ -75,7 +77,7 @@ func (r *Router) ObserveEpoch(shard topology.ShardID, epoch sharding.Epoch) {
 // ResolveRoutes returns the route of each demand, after assigning those that are new. All are of the returned
 // directory epoch. A route has sharding.NoShard if the directory is full. Only unknown keys wait for the directory.
 func (r *Router) ResolveRoutes(demands []sharding.Demand, deadline time.Time) ([]sharding.Route, sharding.DirectoryEpoch, error) {
-	request := &lookupRequest{demands: slices.Clone(demands)}
+	request := &lookupRequest{demands: slices.Clone(r.distinguishWrites(demands))}
 	for index := range request.demands {
 		request.demands[index].Weight = max(request.demands[index].Weight, 1)
 	}
@@ -88,7 +90,7 @@ func (r *Router) ResolveRoutes(demands []sharding.Demand, deadline time.Time) ([
 
 // FindCachedRoutes is like ResolveRoutes, but reports false instead of waiting.
 func (r *Router) FindCachedRoutes(demands []sharding.Demand) (routes []sharding.Route, epoch sharding.DirectoryEpoch, ok bool) {
-	reply, missing := r.searchCache(&lookupRequest{demands: demands})
+	reply, missing := r.searchCache(&lookupRequest{demands: r.distinguishWrites(demands)})
 	return reply.listRoutes(), reply.epoch, missing.countKeys() == 0
 }
 
@@ -276,7 +278,7 @@ func (r *Router) storeRouteLocked(key sharding.Key, route sharding.Route) {
 }
 
 func (r *Router) chargeCacheLocked() {
-	r.charge.Resize(int64(len(r.routes)*routeBytes + len(r.lists)*listBytes + len(r.keyLog.keys)*keyBytes))
+	r.charge.Resize(int64((len(r.routes)+len(r.retained))*routeBytes + len(r.lists)*listBytes + len(r.keyLog.keys)*keyBytes))
 }
 
 func (r *Router) storeListLocked(name sharding.NameHash, list farmList) {

@@ -45,8 +45,8 @@ type table struct {
 
 type turbine struct {
 	sharding.Destination
-	// weight is 0 if the last rebuild found no series of the turbine, and it has not been written since. It keeps
-	// its destination, because only that shard recognizes the retries of its earlier batches.
+	// weight is 0 if the last rebuild found no series of the turbine, or the full table refused it, and it has not been
+	// written since. It keeps its destination, because only that shard recognizes the retries of its earlier batches.
 	weight uint32
 }
 
@@ -183,8 +183,10 @@ func (t *table) countTurbine(r record) {
 	}
 }
 
-// countEntries returns the number that limit bounds. Up to limit deleted turbines are exempt, so the table stays within twice the limit.
-func (t *table) countEntries(limit int) int { return t.entryCount + max(0, t.deletedCount-limit) }
+// countEntries returns the number that limit bounds. It excludes the exempt turbines without a weight.
+func (t *table) countEntries(limit int) int {
+	return t.entryCount + max(0, t.deletedCount-computeExemptCount(limit))
+}
 
 // findDestination returns where the sources of key are written, if they have been assigned.
 func (t *table) findDestination(key sharding.Key) (destination sharding.Destination, found bool) {
@@ -192,8 +194,8 @@ func (t *table) findDestination(key sharding.Key) (destination sharding.Destinat
 	return known.Destination, found
 }
 
-// assignKey gives demand a destination, and puts that shard on its farm's list. It changes nothing and
-// reports false if that needs a new entry and the table is full.
+// assignKey gives demand a destination, and puts that shard on its farm's list. It reports false
+// if that needs a new entry and the table is full, and then at most reserves a destination.
 func (t *table) assignKey(demand sharding.Demand, config *Config) (destination sharding.Destination, ok bool) {
 	known, isAssigned := t.turbines[demand.NameTurbine()]
 	destination = known.Destination
@@ -201,11 +203,18 @@ func (t *table) assignKey(demand sharding.Demand, config *Config) (destination s
 		return destination, true
 	}
 	limit := cmp.Or(config.EntryLimit, DefaultEntryLimit)
-	if t.countEntries(limit) >= limit {
-		// A read shares its lookup with writes of the same key, and would take a refusal for absence.
-		return destination, isAssigned && demand.Farm == 0
-	}
 	groupSize := cmp.Or(config.GroupSize, DefaultGroupSize)
+	// Before format version 5, a read shares its lookup with writes without a farm, and would take a refusal for absence.
+	mayBeRead := demand.Farm == 0
+	if demand.Farm == noFarm && demand.Turbine != 0 {
+		demand.Farm = 0
+	}
+	if t.countEntries(limit) >= limit {
+		if !isAssigned && !mayBeRead && config.Format.Allows(topology.Format5) {
+			t.reserveDestination(demand.Key, limit, groupSize)
+		}
+		return destination, isAssigned && mayBeRead
+	}
 	switch {
 	case !isAssigned:
 		destination = t.assignTurbine(demand, groupSize)
@@ -220,7 +229,7 @@ func (t *table) assignKey(demand sharding.Demand, config *Config) (destination s
 }
 
 func (t *table) isListed(name sharding.NameHash, shard topology.ShardID) bool {
-	return name == 0 || t.farms[name] != nil && slices.Contains(t.farms[name].shards, shard)
+	return name == 0 || name == noFarm || t.farms[name] != nil && slices.Contains(t.farms[name].shards, shard)
 }
 
 func (t *table) listShard(name sharding.NameHash, shard topology.ShardID) {

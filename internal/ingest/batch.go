@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
@@ -49,6 +50,7 @@ type batch struct {
 	destinationsByShard []destinationIndex // 1 plus the index of a shard's newest state, or 0.
 	demands             sharding.DemandSet
 	unroutedRows        []unroutedRow
+	refusedTurbines     directory.TurbineRoutes
 	parts               []replica.Part
 	// These are set from admitParts to endSubmission.
 	shardCharges      []shardCharge

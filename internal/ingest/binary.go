@@ -24,6 +24,7 @@ func (w *Writer) Cluster() binarywrite.Cluster {
 type binaryPart struct {
 	// Part has the outcome Unknown until it is submitted. Its command lacks the refused rows.
 	replica.Part
+	route    sharding.Route
 	summary  row.Summary
 	refusals []refusal
 	// ordinals has the position in the client's part of each row of the command. It is nil until a row is refused.
@@ -78,6 +79,9 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 	if err := b.writer.checkClusterHash(decoded.ClusterHash); err != nil {
 		return err
 	}
+	if len(decoded.Parts) == 0 {
+		return b.retainCanceledTurbines(decoded.UnroutedRows)
+	}
 	b.key.MaxTimestamp = decoded.MaxTimestamp
 	b.setContent(Binary, 0, decoded.Fingerprint)
 	commands, err := b.allocateBuffer(len(body) + len(decoded.Parts)*row.BatchHeaderBytes)
@@ -102,6 +106,7 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 		commands = append(row.AppendBatchHeader(commands, header), part.Rows...)
 		b.binaryParts = append(b.binaryParts, binaryPart{
 			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:]), NameChecksum: part.NameChecksum}, summary: summary,
+			route:     sharding.Route{Destination: part.Destination, Epoch: part.Epoch},
 			omissions: row.Omissions{Fingerprints: unroutedRows, RequiredFloor: math.MinInt64},
 		})
 		b.requireNameChecksum(&b.binaryParts[len(b.binaryParts)-1])
@@ -158,10 +163,11 @@ func (w *Writer) checkClusterHash(hash uint64) error {
 // checkRoutes marks the parts that are of another directory epoch, or have a named row of another destination.
 // Rows are never rerouted: the client's other requests for the same batch could reach the same shard.
 func (b *batch) checkRoutes(parts []binarywrite.Part) error {
-	var demandIndexes, partIndexes []int
+	var demandIndexes, partIndexes, rowOrdinals []int
 	for index, part := range parts {
 		if b.binaryParts[index].summary.NamedRowCount > 0 && b.writer.layout.HasDirectory() {
-			b.addDemands(part.Rows, func(demandIndex int) {
+			b.addDemands(part.Rows, func(demandIndex, rowOrdinal int) {
+				rowOrdinals = append(rowOrdinals, rowOrdinal)
 				demandIndexes = append(demandIndexes, demandIndex)
 				partIndexes = append(partIndexes, index)
 			})
@@ -171,9 +177,20 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 	if err != nil {
 		return err
 	}
+	reservedRoutes, err := b.findReservedRoutes(b.demands.ListDemands(), routes, epoch)
+	if err != nil {
+		return err
+	}
 	for ordinal, index := range partIndexes {
-		if routes[demandIndexes[ordinal]].Destination != parts[index].Destination {
-			b.markStale(&b.binaryParts[index])
+		part := &b.binaryParts[index]
+		route, isRefused := reservedRoutes[demandIndexes[ordinal]]
+		if isRefused {
+			part.RefusedRows = append(part.RefusedRows, rowOrdinals[ordinal])
+		} else {
+			route = routes[demandIndexes[ordinal]]
+		}
+		if route.Destination != parts[index].Destination {
+			b.markStale(part)
 		}
 	}
 	// A command raises its shard's directory epoch, so the client's word is not enough.
@@ -189,8 +206,19 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 		if sharding.DirectoryEpochOf(part.Epoch) != epoch {
 			b.markStale(&b.binaryParts[index])
 		}
+		b.removeUnroutedRows(&b.binaryParts[index])
 	}
 	return nil
+}
+
+// removeUnroutedRows removes the RefusedRows that checkRoutes has set. The shard records them like those of the series limit.
+func (b *batch) removeUnroutedRows(part *binaryPart) {
+	if !part.isFinished && len(part.RefusedRows) > 0 {
+		part.Outcome = replica.SeriesLimit
+		b.trimBinaryPart(part)
+		part.refusals[0].problem = directoryLimitProblem
+	}
+	part.RefusedRows = nil
 }
 
 func (b *batch) markStale(part *binaryPart) {
@@ -220,6 +248,14 @@ func (w *Writer) ResolveRoutes(request *Request) (encoded []byte, err error) {
 		routes, epoch, err := w.router.ResolveRoutes(decoded.Demands, b.deadline)
 		if err != nil {
 			return newError(Rejected, "a new turbine has no shard yet: %v", err)
+		}
+		// The client sends a refused turbine's rows to its reserved destination, where checkRoutes refuses them.
+		reservedRoutes, err := b.findReservedRoutes(decoded.Demands, routes, epoch)
+		if err != nil {
+			return err
+		}
+		for index, route := range reservedRoutes {
+			routes[index] = route
 		}
 		encoded = binarywrite.Routes{Epoch: epoch, Routes: routes}.Encode()
 		return nil

@@ -70,7 +70,10 @@ func (b *batch) submitBinaryParts() error {
 		if len(b.parts) == 0 {
 			return nil
 		}
-		err := b.admitParts()
+		err := b.retainTurbines()
+		if err == nil {
+			err = b.admitParts()
+		}
 		if err != nil && isFirst {
 			return err
 		}
@@ -107,12 +110,25 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		case !b.mayTrimPart(&part.Part, part.countRows()):
 			part.rejectTemporarily(unrecordedLimitReason)
 		case len(part.RefusedRows) > 0:
-			part.removeRows()
+			b.trimBinaryPart(part)
 			part.isFinished = part.countRows() == 0 && !b.recordsEmptyParts()
 		default:
 			part.rejectTemporarily(part.Reason)
 		}
 	}
+}
+
+// trimBinaryPart is removeRows for a part that is then submitted to record the refusal.
+func (b *batch) trimBinaryPart(part *binaryPart) {
+	slices.Sort(part.RefusedRows)
+	for ordinal, rows := 0, part.Command[row.BatchHeaderBytes:]; part.Outcome == replica.SeriesLimit && len(rows) > 0; ordinal++ {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if _, isRefused := slices.BinarySearch(part.RefusedRows, ordinal); isRefused {
+			b.addRefusedRow(current, part.route)
+		}
+	}
+	part.removeRows()
 }
 
 // removeExpiredRows applies this node's retention floor.
@@ -127,6 +143,9 @@ func (b *batch) removeExpiredRows(part *binaryPart) {
 		if current.Timestamp() < b.retentionFloor {
 			part.RefusedRows = append(part.RefusedRows, ordinal)
 		}
+	}
+	if len(part.RefusedRows) == 0 { // The directory has refused the expired rows.
+		return
 	}
 	if len(part.RefusedRows) < part.countRows() && !b.mayOmitRows() {
 		part.rejectTemporarily(fmt.Sprintf("%v; %v", errRetention, errUnrecordedOmissions))

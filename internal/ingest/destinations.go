@@ -69,6 +69,8 @@ func (b *batch) findRoutes() ([]sharding.Route, sharding.DirectoryEpoch, error) 
 	return routes, epoch, nil
 }
 
+var errRebuiltDirectory = newError(Rejected, "the directory was rebuilt during the request; nothing was stored, send the batch again")
+
 // routeRows gives every row its destination, before any part is sent and in one directory epoch. Otherwise a
 // shard could record the batch ID for some of its rows, and take the complete retry for a duplicate.
 func (b *batch) routeRows() error {
@@ -81,31 +83,47 @@ func (b *batch) routeRows() error {
 	}
 	if epoch != b.directoryEpoch {
 		if len(b.namedHashes) < len(b.records) {
-			return newError(Rejected, "the directory was rebuilt during the request; nothing was stored, send the batch again")
+			return errRebuiltDirectory
 		}
 		b.directoryEpoch = epoch
 		for index := range b.destinations {
 			b.destinations[index].epoch = sharding.JoinEpochs(epoch, b.destinations[index].epoch)
 		}
 	}
+	var reservedRoutes map[int]sharding.Route
+	if b.hasID {
+		reservedRoutes, err = b.findReservedRoutes(b.demands.ListDemands(), routes, epoch)
+		if err != nil {
+			return err
+		}
+	}
 	for _, unrouted := range b.unroutedRows {
 		record := &b.records[unrouted.record]
 		route := routes[unrouted.demand]
 		if route.Shard == sharding.NoShard {
-			b.rejectLine(int(record.line), lineProblem{cause: causeDirectoryLimit, err: sharding.ErrDirectoryFull}, nil)
+			b.rejectLine(int(record.line), directoryLimitProblem, nil)
 			b.readingCount -= int(record.readingCount)
 			continue
 		}
-		record.destination = b.useDestination(route.Destination)
-		state := &b.destinations[record.destination]
-		state.epoch = min(state.epoch, route.Epoch)
+		record.destination = b.useRoute(route)
+	}
+	if len(reservedRoutes) > 0 {
+		return b.omitReservedRows(reservedRoutes)
 	}
 	return b.omitUnroutedRows()
 }
 
+// useRoute is useDestination for a route from the directory.
+func (b *batch) useRoute(route sharding.Route) destinationIndex {
+	index := b.useDestination(route.Destination)
+	state := &b.destinations[index]
+	state.epoch = min(state.epoch, route.Epoch)
+	return index
+}
+
 // addDemands adds the keys of the named rows to batch.demands.
-func (b *batch) addDemands(rows []byte, visit func(demandIndex int)) {
-	for len(rows) > 0 {
+func (b *batch) addDemands(rows []byte, visit func(demandIndex, rowOrdinal int)) {
+	for ordinal := 0; len(rows) > 0; ordinal++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
 		if !current.Named() {
@@ -113,7 +131,7 @@ func (b *batch) addDemands(rows []byte, visit func(demandIndex int)) {
 		}
 		sourceKey, _ := current.Names()
 		if key := b.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) {
-			visit(b.demands.AddRow(key, current.CountNames(), current.Timestamp()))
+			visit(b.demands.AddRow(key, current.CountNames(), current.Timestamp()), ordinal)
 		}
 	}
 }
@@ -122,7 +140,7 @@ func (b *batch) addDemands(rows []byte, visit func(demandIndex int)) {
 func (b *batch) renewEpoch(part *replica.Part, state *destinationState) bool {
 	epoch := b.writer.router.LoadEpoch(part.Shard)
 	b.demands.Reset()
-	b.addDemands(part.Command[row.BatchHeaderBytes:], func(int) {})
+	b.addDemands(part.Command[row.BatchHeaderBytes:], func(int, int) {})
 	routes, _, err := b.findRoutes()
 	if err != nil || slices.ContainsFunc(routes, func(route sharding.Route) bool { return route.Destination != state.Destination }) {
 		return false
@@ -172,7 +190,7 @@ func (b *batch) splitRows() error {
 	offset := 0
 	for index := range b.destinations {
 		state := &b.destinations[index]
-		if state.rowCount == 0 {
+		if state.rowCount == 0 && len(state.omittedRows) == 0 {
 			continue
 		}
 		end := offset + row.BatchHeaderBytes + state.sizeBytes
@@ -202,5 +220,6 @@ func (b *batch) resetDestinations() {
 	clear(b.destinations)
 	b.destinations = b.destinations[:0]
 	b.unroutedRows = b.unroutedRows[:0]
+	b.refusedTurbines = nil
 	b.demands.Reset()
 }

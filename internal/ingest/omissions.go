@@ -49,7 +49,7 @@ func (b *batch) checkExpiredOmissions() error {
 }
 
 // omitUnroutedRows adds the rows that the directory has refused to the omissions of every part,
-// because any shard may later be assigned their turbines.
+// because before format version 5, any shard may later be assigned their turbines.
 func (b *batch) omitUnroutedRows() error {
 	if b.countByCause[causeDirectoryLimit] == 0 || !b.hasID {
 		return nil
@@ -67,8 +67,33 @@ func (b *batch) omitUnroutedRows() error {
 	for index := range b.destinations {
 		b.destinations[index].omittedRows = slices.Clip(fingerprints)
 	}
-	// attachOmissions copies each command.
-	copiedBytes := int64(b.sumStagedBytes() + len(fingerprints)*len(b.destinations))
+	return b.chargeOmissions(len(fingerprints) * len(b.destinations))
+}
+
+// omitReservedRows replaces omitUnroutedRows if each refused row has a result of findReservedRoutes, whose part alone lists it.
+func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
+	for index, demand := range b.demands.ListDemands() {
+		if route, isReserved := reservedRoutes[index]; isReserved {
+			b.addRefusedTurbine(demand.NameTurbine(), route)
+		}
+	}
+	b.visitStagedRows(func(record *rowRecord, encoded []byte) {
+		if record.destination == noDestination {
+			sourceKey, _ := row.Row(encoded).Names()
+			index := b.useRoute(b.refusedTurbines[b.writer.layout.FindKey(sourceKey).NameTurbine()])
+			b.destinations[index].omittedRows = b.destinations[index].omittedRows.AppendRow(encoded)
+		}
+	})
+	omissionBytes := 0
+	for index := range b.destinations {
+		omissionBytes += len(b.destinations[index].omittedRows)
+	}
+	return b.chargeOmissions(omissionBytes)
+}
+
+// chargeOmissions accounts for the copy of each command that attachOmissions makes.
+func (b *batch) chargeOmissions(omissionBytes int) error {
+	copiedBytes := int64(b.sumStagedBytes() + omissionBytes)
 	if b.usedBytes+copiedBytes+int64(2*b.sumStagedBytes()) > b.computeRequestLimit() { // The batch fits once the directory has room.
 		return errUnroutedOmissions
 	}

@@ -25,7 +25,7 @@ const (
 // remainder is what has not been submitted of one part.
 type remainder struct {
 	state *destinationState
-	// command starts with room for a header: the end of the previous piece.
+	// command starts with room for a header: the end of the previous piece. It is nil after the last piece.
 	command     []byte
 	firstRecord int32
 	limitBytes  int
@@ -68,7 +68,7 @@ func (b *batch) submitInPieces() error {
 		default:
 			return newError(Unknown, "some readings of the request are stored; of the rest: %s", failure.Message)
 		}
-		remainders = slices.DeleteFunc(remainders, func(rest remainder) bool { return len(rest.command) == row.BatchHeaderBytes })
+		remainders = slices.DeleteFunc(remainders, func(rest remainder) bool { return rest.command == nil })
 		b.deadline = time.Now().Add(requestTimeout)
 	}
 	return permanentErr
@@ -96,6 +96,9 @@ func (b *batch) cutPiece(rest *remainder) replica.Part {
 	}
 	piece := rest.command[:end:end]
 	rest.command = rest.command[end-row.BatchHeaderBytes:]
+	if len(rest.command) == row.BatchHeaderBytes {
+		rest.command = nil
+	}
 	b.putHeader(piece, state)
 	return replica.Part{Shard: state.Shard, Command: piece}
 }

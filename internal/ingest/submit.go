@@ -8,6 +8,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -66,6 +67,10 @@ func (b *batch) submitParts() error {
 	defer b.endSubmission()
 	var tally outcomeTally
 	for pending := b.parts; len(pending) > 0; {
+		if err := b.retainTurbines(); err != nil {
+			tally.addPart(&replica.Part{Shard: pending[0].Shard, Outcome: replica.Rejected, Reason: err.Error()})
+			break
+		}
 		b.setNameChecksums(pending)
 		b.attachOmissions(pending)
 		b.writeParts(pending)
@@ -188,6 +193,7 @@ func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 		b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
 		if part.Outcome == replica.SeriesLimit && b.hasID { // A shard's floor never falls, so Expired recurs.
 			state.omittedRows = state.omittedRows.AppendRow(current)
+			b.addRefusedRow(current, sharding.Route{Destination: state.Destination, Epoch: state.epoch})
 		}
 		b.readingCount -= int(record.readingCount)
 		*link = record.next

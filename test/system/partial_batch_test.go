@@ -109,8 +109,8 @@ func TestRetryReportsLinesThatAFullDirectoryRefused(t *testing.T) {
 	requireValues(t, cluster, node, `{farm="north"}`, 5, 2)
 }
 
-// Every part lists every line that the directory has refused, so 8,192 lines and over 32 parts exceed the bound.
-func TestBatchWithTooManyOmissionsIsRefusedWhole(t *testing.T) {
+// Only the part of its own destination lists a line that the directory has refused, however many parts the batch has.
+func TestManyRefusedLinesDoNotHoldABatchOfManyShards(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 40, Flags: []string{"--directory-limit", "5"}})
 	node := cluster.Nodes[0]
@@ -120,11 +120,12 @@ func TestBatchWithTooManyOmissionsIsRefusedWhole(t *testing.T) {
 	for index := range 400 { // These sources are hashed over the shards.
 		fmt.Fprintf(&body, "mast%d speed=1i 1700000000000000000\n", index)
 	}
-	result := requireWrite(t, node, "excessive", body.String(), http.StatusServiceUnavailable)
-	if !strings.Contains(result.Message, "--directory-limit") {
-		t.Errorf("a full directory gave %+v, expected a message that names --directory-limit", result)
+	result := requireWrite(t, node, "excessive", body.String(), http.StatusBadRequest)
+	if !strings.Contains(result.Message, "8192 invalid lines") {
+		t.Errorf("a full directory gave %+v, expected 8192 invalid lines", result)
 	}
-	requireValues(t, cluster, node, `{farm="north"}`, 4, 0)
+	requireValues(t, cluster, node, `{farm="north"}`, 4, 1)
+	requireValues(t, cluster, node, "speed", 400, 1)
 }
 
 // requireRefusedRows writes one reading of each turbine of a farm through a new Go client, and requires that exactly expectedRows are refused.

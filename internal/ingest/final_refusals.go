@@ -1,0 +1,100 @@
+package ingest
+
+import (
+	"github.com/juniper-grid/sensorlog/internal/binarywrite"
+	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/sharding"
+)
+
+// A shard records the refusal of a row of a batch with an ID. The row's turbine must therefore have a destination,
+// and keep it, even if no row of it is ever stored (journal/bugs/refusal-is-not-final.md).
+
+var directoryLimitProblem = lineProblem{cause: causeDirectoryLimit, err: sharding.ErrDirectoryFull}
+
+// findReservedRoutes returns the routes that record the refusals of the demands whose element of routes, of epoch, has no shard.
+func (b *batch) findReservedRoutes(demands []sharding.Demand, routes []sharding.Route, epoch sharding.DirectoryEpoch) (byDemandIndex map[int]sharding.Route, err error) {
+	var indexes []int
+	var names []sharding.NameHash
+	for index, route := range routes {
+		if route.Shard == sharding.NoShard {
+			indexes = append(indexes, index)
+			names = append(names, demands[index].NameTurbine())
+		}
+	}
+	if len(names) == 0 || !b.writer.router.ReservesDestinations() {
+		return nil, nil
+	}
+	reserved, reservedEpoch, err := b.writer.router.LookUpTurbines(names, b.deadline)
+	if err != nil {
+		return nil, rejectRequest(err)
+	}
+	if reservedEpoch != epoch {
+		return nil, errRebuiltDirectory
+	}
+	byDemandIndex = make(map[int]sharding.Route, len(names))
+	for ordinal, route := range reserved {
+		if route.Shard == sharding.NoShard {
+			return nil, errUnroutedOmissions
+		}
+		byDemandIndex[indexes[ordinal]] = route
+	}
+	return byDemandIndex, nil
+}
+
+// addRefusedTurbine makes the next retainTurbines cover the turbine with name.
+func (b *batch) addRefusedTurbine(name sharding.NameHash, route sharding.Route) {
+	if b.refusedTurbines == nil {
+		b.refusedTurbines = directory.TurbineRoutes{}
+	}
+	b.refusedTurbines[name] = route
+}
+
+// addRefusedRow is addRefusedTurbine for a named row, whose source may have no turbine.
+func (b *batch) addRefusedRow(named row.Row, route sharding.Route) {
+	sourceKey, _ := named.Names()
+	if key := b.writer.layout.FindKey(sourceKey); key != (sharding.Key{}) && b.recordsEmptyParts() {
+		b.addRefusedTurbine(key.NameTurbine(), route)
+	}
+}
+
+// retainTurbines must succeed before a part that records a refusal is submitted.
+func (b *batch) retainTurbines() error {
+	if len(b.refusedTurbines) == 0 {
+		return nil
+	}
+	b.slot.Release()
+	if err := b.writer.router.RetainTurbines(b.refusedTurbines, b.deadline); err != nil {
+		return newError(Rejected, "cannot record the refused rows: %v", err)
+	}
+	b.refusedTurbines = nil
+	return nil
+}
+
+// retainCanceledTurbines handles the turbine names that a client sends before it cancels a batch ID.
+func (b *batch) retainCanceledTurbines(encodedNames row.Fingerprints) error {
+	if encodedNames.Len() == 0 || !b.writer.layout.HasDirectory() || !b.recordsEmptyParts() {
+		return nil
+	}
+	if encodedNames.Len() > binarywrite.MaxCanceledTurbines {
+		return newError(Invalid, "a request without parts names %d turbines, expected at most %d", encodedNames.Len(), binarywrite.MaxCanceledTurbines)
+	}
+	names := make([]sharding.NameHash, encodedNames.Len())
+	for index := range names {
+		names[index] = sharding.NameHash(encodedNames.At(index))
+		if names[index] == 0 {
+			return newError(Invalid, "turbine name %d is 0, expected at least 1", index)
+		}
+	}
+	b.slot.Release()
+	routes, _, err := b.writer.router.LookUpTurbines(names, b.deadline)
+	if err != nil {
+		return rejectRequest(err)
+	}
+	for index, route := range routes {
+		if route.Shard != sharding.NoShard { // Otherwise a rebuild has freed it, and the cancellation gets StaleEpoch.
+			b.addRefusedTurbine(names[index], route)
+		}
+	}
+	return b.retainTurbines()
+}
