@@ -182,7 +182,7 @@ func TestPrefetchWaitsWhileWritesNeedLookups(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for index, expected := range []int{2, 1000} {
+		for index, expected := range []int{3, 1001} { // The write has a route under its own key too.
 			cluster.requirePlan(t, 2, 1+index)
 			time.Sleep(prefetchDelay)
 			if actual := len(router.routes); actual != expected {

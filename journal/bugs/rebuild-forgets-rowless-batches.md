@@ -4,8 +4,15 @@
 
 **Cause.** The shard records both under the turbine's generation. The turbine had no series, so a rebuild freed it, and its next write got another generation.
 
-**Fix.** A rebuild keeps such a turbine like a deleted one, with its shard and generation.
+**First fix.** A rebuild takes such turbines from the previous table. It cannot tell them from wrong names that no shard has a record of, so it stops at the shard's share of half of `--directory-limit`: 8,333 by default.
+After a forced recovery of the metadata group, or a restore, there is no such table. That step remains for the records of earlier releases.
 
-**Limit.** It does so only while the shard's deleted turbines stay within its share of half of `--directory-limit`: 8,333 by default. Otherwise one client with wrong names could use up the exempt entries for good. A line that the directory limit refuses has no shard at all, and still leaves no record.
+**Fix.** Before a shard records a refusal, the node writes the marker of a deleted turbine to it. Every rebuild keeps those, whatever their number, and they are in backups.
+A cancellation has no rows, so the Go client first sends its turbines' names. The node looks up their shards itself, since a marker on a wrong shard would become a route.
 
-**Test.** `TestRebuildKeepsTurbinesWithoutRowsWithinHalfOfTheLimit`.
+**Rejected.** A marker at every assignment would make a new turbine wait for its shard, and keep the wrong names of writers without batch IDs. One marker per turbine needs no deduplication, but takes a catalog entry for each wrong name.
+
+**Cost.** One more commit before the first refusal of a turbine, and 8 bytes of series memory, once per node and start. One more request per 256 turbines of a cancellation.
+Wrong names that were sent with batch IDs are never freed, like deleted ones. Beyond the exempt number they need a higher `--directory-limit`.
+
+**Tests.** `TestRefusalsAreFinalAfterARebuild`, `TestCancellationIsFinalAfterARebuild`, `TestRetainedTurbineKeepsItsDestinationWithoutThePreviousTable`, `TestRebuildKeepsTurbinesWithoutRowsWithinHalfOfTheLimit`.

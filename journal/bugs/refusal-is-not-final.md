@@ -24,10 +24,30 @@
 
 A final refusal would also have made a `.failed` file useless, so it now holds the refused rows under a new ID.
 
-**What remains.** Before format version 4 the old behavior of a refusal stays, and `import` fails at a 413. A line that a full directory refuses has no shard that could record it; and a rebuild of the directory gives a turbine without data a new batch key. An independent model showed both with line protocol; see the known issues in README.md.
+**What remains.** Before format version 4 the old behavior of a refusal stays, and `import` fails at a 413.
 By reading only: if a delayed attempt commits between a refusal and its record, rows are reported as refused although they are stored. They are stored before that answer, so they overwrite nothing later.
 
 **Cost.** A refusal of all rows takes a log entry and 1 batch record per row. Each 413 takes two more small requests, for every block, where the import used to learn a size once.
 Without a spool, a 401 after an unknown attempt is retried instead of failing the batch.
 
 **Tests.** `client/successors_test.go`, `TestRefusalOfEveryRowOfAShardIsFinal`, `TestResumedImportAppliesNoDividedBatchTwice`, `TestRenamedFailedFileStoresOnlyTheRefusedRows`. The three reproductions pass.
+
+## The directory limit
+
+**Found by** an independent model's test with line protocol. A line that a full directory refused had no shard that could record it. Once there was room, a delayed attempt stored it over a later value.
+
+**Fix.** A full table reserves a destination for the turbine, as it keeps one for a deleted turbine. The node [retains](rebuild-forgets-rowless-batches.md) it, and sends that shard a part with the omission.
+The Go client gets the reserved route and sends the rows, which the node then refuses like those of the series limit. So released clients are covered too.
+
+| Option | Why not |
+|---|---|
+| 503 for the whole batch | A gateway with one wrong line in every batch stores nothing. It remains the answer once the reservations are used up |
+| Record the refusal on a shard chosen by the batch ID | Every later batch with such a turbine would have to ask that shard too |
+| Hash refused turbines, and remember them in a Bloom filter | Loses locality, and the filter must survive a restore |
+| Reservations that lookups do not show | A scan during an outage would find the marker and store rows that the table then denies |
+
+A turbine without a farm had the same cache key for reads and writes, so its reservation would have admitted its next batch. Writes now have their own key, which needs format version 5.
+
+**Cost.** A second lookup and a marker, once per node and refused turbine. Refused turbines fill the leader's table up to 1.75 times the limit, or by 98,304 if the limit is small, and their shard ignores the load.
+
+**Tests.** `TestRefusalByTheDirectoryIsFinal`, `TestReservedDestinationsAreBoundedAndTakeNoEntry`.
