@@ -181,9 +181,9 @@ func TestFullDirectoryIsFreedByARebuild(t *testing.T) {
 	requireValues(t, cluster, first, `{turbine="t4"}`, 1, 3)
 	writeUntilAcknowledged(cluster, first, "north", formatFarmLines("north", 0, 4, 1))
 	requireValues(t, cluster, second, `{turbine=~"t0|t1|t2|t3"}`, 4, 2)
-	// The rebuild has begun a generation, in which the farm's shard does not know the ID.
-	writeUntilAcknowledged(cluster, first, "partial", partialBody)
-	requireValues(t, cluster, second, `{turbine="t8"}`, 1, 1)
+	// The refusal of t8 is final, although the directory has room for it now.
+	requireInvalidLines(t, cluster, first, "partial", partialBody, 5)
+	requireValues(t, cluster, second, `{turbine="t8"}`, 0, 0)
 	requireValues(t, cluster, second, `{turbine=~"t0|t1|t2|t3"}`, 4, 2)
 	writeUntilAcknowledged(cluster, first, "all", formatFarmLines("north", 0, 7, 4)+formatFarmLines("north", 8, 9, 4))
 	requireValues(t, cluster, second, `{_measurement="scada"}`, 8, 4)
