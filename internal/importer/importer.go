@@ -167,7 +167,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		fmt.Fprintf(config.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
 	} else if err := job.checkMeasurements(ctx); err != nil { // A resumed import has passed this check, and would find its own series.
 		return nil, err
-	} else if err := job.checkRepetition(ctx); err != nil {
+	} else if err := job.checkRepetition(ctx, state); err != nil {
 		return nil, err
 	} else if err := state.create(); err != nil {
 		return nil, err
@@ -179,7 +179,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		}
 		return nil, fmt.Errorf("%w\nsome rows may be stored", err)
 	}
-	return &job.summary, state.remove()
+	return &job.summary, errors.Join(job.saveReceipts(state.Completions), state.remove())
 }
 
 // job is the state of one call of Run.
@@ -209,6 +209,7 @@ func (j *job) processFiles(ctx context.Context) error {
 			if j.uploader == nil {
 				return nil
 			}
+			j.summary.CorrectedCount += b.removeCorrected(j.uploader.checkpoint.Corrections)
 			return j.uploader.sendBlock(ctx, path, b)
 		})
 		if err != nil {

@@ -18,10 +18,10 @@ type columnReader struct {
 	unread []parquet.Value
 
 	// The library cannot decompress a version 2 page that has only nulls and so no bytes.
-	// After an error the reader finds the page's header itself, to count those nulls.
-	headers                    *io.SectionReader
-	pageCount, parsedPageCount int
-	pendingNullCount           int32
+	// The reader parses each header itself, to count those nulls and to check the sizes.
+	headers          *io.SectionReader
+	metadata         *parquetformat.ColumnMetaData
+	pendingNullCount int32
 }
 
 func newColumnReader(file io.ReaderAt, chunk parquet.ColumnChunk, metadata *parquetformat.ColumnMetaData) *columnReader {
@@ -29,7 +29,7 @@ func newColumnReader(file io.ReaderAt, chunk parquet.ColumnChunk, metadata *parq
 	if metadata.DictionaryPageOffset != 0 {
 		offset = metadata.DictionaryPageOffset
 	}
-	return &columnReader{pages: chunk.Pages(), headers: io.NewSectionReader(file, offset, metadata.TotalCompressedSize)}
+	return &columnReader{pages: chunk.Pages(), metadata: metadata, headers: io.NewSectionReader(file, offset, metadata.TotalCompressedSize)}
 }
 
 // readValue returns the next value, which is valid until the next call.
@@ -62,16 +62,18 @@ func (r *columnReader) fillBuffer() error {
 		return nil
 	}
 	r.releasePage()
+	header, err := r.parseNextHeader()
+	if err != nil {
+		return err
+	}
 	page, err := r.pages.ReadPage()
-	r.pageCount++
 	if err == nil {
 		r.page = page
 		r.values = page.Values()
 		return nil
 	}
-	header, headerErr := r.parseCurrentHeader()
 	details := header.DataPageHeaderV2.V
-	if headerErr != nil || !header.DataPageHeaderV2.Valid || details.NumNulls != details.NumValues ||
+	if !header.DataPageHeaderV2.Valid || details.NumNulls != details.NumValues ||
 		header.CompressedPageSize != details.DefinitionLevelsByteLength+details.RepetitionLevelsByteLength {
 		return err
 	}
@@ -79,22 +81,25 @@ func (r *columnReader) fillBuffer() error {
 	return nil
 }
 
-// parseCurrentHeader returns the header of the data page that was last requested from the library.
-func (r *columnReader) parseCurrentHeader() (header parquetformat.PageHeader, err error) {
+// parseNextHeader returns the header of the data page that the library reads next.
+func (r *columnReader) parseNextHeader() (header parquetformat.PageHeader, err error) {
 	decoder := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(r.headers))
-	for r.parsedPageCount < r.pageCount {
+	for {
 		header = parquetformat.PageHeader{}
 		if err := decoder.Decode(&header); err != nil {
+			return header, err
+		}
+		offset, _ := r.headers.Seek(0, io.SeekCurrent) // This cannot fail.
+		if err := checkPageSizes(&header, r.metadata, r.headers, offset); err != nil {
 			return header, err
 		}
 		if _, err := r.headers.Seek(int64(max(0, header.CompressedPageSize)), io.SeekCurrent); err != nil {
 			return header, err
 		}
 		if header.Type != parquetformat.DictionaryPage {
-			r.parsedPageCount++
+			return header, nil
 		}
 	}
-	return header, nil
 }
 
 func (r *columnReader) releasePage() {

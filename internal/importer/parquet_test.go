@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -98,5 +99,41 @@ func TestParquetOfOtherWriters(t *testing.T) {
 			t.Fatal("empty_pages.parquet has no empty page")
 		}
 		requireRows(t, string(content), Options{}, expected)
+	}
+}
+
+func TestDamagedParquetPageSizeIsRefusedBeforeItIsAllocated(t *testing.T) {
+	type reading struct {
+		Time  int64   `parquet:"time,timestamp(millisecond),snappy"`
+		Power float64 `parquet:"power"`
+	}
+	rows := make([]reading, 100)
+	for index := range rows {
+		rows[index].Time = 1709287200000 + int64(index)
+	}
+	intact := encodeRows(t, rows...)
+	for name, damage := range map[string]func(*parquetformat.PageHeader) (body []byte){
+		"compressed size":   func(header *parquetformat.PageHeader) []byte { header.CompressedPageSize = 1 << 30; return nil },
+		"uncompressed size": func(header *parquetformat.PageHeader) []byte { header.UncompressedPageSize = 1 << 30; return nil },
+		"value count": func(header *parquetformat.PageHeader) []byte {
+			header.DataPageHeaderV2.V.NumValues = 1 << 27
+			return nil
+		},
+		"snappy size": func(header *parquetformat.PageHeader) []byte { header.CRC = 0; return binary.AppendUvarint(nil, 1<<30) },
+	} {
+		var header parquetformat.PageHeader
+		content := []byte(intact)
+		if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(bytes.NewReader(content[len(parquetMagic):]))).Decode(&header); err != nil {
+			t.Fatal(err)
+		}
+		body := damage(&header)
+		encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &header)
+		if err != nil {
+			t.Fatal(err)
+		}
+		copy(content[len(parquetMagic):], append(encoded, body...))
+		if actual := parseContent(t, string(content), Options{}); !strings.Contains(actual, "a page declares") {
+			t.Errorf("%s: the result is %.200q, expected a refusal of the page's size", name, actual)
+		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 
 // receiptDirectory is the subdirectory of Config.StateDirectory with one empty file for each imported file.
 // Its path is LABELS/SIZE-CONTENT: a hash of the cluster and the added labels, and the size and hash of the decompressed content.
+// A completed import adds LABELS-LAYOUT/SIZE-CONTENT.
 const receiptDirectory = "imported"
 
 func (j *job) locateReceipts(current *file) string {
@@ -76,77 +77,61 @@ func (j *job) findLastImportedLine(current *file, importedBytes int64) (line int
 	return line, nil
 }
 
-// checkRepetition fails if rows were imported before, and importing them again would undo a later write. It then saves the receipts.
-func (j *job) checkRepetition(ctx context.Context) error {
+// checkRepetition records in state the later corrections of rows that were imported before. It fails if a stored value
+// may or may not be one. It then saves the receipts.
+func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 	var newPaths []string
 	var firstRepeated *file
-	lastImportedLines := map[*file]int64{}
+	repetitions := map[*file]repetition{}
 	namesByDirectory := map[string][]string{}
 	for _, current := range j.files {
-		directory := j.locateReceipts(current)
-		if _, found := namesByDirectory[directory]; !found {
-			names, err := vfs.OS.List(directory)
+		directory, completionDirectory := j.locateReceipts(current), j.locateCompletions(current)
+		for _, listed := range []string{directory, completionDirectory} {
+			if _, found := namesByDirectory[listed]; found {
+				continue
+			}
+			names, err := vfs.OS.List(listed)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("--state-directory: %w", err)
 			}
-			namesByDirectory[directory] = names
+			namesByDirectory[listed] = names
 		}
 		importedBytes, totalBytes, name, err := matchReceipts(current.input, namesByDirectory[directory])
 		if err == nil && importedBytes > 0 && !j.Restart {
 			firstRepeated = cmp.Or(firstRepeated, current)
-			lastImportedLines[current] = math.MaxInt64
-			if importedBytes < totalBytes {
-				lastImportedLines[current], err = j.findLastImportedLine(current, importedBytes)
+			lines := repetition{lastImportedLine: math.MaxInt64}
+			lines.lastCompletedLine, err = j.findLastCompletedLine(current, namesByDirectory[completionDirectory])
+			if err == nil && importedBytes < totalBytes {
+				lines.lastImportedLine, err = j.findLastImportedLine(current, importedBytes)
 			}
+			repetitions[current] = lines
+		}
+		if !slices.Contains(namesByDirectory[completionDirectory], name) {
+			state.Completions = append(state.Completions, filepath.Join(filepath.Base(completionDirectory), name))
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", current.input.path, err)
 		}
 		if importedBytes < totalBytes {
-			newPaths = append(newPaths, filepath.Join(directory, name))
+			newPaths = append(newPaths, filepath.Join(filepath.Base(directory), name))
 		}
 	}
 	if firstRepeated != nil {
-		if err := j.findLaterWrite(ctx, j.files[slices.Index(j.files, firstRepeated):], lastImportedLines); err != nil {
+		var err error
+		if state.Corrections, err = j.findCorrections(ctx, j.files[slices.Index(j.files, firstRepeated):], repetitions); err != nil {
 			return fmt.Errorf("rows of %s were imported before, and %w; import a file with only the new rows, or give --restart to overwrite the stored readings", firstRepeated.input.path, err)
 		}
 	}
-	if err := saveReceipts(newPaths); err != nil {
-		return fmt.Errorf("--state-directory: %w", err)
-	}
-	return nil
+	return j.saveReceipts(newPaths)
 }
 
-func saveReceipts(paths []string) error {
+// saveReceipts takes paths within receiptDirectory.
+func (j *job) saveReceipts(paths []string) error {
 	for _, path := range paths {
+		path = filepath.Join(j.StateDirectory, receiptDirectory, path)
 		if err := errors.Join(vfs.OS.MkdirAll(filepath.Dir(path)), vfs.WriteFileAtomically(vfs.OS, path, nil)); err != nil {
-			return err
+			return fmt.Errorf("--state-directory: %w", err)
 		}
-	}
-	return nil
-}
-
-// findLaterWrite fails if the import would end with the value of a repeated row where the cluster has another.
-func (j *job) findLaterWrite(ctx context.Context, files []*file, lastImportedLines map[*file]int64) error {
-	readings := newReadingSet()
-	for _, current := range files {
-		if err := readings.applyFile(ctx, current, lastImportedLines[current]); errors.Is(err, errTooManyReadings) {
-			return errors.New("they are too many to check for later corrections")
-		} else if err != nil {
-			return err
-		}
-	}
-	var example string
-	err := j.compareStored(ctx, readings, func(reading client.Reading, _ uint64, isEqual bool) {
-		if !isEqual && example == "" {
-			example = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
-		}
-	})
-	if err != nil {
-		return fmt.Errorf("the check for later corrections failed: %w", err)
-	}
-	if example != "" {
-		return fmt.Errorf("importing them again would undo a later write: %s", example)
 	}
 	return nil
 }
@@ -174,24 +159,7 @@ func hashReading(sourceHash uint64, measurement, field string, timestamp int64) 
 // applyFile adds the readings of a file to the set up to lastAddedLine, and removes those that follow.
 func (s *readingSet) applyFile(ctx context.Context, current *file, lastAddedLine int64) error {
 	return current.visitRows(ctx, func(line int64, parsed row.Row) error {
-		isAdded := line <= lastAddedLine
-		key, names := parsed.Names()
-		source := s.defineSource(key)
-		if isAdded {
-			s.addSeries(source, names)
-			s.times.Min = min(s.times.Min, parsed.Timestamp())
-			s.times.Max = max(s.times.Max, parsed.Timestamp())
-		}
-		for cursor := parsed.Values(); cursor.Next(); {
-			var name []byte
-			name, names = row.NextName(names)
-			hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
-			if isAdded {
-				s.valueHashes[hash] = hashValue(cursor.Value)
-			} else {
-				delete(s.valueHashes, hash)
-			}
-		}
+		s.applyRow(parsed, line <= lastAddedLine, func(uint64) {})
 		if len(s.valueHashes) > maxComparedReadings {
 			return errTooManyReadings
 		}
@@ -199,8 +167,33 @@ func (s *readingSet) applyFile(ctx context.Context, current *file, lastAddedLine
 	})
 }
 
+// applyRow adds or removes the readings of a row, and passes the hashReading of each to visit.
+func (s *readingSet) applyRow(parsed row.Row, isAdded bool, visit func(hash uint64)) {
+	key, names := parsed.Names()
+	source := s.defineSource(key)
+	if isAdded {
+		s.addSeries(source, names)
+		s.times.Min = min(s.times.Min, parsed.Timestamp())
+		s.times.Max = max(s.times.Max, parsed.Timestamp())
+	}
+	for cursor := parsed.Values(); cursor.Next(); {
+		var name []byte
+		name, names = row.NextName(names)
+		hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
+		visit(hash)
+		if isAdded {
+			s.valueHashes[hash] = hashValue(cursor.Value)
+		} else {
+			delete(s.valueHashes, hash)
+		}
+	}
+}
+
 // compareStored calls visit for each reading of the set that the cluster has.
 func (j *job) compareStored(ctx context.Context, set *readingSet, visit func(reading client.Reading, hash uint64, isEqual bool)) error {
+	if len(set.valueHashes) == 0 {
+		return nil
+	}
 	measurements := map[string]bool{}
 	for _, source := range set.sourceByKey {
 		measurements[source.labels[row.MeasurementLabel]] = true

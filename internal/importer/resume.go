@@ -23,6 +23,10 @@ type checkpoint struct {
 	ImportID string `json:"import_id"`
 	// AcknowledgedCount is the number of leading blocks that need not be sent again.
 	AcknowledgedCount int `json:"acknowledged_count"`
+	// Corrections is the result of findCorrections. It changes the batches, so a resumed import must use the same.
+	Corrections []uint64 `json:"corrections,omitempty"`
+	// Completions holds the receipts to save once the import has completed.
+	Completions []string `json:"completions,omitempty"`
 
 	path string // Empty if the import cannot resume.
 }

@@ -46,6 +46,8 @@ type Summary struct {
 	SeriesCount  int
 	MissingCount int64 // Their empty cells.
 	Rejected     Findings
+	// CorrectedCount is the part of ReadingCount that was not written, because the cluster has a later correction.
+	CorrectedCount int64
 
 	// ChangedCount and RepeatedCount are the readings whose series and timestamp occur earlier in
 	// the import, with another or the same value. Overwriting has the rows of the former.
@@ -62,7 +64,10 @@ func (s *Summary) Print(output io.Writer) {
 		verb = "Would write"
 	}
 	fmt.Fprintf(output, "%s %s readings in %s series from %s rows; %s cells had no value.\n", verb,
-		humanize.Comma(s.ReadingCount), humanize.Comma(int64(s.SeriesCount)), humanize.Comma(s.RowCount), humanize.Comma(s.MissingCount))
+		humanize.Comma(s.ReadingCount-s.CorrectedCount), humanize.Comma(int64(s.SeriesCount)), humanize.Comma(s.RowCount), humanize.Comma(s.MissingCount))
+	if s.CorrectedCount > 0 {
+		fmt.Fprintf(output, "Skipped %s readings that were imported before and have been corrected since; --restart overwrites the corrections.\n", humanize.Comma(s.CorrectedCount))
+	}
 	if duplicateCount := s.ChangedCount + s.RepeatedCount; duplicateCount > 0 {
 		fmt.Fprintf(output, "Duplicates: %s changed a value and %s repeated one", humanize.Comma(s.ChangedCount), humanize.Comma(s.RepeatedCount))
 		if s.UncheckedCount == 0 && s.Rejected.Count == 0 {

@@ -311,7 +311,10 @@ func TestInterruptedImportResumes(t *testing.T) {
 	if actual, expected := countValues(), map[any]int{1.0: rowCount - 2, 2.0: 2}; !maps.Equal(actual, expected) {
 		t.Errorf("after resuming, the counts by value are %v, expected %v", actual, expected)
 	}
-	f.requireFailure("would undo a later write", "import", "m.csv")
+	f.requireOutput("Skipped 2 readings", "import", "m.csv")
+	if actual, expected := countValues(), map[any]int{1.0: rowCount - 2, 2.0: 2}; !maps.Equal(actual, expected) {
+		t.Errorf("after a repetition, the counts by value are %v, expected %v", actual, expected)
+	}
 	f.runCommand("import", "--restart", "m.csv")
 	if actual, expected := countValues(), map[any]int{1.0: rowCount}; !maps.Equal(actual, expected) {
 		t.Errorf("after a second import, the counts by value are %v, expected %v", actual, expected)

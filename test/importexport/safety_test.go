@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 )
 
 func TestRepeatedImportKeepsCorrections(t *testing.T) {
@@ -22,9 +20,11 @@ func TestRepeatedImportKeepsCorrections(t *testing.T) {
 	for _, files := range [][]string{{"march.csv"}, {"march.csv"}, {"corrected.csv"}, {"march.csv", "corrected.csv"}} {
 		f.runCommand(append([]string{"import", "--measurement", "scada"}, files...)...)
 	}
-	f.requireFailure("would undo a later write", "import", "--measurement", "scada", "march.csv")
+	f.runCommand("import", "--measurement", "scada", "march.csv")
+	requirePowerValues(f, "[9.5 2.5]")
 	f.writeFile("extended.csv", "time,turbine,power\n1700000000,t1,1.5\n1700000600,t1,2.5\n1700001200,t1,3.5\n")
-	f.requireFailure("would undo a later write", "import", "--measurement", "scada", "extended.csv")
+	f.runCommand("import", "--measurement", "scada", "extended.csv")
+	requirePowerValues(f, "[9.5 2.5 3.5]")
 	f.writeFile("extended.csv", "time,turbine,power\n1700000000,t1,9.5\n1700000600,t1,7.5\n")
 	f.runCommand("import", "--measurement", "scada", "extended.csv")
 	if actual := f.readReadings("power")[0].Value; actual != 9.5 {
@@ -85,16 +85,43 @@ func TestExportRefusesExpiredRange(t *testing.T) {
 	f.runCommand("export", "v")
 }
 
-func TestKnownIssueCorrectionBlocksTheImportOfAGrownFile(t *testing.T) {
+func requirePowerValues(f *fixture, expected string) {
+	f.Helper()
+	var values []any
+	for _, reading := range f.readReadings("power") {
+		values = append(values, reading.Value)
+	}
+	if actual := fmt.Sprint(values); actual != expected {
+		f.Fatalf("the values are %s, expected %s", actual, expected)
+	}
+}
+
+func TestGrownFileIsImportedAroundACorrection(t *testing.T) {
 	f := startFixture(t)
 	const imported = "time,turbine,power\n1700000000,t1,1.5\n"
 	f.writeFile("m.csv", imported)
 	f.writeFile("corrected.lp", "m,turbine=t1 power=9.5 1700000000000000000\n")
 	f.runCommand("import", "m.csv", "corrected.lp")
-	f.writeFile("m.csv", imported+"1700000600,t1,2.5\n")
-	err := f.newCommand("import", "m.csv").Run()
-	if actual := f.readReadings("power")[0].Value; actual != 9.5 {
-		t.Fatalf("the corrected reading is %v, expected 9.5", actual)
+	if output, err := f.newCommand("import", "m.csv").CombinedOutput(); err != nil || !strings.Contains(string(output), "Skipped 1 readings") {
+		t.Errorf("the repetition printed %q with the error %v, expected that it reports the correction", output, err)
 	}
-	knownissue.ExpectFailure(t, err)
+	f.writeFile("m.csv", imported+"1700000600,t1,2.5\n")
+	f.requireFailure("same command resumes", "import", "--url", startFailingProxy(f, "0"), "--timeout", "3s", "m.csv")
+	f.runCommand("import", "m.csv")
+	requirePowerValues(f, "[9.5 2.5]")
+}
+
+func TestOlderValueIsNotTakenForACorrection(t *testing.T) {
+	f := startFixture(t)
+	const header = "time,turbine,power\n"
+	f.writeFile("m.csv", header+"1700000000,t1,1.5")
+	f.runCommand("import", "m.csv")
+	f.requireFailure("would undo a later write", "import", "--strings", "power", "m.csv")
+	f.writeFile("m.csv", header+"1700000000,t1,1.55\n") // The logger has continued its last line.
+	f.requireFailure("would undo a later write", "import", "m.csv")
+
+	f.writeFile("m.csv", header+"1700000000,t1,9.5\n")
+	f.requireFailure("same command resumes", "import", "--url", startFailingProxy(f, "0"), "--timeout", "3s", "m.csv")
+	f.writeFile("m.csv", header+"1700000000,t1,9.5\n1700000600,t1,2.5\n")
+	f.requireFailure("would undo a later write", "import", "m.csv")
 }

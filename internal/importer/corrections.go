@@ -1,0 +1,138 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/row"
+)
+
+// A stored value that differs from a repeated row is a later correction only if an import of that row has completed, with the same layout.
+// Otherwise the stored value may be the older one, or a misreading that the new flags are meant to replace.
+
+// maxCorrections bounds the size of a checkpoint.
+const maxCorrections = 1 << 20
+
+// repetition holds the last line of a file that an earlier import may have written, and the last that it certainly has.
+type repetition struct{ lastImportedLine, lastCompletedLine int64 }
+
+// locateCompletions returns the directory of the receipts for completed imports.
+func (j *job) locateCompletions(current *file) string {
+	return fmt.Sprintf("%s-%x", j.locateReceipts(current), xxh3.HashString(fmt.Sprintf("%+v%q", j.Options, current.layout)))
+}
+
+// findLastCompletedLine omits the last line of a file that has grown if it had no line break, since a logger may have continued it.
+func (j *job) findLastCompletedLine(current *file, names []string) (line int64, err error) {
+	completedBytes, totalBytes, _, err := matchReceipts(current.input, names)
+	switch {
+	case err != nil || completedBytes == 0:
+		return 0, err
+	case completedBytes == totalBytes:
+		return math.MaxInt64, nil
+	}
+	start := *current.input
+	start.maxContentBytes = completedBytes
+	for part, err := range start.readChunks(j.Options.Encoding, splitAtLine) {
+		if err != nil {
+			return 0, err
+		}
+		line = part.firstLine + countLines(part.text) - 1
+	}
+	return line, nil
+}
+
+// findCorrections returns the sorted hashReading of the readings for which the import would end with the value of a
+// repeated row, where the cluster has a later one. It compares up to maxComparedReadings readings at a time.
+func (j *job) findCorrections(ctx context.Context, files []*file, repetitions map[*file]repetition) ([]uint64, error) {
+	readings := newReadingSet()
+	uncompleted := map[uint64]bool{}   // Among readings.
+	differences := map[uint64]string{} // A description, unless the stored value is a later correction.
+	compareBatch := func() error {
+		err := j.compareStored(ctx, readings, func(reading client.Reading, hash uint64, isEqual bool) {
+			switch {
+			case isEqual || len(differences) > maxCorrections:
+			case uncompleted[hash]:
+				differences[hash] = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
+			default:
+				differences[hash] = ""
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("the check for later corrections failed: %w", err)
+		}
+		if len(differences) > maxCorrections {
+			return fmt.Errorf("more than %d of their readings now have other values", maxCorrections)
+		}
+		readings = newReadingSet()
+		clear(uncompleted)
+		return nil
+	}
+	for _, current := range files {
+		lines := repetitions[current]
+		err := current.visitRows(ctx, func(line int64, parsed row.Row) error {
+			readings.applyRow(parsed, line <= lines.lastImportedLine, func(hash uint64) {
+				delete(differences, hash)
+				delete(uncompleted, hash)
+				if line > lines.lastCompletedLine && line <= lines.lastImportedLine {
+					uncompleted[hash] = true
+				}
+			})
+			if len(readings.valueHashes) < maxComparedReadings {
+				return nil
+			}
+			return compareBatch()
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := compareBatch(); err != nil {
+		return nil, err
+	}
+	for _, description := range differences {
+		if description != "" {
+			return nil, fmt.Errorf("importing them again would undo a later write, unless that is the older one: %s", description)
+		}
+	}
+	return slices.Sorted(maps.Keys(differences)), nil
+}
+
+// removeCorrected removes the readings whose hashReading is among the sorted corrections, and returns their number.
+func (b *block) removeCorrected(corrections []uint64) (removedCount int64) {
+	if len(corrections) == 0 {
+		return 0
+	}
+	sources := newSeriesSet()
+	rest, lines := b.rows, b.lines
+	b.rows, b.lines, b.fieldCounts = nil, nil, nil
+	var fields []row.NamedField
+	for _, line := range lines {
+		var parsed row.Row
+		parsed, rest = row.NextRow(rest)
+		key, names := parsed.Names()
+		source := sources.defineSource(key)
+		fields = fields[:0]
+		for cursor := parsed.Values(); cursor.Next(); {
+			var name []byte
+			name, names = row.NextName(names)
+			hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
+			if _, isCorrected := slices.BinarySearch(corrections, hash); isCorrected {
+				removedCount++
+			} else {
+				fields = append(fields, row.NamedField{Name: string(name), Value: cursor.Value})
+			}
+		}
+		if len(fields) > 0 {
+			b.rows = row.AppendNamedRow(b.rows, key, parsed.Timestamp(), fields...)
+			b.lines, b.fieldCounts = append(b.lines, line), append(b.fieldCounts, int32(len(fields)))
+		}
+	}
+	return removedCount
+}
