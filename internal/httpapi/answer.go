@@ -52,6 +52,7 @@ func serveAnswer(response http.ResponseWriter, request *http.Request, service *q
 	}
 	if err := service.ShareAnswer(request.Context(), key, answer.writePiece, produce); err != nil {
 		answer.abortIfStarted(err)
+		setWriteTimeout(response, clientStallTimeout) // The query may have been interrupted.
 		writeQueryError(response, err)
 	}
 }
@@ -92,9 +93,13 @@ func (a *answerStream) Write(data []byte) (int, error) {
 			a.response.Header().Set("Vary", "Accept-Encoding")
 		}
 	}
-	// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
-	_ = http.NewResponseController(a.response).SetWriteDeadline(time.Now().Add(clientStallTimeout))
+	setWriteTimeout(a.response, clientStallTimeout)
 	return a.response.Write(data)
+}
+
+func setWriteTimeout(response http.ResponseWriter, timeout time.Duration) {
+	// Without deadline support, only the query's timeout applies. net/http clears the deadline after the response.
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout))
 }
 
 func (a *answerStream) spoolPiece(data []byte, isLast bool) error {

@@ -82,7 +82,8 @@ func admitQuery(service *query.Service, handler func(http.ResponseWriter, *http.
 			return
 		}
 		defer ticket.Release()
-		handler(response, request, ticket)
+		interrupt := func() { setWriteTimeout(response, 0) }
+		handler(response, request.WithContext(query.WithInterruption(request.Context(), interrupt)), ticket)
 	}
 }
 

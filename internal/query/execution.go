@@ -77,6 +77,7 @@ type execution struct {
 	plan        *plan
 	account     *account
 	sink        resultSink
+	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	seriesCount int // Of all tasks, once the header is known.
 
@@ -109,7 +110,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	results := s.readShards(ctx, assigned)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	e := &execution{service: s, plan: p, account: usage, sink: sink, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
+	e := &execution{service: s, plan: p, account: usage, sink: sink, ctx: ctx, cancel: cancel, tasks: make([]shardTask, 0, len(results))}
 	defer e.releaseSnapshots()
 	var answer header
 	for index, result := range results {

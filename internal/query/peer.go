@@ -101,6 +101,7 @@ func (s *Service) executeForPeer(ctx context.Context, path string, execute peerE
 	defer s.memory.queryCount.Add(-1)
 	// The coordinator cancels the call at its timeout. This deadline is for a coordinator that is paused.
 	defer runqueue.AfterFunc(p.Timeout+time.Second, writer.response.Abort).Stop()
+	ctx = WithInterruption(ctx, writer.response.Abort)
 	if p.aggregation.Grouping == nil { // Its answer is as large as its input, so sharing would save little and hold much.
 		return execute(ctx, p, assigned, frameSink(writer.sendFrame))
 	}

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -41,6 +43,14 @@ func (s *Service) exchangePins(released, acquired []store.FlushedMemtable) int64
 		}
 	}
 	return s.memory.addBytes(addedBytes)
+}
+
+type interruptionKey struct{}
+
+// WithInterruption returns a context whose queries call interrupt if they have been canceled, but a blocked write
+// of their answer keeps flushed memtables in memory. interrupt must make that write fail, and must not block.
+func WithInterruption(ctx context.Context, interrupt func()) context.Context {
+	return context.WithValue(ctx, interruptionKey{}, interrupt)
 }
 
 // pinWatch is the state of an execution's periodic checkPins.
@@ -89,6 +99,12 @@ func (e *execution) checkPins() {
 	usedBytes := e.service.exchangePins(e.pins.held, held)
 	limitBytes := e.service.memory.limitBytes
 	e.pins.held = held
+	// After a failure of the replica, in contrast, the coordinator continues the answer.
+	if cause := context.Cause(e.ctx); len(held) > 0 && (errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrTimeout)) {
+		if interrupt, ok := e.ctx.Value(interruptionKey{}).(func()); ok {
+			interrupt()
+		}
+	}
 	if len(held) > 0 && usedBytes > limitBytes {
 		e.cancel(fmt.Errorf("%w: the memory limit of %d bytes for all queries of a node is reached, and this one holds %d flushed memtables",
 			ErrOverloaded, limitBytes, len(held)))

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -44,4 +45,20 @@ func TestSlowQueryPinsOnlyTheMemtablesThatItReads(t *testing.T) {
 			t.Errorf("limit of %d bytes: resources after the query = %v, expected none", memoryBytes, resources)
 		}
 	}
+}
+
+func TestCanceledQueryInterruptsTheClientThatPinsItsMemtables(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, MemoryBytes: 16 << 10})
+	writeLongSeries(cluster)
+	connection, closeConnection := context.WithTimeout(t.Context(), 20*time.Second)
+	defer closeConnection()
+	err := cluster.Services[0].Readings(query.WithInterruption(t.Context(), closeConnection), makeRequest(t, `log`), func(*query.Series, []int64, *codec.Column) error {
+		cluster.Compact()
+		<-connection.Done()
+		return connection.Err()
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("Readings returned %v, expected that it interrupts its visitor", err)
+	}
+	waitUntilIdle(t, cluster)
 }

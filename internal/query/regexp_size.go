@@ -16,7 +16,7 @@ const (
 	// MaxRegexpSize bounds the regular expressions of one request. A list of 30,000 turbines in parentheses has 210,000.
 	MaxRegexpSize = 1 << 18
 	// regexpUnitBytes is the memory that compiling takes per unit.
-	regexpUnitBytes = 256
+	regexpUnitBytes = 576
 	// An operator costs more than a literal, since it is evaluated for every character of a label value.
 	operatorSize = 16
 	// A Unicode class has up to 700 ranges, and folding the case of a wide range takes a millisecond.
@@ -28,10 +28,14 @@ const (
 var caseFoldingFlag = regexp.MustCompile(`\(\?[a-zA-Z]*i`)
 
 // RegexpMeter sums the sizes of a request's regular expressions. After an error they must not be compiled.
-type RegexpMeter struct{ size int }
+type RegexpMeter struct {
+	size int
+	// expandedSize counts the text again of patterns that Prometheus may expand into up to 256 strings.
+	expandedSize int
+}
 
 // MemoryBytes estimates the memory of compiling them.
-func (m *RegexpMeter) MemoryBytes() int { return m.size * regexpUnitBytes }
+func (m *RegexpMeter) MemoryBytes() int { return (m.size + m.expandedSize) * regexpUnitBytes }
 
 // AddExpression adds the matchers of a selector or a PromQL expression. It ignores syntax errors, which the parser reports.
 func (m *RegexpMeter) AddExpression(text string) error {
@@ -57,8 +61,12 @@ func (m *RegexpMeter) AddExpression(text string) error {
 
 // AddMatcher adds the pattern of a label matcher.
 func (m *RegexpMeter) AddMatcher(pattern string) error {
-	if !strings.ContainsAny(pattern, `\.+*?()[]{}^$`) { // Prometheus keeps a list of literals as a set.
+	const operators = `\.+*?()[]{}^$`
+	if !strings.ContainsAny(pattern, operators) { // Prometheus keeps a list of literals as a set.
 		return m.addSize(len(pattern) / 8)
+	}
+	if strings.ContainsAny(strings.Trim(pattern, "()"), operators) {
+		m.expandedSize += len(pattern)
 	}
 	return m.AddPattern(pattern)
 }

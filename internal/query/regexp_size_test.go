@@ -52,3 +52,18 @@ func TestRegexpsAreRefusedBeforeTheyExpand(t *testing.T) {
 		}
 	}
 }
+
+func TestRegexpEstimateCoversTheAllocations(t *testing.T) {
+	for _, pattern := range []string{
+		strings.Repeat("[a-z]{1000}", 30), strings.Repeat(`\pL`, 500), "(" + listTurbineNames(20_000) + ")", "[a-p][a-p]" + strings.Repeat("x", 100_000),
+	} {
+		var meter query.RegexpMeter
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := query.ParseSelectors([]string{formatRegexpSelector(pattern)})
+		runtime.ReadMemStats(&after)
+		if err = errors.Join(err, meter.AddMatcher(pattern)); err != nil || after.TotalAlloc-before.TotalAlloc > uint64(meter.MemoryBytes()) {
+			t.Errorf("%.20q allocated %d bytes with the error %v, expected at most %d", pattern, after.TotalAlloc-before.TotalAlloc, err, meter.MemoryBytes())
+		}
+	}
+}

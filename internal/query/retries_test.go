@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/juniper-grid/sensorlog/internal/directory"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
@@ -159,4 +160,22 @@ func TestReadingsSurviveWhenANodeFailsInMidStream(t *testing.T) {
 	if !isCut.Load() {
 		t.Fatal("no answer was cut")
 	}
+}
+
+func TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	request := makeRequest(t, `power`)
+	request.Consistency = query.ConsistencyFollower
+	cluster.SetLeader(0, 0)
+	cluster.SetRefusal(func(node topology.NodeID, _ topology.ShardID) error {
+		if node == 1 {
+			return replica.ErrRecovering
+		}
+		return nil
+	})
+	if err := cluster.Services[1].Readings(t.Context(), request, discardReadings); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Services[0].SetRetryTimeout(300 * time.Millisecond)
+	knownissue.ExpectFailure(t, cluster.Services[0].Readings(t.Context(), request, discardReadings))
 }

@@ -8,4 +8,7 @@
 
 **A regression of the first version.** It also applied on a node whose own replica had refused. `TestUntrustedDiskFormsNoMajority` then saw a node on an old disk answer before it had caught up, with the empty prefix of a lagging peer. Such a node now waits for a leader, as it did before.
 
+**Open.** That also holds for a damaged replica and for a move's target (`TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader`). They refuse with the same two errors as an old or empty disk,
+whose node must catch up before it answers, so the coordinator cannot tell them apart. No further fix was tried.
+
 **Test.** `TestFollowerReadWithoutLeaderFindsTheIntactReplica`.

@@ -3,7 +3,9 @@
 package collectors
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -120,4 +122,34 @@ func TestProxies(t *testing.T) {
 			requireService("while no node is ready", query, false)
 		})
 	}
+}
+
+func TestHAProxyEndsTheRequestsOfAPausedNode(t *testing.T) {
+	requireCommand(t, "haproxy")
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	address := startProxy(t, "haproxy", cluster)
+	// The node waits for the rest of the body, so the request is in flight.
+	startRequest := func() net.Conn {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { connection.Close() })
+		fmt.Fprint(connection, "POST /api/v1/query HTTP/1.1\r\nHost: "+address+"\r\nConnection: close\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 7\r\n\r\nquery=")
+		_ = connection.SetReadDeadline(time.Now().Add(30 * time.Second))
+		return connection
+	}
+	connections := []net.Conn{startRequest(), startRequest(), startRequest()} // One for each node.
+	time.Sleep(time.Second)
+	for _, node := range cluster.Nodes {
+		node.PauseAndWait()
+	}
+	for index, connection := range connections {
+		fmt.Fprint(connection, "1")
+		if _, err := io.ReadAll(connection); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("request %d still waits for its paused node", index)
+		}
+	}
+	cluster.KillAll()
 }
