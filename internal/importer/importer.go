@@ -175,7 +175,11 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	job.uploader = &uploader{config: &config, checkpoint: state, savedAt: time.Now(), reportRefusal: job.recordRefusal}
 	if err := job.processFiles(ctx); err != nil {
 		if err = errors.Join(err, state.save()); state.path != "" {
-			return nil, fmt.Errorf("%w\nsome rows may be stored; the same command resumes the import", err)
+			command := "the same command"
+			if config.Restart {
+				command += " without --restart"
+			}
+			return nil, fmt.Errorf("%w\nsome rows may be stored; %s resumes the import", err, command)
 		}
 		return nil, fmt.Errorf("%w\nsome rows may be stored", err)
 	}

@@ -35,6 +35,8 @@ var (
 	counterNames = strings.Fields("row rownumber index seq sequence unnamed")
 	endWords     = strings.Fields("end to until stop")
 	zoneNames    = strings.Fields("timezone tz utcoffset gmtoffset tzoffset timeoffset timezoneoffset")
+	// zoneWords are the common abbreviations of zones.
+	zoneWords = strings.Fields("utc gmt cet cest mez mesz wet eet eest bst msk ist jst kst est edt cst cdt mst mdt pst pdt aest aedt acst awst nzst nzdt brt sast")
 	// periodNames name partitions by time, besides those that isTimeName accepts.
 	periodNames = strings.Fields("year quarter month week dt ds yearmonth")
 	fieldNames  = strings.Fields("field fieldname signal signalname metric metricname variable parameter channel tag tagname measurand quantity sensor sensorname name measurement")
@@ -50,6 +52,8 @@ var (
 	acronymPattern = regexp.MustCompile(`(\p{Lu}{2})(\p{Lu}\p{Ll}{2})`)
 	// quantityPattern matches a word of quantityWords, or several without a separator, as in "WINDSPEED".
 	quantityPattern = regexp.MustCompile(`^(` + strings.Join(quantityWords, "|") + `)+$`)
+	// sourcePattern matches a word of sourceWords or a compound like "windpark", but not "composite".
+	sourcePattern = regexp.MustCompile(`^(wind|solar|power|weather|met|data|sub)*(` + strings.Join(sourceWords, "|") + `)+$`)
 	// heightPattern matches a quantity at a height, with an optional boom and statistic, as in "T2m" or "Spd80mNMax".
 	heightPattern = regexp.MustCompile(`(?i)^[a-z]{1,4}\d+m[nsew]{0,2}(avg|std|min|max)?$`)
 	// unitPattern matches the bracketed end of a name.
@@ -82,7 +86,10 @@ func isSourceName(name string) bool {
 	joined := joinWords(name)
 	for _, suffix := range identityWords {
 		if trimmed, found := strings.CutSuffix(joined, suffix); found {
-			return slices.ContainsFunc(sourceWords, func(word string) bool { return strings.HasSuffix(trimmed, word) })
+			return slices.ContainsFunc(append(splitWords(name), joined), func(word string) bool {
+				word = strings.TrimSuffix(word, suffix)
+				return sourcePattern.MatchString(word) && strings.HasSuffix(trimmed, word)
+			})
 		}
 	}
 	// "sensor1" and "power_turbine" name values.

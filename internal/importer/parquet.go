@@ -31,6 +31,7 @@ type columnType struct {
 	// convertExactly is set if convert may round. It serves the columns that are not stored as numbers.
 	convertExactly       func(parquet.Value) row.Value
 	isTimestamp, isLocal bool // Timestamps of every unit are converted to nanoseconds.
+	isUTCClock           bool // A time of day that is adjusted to UTC.
 }
 
 func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElement) columnType {
@@ -66,8 +67,13 @@ func describeColumn(leaf parquet.LeafColumn, element *parquetformat.SchemaElemen
 			return row.StringValue(time.Unix(86400*int64(value.Int32()), 0).UTC().AppendFormat(nil, time.DateOnly))
 		}}
 	case *parquetformat.TimeType:
-		return columnType{isText: true, convert: func(value parquet.Value) row.Value {
+		return columnType{isText: true, isUTCClock: annotation.IsAdjustedToUTC, convert: func(value parquet.Value) row.Value {
 			clock := time.Duration(toInteger(value).Bits) * annotation.Unit.Value.Duration()
+			if clock == dayLength {
+				return row.StringValue([]byte("24:00:00"))
+			} else if clock < 0 || clock > dayLength {
+				return row.StringValue([]byte(clock.String()))
+			}
 			return row.StringValue(time.Time{}.Add(clock).AppendFormat(nil, "15:04:05.999999999"))
 		}}
 	case *parquetformat.DecimalType:

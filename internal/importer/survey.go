@@ -31,6 +31,7 @@ type columnSurvey struct {
 	hasQuotedCode, hasUnquotedNumber bool
 	integerWidth                     int // The length of all unsigned integers, or -1 if they differ.
 
+	roundedCount     int // The numbers that match roundedFloatPattern.
 	compactDateCount int // The leading numbers that also read as a date and time, like 1201240950.
 
 	decimals decimalEvidence
@@ -247,6 +248,9 @@ func (c *columnSurvey) addNumber(line int64, text []byte, shape numberShape, isQ
 	}
 	if c.compactDateCount == c.numberCount-1 && isCompactDate(text) {
 		c.compactDateCount++
+	}
+	if !isPlain && roundedFloatPattern.Match(text) {
+		c.roundedCount++
 	}
 	const minUnixTimeDigitCount = 9
 	if !isPlain || shape.integerDigitCount >= minUnixTimeDigitCount {

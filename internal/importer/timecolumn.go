@@ -120,6 +120,9 @@ func (p *planner) planTimes() (err error) {
 		if err == nil && times.isInferred && current.compactDateCount == current.numberCount {
 			err = errors.New("the values may be Unix time or dates without separators; give --precision s or --time-layout")
 		}
+		if err == nil && times.isInferred && current.roundedCount == current.numberCount {
+			err = errors.New("the timestamps seem to be rounded to six digits; save the column with all its digits, or give --precision if they are exact")
+		}
 		isOtherUnit := func(word string) bool { return unitsByWord[word] != "" && unitsByWord[word] != unitName }
 		if err == nil && times.isInferred && slices.ContainsFunc(splitWords(current.header), isOtherUnit) {
 			err = fmt.Errorf("the values look like Unix time in %s, but the name states another unit; give --precision", unitName)

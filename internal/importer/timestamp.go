@@ -145,6 +145,9 @@ func (f *timeFormat) parseLayout(text []byte) (instant, error) {
 // roundedTimestampPattern matches the six digits that a spreadsheet's general format keeps of a long number.
 var roundedTimestampPattern = regexp.MustCompile(`^\d([.,]\d{1,5})?E\+\d\d$`)
 
+// roundedFloatPattern matches the six digits of %g. The shortest exact form of a round timestamp looks the same, but not in every row.
+var roundedFloatPattern = regexp.MustCompile(`^\d([.,]\d{1,5})?e\+\d\d$`)
+
 // parseNumber parses a numeric timestamp exactly.
 func (f *timeFormat) parseNumber(text []byte) (instant, error) {
 	if count, err := strconv.ParseInt(string(text), 10, 64); err == nil && !f.isSerial {

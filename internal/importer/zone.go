@@ -12,10 +12,14 @@ import (
 
 var (
 	// statementPattern matches a line like "# Time zone: UTC" or "Turbine = K1".
-	statementPattern = regexp.MustCompile(`(?i)^[#\s]*(?:(time[ _]?zone)\s*[:=\s]|([\pL _]+?)\s*[:=])\s*(\S.*?)\s*$`)
+	statementPattern = regexp.MustCompile(`(?i)^[#\s]*(?:(time[ _]?zone)\s*[:=\s]|([\pL _./#]+?)\s*[:=])\s*(\S.*?)\s*$`)
 	zoneTokenPattern = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:UTC|GMT)(?:\s*[+-]\s*[\d:.]+)?)`)
 	// zoneAbbreviationPattern matches a zone like (CET) in a column name, which needs --time-zone.
 	zoneAbbreviationPattern = regexp.MustCompile(`[(\[][A-Z]{2,4}T[)\]]`)
+	// namedZonePattern matches a zone like Europe/Paris.
+	namedZonePattern = regexp.MustCompile(`[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+`)
+	// shiftedZonePattern matches a column name that mentions UTC, but may mean another zone.
+	shiftedZonePattern = regexp.MustCompile(`(?i)local|(UTC|GMT)[\s_]*([+−-]\s*\d|plus|minus|[pm]?\d+h?([^a-z\d]|$))`)
 	// zoneEndPattern matches what may follow the zone in a column name: its bracket, and then another bracket.
 	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
 )
@@ -27,12 +31,13 @@ func parseStatement(cells []string) (subject, value string) {
 	switch match := statementPattern.FindStringSubmatch(strings.Join(cells, " ")); {
 	case match == nil:
 		// A comment like "# Turbine K1" needs no colon.
-		if words := strings.Fields(strings.TrimLeft(strings.Join(cells, " "), "#")); len(words) == 2 && isSourceName(words[0]) && strings.HasPrefix(cells[0], "#") {
-			return joinWords(words[0]), words[1]
+		words := strings.Fields(strings.TrimLeft(strings.Join(cells, " "), "#"))
+		if (len(words) == 2 || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) && isSourceName(words[0]) && strings.HasPrefix(cells[0], "#") {
+			return joinWords(words[0]), strings.Join(words[1:], " ")
 		}
 	case match[1] != "":
 		return zoneSubject, match[3]
-	case isSourceName(match[2]), hasWord(match[2], []string{"serial"}):
+	case isSourceName(match[2]), hasWord(strings.ReplaceAll(match[2], "/", ""), []string{"serial", "sn"}):
 		return joinWords(match[2]), match[3]
 	}
 	return "", ""
@@ -72,21 +77,77 @@ func (p *planner) hasLocalTimes() bool {
 	return p.columns[p.timeColumn].dates.localExample != ""
 }
 
-// findStatedZone returns the zone that the file states. The time column's own name precedes a line about the site.
-func (p *planner) findStatedZone() (name, origin string) {
+// mentionsZone reports whether a column name has a zone, even one that findZoneInName is not certain of.
+func mentionsZone(name string) bool {
+	return hasWord(name, zoneWords) || zoneAbbreviationPattern.MatchString(name) || findMentionedZone(name) != nil
+}
+
+// findMentionedZone returns the zone of a name like "TimestampUTC" or "Time (Europe/Paris)", or nil.
+func findMentionedZone(name string) *time.Location {
+	if zone, err := loadZone(namedZonePattern.FindString(name)); err == nil && namedZonePattern.MatchString(name) {
+		return zone
+	}
+	if hasWord(name, []string{"utc", "gmt"}) && !shiftedZonePattern.MatchString(name) {
+		return time.UTC
+	}
+	return nil
+}
+
+// listTimeHeadings returns the names and the units of the time columns.
+func (p *planner) listTimeHeadings() (headings []string) {
 	for _, cells := range append([][]string{p.sample.names}, p.sample.unitRows...) {
 		for _, index := range []int{p.timeColumn, p.clockColumn} {
 			if index >= 0 && index < len(cells) {
-				if name := findZoneInName(cells[index]); name != "" {
-					return name, "the column name"
-				}
+				headings = append(headings, cells[index])
 			}
 		}
 	}
-	if _, err := loadZone(p.statements[zoneSubject]); err == nil && !zoneAbbreviationPattern.MatchString(p.columns[p.timeColumn].header) {
+	return headings
+}
+
+// findStatedZone returns the zone that the file states. The time column's own name precedes a line about the site.
+func (p *planner) findStatedZone() (name, origin string) {
+	headings := p.listTimeHeadings()
+	for _, heading := range headings {
+		if name := findZoneInName(heading); name != "" {
+			return name, "the column name"
+		}
+	}
+	if _, err := loadZone(p.statements[zoneSubject]); err == nil && !slices.ContainsFunc(headings, mentionsZone) {
 		return p.statements[zoneSubject], "the lines above the header"
 	}
 	return "", ""
+}
+
+// checkMentionedZones fails if the name or the type of a time column contradicts flagZone, which may be nil.
+func (p *planner) checkMentionedZones(flagZone *time.Location) error {
+	if flagZone == nil {
+		return nil
+	}
+	for _, heading := range p.listTimeHeadings() {
+		if zone := findMentionedZone(heading); zone != nil && !isSameZone(zone, flagZone) {
+			return fmt.Errorf("%.64q seems to state the zone %s; give that as --time-zone, or correct the file", heading, zone)
+		}
+	}
+	if p.isTyped && p.clockColumn >= 0 && p.sample.types[p.clockColumn].isUTCClock && !isSameZone(time.UTC, flagZone) {
+		return fmt.Errorf("column %q is adjusted to UTC; give --time-zone UTC, or correct its type", p.columns[p.clockColumn].header)
+	}
+	return nil
+}
+
+// statesOtherZone reports whether cells is a later unit row with a zone that is not that of the file.
+func (p *planner) statesOtherZone(cells []row.Value) bool {
+	return p.times.zone != nil && !p.isComment(cells) && slices.ContainsFunc([]int{p.timeColumn, p.clockColumn}, func(index int) bool {
+		if index < 0 || index >= len(cells) {
+			return false
+		}
+		text := string(trimCell(cells[index].Text))
+		if text == "" || isDigits([]byte(text[:1])) || !mentionsZone(text) || slices.Contains(p.listTimeHeadings(), text) {
+			return false
+		}
+		zone, err := loadZone(findZoneInName(text))
+		return err != nil || !isSameZone(zone, p.times.zone)
+	})
 }
 
 // planZone sets the zone of local times, and returns its description. --time-zone applies only if the file states none.
@@ -111,6 +172,9 @@ func (p *planner) planZone() (description string, err error) {
 	}
 	name, origin := p.findStatedZone()
 	if name == "" {
+		if err := p.checkMentionedZones(flagZone); err != nil {
+			return "", err
+		}
 		if zoneColumns := p.listUndecided(func(c *column) bool { return slices.Contains(zoneNames, joinWords(c.header)) && c.presentCount > 0 }); len(zoneColumns) > 0 {
 			if err := p.checkZoneColumn(&p.columns[zoneColumns[0]], flagZone); err != nil {
 				return "", err
@@ -166,7 +230,7 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 		// A tag of that name tells the parts of the file apart.
 		isSameStatement = !found || slices.ContainsFunc(p.listColumns(roleTag), func(index int) bool { return joinWords(p.columns[index].header) == subject })
 	}
-	if !isSameStatement {
+	if !isSameStatement || subject == "" && p.statesOtherZone(cells) {
 		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file", line, strings.Join(texts, " "))
 	}
 	hasTimeName := slices.Contains(texts, p.columns[p.timeColumn].header) || p.timeColumn < len(cells) && isTimeName(string(cells[p.timeColumn].Text))

@@ -125,3 +125,10 @@ func TestOlderValueIsNotTakenForACorrection(t *testing.T) {
 	f.writeFile("m.csv", header+"1700000000,t1,9.5\n1700000600,t1,2.5\n")
 	f.requireFailure("would undo a later write", "import", "m.csv")
 }
+
+func TestInterruptedRestartAdvisesToResumeWithoutIt(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("m.csv", "time,turbine,power\n1700000000,t1,1.5\n")
+	f.requireFailure("without --restart resumes", "import", "--restart", "--url", startFailingProxy(f, "0"), "--timeout", "3s", "m.csv")
+	f.requireOutput("Resuming", "import", "m.csv")
+}
