@@ -50,6 +50,9 @@ func (g *group) hasOutlivedForcedRecovery() bool {
 // until no final rollup file reflects discarded entries. Before that entry is committed, the files are still valid,
 // and a restart replays it until they are truncated.
 func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
+	if isChecked := m.checkRollupEpoch(g); !isChecked {
+		return false
+	}
 	if !g.isAtForcedRecovery() || g.hasOutlivedForcedRecovery() {
 		return true
 	}
@@ -63,6 +66,32 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 	// Only its election proves that the replica is still the only voter.
 	if g.isLeader() && g.core.IsEpochDurable() && !g.isMerging && m.now >= g.retryTick && m.ctx.Err() == nil {
 		m.startRollupTruncation(g)
+	}
+	return false
+}
+
+// checkRollupEpoch reports whether the replica may apply entries and install files. Final rollup files that are ahead of a log of an
+// earlier epoch may reflect entries that a forced recovery has discarded. They do not record their epoch, so they are dropped and fetched again.
+func (m *maintenance) checkRollupEpoch(g *group) (isChecked bool) {
+	epoch := consensus.EpochOf(g.core.Term())
+	if epoch == g.transfer.rollupEpoch {
+		return true
+	}
+	applied, _ := g.core.AppliedState()
+	if consensus.EpochOf(applied.Term) == epoch || !g.store.HasRollupsAfter(applied.Index) {
+		g.transfer.rollupEpoch = epoch
+		return true
+	}
+	if slices.Equal(g.core.Membership().Voters, []topology.ReplicaID{g.core.ID()}) && (g.core.Leader() == 0 || g.isLeader()) {
+		return true // The survivor has no other copy, and truncates them.
+	}
+	if !g.isMerging && !g.transfer.isInstalling && m.now >= g.retryTick && m.ctx.Err() == nil {
+		g.isMerging = true
+		var err error
+		m.runGroupJob(g, func() { err = g.store.DropRollupsAfter(applied.Index) }, func() {
+			g.isMerging = false
+			m.recordJobResult(g, "removal of rollups", &m.counters.Merges, err)
+		})
 	}
 	return false
 }

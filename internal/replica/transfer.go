@@ -44,6 +44,8 @@ type groupTransfer struct {
 	// repairsFromPollingPeers is set before a forced recovery, which would delete their segments.
 	repairsFromPollingPeers bool
 	verification            fileVerification
+	// rollupEpoch is the epoch for which checkRollupEpoch has succeeded.
+	rollupEpoch uint32
 }
 
 // download fetches and installs the segment that covers one index, and the final rollups that it needs first.
@@ -265,6 +267,10 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 // install checks the conditions for the segment and suspends apply, so that they still hold when the manifest switches.
 func (r *segmentReceiver) install(d *download) {
 	g := d.group
+	if isChecked := r.maintenance.checkRollupEpoch(g); !isChecked {
+		r.endDownload(d, errors.New("final rollups of an earlier epoch are still being removed"))
+		return
+	}
 	if d.descriptor.IsRollup() {
 		r.installRollups(d)
 		return

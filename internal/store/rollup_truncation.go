@@ -69,6 +69,17 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	return nil
 }
 
+// DropRollupsAfter removes the final rollup files that reflect entries after index. FindMissingRollups then reports their days.
+func (s *Store) DropRollupsAfter(index topology.LogIndex) error {
+	s.mergeMutex.Lock()
+	defer s.mergeMutex.Unlock()
+	return s.commitRollups(func(next *rollupSet, current *version) {
+		for _, stored := range current.selectFinalsAfter(index) {
+			next.dropFinal(stored, current)
+		}
+	})
+}
+
 // quarantineFinalsAfter copies the files, because Open deletes any that the rollup manifest no longer lists.
 func (s *Store) quarantineFinalsAfter(index topology.LogIndex) error {
 	snapshot := s.pinDurable()
