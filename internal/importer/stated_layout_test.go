@@ -7,6 +7,7 @@ func TestStatedZonesAndSourcesAreNotOverridden(t *testing.T) {
 	paris := Options{TimeZone: "Europe/Paris"}
 	cases := []layoutCase{
 		{name: "a later unit row", content: "time,power\nUTC,kW" + row + "time,power\nUTC+1,kW" + laterRow, expected: "error: line 5"},
+		{name: "only a later source", content: "time,power" + row + "# Turbine: K2" + laterRow, expected: "error: line 3"},
 		{name: "a unit row", content: "# Time zone: UTC\ntime,power\n(CET),kW" + row, expected: "give --time-zone"},
 		{name: "a confirmed abbreviation", content: "# Time zone: UTC\nTime CET,power" + row, options: paris, expected: "2024-01-31T09:00:00Z"},
 		{name: "a confirmed offset", content: "time_utc_plus_1,power" + row, options: Options{TimeZone: "+01:00"}, expected: "2024-01-31T09:00:00Z"},

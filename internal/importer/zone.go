@@ -228,7 +228,7 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 		isSameStatement = !p.hasLocalTimes() || err == nil && p.times.zone != nil && isSameZone(zone, p.times.zone)
 	} else if !isSameStatement {
 		// A tag of that name tells the parts of the file apart.
-		isSameStatement = !found || slices.ContainsFunc(p.listColumns(roleTag), func(index int) bool { return joinWords(p.columns[index].header) == subject })
+		isSameStatement = slices.ContainsFunc(p.listColumns(roleTag), func(index int) bool { return joinWords(p.columns[index].header) == subject })
 	}
 	if !isSameStatement || subject == "" && p.statesOtherZone(cells) {
 		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file", line, strings.Join(texts, " "))
