@@ -142,6 +142,8 @@ type Receipt struct {
 	rows []byte
 	// failureState is guarded by Client.mutex.
 	failureState failureState
+	// storedRows holds the indexes of the rows that a failed batch is known to have stored.
+	storedRows []int
 }
 
 // Wait returns nil once every row is persisted on a majority. If ctx ends first,

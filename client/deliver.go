@@ -61,6 +61,8 @@ type deliveryPlan struct {
 	// rows and fingerprint are those of the whole batch, also in a successor.
 	rows        []byte
 	fingerprint uint64
+	// deliveries collects the deliveries of the batch and its successors.
+	deliveries *[]*delivery
 	// isInherited means that an earlier Client may have sent the batch.
 	isInherited bool
 	// isUncertain means that an attempt had an unknown outcome, so it may still take effect.
@@ -96,13 +98,17 @@ type part struct {
 // deliverBatch returns once no attempt of the batch can take effect any more, or the Client is closed.
 func (c *Client) deliverBatch(receipt *Receipt) error {
 	for {
+		var deliveries []*delivery
 		refused, err := deliverRows(&deliveryPlan{
-			client: c, id: receipt.id, rows: receipt.rows, fingerprint: xxh3.Hash(receipt.rows), isInherited: receipt.isInherited,
+			client: c, id: receipt.id, rows: receipt.rows, fingerprint: xxh3.Hash(receipt.rows), isInherited: receipt.isInherited, deliveries: &deliveries,
 		})
 		switch {
 		case errors.Is(err, errClusterChanged):
-		case err != nil || len(refused) == 0:
+		case err != nil:
+			receipt.storedRows = listStoredRows(deliveries)
 			return err
+		case len(refused) == 0:
+			return nil
 		default:
 			slices.SortFunc(refused, func(first, second RefusedRow) int { return cmp.Compare(first.Index, second.Index) })
 			return &RefusedRowsError{Rows: refused}
@@ -110,10 +116,34 @@ func (c *Client) deliverBatch(receipt *Receipt) error {
 	}
 }
 
+// listStoredRows returns the ascending indexes of the rows that deliveries have stored, or nil if others may be stored too.
+func listStoredRows(deliveries []*delivery) (indexes []int) {
+	var appliedIndexes []int
+	for _, d := range deliveries {
+		for _, p := range d.parts {
+			for _, pending := range p.rows {
+				if p.succession == underSameID {
+					appliedIndexes = append(appliedIndexes, pending.index)
+				} else if p.isFinished && p.err == nil && p.succession == noSuccessor {
+					indexes = append(indexes, pending.index)
+				}
+			}
+		}
+	}
+	slices.Sort(indexes)
+	for _, index := range appliedIndexes {
+		if _, isStored := slices.BinarySearch(indexes, index); !isStored {
+			return nil
+		}
+	}
+	return indexes
+}
+
 // deliverRows makes attempts until every part of plan has a final outcome.
 func deliverRows(plan *deliveryPlan) (refused []RefusedRow, err error) {
 	c := plan.client
 	d := &delivery{deliveryPlan: plan}
+	*d.deliveries = append(*d.deliveries, d)
 	d.isUncertain.Store(d.isInherited)
 	for failureCount, attempt := 0, 0; c.ctx.Err() == nil; attempt++ {
 		isFinished, err := d.runAttempt(attempt)
@@ -341,6 +371,7 @@ func (d *delivery) finishDelivery() (refused []RefusedRow, err error) {
 		err = cmp.Or(err, p.err)
 	}
 	for _, plan := range d.planSuccessors() {
+		plan.deliveries = d.deliveries
 		more, successorErr := deliverRows(plan)
 		if successorErr != nil { // The later rows of a series must not be stored before the earlier ones.
 			return nil, successorErr

@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/ingest"
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -97,6 +98,35 @@ func TestRenamedFailedFileStoresOnlyTheRefusedRows(t *testing.T) {
 	requireNoError(t, first.Close())
 	engine.SeriesLimit = 0
 	path := filepath.Join(config.SpoolDirectory, "00000000000000000001"+batchSuffix)
+	requireNoError(t, os.Rename(path+failedSuffix, path))
+	second, _ := startClient(t, config)
+	requireNoError(t, second.Flush(ctx))
+	requireReadings(t, engine, expected)
+}
+
+func TestRenamedFailedFileOmitsThePartsThatWereStored(t *testing.T) {
+	proxy, engine, config := startFaultyProxy(t, nil)
+	proxy.limitBodies(unlimitedBytes)
+	config.SpoolDirectory = t.TempDir()
+	first, ctx := startClient(t, config)
+	expected := readings{}
+	earlier := buildBatch(t, expected, 1, 1, 1)
+	earlier.ID = "reused"
+	requireNoError(t, first.Write(ctx, earlier))
+	failing := buildBatch(t, expected, 40, 1, 2)
+	failing.ID = earlier.ID
+	if err := first.Write(ctx, failing); !errors.Is(err, ErrConflict) {
+		t.Fatalf("error = %v, expected ErrConflict from one shard", err)
+	}
+	requireNoError(t, first.Close())
+	path := filepath.Join(config.SpoolDirectory, "00000000000000000002"+batchSuffix)
+	content, err := os.ReadFile(path + failedSuffix)
+	requireNoError(t, err)
+	_, rows, err := decodeSpoolFile(content)
+	requireNoError(t, err)
+	if summary, _ := row.Validate(rows); summary.RowCount > 20 {
+		t.Fatalf("the failed file has %d of 40 rows, expected only those of one shard of four", summary.RowCount)
+	}
 	requireNoError(t, os.Rename(path+failedSuffix, path))
 	second, _ := startClient(t, config)
 	requireNoError(t, second.Flush(ctx))

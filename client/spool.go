@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -186,8 +187,8 @@ func (s *spool) retireBatch(receipt *Receipt, failure error) error {
 		_ = os.Remove(path + unreportedSuffix) // It exists only if the directory sync failed.
 		return errors.Join(err, os.Rename(path, path+unexplainedSuffix))
 	}
-	if isRefusal {
-		err = vfs.WriteFileAtomically(vfs.OS, path+failedSuffix, encodeRefusedRows(receipt, refusal.Rows))
+	if isRefusal || len(receipt.storedRows) > 0 {
+		err = vfs.WriteFileAtomically(vfs.OS, path+failedSuffix, encodeRefusedRows(receipt, stored.RefusedRows))
 		if err == nil {
 			return os.Remove(path)
 		}
@@ -195,15 +196,17 @@ func (s *spool) retireBatch(receipt *Receipt, failure error) error {
 	return errors.Join(err, os.Rename(path, path+failedSuffix))
 }
 
-// encodeRefusedRows returns a spool file of the refused rows alone. They need a new ID, since a refusal is final for the old one.
+// encodeRefusedRows returns a spool file of the refused rows alone or, if refused is empty, of all rows that were not stored.
+// They need a new ID, since a refusal is final for the old one.
 func encodeRefusedRows(receipt *Receipt, refused []RefusedRow) []byte {
 	var selected []byte
-	for index, rows := 0, receipt.rows; len(refused) > 0; index++ {
+	for index, rows := 0, receipt.rows; len(rows) > 0; index++ {
 		var current row.Row
 		current, rows = row.NextRow(rows)
-		if index == refused[0].Index {
+		_, isRefused := slices.BinarySearchFunc(refused, index, func(other RefusedRow, index int) int { return other.Index - index })
+		_, isStored := slices.BinarySearch(receipt.storedRows, index)
+		if isRefused || len(refused) == 0 && !isStored {
 			selected = append(selected, current...)
-			refused = refused[1:]
 		}
 	}
 	return encodeSpoolFile(deriveBatchID(receipt.id, "refused"), selected)

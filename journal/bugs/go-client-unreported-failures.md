@@ -10,3 +10,6 @@
 Leaving the batch file for the next client was rejected: that would apply it after later batches.
 
 **Cost.** Up to 16 MiB in a program that never collects its failures. Both reproductions pass.
+
+**A failed file held stored rows** (a lead from reading). If one shard refused a batch and others stored it, the `.failed` file kept all rows. Sent again once the shards had forgotten the ID, they would overwrite later values.
+It now holds the other rows alone. Test: `TestRenamedFailedFileOmitsThePartsThatWereStored`. The file stays whole on a full disk, and if a part that was too large to repeat has rows that are not known to be stored.
