@@ -409,6 +409,7 @@ paths:
     parameters:
       - {$ref: "#/components/parameters/shard"}
       - {name: locality_key, in: query, schema: {type: string}, description: "Must be the cluster's, if it has one"}
+      - {name: format_version, in: query, schema: {type: integer}, description: "The newest cluster format that the client supports. Required from cluster format 5"}
       - {name: cluster_id, in: query, schema: {type: string}, description: "Refuse the request in any other cluster"}
       - {name: present, in: query, schema: {type: string}, description: "Space-separated hashes of the files that the backup already has"}
       - {name: upload, in: query, schema: {type: string}, description: "JSON that names a bucket, to which the leader then uploads the files; see docs/formats/backup.md. Send it in a form body"}

@@ -91,6 +91,9 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 			if status.LocalityKey != "" {
 				form.Set("locality_key", status.LocalityKey)
 			}
+			if status.FormatVersion >= topology.Format5 { // An earlier release refuses the parameter.
+				form.Set("format_version", fmt.Sprint(int(topology.NewestFormat)))
+			}
 			if upload != nil {
 				form.Set("upload", string(upload))
 			}

@@ -13,7 +13,7 @@ import (
 )
 
 func registerBackupRoutes(routes *routeTable, n *node.Node) {
-	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "locality_key", "present", "upload"}, func(response http.ResponseWriter, request *http.Request) {
+	routes.addNative("POST /api/v1/shards/{id}/backup", roleAdmin, []string{"cluster_id", "format_version", "locality_key", "present", "upload"}, func(response http.ResponseWriter, request *http.Request) {
 		parameters := newReadParameters(request)
 		shardCount := n.Agent.Map().ShardCount
 		shard, err := strconv.Atoi(request.PathValue("id"))
@@ -26,6 +26,12 @@ func registerBackupRoutes(routes *routeTable, n *node.Node) {
 		// A client that ignores the locality key would write a backup whose restore looks for turbines by hash.
 		if actual, expected := parameters.get("locality_key"), n.Agent.Map().LocalityKey; actual != expected {
 			parameters.fail("locality_key is %.50q, expected %q; use the sensorlog command of the cluster's release", actual, expected)
+		}
+		// An earlier release's manifest would restore to a cluster without tokens, also with a release that cannot read the files.
+		if format := n.Agent.Map().FormatVersion; format >= topology.Format5 {
+			if supported, _ := strconv.Atoi(parameters.get("format_version")); supported < int(format) {
+				parameters.fail("format_version is %d, expected at least %d; repeat the backup with the sensorlog command of the cluster's release", supported, format)
+			}
 		}
 		var present []backup.Hash
 		for digits := range strings.FieldsSeq(parameters.get("present")) {
