@@ -149,3 +149,23 @@ func TestNewEpochExceedsEveryKnownOne(t *testing.T) {
 		t.Errorf("after %d recoveries: error %v, expected a refusal after at least 500", count, err)
 	}
 }
+
+// The only voter awaits the maps of the nodes that an earlier recovery has given up, and cannot be vouched for.
+func TestForcedRecoveryCoversAMetadataVoterOnAnotherHost(t *testing.T) {
+	for refusal, expected := range map[string]string{consensus.ErrOtherMachine.Error(): "keeps n1, loses [n2 n3]", "": ""} {
+		survivor := replicaReport{
+			Shard: topology.MetadataShard, ID: topology.NewReplicaID(1, 0), LastIndex: 9, IsRecovering: true, IsPolling: true, VouchRefusal: refusal,
+		}
+		clusterMap := newTestMap(3, 1, 1, 1)
+		clusterMap.Group(topology.MetadataShard).Replicas = []topology.ReplicaID{survivor.ID}
+		actual := ""
+		for _, plan := range planForcedRecovery(newObservation(clusterMap, map[topology.NodeID]*nodeReport{1: {Replicas: []replicaReport{survivor}}})) {
+			if plan.group.Shard == topology.MetadataShard {
+				actual = fmt.Sprintf("keeps %s, loses %v", plan.Node, plan.LostNodes)
+			}
+		}
+		if actual != expected {
+			t.Errorf("with vouch refusal %q: plan %q, expected %q", refusal, actual, expected)
+		}
+	}
+}

@@ -89,6 +89,9 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			}
 			recovery.RebuiltNodes = append(recovery.RebuiltNodes, m.nodeName(id.Node()))
 		}
+		if len(recovery.LostNodes) == 0 {
+			recovery.LostNodes = observed.listBlockingNodes(group, kept)
+		}
 		isMajorityLost := recovery.isAbsent || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {
 			return report.IsMajorityLost && slices.Contains(group.members(), report.ID)
 		})
@@ -105,6 +108,22 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
+}
+
+// listBlockingNodes returns the unreachable nodes whose maps a replica of the metadata group awaits in collectMaps, if no vouch can end that wait.
+func (s *observation) listBlockingNodes(group *Group, report *replicaReport) (names []string) {
+	if group.Shard != topology.MetadataShard || report == nil || !report.IsPolling || report.VouchRefusal == "" {
+		return nil
+	}
+	for _, node := range s.clusterMap.Nodes {
+		if !node.Dead && s.reports[node.ID] == nil {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) <= len(group.Replicas)/2 {
+		return nil
+	}
+	return names
 }
 
 // findNewestReplica returns the report of the eligible member with the newest log, or nil.

@@ -14,7 +14,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/wal"
 )
 
-var groupLossSeedCount = flag.Uint64("group-loss-seeds", 100, "number of seeds in which a group loses all of its disks")
+var groupLossSeedCount = flag.Uint64("group-loss-seeds", 350, "number of seeds in which a group loses all of its disks")
 
 const groupLossCount = 3
 
