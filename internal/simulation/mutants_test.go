@@ -240,7 +240,7 @@ var mutants = []mutant{
 	{"IDs of a lost history are accepted", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
 		{"replica/routing/proposal.go", "sent.NameChecksum = p.part.NameChecksum", "sent.NameChecksum = 0"},
 	}},
-	{"resend searches after an index of a lost history", "simulation.TestLaterWritesSurviveTheLossOfAGroup", false, []substitution{
+	{"resend searches after an index of a lost history", "replica/routing.TestResendSearchesTheWholeLogOfAnotherHistory", false, []substitution{
 		{"consensus/types.go", " && max(a, b)-min(a, b) < maxElectionGap", ""},
 	}},
 	{"forced recovery installs the old epoch", "simulation.TestForcedRecoveryDiscardsADownloadOfTheOldEpoch", false, []substitution{

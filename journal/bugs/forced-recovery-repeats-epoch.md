@@ -17,3 +17,5 @@ Reserving the epoch woke the controller, so the shard regrew within 0.1 s and th
 **Cost.** Data shards cannot be recovered while the metadata group is down; the command recovers that first. A cluster has over 500 such commands.
 
 **Tests.** `TestNewEpochExceedsEveryKnownOne`, `TestSoleLeaderOfAnEarlierEpochCanBeDropped`, `TestLaterWritesSurviveTheLossOfAGroup`, `TestEmptiedShardWaitsForForcedRecoveryTwice`.
+
+The planted fault "resend searches after an index of a lost history" was first detected by one of the 100 default seeds of `TestLaterWritesSurviveTheLossOfAGroup`. A change to forced recovery shifted the schedules, and none of them met it any more, although seeds 206, 282, 340 and 356 did. `TestResendSearchesTheWholeLogOfAnotherHistory` now detects it without a seed.
