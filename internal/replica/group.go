@@ -43,6 +43,7 @@ type group struct {
 	reservedSeriesCount int
 	// seriesRefusalExpiry is the tick until which the status shows that new series were refused.
 	seriesRefusalExpiry uint64
+	expiredSeries       expiredSeries
 	reads               []pendingRead
 	// proposedFloor is the greatest readings floor that this replica has appended as the leader of term.
 	proposedFloor int64
@@ -172,6 +173,7 @@ func (h *Host) applyEntry(g *group, entry *consensus.Entry) {
 		if !store.IsWrite(command) {
 			g.isSealDue = true
 			g.seriesRefusalExpiry = 0
+			g.expiredSeries.invalidateCount()
 		}
 	case consensus.EntrySeal:
 		g.sealMemtable()

@@ -62,7 +62,8 @@ func (s *seriesMemory) findSeriesBudget(g *group) store.SeriesBudget {
 	usedBytes, limitBytes := s.options.Shared.CatalogMemory()
 	budget := store.SeriesBudget{SeriesCount: math.MaxInt32, SizeBytes: limitBytes - usedBytes}
 	if s.options.SeriesLimitPerShard > 0 {
-		budget.SeriesCount = s.options.SeriesLimitPerShard - g.store.Catalog().SeriesCount()
+		expiredCount, _ := g.expiredSeries.getCount(g.term)
+		budget.SeriesCount = s.options.SeriesLimitPerShard - g.store.Catalog().SeriesCount() + expiredCount
 	}
 	if len(s.reports) > 0 {
 		for _, id := range g.core.Membership().Members() {
@@ -79,6 +80,9 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	if g.shard == topology.MetadataShard {
 		return true
 	}
+	if expiredCount, _ := g.expiredSeries.getCount(g.term); expiredCount > 0 {
+		s.countExpiredSeries(g)
+	}
 	budget := s.findSeriesBudget(g)
 	unreserved := budget
 	unreserved.SizeBytes -= s.reservedBytes
@@ -93,6 +97,10 @@ func (s *seriesMemory) admitSeries(g *group, p *proposal, rows []byte) bool {
 	// Neither makes room under the limit on the shard's series count.
 	if s.options.Shared.IsFreeingCatalogs() {
 		budget.SizeBytes = math.MaxInt64 / 2
+	}
+	// A new series takes at least a byte of rows, so a larger budget does not depend on the count.
+	if budget.SeriesCount < len(rows) && !s.countExpiredSeries(g) {
+		budget.SeriesCount = math.MaxInt32 // The rows wait for the count of expired series.
 	}
 	if unreserved != budget {
 		refusedRows, _ = g.store.ReserveSeries(rows, budget)

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"math"
+	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store"
+)
+
+func (m *hostMesh) requireCommandOutcome(command []byte, expected Outcome) {
+	m.t.Helper()
+	part := m.startCommand(originNode, command)
+	m.runTicks(ElectionTicks)
+	if part.Outcome != expected {
+		m.t.Fatalf("outcome is %d with reason %q, expected %d", part.Outcome, part.Reason, expected)
+	}
+}
+
+func encodeSecondDayBatch(field string) []byte {
+	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t2"}})
+	return row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, segment.Day, row.NamedField{Name: field, Value: row.IntValue(1)})
+}
+
+func TestExpiredSeriesDoNotCountTowardTheLimit(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 1
+	m.requireCommandOutcome(store.EncodeRetention(segment.Day, math.MinInt64), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), SeriesLimit) // The series of t1 still has rollups.
+
+	m.requireCommandOutcome(store.EncodeRetention(segment.Day, segment.Day), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
+	if actual := m.nodes[leaderNode].groups.find(remoteShard).store.Catalog().SeriesCount(); actual != 2 {
+		t.Fatalf("the catalog has %d series, expected 2, because silent_for lists the expired one", actual)
+	}
+
+	// The deletion of the expired series must not free its part of the limit a second time.
+	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
+}
