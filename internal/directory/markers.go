@@ -19,7 +19,7 @@ const (
 	// markerFarm says that, in an epoch of this shard, it is a farm's first shard and the list has at least some length.
 	markerFarm byte = iota
 	// markerRebuild lists the turbines that a rebuild kept on this shard. Any other was assigned in the rebuild's epoch.
-	markerRebuild
+	markerRebuild = store.MarkerRebuild
 	markerDropped = store.MarkerDropped
 	// markerChecked says that in a shard epoch, the shard was found to have the last rebuild.
 	markerChecked = markerDropped + 1

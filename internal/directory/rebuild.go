@@ -136,6 +136,9 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 // runRebuild requires that the caller has set leader.isRebuilding.
 func (s *Server) runRebuild(leader *leaderState) error {
 	err := s.rebuildTable(leader)
+	if err == nil {
+		defer s.dropSupersededMarkers() // After the unlock, so that no lookup waits for it.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	leader.isRebuilding = false

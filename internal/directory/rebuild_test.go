@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -40,6 +41,13 @@ func newSingleNode(t *testing.T, format *topology.ClusterFormat) *singleNode {
 }
 
 func (n *singleNode) applyCommand(shard topology.ShardID, command []byte) {
+	if store.IsDeletion(command) { // A leader logs it resolved.
+		deletion := n.stores[shard].NewDeletion(command)
+		if err := deletion.Resolve(context.Background()); err != nil {
+			panic(err)
+		}
+		command = deletion.Command()
+	}
 	n.lastIndex++
 	n.stores[shard].Apply(n.lastIndex, command)
 }

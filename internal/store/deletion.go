@@ -136,9 +136,11 @@ func (d *Deletion) Resolve(ctx context.Context) error {
 	d.dropped = dropped
 	command := segment.AppendTimeRange([]byte{commandResolvedDeletion, commandVersion}, d.times)
 	command = segment.AppendBytes(command, names.WidenToSources(d.resolver.Matched).Append(nil))
-	command = segment.AppendBytes(command, names.WidenToSources(d.dropped).Append(nil))
+	widened := names.WidenToSources(d.dropped)
+	droppedTurbines := encodeDroppedTurbines(d.store.shared.options.Layout, names, widened)
+	command = segment.AppendBytes(command, widened.Union(findSupersededMarkers(names, droppedTurbines)).Append(nil))
 	command = segment.AppendBytes(command, d.proposed)
-	d.command = segment.AppendBytes(command, encodeDroppedTurbines(d.store.shared.options.Layout, names, d.dropped))
+	d.command = segment.AppendBytes(command, droppedTurbines)
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
-	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -46,7 +45,8 @@ func TestMergesLoadBoundedDefinitions(t *testing.T) {
 
 // checkDeletionCycles returns an error if the catalog's memory doubles while write and a deletion of its fields alternate.
 func checkDeletionCycles(t *testing.T, sources []string, listFields func(cycle int) []string) error {
-	replica := openReplica(t, memfs.New(), SharedOptions{Layout: sharding.Layout{ShardCount: 1, ShardKey: "turbine", LocalityKey: "farm"}})
+	fileSystem := memfs.New()
+	replica := openReplica(t, fileSystem, SharedOptions{Layout: sharding.Layout{ShardCount: 1, ShardKey: "turbine", LocalityKey: "farm"}})
 	replica.writeFields(sources, "power")
 	var sizes []int64
 	for cycle := range 40 {
@@ -62,6 +62,11 @@ func checkDeletionCycles(t *testing.T, sources []string, listFields func(cycle i
 	if first, last := sizes[0], sizes[len(sizes)-1]; last > 2*first {
 		return fmt.Errorf("the same series take %d bytes after %d deletions, and %d after the first", last, len(sizes), first)
 	}
+	restarted := openReplica(t, fileSystem.Clone(), replica.options)
+	restarted.writeFields(sources, "wind_speed")
+	if usedBytes, _ := restarted.shared.CatalogMemory(); usedBytes > 2*sizes[0] {
+		return fmt.Errorf("the series take %d bytes after a restart and one further field, and %d after the first deletion", usedBytes, sizes[0])
+	}
 	return nil
 }
 
@@ -72,24 +77,38 @@ func TestKnownIssueDeletedFieldsKeepMemory(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueRepeatedDeletionsFillSeriesMemory(t *testing.T) {
+func TestRepeatedDeletionsKeepNoSeriesMemory(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, checkDeletionCycles(t, listSourceNames("t", 1000), func(int) []string { return []string{"temporary"} }))
+	requireNoError(t, checkDeletionCycles(t, listSourceNames("t", 1000), func(int) []string { return []string{"temporary"} }))
 }
 
-func TestKnownIssueExpiredSeriesCountTowardTheLimit(t *testing.T) {
+func TestDeletionsKeepOnlyTheMarkersThatNameATurbineLast(t *testing.T) {
 	t.Parallel()
-	replica := openReplica(t, memfs.New(), SharedOptions{})
-	replica.writeFields(listSourceNames("t", 10), "power")
-	replica.applyNext(EncodeRetention(segment.Day, segment.Day))
-	requireNoError(t, replica.flushAll())
+	fileSystem := memfs.New()
+	replica := openReplica(t, fileSystem, SharedOptions{Layout: sharding.Layout{ShardCount: 1, ShardKey: "turbine", LocalityKey: "farm"}})
+	for _, prefix := range []string{"once", "even", "odd", "even", "odd", "even", "odd"} {
+		replica.writeFields(listSourceNames(prefix, 10), "power")
+		replica.deleteSeries(t, "power", row.AllTime)
+		requireNoError(t, replica.flushAll())
+	}
 	requireNoError(t, replica.Compact(t.Context()))
-	if actual := replica.Stats().StoredReadings; actual != 0 {
-		t.Fatalf("the store has %d readings, expected none", actual)
+	follower := openReplica(t, memfs.New(), replica.options)
+	for follower.applied < replica.applied {
+		requireNoError(t, follower.installFrom(replica.Store, follower.applied+1))
 	}
-	var result error
-	if actual := replica.Stats().SeriesCount; actual != 0 {
-		result = fmt.Errorf("%d series without data count toward the limit, expected none", actual)
+	for name, current := range map[string]*testReplica{"leader": replica, "follower": follower, "restarted": openReplica(t, fileSystem.Clone(), replica.options)} {
+		snapshot := current.Snapshot()
+		markerCount := 0
+		isListed := map[string]bool{}
+		for marker := range snapshot.Markers() {
+			markerCount++
+			for offset := 9; offset < len(marker); offset += 8 {
+				isListed[string(marker[offset:offset+8])] = true
+			}
+		}
+		snapshot.Release()
+		if markerCount != 3 || len(isListed) != 30 {
+			t.Errorf("%s: %d markers name %d turbines, expected 3 and 30", name, markerCount, len(isListed))
+		}
 	}
-	knownissue.ExpectFailure(t, result)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// A marker is a byte string in a shard's grow-only set. Package directory defines their meaning.
+// A marker is a byte string in a shard's set, which loses only superseded ones. Package directory defines their meaning.
 //
 // The catalog holds each as a source without fields, so segments, transfers and backups carry it. Its key starts
 // with a padded length, which no valid source key has: it has no labels, and no selector matches it.
@@ -88,13 +88,17 @@ func IsWrite(command []byte) bool {
 // names of their turbines follow, in 8 bytes each. The shard still knows their batch IDs, so they must keep their shard.
 const MarkerDropped = 2
 
-// encodeDroppedTurbines returns the distinct names of the turbines of dropped, or nothing without a directory.
+// encodeDroppedTurbines returns the distinct names of the turbines of which dropped has a whole source, or nothing
+// without a directory. A source that keeps a field still shows its turbine and its farm.
 func encodeDroppedTurbines(layout sharding.Layout, definitions *catalog.Catalog, dropped series.Set) (encoded []byte) {
 	if !layout.HasDirectory() {
 		return nil
 	}
 	isListed := map[sharding.NameHash]bool{}
 	definitions.VisitSet(dropped, func(selection catalog.Selection) bool {
+		if dropped.FindCoverage(selection.Source) != series.AllFields {
+			return true
+		}
 		key := layout.FindKey(definitions.SourceKey(selection.Source))
 		if name := key.NameTurbine(); key != (sharding.Key{}) && !isListed[name] {
 			isListed[name] = true
