@@ -111,6 +111,7 @@ type Agent struct {
 	// replicaMutex makes checking the map atomic with creating or dropping a replica.
 	replicaMutex     sync.Mutex
 	observationCache observationCache
+	controllerHealth controllerHealth
 
 	registrations    []func()
 	helloProcedure   *procedure[helloRequest, helloReply]

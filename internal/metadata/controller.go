@@ -58,6 +58,7 @@ type controller struct {
 // runControllers runs a controller for each term in which this node leads the metadata group.
 func (a *Agent) runControllers(ctx context.Context) {
 	isResumed := false
+	a.controllerHealth.recordSuccess(time.Now(), nil)
 	for sleep(ctx, leadershipCheckInterval) {
 		if a.Map().Group(topology.MetadataShard).replicaOn(a.NodeID()) != 0 {
 			status, _ := a.findLocalStatus(topology.MetadataShard)
@@ -65,6 +66,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 		}
 		term := a.findControllerTerm()
 		if term == 0 {
+			a.controllerHealth.recordSuccess(time.Now(), nil)
 			continue
 		}
 		termCtx, cancel := context.WithCancel(ctx)
@@ -87,6 +89,7 @@ func (a *Agent) runControllers(ctx context.Context) {
 		err := c.run(termCtx)
 		if err != nil && termCtx.Err() == nil {
 			c.logger.Warn("cannot start the controller", "error", err)
+			a.controllerHealth.recordFailure(err)
 		}
 		isResumed = isResumed && err != nil
 		cancel()
@@ -210,12 +213,14 @@ func (c *controller) reconcile(ctx context.Context) {
 	})
 	if err != nil {
 		c.logger.Warn("cannot update the cluster map", "error", err)
+		c.agent.controllerHealth.recordFailure(err)
 		return
 	}
 	planned := map[topology.ShardID]*plannedMove{}
 	for _, move := range decision.moves {
 		planned[move.shard] = &move
 	}
+	var workers []*groupWorker
 	for index := range clusterMap.Groups {
 		group := &clusterMap.Groups[index]
 		leader := observed.findLeader(group.Shard)
@@ -228,21 +233,27 @@ func (c *controller) reconcile(ctx context.Context) {
 		}
 		isSettled := group.Move == (Move{}) && len(leader.Learners) == 0 && group.isRecordOf(leader)
 		if !isSettled || len(orphans) > 0 {
-			c.startWorker(ctx, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), orphans: orphans})
+			workers = append(workers, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), orphans: orphans})
 		} else if move := planned[group.Shard]; move != nil {
-			c.startWorker(ctx, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), planned: move})
+			workers = append(workers, &groupWorker{controller: c, shard: group.Shard, leader: leader.ID.Node(), planned: move})
 		}
 	}
-}
-
-func (c *controller) startWorker(ctx context.Context, worker *groupWorker) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, worker := range workers {
+		c.startWorker(ctx, worker)
+	}
+	c.agent.controllerHealth.recordSuccess(time.Now(), c.moves.findStalledMoves(observed, c.busyShards, now))
+}
+
+// startWorker requires c.mutex.
+func (c *controller) startWorker(ctx context.Context, worker *groupWorker) {
 	c.busyShards[worker.shard] = worker.planned
 	c.workers.Go(func() {
 		err := worker.run(ctx)
 		c.mutex.Lock()
 		delete(c.busyShards, worker.shard)
+		c.moves.recordResult(worker.shard, err)
 		c.mutex.Unlock()
 		if err == nil {
 			notify(c.reconcileDue)

@@ -114,6 +114,7 @@ func (s Status) FindProblems() []Problem {
 		problems.addNodeProblems(node, s.IsHealingSuspended)
 		problems.addDiskProblems(node)
 	}
+	problems.addControllerFailure(s)
 	problems.addWaitingRecoveries(s)
 	zones := map[string]string{}
 	for _, node := range s.Nodes {
@@ -219,7 +220,7 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 	case shard.MoveWait != nil:
 		list.add(SeverityWarning, "Shards whose move waits because "+shard.MoveWait.Reason, name, shard.MoveWait.Remedy)
 	case shard.MovingFrom != "" || shard.MovingTo != "":
-		list.add(SeverityNotice, "Shards that are moving", name, "No action is needed.")
+		list.add(SeverityNotice, "Shards that are moving", name, "Wait. A move that makes no progress becomes a warning.")
 	}
 	if len(shard.Replicas) < ReplicationFactor {
 		severity := SeverityWarning

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -21,6 +22,10 @@ type nodeReport struct {
 	// DiskFailure says why the node cannot write, and MergeFailure why it cannot merge. Releases before 0.5.0 report neither.
 	DiskFailure  string `json:"disk_failure,omitempty"`
 	MergeFailure string `json:"merge_failure,omitempty"`
+	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster,
+	// and StalledMoves why the move of a shard makes no progress. Releases before 0.5.0 report neither.
+	ControllerFailure string                      `json:"controller_failure,omitempty"`
+	StalledMoves      map[topology.ShardID]string `json:"stalled_moves,omitempty"`
 	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
 	// CoreCount is zero from a version that does not report it.
@@ -97,6 +102,9 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	report.describeDisk(engine.DiskStatus(), err, a.saver.isStalled())
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
+		if status.Shard == topology.MetadataShard && status.IsLeader {
+			a.controllerHealth.fillReport(report, time.Now(), a.Map().scaleInterval(minControllerTimeout, 100*time.Millisecond))
+		}
 	}
 	return report, nil
 }

@@ -21,6 +21,7 @@ type moveMonitor struct {
 	timeout      time.Duration
 	learners     map[topology.ShardID]*learnerProgress
 	avoidedUntil map[topology.NodeID]time.Time
+	changes      map[topology.ShardID]*changeProgress
 }
 
 // learnerProgress describes the latest learner of a shard.
@@ -35,7 +36,7 @@ type learnerProgress struct {
 }
 
 func newMoveMonitor(timeout time.Duration) *moveMonitor {
-	return &moveMonitor{timeout, map[topology.ShardID]*learnerProgress{}, map[topology.NodeID]time.Time{}}
+	return &moveMonitor{timeout, map[topology.ShardID]*learnerProgress{}, map[topology.NodeID]time.Time{}, map[topology.ShardID]*changeProgress{}}
 }
 
 func (m *moveMonitor) observe(observed *observation, now time.Time) {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -27,6 +28,8 @@ type Status struct {
 	IsHealingSuspended bool `json:"healing_suspended"`
 	// IsSplitTied means that both sides of a split have stopped, and the answering node is on one of them.
 	IsSplitTied bool `json:"is_split_tied,omitempty"`
+	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster.
+	ControllerFailure string `json:"controller_failure,omitempty"`
 	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.
 	StaleNodes []string  `json:"stale_nodes,omitempty"`
 	Health     Health    `json:"health"`
@@ -184,6 +187,7 @@ func (s *observation) buildStatus() Status {
 	}
 	status.IsHealingSuspended = isMassFailure(downCount, activeCount)
 	status.StaleNodes = slices.Compact(slices.Sorted(maps.Values(s.staleNodes)))
+	status.ControllerFailure = s.findControllerReport().ControllerFailure
 	status.Diagnose()
 	return status
 }
@@ -198,7 +202,7 @@ func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) Sha
 		status.Leader = m.nodeName(leader.ID.Node())
 		status.SeriesCount = new(leader.SeriesCount)
 		status.DiskBytes = new(leader.DiskBytes)
-		status.MoveWait = repairPlanner.explainWait(group)
+		status.MoveWait = cmp.Or(repairPlanner.explainWait(group), s.explainStall(group.Shard))
 		status.Term = leader.Term
 		status.CommitIndex = leader.CommitIndex
 		status.WidestTag = leader.WidestTag
