@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,6 +14,7 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	c.Backup = cmp.Or(c.Backup, node.ReadRestoredName(c.DataDir))   // A restart must not select a newer backup.
 	if c.Backup != "" && node.IsRestoredFrom(c.DataDir, c.Backup) { // The backup may be gone by now.
 		return c.serverCommand.Run(ctx)
 	}

@@ -18,6 +18,9 @@ import (
 // restoredTerm is the term of every restored entry, so the new cluster starts in epoch 0.
 const restoredTerm = 1
 
+// GetRestoredTerm returns the term of the entries that Restore installs.
+func GetRestoredTerm() topology.Term { return restoredTerm }
+
 // Target is the store of a founding replica that has never run.
 type Target struct {
 	FS        vfs.FS

@@ -59,7 +59,7 @@ func (r *Replica) startPreVote() {
 }
 
 func (r *Replica) campaign(isTransfer bool) {
-	r.becomeFollower(r.hard.Term+1, 0)
+	r.becomeFollower(max(r.hard.Term, r.config.RestoredTerm)+1, 0)
 	r.role = Candidate
 	r.hard.Vote = r.id
 	r.requestVotes(Message{Kind: MessageVote, Flag: isTransfer}, r.sendAfterSync)
@@ -116,7 +116,7 @@ func (r *Replica) handleVoteResponse(m *Message) {
 // countRequiredVotes returns a majority, or every voter for the group's first leader.
 // Once any log exists, a voter that is in term 0 has therefore lost its disk.
 func (r *Replica) countRequiredVotes() int {
-	if r.log.lastIndex() == 0 {
+	if r.log.last().Term <= r.config.RestoredTerm {
 		return len(r.Membership().Voters)
 	}
 	return r.Membership().majority()

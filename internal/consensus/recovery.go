@@ -403,7 +403,7 @@ func (r *Replica) IsMajorityLost() bool {
 	membership := r.reportedMembership()
 	own := report{from: r.id, term: r.hard.Term, last: r.log.last(), hasLostData: r.hard.DataLoss != LossUnproven}
 	reports := append(slices.Clip(r.recovery.reports), own)
-	isBeforeFirstTerm := !slices.ContainsFunc(reports, func(other report) bool { return other.term > 0 })
+	isBeforeFirstTerm := !slices.ContainsFunc(reports, func(other report) bool { return other.term > r.config.RestoredTerm })
 	// Before the first election, term 0 is no evidence.
 	hasLog := slices.ContainsFunc(reports, func(other report) bool { return other.last.Index > 0 })
 	lostCount := 0
@@ -413,7 +413,7 @@ func (r *Replica) IsMajorityLost() bool {
 		}
 	}
 	if isBeforeFirstTerm {
-		// The first election needs every founder, so one that is in term 0 on its first disk proves that there was none.
+		// The first election needs every founder, so one that has never voted on its first disk proves that there was none.
 		return lostCount > 0 && lostCount == len(membership.Voters)
 	}
 	return lostCount >= membership.majority()

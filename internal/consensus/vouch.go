@@ -8,6 +8,7 @@ import (
 // Reasons for which Vouch is refused.
 var (
 	ErrDiskEmpty    = errors.New("its disk is empty")
+	ErrOnlyRestored = errors.New("its disk holds only the restored backup")
 	ErrDiskLostData = errors.New("its disk is an old copy, was emptied or is damaged")
 	ErrOtherMachine = errors.New("its disk last ran on another machine, where a copy of it could still start")
 	ErrLacksCommit  = errors.New("it lacks a committed write, and so does another replica, so that one of their disks is an old copy")
@@ -21,6 +22,8 @@ func (r *Replica) CheckVouch() error {
 		return nil
 	case r.hard.Term == 0:
 		return ErrDiskEmpty
+	case r.hard.Term <= r.config.RestoredTerm:
+		return ErrOnlyRestored
 	case r.hard.DataLoss == LossProven:
 		return ErrDiskLostData
 	case r.hard.Machine != 0 && r.hard.Machine != r.config.Machine:

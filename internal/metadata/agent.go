@@ -63,6 +63,7 @@ type Config struct {
 type Origin struct {
 	Backup  string            // Identifies the backup.
 	Records map[string]string // The records of the first map.
+	Term    topology.Term     // Of the restored entries.
 }
 
 // Agent is one node's part of the cluster's control plane. Its lifecycle is

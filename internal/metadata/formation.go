@@ -190,6 +190,9 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	first.RestoredBackup = a.config.Origin.Backup
 	first.Records = a.config.Origin.Records
 	first.FormatVersion = format
+	if format >= topology.Format5 {
+		first.RestoredTerm = a.config.Origin.Term
+	}
 	localityKey, err := chooseLocalityKey(answers, first)
 	if err != nil {
 		return nil, err

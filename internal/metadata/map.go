@@ -131,6 +131,8 @@ type Map struct {
 	Records map[string]string `json:"records,omitempty"`
 	// RestoredBackup is the Origin.Backup of the founding nodes.
 	RestoredBackup string `json:"restored_backup,omitempty"`
+	// RestoredTerm is consensus.Config.RestoredTerm. It is zero if a founding node ran a release without it.
+	RestoredTerm topology.Term `json:"restored_term,omitempty"`
 	// Timelines lists all controllers, oldest first. The slice is never modified in place.
 	Timelines []Timeline `json:"timelines,omitempty"`
 	// FormatVersion selects the formats that all nodes write. It is the first byte of the encoded map.

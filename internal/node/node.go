@@ -163,7 +163,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Engine, err = engine.Start(engine.Config{
 		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(),
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
-		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.IsFoundingDisk(),
+		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,

@@ -40,7 +40,13 @@ type Restore struct {
 // IsRestoredFrom reports whether dataDirectory has completed its restore of the backup with the given name.
 func IsRestoredFrom(dataDirectory, backupName string) bool {
 	_, err := os.Stat(filepath.Join(dataDirectory, restoreMarkerName))
-	return errors.Is(err, fs.ErrNotExist) && strings.HasPrefix(metadata.ReadRestoredBackup(vfs.OS, dataDirectory), backupName+"/")
+	return errors.Is(err, fs.ErrNotExist) && ReadRestoredName(dataDirectory) == backupName
+}
+
+// ReadRestoredName returns the name of the backup from which the cluster of dataDirectory was created, or "".
+func ReadRestoredName(dataDirectory string) string {
+	name, _, _ := strings.Cut(metadata.ReadRestoredBackup(vfs.OS, dataDirectory), "/")
+	return name
 }
 
 // describeOrigin accepts a nil receiver. completeOrigin adds the other records.
@@ -51,6 +57,7 @@ func (r *Restore) describeOrigin() metadata.Origin {
 	return metadata.Origin{
 		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
 		Records: map[string]string{restoredFromRecordKey: r.Manifest.ClusterID},
+		Term:    backup.GetRestoredTerm(),
 	}
 }
 

@@ -46,6 +46,7 @@ type HostOptions struct {
 	FoundingReplicas map[topology.ShardID][]topology.NodeID
 	// IsFoundingOver means that the node's replicas may have run before, on this disk or another. One without state has then lost data.
 	IsFoundingOver bool
+	RestoredTerm   topology.Term // See consensus.Config.
 
 	CatchUp CatchUp
 	// EntryRetentionBytes limits the entries that CatchUpEntries keeps for lagging followers.
@@ -110,6 +111,7 @@ func newHost(options HostOptions, env Environment) *Host {
 	set := &groupSet{options: options, env: env}
 	set.options.WAL.Incarnation = options.Random.Uint64()
 	set.config = consensus.Config{HeartbeatTicks: HeartbeatTicks, ElectionTicks: ElectionTicks, Machine: options.Machine, Random: options.Random}
+	set.config.RestoredTerm = options.RestoredTerm
 	h := &Host{groupSet: set}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.initializeRouting()

@@ -226,7 +226,7 @@ var mutants = []mutant{
 		{"consensus/placement.go", " && !r.IsMajorityLost()", ""},
 	}},
 	{"first election needs only a majority", "consensus.TestFirstElectionNeedsEveryFounder", true, []substitution{
-		{"consensus/election.go", "if r.log.lastIndex() == 0 {", "if false {"},
+		{"consensus/election.go", "if r.log.last().Term <= r.config.RestoredTerm {", "if false {"},
 	}},
 	{"refusal by a later process is final", "simulation.TestRefusalOfADuplicateFrameByALaterProcessProvesNothing", false, []substitution{
 		{"replica/routing/proposal.go", "r.senders[p.node].incarnation != p.incarnation", "false"},

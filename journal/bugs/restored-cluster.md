@@ -15,8 +15,13 @@ The first version went by the command's own flags. Another independent model pas
 
 **What remains.** Backups from before 0.5.0 do not say whether tokens were required. The rebinding test uses the headers of the Fetch standard, and no real browser.
 
-**A regression that stays open,** found by another independent model. If two nodes are emptied before a restore has finished, they count as lost disks, and their shards stay down; 0.4.0 resumed. The log now names the way out, which is to empty all nodes.
-Installing the backup while the map still lists the founder's disk did not help, since the replicas count as lost all the same, and it refilled a disk that was replaced just after the founding. The old behavior could lose a write, so the change stays.
-Test: `TestKnownIssueRestoreDoesNotResumeOnTwoEmptiedDirectories`.
+**A regression,** found by another independent model. If two nodes are emptied before a restore has finished, they count as lost disks, and their shards stay down; 0.4.0 resumed.
+Installing the backup while the map still lists the founder's disk did not help, since the replicas count as lost all the same, and it refilled a disk that was replaced just after the founding.
+The cause was that two restored founders could elect a leader without the third, which therefore proved nothing. The first election of a restored group now needs every founder, as in a new group, so the same rule lets it form.
+If a founder dies before that election, its node must be started again, even empty; a vouch is refused. The Spin models and the simulation have no restored groups.
+Tests: `TestRestoreResumesOnTwoEmptiedDirectories`, `TestFirstElectionOfARestoredGroupNeedsEveryFounder`, `TestRestoredGroupNoticesTwoLostDisksAfterItsFirstElection`.
+
+`restore` without `--backup` also refused to restart once a newer backup existed. It now keeps the backup that its data directory names (`TestRestoreRestartsAfterANewerBackup`).
+Still open: the only admin token is lost with the data directory that holds it.
 
 **Cost.** Collectors get 401 from the restored cluster until they have new tokens. A proxy that passes on a browser's `Accept-Language` must use the advertised name.

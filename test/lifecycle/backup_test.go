@@ -208,10 +208,10 @@ func TestDamagedBackupAndFailedRestore(t *testing.T) {
 	requireFailure(t, restored, "incomplete restore", append([]string{"server"}, flags...)...)
 
 	// The next backup replaces the damaged file, which repairs the earlier backups too.
-	requireOutput(t, node, "Removed 000001-", "backup", directory, "--keep", "2")
-	secondName, _, _ := strings.Cut(requireOutput(t, node, "000003-", "backup", "list", directory), ":")
-	requireFailure(t, restored, "was not created from backup 000003-", append([]string{"restore", directory}, flags...)...)
-	startRestore(t, cluster, restored, directory, "--backup", secondName)
+	thirdName, _, _ := strings.Cut(requireOutput(t, node, "Removed 000001-", "backup", directory, "--keep", "2"), ":")
+	requireOutput(t, node, "000003-", "backup", "list", directory)
+	requireFailure(t, restored, "was not created from backup 000003-", append([]string{"restore", directory, "--backup", thirdName}, flags...)...)
+	startRestore(t, cluster, restored, directory)
 	waitUntilAllReady(cluster)
 	requireDigests(t, restored, readDigests(t, node))
 

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -90,9 +89,9 @@ func waitUntilStarted(cluster *harness.Cluster, node *harness.Node) {
 	})
 }
 
-// An emptied node cannot know that no shard has had a leader, so it counts as a lost disk.
-func TestKnownIssueRestoreDoesNotResumeOnTwoEmptiedDirectories(t *testing.T) {
-	source := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+// The remaining founder has never voted, which proves that its shard has had no leader.
+func TestRestoreResumesOnTwoEmptiedDirectories(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
 	directory, damagedDirectory := t.TempDir(), t.TempDir()
 	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
 	requireOutput(t, source.Nodes[0], "000001-", "backup", directory)
@@ -102,7 +101,7 @@ func TestKnownIssueRestoreDoesNotResumeOnTwoEmptiedDirectories(t *testing.T) {
 	for path := range listSegmentFiles(damagedDirectory) {
 		flipByte(t, path)
 	}
-	cluster := harness.New(t, harness.Options{Shards: 1})
+	cluster := harness.New(t, harness.Options{Shards: shardCount})
 	nodes := slices.SortedFunc(slices.Values(cluster.Nodes), func(first, second *harness.Node) int { return strings.Compare(first.PeerAddress, second.PeerAddress) })
 	startRestore(t, cluster, nodes[0], directory)
 	var failures sync.WaitGroup
@@ -115,14 +114,29 @@ func TestKnownIssueRestoreDoesNotResumeOnTwoEmptiedDirectories(t *testing.T) {
 		})
 	}
 	failures.Wait()
-	var result error
 	for _, node := range nodes[1:] {
 		node.WipeDisk()
 		startRestore(t, cluster, node, directory)
-		waitUntilStarted(cluster, node)
-		if len(listSegmentFiles(node.DataDirectory)) == 0 {
-			result = fmt.Errorf("%s has restored nothing", node.Name)
-		}
 	}
-	knownissue.ExpectFailure(t, result)
+	waitUntilAllReady(cluster)
+	cluster.WaitUntil("every node has the restored segments", func() error {
+		_, err := nodes[0].Run("verify", "--url", nodes[0].URL)
+		return err
+	})
+	requireDigests(t, nodes[1], readDigests(t, source.Nodes[0]))
+}
+
+func TestRestoreRestartsAfterANewerBackup(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
+	directory := t.TempDir()
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory)
+	expected := readDigests(t, source.Nodes[0])
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount, Backup: directory})
+	cluster.Nodes[0].Stop()
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 3))
+	requireOutput(t, source.Nodes[0], "000002-", "backup", directory)
+	cluster.Nodes[0].Start()
+	cluster.WaitUntilReady()
+	requireDigests(t, cluster.Nodes[0], expected)
 }

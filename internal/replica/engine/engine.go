@@ -53,6 +53,7 @@ type Config struct {
 	Transport                   *transport.Transport
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	IsFoundingOver              bool
+	RestoredTerm                topology.Term
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
 	// With isForMetadata it does without the metadata group, and only that group's entry need be current.
 	ReadPlacement       func(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error)
@@ -127,7 +128,7 @@ func Start(config Config) (*Engine, error) {
 	e.mutex.Lock() // Jobs that start during OpenHost wait for the Host.
 	host, err := replica.OpenHost(replica.HostOptions{
 		Node: config.Node, FS: config.FS, Directory: config.Directory, Witness: config.Witness, Machine: config.Machine, Format: config.Format,
-		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas, IsFoundingOver: config.IsFoundingOver,
+		Placement: config.Placement, FoundingReplicas: config.FoundingReplicas, IsFoundingOver: config.IsFoundingOver, RestoredTerm: config.RestoredTerm,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, MemoryBytes: memoryBytes, SealBytes: config.SealBytes,
 		TransferBytesPerSecond: config.TransferBytesPerSecond, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		WorkerCount: min(max(admission.CountCores()/2, minWorkerCount), maxWorkerCount), MaxBatchDelay: config.MaxBatchDelay, OpenConcurrency: openConcurrency,
