@@ -1,0 +1,17 @@
+# Churn runs on overloaded cores
+
+**Found by** the history checker with 0.4.0: reads got 503 for 90 s (seed 8140017), three voters took over 90 s (7330001, 8110005), and backups failed (8110009, 8140011). **Not fixed.**
+
+Each seed of `TestRandomFaultsWithChurn` ran once at 403ef11, on two cores that the full-size overload tests also used.
+
+| Seed | Result |
+|---|---|
+| 8110009 | Passed in 471 s |
+| 7330001, 8140011 | A backup did not finish in 90 s. The histories had no violation |
+| 8140017, six nodes | The same backup failure. The run's limit of 10 minutes ended the check of its history |
+| 8110005, six nodes | No failure before that limit; history not checked |
+
+Neither the 503s nor the slow voters were reported. The cause of the slow backups is not proved. By reading, a backup starts a new round over all shards whenever
+a rebuild of the directory falls within a round, and the workload rebuilds about as often as a round takes on such cores.
+
+`TestFullDisksRefuseWritesServeReadsAndRecover`, which had once failed beside seven other tests, passed 8 of 8 runs, four at a time on three cores. All 11 `TestFullSize…` tests passed.
