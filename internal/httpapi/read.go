@@ -222,7 +222,8 @@ func writeQueryError(response http.ResponseWriter, err error) {
 		code = "execution"
 	case errors.Is(err, query.ErrTimeout):
 		code = "timeout"
-	case errors.As(err, new(*evaluationError)) && !errors.Is(err, query.ErrOverloaded) && !errors.Is(err, query.ErrUnavailable):
+	case errors.Is(err, query.ErrOverloaded), errors.Is(err, query.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.As(err, new(*evaluationError)):
 		status = http.StatusUnprocessableEntity
 		code = "execution"
 	}
