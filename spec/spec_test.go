@@ -96,7 +96,6 @@ func TestBrokenVariantsYieldCounterexamples(t *testing.T) {
 		"CONTINUE_TIMELINE":          "split",
 		"PREFER_HIGHER_VERSION":      "split",
 		"BREAK_TIES_BY_CLOCK":        "split",
-		"IGNORE_RESUMED":             "split",
 		"ADMIT_ANY_TIMELINE":         "split",
 	} {
 		t.Run(variant, func(t *testing.T) {

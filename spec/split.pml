@@ -33,8 +33,6 @@ bit is_stopped[3];
 byte fork_version = NONE;
 /* had_moved: the present metadata group had moved when the stale side resumed. is_clock_wrong: that side's timelines seem to be the earlier ones. */
 bit had_moved, is_clock_wrong, has_stale_side_moved;
-/* Only the stale side's first controller after the fork had rebooted. */
-bit is_only_stale_side_resumed;
 byte a, b;
 hidden byte v, count, older, newer, compared, older_id, newer_id, own_branch, other_branch, is_forked, is_stale, is_same_side, is_tied, shown;
 
@@ -102,12 +100,10 @@ inline compare_maps(own, other) {
 #ifndef BREAK_TIES_BY_CLOCK
 	:: is_forked && (map[own].metadata_version >= own_branch) != (map[other].metadata_version >= other_branch) -> is_stale = map[own].metadata_version < own_branch
 #endif
-#ifdef IGNORE_RESUMED
-	:: else -> is_stale = 1
-#elif defined(BREAK_TIES_BY_CLOCK)
+#ifdef BREAK_TIES_BY_CLOCK
 	:: else -> is_stale = map[own].is_stale_side != is_clock_wrong
 #else
-	:: else -> is_stale = map[own].is_stale_side || !is_only_stale_side_resumed
+	:: else -> is_stale = 1
 #endif
 	fi
 }
@@ -120,7 +116,7 @@ inline receive(n, ancestry) {
 	:: !is_stopped[n] && is_stale ->
 		printf("%d stops\n", n);
 		assert(ARE_SPLIT(n, ancestry));
-		assert(n != PRESENT || !had_moved || has_stale_side_moved && !is_only_stale_side_resumed);
+		assert(n != PRESENT || !had_moved || has_stale_side_moved);
 		is_stopped[n] = 1; copy_map(OUTRANKING(n), ancestry)
 	:: !is_stopped[n] && !is_forked && ancestry < OUTRANKING(0) && map[ancestry].version > map[n].version ->
 		printf("%d installs version %d\n", n, map[ancestry].version);
@@ -200,7 +196,7 @@ active proctype cluster() {
 	:: atomic { CAN_WRITE(PRESENT) -> write_map(PRESENT) }
 	:: atomic { CAN_WRITE(STALE) -> write_map(STALE) }
 	:: d_step { fork_version == NONE && map[PRESENT].version < EPOCH_VERSIONS - 1 -> printf("1 is a copy of 0\n"); copy_map(STALE, PRESENT) }
-	:: atomic { fork_version == NONE -> select (a : 0 .. 2); d_step { is_clock_wrong = a > 0; is_only_stale_side_resumed = a == 2; a = 0; resume_from_copy() } }
+	:: atomic { fork_version == NONE -> select (a : 0 .. 2); d_step { is_clock_wrong = a > 0; a = 0; resume_from_copy() } }
 	:: atomic {
 		FORCED_VERSIONS > 0 && !is_stopped[PRESENT] && !map[PRESENT].is_stale_side && map[PRESENT].version < EPOCH_VERSIONS ->
 		select (a : 0 .. map[PRESENT].version); d_step { force_recovery(a); a = 0 }

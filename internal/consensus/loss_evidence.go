@@ -35,7 +35,13 @@ func (r *Replica) describeEvidence() (flags uint64) {
 
 // isProvenOld reports whether any report shows that the recovering replica in suspect had synced more than it has.
 func (r *Replica) isProvenOld(suspect report) bool {
-	return suspect.isRecovering && slices.ContainsFunc(r.recovery.reports, func(other report) bool {
+	earlier := r.recovery.reports
+	// A later report may show what the suspect has synced since its own, so it counts only until the suspect has had time to report again.
+	index := slices.IndexFunc(earlier, func(other report) bool { return other.from == suspect.from })
+	if index >= 0 && r.now >= suspect.tick+3*r.config.ElectionTicks {
+		earlier = earlier[:index]
+	}
+	return suspect.isRecovering && slices.ContainsFunc(earlier, func(other report) bool {
 		index := slices.Index(other.committed.Voters, suspect.from)
 		return index >= 0 && (other.flags&(reportProvesTerm<<index) != 0 && suspect.term < other.term ||
 			other.flags&(reportProvesCommit<<index) != 0 && suspect.last.Index < other.commit.Index)

@@ -82,3 +82,18 @@ func TestLearnerAwaitsASilentLeader(t *testing.T) {
 		t.Fatal("the learner has recovered without a leader's report")
 	}
 }
+
+// B has recovered, led and died since its report to A. What C knows of that is no evidence against B's disk.
+func TestOutdatedReportProvesNoLoss(t *testing.T) {
+	c := newCluster(t)
+	disk := c.copyDisk(A)
+	c.commit(A, B, C)
+	disk.HardState.DataLoss = LossProven
+	c.restore(A, disk)
+	c.reboot(B)
+	c.run(A, B)
+	c.run(B, C)
+	c.elect(B, C)
+	c.commit(B, C)
+	c.requireProgress(A, C)
+}

@@ -41,6 +41,8 @@ type report struct {
 	committed, latest         Membership
 	isRecovering, hasLostData bool
 	flags                     uint64
+	// tick is when the report arrived.
+	tick uint64
 }
 
 // IsRecovering reports whether this replica must not serve reads.
@@ -311,7 +313,7 @@ func (r *Replica) addReport(m *Message) {
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
 	state.reports = append(state.reports, report{
 		from: m.From, term: m.Term, last: m.Position, commit: m.Commit, committed: m.Memberships[0], latest: m.Memberships[1],
-		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch,
+		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch, tick: r.now,
 	})
 	r.applyEvidence()
 	for _, committed := range []Position{m.Commit, m.Memberships[0].Position} {

@@ -96,6 +96,8 @@ type Agent struct {
 	mutex sync.Mutex
 	// pollCount is the number of formation polls answered with "not a member".
 	pollCount uint64
+	// initialMapVersion is that of the first map of this process.
+	initialMapVersion uint64
 	// memberAddress is the value of helloReply.MemberAddress.
 	memberAddress string
 	// announced holds the peer addresses that nodes have announced and the map lacks so far.
@@ -256,6 +258,7 @@ func (a *Agent) checkSettings(clusterMap *Map) error {
 func (a *Agent) setIdentityLocked(self identity) {
 	a.config.Transport.SetIdentity(self.clusterMap.ClusterID, self.node)
 	a.nodeID.Store(uint32(self.node))
+	a.initialMapVersion = self.clusterMap.Version
 	a.publishLocked(self.clusterMap)
 }
 

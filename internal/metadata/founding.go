@@ -42,8 +42,8 @@ func (a *Agent) IsFoundingDisk() bool {
 	if expected := current.Node(a.NodeID()).FounderDiskID; expected != "" {
 		return expected == a.config.Self.FounderDiskID
 	}
-	// A coordinator or a controller of an earlier release leaves the IDs out. Any later map shows that groups have had leaders.
-	return current.FormatVersion < topology.Format4 && current.Version == 1
+	// A coordinator or a controller of an earlier release leaves the IDs out. A process that begins with a later map may have missed a founding.
+	return current.FormatVersion < topology.Format4 && a.initialMapVersion == 1
 }
 
 // clearFounderDiskIDs removes the ID of each node whose founding groups all have a leader, and reports whether it changed next.

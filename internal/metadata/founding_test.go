@@ -62,6 +62,12 @@ func TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup(t *testing.T) {
 	later := extendMap(first, 1, 1)
 	later.encode()
 	agent.install(later)
+	if !agent.IsFoundingDisk() {
+		t.Error("the node may not finish a restore that it began under the first map")
+	}
+	agent.awaitSavedMap(t.Context())
+	machines[0].open()
+	agent = machines[0].agent
 	if agent.IsFoundingDisk() {
 		t.Error("the node may found groups after a controller has run")
 	}

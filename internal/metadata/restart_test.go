@@ -119,14 +119,15 @@ func TestControllerContinuesNoMapOfAnotherMembership(t *testing.T) {
 	}
 }
 
-func TestTieOfASplitGoesAgainstTheSideThatResumedFromDisks(t *testing.T) {
+// A controller can miss its own poll, so the flag may be set on the present side alone.
+func TestTieOfASplitIgnoresWhichSideResumedFromDisks(t *testing.T) {
 	shared := extendMap(newTestMap(3, 1, 1, 1), 1, 5)
 	for _, staleStartSecond := range []int64{2, 4} {
 		stale := extendMap(shared, staleStartSecond, 3)
 		stale.Timelines[len(stale.Timelines)-1].IsResumed = true
 		present := extendMap(shared, 3, 3)
-		if !stale.describeAncestry().isStaleForkOf(present.describeAncestry()) || present.describeAncestry().isStaleForkOf(stale.describeAncestry()) {
-			t.Errorf("with the clocks at %d s and 3 s, the present side stops", staleStartSecond)
+		if !stale.describeAncestry().isTiedWith(present.describeAncestry()) {
+			t.Errorf("with the clocks at %d s and 3 s, one side continues", staleStartSecond)
 		}
 	}
 }

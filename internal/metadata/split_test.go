@@ -107,7 +107,7 @@ func TestSymmetricSplitStopsBothSides(t *testing.T) {
 			for _, machine := range machines {
 				machine.agent.awaitSavedMap(t.Context())
 				_, startErr := NewAgent(machine.config)
-				problems := machine.agent.CollectStatus(t.Context()).FindProblems()
+				problems := machine.agent.CollectStatus(t.Context()).Problems
 				for _, message := range []any{machine.agent.CheckStale(), startErr, problems} {
 					if !strings.Contains(fmt.Sprint(message), "hoose the side") {
 						t.Fatalf("caller %d: %s says %v, expected it to ask for a choice", callerIndex, machine.config.Self.Name, message)

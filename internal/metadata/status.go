@@ -128,6 +128,9 @@ type ReplicaStatus struct {
 func (a *Agent) CollectStatus(ctx context.Context) Status {
 	status := a.loadRecentObservation(ctx).buildStatus()
 	status.IsSplitTied = errors.Is(a.CheckStale(), errTied)
+	if status.IsSplitTied {
+		status.Diagnose()
+	}
 	return status
 }
 

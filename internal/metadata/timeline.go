@@ -25,6 +25,7 @@ type Timeline struct {
 	ID           string `json:"id"`
 	FirstVersion uint64 `json:"first_version"`
 	// IsResumed means that the controller's replica had polled its peers, as after a reboot, and had followed no leader since.
+	// It is sampled, and so unreliable. Only earlier builds use it, to break ties.
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// StartTime is in Unix milliseconds. Only earlier releases use it, to break ties.
 	StartTime int64 `json:"start_time"`
@@ -146,7 +147,7 @@ func (a ancestry) findBranch(other ancestry) Timeline {
 }
 
 // isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it left
-// their shared versions earlier, or else its metadata group has not moved since, or else only it began after a reboot.
+// their shared versions earlier, or else its metadata group has not moved since.
 // Where nothing tells the sides apart, it is true for both.
 func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
@@ -159,10 +160,7 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	}
 	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion
 	hasOtherMoved := other.MetadataVersion >= otherBranch.FirstVersion
-	if hasOwnMoved != hasOtherMoved {
-		return hasOtherMoved
-	}
-	return ownBranch.IsResumed || !otherBranch.IsResumed
+	return hasOtherMoved || !hasOwnMoved
 }
 
 // isTiedWith reports whether the maps have forked, and either side may be the stale one.

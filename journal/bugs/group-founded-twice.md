@@ -23,3 +23,5 @@ A map of 0.2.0 that has never changed still does.
 
 **Tests.** `TestEmptiedShardWaitsForForcedRecoveryTwice` and `TestEmptiedSeedsWaitForForcedRecovery` fail with 0.4.0. `TestLaterWritesSurviveTheLossOfAGroup` passed 5,000 seeds, and fails at seed 1 without the rule.
 `TestFoundersOnReplacedDisksWaitForForcedRecovery`, `TestOnlyTheDiskThatCreatedTheClusterMayFoundGroups`, and the Spin variant `FOUND_AGAIN`.
+
+**A regression,** found by an independent model: a slow restore under a coordinator of 0.4.0 saw a later map, and counted its replicas as lost. The first map of the process now decides.

@@ -14,4 +14,7 @@ It now refuses a newer map whose metadata group is not its own membership, unles
 
 **Two forced recoveries of the metadata group** that knew nothing of each other were a tie too. The command now tells every reachable node the epoch first, so the second exceeds it.
 
-**Tests.** `TestTieOfASplitGoesAgainstTheSideThatResumedFromDisks`, `TestControllerContinuesNoMapOfAnotherMembership`, `TestEveryReachableNodeRemembersTheEpochOfTheMetadataGroup`, and the Spin variant `IGNORE_RESUMED`.
+**Tests.** `TestTieOfASplitIgnoresWhichSideResumedFromDisks`, `TestControllerContinuesNoMapOfAnotherMembership`, `TestEveryReachableNodeRemembersTheEpochOfTheMetadataGroup`, and the Spin variant `BREAK_TIES_BY_CLOCK`.
+
+**The rule of the resumed side was removed.** An independent model's test on real processes showed that the flag is sampled and can be missed, so that only the present side stopped. Such a split is now a tie.
+It also showed that `status` was diagnosed before the tie was known, and advised emptying both sides; the unit test had diagnosed it again itself.

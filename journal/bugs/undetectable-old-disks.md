@@ -21,3 +21,6 @@ Each needs evidence from outside the nodes, such as a counter in hardware. What 
 
 Reports now carry the first kind, in flags that earlier releases ignore. The first attempt told only A, so B could end its poll with A's earlier report; now every poller compares all reports.
 A longer log or a higher term on C alone shows that one of A and B is old, which the fault model allows, so that must still resume. In the two known issues, C has taken no part since the copies were made.
+
+**A regression,** found by an independent model on real processes: a later report counted against an earlier one, whose sender had advanced since. A later report now counts only for 1.8 s, in which the suspect is polled again (`TestOutdatedReportProvesNoLoss`).
+So B still misses the evidence if A reports before C does, and then stays silent.
