@@ -100,3 +100,13 @@ func TestCancellationInANativeSum(t *testing.T) {
 		cluster.Compact()
 	}
 }
+
+func TestCancelingAggregationKeepsNoSeriesInMemory(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, ShardCount: 2, MemoryBytes: 4 << 20})
+	for index := range 1000 {
+		writeReading(cluster, labels.FromStrings("__name__", "yaw", "turbine", fmt.Sprint(index)), 1e9, row.IntValue(int64(index%2*2-1)))
+	}
+	if actual := evaluateScalar(t, cluster, "count_over_time((avg(yaw) == 0)[200s:1s])", 250); actual != 200 {
+		t.Errorf("the mean is 0 at %v steps, expected 200", actual)
+	}
+}

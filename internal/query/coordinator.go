@@ -109,7 +109,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 		c.streams <- struct{}{}
 		(&stream{coordinator: c, attempt: first, node: s.config.Node}).run()
 	// Relays would only copy raw readings, and they check no conditions.
-	case first.linearizable && len(first.conditions) == 0 && p.operation != operationReadings:
+	case first.linearizable && len(first.conditions) == 0 && p.operation != operationReadings && !p.avoidsRelays:
 		c.dispatchThroughTree(first)
 	default:
 		c.dispatch(first)

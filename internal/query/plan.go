@@ -49,6 +49,8 @@ type plan struct {
 	packsPages bool
 	// isRepeatable is set on the coordinator if its caller uses RepeatAfterNodeFailure.
 	isRepeatable bool
+	// avoidsRelays is set on the coordinator if the groups are too many for a relay to hold.
+	avoidsRelays bool
 
 	// evaluation is set by prepare for operationAggregate and operationWindows.
 	evaluation *aggregate.Plan

@@ -152,6 +152,10 @@ func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor)
 		}
 		attempted = *p
 		attempted.aggregation.Grouping = nil
+		if p.operation == operationWindows { // Only groups have a bucket for each window, so each series becomes one.
+			attempted.aggregation.Grouping = &aggregate.Grouping{Without: true}
+			attempted.avoidsRelays = true
+		}
 		return s.mergeGroups(ctx, &attempted, p.aggregation.Grouping, visit)
 	})
 }
@@ -172,7 +176,7 @@ func (s *Service) mergeGroups(ctx context.Context, p *plan, ownGrouping *aggrega
 	}
 	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
 		merged := groups.table.TakeGroups()
-		if ownGrouping == nil && p.operation == operationAggregate && p.aggregation.HasSum() && slices.ContainsFunc(merged, hasCancellation) {
+		if ownGrouping == nil && p.aggregation.HasSum() && slices.ContainsFunc(merged, hasCancellation) {
 			return errCancellation
 		}
 		return visitGroups(merged, func(series *Series, buckets []aggregate.Bucket) error {

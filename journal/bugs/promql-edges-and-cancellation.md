@@ -14,6 +14,9 @@ By the code, the exception remains for the archives of earlier releases, which d
 - A native bucket is read again, with decimals added by their mantissas, so that 0.1, 0.2 and -0.3 still give 0.
 - A native group is requested again by series, and the coordinator adds those with compensation. A compensation term in the pages would have needed a new record, and one in rollups would not help the stored ones.
 
+**A regression of the first version,** found by an independent model's test. It left a canceling `sum` or `avg` to the engine, which loads every series, so a fleet's mean yaw error got 422 if one step summed to 0.
+PromQL's groups are now summed again like native ones, without keeping the series (`TestCancelingAggregationKeepsNoSeriesInMemory`).
+
 **Cost.** Native sums and means now also decode and send the extremes. A signed sensor whose sum is nearly 0 is read from its readings, and a grouped query with such a bucket runs twice. Neither was measured.
 
 **What remains.** A sum just short of the threshold can lose 6 of its 16 digits. A bound of 1,024 was rejected by arithmetic: a day of zero-mean noise at 2 Hz has a ratio near 1,700, so most days would bypass the rollups.

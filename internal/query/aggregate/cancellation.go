@@ -51,11 +51,10 @@ func HasCancellation(summary *rollup.Summary) bool {
 	return span.mayCancel(summary)
 }
 
-// HasImpreciseSum reports whether the order of summation may have changed
-// summary.Sum substantially: readings cancel out, or it may have overflowed.
+// HasImpreciseSum reports whether summary.Sum may overflow in another order of summation.
 func HasImpreciseSum(summary *rollup.Summary) bool {
 	span := findSpan(summary)
-	return span.mayOverflow() || span.mayCancel(summary)
+	return span.mayOverflow()
 }
 
 // compensatedSum is the summation of Prometheus.
