@@ -13,7 +13,7 @@ import (
 
 func TestLinesAfterUnclosedStringAreStored(t *testing.T) {
 	const validLineCount = 20
-	for _, content := range []string{"OK", "", " OK", ",OK", "\nOK", "\r\nOK", " ", ",", " 5", ",a=1", ",a=1 5", " 5\nOK", "\nQUI=", "\nQQ==", "\nx\nQUI="} {
+	for _, content := range []string{"OK", "", " OK", ",OK", "\nOK", "\r\nOK", " ", ",", " 5", ",a=1", ",a=1 5", " 5\nOK", "\nQUI=", "\nQQ==", "\nx\nQUI=", "\nlast code="} {
 		for _, remainder := range []string{" 99", `,other="x",last=1 99`} {
 			engine := &ingesttest.Engine{}
 			writer := newTestWriter(engine)
@@ -85,5 +85,18 @@ func TestFirstInvalidLinesAreListedWhateverTheirCause(t *testing.T) {
 	lines := listInvalidLines(t, writer.WriteLines(newRequest(body)))
 	if len(lines) != MaxReportedLines || lines[0] != 1 || lines[MaxReportedLines-1] != MaxReportedLines {
 		t.Fatalf("invalid lines = %v, expected 1 to %d", lines, MaxReportedLines)
+	}
+}
+
+func TestLinesBeforeUnclosedStringAreStored(t *testing.T) {
+	for _, content := range []string{"trace\nlast code=", "QUJD\nQUI="} {
+		for _, cutContent := range []string{"", "\n", " ", " cut", "cut"} {
+			engine := &ingesttest.Engine{}
+			body := `m s="` + content + "\" 1\nm v=1 2\nm t=\"" + cutContent
+			if lines := listInvalidLines(t, newTestWriter(engine).WriteLines(newRequest(body))); !slices.Equal(lines, []int{4}) {
+				t.Fatalf("body %q: invalid lines = %v, expected [4]", body, lines)
+			}
+			requireReadings(t, engine, readings{{Series: "s{_measurement=m}", Timestamp: 1}: strconv.Quote(content), {Series: "v{_measurement=m}", Timestamp: 2}: "1"})
+		}
 	}
 }

@@ -43,8 +43,17 @@ func mayOpenString(text []byte, previous, position int) bool {
 	if newline := bytes.LastIndexByte(between, '\n'); newline >= 0 && bytes.IndexByte(between[newline:], ' ') < 0 {
 		return false // The fields of a line follow a space.
 	}
+	if !startsWithFieldOrTimestamp(text[position+1:]) {
+		return true // The line may be cut inside this string, which then has no closing quote.
+	}
 	closing := findQuote(text, position+1)
 	return closing >= 0 && isValueEnd(text, closing+1)
+}
+
+// startsWithFieldOrTimestamp reports whether text, which follows a quote, starts with a comma or a number after any spaces.
+func startsWithFieldOrTimestamp(text []byte) bool {
+	text = bytes.TrimLeft(text, " ")
+	return len(text) > 0 && bytes.IndexByte([]byte(",-0123456789"), text[0]) >= 0
 }
 
 // findQuote returns the position of the first unescaped quote from position on, or -1.

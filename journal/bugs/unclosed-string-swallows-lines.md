@@ -20,3 +20,13 @@ An invalid line that still spans newlines is listed with `last_line`, so that ev
 
 **Found in the fix,** by an independent model's test of the write endpoints. If the later string began with a newline and ended with `=`, as Base64 does, its closing quote passed for an opening one, and the lines were swallowed again.
 A quote now counts as an opening one only among the fields of a line, and if a closing one follows. `TestLinesAfterUnclosedStringAreStored` has those strings.
+
+**A regression of that fix,** found by an independent model's test. A line that is cut right after its opening quote has no closing one. That quote then closed a string that began
+at the end of an earlier, valid string with newlines and a final `=`, and the lines between were lost. A closing quote is now required only if a comma or a number follows the quote.
+`TestLinesBeforeUnclosedStringAreStored` shows it.
+
+**What remains,** by reading. These inputs have two parses, and the parser chooses one:
+
+- After a string with newlines and a final `=`, a cut string whose content reads as fields or a timestamp.
+- After a cut string, a line without a timestamp whose last string starts with a newline and ends like `a b=`.
+- After a cut string, a comment that ends in its only quote, or a string that starts with a newline and whose last line starts with `#`. Such a body can be valid line protocol, and then gets 204.
