@@ -1,9 +1,11 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -48,4 +50,24 @@ func TestReservedDestinationsAreBoundedAndTakeNoEntry(t *testing.T) {
 			t.Fatalf("shard %d has over %d of %d reserved turbines", known.Shard, counts[known.Shard]-1, reservedCount)
 		}
 	}
+}
+
+func TestKnownIssueRefusedNamesKeepDirectoryEntries(t *testing.T) {
+	const entryLimit = minExemptCount
+	full := newTable(1)
+	for index := range 2 * entryLimit {
+		full.assignKey(sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index), Farm: 1}, Weight: 1}, &Config{EntryLimit: entryLimit})
+	}
+	// After the deletion of all series, the shard lists the deleted and the retained turbines alike.
+	var entries []inventoryEntry
+	for name := range full.turbines {
+		entries = append(entries, inventoryEntry{key: sharding.Key{Turbine: name}})
+	}
+	rebuilt := newTable(1)
+	rebuilt.addEntries(0, entries, full.turbines)
+	var result error
+	if entryCount := rebuilt.countEntries(entryLimit); entryCount > 0 {
+		result = fmt.Errorf("the rebuilt table uses %d of %d entries, expected 0", entryCount, entryLimit)
+	}
+	knownissue.ExpectFailure(t, result)
 }
