@@ -122,7 +122,50 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 			return fmt.Errorf("rows of %s were imported before, and %w; import a file with only the new rows, or give --restart to overwrite the stored readings", firstRepeated.input.path, err)
 		}
 	}
+	for _, current := range j.files {
+		if err := j.removeOtherCompletions(current); err != nil {
+			return fmt.Errorf("--state-directory: %w", err)
+		}
+	}
 	return j.saveReceipts(newPaths)
+}
+
+// removeOtherCompletions forgets that a file was completed with another layout, whose values this import may overwrite.
+// It also removes that layout's receipts for smaller files, since those can be earlier states of the same one.
+func (j *job) removeOtherCompletions(current *file) error {
+	root, prefix := filepath.Split(j.locateReceipts(current) + "-")
+	directories, err := vfs.OS.List(root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	namesByDirectory := map[string][]string{}
+	var allNames []string
+	for _, name := range directories {
+		if directory := filepath.Join(root, name); strings.HasPrefix(name, prefix) && directory != j.locateCompletions(current) {
+			if namesByDirectory[directory], err = vfs.OS.List(directory); err != nil {
+				return err
+			}
+			allNames = append(allNames, namesByDirectory[directory]...)
+		}
+	}
+	if len(allNames) == 0 {
+		return nil
+	}
+	slices.Sort(allNames)
+	completedBytes, _, _, err := matchReceipts(current.input, allNames)
+	if err != nil || completedBytes == 0 {
+		return err
+	}
+	for directory, names := range namesByDirectory {
+		for len(names) > 0 && !strings.HasPrefix(names[len(names)-1], fmt.Sprintf("%020d-", completedBytes)) {
+			names = names[:len(names)-1]
+		}
+		for _, name := range names {
+			err = errors.Join(err, vfs.OS.Remove(filepath.Join(directory, name)))
+		}
+		err = errors.Join(err, vfs.OS.SyncDirectory(directory))
+	}
+	return err
 }
 
 // saveReceipts takes paths within receiptDirectory.

@@ -32,12 +32,12 @@ func parseStatement(cells []string) (subject, value string) {
 	case match == nil:
 		// A comment like "# Turbine K1" needs no colon.
 		words := strings.Fields(strings.TrimLeft(strings.Join(cells, " "), "#"))
-		if (len(words) == 2 || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) && isSourceName(words[0]) && strings.HasPrefix(cells[0], "#") {
+		if (len(words) == 2 || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) && mayNameSource(words[0]) && strings.HasPrefix(cells[0], "#") {
 			return joinWords(words[0]), strings.Join(words[1:], " ")
 		}
 	case match[1] != "":
 		return zoneSubject, match[3]
-	case isSourceName(match[2]), hasWord(strings.ReplaceAll(match[2], "/", ""), []string{"serial", "sn"}):
+	case mayNameSource(match[2]), hasWord(strings.ReplaceAll(match[2], "/", ""), []string{"serial", "sn"}):
 		return joinWords(match[2]), match[3]
 	}
 	return "", ""

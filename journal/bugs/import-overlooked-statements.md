@@ -14,3 +14,5 @@
 **Cost.** Such files need `--time-zone`, `--tags` or `--precision`. An abbreviation that is neither listed nor in brackets is still not recognized. A Parquet timestamp beside a time of day is still refused.
 
 **Test.** `TestStatedZonesAndSourcesAreNotOverridden`, `TestParquetTimeOfDayKeepsItsDayAndZone` and `TestInterruptedRestartAdvisesToResumeWithoutIt`.
+
+**A regression,** found by an independent model's test of this fix: narrowing source names for the choice of tags also narrowed the check of later lines, so blocks under `# Messstation Nr: 1` and `2` merged. That check now uses the wider `mayNameSource`; the same test has the cases. Still open: `Time CET` with `--time-zone UTC` is accepted.

@@ -13,3 +13,5 @@ Their hashes are part of the checkpoint, since they change the batches. Skipping
 So a second receipt records completion with the layout, and only its rows are skipped. The other cases still stop.
 
 **Test.** `TestRepeatedImportKeepsCorrections`, `TestGrownFileIsImportedAroundACorrection`, `TestOlderValueIsNotTakenForACorrection` and `TestReceiptMatchesCompressedAndExtendedFiles`.
+
+**A regression,** found by an independent model's test of the skipping: after an import with the right zone and one with a wrong zone, a third with the right zone skipped the misplaced values as corrections. An import now first removes that file's completion receipts for other layouts. `TestValuesOfAnImportWithAnotherZoneAreNoCorrections` shows it.

@@ -132,3 +132,11 @@ func TestInterruptedRestartAdvisesToResumeWithoutIt(t *testing.T) {
 	f.requireFailure("without --restart resumes", "import", "--restart", "--url", startFailingProxy(f, "0"), "--timeout", "3s", "m.csv")
 	f.requireOutput("Resuming", "import", "m.csv")
 }
+
+func TestValuesOfAnImportWithAnotherZoneAreNoCorrections(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("m.csv", "time,turbine,power\n2024-01-31 10:00,t1,1.5\n2024-01-31 11:00,t1,2.5\n")
+	f.runCommand("import", "--measurement", "scada", "--time-zone", "UTC", "m.csv")
+	f.runCommand("import", "--measurement", "scada", "--time-zone", "+01:00", "--restart", "m.csv")
+	f.requireFailure("give --restart", "import", "--measurement", "scada", "--time-zone", "UTC", "m.csv")
+}
