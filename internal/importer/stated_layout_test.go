@@ -21,7 +21,8 @@ func TestStatedZonesAndSourcesAreNotOverridden(t *testing.T) {
 			layoutCase{name: name, content: name + ",power" + row, options: paris, expected: "seems to state"})
 	}
 	for _, name := range []string{"Time CET", "time_cet", "Time (CET/CEST)", "Zeit (MEZ)"} {
-		cases = append(cases, layoutCase{name: name, content: "# Time zone: UTC\n" + name + ",power" + row, expected: "give --time-zone"})
+		cases = append(cases, layoutCase{name: name, content: "# Time zone: UTC\n" + name + ",power" + row, expected: "give --time-zone"},
+			layoutCase{name: name, content: name + ",power" + row, options: Options{TimeZone: "UTC"}, expected: "other than UTC"})
 	}
 	for _, subject := range []string{"# Turbine No.: ", "# Serial No.: ", "# Turbine #: ", "# Logger S/N: ", "# Turbine Kelmarsh ", "# Messstation Nr: ", "# Basestation ID: "} {
 		cases = append(cases, layoutCase{name: subject, content: subject + "1\ntime,power" + row + subject + "2\ntime,power" + laterRow, expected: "error: line 4"})

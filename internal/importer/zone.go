@@ -128,6 +128,9 @@ func (p *planner) checkMentionedZones(flagZone *time.Location) error {
 		if zone := findMentionedZone(heading); zone != nil && !isSameZone(zone, flagZone) {
 			return fmt.Errorf("%.64q seems to state the zone %s; give that as --time-zone, or correct the file", heading, zone)
 		}
+		if hasWord(heading, zoneWords) && !hasWord(heading, []string{"utc", "gmt", "wet"}) && isSameZone(time.UTC, flagZone) {
+			return fmt.Errorf("%.64q seems to state a zone other than UTC; give that as --time-zone, or correct the file", heading)
+		}
 	}
 	if p.isTyped && p.clockColumn >= 0 && p.sample.types[p.clockColumn].isUTCClock && !isSameZone(time.UTC, flagZone) {
 		return fmt.Errorf("column %q is adjusted to UTC; give --time-zone UTC, or correct its type", p.columns[p.clockColumn].header)

@@ -15,4 +15,4 @@
 
 **Test.** `TestStatedZonesAndSourcesAreNotOverridden`, `TestParquetTimeOfDayKeepsItsDayAndZone` and `TestInterruptedRestartAdvisesToResumeWithoutIt`.
 
-**A regression,** found by an independent model's test of this fix: narrowing source names for the choice of tags also narrowed the check of later lines, so blocks under `# Messstation Nr: 1` and `2` merged. That check now uses the wider `mayNameSource`; the same test has the cases. Still open: `Time CET` with `--time-zone UTC` is accepted.
+**A regression,** found by an independent model's test of this fix: narrowing source names for the choice of tags also narrowed the check of later lines, so blocks under `# Messstation Nr: 1` and `2` merged. That check now uses the wider `mayNameSource`; the same test has the cases. The same check found that `Time CET` was accepted with `--time-zone UTC`, which is now refused. Abbreviations are ambiguous, so they are not compared with any other zone.
