@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 // singleNode leads one shard and the metadata group, and applies each command at once.
 type singleNode struct {
+	applyMutex sync.Mutex // A rebuild writes beside lookups.
 	nodeEnvironment
 	server    *Server
 	stores    map[topology.ShardID]*store.Store
@@ -41,6 +43,8 @@ func newSingleNode(t *testing.T, format *topology.ClusterFormat) *singleNode {
 }
 
 func (n *singleNode) applyCommand(shard topology.ShardID, command []byte) {
+	n.applyMutex.Lock()
+	defer n.applyMutex.Unlock()
 	if store.IsDeletion(command) { // A leader logs it resolved.
 		deletion := n.stores[shard].NewDeletion(command)
 		if err := deletion.Resolve(context.Background()); err != nil {
