@@ -36,3 +36,16 @@ func TestKnownIssueOversizedRequestWithoutIDIsNotAtomic(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, result)
 }
+
+// Each body is also valid line protocol, in which the second line is part of a string.
+func TestKnownIssueLaterQuoteClosesACutString(t *testing.T) {
+	for _, lastLine := range []string{`# size 5"`, "m s=\"\n# a\n# b\" 9"} {
+		engine := &ingesttest.Engine{}
+		err := newTestWriter(engine).WriteLines(newRequest("m s=\"cut\nm v=1 1\n" + lastLine))
+		var result error
+		if _, isStored := engine.Readings()[ingesttest.Reading{Series: "v{_measurement=m}", Timestamp: 1}]; !isStored {
+			result = fmt.Errorf("line 2 before %q is not stored (request accepted: %t)", lastLine, err == nil)
+		}
+		knownissue.ExpectFailure(t, result)
+	}
+}

@@ -16,3 +16,6 @@ A cancellation has no rows, so the Go client first sends its turbines' names. Th
 Wrong names that were sent with batch IDs are never freed, like deleted ones. Beyond the exempt number they need a higher `--directory-limit`.
 
 **Tests.** `TestRefusalsAreFinalAfterARebuild`, `TestCancellationIsFinalAfterARebuild`, `TestRetainedTurbineKeepsItsDestinationWithoutThePreviousTable`, `TestRebuildKeepsTurbinesWithoutRowsWithinHalfOfTheLimit`.
+
+**After a restore or a forced recovery,** an independent model's test saw the retry of a refused batch overwrite a later value. The markers fix both reproductions.
+`TestRetainedTurbineKeepsItsDestinationWithoutThePreviousTable` covers the cause. No process test restores a refusal or a cancellation.

@@ -30,3 +30,4 @@ at the end of an earlier, valid string with newlines and a final `=`, and the li
 - After a string with newlines and a final `=`, a cut string whose content reads as fields or a timestamp.
 - After a cut string, a line without a timestamp whose last string starts with a newline and ends like `a b=`.
 - After a cut string, a comment that ends in its only quote, or a string that starts with a newline and whose last line starts with `#`. Such a body can be valid line protocol, and then gets 204.
+  This case was reproduced on a real node. Refusing such a body would change the meaning of valid requests. `TestKnownIssueLaterQuoteClosesACutString` shows it.
