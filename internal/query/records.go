@@ -224,8 +224,9 @@ type pageDecoder struct {
 	visitText     func([]byte) error
 	visitLatest   LatestVisitor
 
-	series    Series
-	nameCount int // Of latest.Names, within a page.
+	series       Series
+	nameCount    int // Of latest.Names, within a page.
+	decodedBytes int
 	*decoderBuffers
 }
 
@@ -242,6 +243,7 @@ var decoderBuffersPool = sync.Pool{New: func() any { return new(decoderBuffers) 
 func (d *pageDecoder) decodePage(page []byte) (err error) {
 	decoder := wire.NewDecoder(page)
 	d.nameCount = 0
+	d.decodedBytes += len(page)
 	pageNames := make([][]byte, 0, maxPageNameLists)
 	for decoder.Len() > 0 && err == nil {
 		switch record := decoder.Byte(); {

@@ -277,10 +277,14 @@ func (s *stream) resumeAnswer(cause error) error {
 	s.output.lock()
 	resumed := *s.plan
 	resumed.isRepeatable = true
+	// The order of the shards varies, so a pass can get further than all earlier ones and still deliver nothing new.
+	longestPassBytes := 0
 	for {
-		previousCount := log.deliveredCount
+		previousCount, previousBytes := log.deliveredCount, longestPassBytes
 		err := RepeatAfterNodeFailure(s.ctx, resumed.Timeout, func(ctx context.Context) error {
 			s.service.metrics.retries.Inc()
+			log.decoder.decodedBytes = 0
+			defer func() { longestPassBytes = max(longestPassBytes, log.decoder.decodedBytes) }()
 			return log.runPass(func() error {
 				return s.service.coordinate(ctx, &resumed, directory.ReadPlan{Shards: s.shards, Conditions: s.conditions}, &log.decoder, nil)
 			})
@@ -288,7 +292,7 @@ func (s *stream) resumeAnswer(cause error) error {
 		switch {
 		case err == nil:
 			return nil
-		case errors.Is(err, errSkippedSeries), errors.Is(err, errMidStream) && log.deliveredCount > previousCount:
+		case errors.Is(err, errSkippedSeries), errors.Is(err, errMidStream) && (log.deliveredCount > previousCount || longestPassBytes > previousBytes):
 		default:
 			return fmt.Errorf("%w; resuming failed: %s", failure, err.Error())
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,36 @@ func TestReadingsOutlastFailuresInMidStream(t *testing.T) {
 			requireCompleteReadings(t, cluster.Services[1], writeLongSeries(cluster), makeRequest(t, `{__name__!=""}`))
 		})
 	}
+}
+
+// Each resumed answer ends before the end of the first, so it may have nothing new, but later than the previous one.
+func TestResumingContinuesWhileEachAnswerIsLonger(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithCuts(t, 0, func() {}, 5_000_000, 1_000_000, 2_000_000, 3_000_000)
+	requireCompleteReadings(t, cluster.Services[1], writeOneLongSeries(cluster), makeRequest(t, `log`))
+}
+
+func TestResumingEndsIfEachAnswerFailsAtTheSameOffset(t *testing.T) {
+	t.Parallel()
+	cluster := querytest.NewCluster(t, interceptCalls(querytest.Options{NodeCount: 2, ShardCount: 1}, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		return truncateAnswer(1_000_000, call)
+	}))
+	cluster.SetLeader(0, 1)
+	cluster.Services[1].SetMaxSpooledBytes(0)
+	writeOneLongSeries(cluster)
+	err := cluster.Services[1].Readings(t.Context(), makeRequest(t, `log`), discardReadings)
+	if !errors.Is(err, query.ErrUnavailable) || !strings.Contains(err.Error(), "resuming failed") {
+		t.Errorf("Readings returned %v, expected ErrUnavailable after resuming", err)
+	}
+}
+
+// writeOneLongSeries writes 6 MB, whose order in an answer does not depend on the order of the shards.
+func writeOneLongSeries(cluster *querytest.Cluster) model {
+	written, random := model{}, rand.New(rand.NewPCG(1, 0))
+	for index := range int64(7000) {
+		written.write(cluster, querytest.MakeKey("turbine", "t0"), "log", origin+index*minute, row.StringValue(fmt.Appendf(nil, "%0900d", random.Int())))
+	}
+	return written
 }
 
 func TestEachOperationOutlastsAFailureInMidStream(t *testing.T) {

@@ -15,6 +15,10 @@ Queries that stream series to the client have three further means:
 Resuming at the last series and timestamp without the comparison was rejected: it joins two snapshots of a shard, and so can show half of a batch. Other replicas keep no earlier snapshot to resume from.
 The first version passed on latest readings one series at a time, which `TestRenewedShardShowsWholeBatches` caught.
 
+**Found in the fix,** by a CI run. Resuming gave up after three passes that delivered nothing new. The order of the shards varies, so a pass that got much further than the
+previous one could still end before the unfinished series. Fifteen local runs did not show it. A pass that is longer than all earlier ones now counts as progress.
+A failure that repeats at one offset takes 5 s instead of 2.5 s to be reported. `TestResumingContinuesWhileEachAnswerIsLonger` fails without that; the test that failed in CI is unchanged.
+
 **Cost.** A large answer starts later, passes through a temporary file, and is hashed. None of that was measured. While one part resumes, the others wait.
 
 **What remains.** Beyond the held part, a query fails if a write has changed the series that it has already sent. No answer exists then that is both one snapshot and a continuation.
