@@ -33,7 +33,7 @@
 
 A permanent lease was rejected: follower reads must work without any peer. Requiring all nodes would let a stopped one keep the whole cluster open.
 
-**What remains.** A firewall that rejects connections looks like a stopped process. A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
+**What remains.** A firewall that rejects connections looks like a stopped process (`TestKnownIssueNodeBehindAFirewallMissesTheFirstToken`). A node on an old disk whose only reachable peer is the one that missed the announcement is open until it meets another.
 A node that is cut off accepts a revoked token. It sees the same as if nothing had been revoked, where it must serve follower reads, and a revocation must not fail for a dead machine.
 
 **Cost.** The first token needs every node but a stopped one, so a machine that is off must be removed first. On a cluster without tokens, a lone node refuses remote admin requests, and after a restart the remote status too. An admin request waits up to 2 s on an isolated node.

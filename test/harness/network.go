@@ -59,6 +59,14 @@ func (c *Cluster) Isolate(node *Node) {
 	c.Partition([]*Node{node}, c.Others(node))
 }
 
+// RefuseConnections isolates a node behind a firewall that rejects connections to it, until its next Start.
+func (c *Cluster) RefuseConnections(node *Node) {
+	c.t.Helper()
+	c.Isolate(node)
+	node.process.Load().stopProxy()
+	c.ResetConnections()
+}
+
 // Heal unblocks every link. Held bytes are delivered, unless ResetConnections
 // was called first.
 func (c *Cluster) Heal() { c.network.unblockLinks() }

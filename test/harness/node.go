@@ -34,6 +34,7 @@ type process struct {
 	logOffset    int
 	exited       chan struct{}
 	exitExpected atomic.Bool
+	stopProxy    func()
 }
 
 // Start starts the node's process, with further environment variables given as
@@ -94,10 +95,10 @@ func (n *Node) startProcess(exitExpected bool, environment []string) {
 			return
 		}
 		n.process.Store(current)
+		current.stopProxy = c.network.serve(n)
 		started <- nil
-		stopProxy := c.network.serve(n)
 		err = command.Wait()
-		stopProxy()
+		current.stopProxy()
 		if !current.exitExpected.Load() {
 			c.t.Errorf("%s exited unexpectedly (%v):\n%s", n.Name, err, n.readCrashReport())
 		}

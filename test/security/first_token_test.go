@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
@@ -108,4 +109,17 @@ func TestFirstTokenIsNotCreatedWhileARunningNodeIsCutOff(t *testing.T) {
 	if f.checkStatus(isolated, "GET /api/v1/retention", "", http.StatusOK) == nil {
 		t.Fatal("a request without a token got status 200, expected 401 or 503")
 	}
+}
+
+func TestKnownIssueNodeBehindAFirewallMissesTheFirstToken(t *testing.T) {
+	f := &fixture{Cluster: harness.Start(t, harness.Options{Proxies: true}), t: t, client: newClient(nil)}
+	isolated := f.Nodes[2]
+	f.waitForStatus(isolated, "GET /api/v1/retention", "", http.StatusOK)
+	f.RefuseConnections(isolated)
+	f.WaitUntil("the first token is created", func() error {
+		// An attempt can fail, or take effect without an answer, while the metadata group elects a leader.
+		_, _ = f.Nodes[0].Run("token", "create", "--role", "admin")
+		return f.checkStatus(f.Nodes[0], "GET /api/v1/retention", "", http.StatusUnauthorized)
+	})
+	knownissue.ExpectFailure(t, f.checkStatus(isolated, "GET /api/v1/retention", "", http.StatusServiceUnavailable))
 }
