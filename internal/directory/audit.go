@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -18,71 +19,123 @@ const (
 	auditTimeout = 500 * time.Millisecond
 	// auditRetryDelay separates two passes, and the calls to two replicas of a shard while the first has not answered.
 	auditRetryDelay = 200 * time.Millisecond
+	// leaderPollInterval is how often a member of the metadata group checks whether it leads.
+	leaderPollInterval = 500 * time.Millisecond
 )
 
 // audit is the progress of that comparison in one term. Server.mutex guards it.
 type audit struct {
-	// isAudited is by shard, and nil before the first pass.
-	isAudited    []bool
-	isRunning    bool
-	nextPassTime time.Time
-	// firstPassDone is closed at the end of the first pass. No lookup waits for it beyond waitDeadline.
-	firstPassDone chan struct{}
-	waitDeadline  time.Time
+	isAudited      []bool // By shard.
+	unauditedNodes []topology.NodeID
+	shardPasses    auditPasses
+	nodePasses     auditPasses
+	// No lookup waits for the first passes beyond waitDeadline.
+	waitDeadline time.Time
+	// hasFormat5 means that the audit began in format version 5 or later.
+	hasFormat5 bool
 }
 
-// awaitAudit starts a pass over the shards that have not been audited, if one is due, and waits for the first.
+// auditPasses is the state of a repeated pass over the shards or the nodes that have not answered.
+type auditPasses struct {
+	isRunning bool
+	nextTime  time.Time
+	// firstDone is closed at the end of the first pass, and nil before its start.
+	firstDone chan struct{}
+}
+
+// Run audits the table whenever this node leads the metadata group, until ctx ends. A lookup does that too,
+// but a shard may have failed by the time of the first one.
+func (s *Server) Run(ctx context.Context) {
+	environment := s.config.Environment
+	for ; s.config.HasDirectory() && ctx.Err() == nil; environment.Sleep(leaderPollInterval) {
+		if !slices.Contains(environment.ListReplicaNodes(topology.MetadataShard), s.config.Node) {
+			continue
+		}
+		if leader, err := s.confirmLeader(environment.Now().Add(lookupTimeout)); err == nil {
+			s.advanceAudit(leader)
+		}
+	}
+}
+
+// awaitAudit calls advanceAudit, and waits for the first passes.
 func (s *Server) awaitAudit(leader *leaderState) {
 	environment := s.config.Environment
-	a := &leader.audit
-	s.mutex.Lock()
-	if s.checkAvailableLocked(leader) != nil {
-		s.mutex.Unlock()
-		return
-	}
-	isFirst := a.isAudited == nil
-	if isFirst {
-		*a = audit{isAudited: make([]bool, s.config.ShardCount), firstPassDone: make(chan struct{}), waitDeadline: environment.Now().Add(auditTimeout)}
-	}
-	if !a.isRunning && !environment.Now().Before(a.nextPassTime) && slices.Contains(a.isAudited, false) {
-		a.isRunning = true
-		environment.Go(func() { s.runAuditPass(leader, isFirst) })
-	}
-	done, deadline := a.firstPassDone, a.waitDeadline
-	s.mutex.Unlock()
-	if environment.Now().Before(deadline) {
-		environment.Wait(done, deadline)
+	a := s.advanceAudit(leader)
+	if a != nil && environment.Now().Before(a.waitDeadline) {
+		environment.Wait(a.shardPasses.firstDone, a.waitDeadline)
+		environment.Wait(a.nodePasses.firstDone, a.waitDeadline)
 	}
 }
 
-func (s *Server) runAuditPass(leader *leaderState, isFirst bool) {
-	a := &leader.audit
+// advanceAudit starts the passes that are due. It returns nil if the table awaits a rebuild.
+func (s *Server) advanceAudit(leader *leaderState) *audit {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isTableCurrentLocked(leader) {
+		return nil
+	}
+	a := leader.audit
+	hasFormat5 := s.config.Format.Allows(topology.Format5)
+	// Before format version 5, a write without a farm may store a deleted turbine without a lookup. auditShard restores its weight.
+	if a == nil || hasFormat5 && !a.hasFormat5 && leader.table.deletedCount > 0 {
+		a = &audit{
+			isAudited: make([]bool, s.config.ShardCount), unauditedNodes: s.router.listLeaderCallers(),
+			waitDeadline: s.config.Environment.Now().Add(auditTimeout),
+		}
+		leader.audit = a
+	}
+	a.hasFormat5 = hasFormat5
+	if slices.Contains(a.isAudited, false) {
+		s.startPassLocked(&a.shardPasses, auditRetryDelay, func() { s.auditShards(leader, a) })
+	}
+	if len(a.unauditedNodes) > 0 {
+		s.startPassLocked(&a.nodePasses, positionRetryDelay, func() { s.auditNodes(leader, a) })
+	}
+	return a
+}
+
+// startPassLocked starts runPass, unless the previous pass is running or has ended less than retryDelay ago.
+func (s *Server) startPassLocked(passes *auditPasses, retryDelay time.Duration, runPass func()) {
+	environment := s.config.Environment
+	if passes.isRunning || environment.Now().Before(passes.nextTime) {
+		return
+	}
+	isFirst := passes.firstDone == nil
+	if isFirst {
+		passes.firstDone = make(chan struct{})
+	}
+	passes.isRunning = true
+	environment.Go(func() {
+		runPass()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		passes.isRunning = false
+		passes.nextTime = environment.Now().Add(retryDelay)
+		if isFirst {
+			close(passes.firstDone)
+		}
+	})
+}
+
+func (s *Server) auditShards(leader *leaderState, a *audit) {
 	s.mutex.Lock()
 	wasAudited := slices.Clone(a.isAudited)
 	s.mutex.Unlock()
-	_ = s.config.forEachShard(func(shard topology.ShardID) error { // The next pass repeats a shard that fails.
+	s.config.runConcurrently(s.config.ShardCount, func(shard int) {
 		if !wasAudited[shard] {
-			s.auditAnyReplica(leader, shard)
+			s.auditAnyReplica(leader, a, topology.ShardID(shard))
 		}
-		return nil
 	})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	a.isRunning = false
-	a.nextPassTime = s.config.Environment.Now().Add(auditRetryDelay)
-	if isFirst {
-		close(a.firstPassDone)
-	}
 }
 
 // auditAnyReplica returns once a replica of shard has answered, or all calls have failed.
-func (s *Server) auditAnyReplica(leader *leaderState, shard topology.ShardID) {
+func (s *Server) auditAnyReplica(leader *leaderState, a *audit, shard topology.ShardID) {
 	environment := s.config.Environment
 	awaitSuccess := func(done <-chan struct{}, timeout time.Duration) bool {
 		environment.Wait(done, environment.Now().Add(timeout))
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return leader.audit.isAudited[shard]
+		return a.isAudited[shard]
 	}
 	var calls []chan struct{}
 	for _, node := range environment.ListReplicaNodes(shard) {
@@ -90,7 +143,7 @@ func (s *Server) auditAnyReplica(leader *leaderState, shard topology.ShardID) {
 		calls = append(calls, done)
 		environment.Go(func() {
 			if found, err := s.config.fetchInventory(node, shard); err == nil {
-				s.auditShard(leader, shard, found)
+				s.auditShard(leader, a, shard, found)
 			}
 			close(done)
 		})
@@ -105,13 +158,16 @@ func (s *Server) auditAnyReplica(leader *leaderState, shard topology.ShardID) {
 	}
 }
 
-// checkComplete returns nil once every shard has been compared with the table.
+// checkComplete returns nil once every shard has been compared with the table. A nil audit has not begun.
 func (a *audit) checkComplete() error {
-	shard := slices.Index(a.isAudited, false)
-	if shard < 0 && a.isAudited != nil {
+	shard := 0
+	if a != nil {
+		shard = slices.Index(a.isAudited, false)
+	}
+	if shard < 0 {
 		return nil
 	}
-	return fmt.Errorf("no replica of shard %d has listed its turbines since the metadata group's last election", max(shard, 0))
+	return fmt.Errorf("no replica of shard %d has listed its turbines since the metadata group's last election", shard)
 }
 
 // answerKnownKeys is answerRequest for a table that may lack assignments. If an answer is missing, the reply has failure.
@@ -123,7 +179,9 @@ func (l *lookup) answerKnownKeys(request *lookupRequest, config *Config, failure
 	}
 	reply := l.answerWithPrefetch(&readOnly, config)
 	for index, demand := range request.demands {
-		if answer := &reply.routes[index]; answer.Shard == sharding.NoShard || !l.table.isListed(demand.Farm, answer.Shard) {
+		// The write of a deleted or refused turbine needs an entry, like that of a new one.
+		needsEntry := demand.Weight > 0 && l.table.turbines[demand.NameTurbine()].weight == 0
+		if answer := &reply.routes[index]; answer.Shard == sharding.NoShard || needsEntry || !l.table.isListed(demand.Farm, answer.Shard) {
 			*answer = routeAnswer{}
 			answer.Shard, reply.failure = sharding.NoShard, failure
 		}
@@ -137,11 +195,12 @@ func (l *lookup) answerKnownKeys(request *lookupRequest, config *Config, failure
 }
 
 // auditShard makes the next lookup start a rebuild if the table lacks what a replica of shard has stored.
-func (s *Server) auditShard(leader *leaderState, shard topology.ShardID, found *inventory) {
+// It gives each stored turbine a weight, without which a full table would refuse it.
+func (s *Server) auditShard(leader *leaderState, a *audit, shard topology.ShardID, found *inventory) {
 	s.epochs.observeDirectoryEpoch(sharding.DirectoryEpochOf(found.epoch))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	leader.audit.isAudited[shard] = true
+	a.isAudited[shard] = true
 	t := leader.table
 	// A replica that has not applied the table's rebuild may still have what that has freed.
 	if found.rebuiltEpoch != t.epoch || t.begunEpoch > t.epoch {
@@ -154,5 +213,11 @@ func (s *Server) auditShard(leader *leaderState, shard topology.ShardID, found *
 	if slices.ContainsFunc(found.entries, isUnassigned) {
 		s.config.Logger.Error("the directory lacks turbines that a shard has stored, and is rebuilt; the metadata group has lost writes", "shard", shard)
 		t.addRecord(record{kind: recordRebuild, epoch: uint32(t.epoch) + 1})
+		return
+	}
+	for _, entry := range found.entries {
+		if name := entry.key.NameTurbine(); entry.seriesCount > 0 && t.turbines[name].weight == 0 {
+			t.restoreWeight(name, max(entry.seriesCount, minTurbineWeight))
+		}
 	}
 }

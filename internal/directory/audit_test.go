@@ -12,6 +12,8 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
+func (*singleNode) ListNodes() []topology.NodeID { return []topology.NodeID{1} }
+
 func (n *singleNode) ListReplicaNodes(topology.ShardID) []topology.NodeID {
 	return []topology.NodeID{1}
 }
@@ -61,7 +63,10 @@ type pausedReplicas struct {
 
 func (*pausedReplicas) ListNodes() []topology.NodeID { return []topology.NodeID{1, 2, 3} }
 
-func (*pausedReplicas) ListReplicaNodes(topology.ShardID) []topology.NodeID {
+func (*pausedReplicas) ListReplicaNodes(shard topology.ShardID) []topology.NodeID {
+	if shard == topology.MetadataShard {
+		return []topology.NodeID{1}
+	}
 	return []topology.NodeID{2, 3}
 }
 
@@ -78,11 +83,17 @@ var (
 	lostKey     = sharding.Key{Turbine: sharding.HashName([]byte("t1")), Farm: sharding.HashName([]byte("b"))}
 )
 
-// newRolledBackNode returns a node whose table has retainedKey, and whose shard has stored lostKey.
-func newRolledBackNode(t *testing.T, lastPausedNode uint32) *pausedReplicas {
+func newPausedReplicas(t *testing.T, lastPausedNode uint32) *pausedReplicas {
 	n := &pausedReplicas{singleNode: newSingleNode(t, nil)}
 	n.lastPausedNode.Store(lastPausedNode)
 	n.server.config.Environment, n.server.router.config.Environment = n, n
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // Background calls must end within the synctest bubble.
+	return n
+}
+
+// newRolledBackNode returns a node whose table has retainedKey, and whose shard has stored lostKey.
+func newRolledBackNode(t *testing.T, lastPausedNode uint32) *pausedReplicas {
+	n := newPausedReplicas(t, lastPausedNode)
 	stored := newTable(1)
 	stored.assignKey(sharding.Demand{Key: retainedKey, Weight: 1}, &Config{})
 	records, _ := encodeRecords(stored.pending, 0, 1)
@@ -90,7 +101,6 @@ func newRolledBackNode(t *testing.T, lastPausedNode uint32) *pausedReplicas {
 	command := row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true})
 	sourceKey := row.AppendSourceKey(nil, []row.Label{{Name: "farm", Value: "b"}, {Name: "turbine", Value: "t1"}})
 	n.applyCommand(0, row.AppendNamedRow(command, sourceKey, 1, row.NamedField{Name: "power", Value: row.IntValue(1)}))
-	t.Cleanup(func() { time.Sleep(time.Minute) }) // Background calls must end within the synctest bubble.
 	return n
 }
 
@@ -127,6 +137,18 @@ func TestPausedReplicaDelaysANewTurbineByLessThanASecond(t *testing.T) {
 		_, epoch, err := router.ResolveRoutes([]sharding.Demand{{Key: sharding.Key{Turbine: hashTurbine(9)}}}, time.Now().Add(time.Second))
 		if err != nil || epoch == 0 {
 			t.Errorf("the lookup returned epoch %d and %v, expected the epoch of a rebuild", epoch, err)
+		}
+	})
+}
+
+func TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newPausedReplicas(t, 0)
+		go n.server.Run(t.Context())
+		time.Sleep(time.Second)
+		n.lastPausedNode.Store(3)
+		if _, _, err := n.server.router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(time.Second)); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -169,6 +169,7 @@ func (c *caller) sendCall(request *lookupRequest) (*lookupReply, error) {
 		c.backOff(startTime, len(nodes), err)
 		return nil, err
 	}
+	r.observePosition(reply.position)
 	r.storeReply(request, reply)
 	if reply.prefetch != nil {
 		r.storeReply(reply.prefetch.request, reply.prefetch.reply)

@@ -71,28 +71,33 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// maxConcurrentShards bounds the calls of one operation on all shards.
+// maxConcurrentShards bounds the calls of one operation on all shards, or on many nodes.
 const maxConcurrentShards = 32
 
-// forEachShard calls visit for each shard, concurrently, and returns the error of the least shard that has one.
-func (c *Config) forEachShard(visit func(shard topology.ShardID) error) error {
+// runConcurrently calls visit for each index below count, and returns when all calls have.
+func (c *Config) runConcurrently(count int, visit func(index int)) {
 	acquire := func(semaphore chan struct{}) {
 		for isAcquired := false; !isAcquired; {
 			isAcquired = c.Environment.Acquire(semaphore, c.Environment.Now().Add(time.Minute))
 		}
 	}
 	semaphore := make(chan struct{}, maxConcurrentShards)
-	failures := make([]error, c.ShardCount)
-	for _, shard := range c.ListShards() {
+	for index := range count {
 		acquire(semaphore)
 		c.Environment.Go(func() {
-			failures[shard] = visit(shard)
+			visit(index)
 			<-semaphore
 		})
 	}
 	for range maxConcurrentShards {
 		acquire(semaphore)
 	}
+}
+
+// forEachShard calls visit for each shard, concurrently, and returns the error of the least shard that has one.
+func (c *Config) forEachShard(visit func(shard topology.ShardID) error) error {
+	failures := make([]error, c.ShardCount)
+	c.runConcurrently(c.ShardCount, func(shard int) { failures[shard] = visit(topology.ShardID(shard)) })
 	for _, err := range failures {
 		if err != nil {
 			return err

@@ -27,8 +27,8 @@ type NodeConfig struct {
 	Registerer prometheus.Registerer
 }
 
-// Start serves other nodes' calls, and returns the node's Router. It sets config.Environment and config.Format.
-func Start(config Config, node NodeConfig) *Router {
+// Start serves other nodes' calls, and returns the node's Router and Server. It sets config.Environment and config.Format.
+func Start(config Config, node NodeConfig) (*Router, *Server) {
 	environment := &nodeEnvironment{NodeConfig: node, node: config.Node}
 	environment.callDurations = promauto.With(node.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "sensorlog_directory_call_duration_seconds", Help: "Duration of this node's calls for turbines and farms that it has not cached.",
@@ -41,7 +41,7 @@ func Start(config Config, node NodeConfig) *Router {
 	node.Transport.HandleExchange(callPath, func(_ context.Context, request []byte, reply *transport.Reply) {
 		_, _ = reply.Write(environment.server.HandleCall(request)) // A failed write ends the connection.
 	})
-	return router
+	return router, environment.server
 }
 
 // nodeEnvironment is the Environment of real goroutines, sockets and time.

@@ -24,6 +24,7 @@ const (
 	callInventory
 	callSummary
 	callRelayedLookup
+	callPosition
 )
 
 // Reply statuses.
@@ -96,6 +97,8 @@ type lookupReply struct {
 	// A missing answer then proves no absence.
 	failure  error
 	prefetch *prefetch // May be nil.
+	// position is that of the leader's table, or 0 from a relay or an earlier release.
+	position tablePosition
 }
 
 func (r *lookupReply) listRoutes() []sharding.Route {
@@ -178,7 +181,7 @@ func (r *lookupReply) encode() []byte {
 			encoded = wire.AppendUvarints(encoded, uint64(shard))
 		}
 	}
-	if r.failure == nil && r.prefetch == nil {
+	if r.failure == nil && r.prefetch == nil && r.position == 0 {
 		return encoded
 	}
 	encoded = wire.AppendBytes(encoded, encodeReply(nil, r.failure))
@@ -187,7 +190,7 @@ func (r *lookupReply) encode() []byte {
 		encoded = wire.AppendBytes(encoded, p.request.encode(callLookup)[callHeaderBytes:])
 		encoded = wire.AppendBytes(encoded, p.reply.encode())
 	}
-	return encoded
+	return wire.AppendUvarints(encoded, uint64(r.position))
 }
 
 func decodePrefetch(decoder *wire.Decoder, shardCount int) (*prefetch, error) {
@@ -222,6 +225,9 @@ func decodeLookupReply(encoded []byte, request *lookupRequest, shardCount int) (
 	var err error
 	if decoder.Len() > 0 && request.cursor != nil {
 		reply.prefetch, err = decodePrefetch(&decoder, shardCount)
+	}
+	if decoder.Len() > 0 {
+		reply.position = tablePosition(decoder.Uvarint())
 	}
 	return reply, errors.Join(err, decoder.Err())
 }

@@ -152,7 +152,7 @@ func (r *Router) storeInventory(shard topology.ShardID, found *inventory) {
 	for _, entry := range found.entries {
 		route := sharding.Route{Destination: sharding.Destination{Shard: shard, Generation: entry.generation}, Epoch: found.epoch}
 		r.storeRouteLocked(entry.key, route)
-		if entry.key.Turbine != 0 {
+		if entry.key.Turbine != 0 && entry.seriesCount > 0 { // The write of a deleted or refused turbine needs an entry.
 			r.storeRouteLocked(sharding.Key{Turbine: entry.key.Turbine, Farm: noFarm}, route)
 		}
 	}

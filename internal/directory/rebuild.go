@@ -28,12 +28,17 @@ const (
 	retryInterval  = 25 * time.Millisecond
 )
 
-// checkAvailableLocked returns nil if leader's table may answer. Otherwise it starts a rebuild, unless one is running.
-func (s *Server) checkAvailableLocked(leader *leaderState) error {
+// isTableCurrentLocked reports whether leader's table needs no rebuild.
+func (s *Server) isTableCurrentLocked(leader *leaderState) bool {
 	t := leader.table
 	// A table may lack assignments after a restore or a forced recovery, and is outdated once a rebuild has begun.
 	isComplete := t.metadataEpoch == consensus.EpochOf(leader.term) && (t.epoch > 0 || !s.config.IsRestored)
-	if isComplete && max(t.begunEpoch, s.epochs.loadDirectoryEpoch()) <= t.epoch {
+	return isComplete && max(t.begunEpoch, s.epochs.loadDirectoryEpoch()) <= t.epoch
+}
+
+// checkAvailableLocked returns nil if leader's table may answer. Otherwise it starts a rebuild, unless one is running.
+func (s *Server) checkAvailableLocked(leader *leaderState) error {
+	if s.isTableCurrentLocked(leader) {
 		return nil
 	}
 	if !leader.isRebuilding && !s.config.Environment.Now().Before(leader.nextRebuildTime) {

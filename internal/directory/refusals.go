@@ -16,10 +16,17 @@ import (
 // A refusal or a cancellation is final only if every later attempt goes to the destination that has recorded it. So a full
 // table still reserves a destination for a turbine that it refuses, and a marker on that shard retains it through rebuilds.
 
-// minExemptCount is the least number of turbines without a weight that do not count toward the entry limit.
+// minExemptCount is the least number of deleted turbines that do not count toward the entry limit.
 const minExemptCount = 1 << 17
 
-func computeExemptCount(entryLimit int) int { return max(entryLimit, minExemptCount) }
+// computeReservationLimit returns the number of turbines without a weight from which a full table reserves no destination.
+func computeReservationLimit(entryLimit int) int { return max(entryLimit, minExemptCount) / 4 * 3 }
+
+// computeExemptCount returns how many turbines without a weight do not count toward entryLimit. The content
+// of a full table can be deleted on top of all reservations, and then takes no entry.
+func computeExemptCount(entryLimit int) int {
+	return max(entryLimit, minExemptCount) + computeReservationLimit(entryLimit)
+}
 
 // noFarm is the farm in the demand of a write without one. The key of a read, which no limit refuses, thus differs from it.
 const noFarm sharding.NameHash = math.MaxUint64
@@ -40,9 +47,9 @@ func (r *Router) distinguishWrites(demands []sharding.Demand) []sharding.Demand 
 // ReservesDestinations reports whether a turbine that the directory refuses has a route in LookUpTurbines, space permitting.
 func (r *Router) ReservesDestinations() bool { return r.config.Format.Allows(topology.Format5) }
 
-// reserveDestination adds a new turbine without a weight, like a deleted one. A quarter of the exempt entries remain for those.
+// reserveDestination adds a new turbine without a weight, like a deleted one.
 func (t *table) reserveDestination(key sharding.Key, entryLimit, groupSize int) {
-	if t.deletedCount >= computeExemptCount(entryLimit)/4*3 {
+	if t.deletedCount >= computeReservationLimit(entryLimit) {
 		return
 	}
 	reserved := record{kind: recordTurbine, key: sharding.Key{Turbine: key.NameTurbine()}, epoch: uint32(t.epoch)}

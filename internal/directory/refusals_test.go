@@ -1,11 +1,9 @@
 package directory
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -52,7 +50,7 @@ func TestReservedDestinationsAreBoundedAndTakeNoEntry(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRefusedNamesKeepDirectoryEntries(t *testing.T) {
+func TestRebuildFreesTheEntriesOfRefusedNames(t *testing.T) {
 	const entryLimit = minExemptCount
 	full := newTable(1)
 	for index := range 2 * entryLimit {
@@ -65,9 +63,7 @@ func TestKnownIssueRefusedNamesKeepDirectoryEntries(t *testing.T) {
 	}
 	rebuilt := newTable(1)
 	rebuilt.addEntries(0, entries, full.turbines)
-	var result error
 	if entryCount := rebuilt.countEntries(entryLimit); entryCount > 0 {
-		result = fmt.Errorf("the rebuilt table uses %d of %d entries, expected 0", entryCount, entryLimit)
+		t.Errorf("the rebuilt table uses %d of %d entries, expected 0", entryCount, entryLimit)
 	}
-	knownissue.ExpectFailure(t, result)
 }

@@ -35,6 +35,8 @@ type Router struct {
 	lists  map[sharding.NameHash]cachedList
 	// retained holds the turbines whose markers RetainTurbines has written.
 	retained TurbineRoutes
+	// position is the greatest that a reply of a leader has stated.
+	position tablePosition
 	keyLog   keyLog
 	outage   outage
 	charge   memory.Reservation

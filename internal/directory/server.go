@@ -39,7 +39,7 @@ type leaderState struct {
 	isRebuilding    bool
 	rebuildErr      error
 	nextRebuildTime time.Time
-	audit           audit
+	audit           *audit // Nil before its start.
 	// checkedShards are the shards with forced recoveries that are known to have the last rebuild.
 	checkedShards []shardEpoch
 	isChecking    bool
@@ -93,6 +93,8 @@ func (s *Server) answerCall(request []byte) ([]byte, error) {
 		if decoder.Err() == nil {
 			return s.answerInventory(shard, deadline)
 		}
+	case callPosition:
+		return s.router.answerPosition(), nil
 	case callSummary:
 		return s.answerSummary(decoder.Bool(), deadline)
 	}
@@ -128,7 +130,12 @@ func (s *Server) confirmLeader(deadline time.Time) (*leaderState, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.leader = leader
+	s.chargeTableLocked(loaded)
 	return leader, nil
+}
+
+func (s *Server) chargeTableLocked(t *table) {
+	s.charge.Resize(int64(len(t.turbines)*routeBytes + len(t.farms)*listBytes + len(t.keys)*keyBytes))
 }
 
 func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*lookupReply, error) {
@@ -152,7 +159,10 @@ func (s *Server) answerLookup(request *lookupRequest, deadline time.Time) (*look
 	} else {
 		reply = l.answerWithPrefetch(request, &s.config)
 	}
-	s.charge.Resize(int64(len(l.table.turbines)*routeBytes + len(l.table.farms)*listBytes + len(l.table.keys)*keyBytes))
+	if request.isExtended {
+		reply.position = l.table.computePosition()
+	}
+	s.chargeTableLocked(l.table)
 	s.mutex.Unlock()
 	if reply.failure != nil && !request.isExtended {
 		return nil, reply.failure

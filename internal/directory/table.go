@@ -209,23 +209,26 @@ func (t *table) assignKey(demand sharding.Demand, config *Config) (destination s
 	if demand.Farm == noFarm && demand.Turbine != 0 {
 		demand.Farm = 0
 	}
-	if t.countEntries(limit) >= limit {
+	if t.countEntries(limit) >= limit && (!isAssigned || !mayBeRead) {
 		if !isAssigned && !mayBeRead && config.Format.Allows(topology.Format5) {
 			t.reserveDestination(demand.Key, limit, groupSize)
 		}
-		return destination, isAssigned && mayBeRead
+		return destination, false
 	}
 	switch {
 	case !isAssigned:
 		destination = t.assignTurbine(demand, groupSize)
 	case known.weight == 0:
-		t.addRecord(record{
-			kind: recordTurbine, key: sharding.Key{Turbine: demand.NameTurbine()}, shard: destination.Shard,
-			epoch: uint32(destination.Generation), number: uint32(clampWeight(demand, groupSize)),
-		})
+		t.restoreWeight(demand.NameTurbine(), uint32(clampWeight(demand, groupSize)))
 	}
 	t.listShard(demand.Farm, destination.Shard)
 	return destination, true
+}
+
+// restoreWeight makes an assigned turbine without a weight take an entry.
+func (t *table) restoreWeight(name sharding.NameHash, weight uint32) {
+	known := t.turbines[name]
+	t.addRecord(record{kind: recordTurbine, key: sharding.Key{Turbine: name}, shard: known.Shard, epoch: uint32(known.Generation), number: weight})
 }
 
 func (t *table) isListed(name sharding.NameHash, shard topology.ShardID) bool {

@@ -82,6 +82,8 @@ type Node struct {
 	closers   []io.Closer
 	isStarted atomic.Bool
 	lastProbe atomic.Pointer[leaderProbe]
+
+	directoryServer *directory.Server
 }
 
 // Open locks the data directory, checks its identity, and listens on the peer address.
@@ -174,7 +176,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	n.Agent.Attach(n.Engine)
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
-	n.Router = directory.Start(directory.Config{
+	n.Router, n.directoryServer = directory.Start(directory.Config{
 		Layout: clusterMap.Layout(), Node: id, IsRestored: clusterMap.RestoredBackup != "",
 		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
 	}, directory.NodeConfig{
@@ -205,6 +207,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer cancel()
 	go n.Retention.Run(ctx)
 	go n.Tokens.Run(ctx)
+	go n.directoryServer.Run(ctx)
 	return n.Agent.Run(ctx)
 }
 

@@ -11,6 +11,37 @@ Now the leader gives only the answers that it has until every shard has answered
 
 **Cost.** If a shard has no readable replica at an election of the metadata group, new turbines get 503 until it has one. A paused replica would have held them for 2 s, so the next replica is asked after 0.2 s.
 
-**Limits.** The comparison sees what the answering replica has applied. It misses a turbine that a node had cached but not written yet, or that this replica still lacks, until the next election or rebuild.
-
 **Tests.** `TestLeaderRebuildsATableThatLacksStoredTurbines`, `TestRolledBackTableDeniesNoTurbineOfAnUnreachableShard`, `TestPausedReplicaDelaysANewTurbineByLessThanASecond`.
+
+## The comparison began too late
+
+**Found by** an independent model's test of the fix above. Only a lookup started the comparison, and a cluster with warm caches has none for days. A shard that failed in that time blocked all new turbines.
+
+**Fix.** Each member of the metadata group checks twice a second whether it leads, and then runs the comparison. That starts no rebuild, which still waits for a lookup.
+On 12 processes with three killed, the first write got 503 before and 204 after.
+
+**Cost.** Two linearizable reads per second on the leader, and the table is loaded at each election. A shard that is already down at the election still blocks new turbines: nothing else proves that it lacks them.
+
+**Test.** `TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine`.
+
+## Routes that no row had used (partly open)
+
+**Found by** a model's reading of the fix. A node had cached the route of a turbine and wrote it after the comparison. The write was acknowledged, and the table denied the turbine.
+
+**Fix.** Each reply states the table's position: its epoch and its number of turbines and listings. A node keeps the greatest, and the new leader asks for it. A table below it is rebuilt,
+which raises the shards' epochs and so invalidates the route. Nodes that do not answer are asked again, but block nothing after the first 0.5 s.
+
+| Option | Why not |
+|---|---|
+| Wait for every node | One dead node would block all new turbines |
+| Rebuild at each election | Needs a leader for every shard, invalidates all caches, and there are 65,535 epochs |
+| Repeat the comparison with the catalogs | Too late: another node has by then assigned the turbine to a second shard, and a rebuild keeps only one |
+| Record each assignment on its shard, and look it up again before its use | Complete, but each new turbine takes two more round trips and a permanent marker, and a failed shard fails the lookups that share its call. Not built |
+| Ask all nodes of a large cluster | The relays exist because a small leader cannot take a connection per node |
+
+**What remains.** The node with the route does not answer until the table has grown past its position, or its reply is still in flight. Above 16 nodes: the route's relay has restarted.
+All need two old disks of the metadata group, which are outside the fault model.
+
+**Cost.** One call per node or relay at each election. A paused node delays the lookups of the first 0.5 s.
+
+**Tests.** `TestLeaderRebuildsATableThatLacksACachedRoute`, `TestLeaderComparesTheTableWithANodeThatAnswersLate`, `TestKnownIssueRollbackHidesTheCachedRouteOfAnUnreachableNode`.
