@@ -22,13 +22,13 @@ var directoryMutants = []mutant{
 		{"ingest/destinations.go", "return b.omitUnroutedRows()", "return nil"},
 		{"ingest/writer.go", "lines := b.invalidLines\n", "if len(b.bucket) > 0 {\n\t\treturn newError(Unknown, \"incomplete\")\n\t}\n\tlines := b.invalidLines\n"},
 	}},
-	{"shard accepts the routes of an earlier directory epoch", directoryTest, false, []substitution{
+	{"shard accepts the routes of an earlier directory epoch", "simulation.TestRouteThatARebuildHasFreedIsRefused", false, []substitution{
 		{"replica/proposals.go", "if epoch == sharding.JoinEpochs(directoryEpoch, consensus.EpochOf(g.term)) {", "if sharding.ShardEpochOf(epoch) == consensus.EpochOf(g.term) {"},
 	}},
 	{"shard stores a batch without a line that its floor still accepts", "simulation.TestRetryReportsALineThatOnlyOneNodeHasExpired", false, []substitution{
 		{"replica/proposals.go", "g.lacksFloor(row.ParseOmissions(command).RequiredFloor)", "false"},
 	}},
-	{"reader ignores the directory epoch", directoryTest, false, []substitution{
+	{"reader ignores the directory epoch", "simulation.TestMarkersOfAnEarlierDirectoryEpochAreNotTrusted", false, []substitution{
 		{"directory/reads.go", "result.Snapshot.FindDirectoryEpoch(sharding.DirectoryEpochOf(c.Epoch))", "sharding.DirectoryEpochOf(c.Epoch)"},
 	}},
 	{"batch IDs are filtered without the generation", directoryTest, false, []substitution{

@@ -91,3 +91,41 @@ func TestRecoveredShardIsWrittenAfterAnInterruptedRebuild(t *testing.T) {
 		r.writeAndRead(turbine)
 	})
 }
+
+// TestMarkersOfAnEarlierDirectoryEpochAreNotTrusted lets a farm grow after a rebuild, unnoticed by the reading node.
+func TestMarkersOfAnEarlierDirectoryEpochAreNotTrusted(t *testing.T) {
+	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
+		r.startScriptedCluster()
+		r.writeAndRead(&fleetTurbine{name: "t0", farm: "f0"})
+		r.runFor(time.Second)
+		r.runTask(5, func(f *frontend) { r.requireRebuild(f) })
+		r.writeAndRead(&fleetTurbine{name: "t1", farm: "f0"})
+	})
+}
+
+// TestRouteThatARebuildHasFreedIsRefused writes through a node that has cached the route, and has not noticed the rebuild.
+func TestRouteThatARebuildHasFreedIsRefused(t *testing.T) {
+	runDirectoryScript(t, 1, nil, func(r *directoryRun) {
+		r.startScriptedCluster()
+		r.config.EntryLimit = 3 // A rebuild keeps no turbine without rows.
+		turbine := &fleetTurbine{name: "t0"}
+		r.runTask(4, func(f *frontend) {
+			demands := []sharding.Demand{{Key: sharding.Key{Turbine: sharding.HashName([]byte(turbine.name))}}}
+			if _, _, err := f.router.ResolveRoutes(demands, time.Now().Add(healTimeout)); err != nil {
+				r.fail("the turbine has no route: %v", err)
+			}
+		})
+		r.runTask(5, func(f *frontend) { r.requireRebuild(f) })
+		r.readings = []*fleetReading{{turbine: turbine}}
+		r.runTask(4, func(f *frontend) {
+			for u := (&upload{id: "0", readings: r.readings}); !u.isFinal; {
+				r.writeUpload(f, u)
+			}
+		})
+		r.runTask(5, func(f *frontend) {
+			for !r.readAndCheck(f, "turbine", turbine.name) {
+				f.Sleep(taskPollInterval)
+			}
+		})
+	})
+}
