@@ -1,21 +1,22 @@
 # What the correctness fixes cost the main job
 
-0.4.0 (ef75215) and 8149541 ran in turn on one 32-vCPU AMD EPYC virtual machine, with nothing else on it. Each run measured 60 s, which is too short for merges.
+0.4.0 (ef75215) and 361b9e6 ran in turn on one 32-vCPU AMD EPYC virtual machine, with nothing else on it. Each run measured 60 s, which is too short for merges.
 
 ```sh
 SERVER_CPUS="0-3 4-7 8-11" CLIENT_CPUS=12-23 bench/run.sh 'sensorlog --memory-limit 4GiB' --profile tidy --rate 4.1e6 --dashboards 1000 --duration 60s
 ```
 
-| Run | Version | Million readings per server CPU second | Acknowledgment p99, ms | Data check | Wait of the vCPUs for the host, s |
-|---|---|---|---|---|---|
-| 1 | 0.4.0 | 3.24 | 64.2 | No mismatch | 124 |
-| 2 | Fixed | 3.57 | 54.8 | No mismatch | 126 |
-| 3 | 0.4.0 | 5.40 | 31.9 | No mismatch | 0.1 |
-| 4 | Fixed | 4.51 | 32.5 | No mismatch | 0.4 |
-| 5 | 0.4.0 | 4.51 | 32.5 | No mismatch | 1.3 |
-| 6 | Fixed | 3.50 | 41.2 | No mismatch | 77 |
+| Pair | Million readings per server CPU second: 0.4.0 | Fixed | Acknowledgment p99, ms: 0.4.0 | Fixed |
+|---|---|---|---|---|
+| 1 | 4.35 | 4.33 | 33.2 | 32.5 |
+| 2 | 4.69 | 4.63 | 32.4 | 32.5 |
+| 3 | 5.03 | 4.45 | 32.2 | 32.3 |
+| 4 | 5.01 | 4.44 | 32.2 | 32.4 |
+| 5 | 4.43 | 4.17 | 32.7 | 32.8 |
+| Median | 4.69 | 4.44 | 32.4 | 32.5 |
 
-Every run acknowledged 4.04 million readings/s and failed no query. Each check covered 2,010,000 series and 277 million readings. The largest node peaked at 1,046 to 1,081 MiB.
+**The fixes cost about 5% of the efficiency,** and no latency. That is inside the range of 0.4.0, but the fixed version was lower in every pair, by 0.4 to 12%.
+Every run acknowledged 4.04 million readings/s and passed its data check of 2,010,000 series and 277 million readings. The largest node peaked at 988 to 1,067 MiB.
+The vCPUs waited for their host for 7 s in the first run of 0.4.0, and under 0.3 s in the others.
 
-**The cost is not resolved.** The medians are 4.51 and 3.57, so the fixed version's is 21% lower, but it is inside the range of 0.4.0.
-The host's other tenants disturbed two of its runs and one of 0.4.0's. Among the undisturbed runs it was 0 to 16% lower, from one run against two; in the first pair, equally disturbed, it was 10% higher.
+An earlier comparison, at 8149541, gave medians of 4.51 and 3.57 from three pairs. It decided nothing, because the host's other tenants delayed three of its six runs by 77 to 126 s.
