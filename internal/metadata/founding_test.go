@@ -71,4 +71,17 @@ func TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup(t *testing.T) {
 	if agent.IsFoundingDisk() {
 		t.Error("the node may found groups after a controller has run")
 	}
+
+	machines[0].wipe()
+	machines[0].open()
+	agent = machines[0].agent
+	if _, err := agent.handleHello(t.Context(), helloRequest{IsPoll: true}); err != nil {
+		t.Fatal(err)
+	}
+	agent.mutex.Lock()
+	err = agent.adoptLocked(later)
+	agent.mutex.Unlock()
+	if err != nil || agent.IsFoundingDisk() {
+		t.Errorf("an emptied node that has answered a poll may found the groups of a later map (error %v)", err)
+	}
 }

@@ -10,5 +10,8 @@
 | CI allowed the full-disk tests to be skipped | Only where it may not mount |
 | No fault test ran under the race detector | `TestFaultsUnderLightLoad` does |
 | A fault test that failed early never checked its history | Its cleanup checks and logs the history and the dashboards' answers |
+| The crash at the keepalive timer had no test | `TestBlockedPeerSendsKeepalives`. With the fix reverted, the race detector failed it in 10 of 10 runs. Without the detector it checks only the keepalives, since the crash needs a pause between two instructions |
+| `TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup` had lost its case of a node that answered a poll and then finds a later map | Restored |
+| `TestExpiredSeriesDoNotCountTowardTheLimit` replaced a test that also compacted the expired segments away | `TestExpiredSeriesAreCountedAfterTheirSegmentsAreGone` |
 
-**Left.** The full-size overload tests still run only on request, and the crash at the keepalive timer has no test.
+**Left.** The full-size overload tests still run only on request.
