@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -17,13 +18,17 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/node"
 	"github.com/juniper-grid/sensorlog/internal/security"
+	"github.com/juniper-grid/sensorlog/internal/transport/transporttest"
 	"github.com/juniper-grid/sensorlog/internal/wal/waltest"
 )
 
 // startSingleNode runs a cluster of one node in this process.
 func startSingleNode(t testing.TB) *node.Node {
 	// The node is its own seed, so the port must be known before it listens.
-	reservation := httptest.NewUnstartedServer(nil).Listener
+	reservation, err := net.Listen("tcp", transporttest.ChooseAddress())
+	if err != nil {
+		t.Fatal(err)
+	}
 	address := reservation.Addr().String()
 	reservation.Close()
 	n, err := node.Open(node.Config{

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/transport"
+	"github.com/juniper-grid/sensorlog/internal/transport/transporttest"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -42,7 +43,7 @@ func listen(t *testing.T, address string) *transport.Transport {
 func newTestMachines(t *testing.T, count int) []*testMachine {
 	var seeds []string
 	for range count {
-		listener := listen(t, "127.0.0.1:0")
+		listener := listen(t, transporttest.ChooseAddress())
 		seeds = append(seeds, listener.Address())
 		defer listener.Close()
 	}

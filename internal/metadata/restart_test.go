@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport/transporttest"
 )
 
 // installChange gives the machines the next version of the first one's map.
@@ -26,7 +27,7 @@ func installChange(machines []*testMachine, change func(next *Map)) {
 
 // moveToNewAddress restarts the machine on another port.
 func (m *testMachine) moveToNewAddress() {
-	listener := listen(m.t, "127.0.0.1:0")
+	listener := listen(m.t, transporttest.ChooseAddress())
 	m.config.Self.PeerAddress = listener.Address()
 	listener.Close()
 	m.start()

@@ -23,10 +23,13 @@ func unwrapSocket(socket net.Conn) *poller.Socket {
 
 // buildTimeoutControl returns a net.Dialer.Control function that makes the
 // kernel end a connection whose data stays unacknowledged for timeout.
+// It also sets SO_REUSEADDR, so that a node on the same machine can listen on the connection's source port.
 func buildTimeoutControl(timeout time.Duration) func(network, address string, raw syscall.RawConn) error {
 	return func(_, _ string, raw syscall.RawConn) error {
 		var optionError error
-		err := raw.Control(func(descriptor uintptr) { optionError = setUserTimeout(int(descriptor), timeout) })
+		err := raw.Control(func(descriptor uintptr) {
+			optionError = errors.Join(setUserTimeout(int(descriptor), timeout), unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+		})
 		return errors.Join(err, optionError)
 	}
 }

@@ -232,7 +232,7 @@ func (c *Cluster) AllocateAddress() string {
 		c.nextPort++
 		listener, err := net.Listen("tcp", net.JoinHostPort(c.host, strconv.Itoa(c.nextPort)))
 		if err == nil {
-			c.requireNoError(listener.Close())
+			c.requireNoError(closeListener(listener))
 			return listener.Addr().String()
 		}
 	}

@@ -1,9 +1,11 @@
 package harness
 
 import (
+	"errors"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -120,7 +122,19 @@ func (w *network) serve(node *Node) (stop func()) {
 			go w.proxyConnection(accepted, node)
 		}
 	}()
-	return func() { _ = listener.Close() }
+	return func() { _ = closeListener(listener) }
+}
+
+// closeListener frees the port at once. Close alone does not while a child that another test has forked
+// holds a copy of the descriptor, which it does until its exec.
+func closeListener(listener net.Listener) error {
+	raw, err := listener.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var shutdownErr error
+	err = raw.Control(func(descriptor uintptr) { shutdownErr = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	return errors.Join(err, shutdownErr, listener.Close())
 }
 
 func (w *network) proxyConnection(accepted net.Conn, to *Node) {

@@ -3,7 +3,6 @@ package operations_test
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -159,7 +158,7 @@ func TestDataPathWorksWithoutMetadataGroup(t *testing.T) {
 	// A node moves to another address, and its vote is needed.
 	moved := cluster.Nodes[1]
 	moved.Stop()
-	moveToNewPeerAddress(t, moved)
+	moveToNewPeerAddress(cluster, moved)
 	cluster.Nodes[2].Kill()
 	writeBatch(t, cluster, moved, 3)
 	requireBatches(t, cluster.Nodes[0], 4)
@@ -174,14 +173,8 @@ func TestDataPathWorksWithoutMetadataGroup(t *testing.T) {
 }
 
 // moveToNewPeerAddress starts a stopped node on another port.
-func moveToNewPeerAddress(t *testing.T, node *harness.Node) {
-	host, _, _ := net.SplitHostPort(node.PeerAddress)
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener.Close()
-	node.Flags = []string{"--peer-address", listener.Addr().String()}
+func moveToNewPeerAddress(cluster *harness.Cluster, node *harness.Node) {
+	node.Flags = []string{"--peer-address", cluster.AllocateAddress()}
 	node.Start()
 }
 
