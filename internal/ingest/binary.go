@@ -203,7 +203,9 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 		}
 	}
 	for index, part := range parts {
-		if sharding.DirectoryEpochOf(part.Epoch) != epoch {
+		// The marker of a refused turbine precedes the part. In an earlier shard epoch it would fail, and no result would state the new one.
+		lacksShardEpoch := len(b.binaryParts[index].RefusedRows) > 0 && part.Epoch < b.writer.router.LoadEpoch(part.Shard)
+		if sharding.DirectoryEpochOf(part.Epoch) != epoch || lacksShardEpoch {
 			b.markStale(&b.binaryParts[index])
 		}
 		b.removeUnroutedRows(&b.binaryParts[index])
