@@ -338,11 +338,26 @@ func (c *Client) dispatchBatches() {
 				<-predecessor.done
 			}
 			err := c.deliverBatch(receipt)
+			if c.completeTrim(receipt, err) {
+				err = c.deliverBatch(receipt)
+			}
 			c.stopAfterFailure(err)
 			c.overlaps.releaseClaims(claims, receipt)
 			c.finishBatch(receipt, err)
 		})
 	}
+}
+
+// completeTrim is spool.completeTrim for a batch of an earlier Client.
+func (c *Client) completeTrim(receipt *Receipt, failure error) (isTrimmed bool) {
+	if !receipt.isInherited || failure == nil || errors.Is(failure, ErrClosed) {
+		return false
+	}
+	isTrimmed, err := c.spool.completeTrim(receipt, failure)
+	if err != nil {
+		c.reportAttempt(err)
+	}
+	return isTrimmed
 }
 
 // stopAfterFailure applies Config.StopOnFailure to the result of a batch.

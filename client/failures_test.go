@@ -132,3 +132,29 @@ func TestRenamedFailedFileOmitsThePartsThatWereStored(t *testing.T) {
 	requireNoError(t, second.Flush(ctx))
 	requireReadings(t, engine, expected)
 }
+
+func TestFileThatFailedOnAFullDiskStoresOnlyTheRefusedRows(t *testing.T) {
+	for _, unwritableSuffix := range []string{unreportedSuffix, failedSuffix} {
+		engine := &ingesttest.Engine{SeriesLimit: 2}
+		config := Config{SpoolDirectory: t.TempDir(), URLs: []string{startLimitedCluster(t, engine)}}
+		first, ctx := startClient(t, config)
+		path := filepath.Join(config.SpoolDirectory, "00000000000000000001"+batchSuffix)
+		blocker := path + unwritableSuffix + vfs.TemporarySuffix // A directory of this name fails the write, as a full disk does.
+		requireNoError(t, os.MkdirAll(filepath.Join(blocker, "entry"), 0o700))
+		expected := readings{}
+		if _, isRefused := errors.AsType[*RefusedRowsError](first.Write(ctx, buildBatch(t, expected, 4, 1, 1))); !isRefused {
+			t.Fatal("the series limit refused no row")
+		}
+		requireNoError(t, first.Write(ctx, buildBatch(t, expected, 2, 1, 2)))
+		requireNoError(t, first.Close())
+		requireNoError(t, os.RemoveAll(blocker))
+		engine.SeriesLimit = 0
+		requireNoError(t, os.Rename(path+failedSuffix, path))
+		second, _ := startClient(t, config)
+		requireNoError(t, second.Flush(ctx))
+		requireReadings(t, engine, expected)
+		if remaining, _ := filepath.Glob(path + "*"); len(remaining) > 0 {
+			t.Errorf("the spool has %v, expected no file of the batch", remaining)
+		}
+	}
+}

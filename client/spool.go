@@ -30,6 +30,8 @@ const (
 	unreportedSuffix = ".unreported"
 	// unexplainedSuffix replaces failedSuffix until the program has received an error that could not be stored.
 	unexplainedSuffix = ".unexplained"
+	// untrimmedSuffix names an empty file beside a failed batch whose stored rows could not be removed, as on a full disk.
+	untrimmedSuffix = ".untrimmed"
 	// clusterFileName holds the clusterSelection.
 	clusterFileName = "cluster"
 )
@@ -171,29 +173,60 @@ func (s *spool) readBatch(name string) (id string, rows []byte, err error) {
 // retireBatch deletes the file of an acknowledged batch. It renames that of a failed one, and stores failure until markReported.
 func (s *spool) retireBatch(receipt *Receipt, failure error) error {
 	path := filepath.Join(s.directory, receipt.spoolName)
+	if receipt.isInherited {
+		_ = os.Remove(path + untrimmedSuffix) // It rarely exists.
+	}
 	if failure == nil {
 		return os.Remove(path)
 	}
-	stored := storedFailure{Message: failure.Error()}
-	refusal, isRefusal := errors.AsType[*RefusedRowsError](failure)
-	if isRefusal {
-		stored.RefusedRows = refusal.Rows
+	refused, needsTrim := describeTrim(receipt, failure)
+	keepWholeFile := func(suffix string) error {
+		err := os.Rename(path, path+suffix)
+		if err == nil && needsTrim {
+			err = os.WriteFile(path+untrimmedSuffix, nil, 0o600)
+		}
+		return err
 	}
-	content, err := json.Marshal(stored)
+	content, err := json.Marshal(storedFailure{Message: failure.Error(), RefusedRows: refused})
 	if err == nil {
 		err = vfs.WriteFileAtomically(vfs.OS, path+unreportedSuffix, content)
 	}
 	if err != nil { // A rename needs no space. Sending the batch again would put it after later ones.
 		_ = os.Remove(path + unreportedSuffix) // It exists only if the directory sync failed.
-		return errors.Join(err, os.Rename(path, path+unexplainedSuffix))
+		return errors.Join(err, keepWholeFile(unexplainedSuffix))
 	}
-	if isRefusal || len(receipt.storedRows) > 0 {
-		err = vfs.WriteFileAtomically(vfs.OS, path+failedSuffix, encodeRefusedRows(receipt, stored.RefusedRows))
+	if needsTrim {
+		err = vfs.WriteFileAtomically(vfs.OS, path+failedSuffix, encodeRefusedRows(receipt, refused))
 		if err == nil {
 			return os.Remove(path)
 		}
 	}
-	return errors.Join(err, os.Rename(path, path+failedSuffix))
+	return errors.Join(err, keepWholeFile(failedSuffix))
+}
+
+// describeTrim returns the refused rows of failure, and whether the batch's file must be replaced by encodeRefusedRows.
+func describeTrim(receipt *Receipt, failure error) (refused []RefusedRow, needsTrim bool) {
+	if refusal, isRefusal := errors.AsType[*RefusedRowsError](failure); isRefusal {
+		return refusal.Rows, true
+	}
+	return nil, failure != nil && len(receipt.storedRows) > 0
+}
+
+// completeTrim does what retireBatch had no space for, once the renamed batch has repeated its failure under its first ID.
+// It reports whether receipt and its file now hold the rows that were not stored, as a new batch.
+func (s *spool) completeTrim(receipt *Receipt, failure error) (isTrimmed bool, err error) {
+	path := filepath.Join(s.directory, receipt.spoolName)
+	refused, needsTrim := describeTrim(receipt, failure)
+	if _, err := os.Stat(path + untrimmedSuffix); !needsTrim || err != nil {
+		return false, nil //nolint:nilerr // Without that file, this is the batch's first failure.
+	}
+	content := encodeRefusedRows(receipt, refused)
+	if err := vfs.WriteFileAtomically(vfs.OS, path, content); err != nil {
+		return false, err
+	}
+	receipt.storedRows = nil
+	receipt.id, receipt.rows, err = decodeSpoolFile(content)
+	return err == nil, err
 }
 
 // encodeRefusedRows returns a spool file of the refused rows alone or, if refused is empty, of all rows that were not stored.

@@ -12,4 +12,16 @@ Leaving the batch file for the next client was rejected: that would apply it aft
 **Cost.** Up to 16 MiB in a program that never collects its failures. Both reproductions pass.
 
 **A failed file held stored rows** (a lead from reading). If one shard refused a batch and others stored it, the `.failed` file kept all rows. Sent again once the shards had forgotten the ID, they would overwrite later values.
-It now holds the other rows alone. Test: `TestRenamedFailedFileOmitsThePartsThatWereStored`. The file stays whole on a full disk, and if a part that was too large to repeat has rows that are not known to be stored.
+It now holds the other rows alone. Test: `TestRenamedFailedFileOmitsThePartsThatWereStored`. The file stays whole if a part that was too large to repeat has rows that are not known to be stored.
+
+**On a full disk it stayed whole too** (a lead from reading). Its ID kept the stored rows from being applied again, but a refusal is final for that ID, so renaming the file stored nothing.
+An empty `.untrimmed` file now marks it. After the rename, the client sends it under its ID, learns again which rows are missing, replaces the file with those, and sends them under the derived ID.
+Test: `TestFileThatFailedOnAFullDiskStoresOnlyTheRefusedRows`.
+
+| Option | Why not |
+|---|---|
+| Rewrite the file in place | A crash in between destroys the only copy of the refused rows, and a copy-on-write file system needs space for it |
+| Reserve a bitmap in each file | An earlier client could not read the spool |
+| Keep the batch unfinished until there is space | A spool that has filled its own disk would stop |
+
+Without a free inode there is no marker, and the file must be renamed twice. The fake engine of the tests acknowledged the retry of a trimmed batch, unlike a shard; it now reports the omitted rows.

@@ -40,7 +40,7 @@ type shard struct {
 	sources     []*source
 	seriesCount int
 	contentByID map[uint64]uint64
-	// omissionsByID serves only to recognize a canceled ID.
+	// omissionsByID serves to recognize a canceled ID, and the omitted rows of a retry if they have names.
 	omissionsByID map[uint64]row.Fingerprints
 }
 
@@ -138,13 +138,32 @@ func (e *Engine) applyPart(part *replica.Part) {
 		part.Outcome = replica.Conflict
 	case isRetry && bytes.Equal(target.omissionsByID[header.Key.ID], binary.LittleEndian.AppendUint64(nil, row.CancellationFingerprint)):
 		part.Outcome = replica.Omitted
-	case !isRetry:
+	case isRetry:
+		if part.RefusedRows = findOmittedRows(rows, target.omissionsByID[header.Key.ID]); len(part.RefusedRows) > 0 {
+			part.Outcome = replica.Omitted
+		}
+	default:
 		if header.HasID {
 			target.omissionsByID[header.Key.ID] = bytes.Clone(row.ParseOmissions(part.Command).Fingerprints)
 			target.contentByID[header.Key.ID] = header.Key.Content
 		}
 		part.Resolution = e.applyRows(target, rows)
 	}
+}
+
+func findOmittedRows(rows []byte, omissions row.Fingerprints) (ordinals []int) {
+	isOmitted := map[uint64]bool{}
+	for index := range omissions.Len() {
+		isOmitted[omissions.At(index)] = true
+	}
+	for ordinal := 0; len(rows) > 0; ordinal++ {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if current.Named() && isOmitted[row.FingerprintNamedRow(current)] {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
 }
 
 func (e *Engine) findShard(id topology.ShardID) *shard {
