@@ -111,7 +111,7 @@ func (r *Replica) handleAppend(m *Message) {
 func (r *Replica) handleCommitNotice(notice Position) {
 	if notice.Index > r.commit && r.log.contains(notice) {
 		r.commit = notice.Index
-		r.lastNotice = commitNotice{r.leader, notice.Index}
+		r.lastNotice = commitNotice{r.leader, notice.Index, r.findPeerLineage(r.leader)}
 	}
 }
 

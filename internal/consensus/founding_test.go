@@ -47,19 +47,34 @@ func TestOneFounderOnItsFirstDiskLetsTheGroupForm(t *testing.T) {
 	c.requireProgress(A, B, C)
 }
 
-// The survivor has a new ID, and reboots before it has persisted that its first entry is committed.
+// The survivor has a new ID, and reboots after each of its syncs. It must stay from the first one after which it has applied
+// an entry. Before then its disk lacks the commit index, and the reboot cancels the recovery.
 func TestSurvivorOutranksThePlacementOfTheEarlierEpoch(t *testing.T) {
-	c := newCluster(t)
-	c.forgetHistory()
-	survivor := topology.NewReplicaID(A.Node(), 7)
-	c.placement = Placement{Replicas: []topology.ReplicaID{A, B, C}}
-	c.start(survivor, DurableState{})
-	c.nodes[survivor].ForceRecovery(0)
-	c.run(survivor)
-	c.reboot(survivor)
-	c.run(survivor)
-	if successor := c.nodes[survivor].FindSuccessor(); successor != 0 {
-		t.Fatalf("the survivor would delete itself for replica %v", successor)
+	for syncCount, expectedToStay := range []bool{false, false, false, true} {
+		c := newCluster(t)
+		c.forgetHistory()
+		survivor := topology.NewReplicaID(A.Node(), 7)
+		c.placement = Placement{Replicas: []topology.ReplicaID{A, B, C}}
+		c.start(survivor, DurableState{})
+		n := c.nodes[survivor]
+		n.ForceRecovery(0)
+		for range syncCount {
+			syncOnce(n, true)
+		}
+		if hasApplied := n.NextCommitted() != nil; hasApplied != expectedToStay || (n.disk.Commit > 0) != expectedToStay {
+			t.Fatalf("after %d syncs the survivor has applied an entry: %t, with durable commit index %d; expected %t", syncCount, hasApplied, n.disk.Commit, expectedToStay)
+		}
+		c.reboot(survivor)
+		c.run(survivor)
+		if !expectedToStay {
+			if epoch := EpochOf(c.nodes[survivor].Term()); epoch != 0 {
+				t.Fatalf("after %d syncs the survivor is in epoch %d, expected 0", syncCount, epoch)
+			}
+			continue
+		}
+		if successor := c.nodes[survivor].FindSuccessor(); successor != 0 {
+			t.Fatalf("the survivor would delete itself for replica %v", successor)
+		}
+		c.requireProgress(survivor)
 	}
-	c.requireProgress(survivor)
 }

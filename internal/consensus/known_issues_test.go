@@ -78,3 +78,20 @@ func TestKnownIssueWrongVouchLosesAWrite(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, c.checkIndexIsKept(index, B, C))
 }
+
+// C has restarted since its vote, and A's poll has replaced C's record of the lineage that asked for it.
+func TestKnownIssueLateVoteEvidenceIsMissed(t *testing.T) {
+	knownissue.ExpectFailure(t, newCluster(t).checkLateEvidence(involveByVote, C))
+}
+
+func TestKnownIssueLearnerOfFourVotersAwaitsADeadOne(t *testing.T) {
+	c := newCluster(t)
+	c.proposeChange(A, AddLearner, D)
+	c.commit(A, B, C, D)
+	c.proposeChange(A, Promote, D)
+	c.commit(A, B, C, D)
+	c.proposeChange(A, AddLearner, E)
+	c.commit(A, B, C, D, E)
+	c.reboot(E)
+	knownissue.ExpectFailure(t, c.checkRecovery(A, B, D, E))
+}

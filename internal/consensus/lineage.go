@@ -54,6 +54,16 @@ func (r *Replica) checkLineage(m *Message) bool {
 	return true
 }
 
+// findPeerLineage returns the record of a peer, or 0.
+func (r *Replica) findPeerLineage(id topology.ReplicaID) uint64 {
+	for _, peer := range r.hard.PeerLineages {
+		if peer.Replica == id {
+			return peer.Number
+		}
+	}
+	return 0
+}
+
 // recordLineage raises the record of a peer to lineage, and returns the record.
 func (r *Replica) recordLineage(lineage Lineage) uint64 {
 	peers := r.hard.PeerLineages

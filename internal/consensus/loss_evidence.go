@@ -14,20 +14,31 @@ const (
 	reportProvesCommit uint64 = 1 << 32
 )
 
+// Two bytes of a report's flags hold the fingerprints of the lineages under which those voters did so, or 0 from an earlier release.
+const (
+	termFingerprintShift   = 48
+	commitFingerprintShift = 56
+)
+
+// computeFingerprint reduces a lineage to a byte other than 0.
+func computeFingerprint(lineage uint64) uint8 { return uint8(lineage%255 + 1) }
+
 // commitNotice is a commit index and the leader that announced it, who had synced its log through that index.
 type commitNotice struct {
 	leader topology.ReplicaID
 	index  topology.LogIndex
+	// lineage is the receiver's record of that leader at the time.
+	lineage uint64
 }
 
 // describeEvidence returns the report flags that say what other voters have synced.
 func (r *Replica) describeEvidence() (flags uint64) {
 	for index, id := range r.committedMembership().Voters {
 		if r.hard.Vote == id {
-			flags |= reportProvesTerm << index
+			flags |= reportProvesTerm<<index | uint64(computeFingerprint(r.findPeerLineage(id)))<<termFingerprintShift
 		}
-		if r.lastNotice == (commitNotice{id, r.commit}) {
-			flags |= reportProvesCommit << index
+		if r.lastNotice.leader == id && r.lastNotice.index == r.commit {
+			flags |= reportProvesCommit<<index | uint64(computeFingerprint(r.lastNotice.lineage))<<commitFingerprintShift
 		}
 	}
 	return flags
@@ -35,17 +46,24 @@ func (r *Replica) describeEvidence() (flags uint64) {
 
 // isProvenOld reports whether any report shows that the recovering replica in suspect had synced more than it has.
 func (r *Replica) isProvenOld(suspect report) bool {
-	earlier := r.recovery.reports
-	// A later report may show what the suspect has synced since its own, so it counts only until the suspect has had time to report again.
-	index := slices.IndexFunc(earlier, func(other report) bool { return other.from == suspect.from })
-	if index >= 0 && r.now >= suspect.tick+3*r.config.ElectionTicks {
-		earlier = earlier[:index]
-	}
-	return suspect.isRecovering && slices.ContainsFunc(earlier, func(other report) bool {
+	return suspect.isRecovering && slices.ContainsFunc(r.recovery.reports, func(other report) bool {
 		index := slices.Index(other.committed.Voters, suspect.from)
-		return index >= 0 && (other.flags&(reportProvesTerm<<index) != 0 && suspect.term < other.term ||
-			other.flags&(reportProvesCommit<<index) != 0 && suspect.last.Index < other.commit.Index)
+		return index >= 0 && (other.flags&(reportProvesTerm<<index) != 0 && suspect.term < other.term && r.isApplicable(other, termFingerprintShift, suspect) ||
+			other.flags&(reportProvesCommit<<index) != 0 && suspect.last.Index < other.commit.Index && r.isApplicable(other, commitFingerprintShift, suspect))
 	})
+}
+
+// isApplicable reports whether the evidence in other counts against suspect. A later report may show what the suspect has synced since
+// its own. So it counts only until the suspect has had time to report again, unless it dates from another lineage than the suspect's latest.
+func (r *Replica) isApplicable(other report, fingerprintShift int, suspect report) bool {
+	findIndex := func(id topology.ReplicaID) int {
+		return slices.IndexFunc(r.recovery.reports, func(candidate report) bool { return candidate.from == id })
+	}
+	if suspect.from == r.id || findIndex(other.from) < findIndex(suspect.from) || r.now < suspect.tick+3*r.config.ElectionTicks {
+		return true
+	}
+	fingerprint := uint8(other.flags >> fingerprintShift)
+	return fingerprint != 0 && fingerprint != computeFingerprint(suspect.lineage) && r.findPeerLineage(suspect.from) == suspect.lineage
 }
 
 // applyEvidence counts the local disk as lost if a report proves that, whatever an operator has said.
@@ -54,6 +72,7 @@ func (r *Replica) applyEvidence() {
 		r.hard.DataLoss = LossProven
 		r.hardChanged = true
 		r.recovery.isVouched = false
+		r.recovery.needsOnlyCommit = false
 	}
 }
 

@@ -2,7 +2,10 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // A's old disk shows nothing by itself, and B's is empty. Only C knows that A has had more.
@@ -96,4 +99,124 @@ func TestOutdatedReportProvesNoLoss(t *testing.T) {
 	c.elect(B, C)
 	c.commit(B, C)
 	c.requireProgress(A, C)
+}
+
+// A reports a commit to B and dies. The vouch for B's old disk arrives before the report of C, which lacks the commit too.
+func TestVouchedReplicaKeepsAReportedCommit(t *testing.T) {
+	c := newCluster(t)
+	disk := c.copyDisk(B)
+	index := c.commit(A, B)
+	c.restore(B, disk)
+	c.runHolding(MessageAppend, A, B)
+	c.dropMessages()
+	c.vouch(B) // It ends the poll.
+	c.vouch(B)
+	if err := c.checkIndexIsKept(index, B, C); err != nil {
+		t.Fatal(err)
+	}
+	if c.campaign(C, B) {
+		t.Fatalf("C was elected without committed index %d", index)
+	}
+}
+
+// B lacks a commit of A and C, and A's log has a further entry. A reports both to B and dies.
+func TestVouchedReplicaElectsTheHolderOfAReportedCommit(t *testing.T) {
+	c := newCluster(t)
+	c.commit(A, C)
+	c.propose(A)
+	c.run(A)
+	c.dropMessages()
+	c.reboot(B)
+	c.runHolding(MessageAppend, A, B)
+	c.dropMessages()
+	c.vouch(B)
+	c.vouch(B)
+	c.requireProgress(B, C)
+}
+
+// checkLateEvidence commits an entry on A and B. Both then lose it, which B knows of itself. A reports to B, polls
+// listeners, and dies. Only then does C report. It returns nil if B finds that the majority is lost.
+func (c *testCluster) checkLateEvidence(involveC func(*testCluster), listeners ...topology.ReplicaID) error {
+	disks := []DurableState{c.copyDisk(A), c.copyDisk(B)}
+	disks[1].HardState.DataLoss = LossProven
+	involveC(c)
+	index := c.commit(A, B)
+	c.restore(A, disks[0])
+	c.restore(B, disks[1])
+	c.tick(4*electionTicks, A, B)
+	c.runHolding(MessageReport, append(listeners, A)...)
+	c.dropMessages()
+	c.config.IsCampaignDisabled = true // A leader without the entry would fail the cluster's own check.
+	c.tick(10*electionTicks, B, C)
+	if !c.nodes[B].IsMajorityLost() {
+		return fmt.Errorf("B may elect C without committed index %d", index)
+	}
+	return nil
+}
+
+func involveByCommitNotice(c *testCluster) {
+	c.elect(A, B, C)
+	c.commit(A, B, C)
+}
+
+func involveByVote(c *testCluster) {
+	c.elect(A, B, C)
+	c.start(C, c.copyDisk(C))
+}
+
+func TestLateEvidenceProvesTheLossOfASilentReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		involveC  func(*testCluster)
+		listeners []topology.ReplicaID
+	}{
+		"commit notice":                  {involveByCommitNotice, nil},
+		"commit notice, and A polling C": {involveByCommitNotice, []topology.ReplicaID{C}},
+		"vote":                           {involveByVote, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := newCluster(t).checkLateEvidence(test.involveC, test.listeners...); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// D returns on a disk from each step of its promotion, at each later step. Any two voters may report to it, and any log may campaign.
+func TestLearnerOnAnOldDiskElectsNoLogWithoutACommit(t *testing.T) {
+	steps := []func(*testCluster){
+		func(c *testCluster) { c.commit(A, B, C, D) },
+		func(c *testCluster) { c.proposeChange(A, Promote, D); c.run(A, D); c.dropMessages() },
+		func(c *testCluster) { c.commit(A, B, D) },
+		func(c *testCluster) { c.elect(B, A, D); c.commit(B, A, D) },
+	}
+	pairs := [][]topology.ReplicaID{{A, B}, {A, C}, {B, C}}
+	for copyIndex := range steps {
+		for lossIndex := copyIndex; lossIndex < len(steps); lossIndex++ {
+			for _, reporters := range pairs {
+				for _, voters := range pairs {
+					t.Run(fmt.Sprintf("copy %d, loss %d, reporters %v, voters %v", copyIndex, lossIndex, reporters, voters), func(t *testing.T) {
+						c := newCluster(t)
+						c.proposeChange(A, AddLearner, D)
+						var disk DurableState
+						for index, step := range steps[:lossIndex+1] {
+							step(c)
+							if index == copyIndex {
+								disk = c.copyDisk(D)
+							}
+						}
+						c.restore(D, disk)
+						c.runHolding(MessageAppend, reporters[0], reporters[1], D)
+						c.dropMessages()
+						// Only a leader without the promotion may end the poll early.
+						if expected := lossIndex > 0 || reporters[0] != A; c.nodes[D].IsPolling() != expected {
+							t.Fatalf("D polls: %t, expected %t", !expected, expected)
+						}
+						c.campaign(voters[1], voters[0], D) // The cluster checks each leader's log.
+						c.campaign(voters[0], voters[1], D)
+						c.requireProgress(A, B, C, D)
+					})
+				}
+			}
+		}
+	}
 }

@@ -29,6 +29,8 @@ type recovery struct {
 	hasReadPlacement, isPlacementConfirmed bool
 	// isVouched means that the operator has declared the disk current.
 	isVouched bool
+	// needsOnlyCommit means that the operator has done so after the poll. floor is then reportedCommit.
+	needsOnlyCommit bool
 	// redeemer is the holder that has confirmed this replica's token, or zero.
 	redeemer topology.ReplicaID
 }
@@ -40,7 +42,7 @@ type report struct {
 	last, commit              Position
 	committed, latest         Membership
 	isRecovering, hasLostData bool
-	flags                     uint64
+	flags, lineage            uint64
 	// tick is when the report arrived.
 	tick uint64
 }
@@ -313,7 +315,7 @@ func (r *Replica) addReport(m *Message) {
 	state.reports = slices.DeleteFunc(state.reports, func(other report) bool { return other.from == m.From })
 	state.reports = append(state.reports, report{
 		from: m.From, term: m.Term, last: m.Position, commit: m.Commit, committed: m.Memberships[0], latest: m.Memberships[1],
-		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch, tick: r.now,
+		isRecovering: m.Flag, hasLostData: m.Epoch&reportHasLostData != 0, flags: m.Epoch, lineage: m.Lineage, tick: r.now,
 	})
 	r.applyEvidence()
 	for _, committed := range []Position{m.Commit, m.Memberships[0].Position} {
@@ -348,7 +350,7 @@ func (r *Replica) evaluateReports() {
 		// A non-voter may hold an uncommitted entry that no electable log has. So may a learner whose own log lacks its promotion.
 		isVoter := slices.ContainsFunc(memberships, func(m Membership) bool { return m.IsVoter(report.from) }) &&
 			(memberships[0].IsVoter(report.from) || report.latest.IsVoter(report.from))
-		if isVoter && floor.IsOlderThan(report.last) {
+		if isVoter && !state.needsOnlyCommit && floor.IsOlderThan(report.last) {
 			floor = report.last
 		}
 	}

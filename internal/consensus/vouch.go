@@ -37,19 +37,22 @@ func (r *Replica) CheckVouch() error {
 }
 
 // Vouch takes the operator's word that the disk holds everything that the replica ever synced. A poll then needs only
-// a majority of the voters, which records the new lineage, and no placement. A replica that has finished its poll recovers at once.
+// a majority of the voters, which records the new lineage, and no placement. A replica that has finished its poll needs only the
+// reported commit position. No log without that can win an election if the operator is right, so the replica keeps refusing such logs.
 func (r *Replica) Vouch() error {
 	err := r.CheckVouch()
 	if err != nil || r.recovery == nil {
 		return err
 	}
-	if !r.recovery.isPolling {
-		r.endRecovery()
-		return nil
-	}
 	r.recovery.isVouched = true
 	r.hard.DataLoss = LossUnproven
 	r.hardChanged = true
+	if !r.recovery.isPolling {
+		r.recovery.needsOnlyCommit = true
+		r.recovery.floor = r.recovery.reportedCommit
+		r.checkCaughtUp()
+		return nil
+	}
 	r.evaluateReports()
 	return nil
 }

@@ -23,4 +23,15 @@ Reports now carry the first kind, in flags that earlier releases ignore. The fir
 A longer log or a higher term on C alone shows that one of A and B is old, which the fault model allows, so that must still resume. In the two known issues, C has taken no part since the copies were made.
 
 **A regression,** found by an independent model on real processes: a later report counted against an earlier one, whose sender had advanced since. A later report now counts only for 1.8 s, in which the suspect is polled again (`TestOutdatedReportProvesNoLoss`).
-So B still misses the evidence if A reports before C does, and then stays silent.
+So B still missed the evidence if A reported before C did, and then stayed silent.
+
+**Three leads from a model's review,** each tried with a scripted test.
+
+| Lead | Result | Test |
+|---|---|---|
+| That late evidence | Reproduced. Evidence now carries a byte of the lineage under which it arose. Under another lineage than the report's, it is older than the report and never expires | `TestLateEvidenceProvesTheLossOfASilentReplica` |
+| `ErrLacksCommit` is checked only at the vouch | Reproduced: a second vouch before C's report made B forget the commit that A had reported, and C won. A vouch now lowers the floor to that commit, and no further. That costs a true vouch nothing but follower reads until a leader exists | `TestVouchedReplicaKeepsAReportedCommit`, `TestVouchedReplicaElectsTheHolderOfAReportedCommit` |
+| A learner on an old disk around its promotion | No bug in 90 combinations of copy, loss, reporters and voters. The short poll needs the present leader's report, which shows any promotion that can commit. The Spin model has the rule too | `TestLearnerOnAnOldDiskElectsNoLogWithoutACommit` |
+
+**What remains.** A vote's lineage is not stored, so the voter's present record stands in. If C's only evidence is its vote, and A has polled C but died before it reported to B again, B misses it (`TestKnownIssueLateVoteEvidenceIsMissed`). So it does if two fingerprints collide, once in 255.
+Awaiting A's next report in that case is the regression above. A learner beside an even number of voters still awaits all of them, because its forgotten vote could decide an election (`TestKnownIssueLearnerOfFourVotersAwaitsADeadOne`).
