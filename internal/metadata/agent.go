@@ -91,11 +91,17 @@ type Agent struct {
 	reservedEpoch atomic.Uint32
 	announcedMap  atomic.Pointer[announcedMap]
 	preview       atomic.Pointer[recoveryPreview]
+	// contacts has a key for each node that this process has heard from.
+	contacts sync.Map
 
 	// mutex serializes changes of the identity, the map and the peer addresses.
 	mutex sync.Mutex
 	// pollCount is the number of formation polls answered with "not a member".
 	pollCount uint64
+	// isPolledWithoutDiskIDs means that one of them came from a coordinator of an earlier release.
+	isPolledWithoutDiskIDs bool
+	// hasJoinedLate means that the data directory has the file lateJoinFileName.
+	hasJoinedLate bool
 	// initialMapVersion is that of the first map of this process.
 	initialMapVersion uint64
 	// memberAddress is the value of helloReply.MemberAddress.
@@ -116,16 +122,17 @@ type Agent struct {
 	observationCache observationCache
 	controllerHealth controllerHealth
 
-	registrations    []func()
-	helloProcedure   *procedure[helloRequest, helloReply]
-	joinProcedure    *procedure[joinRequest, []byte]
-	pushProcedure    *procedure[pushRequest, struct{}]
-	reportProcedure  *procedure[struct{}, *nodeReport]
-	updateProcedure  *procedure[updateRequest, updateReply]
-	refreshProcedure *procedure[uint64, []byte]
-	reserveProcedure *procedure[uint32, struct{}]
-	previewProcedure *procedure[*recoveryPreview, *recoveryPreview]
-	replicaProcedure *procedure[replicaRequest, replicaReply]
+	registrations     []func()
+	helloProcedure    *procedure[helloRequest, helloReply]
+	joinProcedure     *procedure[joinRequest, []byte]
+	pushProcedure     *procedure[pushRequest, struct{}]
+	reportProcedure   *procedure[struct{}, *nodeReport]
+	updateProcedure   *procedure[updateRequest, updateReply]
+	refreshProcedure  *procedure[uint64, []byte]
+	reserveProcedure  *procedure[uint32, struct{}]
+	previewProcedure  *procedure[*recoveryPreview, *recoveryPreview]
+	contactsProcedure *procedure[[]topology.NodeID, []topology.NodeID]
+	replicaProcedure  *procedure[replicaRequest, replicaReply]
 }
 
 // NewAgent loads the data directory's identity, if it has one, and serves peers' calls.
@@ -171,6 +178,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.refreshProcedure = newProcedure(a, member, "/cluster/v1/refresh", a.handleRefresh)
 	a.reserveProcedure = newProcedure(a, member, "/cluster/v1/reserve", a.handleReserve)
 	a.previewProcedure = newProcedure(a, member, "/cluster/v1/preview", a.handlePreview)
+	a.contactsProcedure = newProcedure(a, member, "/cluster/v1/contacts", a.handleContacts)
 	a.replicaProcedure = newProcedure(a, member, "/cluster/v1/replica", a.handleReplica)
 	for _, register := range a.registrations {
 		register()

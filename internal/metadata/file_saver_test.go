@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/transport"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -68,11 +71,22 @@ func TestReplicatedRecordReachesANodeThatMissedIt(t *testing.T) {
 	for _, machine := range machines {
 		machine.stop()
 	}
-	failing.open()
-	lagging.open()
-	hasOwnMap := lagging.agent.compareWithNode(t.Context(), failing.agent.NodeID())
-	if records := lagging.agent.Map().Records; hasOwnMap || records["tokens"] != "first" {
-		t.Fatalf("compareWithNode = %t with records %v, expected the record, and false for a node without a log", hasOwnMap, records)
+	var lastIndex atomic.Uint64
+	for _, machine := range []*testMachine{failing, lagging} {
+		machine.open()
+		machine.agent.reportProcedure.handle = func(context.Context, struct{}) (*nodeReport, error) {
+			return &nodeReport{Replicas: []replicaReport{{LastIndex: topology.LogIndex(lastIndex.Load())}}}, nil
+		}
+		// Each call loads the peer check first, so storing it publishes the handler to the server's goroutines.
+		machine.config.Transport.SetPeerCheck(transport.Caller{MapID: machine.agent.Map().formatID()}, machine.agent.checkPeer)
+	}
+	lastIndex.Store(1)
+	if err := lagging.agent.CompareMaps(t.Context()); err != nil || lagging.agent.Map().Records["tokens"] != "first" {
+		t.Fatalf("CompareMaps returned %v with records %v, expected the record", err, lagging.agent.Map().Records)
+	}
+	lastIndex.Store(0)
+	if lagging.agent.compareWithNode(t.Context(), failing.agent.NodeID()) {
+		t.Fatal("compareWithNode = true, expected false for a node without a log")
 	}
 }
 

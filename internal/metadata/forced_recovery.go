@@ -32,6 +32,8 @@ const (
 	// verifyTimeout and repairTimeout bound the waits for a replica to check and repair its files. Their sum is below operationTimeout.
 	verifyTimeout = 4 * time.Second
 	repairTimeout = 5 * time.Second
+	// listingRemedy ends the refusal of a confirmation.
+	listingRemedy = "run the command without confirmation, check its listing, and confirm that"
 )
 
 // recoveryPreview holds what an operator was last shown.
@@ -136,7 +138,6 @@ func (p *recoveryPreview) checkRecoveries(recoveries []ForcedRecovery) error {
 	if p == nil || p.IsConsumed {
 		return nil
 	}
-	const remedy = "run the command without confirmation, check its listing, and confirm that"
 	for _, recovery := range recoveries {
 		if recovery.Node == "" { // The shard is left as it is.
 			continue
@@ -145,8 +146,11 @@ func (p *recoveryPreview) checkRecoveries(recoveries []ForcedRecovery) error {
 		if index := slices.IndexFunc(p.Recoveries, func(listed ForcedRecovery) bool { return listed.Shard == recovery.Shard }); index >= 0 {
 			difference = recovery.describeFurtherLoss(p.Recoveries[index])
 		}
+		if givenUp, isListed := p.GivenUpNodes[recovery.Shard]; difference == "" && isListed && recovery.discardedNode != "" && !slices.Contains(givenUp, recovery.discardedNode) {
+			difference = "would discard the newer log of " + recovery.discardedNode
+		}
 		if difference != "" {
-			return refusef("nothing was changed, because of a difference from the last listing: shard %s %s; %s", recovery.Shard, difference, remedy)
+			return refusef("nothing was changed, because of a difference from the last listing: shard %s %s; %s", recovery.Shard, difference, listingRemedy)
 		}
 	}
 	return nil
@@ -186,8 +190,14 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 		return result, nil
 	}
 	callersPreview := &recoveryPreview{Recoveries: listing, IsConsumed: listing == nil}
-	if err := cmp.Or(callersPreview.checkRecoveries(result.Shards), a.exchangePreviews(ctx, reachable, nil).checkRecoveries(result.Shards)); err != nil {
+	storedPreview := a.exchangePreviews(ctx, reachable, nil)
+	if err := cmp.Or(callersPreview.checkRecoveries(result.Shards), storedPreview.checkRecoveries(result.Shards)); err != nil {
 		return ForcedRecoveryResult{}, err
+	}
+	if listing == nil && (storedPreview == nil || storedPreview.IsConsumed) {
+		if err := a.checkUnlistedRecoveries(ctx, result.Shards, observed); err != nil {
+			return ForcedRecoveryResult{}, err
+		}
 	}
 	for _, recovery := range result.Shards {
 		if verifying[shardReplica{recovery.group.Shard, recovery.survivor}] {

@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -89,6 +91,7 @@ func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
 	}
 	machines[2].open()
 	machines[1].open() // The node that serves the confirmation has missed the listing.
+	requireRefusal("give up [n2]", func(r *ForcedRecovery) { r.LostNodes = []string{"n1", "n2"} })
 	machines[1].agent.inheritPreview(t.Context())
 	machines[1].agent.awaitSavedMap(t.Context())
 	machines[2].stop()
@@ -106,6 +109,11 @@ func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
 	} {
 		requireRefusal(expected, change)
 	}
+	listed[0].DiscardedLastIndex = 9
+	listed[0].discardedNode = "n2"
+	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(listed))
+	requireRefusal("", func(*ForcedRecovery) {})
+	requireRefusal("discard the newer log of n4", func(r *ForcedRecovery) { r.discardedNode = "n4" })
 	machines[1].agent.exchangePreviews(t.Context(), nodes, newRecoveryPreview(nil))
 	requireRefusal("shard 0 was not named", func(*ForcedRecovery) {})
 	machines[1].agent.exchangePreviews(t.Context(), nodes, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
@@ -168,4 +176,28 @@ func TestForcedRecoveryCoversAMetadataVoterOnAnotherHost(t *testing.T) {
 			t.Errorf("with vouch refusal %q: plan %q, expected %q", refusal, actual, expected)
 		}
 	}
+}
+
+// n3 was cut off while n1 served a listing that keeps n1's log. Then n1 dies, and n3 gets a confirmation without that listing.
+func TestKnownIssueConfirmationMissesTheListingOfACutOffNode(t *testing.T) {
+	machines := newTestMachines(t, 3)
+	startAll(machines)
+	requireOneCluster(t, machines)
+	lister, cutOff := machines[0].agent, machines[2].agent
+	observed := newObservation(cutOff.Map(), map[topology.NodeID]*nodeReport{cutOff.NodeID(): {}})
+	planned := []ForcedRecovery{{Shard: "0", Node: "n3", LostNodes: []string{"n1", "n2"}}}
+	if err := cutOff.checkUnlistedRecoveries(t.Context(), planned, observed); !isRefusal(err) {
+		t.Fatalf("before any contact the confirmation gave error %v, expected a refusal", err)
+	}
+	cutOff.exchangeHello(t.Context(), machines[0].config.Self.PeerAddress)
+	listed := []ForcedRecovery{{Shard: "0", Node: "n1", LostNodes: []string{"n2", "n3"}}}
+	lister.exchangePreviews(t.Context(), []topology.NodeID{lister.NodeID()}, newRecoveryPreview(listed))
+	machines[0].stop()
+	machines[1].stop()
+	var result error
+	if cutOff.exchangePreviews(t.Context(), cutOff.Map().listNodeIDs(), nil).checkRecoveries(planned) == nil &&
+		cutOff.checkUnlistedRecoveries(t.Context(), planned, observed) == nil {
+		result = errors.New("the confirmation gives up n1, which the listing keeps")
+	}
+	knownissue.ExpectFailure(t, result)
 }

@@ -135,7 +135,7 @@ func (f *formation) poll(ctx context.Context, answers []*helloReply) error {
 		if answers[index] != nil {
 			return
 		}
-		reply, err := a.helloProcedure.callAddress(ctx, seed, 3*callTimeout, helloRequest{IsPoll: true})
+		reply, err := a.helloProcedure.callAddress(ctx, seed, 3*callTimeout, helloRequest{IsPoll: true, ListsDiskIDs: true})
 		switch {
 		case err != nil:
 			failures[index] = fmt.Errorf("seed %s: %w", seed, err)
@@ -290,6 +290,9 @@ func (a *Agent) adoptLocked(clusterMap *Map) error {
 	node := clusterMap.FindNode(a.config.Self.Name)
 	if node == nil {
 		return fmt.Errorf("no seed answered as node %q", a.config.Self.Name)
+	}
+	if err := a.recordLateJoinLocked(clusterMap, node); err != nil {
+		return refusef("saving the node's identity: %v", err)
 	}
 	self := identity{node.ID, clusterMap}
 	for _, name := range []string{identityFileName, mapFileName} {

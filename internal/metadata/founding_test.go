@@ -85,3 +85,23 @@ func TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup(t *testing.T) {
 		t.Errorf("an emptied node that has answered a poll may found the groups of a later map (error %v)", err)
 	}
 }
+
+// The only poll that an emptied seed answers comes from another emptied seed.
+func TestEmptiedSeedFoundsNoGroupOfAnUnchangedFirstMap(t *testing.T) {
+	machines := newTestMachines(t, 3)
+	first := newMap("cluster", []Node{machines[0].config.Self, machines[1].config.Self, machines[2].config.Self}, 1, "turbine")
+	first.FormatVersion = topology.Format1
+	first.encode()
+	if err := (identity{3, first}).write(machines[2].disk, "/data", identityFileName); err != nil {
+		t.Fatal(err)
+	}
+	startAll(machines)
+	requireOneCluster(t, machines)
+	for _, machine := range machines[:2] {
+		isFoundingDisk := machine.agent.IsFoundingDisk()
+		machine.open()
+		if isFoundingDisk || machine.agent.IsFoundingDisk() {
+			t.Errorf("%s may found its groups: %t, and after a restart: %t", machine.config.Self.Name, isFoundingDisk, machine.agent.IsFoundingDisk())
+		}
+	}
+}

@@ -24,6 +24,8 @@ const (
 type helloRequest struct {
 	// IsPoll marks the coordinator's question whether the callee is a member.
 	IsPoll bool `json:"is_poll,omitempty"`
+	// ListsDiskIDs marks the poll of a coordinator that writes Node.FounderDiskID into the first map.
+	ListsDiskIDs bool `json:"lists_disk_ids,omitempty"`
 	// ExpectsMap asks for the callee's map if it is newer than MapVersion.
 	ExpectsMap bool `json:"expects_map,omitempty"`
 	// The remaining fields describe a caller that is a member.
@@ -69,6 +71,7 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 	if current == nil {
 		if request.IsPoll {
 			a.pollCount++
+			a.isPolledWithoutDiskIDs = a.isPolledWithoutDiskIDs || !request.ListsDiskIDs
 		}
 		reply.SeedsHash = a.hashSeeds()
 		// A restore is meant to replace the earlier cluster.
@@ -104,7 +107,7 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		}
 		reply.Ancestry = a.describeAncestryLocked()
 		if own := current.describeAncestry(); own.isTiedWith(callerAncestry) { // The caller must stop too.
-			reply.Ancestry = own
+			reply.Ancestry = own.describeTieTo(callerAncestry)
 		}
 		abbreviated := reply.Ancestry.abbreviate()
 		_, canCallerComplete := abbreviated.complete(callerAncestry)
@@ -150,7 +153,7 @@ func (a *Agent) findAddresses(ids ...topology.NodeID) []string {
 
 // exchangeHello trades addresses with the process at address, and installs its
 // map if that is newer. It returns that process's cluster ID, or "" if it is not a
-// member, is this process, does not answer, or is on the other side of a split.
+// member, is this process, does not answer, is on the other side of a split, or does not support the cluster's format.
 func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 	a.mutex.Lock()
 	current := a.Map()
@@ -177,15 +180,16 @@ func (a *Agent) exchangeHello(ctx context.Context, address string) string {
 			a.config.Logger.Warn("received an invalid cluster map", "address", address, "error", err)
 		}
 	}
-	peerAncestry, _ := reply.Ancestry.complete(ownAncestry)                                       // The callee abbreviates only what this node has.
-	if request.IsStale && !reply.IsStale && current.describeAncestry().isTiedWith(peerAncestry) { // The callee has seen only its own side.
-		request.Ancestry = current.describeAncestry()
+	peerAncestry, _ := reply.Ancestry.complete(ownAncestry) // The callee abbreviates only what this node has.
+	// A callee that runs on in a tie has seen only its own side, or is of an earlier release.
+	if own := current.describeAncestry(); !reply.IsStale && own.isTiedWith(peerAncestry) {
+		request.Ancestry = own.describeTieTo(peerAncestry)
 		_, _ = a.helloProcedure.callAddress(ctx, address, callTimeout, request) // The next hello repeats it.
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isSameSide := a.meetPeerLocked(reply.Node, peerAncestry, reply.IsStale)
-	if !isSameSide {
+	if !isSameSide || parseSupportedFormat(reply.SupportedFormat) < current.FormatVersion {
 		return ""
 	}
 	for _, moved := range reply.MovedAddresses {

@@ -133,6 +133,8 @@ type Map struct {
 	RestoredBackup string `json:"restored_backup,omitempty"`
 	// RestoredTerm is consensus.Config.RestoredTerm. It is zero if a founding node ran a release without it.
 	RestoredTerm topology.Term `json:"restored_term,omitempty"`
+	// AdmissionVersion is the version at which a node last joined, or ceased to be dead.
+	AdmissionVersion uint64 `json:"admission_version,omitempty"`
 	// Timelines lists all controllers, oldest first. The slice is never modified in place.
 	Timelines []Timeline `json:"timelines,omitempty"`
 	// FormatVersion selects the formats that all nodes write. It is the first byte of the encoded map.

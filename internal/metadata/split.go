@@ -31,7 +31,7 @@ var ErrStale = errors.New("this node ran on an old disk, with other such nodes, 
 
 // tieRemedy follows the word "choose".
 const tieRemedy = "the side to keep: stop all nodes, move the other side's data directories away, delete the file `" + staleFileName +
-	"` in those of the chosen side, and start all nodes"
+	"` in those of the chosen side, and start all nodes, the emptied ones with a kept node among their --seeds"
 
 // errTied replaces ErrStale on both sides of a split in which either may be the stale one.
 var errTied = errors.New(tieMarker + ", and nothing shows which side ran on old disks, so both have stopped; choose " + tieRemedy)
@@ -105,6 +105,7 @@ func (a *Agent) meetPeerLocked(peer Node, other ancestry, isPeerStale bool) bool
 		return false
 	}
 	if isSameSide {
+		a.recordContact(peer.ID)
 		delete(a.staleNodes, peer.PeerAddress)
 		a.learnAddressLocked(peer.ID, peer.PeerAddress)
 	}
@@ -139,6 +140,7 @@ func (a *Agent) stopWhenStale(ctx context.Context) {
 // checkPeer admits a connection or call from another node. The two sides of a split must exchange nothing but their maps.
 // So maps are compared first if the caller's may have forked, or if this node's map does not expect the caller and may be outdated.
 func (a *Agent) checkPeer(ctx context.Context, caller transport.Caller, path string) error {
+	a.recordContact(caller.Node)
 	if path == a.pushProcedure.path || path == a.reportProcedure.path {
 		return nil
 	}

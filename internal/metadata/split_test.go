@@ -109,7 +109,7 @@ func TestSymmetricSplitStopsBothSides(t *testing.T) {
 				_, startErr := NewAgent(machine.config)
 				problems := machine.agent.CollectStatus(t.Context()).Problems
 				for _, message := range []any{machine.agent.CheckStale(), startErr, problems} {
-					if !strings.Contains(fmt.Sprint(message), "hoose the side") {
+					if !strings.Contains(fmt.Sprint(message), "hoose the side") || !strings.Contains(fmt.Sprint(message), "kept node among their --seeds") {
 						t.Fatalf("caller %d: %s says %v, expected it to ask for a choice", callerIndex, machine.config.Self.Name, message)
 					}
 				}
@@ -121,5 +121,22 @@ func TestSymmetricSplitStopsBothSides(t *testing.T) {
 			startAll([]*testMachine{caller, callee})
 			requireOneCluster(t, machines)
 		}
+	}
+}
+
+// A release before 0.5.0 stops only if the other side has moved its metadata group, and either it has not or its own timeline began later.
+func TestTieOutranksAPeerOfAnEarlierRelease(t *testing.T) {
+	var peer ancestry
+	machines := startWithMaps(t, func(first *Map) [2]*Map {
+		shared := extendMap(first, 1, 5)
+		peer = extendMap(shared, 2, 3).describeAncestry()
+		peer.MetadataMembers = nil
+		return [2]*Map{extendMap(shared, 3, 3), shared}
+	})
+	agent := machines[0].agent
+	reply, err := agent.handleHello(t.Context(), helloRequest{ClusterID: agent.Map().ClusterID, NodeID: 2, Ancestry: peer})
+	branch := reply.Ancestry.findBranch(peer)
+	if err != nil || !reply.IsStale || reply.Ancestry.MetadataVersion < branch.FirstVersion || branch.StartTime >= peer.findBranch(reply.Ancestry).StartTime {
+		t.Fatalf("the reply is %+v with error %v, expected a stopped node whose ancestry outranks %+v", reply, err, peer)
 	}
 }

@@ -62,12 +62,16 @@ type ancestry struct {
 	Timelines []Timeline `json:"timelines"`
 	// MetadataVersion is the version of the metadata group's last change.
 	MetadataVersion uint64 `json:"metadata_version"`
+	// MetadataMembers is empty from releases before 0.5.0, which do not send AdmissionVersion either.
+	MetadataMembers  []topology.ReplicaID `json:"metadata_members,omitempty"`
+	AdmissionVersion uint64               `json:"admission_version,omitempty"`
 	// IsAbbreviated means that Timelines lacks the earlier ones. The receiver calls complete before anything else.
 	IsAbbreviated bool `json:"is_abbreviated,omitempty"`
 }
 
 func (m *Map) describeAncestry() ancestry {
-	return ancestry{Version: m.Version, Timelines: m.Timelines, MetadataVersion: m.Group(topology.MetadataShard).Version}
+	group := m.Group(topology.MetadataShard)
+	return ancestry{Version: m.Version, Timelines: m.Timelines, MetadataVersion: group.Version, MetadataMembers: group.members(), AdmissionVersion: m.AdmissionVersion}
 }
 
 // abbreviate keeps only the recent timelines, so that the size of a hello does not grow with the age of the cluster.
@@ -147,7 +151,7 @@ func (a ancestry) findBranch(other ancestry) Timeline {
 }
 
 // isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it left
-// their shared versions earlier, or else its metadata group has not moved since.
+// their shared versions earlier, or else only the other has moved its metadata group since, and this one has admitted no node.
 // Where nothing tells the sides apart, it is true for both.
 func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
@@ -160,7 +164,24 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	}
 	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion
 	hasOtherMoved := other.MetadataVersion >= otherBranch.FirstVersion
-	return hasOtherMoved || !hasOwnMoved
+	// Old disks can move their metadata group too. The present side has then admitted the nodes that they did not ask for a newer map.
+	hasOtherAdmitted := other.AdmissionVersion >= otherBranch.FirstVersion
+	return hasOtherMoved || !hasOwnMoved || hasOtherAdmitted || haveSameElements(a.MetadataMembers, other.MetadataMembers)
+}
+
+// describeTieTo returns the ancestry that stops peer, which is tied with a. A release before 0.5.0 knows
+// no ties, and stops only for a side that has moved its metadata group and began earlier.
+func (a ancestry) describeTieTo(peer ancestry) ancestry {
+	if len(peer.MetadataMembers) > 0 {
+		return a
+	}
+	a.MetadataVersion = a.Version
+	a.Timelines = slices.Clone(a.Timelines)
+	for index := range a.Timelines {
+		a.Timelines[index].StartTime = 0
+		a.Timelines[index].IsResumed = false
+	}
+	return a
 }
 
 // isTiedWith reports whether the maps have forked, and either side may be the stale one.

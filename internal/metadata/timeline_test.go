@@ -25,11 +25,20 @@ func forceMap(m *Map, startSecond int64) *Map {
 	return next
 }
 
+// moveMetadataGroup changes m, whose last version admits a node and moves the metadata group there.
+func moveMetadataGroup(m *Map) *Map {
+	group := m.Group(topology.MetadataShard)
+	group.Replicas = []topology.ReplicaID{topology.NewReplicaID(m.NextNodeID, 1)}
+	group.Version = m.Version
+	m.addNode(Node{Name: "joined"})
+	m.AdmissionVersion = m.Version
+	return m
+}
+
 func TestStaleSideOfAForkIsFound(t *testing.T) {
 	first := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 	shared := extendMap(first, 1, 5)
-	moved := extendMap(shared, 9, 3)
-	moved.Group(topology.MetadataShard).Version = moved.Version
+	moved := moveMetadataGroup(extendMap(shared, 9, 3))
 	for name, test := range map[string]struct{ stale, present *Map }{
 		"present side kept its controller":        {extendMap(shared, 2, 1), extendMap(shared, 0, 9)},
 		"stale side has the higher version":       {extendMap(shared, 2, 99), extendMap(extendMap(shared, 0, 1), 3, 1)},
@@ -49,7 +58,13 @@ func TestStaleSideOfAForkIsFound(t *testing.T) {
 func TestForkWithoutEvidenceIsATie(t *testing.T) {
 	first := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 	shared := extendMap(first, 1, 5)
+	grown := extendMap(shared, 2, 4)
+	grown.AdmissionVersion = grown.Version
+	reordered := extendMap(shared, 3, 4)
+	reordered.Group(topology.MetadataShard).Version = reordered.Version
 	for name, sides := range map[string][2]*Map{
+		"one has moved, and one has grown":   {moveMetadataGroup(extendMap(shared, 3, 9)), grown},
+		"one has another preferred leader":   {reordered, extendMap(shared, 2, 1)},
 		"both restarted, and none has moved": {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
 		"disks from before any timeline":     {extendMap(first, 2, 9), shared},
 	} {

@@ -16,6 +16,11 @@ func TestDamagedSurvivorIsRepairedFromARecoveringPeer(t *testing.T) {
 	}
 }
 
+func (s *scenario) verifyFiles(n *node) {
+	isVerified, _ := n.process.host.VerifyFiles(0)
+	s.waitUntil("the files are checked", func() bool { isDone, _ := isVerified(); return isDone })
+}
+
 func (s *scenario) requireRepairFromPollingPeer(suffix string) {
 	s.writeLines(40)
 	if suffix == ".rollup" { // Only a file whose readings have expired cannot be rebuilt.
@@ -25,6 +30,7 @@ func (s *scenario) requireRepairFromPollingPeer(suffix string) {
 	s.awaitConvergence(s.model)
 	s.flush(s.a)
 	s.flush(s.b)
+	s.verifyFiles(s.a) // This check precedes the damage, so it must not count.
 	s.setIsolated(s.c, true)
 	s.b.stop(true)
 	s.b.start()
@@ -36,8 +42,7 @@ func (s *scenario) requireRepairFromPollingPeer(suffix string) {
 			}
 		}
 	}
-	isVerified, _ := s.a.process.host.VerifyFiles(0)
-	s.waitUntil("a has checked its files", func() bool { isDone, _ := isVerified(); return isDone })
+	s.verifyFiles(s.a)
 	if !s.findStatus(s.a).IsDamaged {
 		s.fail("a has not found the damage")
 	}

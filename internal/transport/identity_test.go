@@ -134,3 +134,13 @@ func TestTLSIsMutual(t *testing.T) {
 		})
 	}
 }
+
+// A callee refuses a version that its release does not support, which is here any above NewestFormat.
+func TestOpenCallReachesANodeOfAnEarlierRelease(t *testing.T) {
+	first, second := startPair(t, Config{})
+	second.HandleOpen("/open", callerHandler)
+	first.RaiseFormat(topology.NewestFormat + 1)
+	if _, err := readReply(first.CallAddress(t.Context(), second.Address(), "/open", nil)); err != nil {
+		t.Fatal(err)
+	}
+}

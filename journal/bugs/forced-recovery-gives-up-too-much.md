@@ -47,4 +47,16 @@ Refusing every confirmation without a listing is complete, and was built, but br
 
 **Cost.** A canceled survivor counts as lost. A recovery takes up to a second longer, to see that no leader has appeared. A sole voter that runs 0.4.0 cannot check its files, so the other replicas stay until it is upgraded.
 
-**What remains.** If the survivor's answer is lost, the outcome is unknown, as for any call. A confirmation from another machine, which reaches only nodes that never had the listing, is one without a listing.
+**What remains.** If the survivor's answer is lost, the outcome is unknown, as for any call.
+
+**Two more,** from a model's review, each reproduced by a test first.
+
+| Case | Fix | Test |
+|---|---|---|
+| A confirmation from another machine reached only a node that had been down at the listing, and gave up the listed survivor | Without a listing, some reachable process must have heard from one of each shard's unreachable nodes. It was then running when the majority was lost, and would have received any listing | `TestListingLimitsTheConfirmationOnANodeThatMissedIt` |
+| The listing's file check counted for 600 s, for the confirmation and for the deletion of the other copies. Damage in between went unseen | A check under 2 s is never reused, and none counts in a later epoch | `TestDamagedSurvivorIsRepairedFromARecoveringPeer`, `TestOnlyASlowFileCheckOfThePresentEpochIsReused` |
+
+**Cost.** A bare `--confirm` on a survivor that has restarted beside dead peers asks for a listing. The survivor reads its files once more before the other copies are deleted.
+
+**Still open.** A node that was paused or cut off during the listing sees exactly what it sees when its peers die and nobody lists, where a bare `--confirm` must work (`TestKnownIssueConfirmationMissesTheListingOfACutOffNode`).
+Repeating a slow check for the confirmation was rejected: the first `--confirm` of every large shard would fail. Damage in that window is found before the other copies are deleted, and they are kept.

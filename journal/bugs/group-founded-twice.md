@@ -15,7 +15,8 @@ Seeds that were all emptied wait a second for a greeting from the other nodes, a
 **Cost.** Creating a cluster takes a second longer. Nodes that are no seeds send up to 8 hellos a second. If three founders of a group (two, in a restore) lose their disks during the formation, it needs a forced recovery.
 
 **Below format 4** the map has no IDs, and a node that had answered a formation poll counted as a founder. Emptied seeds answer one too. Now only the first version of the map allows a founding (`TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup`).
-A map of 0.2.0 that has never changed still does.
+A map of 0.2.0 that had never changed still did. It now counts only for a process that has answered the poll of an earlier release's coordinator; a marker file keeps that across restarts
+(`TestEmptiedSeedFoundsNoGroupOfAnUnchangedFirstMap`). An emptied coordinator that itself runs an earlier release still sends such polls.
 
 **Emptied seeds keep the address of a member that has gone.** That is intended: the greeting proves that the cluster exists, and any other member's greeting replaces the address. The wait now names its remedies.
 

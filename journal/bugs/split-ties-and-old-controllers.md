@@ -18,3 +18,23 @@ It now refuses a newer map whose metadata group is not its own membership, unles
 
 **The rule of the resumed side was removed.** An independent model's test on real processes showed that the flag is sampled and can be missed, so that only the present side stopped. Such a split is now a tie.
 It also showed that `status` was diagnosed before the tie was known, and advised emptying both sides; the unit test had diagnosed it again itself.
+
+**On real processes,** a model copied the disks of three stopped founders, added one or three nodes, paused those, and rebooted the founders on the copies.
+
+| Case | Before | Now |
+|---|---|---|
+| The metadata group's preferred leader starts on time, or 4 s late | Both sides stop | The same |
+| A node joins the old side, and a drain moves its metadata group | **Only the present side stopped**, and `status` advised emptying it | Both stop |
+| The old side runs 0.4.0, and the present one has format 5 | **Neither stopped:** 0.4.0 refused every hello for its format version | The old side stops, or both |
+| The remedy of `status`, with the emptied seeds started first | **They created a new, empty cluster**, and the kept nodes exited | The remedy names `--seeds`. After it and a forced recovery, all acknowledged values were read |
+
+**Causes.** A moved metadata group was taken for proof of the present side, but either side can move it, and a new preferred leader counted as a move.
+A present side that has not moved it can only be missed through nodes that the old map lacks or lists as dead. So a side that has admitted such a node never loses at equal versions.
+Hellos now state format 1. A peer of an earlier release decides a tie by the clock, so it is shown the earliest start time and a moved group.
+
+**Rejected.** Making every split at equal versions a tie stops the present side after the commonest way of copying disks. Passing a tie on to every node lets one lagging node stop a side that has won.
+With three sides, each pair is judged when it meets, and a stopped node passes on the other's map. That was not run.
+
+**Cost.** If the old side has admitted a node too, an operator now has to choose. A present side that runs only 0.4.0 does not state its admissions.
+
+**Tests.** `TestForkWithoutEvidenceIsATie`, `TestTieOutranksAPeerOfAnEarlierRelease`, `TestOpenCallReachesANodeOfAnEarlierRelease`.

@@ -15,3 +15,13 @@
 | `TestExpiredSeriesDoNotCountTowardTheLimit` replaced a test that also compacted the expired segments away | `TestExpiredSeriesAreCountedAfterTheirSegmentsAreGone` |
 
 **Left.** The full-size overload tests still run only on request.
+
+**A second review** by a model found five more.
+
+| Test | Weakening | Now |
+|---|---|---|
+| `TestSurvivorOutranksThePlacementOfTheEarlierEpoch` | It no longer rebooted without the commit index, which now cancels the recovery | It reboots after each sync, and requires that a survivor stays once it has applied anything |
+| `TestOldDiskOfASingleNodeFormsNoSecondCluster` | It waited until the metadata group had three voters | That wait is needed for healing. A second test loses the founder while every group has two |
+| `TestReplicatedRecordReachesANodeThatMissedIt` | It no longer called `CompareMaps` | It does, beside the newer check |
+| `TestConfirmationGivesUpOnlyTheNodesOfThePreview` | The node of a discarded log was no longer compared, nor was the listing fetched from a peer | Both are checked, and the first is refused again |
+| Spin, `membership MAX_TERM=2` | It stopped at the default of 4 GB | Exhaustive with 4.7 GB: 37,491,069 states, no violation, 7 minutes |

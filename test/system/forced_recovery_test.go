@@ -3,6 +3,8 @@ package system
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,6 +36,7 @@ func TestListingLimitsTheConfirmationOnANodeThatMissedIt(t *testing.T) {
 	lagging.Start()
 	waitForStatusText(cluster, lagging, "1/3 nodes up")
 	requireRefusal(t, lagging, "nothing was changed", "node", "force-recovery", "--confirm")
+	requireUnlistedConfirmationIsRefused(t, lagging)
 	survivor.Start()
 	requireFleetValueOnAllNodes(cluster, 1)
 }
@@ -100,4 +103,15 @@ func TestRestartedSoleVoterChecksItsFilesBeforeOtherReplicasAreDeleted(t *testin
 		}
 		return nil
 	})
+}
+
+// requireUnlistedConfirmationIsRefused uses the HTTP API, as a machine does that has not stored the listing.
+func requireUnlistedConfirmationIsRefused(t *testing.T, node *harness.Node) {
+	t.Helper()
+	response, err := http.Post(node.URL+"/api/v1/force-recovery?confirm=true", "", nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusConflict || !strings.Contains(string(body), "may hold a different listing") {
+		t.Fatalf("%s answered %d %s, expected a refusal", node.Name, response.StatusCode, body)
+	}
 }

@@ -142,6 +142,34 @@ func TestOldDiskOfASingleNodeFormsNoSecondCluster(t *testing.T) {
 		}
 		return err
 	})
+	requireOldDiskRejoins(t, cluster, diskCopy)
+}
+
+// The founder is lost while every group has two voters, so that nothing can replace it.
+func TestOldDiskOfASingleNodeFormsNoSecondClusterBesideOneVoter(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 2, Flags: []string{"--heal-delay", "2s"}})
+	founder := cluster.Nodes[0]
+	requireWrite(t, founder, "", formatFleetLines(1), http.StatusNoContent)
+	diskCopy := founder.CopyDisk()
+	cluster.AddNode()
+	cluster.WaitUntil("every group has two voters", func() error {
+		status, err := founder.Status()
+		for _, group := range append(status.Shards, status.Metadata) {
+			if err == nil && (len(group.Replicas) != 2 || group.MovingTo != "") {
+				return fmt.Errorf("a group has the status %+v", group)
+			}
+		}
+		return err
+	})
+	writeUntilAcknowledged(cluster, founder, "second", formatFleetLines(2))
+	founder.PowerOff()
+	requireOldDiskRejoins(t, cluster, diskCopy)
+}
+
+// requireOldDiskRejoins starts the first node on diskCopy, and requires that it continues from the acknowledged value 2.
+func requireOldDiskRejoins(t *testing.T, cluster *harness.Cluster, diskCopy harness.DiskCopy) {
+	founder, present := cluster.Nodes[0], cluster.Nodes[1]
 	founder.RestoreDisk(diskCopy)
 	founder.Start()
 	cluster.WaitUntil("the founder answers a leader read", func() error {
