@@ -37,6 +37,7 @@ type File struct {
 	id                uint64
 	damaged           atomic.Bool
 	disablesReadahead bool // That of the kernel.
+	skipsChecksums    bool // See readUnverifiedFooter.
 
 	mutex       sync.RWMutex // Held for reading while handle is in use.
 	handle      vfs.File
@@ -129,7 +130,7 @@ func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
 	length := int(min(endPage*pageBytes, f.Size) - firstPage*pageBytes)
 	dst = slices.Grow(dst, length)[:start+length]
 	err := f.readUnverified(dst[start:], firstPage*pageBytes)
-	if err == nil {
+	if err == nil && !f.skipsChecksums {
 		err = verifyPages(dst[start:], computeSalt(f.First, f.Last.Index), firstPage)
 	}
 	switch {

@@ -65,9 +65,7 @@ func (s *Store) BeginDownload(descriptor Descriptor) (*Download, error) {
 		}
 		download.discard()
 	}
-	if err := s.shrinkQuarantine(descriptor); err != nil {
-		s.shared.options.Logger.Warn("cannot free the quarantine's space for a download", "directory", s.directory, "error", err)
-	}
+	s.shrinkQuarantine(&descriptor)
 	number, err := download.allocateNumber()
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 //
 // A download of final rollups ignores applied, and may run beside Apply and Seal.
 func (s *Store) Install(download *Download, applied Position) error {
+	defer s.shrinkQuarantine(nil)
 	if download.rollup != nil && download.store == s {
 		return s.installRollups(download.rollup)
 	}

@@ -2,48 +2,74 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strconv"
 )
+
+// downloadMarginDivisor sets the free space that a download needs besides its own size, for the write-ahead log and manifests.
+const downloadMarginDivisor = 8
 
 type quarantinedFile struct {
 	path      string
 	sizeBytes int64
 }
 
-// shrinkQuarantine makes room for a file that a peer has described, if the quarantine would otherwise take more space than
-// stays free. Its files may be the last copies of their data, so it deletes only about twice what the peer replaces.
-func (s *Store) shrinkQuarantine(incoming Descriptor) error {
-	suffix := segmentSuffix
-	if incoming.IsRollup() {
-		suffix = rollupSuffix
+// shrinkQuarantine deletes quarantined files while they take more space than stays free after the download of incoming,
+// which is nil if there is none. Any of them may be the last copy of its data, so it deletes only those whose data the
+// store holds again. If incoming does not fit even then, it also deletes those whose data incoming holds.
+func (s *Store) shrinkQuarantine(incoming *Descriptor) {
+	if err := s.removeReplacedFiles(incoming); err != nil {
+		s.shared.options.Logger.Warn("cannot free the quarantine's space", "directory", s.directory, "error", err)
 	}
-	files, quarantinedBytes, err := s.listQuarantine(suffix)
+}
+
+func (s *Store) removeReplacedFiles(incoming *Descriptor) error {
+	files, quarantinedBytes, err := s.listQuarantine()
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	freeBytes, err := s.fileSystem.FreeBytes(s.directory)
+	spareBytes, err := s.fileSystem.FreeBytes(s.directory)
 	if err != nil {
 		return err
 	}
-	var removedBytes int64
-	for _, file := range files {
-		spareBytes := freeBytes + removedBytes - incoming.Bytes()
-		if spareBytes >= quarantinedBytes-removedBytes || spareBytes >= 0 && removedBytes >= 2*incoming.Bytes() {
-			break
+	removeCovered := func(covered *coverage, hasRoom func() bool) error {
+		for index, file := range files {
+			if hasRoom() {
+				break
+			}
+			if file.sizeBytes == 0 || !covered.containsFile(file) {
+				continue
+			}
+			if err := s.removeFile(file.path); err != nil {
+				return err
+			}
+			spareBytes += file.sizeBytes
+			quarantinedBytes -= file.sizeBytes
+			files[index].sizeBytes = 0
+			s.shared.options.Logger.Warn("deleted a quarantined file that its repair replaces", "path", file.path, "spare_bytes", spareBytes)
 		}
-		if err := s.removeFile(file.path); err != nil {
-			return err
-		}
-		removedBytes += file.sizeBytes
-		s.shared.options.Logger.Warn("deleted a quarantined file to make room for its repair", "path", file.path, "free_bytes", freeBytes)
+		return nil
 	}
-	return nil
+	if incoming != nil {
+		spareBytes -= incoming.Bytes()
+	}
+	covered := s.findCoverage()
+	if err := removeCovered(covered, func() bool { return spareBytes >= quarantinedBytes }); err != nil || incoming == nil {
+		return err
+	}
+	covered.addFile(*incoming)
+	err = removeCovered(covered, func() bool { return spareBytes >= incoming.Bytes()/downloadMarginDivisor })
+	if err == nil && spareBytes < 0 && quarantinedBytes > 0 {
+		err = fmt.Errorf("a download lacks %d bytes, and %d bytes in %s may be the last copies of their data; move them to another disk",
+			-spareBytes, quarantinedBytes, quarantineName)
+	}
+	return err
 }
 
-// listQuarantine returns the files with suffix that Open has set aside, and their total size.
-func (s *Store) listQuarantine(suffix string) (files []quarantinedFile, totalBytes int64, err error) {
+// listQuarantine returns the files that Open has set aside, and their total size. Segments come first.
+func (s *Store) listQuarantine() (files []quarantinedFile, totalBytes int64, err error) {
 	root := filepath.Join(s.directory, quarantineName)
 	directories, err := s.fileSystem.List(root)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -51,6 +77,7 @@ func (s *Store) listQuarantine(suffix string) (files []quarantinedFile, totalByt
 	} else if err != nil {
 		return nil, 0, err
 	}
+	var rollups []quarantinedFile
 	for _, directory := range directories {
 		if _, err := strconv.Atoi(directory); err != nil { // No peer has what a forced recovery has set aside.
 			continue
@@ -60,14 +87,18 @@ func (s *Store) listQuarantine(suffix string) (files []quarantinedFile, totalByt
 			return nil, 0, err
 		}
 		for _, name := range names {
-			if filepath.Ext(name) == suffix {
-				path := filepath.Join(root, directory, name)
-				files = append(files, quarantinedFile{path, s.measureFile(path)})
-				totalBytes += files[len(files)-1].sizeBytes
+			path := filepath.Join(root, directory, name)
+			file := quarantinedFile{path, s.measureFile(path)}
+			switch filepath.Ext(name) {
+			case segmentSuffix:
+				files = append(files, file)
+			case rollupSuffix:
+				rollups = append(rollups, file)
 			}
+			totalBytes += file.sizeBytes
 		}
 	}
-	return files, totalBytes, nil
+	return append(files, rollups...), totalBytes, nil
 }
 
 // measureFile returns 0 for an unreadable file.

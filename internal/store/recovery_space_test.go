@@ -57,15 +57,10 @@ func TestQuarantineYieldsItsSpaceOnlyToARepairThatNeedsIt(t *testing.T) {
 	for _, hasSpace := range []bool{false, true} {
 		sender, damaged := newDailyStore(t, 10, nil), newDailyStore(t, 10, nil)
 		fileSystem := damaged.fileSystem
-		requireNoError(t, fileSystem.FlipBits(filepath.Join(testDirectory, manifestName), 20, 1))
 		if !hasSpace {
 			fileSystem.SetCapacity(fileSystem.UsedBytes() + damaged.Stats().SegmentBytes/2)
 		}
-		reopened, report, err := Open(fileSystem, testDirectory, NewShared(damaged.options))
-		if err != nil || !report.Damaged {
-			t.Fatalf("Open returned %+v and %v, expected damage", report, err)
-		}
-		damaged.Store, damaged.applied = reopened, 0
+		damaged.reopenWithDamagedManifest()
 		quarantine := filepath.Join(testDirectory, quarantineName)
 		fileCount := len(fileSystem.ListFiles(quarantine))
 		for damaged.applied < sender.applied {

@@ -8,4 +8,4 @@
 
 **Rejected.** Deleting exactly the files that a download covers: without the manifest their ranges are unknown, and the pages' checksums depend on them.
 
-**Test.** `TestQuarantineYieldsItsSpaceOnlyToARepairThatNeedsIt`.
+**Test.** `TestQuarantineYieldsItsSpaceOnlyToARepairThatNeedsIt`. This fix could [delete the last copy of data](quarantine-loses-last-copy.md), and was replaced.
