@@ -15,6 +15,7 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 const (
@@ -48,6 +49,10 @@ type Config struct {
 	ReadClock ClockReader
 	Format    *topology.ClusterFormat
 	Logger    *slog.Logger
+	// ReadUptime is wal.ReadUptime. A single node stores what it has measured at ClockPath.
+	ReadUptime func() (bootID string, uptime time.Duration, err error)
+	FS         vfs.FS
+	ClockPath  string
 }
 
 // Service is one node's part of retention and deletion. It is safe for concurrent use.
@@ -60,6 +65,7 @@ type Service struct {
 // NewService returns a Service for a node that is a member of a cluster.
 func NewService(config Config) *Service {
 	s := &Service{config: config}
+	s.clock.config = &s.config
 	config.Cluster.Subscribe(func(clusterMap *metadata.Map) {
 		decoded, err := decodeSettings(clusterMap.Records[RecordKey])
 		if err != nil {
@@ -117,7 +123,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 		return next, err
 	})
 	if err == nil && isConfirmed && !now.IsZero() {
-		s.clock.trust(now)
+		s.logClockError(s.clock.trust(now))
 	}
 	status := next.describe()
 	if errors.Is(err, errNotConfirmed) {
@@ -154,20 +160,40 @@ func (s *Service) computeDueFloors(ctx context.Context, current settings) (setti
 	return current.raiseFloors(now), now, nil
 }
 
-func (s *Service) planAdvance(ctx context.Context, current settings) (settings, error) {
+// planAdvance returns the settings with the floors that may rise without a confirmation, and a warning if those are not the due ones.
+func (s *Service) planAdvance(ctx context.Context, current settings) (_ settings, warning error) {
 	next, now, err := s.computeDueFloors(ctx, current)
 	if err != nil || now.IsZero() {
-		return next, err
+		return current, err
 	}
+	maxAdvance := maxAutomaticAdvance
 	if len(s.config.Cluster.Map().ShardNodes(topology.MetadataShard)) == 1 {
-		return next, cmp.Or(s.clock.checkJump(now), current.checkAutomaticAdvance(next, maxSingleClockAdvance))
+		maxAdvance = maxSingleClockAdvance
+		measured, err := s.clock.measureTime(current.findLastAdvanceTime(now))
+		if err != nil {
+			return current, err
+		}
+		if lead := now.Sub(measured); lead > maxClockSkew {
+			next = current.raiseFloors(measured)
+			warning = fmt.Errorf("retention is delayed: the clock is %v ahead of the measured running time, after a jump, a reboot or an upgrade; %s",
+				lead.Round(time.Minute), resumeAdvice)
+		}
 	}
-	return next, current.checkAutomaticAdvance(next, maxAutomaticAdvance)
+	if err := current.checkAutomaticAdvance(next, maxAdvance); err != nil {
+		return current, err
+	}
+	return next, warning
+}
+
+// logClockError does not fail its caller, because retention must also free a full disk.
+func (s *Service) logClockError(err error) {
+	if err != nil {
+		s.config.Logger.Warn("cannot store the measured running time; after a restart, retention may be delayed", "path", s.config.ClockPath, "error", err)
+	}
 }
 
 // Run raises the floors of the record and of the shards that this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	s.clock.trust(time.Now().Round(0))
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
 	s.runPeriodically(ctx, logInterval, s.logFloors)
@@ -208,11 +234,20 @@ func (s *Service) advanceFloors(ctx context.Context) error {
 		return nil
 	}
 	current := *s.current.Load()
-	if next, err := s.planAdvance(ctx, current); err != nil || next == current {
-		return err
+	next, warning := s.planAdvance(ctx, current)
+	s.logClockError(s.clock.saveReading())
+	if next == current {
+		return warning
 	}
 	// The cached record may be outdated, so the step is planned again from the committed one.
-	return s.updateSettings(ctx, func(previous settings) (settings, error) { return s.planAdvance(ctx, previous) })
+	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
+		next, warning = s.planAdvance(ctx, previous)
+		if next == previous {
+			return next, warning
+		}
+		return next, nil
+	})
+	return cmp.Or(err, warning)
 }
 
 // logFloors writes the record's floors and directions to the led shards that lack them.

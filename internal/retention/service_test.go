@@ -27,6 +27,8 @@ type testCluster struct {
 	lastIndex  topology.LogIndex
 	isDown     bool
 	service    *Service
+	bootID     string
+	uptime     time.Duration
 }
 
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
@@ -39,8 +41,14 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 		c.clocks = append(c.clocks, noon)
 		c.clusterMap.Groups[1].Replicas = append(c.clusterMap.Groups[1].Replicas, topology.ReplicaID(index+1))
 	}
-	c.service = NewService(Config{Cluster: c, Engine: c, ReadClock: c.readClock, Logger: slog.Default()})
+	c.service = NewService(Config{
+		Cluster: c, Engine: c, ReadClock: c.readClock, Logger: slog.Default(), ReadUptime: c.readUptime, FS: memfs.New(), ClockPath: "/clock",
+	})
 	return c
+}
+
+func (c *testCluster) readUptime() (string, time.Duration, error) {
+	return "boot" + c.bootID, c.uptime, nil
 }
 
 func (c *testCluster) readClock(_ context.Context, node topology.NodeID) (time.Time, error) {

@@ -25,7 +25,7 @@ const (
 	maxPeriod = Period(200 * 365 * day)
 	// maxAutomaticAdvance is the furthest that a floor moves at once without an operator's confirmation.
 	maxAutomaticAdvance = 7 * day
-	// maxSingleClockAdvance replaces it on a single node, which cannot tell a clock jump across a restart from a shutdown.
+	// maxSingleClockAdvance replaces it on a single node.
 	maxSingleClockAdvance = day
 	resumeAdvice          = "check the nodes' clocks, then run sensorlog retention set --confirm"
 )
@@ -120,6 +120,14 @@ func (s settings) raiseFloors(now time.Time) settings {
 	s.Floors.Readings = max(s.Floors.Readings, s.Readings.computeFloor(now))
 	s.Floors.Rollups = max(s.Floors.Rollups, s.Rollups.computeFloor(now))
 	return s
+}
+
+// findLastAdvanceTime returns the earliest time at which the readings floor is due, or now if that is earlier.
+func (s settings) findLastAdvanceTime(now time.Time) time.Time {
+	if due := time.Unix(0, s.Floors.Readings).UTC().Add(time.Duration(s.Readings)); due.Before(now) {
+		return due
+	}
+	return now
 }
 
 // checkAutomaticAdvance refuses an advance that only a wrong clock or a long outage explains.

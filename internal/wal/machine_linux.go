@@ -20,3 +20,6 @@ func CheckWitnessDirectory(directory string) error {
 	}
 	return nil
 }
+
+// uptimeClock includes the time for which the machine was suspended.
+const uptimeClock = unix.CLOCK_BOOTTIME
