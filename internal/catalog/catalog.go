@@ -21,7 +21,7 @@ const (
 	// scannedFieldCount is the number of leading fields of a source that are found
 	// by a linear scan. Later fields are found through index.wideFields.
 	scannedFieldCount = 128
-	// droppedName stands for the name ID of a dropped field, which keeps its index.
+	// droppedName stands for the name ID of a field that was dropped before it was loaded, or that a Compaction has removed.
 	droppedName = math.MaxUint32
 )
 
@@ -45,6 +45,10 @@ type index struct {
 	sourceKeys dictionary
 	sourceIDs  vector[row.SourceID] // By slot. Appended after the source's labels are indexed.
 	fields     fieldRuns
+	// gaps holds, by slot, the fields that the Compaction which built this index has removed. It is immutable afterward.
+	gaps          map[uint32][]fieldGap
+	gapCount      int
+	maxFieldCount atomic.Int64
 
 	fieldNames    dictionary
 	nameHashes    vector[uint64] // The row.HashName of each of fieldNames.
@@ -123,17 +127,28 @@ func (c *Catalog) SourceKey(source row.SourceID) []byte {
 	return c.sourceKeys.bytesOf(slot)
 }
 
-// listNameIDs returns the name IDs of the source's fields, by field index.
-func (x *index) listNameIDs(source row.SourceID) []uint32 {
-	slot, found := x.findSlot(source)
-	if !found {
-		return nil
-	}
-	return x.fields.list(slot)
+// FieldCount returns the number of field indexes of a source, dropped ones included. It may be 0 for a dropped source.
+func (c *Catalog) FieldCount(source row.SourceID) int { return c.findFieldList(source).countIndexes() }
+
+// MaxFieldCount returns at least the FieldCount of every source.
+func (c *Catalog) MaxFieldCount() int { return int(c.maxFieldCount.Load()) }
+
+// ListStoredFields returns the ascending field indexes of a source, some of which may be dropped. The result must not be modified.
+func (c *Catalog) ListStoredFields(source row.SourceID) []row.FieldIndex {
+	return c.findFieldList(source).listIndexes()
 }
 
-// FieldCount returns the number of field indexes of a source, dropped ones included. It may be 0 for a dropped source.
-func (c *Catalog) FieldCount(source row.SourceID) int { return len(c.listNameIDs(source)) }
+// maxDenseRemovedFields is the number of removed fields up to which no source is sparse.
+const maxDenseRemovedFields = 1024
+
+// IsSparse reports whether an array by field index of source would mostly have the elements of deleted fields.
+func (c *Catalog) IsSparse(source row.SourceID) bool {
+	if len(c.gaps) == 0 {
+		return false
+	}
+	list := c.findFieldList(source)
+	return list.countRemoved(len(list.gaps)) > max(len(list.nameIDs), maxDenseRemovedFields)
+}
 
 func (x *index) lookupName(nameID uint32) string {
 	if nameID == droppedName {
@@ -144,7 +159,7 @@ func (x *index) lookupName(nameID uint32) string {
 
 // FieldName returns the name of a field below FieldCount. It may be empty for a dropped one. It does not allocate.
 func (c *Catalog) FieldName(source row.SourceID, field row.FieldIndex) string {
-	return c.lookupName(c.listNameIDs(source)[field])
+	return c.lookupName(c.findFieldList(source).getNameID(field))
 }
 
 // NameList is a sequence of field names, each after its length as a varint.
@@ -152,10 +167,10 @@ type NameList string
 
 // ListNames returns the names of defined fields of a source.
 func (c *Catalog) ListNames(source row.SourceID, fields []row.FieldIndex) NameList {
-	nameIDs := c.listNameIDs(source)
+	stored := c.findFieldList(source)
 	list := make([]byte, 0, 2048)
 	for _, field := range fields {
-		name := c.lookupName(nameIDs[field])
+		name := c.lookupName(stored.getNameID(field))
 		list = append(binary.AppendUvarint(list, uint64(len(name))), name...)
 	}
 	return NameList(list)
@@ -195,9 +210,9 @@ func (c *Catalog) LookupField(source row.SourceID, name []byte) (row.FieldIndex,
 }
 
 func (c *Catalog) findField(slot, nameID uint32) (row.FieldIndex, bool) {
-	nameIDs := c.fields.list(slot)
-	field, found := c.scanFields(slot, nameIDs[:min(len(nameIDs), scannedFieldCount)], nameID)
-	if found || len(nameIDs) <= scannedFieldCount {
+	list := c.listFields(slot)
+	field, found := c.scanFields(slot, fieldList{list.nameIDs[:min(len(list.nameIDs), scannedFieldCount)], list.gaps}, nameID)
+	if found || len(list.nameIDs) <= scannedFieldCount {
 		return field, found
 	}
 	key := encodeWideFieldKey(slot, nameID)
@@ -206,19 +221,19 @@ func (c *Catalog) findField(slot, nameID uint32) (row.FieldIndex, bool) {
 		return 0, false
 	}
 	if c.finalSources.Load() != nil { // The entry may belong to a later catalog.
-		return c.scanFields(slot, nameIDs, nameID)
+		return c.scanFields(slot, list, nameID)
 	}
 	field = *c.wideFieldIndexes.at(int(id))
-	return field, int(field) < len(nameIDs) && !c.isFieldDropped(slot, field)
+	return field, int(field) < list.countIndexes() && !c.isFieldDropped(slot, field)
 }
 
-func (c *Catalog) scanFields(slot uint32, nameIDs []uint32, nameID uint32) (row.FieldIndex, bool) {
+func (c *Catalog) scanFields(slot uint32, list fieldList, nameID uint32) (row.FieldIndex, bool) {
 	for start := 0; ; {
-		offset := slices.Index(nameIDs[start:], nameID)
+		offset := slices.Index(list.nameIDs[start:], nameID)
 		if offset < 0 {
 			return 0, false
 		}
-		if field := row.FieldIndex(start + offset); !c.isFieldDropped(slot, field) {
+		if field := list.getField(start + offset); !c.isFieldDropped(slot, field) {
 			return field, true
 		}
 		start += offset + 1
@@ -250,7 +265,7 @@ func (c *Catalog) SizeBytes() int64 {
 	return c.sourceKeys.sizeBytes() + c.sourceIDs.sizeBytes() + c.fields.sizeBytes() +
 		c.fieldNames.sizeBytes() + c.nameHashes.sizeBytes() + c.sourcesByName.sizeBytes() + c.wideFields.sizeBytes() + c.wideFieldIndexes.sizeBytes() +
 		c.labelNames.sizeBytes() + c.labelPairs.sizeBytes() + c.pairsByLabel.sizeBytes() + c.sourcesByPair.sizeBytes() +
-		16*int64(len(c.dropped))
+		16*int64(len(c.dropped)+c.gapCount) + 48*int64(len(c.gaps))
 }
 
 // EstimateSourceBytes returns about the most that a new source adds to SizeBytes, without its fields.

@@ -105,16 +105,18 @@ const maxSkippedFields = 4
 // new name. Rows mostly repeat the order of definition, so it first compares each name with the next few fields.
 func (c *Catalog) DefineFields(dst []row.FieldIndex, source row.SourceID, names []byte) []row.FieldIndex {
 	slot, _ := c.findSlot(source)
-	nameIDs := c.fields.list(slot)
-	for field := row.FieldIndex(0); len(names) > 0; field++ {
+	list := c.listFields(slot)
+	for position := 0; len(names) > 0; position++ {
 		var name []byte
 		name, names = row.NextName(names)
-		limit := min(field+maxSkippedFields, row.FieldIndex(len(nameIDs)))
-		for field < limit && c.lookupName(nameIDs[field]) != string(name) {
-			field++
+		limit := min(position+maxSkippedFields, len(list.nameIDs))
+		for position < limit && c.lookupName(list.nameIDs[position]) != string(name) {
+			position++
 		}
-		if field >= limit || c.isFieldDropped(slot, field) {
+		field := list.getField(position)
+		if position >= limit || c.isFieldDropped(slot, field) {
 			field, _ = c.stageField(slot, c.defineName(name))
+			position, _ = list.findPosition(int(field))
 		}
 		dst = append(dst, field)
 	}
@@ -139,7 +141,8 @@ func (x *index) defineName(name []byte) uint32 {
 
 // stageField returns the index of a field of the source in slot. A new one awaits addPendingFields.
 func (c *Catalog) stageField(slot, nameID uint32) (field row.FieldIndex, isNew bool) {
-	storedCount := len(c.fields.list(slot))
+	list := c.listFields(slot)
+	storedCount := len(list.nameIDs)
 	if storedCount > 0 {
 		if field, found := c.findField(slot, nameID); found {
 			return field, false
@@ -147,11 +150,11 @@ func (c *Catalog) stageField(slot, nameID uint32) (field row.FieldIndex, isNew b
 	}
 	index := int(c.pendingIndexes[nameID])
 	if index < len(c.pendingNames) && c.pendingNames[index] == nameID {
-		return row.FieldIndex(storedCount + index), false
+		return list.getField(storedCount + index), false
 	}
 	c.pendingIndexes[nameID] = uint32(len(c.pendingNames))
 	c.pendingNames = append(c.pendingNames, nameID)
-	return row.FieldIndex(storedCount + len(c.pendingNames) - 1), true
+	return list.getField(storedCount + len(c.pendingNames) - 1), true
 }
 
 // addPendingFields appends pendingNames to the fields of the source in slot. They are indexed before they count.
@@ -159,18 +162,20 @@ func (x *index) addPendingFields(slot uint32) {
 	if len(x.pendingNames) == 0 {
 		return
 	}
-	firstField := len(x.fields.list(slot))
+	list := x.listFields(slot)
+	firstPosition := len(list.nameIDs)
 	for offset, nameID := range x.pendingNames {
 		if nameID == droppedName {
 			continue
 		}
 		x.sourcesByName.add(nameID, slot)
-		if firstField+offset >= scannedFieldCount {
+		if firstPosition+offset >= scannedFieldCount {
 			key := encodeWideFieldKey(slot, nameID)
-			x.wideFieldIndexes.append(row.FieldIndex(firstField + offset))
+			x.wideFieldIndexes.append(list.getField(firstPosition + offset))
 			x.wideFields.insert(key[:])
 		}
 	}
+	x.raiseMaxFieldCount(int(list.getField(firstPosition + len(x.pendingNames))))
 	x.fields.extend(slot, x.pendingNames)
 	publish.Uint64(&x.storedSeriesCount, x.storedSeriesCount.Load()+uint64(len(x.pendingNames)))
 	x.pendingNames = x.pendingNames[:0]

@@ -28,8 +28,9 @@ func (c *Catalog) AppendDefinitions(dst []byte, from, to Mark, fields []series.R
 	}
 	for _, ids := range fields {
 		source := ids.First.Source()
-		for _, nameID := range c.listNameIDs(source)[ids.First.Field() : ids.Last.Field()+1] {
-			encoder.appendSeries(uint32(source), c.fieldNames.bytesOf(nameID))
+		list := c.findFieldList(source)
+		for field := ids.First.Field(); field <= ids.Last.Field(); field++ {
+			encoder.appendSeries(uint32(source), c.fieldNames.bytesOf(list.getNameID(field)))
 		}
 	}
 	return encoder.encoded
@@ -106,7 +107,7 @@ func (c *Catalog) loadFields(decoded *definitions, firstSeries uint32) error {
 		if coverage == series.AllFields {
 			continue
 		}
-		if coverage == series.SomeFields && c.isFieldDropped(slot, row.FieldIndex(len(c.fields.list(slot))+len(c.pendingNames))) {
+		if coverage == series.SomeFields && c.isFieldDropped(slot, c.listFields(slot).getField(len(c.fields.list(slot))+len(c.pendingNames))) {
 			c.pendingNames = append(c.pendingNames, droppedName)
 			c.hiddenSeriesCount.Add(1)
 			continue

@@ -16,19 +16,27 @@ func (c *Catalog) Drop(dropped series.Set) *Catalog {
 }
 
 func newCatalog(definitions *index, dropped series.Set) *Catalog {
-	var hiddenCount series.ID
+	var hiddenCount int
 	sources := definitions.listSourceIDs()
 	for _, ids := range dropped {
 		slot, _ := definitions.findSlot(ids.First.Source())
 		for ; int(slot) < len(sources) && sources[slot] <= ids.Last.Source(); slot++ {
 			first := series.MakeID(sources[slot], 0)
-			end := min(first+series.ID(len(definitions.fields.list(slot))), ids.Last+1)
-			hiddenCount += end - min(max(first, ids.First), end)
+			list := definitions.listFields(slot)
+			end := first + series.ID(list.countIndexes())
+			startPosition, _ := list.findPosition(int(min(max(first, ids.First), end) - first))
+			endPosition, _ := list.findPosition(int(min(ids.Last+1, end) - first))
+			hiddenCount += endPosition - startPosition
 		}
 	}
 	created := &Catalog{index: definitions, dropped: dropped}
 	created.hiddenSeriesCount.Store(int64(hiddenCount))
 	return created
+}
+
+// IsMostlyDropped reports whether a Compaction would remove more fields than it copies fields and sources.
+func (c *Catalog) IsMostlyDropped() bool {
+	return int(c.hiddenSeriesCount.Load()) > c.SeriesCount()+c.SourceCount()
 }
 
 // Compaction copies the definitions of a catalog that are not dropped.
@@ -73,14 +81,16 @@ func (c *Compaction) copyDefinitions() {
 		if sources[originalSlot] != source {
 			originalSlot, _ = original.findSlot(source)
 		}
-		nameIDs := original.fields.list(originalSlot)
-		for field := len(copied.fields.list(uint32(slot))); field < len(nameIDs); field++ {
-			nameID := uint32(droppedName)
-			if nameIDs[field] != droppedName && !original.dropped.Contains(source, row.FieldIndex(field)) {
-				nameID = copied.defineName(original.fieldNames.bytesOf(nameIDs[field]))
+		list := original.listFields(originalSlot)
+		position, _ := list.findPosition(copied.listFields(uint32(slot)).countIndexes())
+		for ; position < len(list.nameIDs); position++ {
+			nameID, field := list.nameIDs[position], list.getField(position)
+			if nameID != droppedName && !original.dropped.Contains(source, field) {
+				copied.skipFields(uint32(slot), field)
+				copied.pendingNames = append(copied.pendingNames, copied.defineName(original.fieldNames.bytesOf(nameID)))
 			}
-			copied.pendingNames = append(copied.pendingNames, nameID)
 		}
+		copied.skipFields(uint32(slot), row.FieldIndex(list.countIndexes()))
 		copied.addPendingFields(uint32(slot))
 		originalSlot++
 	}

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// fieldRuns holds each source's name IDs, by field index, as a run of one array. It has one writer and lock-free readers.
+// fieldRuns holds each source's name IDs, in the order of their field indexes, as a run of one array. It has one writer and lock-free readers.
 type fieldRuns struct {
 	runs       vector[uint64] // By slot: offset<<32 | length.
 	capacities vector[uint32] // By slot. Used by the writer only.

@@ -10,13 +10,14 @@ func (c *Catalog) ChecksumRow(numbered row.Row) (checksum row.NameChecksum, isDe
 		return 0, false
 	}
 	sourceHash := row.HashSource(numbered.Source(), row.HashName(c.sourceKeys.bytesOf(slot)))
-	nameIDs := c.fields.list(slot)
+	list := c.listFields(slot)
 	nameHashes := c.nameHashes.slice(0, c.nameHashes.len())
 	for field := range numbered.Fields() {
-		if int(field) >= len(nameIDs) || nameIDs[field] == droppedName {
+		nameID := list.getNameID(field)
+		if nameID == droppedName {
 			return 0, false
 		}
-		checksum += sourceHash.ChecksumField(field, nameHashes[nameIDs[field]])
+		checksum += sourceHash.ChecksumField(field, nameHashes[nameID])
 	}
 	return checksum, true
 }

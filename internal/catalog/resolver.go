@@ -25,7 +25,7 @@ func (r *Resolver) Update(ctx context.Context, c *Catalog) error {
 	var tested series.Set
 	var changedSlots []uint32
 	for slot, source := range c.listVisibleSources() {
-		fieldCount := len(c.fields.list(uint32(slot)))
+		fieldCount := c.listFields(uint32(slot)).countIndexes()
 		if fieldCount == 0 {
 			continue
 		}
@@ -65,7 +65,11 @@ func (c *Catalog) VisitSet(set series.Set, visit func(Selection) bool) {
 		skippedCount, _ := slices.BinarySearch(sources[slot:], ids.First.Source())
 		for slot += skippedCount; slot < len(sources) && sources[slot] <= ids.Last.Source(); slot++ {
 			source := sources[slot]
-			fields = set[index:].AppendFields(fields[:0], source, len(c.fields.list(uint32(slot))))
+			if list := c.listFields(uint32(slot)); len(list.gaps) == 0 {
+				fields = set[index:].AppendFields(fields[:0], source, len(list.nameIDs))
+			} else {
+				fields = slices.DeleteFunc(append(fields[:0], list.listIndexes()...), func(field row.FieldIndex) bool { return !set.Contains(source, field) })
+			}
 			if live := c.removeDropped(&fields, source, fields); len(live) > 0 && !visit(Selection{source, live}) {
 				return
 			}
@@ -78,7 +82,7 @@ func (c *Catalog) VisitSet(set series.Set, visit func(Selection) bool) {
 func (c *Catalog) WidenToSources(set series.Set) (widened series.Set) {
 	var buffer []row.FieldIndex
 	c.VisitSet(set, func(selection Selection) bool {
-		all := ListFields(c.FieldCount(selection.Source))
+		all := c.ListStoredFields(selection.Source)
 		if len(selection.Fields) == len(c.removeDropped(&buffer, selection.Source, all)) {
 			widened = widened.Add(series.MakeSourceRange(selection.Source))
 		} else {

@@ -130,7 +130,7 @@ func (c *Catalog) isPairInUse(pair uint32) bool {
 	sources := c.listVisibleSources()
 	var buffer []row.FieldIndex
 	return c.sourcesByPair.containsFunc(pair, func(slot uint32) bool {
-		return int(slot) < len(sources) && len(c.removeDropped(&buffer, sources[slot], ListFields(len(c.fields.list(slot))))) > 0
+		return int(slot) < len(sources) && len(c.removeDropped(&buffer, sources[slot], c.listFields(slot).listIndexes())) > 0
 	})
 }
 
@@ -356,14 +356,14 @@ func (f *seriesFilter) matchFields(slot uint32) []row.FieldIndex {
 		slices.Sort(f.fields)
 		return f.fields
 	}
-	nameIDs := f.catalog.fields.list(slot)
+	list := f.catalog.listFields(slot)
 	if len(f.nameMatchers) == 0 {
-		return ListFields(len(nameIDs))
+		return list.listIndexes()
 	}
-	f.fields = slices.Grow(f.fields, len(nameIDs))
-	for field, nameID := range nameIDs {
+	f.fields = slices.Grow(f.fields, len(list.nameIDs))
+	for position, nameID := range list.nameIDs {
 		if nameID != droppedName && f.matchNameCached(nameID) {
-			f.fields = append(f.fields, row.FieldIndex(field))
+			f.fields = append(f.fields, list.getField(position))
 		}
 	}
 	return f.fields

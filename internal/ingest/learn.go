@@ -116,7 +116,7 @@ func (c *sourceCache) learnSource(rows []resolvedRow) bool {
 type layoutMerger struct {
 	nodes       []fieldNode // nodes[0] is the head and holds no field.
 	last        int
-	nodeByField []int32 // 0 for a field without a node.
+	nodeByField row.FieldTable
 	names       []byte
 	merged      mergedFields
 	// The scratch memory of adoptOrder.
@@ -143,7 +143,7 @@ func (m *mergedFields) text() []byte { return m.identity[:m.ends[len(m.ends)-1]]
 
 func (m *layoutMerger) reset() {
 	for index := 1; index < len(m.nodes); index++ { // clear would cost the greatest field index ever seen.
-		m.nodeByField[m.nodes[index].field] = 0
+		m.nodeByField.Set(m.nodes[index].field, 0)
 	}
 	m.nodes = append(m.nodes[:0], fieldNode{})
 	m.names = m.names[:0]
@@ -152,10 +152,7 @@ func (m *layoutMerger) reset() {
 
 // findNode returns the node of field, or 0.
 func (m *layoutMerger) findNode(field row.FieldIndex) int {
-	if int(field) >= len(m.nodeByField) {
-		return 0
-	}
-	return int(m.nodeByField[field])
+	return int(m.nodeByField.Get(field))
 }
 
 // insertAfter links field, whose name is names[nameStart:], and returns its node.
@@ -163,10 +160,7 @@ func (m *layoutMerger) insertAfter(previous int, field row.FieldIndex, nameStart
 	inserted := len(m.nodes)
 	m.nodes = append(m.nodes, fieldNode{field: field, nameStart: nameStart, nameEnd: len(m.names), next: m.nodes[previous].next})
 	m.nodes[previous].next = inserted
-	if missing := int(field) + 1 - len(m.nodeByField); missing > 0 {
-		m.nodeByField = append(m.nodeByField, make([]int32, missing)...)
-	}
-	m.nodeByField[field] = int32(inserted)
+	m.nodeByField.Set(field, int32(inserted))
 	if previous == m.last {
 		m.last = inserted
 	}

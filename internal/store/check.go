@@ -70,6 +70,10 @@ func hasSeriesOf(numbered row.Row, set series.Set) bool {
 // maxCatalogBytesPerRowByte exceeds the catalog's estimates for any named row, over the row's size.
 const maxCatalogBytesPerRowByte = 48
 
+// maxFieldsPerSource is the number of field indexes, deleted ones included, from which a source gets no new field.
+// The margin to row.MaxFieldIndex exceeds what the unapplied entries of a log can define.
+const maxFieldsPerSource = (row.MaxFieldIndex + 1) / 2
+
 // ReserveSeries returns the ordinals of the well-formed rows whose new series exceed budget, and at least the count
 // and the memory of those of the other rows. Rows of known series are never refused.
 func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []int, reserved SeriesBudget) {
@@ -80,7 +84,8 @@ func (s *Store) ReserveSeries(rows []byte, budget SeriesBudget) (refusedRows []i
 	// A new series takes at least a byte of the batch, so most batches are far from the limits and need no lookups.
 	upperBytes := maxCatalogBytesPerRowByte * int64(len(rows))
 	_, limitBytes := s.shared.CatalogMemory()
-	if len(rows) <= reservation.remaining.SeriesCount && upperBytes <= reservation.remaining.SizeBytes-limitBytes/2 {
+	if len(rows) <= reservation.remaining.SeriesCount && upperBytes <= reservation.remaining.SizeBytes-limitBytes/2 &&
+		reservation.names.MaxFieldCount() < maxFieldsPerSource {
 		return nil, SeriesBudget{SeriesCount: len(rows), SizeBytes: upperBytes}
 	}
 	for ordinal := 0; len(rows) > 0; ordinal++ {
@@ -128,6 +133,9 @@ func (r *seriesReservation) addRow(named row.Row) bool {
 		return true
 	}
 	if cost.SeriesCount > r.remaining.SeriesCount || cost.SizeBytes > r.remaining.SizeBytes {
+		return false
+	}
+	if source, isDefined := r.names.LookupSource(key); isDefined && r.names.FieldCount(source) >= maxFieldsPerSource {
 		return false
 	}
 	r.remaining.SeriesCount -= cost.SeriesCount

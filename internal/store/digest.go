@@ -68,10 +68,7 @@ func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint
 	for source := range names.Sources() {
 		progressCount.Add(1)
 		selection.Source = source
-		selection.Fields = selection.Fields[:0]
-		for field := range row.FieldIndex(names.FieldCount(source)) {
-			selection.Fields = append(selection.Fields, field)
-		}
+		selection.Fields = names.ListStoredFields(source)
 		sourceHash := xxh3.Hash(names.SourceKey(source))
 		err := reader.Read(selection, row.AllTime, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
 			seriesHash := xxh3.HashStringSeed(names.FieldName(source, field), sourceHash)

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -70,9 +69,9 @@ func checkDeletionCycles(t *testing.T, sources []string, listFields func(cycle i
 	return nil
 }
 
-func TestKnownIssueDeletedFieldsKeepMemory(t *testing.T) {
+func TestDeletedFieldsKeepNoMemory(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, checkDeletionCycles(t, []string{"t0"}, func(cycle int) []string {
+	requireNoError(t, checkDeletionCycles(t, []string{"t0"}, func(cycle int) []string {
 		return listSourceNames(fmt.Sprint("temporary", cycle, "_"), 1000)
 	}))
 }

@@ -135,6 +135,9 @@ func (r *Reader) findLatest(selection catalog.Selection, times row.TimeRange) (*
 
 // findLiveReadings fills r.latestRow from the newest rows or through the cache, if one of them suits the query.
 func (r *Reader) findLiveReadings(selection catalog.Selection, times row.TimeRange) (isServed bool, err error) {
+	if r.snapshot.Catalog().IsSparse(selection.Source) { // An entry of the cache has an element per field index.
+		return false, nil
+	}
 	fieldCount := r.snapshot.Catalog().FieldCount(selection.Source)
 	isWide := latest.IsWide(selection, fieldCount)
 	if !isWide || len(selection.Fields) < minCachedFields {

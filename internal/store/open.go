@@ -199,6 +199,10 @@ func (s *Store) loadCatalog(byFirst []*storedSegment, dropped series.Set) error 
 		if err := names.LoadDefinitions(definitions); err != nil {
 			return stored.ReportCorruption(err)
 		}
+		if names.IsMostlyDropped() { // A dropped field of a remaining source is loaded as a placeholder.
+			names = names.BeginCompaction().Finish(names)
+			s.catalog.Store(names)
+		}
 	}
 	return nil
 }

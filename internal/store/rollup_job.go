@@ -132,12 +132,8 @@ func (j *rollupJob) commit(edit func(next *rollupSet, current *version, written 
 // visitSources calls visit with all fields of each source, in ascending order, after making it the reader's current one.
 func (j *rollupJob) visitSources(visit func(catalog.Selection) error) error {
 	names := j.snapshot.Catalog()
-	var selection catalog.Selection
 	for source := range names.Sources() {
-		selection = catalog.Selection{Source: source, Fields: selection.Fields[:0]}
-		for field := range row.FieldIndex(names.FieldCount(source)) {
-			selection.Fields = append(selection.Fields, field)
-		}
+		selection := catalog.Selection{Source: source, Fields: names.ListStoredFields(source)}
 		if len(selection.Fields) == 0 {
 			continue
 		}

@@ -10,4 +10,4 @@
 
 **Cost.** More segments in a shard with many deleted series, and an allocation per block for each column of long strings.
 
-**Open.** Deleted fields keep their indexes, and several buffers have one element per index (`TestKnownIssueDeletedFieldsKeepMemory`). No fix was attempted. See also [markers](deletions-fill-series-memory.md) and [expired series](expired-series-hold-the-limit.md).
+See also [deleted fields](deleted-fields-keep-memory.md), [markers](deletions-fill-series-memory.md) and [expired series](expired-series-hold-the-limit.md).

@@ -16,4 +16,4 @@ The entry of a deletion already does, in every release that has a directory.
 
 **Cost.** One further entry and flush per shard and rebuild. Each pass of a deletion reads the shard's markers.
 
-**What remains.** The small markers of farms in earlier epochs stay. So does the index of each deleted field of a source that keeps another.
+**What remains.** The small markers of farms in earlier epochs stay.

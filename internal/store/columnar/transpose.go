@@ -27,28 +27,25 @@ func isLongBlock(timestamps []int64) bool {
 
 // columnMap finds a field's column in a block under construction.
 type columnMap struct {
-	numbers []int32 // By field: one more than the index into Block.Columns, or 0.
+	numbers row.FieldTable // One more than the index into Block.Columns, or 0.
 }
 
 func (m *columnMap) findColumn(block *segment.Block, field row.FieldIndex) *segment.Column {
-	if int(field) < len(m.numbers) && m.numbers[field] != 0 {
-		return &block.Columns[m.numbers[field]-1]
+	if number := m.numbers.Get(field); number != 0 {
+		return &block.Columns[number-1]
 	}
 	return m.addColumn(block, field)
 }
 
 func (m *columnMap) addColumn(block *segment.Block, field row.FieldIndex) *segment.Column {
-	if missing := int(field) + 1 - len(m.numbers); missing > 0 {
-		m.numbers = append(m.numbers, make([]int32, missing)...)
-	}
-	m.numbers[field] = int32(len(block.Columns) + 1)
+	m.numbers.Set(field, int32(len(block.Columns)+1))
 	return block.AddColumn(field)
 }
 
 // finishBlock sorts the block's columns, and empties the map.
 func (m *columnMap) finishBlock(block *segment.Block) {
 	for i := range block.Columns {
-		m.numbers[block.Columns[i].Field] = 0
+		m.numbers.Set(block.Columns[i].Field, 0)
 	}
 	block.SortColumns()
 }
