@@ -23,9 +23,9 @@ func (t *groupTable) drain(visit BucketsVisitor) error {
 	return visitGroups(t.table.TakeGroups(), visit)
 }
 
-func hasCancellation(group *aggregate.Group) bool {
+func (p *plan) hasCancellation(group *aggregate.Group) bool {
 	for index := range group.Buckets {
-		if aggregate.HasCancellation(&group.Buckets[index].Summary) {
+		if p.aggregation.HasCancellation(&group.Buckets[index]) {
 			return true
 		}
 	}

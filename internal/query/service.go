@@ -176,7 +176,7 @@ func (s *Service) mergeGroups(ctx context.Context, p *plan, ownGrouping *aggrega
 	}
 	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
 		merged := groups.table.TakeGroups()
-		if ownGrouping == nil && p.aggregation.HasSum() && slices.ContainsFunc(merged, hasCancellation) {
+		if ownGrouping == nil && slices.ContainsFunc(merged, p.hasCancellation) {
 			return errCancellation
 		}
 		return visitGroups(merged, func(series *Series, buckets []aggregate.Bucket) error {

@@ -26,6 +26,7 @@ type Builder struct {
 	hasDirections bool
 	limit         int64 // The last timestamp that the last of Records can take.
 	floats        []float64
+	sums          recordSums // Of the last of Records.
 }
 
 // Reset starts a series with buckets of the given width, and keeps the buffers.
@@ -59,6 +60,7 @@ func (b *Builder) AddRecord(record *Record) {
 		return
 	}
 	b.Records = append(b.Records, *record)
+	b.sums.reset()
 	b.limit = b.findLimit(record.LastTimestamp)
 }
 
@@ -91,6 +93,8 @@ func (b *Builder) AddReadings(timestamps []int64, values *codec.Column, start, e
 			record.SineSum, record.CosineSum = sumDirections(b.floats[index : index+count])
 		}
 		b.AddRecord(&record)
+		b.sums.addReadings(timestamps[index:index+count], run.Kinds[index:index+count], run.Bits[index:index+count])
+		b.sums.correctRecord(&b.Records[len(b.Records)-1])
 		index += count
 	}
 }

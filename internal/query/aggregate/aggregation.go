@@ -74,8 +74,8 @@ var functionDefinitions = []functionDefinition{
 	FunctionFirst:            {"first", StatisticFirst},
 	FunctionLast:             {"last", StatisticLast},
 	FunctionCircularMean:     {"circular_mean", StatisticDirection},
-	FunctionTimeWeightedMean: {"time_weighted_mean", StatisticIntegral},
-	FunctionIntegral:         {"integral", StatisticIntegral},
+	FunctionTimeWeightedMean: {"time_weighted_mean", StatisticIntegral | StatisticMin | StatisticMax},
+	FunctionIntegral:         {"integral", StatisticIntegral | StatisticMin | StatisticMax},
 	FunctionCoverage:         {"coverage", StatisticIntegral},
 }
 
@@ -83,7 +83,7 @@ func (f Function) String() string { return functionDefinitions[f].name }
 
 // IsTimeWeighted reports whether f depends on Aggregation.MaxGap and Aggregation.Linear.
 func (f Function) IsTimeWeighted() bool {
-	return int(f) < len(functionDefinitions) && functionDefinitions[f].statistics == StatisticIntegral
+	return int(f) < len(functionDefinitions) && functionDefinitions[f].statistics&StatisticIntegral != 0
 }
 
 // ListFunctionNames returns the name of each Function, by value.
@@ -141,6 +141,16 @@ func (a *Aggregation) HasSum() bool {
 	return slices.Contains(a.Functions, FunctionSum) || slices.Contains(a.Functions, FunctionMean)
 }
 
+// HasIntegral reports whether Functions has the integral or the time-weighted mean.
+func (a *Aggregation) HasIntegral() bool {
+	return slices.Contains(a.Functions, FunctionIntegral) || slices.Contains(a.Functions, FunctionTimeWeightedMean)
+}
+
+// HasCancellation reports whether values of opposite signs may have made the rounding of one of Functions substantial in bucket.
+func (a *Aggregation) HasCancellation(bucket *Bucket) bool {
+	return a.HasSum() && hasSumCancellation(bucket) || a.HasIntegral() && hasIntegralCancellation(bucket)
+}
+
 func (a *Aggregation) validate() error {
 	for _, function := range a.Functions {
 		if int(function) >= len(functionDefinitions) {
@@ -178,7 +188,7 @@ func (a *Aggregation) Evaluate(function Function, bucket *Bucket) (value rollup.
 		degrees, defined := bucket.computeDirection()
 		return makeFloat(degrees), defined
 	case FunctionTimeWeightedMean:
-		return makeFloat(bucket.divideIntegral(bucket.CoveredNanoseconds / 1e9)), bucket.CoveredNanoseconds > 0
+		return makeFloat(bucket.computeTimeWeightedMean()), bucket.CoveredNanoseconds > 0
 	case FunctionIntegral:
 		unit := a.IntegralUnit
 		if unit == 0 {

@@ -18,8 +18,10 @@ type Bucket struct {
 	Integral, CoveredNanoseconds float64
 	// IsIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
 	IsIntegralScaled bool
-	// compensation is the rounding error of Sum in mergeBucket. GroupTable.TakeGroups adds it.
-	compensation float64
+	// The compensations are the rounding errors of Sum and Integral in mergeBucket. GroupTable.TakeGroups adds them.
+	compensation, integralCompensation float64
+	// integratedSpan covers the integrated values that Min and Max may not: those of other buckets' readings, and the means of merged buckets.
+	integratedSpan valueSpan
 }
 
 func (b *Bucket) addIntegral(integral float64, isScaled bool) {
@@ -50,6 +52,10 @@ func (b *Bucket) divideIntegral(seconds float64) float64 {
 	return b.Integral / seconds
 }
 
+func (b *Bucket) computeTimeWeightedMean() float64 {
+	return b.divideIntegral(b.CoveredNanoseconds / 1e9)
+}
+
 func (b *Bucket) mergeSummary(other *rollup.Summary, needed Statistics) {
 	switch {
 	case needed&(StatisticM2|StatisticFirst|StatisticLast) != 0:
@@ -69,6 +75,9 @@ func (b *Bucket) mergeBucket(other *Bucket, needed Statistics) {
 	}
 	b.SineSum += other.SineSum
 	b.CosineSum += other.CosineSum
+	b.integratedSpan.addValue(b.computeTimeWeightedMean())
+	b.integratedSpan.addValue(other.computeTimeWeightedMean())
+	_, b.integralCompensation = kahansum.Inc(other.Integral, b.Integral, b.integralCompensation)
 	b.addIntegral(other.Integral, other.IsIntegralScaled)
 	b.CoveredNanoseconds += other.CoveredNanoseconds
 }

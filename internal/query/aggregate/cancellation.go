@@ -2,23 +2,20 @@ package aggregate
 
 import (
 	"math"
-	"math/big"
-
-	"github.com/prometheus/prometheus/util/kahansum"
 
 	"github.com/juniper-grid/sensorlog/internal/catalog"
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/rollup"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/store"
 )
 
-// Summaries hold plain float64 sums. Where positive and negative readings cancel, the sum is computed again from the readings.
-const (
-	// maxCanceledRatio bounds the canceled part of a plain sum, relative to the sum. It costs up to 6 of 16 digits.
-	maxCanceledRatio = 1e6
-	// maxSafeMagnitude bounds the readings whose sum overflows in no order.
-	maxSafeMagnitude = 1e290
-)
+// Summaries hold plain float64 sums. Where positive and negative readings cancel, the sum is computed again from the readings,
+// or from the finest rollups of those that have expired.
+
+// maxSafeMagnitude bounds the readings whose sum overflows in no order.
+const maxSafeMagnitude = 1e290
 
 // valueSpan holds the greatest finite magnitudes among the negative and among the positive readings of a set.
 type valueSpan struct{ negative, positive float64 }
@@ -41,8 +38,10 @@ func (s *valueSpan) addSpan(other valueSpan) {
 
 func (s *valueSpan) mayOverflow() bool { return max(s.negative, s.positive) > maxSafeMagnitude }
 
-func (s *valueSpan) mayCancel(summary *rollup.Summary) bool {
-	return math.Abs(summary.Mean()) < min(s.negative, s.positive)/maxCanceledRatio
+func (s *valueSpan) mayCancel(summary *rollup.Summary) bool { return s.mayCancelMean(summary.Mean()) }
+
+func (s *valueSpan) mayCancelMean(mean float64) bool {
+	return math.Abs(mean) < min(s.negative, s.positive)/rollup.MaxCanceledRatio
 }
 
 // HasCancellation reports whether readings of opposite signs may have made the rounding of summary.Sum substantial.
@@ -57,68 +56,62 @@ func HasImpreciseSum(summary *rollup.Summary) bool {
 	return span.mayOverflow()
 }
 
-// compensatedSum is the summation of Prometheus.
-type compensatedSum struct{ sum, compensation float64 }
-
-func (s *compensatedSum) addValue(number float64) {
-	s.sum, s.compensation = kahansum.Inc(number, s.sum, s.compensation)
-}
-
-// decimalSum adds decimals by their mantissas, as summaries do, so that 0.1, 0.2 and -0.3 give 0. Its index is the scale.
-type decimalSum [row.MaxScale + 1]compensatedSum
-
-func (s *decimalSum) addNumber(number rollup.Number, factor float64) {
-	if number.Kind <= row.MaxScale {
-		s[number.Kind].addValue(float64(int64(number.Bits)) * factor)
-	} else {
-		s[0].addValue(number.Float64() * factor)
-	}
-}
-
-// computeTotal requires finite sums.
-func (s *decimalSum) computeTotal() float64 {
-	var exact, term, operand big.Rat
-	for scale, part := range s {
-		if part != (compensatedSum{}) {
-			term.Add(term.SetFloat64(part.sum), operand.SetFloat64(part.compensation))
-			exact.Add(&exact, term.Quo(&term, operand.SetFloat64(row.PowersOfTen[scale])))
-		}
-	}
-	total, _ := exact.Float64()
-	return total
-}
-
-// visitNumbers reads the numeric readings of the current series again.
-func (e *Evaluator) visitNumbers(times row.TimeRange, visit func(timestamp int64, number rollup.Number)) error {
+// visitFinestRecords reads the current series again: the 10-minute records that overlap times below the readings
+// floor, and then a record for each reading.
+func (e *Evaluator) visitFinestRecords(times row.TimeRange, visit func(*rollup.Record)) error {
 	if e.nestedReader == nil {
 		e.nestedReader = e.snapshot.NewReader()
 	}
 	selection := catalog.Selection{Source: e.source, Fields: []row.FieldIndex{e.field}}
-	return e.nestedReader.Read(selection, times, func(_ row.FieldIndex, timestamps []int64, values *codec.Column) error {
-		for index, kind := range values.Kinds {
-			if rollup.IsNumeric(kind, values.Bits[index]) {
-				visit(timestamps[index], rollup.Number{Kind: kind, Bits: values.Bits[index]})
+	var single rollup.Record
+	visitReadings := func(_ row.FieldIndex, timestamps []int64, values *codec.Column, start, end int) error {
+		for index := start; index < end; index++ {
+			if rollup.IsNumeric(values.Kinds[index], values.Bits[index]) {
+				single.SetReading(timestamps[index], rollup.Number{Kind: values.Kinds[index], Bits: values.Bits[index]})
+				visit(&single)
 			}
 		}
-		return e.output.ChargeWork(values.Len())
+		return e.output.ChargeWork(end - start)
+	}
+	floors := e.snapshot.Floors()
+	expired := segment.Intersect(times, segment.Intersect(segment.From(floors.Rollups), segment.Before(floors.Readings)))
+	if expired.Min <= expired.Max {
+		scanner := store.Scanner{
+			MaxWidth: segment.TenMinutes, Omitted: rollup.FieldM2 | rollup.FieldDirections,
+			VisitReadings: visitReadings,
+			VisitRecords: func(_ row.FieldIndex, records []rollup.Record) (int, error) {
+				for index := range records {
+					visit(&records[index])
+				}
+				return len(records), e.output.ChargeWork(BucketCost * len(records))
+			},
+		}
+		if err := e.nestedReader.Scan(selection, segment.Widen(expired, segment.TenMinutes), &scanner); err != nil {
+			return err
+		}
+	}
+	return e.nestedReader.Read(selection, times, func(field row.FieldIndex, timestamps []int64, values *codec.Column) error {
+		return visitReadings(field, timestamps, values, 0, values.Len())
 	})
 }
 
-// correctSums replaces the sums with cancellation among consecutive buckets of the current series, where readings are retained.
-func (e *Evaluator) correctSums(buckets []Bucket) error {
+func hasSumCancellation(bucket *Bucket) bool { return HasCancellation(&bucket.Summary) }
+
+// correctBuckets passes runs of buckets to correct, which together hold all for which hasCancellation is true.
+func correctBuckets(buckets []Bucket, hasCancellation func(*Bucket) bool, correct func([]Bucket) error) error {
 	for first := 0; first < len(buckets); first++ {
-		if !HasCancellation(&buckets[first].Summary) || e.locateReadings(&buckets[first]).Min < e.snapshot.Floors().Readings {
+		if !hasCancellation(&buckets[first]) {
 			continue
 		}
 		// One read serves the buckets that may share a block.
 		last := first
 		for next, skippedCount := first+1, uint64(0); next < len(buckets) && skippedCount < codec.MaxBlockValues; next++ {
 			skippedCount += buckets[next].Count
-			if HasCancellation(&buckets[next].Summary) {
+			if hasCancellation(&buckets[next]) {
 				last, skippedCount = next, 0
 			}
 		}
-		if err := e.sumBuckets(buckets[first : last+1]); err != nil {
+		if err := correct(buckets[first : last+1]); err != nil {
 			return err
 		}
 		first = last
@@ -127,29 +120,40 @@ func (e *Evaluator) correctSums(buckets []Bucket) error {
 }
 
 func (e *Evaluator) locateReadings(bucket *Bucket) row.TimeRange {
-	bounds := e.locator.locate(bucket.Start)
-	return row.TimeRange{Min: max(bounds.Min, e.plan.Range.Min), Max: min(bounds.Max, e.plan.Range.Max)}
+	return segment.Intersect(e.locator.locate(bucket.Start), e.plan.Range)
 }
 
+// sumBuckets replaces the sums with cancellation among consecutive buckets of the current series.
 func (e *Evaluator) sumBuckets(buckets []Bucket) error {
 	bounds := e.locateReadings(&buckets[0])
 	times := row.TimeRange{Min: bounds.Min, Max: e.locateReadings(&buckets[len(buckets)-1]).Max}
-	var sum decimalSum
+	var sum rollup.DecimalSum
 	var readingCount uint64
-	return e.visitNumbers(times, func(timestamp int64, number rollup.Number) {
-		for timestamp > bounds.Max {
+	return e.visitFinestRecords(times, func(record *rollup.Record) {
+		if !times.Contains(record.FirstTimestamp) {
+			return
+		}
+		for record.FirstTimestamp > bounds.Max {
 			buckets = buckets[1:]
-			bounds, sum, readingCount = e.locateReadings(&buckets[0]), decimalSum{}, 0
+			bounds, sum, readingCount = e.locateReadings(&buckets[0]), rollup.DecimalSum{}, 0
 		}
 		current := &buckets[0]
-		if current.IsScaled {
-			sum.addNumber(number, rollup.OverflowScale)
-		} else {
-			sum.addNumber(number, 1)
+		number, factor := record.First, 1.0
+		if record.Count > 1 {
+			number.Kind, number.Bits = row.CompactFloat(record.Sum)
 		}
-		readingCount++
-		if readingCount == current.Count && HasCancellation(&current.Summary) && rollup.IsFinite(sum[0].sum+sum[0].compensation) {
-			current.Sum = sum.computeTotal()
+		if current.IsScaled {
+			factor = rollup.OverflowScale
+		}
+		if record.IsScaled {
+			factor /= rollup.OverflowScale
+		}
+		sum.AddNumber(number, factor)
+		readingCount += record.Count
+		if readingCount == current.Count && hasSumCancellation(current) {
+			if total := sum.ComputeTotal(); rollup.IsFinite(total) {
+				current.Sum = total
+			}
 		}
 	})
 }

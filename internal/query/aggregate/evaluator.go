@@ -271,7 +271,12 @@ func (e *Evaluator) flushBuckets() error {
 	}
 	e.buckets = buckets[:0]
 	if e.windower == nil && e.plan.needsSum() {
-		if err := e.correctSums(buckets); err != nil {
+		if err := correctBuckets(buckets, hasSumCancellation, e.sumBuckets); err != nil {
+			return err
+		}
+	}
+	if e.plan.aggregation.HasIntegral() {
+		if err := correctBuckets(buckets, hasIntegralCancellation, e.integrateBuckets); err != nil {
 			return err
 		}
 	}

@@ -91,7 +91,10 @@ func (t *GroupTable) TakeGroups() []*Group {
 			if !bucket.IsScaled && bucket.compensation != 0 && rollup.IsFinite(bucket.Sum+bucket.compensation) {
 				bucket.Sum += bucket.compensation
 			}
-			bucket.compensation = 0
+			if !bucket.IsIntegralScaled && rollup.IsFinite(bucket.Integral+bucket.integralCompensation) {
+				bucket.Integral += bucket.integralCompensation
+			}
+			bucket.compensation, bucket.integralCompensation = 0, 0
 		}
 		slices.SortFunc(current.Buckets, func(a, b Bucket) int { return cmp.Compare(a.Start, b.Start) })
 	}

@@ -247,11 +247,11 @@ func (w *windower) emitWindow(end int64, window *pane, panes []pane, low int) (e
 			break
 		}
 		switch times := convertWindow(end-w.plan.windows.Length, end); {
-		case times.Min < w.snapshot.Floors().Readings:
+		case times.Min < w.snapshot.Floors().Readings && window.span.mayOverflow():
 		case window.span.mayOverflow():
-			var total compensatedSum
+			var total rollup.CompensatedSum
 			total, err = w.sumReadings(times, divisor)
-			result = total.sum + total.compensation
+			result = total.Total()
 		default:
 			result, err = w.sumPanes(panes, low, times.Min)
 			result /= divisor
@@ -265,7 +265,7 @@ func (w *windower) emitWindow(end int64, window *pane, panes []pane, low int) (e
 
 // paneSum is the compensated sum of one pane's own readings.
 type paneSum struct {
-	compensatedSum
+	rollup.CompensatedSum
 	isKnown bool
 }
 
@@ -273,25 +273,29 @@ type paneSum struct {
 // It reads a pane once, however many windows share it.
 func (w *windower) sumPanes(panes []pane, low int, start int64) (_ float64, err error) {
 	w.paneSums = append(w.paneSums, make([]paneSum, len(panes)-len(w.paneSums))...)
-	var total compensatedSum
+	var total rollup.CompensatedSum
 	for index := low; index < len(panes); index++ {
 		part := &w.paneSums[index]
 		if !part.isKnown {
 			part.isKnown = true
-			part.compensatedSum, err = w.sumReadings(row.TimeRange{Min: start, Max: panes[index].lastTimestamp}, 1)
+			part.CompensatedSum, err = w.sumReadings(row.TimeRange{Min: start, Max: panes[index].lastTimestamp}, 1)
 			if err != nil {
 				return 0, err
 			}
 		}
-		total.addValue(part.sum)
-		total.addValue(part.compensation)
+		total.AddValue(part.Sum)
+		total.AddValue(part.Compensation)
 		start = panes[index].lastTimestamp + 1
 	}
-	return total.sum + total.compensation, w.output.ChargeWork(len(panes) - low)
+	return total.Total(), w.output.ChargeWork(len(panes) - low)
 }
 
 // sumReadings returns the sum of the current series' readings, each divided by divisor.
-func (w *windower) sumReadings(times row.TimeRange, divisor float64) (total compensatedSum, err error) {
-	err = w.visitNumbers(times, func(_ int64, number rollup.Number) { total.addValue(number.Float64() / divisor) })
+func (w *windower) sumReadings(times row.TimeRange, divisor float64) (total rollup.CompensatedSum, err error) {
+	err = w.visitFinestRecords(times, func(record *rollup.Record) {
+		if times.Contains(record.FirstTimestamp) {
+			total.AddValue(record.Total() / divisor)
+		}
+	})
 	return total, err
 }

@@ -28,12 +28,12 @@ func TestDominantEdgeReadingIsNotSubtractedFromASum(t *testing.T) {
 }
 
 func TestCancelingDecimalsSumToZero(t *testing.T) {
-	var sum decimalSum
+	var sum rollup.DecimalSum
 	for _, number := range []float64{0.1, 0.2, -0.25, -0.05} {
 		kind, bits := row.CompactFloat(number)
-		sum.addNumber(rollup.Number{Kind: kind, Bits: bits}, 1)
+		sum.AddNumber(rollup.Number{Kind: kind, Bits: bits}, 1)
 	}
-	if actual := sum.computeTotal(); actual != 0 {
+	if actual := sum.ComputeTotal(); actual != 0 {
 		t.Errorf("the sum is %v, expected 0", actual)
 	}
 }

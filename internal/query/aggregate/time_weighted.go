@@ -40,12 +40,8 @@ func (e *Evaluator) scanEach(selection catalog.Selection) error {
 	if err := cmp.Or(floors.CheckAggregate(times), e.checkStepRetained()); err != nil {
 		return err
 	}
-	// The intervals that cross the edges of the range count in part, so adjoining ranges add up.
 	if e.plan.statistics&StatisticIntegral != 0 && times.Min <= times.Max {
-		times.Min = AddClamped(times.Min, -int64(e.plan.aggregation.MaxGap))
-		if e.plan.aggregation.Linear {
-			times.Max = AddClamped(times.Max, int64(e.plan.aggregation.MaxGap))
-		}
+		times = e.plan.addMargins(times)
 		if times.Min < floors.Readings || uint64(times.Max-times.Min) > maxDashboardSpan { // The margins then need no readings.
 			times = segment.Widen(times, segment.TenMinutes)
 		}
@@ -57,6 +53,15 @@ func (e *Evaluator) scanEach(selection catalog.Selection) error {
 			e.catalog.FieldName(e.source, e.field), time.Unix(0, floors.Readings).UTC().Format(time.RFC3339), message)
 	}
 	return err
+}
+
+// addMargins widens times to the readings whose intervals cross its edges. Those count in part, so adjoining ranges add up.
+func (p *Plan) addMargins(times row.TimeRange) row.TimeRange {
+	times.Min = AddClamped(times.Min, -int64(p.aggregation.MaxGap))
+	if p.aggregation.Linear {
+		times.Max = AddClamped(times.Max, int64(p.aggregation.MaxGap))
+	}
+	return times
 }
 
 // checkRecord returns why a record that overlaps the range cannot stand for its readings, or refusalNone.
@@ -223,6 +228,10 @@ func (e *Evaluator) integrateAcrossBuckets(timestamp int64, value float64) error
 			return err
 		}
 		duration := min(last, e.bounds.Max) - first + 1
+		bucket.integratedSpan.addValue(originValue)
+		if e.plan.aggregation.Linear {
+			bucket.integratedSpan.addValue(value)
+		}
 		bucket.integrate(func(scale float64) float64 {
 			mean := originValue * scale
 			switch {
