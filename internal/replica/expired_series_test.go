@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
@@ -18,9 +20,11 @@ func (m *hostMesh) requireCommandOutcome(command []byte, expected Outcome) {
 	}
 }
 
-func encodeSecondDayBatch(field string) []byte {
+func encodeSecondDayBatch(field string) []byte { return encodeBatchAt(segment.Day, field) }
+
+func encodeBatchAt(timestamp int64, field string) []byte {
 	key := row.AppendSourceKey(nil, []row.Label{{Name: "turbine", Value: "t2"}})
-	return row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, segment.Day, row.NamedField{Name: field, Value: row.IntValue(1)})
+	return row.AppendNamedRow(row.AppendBatchHeader(nil, row.BatchHeader{HasNamedRows: true}), key, timestamp, row.NamedField{Name: field, Value: row.IntValue(1)})
 }
 
 func TestExpiredSeriesDoNotCountTowardTheLimit(t *testing.T) {
@@ -39,4 +43,24 @@ func TestExpiredSeriesDoNotCountTowardTheLimit(t *testing.T) {
 	// The deletion of the expired series must not free its part of the limit a second time.
 	m.requireCommandOutcome(encodeTestDeletion(t, row.AllTime), Committed)
 	m.requireCommandOutcome(encodeSecondDayBatch("second"), SeriesLimit)
+}
+
+func TestKnownIssueRewrittenExpiredSeriesStaysExempt(t *testing.T) {
+	m := newHostMesh(t)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 3
+	m.requireCommandOutcome(encodeSecondDayBatch("first"), Committed)
+	m.requireCommandOutcome(encodeSecondDayBatch("second"), Committed)
+	m.requireCommandOutcome(store.EncodeRetention(2*segment.Day, 2*segment.Day), Committed)
+	for _, field := range []string{"third", "first", "second"} { // The first of these makes the leader count 3 expired series.
+		m.requireCommandOutcome(encodeBatchAt(2*segment.Day, field), Committed)
+	}
+	part := m.startCommand(originNode, encodeBatchAt(2*segment.Day, "fourth"))
+	m.runTicks(ElectionTicks)
+	var err error
+	if part.Outcome == Committed {
+		err = errors.New("a fourth series with readings was committed, expected a refusal at the limit of 3")
+	} else if part.Outcome != SeriesLimit {
+		t.Fatalf("outcome is %d with reason %q, expected a commit or a refusal", part.Outcome, part.Reason)
+	}
+	knownissue.ExpectFailure(t, err)
 }

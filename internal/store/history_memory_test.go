@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
+	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
@@ -74,6 +76,25 @@ func TestDeletedFieldsKeepNoMemory(t *testing.T) {
 	requireNoError(t, checkDeletionCycles(t, []string{"t0"}, func(cycle int) []string {
 		return listSourceNames(fmt.Sprint("temporary", cycle, "_"), 1000)
 	}))
+}
+
+// silent_for lists such series, and needs their definitions for that.
+func TestKnownIssueExpiredSeriesKeepMemory(t *testing.T) {
+	t.Parallel()
+	replica := openReplica(t, memfs.New(), SharedOptions{})
+	replica.writeFields(listSourceNames("t", 1000), "power")
+	initialBytes, _ := replica.shared.CatalogMemory()
+	replica.applyNext(EncodeRetention(segment.Day, segment.Day))
+	requireNoError(t, replica.flushAll())
+	requireNoError(t, replica.Compact(t.Context()))
+	if count, err := replica.CountExpiredSeries(t.Context()); count != replica.Stats().SeriesCount || err != nil {
+		t.Fatalf("%d of %d series have expired (error: %v), expected all", count, replica.Stats().SeriesCount, err)
+	}
+	var err error
+	if usedBytes, _ := replica.shared.CatalogMemory(); usedBytes > initialBytes/2 {
+		err = fmt.Errorf("the expired series take %d of their %d bytes, expected at most half", usedBytes, initialBytes)
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestRepeatedDeletionsKeepNoSeriesMemory(t *testing.T) {

@@ -21,6 +21,6 @@ A failure that repeats at one offset takes 5 s instead of 2.5 s to be reported. 
 
 **Cost.** A large answer starts later, passes through a temporary file, and is hashed. None of that was measured. While one part resumes, the others wait.
 
-**What remains.** Beyond the held part, a query fails if a write has changed the series that it has already sent. No answer exists then that is both one snapshot and a continuation.
+**What remains.** Beyond the held part, a query fails if a write has changed the series that it has already sent. No answer exists then that is both one snapshot and a continuation (`TestKnownIssueStreamFailsAfterANodeFailureAndAWrite`).
 
 **Test.** `TestExpressionOutlastsAFailureInMidStream`, `TestGroupedQueryOutlastsAFailureInMidStream`, `TestReadingsSurviveWhenANodeFailsInMidStream`, those of `resumption_test.go`, and `TestExportToAFileStartsAgain`.

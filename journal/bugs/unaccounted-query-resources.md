@@ -12,5 +12,5 @@
 
 **Cost.** Large patterns are refused sooner on a busy node. A node that misses two checks loses its requests in flight.
 
-**Unchanged.** Queries that have begun may exceed their share by half, small ones by three quarters, and four are never aborted; [memory-budget.md](../memory-budget.md) has the reasons.
+**Unchanged.** Queries that have begun may exceed their share by half, small ones by three quarters, and four are never aborted; [memory-budget.md](../memory-budget.md) has the reasons (`TestKnownIssueSmallQueriesExceedTheMemoryShare`).
 A Parquet file whose footer agrees with a huge page is still read.
