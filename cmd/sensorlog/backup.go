@@ -18,6 +18,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/juniper-grid/sensorlog/internal/backup"
+	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/metadata"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -82,6 +84,14 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
 		},
+		FetchShardEpochs: func(ctx context.Context) ([]uint32, error) {
+			c.URL = slices.Concat(c.URL[1:], c.URL[:1]) // A retry passes over a node that is cut off.
+			current, err := c.fetchStatus(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return listShardEpochs(current, status.ClusterID)
+		},
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
 			// Rotating the URLs spreads the load, and passes over a node that has stalled.
 			flags := c.clientFlags
@@ -112,6 +122,20 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		fmt.Println("Removed", formatList(removedNames))
 	}
 	return err
+}
+
+// listShardEpochs fails unless status is that of clusterID, and every shard has a leader.
+func listShardEpochs(status metadata.Status, clusterID string) (epochs []uint32, err error) {
+	if status.ClusterID != clusterID {
+		return nil, fmt.Errorf("the status is that of cluster %q, expected %s", status.ClusterID, clusterID)
+	}
+	for _, shard := range status.Shards {
+		if shard.Leader == "" {
+			return nil, fmt.Errorf("shard %d has no reachable leader", shard.ID)
+		}
+		epochs = append(epochs, consensus.EpochOf(shard.Term))
+	}
+	return epochs, nil
 }
 
 func describeBackup(manifest *backup.Manifest) string {

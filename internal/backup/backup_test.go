@@ -28,6 +28,7 @@ type testEngine struct {
 	t         testing.TB
 	store     *store.Store
 	lastIndex topology.LogIndex
+	readTerm  topology.Term
 	random    *rand.Rand
 	// afterFlush runs once, at the end of the next Flush.
 	afterFlush func()
@@ -65,7 +66,7 @@ func (e *testEngine) FindLeaders(context.Context, []topology.ShardID, bool) []to
 }
 
 func (e *testEngine) Read(context.Context, []topology.ShardID, bool) []replica.ReadResult {
-	return []replica.ReadResult{{Snapshot: e.store.Snapshot(), Index: e.lastIndex}}
+	return []replica.ReadResult{{Snapshot: e.store.Snapshot(), Index: e.lastIndex, Term: e.readTerm}}
 }
 
 func (e *testEngine) Flush(context.Context, topology.ShardID) (err error) {

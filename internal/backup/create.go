@@ -48,6 +48,8 @@ type Options struct {
 	RetryDelay         time.Duration
 	// RebuildDirectory returns once a rebuild of the cluster's directory has ended.
 	RebuildDirectory func(ctx context.Context) error
+	// FetchShardEpochs returns the present count of forced recoveries of each shard, as its leader's term states it.
+	FetchShardEpochs func(ctx context.Context) ([]uint32, error)
 	// OnShardDone is called concurrently, once per shard.
 	OnShardDone func()
 }
@@ -88,6 +90,9 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	if err != nil {
 		return Result{}, cmp.Or(context.Cause(ctx), err)
 	}
+	for index := range manifest.Shards {
+		manifest.Shards[index].LacksRebuild, manifest.Shards[index].KeptShardEpoch = false, nil
+	}
 	encoded, err := manifest.encode()
 	if err == nil {
 		err = d.writeManifest(ctx, d.locateManifest(manifest.Name), encoded)
@@ -101,8 +106,8 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	return Result{manifest, copiedBytes}, nil
 }
 
-// copyShards fills shards with copies that agree on the last rebuild of the directory. A rebuild between two shards' copies
-// may have moved a deleted turbine, which both would then hold. A further round copies only the files that are new.
+// copyShards fills shards with copies that agree on the last rebuild of the directory, unless areDestinationsKept. A rebuild between
+// two shards' copies may have moved a turbine, which both would then hold. A further round copies only the files that are new.
 func (d Directory) copyShards(ctx context.Context, options Options, shards []Shard) (int64, error) {
 	var copiedBytes atomic.Int64
 	var rebuildErr error
@@ -119,6 +124,9 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 		if err != nil || !slices.ContainsFunc(shards, func(shard Shard) bool { return shard.LacksRebuild || shard.DirectoryEpoch != shards[0].DirectoryEpoch }) {
 			return copiedBytes.Load(), err
 		}
+		if options.areDestinationsKept(ctx, shards) {
+			return copiedBytes.Load(), nil
+		}
 		if round%2 == 1 { // A running rebuild has had its time. Only a new one repairs a shard that has lost the last.
 			rebuildErr = options.RebuildDirectory(ctx)
 			continue
@@ -130,6 +138,25 @@ func (d Directory) copyShards(ctx context.Context, options Options, shards []Sha
 		}
 	}
 	return 0, errors.Join(errors.New("the shards are in different directory epochs; repeat the backup once sensorlog directory rebuild has finished"), rebuildErr)
+}
+
+// areDestinationsKept reports whether every rebuild so far has kept the shard and the generation of each turbine that shards hold.
+// From format version 4 on, a shard records even its deleted turbines, and only a forced recovery loses that record or a rebuild's.
+func (o Options) areDestinationsKept(ctx context.Context, shards []Shard) bool {
+	if o.FormatVersion < topology.Format4 || slices.ContainsFunc(shards, func(shard Shard) bool { return shard.KeptShardEpoch == nil }) {
+		return false
+	}
+	for range maxAttemptCount {
+		if epochs, err := o.FetchShardEpochs(ctx); err == nil {
+			return slices.EqualFunc(shards, epochs, func(shard Shard, epoch uint32) bool { return *shard.KeptShardEpoch == epoch })
+		}
+		select {
+		case <-time.After(o.RetryDelay):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
 }
 
 func (d Directory) writeManifest(ctx context.Context, path string, encoded []byte) error {

@@ -2,9 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
+	"strings"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -55,6 +58,62 @@ func TestBackupHasOneCompleteRebuildOnAllShards(t *testing.T) {
 				if listing.DirectoryEpoch != test.expectedEpoch {
 					t.Errorf("shard %d has directory epoch %d, expected %d", shard, listing.DirectoryEpoch, test.expectedEpoch)
 				}
+			}
+		})
+	}
+}
+
+func TestBackupFinishesWhileTheDirectoryIsRebuiltRepeatedly(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		format topology.FormatVersion
+		// The first shard is copied in copiedEpoch, has the directory's check of checkedEpoch, and is in finalEpoch afterwards.
+		copiedEpoch, checkedEpoch, finalEpoch uint32
+		failedFetchCount                      int
+		isAccepted                            bool
+	}{
+		{name: "no forced recovery", format: topology.Format4, isAccepted: true},
+		{name: "an election delays the epochs", format: topology.Format5, failedFetchCount: 2, isAccepted: true},
+		{name: "a checked forced recovery", format: topology.Format5, copiedEpoch: 9, checkedEpoch: 9, finalEpoch: 9, isAccepted: true},
+		{name: "an unchecked forced recovery", format: topology.Format5, copiedEpoch: 9, checkedEpoch: 4, finalEpoch: 9},
+		{name: "a forced recovery after the copy", format: topology.Format5, finalEpoch: 9},
+		{name: "the epochs stay unknown", format: topology.Format5, failedFetchCount: maxRoundCount * maxAttemptCount},
+		{name: "deleted turbines are not recorded", format: topology.Format3},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			engines := []*testEngine{newTestEngine(t), newTestEngine(t)}
+			engines[0].readTerm = consensus.NewEpochTerm(test.copiedEpoch, 1)
+			engines[0].applyCommand(store.EncodeMarkers(0, []byte{3, byte(test.checkedEpoch)}))
+			var copyCount, fetchCount int
+			directory := newDirectory(memfs.New())
+			_, err := directory.Create(t.Context(), Options{
+				ShardCount: len(engines), FormatVersion: test.format, OnShardDone: func() {},
+				OpenStream: func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error) {
+					// One rebuild has ended before each copy, and the next has begun.
+					copyCount++
+					engines[shard].recordRebuild(sharding.DirectoryEpoch(2 * copyCount))
+					engines[shard].applyCommand(store.EncodeMarkers(sharding.JoinEpochs(sharding.DirectoryEpoch(2*copyCount+1), 0)))
+					return engines[shard].buildOptions(nil).OpenStream(ctx, shard, present, attempt)
+				},
+				RebuildDirectory: func(context.Context) error { return nil },
+				FetchShardEpochs: func(context.Context) ([]uint32, error) {
+					if fetchCount++; fetchCount <= test.failedFetchCount {
+						return nil, errors.New("shard 0 has no reachable leader")
+					}
+					return []uint32{test.finalEpoch, 0}, nil
+				},
+			})
+			if !test.isAccepted {
+				if err == nil || !strings.Contains(err.Error(), "different directory epochs") {
+					t.Fatalf("error = %v, expected one about different directory epochs", err)
+				}
+				return
+			}
+			requireNoError(t, err)
+			manifest, err := directory.ReadManifest("")
+			requireNoError(t, err)
+			if first := manifest.Shards[0]; copyCount != len(engines) || first.LacksRebuild || first.KeptShardEpoch != nil {
+				t.Errorf("%d copies gave %+v, expected one copy of each shard, without LacksRebuild and KeptShardEpoch", copyCount, manifest.Shards)
 			}
 		})
 	}

@@ -66,8 +66,10 @@ type Shard struct {
 	Floors         store.Floors            `json:"floors"`
 	DirectoryEpoch sharding.DirectoryEpoch `json:"directory_epoch,omitempty"`
 	// LacksRebuild means that the shard has no record of the rebuild that began DirectoryEpoch. No manifest has it set.
-	LacksRebuild bool      `json:"lacks_rebuild,omitempty"`
-	Segments     []Segment `json:"segments"`
+	LacksRebuild bool `json:"lacks_rebuild,omitempty"`
+	// KeptShardEpoch is the shard's epoch, unless its forced recovery may have lost a rebuild. No manifest has it set.
+	KeptShardEpoch *uint32   `json:"kept_shard_epoch,omitempty"`
+	Segments       []Segment `json:"segments"`
 }
 
 func (s Shard) validate() error {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/directory"
 	"github.com/juniper-grid/sensorlog/internal/memory"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -125,6 +126,10 @@ func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.Shar
 		}
 		directoryEpoch := confirmed.Snapshot.FindDirectoryEpoch(0)
 		lacksRebuild := directoryEpoch > 0 && directory.FindRebuiltEpoch(confirmed.Snapshot) < directoryEpoch
+		var keptShardEpoch *uint32
+		if shardEpoch := consensus.EpochOf(confirmed.Term); !directory.MayHaveLostRebuild(confirmed.Snapshot, shardEpoch) {
+			keptShardEpoch = &shardEpoch
+		}
 		confirmed.Snapshot.Release()
 		if err := engine.Flush(ctx, shard); err != nil {
 			return nil, Shard{}, err
@@ -135,7 +140,7 @@ func takeDurableSnapshot(ctx context.Context, engine Engine, shard topology.Shar
 		}
 		// A segment from a peer may reflect a deletion that the flush did not reach.
 		if flushed.Snapshot.DurableIndex() >= max(confirmed.Index, flushed.Snapshot.MinReadableIndex()) && flushed.Snapshot.FindDirectoryEpoch(0) == directoryEpoch {
-			return flushed.Snapshot, Shard{Floors: flushed.Snapshot.Floors(), DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild}, nil
+			return flushed.Snapshot, Shard{Floors: flushed.Snapshot.Floors(), DirectoryEpoch: directoryEpoch, LacksRebuild: lacksRebuild, KeptShardEpoch: keptShardEpoch}, nil
 		}
 		flushed.Snapshot.Release()
 	}

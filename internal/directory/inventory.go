@@ -45,6 +45,11 @@ func FindRebuiltEpoch(snapshot *store.Snapshot) (epoch sharding.DirectoryEpoch) 
 	return epoch
 }
 
+// MayHaveLostRebuild reports whether a forced recovery has begun shardEpoch, and the directory has not yet found the last rebuild on the shard.
+func MayHaveLostRebuild(snapshot *store.Snapshot, shardEpoch uint32) bool {
+	return shardEpoch > 0 && !snapshot.HasMarker(wire.AppendUvarints([]byte{markerChecked}, uint64(shardEpoch)))
+}
+
 // inventoryEntry describes the sources with one key. With a seriesCount of 0, it is a turbine whose series were all deleted.
 type inventoryEntry struct {
 	key         sharding.Key
