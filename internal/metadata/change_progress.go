@@ -17,7 +17,9 @@ type changeProgress struct {
 	voters   []topology.ReplicaID
 	learner  topology.ReplicaID
 	leastLag topology.LogIndex
-	// progressTime is when a learner last gained on its leader, and attemptTime when the shard last had a move or a worker.
+	// maxDownloadedBytes is the most that one download has received since a learner last gained on its leader.
+	maxDownloadedBytes int64
+	// progressTime is when leastLag or maxDownloadedBytes last improved, and attemptTime when the shard last had a move or a worker.
 	progressTime, attemptTime time.Time
 	lastFailure               string
 }
@@ -60,6 +62,7 @@ func (m *moveMonitor) findStalledMoves(observed *observation, busyShards map[top
 		if _, isBusy := busyShards[group.Shard]; isBusy || group.Move != (Move{}) {
 			change = cmp.Or(change, &changeProgress{voters: leader.Voters, progressTime: now})
 			change.observeAttempt(group.Move.Add, leader, now)
+			change.observeDownload(observed.findReplica(group.Shard, group.Move.Add), now)
 			m.changes[group.Shard] = change
 		}
 		switch {
@@ -87,6 +90,16 @@ func (c *changeProgress) observeAttempt(learner topology.ReplicaID, leader *repl
 		c.leastLag = lag
 	} else if lag < c.leastLag {
 		c.leastLag = lag
+		c.maxDownloadedBytes = 0
+		c.progressTime = now
+	}
+}
+
+// observeDownload accepts a nil learner. A learner gains only at the end of a segment, so the download counts as progress.
+// One that is repeated does not, nor do the further ones of a learner that is slower than the writes.
+func (c *changeProgress) observeDownload(learner *replicaReport, now time.Time) {
+	if learner != nil && learner.DownloadedBytes > c.maxDownloadedBytes {
+		c.maxDownloadedBytes = learner.DownloadedBytes
 		c.progressTime = now
 	}
 }

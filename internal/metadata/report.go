@@ -53,6 +53,8 @@ type replicaReport struct {
 	LastIndex      topology.LogIndex    `json:"last_index"`
 	LastTerm       topology.Term        `json:"last_term"`
 	DiskBytes      int64                `json:"disk_bytes"`
+	// DownloadedBytes is zero from releases before 0.5.0.
+	DownloadedBytes int64 `json:"downloaded_bytes,omitempty"`
 	// Voters is the latest membership of a leader, or of a replica that knows no leader.
 	Voters []topology.ReplicaID `json:"voters,omitempty"`
 	// Only a leader reports the remaining fields.
@@ -115,6 +117,7 @@ func newReplicaReport(status replica.Status) replicaReport {
 		IsMajorityLost: status.IsMajorityLost, IsPolling: status.IsPolling, HasLostData: status.HasLostData, HasDiverged: status.HasDiverged,
 		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes + status.Store.RollupBytes,
+		DownloadedBytes: status.DownloadedBytes,
 	}
 	if status.VouchRefusal != nil {
 		report.VouchRefusal = status.VouchRefusal.Error()

@@ -103,3 +103,25 @@ func TestStatusWarnsOfAControllerThatDoesNotWork(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowDownloadIsNoStalledMove(t *testing.T) {
+	s := newStallScenario(t)
+	s.monitor = newMoveMonitor(time.Hour)
+	s.group.Move.Add = topology.NewReplicaID(4, 1)
+	leader := s.observed.findLeader(0)
+	leader.CommitIndex = 100
+	leader.Learners = []topology.ReplicaID{s.group.Move.Add}
+	learner := &replicaReport{Shard: 0, ID: s.group.Move.Add}
+	s.observed.replicas[0] = append(s.observed.replicas[0], learner)
+	for range 10 {
+		learner.DownloadedBytes += 1 << 20
+		s.reconcileAfter(time.Minute, nil)
+		s.requireHealthy()
+	}
+	learner.DownloadedBytes = 0 // The download starts again.
+	for range 10 {
+		learner.DownloadedBytes += 1 << 20
+		s.reconcileAfter(time.Minute, nil)
+	}
+	s.requireStall("does not gain")
+}

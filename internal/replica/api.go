@@ -113,7 +113,9 @@ type Status struct {
 	LastTerm                                           topology.Term
 	// AppliedBytes is the size of the commands applied since the node started.
 	AppliedBytes int64
-	IsRecovering bool
+	// DownloadedBytes is what the running download of a segment has received.
+	DownloadedBytes int64
+	IsRecovering    bool
 	// AwaitedPeers must report before a recovering replica can rejoin.
 	AwaitedPeers []topology.ReplicaID
 	// IsMajorityLost means that most voters have lost data, so the recovery waits for the operator.

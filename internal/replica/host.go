@@ -228,6 +228,9 @@ func (h *Host) Status() []Status {
 	for i, g := range h.sortedGroups {
 		statuses[i] = g.status()
 		statuses[i].IsNearSeriesLimit = h.seriesMemory.isNearSeriesLimit(g)
+		if running := g.transfer.download; running != nil {
+			statuses[i].DownloadedBytes = running.receivedBytes
+		}
 	}
 	return statuses
 }

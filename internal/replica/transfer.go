@@ -56,6 +56,7 @@ type download struct {
 	isRepair, isUrgent bool
 	ctx                context.Context
 	cancel             context.CancelFunc
+	receivedBytes      int64
 
 	receivedFile
 	// waiting is the finished segment, while the current file holds rollups that it needs.
@@ -260,6 +261,7 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 		return d.file.Write(chunk)
 	}, func(d *download) {
 		r.counters.ReceivedSegmentBytes += size
+		d.receivedBytes += size
 		r.fetchChunk(d)
 	})
 }
