@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
@@ -31,6 +32,14 @@ type backupDirectoryFlags struct {
 }
 
 func (f backupDirectoryFlags) isBucket() bool { return strings.HasPrefix(f.Directory, "s3://") }
+
+// formatLocation identifies the directory without opening it.
+func (f backupDirectoryFlags) formatLocation() string {
+	if f.isBucket() {
+		return strings.TrimSpace(f.Directory + " " + f.S3Endpoint)
+	}
+	return filepath.Clean(kong.ExpandPath(f.Directory))
+}
 
 func (f backupDirectoryFlags) buildS3Config() s3.Config {
 	return s3.Config{

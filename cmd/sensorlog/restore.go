@@ -14,11 +14,15 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	c.Backup = cmp.Or(c.Backup, node.ReadRestoredName(c.DataDir))   // A restart must not select a newer backup.
-	if c.Backup != "" && node.IsRestoredFrom(c.DataDir, c.Backup) { // The backup may be gone by now.
+	c.Backup = cmp.Or(c.Backup, node.ReadRestoredName(c.DataDir)) // A restart must not select a newer backup.
+	isRestored := c.Backup != "" && node.IsRestoredFrom(c.DataDir, c.Backup)
+	if isRestored && node.ReadRestoredLocation(c.DataDir) == c.formatLocation() { // The backup may be gone by now.
 		return c.serverCommand.Run(ctx)
 	}
 	directory, manifest, err := c.readManifest(ctx)
+	if err != nil && isRestored {
+		return fmt.Errorf("data directory %s was restored from backup %s: %w; start the node with sensorlog server, or restore into an empty data directory", c.DataDir, c.Backup, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -32,6 +36,6 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("backup %s has locality key %q, which a restore cannot change; omit --locality-key", manifest.Name, manifest.LocalityKey)
 	}
 	c.LocalityKey = &manifest.LocalityKey
-	c.restore = &node.Restore{Directory: directory, Manifest: manifest}
+	c.restore = &node.Restore{Directory: directory, Manifest: manifest, Location: c.formatLocation()}
 	return c.serverCommand.Run(ctx)
 }

@@ -23,6 +23,9 @@ import (
 // restoreMarkerName exists from before a restored node has an identity until its replicas are complete.
 const restoreMarkerName = "restore-incomplete"
 
+// restoredLocationName holds the last Restore.Location at which the node has found its cluster's backup.
+const restoredLocationName = "restored-location"
+
 // restoredFromRecordKey names the record of the cluster map that holds the ID of the backed-up cluster.
 const restoredFromRecordKey = "restored_from"
 
@@ -33,6 +36,8 @@ const adminTokenName = "admin-token"
 type Restore struct {
 	Directory backup.Directory
 	Manifest  *backup.Manifest
+	// Location identifies Directory.
+	Location string
 
 	releasePin func() error
 }
@@ -47,6 +52,22 @@ func IsRestoredFrom(dataDirectory, backupName string) bool {
 func ReadRestoredName(dataDirectory string) string {
 	name, _, _ := strings.Cut(metadata.ReadRestoredBackup(vfs.OS, dataDirectory), "/")
 	return name
+}
+
+// ReadRestoredLocation returns the last Restore.Location that had the backup of dataDirectory's cluster, or "".
+func ReadRestoredLocation(dataDirectory string) string {
+	location, _ := os.ReadFile(filepath.Join(dataDirectory, restoredLocationName)) // Without it, the backup is read again.
+	return string(location)
+}
+
+// saveRestoredLocation requires that Bootstrap has compared the backup with the cluster's. A full disk must not prevent a start.
+func (n *Node) saveRestoredLocation() {
+	if n.config.Restore == nil {
+		return
+	}
+	if err := vfs.WriteFileAtomically(vfs.OS, filepath.Join(n.config.DataDirectory, restoredLocationName), []byte(n.config.Restore.Location)); err != nil {
+		n.config.Logger.Warn("the next sensorlog restore on this data directory needs the backup; sensorlog server does not", "error", err)
+	}
 }
 
 // describeOrigin accepts a nil receiver. completeOrigin adds the other records.
@@ -144,13 +165,14 @@ func (n *Node) reportAdminToken() error {
 		n.config.Logger.Warn("the backed-up cluster required tokens; this file has the restored cluster's only token, so move it to a safe place", "path", path)
 		return nil
 	}
-	n.config.Logger.Info("the backed-up cluster required tokens; another seed's data directory has an admin token", "file", adminTokenName)
+	n.config.Logger.Info("the backed-up cluster required tokens; the data directory that created this cluster has an admin token; if that is lost, restart the nodes with --tls-dir", "file", adminTokenName)
 	return vfs.OS.Remove(path)
 }
 
 // completeRestore fills the node's founding replicas before they first run. They
 // have no write-ahead log, so they start as recovering, like those of an old disk.
 func (n *Node) completeRestore(ctx context.Context) error {
+	n.saveRestoredLocation()
 	if isIncomplete, err := n.isRestoreIncomplete(); !isIncomplete {
 		return err
 	}

@@ -140,3 +140,95 @@ func TestRestoreRestartsAfterANewerBackup(t *testing.T) {
 	cluster.WaitUntilReady()
 	requireDigests(t, cluster.Nodes[0], expected)
 }
+
+// The first backups of two clusters have the same number, and the same name if they start in the same second.
+func TestRestoreOfAnotherLocationIsRefusedOnARestoredNode(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
+	directory, otherDirectory, copiedDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
+	name, _, _ := strings.Cut(requireOutput(t, source.Nodes[0], "000001-", "backup", directory), ":")
+	expected := readDigests(t, source.Nodes[0])
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 3))
+	otherName, _, _ := strings.Cut(requireOutput(t, source.Nodes[0], "000001-", "backup", otherDirectory), ":")
+	if err := os.CopyFS(copiedDirectory, os.DirFS(directory)); err != nil {
+		t.Fatal(err)
+	}
+	cluster := harness.New(t, harness.Options{Nodes: 1, Shards: shardCount})
+	node := cluster.Nodes[0]
+	requireStart := func(location string) {
+		t.Helper()
+		kill := startRestore(t, cluster, node, location)
+		waitUntilAllReady(cluster)
+		requireDigests(t, node, expected)
+		kill()
+	}
+	requireStart(directory)
+	for _, manifestName := range []string{"000001-20200101T000000Z", name} {
+		if err := os.Rename(filepath.Join(otherDirectory, otherName+".backup"), filepath.Join(otherDirectory, manifestName+".backup")); err != nil {
+			t.Fatal(err)
+		}
+		otherName = manifestName
+		requireFailure(t, node, "empty data director", append([]string{"restore", otherDirectory}, buildNodeFlags(t, cluster, node)...)...)
+	}
+	requireStart(copiedDirectory)
+	if err := os.RemoveAll(copiedDirectory); err != nil {
+		t.Fatal(err)
+	}
+	requireStart(copiedDirectory + "/")
+}
+
+func TestForcedRecoveryGivesUpAFounderBeforeTheFirstElection(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: shardCount})
+	directory, damagedDirectory := t.TempDir(), t.TempDir()
+	requireWrite(t, source, source.Nodes[0], buildDay("power", 2))
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory)
+	if err := os.CopyFS(damagedDirectory, os.DirFS(directory)); err != nil {
+		t.Fatal(err)
+	}
+	for path := range listSegmentFiles(damagedDirectory) {
+		flipByte(t, path)
+	}
+	cluster := harness.New(t, harness.Options{Shards: shardCount})
+	nodes := slices.SortedFunc(slices.Values(cluster.Nodes), func(first, second *harness.Node) int { return strings.Compare(first.PeerAddress, second.PeerAddress) })
+	for _, node := range nodes[:2] {
+		startRestore(t, cluster, node, directory)
+	}
+	requireFailure(t, nodes[2], "became a member", append([]string{"restore", damagedDirectory}, buildNodeFlags(t, cluster, nodes[2])...)...)
+	for _, node := range nodes[:2] {
+		waitUntilStarted(cluster, node)
+	}
+	cluster.WaitUntil("the groups are recovered", func() error {
+		_, err := nodes[0].Run("node", "force-recovery", "--confirm")
+		return err
+	})
+	cluster.WaitUntil("the survivor has all readings", func() error {
+		readings, err := client.ReadReadings(nodes[0].URL, apiclient.Query{Selector: "power"})
+		if err == nil && len(readings) != turbineCount*readingsPerDay {
+			t.Fatalf("the restored cluster has %d readings, expected %d", len(readings), turbineCount*readingsPerDay)
+		}
+		return err
+	})
+}
+
+func TestLostTokenOfARestoredClusterIsReplacedWithCertificates(t *testing.T) {
+	source := harness.Start(t, harness.Options{Nodes: 1, Shards: 1})
+	directory, certificateDirectory := t.TempDir(), filepath.Join(t.TempDir(), "certificates")
+	oldSecret := regexp.MustCompile(`slt_\w+`).FindString(requireOutput(t, source.Nodes[0], "slt_", "token", "create", "--role", "admin"))
+	requireOutput(t, source.Nodes[0], "000001-", "backup", directory, "--token", oldSecret)
+	cluster := harness.New(t, harness.Options{Nodes: 1, Shards: 1})
+	node := cluster.Nodes[0]
+	kill := startRestore(t, cluster, node, directory)
+	waitUntilAllReady(cluster)
+	kill()
+	if err := os.Remove(filepath.Join(node.DataDirectory, "admin-token")); err != nil {
+		t.Fatal(err)
+	}
+	host, _, _ := strings.Cut(node.PeerAddress, ":")
+	requireOutput(t, node, "", "certificates", host, "--output-dir", certificateDirectory)
+	tlsDirectory := filepath.Join(certificateDirectory, host)
+	startRestore(t, cluster, node, directory, "--tls-dir", tlsDirectory)
+	cluster.WaitUntil("a new admin token is created", func() error {
+		_, err := node.Run("token", "create", "--role", "admin", "--tls-dir", tlsDirectory, "--url", strings.Replace(node.URL, "http:", "https:", 1))
+		return err
+	})
+}
