@@ -14,7 +14,10 @@
 | `TestEmptiedSeedOfAnEarlierFormatFoundsNoGroup` had lost its case of a node that answered a poll and then finds a later map | Restored |
 | `TestExpiredSeriesDoNotCountTowardTheLimit` replaced a test that also compacted the expired segments away | `TestExpiredSeriesAreCountedAfterTheirSegmentsAreGone` |
 
-**Left.** The full-size overload tests still run only on request.
+**Left.** The full-size overload tests still run only on request. Each requires that every live write succeeds at its first attempt while it saturates the machine, so it can share no stage:
+the builds and the linter would starve it, and it would starve the fault tests. A stage of their own for the six shortest takes 276 s, which CI does not have: it takes 20 of its 25 minutes before the tests of new fixes.
+The margins are also small. On four cores `OneShard` had a write of 2 s against a timeout of 4 s, and `SingleFields` peaked at 227 of 256 MiB.
+`TestNoMixOfRequestsStopsWritesOrExhaustsMemory` runs such clients at a smaller size in CI.
 
 **A second review** by a model found five more.
 
