@@ -15,6 +15,7 @@
 | A chart below the readings floor failed | The step was under 10 minutes | After that 400 it asks for 10 minutes |
 | On a phone, values were cut and ages hidden | The table scrolled sideways | Rows wrap |
 | "50 (50 to 50)"; no word on a wrong token; a cut list of turbines | 4 digits; no message; no notice | 7 digits or more, with `≈` if rounded; a message; a notice |
+| A farm's total added a remote write series to the line protocol series of the same name, found by a later test | A list of label values omits the empty one, so one measurement seemed to be the only one | A second request finds series without a measurement, which are a choice of their own |
 
 The first version hid an unfinished step for its whole length, up to a day. Another independent model found that.
 

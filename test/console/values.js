@@ -85,6 +85,13 @@ async function checkReportingCounts() {
   assert.match(await page.locator(".figures").innerText(), /Reporting power\s+2\s/);
 }
 
+async function checkSeriesWithoutMeasurement() {
+  assert.match(await readFarmFigures("torque"), /Total\s+100\s/);
+  await getPicker("Measurement").selectOption("(none)");
+  await page.locator(".figures").getByText("23", { exact: true }).first().waitFor();
+  assert.match(await page.locator(".figures").innerText(), /Total\s+23\s/);
+}
+
 async function checkSilentCountNamesItsSensor() {
   await showState({ view: "overview", sensor: "direct_current" });
   assert.match(await page.locator(".figures").innerText(), /direct_current silent for 1d\s+0/);
@@ -158,7 +165,7 @@ async function checkIncompleteBuckets() {
 
 for (const check of [
   checkWrongToken, checkDirectionNames, checkAnglesEndWithTheirSensor, checkReportingCounts, checkSilentCountNamesItsSensor, checkLargeIntegers, checkCloseValues,
-  checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch, checkIncompleteBuckets,
+  checkSeriesWithoutMeasurement, checkShowLoadsAgain, checkDeletedRangeIsAGap, checkChartBelowTheReadingsFloor, checkPhoneShowsValueAndAge, checkCutSearch, checkIncompleteBuckets,
 ]) {
   await check().catch((error) => problems.push(`${check.name}: ${error.message}`));
 }

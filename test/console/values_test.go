@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
@@ -19,7 +22,7 @@ import (
 func buildValueLines(base int64) string {
 	var lines strings.Builder
 	addLine := func(tags, fields string, second int64) { fmt.Fprintf(&lines, "m,%s %s %d\n", tags, fields, second) }
-	addLine("farm=a,turbine=a1", "direct_current=800,dirt_level=350,WindDir=350,vane_angle=350,power=100,energy=9007199254740993i,balance=9007199254740993i", base)
+	addLine("farm=a,turbine=a1", "torque=100,direct_current=800,dirt_level=350,WindDir=350,vane_angle=350,power=100,energy=9007199254740993i,balance=9007199254740993i", base)
 	addLine("farm=a,turbine=a2", "direct_current=900,dirt_level=20,WindDir=20,vane_angle=20,power=200,balance=-9007199254740992i", base)
 	addLine("farm=a,turbine=a3", `power="sensor fault"`, base)
 	addLine("farm=a,turbine=a1,position=gearbox_high_speed_shaft", "gearbox_bearing_temperature_non_drive_end=71.12345678901234", base)
@@ -55,6 +58,14 @@ func TestConsoleShowsTrueValues(t *testing.T) {
 	node := harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]
 	base := time.Now().Add(-time.Hour).Truncate(10 * time.Minute).Unix()
 	writeLines(t, node.URL+"/write?precision=s", buildValueLines(base))
+	remoteWrite, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: "torque"}, {Name: "farm", Value: "a"}, {Name: "turbine", Value: "a1"}},
+		Samples: []prompb.Sample{{Timestamp: base * 1000, Value: 23}},
+	}}}).Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeLines(t, node.URL+"/api/v1/write", string(snappy.Encode(nil, remoteWrite)))
 	var output string
 	for _, arguments := range [][]string{{"retention", "set", "--readings", "90d", "--rollups", "10y", "--confirm"}, {"token", "create", "--role", "admin"}} {
 		if output, err = node.Run(arguments...); err != nil {

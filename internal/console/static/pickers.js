@@ -8,6 +8,8 @@ import { changeState, createElement, readState } from "./page.js";
 /** @import {Labels} from "./api.js" */
 
 const MAX_OPTIONS = 5000;
+/** Stands for the series without a measurement, such as those of remote write. The URL cannot hold an empty value. */
+const NO_MEASUREMENT = "(none)";
 
 /** @param {string} title @param {string} key In the URL. @param {string[]} options @param {string} selected */
 export function createPicker(title, key, options, selected, emptyText = "") {
@@ -34,6 +36,15 @@ export async function fetchLabelValues(label, match, signal, limit = MAX_OPTIONS
   return (await fetchJSON(`label/${encodeURIComponent(label)}/values`, { "match[]": match, limit: String(limit) }, signal)).data;
 }
 
+/** @param {Labels} labels @param {AbortSignal} signal */
+async function fetchMeasurements(labels, signal) {
+  const [measurements, namesWithoutMeasurement] = await Promise.all([
+    fetchLabelValues("_measurement", formatSelector(labels), signal),
+    fetchLabelValues("__name__", formatSelector(labels, '_measurement=""'), signal, 1),
+  ]);
+  return namesWithoutMeasurement.length > 0 ? [...measurements, NO_MEASUREMENT] : measurements;
+}
+
 /**
  * Chooses one sensor of one bucket and measurement, because equal names in others are other sensors.
  * Its name is empty if the bucket has none.
@@ -48,11 +59,12 @@ export async function chooseSensor(group, signal) {
   ]);
   /** @type {Labels} */
   const labels = { __name__: sensor ?? chooseOption(sensors, "power", "wind_speed"), ...group, _bucket: bucket };
-  const measurements = labels.__name__ ? await fetchLabelValues("_measurement", formatSelector(labels), signal) : [];
+  const measurements = labels.__name__ ? await fetchMeasurements(labels, signal) : [];
   const pickers = [createPicker("Sensor", "sensor", sensors, labels.__name__)];
   if (measurements.length > 1) {
-    labels._measurement = chooseOption(measurements, measurement ?? "turbine");
-    pickers.push(createPicker("Measurement", "measurement", measurements, labels._measurement));
+    const chosen = chooseOption(measurements, measurement ?? "turbine");
+    labels._measurement = chosen === NO_MEASUREMENT ? "" : chosen;
+    pickers.push(createPicker("Measurement", "measurement", measurements, chosen));
   }
   if (buckets.length > 0 || bucket) pickers.push(createPicker("Bucket", "bucket", ["", ...buckets], bucket, "default"));
   return { labels, pickers: [...pickers, createSilentAgePicker(), createAnglePicker()] };
