@@ -96,6 +96,7 @@ func TestBrokenVariantsYieldCounterexamples(t *testing.T) {
 		"CONTINUE_TIMELINE":          "split",
 		"PREFER_HIGHER_VERSION":      "split",
 		"BREAK_TIES_BY_CLOCK":        "split",
+		"TRUST_LAST_VERSION":         "split",
 		"ADMIT_ANY_TIMELINE":         "split",
 	} {
 		t.Run(variant, func(t *testing.T) {

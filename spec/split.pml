@@ -31,7 +31,7 @@ typedef Map {
 Map map[6];
 bit is_stopped[3];
 byte fork_version = NONE;
-/* had_moved: the present metadata group had moved when the stale side resumed. is_clock_wrong: that side's timelines seem to be the earlier ones. */
+/* had_moved: the present metadata group had moved, in a version after the fork's first, when the stale side resumed. is_clock_wrong: that side's timelines seem to be the earlier ones. */
 bit had_moved, is_clock_wrong, has_stale_side_moved;
 byte a, b;
 hidden byte v, count, older, newer, compared, older_id, newer_id, own_branch, other_branch, is_forked, is_stale, is_same_side, is_tied, shown;
@@ -75,6 +75,13 @@ inline find_branch(m, n, branch) {
 	}
 }
 
+/* The last version before a branch may have been uncommitted. One before a forced recovery never is. */
+#ifdef TRUST_LAST_VERSION
+#define ARE_APART (own_branch != other_branch)
+#else
+#define ARE_APART (own_branch > other_branch + 1 || other_branch > own_branch + 1 || (own_branch == EPOCH_VERSIONS) != (other_branch == EPOCH_VERSIONS) && map[newer].version >= EPOCH_VERSIONS)
+#endif
+
 /* Sets is_forked, and is_stale if own is the stale side. */
 inline compare_maps(own, other) {
 	older = (map[own].version <= map[other].version -> own : other); newer = own + other - older;
@@ -96,9 +103,9 @@ inline compare_maps(own, other) {
 #ifdef PREFER_HIGHER_VERSION
 	:: is_forked && map[own].version != map[other].version -> is_stale = own == older
 #endif
-	:: is_forked && own_branch != other_branch -> is_stale = own_branch < other_branch
+	:: is_forked && ARE_APART -> is_stale = own_branch < other_branch
 #ifndef BREAK_TIES_BY_CLOCK
-	:: is_forked && (map[own].metadata_version >= own_branch) != (map[other].metadata_version >= other_branch) -> is_stale = map[own].metadata_version < own_branch
+	:: is_forked && !ARE_APART && (map[own].metadata_version >= own_branch) != (map[other].metadata_version >= other_branch) -> is_stale = map[own].metadata_version < own_branch
 #endif
 #ifdef BREAK_TIES_BY_CLOCK
 	:: else -> is_stale = map[own].is_stale_side != is_clock_wrong
@@ -166,8 +173,10 @@ inline write_map(n) {
 
 inline resume_from_copy() {
 	printf("1 resumes from version %d\n", map[STALE].version);
-	fork_version = map[STALE].version; had_moved = map[PRESENT].metadata_version > fork_version;
-	map[STALE].is_stale_side = 1; map[STALE].version++;
+	fork_version = map[STALE].version; had_moved = map[PRESENT].metadata_version > fork_version + 1;
+	/* The old disks may end in an update that the next present controller has discarded. */
+	map[STALE].version = fork_version + 1 + (b && HAS(map[PRESENT].first_versions, fork_version + 1) && fork_version + 2 < EPOCH_VERSIONS);
+	map[STALE].is_stale_side = 1;
 #ifndef CONTINUE_TIMELINE
 	begin_timeline(STALE)
 #endif
@@ -196,7 +205,7 @@ active proctype cluster() {
 	:: atomic { CAN_WRITE(PRESENT) -> write_map(PRESENT) }
 	:: atomic { CAN_WRITE(STALE) -> write_map(STALE) }
 	:: d_step { fork_version == NONE && map[PRESENT].version < EPOCH_VERSIONS - 1 -> printf("1 is a copy of 0\n"); copy_map(STALE, PRESENT) }
-	:: atomic { fork_version == NONE -> select (a : 0 .. 2); d_step { is_clock_wrong = a > 0; a = 0; resume_from_copy() } }
+	:: atomic { fork_version == NONE -> select (a : 0 .. 1); select (b : 0 .. 1); d_step { is_clock_wrong = a; a = 0; resume_from_copy(); b = 0 } }
 	:: atomic {
 		FORCED_VERSIONS > 0 && !is_stopped[PRESENT] && !map[PRESENT].is_stale_side && map[PRESENT].version < EPOCH_VERSIONS ->
 		select (a : 0 .. map[PRESENT].version); d_step { force_recovery(a); a = 0 }

@@ -114,11 +114,7 @@ func (c *controller) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	storedVersion := uint64(1)
-	if stored != nil {
-		storedVersion = stored.Version
-		a.install(stored)
-	}
+	storedVersion := c.adoptStoredMap(stored)
 	c.logger.Info("controller started", "map_version", a.Map().Version)
 	if consensus.EpochOf(c.term) > 0 {
 		// A forced recovery may have lost versions that other nodes have cached.
@@ -157,6 +153,34 @@ func (c *controller) run(ctx context.Context) error {
 		case <-c.reconcileDue:
 		}
 	}
+}
+
+// adoptStoredMap makes the controller continue from stored, which may be nil, or from a newer cached map.
+// It returns the version through which the log agrees with the cached map.
+func (c *controller) adoptStoredMap(stored *Map) uint64 {
+	if stored == nil {
+		return 1
+	}
+	a := c.agent
+	cached, logged := a.Map().describeAncestry(), stored.describeAncestry()
+	switch {
+	case cached.isForkedFrom(logged) && logged.isStaleForkOf(cached):
+		return 1 // The log lacks a committed map. It may end in an update that a later controller has discarded.
+	case !cached.isForkedFrom(logged) && stored.Version < uint64(consensus.EpochOf(c.term))<<epochVersionShift:
+		// Only the forced recovery may have committed stored, and other nodes may have that later controller's map. So
+		// stored is not published, and the new epoch takes its content as that of the version before it.
+		parent := stored.clone()
+		parent.Version = cmp.Or(stored.BaseVersion, stored.Version-1)
+		c.writer.loadMap = func() *Map {
+			if current := a.Map(); current.Version >= stored.Version || current.describeAncestry().isForkedFrom(logged) {
+				return current
+			}
+			return parent
+		}
+	default:
+		a.install(stored)
+	}
+	return stored.Version
 }
 
 // checkMapOrigin refuses a cached map that is ahead of the controller's log and lists other voters. That log is

@@ -133,6 +133,8 @@ type Map struct {
 	RestoredBackup string `json:"restored_backup,omitempty"`
 	// RestoredTerm is consensus.Config.RestoredTerm. It is zero if a founding node ran a release without it.
 	RestoredTerm topology.Term `json:"restored_term,omitempty"`
+	// BaseVersion is the committed version from which the controller derived this one. It is zero from releases before 0.5.0.
+	BaseVersion uint64 `json:"base_version,omitempty"`
 	// AdmissionVersion is the version at which a node last joined, or ceased to be dead.
 	AdmissionVersion uint64 `json:"admission_version,omitempty"`
 	// Timelines lists all controllers, oldest first. The slice is never modified in place.

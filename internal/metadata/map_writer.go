@@ -72,6 +72,7 @@ func (w *mapWriter) commitQueue() {
 	if next == current {
 		return
 	}
+	next.BaseVersion = current.Version
 	next.encode()
 	w.lastVersion = next.Version
 	err := w.commitMap(next)

@@ -222,7 +222,9 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 	case shard.MovingFrom != "" || shard.MovingTo != "":
 		list.add(SeverityNotice, "Shards that are moving", name, "Wait. A move that makes no progress becomes a warning.")
 	}
-	if len(shard.Replicas) < ReplicationFactor {
+	// A learner neither votes nor has all data yet.
+	voters := slices.DeleteFunc(slices.Clone(shard.Replicas), func(replica ReplicaStatus) bool { return replica.State == ReplicaLearner })
+	if len(voters) < ReplicationFactor {
 		severity := SeverityWarning
 		if len(nodes) == 1 {
 			severity = SeverityNotice

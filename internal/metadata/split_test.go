@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 )
 
 // manyElections exceeds the number of timelines that a hello carries.
@@ -129,14 +132,49 @@ func TestTieOutranksAPeerOfAnEarlierRelease(t *testing.T) {
 	var peer ancestry
 	machines := startWithMaps(t, func(first *Map) [2]*Map {
 		shared := extendMap(first, 1, 5)
-		peer = extendMap(shared, 2, 3).describeAncestry()
+		peer = extendMap(extendMap(shared, 0, 1), 2, 3).describeAncestry()
 		peer.MetadataMembers = nil
 		return [2]*Map{extendMap(shared, 3, 3), shared}
 	})
 	agent := machines[0].agent
 	reply, err := agent.handleHello(t.Context(), helloRequest{ClusterID: agent.Map().ClusterID, NodeID: 2, Ancestry: peer})
 	branch := reply.Ancestry.findBranch(peer)
-	if err != nil || !reply.IsStale || reply.Ancestry.MetadataVersion < branch.FirstVersion || branch.StartTime >= peer.findBranch(reply.Ancestry).StartTime {
+	peerBranch := peer.findBranch(reply.Ancestry)
+	if err != nil || !reply.IsStale || !peer.isForkedFrom(reply.Ancestry) || branch.FirstVersion != peerBranch.FirstVersion ||
+		reply.Ancestry.MetadataVersion < branch.FirstVersion || branch.StartTime >= peerBranch.StartTime {
 		t.Fatalf("the reply is %+v with error %v, expected a stopped node whose ancestry outranks %+v", reply, err, peer)
+	}
+}
+
+// The survivor's log ends in an update that the next controller discarded. The other node has that controller's map.
+func TestForcedRecoveryOfADiscardedUpdateIsNoSplit(t *testing.T) {
+	for _, helloStep := range []string{"before the controller", "before its first map", "after its first map"} {
+		t.Run(helloStep, func(t *testing.T) {
+			var shared *Map
+			machines := startWithMaps(t, func(first *Map) [2]*Map {
+				shared = extendMap(first, 1, 5)
+				return [2]*Map{shared, extendMap(shared, 2, 1)}
+			})
+			survivor, other := machines[0].agent, machines[1].agent
+			greetAt := func(step string) {
+				if step == helloStep {
+					survivor.exchangeHello(t.Context(), machines[1].config.Self.PeerAddress)
+				}
+			}
+			c := &controller{agent: survivor, term: consensus.NewEpochTerm(1, 0)}
+			c.writer = mapWriter{loadMap: survivor.Map, commitMap: func(next *Map) error { survivor.install(next); return nil }}
+			stored := retryUpdate(shared)
+			stored.encode()
+			greetAt("before the controller")
+			c.adoptStoredMap(stored)
+			greetAt("before its first map")
+			if err := c.update(func(next *Map) error { next.beginTimeline(1, time.Now()); return nil }); err != nil {
+				t.Fatal(err)
+			}
+			other.exchangeHello(t.Context(), machines[0].config.Self.PeerAddress)
+			if err := errors.Join(survivor.CheckStale(), other.CheckStale()); err != nil || other.Map().Version != 1<<epochVersionShift {
+				t.Fatalf("the other node has map version %d, with error %v; expected the first of epoch 1", other.Map().Version, err)
+			}
+		})
 	}
 }

@@ -73,3 +73,14 @@ func TestLagIsUnknownUntilTheReplicaHasAnsweredItsLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnerDoesNotCountAsTheThirdReplica(t *testing.T) {
+	for voterCount, expected := range map[int]bool{2: true, 3: false} {
+		replicas := append(slices.Repeat([]ReplicaStatus{{State: ReplicaFollower}}, voterCount), ReplicaStatus{State: ReplicaLearner})
+		var problems problemList
+		problems.addShardProblems(ShardStatus{Leader: "n1", MovingTo: "n4", Replicas: replicas}, make([]NodeStatus, 4))
+		if actual := slices.ContainsFunc(problems, func(problem Problem) bool { return problem.Severity == SeverityWarning }); actual != expected {
+			t.Errorf("%d voters and a learner: the problems are %+v, expected a warning: %t", voterCount, problems, expected)
+		}
+	}
+}

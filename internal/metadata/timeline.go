@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -29,16 +30,27 @@ type Timeline struct {
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// StartTime is in Unix milliseconds. Only earlier releases use it, to break ties.
 	StartTime int64 `json:"start_time"`
-	// ParentVersion is the version from which a forced recovery continued. Only the first timeline of an epoch has one.
+	// ParentVersion is the committed version from which a forced recovery continued. Only the first timeline of an epoch has one.
 	ParentVersion uint64 `json:"parent_version,omitempty"`
+	// SettledVersion is zero if findSettledVersion can do without it.
+	SettledVersion uint64 `json:"settled_version,omitempty"`
+}
+
+// findSettledVersion returns the last version that is known to have been committed before the timeline's controller was elected.
+// The one that it continued may have been an uncommitted entry of its log, which other logs have discarded.
+func (t Timeline) findSettledVersion() uint64 {
+	return cmp.Or(t.SettledVersion, t.ParentVersion, max(t.FirstVersion, 3)-2)
 }
 
 // beginTimeline starts the timeline of a controller in the given epoch of the metadata group.
 // No timeline is ever dropped, because an old disk may resume from any of them.
 func (m *Map) beginTimeline(epoch uint32, now time.Time) {
 	timeline := Timeline{ID: rand.Text()[:12], FirstVersion: max(m.Version, uint64(epoch)<<epochVersionShift), StartTime: now.UnixMilli()}
+	settledVersion := Timeline{FirstVersion: m.Version, SettledVersion: m.BaseVersion}.findSettledVersion()
 	if timeline.FirstVersion > m.Version {
 		timeline.ParentVersion = m.Version - 1
+	} else if settledVersion != timeline.findSettledVersion() {
+		timeline.SettledVersion = settledVersion
 	}
 	m.Version = timeline.FirstVersion
 	m.Timelines = append(slices.Clip(m.Timelines), timeline)
@@ -62,16 +74,20 @@ type ancestry struct {
 	Timelines []Timeline `json:"timelines"`
 	// MetadataVersion is the version of the metadata group's last change.
 	MetadataVersion uint64 `json:"metadata_version"`
-	// MetadataMembers is empty from releases before 0.5.0, which do not send AdmissionVersion either.
+	// MetadataMembers is empty from releases before 0.5.0, which do not send the next two either.
 	MetadataMembers  []topology.ReplicaID `json:"metadata_members,omitempty"`
 	AdmissionVersion uint64               `json:"admission_version,omitempty"`
+	BaseVersion      uint64               `json:"base_version,omitempty"`
 	// IsAbbreviated means that Timelines lacks the earlier ones. The receiver calls complete before anything else.
 	IsAbbreviated bool `json:"is_abbreviated,omitempty"`
 }
 
 func (m *Map) describeAncestry() ancestry {
 	group := m.Group(topology.MetadataShard)
-	return ancestry{Version: m.Version, Timelines: m.Timelines, MetadataVersion: group.Version, MetadataMembers: group.members(), AdmissionVersion: m.AdmissionVersion}
+	return ancestry{
+		Version: m.Version, Timelines: m.Timelines, MetadataVersion: group.Version,
+		MetadataMembers: group.members(), AdmissionVersion: m.AdmissionVersion, BaseVersion: m.BaseVersion,
+	}
 }
 
 // abbreviate keeps only the recent timelines, so that the size of a hello does not grow with the age of the cluster.
@@ -139,7 +155,7 @@ func (a ancestry) findIndex(timeline Timeline) (int, bool) {
 
 // findBranch returns the first timeline after the last one that other shares. Without one, it starts after the map's version.
 func (a ancestry) findBranch(other ancestry) Timeline {
-	branch := Timeline{FirstVersion: a.Version + 1}
+	branch := Timeline{FirstVersion: a.Version + 1, SettledVersion: a.BaseVersion}
 	for _, timeline := range slices.Backward(a.Timelines) {
 		_, isShared := other.findIndex(timeline)
 		if isShared {
@@ -150,8 +166,8 @@ func (a ancestry) findBranch(other ancestry) Timeline {
 	return branch
 }
 
-// isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it left
-// their shared versions earlier, or else only the other has moved its metadata group since, and this one has admitted no node.
+// isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it lacks
+// a version that the other knows to be settled, or else only the other has moved its metadata group since, and this one has admitted no node.
 // Where nothing tells the sides apart, it is true for both.
 func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
@@ -159,8 +175,11 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	}
 	ownBranch := a.findBranch(other)
 	otherBranch := other.findBranch(a)
-	if ownBranch.FirstVersion != otherBranch.FirstVersion {
-		return ownBranch.FirstVersion < otherBranch.FirstVersion
+	if ownBranch.FirstVersion <= otherBranch.findSettledVersion() {
+		return true
+	}
+	if otherBranch.FirstVersion <= ownBranch.findSettledVersion() {
+		return false
 	}
 	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion
 	hasOtherMoved := other.MetadataVersion >= otherBranch.FirstVersion
@@ -170,14 +189,18 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 }
 
 // describeTieTo returns the ancestry that stops peer, which is tied with a. A release before 0.5.0 knows
-// no ties, and stops only for a side that has moved its metadata group and began earlier.
+// no ties, and stops only for a side that left their shared versions no earlier, has moved its metadata group and has the earlier start time.
 func (a ancestry) describeTieTo(peer ancestry) ancestry {
 	if len(peer.MetadataMembers) > 0 {
 		return a
 	}
+	peerFirstVersion := peer.findBranch(a).FirstVersion
+	branchIndex := a.countTimelines(a.findBranch(peer).FirstVersion - 1)
+	a.Version = max(a.Version, peerFirstVersion)
 	a.MetadataVersion = a.Version
 	a.Timelines = slices.Clone(a.Timelines)
-	for index := range a.Timelines {
+	for index := branchIndex; index < len(a.Timelines); index++ {
+		a.Timelines[index].FirstVersion = max(a.Timelines[index].FirstVersion, peerFirstVersion)
 		a.Timelines[index].StartTime = 0
 		a.Timelines[index].IsResumed = false
 	}

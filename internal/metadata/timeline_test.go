@@ -15,13 +15,23 @@ func extendMap(m *Map, startSecond int64, versionCount uint64) *Map {
 		next.beginTimeline(0, time.Unix(startSecond, 0))
 	}
 	next.Version += versionCount - 1
+	next.BaseVersion = next.Version - 1
 	return next
 }
 
 // forceMap returns m after a forced recovery of the metadata group.
 func forceMap(m *Map, startSecond int64) *Map {
-	next := extendMap(m, 0, 1)
+	next := m.clone()
+	next.Version++
 	next.beginTimeline(1, time.Unix(startSecond, 0))
+	next.BaseVersion = m.Version
+	return next
+}
+
+// retryUpdate returns the update of m that follows two whose outcome is unknown.
+func retryUpdate(m *Map) *Map {
+	next := extendMap(m, 0, 3)
+	next.BaseVersion = m.Version
 	return next
 }
 
@@ -40,12 +50,13 @@ func TestStaleSideOfAForkIsFound(t *testing.T) {
 	shared := extendMap(first, 1, 5)
 	moved := moveMetadataGroup(extendMap(shared, 9, 3))
 	for name, test := range map[string]struct{ stale, present *Map }{
-		"present side kept its controller":        {extendMap(shared, 2, 1), extendMap(shared, 0, 9)},
-		"stale side has the higher version":       {extendMap(shared, 2, 99), extendMap(extendMap(shared, 0, 1), 3, 1)},
-		"equal versions":                          {extendMap(shared, 2, 4), extendMap(shared, 0, 4)},
-		"both restarted, and one has moved":       {extendMap(shared, 2, 9), moved},
-		"stale side ran before a forced recovery": {extendMap(shared, 2, 9), forceMap(extendMap(shared, 0, 3), 5)},
-		"stale side has had a forced recovery":    {forceMap(extendMap(shared, 2, 1), 5), extendMap(shared, 0, 9)},
+		"present side kept its controller":            {extendMap(shared, 2, 1), extendMap(shared, 0, 9)},
+		"stale side has the higher version":           {extendMap(shared, 2, 99), extendMap(extendMap(shared, 0, 2), 3, 1)},
+		"stale side has committed a discarded update": {extendMap(extendMap(shared, 0, 1), 2, 9), moved},
+		"equal versions":                              {extendMap(shared, 2, 4), extendMap(shared, 0, 4)},
+		"both restarted, and one has moved":           {extendMap(shared, 2, 9), moved},
+		"stale side ran before a forced recovery":     {extendMap(shared, 2, 9), forceMap(extendMap(shared, 0, 3), 5)},
+		"stale side has had a forced recovery":        {forceMap(extendMap(shared, 2, 1), 5), extendMap(shared, 0, 9)},
 	} {
 		stale := test.stale.describeAncestry()
 		present := test.present.describeAncestry()
@@ -63,10 +74,13 @@ func TestForkWithoutEvidenceIsATie(t *testing.T) {
 	reordered := extendMap(shared, 3, 4)
 	reordered.Group(topology.MetadataShard).Version = reordered.Version
 	for name, sides := range map[string][2]*Map{
-		"one has moved, and one has grown":   {moveMetadataGroup(extendMap(shared, 3, 9)), grown},
-		"one has another preferred leader":   {reordered, extendMap(shared, 2, 1)},
-		"both restarted, and none has moved": {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
-		"disks from before any timeline":     {extendMap(first, 2, 9), shared},
+		"one has committed a discarded update":             {extendMap(extendMap(shared, 0, 1), 2, 9), extendMap(shared, 3, 9)},
+		"one has committed the third attempt of an update": {extendMap(retryUpdate(shared), 2, 9), extendMap(shared, 3, 9)},
+		"one has read a discarded update from its log":     {retryUpdate(shared), extendMap(shared, 3, 9)},
+		"one has moved, and one has grown":                 {moveMetadataGroup(extendMap(shared, 3, 9)), grown},
+		"one has another preferred leader":                 {reordered, extendMap(shared, 2, 1)},
+		"both restarted, and none has moved":               {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
+		"disks from before any timeline":                   {extendMap(first, 2, 9), shared},
 	} {
 		if !sides[0].describeAncestry().isTiedWith(sides[1].describeAncestry()) {
 			t.Errorf("%s: one side continues", name)
