@@ -51,7 +51,9 @@ type batch struct {
 	demands             sharding.DemandSet
 	unroutedRows        []unroutedRow
 	refusedTurbines     directory.TurbineRoutes
-	parts               []replica.Part
+	// hasReservedRows means that some element of destinations has reservedLines.
+	hasReservedRows bool
+	parts           []replica.Part
 	// These are set from admitParts to endSubmission.
 	shardCharges      []shardCharge
 	hasBusyShard      bool // One has more than its share of the window.

@@ -100,6 +100,8 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		switch {
 		case admissionErr != nil:
 			part.rejectTemporarily(admissionErr.Error())
+		case part.IsStoredWhole:
+			part.refusals = slices.DeleteFunc(part.refusals, func(refused refusal) bool { return refused.problem.cause == causeDirectoryLimit })
 		case part.isCanceled():
 		case part.Outcome == replica.Omitted: // The other rows are stored.
 			part.removeRows()

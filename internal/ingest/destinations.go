@@ -26,6 +26,8 @@ type destinationState struct {
 	command                 []byte
 	unjoinedCommand         []byte // Set while the part has a joined command.
 	omittedRows             row.Fingerprints
+	// reservedLines are those that the directory has refused. They are reported unless an earlier attempt has stored them.
+	reservedLines []int
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.
@@ -101,7 +103,9 @@ func (b *batch) routeRows() error {
 		record := &b.records[unrouted.record]
 		route := routes[unrouted.demand]
 		if route.Shard == sharding.NoShard {
-			b.rejectLine(int(record.line), directoryLimitProblem, nil)
+			if len(reservedRoutes) == 0 {
+				b.rejectLine(int(record.line), directoryLimitProblem, nil)
+			}
 			b.readingCount -= int(record.readingCount)
 			continue
 		}
@@ -221,5 +225,6 @@ func (b *batch) resetDestinations() {
 	b.destinations = b.destinations[:0]
 	b.unroutedRows = b.unroutedRows[:0]
 	b.refusedTurbines = nil
+	b.hasReservedRows = false
 	b.demands.Reset()
 }

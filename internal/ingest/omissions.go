@@ -72,6 +72,7 @@ func (b *batch) omitUnroutedRows() error {
 
 // omitReservedRows replaces omitUnroutedRows if each refused row has a result of findReservedRoutes, whose part alone lists it.
 func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
+	b.hasReservedRows = true
 	for index, demand := range b.demands.ListDemands() {
 		if route, isReserved := reservedRoutes[index]; isReserved {
 			b.addRefusedTurbine(demand.NameTurbine(), route)
@@ -82,6 +83,7 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 			sourceKey, _ := row.Row(encoded).Names()
 			index := b.useRoute(b.refusedTurbines[b.writer.layout.FindKey(sourceKey).NameTurbine()])
 			b.destinations[index].omittedRows = b.destinations[index].omittedRows.AppendRow(encoded)
+			b.destinations[index].reservedLines = append(b.destinations[index].reservedLines, int(record.line))
 		}
 	})
 	omissionBytes := 0
@@ -89,6 +91,16 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 		omissionBytes += len(b.destinations[index].omittedRows)
 	}
 	return b.chargeOmissions(omissionBytes)
+}
+
+// reportReservedLines rejects the lines that omitReservedRows has removed from part, which has its final outcome.
+func (b *batch) reportReservedLines(part *replica.Part) {
+	if !b.hasReservedRows || part.IsStoredWhole {
+		return
+	}
+	for _, line := range b.findState(part).reservedLines {
+		b.rejectLine(line, directoryLimitProblem, nil)
+	}
 }
 
 // chargeOmissions accounts for the copy of each command that attachOmissions makes.
@@ -102,7 +114,7 @@ func (b *batch) chargeOmissions(omissionBytes int) error {
 
 // attachOmissions appends its omissions to the command of each part that has any.
 func (b *batch) attachOmissions(parts []replica.Part) {
-	if b.invalidCount == 0 || !b.recordsOmissions() {
+	if b.invalidCount == 0 && !b.hasReservedRows || !b.recordsOmissions() {
 		return
 	}
 	for index := range parts {

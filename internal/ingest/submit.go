@@ -82,6 +82,7 @@ func (b *batch) submitParts() error {
 			isRevised := b.revisePart(part)
 			if !isRevised {
 				tally.addPart(part)
+				b.reportReservedLines(part)
 			} else if len(part.Command) > row.BatchHeaderBytes || b.recordsEmptyParts() && len(b.findState(part).omittedRows) > 0 {
 				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
 			}

@@ -168,6 +168,16 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 	}
 }
 
+// answerWholeDuplicate confirms p, whose batch ID was applied without omissions.
+func (h *proposalHandler) answerWholeDuplicate(g *group, p *proposal) {
+	outcome := Committed
+	if row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() > 0 && h.options.Format.Allows(topology.Format5) {
+		outcome = frame.StoredWhole
+	}
+	h.counters.Duplicates++
+	h.answer(g, p, outcome, nil)
+}
+
 // checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
 // than the log's, which it returns. A command of a later directory epoch raises the shard's.
 func (g *group) checkEpoch(command []byte) (directoryEpoch sharding.DirectoryEpoch, isStale bool) {
@@ -185,7 +195,7 @@ func (g *group) checkEpoch(command []byte) (directoryEpoch sharding.DirectoryEpo
 func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 	command := p.data[RequestIDBytes:]
 	header, rows, err := row.ParseCheckedBatch(command)
-	// Retention and the series limit come first, so that the retry of a trimmed batch is told of its refused rows again.
+	// Retention comes first, so that the retry of a trimmed batch is told of its expired rows again.
 	if expiredRows := g.store.FindExpiredRows(rows, g.proposedFloor); len(expiredRows) > 0 {
 		h.answer(g, p, Expired, frame.EncodeOrdinals(expiredRows))
 		return
@@ -209,13 +219,19 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 
 // appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.
 func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
+	// A stored batch needs room only for series that were deleted since. Without a deletion the limit comes
+	// first, which still reports the rows that a release before format version 3 has trimmed without a record.
+	isIDFirst := header.HasID && len(g.store.Catalog().Dropped()) > 0 && h.options.Format.Allows(topology.Format3)
+	if isIDFirst && h.filterBatchID(g, p, header.Key) {
+		return
+	}
 	if header.HasNamedRows {
 		isAdmitted := h.seriesMemory.admitSeries(g, p, rows)
 		if !isAdmitted {
 			return
 		}
 	}
-	if header.HasID {
+	if header.HasID && !isIDFirst {
 		isHandled := h.filterBatchID(g, p, header.Key)
 		if isHandled {
 			return
@@ -247,7 +263,7 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 	}
 	switch g.store.FindBatch(key, p.checkedThrough) {
 	case store.BatchApplied:
-		h.answerDuplicate(g, p, 0)
+		h.answerWholeDuplicate(g, p)
 	case store.BatchPartial:
 		h.lookUpOmittedRows(g, *p, key)
 	case store.BatchConflict:
@@ -272,7 +288,7 @@ func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 		return err
 	}, func() {
 		if state == store.BatchApplied {
-			h.answerDuplicate(g, &p, 0)
+			h.answerWholeDuplicate(g, &p)
 			return
 		}
 		p.isPartialOnDisk = state == store.BatchPartial

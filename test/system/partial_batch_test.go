@@ -11,6 +11,7 @@ import (
 	"time"
 
 	goclient "github.com/juniper-grid/sensorlog/client"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -143,6 +144,10 @@ func requireRefusedRows(t *testing.T, cluster *harness.Cluster, batchID string, 
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	err = writer.Write(ctx, &batch)
+	if len(expectedRows) == 0 {
+		requireNoError(t, err)
+		return
+	}
 	refusal, isRefused := errors.AsType[*goclient.RefusedRowsError](err)
 	if !isRefused || !slices.EqualFunc(refusal.Rows, expectedRows, func(refused goclient.RefusedRow, index int) bool { return refused.Index == index }) {
 		t.Fatalf("batch %q: error = %v, expected the refusal of the rows %v", batchID, err, expectedRows)
@@ -168,4 +173,45 @@ func TestGoClientRetryReportsRefusedRows(t *testing.T) {
 			requireValues(t, cluster, node, `{farm="north"}`, 5, 2)
 		})
 	}
+}
+
+// A client would send refused rows under a new ID, and so bring the deleted readings back.
+func TestRetryOfAStoredBatchIsNotRefusedAfterADeletion(t *testing.T) {
+	for flag, limit := range map[string]string{"--series-limit": "4", "--directory-limit": "5"} {
+		t.Run(flag, func(t *testing.T) {
+			runInParallel(t)
+			cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--locality-key", "farm", flag, limit}})
+			node := cluster.Nodes[0]
+			sendBatches := func() {
+				t.Helper()
+				requireRefusedRows(t, cluster, "binary", 4)
+				writeUntilAcknowledged(cluster, node, "lines", formatFarmLines("north", 0, 4, 1))
+				writeUntilAcknowledged(cluster, node, "deleted lines", formatFarmLines("north", 0, 2, 1))
+			}
+			sendBatches()
+			requireCommand(t, node, "delete", `{turbine=~"t0|t1"}`, "--confirm")
+			requireCommand(t, node, "directory", "rebuild")
+			writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 2, 6, 2))
+			sendBatches()
+			requireInvalidLines(t, cluster, node, "new", formatFarmLines("north", 0, 3, 2), 1, 2)
+			requireValues(t, cluster, node, `{farm="north"}`, 4, 2)
+		})
+	}
+}
+
+// The shard answers only whether the first attempt had omissions, not which of those of the retry it lacked.
+func TestKnownIssueRetryOfATrimmedBatchReportsADeletedTurbine(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--locality-key", "farm", "--directory-limit", "5"}})
+	node := cluster.Nodes[0]
+	body := formatFarmLines("north", 0, 5, 1)
+	requireInvalidLines(t, cluster, node, "trimmed", body, 5)
+	requireCommand(t, node, "delete", `{turbine="t0"}`, "--confirm")
+	requireCommand(t, node, "directory", "rebuild")
+	writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 1, 4, 2)+formatFarmLines("north", 5, 6, 2))
+	var result error
+	if lines := requireWrite(t, node, "trimmed", body, http.StatusBadRequest).InvalidLines; len(lines) != 1 {
+		result = fmt.Errorf("the retry reports the lines %v, expected only line 5", lines)
+	}
+	knownissue.ExpectFailure(t, result)
 }

@@ -28,6 +28,9 @@ const (
 	Expired     // Some rows are older than the retention floor.
 	Dropped     // One of its cached IDs no longer names the sender's series, after a deletion or a loss of entries.
 	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows. If it lists none, that attempt has canceled the ID.
+
+	// StoredWhole answers a command with omissions whose batch ID has committed without any. The writer gets Committed.
+	StoredWhole
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

@@ -156,7 +156,8 @@ func (r *Router) HandleResult(from topology.NodeID, shard topology.ShardID, resu
 	}
 	part := p.part
 	part.Epoch = result.Epoch()
-	if result.Outcome == frame.Committed {
+	if result.Outcome == frame.Committed || result.Outcome == frame.StoredWhole {
+		part.IsStoredWhole = result.Outcome == frame.StoredWhole
 		if len(result.Detail) > 0 {
 			part.Resolution = slices.Clone(result.Detail)
 		}

@@ -29,6 +29,8 @@ type Part struct {
 	Epoch uint32
 	// RefusedRows lists the rows that caused the outcome SeriesLimit, Expired or Omitted.
 	RefusedRows []int
+	// IsStoredWhole means that an earlier attempt has also stored the rows that the omissions of Command list.
+	IsStoredWhole bool
 }
 
 // Write is a request's commands on their way to their shards' leaders.
