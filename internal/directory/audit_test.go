@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/sharding"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -150,5 +151,15 @@ func TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine(t *testing.T) {
 		if _, _, err := n.server.router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(time.Second)); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+// The table is complete, but only the shard could prove that.
+func TestKnownIssueShardThatIsDownAtAnElectionBlocksNewTurbines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newPausedReplicas(t, 3)
+		go n.server.Run(t.Context())
+		_, _, err := n.server.router.ResolveRoutes([]sharding.Demand{farmlessDemand}, time.Now().Add(time.Minute))
+		knownissue.ExpectFailure(t, err)
 	})
 }

@@ -22,7 +22,7 @@ On 12 processes with three killed, the first write got 503 before and 204 after.
 
 **Cost.** Two linearizable reads per second on the leader, and the table is loaded at each election. A shard that is already down at the election still blocks new turbines: nothing else proves that it lacks them.
 
-**Test.** `TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine`.
+**Tests.** `TestShardThatFailsBeforeTheFirstLookupBlocksNoNewTurbine`; `TestKnownIssueShardThatIsDownAtAnElectionBlocksNewTurbines` for the rest.
 
 ## Routes that no row had used (partly open)
 
