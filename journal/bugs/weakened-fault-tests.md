@@ -28,3 +28,6 @@ The margins are also small. On four cores `OneShard` had a write of 2 s against 
 | `TestReplicatedRecordReachesANodeThatMissedIt` | It no longer called `CompareMaps` | It does, beside the newer check |
 | `TestConfirmationGivesUpOnlyTheNodesOfThePreview` | The node of a discarded log was no longer compared, nor was the listing fetched from a peer | Both are checked, and the first is refused again |
 | Spin, `membership MAX_TERM=2` | It stopped at the default of 4 GB | Exhaustive with 4.7 GB: 37,491,069 states, no violation, 7 minutes |
+
+**A flaky test,** found by a model's repeated runs: `TestForcedRecoveryGivesUpAFounderBeforeTheFirstElection` failed in 2 of 4. It confirmed a forced recovery without a listing, which is refused
+if the dead founder had exited before its first call. The refusal is intended, so the test now lists first, as the refusal advises. Its assertions are unchanged.

@@ -198,6 +198,8 @@ func TestForcedRecoveryGivesUpAFounderBeforeTheFirstElection(t *testing.T) {
 		waitUntilStarted(cluster, node)
 	}
 	cluster.WaitUntil("the groups are recovered", func() error {
+		// The founder may have exited before its first call, and then a confirmation needs a listing. A listing exits with an error.
+		_, _ = nodes[0].Run("node", "force-recovery")
 		_, err := nodes[0].Run("node", "force-recovery", "--confirm")
 		return err
 	})
