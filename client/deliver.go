@@ -122,7 +122,8 @@ func listStoredRows(deliveries []*delivery) (indexes []int) {
 	for _, d := range deliveries {
 		for _, p := range d.parts {
 			for _, pending := range p.rows {
-				if p.succession == underSameID {
+				// An earlier Client may have stored the successors that this one has not reached.
+				if p.succession == underSameID || p.succession == underNewID && d.isInherited {
 					appliedIndexes = append(appliedIndexes, pending.index)
 				} else if p.isFinished && p.err == nil && p.succession == noSuccessor {
 					indexes = append(indexes, pending.index)
@@ -268,7 +269,8 @@ func (d *delivery) sendParts(target *node, parts []*part) {
 			continue
 		}
 		p.applyResult(&results[index], d.session)
-		if results[index].Outcome == binarywrite.Unavailable {
+		// With refused rows the shard may have stored the others, so the refusal of the next request proves nothing about them.
+		if outcome := results[index].Outcome; outcome == binarywrite.Unavailable || outcome == binarywrite.RowsRefused && !p.isFinished {
 			d.isUncertain.Store(true)
 		}
 	}

@@ -2,9 +2,12 @@ package client
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest"
@@ -155,6 +158,52 @@ func TestFileThatFailedOnAFullDiskStoresOnlyTheRefusedRows(t *testing.T) {
 		requireReadings(t, engine, expected)
 		if remaining, _ := filepath.Glob(path + "*"); len(remaining) > 0 {
 			t.Errorf("the spool has %v, expected no file of the batch", remaining)
+		}
+	}
+}
+
+// The answer that refuses some rows of a part also means that the others are stored.
+func TestRenamedFailedFileRepeatsNoRowOfATrimmedPart(t *testing.T) {
+	const turbineCount = 40
+	engine, cluster := &ingesttest.Engine{}, &fakeCluster{}
+	cluster.replace(ingest.Config{Engine: engine, ShardCount: 4})
+	var requestCount atomic.Int32
+	url := startServer(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Idempotency-Key") == "trimmed" && requestCount.Add(1) == 2 {
+			http.Error(response, `{"code":"request too large","message":"too large"}`, http.StatusRequestEntityTooLarge)
+			return
+		}
+		cluster.ServeHTTP(response, request)
+	})
+	config := Config{SpoolDirectory: t.TempDir(), URLs: []string{url}}
+	first, ctx := startClient(t, config)
+	expected := readings{}
+	requireNoError(t, first.Write(ctx, buildBatch(t, expected, turbineCount-1, 1, 1)))
+	engine.SeriesLimit = 1 // Only the last turbine is new.
+	trimmed := buildBatch(t, expected, turbineCount, 1, 2)
+	trimmed.ID = "trimmed"
+	if err := first.Write(ctx, trimmed); err == nil {
+		t.Fatal("the series limit refused no row")
+	}
+	requireNoError(t, first.Write(ctx, buildBatch(t, expected, turbineCount-1, 1, 3)))
+	requireNoError(t, first.Close())
+	engine.SeriesLimit = 0
+	path := filepath.Join(config.SpoolDirectory, "00000000000000000002"+batchSuffix)
+	requireNoError(t, os.Rename(path+failedSuffix, path))
+	second, _ := startClient(t, config)
+	requireNoError(t, second.Flush(ctx))
+	requireReadings(t, engine, expected)
+}
+
+// An earlier client may have stored the successors that follow a failed one.
+func TestInheritedBatchWithAnUnsentSuccessorIsNotTrimmed(t *testing.T) {
+	for isInherited, expected := range map[bool][]int{false: {0}, true: nil} {
+		divided := &delivery{deliveryPlan: &deliveryPlan{isInherited: isInherited}, parts: []*part{
+			{rows: []pendingRow{{index: 0}}, isFinished: true},
+			{rows: []pendingRow{{index: 1}}, isFinished: true, succession: underNewID},
+		}}
+		if actual := listStoredRows([]*delivery{divided}); !slices.Equal(actual, expected) {
+			t.Errorf("isInherited = %t: the stored rows are %v, expected %v", isInherited, actual, expected)
 		}
 	}
 }

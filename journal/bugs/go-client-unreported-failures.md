@@ -25,3 +25,8 @@ Test: `TestFileThatFailedOnAFullDiskStoresOnlyTheRefusedRows`.
 | Keep the batch unfinished until there is space | A spool that has filled its own disk would stop |
 
 Without a free inode there is no marker, and the file must be renamed twice. The fake engine of the tests acknowledged the retry of a trimmed batch, unlike a shard; it now reports the omitted rows.
+
+**A trimmed file held stored rows under a new ID** (a lead of an independent model, with a proxy whose limit differs between nodes). A shard refused some rows of a part and stored the others.
+The request that confirms those got 413, so they counted as not stored, and the renamed file undid a correction. Such an answer now makes the attempt uncertain, so the client asks the shard before it gives up.
+The same mistake counted as missing the successors that an earlier client may have sent; that file now stays whole.
+Tests: `TestRenamedFailedFileRepeatsNoRowOfATrimmedPart`, `TestInheritedBatchWithAnUnsentSuccessorIsNotTrimmed`. Cost: without a spool, a 401 for that second request is retried.
