@@ -31,6 +31,9 @@ func computeExemptCount(entryLimit int) int {
 // noFarm is the farm in the demand of a write without one. The key of a read, which no limit refuses, thus differs from it.
 const noFarm sharding.NameHash = math.MaxUint64
 
+// reservationFlag is set in the weight of a demand whose refusal needs a reservation. A shared call, which takes the greatest weight, keeps it.
+const reservationFlag uint32 = 1 << 31
+
 // distinguishWrites returns demands with noFarm in place of a missing farm.
 func (r *Router) distinguishWrites(demands []sharding.Demand) []sharding.Demand {
 	lacksFarm := func(demand sharding.Demand) bool { return demand.Farm == 0 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestReservedDestinationsAreBoundedAndTakeNoEntry(t *testing.T) {
 	const shardCount, reservedCount = 4, minExemptCount / 4 * 3
 	full := newTable(shardCount)
 	for index := range minExemptCount {
-		demand := sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index), Farm: 1}, Weight: 1}
+		demand := sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index), Farm: 1}, Weight: 1 | reservationFlag}
 		if _, ok := full.assignKey(demand, &Config{EntryLimit: 2}); ok != (index == 0) {
 			t.Fatalf("turbine %d: assignKey reported %t", index, ok)
 		}
@@ -54,7 +55,7 @@ func TestRebuildFreesTheEntriesOfRefusedNames(t *testing.T) {
 	const entryLimit = minExemptCount
 	full := newTable(1)
 	for index := range 2 * entryLimit {
-		full.assignKey(sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index), Farm: 1}, Weight: 1}, &Config{EntryLimit: entryLimit})
+		full.assignKey(sharding.Demand{Key: sharding.Key{Turbine: hashTurbine(index), Farm: 1}, Weight: 1 | reservationFlag}, &Config{EntryLimit: entryLimit})
 	}
 	// After the deletion of all series, the shard lists the deleted and the retained turbines alike.
 	var entries []inventoryEntry
@@ -65,5 +66,26 @@ func TestRebuildFreesTheEntriesOfRefusedNames(t *testing.T) {
 	rebuilt.addEntries(0, entries, full.turbines)
 	if entryCount := rebuilt.countEntries(entryLimit); entryCount > 0 {
 		t.Errorf("the rebuilt table uses %d of %d entries, expected 0", entryCount, entryLimit)
+	}
+}
+
+func TestWriteWithoutBatchIDTakesNoReservation(t *testing.T) {
+	n := newSingleNode(t, nil)
+	n.fillDirectory()
+	router := n.server.router
+	demands := []sharding.Demand{{Key: sharding.Key{Turbine: hashTurbine(7), Farm: 1}, Weight: math.MaxUint32}}
+	for _, hasBatchID := range []bool{false, true} {
+		deadline := time.Now().Add(time.Minute)
+		resolveRoutes := router.ResolveRoutesWithoutReserving
+		if hasBatchID {
+			resolveRoutes = router.ResolveRoutes
+		}
+		if routes, _, err := resolveRoutes(demands, deadline); err != nil || routes[0].Shard != sharding.NoShard {
+			t.Fatalf("the full directory returned %+v and %v, expected no shard", routes, err)
+		}
+		routes, _, err := router.LookUpTurbines([]sharding.NameHash{hashTurbine(7)}, deadline)
+		if err != nil || (routes[0].Shard != sharding.NoShard) != hasBatchID {
+			t.Errorf("hasBatchID = %t: the reservation is %+v (error: %v), expected one only with a batch ID", hasBatchID, routes, err)
+		}
 	}
 }

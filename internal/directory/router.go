@@ -79,9 +79,22 @@ func (r *Router) ObserveEpoch(shard topology.ShardID, epoch sharding.Epoch) {
 // ResolveRoutes returns the route of each demand, after assigning those that are new. All are of the returned
 // directory epoch. A route has sharding.NoShard if the directory is full. Only unknown keys wait for the directory.
 func (r *Router) ResolveRoutes(demands []sharding.Demand, deadline time.Time) ([]sharding.Route, sharding.DirectoryEpoch, error) {
+	return r.resolveWrites(demands, r.ReservesDestinations(), deadline)
+}
+
+// ResolveRoutesWithoutReserving is ResolveRoutes for a request without a batch ID, whose refusal no shard records.
+func (r *Router) ResolveRoutesWithoutReserving(demands []sharding.Demand, deadline time.Time) ([]sharding.Route, sharding.DirectoryEpoch, error) {
+	return r.resolveWrites(demands, false, deadline)
+}
+
+func (r *Router) resolveWrites(demands []sharding.Demand, needsReservations bool, deadline time.Time) ([]sharding.Route, sharding.DirectoryEpoch, error) {
 	request := &lookupRequest{demands: slices.Clone(r.distinguishWrites(demands))}
 	for index := range request.demands {
-		request.demands[index].Weight = max(request.demands[index].Weight, 1)
+		weight := &request.demands[index].Weight
+		*weight = min(max(*weight, 1), reservationFlag-1)
+		if needsReservations {
+			*weight |= reservationFlag
+		}
 	}
 	reply, err := r.resolve(request, true, deadline)
 	if err != nil {

@@ -210,7 +210,7 @@ func (t *table) assignKey(demand sharding.Demand, config *Config) (destination s
 		demand.Farm = 0
 	}
 	if t.countEntries(limit) >= limit && (!isAssigned || !mayBeRead) {
-		if !isAssigned && !mayBeRead && config.Format.Allows(topology.Format5) {
+		if !isAssigned && !mayBeRead && demand.Weight&reservationFlag != 0 {
 			t.reserveDestination(demand.Key, limit, groupSize)
 		}
 		return destination, false
@@ -243,7 +243,7 @@ func (t *table) listShard(name sharding.NameHash, shard topology.ShardID) {
 
 // clampWeight has an upper limit so that one wrong estimate does not close a shard for good.
 func clampWeight(demand sharding.Demand, groupSize int) uint64 {
-	return min(max(uint64(demand.Weight), minTurbineWeight), uint64(groupSize)*standardTurbineWeight)
+	return min(max(uint64(demand.Weight&^reservationFlag), minTurbineWeight), uint64(groupSize)*standardTurbineWeight)
 }
 
 func (t *table) assignTurbine(demand sharding.Demand, groupSize int) sharding.Destination {

@@ -64,7 +64,11 @@ func (b *batch) findRoutes() ([]sharding.Route, sharding.DirectoryEpoch, error) 
 		return routes, epoch, nil
 	}
 	b.slot.Release()
-	routes, epoch, err := b.writer.router.ResolveRoutes(demands, b.deadline)
+	resolveRoutes := b.writer.router.ResolveRoutesWithoutReserving
+	if b.hasID {
+		resolveRoutes = b.writer.router.ResolveRoutes
+	}
+	routes, epoch, err := resolveRoutes(demands, b.deadline)
 	if err != nil {
 		return nil, 0, newError(Rejected, "a new turbine has no shard yet: %v; nothing was stored, send the batch again", err)
 	}

@@ -19,3 +19,10 @@ and their markers are permanent. Only one quarter remains for the deleted ones.
 **Cost.** The table's bound grows from 2 to 2.75 times the limit: by about 110 MB on the leader at the default, at 72 bytes per turbine.
 
 **Test.** `TestRebuildFreesTheEntriesOfRefusedNames`.
+
+## Requests without an ID used up the reservations
+
+**Found by** an independent model's reading. A collector's wrong names took reservations, although no shard records their refusal. Once none was left, a batch with an ID and one new turbine got 503, also for its known turbines.
+
+**Fix.** A demand asks for a reservation by a bit of its weight, which only requests with an ID set. Test: `TestWriteWithoutBatchIDTakesNoReservation`.
+Wrong names in batches with IDs, or as many deleted turbines, still exhaust them.
