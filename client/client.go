@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -73,11 +74,14 @@ type Client struct {
 	wake         chan struct{}
 	overlaps     overlapIndex
 
-	mutex       sync.Mutex
-	queue       []*Receipt // Not yet dispatched, oldest first.
-	unfinished  map[*Receipt]struct{}
-	unreported  failureList
-	lastFailure error // Of an attempt.
+	mutex      sync.Mutex
+	queue      []*Receipt // Not yet dispatched, oldest first.
+	unfinished map[*Receipt]struct{}
+	// lastSequence is that of the newest Receipt.
+	lastSequence uint64
+	stop         stopState
+	unreported   failureList
+	lastFailure  error // Of an attempt.
 }
 
 // New returns a Client. It does not wait for a connection, so it works offline.
@@ -122,8 +126,7 @@ func New(config Config) (*Client, error) {
 		if hasRoom { // The limit may have been lowered.
 			receipt.chargedBytes = file.sizeBytes
 		}
-		c.queue = append(c.queue, receipt)
-		c.unfinished[receipt] = struct{}{}
+		c.queueBatchLocked(receipt)
 	}
 	c.workers.Go(c.dispatchBatches)
 	return c, nil
@@ -135,6 +138,7 @@ type Receipt struct {
 	done         chan struct{}
 	err          error // Before done is closed, it is set only for the unreported failure of an earlier Client.
 	chargedBytes int64
+	sequence     uint64 // The order of the batch, from 1.
 	spoolName    string
 	isInherited  bool // From the spool of an earlier Client.
 	// id and rows are empty while the batch is only in the spool.
@@ -226,8 +230,8 @@ func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
 	}
 	c.enqueueMutex.Lock()
 	defer c.enqueueMutex.Unlock()
-	if c.ctx.Err() != nil {
-		return context.Cause(c.ctx)
+	if err := cmp.Or(context.Cause(c.ctx), c.checkStopped(math.MaxUint64)); err != nil {
+		return err
 	}
 	if c.spool != nil {
 		receipt.spoolName, err = c.spool.appendBatch(id, rows)
@@ -236,14 +240,20 @@ func (c *Client) enqueue(receipt *Receipt, id string, rows []byte) (err error) {
 		}
 	}
 	c.mutex.Lock()
-	c.queue = append(c.queue, receipt)
-	c.unfinished[receipt] = struct{}{}
+	c.queueBatchLocked(receipt)
 	c.mutex.Unlock()
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
 	return nil
+}
+
+func (c *Client) queueBatchLocked(receipt *Receipt) {
+	c.lastSequence++
+	receipt.sequence = c.lastSequence
+	c.queue = append(c.queue, receipt)
+	c.unfinished[receipt] = struct{}{}
 }
 
 // Flush waits for every batch that was queued before the call. It returns the errors
@@ -324,7 +334,7 @@ func (c *Client) dispatchBatches() {
 		err := receipt.err
 		if err == nil {
 			err = c.loadSpooledBatch(receipt)
-			c.stopAfterFailure(err)
+			c.stopAfterFailure(receipt, err)
 		}
 		if err != nil {
 			c.finishBatch(receipt, err)
@@ -337,11 +347,14 @@ func (c *Client) dispatchBatches() {
 			for _, predecessor := range predecessors {
 				<-predecessor.done
 			}
-			err := c.deliverBatch(receipt)
+			err := c.checkStopped(receipt.sequence)
+			if err == nil {
+				err = c.deliverBatch(receipt)
+			}
 			if c.completeTrim(receipt, err) {
 				err = c.deliverBatch(receipt)
 			}
-			c.stopAfterFailure(err)
+			c.stopAfterFailure(receipt, err)
 			c.overlaps.releaseClaims(claims, receipt)
 			c.finishBatch(receipt, err)
 		})
@@ -358,16 +371,6 @@ func (c *Client) completeTrim(receipt *Receipt, failure error) (isTrimmed bool) 
 		c.reportAttempt(err)
 	}
 	return isTrimmed
-}
-
-// stopAfterFailure applies Config.StopOnFailure to the result of a batch.
-func (c *Client) stopAfterFailure(err error) {
-	if _, isRefusal := errors.AsType[*RefusedRowsError](err); err == nil || isRefusal || !c.config.StopOnFailure {
-		return
-	}
-	c.enqueueMutex.Lock()
-	defer c.enqueueMutex.Unlock()
-	c.cancel(fmt.Errorf("%w, because a batch has failed: %w", ErrClosed, err))
 }
 
 // loadSpooledBatch retries a failed read, because skipping the batch would reorder it.
@@ -407,6 +410,7 @@ func (c *Client) finishBatch(receipt *Receipt, err error) {
 		c.unreported.addFailure(receipt)
 	}
 	c.mutex.Unlock()
+	c.completeStop()
 	c.queuedBytes.Release(receipt.chargedBytes)
 	close(receipt.done)
 }
