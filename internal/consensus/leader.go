@@ -11,6 +11,8 @@ type leadership struct {
 	followers []*progress
 	// firstIndex is the index of this term's first entry.
 	firstIndex topology.LogIndex
+	// isReadOnly means that the entry at firstIndex is never appended.
+	isReadOnly bool
 	// lastEpoch is the greatest progress epoch of this term.
 	lastEpoch uint64
 	// readRound numbers heartbeat rounds; isHeartbeatDue starts the next one
@@ -115,7 +117,7 @@ func (r *Replica) RequestRead() uint64 {
 
 // HasAppliedAllCommitted reports whether this replica leads, and has applied every entry that was committed through its term.
 func (r *Replica) HasAppliedAllCommitted() bool {
-	return r.role == Leader && r.applied >= max(r.commit, r.leadership.firstIndex)
+	return r.role == Leader && r.applied >= r.commit && (r.applied >= r.leadership.firstIndex || r.leadership.isReadOnly)
 }
 
 // ConfirmedReadRound returns the last round whose reads may be served from the applied state.

@@ -148,7 +148,7 @@ func (r *Replica) NextCommitted() *Entry {
 	if entry.Kind == EntryMembership {
 		// Persist the commit index, and make a majority do so: a later poll must not wait for a replica that this entry removed.
 		r.hardChanged = true
-		if r.role == Leader {
+		if r.role == Leader && !r.leadership.isReadOnly {
 			r.leadership.barrierIndex = r.Propose(EntryNoop, nil)
 		}
 	}

@@ -44,9 +44,15 @@ func (l *leadership) tick() {
 		case g.core.IsRecovering():
 			g.startTick = l.now
 		case !g.isLeader():
+			if l.persistence.failure != nil && !l.isStopping {
+				g.core.LeadReadOnly()
+			}
 			if age := l.now - g.startTick; age <= earlyCampaignTicks && age%HeartbeatTicks == 1 && l.preferredLeader(g) == l.options.Node {
 				g.core.CampaignSoon()
 			}
+		case g.core.IsReadOnlyLeader() && l.persistence.failure == nil:
+			g.core.StepDown()
+			g.core.CampaignSoon()
 		case isStalled:
 			g.core.StepDown()
 		case isUnhealthy:

@@ -16,3 +16,9 @@ The rules for votes and commits are unchanged.
 **Cost.** The handover of an idle shard from a failed disk takes 300 ms longer, because the leader waits for its own copy of the entry.
 
 **Tests.** `TestLeaderStaysWhileIdleFollowersHaveFullDisks`, `TestLeaderWithFullDiskHandsOverToSlowFollowers`, `TestFullDiskIsNotTakenForASlowNode`.
+
+**A single node that restarted on a full disk** refused leader reads, because its election needs a synced term. A model's review had listed it; a process test reproduced it.
+A group's only member now leads for reads without an election (`TestSingleNodeRestartedOnAFullDiskServesLeaderReads`, `TestOnlyASoleMemberLeadsReadOnly`).
+Leading a new, unsynced term was rejected: the next process would use that term again, and resent proposals rely on one log per term. The first attempt still appended the entry that follows a replayed membership; the unit test showed it.
+
+After a reboot it still refuses them (`TestKnownIssueSingleNodeRebootedOnAFullDiskRefusesReads`). Its replicas must then show that their disk is not an old one, through a controller, which cannot start without a write.

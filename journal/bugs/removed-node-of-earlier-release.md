@@ -6,6 +6,6 @@
 
 **Fix.** The format rises no sooner than 3 s after a removal.
 
-**Limit.** Such a node that is down in that time never learns of its removal, and answers 503. Only its own release could change that.
+**Limit.** Such a node that is down in that time never learns of its removal, and answers 503. It exits only for a map that lacks it, in a format that it can read, and the cluster no longer writes one (`TestKnownIssueRemovedNodeOfAnEarlierReleaseGetsNoMap`).
 
 **Test.** `TestFormatWaitsUntilARemovedNodeHasHadItsMap`.

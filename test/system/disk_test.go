@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 	"github.com/juniper-grid/sensorlog/test/load"
@@ -121,4 +123,54 @@ func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 		requireNoError(t, os.Remove(stallFile))
 	})
 	w.finishAndVerify()
+}
+
+// restartOnFullDisk writes value to a single node, stops it with stop, and starts it on a full disk. It returns a function that frees the disk.
+func restartOnFullDisk(t *testing.T, cluster *harness.Cluster, value int, stop func()) (free func()) {
+	node := cluster.Nodes[0]
+	writeUntilAcknowledged(cluster, node, fmt.Sprint(value), formatFleetLines(value))
+	stop()
+	free = fillDisk(t, node)
+	node.Start()
+	return free
+}
+
+func startSingleNodeOnSmallDisk(t *testing.T) *harness.Cluster {
+	cluster := harness.New(t, harness.Options{Nodes: 1, Shards: 2})
+	mountSmallDisk(t, cluster.Nodes[0])
+	cluster.StartStoppedNodes()
+	cluster.WaitUntilReady()
+	return cluster
+}
+
+func TestSingleNodeRestartedOnAFullDiskServesLeaderReads(t *testing.T) {
+	runInParallel(t)
+	cluster := startSingleNodeOnSmallDisk(t)
+	node := cluster.Nodes[0]
+	for value, stop := range []func(){node.Kill, node.Stop} {
+		free := restartOnFullDisk(t, cluster, value, stop)
+		cluster.WaitUntil("the node serves leader reads", func() error { return checkFleetValue(node, false, int64(value)) })
+		readings, err := client.ReadReadings(node.URL, apiclient.Query{Selector: `power{turbine="t0"}`})
+		if err != nil || len(readings) != 1 {
+			t.Fatalf("the read of one turbine returned %+v with error %v, expected one reading", readings, err)
+		}
+		free()
+	}
+	writeUntilAcknowledged(cluster, node, "last", formatFleetLines(9))
+	node.Restart()
+	requireFleetValueOnAllNodes(cluster, 9)
+}
+
+// After a reboot the replicas need a read of the cluster map, and no controller can start without a write.
+func TestKnownIssueSingleNodeRebootedOnAFullDiskRefusesReads(t *testing.T) {
+	runInParallel(t)
+	cluster := startSingleNodeOnSmallDisk(t)
+	node := cluster.Nodes[0]
+	restartOnFullDisk(t, cluster, 1, node.PowerOff)
+	waitForStatusText(cluster, node, "write-ahead log")
+	err := checkFleetValue(node, false, 1)
+	for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); err = checkFleetValue(node, false, 1) {
+		time.Sleep(200 * time.Millisecond)
+	}
+	knownissue.ExpectFailure(t, err)
 }
