@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -257,8 +258,12 @@ func (a *Agent) checkSettings(clusterMap *Map) error {
 		return refusef("--locality-key is %q, but cluster %s was created with %q", *key, clusterMap.ClusterID, clusterMap.LocalityKey)
 	}
 	if backup := a.config.Origin.Backup; backup != "" && backup != clusterMap.RestoredBackup {
-		return refusef("cluster %s exists and was not created from backup %s; a restore needs new nodes with empty data directories",
-			clusterMap.ClusterID, backup)
+		remedy := ""
+		if name, _, _ := strings.Cut(clusterMap.RestoredBackup, "/"); name != "" {
+			remedy = "; to continue that cluster's restore, give its backup with --backup " + name
+		}
+		return refusef("cluster %s exists and was not created from backup %s; a restore needs new nodes with empty data directories%s",
+			clusterMap.ClusterID, backup, remedy)
 	}
 	return nil
 }

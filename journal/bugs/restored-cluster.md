@@ -25,3 +25,6 @@ Tests: `TestRestoreResumesOnTwoEmptiedDirectories`, `TestFirstElectionOfARestore
 Still open: the only admin token is lost with the data directory that holds it.
 
 **Cost.** Collectors get 401 from the restored cluster until they have new tokens. A proxy that passes on a browser's `Accept-Language` must use the advertised name.
+
+**Two corrections,** found by an independent model's test with five nodes. Only a group that has not yet had a leader survives two emptied nodes; the others rightly count a lost majority, and the manual now says so.
+An emptied node that ran `restore` without `--backup` after a newer backup was refused without a remedy. The refusal now names the cluster's backup. Taking that backup unasked was rejected, since the operator may mean to restore the newer one.

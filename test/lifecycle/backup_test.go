@@ -211,6 +211,7 @@ func TestDamagedBackupAndFailedRestore(t *testing.T) {
 	thirdName, _, _ := strings.Cut(requireOutput(t, node, "Removed 000001-", "backup", directory, "--keep", "2"), ":")
 	requireOutput(t, node, "000003-", "backup", "list", directory)
 	requireFailure(t, restored, "was not created from backup 000003-", append([]string{"restore", directory, "--backup", thirdName}, flags...)...)
+	requireFailure(t, restored, "give its backup with --backup 00000", append([]string{"restore", directory, "--backup", thirdName}, flags...)...)
 	startRestore(t, cluster, restored, directory)
 	waitUntilAllReady(cluster)
 	requireDigests(t, restored, readDigests(t, node))
