@@ -83,7 +83,7 @@ func (r *columnReader) fillBuffer() error {
 
 // parseNextHeader returns the header of the data page that the library reads next.
 func (r *columnReader) parseNextHeader() (header parquetformat.PageHeader, err error) {
-	decoder := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(r.headers))
+	decoder := thrift.NewDecoder(pageHeaderReader{new(thrift.CompactProtocol).NewReader(r.headers), r.headers.Size()})
 	for {
 		header = parquetformat.PageHeader{}
 		if err := decoder.Decode(&header); err != nil {

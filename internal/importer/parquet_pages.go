@@ -6,7 +6,9 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
 	parquetformat "github.com/parquet-go/parquet-go/format"
+	"github.com/pierrec/lz4/v4"
 )
 
 // maxUncheckedPageSize is the size or count up to which a page may exceed its column chunk, whose totals some writers misstate.
@@ -17,9 +19,13 @@ const maxUncheckedPageSize = 16 << 20
 func checkPageSizes(header *parquetformat.PageHeader, metadata *parquetformat.ColumnMetaData, chunk io.ReaderAt, offset int64) error {
 	details := &header.DataPageHeaderV2.V
 	uncompressedBytes := uint64(header.UncompressedPageSize)
-	if !details.IsCompressed.Valid || details.IsCompressed.V {
-		levelBytes := int64(details.DefinitionLevelsByteLength) + int64(details.RepetitionLevelsByteLength)
-		uncompressedBytes = max(uncompressedBytes, readDecodedSize(io.NewSectionReader(chunk, offset+levelBytes, int64(header.CompressedPageSize)-levelBytes), metadata.Codec))
+	isCompressed := !details.IsCompressed.Valid || details.IsCompressed.V
+	levelBytes := int64(details.DefinitionLevelsByteLength) + int64(details.RepetitionLevelsByteLength)
+	openBody := func() io.Reader {
+		return io.NewSectionReader(chunk, offset+levelBytes, int64(header.CompressedPageSize)-levelBytes)
+	}
+	if isCompressed {
+		uncompressedBytes = max(uncompressedBytes, readDecodedSize(openBody(), metadata.Codec))
 	}
 	for _, size := range []struct {
 		unit     string
@@ -35,7 +41,45 @@ func checkPageSizes(header *parquetformat.PageHeader, metadata *parquetformat.Co
 			return fmt.Errorf("the Parquet file is damaged: a page declares %d %s, and its column chunk at most %d", size.declared, size.unit, size.limit)
 		}
 	}
+	if isCompressed && metadata.Codec == parquetformat.Lz4Raw {
+		return checkLZ4Block(openBody(), uncompressedBytes)
+	}
 	return nil
+}
+
+// checkLZ4Block decodes a block, since the library doubles its buffer after every error of LZ4, without a limit.
+func checkLZ4Block(compressed io.Reader, uncompressedBytes uint64) error {
+	block, err := io.ReadAll(compressed)
+	if err != nil {
+		return err
+	}
+	if _, err := lz4.UncompressBlock(block, make([]byte, uncompressedBytes+1)); err != nil { // It refuses an empty buffer.
+		return fmt.Errorf("the Parquet file is damaged: %w", err)
+	}
+	return nil
+}
+
+// thriftReader lets the interface be embedded although it has a method of its own name.
+type thriftReader = thrift.Reader
+
+// pageHeaderReader checks the size of a page's statistics, which the library's reader allocates before it reads them.
+type pageHeaderReader struct {
+	thriftReader
+	chunkSizeBytes int64
+}
+
+// ReadBytes implements thrift.Reader.
+func (r pageHeaderReader) ReadBytes() ([]byte, error) {
+	length, err := r.ReadLength()
+	if err != nil {
+		return nil, err
+	}
+	if int64(length) > r.chunkSizeBytes {
+		return nil, fmt.Errorf("the Parquet file is damaged: a page declares %d bytes of statistics, and its column chunk has %d", length, r.chunkSizeBytes)
+	}
+	value := make([]byte, length)
+	_, err = io.ReadFull(r.Reader(), value)
+	return value, err
 }
 
 // readDecodedSize returns the size that compressed data declares at its start, or 0.

@@ -119,21 +119,57 @@ func TestDamagedParquetPageSizeIsRefusedBeforeItIsAllocated(t *testing.T) {
 			header.DataPageHeaderV2.V.NumValues = 1 << 27
 			return nil
 		},
-		"snappy size": func(header *parquetformat.PageHeader) []byte { header.CRC = 0; return binary.AppendUvarint(nil, 1<<30) },
+		"snappy size": func(*parquetformat.PageHeader) []byte { return binary.AppendUvarint(nil, 1<<30) },
 	} {
-		var header parquetformat.PageHeader
-		content := []byte(intact)
-		if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(bytes.NewReader(content[len(parquetMagic):]))).Decode(&header); err != nil {
-			t.Fatal(err)
-		}
-		body := damage(&header)
-		encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &header)
-		if err != nil {
-			t.Fatal(err)
-		}
-		copy(content[len(parquetMagic):], append(encoded, body...))
-		if actual := parseContent(t, string(content), Options{}); !strings.Contains(actual, "a page declares") {
+		if actual := parseContent(t, damageFirstPage(t, intact, damage), Options{}); !strings.Contains(actual, "a page declares") {
 			t.Errorf("%s: the result is %.200q, expected a refusal of the page's size", name, actual)
 		}
+	}
+}
+
+// damageFirstPage gives the first page no checksum, as most writers do, and overwrites the start of its body with the result of damage.
+func damageFirstPage(t *testing.T, intact string, damage func(header *parquetformat.PageHeader) (body []byte)) string {
+	var header parquetformat.PageHeader
+	content := []byte(intact)
+	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(bytes.NewReader(content[len(parquetMagic):]))).Decode(&header); err != nil {
+		t.Fatal(err)
+	}
+	header.CRC = 0
+	body := damage(&header)
+	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &header)
+	if err != nil {
+		t.Fatal(err)
+	}
+	copy(content[len(parquetMagic):], append(encoded, body...))
+	return string(content)
+}
+
+func TestDamagedParquetStatisticsAreRefusedBeforeTheyAreAllocated(t *testing.T) {
+	type reading struct {
+		Time  int64   `parquet:"time,timestamp(millisecond)"`
+		Power float64 `parquet:"power"`
+	}
+	const milliseconds = 1709287200000
+	content := []byte(encodeRows(t, reading{milliseconds, 1.5}))
+	statistic := bytes.Index(content, binary.LittleEndian.AppendUint64([]byte{8}, milliseconds))
+	copy(content[statistic:], binary.AppendUvarint(nil, 1<<30))
+	if actual := parseContent(t, string(content), Options{}); !strings.Contains(actual, "a page declares") {
+		t.Errorf("the result is %.200q, expected a refusal of the statistic's size", actual)
+	}
+}
+
+// The library takes every error of LZ4 for a buffer that is too small, and doubles that without a limit.
+func TestDamagedLZ4PageIsRefused(t *testing.T) {
+	type reading struct {
+		Time  int64    `parquet:"time,timestamp(millisecond),lz4"`
+		Power *float64 `parquet:"power,optional,lz4"`
+		Wind  *float64 `parquet:"wind,optional,lz4"`
+	}
+	intact := encodeRows(t, reading{Time: 1709287200000, Power: new(1.5)})
+	requireRows(t, intact, Options{}, "{} power=1.5 2024-03-01T10:00:00Z")
+	// A match at offset 9 precedes the start of the output.
+	damaged := damageFirstPage(t, intact, func(*parquetformat.PageHeader) []byte { return []byte{0, 9, 0} })
+	if actual := parseContent(t, damaged, Options{}); !strings.Contains(actual, "the Parquet file is damaged") {
+		t.Errorf("the result is %.200q, expected a refusal of the page", actual)
 	}
 }
