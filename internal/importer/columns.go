@@ -21,6 +21,7 @@ type sample struct {
 	isSeparatedByCommas bool
 	hasCommentedHeader  bool
 	isExport            bool // The layout is that of package format.
+	hasListedLabels     bool // --tags confirms that a wide table has no label after its timestamp.
 	// types is set for Parquet, whose values need no parsing.
 	types []columnType
 	// visitRecords visits the records of the whole file, until visit returns false.
@@ -92,7 +93,7 @@ type planner struct {
 
 // planTable returns the conversion of a table, or an error that names the flag which settles it.
 func planTable(in *input, s *sample, options *Options) (*table, error) {
-	options, unclearPartitions, err := applyPartitions(in, s, *options)
+	options, unclearPartitions, err := applyPartitions(in, s, *s.omitListedLabels(options))
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +101,11 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		isExport: s.isExport, isTyped: s.types != nil, clockColumn: -1, fieldColumn: -1, typeColumn: -1, missing: parseMissingValues(options.Missing),
 		headerRows: append([][]string{s.names}, s.unitRows...),
 	}}
+	for _, above := range s.preamble {
+		if parseLoggerLine(above.cells) != "" {
+			p.headerRows = append(p.headerRows, above.cells)
+		}
+	}
 	p.times.layout = options.TimeLayout
 	for _, header := range s.names {
 		p.columns = append(p.columns, column{header: header, name: header})
@@ -112,7 +118,7 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 		p.selectValueRoles, p.planNumbers, p.applyRenames, p.assignNames, p.checkFieldSuffixes,
 	}
 	if s.isExport {
-		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.checkWideValues, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
+		steps = []func() error{p.applyIgnored, p.assignExportRoles, p.surveyColumns, p.checkRowNumbers, p.checkWideValues, p.planTimes, p.selectTags, p.applyRenames, p.assignNames, p.checkFieldSuffixes}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -133,8 +139,11 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 }
 
 // nameColumn returns the name by which a flag finds the column at index.
-func (p *planner) nameColumn(index int) string {
-	if header := p.sample.names[index]; header != "" && slices.Index(p.sample.names, header) == index {
+func (p *planner) nameColumn(index int) string { return p.sample.nameColumn(index) }
+
+// nameColumn avoids a final backslash, which would escape the comma of a list.
+func (s *sample) nameColumn(index int) string {
+	if header := s.names[index]; header != "" && slices.Index(s.names, header) == index && !strings.HasSuffix(header, `\`) {
 		return header
 	}
 	return formatColumnNumber(index)
@@ -319,6 +328,13 @@ func (p *planner) applyDeclaredTypes() error {
 }
 
 func (p *planner) selectValueRoles() error {
+	for _, index := range p.listColumns(roleLongValue) {
+		// The fractions of one signal say nothing about another, so only one width for all cells shows padding.
+		c := &p.columns[index]
+		if isPadded := c.integerWidth > 0 && c.integerCount == c.presentCount; c.unquotedPaddedCode != "" && !c.isDeclaredNumber && !isPadded {
+			return newCodeError(c.header, c.unquotedPaddedCode)
+		}
+	}
 	for _, index := range p.listColumns(roleUndecided) {
 		current := &p.columns[index]
 		switch {
@@ -358,9 +374,13 @@ func (p *planner) checkCodes(index int) error {
 		code = cmp.Or(code, current.paddedCode)
 	}
 	if code != "" {
-		return fmt.Errorf("column %q has %s, which may be a code or a number; list the column in --strings or in --numbers", current.header, code)
+		return newCodeError(current.header, code)
 	}
 	return nil
+}
+
+func newCodeError(header, example string) error {
+	return fmt.Errorf("column %q has %s, which may be a code or a number; list the column in --strings or in --numbers", header, example)
 }
 
 func (p *planner) planNumbers() (err error) {

@@ -48,21 +48,47 @@ func (j *job) findLastCompletedLine(current *file, names []string) (line int64, 
 	return line, nil
 }
 
+// difference is a stored reading whose value is not that of its repeated row.
+type difference struct {
+	valueHash   uint64
+	description string // Empty for a later correction.
+}
+
 // findCorrections returns the sorted hashReading of the readings for which the import would end with the value of a
-// repeated row, where the cluster has a later one. It compares up to maxComparedReadings readings at a time.
+// repeated row, where the cluster has a later one.
 func (j *job) findCorrections(ctx context.Context, files []*file, repetitions map[*file]repetition) ([]uint64, error) {
+	differences, err := j.findDifferences(ctx, files, repetitions)
+	if err != nil {
+		return nil, err
+	}
+	return listCorrections(differences)
+}
+
+// listCorrections returns the sorted keys of differences, and fails unless all are later corrections.
+func listCorrections(differences map[uint64]difference) ([]uint64, error) {
+	for _, found := range differences {
+		if found.description != "" {
+			return nil, fmt.Errorf("importing them again would undo a later write, unless that is the older one: %s", found.description)
+		}
+	}
+	return slices.Sorted(maps.Keys(differences)), nil
+}
+
+// findDifferences returns them by hashReading. It compares up to maxComparedReadings readings at a time.
+func (j *job) findDifferences(ctx context.Context, files []*file, repetitions map[*file]repetition) (map[uint64]difference, error) {
 	readings := newReadingSet()
-	uncompleted := map[uint64]bool{}   // Among readings.
-	differences := map[uint64]string{} // A description, unless the stored value is a later correction.
+	uncompleted := map[uint64]bool{} // Among readings.
+	differences := map[uint64]difference{}
 	compareBatch := func() error {
 		err := j.compareStored(ctx, readings, func(reading client.Reading, hash uint64, isEqual bool) {
-			switch {
-			case isEqual || len(differences) > maxCorrections:
-			case uncompleted[hash]:
-				differences[hash] = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
-			default:
-				differences[hash] = ""
+			if isEqual || len(differences) > maxCorrections {
+				return
 			}
+			found := difference{valueHash: hashValue(convertStoredValue(reading.Value))}
+			if uncompleted[hash] {
+				found.description = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
+			}
+			differences[hash] = found
 		})
 		if err != nil {
 			return fmt.Errorf("the check for later corrections failed: %w", err)
@@ -93,15 +119,7 @@ func (j *job) findCorrections(ctx context.Context, files []*file, repetitions ma
 			return nil, err
 		}
 	}
-	if err := compareBatch(); err != nil {
-		return nil, err
-	}
-	for _, description := range differences {
-		if description != "" {
-			return nil, fmt.Errorf("importing them again would undo a later write, unless that is the older one: %s", description)
-		}
-	}
-	return slices.Sorted(maps.Keys(differences)), nil
+	return differences, compareBatch()
 }
 
 // removeCorrected removes the readings whose hashReading is among the sorted corrections, and returns their number.

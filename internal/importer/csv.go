@@ -151,6 +151,8 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 		case line < s.firstDataLine:
 		case err != nil:
 			fatal = sink.rejectRow(line, err)
+		case s.table.endsWithCutTime(part, line, len(scanner.cells)):
+			fatal = sink.rejectRow(line, errCutTime)
 		default:
 			converter.quotedCodeColumns = scanner.quotedCodeColumns
 			fatal = converter.convertRecord(line, scanner.cells)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,7 +13,20 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
-const exportTimeColumn = "timestamp"
+const (
+	exportTimeColumn = "timestamp"
+	// maxMicrosecondDigits is the length of today's Unix time in the longest unit that no export has.
+	maxMicrosecondDigits = 16
+)
+
+// omitListedLabels returns options without a --tags that only lists the labels of an export.
+func (s *sample) omitListedLabels(options *Options) *Options {
+	if s.hasListedLabels {
+		options = new(*options)
+		options.Tags = nil
+	}
+	return options
+}
 
 // isResultColumn reports whether package format has such a column besides the labels and the timestamp.
 func isResultColumn(name string) bool {
@@ -62,7 +76,13 @@ func findExportStart(in *input, options *Options, text []byte) (*csvStart, error
 			return nil, nil
 		}
 		return start, nil
-	case !slices.Contains(labels, row.MeasurementLabel) || options.hasColumnFlags() || options.Missing != nil:
+	}
+	// The flag that checkWideValues advises must keep the cells exact.
+	start.hasListedLabels = len(options.Tags) == len(labels)
+	for index := range labels {
+		start.hasListedLabels = start.hasListedLabels && slices.Contains(options.Tags, start.nameColumn(index))
+	}
+	if options = start.omitListedLabels(options); !slices.Contains(labels, row.MeasurementLabel) || options.hasColumnFlags() || options.Missing != nil {
 		return nil, nil
 	}
 	// A wide export without types has only cells whose type is evident, and is sorted by its labels.
@@ -70,7 +90,7 @@ func findExportStart(in *input, options *Options, text []byte) (*csvStart, error
 	source := csvSource{input: in, encoding: options.Encoding, separator: ',', firstDataLine: start.firstDataLine}
 	var labelText, previousText []byte
 	err = source.visitRecords(func(_ int64, cells []row.Value, quotedColumns []int) bool {
-		isExport = len(cells) == len(start.names) && isExportTime(cells[len(labels)].Text) &&
+		isExport = len(cells) == len(start.names) && isExportTime(cells[len(labels)].Text) && (!start.hasListedLabels || len(cells[len(labels)].Text) > maxMicrosecondDigits) &&
 			!slices.ContainsFunc(cells[len(labels)+1:], func(cell row.Value) bool { return len(cell.Text) > 0 && format.InferCellType(cell.Text) == "" })
 		if isExport && len(quotedColumns) == 0 {
 			labelText, previousText = previousText[:0], labelText
@@ -135,6 +155,21 @@ func (p *planner) assignExportRoles() error {
 	return nil
 }
 
+// checkRowNumbers fails if a program such as pandas may have put a row number before the columns of an export, which ascend by name.
+func (p *planner) checkRowNumbers() error {
+	firstExported := slices.IndexFunc(p.sample.names, func(name string) bool { return name == row.FieldLabel || name == row.MeasurementLabel })
+	for _, index := range p.listColumns(roleTag) {
+		c := &p.columns[index]
+		if index >= firstExported || c.integerCount != p.rowCount || c.countRareValues(1) < len(c.countByHash) || isSourceName(c.header) || p.options.Rename[c.header] != "" {
+			continue
+		}
+		if isCounterName(c.header) || c.header > p.sample.names[firstExported] {
+			return fmt.Errorf("column %q, which has %s, may be a row number; if so, give --ignore %[1]q; if it is a label, give --rename %[3]q", c.header, c.describeCells(), c.header+"="+c.header)
+		}
+	}
+	return nil
+}
+
 // isUnmarkedWide reports whether the table is taken for a wide export by its shape alone.
 func (p *planner) isUnmarkedWide() bool {
 	return p.isExport && !p.isTyped && p.fieldColumn < 0 && p.typeColumn < 0
@@ -142,7 +177,7 @@ func (p *planner) isUnmarkedWide() bool {
 
 // checkWideValues fails if such a table may be a foreign one that names its source after the timestamp.
 func (p *planner) checkWideValues() error {
-	if !p.isUnmarkedWide() {
+	if !p.isUnmarkedWide() || p.sample.hasListedLabels {
 		return nil
 	}
 	hasDevice := p.hasDeviceColumn()

@@ -7,6 +7,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ type file struct {
 	table  *table   // Nil for line protocol and annotated CSV.
 	// overriddenLabels is set if table is nil. It holds the names of the flags' labels that no row has with the flag's value.
 	overriddenLabels map[string]bool
+	timeLengths      cutTimeDetector // Set if table is nil.
 }
 
 // detectLayout fails if any choice is ambiguous.
@@ -150,7 +152,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err := checkIgnoredFlags(job.files, &config.Options); err != nil {
 		return nil, err
 	}
-	if err := checkColumnRoles(job.files); err != nil {
+	if err := cmp.Or(checkColumnRoles(job.files), checkFileUnits(job.files, config.Options.Precision)); err != nil {
 		return nil, err
 	}
 	if config.Client == nil {
@@ -165,6 +167,9 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	}
 	if isResumed {
 		fmt.Fprintf(config.Log, "Resuming an interrupted import after %d batches; --restart starts anew.\n", state.AcknowledgedCount)
+		if err := job.refreshCorrections(ctx, state); err != nil {
+			return nil, err
+		}
 	} else if err := job.checkMeasurements(ctx); err != nil { // A resumed import has passed this check, and would find its own series.
 		return nil, err
 	} else if err := job.checkRepetition(ctx, state); err != nil {

@@ -120,6 +120,7 @@ type lineSource struct {
 	input   *input
 	times   timeFormat
 	options *Options
+	lengths cutTimeDetector
 	// usesDecoderOnly lets a test compare addPlainFields with the decoder.
 	usesDecoderOnly bool
 }
@@ -135,13 +136,14 @@ func openLineProtocol(in *input, options *Options) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
+	source.lengths = opened.timeLengths
 	unitName, err := source.times.selectUnit(units, options.Precision, true)
 	opened.layout = []string{"format: line protocol, unit " + unitName}
 	return opened, err
 }
 
 // surveyRows parses a whole file that has no table, with numeric timestamps as nanoseconds, so that its errors precede the first write.
-// It sets overriddenLabels, and returns the units that the timestamps suggest.
+// It sets overriddenLabels and timeLengths, and returns the units that the timestamps suggest.
 func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
 	var units unitEvidence
 	defaults := options.listDefaultLabels(options.Measurement)
@@ -158,6 +160,7 @@ func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
 			current, rows = row.NextRow(rows)
 			text = strconv.AppendInt(text[:0], current.Timestamp(), 10)
 			units.addTimestamp(line, text, float64(current.Timestamp()))
+			f.timeLengths.addTime(line, len(text))
 			key, _ := current.Names()
 			for _, label := range defaults {
 				value := string(row.FindLabel(key, label.Name))
@@ -228,6 +231,8 @@ func (s *lineSource) parseChunk(part chunk, context dumpContext, sink *rowSink) 
 			if parser.context.applyComment(text) {
 				parser.defaults = s.listDefaultLabels(parser.context)
 			}
+		} else if s.lengths.isCut(part, line) {
+			fatal = sink.rejectRow(line, errCutTime)
 		} else if err := parser.parseLine(line, text); err == nil {
 			fatal = sink.flushIfFull()
 		} else if syntaxErr, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {

@@ -35,8 +35,6 @@ var (
 	counterNames = strings.Fields("row rownumber index seq sequence unnamed")
 	endWords     = strings.Fields("end to until stop")
 	zoneNames    = strings.Fields("timezone tz utcoffset gmtoffset tzoffset timeoffset timezoneoffset")
-	// zoneWords are the common abbreviations of zones.
-	zoneWords = strings.Fields("utc gmt cet cest mez mesz wet eet eest bst msk ist jst kst est edt cst cdt mst mdt pst pdt aest aedt acst awst nzst nzdt brt sast")
 	// periodNames name partitions by time, besides those that isTimeName accepts.
 	periodNames = strings.Fields("year quarter month week dt ds yearmonth")
 	fieldNames  = strings.Fields("field fieldname signal signalname metric metricname variable parameter channel tag tagname measurand quantity sensor sensorname name measurement")
@@ -83,7 +81,7 @@ func isTimeName(name string) bool {
 
 // mayNameSource also accepts any compound, such as "Messstation Nr" or "composite_id". It is for checks that only stop an import.
 func mayNameSource(name string) bool {
-	return isSourceName(name) || slices.ContainsFunc(identityWords, func(suffix string) bool {
+	return isSourceName(name) || sourcePattern.MatchString(joinWords(name)) || slices.ContainsFunc(identityWords, func(suffix string) bool {
 		trimmed, found := strings.CutSuffix(joinWords(name), suffix)
 		return found && slices.ContainsFunc(sourceWords, func(word string) bool { return strings.HasSuffix(trimmed, word) })
 	})

@@ -42,8 +42,15 @@ func applyPartitions(in *input, s *sample, options Options) (_ *Options, unclear
 		options.Tags = slices.DeleteFunc(slices.Clone(options.Tags), isNamed)
 		options.Ignore = slices.DeleteFunc(slices.Clone(options.Ignore), isNamed)
 		delete(options.Rename, name)
+		isNull := value == "" || value == "__HIVE_DEFAULT_PARTITION__"
+		mayBeNull, _ := lookUpMissing([]byte(value))
 		switch {
-		case slices.ContainsFunc(original.Ignore, isNamed), value == "", value == "__HIVE_DEFAULT_PARTITION__":
+		case slices.ContainsFunc(original.Ignore, isNamed):
+		case (isNull || mayBeNull) && !s.isExport && isSourceName(name) && !slices.ContainsFunc(original.Tags, isNamed):
+			if original.AddTags[cmp.Or(original.Rename[name], name)] == "" {
+				return nil, nil, fmt.Errorf("the directory %q has no value, so the source is unknown; give --ignore %q to store the rows without that tag, or name it with --add-tag", directory, name)
+			}
+		case isNull:
 		case s.isExport && original.AddTags[name] != value && !isTimeName(name) && !slices.Contains(periodNames, joinWords(name)):
 			// An export states all of its labels, unless another program has partitioned it.
 			return nil, nil, fmt.Errorf("the directory %q is no label of this export; give --ignore %q, or --add-tag %[1]q to add it", name+"="+value, name)

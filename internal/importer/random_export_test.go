@@ -6,10 +6,14 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
 	"github.com/juniper-grid/sensorlog/internal/query"
@@ -98,8 +102,8 @@ func exportSeries(all []randomSeries, labelNames []string, formatName string, la
 	return reshaped.String(), err
 }
 
-func importReadings(t *testing.T, content string) (readings []string, err error) {
-	detected, err := openContent(t, content, Options{})
+func importReadings(t *testing.T, content string, options Options) (readings []string, err error) {
+	detected, err := openContent(t, content, options)
 	if err != nil {
 		return nil, err
 	}
@@ -117,9 +121,41 @@ func importReadings(t *testing.T, content string) (readings []string, err error)
 	return readings, err
 }
 
+// maxFlaggedWideExports is the number of the test's 600 wide exports that have a sensor which may name a source.
+const maxFlaggedWideExports = 70
+
+var (
+	inexpressiblePattern = regexp.MustCompile(`[[:cntrl:]]|\\$`)
+	advisedTagsPattern   = regexp.MustCompile(`values, give --tags "((?:\\.|[^"\\])*)"`)
+)
+
+// isInexpressibleAsLine states the rule of docs/import-export.md.
+func isInexpressibleAsLine(current randomSeries) bool {
+	isInexpressible := inexpressiblePattern.Match(current.series.Name)
+	_ = row.VisitLabels(current.series.Key, func(name, value []byte) { // The key is valid.
+		isComment := string(name) == row.MeasurementLabel && (value[0] == '#' || bytes.HasPrefix(value, []byte("\ufeff")))
+		isInexpressible = isInexpressible || isComment || inexpressiblePattern.Match(name) || inexpressiblePattern.Match(value)
+	})
+	return isInexpressible
+}
+
+// parseAdvisedTags returns the flag that refusal names for columns that hold values.
+func parseAdvisedTags(t *testing.T, refusal error) []string {
+	match := advisedTagsPattern.FindStringSubmatch(refusal.Error())
+	if match == nil {
+		t.Fatalf("the error %q advises no --tags for values", refusal)
+	}
+	argument, err := strconv.Unquote(`"` + strings.ReplaceAll(match[1], `\,`, `\\,`) + `"`)
+	if err != nil {
+		t.Fatalf("the flag in %q: %v", refusal, err)
+	}
+	return kong.SplitEscaped(argument, ',')
+}
+
 func TestRandomSeriesSurviveEachExportFormat(t *testing.T) {
 	t.Parallel()
 	zone := time.FixedZone("", 19800)
+	flaggedCount := 0
 	for seed := range uint64(300) {
 		all, labelNames := generateSeries(rand.New(rand.NewPCG(seed, 23)))
 		for _, variant := range []struct {
@@ -141,20 +177,27 @@ func TestRandomSeriesSurviveEachExportFormat(t *testing.T) {
 			}
 			slices.Sort(expected)
 			content, err := exportSeries(all, labelNames, variant.formatName, variant.layout)
-			if variant.formatName == "line" && err != nil && strings.Contains(err.Error(), "line protocol cannot express") {
+			if variant.formatName == "line" && slices.ContainsFunc(all, isInexpressibleAsLine) {
+				if err == nil || !strings.Contains(err.Error(), "line protocol cannot express") {
+					t.Errorf("seed %d: error = %v, expected a refusal of a name in %.600q", seed, err, content)
+				}
 				continue
 			} else if err != nil {
 				t.Fatalf("seed %d, %+v: %v", seed, variant, err)
 			}
-			actual, err := importReadings(t, content)
-			// Without its column of types, a wide table may be a foreign one.
+			actual, err := importReadings(t, content, Options{})
+			// Without its column of types, a wide table may be a foreign one. The advised flag must then give the same readings.
 			if variant.layout.IsWide && err != nil && strings.Contains(err.Error(), "give --tags") && !strings.Contains(content, ","+format.WideTypesColumn+"\n") {
-				continue
+				flaggedCount++
+				actual, err = importReadings(t, content, Options{Tags: parseAdvisedTags(t, err)})
 			}
 			if err != nil && len(expected) > 0 || !slices.Equal(actual, expected) {
 				t.Errorf("seed %d, %+v: %.600q gave %v and\n%s\nexpected\n%s", seed, variant, content, err, strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 			}
 		}
+	}
+	if flaggedCount > maxFlaggedWideExports {
+		t.Errorf("%d wide exports needed --tags, expected at most %d", flaggedCount, maxFlaggedWideExports)
 	}
 }
 

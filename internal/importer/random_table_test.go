@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,9 @@ func generateFieldColumn(random *rand.Rand, name string, rowCount int) randomCol
 	}}
 }
 
+// compactDatePattern matches Unix time of 2024 that may be the year or day 17, a month, a day or year, an hour and a minute.
+var compactDatePattern = regexp.MustCompile(`^17(0[1-9]|1[0-2])\d\d([01]\d|2[0-3])[0-5]\d$`)
+
 func generateTable(random *rand.Rand) randomTable {
 	sourceCount, stepCount := 1+random.IntN(4), selectOne(random, 1, 2, 2, 9, 9, 9, 40, 40, 40, 40, 40, 800)
 	if sourceCount == 1 && stepCount == 800 {
@@ -82,9 +86,6 @@ func generateTable(random *rand.Rand) randomTable {
 	table := randomTable{explicit: Options{Tags: []string{columns[0].name}, TimeZone: "+02:00", Decimal: "point"}}
 	layout := selectOne(random, time.RFC3339, time.DateTime, "02.01.2006 15:04:05", "1/2/2006 3:04:05 PM", "s", "ms")
 	table.explicit.DateOrder = map[byte]string{'0': "dmy", '1': "mdy"}[layout[0]]
-	if timeUnits[layout] != 0 {
-		table.explicit.Precision = layout
-	}
 	timeName := selectOne(random, "time", "Timestamp", "event_time")
 	table.explicit.TimeColumns = []string{timeName}
 	separator := selectOne(random, ",", ";", "\t")
@@ -93,6 +94,7 @@ func generateTable(random *rand.Rand) randomTable {
 	}
 	zone := time.FixedZone("", 7200)
 	var moment time.Time
+	isEachTimeADate := layout == "s"
 	formatMoment := func(_, _ int) (string, string) {
 		if unit := timeUnits[layout]; unit != 0 {
 			return fmt.Sprint(moment.UnixNano() / int64(unit)), ""
@@ -122,6 +124,7 @@ func generateTable(random *rand.Rand) randomTable {
 			step = rowIndex
 		}
 		moment = start.Add(time.Duration(step) * 10 * time.Minute)
+		isEachTimeADate = isEachTimeADate && compactDatePattern.MatchString(fmt.Sprint(moment.Unix()))
 		var cells, fields []string
 		var tag string
 		for _, current := range columns {
@@ -140,6 +143,9 @@ func generateTable(random *rand.Rand) randomTable {
 		if slices.Sort(fields); len(fields) > 0 {
 			table.rows = append(table.rows, fmt.Sprintf("{%s} %s %s", tag, strings.Join(fields, ","), moment.UTC().Format(time.RFC3339Nano)))
 		}
+	}
+	if isEachTimeADate { // Any other unit must be inferred.
+		table.explicit.Precision = layout
 	}
 	table.content = strings.Join(lines, "\n") + "\n"
 	return table

@@ -33,7 +33,10 @@ func (j *job) locateReceipts(current *file) string {
 	if current.table != nil {
 		measurement = cmp.Or(measurement, current.table.assumedMeasurement)
 	}
-	hash := xxh3.HashString128(fmt.Sprintf("%q%q", j.ClusterID, j.Options.listDefaultLabels(measurement)))
+	labels := slices.DeleteFunc(j.Options.listDefaultLabels(measurement), func(label row.Label) bool {
+		return label.Name == row.BucketLabel && label.Value == row.DefaultBucket // No series has it.
+	})
+	hash := xxh3.HashString128(fmt.Sprintf("%q%q", j.ClusterID, labels))
 	return filepath.Join(j.StateDirectory, receiptDirectory, fmt.Sprintf("%x", hash.Bytes()))
 }
 
@@ -119,7 +122,7 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 	if firstRepeated != nil {
 		var err error
 		if state.Corrections, err = j.findCorrections(ctx, j.files[slices.Index(j.files, firstRepeated):], repetitions); err != nil {
-			return fmt.Errorf("rows of %s were imported before, and %w; import a file with only the new rows, or give --restart to overwrite the stored readings", firstRepeated.input.path, err)
+			return newRepetitionError(firstRepeated, err)
 		}
 	}
 	for _, current := range j.files {
@@ -128,6 +131,10 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 		}
 	}
 	return j.saveReceipts(newPaths)
+}
+
+func newRepetitionError(repeated *file, cause error) error {
+	return fmt.Errorf("rows of %s were imported before, and %w; import a file with only the new rows, or give --restart to overwrite the stored readings", repeated.input.path, cause)
 }
 
 // removeOtherCompletions forgets that a file was completed with another layout, whose values this import may overwrite.

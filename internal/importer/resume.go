@@ -23,8 +23,10 @@ type checkpoint struct {
 	ImportID string `json:"import_id"`
 	// AcknowledgedCount is the number of leading blocks that need not be sent again.
 	AcknowledgedCount int `json:"acknowledged_count"`
-	// Corrections is the result of findCorrections. It changes the batches, so a resumed import must use the same.
+	// Corrections is the result of findCorrections. It changes the batches, so only refreshCorrections adds to it.
 	Corrections []uint64 `json:"corrections,omitempty"`
+	// IsRestart means that the import is to overwrite corrections.
+	IsRestart bool `json:"is_restart,omitempty"`
 	// Completions holds the receipts to save once the import has completed.
 	Completions []string `json:"completions,omitempty"`
 
@@ -67,7 +69,7 @@ func identifyImport(config *Config, files []*file) (string, error) {
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same files, or an unsaved new one.
 func openCheckpoint(config *Config, files []*file) (state *checkpoint, isResumed bool, err error) {
-	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text()}
+	state = &checkpoint{Version: checkpointVersion, ImportID: rand.Text(), IsRestart: config.Restart}
 	identity, err := identifyImport(config, files)
 	if err != nil || identity == "" {
 		return state, false, err

@@ -28,6 +28,7 @@ type columnSurvey struct {
 	countByHash map[uint64]int // Of the first maxTrackedValues distinct cells.
 
 	exponentCode, paddedCode         string // Cells like 1E5 and 0010, or empty.
+	unquotedPaddedCode               string
 	hasQuotedCode, hasUnquotedNumber bool
 	integerWidth                     int // The length of all unsigned integers, or -1 if they differ.
 
@@ -37,6 +38,7 @@ type columnSurvey struct {
 	decimals decimalEvidence
 	dates    dateEvidence
 	units    unitEvidence
+	lengths  cutTimeDetector
 }
 
 // dateEvidence describes the cells of a column that are dates.
@@ -177,6 +179,7 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	}
 	c.presentCount++
 	c.trackValue(line, text)
+	c.lengths.addTime(line, len(text))
 	if p.times.layout != "" {
 		if parsed, err := time.Parse(p.times.layout, string(text)); err == nil {
 			c.dateCount++
@@ -238,6 +241,9 @@ func (c *columnSurvey) addNumber(line int64, text []byte, shape numberShape, isQ
 			c.hasQuotedCode = c.hasQuotedCode || isQuoted
 			if c.paddedCode == "" {
 				c.paddedCode = formatExample(line, text)
+			}
+			if c.unquotedPaddedCode == "" && !isQuoted {
+				c.unquotedPaddedCode = formatExample(line, text)
 			}
 		}
 	case isExponentCode(text):

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 )
+
+// epochPattern matches the year in a unit like "seconds since 2000-01-01".
+var epochPattern = regexp.MustCompile(`(?i)since.*?(\d{4})`)
 
 func (p *planner) selectTimeColumn() error {
 	indexes, err := p.claimColumns("--time-column", roleTime, p.options.TimeColumns...)
@@ -123,9 +127,13 @@ func (p *planner) planTimes() (err error) {
 		if err == nil && times.isInferred && current.roundedCount == current.numberCount {
 			err = errors.New("the timestamps seem to be rounded to six digits; save the column with all its digits, or give --precision if they are exact")
 		}
+		headings := strings.Join(p.listTimeHeadings(), " ")
 		isOtherUnit := func(word string) bool { return unitsByWord[word] != "" && unitsByWord[word] != unitName }
-		if err == nil && times.isInferred && slices.ContainsFunc(splitWords(current.header), isOtherUnit) {
+		if err == nil && times.isInferred && slices.ContainsFunc(splitWords(headings), isOtherUnit) {
 			err = fmt.Errorf("the values look like Unix time in %s, but the name states another unit; give --precision", unitName)
+		}
+		if epoch := epochPattern.FindStringSubmatch(headings); epoch != nil && epoch[1] != "1970" && !times.isSerial {
+			err = fmt.Errorf("a count since %s is not Unix time; convert the column to Unix time or to dates", epoch[1])
 		}
 		if err != nil {
 			return fmt.Errorf("column %q, which starts with %.32q: %w", current.header, current.firstText, err)

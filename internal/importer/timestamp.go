@@ -39,6 +39,7 @@ type timeFormat struct {
 	rejectsOtherUnits bool          // The file mixes units, and --precision has selected one.
 	acceptsDates      bool          // A cell may also be a date, although unit is set.
 	isDeclared        bool          // unit is from the type of a Parquet column.
+	evidence          unitEvidence  // As passed to selectUnit.
 	layout            string
 	order             string
 	zone              *time.Location
@@ -286,6 +287,7 @@ func (e *unitEvidence) countPlausible() (count int) {
 // selectUnit sets the unit of numeric timestamps, and returns its name. A format that defaults to
 // nanoseconds keeps them unless a timestamp looks like another unit.
 func (f *timeFormat) selectUnit(evidence *unitEvidence, precision string, defaultsToNanoseconds bool) (name string, err error) {
+	f.evidence = *evidence
 	switch units := evidence.listUnits(); {
 	case precision != "":
 		name = precision

@@ -18,26 +18,53 @@ var (
 	zoneAbbreviationPattern = regexp.MustCompile(`[(\[][A-Z]{2,4}T[)\]]`)
 	// namedZonePattern matches a zone like Europe/Paris.
 	namedZonePattern = regexp.MustCompile(`[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+`)
+	// bracketedOffsetPattern matches (Z), or an offset like (+01:00).
+	bracketedOffsetPattern = regexp.MustCompile(`[(\[](Z|[+-]\d\d:?\d\d)[)\]]`)
 	// shiftedZonePattern matches a column name that mentions UTC, but may mean another zone.
 	shiftedZonePattern = regexp.MustCompile(`(?i)local|(UTC|GMT)[\s_]*([+−-]\s*\d|plus|minus|[pm]?\d+h?([^a-z\d]|$))`)
 	// zoneEndPattern matches what may follow the zone in a column name: its bracket, and then another bracket.
 	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
 )
 
-const zoneSubject = "timezone"
+const (
+	zoneSubject = "timezone"
+	// loggerSubject starts the first line of a Campbell logger's file.
+	loggerSubject = "TOA5"
+)
+
+// parseLoggerLine returns the station, model, serial number and table of such a line, or "". Its other cells describe the program.
+func parseLoggerLine(cells []string) string {
+	// The byte order mark of a concatenated file precedes the quote.
+	if len(cells) < 2 || strings.Trim(cells[0], `"`) != loggerSubject {
+		return ""
+	}
+	filled := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return cell == "" })
+	return fmt.Sprintf("%q%q", filled[1:min(len(filled), 4)], filled[len(filled)-1])
+}
+
+// mayNameZone reports whether subject is like "loggertimezone" or "tz". Only zoneSubject is certain to be that of the rows.
+func mayNameZone(subject string) bool {
+	return strings.HasSuffix(subject, zoneSubject) || slices.Contains(zoneNames, subject)
+}
 
 // parseStatement returns the subject and the value of a line that states the zone or the source of the rows, or empty strings.
 func parseStatement(cells []string) (subject, value string) {
+	if logger := parseLoggerLine(cells); logger != "" {
+		return loggerSubject, logger
+	}
 	switch match := statementPattern.FindStringSubmatch(strings.Join(cells, " ")); {
 	case match == nil:
 		// A comment like "# Turbine K1" needs no colon.
 		words := strings.Fields(strings.TrimLeft(strings.Join(cells, " "), "#"))
+		if len(words) > 2 && sourcePattern.MatchString(joinWords(words[0]+" "+words[1])) && !mayNameSource(words[0]) { // As in "# Wind turbine 1".
+			words = append([]string{words[0] + " " + words[1]}, words[2:]...)
+		}
 		if (len(words) == 2 || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) && mayNameSource(words[0]) && strings.HasPrefix(cells[0], "#") {
 			return joinWords(words[0]), strings.Join(words[1:], " ")
 		}
 	case match[1] != "":
 		return zoneSubject, match[3]
-	case mayNameSource(match[2]), hasWord(strings.ReplaceAll(match[2], "/", ""), []string{"serial", "sn"}):
+	case mayNameSource(match[2]), mayNameZone(joinWords(match[2])), hasWord(strings.ReplaceAll(match[2], "/", ""), []string{"serial", "sn"}):
 		return joinWords(match[2]), match[3]
 	}
 	return "", ""
@@ -84,11 +111,21 @@ func mentionsZone(name string) bool {
 
 // findMentionedZone returns the zone of a name like "TimestampUTC" or "Time (Europe/Paris)", or nil.
 func findMentionedZone(name string) *time.Location {
-	if zone, err := loadZone(namedZonePattern.FindString(name)); err == nil && namedZonePattern.MatchString(name) {
+	if zone := findExactZone(name); zone != nil {
 		return zone
 	}
 	if hasWord(name, []string{"utc", "gmt"}) && !shiftedZonePattern.MatchString(name) {
 		return time.UTC
+	}
+	return nil
+}
+
+// findExactZone returns the zone of a text with a name like Europe/Paris or an offset in brackets, or nil.
+func findExactZone(text string) *time.Location {
+	for _, name := range []string{namedZonePattern.FindString(text), strings.Trim(bracketedOffsetPattern.FindString(text), "()[]")} {
+		if zone, err := loadZone(name); err == nil && name != "" {
+			return zone
+		}
 	}
 	return nil
 }
@@ -119,17 +156,20 @@ func (p *planner) findStatedZone() (name, origin string) {
 	return "", ""
 }
 
-// checkMentionedZones fails if the name or the type of a time column contradicts flagZone, which may be nil.
+// checkMentionedZones fails if the name or the type of a time column, or else the line about the zone, contradicts flagZone, which may be nil.
 func (p *planner) checkMentionedZones(flagZone *time.Location) error {
 	if flagZone == nil {
 		return nil
 	}
-	for _, heading := range p.listTimeHeadings() {
-		if zone := findMentionedZone(heading); zone != nil && !isSameZone(zone, flagZone) {
-			return fmt.Errorf("%.64q seems to state the zone %s; give that as --time-zone, or correct the file", heading, zone)
-		}
-		if hasWord(heading, zoneWords) && !hasWord(heading, []string{"utc", "gmt", "wet"}) && isSameZone(time.UTC, flagZone) {
-			return fmt.Errorf("%.64q seems to state a zone other than UTC; give that as --time-zone, or correct the file", heading)
+	texts, findZone := p.listTimeHeadings(), findMentionedZone
+	if !slices.ContainsFunc(texts, mentionsZone) {
+		texts, findZone = []string{p.statements[zoneSubject]}, findExactZone
+	}
+	for _, text := range texts {
+		if zone := findZone(text); zone != nil && !isSameZone(zone, flagZone) {
+			return fmt.Errorf("%.64q seems to state the zone %s; give that as --time-zone, or correct the file", text, zone)
+		} else if zone == nil && contradictsOffsets(text, flagZone) {
+			return fmt.Errorf("%.64q seems to state a zone other than %s; give that as --time-zone, or correct the file", text, flagZone)
 		}
 	}
 	if p.isTyped && p.clockColumn >= 0 && p.sample.types[p.clockColumn].isUTCClock && !isSameZone(time.UTC, flagZone) {
@@ -226,7 +266,7 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 	subject, value := parseStatement(texts)
 	previous, found := p.statements[subject]
 	isSameStatement := subject == "" || found && previous == value
-	if subject == zoneSubject && !isSameStatement {
+	if mayNameZone(subject) && !isSameStatement {
 		zone, err := loadZone(value)
 		isSameStatement = !p.hasLocalTimes() || err == nil && p.times.zone != nil && isSameZone(zone, p.times.zone)
 	} else if !isSameStatement {

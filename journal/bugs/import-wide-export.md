@@ -9,3 +9,8 @@
 **Cost.** Some wide tables have one more column. A wide file of 0.4.0 still gives floats for small integers.
 
 **Test.** `TestRandomSeriesSurviveEachExportFormat`.
+
+**A weakened test hid a regression.** When wide exports began to ask for `--tags`, the test skipped them all: 70 of 600. Following the advised flag showed that it sent the file through the detection for foreign tables,
+which refused a label named like a sensor, or one that starts with `#`. A `--tags` that lists exactly the columns before `timestamp` now keeps the export's exact reading.
+The test follows the advice, requires the same readings, and bounds the count. It also predicts which names line protocol must refuse.
+`generateTable` had likewise given `--precision` to every Unix time; now only to the one table whose times all read as dates.
