@@ -436,9 +436,6 @@ func (c *controller) updateNodes(next *Map) bool {
 		if isDead := downtime > 0 && (node.Dead || downtime >= c.agent.config.HealDelay); isDead != node.Dead {
 			c.logger.Info("node changed state", "node", node.Name, "is_dead", isDead)
 			node.Dead = isDead
-			if !isDead {
-				next.AdmissionVersion = next.Version
-			}
 			isChanged = true
 		}
 	}

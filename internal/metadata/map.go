@@ -135,8 +135,6 @@ type Map struct {
 	RestoredTerm topology.Term `json:"restored_term,omitempty"`
 	// BaseVersion is the committed version from which the controller derived this one. It is zero from releases before 0.5.0.
 	BaseVersion uint64 `json:"base_version,omitempty"`
-	// AdmissionVersion is the version at which a node last joined, or ceased to be dead.
-	AdmissionVersion uint64 `json:"admission_version,omitempty"`
 	// Timelines lists all controllers, oldest first. The slice is never modified in place.
 	Timelines []Timeline `json:"timelines,omitempty"`
 	// FormatVersion selects the formats that all nodes write. It is the first byte of the encoded map.

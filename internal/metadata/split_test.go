@@ -134,7 +134,8 @@ func TestTieOutranksAPeerOfAnEarlierRelease(t *testing.T) {
 		shared := extendMap(first, 1, 5)
 		peer = extendMap(extendMap(shared, 0, 1), 2, 3).describeAncestry()
 		peer.MetadataMembers = nil
-		return [2]*Map{extendMap(shared, 3, 3), shared}
+		peer.HasOnlyVoters = false
+		return [2]*Map{moveMetadataGroup(extendMap(shared, 3, 3)), shared}
 	})
 	agent := machines[0].agent
 	reply, err := agent.handleHello(t.Context(), helloRequest{ClusterID: agent.Map().ClusterID, NodeID: 2, Ancestry: peer})

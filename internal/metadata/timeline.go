@@ -75,9 +75,10 @@ type ancestry struct {
 	// MetadataVersion is the version of the metadata group's last change.
 	MetadataVersion uint64 `json:"metadata_version"`
 	// MetadataMembers is empty from releases before 0.5.0, which do not send the next two either.
-	MetadataMembers  []topology.ReplicaID `json:"metadata_members,omitempty"`
-	AdmissionVersion uint64               `json:"admission_version,omitempty"`
-	BaseVersion      uint64               `json:"base_version,omitempty"`
+	// HasOnlyVoters means that every node is a voter of the metadata group.
+	MetadataMembers []topology.ReplicaID `json:"metadata_members,omitempty"`
+	HasOnlyVoters   bool                 `json:"has_only_voters,omitempty"`
+	BaseVersion     uint64               `json:"base_version,omitempty"`
 	// IsAbbreviated means that Timelines lacks the earlier ones. The receiver calls complete before anything else.
 	IsAbbreviated bool `json:"is_abbreviated,omitempty"`
 }
@@ -86,7 +87,7 @@ func (m *Map) describeAncestry() ancestry {
 	group := m.Group(topology.MetadataShard)
 	return ancestry{
 		Version: m.Version, Timelines: m.Timelines, MetadataVersion: group.Version,
-		MetadataMembers: group.members(), AdmissionVersion: m.AdmissionVersion, BaseVersion: m.BaseVersion,
+		MetadataMembers: group.members(), HasOnlyVoters: len(m.Nodes) == len(group.Replicas), BaseVersion: m.BaseVersion,
 	}
 }
 
@@ -120,17 +121,26 @@ func (a ancestry) isForkedFrom(other ancestry) bool {
 		return other.isForkedFrom(a)
 	}
 	version := a.Version
-	nextEpochVersion := (version>>epochVersionShift + 1) << epochVersionShift
-	if other.Version >= nextEpochVersion {
-		index := other.countTimelines(nextEpochVersion - 1)
-		if index == len(other.Timelines) {
-			return false
-		}
-		version = min(version, other.Timelines[index].ParentVersion)
+	for previous := version + 1; version < previous; {
+		previous = version
+		version = a.findLastKeptVersion(other.findLastKeptVersion(version))
 	}
 	actual := a.findTimeline(version)
 	expected := other.findTimeline(version)
 	return actual != "" && expected != "" && actual != expected
+}
+
+// findLastKeptVersion returns version, or the earlier one from which the ancestry's first later epoch continued.
+func (a ancestry) findLastKeptVersion(version uint64) uint64 {
+	nextEpochVersion := (version>>epochVersionShift + 1) << epochVersionShift
+	if a.Version < nextEpochVersion {
+		return version
+	}
+	index := a.countTimelines(nextEpochVersion - 1)
+	if index == len(a.Timelines) {
+		return 0
+	}
+	return min(version, a.Timelines[index].ParentVersion)
 }
 
 // countTimelines returns the number of timelines that began at or before version.
@@ -167,7 +177,7 @@ func (a ancestry) findBranch(other ancestry) Timeline {
 }
 
 // isStaleForkOf reports whether the maps have forked, and this one is the side that resumed from old disks: it lacks
-// a version that the other knows to be settled, or else only the other has moved its metadata group since, and this one has admitted no node.
+// a version that the other knows to be settled, or else only the other has moved its metadata group since, and this one has no further node.
 // Where nothing tells the sides apart, it is true for both.
 func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if !a.isForkedFrom(other) {
@@ -181,11 +191,11 @@ func (a ancestry) isStaleForkOf(other ancestry) bool {
 	if otherBranch.FirstVersion <= ownBranch.findSettledVersion() {
 		return false
 	}
-	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion
-	hasOtherMoved := other.MetadataVersion >= otherBranch.FirstVersion
-	// Old disks can move their metadata group too. The present side has then admitted the nodes that they did not ask for a newer map.
-	hasOtherAdmitted := other.AdmissionVersion >= otherBranch.FirstVersion
-	return hasOtherMoved || !hasOwnMoved || hasOtherAdmitted || haveSameElements(a.MetadataMembers, other.MetadataMembers)
+	// A side with only voters, which has not moved them, is not the present one: each of its nodes would have had to
+	// answer the poll of the old disks. Any other node may have been missed, and old disks can move their group too.
+	isOtherProvenOld := other.HasOnlyVoters && other.MetadataVersion < min(ownBranch.FirstVersion, otherBranch.FirstVersion)
+	hasOwnMoved := a.MetadataVersion >= ownBranch.FirstVersion && !haveSameElements(a.MetadataMembers, other.MetadataMembers)
+	return !isOtherProvenOld || !hasOwnMoved
 }
 
 // describeTieTo returns the ancestry that stops peer, which is tied with a. A release before 0.5.0 knows

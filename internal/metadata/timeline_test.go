@@ -41,7 +41,6 @@ func moveMetadataGroup(m *Map) *Map {
 	group.Replicas = []topology.ReplicaID{topology.NewReplicaID(m.NextNodeID, 1)}
 	group.Version = m.Version
 	m.addNode(Node{Name: "joined"})
-	m.AdmissionVersion = m.Version
 	return m
 }
 
@@ -70,21 +69,37 @@ func TestForkWithoutEvidenceIsATie(t *testing.T) {
 	first := newMap("cluster", []Node{{Name: "a"}}, 1, "turbine")
 	shared := extendMap(first, 1, 5)
 	grown := extendMap(shared, 2, 4)
-	grown.AdmissionVersion = grown.Version
+	grown.addNode(Node{Name: "joined"})
 	reordered := extendMap(shared, 3, 4)
 	reordered.Group(topology.MetadataShard).Version = reordered.Version
+	// The node joins in the only version of the shared timeline that the other side lacks.
+	grownBeforeElection := extendMap(shared, 0, 1)
+	grownBeforeElection.addNode(Node{Name: "joined"})
+	larger := extendMap(newMap("cluster", []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}, 1, "turbine"), 1, 5)
 	for name, sides := range map[string][2]*Map{
-		"one has committed a discarded update":             {extendMap(extendMap(shared, 0, 1), 2, 9), extendMap(shared, 3, 9)},
-		"one has committed the third attempt of an update": {extendMap(retryUpdate(shared), 2, 9), extendMap(shared, 3, 9)},
-		"one has read a discarded update from its log":     {retryUpdate(shared), extendMap(shared, 3, 9)},
-		"one has moved, and one has grown":                 {moveMetadataGroup(extendMap(shared, 3, 9)), grown},
-		"one has another preferred leader":                 {reordered, extendMap(shared, 2, 1)},
-		"both restarted, and none has moved":               {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
-		"disks from before any timeline":                   {extendMap(first, 2, 9), shared},
+		"one has moved, and one has grown before its election": {moveMetadataGroup(extendMap(shared, 3, 9)), extendMap(grownBeforeElection, 2, 4)},
+		"one has moved, and one has a node that is no voter":   {moveMetadataGroup(extendMap(larger, 3, 9)), extendMap(larger, 2, 4)},
+		"one has committed a discarded update":                 {extendMap(extendMap(shared, 0, 1), 2, 9), extendMap(shared, 3, 9)},
+		"one has committed the third attempt of an update":     {extendMap(retryUpdate(shared), 2, 9), extendMap(shared, 3, 9)},
+		"one has read a discarded update from its log":         {retryUpdate(shared), extendMap(shared, 3, 9)},
+		"one has moved, and one has grown":                     {moveMetadataGroup(extendMap(shared, 3, 9)), grown},
+		"one has another preferred leader":                     {reordered, extendMap(shared, 2, 1)},
+		"both restarted, and none has moved":                   {extendMap(shared, 3, 9), extendMap(shared, 2, 1)},
+		"disks from before any timeline":                       {extendMap(first, 2, 9), shared},
 	} {
 		if !sides[0].describeAncestry().isTiedWith(sides[1].describeAncestry()) {
 			t.Errorf("%s: one side continues", name)
 		}
+	}
+}
+
+// The second survivor knows a controller that the first recovery gave up, and nothing of that recovery but its epoch.
+func TestForcedRecoveriesFromDifferentVersionsAreNoFork(t *testing.T) {
+	shared := extendMap(newMap("cluster", []Node{{Name: "a"}}, 1, "turbine"), 1, 5)
+	second := extendMap(extendMap(shared, 2, 3), 0, 1)
+	second.beginTimeline(2, time.Unix(4, 0))
+	if forceMap(shared, 3).describeAncestry().isForkedFrom(second.describeAncestry()) {
+		t.Fatal("the maps of epochs 1 and 2 have forked")
 	}
 }
 

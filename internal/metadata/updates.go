@@ -115,7 +115,6 @@ func (a *Agent) handleUpdate(ctx context.Context, request updateRequest) (update
 		switch {
 		case request.Join != nil && next.FindNode(request.Join.Name) == nil:
 			next.addNode(*request.Join)
-			next.AdmissionVersion = next.Version
 		case request.Relocate != nil:
 			if node := next.Node(request.Relocate.ID); node != nil {
 				*node = node.withLocation(*request.Relocate)

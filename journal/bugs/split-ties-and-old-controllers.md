@@ -38,3 +38,11 @@ With three sides, each pair is judged when it meets, and a stopped node passes o
 **Cost.** If the old side has admitted a node too, an operator now has to choose. A present side that runs only 0.4.0 does not state its admissions.
 
 **Tests.** `TestForkWithoutEvidenceIsATie`, `TestTieOutranksAPeerOfAnEarlierRelease`, `TestOpenCallReachesANodeOfAnEarlierRelease`.
+
+**Two faults of that fix,** found by an independent model on real processes. A node that joined in the one version that no longer decides a split was overlooked, so only the present side stopped.
+And 0.4.0 and this release reached opposite verdicts on a lead of one version, so that neither side stopped.
+
+Recording admissions was a heuristic, and was removed. A move now decides only against a side whose nodes are all voters of the metadata group. Had that side been the present one, the old disks could not have ended their poll without each of its nodes, short of a wrong vouch.
+An earlier release does not state that, so it is a tie unless the versions decide. The cost is more ties, in clusters with further nodes whose sides are within one version of each other.
+
+**Two forced recoveries** of the metadata group from different versions counted as a fork, a lead of the same tester. Maps are now compared below the parent versions of both (`TestForcedRecoveriesFromDifferentVersionsAreNoFork`).
