@@ -42,6 +42,8 @@ type Replica struct {
 	// isContested means that a peer has addressed another replica on this node since the latest Placement.
 	isContested bool
 	hasDiverged bool
+	// isWithholdingReports is set between WithholdReports and ResumeReports.
+	isWithholdingReports bool
 	// forcedRecoveryDeadline is when a pending forced recovery is canceled.
 	forcedRecoveryDeadline uint64
 	// unsyncedEpochCommit is the index at which a forced recovery has committed, until the disk records that.
@@ -183,7 +185,7 @@ func (r *Replica) Tick() {
 
 // HandleMessage processes a message. It copies what it retains of the entries.
 func (r *Replica) HandleMessage(m *Message) {
-	if r.IsForcedRecoveryPending() {
+	if r.IsForcedRecoveryPending() || r.isWithholdingReports && m.Kind == MessagePoll {
 		return
 	}
 	if r.isFrozen() && m.Kind != MessageToken {

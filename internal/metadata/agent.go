@@ -86,6 +86,8 @@ type Agent struct {
 	saver fileSaver
 	// duplicateFound wakes reclaimAddress.
 	duplicateFound chan struct{}
+	// newerMapAnnounced wakes fetchNewerMaps.
+	newerMapAnnounced chan announcedMap
 	// greetingDeadline ends the wait of a stored identity for nodes that have a newer map.
 	greetingDeadline time.Time
 	// reservedEpoch is the greatest with which an operator has tried to recover the metadata group.
@@ -112,7 +114,8 @@ type Agent struct {
 	// movedAddresses holds the helloReply.MovedAddresses that announceAddress has not tried yet.
 	movedAddresses map[string]bool
 	subscribers    []func(*Map)
-	isRemoved      bool
+	// removalReason is set once removed is closed.
+	removalReason error
 	// staleNodes is keyed by peer address. presentAncestry and staleReason are set once stale is closed.
 	staleNodes      map[string]staleNode
 	presentAncestry ancestry
@@ -141,11 +144,12 @@ func NewAgent(config Config) (*Agent, error) {
 	config.Seeds = slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
 	a := &Agent{
 		config: config, nonce: rand.Text(), removed: make(chan struct{}), stale: make(chan struct{}),
-		duplicateFound: make(chan struct{}, 1), movedAddresses: map[string]bool{},
+		duplicateFound: make(chan struct{}, 1), newerMapAnnounced: make(chan announcedMap, 1), movedAddresses: map[string]bool{},
 		announced: map[topology.NodeID]string{}, staleNodes: map[string]staleNode{},
 		saver: fileSaver{fileSystem: config.FS, directory: config.Directory, logger: config.Logger, unsaved: map[string][]byte{}},
 	}
-	err := cmp.Or(checkMarkerFile(config.FS, config.Directory, staleFileName, ErrStale), checkMarkerFile(config.FS, config.Directory, removedFileName, ErrRemoved))
+	err := cmp.Or(checkMarkerFile(config.FS, config.Directory, staleFileName, ErrStale), checkMarkerFile(config.FS, config.Directory, removedFileName, ErrRemoved),
+		checkMarkerFile(config.FS, config.Directory, givenUpFileName, errGivenUp))
 	if err != nil {
 		return nil, err
 	}
@@ -233,6 +237,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	failure := make(chan error, 2)
 	goroutines.Go(func() { failure <- a.runGossip(ctx) })
 	goroutines.Go(func() { a.runGreetings(ctx) })
+	goroutines.Go(func() { a.fetchNewerMaps(ctx) })
 	goroutines.Go(func() { a.saver.retryFailedSaves(ctx) })
 	goroutines.Go(func() { failure <- a.registerLocation(ctx) })
 	goroutines.Go(func() { a.reclaimAddress(ctx) })
@@ -243,7 +248,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	case err := <-failure:
 		return err
 	case <-a.removed:
-		return ErrRemoved
+		return a.removalReason
 	}
 }
 
@@ -299,16 +304,16 @@ func (a *Agent) install(next *Map) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	current := a.Map()
-	if a.isRemoved || next.ClusterID != current.ClusterID {
+	if a.removalReason != nil || next.ClusterID != current.ClusterID {
 		return
 	}
 	isSameSide := a.compareAncestryLocked(next.describeAncestry())
 	if !isSameSide || next.Version <= current.Version {
 		return
 	}
-	if next.Node(a.NodeID()) == nil {
-		a.isRemoved = true
-		a.saver.save(removedFileName, []byte(ErrRemoved.Error()+"\n"))
+	if markerFileName, err := next.checkMembership(current.Node(a.NodeID())); err != nil {
+		a.removalReason = err
+		a.saver.save(markerFileName, []byte(err.Error()+"\n"))
 		close(a.removed)
 		return
 	}

@@ -182,7 +182,10 @@ func (r *ForcedRecovery) describeFurtherLoss(listed ForcedRecovery) string {
 // reachable replica. Unless isConfirmed, it only says what it would do. Otherwise it gives up no more
 // than the nodes' latest listing, if they have one, nor than the caller's listing, unless that is nil.
 func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []ForcedRecovery) (ForcedRecoveryResult, error) {
-	observed, verifying := a.observeForRecovery(ctx)
+	observed, verifying, err := a.observeForRecovery(ctx)
+	if err != nil {
+		return ForcedRecoveryResult{}, err
+	}
 	reachable := slices.Collect(maps.Keys(observed.reports))
 	result := ForcedRecoveryResult{ClusterID: observed.clusterMap.ClusterID, Shards: planForcedRecovery(observed), Applied: isConfirmed}
 	if !isConfirmed {
@@ -205,7 +208,7 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 				recovery.Node, recovery.Shard)
 		}
 	}
-	err := a.applyForcedRecoveries(ctx, result.Shards, observed)
+	err = a.applyForcedRecoveries(ctx, result.Shards, observed)
 	if err == nil && result.IsComplete() {
 		a.exchangePreviews(ctx, reachable, &recoveryPreview{Recoveries: []ForcedRecovery{}, IsConsumed: true})
 	}
@@ -214,9 +217,12 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 
 // observeForRecovery observes all nodes. Where a recovery has a choice of replicas, they first check their files and repair
 // them from each other, so that no copy's data is given up. It also returns the replicas whose check is still running.
-func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifying map[shardReplica]bool) {
-	current := a.Map()
-	observed := a.observeNodes(ctx, current, current.listNodeIDs())
+func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifying map[shardReplica]bool, err error) {
+	observed, err := a.observeWithNewestMap(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	current := observed.clusterMap
 	var candidates []shardReplica
 	for _, recovery := range planForcedRecovery(observed) {
 		reports := slices.DeleteFunc(slices.Clone(observed.replicas[recovery.group.Shard]), func(report *replicaReport) bool {
@@ -227,7 +233,7 @@ func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifyi
 		}
 	}
 	if len(candidates) == 0 {
-		return observed, nil
+		return observed, nil, nil
 	}
 	replies := make([]replicaReply, len(candidates))
 	forEachConcurrently(candidates, func(index int, candidate shardReplica) {
@@ -238,7 +244,8 @@ func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifyi
 	for index, candidate := range candidates {
 		verifying[candidate] = replies[index].IsVerifying
 	}
-	return a.observeNodes(ctx, current, current.listNodeIDs()), verifying
+	observed, err = a.observeWithNewestMap(ctx)
+	return observed, verifying, err
 }
 
 type shardReplica struct {
@@ -342,6 +349,7 @@ func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch
 	node := recovery.survivor.Node()
 	request := replicaRequest{
 		Operation: operationForceRecovery, Replica: recovery.survivor, LastIndex: recovery.LastIndex,
+		ReportedMembers: recovery.reportedMembers, NewestLogEnd: recovery.newestLogEnd,
 		// With the time, the terms of two recoveries differ and ascend even if their epochs are equal.
 		Term: consensus.NewEpochTerm(epoch, uint64(time.Now().UnixMilli()/10)),
 	}
@@ -365,7 +373,7 @@ func (a *Agent) forceReplica(ctx context.Context, recovery ForcedRecovery, epoch
 }
 
 // handleForceRecovery refuses if the local replica is no longer the one that the plan has listed.
-func (a *Agent) handleForceRecovery(ctx context.Context, request replicaRequest) error {
+func (a *Agent) handleForceRecovery(ctx context.Context, group *Group, request replicaRequest) error {
 	status, _ := a.findLocalStatus(request.Shard)
 	if status.ID != request.Replica || status.LastIndex < request.LastIndex {
 		return refusef("the node has replica %v with last index %d, expected replica %v with %d; repeat the command",
@@ -380,14 +388,18 @@ func (a *Agent) handleForceRecovery(ctx context.Context, request replicaRequest)
 	if err := a.engine.Load().ProbeDisk(probeCtx, request.Shard); err != nil {
 		return refusef("the shard was not changed, because the disk has not synced a write within %v (%v); free space on it, or repeat the command", probeTimeout, err)
 	}
-	// The request may have waited for a paused process.
-	if leader := a.observeNodes(ctx, a.Map(), a.Map().ShardNodes(request.Shard)).findLeader(request.Shard); leader != nil {
-		return refusef("the shard was not changed, because node %q leads it by now", a.Map().nodeName(leader.ID.Node()))
+	resumeReports, err := a.engine.Load().WithholdReports(request.Shard)
+	if err != nil {
+		return refusef("the shard was not changed: %v", err)
+	}
+	defer resumeReports()
+	if err := a.fenceOtherReplicas(ctx, group, request); err != nil {
+		return err
 	}
 	if ctx.Err() != nil {
 		return refusef("the shard was not changed: %v", ctx.Err())
 	}
-	err := a.engine.Load().ForceRecovery(ctx, request.Shard, request.Term)
+	err = a.engine.Load().ForceRecovery(ctx, request.Shard, request.Term)
 	if errors.Is(err, replica.ErrForcedRecoveryCanceled) {
 		return refusef("%v; repair the disk and repeat the command", err)
 	}

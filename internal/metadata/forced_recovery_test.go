@@ -65,6 +65,30 @@ func TestForcedRecoveryPrefersAnIntactReplicaAndListsEveryOther(t *testing.T) {
 	}
 }
 
+func TestShardThatAwaitsOnlyTheMetadataGroupGetsNoForcedRecovery(t *testing.T) {
+	emptied := replicaReport{IsRecovering: true, IsPolling: true, HasLostData: true}
+	rebooted := replicaReport{LastTerm: 1, LastIndex: 9, IsRecovering: true, IsPolling: true}
+	failedDisk := observeFounders(emptied, rebooted, rebooted)
+	failedDisk.reports[3].DiskFailure = "input/output error"
+	withController := observeFounders(emptied, rebooted, rebooted)
+	withController.replicas[topology.MetadataShard] = []*replicaReport{{IsLeader: true}}
+	for name, test := range map[string]struct {
+		observed  *observation
+		isPlanned bool
+	}{
+		"one emptied disk":       {observeFounders(emptied, rebooted, rebooted), false},
+		"two emptied disks":      {observeFounders(emptied, emptied, rebooted), true},
+		"unreachable node":       {observeFounders(rebooted, rebooted), true},
+		"failed disk":            {failedDisk, true},
+		"working metadata group": {withController, true},
+	} {
+		isPlanned := slices.ContainsFunc(planForcedRecovery(test.observed), func(recovery ForcedRecovery) bool { return recovery.Shard == "0" })
+		if isPlanned != test.isPlanned {
+			t.Errorf("%s: planned = %t, expected %t", name, isPlanned, test.isPlanned)
+		}
+	}
+}
+
 func TestConfirmationGivesUpOnlyTheNodesOfThePreview(t *testing.T) {
 	listed := []ForcedRecovery{
 		{Shard: "0", Node: "n3", LastIndex: 7, LostNodes: []string{"n1"}, RebuiltNodes: []string{"n2"}},

@@ -102,6 +102,12 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 		if known := a.announcedMap.Load(); isSameSide && (known == nil || request.MapVersion >= known.version) {
 			a.announcedMap.Store(&announcedMap{request.MapVersion, request.PeerAddress})
 		}
+		if isSameSide && request.MapVersion > current.Version {
+			select {
+			case a.newerMapAnnounced <- announcedMap{request.MapVersion, request.PeerAddress}:
+			default: // The caller greets this node again.
+			}
+		}
 		if _, hasMoved := a.announced[request.NodeID]; hasMoved && isSameSide {
 			reply.MovedAddresses = slices.Collect(maps.Values(a.announced))
 		}
@@ -124,10 +130,14 @@ func (a *Agent) handleHello(_ context.Context, request helloRequest) (helloReply
 
 // learnAddressLocked uses a peer's own word for its address, so that an address
 // change works while the metadata group is down, or has itself moved.
-func (a *Agent) learnAddressLocked(id topology.NodeID, address string) {
-	if node := a.Map().Node(id); node != nil && address != "" && address != a.findAddressLocked(node) {
-		a.announced[id] = address
-		a.config.Transport.SetAddress(id, address)
+func (a *Agent) learnAddressLocked(peer Node) {
+	node := a.Map().Node(peer.ID)
+	if node == nil || peer.Name != "" && peer.Name != node.Name { // After a forced recovery, the ID may belong to another node.
+		return
+	}
+	if peer.PeerAddress != "" && peer.PeerAddress != a.findAddressLocked(node) {
+		a.announced[peer.ID] = peer.PeerAddress
+		a.config.Transport.SetAddress(peer.ID, peer.PeerAddress)
 	}
 }
 
@@ -218,7 +228,7 @@ func (a *Agent) checkStoredIdentity(ctx context.Context) error {
 	a.awaitSavedMap(ctx)
 	select {
 	case <-a.removed:
-		return fmt.Errorf("data directory %s: %w", a.config.Directory, ErrRemoved)
+		return fmt.Errorf("data directory %s: %w", a.config.Directory, a.removalReason)
 	default:
 		return a.CheckStale()
 	}

@@ -28,7 +28,7 @@ type announcedMap struct {
 	address string
 }
 
-// runGreetings exchanges hellos with a random seed unless this node is one, and likewise with a founder of the metadata group.
+// runGreetings exchanges hellos with a random seed unless this node is one, and likewise with a founder of the metadata group and any earlier node.
 func (a *Agent) runGreetings(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -41,6 +41,10 @@ func (a *Agent) runGreetings(ctx context.Context) {
 		// A node that has created the cluster is in every map, so collectMaps asks it.
 		if founders := current.Group(topology.MetadataShard).Founders; !current.isFounder(a.NodeID()) {
 			addresses = append(addresses, a.findAddresses(founders[rand.N(len(founders))])...)
+		}
+		// A node that was down while this one joined has a map without it, and need not be a seed or a founder.
+		if index := slices.Index(current.listNodeIDs(), a.NodeID()); index > 0 && !current.isFounder(a.NodeID()) {
+			addresses = append(addresses, a.findAddresses(current.Nodes[rand.N(index)].ID)...)
 		}
 		// A seed that was down must not delay the next greeting.
 		calls.Go(func() { a.exchangeHellos(ctx, addresses) })

@@ -30,6 +30,7 @@ const (
 	operationDrop          replicaOperation = "drop"
 	operationVouch         replicaOperation = "vouch"
 	operationRepair        replicaOperation = "repair"
+	operationFence         replicaOperation = "fence"
 	operationForceRecovery replicaOperation = "force_recovery"
 	// On the leader.
 	operationDescribe   replicaOperation = "describe"
@@ -51,6 +52,9 @@ type replicaRequest struct {
 	// A forced recovery starts in Term, if the replica's log reaches LastIndex. Releases before 0.5.0 ignore both.
 	Term      topology.Term     `json:"term,omitempty"`
 	LastIndex topology.LogIndex `json:"last_index,omitempty"`
+	// ReportedMembers have reported for the plan of a forced recovery, and NewestLogEnd is the newest end of their logs.
+	ReportedMembers []topology.ReplicaID `json:"reported_members,omitempty"`
+	NewestLogEnd    consensus.Position   `json:"newest_log_end,omitzero"`
 }
 
 type replicaReply struct {
@@ -58,6 +62,7 @@ type replicaReply struct {
 	Replica         topology.ReplicaID `json:"replica,omitempty"`
 	IsLearnerBehind bool               `json:"is_learner_behind,omitempty"`
 	IsVerifying     bool               `json:"is_verifying,omitempty"`
+	LogEnd          consensus.Position `json:"log_end,omitzero"`
 	Verification    Verification       `json:"verification,omitzero"`
 }
 
@@ -127,8 +132,10 @@ func (a *Agent) handleReplica(ctx context.Context, request replicaRequest) (repl
 		err = engine.Vouch(ctx, shard)
 	case operationRepair:
 		reply.IsVerifying, err = a.handleRepair(ctx, shard)
+	case operationFence:
+		reply.LogEnd, err = engine.Fence(ctx, shard, request.Replica, group.Epoch)
 	case operationForceRecovery:
-		err = a.handleForceRecovery(ctx, request)
+		err = a.handleForceRecovery(ctx, group, request)
 	case operationDescribe:
 		reply.Report, err = a.describeGroup(ctx, shard)
 	case operationAddLearner:

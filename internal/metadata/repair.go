@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -34,6 +35,9 @@ type ForcedRecovery struct {
 	emptyOrphan topology.ReplicaID
 	// discardedNode has the log that ends at DiscardedLastIndex.
 	discardedNode string
+	// reportedMembers and newestLogEnd are the values of those fields of replicaRequest.
+	reportedMembers []topology.ReplicaID
+	newestLogEnd    consensus.Position
 }
 
 // ForcedRecoveryResult is the body of POST /api/v1/force-recovery.
@@ -55,10 +59,10 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 	recoveries := []ForcedRecovery{}
 	for index := range m.Groups {
 		group := &m.Groups[index]
-		if observed.findLeader(group.Shard) != nil {
+		if observed.findLeader(group.Shard) != nil || observed.awaitsOnlyMetadataGroup(group) {
 			continue
 		}
-		recovery := ForcedRecovery{Shard: FormatShard(group.Shard), group: group}
+		recovery := ForcedRecovery{Shard: FormatShard(group.Shard), group: group, reportedMembers: observed.listReportedMembers(group)}
 		newest := observed.findNewestReplica(group, func(*replicaReport) bool { return true })
 		kept := observed.chooseSurvivor(group, newest)
 		missingIndex := slices.IndexFunc(group.members(), func(id topology.ReplicaID) bool {
@@ -69,6 +73,7 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			recovery.survivor = kept.ID
 			recovery.LastIndex = kept.LastIndex
 			recovery.IsDamaged = kept.IsDamaged
+			recovery.newestLogEnd = newest.logEnd()
 		case missingIndex >= 0:
 			recovery.survivor = group.members()[missingIndex]
 			recovery.isAbsent = true
@@ -76,7 +81,7 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		for _, id := range group.members() {
 			switch report := observed.findReplica(group.Shard, id); {
 			case id == recovery.survivor:
-			case report == nil, report.HasLostData, report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0:
+			case isMemberLost(report, newest):
 				recovery.LostNodes = append(recovery.LostNodes, m.nodeName(id.Node()))
 			default:
 				recovery.RebuiltNodes = append(recovery.RebuiltNodes, m.nodeName(id.Node()))
@@ -108,6 +113,31 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
+}
+
+// isMemberLost reports whether a member, whose report may be nil, is absent or has lost data. newest is the member with the newest log.
+func isMemberLost(report, newest *replicaReport) bool {
+	return report == nil || report.HasLostData || report.IsRecovering && report.LastIndex == 0 && newest.LastIndex > 0
+}
+
+// awaitsOnlyMetadataGroup reports whether a data shard will elect a leader once the metadata group has one:
+// all of its nodes answer and can write, and only a minority has lost data.
+func (s *observation) awaitsOnlyMetadataGroup(group *Group) bool {
+	if group.Shard == topology.MetadataShard || s.findLeader(topology.MetadataShard) != nil {
+		return false
+	}
+	newest := s.findNewestReplica(group, func(*replicaReport) bool { return true })
+	lostCount := 0
+	for _, id := range group.members() {
+		report := s.findReplica(group.Shard, id)
+		if s.reports[id.Node()] == nil || s.hasDiskFailure(id.Node()) || report != nil && (report.IsMajorityLost || report.HasDiverged) {
+			return false
+		}
+		if isMemberLost(report, newest) {
+			lostCount++
+		}
+	}
+	return lostCount <= len(group.Replicas)/2
 }
 
 // listBlockingNodes returns the unreachable nodes whose maps a replica of the metadata group awaits in collectMaps, if no vouch can end that wait.

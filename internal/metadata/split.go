@@ -107,7 +107,7 @@ func (a *Agent) meetPeerLocked(peer Node, other ancestry, isPeerStale bool) bool
 	if isSameSide {
 		a.recordContact(peer.ID)
 		delete(a.staleNodes, peer.PeerAddress)
-		a.learnAddressLocked(peer.ID, peer.PeerAddress)
+		a.learnAddressLocked(peer)
 	}
 	return isSameSide
 }

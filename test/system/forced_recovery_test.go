@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +22,54 @@ func waitForListing(cluster *harness.Cluster, node *harness.Node, groupCount int
 		}
 		return nil
 	})
+}
+
+// checkListing returns nil if the node's listing contains expected.
+func checkListing(node *harness.Node, expected string) error {
+	if output, _ := node.Run("node", "force-recovery"); !strings.Contains(output, expected) {
+		return fmt.Errorf("the listing lacks %q:\n%s", expected, output)
+	}
+	return nil
+}
+
+// The node that serves the commands was down while its replicas were rebuilt on a node that its map lacks.
+func TestForcedRecoveryOnANodeWithAnOutdatedMapKeepsTheNewestLog(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Shards: 1, Flags: []string{"--heal-delay", "1s"}})
+	outdated, others := cluster.Nodes[0], cluster.Others(cluster.Nodes[0])
+	writeUntilAcknowledged(cluster, outdated, "first", formatFleetLines(1))
+	outdated.Kill()
+	joined := cluster.AddNode()
+	cluster.WaitUntil("both replicas are rebuilt on "+joined.Name, func() error {
+		status, err := joined.Status()
+		if err != nil {
+			return err
+		}
+		for _, group := range append(status.Shards, status.Metadata) {
+			if members, _ := listGroupNodes(cluster, group); slices.Contains(members, outdated) || !slices.Contains(members, joined) {
+				return fmt.Errorf("a group is %+v", group)
+			}
+		}
+		return nil
+	})
+	writeUntilAcknowledged(cluster, joined, "second", formatFleetLines(2))
+	requireFleetValueOnAllNodes(cluster, 2)
+	for _, node := range others {
+		node.Kill()
+	}
+	outdated.Start()
+	cluster.WaitUntil("the listing names both groups", func() error {
+		output, _ := outdated.Run("node", "force-recovery")
+		if strings.Contains(output, "keeps the log of "+outdated.Name) {
+			t.Fatalf("the listing keeps a replaced replica:\n%s", output)
+		}
+		if strings.Count(output, "keeps the log of "+joined.Name) != 2 {
+			return fmt.Errorf("the output is:\n%s", output)
+		}
+		return nil
+	})
+	requireCommand(t, outdated, "node", "force-recovery", "--confirm")
+	requireFleetValueOnAllNodes(cluster, 2)
 }
 
 // The only node that has the listing is down at the confirmation, which would give up that node.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -114,6 +115,31 @@ func (e *Engine) Vouch(ctx context.Context, shard topology.ShardID) error {
 	return e.performDurably(ctx, func() error { return e.host.Vouch(shard) })
 }
 
+// WithholdReports makes the local replica ignore polls until resumeReports is called.
+func (e *Engine) WithholdReports(shard topology.ShardID) (resumeReports func(), err error) {
+	var resume func()
+	err = replica.ErrStopped
+	e.update(func() { resume, err = e.host.WithholdReports(shard) })
+	return func() { e.update(resume) }, err
+}
+
+// Fence is Host.Fence. It is in effect at once, and durable on return unless the disk takes over a second.
+func (e *Engine) Fence(ctx context.Context, shard topology.ShardID, id topology.ReplicaID, currentEpoch uint32) (logEnd consensus.Position, err error) {
+	err = replica.ErrStopped
+	e.update(func() { logEnd, err = e.host.Fence(shard, id, currentEpoch) })
+	if err == nil {
+		e.awaitSyncBriefly(ctx, shard)
+	}
+	return logEnd, err
+}
+
+// awaitSyncBriefly waits up to a second for a sync of the replica's state.
+func (e *Engine) awaitSyncBriefly(ctx context.Context, shard topology.ShardID) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = e.ProbeDisk(ctx, shard) // The status reports a disk that fails.
+}
+
 // ForceRecovery makes the local replica the shard's only voter, in a new epoch that starts in minimumTerm or later.
 func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID, minimumTerm topology.Term) error {
 	err := e.perform(ctx, func() (replica.Condition, error) {
@@ -124,9 +150,7 @@ func (e *Engine) ForceRecovery(ctx context.Context, shard topology.ShardID, mini
 	})
 	if err == nil {
 		// A crash before the next sync would cancel the recovery. It is in effect even if that sync fails.
-		syncCtx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = e.ProbeDisk(syncCtx, shard)
+		e.awaitSyncBriefly(ctx, shard)
 	}
 	return err
 }
