@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync/atomic"
@@ -61,6 +62,9 @@ func (s *Snapshot) Digest(ctx context.Context) (Digest, error) {
 
 // ComputeDigest is Digest, and raises progressCount as it reads.
 func (s *Snapshot) ComputeDigest(ctx context.Context, progressCount *atomic.Uint64) (Digest, error) {
+	if damage, err := s.reportMissingFiles(); damage != nil || err != nil {
+		return Digest{}, cmp.Or(damage, err)
+	}
 	digest := Digest{Expired: ExpiredDigest{IsKnown: true}}
 	var selection catalog.Selection
 	reader := s.NewReader()

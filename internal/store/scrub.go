@@ -5,17 +5,23 @@ import (
 	"io/fs"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
-const scrubReadBytes = 256 << 10
+const (
+	scrubReadBytes = 256 << 10
+	// listingInterval is the least time between two searches for missing files. A pass over their contents can take days.
+	listingInterval = time.Minute
+)
 
 // scrubState is the position of Scrub, which visits the files by ascending file number.
 type scrubState struct {
-	mutex  sync.Mutex
-	number uint64
-	offset int64
+	mutex       sync.Mutex
+	number      uint64
+	offset      int64
+	listingTime time.Time // Of the last search for missing files, or of the first call.
 }
 
 // Scrub verifies about the next maxBytes of the files, and stops early at the end of a pass. A file that fails
@@ -30,6 +36,14 @@ func (s *Store) Scrub(maxBytes int64) error {
 	}
 	snapshot := s.pinDurable()
 	defer snapshot.Release()
+	if now := s.shared.options.Now(); state.listingTime.IsZero() {
+		state.listingTime = now // Open has compared the names.
+	} else if now.Sub(state.listingTime).Abs() >= listingInterval {
+		state.listingTime = now
+		if _, err := snapshot.reportMissingFiles(); err != nil {
+			return err
+		}
+	}
 	buffer := make([]byte, max(0, min(maxBytes, scrubReadBytes, snapshot.version.sizeBytes+snapshot.version.rollupBytes)))
 	for maxBytes > 0 {
 		var next *storedFile

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"path/filepath"
+	"slices"
 )
 
 // VerifyFiles reads every file at once, where Scrub takes many calls. As there, a file that fails is no error.
@@ -21,6 +24,25 @@ func (s *Store) VerifyFiles(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reportMissingFiles marks the snapshot's files that are no longer in the directory as damaged. They stay readable
+// through their open descriptors, so no read would notice.
+func (s *Snapshot) reportMissingFiles() (damage, err error) {
+	names, err := s.store.fileSystem.List(s.store.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, stored := range s.version.files {
+		if _, exists := slices.BinarySearch(names, filepath.Base(stored.Path())); exists {
+			continue
+		}
+		damage = cmp.Or(damage, stored.ReportCorruption(errors.New("the file is missing")))
+		if filepath.Ext(stored.Path()) == rollupSuffix {
+			s.store.hasDamagedRollups.Store(true)
+		}
+	}
+	return damage, nil
 }
 
 // verifyRange returns the number of bytes that it has verified from offset on. It marks a damaged file, and then returns 0.
