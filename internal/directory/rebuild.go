@@ -138,6 +138,14 @@ func (s *Server) answerSummary(isRebuildRequested bool, deadline time.Time) ([]b
 	return summary, s.checkAvailableLocked(leader)
 }
 
+// IsFull reports whether the directory refuses new turbines, if this node has loaded it as the leader of term.
+func (s *Server) IsFull(term topology.Term) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limit := cmp.Or(s.config.EntryLimit, DefaultEntryLimit)
+	return s.leader != nil && s.leader.term == term && s.leader.table.countEntries(limit) >= limit
+}
+
 // runRebuild requires that the caller has set leader.isRebuilding.
 func (s *Server) runRebuild(leader *leaderState) error {
 	err := s.rebuildTable(leader)

@@ -125,6 +125,7 @@ type Agent struct {
 	replicaMutex     sync.Mutex
 	observationCache observationCache
 	controllerHealth controllerHealth
+	isDirectoryFull  atomic.Pointer[func(topology.Term) bool]
 
 	registrations     []func()
 	helloProcedure    *procedure[helloRequest, helloReply]

@@ -128,6 +128,7 @@ func (s Status) FindProblems() []Problem {
 		}
 	}
 	problems.addSeriesLimit(s.Shards)
+	problems.addFullDirectory(s)
 	return problems
 }
 

@@ -26,6 +26,8 @@ type nodeReport struct {
 	// and StalledMoves why the move of a shard makes no progress. Releases before 0.5.0 report neither.
 	ControllerFailure string                      `json:"controller_failure,omitempty"`
 	StalledMoves      map[topology.ShardID]string `json:"stalled_moves,omitempty"`
+	// IsDirectoryFull is reported by the leader of the metadata group, from release 0.5.0 on.
+	IsDirectoryFull bool `json:"is_directory_full,omitempty"`
 	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
 	// CoreCount is zero from a version that does not report it.
@@ -105,6 +107,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 	for _, status := range engine.Status() {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
 		if status.Shard == topology.MetadataShard && status.IsLeader {
+			a.reportDirectory(report, status.Term)
 			a.controllerHealth.fillReport(report, time.Now(), a.Map().scaleInterval(minControllerTimeout, 100*time.Millisecond))
 		}
 	}

@@ -30,6 +30,8 @@ type Status struct {
 	IsSplitTied bool `json:"is_split_tied,omitempty"`
 	// ControllerFailure says why the leader of the metadata group does not reconcile the cluster.
 	ControllerFailure string `json:"controller_failure,omitempty"`
+	// IsDirectoryFull means that new turbines are refused.
+	IsDirectoryFull bool `json:"is_directory_full,omitempty"`
 	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.
 	StaleNodes []string  `json:"stale_nodes,omitempty"`
 	Health     Health    `json:"health"`
@@ -190,6 +192,7 @@ func (s *observation) buildStatus() Status {
 	}
 	status.IsHealingSuspended = isMassFailure(downCount, activeCount)
 	status.StaleNodes = slices.Compact(slices.Sorted(maps.Values(s.staleNodes)))
+	status.IsDirectoryFull = s.findControllerReport().IsDirectoryFull
 	status.ControllerFailure = s.findControllerReport().ControllerFailure
 	status.Diagnose()
 	return status

@@ -182,6 +182,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}, directory.NodeConfig{
 		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: n.listNodeIDs, Registerer: n.Registry,
 	})
+	n.Agent.AttachDirectory(n.directoryServer.IsFull)
 	n.Writer = ingest.NewWriter(ingest.Config{
 		ClusterID: clusterMap.ClusterID, ShardCount: clusterMap.ShardCount, ShardKey: clusterMap.ShardKey, Router: n.Router, Engine: n.Engine,
 		Queue: queue, Memory: config.Memory, Registerer: n.Registry, Format: n.Agent.Format(), RestoredFrom: clusterMap.Records[restoredFromRecordKey],
