@@ -97,7 +97,7 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		if len(recovery.LostNodes) == 0 {
 			recovery.LostNodes = observed.listBlockingNodes(group, kept)
 		}
-		isMajorityLost := recovery.isAbsent || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {
+		isMajorityLost := recovery.isAbsent || observed.isEmptied(group, newest) || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {
 			return report.IsMajorityLost && slices.Contains(group.members(), report.ID)
 		})
 		if len(recovery.LostNodes) == 0 && !isMajorityLost || observed.hasHealthyMajority(group, newest) {
@@ -154,6 +154,15 @@ func (s *observation) listBlockingNodes(group *Group, report *replicaReport) (na
 		return nil
 	}
 	return names
+}
+
+// isEmptied reports whether no member has a log, and every voter has lost its data. Such a voter may
+// take the founders for its membership, and await replicas that no longer exist.
+func (s *observation) isEmptied(group *Group, newest *replicaReport) bool {
+	return newest != nil && newest.LastIndex == 0 && !slices.ContainsFunc(group.Replicas, func(id topology.ReplicaID) bool {
+		report := s.findReplica(group.Shard, id)
+		return report == nil || !report.HasLostData
+	})
 }
 
 // findNewestReplica returns the report of the eligible member with the newest log, or nil.

@@ -130,7 +130,9 @@ func (w *groupWorker) dropOrphans(ctx context.Context, group *Group, leader *rep
 	orphans := slices.DeleteFunc(slices.Clone(w.orphans), func(orphan topology.ReplicaID) bool {
 		return orphan == 0 || slices.Contains(leader.Voters, orphan) || w.measureDowntime(orphan.Node()) > 0
 	})
-	if len(leader.Voters) == 1 && len(orphans) > 0 {
+	observed := w.latestObservation.Load()
+	mayHaveData := func(id topology.ReplicaID) bool { return observed == nil || observed.mayHaveData(group.Shard, id) }
+	if len(leader.Voters) == 1 && slices.ContainsFunc(orphans, mayHaveData) {
 		if err := w.checkSoleVoter(ctx, group, leader); err != nil {
 			return fmt.Errorf("replicas %v are kept, because the only voter %v %w", orphans, leader.ID, err)
 		}

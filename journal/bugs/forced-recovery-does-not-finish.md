@@ -1,0 +1,11 @@
+# Two forced recoveries that left a shard stuck
+
+**Found by** an independent model's tests on real processes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| During an upgrade, a shard recovered from a 0.4.0 node stayed at one replica | The other replicas stay until the survivor has checked its files, which 0.4.0 cannot do, and no move starts while they exist | Empty ones are deleted without a check. Those with data no longer delay the move, and go once there is a second voter | `TestSoleVoterOfAnEarlierReleaseAwaitsOnlyEmptyOrphans` |
+| The survivor lost its disk beside an empty learner, and no listing named the shard | The recreated replica took the founders for its membership, so its poll never found a lost majority | A group without any log, whose voters have all lost data, is listed | `TestEmptiedSoleVoterBesideAnEmptyLearnerIsListed` |
+
+**What remains.** If every other node holds a former replica with data, the first shard has no target until its survivor is upgraded. Deleting those unchecked could delete the only intact copy.
+The same tester once saw the metadata group stuck after the loss of its survivor; that schedule was not repeated.
