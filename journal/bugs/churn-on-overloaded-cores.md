@@ -15,3 +15,17 @@ Neither the 503s nor the slow voters were reported. The cause of the slow backup
 a rebuild of the directory falls within a round, and the workload rebuilds about as often as a round takes on such cores.
 
 `TestFullDisksRefuseWritesServeReadsAndRecover`, which had once failed beside seven other tests, passed 8 of 8 runs, four at a time on three cores. All 11 `TestFullSize…` tests passed.
+
+## After the fix of the backup
+
+[backup-restarts-at-each-rebuild.md](backup-restarts-at-each-rebuild.md) proves and removes that cause. Each seed then ran once, on two cores that compilers and other tests also used.
+
+| Seed | Backups | Result |
+|---|---|---|
+| 7330001 | 26 and 41 s | Passed |
+| 8140011 | 7 and 15 s | Passed |
+| 7340001 | 29 and 40 s; both restored and verified | **Failed:** an aggregate after the last write got 503, since one of six nodes sent nothing for its idle timeout. The history had no violation |
+| 8140017, six nodes | Not reached by the test's check | **Failed:** after a forced recovery, the status still showed one of seven nodes as down after 90 s. Writes exceeded the latency limit, and one of a new turbine was never acknowledged |
+
+In the last run the nodes and the test used both cores fully. The two failures were not investigated further.
+A single round of a backup can also still exceed 90 s on such cores.
