@@ -95,11 +95,13 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 
 // reportReservedLines rejects the lines that omitReservedRows has removed from part, which has its final outcome.
 func (b *batch) reportReservedLines(part *replica.Part) {
-	if !b.hasReservedRows || part.IsStoredWhole {
+	if !b.hasReservedRows {
 		return
 	}
-	for _, line := range b.findState(part).reservedLines {
-		b.rejectLine(line, directoryLimitProblem, nil)
+	for ordinal, line := range b.findState(part).reservedLines { // They are the first omissions.
+		if !part.HasStoredOmission(ordinal) {
+			b.rejectLine(line, directoryLimitProblem, nil)
+		}
 	}
 }
 

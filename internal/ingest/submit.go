@@ -137,6 +137,7 @@ func (b *batch) revisePart(part *replica.Part) (isRevised bool) {
 	switch {
 	case part.Outcome == replica.Omitted && !wasJoined: // The other rows are stored.
 		b.removeRefusedRows(part, state)
+		isRevised = len(state.reservedLines) > 0 && len(part.RefusedRows) > 0 // The next answer tells which of those are stored.
 	case time.Now().After(b.deadline):
 		part.Reason = "the request timed out"
 		if part.Outcome == replica.Omitted { // The refused lines are not known yet.

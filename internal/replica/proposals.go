@@ -168,14 +168,14 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 	}
 }
 
-// answerWholeDuplicate confirms p, whose batch ID was applied without omissions.
-func (h *proposalHandler) answerWholeDuplicate(g *group, p *proposal) {
-	outcome := Committed
-	if row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() > 0 && h.options.Format.Allows(topology.Format5) {
-		outcome = frame.StoredWhole
+// answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
+func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
+	if len(recordedOmissions) == row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() || !h.options.Format.Allows(topology.Format5) {
+		h.answerDuplicate(g, p, 0)
+		return
 	}
 	h.counters.Duplicates++
-	h.answer(g, p, outcome, nil)
+	h.answer(g, p, frame.Repeated, frame.EncodeOrdinals(recordedOmissions))
 }
 
 // checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
@@ -263,7 +263,7 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 	}
 	switch g.store.FindBatch(key, p.checkedThrough) {
 	case store.BatchApplied:
-		h.answerWholeDuplicate(g, p)
+		h.answerAppliedBatch(g, p, nil)
 	case store.BatchPartial:
 		h.lookUpOmittedRows(g, *p, key)
 	case store.BatchConflict:
@@ -288,7 +288,7 @@ func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 		return err
 	}, func() {
 		if state == store.BatchApplied {
-			h.answerWholeDuplicate(g, &p)
+			h.answerAppliedBatch(g, &p, nil)
 			return
 		}
 		p.isPartialOnDisk = state == store.BatchPartial
@@ -299,7 +299,7 @@ func (h *proposalHandler) lookUpBatch(g *group, p proposal, key row.BatchKey) {
 // lookUpOmittedRows answers the retry of a batch that was applied without some rows.
 func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchKey) {
 	names := g.store.Catalog()
-	var ordinals []int
+	var ordinals, recordedOmissions []int
 	var isCanceled bool
 	h.runLookup(g, &p, func() error {
 		header, rows, err := row.ParseBatch(p.data[RequestIDBytes:])
@@ -311,10 +311,13 @@ func (h *proposalHandler) lookUpOmittedRows(g *group, p proposal, key row.BatchK
 		if err == nil && len(ordinals) == 0 {
 			isCanceled, err = g.store.IsBatchCanceled(key)
 		}
+		if omissions := row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints; err == nil && len(ordinals) == 0 && len(omissions) > 0 {
+			recordedOmissions, err = g.store.FindOmissions(key, omissions)
+		}
 		return err
 	}, func() {
 		if len(ordinals) == 0 && !isCanceled {
-			h.answerDuplicate(g, &p, 0)
+			h.answerAppliedBatch(g, &p, recordedOmissions)
 			return
 		}
 		h.answer(g, &p, Omitted, frame.EncodeOrdinals(ordinals))

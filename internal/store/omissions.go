@@ -46,12 +46,21 @@ func (b *batchSet) addOmissions(key row.BatchKey, fingerprints row.Fingerprints)
 // FindOmittedRows returns the ordinals of the rows that the applied batch with key has omitted.
 // The rows have passed CheckIDs with names as the store's catalog. It may read segments.
 func (s *Store) FindOmittedRows(key row.BatchKey, rows []byte, names *catalog.Catalog) (ordinals []int, err error) {
-	var contents []uint64
-	isOmitted := map[uint64]bool{}
+	var fingerprints row.Fingerprints
 	for len(rows) > 0 {
 		var encoded row.Row
 		encoded, rows = row.NextRow(rows)
-		content := deriveOmissionKey(key, fingerprintRow(encoded, names)).Content
+		fingerprints = binary.LittleEndian.AppendUint64(fingerprints, fingerprintRow(encoded, names))
+	}
+	return s.FindOmissions(key, fingerprints)
+}
+
+// FindOmissions returns the ordinals of the fingerprints that the applied batch with key has omitted. It may read segments.
+func (s *Store) FindOmissions(key row.BatchKey, fingerprints row.Fingerprints) (ordinals []int, err error) {
+	var contents []uint64
+	isOmitted := map[uint64]bool{}
+	for index := range fingerprints.Len() {
+		content := deriveOmissionKey(key, fingerprints.At(index)).Content
 		contents = append(contents, content)
 		isOmitted[content] = false
 	}

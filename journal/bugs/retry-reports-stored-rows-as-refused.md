@@ -10,13 +10,13 @@ A client then sends those rows under a new ID, which brings deleted readings bac
 | Limit | Fix |
 |---|---|
 | Series | A shard that has ever dropped a series checks the ID first. Any other keeps the old order, which still reports what [an earlier release has trimmed](trimmed-batch-during-upgrade.md) |
-| Directory | The node refuses these rows before the shard sees them. The shard now answers `StoredWhole` if the ID was applied without omissions, and the node then reports none |
+| Directory | The node refuses these rows before the shard sees them. For an applied ID, the shard now answers `Repeated` with the omissions that it has recorded, and the node reports only those |
 
-**What remains.** If the first attempt had a refused row too, the retry also gets `directory_limit` for a stored turbine that was deleted whole before a rebuild.
-An exact answer needs two lists in one result: the rows that were omitted, and the omissions that were stored.
+The first fix covered only a batch that was applied without omissions. The same model still found 171 wrong rows in 2,100 retries, since with a full directory most batches have a refused row.
+A result has one list. So if the shard also names rows that it has omitted, the rest is sent again for the second answer.
 Sending the refused rows along, for the leader to refuse, was rejected: any mismatch of their fingerprints would store them past the limit, whereas this fix fails towards the old answer.
 
 **Cost.** On a shard with a dropped series, the retry of a trimmed batch has the cause `earlier_attempt` where it had `series_limit`.
 There, the retry of a batch that 0.2.0 or 0.3.0 has trimmed succeeds after the upgrade even while the limit lasts.
 
-**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`; `TestKnownIssueRetryOfATrimmedBatchReportsADeletedTurbine` for the rest.
+**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`.

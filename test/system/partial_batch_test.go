@@ -11,7 +11,6 @@ import (
 	"time"
 
 	goclient "github.com/juniper-grid/sensorlog/client"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -199,19 +198,22 @@ func TestRetryOfAStoredBatchIsNotRefusedAfterADeletion(t *testing.T) {
 	}
 }
 
-// The shard answers only whether the first attempt had omissions, not which of those of the retry it lacked.
-func TestKnownIssueRetryOfATrimmedBatchReportsADeletedTurbine(t *testing.T) {
+func TestRetryOfATrimmedBatchReportsNoDeletedTurbine(t *testing.T) {
 	runInParallel(t)
 	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--locality-key", "farm", "--directory-limit", "5"}})
 	node := cluster.Nodes[0]
-	body := formatFarmLines("north", 0, 5, 1)
-	requireInvalidLines(t, cluster, node, "trimmed", body, 5)
-	requireCommand(t, node, "delete", `{turbine="t0"}`, "--confirm")
-	requireCommand(t, node, "directory", "rebuild")
-	writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 1, 4, 2)+formatFarmLines("north", 5, 6, 2))
-	var result error
-	if lines := requireWrite(t, node, "trimmed", body, http.StatusBadRequest).InvalidLines; len(lines) != 1 {
-		result = fmt.Errorf("the retry reports the lines %v, expected only line 5", lines)
+	requireRefusals := func() {
+		t.Helper()
+		requireInvalidLines(t, cluster, node, "lines", formatFarmLines("north", 0, 6, 1), 5, 6)
+		requireRefusedRows(t, cluster, "binary", 6, 4, 5)
 	}
-	knownissue.ExpectFailure(t, result)
+	requireRefusals()
+	// The entry of t0 goes to t6, and then that of t1 to t4, whose rows the directory no longer refuses.
+	for deleted, added := range []int{6, 4} {
+		requireCommand(t, node, "delete", fmt.Sprintf(`{turbine="t%d"}`, deleted), "--confirm")
+		requireCommand(t, node, "directory", "rebuild")
+		writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 2, 4, 2)+formatFarmLines("north", added, added+1, 2))
+		requireRefusals()
+	}
+	requireValues(t, cluster, node, `{farm="north"}`, 4, 2)
 }

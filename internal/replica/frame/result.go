@@ -29,8 +29,9 @@ const (
 	Dropped     // One of its cached IDs no longer names the sender's series, after a deletion or a loss of entries.
 	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows. If it lists none, that attempt has canceled the ID.
 
-	// StoredWhole answers a command with omissions whose batch ID has committed without any. The writer gets Committed.
-	StoredWhole
+	// Repeated answers a command with omissions whose batch ID has committed. It lists those that the earlier attempt had too.
+	// The writer gets Committed.
+	Repeated
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

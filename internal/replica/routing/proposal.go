@@ -156,8 +156,12 @@ func (r *Router) HandleResult(from topology.NodeID, shard topology.ShardID, resu
 	}
 	part := p.part
 	part.Epoch = result.Epoch()
-	if result.Outcome == frame.Committed || result.Outcome == frame.StoredWhole {
-		part.IsStoredWhole = result.Outcome == frame.StoredWhole
+	if result.Outcome == frame.Repeated {
+		part.IsRepeated, part.RecordedOmissions = true, frame.DecodeOrdinals(result.Detail)
+		r.finish(p, frame.Committed, "")
+		return
+	}
+	if result.Outcome == frame.Committed {
 		if len(result.Detail) > 0 {
 			part.Resolution = slices.Clone(result.Detail)
 		}

@@ -29,8 +29,16 @@ type Part struct {
 	Epoch uint32
 	// RefusedRows lists the rows that caused the outcome SeriesLimit, Expired or Omitted.
 	RefusedRows []int
-	// IsStoredWhole means that an earlier attempt has also stored the rows that the omissions of Command list.
-	IsStoredWhole bool
+	// IsRepeated means that an earlier attempt has stored the rows that the omissions of Command list,
+	// except those whose ordinals, ascending, are in RecordedOmissions.
+	IsRepeated        bool
+	RecordedOmissions []int
+}
+
+// HasStoredOmission reports whether an earlier attempt has stored the row of the omission with ordinal.
+func (p *Part) HasStoredOmission(ordinal int) bool {
+	_, isRecorded := slices.BinarySearch(p.RecordedOmissions, ordinal)
+	return p.IsRepeated && !isRecorded
 }
 
 // Write is a request's commands on their way to their shards' leaders.
