@@ -163,7 +163,7 @@ func (b *batch) revisePart(part *replica.Part) (isRevised bool) {
 	return isRevised
 }
 
-var errSeriesLimit = errors.New("a new series would exceed the series limit, which --series-limit and --memory-limit set; `sensorlog status` names the tag with the most values")
+var errSeriesLimit = errors.New("a new series would exceed the series limit, which --series-limit and --memory-limit set, or 8388608 fields of one source, deleted ones included; `sensorlog status` names the tag with the most values")
 
 // describeRefusal returns the problem of the rows that a shard's leader has refused with outcome.
 func describeRefusal(outcome replica.Outcome) lineProblem {

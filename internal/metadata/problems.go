@@ -282,7 +282,8 @@ func (list *problemList) addSeriesLimit(shards []ShardStatus) {
 			cause = "field keys"
 		}
 		list.add(SeverityWarning, "Shards that refuse new series, or soon will", FormatShard(shard.ID), fmt.Sprintf(
-			"Shard %d has %d %s. If they are a mistake, fix the sender and remove them with `sensorlog delete`. Otherwise raise --memory-limit or --series-limit, or add nodes.",
+			"Shard %d has %d %s. If they are a mistake, fix the sender and remove them with `sensorlog delete`. Otherwise raise --memory-limit or --series-limit, or add nodes. "+
+				"A source that has had 8,388,608 fields must be deleted as a whole, or get another tag value.",
 			widest.ID, widest.WidestTag.ValueCount, cause))
 	}
 }

@@ -9,7 +9,7 @@ A mostly deleted source bypasses the cache of latest readings. No ID, entry or f
 
 **Rejected.** Reusing indexes, or moving the remaining fields to a new source: a cached ID, or a file that a replica has not merged yet, could then put readings under another name.
 
-**A second bug.** Nothing refused a source's 16,777,217th index, whose readings a flush discards. The leader now refuses new fields from half of that on.
+**A second bug.** Nothing refused a source's 16,777,217th index, whose readings a flush discards. The leader now refuses new fields from half of that on. The refusal and `status` at first advised only limits that cannot help there, which an independent model's test noticed.
 
 **What remains.** The definitions stay in the segments, and a start parses them, as it does those of deleted sources.
 
