@@ -80,6 +80,8 @@ type Client struct {
 	// lastSequence is that of the newest Receipt.
 	lastSequence uint64
 	stop         stopState
+	// stoppedCount is the number of batches that stop has ended, until Close reports them.
+	stoppedCount int
 	unreported   failureList
 	lastFailure  error // Of an attempt.
 }
@@ -286,7 +288,8 @@ func (c *Client) Flush(ctx context.Context) error {
 func (c *Client) Close() error {
 	c.enqueueMutex.Lock()
 	c.mutex.Lock()
-	abandonedCount := len(c.unfinished)
+	abandonedCount := len(c.unfinished) + c.stoppedCount
+	c.stoppedCount = 0
 	c.mutex.Unlock()
 	c.cancel(ErrClosed)
 	c.enqueueMutex.Unlock()
@@ -404,6 +407,9 @@ func (c *Client) finishBatch(receipt *Receipt, err error) {
 	receipt.rows = nil
 	c.mutex.Lock()
 	delete(c.unfinished, receipt)
+	if c.stop.cause != nil && errors.Is(err, ErrClosed) {
+		c.stoppedCount++
+	}
 	if err == nil {
 		c.lastFailure = nil
 	} else {

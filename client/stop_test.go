@@ -48,4 +48,7 @@ func TestStopOnFailureCompletesEarlierBatches(t *testing.T) {
 		t.Errorf("Wait = %v for the later batch, expected %v", err, ErrClosed)
 	}
 	requireReadings(t, engine, expected)
+	if err := client.Close(); !errors.Is(err, ErrClosed) {
+		t.Errorf("Close = %v, expected an error that counts the later batch", err)
+	}
 }

@@ -34,8 +34,6 @@ type binaryPart struct {
 	isFinished bool
 	// needsNames means that NameChecksum covers refused rows. Only the client knows their names.
 	needsNames bool
-	// clientOmissionCount is the number of omissions before those of removeUnroutedRows.
-	clientOmissionCount int
 }
 
 // WriteBinary writes a binarywrite.Request and returns its encoded results. After
@@ -219,7 +217,6 @@ func (b *batch) checkRoutes(parts []binarywrite.Part) error {
 func (b *batch) removeUnroutedRows(part *binaryPart) {
 	if !part.isFinished && len(part.RefusedRows) > 0 {
 		part.Outcome = replica.SeriesLimit
-		part.clientOmissionCount = part.omissions.Fingerprints.Len()
 		b.trimBinaryPart(part)
 		part.refusals[0].problem = directoryLimitProblem
 	}

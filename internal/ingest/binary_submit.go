@@ -100,12 +100,8 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		switch {
 		case admissionErr != nil:
 			part.rejectTemporarily(admissionErr.Error())
-		case part.IsRepeated:
-			part.withdrawDirectoryRefusals(part.HasStoredOmission)
 		case part.isCanceled():
 		case part.Outcome == replica.Omitted: // The other rows are stored.
-			// The client sends these rows again with the rest, and that answer tells which of them are stored.
-			part.withdrawDirectoryRefusals(func(int) bool { return true })
 			part.removeRows()
 			part.Outcome = replica.Committed
 		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
@@ -119,23 +115,6 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		default:
 			part.rejectTemporarily(part.Reason)
 		}
-	}
-}
-
-// withdrawDirectoryRefusals does not report the rows of removeUnroutedRows for whose omissions isWithdrawn is true.
-func (p *binaryPart) withdrawDirectoryRefusals(isWithdrawn func(omissionOrdinal int) bool) {
-	if len(p.refusals) == 0 || p.refusals[0].problem.cause != causeDirectoryLimit {
-		return
-	}
-	var kept []int
-	for index, ordinal := range p.refusals[0].ordinals {
-		if !isWithdrawn(p.clientOmissionCount + index) {
-			kept = append(kept, ordinal)
-		}
-	}
-	p.refusals[0].ordinals = kept
-	if len(kept) == 0 {
-		p.refusals = p.refusals[1:]
 	}
 }
 

@@ -27,7 +27,7 @@ type destinationState struct {
 	unjoinedCommand         []byte // Set while the part has a joined command.
 	omittedRows             row.Fingerprints
 	// reservedLines are those that the directory has refused. They are reported unless an earlier attempt has stored them.
-	reservedLines []int
+	reservedLines []reservedLine
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.

@@ -70,6 +70,12 @@ func (b *batch) omitUnroutedRows() error {
 	return b.chargeOmissions(len(fingerprints) * len(b.destinations))
 }
 
+// reservedLine is a line that the directory has refused.
+type reservedLine struct {
+	line      int
+	timestamp int64
+}
+
 // omitReservedRows replaces omitUnroutedRows if each refused row has a result of findReservedRoutes, whose part alone lists it.
 func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 	b.hasReservedRows = true
@@ -83,7 +89,7 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 			sourceKey, _ := row.Row(encoded).Names()
 			index := b.useRoute(b.refusedTurbines[b.writer.layout.FindKey(sourceKey).NameTurbine()])
 			b.destinations[index].omittedRows = b.destinations[index].omittedRows.AppendRow(encoded)
-			b.destinations[index].reservedLines = append(b.destinations[index].reservedLines, int(record.line))
+			b.destinations[index].reservedLines = append(b.destinations[index].reservedLines, reservedLine{int(record.line), row.Row(encoded).Timestamp()})
 		}
 	})
 	omissionBytes := 0
@@ -98,9 +104,9 @@ func (b *batch) reportReservedLines(part *replica.Part) {
 	if !b.hasReservedRows {
 		return
 	}
-	for ordinal, line := range b.findState(part).reservedLines { // They are the first omissions.
-		if !part.HasStoredOmission(ordinal) {
-			b.rejectLine(line, directoryLimitProblem, nil)
+	for ordinal, reserved := range b.findState(part).reservedLines { // They are the first omissions.
+		if !part.HasStoredOmission(ordinal, reserved.timestamp) {
+			b.rejectLine(reserved.line, directoryLimitProblem, nil)
 		}
 	}
 }

@@ -170,12 +170,20 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 
 // answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
 func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
-	if len(recordedOmissions) == row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() || !h.options.Format.Allows(topology.Format5) {
+	omissionCount := row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len()
+	header, _, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
+	if len(recordedOmissions) == omissionCount || !h.hasCompleteOmissions(header) || !h.options.Format.Allows(topology.Format5) {
 		h.answerDuplicate(g, p, 0)
 		return
 	}
 	h.counters.Duplicates++
-	h.answer(g, p, frame.Repeated, frame.EncodeOrdinals(recordedOmissions))
+	h.answer(g, p, frame.Repeated, frame.Repetition{ReadingsFloor: g.store.ReadingsFloor(), RecordedOmissions: recordedOmissions}.Encode())
+}
+
+// hasCompleteOmissions reports whether every release that can have applied a batch with header has recorded its refused rows.
+// A cluster with a directory never ran 0.2.0, and 0.3.0 records them except for the Go client; see mayTrimWithoutRecord.
+func (h *proposalHandler) hasCompleteOmissions(header row.BatchHeader) bool {
+	return header.HasID && !header.Untrusted && h.options.Shared.HasDirectory()
 }
 
 // checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
@@ -219,9 +227,9 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 
 // appendBatch appends a valid batch, unless its series exceed a limit or its ID is known.
 func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
-	// A stored batch needs room only for series that were deleted since. Without a deletion the limit comes
-	// first, which still reports the rows that a release before format version 3 has trimmed without a record.
-	isIDFirst := header.HasID && len(g.store.Catalog().Dropped()) > 0 && h.options.Format.Allows(topology.Format3)
+	// A stored batch needs room only for series that were deleted since. Otherwise the limit comes
+	// first, which still reports the rows that an earlier release has trimmed without a record.
+	isIDFirst := h.hasCompleteOmissions(header) && len(g.store.Catalog().Dropped()) > 0
 	if isIDFirst && h.filterBatchID(g, p, header.Key) {
 		return
 	}

@@ -103,3 +103,25 @@ func TestUnappliedEntriesCountAgainstTheSeriesLimit(t *testing.T) {
 		t.Fatalf("outcomes = %v, expected %v", outcomes, expected)
 	}
 }
+
+func TestLimitReportsABatchThatAnEarlierReleaseTrimmedAfterADeletion(t *testing.T) {
+	m := newHostMesh(t)
+	runCommand := func(command []byte, expected Outcome) {
+		t.Helper()
+		part := m.startCommand(originNode, command)
+		m.runTicks(ElectionTicks)
+		if part.Outcome != expected {
+			t.Fatalf("outcome is %d (%s), expected %d", part.Outcome, part.Reason, expected)
+		}
+	}
+	deletion, err := store.EncodeDeletion([]string{"deleted"}, row.AllTime)
+	if err != nil {
+		t.Fatal(err)
+	}
+	runCommand(encodeNamedBatch("deleted"), Committed)
+	runCommand(deletion, Committed)
+	m.nodes[leaderNode].options.SeriesLimitPerShard = 1
+	whole := encodeMixedBatch(row.BatchHeader{HasID: true, Key: row.BatchKey{ID: 1, Content: 1}})
+	runCommand(whole[:len(encodeNamedBatch("power"))], Committed)
+	runCommand(whole, SeriesLimit)
+}

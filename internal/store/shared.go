@@ -145,6 +145,9 @@ func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segme
 // Memory returns the node's budget.
 func (s *Shared) Memory() *memory.Budget { return s.options.Memory }
 
+// HasDirectory reports whether the cluster has a directory.
+func (s *Shared) HasDirectory() bool { return s.options.Layout.HasDirectory() }
+
 // Counters returns the current totals.
 func (s *Shared) Counters() Counters {
 	return Counters{

@@ -1,4 +1,4 @@
-# A retry was told that stored rows were refused
+# A retry was told that stored rows were refused (partly open)
 
 **Found by** an independent model's state model of limits, deletions and retries, on real processes.
 
@@ -9,14 +9,24 @@ A client then sends those rows under a new ID, which brings deleted readings bac
 
 | Limit | Fix |
 |---|---|
-| Series | A shard that has ever dropped a series checks the ID first. Any other keeps the old order, which still reports what [an earlier release has trimmed](trimmed-batch-during-upgrade.md) |
+| Series | A shard that has ever dropped a series checks the ID first |
 | Directory | The node refuses these rows before the shard sees them. For an applied ID, the shard now answers `Repeated` with the omissions that it has recorded, and the node reports only those |
 
 The first fix covered only a batch that was applied without omissions. The same model still found 171 wrong rows in 2,100 retries, since with a full directory most batches have a refused row.
 A result has one list. So if the shard also names rows that it has omitted, the rest is sent again for the second answer.
 Sending the refused rows along, for the leader to refuse, was rejected: any mismatch of their fingerprints would store them past the limit, whereas this fix fails towards the old answer.
 
-**Cost.** On a shard with a dropped series, the retry of a trimmed batch has the cause `earlier_attempt` where it had `series_limit`.
-There, the retry of a batch that 0.2.0 or 0.3.0 has trimmed succeeds after the upgrade even while the limit lasts.
+Two false successes of that version were found by a model's reading, and removed:
 
-**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`.
+| Case | Change |
+|---|---|
+| An [earlier release had trimmed](trimmed-batch-during-upgrade.md) the batch without a record, and the limit no longer reported that | Both fixes apply only where no release can have done so: to line protocol and remote write, in a cluster with a directory |
+| The first attempt had left out an expired line, which takes no record, and the retry's node had an older floor | `Repeated` states the shard's floor, and lines below it are reported |
+
+**What remains.** The Go client, and clusters without a directory, still get the false refusal. A batch record does not say which release wrote it, and the map does not say which founded the cluster.
+A second record for every complete batch would double their space. With the founding format in the map, new clusters could have the fix; that was not built.
+
+**Cost.** On a shard with a dropped series, the retry of a trimmed batch has the cause `earlier_attempt` where it had `series_limit`.
+
+**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestLimitReportsABatchThatAnEarlierReleaseTrimmedAfterADeletion`,
+`TestOnlyAnUnrecordedOmissionAboveTheFloorCountsAsStored`; `TestKnownIssueGoClientRetryIsRefusedAfterADeletion` for the rest.

@@ -7,7 +7,7 @@
 **Cause.** The failure canceled the context of the whole client.
 
 **Fix.** It now only keeps later batches from starting. The context is canceled once the earlier ones have finished.
-Later batches that are in flight until then cannot overlap the failed one, since they would have waited for it.
+Later batches that are in flight until then cannot overlap the failed one, since they would have waited for it. Without a spool, `Close` counts the batches that the failure has ended.
 
 **Cost.** After a failure, `import` waits for its earlier batches.
 

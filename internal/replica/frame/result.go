@@ -29,7 +29,7 @@ const (
 	Dropped     // One of its cached IDs no longer names the sender's series, after a deletion or a loss of entries.
 	Omitted     // An earlier attempt with the batch ID has committed, without some of these rows. If it lists none, that attempt has canceled the ID.
 
-	// Repeated answers a command with omissions whose batch ID has committed. It lists those that the earlier attempt had too.
+	// Repeated answers a command with omissions whose batch ID has committed. Its Detail is a Repetition.
 	// The writer gets Committed.
 	Repeated
 )
@@ -79,4 +79,24 @@ func DecodeOrdinals(detail []byte) (ordinals []int) {
 		ordinals = append(ordinals, int(decoder.Uvarint()))
 	}
 	return ordinals
+}
+
+// Repetition describes the attempt that has committed before a command with omissions.
+type Repetition struct {
+	ReadingsFloor int64
+	// RecordedOmissions holds the ascending ordinals of the command's omissions that the attempt had too.
+	RecordedOmissions []int
+}
+
+// Encode returns the Detail of the outcome Repeated.
+func (r Repetition) Encode() []byte {
+	return append(binary.LittleEndian.AppendUint64(nil, uint64(r.ReadingsFloor)), EncodeOrdinals(r.RecordedOmissions)...)
+}
+
+// DecodeRepetition reverses Repetition.Encode. It returns nil if detail is too short.
+func DecodeRepetition(detail []byte) *Repetition {
+	if len(detail) < 8 {
+		return nil
+	}
+	return &Repetition{int64(binary.LittleEndian.Uint64(detail)), DecodeOrdinals(detail[8:])}
 }

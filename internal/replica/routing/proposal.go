@@ -157,7 +157,7 @@ func (r *Router) HandleResult(from topology.NodeID, shard topology.ShardID, resu
 	part := p.part
 	part.Epoch = result.Epoch()
 	if result.Outcome == frame.Repeated {
-		part.IsRepeated, part.RecordedOmissions = true, frame.DecodeOrdinals(result.Detail)
+		part.Repetition = frame.DecodeRepetition(result.Detail)
 		r.finish(p, frame.Committed, "")
 		return
 	}

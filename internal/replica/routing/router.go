@@ -29,16 +29,17 @@ type Part struct {
 	Epoch uint32
 	// RefusedRows lists the rows that caused the outcome SeriesLimit, Expired or Omitted.
 	RefusedRows []int
-	// IsRepeated means that an earlier attempt has stored the rows that the omissions of Command list,
-	// except those whose ordinals, ascending, are in RecordedOmissions.
-	IsRepeated        bool
-	RecordedOmissions []int
+	// Repetition is nil unless the leader has answered frame.Repeated.
+	Repetition *frame.Repetition
 }
 
-// HasStoredOmission reports whether an earlier attempt has stored the row of the omission with ordinal.
-func (p *Part) HasStoredOmission(ordinal int) bool {
-	_, isRecorded := slices.BinarySearch(p.RecordedOmissions, ordinal)
-	return p.IsRepeated && !isRecorded
+// HasStoredOmission reports whether an earlier attempt has stored the row, of timestamp, whose omission in Command has ordinal.
+func (p *Part) HasStoredOmission(ordinal int, timestamp int64) bool {
+	if p.Repetition == nil || timestamp < p.Repetition.ReadingsFloor { // An expired row is left out without a record.
+		return false
+	}
+	_, isRecorded := slices.BinarySearch(p.Repetition.RecordedOmissions, ordinal)
+	return !isRecorded
 }
 
 // Write is a request's commands on their way to their shards' leaders.
