@@ -24,7 +24,7 @@ type statusCommand struct {
 	Shards        bool          `env:"SENSORLOG_STATUS_SHARDS" help:"List every shard."`
 	JSON          bool          `env:"SENSORLOG_STATUS_JSON" help:"Print the body of /api/v1/cluster."`
 	Check         bool          `env:"SENSORLOG_STATUS_CHECK" help:"Exit with status 1 unless the cluster is healthy."`
-	Wait          time.Duration `env:"SENSORLOG_STATUS_WAIT" placeholder:"DURATION" help:"Like --check, but first wait up to this long for a healthy cluster."`
+	Wait          time.Duration `env:"SENSORLOG_STATUS_WAIT" placeholder:"DURATION" help:"Like --check, but first wait up to this long for a healthy cluster. Without --check, a reached series or directory limit passes."`
 	AllowDegraded bool          `env:"SENSORLOG_STATUS_ALLOW_DEGRADED" help:"Like --check, but require only that every shard has a leader."`
 }
 
@@ -39,7 +39,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			if status.Health == "" { // The node runs the previous release.
 				status.Diagnose()
 			}
-			err = c.checkHealth(status.Health)
+			err = c.checkHealth(status)
 			if err == nil || !time.Now().Before(deadline) {
 				return errors.Join(c.printStatus(status), err)
 			}
@@ -52,7 +52,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 }
 
-func (c *statusCommand) checkHealth(health metadata.Health) error {
+func (c *statusCommand) checkHealth(status metadata.Status) error {
+	if !c.Check && status.IsOnlyAtLimits() { // Only a rolling restart raises a limit, and each of its steps ends with --wait.
+		return nil
+	}
+	health := status.Health
 	isChecked := c.Check || c.Wait > 0 || c.AllowDegraded
 	if !isChecked || health == metadata.Healthy || health == metadata.Degraded && c.AllowDegraded {
 		return nil

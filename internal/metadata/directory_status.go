@@ -13,7 +13,7 @@ func (a *Agent) reportDirectory(report *nodeReport, term topology.Term) {
 
 func (list *problemList) addFullDirectory(s Status) {
 	if s.IsDirectoryFull {
-		list.add(SeverityWarning, "Nodes whose directory is full, so that new turbines are refused", s.Metadata.Leader,
+		list.add(SeverityWarning, fullDirectoryCondition, s.Metadata.Leader,
 			"If names are a mistake, remove them with `sensorlog delete` and run `sensorlog directory rebuild`. Otherwise raise --directory-limit on all nodes.")
 	}
 }

@@ -83,6 +83,19 @@ func (s *Status) Diagnose() {
 	}
 }
 
+// The conditions that neither reduce redundancy nor end by themselves. Earlier releases report the first with the same text.
+const (
+	seriesLimitCondition   = "Shards that refuse new series, or soon will"
+	fullDirectoryCondition = "Nodes whose directory is full, so that new turbines are refused"
+)
+
+// IsOnlyAtLimits reports whether the cluster is degraded by nothing but the series limit or a full directory.
+func (s Status) IsOnlyAtLimits() bool {
+	return s.Health == Degraded && len(s.Problems) > 0 && !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
+		return problem.Severity != SeverityNotice && problem.Condition != seriesLimitCondition && problem.Condition != fullDirectoryCondition
+	})
+}
+
 // problemList merges the subjects of equal conditions.
 type problemList []Problem
 
@@ -281,7 +294,7 @@ func (list *problemList) addSeriesLimit(shards []ShardStatus) {
 		if widest.WidestTag.Name == row.FieldLabel {
 			cause = "field keys"
 		}
-		list.add(SeverityWarning, "Shards that refuse new series, or soon will", FormatShard(shard.ID), fmt.Sprintf(
+		list.add(SeverityWarning, seriesLimitCondition, FormatShard(shard.ID), fmt.Sprintf(
 			"Shard %d has %d %s. If they are a mistake, fix the sender and remove them with `sensorlog delete`. Otherwise raise --memory-limit or --series-limit, or add nodes. "+
 				"A source that has had 8,388,608 fields must be deleted as a whole, or get another tag value.",
 			widest.ID, widest.WidestTag.ValueCount, cause))

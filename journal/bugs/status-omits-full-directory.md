@@ -6,6 +6,7 @@
 
 **Fix.** The leader of the metadata group reports whether its table is full, from memory. That is a warning, like the series limit.
 
-**Cost.** `status --wait` does not pass while the directory is full, also during the rolling restart that raises the limit, until a restarted node leads the metadata group.
+**A regression of the first version,** found in a model's review: `status --wait` never passed, so the rolling restart that raises the limit could not finish. The series limit had the same fault.
+`--wait` without `--check` now accepts those two warnings (`TestStatusWaitPassesAtALimitUnlessANodeIsDown`).
 
 **Test.** `TestStatusReportsAFullDirectory` failed before.
