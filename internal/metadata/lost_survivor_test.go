@@ -1,9 +1,11 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/juniper-grid/sensorlog/internal/consensus"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -38,6 +40,34 @@ func TestSoleVoterOfAnEarlierReleaseAwaitsOnlyEmptyOrphans(t *testing.T) {
 		})
 		if actual := observed.findDroppableOrphans(group); !slices.Equal(actual, expected) {
 			t.Errorf("format %d: the orphans to drop are %v, expected %v", format, actual, expected)
+		}
+	}
+}
+
+// The survivor of a first recovery has lost its disk before n3's replica was deleted.
+func TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter(t *testing.T) {
+	learner := topology.NewReplicaID(2, 7)
+	emptied := replicaReport{ID: 1, IsRecovering: true, HasLostData: true, IsMajorityLost: true}
+	for name, test := range map[string]struct {
+		voterReplicas []replicaReport
+		learnerLogEnd consensus.Position
+		expected      string
+	}{
+		"recreated voter":   {[]replicaReport{emptied}, consensus.Position{}, "keeps n3 through 9, rebuilds [n2 n1]"},
+		"absent voter":      {nil, consensus.Position{}, "keeps n3 through 9, rebuilds [n2]"},
+		"partial learner":   {[]replicaReport{emptied}, consensus.Position{Index: 4, Term: 2}, "keeps n3 through 9, rebuilds [n2]"},
+		"caught-up learner": {[]replicaReport{emptied}, consensus.Position{Index: 8, Term: consensus.NewEpochTerm(1, 1)}, "keeps n2 through 8, rebuilds [n3]"},
+	} {
+		current := newTestMap(3, 1, 1, 1)
+		current.Group(0).Replicas = []topology.ReplicaID{1}
+		current.Group(0).Move.Add = learner
+		plan := planForcedRecovery(newObservation(current, map[topology.NodeID]*nodeReport{
+			1: {Replicas: test.voterReplicas},
+			2: {Replicas: []replicaReport{{ID: learner, LastIndex: test.learnerLogEnd.Index, LastTerm: test.learnerLogEnd.Term}}},
+			3: {Replicas: []replicaReport{{ID: 3, LastIndex: 9, LastTerm: 2, IsRecovering: true}, {Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
+		}))[0]
+		if actual := fmt.Sprintf("keeps %s through %d, rebuilds %v", plan.Node, plan.LastIndex, plan.RebuiltNodes); actual != test.expected {
+			t.Errorf("%s: the plan %s, expected that it %s", name, actual, test.expected)
 		}
 	}
 }

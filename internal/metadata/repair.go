@@ -110,9 +110,48 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			recovery.DiscardedLastIndex = newest.LastIndex
 			recovery.discardedNode = m.nodeName(newest.ID.Node())
 		}
+		observed.preferFormerReplica(&recovery)
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
+}
+
+// preferFormerReplica makes an orphan the survivor, if the planned one is empty or a move's target, and the orphan's log is newer
+// than every member's. The metadata group needs a member to run its controller, and continues from the cached maps anyway.
+func (s *observation) preferFormerReplica(recovery *ForcedRecovery) {
+	group := recovery.group
+	if group.Shard == topology.MetadataShard || recovery.survivor == 0 || recovery.LastIndex > 0 && recovery.survivor != group.Move.Add {
+		return
+	}
+	var best *replicaReport
+	isWorking := func(report *replicaReport) bool { return !report.IsDamaged && !s.hasDiskFailure(report.ID.Node()) }
+	for _, id := range s.findOrphans(group) {
+		report := s.findReplica(group.Shard, id)
+		if report.LastIndex == 0 || !recovery.newestLogEnd.IsOlderThan(report.logEnd()) {
+			continue
+		}
+		if best == nil || isWorking(report) && !isWorking(best) || isWorking(report) == isWorking(best) && best.logEnd().IsOlderThan(report.logEnd()) {
+			best = report
+		}
+	}
+	if best == nil {
+		return
+	}
+	name := s.clusterMap.nodeName(best.ID.Node())
+	if !recovery.isAbsent || recovery.emptyOrphan != 0 {
+		recovery.RebuiltNodes = append(recovery.RebuiltNodes, recovery.Node)
+	}
+	isSurvivor := func(other string) bool { return other == name }
+	recovery.RebuiltNodes = slices.DeleteFunc(recovery.RebuiltNodes, isSurvivor)
+	recovery.LostNodes = slices.DeleteFunc(recovery.LostNodes, isSurvivor)
+	recovery.Node = name
+	recovery.survivor = best.ID
+	recovery.LastIndex = best.LastIndex
+	recovery.IsDamaged = best.IsDamaged
+	recovery.isAbsent = false
+	recovery.emptyOrphan = 0
+	recovery.DiscardedLastIndex = 0
+	recovery.discardedNode = ""
 }
 
 // isMemberLost reports whether a member, whose report may be nil, is absent or has lost data. newest is the member with the newest log.

@@ -7,5 +7,9 @@
 | During an upgrade, a shard recovered from a 0.4.0 node stayed at one replica | The other replicas stay until the survivor has checked its files, which 0.4.0 cannot do, and no move starts while they exist | Empty ones are deleted without a check. Those with data no longer delay the move, and go once there is a second voter | `TestSoleVoterOfAnEarlierReleaseAwaitsOnlyEmptyOrphans` |
 | The survivor lost its disk beside an empty learner, and no listing named the shard | The recreated replica took the founders for its membership, so its poll never found a lost majority | A group without any log, whose voters have all lost data, is listed | `TestEmptiedSoleVoterBesideAnEmptyLearnerIsListed` |
 
+**The second fix caused a loss,** which the same tester found. If the first recovery's other replica had not been deleted yet, the new listing kept the empty survivor and deleted that complete copy; before, the shard had only hung.
+A former replica with a newer log now survives in place of an empty member or a move's target (`TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter`).
+The tester's script still lost readings in 4 of 14 runs that counted the replicas. In those, exactly the shards whose other copy the first recovery had already deleted restarted empty: a shard has one copy until it has regrown.
+
 **What remains.** If every other node holds a former replica with data, the first shard has no target until its survivor is upgraded. Deleting those unchecked could delete the only intact copy.
 The same tester once saw the metadata group stuck after the loss of its survivor; that schedule was not repeated.
