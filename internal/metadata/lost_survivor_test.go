@@ -71,3 +71,20 @@ func TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter(t *testing.T) {
 		}
 	}
 }
+
+func TestMetadataSurvivorOfAnEarlierReleaseNeedsACommittedLog(t *testing.T) {
+	for _, test := range []struct {
+		format          topology.FormatVersion
+		commitIndex     topology.LogIndex
+		expectedRefusal bool
+	}{{topology.Format3, 8, true}, {topology.Format3, 9, false}, {topology.Format5, 8, false}} {
+		observed := newObservation(newTestMap(3, 1, 1, 1), map[topology.NodeID]*nodeReport{1: {SupportedFormat: test.format, Replicas: []replicaReport{
+			{ID: 1, LastIndex: 9}, {Shard: topology.MetadataShard, ID: 1, LastIndex: 9, CommitIndex: test.commitIndex},
+		}}})
+		plan := planForcedRecovery(observed)
+		dataErr, metadataErr := observed.checkSurvivorRelease(plan[0]), observed.checkSurvivorRelease(plan[1])
+		if dataErr != nil || isRefusal(metadataErr) != test.expectedRefusal {
+			t.Errorf("%+v: the data shard gave error %v, and the metadata group %v", test, dataErr, metadataErr)
+		}
+	}
+}

@@ -19,6 +19,9 @@ A controller whose log has forked from its cached map continues the cached one. 
 
 **Failed attempt.** Lowering the parent version of every forced recovery hid a real split: the old side's first map, recovered by force, then replaced the present one. `TestStaleSideOfAForkIsFound` showed it. A cached map is committed, so it now keeps its version.
 
+**During an upgrade,** another independent model showed that a survivor on 0.4.0 still stops every node. That code cannot be changed, so an upgraded node refuses the confirmation while such a survivor's log is not known to be committed
+(`TestMetadataSurvivorOfAnEarlierReleaseNeedsACommittedLog`). A confirmation that a 0.4.0 node serves is not checked.
+
 **Cost.** A present side that is one version ahead, and has not moved its metadata group, now ties. Maps from earlier releases have no base version, and are taken to have skipped none.
 
 **Tests.** `TestForcedRecoveryOfADiscardedUpdateIsNoSplit`, `TestStaleSideOfAForkIsFound`, `TestForkWithoutEvidenceIsATie`, and the Spin variant `TRUST_LAST_VERSION`.
