@@ -45,7 +45,7 @@ func (c *coverage) addFile(descriptor Descriptor) {
 	}
 }
 
-// containsFile reports false for a file whose footer is unreadable. The caller passes a directory's segments before its rollup files.
+// containsFile reports false for a file that it cannot identify. The caller passes a directory's segments before its rollup files.
 func (c *coverage) containsFile(file quarantinedFile) bool {
 	s := c.store
 	directory := filepath.Dir(file.path)
@@ -54,7 +54,7 @@ func (c *coverage) containsFile(file quarantinedFile) bool {
 		header, err := segment.IdentifyRollup(s.shared.cache, s.fileSystem, file.path, file.sizeBytes)
 		return err == nil && (header.Level != segment.LevelFinal || !c.hasDiscardedEntries[directory] && c.containsDays(header.Days))
 	}
-	header, err := segment.IdentifySegment(s.shared.cache, s.fileSystem, file.path, file.sizeBytes)
+	header, err := s.identifySegment(file)
 	if err != nil {
 		return false
 	}
@@ -74,6 +74,35 @@ func (c *coverage) containsFile(file quarantinedFile) bool {
 		c.hasDiscardedEntries[directory] = true
 	}
 	return hasSameEntries && uncoveredIndex > header.Last.Index
+}
+
+func (s *Store) recordLostSegments(listed, intact []*storedSegment) {
+	if len(listed) == len(intact) {
+		return
+	}
+	s.lostSegments = map[string]segment.Result{}
+	for _, stored := range listed {
+		if stored.Damaged() {
+			s.lostSegments[formatSegmentName(stored.number)] = segment.Result{Info: stored.Info, Size: stored.Size}
+		}
+	}
+}
+
+// identifySegment uses the manifest's entry if the footer is unreadable. An earlier quarantine can have another file of
+// that name, so the size must agree, or the checksum of the first page, which depends on the log range.
+func (s *Store) identifySegment(file quarantinedFile) (segment.Header, error) {
+	header, err := segment.IdentifySegment(s.shared.cache, s.fileSystem, file.path, file.sizeBytes)
+	listed, isListed := s.lostSegments[filepath.Base(file.path)]
+	if err == nil || !isListed {
+		return header, err
+	}
+	if listed.Size == file.sizeBytes {
+		return listed.Info.Header, nil
+	}
+	opened := segment.NewFile(s.shared.cache, s.fileSystem, file.path, file.sizeBytes, listed.Info)
+	defer opened.Close()
+	_, err = opened.ReadVerified(make([]byte, 1), 0)
+	return listed.Info.Header, err
 }
 
 func (c *coverage) containsDays(days row.TimeRange) bool {

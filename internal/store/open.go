@@ -86,6 +86,7 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	}
 	report.Cause = cmp.Or(report.Cause, err)
 	report.Damaged = report.Cause != nil
+	s.recordLostSegments(listed, intact)
 	rollups, hasDroppedRollups := fitRollups(rollups, intact, report.Damaged)
 	s.manifest.areRollupsUncertain = hasDroppedRollups
 	current := s.newVersion(intact, rollups, pendingTombstones{tombstones: sortTombstones(tombstones)})

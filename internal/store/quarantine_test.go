@@ -1,13 +1,19 @@
 package store
 
 import (
+	"errors"
 	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
 // reopenWithDamagedManifest moves all segments and rollup files of s to quarantine.
@@ -95,4 +101,50 @@ func TestRepairOnASmallDiskReplacesQuarantinedFinalRollups(t *testing.T) {
 		requireNoError(t, damaged.installFrom(sender.Store, damaged.applied+1))
 	}
 	sender.expected.requireEqual(t, damaged.Store)
+}
+
+func TestRepairOnASmallDiskReplacesASegmentWithoutAFooter(t *testing.T) {
+	t.Parallel()
+	sender, damaged := newDailyStore(t, 4, nil), newDailyStore(t, 4, nil)
+	truncated := damaged.version.segments[0]
+	content, err := vfs.ReadFile(damaged.fileSystem, truncated.Path())
+	requireNoError(t, errors.Join(err, vfs.WriteFileAtomically(damaged.fileSystem, truncated.Path(), content[:len(content)-100])))
+	for range 2 { // The second Open finds the file in quarantine.
+		damaged.Store, _, err = Open(damaged.fileSystem, testDirectory, NewShared(damaged.options))
+		requireNoError(t, err)
+	}
+	damaged.applied = 0
+	// A peer's file of a later range does not replace it.
+	damaged.attemptDownloads(Descriptor{First: 100, Last: Position{Index: 100}, Files: []FileInfo{{Size: 1 << 20}}})
+	damaged.requireQuarantined(truncated.Path())
+	damaged.fileSystem.SetCapacity(damaged.fileSystem.UsedBytes() + truncated.Size/2)
+	for damaged.applied < sender.applied {
+		requireNoError(t, damaged.installFrom(sender.Store, damaged.applied+1))
+	}
+	sender.expected.requireEqual(t, damaged.Store)
+}
+
+// No single file of the peer shows that the quarantined one is not the last copy.
+func TestKnownIssueLargeQuarantinedSegmentBlocksARepair(t *testing.T) {
+	t.Parallel()
+	sender, damaged := newDailyStore(t, 4, nil), newScriptedStore(t, SharedOptions{})
+	random := rand.New(rand.NewPCG(1, 1))
+	for day := range int64(4) {
+		damaged.write(row.BatchHeader{}, makeNoise(random, powerSeries, selectDays(day, 1), 50e9)...)
+	}
+	damaged.flush()
+	segments := damaged.version.segments
+	if len(segments) != 1 || len(sender.version.segments) < 4 {
+		t.Fatalf("the stores have %d and %d segments, expected 1 and at least 4", len(segments), len(sender.version.segments))
+	}
+	damaged.fileSystem.SetCapacity(damaged.fileSystem.UsedBytes() + segments[0].Size/8)
+	damaged.reopenWithDamagedManifest()
+	var err error
+	for err == nil && damaged.applied < sender.applied {
+		err = damaged.installFrom(sender.Store, damaged.applied+1)
+	}
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the repair failed with %v, expected ENOSPC", err)
+	}
+	knownissue.ExpectFailure(t, err)
 }

@@ -64,6 +64,9 @@ type Store struct {
 	obsolete       []*storedFile            // Unreferenced, and still on disk.
 	partial        partialDownload
 	snapshotCount  int // Of unreleased snapshots.
+
+	// lostSegments holds, by file name, the manifest's entries for the segments that Open could not use. It is immutable.
+	lostSegments map[string]segment.Result
 }
 
 // Seal freezes what was applied since the last seal as a pending segment that ends at last, even if it is

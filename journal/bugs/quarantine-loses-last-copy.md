@@ -10,6 +10,9 @@
 
 **Wrong guess.** The earlier fix took the ranges for unknown without the manifest. The footer can be read without checksums, and then verified with those that it implies.
 
-**Cost.** Up to four small reads per quarantined file and download while space is short. A file that is larger than the free space, and that the peer has in several pieces, blocks the repair until an operator moves it.
+**A regression of the first version,** found by an independent model's test: a truncated segment has no footer, so it was kept, and blocked its own repair on a disk that was 80% full.
+The manifest's entry now identifies it (`TestRepairOnASmallDiskReplacesASegmentWithoutAFooter`). While a repair is blocked, only the log names the quarantine; `status` says to wait.
+
+**Cost.** Up to four small reads per quarantined file and download while space is short. A file that is larger than the free space, and that the peer has in several pieces, blocks the repair until an operator moves it (`TestKnownIssueLargeQuarantinedSegmentBlocksARepair`).
 
 **Tests.** `TestQuarantineKeepsSegmentsThatNoPeerHas`, `TestQuarantineKeepsFinalRollupsThatNoPeerHas`, `TestQuarantineKeepsFilesThatAForcedRecoveryGaveUp`. All three failed before.
