@@ -32,6 +32,7 @@ type annotatedSource struct {
 	input        *input
 	options      *Options
 	numericTimes timeFormat
+	lengths      cutTimeDetector
 	// The task fills these with the flags that some table uses, and with the headers of all tables.
 	appliedFlags, headers map[string]bool
 	// It also fills these with the numeric timestamps.
@@ -56,6 +57,9 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 			return nil, fmt.Errorf("--tags, --ignore or --rename names the column %q, which no table has", name)
 		}
 	}
+	if source.hasNumericTimes {
+		source.lengths = opened.timeLengths
+	}
 	source.appliedFlags["--precision"] = source.hasNumericTimes && options.Precision != spreadsheetUnit
 	_, err := source.numericTimes.selectUnit(&source.units, options.Precision, true)
 	return opened, err
@@ -73,6 +77,8 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 			scanner.visitRecords(part, func(line int64, syntaxErr error) bool {
 				if syntaxErr != nil {
 					err = sink.rejectRow(line, syntaxErr)
+				} else if s.lengths.isCut(part, line) {
+					err = sink.rejectRow(line, errCutTime)
 				} else {
 					err = parser.parseRecord(line, scanner.cells)
 				}

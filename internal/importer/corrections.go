@@ -57,7 +57,7 @@ type difference struct {
 // findCorrections returns the sorted hashReading of the readings for which the import would end with the value of a
 // repeated row, where the cluster has a later one.
 func (j *job) findCorrections(ctx context.Context, files []*file, repetitions map[*file]repetition) ([]uint64, error) {
-	differences, err := j.findDifferences(ctx, files, repetitions)
+	differences, err := j.findDifferences(ctx, files, repetitions, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -75,23 +75,31 @@ func listCorrections(differences map[uint64]difference) ([]uint64, error) {
 }
 
 // findDifferences returns them by hashReading. It compares up to maxComparedReadings readings at a time.
-func (j *job) findDifferences(ctx context.Context, files []*file, repetitions map[*file]repetition) (map[uint64]difference, error) {
+// Unless it is nil, filter removes differences before they count toward maxCorrections.
+func (j *job) findDifferences(ctx context.Context, files []*file, repetitions map[*file]repetition, filter func(map[uint64]difference) error) (map[uint64]difference, error) {
 	readings := newReadingSet()
 	uncompleted := map[uint64]bool{} // Among readings.
 	differences := map[uint64]difference{}
 	compareBatch := func() error {
 		err := j.compareStored(ctx, readings, func(reading client.Reading, hash uint64, isEqual bool) {
-			if isEqual || len(differences) > maxCorrections {
+			if isEqual || filter == nil && len(differences) > maxCorrections {
 				return
 			}
 			found := difference{valueHash: hashValue(convertStoredValue(reading.Value))}
-			if uncompleted[hash] {
+			if uncompleted[hash] && len(differences) > maxCorrections {
+				found.description = "one of their readings has another value"
+			} else if uncompleted[hash] {
 				found.description = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
 			}
 			differences[hash] = found
 		})
 		if err != nil {
 			return fmt.Errorf("the check for later corrections failed: %w", err)
+		}
+		if filter != nil && len(differences) > 0 {
+			if err := filter(differences); err != nil {
+				return err
+			}
 		}
 		if len(differences) > maxCorrections {
 			return fmt.Errorf("more than %d of their readings now have other values", maxCorrections)

@@ -160,10 +160,10 @@ func (p *planner) checkRowNumbers() error {
 	firstExported := slices.IndexFunc(p.sample.names, func(name string) bool { return name == row.FieldLabel || name == row.MeasurementLabel })
 	for _, index := range p.listColumns(roleTag) {
 		c := &p.columns[index]
-		if index >= firstExported || c.integerCount != p.rowCount || c.countRareValues(1) < len(c.countByHash) || isSourceName(c.header) || p.options.Rename[c.header] != "" {
+		if index >= firstExported || c.integerCount != p.rowCount || isSourceName(c.header) || p.options.Rename[c.header] != "" {
 			continue
 		}
-		if isCounterName(c.header) || c.header > p.sample.names[firstExported] {
+		if isCounterName(c.header) || c.header > p.sample.names[firstExported] && c.countRareValues(1) == len(c.countByHash) {
 			return fmt.Errorf("column %q, which has %s, may be a row number; if so, give --ignore %[1]q; if it is a label, give --rename %[3]q", c.header, c.describeCells(), c.header+"="+c.header)
 		}
 	}

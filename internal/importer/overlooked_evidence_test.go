@@ -12,10 +12,11 @@ func TestZoneFlagMustAgreeWithAMentionedZone(t *testing.T) {
 	var cases []layoutCase
 	for _, test := range []struct{ start, agreeingZones, otherZones string }{
 		{"Time CET,power", "Europe/Paris +01:00", "UTC Europe/London Europe/Helsinki +02:00 America/New_York"},
-		{"Time CEST,power", "Europe/Paris +02:00", "+01:00 Europe/London"},
+		{"Time CEST,power", "Europe/Paris +02:00", "+01:00 Etc/GMT-1 Europe/London Europe/Helsinki"},
 		{"Time (CET/CEST),power", "Europe/Paris", "Europe/London"},
-		{"Time IST,power", "Asia/Kolkata Asia/Jerusalem Europe/Dublin", "UTC Asia/Tokyo"},
-		{"Time CDT,power", "America/Chicago America/Mexico_City -05:00", "-06:00"},
+		{"Time IST,power", "Asia/Kolkata Asia/Jerusalem Europe/Dublin", "UTC Etc/UTC Asia/Tokyo"},
+		{"Time BST,power", "Europe/London +01:00", "Etc/UTC Africa/Abidjan"},
+		{"Time CDT,power", "America/Chicago -05:00", "-06:00"},
 		{"Time WET,power", "Europe/Lisbon UTC", "Europe/Paris"},
 		{"Time (UTC+1/UTC+2),power", "Europe/Paris", "UTC"},
 		{"Time (+01:00),power", "+01:00", "UTC Europe/Paris"},
@@ -32,6 +33,15 @@ func TestZoneFlagMustAgreeWithAMentionedZone(t *testing.T) {
 				cases = append(cases, layoutCase{name: test.start + " with " + zone, content: test.start + localRows, options: Options{TimeZone: zone}, expected: expected})
 			}
 		}
+	}
+	for _, test := range []struct{ content, zone, expected string }{
+		{"Time (EET),power\n2015-01-31 10:00,1.5\n", "Europe/Istanbul", "08:00:00Z"},
+		{"Time (CDT),power\n2021-07-31 10:00,1.5\n", "America/Mexico_City", "15:00:00Z"},
+		{"# Time zone: (UTC+06:00) Astana\ntime,power\n2023-01-31 10:00,1.5\n", "Asia/Almaty", "04:00:00Z"},
+		{"# Time zone: GMT+2 (summer time)\ntime,power\n2024-07-31 10:00,1.5\n", "Europe/Paris", "08:00:00Z"},
+		{"# Time zone: (UTC+01:00) Amsterdam\ntime,power\n2024-07-31 10:00,1.5\n", "Europe/London", "seems to state"},
+	} {
+		cases = append(cases, layoutCase{name: test.content, content: test.content, options: Options{TimeZone: test.zone}, expected: test.expected})
 	}
 	for _, name := range []string{"Time (+01:00)", "Time (Z)"} {
 		cases = append(cases, layoutCase{name: name, content: "# Time zone: Asia/Tokyo\n" + name + ",power" + localRows, expected: "give --time-zone"})
@@ -93,6 +103,7 @@ func TestCodesInALongTableNeedAType(t *testing.T) {
 
 func TestTimeThatMayBeCutIsRejected(t *testing.T) {
 	const table = "power,time\n1.5,2024-01-31 10:00:00\n2.5,2024-01-31 10:10:00\n3.5,"
+	const annotated = "#datatype measurement,double,dateTime:number\nm,power,time\nm,1.5,1706695200000000000\nm,2.5,"
 	const lines = "m power=1.5 1706695200000000000\nm power=2.5 1706695800000000000\nm power=3.5 "
 	utc := Options{TimeZone: "UTC"}
 	checkLayoutCases(t, []layoutCase{
@@ -104,6 +115,8 @@ func TestTimeThatMayBeCutIsRejected(t *testing.T) {
 		{name: "a cut timestamp", content: lines + "170669640000", expected: "10:10:00Z\nrejected 3: the time may be cut"},
 		{name: "a short timestamp", content: lines + "170669640000\n", expected: "power=3.5 1970"},
 		{name: "a whole timestamp", content: lines + "1706696400000000000", expected: "power=3.5 2024"},
+		{name: "cut annotated CSV", content: annotated + "17066", expected: "10:00:00Z\nrejected 4: the time may be cut"},
+		{name: "whole annotated CSV", content: annotated + "17066\n", expected: "power=2.5 1970"},
 		{name: "one line", content: "m power=3.5 5", expected: "power=3.5 1970"},
 	})
 }
@@ -146,6 +159,7 @@ func TestRowNumberBeforeAnExportIsNoLabel(t *testing.T) {
 		}
 	}
 	checkLayoutCases(t, append(cases,
+		layoutCase{name: "concatenated tables", content: "index,__name__,timestamp,value,type\n0,a,1706695200000000000,1.5,float\n0,b,1706695200000000000,1.5,float\n", expected: "may be a row number"},
 		layoutCase{name: "a label", content: "__name__,index,timestamp,value,type\npower,7,1706695200000000000,1.5,float\n", expected: "{index=7}"},
 		layoutCase{name: "a moved label", content: "turbine,__name__,timestamp,value,type\n7,power,1706695200000000000,1.5,float\n", expected: "{turbine=7}"}))
 }

@@ -57,36 +57,49 @@ func (j *job) refreshCorrections(ctx context.Context, state *checkpoint) error {
 	return state.save()
 }
 
-// findAddedCorrections is findCorrections without those of state, and without the values of overwritten rows, which the interrupted import may have left.
+// findAddedCorrections is findCorrections without those of state, and without the values that the interrupted import may have left.
 func (j *job) findAddedCorrections(ctx context.Context, state *checkpoint, repetitions map[*file]repetition) ([]uint64, error) {
-	differences, err := j.findDifferences(ctx, j.files, repetitions)
+	differences, err := j.findDifferences(ctx, j.files, repetitions, func(differences map[uint64]difference) error {
+		for _, hash := range state.Corrections {
+			delete(differences, hash)
+		}
+		for _, current := range j.files {
+			if len(differences) == 0 {
+				break
+			}
+			if err := current.visitBlocks(ctx, nil, func(b *block) error { b.removeOwnValues(differences); return nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	for _, hash := range state.Corrections {
-		delete(differences, hash)
-	}
-	for _, current := range j.files {
-		if len(differences) == 0 {
-			break
-		}
-		sources := newSeriesSet()
-		err := current.visitRows(ctx, func(_ int64, parsed row.Row) error {
-			key, names := parsed.Names()
-			source := sources.defineSource(key)
-			for cursor := parsed.Values(); cursor.Next(); {
-				var name []byte
-				name, names = row.NextName(names)
-				hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
-				if found, isDifferent := differences[hash]; isDifferent && found.valueHash == hashValue(cursor.Value) {
-					delete(differences, hash)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
 	return listCorrections(differences)
+}
+
+// removeOwnValues removes the differences whose stored value is the last that the block has for their reading.
+func (b *block) removeOwnValues(differences map[uint64]difference) {
+	sources := newSeriesSet()
+	isOwn := map[uint64]bool{}
+	for rest := b.rows; len(rest) > 0; {
+		var parsed row.Row
+		parsed, rest = row.NextRow(rest)
+		key, names := parsed.Names()
+		source := sources.defineSource(key)
+		for cursor := parsed.Values(); cursor.Next(); {
+			var name []byte
+			name, names = row.NextName(names)
+			hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
+			if found, isDifferent := differences[hash]; isDifferent {
+				isOwn[hash] = found.valueHash == hashValue(cursor.Value)
+			}
+		}
+	}
+	for hash := range isOwn {
+		if isOwn[hash] {
+			delete(differences, hash)
+		}
+	}
 }

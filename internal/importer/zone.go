@@ -168,7 +168,7 @@ func (p *planner) checkMentionedZones(flagZone *time.Location) error {
 	for _, text := range texts {
 		if zone := findZone(text); zone != nil && !isSameZone(zone, flagZone) {
 			return fmt.Errorf("%.64q seems to state the zone %s; give that as --time-zone, or correct the file", text, zone)
-		} else if zone == nil && contradictsOffsets(text, flagZone) {
+		} else if zone == nil && contradictsOffsets(text, flagZone, p.estimateFirstTime()) {
 			return fmt.Errorf("%.64q seems to state a zone other than %s; give that as --time-zone, or correct the file", text, flagZone)
 		}
 	}

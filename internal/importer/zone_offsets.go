@@ -17,33 +17,44 @@ var hoursByAbbreviation = map[string][]float64{
 // zoneWords are the common abbreviations of zones.
 var zoneWords = append(slices.Collect(maps.Keys(hoursByAbbreviation)), "utc", "gmt")
 
-func mayMeanDaylightSaving(abbreviation string) bool {
-	return strings.HasSuffix(abbreviation, "dt") || slices.Contains([]string{"cest", "mesz", "eest", "bst", "ist"}, abbreviation)
+func meansDaylightSaving(abbreviation string) bool {
+	return strings.HasSuffix(abbreviation, "dt") || slices.Contains([]string{"cest", "mesz", "eest", "bst"}, abbreviation)
 }
 
-// findStandardHours returns the offset of zone outside daylight saving, in this year.
-func findStandardHours(zone *time.Location) float64 {
-	_, januarySeconds := time.Date(time.Now().Year(), time.January, 1, 0, 0, 0, 0, zone).Zone()
-	_, julySeconds := time.Date(time.Now().Year(), time.July, 1, 0, 0, 0, 0, zone).Zone()
-	return float64(min(januarySeconds, julySeconds)) / time.Hour.Seconds()
+func findOffsetHours(zone *time.Location, moment time.Time) float64 {
+	_, seconds := moment.In(zone).Zone()
+	return float64(seconds) / time.Hour.Seconds()
 }
 
-// contradictsOffsets reports whether text has abbreviations like CET or offsets like UTC+1, and none can mean zone.
-// They do not say whether daylight saving applies, so they never select a zone.
-func contradictsOffsets(text string, zone *time.Location) bool {
-	var possibleHours []float64
+// contradictsOffsets reports whether text has abbreviations like CET or offsets like UTC+1, and none can mean zone in the
+// year of moment. They do not say whether daylight saving applies, so they never select a zone.
+func contradictsOffsets(text string, zone *time.Location, moment time.Time) bool {
+	januaryHours := findOffsetHours(zone, time.Date(moment.Year(), time.January, 1, 0, 0, 0, 0, time.UTC))
+	julyHours := findOffsetHours(zone, time.Date(moment.Year(), time.July, 1, 0, 0, 0, 0, time.UTC))
+	standardHours, daylightHours := min(januaryHours, julyHours), max(januaryHours, julyHours)
+	var agreements []bool
 	for _, word := range splitWords(text) {
 		for _, hours := range hoursByAbbreviation[word] {
-			possibleHours = append(possibleHours, hours)
-			if isNamed := strings.Contains(zone.String(), "/"); isNamed && mayMeanDaylightSaving(word) {
-				possibleHours = append(possibleHours, hours-1)
-			}
+			// IST is the standard time of India and Israel, and the summer time of Ireland.
+			agreements = append(agreements, hours == standardHours && !meansDaylightSaving(word) || hours == daylightHours && (meansDaylightSaving(word) || word == "ist"))
 		}
 	}
 	for _, match := range zoneTokenPattern.FindAllStringSubmatch(text, -1) {
 		if stated, err := loadZone(match[1]); err == nil && strings.ContainsAny(match[1], digitCharacters) {
-			possibleHours = append(possibleHours, findStandardHours(stated))
+			hours := findOffsetHours(stated, moment)
+			isWindowsName := strings.HasPrefix(text, "(") // It has the standard offset in every season.
+			agreements = append(agreements, hours == standardHours || !isWindowsName && hours == findOffsetHours(zone, moment))
 		}
 	}
-	return len(possibleHours) > 0 && !slices.Contains(possibleHours, findStandardHours(zone))
+	return len(agreements) > 0 && !slices.Contains(agreements, true)
+}
+
+// estimateFirstTime returns the first row's wall clock time as UTC, or the present if its time column alone has no valid one.
+func (p *planner) estimateFirstTime() time.Time {
+	times := p.times
+	times.zone = time.UTC
+	if parsed, err := times.parseText([]byte(p.columns[p.timeColumn].firstText)); err == nil {
+		return time.Unix(0, parsed.earlier).UTC()
+	}
+	return time.Now()
 }
