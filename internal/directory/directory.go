@@ -58,8 +58,8 @@ type Config struct {
 	Node        topology.NodeID
 	// MaxDirectNodes, unless zero, replaces maxDirectNodes. Tests use it.
 	MaxDirectNodes int
-	// IsRestored means that the cluster was created from a backup, so its shards were never empty.
-	IsRestored bool
+	// RestoredClusterID is that of store.SharedOptions. Unless it is empty, the cluster's shards were never empty.
+	RestoredClusterID string
 	// EntryLimit bounds the number of turbines plus the lengths of all farms' lists. Zero means DefaultEntryLimit.
 	EntryLimit int
 	// GroupSize is the number of turbines of one farm that are placed together. Zero means DefaultGroupSize.

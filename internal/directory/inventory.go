@@ -47,7 +47,7 @@ func FindRebuiltEpoch(snapshot *store.Snapshot) (epoch sharding.DirectoryEpoch) 
 
 // MayHaveLostRebuild reports whether a forced recovery has begun shardEpoch, and the directory has not yet found the last rebuild on the shard.
 func MayHaveLostRebuild(snapshot *store.Snapshot, shardEpoch uint32) bool {
-	return shardEpoch > 0 && !snapshot.HasMarker(wire.AppendUvarints([]byte{markerChecked}, uint64(shardEpoch)))
+	return shardEpoch > 0 && !snapshot.HasMarker(encodeCheckedMarker(shardEpoch, snapshot.RestoredClusterID()))
 }
 
 // inventoryEntry describes the sources with one key. With a seriesCount of 0, it is a turbine whose series were all deleted.
@@ -67,6 +67,7 @@ func (s *Server) answerInventory(shard topology.ShardID, deadline time.Time) ([]
 	defer snapshot.Release()
 	// The epoch is read first, so that the entries include every source from before it.
 	found := inventory{epoch: sharding.JoinEpochs(snapshot.FindDirectoryEpoch(0), consensus.EpochOf(result.Term))}
+	found.isChecked = snapshot.HasMarker(encodeCheckedMarker(sharding.ShardEpochOf(found.epoch), snapshot.RestoredClusterID()))
 	generations := map[sharding.NameHash]sharding.DirectoryEpoch{}
 	for marker := range snapshot.Markers() {
 		found.addMarker(marker, generations)
@@ -113,8 +114,6 @@ func (v *inventory) addMarker(marker []byte, generations map[sharding.NameHash]s
 		if mark.epoch == v.epoch {
 			v.marks = append(v.marks, mark)
 		}
-	case markerChecked:
-		v.isChecked = v.isChecked || decoder.Uvarint() == uint64(sharding.ShardEpochOf(v.epoch))
 	case markerDropped:
 		for decoder.Uint64(); decoder.Len() > 0; {
 			name := sharding.NameHash(decoder.Uint64())

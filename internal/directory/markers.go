@@ -131,3 +131,8 @@ func encodeRebuildMarker(epoch sharding.DirectoryEpoch, kept []keptTurbine) []by
 	}
 	return marker
 }
+
+// encodeCheckedMarker returns a markerChecked. A restored cluster counts its shard epochs from 0 again, so its ID tells its own markers from the backup's.
+func encodeCheckedMarker(shardEpoch uint32, restoredClusterID string) []byte {
+	return append(wire.AppendUvarints([]byte{markerChecked}, uint64(shardEpoch)), restoredClusterID...)
+}

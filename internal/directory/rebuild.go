@@ -32,7 +32,7 @@ const (
 func (s *Server) isTableCurrentLocked(leader *leaderState) bool {
 	t := leader.table
 	// A table may lack assignments after a restore or a forced recovery, and is outdated once a rebuild has begun.
-	isComplete := t.metadataEpoch == consensus.EpochOf(leader.term) && (t.epoch > 0 || !s.config.IsRestored)
+	isComplete := t.metadataEpoch == consensus.EpochOf(leader.term) && (t.epoch > 0 || s.config.RestoredClusterID == "")
 	return isComplete && max(t.begunEpoch, s.epochs.loadDirectoryEpoch()) <= t.epoch
 }
 
@@ -92,7 +92,7 @@ func (s *Server) checkShard(recovered shardEpoch, epoch sharding.DirectoryEpoch)
 	case found.isChecked:
 		return nil
 	}
-	marker := wire.AppendUvarints([]byte{markerChecked}, uint64(recovered.epoch))
+	marker := encodeCheckedMarker(recovered.epoch, s.config.RestoredClusterID)
 	parts := []replica.Part{{Shard: recovered.shard, Command: store.EncodeMarkers(sharding.JoinEpochs(epoch, recovered.epoch), marker)}}
 	return s.router.writeParts(parts, s.config.Environment.Now().Add(rebuildAttemptTimeout))
 }

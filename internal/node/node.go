@@ -162,8 +162,12 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	queue := admission.NewQueue(admission.CountCores())
 	n.Registry.MustRegister(queue)
+	restoredClusterID := ""
+	if clusterMap.RestoredBackup != "" {
+		restoredClusterID = clusterMap.ClusterID
+	}
 	n.Engine, err = engine.Start(engine.Config{
-		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(),
+		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
 		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
@@ -177,7 +181,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.Agent.Attach(n.Engine)
 	findShardNodes := func(shard topology.ShardID) []topology.NodeID { return n.Agent.Map().ShardNodes(shard) }
 	n.Router, n.directoryServer = directory.Start(directory.Config{
-		Layout: clusterMap.Layout(), Node: id, IsRestored: clusterMap.RestoredBackup != "",
+		Layout: clusterMap.Layout(), Node: id, RestoredClusterID: restoredClusterID,
 		EntryLimit: config.DirectoryLimit, GroupSize: config.GroupSize, Memory: config.Memory, Logger: config.Logger,
 	}, directory.NodeConfig{
 		Engine: n.Engine, Transport: n.transport, Placement: findShardNodes, Nodes: n.listNodeIDs, Registerer: n.Registry,

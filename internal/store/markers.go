@@ -192,3 +192,6 @@ func (s *Snapshot) Markers() iter.Seq[[]byte] {
 		}
 	}
 }
+
+// RestoredClusterID returns that of SharedOptions.
+func (s *Snapshot) RestoredClusterID() string { return s.store.shared.options.RestoredClusterID }

@@ -31,6 +31,8 @@ type SharedOptions struct {
 	Format *topology.ClusterFormat
 	// Layout names the turbines whose series a deletion drops. Default: no directory.
 	Layout sharding.Layout
+	// RestoredClusterID is the cluster's ID if it was created from a backup, whose markers it has inherited.
+	RestoredClusterID string
 
 	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.

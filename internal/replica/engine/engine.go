@@ -54,6 +54,7 @@ type Config struct {
 	Placement, FoundingReplicas map[topology.ShardID][]topology.NodeID
 	IsFoundingOver              bool
 	RestoredTerm                topology.Term
+	RestoredClusterID           string
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
 	// With isForMetadata it does without the metadata group, and only that group's entry need be current.
 	ReadPlacement       func(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error)
@@ -106,7 +107,7 @@ func Start(config Config) (*Engine, error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	e := &Engine{
 		shared: store.NewShared(store.SharedOptions{
-			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout,
+			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
 			MaxOpenFiles: computeMaxOpenFiles(),
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
