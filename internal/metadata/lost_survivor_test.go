@@ -88,3 +88,26 @@ func TestMetadataSurvivorOfAnEarlierReleaseNeedsACommittedLog(t *testing.T) {
 		}
 	}
 }
+
+// The survivor of the recovery that began epoch 1 has restarted, and n3 still has its former replica.
+func TestSoleVoterWithALogOfAnEarlierEpochIsListed(t *testing.T) {
+	for expected, logEnd := range map[string]consensus.Position{
+		"[n3]": {Index: 5, Term: 2},
+		"[n1]": {Index: 9, Term: 2},
+		"[]":   {Index: 11, Term: consensus.NewEpochTerm(1, 1)},
+	} {
+		current := newTestMap(3, 1, 1, 1)
+		current.Group(0).Replicas = []topology.ReplicaID{1}
+		current.Group(0).Epoch = 1
+		var survivors []string
+		for _, recovery := range planForcedRecovery(newObservation(current, map[topology.NodeID]*nodeReport{
+			1: {Replicas: []replicaReport{{ID: 1, LastIndex: logEnd.Index, LastTerm: logEnd.Term, IsRecovering: true, IsPolling: true}}},
+			3: {Replicas: []replicaReport{{ID: 3, LastIndex: 9, LastTerm: 2, IsRecovering: true}, {Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
+		})) {
+			survivors = append(survivors, recovery.Node)
+		}
+		if actual := fmt.Sprint(survivors); actual != expected {
+			t.Errorf("with the log end %+v the survivors are %s, expected %s", logEnd, actual, expected)
+		}
+	}
+}

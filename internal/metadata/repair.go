@@ -100,7 +100,8 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		isMajorityLost := recovery.isAbsent || observed.isEmptied(group, newest) || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {
 			return report.IsMajorityLost && slices.Contains(group.members(), report.ID)
 		})
-		if len(recovery.LostNodes) == 0 && !isMajorityLost || observed.hasHealthyMajority(group, newest) {
+		isRolledBack := observed.isRolledBack(group, newest)
+		if !isRolledBack && (len(recovery.LostNodes) == 0 && !isMajorityLost || observed.hasHealthyMajority(group, newest)) {
 			continue
 		}
 		if recovery.survivor != 0 {
@@ -110,17 +111,19 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 			recovery.DiscardedLastIndex = newest.LastIndex
 			recovery.discardedNode = m.nodeName(newest.ID.Node())
 		}
-		observed.preferFormerReplica(&recovery)
+		if isRolledBack || recovery.LastIndex == 0 || recovery.survivor == group.Move.Add {
+			observed.preferFormerReplica(&recovery)
+		}
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
 }
 
-// preferFormerReplica makes an orphan the survivor, if the planned one is empty or a move's target, and the orphan's log is newer
-// than every member's. The metadata group needs a member to run its controller, and continues from the cached maps anyway.
+// preferFormerReplica makes an orphan the survivor, if its log is newer than every member's.
+// The metadata group needs a member to run its controller, and continues from the cached maps anyway.
 func (s *observation) preferFormerReplica(recovery *ForcedRecovery) {
 	group := recovery.group
-	if group.Shard == topology.MetadataShard || recovery.survivor == 0 || recovery.LastIndex > 0 && recovery.survivor != group.Move.Add {
+	if group.Shard == topology.MetadataShard || recovery.survivor == 0 {
 		return
 	}
 	var best *replicaReport
@@ -193,6 +196,13 @@ func (s *observation) listBlockingNodes(group *Group, report *replicaReport) (na
 		return nil
 	}
 	return names
+}
+
+// isRolledBack reports whether every voter has answered, and no member has an entry of the group's epoch.
+// Each voter has had one, and no leader of an earlier epoch counts.
+func (s *observation) isRolledBack(group *Group, newest *replicaReport) bool {
+	return newest != nil && consensus.EpochOf(newest.LastTerm) < group.Epoch &&
+		!slices.ContainsFunc(group.Replicas, func(id topology.ReplicaID) bool { return s.findReplica(group.Shard, id) == nil })
 }
 
 // isEmptied reports whether no member has a log, and every voter has lost its data. Such a voter may

@@ -11,5 +11,8 @@
 A former replica with a newer log now survives in place of an empty member or a move's target (`TestFormerReplicaWithDataSurvivesAnEmptiedSoleVoter`).
 The tester's script still lost readings in 4 of 14 runs that counted the replicas. In those, exactly the shards whose other copy the first recovery had already deleted restarted empty: a shard has one copy until it has regrown.
 
+**A survivor that returned on an old disk, or with a damaged WAL,** hung in the same way, as another independent model found: both fixes covered only an empty log.
+A group whose members all lack an entry of its epoch is now listed too, and the newest log survives (`TestSoleVoterWithALogOfAnEarlierEpochIsListed`).
+
 **What remains.** If every other node holds a former replica with data, the first shard has no target until its survivor is upgraded. Deleting those unchecked could delete the only intact copy.
 The same tester once saw the metadata group stuck after the loss of its survivor; that schedule was not repeated.
