@@ -46,7 +46,7 @@ func TestForcedRecoveryOnANodeWithAnOutdatedMapKeepsTheNewestLog(t *testing.T) {
 			return err
 		}
 		for _, group := range append(status.Shards, status.Metadata) {
-			if members, _ := listGroupNodes(cluster, group); slices.Contains(members, outdated) || !slices.Contains(members, joined) {
+			if members, _ := listGroupNodes(cluster, group); slices.Contains(members, outdated) || !slices.Contains(members, joined) || group.MovingTo != "" {
 				return fmt.Errorf("a group is %+v", group)
 			}
 		}
@@ -58,17 +58,13 @@ func TestForcedRecoveryOnANodeWithAnOutdatedMapKeepsTheNewestLog(t *testing.T) {
 		node.Kill()
 	}
 	outdated.Start()
-	cluster.WaitUntil("the listing names both groups", func() error {
-		output, _ := outdated.Run("node", "force-recovery")
-		if strings.Contains(output, "keeps the log of "+outdated.Name) {
-			t.Fatalf("the listing keeps a replaced replica:\n%s", output)
-		}
-		if strings.Count(output, "keeps the log of "+joined.Name) != 2 {
-			return fmt.Errorf("the output is:\n%s", output)
-		}
-		return nil
+	cluster.WaitUntil("the listing keeps the newest log", func() error { return checkListing(outdated, "shard 0: keeps the log of "+joined.Name) })
+	cluster.WaitUntil("the listing names the metadata group", func() error { return checkListing(outdated, "shard metadata: keeps the log of "+joined.Name) })
+	// The recovered metadata log may end in an update of shard 0 that no node had cached. The command then asks for a repetition.
+	cluster.WaitUntil("the forced recovery succeeds", func() error {
+		_, err := outdated.Run("node", "force-recovery", "--confirm")
+		return err
 	})
-	requireCommand(t, outdated, "node", "force-recovery", "--confirm")
 	requireFleetValueOnAllNodes(cluster, 2)
 }
 
