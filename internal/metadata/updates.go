@@ -77,8 +77,9 @@ func (a *Agent) requestUpdate(ctx context.Context, request updateRequest) error 
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	lastErr := errors.New("the metadata group has no leader")
-	for isRetry := false; ; isRetry = true {
-		leader := a.engine.Load().FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, isRetry)[0]
+	for {
+		// The cached leader may be paused or cut off, and a call to it would use up the timeout.
+		leader := a.engine.Load().FindLeaders(ctx, []topology.ShardID{topology.MetadataShard}, true)[0]
 		if leader != 0 {
 			reply, err := a.updateProcedure.call(ctx, leader, operationTimeout, request)
 			if err == nil {

@@ -25,3 +25,4 @@ The command waits for the greetings of the first 3 s, follows newer maps until n
 **Cost.** One more hello per greeting of a joined node. The command waits up to 3 s on a node that has just started.
 
 **What remains.** If every node with a newer map is unreachable, nothing shows that it exists, and the listing cannot name those nodes.
+The same holds for a node that returns at a new address while its seeds and all nodes of its map are down: neither side knows where the other is.
