@@ -30,3 +30,13 @@ A second record for every complete batch would double their space. With the foun
 
 **Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestLimitReportsABatchThatAnEarlierReleaseTrimmedAfterADeletion`,
 `TestOnlyAnUnrecordedOmissionAboveTheFloorCountsAsStored`; `TestKnownIssueGoClientRetryIsRefusedAfterADeletion` for the rest.
+
+## Concurrent copies (open)
+
+**Found by** an independent model's test of the fix, on real processes. The series limit refuses a line of one copy, a deletion makes room, and a second copy commits whole.
+The first copy's trimmed part is then a duplicate, and its answer still lists the line. No copy changes data wrongly.
+
+**Not attempted,** for lack of time to test it. The node would have to defer these refusals like the directory's, and a duplicate of a pending entry would have to get `Repeated` too.
+A mistake there acknowledges a line that is not stored, as two did above.
+
+**Test.** `TestKnownIssueRefusedLineIsStoredByAConcurrentCopy`.
