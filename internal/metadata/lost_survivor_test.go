@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -110,4 +111,23 @@ func TestSoleVoterWithALogOfAnEarlierEpochIsListed(t *testing.T) {
 			t.Errorf("with the log end %+v the survivors are %s, expected %s", logEnd, actual, expected)
 		}
 	}
+}
+
+// The survivor has returned on a disk from before its recovery, and awaits former members. The second voter cannot be elected without it.
+func TestKnownIssueOldDiskBesideASecondVoterIsNotListed(t *testing.T) {
+	current := newTestMap(3, 1, 1, 1)
+	second := topology.NewReplicaID(2, 7)
+	current.Group(0).Replicas = []topology.ReplicaID{1}
+	current.Group(0).Move.Add = second
+	current.Group(0).Epoch = 1
+	plan := planForcedRecovery(newObservation(current, map[topology.NodeID]*nodeReport{
+		1: {Replicas: []replicaReport{{ID: 1, LastIndex: 4, LastTerm: 2, IsRecovering: true, IsPolling: true}}},
+		2: {Replicas: []replicaReport{{ID: second, LastIndex: 12, LastTerm: consensus.NewEpochTerm(1, 1), Voters: []topology.ReplicaID{1, second}}}},
+		3: {Replicas: []replicaReport{{Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
+	}))
+	var result error
+	if len(plan) != 1 || plan[0].Node != "n2" {
+		result = fmt.Errorf("the plan is %+v, expected it to keep n2", plan)
+	}
+	knownissue.ExpectFailure(t, result)
 }

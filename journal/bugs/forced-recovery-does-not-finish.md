@@ -16,3 +16,5 @@ A group whose members all lack an entry of its epoch is now listed too, and the 
 
 **What remains.** If every other node holds a former replica with data, the first shard has no target until its survivor is upgraded. Deleting those unchecked could delete the only intact copy.
 The same tester once saw the metadata group stuck after the loss of its survivor; that schedule was not repeated.
+If the survivor returns on an old disk just after the second voter was added, the shard still has no leader and is in no listing (`TestKnownIssueOldDiskBesideASecondVoterIsNotListed`).
+Counting a voter of an earlier epoch as lost should fix that. It was not tried, because no time was left for an independent test of another change to this command.
