@@ -28,6 +28,20 @@ func (j *job) locateCompletions(current *file) string {
 	return fmt.Sprintf("%s-%x", j.locateReceipts(current), xxh3.HashString(fmt.Sprintf("%+v%q", j.Options, current.layout)))
 }
 
+// retentionReason is client.RefusedRow.Reason for an expired row.
+const retentionReason = "the timestamp is older than the retention period"
+
+// saveCompletions omits j.incompletePaths: the cluster may hold older values for their refused rows, which are no corrections.
+func (j *job) saveCompletions(state *checkpoint) error {
+	var paths []string
+	for fileIndex, current := range j.files {
+		if path, found := state.Completions[fileIndex]; found && !j.incompletePaths[current.input.path] {
+			paths = append(paths, path)
+		}
+	}
+	return j.saveReceipts(paths)
+}
+
 // findLastCompletedLine omits the last line of a file that has grown if it had no line break, since a logger may have continued it.
 func (j *job) findLastCompletedLine(current *file, names []string) (line int64, err error) {
 	completedBytes, totalBytes, _, err := matchReceipts(current.input, names)
@@ -55,13 +69,20 @@ type difference struct {
 }
 
 // findCorrections returns the sorted hashReading of the readings for which the import would end with the value of a
-// repeated row, where the cluster has a later one.
-func (j *job) findCorrections(ctx context.Context, files []*file, repetitions map[*file]repetition) ([]uint64, error) {
-	differences, err := j.findDifferences(ctx, files, repetitions, nil)
+// repeated row, where the cluster has a later one. It omits state.Corrections, and fails at a value that an interrupted import may have left.
+func (j *job) findCorrections(ctx context.Context, state *checkpoint, repetitions map[*file]repetition) ([]uint64, error) {
+	differences, err := j.findDifferences(ctx, repetitions)
 	if err != nil {
 		return nil, err
 	}
-	return listCorrections(differences)
+	for _, hash := range state.Corrections {
+		delete(differences, hash)
+	}
+	corrections, err := listCorrections(differences)
+	if len(corrections) == 0 {
+		return nil, err
+	}
+	return corrections, j.checkOwnValues(ctx, state, differences)
 }
 
 // listCorrections returns the sorted keys of differences, and fails unless all are later corrections.
@@ -75,31 +96,23 @@ func listCorrections(differences map[uint64]difference) ([]uint64, error) {
 }
 
 // findDifferences returns them by hashReading. It compares up to maxComparedReadings readings at a time.
-// Unless it is nil, filter removes differences before they count toward maxCorrections.
-func (j *job) findDifferences(ctx context.Context, files []*file, repetitions map[*file]repetition, filter func(map[uint64]difference) error) (map[uint64]difference, error) {
+func (j *job) findDifferences(ctx context.Context, repetitions map[*file]repetition) (map[uint64]difference, error) {
 	readings := newReadingSet()
 	uncompleted := map[uint64]bool{} // Among readings.
 	differences := map[uint64]difference{}
 	compareBatch := func() error {
 		err := j.compareStored(ctx, readings, func(reading client.Reading, hash uint64, isEqual bool) {
-			if isEqual || filter == nil && len(differences) > maxCorrections {
+			if isEqual || len(differences) > maxCorrections {
 				return
 			}
 			found := difference{valueHash: hashValue(convertStoredValue(reading.Value))}
-			if uncompleted[hash] && len(differences) > maxCorrections {
-				found.description = "one of their readings has another value"
-			} else if uncompleted[hash] {
+			if uncompleted[hash] {
 				found.description = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
 			}
 			differences[hash] = found
 		})
 		if err != nil {
 			return fmt.Errorf("the check for later corrections failed: %w", err)
-		}
-		if filter != nil && len(differences) > 0 {
-			if err := filter(differences); err != nil {
-				return err
-			}
 		}
 		if len(differences) > maxCorrections {
 			return fmt.Errorf("more than %d of their readings now have other values", maxCorrections)
@@ -108,7 +121,7 @@ func (j *job) findDifferences(ctx context.Context, files []*file, repetitions ma
 		clear(uncompleted)
 		return nil
 	}
-	for _, current := range files {
+	for _, current := range j.files {
 		lines := repetitions[current]
 		err := current.visitRows(ctx, func(line int64, parsed row.Row) error {
 			readings.applyRow(parsed, line <= lines.lastImportedLine, func(hash uint64) {
@@ -136,6 +149,21 @@ func (b *block) removeCorrected(corrections []uint64) (removedCount int64) {
 		return 0
 	}
 	sources := newSeriesSet()
+	b.filterFields(func(_ int64, parsed row.Row, fields []row.NamedField) []row.NamedField {
+		key, _ := parsed.Names()
+		source := sources.defineSource(key)
+		kept := slices.DeleteFunc(fields, func(field row.NamedField) bool {
+			_, isCorrected := slices.BinarySearch(corrections, hashReading(source.hash, source.labels[row.MeasurementLabel], field.Name, parsed.Timestamp()))
+			return isCorrected
+		})
+		removedCount += int64(len(fields) - len(kept))
+		return kept
+	})
+	return removedCount
+}
+
+// filterFields keeps the fields of each row that filter returns, and the rows that have any left.
+func (b *block) filterFields(filter func(line int64, parsed row.Row, fields []row.NamedField) []row.NamedField) {
 	rest, lines := b.rows, b.lines
 	b.rows, b.lines, b.fieldCounts = nil, nil, nil
 	var fields []row.NamedField
@@ -143,22 +171,15 @@ func (b *block) removeCorrected(corrections []uint64) (removedCount int64) {
 		var parsed row.Row
 		parsed, rest = row.NextRow(rest)
 		key, names := parsed.Names()
-		source := sources.defineSource(key)
 		fields = fields[:0]
 		for cursor := parsed.Values(); cursor.Next(); {
 			var name []byte
 			name, names = row.NextName(names)
-			hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
-			if _, isCorrected := slices.BinarySearch(corrections, hash); isCorrected {
-				removedCount++
-			} else {
-				fields = append(fields, row.NamedField{Name: string(name), Value: cursor.Value})
-			}
+			fields = append(fields, row.NamedField{Name: string(name), Value: cursor.Value})
 		}
-		if len(fields) > 0 {
+		if fields = filter(line, parsed, fields); len(fields) > 0 {
 			b.rows = row.AppendNamedRow(b.rows, key, parsed.Timestamp(), fields...)
 			b.lines, b.fieldCounts = append(b.lines, line), append(b.fieldCounts, int32(len(fields)))
 		}
 	}
-	return removedCount
 }

@@ -126,17 +126,19 @@ func (d *duplicateFinder) defineCandidateRow(current row.Row, fieldCount int) ma
 	return d.candidates[hash]
 }
 
+// isCandidate is the rowFilter of the second pass.
+func (d *duplicateFinder) isCandidate(key []byte, timestamp int64) bool {
+	return d.candidates[hashRow(key, timestamp)] != nil
+}
+
 var errSearchComplete = errors.New("the search is complete")
 
 // compareCandidates is the second pass. It fills in the summary's duplicates.
 func (d *duplicateFinder) compareCandidates(ctx context.Context, files []*file, summary *Summary) error {
 	summary.SeriesCount = len(d.ranges)
 	summary.UncheckedCount = d.uncheckedCount
-	isCandidate := func(key []byte, timestamp int64) bool {
-		return d.candidates[hashRow(key, timestamp)] != nil
-	}
 	for _, current := range files[:slices.Index(files, d.lastFile)+1] {
-		err := current.visitBlocks(ctx, isCandidate, func(b *block) error {
+		err := current.visitBlocks(ctx, d.isCandidate, func(b *block) error {
 			lines := b.lines
 			if current == d.lastFile {
 				count, _ := slices.BinarySearch(lines, d.lastLine+1)

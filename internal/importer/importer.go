@@ -135,7 +135,10 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err := config.Options.normalize(); err != nil {
 		return nil, err
 	}
-	job := &job{Config: &config, summary: Summary{IsDryRun: config.Client == nil}, duplicates: newDuplicateFinder(), refusedLines: map[string]lineSet{}}
+	job := &job{
+		Config: &config, summary: Summary{IsDryRun: config.Client == nil}, duplicates: newDuplicateFinder(),
+		refusedLines: map[string]lineSet{}, incompletePaths: map[string]bool{},
+	}
 	for _, path := range config.Paths {
 		detected, err := openFile(ctx, path, &config.Options)
 		if err != nil {
@@ -188,7 +191,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		}
 		return nil, fmt.Errorf("%w\nsome rows may be stored", err)
 	}
-	return &job.summary, errors.Join(job.saveReceipts(state.Completions), state.remove())
+	return &job.summary, errors.Join(job.saveCompletions(state), state.remove())
 }
 
 // job is the state of one call of Run.
@@ -198,13 +201,16 @@ type job struct {
 	totalBytes   int64
 	uploader     *uploader // Nil in a dry run.
 	duplicates   *duplicateFinder
+	overwrites   overwriteFilter
 	summary      Summary
 	refusedLines map[string]lineSet // By path.
+	// incompletePaths holds the files with a row that the cluster has refused although it has not expired.
+	incompletePaths map[string]bool
 }
 
 func (j *job) processFiles(ctx context.Context) error {
 	var doneBytes int64
-	for _, current := range j.files {
+	for fileIndex, current := range j.files {
 		path := current.input.path
 		err := current.visitBlocks(ctx, nil, func(b *block) error {
 			j.summary.RowCount += int64(len(b.lines)) + b.emptyRowCount
@@ -219,6 +225,7 @@ func (j *job) processFiles(ctx context.Context) error {
 				return nil
 			}
 			j.summary.CorrectedCount += b.removeCorrected(j.uploader.checkpoint.Corrections)
+			j.overwrites.removeOverwritten(fileIndex, b)
 			return j.uploader.sendBlock(ctx, path, b)
 		})
 		if err != nil {
@@ -254,6 +261,9 @@ func (j *job) recordRefusal(path string, refused Findings, readingCount int64) {
 	}
 	for _, finding := range refused.Examples {
 		j.refusedLines[path].add(finding.Line)
+		if finding.Message != retentionReason {
+			j.incompletePaths[path] = true
+		}
 	}
 	j.summary.RowCount -= refused.Count
 	j.summary.ReadingCount -= readingCount

@@ -87,7 +87,8 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 	var firstRepeated *file
 	repetitions := map[*file]repetition{}
 	namesByDirectory := map[string][]string{}
-	for _, current := range j.files {
+	state.Completions = map[int]string{}
+	for fileIndex, current := range j.files {
 		directory, completionDirectory := j.locateReceipts(current), j.locateCompletions(current)
 		for _, listed := range []string{directory, completionDirectory} {
 			if _, found := namesByDirectory[listed]; found {
@@ -109,8 +110,9 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 			}
 			repetitions[current] = lines
 		}
+		state.LastCompletedLines = append(state.LastCompletedLines, repetitions[current].lastCompletedLine)
 		if !slices.Contains(namesByDirectory[completionDirectory], name) {
-			state.Completions = append(state.Completions, filepath.Join(filepath.Base(completionDirectory), name))
+			state.Completions[fileIndex] = filepath.Join(filepath.Base(completionDirectory), name)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", current.input.path, err)
@@ -121,7 +123,10 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 	}
 	if firstRepeated != nil {
 		var err error
-		if state.Corrections, err = j.findCorrections(ctx, j.files[slices.Index(j.files, firstRepeated):], repetitions); err != nil {
+		if j.overwrites, err = newOverwriteFilter(ctx, j.files, state.LastCompletedLines); err != nil {
+			return err
+		}
+		if state.Corrections, err = j.findCorrections(ctx, state, repetitions); err != nil {
 			return newRepetitionError(firstRepeated, err)
 		}
 	}

@@ -27,8 +27,10 @@ type checkpoint struct {
 	Corrections []uint64 `json:"corrections,omitempty"`
 	// IsRestart means that the import is to overwrite corrections.
 	IsRestart bool `json:"is_restart,omitempty"`
-	// Completions holds the receipts to save once the import has completed.
-	Completions []string `json:"completions,omitempty"`
+	// Completions holds the receipts to save once the import has completed, by file index.
+	Completions map[int]string `json:"completions,omitempty"`
+	// LastCompletedLines holds repetition.lastCompletedLine of each file at the start of the import.
+	LastCompletedLines []int64 `json:"last_completed_lines,omitempty"`
 
 	path string // Empty if the import cannot resume.
 }

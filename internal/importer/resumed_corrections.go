@@ -17,7 +17,10 @@ import (
 // refreshCorrections adds to a resumed import's state the corrections of completed rows that were written since its start.
 // Skipping them changes batches that the cluster may have applied. So all unacknowledged ones get new IDs, which keeps their
 // order, and the import stops if they could then undo a correction of any other row.
-func (j *job) refreshCorrections(ctx context.Context, state *checkpoint) error {
+func (j *job) refreshCorrections(ctx context.Context, state *checkpoint) (err error) {
+	if j.overwrites, err = newOverwriteFilter(ctx, j.files, state.LastCompletedLines); err != nil {
+		return err
+	}
 	var firstCompleted *file
 	completedRows, allRows := map[*file]repetition{}, map[*file]repetition{}
 	for _, current := range j.files {
@@ -41,9 +44,9 @@ func (j *job) refreshCorrections(ctx context.Context, state *checkpoint) error {
 	if firstCompleted == nil {
 		return nil
 	}
-	added, err := j.findAddedCorrections(ctx, state, completedRows)
+	added, err := j.findCorrections(ctx, state, completedRows)
 	if err == nil && len(added) > 0 {
-		added, err = j.findAddedCorrections(ctx, state, allRows)
+		added, err = j.findCorrections(ctx, state, allRows)
 	}
 	if err != nil {
 		return newRepetitionError(firstCompleted, err)
@@ -57,49 +60,41 @@ func (j *job) refreshCorrections(ctx context.Context, state *checkpoint) error {
 	return state.save()
 }
 
-// findAddedCorrections is findCorrections without those of state, and without the values that the interrupted import may have left.
-func (j *job) findAddedCorrections(ctx context.Context, state *checkpoint, repetitions map[*file]repetition) ([]uint64, error) {
-	differences, err := j.findDifferences(ctx, j.files, repetitions, func(differences map[uint64]difference) error {
-		for _, hash := range state.Corrections {
-			delete(differences, hash)
-		}
-		for _, current := range j.files {
-			if len(differences) == 0 {
-				break
-			}
-			if err := current.visitBlocks(ctx, nil, func(b *block) error { b.removeOwnValues(differences); return nil }); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return listCorrections(differences)
-}
-
-// removeOwnValues removes the differences whose stored value is the last that the block has for their reading.
-func (b *block) removeOwnValues(differences map[uint64]difference) {
+// checkOwnValues fails if a batch of the import has the stored value of a difference, and no acknowledged one has overwritten it.
+// That includes any row of an unacknowledged batch, which the client may have divided.
+func (j *job) checkOwnValues(ctx context.Context, state *checkpoint, differences map[uint64]difference) error {
 	sources := newSeriesSet()
-	isOwn := map[uint64]bool{}
-	for rest := b.rows; len(rest) > 0; {
-		var parsed row.Row
-		parsed, rest = row.NextRow(rest)
-		key, names := parsed.Names()
-		source := sources.defineSource(key)
-		for cursor := parsed.Values(); cursor.Next(); {
-			var name []byte
-			name, names = row.NextName(names)
-			hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
-			if found, isDifferent := differences[hash]; isDifferent {
-				isOwn[hash] = found.valueHash == hashValue(cursor.Value)
+	ownRows := map[uint64]Finding{} // By hashReading.
+	blockIndex := 0
+	for fileIndex, current := range j.files {
+		err := current.visitBlocks(ctx, nil, func(b *block) error {
+			j.overwrites.removeOverwritten(fileIndex, b)
+			rest := b.rows
+			for _, line := range b.lines {
+				var parsed row.Row
+				parsed, rest = row.NextRow(rest)
+				key, names := parsed.Names()
+				source := sources.defineSource(key)
+				for cursor := parsed.Values(); cursor.Next(); {
+					var name []byte
+					name, names = row.NextName(names)
+					hash := hashReading(source.hash, source.labels[row.MeasurementLabel], string(name), parsed.Timestamp())
+					if found, isDifferent := differences[hash]; isDifferent && found.valueHash == hashValue(cursor.Value) {
+						ownRows[hash] = Finding{Path: current.input.path, Line: line}
+					} else if blockIndex < state.AcknowledgedCount {
+						delete(ownRows, hash)
+					}
+				}
 			}
+			blockIndex++
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	for hash := range isOwn {
-		if isOwn[hash] {
-			delete(differences, hash)
-		}
+	for _, own := range ownRows {
+		return fmt.Errorf("the cluster has a value of %s:%d that a later row overwrites, either from an interrupted import or as a correction", own.Path, own.Line)
 	}
+	return nil
 }

@@ -18,6 +18,23 @@ And only the changed batch would get a new ID, so it could overwrite a later bat
 
 **Still open,** since no record shows which value is the later one: `TestKnownIssueEditedFileUndoesACorrection` and `TestKnownIssueImportFromAnotherMachineUndoesACorrection`.
 
-**Two faults of this fix,** found by another independent model. The values that the interrupted run had left counted toward the limit of a million corrections, so such an import could never resume; they are now removed first (`TestResumedRepetitionCountsNoOwnWriteAsACorrection`).
-And any row's value passed for the import's own, although a batch leaves only its last; a correction to an earlier duplicate in the same batch is now kept (`TestResumedRepetitionKeepsACorrectionToTheValueOfADuplicate`). A batch that a 413 has divided between the two rows is the exception, and would count as a correction.
-If the duplicates are in different batches, the cluster holds the same value either way, and stopping would block every such resumption: `TestKnownIssueResumedImportUndoesACorrectionToAnOverwrittenValue`.
+## An overwritten value: the import's own, or a correction?
+
+**Found by** independent models' reviews, and a test on real processes.
+
+**Symptoms.** A repetition that was interrupted between two duplicates of a reading left the first one's value.
+If a file had grown by the next run, or a 413 had divided the batch between the two rows, that run skipped the reading as corrected and exited with 0. In the other direction, a resumed import undid a real correction to the first value.
+
+**Failed attempts.** Both were guesses. Taking any row's value for the import's own undid corrections. Taking only the last value of each batch missed divided batches, and still undid corrections across batches. Neither helped a run without the checkpoint.
+Stopping in every such case would be safe, but leaves only `--restart`, which overwrites all corrections.
+
+**Cause.** The repetition wrote a value that it was going to overwrite, over the final one.
+
+**Fix.** It omits each value that a later, completed row overwrites (`overwriteFilter`), so a stored difference is a correction. The checkpoint holds the completed lines, which keeps the batches of a resumed import the same.
+Where a value is not omitted, and no acknowledged batch has overwritten it, finding it in the cluster stops the import (`checkOwnValues`). A first import is unchanged.
+
+**Cost.** A repetition parses its files once more, again if readings are out of time order, and again if it finds corrections. The search for duplicates takes its memory twice.
+
+**Tests.** `TestRepetitionResumesWithinADividedBatch`, `TestInterruptedRepetitionLeavesNoOverwrittenValue`, `TestResumedRepetitionKeepsACorrectionToAnOverwrittenValue`, `TestResumedRepetitionKeepsACorrectionToTheValueOfADuplicate`,
+`TestResumedRepetitionCountsNoOwnWriteAsACorrection`, `TestResumedImportStopsAtAValueThatMayBeItsOwn` and `TestFirstImportResumesBetweenOverlappingFiles`.
+The known issue's test never wrote its correction: that file started with the bytes of an imported one, and so counted as its repetition.

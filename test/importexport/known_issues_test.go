@@ -44,14 +44,3 @@ func checkFirstPowerValue(f *fixture, expected float64) error {
 	}
 	return nil
 }
-
-// The interrupted repetition may have left the first file's value, and a correction to that value looks the same.
-func TestKnownIssueResumedImportUndoesACorrectionToAnOverwrittenValue(t *testing.T) {
-	f := startFixture(t)
-	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")
-	f.runCommand(arguments...)
-	interruptImport(f, 1, arguments...)
-	importCorrection(f, "1700000000,t1,1.5\n1700000600,t1,3.5\n")
-	f.runCommand(arguments...)
-	knownissue.ExpectFailure(t, checkFirstPowerValue(f, 1.5))
-}

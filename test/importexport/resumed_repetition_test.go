@@ -3,8 +3,10 @@ package importexport
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -37,7 +39,7 @@ func importCorrection(f *fixture, rows string) {
 
 func TestResumedRepetitionKeepsALaterCorrection(t *testing.T) {
 	f := startFixture(t)
-	// The interrupted repetition leaves the first file's value at 1700000600, which is no correction.
+	// The repetition is interrupted between the two values at 1700000600, and the first must not remain.
 	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n1700000600,t1,2.5\n", "1700000600,t1,3.5\n1700001200,t1,4.5\n")
 	f.runCommand(arguments...)
 	interruptImport(f, 1, arguments...)
@@ -63,12 +65,45 @@ func TestObsoleteCheckpointKeepsALaterCorrection(t *testing.T) {
 // Skipping the first correction changes the batches, so their IDs no longer protect the second.
 func TestResumedImportStopsIfItCannotKeepEveryCorrection(t *testing.T) {
 	f := startFixture(t)
-	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n")
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t2,2.5\n")
 	f.runCommand("import", "--measurement", "scada", "a.csv")
-	interruptImport(f, 0, arguments...)
-	importCorrection(f, "1700000000,t1,8.5\n1700000600,t1,9.5\n")
+	secondBatchStored := make(chan struct{})
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		if !strings.Contains(request.Header.Get("Idempotency-Key"), "-0-") {
+			return 0
+		}
+		select {
+		case <-secondBatchStored:
+		case <-f.Context().Done():
+		}
+		return http.StatusForbidden
+	})
+	var output strings.Builder
+	interrupted := f.newCommand(append(arguments, "--url", proxyURL)...)
+	interrupted.Stderr = &output
+	if err := interrupted.Start(); err != nil {
+		t.Fatal(err)
+	}
+	f.cluster.WaitUntil("batch 1 is stored", func() error {
+		if count := len(f.readReadings(`power{turbine="t2"}`)); count != 1 {
+			return fmt.Errorf("%d readings", count)
+		}
+		return nil
+	})
+	close(secondBatchStored)
+	if err := interrupted.Wait(); err == nil || !strings.Contains(output.String(), "resumes the import") {
+		t.Fatalf("the import returned %v, expected a resumable failure:\n%s", err, &output)
+	}
+	importCorrection(f, "1700000000,t1,8.5\n1700000600,t2,9.5\n")
 	f.requireFailure("give --restart", arguments...)
-	requirePowerValues(f, "[8.5 9.5]")
+	var values []float64
+	for _, reading := range f.readReadings("power") {
+		values = append(values, reading.Value.(float64))
+	}
+	slices.Sort(values) // The order of series is unspecified.
+	if expected := []float64{8.5, 9.5}; !slices.Equal(values, expected) {
+		t.Errorf("the values are %v, expected %v", values, expected)
+	}
 }
 
 // Both duplicates are in one batch, so the interrupted repetition cannot have left the first.
@@ -84,7 +119,7 @@ func TestResumedRepetitionKeepsACorrectionToTheValueOfADuplicate(t *testing.T) {
 
 // The second file revises more readings of the first than an import may skip as corrections.
 func TestResumedRepetitionCountsNoOwnWriteAsACorrection(t *testing.T) {
-	const rowCount, fieldCount = 1050, 1000
+	const rowCount, fieldCount, firstFileBatchCount = 1050, 1000, 3
 	f := startFixture(t)
 	for name, value := range map[string]string{"a.csv": ",1", "b.csv": ",2"} {
 		var content strings.Builder
@@ -99,10 +134,82 @@ func TestResumedRepetitionCountsNoOwnWriteAsACorrection(t *testing.T) {
 	}
 	arguments := []string{"import", "--measurement", "scada", "--tags", "turbine", "a.csv", "b.csv"}
 	f.runCommand(arguments...)
-	interruptImport(f, 0, arguments...)
-	f.runCommand("import", "--measurement", "scada", "--tags", "turbine", "--restart", "a.csv") // As if the repetition had written it.
+	interruptImport(f, firstFileBatchCount, arguments...)
 	f.runCommand(arguments...)
 	if readings := f.readReadings("power"); len(readings) != rowCount || readings[0].Value != 2.0 || readings[rowCount-1].Value != 2.0 {
 		t.Errorf("actual %d readings, the first %v; expected %d of the value 2", len(readings), readings[0].Value, rowCount)
 	}
+}
+
+func TestResumedRepetitionKeepsACorrectionToAnOverwrittenValue(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")
+	f.runCommand(arguments...)
+	interruptImport(f, 1, arguments...)
+	importCorrection(f, "1700000600,t1,3.5\n1700000000,t1,1.5\n") // In the other order, the file would repeat a.csv.
+	f.runCommand(arguments...)
+	requirePowerValues(f, "[1.5 3.5]")
+}
+
+// The duplicates are the first and the last row of one batch, and only its first piece is stored.
+func TestRepetitionResumesWithinADividedBatch(t *testing.T) {
+	const rowCount, start = 1000, 1700000000
+	f := startFixture(t)
+	var content strings.Builder
+	content.WriteString("time,turbine,power\n")
+	for index := range rowCount {
+		fmt.Fprintf(&content, "%d,t1,1.1\n", start+index)
+	}
+	fmt.Fprintf(&content, "%d,t1,2.5\n", start)
+	f.writeFile("a.csv", content.String())
+	arguments := []string{"import", "--measurement", "scada", "a.csv"}
+	f.runCommand(arguments...)
+	var firstPieceID atomic.Value
+	proxyURL := startProxy(f, func(request *http.Request) int {
+		id := request.Header.Get("Idempotency-Key")
+		switch isPiece := id != "" && !strings.HasPrefix(id, "import-"); {
+		case !isPiece && request.ContentLength > 4096:
+			return http.StatusRequestEntityTooLarge
+		case isPiece && !firstPieceID.CompareAndSwap(nil, id) && firstPieceID.Load() != id:
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	f.requireFailure("403", append(arguments, "--url", proxyURL)...)
+	f.requireOutput("Resuming", arguments...)
+	if err := checkFirstPowerValue(f, 2.5); err != nil {
+		t.Error(err)
+	}
+}
+
+// A file that has grown starts a new import, which has no checkpoint of the interrupted one.
+func TestInterruptedRepetitionLeavesNoOverwrittenValue(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")
+	f.runCommand(arguments...)
+	interruptImport(f, 1, arguments...)
+	f.runCommand(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n1700000600,t1,3.5\n")...)
+	requirePowerValues(f, "[2.5 3.5]")
+}
+
+func TestFirstImportResumesBetweenOverlappingFiles(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")
+	interruptImport(f, 1, arguments...)
+	requirePowerValues(f, "[1.5]")
+	f.requireOutput("Resuming", arguments...)
+	requirePowerValues(f, "[2.5]")
+}
+
+// The stored value may be a correction of b.csv, or a delayed attempt of the unacknowledged batch of a.csv.
+func TestResumedImportStopsAtAValueThatMayBeItsOwn(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")
+	interruptImport(f, 0, arguments...)
+	f.runCommand("import", "--measurement", "scada", "b.csv")
+	importCorrection(f, "1700000600,t1,3.5\n1700000000,t1,1.5\n") // In the other order, the file would repeat a.csv.
+	f.requireFailure("give --restart", arguments...)
+	requirePowerValues(f, "[1.5 3.5]")
+	f.runCommand(append(arguments, "--restart")...)
+	requirePowerValues(f, "[2.5 3.5]")
 }

@@ -140,3 +140,30 @@ func TestValuesOfAnImportWithAnotherZoneAreNoCorrections(t *testing.T) {
 	f.runCommand("import", "--measurement", "scada", "--time-zone", "+01:00", "--restart", "m.csv")
 	f.requireFailure("give --restart", "import", "--measurement", "scada", "--time-zone", "UTC", "m.csv")
 }
+
+func TestValueBeforeARefusedRowIsNoCorrection(t *testing.T) {
+	f := startFixture(t, "--series-limit", "1")
+	importCorrection(f, "1700000000,t1,1.5\n")
+	f.writeFile("revised.csv", "time,turbine,power,wind\n1700000000,t1,2.5,7.5\n")
+	arguments := []string{"import", "--measurement", "scada", "revised.csv"}
+	f.requireFailure("1 rows were rejected", arguments...)
+	f.requireFailure("would undo a later write, unless that is the older one", arguments...)
+}
+
+func TestRepetitionWithAnExpiredRowKeepsACorrection(t *testing.T) {
+	f := startFixture(t)
+	now := time.Now().Unix()
+	f.runCommand("retention", "set", "--readings", "5d", "--confirm")
+	arguments := prepareTwoFiles(f, fmt.Sprintf("1700000000,t1,0.5\n%d,t1,1.5\n", now), fmt.Sprintf("%d,t1,2.5\n", now+1))
+	f.writeFile("expired.lp", "scada,turbine=t1 wind=1 1700000000000000000\n")
+	f.cluster.WaitUntil("the cluster refuses an expired row", func() error {
+		if output, _ := f.newCommand("import", "expired.lp").CombinedOutput(); !strings.Contains(string(output), "retention period") {
+			return fmt.Errorf("the output is %q", output)
+		}
+		return nil
+	})
+	f.requireFailure("retention period", arguments...)
+	importCorrection(f, fmt.Sprintf("%d,t1,9.5\n", now))
+	f.requireFailure("Skipped 1 readings", arguments...)
+	requirePowerValues(f, "[9.5 2.5]")
+}
