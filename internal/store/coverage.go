@@ -88,8 +88,8 @@ func (s *Store) recordLostSegments(listed, intact []*storedSegment) {
 	}
 }
 
-// identifySegment uses the manifest's entry if the footer is unreadable. An earlier quarantine can have another file of
-// that name, so the size must agree, or the checksum of the first page, which depends on the log range.
+// identifySegment uses the manifest's entry if the footer is unreadable. An earlier release may have reused the name of
+// a quarantined file, so the size must agree, or the checksum of the first page, which depends on the log range.
 func (s *Store) identifySegment(file quarantinedFile) (segment.Header, error) {
 	header, err := segment.IdentifySegment(s.shared.cache, s.fileSystem, file.path, file.sizeBytes)
 	listed, isListed := s.lostSegments[filepath.Base(file.path)]

@@ -60,7 +60,7 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 		return report, err
 	}
 	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimSuffix(name, segmentSuffix), rollupSuffix), 10, 64); err == nil {
+		if number, err := parseFileNumber(name); err == nil {
 			s.lastFileNumber = max(s.lastFileNumber, number)
 		} else if strings.HasPrefix(name, basePrefix) { // The next write of the manifest deletes unused bases.
 			s.manifest.baseNames = append(s.manifest.baseNames, name)
@@ -86,7 +86,9 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	}
 	report.Cause = cmp.Or(report.Cause, err)
 	report.Damaged = report.Cause != nil
-	s.recordLostSegments(listed, intact)
+	if !slices.Contains(names, quarantineName) || s.reserveQuarantinedNumbers() == nil { // Otherwise a name identifies no file.
+		s.recordLostSegments(listed, intact)
+	}
 	rollups, hasDroppedRollups := fitRollups(rollups, intact, report.Damaged)
 	s.manifest.areRollupsUncertain = hasDroppedRollups
 	current := s.newVersion(intact, rollups, pendingTombstones{tombstones: sortTombstones(tombstones)})
@@ -103,6 +105,10 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 	s.chargeCatalog()
 	s.active = newMemtable(s.version.durable.Index+1, s.Catalog().Mark())
 	return report, nil
+}
+
+func parseFileNumber(name string) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSuffix(strings.TrimSuffix(name, segmentSuffix), rollupSuffix), 10, 64)
 }
 
 func (s *Store) readManifest(names []string) ([]*storedSegment, error) {

@@ -68,6 +68,17 @@ func (s *Store) removeReplacedFiles(incoming *Descriptor) error {
 	return err
 }
 
+// reserveQuarantinedNumbers ensures that no new file gets the name of a quarantined one; see identifySegment.
+func (s *Store) reserveQuarantinedNumbers() error {
+	files, _, err := s.listQuarantine()
+	for _, file := range files {
+		if number, err := parseFileNumber(filepath.Base(file.path)); err == nil {
+			s.lastFileNumber = max(s.lastFileNumber, number)
+		}
+	}
+	return err
+}
+
 // listQuarantine returns the files that Open has set aside, and their total size. Segments come first.
 func (s *Store) listQuarantine() (files []quarantinedFile, totalBytes int64, err error) {
 	root := filepath.Join(s.directory, quarantineName)

@@ -148,3 +148,31 @@ func TestKnownIssueLargeQuarantinedSegmentBlocksARepair(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, err)
 }
+
+func TestQuarantineKeepsAnEarlierSegmentWithTheSizeOfALostOne(t *testing.T) {
+	t.Parallel()
+	damaged := newScriptedStore(t, SharedOptions{})
+	damaged.write(row.BatchHeader{}, makeNoise(rand.New(rand.NewPCG(1, 1)), powerSeries, selectDays(0, 1), 50e9)...)
+	damaged.flush()
+	reopenStore := func() {
+		var err error
+		damaged.Store, _, err = Open(damaged.fileSystem, testDirectory, NewShared(damaged.options))
+		requireNoError(t, err)
+	}
+	earlier := damaged.version.segments[0]
+	damaged.reopenWithDamagedManifest()
+	reopenStore() // Only the quarantine has numbered files now.
+	// A forced recovery has given up the earlier segment, so no peer has its entries.
+	last := Position{Index: earlier.Last.Index, Term: consensus.NewEpochTerm(1, 0)}
+	damaged.Seal(last)
+	requireNoError(t, damaged.Flush())
+	lost := damaged.version.segments[0]
+	earlierPath := filepath.Join(testDirectory, quarantineName, "1", filepath.Base(earlier.Path()))
+	content, err := vfs.ReadFile(damaged.fileSystem, earlierPath)
+	requireNoError(t, err)
+	requireNoError(t, vfs.WriteFileAtomically(damaged.fileSystem, earlierPath, content[:lost.Size]))
+	requireNoError(t, damaged.fileSystem.Remove(lost.Path()))
+	reopenStore()
+	damaged.attemptDownloads(Descriptor{First: 1, Last: last, Files: []FileInfo{{Size: 1 << 20}}})
+	damaged.requireQuarantined(earlier.Path())
+}

@@ -13,6 +13,10 @@
 **A regression of the first version,** found by an independent model's test: a truncated segment has no footer, so it was kept, and blocked its own repair on a disk that was 80% full.
 The manifest's entry now identifies it (`TestRepairOnASmallDiskReplacesASegmentWithoutAFooter`). While a repair is blocked, only the log names the quarantine; `status` says to wait.
 
+**A regression of the second,** found by a model's review: file numbers began again at 1 when a store was opened with all of its files in quarantine. If a new segment was then lost, its entry also
+identified the old file of that name and size without a footer, which was deleted although a forced recovery had given it up. Numbers in quarantine are no longer reused
+(`TestQuarantineKeepsAnEarlierSegmentWithTheSizeOfALostOne`, which failed before). For a name that an earlier release has reused, only the size or the log range tells the files apart.
+
 **Cost.** Up to four small reads per quarantined file and download while space is short. A file that is larger than the free space, and that the peer has in several pieces, blocks the repair until an operator moves it (`TestKnownIssueLargeQuarantinedSegmentBlocksARepair`).
 
 **Tests.** `TestQuarantineKeepsSegmentsThatNoPeerHas`, `TestQuarantineKeepsFinalRollupsThatNoPeerHas`, `TestQuarantineKeepsFilesThatAForcedRecoveryGaveUp`. All three failed before.
