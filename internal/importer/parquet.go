@@ -243,7 +243,8 @@ func (s *parquetSource) visitGroup(groupIndex int, visit func(cells []row.Value)
 	readers := make([]*columnReader, len(s.types))
 	for index, chunk := range group.ColumnChunks() {
 		if s.types[index].convert != nil {
-			readers[index] = newColumnReader(s.file, chunk, &s.file.Metadata().RowGroups[groupIndex].Columns[index].MetaData)
+			leaf, _ := s.file.Schema().Lookup(s.file.Schema().Columns()[index]...)
+			readers[index] = newColumnReader(s.file, chunk, &s.file.Metadata().RowGroups[groupIndex].Columns[index].MetaData, leaf.MaxDefinitionLevel)
 			defer readers[index].close()
 		}
 	}

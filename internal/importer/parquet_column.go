@@ -19,17 +19,18 @@ type columnReader struct {
 
 	// The library cannot decompress a version 2 page that has only nulls and so no bytes.
 	// The reader parses each header itself, to count those nulls and to check the sizes.
-	headers          *io.SectionReader
-	metadata         *parquetformat.ColumnMetaData
-	pendingNullCount int32
+	headers            *io.SectionReader
+	metadata           *parquetformat.ColumnMetaData
+	maxDefinitionLevel int
+	pendingNullCount   int32
 }
 
-func newColumnReader(file io.ReaderAt, chunk parquet.ColumnChunk, metadata *parquetformat.ColumnMetaData) *columnReader {
+func newColumnReader(file io.ReaderAt, chunk parquet.ColumnChunk, metadata *parquetformat.ColumnMetaData, maxDefinitionLevel int) *columnReader {
 	offset := metadata.DataPageOffset
 	if metadata.DictionaryPageOffset != 0 {
 		offset = metadata.DictionaryPageOffset
 	}
-	return &columnReader{pages: chunk.Pages(), metadata: metadata, headers: io.NewSectionReader(file, offset, metadata.TotalCompressedSize)}
+	return &columnReader{pages: chunk.Pages(), metadata: metadata, maxDefinitionLevel: maxDefinitionLevel, headers: io.NewSectionReader(file, offset, metadata.TotalCompressedSize)}
 }
 
 // readValue returns the next value, which is valid until the next call.
@@ -91,6 +92,9 @@ func (r *columnReader) parseNextHeader() (header parquetformat.PageHeader, err e
 		}
 		offset, _ := r.headers.Seek(0, io.SeekCurrent) // This cannot fail.
 		if err := checkPageSizes(&header, r.metadata, r.headers, offset); err != nil {
+			return header, err
+		}
+		if err := r.checkEncodedCounts(&header, offset); err != nil {
 			return header, err
 		}
 		if _, err := r.headers.Seek(int64(max(0, header.CompressedPageSize)), io.SeekCurrent); err != nil {

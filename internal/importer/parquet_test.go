@@ -127,11 +127,16 @@ func TestDamagedParquetPageSizeIsRefusedBeforeItIsAllocated(t *testing.T) {
 	}
 }
 
-// damageFirstPage gives the first page no checksum, as most writers do, and overwrites the start of its body with the result of damage.
+// damageFirstPage gives the first data page no checksum, as most writers do, and overwrites the start of its body with the result of damage.
 func damageFirstPage(t *testing.T, intact string, damage func(header *parquetformat.PageHeader) (body []byte)) string {
 	var header parquetformat.PageHeader
 	content := []byte(intact)
-	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(bytes.NewReader(content[len(parquetMagic):]))).Decode(&header); err != nil {
+	opened, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	page := content[opened.Metadata().RowGroups[0].Columns[0].MetaData.DataPageOffset:]
+	if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(bytes.NewReader(page))).Decode(&header); err != nil {
 		t.Fatal(err)
 	}
 	header.CRC = 0
@@ -140,7 +145,7 @@ func damageFirstPage(t *testing.T, intact string, damage func(header *parquetfor
 	if err != nil {
 		t.Fatal(err)
 	}
-	copy(content[len(parquetMagic):], append(encoded, body...))
+	copy(page, append(encoded, body...))
 	return string(content)
 }
 
