@@ -51,8 +51,8 @@ type batch struct {
 	demands             sharding.DemandSet
 	unroutedRows        []unroutedRow
 	refusedTurbines     directory.TurbineRoutes
-	// hasReservedRows means that some element of destinations has reservedLines.
-	hasReservedRows bool
+	// hasOmittedLines means that some element of destinations has omittedLines.
+	hasOmittedLines bool
 	parts           []replica.Part
 	// These are set from admitParts to endSubmission.
 	shardCharges      []shardCharge

@@ -102,7 +102,10 @@ func (b *batch) buildBinaryParts(body []byte, partLimitBytes int) error {
 			return newError(Invalid, "shard %d: %v", part.Shard, err)
 		}
 		start := len(commands)
-		header := row.BatchHeader{Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch}
+		header := row.BatchHeader{
+			Key: part.DeriveBatchKey(b.key), HasID: true, HasNamedRows: summary.NamedRowCount > 0, Untrusted: true, Epoch: part.Epoch,
+			HasCompleteOmissions: b.hasCompleteOmissions(),
+		}
 		commands = append(row.AppendBatchHeader(commands, header), part.Rows...)
 		b.binaryParts = append(b.binaryParts, binaryPart{
 			Part: replica.Part{Shard: part.Shard, Command: slices.Clip(commands[start:]), NameChecksum: part.NameChecksum}, summary: summary,

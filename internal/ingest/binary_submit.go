@@ -19,6 +19,9 @@ import (
 type refusal struct {
 	problem  lineProblem
 	ordinals []int // In the client's part.
+	// If a limit has refused the rows, timestamps has one element for each, and their omissions start at the ordinal firstOmission.
+	timestamps    []int64
+	firstOmission int
 }
 
 // copyUnroutedRows returns the omissions of every part of request, in memory that outlasts the body.
@@ -104,6 +107,10 @@ func (b *batch) collectBinaryOutcomes(admissionErr error) {
 		case part.Outcome == replica.Omitted: // The other rows are stored.
 			part.removeRows()
 			part.Outcome = replica.Committed
+			// The next answer tells which of the rows that a limit has refused are stored.
+			part.isFinished = len(part.omissions.Fingerprints) == 0 || !b.hasCompleteOmissions()
+		case part.Outcome == replica.Committed:
+			part.removeStoredRefusals()
 		case part.Outcome != replica.SeriesLimit && part.Outcome != replica.Expired:
 		case time.Now().After(b.deadline):
 			part.rejectTemporarily("the request timed out")
@@ -184,7 +191,7 @@ func (p *binaryPart) countRows() int {
 // removeRows moves the RefusedRows from the command to a new element of refusals.
 func (p *binaryPart) removeRows() {
 	slices.Sort(p.RefusedRows)
-	removed := refusal{problem: describeRefusal(p.Outcome)}
+	removed := refusal{problem: describeRefusal(p.Outcome), firstOmission: p.omissions.Fingerprints.Len()}
 	header, rows, _ := row.ParseBatch(p.Command) // buildBinaryParts has written the header.
 	header.HasNamedRows = false
 	kept := p.Command[:row.BatchHeaderBytes]
@@ -210,6 +217,7 @@ func (p *binaryPart) removeRows() {
 		switch p.Outcome {
 		case replica.SeriesLimit:
 			p.omissions.Fingerprints = p.omissions.Fingerprints.AppendRow(current)
+			removed.timestamps = append(removed.timestamps, current.Timestamp())
 		case replica.Expired:
 			p.omissions.RequiredFloor = max(p.omissions.RequiredFloor, current.Timestamp()+1)
 		}
@@ -222,6 +230,26 @@ func (p *binaryPart) removeRows() {
 	p.Command = kept
 	p.ordinals = keptOrdinals
 	p.refusals = append(p.refusals, removed)
+}
+
+// removeStoredRefusals removes the rows that another attempt has stored from the refusals of a finished part.
+func (p *binaryPart) removeStoredRefusals() {
+	if p.Repetition == nil {
+		return
+	}
+	var remaining []refusal
+	for _, refused := range p.refusals {
+		kept := refusal{problem: refused.problem}
+		for index, ordinal := range refused.ordinals {
+			if refused.timestamps == nil || !p.HasStoredOmission(refused.firstOmission+index, refused.timestamps[index]) {
+				kept.ordinals = append(kept.ordinals, ordinal)
+			}
+		}
+		if len(kept.ordinals) > 0 {
+			remaining = append(remaining, kept)
+		}
+	}
+	p.refusals = remaining
 }
 
 var binaryOutcomes = [...]binarywrite.Outcome{

@@ -26,8 +26,8 @@ type destinationState struct {
 	command                 []byte
 	unjoinedCommand         []byte // Set while the part has a joined command.
 	omittedRows             row.Fingerprints
-	// reservedLines are those that the directory has refused. They are reported unless an earlier attempt has stored them.
-	reservedLines []reservedLine
+	// omittedLines describes the last elements of omittedRows. They are reported unless another attempt has stored them.
+	omittedLines []omittedLine
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.
@@ -218,7 +218,9 @@ func (b *batch) splitRows() error {
 }
 
 func (b *batch) putHeader(command []byte, state *destinationState) {
-	row.PutBatchHeader(command, row.BatchHeader{Key: state.DeriveBatchKey(b.key), HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch})
+	row.PutBatchHeader(command, row.BatchHeader{
+		Key: state.DeriveBatchKey(b.key), HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch, HasCompleteOmissions: b.hasCompleteOmissions(),
+	})
 }
 
 func (b *batch) resetDestinations() {
@@ -229,6 +231,6 @@ func (b *batch) resetDestinations() {
 	b.destinations = b.destinations[:0]
 	b.unroutedRows = b.unroutedRows[:0]
 	b.refusedTurbines = nil
-	b.hasReservedRows = false
+	b.hasOmittedLines = false
 	b.demands.Reset()
 }

@@ -26,6 +26,11 @@ func (b *batch) recordsOmissions() bool {
 	return b.hasID && b.writer.config.Format.Allows(topology.Format2)
 }
 
+// hasCompleteOmissions returns row.BatchHeader.HasCompleteOmissions.
+func (b *batch) hasCompleteOmissions() bool {
+	return b.hasID && b.writer.config.Format.Allows(topology.Format5)
+}
+
 // errUnrecordedOmissions is why a batch with an ID is not trimmed while some node runs 0.2.0.
 var errUnrecordedOmissions = errors.New("until the cluster's upgrade is complete, a batch with an Idempotency-Key is not stored without its refused lines")
 
@@ -70,15 +75,22 @@ func (b *batch) omitUnroutedRows() error {
 	return b.chargeOmissions(len(fingerprints) * len(b.destinations))
 }
 
-// reservedLine is a line that the directory has refused.
-type reservedLine struct {
-	line      int
+// omittedLine is a line that the directory or the series limit has refused.
+type omittedLine struct {
 	timestamp int64
+	line      uint32
+	cause     cause
+}
+
+// omitLine adds named, the row of record, to the omissions of state. reportOmittedLines rejects the line.
+func (b *batch) omitLine(state *destinationState, record *rowRecord, named row.Row, cause cause) {
+	b.hasOmittedLines = true
+	state.omittedRows = state.omittedRows.AppendRow(named)
+	state.omittedLines = append(state.omittedLines, omittedLine{named.Timestamp(), record.line, cause})
 }
 
 // omitReservedRows replaces omitUnroutedRows if each refused row has a result of findReservedRoutes, whose part alone lists it.
 func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
-	b.hasReservedRows = true
 	for index, demand := range b.demands.ListDemands() {
 		if route, isReserved := reservedRoutes[index]; isReserved {
 			b.addRefusedTurbine(demand.NameTurbine(), route)
@@ -88,8 +100,7 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 		if record.destination == noDestination {
 			sourceKey, _ := row.Row(encoded).Names()
 			index := b.useRoute(b.refusedTurbines[b.writer.layout.FindKey(sourceKey).NameTurbine()])
-			b.destinations[index].omittedRows = b.destinations[index].omittedRows.AppendRow(encoded)
-			b.destinations[index].reservedLines = append(b.destinations[index].reservedLines, reservedLine{int(record.line), row.Row(encoded).Timestamp()})
+			b.omitLine(&b.destinations[index], record, encoded, causeDirectoryLimit)
 		}
 	})
 	omissionBytes := 0
@@ -99,14 +110,20 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 	return b.chargeOmissions(omissionBytes)
 }
 
-// reportReservedLines rejects the lines that omitReservedRows has removed from part, which has its final outcome.
-func (b *batch) reportReservedLines(part *replica.Part) {
-	if !b.hasReservedRows {
+// reportOmittedLines rejects the omittedLines of part, which has its final outcome, except those that another attempt has stored.
+func (b *batch) reportOmittedLines(part *replica.Part) {
+	if !b.hasOmittedLines {
 		return
 	}
-	for ordinal, reserved := range b.findState(part).reservedLines { // They are the first omissions.
-		if !part.HasStoredOmission(ordinal, reserved.timestamp) {
-			b.rejectLine(reserved.line, directoryLimitProblem, nil)
+	state := b.findState(part)
+	firstOrdinal := state.omittedRows.Len() - len(state.omittedLines)
+	for index, omitted := range state.omittedLines {
+		switch {
+		case part.HasStoredOmission(firstOrdinal+index, omitted.timestamp):
+		case omitted.cause == causeDirectoryLimit:
+			b.rejectLine(int(omitted.line), directoryLimitProblem, nil)
+		default:
+			b.rejectLine(int(omitted.line), describeRefusal(replica.SeriesLimit), nil)
 		}
 	}
 }
@@ -122,7 +139,7 @@ func (b *batch) chargeOmissions(omissionBytes int) error {
 
 // attachOmissions appends its omissions to the command of each part that has any.
 func (b *batch) attachOmissions(parts []replica.Part) {
-	if b.invalidCount == 0 && !b.hasReservedRows || !b.recordsOmissions() {
+	if b.invalidCount == 0 && !b.hasOmittedLines || !b.recordsOmissions() {
 		return
 	}
 	for index := range parts {

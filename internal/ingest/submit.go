@@ -82,10 +82,11 @@ func (b *batch) submitParts() error {
 			isRevised := b.revisePart(part)
 			if !isRevised {
 				tally.addPart(part)
-				b.reportReservedLines(part)
 			} else if len(part.Command) > row.BatchHeaderBytes || b.recordsEmptyParts() && len(b.findState(part).omittedRows) > 0 {
 				retries = append(retries, replica.Part{Shard: part.Shard, Command: part.Command})
+				continue
 			}
+			b.reportOmittedLines(part)
 		}
 		pending = retries
 	}
@@ -137,7 +138,7 @@ func (b *batch) revisePart(part *replica.Part) (isRevised bool) {
 	switch {
 	case part.Outcome == replica.Omitted && !wasJoined: // The other rows are stored.
 		b.removeRefusedRows(part, state)
-		isRevised = len(state.reservedLines) > 0 && len(part.RefusedRows) > 0 // The next answer tells which of those are stored.
+		isRevised = len(state.omittedLines) > 0 && len(part.RefusedRows) > 0 // The next answer tells which of those are stored.
 	case time.Now().After(b.deadline):
 		part.Reason = "the request timed out"
 		if part.Outcome == replica.Omitted { // The refused lines are not known yet.
@@ -192,10 +193,11 @@ func (b *batch) removeRefusedRows(part *replica.Part, state *destinationState) {
 			link = &record.next
 			continue
 		}
-		b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
 		if part.Outcome == replica.SeriesLimit && b.hasID { // A shard's floor never falls, so Expired recurs.
-			state.omittedRows = state.omittedRows.AppendRow(current)
+			b.omitLine(state, record, current, causeSeriesLimit)
 			b.addRefusedRow(current, sharding.Route{Destination: state.Destination, Epoch: state.epoch})
+		} else {
+			b.rejectLine(int(record.line), describeRefusal(part.Outcome), nil)
 		}
 		b.readingCount -= int(record.readingCount)
 		*link = record.next

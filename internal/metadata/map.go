@@ -133,6 +133,8 @@ type Map struct {
 	RestoredBackup string `json:"restored_backup,omitempty"`
 	// RestoredTerm is consensus.Config.RestoredTerm. It is zero if a founding node ran a release without it.
 	RestoredTerm topology.Term `json:"restored_term,omitempty"`
+	// HasCompleteOmissions means that all batches were written in format version 5 or later, and so have recorded their refused rows. It never changes.
+	HasCompleteOmissions bool `json:"complete_omissions,omitempty"`
 	// BaseVersion is the committed version from which the controller derived this one. It is zero from releases before 0.5.0.
 	BaseVersion uint64 `json:"base_version,omitempty"`
 	// Timelines lists all controllers, oldest first. The slice is never modified in place.

@@ -170,7 +170,7 @@ func (n *Node) Start(ctx context.Context) error {
 		ReadPlacement: n.Agent.ReadPlacement, Format: n.Agent.Format(), Layout: clusterMap.Layout(), RestoredClusterID: restoredClusterID,
 		Node: id, FS: vfs.OS, Directory: filepath.Join(config.DataDirectory, replicaDirectoryName), Witness: n.witness,
 		Machine: identifyMachine(config.Host), IsFoundingOver: !n.Agent.IsFoundingDisk(), RestoredTerm: clusterMap.RestoredTerm,
-		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id),
+		Transport: n.transport, Placement: clusterMap.Placement(), FoundingReplicas: clusterMap.FoundingReplicas(id), HasCompleteOmissions: clusterMap.HasCompleteOmissions,
 		CatchUp: config.CatchUp, EntryRetentionBytes: config.EntryRetentionBytes, SeriesLimitPerShard: config.SeriesLimitPerShard,
 		SealBytes: config.SealBytes, ScaleDown: config.ScaleDown, TransferBytesPerSecond: config.TransferBytesPerSecond, MaxBatchDelay: config.MaxBatchDelay,
 		Memory: config.Memory, Queue: queue, Logger: config.Logger, Registerer: n.Registry,

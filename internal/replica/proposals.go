@@ -39,6 +39,11 @@ type proposal struct {
 	reservedSeriesCount int
 }
 
+// countOmissions returns the number of rows that the sender has omitted from p, which is a valid batch.
+func (p *proposal) countOmissions() int {
+	return row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len()
+}
+
 // validateCommands fails decoder if a command entry lacks its request ID or its command.
 func validateCommands(decoder *wire.Decoder, entries []consensus.Entry) {
 	for i := range entries {
@@ -170,20 +175,36 @@ func (h *proposalHandler) answerDuplicate(g *group, p *proposal, index topology.
 
 // answerAppliedBatch confirms p, whose batch ID has been applied. recordedOmissions lists those of p that the store has too.
 func (h *proposalHandler) answerAppliedBatch(g *group, p *proposal, recordedOmissions []int) {
-	omissionCount := row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len()
 	header, _, _ := row.ParseBatch(p.data[RequestIDBytes:]) // handleBatch has checked it.
-	if len(recordedOmissions) == omissionCount || !h.hasCompleteOmissions(header) || !h.options.Format.Allows(topology.Format5) {
+	if len(recordedOmissions) == p.countOmissions() || !h.options.Format.Allows(topology.Format5) {
 		h.answerDuplicate(g, p, 0)
 		return
 	}
-	h.counters.Duplicates++
-	h.answer(g, p, frame.Repeated, frame.Repetition{ReadingsFloor: g.store.ReadingsFloor(), RecordedOmissions: recordedOmissions}.Encode())
+	if h.options.Shared.NeedsCompletenessRecord(header) {
+		h.lookUpCompletenessRecord(g, *p, header.Key, recordedOmissions)
+		return
+	}
+	h.answerRepetition(g, p, recordedOmissions)
 }
 
-// hasCompleteOmissions reports whether every release that can have applied a batch with header has recorded its refused rows.
-// A cluster with a directory never ran 0.2.0, and 0.3.0 records them except for the Go client; see mayTrimWithoutRecord.
-func (h *proposalHandler) hasCompleteOmissions(header row.BatchHeader) bool {
-	return header.HasID && !header.Untrusted && h.options.Shared.HasDirectory()
+// lookUpCompletenessRecord confirms p. It states recordedOmissions only if the applied batch had no others.
+func (h *proposalHandler) lookUpCompletenessRecord(g *group, p proposal, key row.BatchKey, recordedOmissions []int) {
+	var isComplete bool
+	h.runLookup(g, &p, func() (err error) {
+		isComplete, err = g.store.HasCompleteOmissions(key)
+		return err
+	}, func() {
+		if isComplete {
+			h.answerRepetition(g, &p, recordedOmissions)
+			return
+		}
+		h.answerDuplicate(g, &p, 0)
+	})
+}
+
+func (h *proposalHandler) answerRepetition(g *group, p *proposal, recordedOmissions []int) {
+	h.counters.Duplicates++
+	h.answer(g, p, frame.Repeated, frame.Repetition{ReadingsFloor: g.store.ReadingsFloor(), RecordedOmissions: recordedOmissions}.Encode())
 }
 
 // checkEpoch reports whether command is of another shard epoch, or of an earlier directory epoch
@@ -229,7 +250,7 @@ func (h *proposalHandler) handleBatch(g *group, p *proposal) {
 func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHeader, rows []byte) {
 	// A stored batch needs room only for series that were deleted since. Otherwise the limit comes
 	// first, which still reports the rows that an earlier release has trimmed without a record.
-	isIDFirst := h.hasCompleteOmissions(header) && len(g.store.Catalog().Dropped()) > 0
+	isIDFirst := h.options.Shared.RecordsOmissionsInEveryRelease(header) && len(g.store.Catalog().Dropped()) > 0
 	if isIDFirst && h.filterBatchID(g, p, header.Key) {
 		return
 	}
@@ -259,10 +280,11 @@ func (h *proposalHandler) filterBatchID(g *group, p *proposal, key row.BatchKey)
 		h.lookUpOmittedRows(g, *p, key)
 		return true
 	}
-	isPending := false
+	// A command with omissions needs those of the applied batch, which a waiter does not get.
+	isPending, hasOmissions := false, p.countOmissions() > 0
 	for i := range g.waiters {
 		if w := &g.waiters[i]; w.hasKey && w.key.ID == key.ID {
-			if w.key.Content == key.Content && !w.isPartial {
+			if w.key.Content == key.Content && !w.isPartial && !hasOmissions {
 				h.answerDuplicate(g, p, w.index)
 				return true
 			}
@@ -381,7 +403,7 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	g.waiters = append(g.waiters, waiter{
 		origin: p.origin, attempt: p.Attempt, index: index, tick: h.now, key: header.Key, hasKey: header.HasID, isOriginal: true, reservedBytes: p.reservedBytes,
 		reservedSeriesCount: p.reservedSeriesCount,
-		isPartial:           header.HasID && row.ParseOmissions(p.data[RequestIDBytes:]).Fingerprints.Len() > 0,
+		isPartial:           header.HasID && p.countOmissions() > 0,
 	})
 	h.queueAdvance(g)
 }

@@ -19,6 +19,7 @@ const (
 	flagUntrusted
 	flagHasOmissions
 	flagIsJoined
+	flagHasCompleteOmissions
 )
 
 // BatchKey identifies a request for at-most-once delivery.
@@ -38,6 +39,8 @@ type BatchHeader struct {
 	Untrusted    bool   // The source IDs and field indexes came from outside the cluster.
 	IsJoined     bool   // A Joiner has built the rows, so they do not match the fingerprints of omissions.
 	Epoch        uint32 // The shard epoch in which the IDs were resolved.
+	// HasCompleteOmissions means that a limit has refused no row other than the command's omissions. It needs format version 5.
+	HasCompleteOmissions bool
 }
 
 // AppendBatchHeader appends the start of a batch command; the rows follow it.
@@ -61,6 +64,9 @@ func PutBatchHeader(command []byte, header BatchHeader) {
 	}
 	if header.IsJoined {
 		flags |= flagIsJoined
+	}
+	if header.HasCompleteOmissions {
+		flags |= flagHasCompleteOmissions
 	}
 	command = command[:BatchHeaderBytes]
 	copy(command, []byte{CommandBatch, batchVersion, flags, 0})
@@ -95,6 +101,8 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 		Untrusted:    flags&flagUntrusted != 0,
 		IsJoined:     flags&flagIsJoined != 0,
 		Epoch:        binary.LittleEndian.Uint32(command[4:]),
+
+		HasCompleteOmissions: flags&flagHasCompleteOmissions != 0,
 	}, rows, nil
 }
 

@@ -36,7 +36,8 @@ func (s *Store) Apply(index topology.LogIndex, command []byte) (resolution []byt
 	s.definitionStep = s.catalogState.lastStep // Only this goroutine, or an install instead of it, changes that.
 	if header.HasID {
 		s.active.batches.add(header.Key, s.shared.recent.add(header.Key.ID, header.Key.Content))
-		omissionCount := s.active.batches.addOmissions(header.Key, row.ParseOmissions(command).Fingerprints)
+		recordsCompleteness := header.HasCompleteOmissions && s.shared.NeedsCompletenessRecord(header)
+		omissionCount := s.active.batches.addOmissions(header.Key, row.ParseOmissions(command).Fingerprints, recordsCompleteness)
 		s.active.sizeBytes += batchOverheadBytes * int64(1+omissionCount)
 	}
 	s.mutex.Unlock()

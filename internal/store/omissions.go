@@ -17,6 +17,21 @@ import (
 // partialFingerprint derives the record which says that a batch has omitted rows.
 const partialFingerprint = 0
 
+// completeFingerprint derives the record of row.BatchHeader.HasCompleteOmissions.
+const completeFingerprint = 2
+
+// RecordsOmissionsInEveryRelease reports whether every release that can have applied a batch with header has recorded its refused rows.
+// A cluster with a directory never ran 0.2.0, and 0.3.0 records them except for the Go client.
+func (s *Shared) RecordsOmissionsInEveryRelease(header row.BatchHeader) bool {
+	return header.HasID && !header.Untrusted && s.options.Layout.HasDirectory()
+}
+
+// NeedsCompletenessRecord reports whether only Store.HasCompleteOmissions tells a batch with header from one that an earlier
+// release has trimmed without a record. The result is the same on every node, and never changes.
+func (s *Shared) NeedsCompletenessRecord(header row.BatchHeader) bool {
+	return !s.options.HasCompleteOmissions && !s.RecordsOmissionsInEveryRelease(header)
+}
+
 func deriveOmissionKey(key row.BatchKey, fingerprint uint64) row.BatchKey {
 	var encoded [8]byte
 	binary.LittleEndian.PutUint64(encoded[:], fingerprint)
@@ -25,22 +40,25 @@ func deriveOmissionKey(key row.BatchKey, fingerprint uint64) row.BatchKey {
 }
 
 // addOmissions follows add of the same key, and returns the number of records that it has added.
-func (b *batchSet) addOmissions(key row.BatchKey, fingerprints row.Fingerprints) (recordCount int) {
-	if fingerprints.Len() == 0 {
-		return 0
-	}
+func (b *batchSet) addOmissions(key row.BatchKey, fingerprints row.Fingerprints, recordsCompleteness bool) (recordCount int) {
 	addRecord := func(fingerprint uint64) {
 		record := segment.NewBatch(deriveOmissionKey(key, fingerprint))
 		// With the ID, a start would load the record as a use of that ID with other content.
 		record.ID = 0
 		record.HasID = false
 		b.records = append(b.records, record)
+		recordCount++
 	}
-	addRecord(partialFingerprint)
+	if recordsCompleteness {
+		addRecord(completeFingerprint)
+	}
+	if fingerprints.Len() > 0 {
+		addRecord(partialFingerprint)
+	}
 	for index := range fingerprints.Len() {
 		addRecord(fingerprints.At(index))
 	}
-	return 1 + fingerprints.Len()
+	return recordCount
 }
 
 // FindOmittedRows returns the ordinals of the rows that the applied batch with key has omitted.
@@ -86,6 +104,12 @@ func (s *Store) IsBatchCanceled(key row.BatchKey) (isCanceled bool, err error) {
 	return isCanceled, err
 }
 
+// HasCompleteOmissions reports whether the applied batch with key has the record of completeFingerprint. It may read segments.
+func (s *Store) HasCompleteOmissions(key row.BatchKey) (isComplete bool, err error) {
+	err = s.visitRecordsNear(deriveOmissionKey(key, completeFingerprint), func(segment.Batch) { isComplete = true })
+	return isComplete, err
+}
+
 func fingerprintRow(encoded row.Row, names *catalog.Catalog) uint64 {
 	if encoded.Named() {
 		return row.FingerprintNamedRow(encoded)
@@ -98,6 +122,7 @@ func fingerprintRow(encoded row.Row, names *catalog.Catalog) uint64 {
 }
 
 // visitRecordsNear visits at least the batch records that share a tick and a memtable or segment with that of key.
+// It visits none if key has no record.
 func (s *Store) visitRecordsNear(key row.BatchKey, visit func(segment.Batch)) error {
 	// Memtables come first, because a flush moves records from them to the segments.
 	if records := s.findMemtableRecords(key); records != nil {

@@ -33,6 +33,8 @@ type SharedOptions struct {
 	Layout sharding.Layout
 	// RestoredClusterID is the cluster's ID if it was created from a backup, whose markers it has inherited.
 	RestoredClusterID string
+	// HasCompleteOmissions means that every batch with an ID that the cluster has applied had that flag of row.BatchHeader.
+	HasCompleteOmissions bool
 
 	MergeFanIn       int   // The number of segments in a merge, at least 2. Default 16.
 	UnmergedSegments int   // The number of newest segments that merges leave alone. Default 4; negative for none.
@@ -146,9 +148,6 @@ func (s *Shared) resetWriter(writer *segment.Writer, file vfs.File, header segme
 
 // Memory returns the node's budget.
 func (s *Shared) Memory() *memory.Budget { return s.options.Memory }
-
-// HasDirectory reports whether the cluster has a directory.
-func (s *Shared) HasDirectory() bool { return s.options.Layout.HasDirectory() }
 
 // Counters returns the current totals.
 func (s *Shared) Counters() Counters {

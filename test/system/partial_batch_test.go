@@ -11,7 +11,6 @@ import (
 	"time"
 
 	goclient "github.com/juniper-grid/sensorlog/client"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -178,22 +177,31 @@ func TestGoClientRetryReportsRefusedRows(t *testing.T) {
 
 // A client would send refused rows under a new ID, and so bring the deleted readings back.
 func TestRetryOfAStoredBatchIsNotRefusedAfterADeletion(t *testing.T) {
-	for flag, limit := range map[string]string{"--series-limit": "4", "--directory-limit": "5"} {
-		t.Run(flag, func(t *testing.T) {
+	for name, flags := range map[string][]string{
+		"series limit":    {"--locality-key", "farm", "--series-limit", "4"},
+		"directory limit": {"--locality-key", "farm", "--directory-limit", "5"},
+		"no directory":    {"--series-limit", "4"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			runInParallel(t)
-			cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--locality-key", "farm", flag, limit}})
+			cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: flags})
 			node := cluster.Nodes[0]
 			sendBatches := func() {
 				t.Helper()
 				writeUntilAcknowledged(cluster, node, "lines", formatFarmLines("north", 0, 4, 1))
 				writeUntilAcknowledged(cluster, node, "deleted lines", formatFarmLines("north", 0, 2, 1))
+				requireNoError(t, writeBinaryBatch(t, cluster, "rows", 4))
+				requireNoError(t, writeBinaryBatch(t, cluster, "deleted-rows", 2))
 			}
 			sendBatches()
 			requireCommand(t, node, "delete", `{turbine=~"t0|t1"}`, "--confirm")
-			requireCommand(t, node, "directory", "rebuild")
+			if slices.Contains(flags, "--locality-key") {
+				requireCommand(t, node, "directory", "rebuild")
+			}
 			writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 2, 6, 2))
 			sendBatches()
 			requireInvalidLines(t, cluster, node, "new", formatFarmLines("north", 0, 3, 2), 1, 2)
+			requireRefusedRows(t, cluster, "new-rows", 2, 0, 1)
 			requireValues(t, cluster, node, `{farm="north"}`, 4, 2)
 		})
 	}
@@ -206,6 +214,7 @@ func TestRetryOfATrimmedBatchReportsNoDeletedTurbine(t *testing.T) {
 	requireRefusals := func() {
 		t.Helper()
 		requireInvalidLines(t, cluster, node, "lines", formatFarmLines("north", 0, 6, 1), 5, 6)
+		requireRefusedRows(t, cluster, "rows", 6, 4, 5)
 	}
 	requireRefusals()
 	// The entry of t0 goes to t6, and then that of t1 to t4, whose rows the directory no longer refuses.
@@ -216,15 +225,4 @@ func TestRetryOfATrimmedBatchReportsNoDeletedTurbine(t *testing.T) {
 		requireRefusals()
 	}
 	requireValues(t, cluster, node, `{farm="north"}`, 4, 2)
-}
-
-// The shard cannot tell that batch from one that the Go client has trimmed without a record, through a node of 0.3.0.
-func TestKnownIssueGoClientRetryIsRefusedAfterADeletion(t *testing.T) {
-	runInParallel(t)
-	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--locality-key", "farm", "--series-limit", "4"}})
-	node := cluster.Nodes[0]
-	requireNoError(t, writeBinaryBatch(t, cluster, "binary", 4))
-	requireCommand(t, node, "delete", `{turbine="t0"}`, "--confirm")
-	writeUntilAcknowledged(cluster, node, "", formatFarmLines("north", 4, 5, 2))
-	knownissue.ExpectFailure(t, writeBinaryBatch(t, cluster, "binary", 4))
 }

@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
+	"github.com/juniper-grid/sensorlog/internal/replica/frame"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -141,6 +143,11 @@ func (e *Engine) applyPart(part *replica.Part) {
 	case isRetry:
 		if part.RefusedRows = findOmittedRows(rows, target.omissionsByID[header.Key.ID]); len(part.RefusedRows) > 0 {
 			part.Outcome = replica.Omitted
+			return
+		}
+		omissions := row.ParseOmissions(part.Command).Fingerprints
+		if recorded := findOmissions(omissions, target.omissionsByID[header.Key.ID]); len(recorded) < omissions.Len() {
+			part.Repetition = &frame.Repetition{ReadingsFloor: math.MinInt64, RecordedOmissions: recorded}
 		}
 	default:
 		if header.HasID {
@@ -152,14 +159,27 @@ func (e *Engine) applyPart(part *replica.Part) {
 }
 
 func findOmittedRows(rows []byte, omissions row.Fingerprints) (ordinals []int) {
+	var fingerprints row.Fingerprints
+	for len(rows) > 0 {
+		var current row.Row
+		current, rows = row.NextRow(rows)
+		if current.Named() {
+			fingerprints = fingerprints.AppendRow(current)
+		} else {
+			fingerprints = binary.LittleEndian.AppendUint64(fingerprints, 0) // It matches no omission.
+		}
+	}
+	return findOmissions(fingerprints, omissions)
+}
+
+// findOmissions returns the ordinals of the fingerprints that are in omissions.
+func findOmissions(fingerprints, omissions row.Fingerprints) (ordinals []int) {
 	isOmitted := map[uint64]bool{}
 	for index := range omissions.Len() {
 		isOmitted[omissions.At(index)] = true
 	}
-	for ordinal := 0; len(rows) > 0; ordinal++ {
-		var current row.Row
-		current, rows = row.NextRow(rows)
-		if current.Named() && isOmitted[row.FingerprintNamedRow(current)] {
+	for ordinal := range fingerprints.Len() {
+		if isOmitted[fingerprints.At(ordinal)] {
 			ordinals = append(ordinals, ordinal)
 		}
 	}

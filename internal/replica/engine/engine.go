@@ -55,6 +55,7 @@ type Config struct {
 	IsFoundingOver              bool
 	RestoredTerm                topology.Term
 	RestoredClusterID           string
+	HasCompleteOmissions        bool
 	// ReadPlacement returns a cluster map that has every update acknowledged before the call.
 	// With isForMetadata it does without the metadata group, and only that group's entry need be current.
 	ReadPlacement       func(ctx context.Context, isForMetadata bool) (replica.PlacementLookup, error)
@@ -108,7 +109,7 @@ func Start(config Config) (*Engine, error) {
 	e := &Engine{
 		shared: store.NewShared(store.SharedOptions{
 			Memory: config.Memory, Queue: config.Queue, Now: time.Now, Logger: config.Logger, Format: config.Format, ScaleDown: config.ScaleDown, Layout: config.Layout, RestoredClusterID: config.RestoredClusterID,
-			MaxOpenFiles: computeMaxOpenFiles(),
+			MaxOpenFiles: computeMaxOpenFiles(), HasCompleteOmissions: config.HasCompleteOmissions,
 		}),
 		node: config.Node, transport: config.Transport, logger: config.Logger, readPlacement: config.ReadPlacement, stopped: make(chan struct{}),
 	}
