@@ -25,7 +25,7 @@
 A final refusal would also have made a `.failed` file useless, so it now holds the refused rows under a new ID.
 
 **What remains.** Before format version 4 the old behavior of a refusal stays, and `import` fails at a 413.
-By reading only: if a delayed attempt commits between a refusal and its record, rows are reported as refused although they are stored. They are stored before that answer, so they overwrite nothing later.
+A delayed attempt that commits between a refusal and its record is [another bug](retry-reports-stored-rows-as-refused.md#concurrent-copies).
 
 **Cost.** A refusal of all rows takes a log entry and 1 batch record per row. Each 413 takes two more small requests, for every block, where the import used to learn a size once.
 Without a spool, a 401 after an unknown attempt is retried instead of failing the batch.

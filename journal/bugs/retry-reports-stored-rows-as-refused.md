@@ -1,4 +1,4 @@
-# A retry was told that stored rows were refused (partly open)
+# A retry was told that stored rows were refused
 
 **Found by** an independent model's state model of limits, deletions and retries, on real processes.
 
@@ -23,20 +23,45 @@ Two false successes of that version were found by a model's reading, and removed
 | An [earlier release had trimmed](trimmed-batch-during-upgrade.md) the batch without a record, and the limit no longer reported that | Both fixes apply only where no release can have done so: to line protocol and remote write, in a cluster with a directory |
 | The first attempt had left out an expired line, which takes no record, and the retry's node had an older floor | `Repeated` states the shard's floor, and lines below it are reported |
 
-**What remains.** The Go client, and clusters without a directory, still get the false refusal. A batch record does not say which release wrote it, and the map does not say which founded the cluster.
-A second record for every complete batch would double their space. With the founding format in the map, new clusters could have the fix; that was not built.
-
 **Cost.** On a shard with a dropped series, the retry of a trimmed batch has the cause `earlier_attempt` where it had `series_limit`.
 
 **Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestLimitReportsABatchThatAnEarlierReleaseTrimmedAfterADeletion`,
-`TestOnlyAnUnrecordedOmissionAboveTheFloorCountsAsStored`; `TestKnownIssueGoClientRetryIsRefusedAfterADeletion` for the rest.
+`TestOnlyAnUnrecordedOmissionAboveTheFloorCountsAsStored`.
 
-## Concurrent copies (open)
+## Concurrent copies
 
 **Found by** an independent model's test of the fix, on real processes. The series limit refuses a line of one copy, a deletion makes room, and a second copy commits whole.
 The first copy's trimmed part is then a duplicate, and its answer still lists the line. No copy changes data wrongly.
 
-**Not attempted,** for lack of time to test it. The node would have to defer these refusals like the directory's, and a duplicate of a pending entry would have to get `Repeated` too.
-A mistake there acknowledges a line that is not stored, as two did above.
+**Cause.** The node reported the line before the shard had recorded the refusal. And the duplicate of a pending entry was confirmed without a comparison of their omissions, also for the directory limit.
 
-**Test.** `TestKnownIssueRefusedLineIsStoredByAConcurrentCopy`.
+**Fix.** Rows that either limit refuses are reported only after the part's final outcome, without those that `Repeated` shows as stored.
+A command with omissions is not attached to a pending entry: it gets `NotReady` until that is applied.
+
+**Cost.** Such a copy waits for one resend. A binary part that has omissions and gets `Omitted` takes one more round trip.
+
+**Tests.** `TestRefusedRowsAreThoseOfTheCommittedCopy`, `TestTrimmedCopyLearnsTheOmissionsOfAPendingEntry`.
+
+## The Go client, and clusters without a directory (open for old batches)
+
+The first fix left these out, because a batch record did not say which release wrote it.
+
+**Fix.** From format version 5, a flag in each command says that its omissions are complete, and the store keeps that as a second batch record. The leader looks it up before it answers `Repeated`.
+A cluster that was created empty in that version says so in its map, and needs no such record. Binary parts now use `Repeated` too, on the node, so released clients are covered.
+
+| Option | Why not |
+|---|---|
+| Only the entry in the map | Upgraded and restored clusters would keep the bug for good |
+| A bit in the content hash, instead of a record | Every lookup of a batch ID would need two keys, and a mistake there applies a batch twice |
+| The leader sets the flag | Built first. The simulation failed: the log held commands that no client had sent |
+
+Three processes got six concurrent copies of each batch beside a deletion, and later retries, in both protocols. Before, 7 of 1,074 copies and 91 of 238 retries listed other rows than those that were missing.
+Afterwards none of 5,310 and 1,180 did, with either limit, in new clusters and in ones upgraded from 0.2.0, 0.3.0 and 0.4.0.
+
+**Cost.** In an upgraded or restored cluster, each part of the Go client, and without a directory each part with an ID, takes 8 more bytes on disk and 64 in the memtable.
+By reading: after a start, the table of recent IDs cannot rule out a segment with such records, so late batches look their IDs up on disk.
+
+**What remains.** Batches that were stored before format version 5. They have the same records as one that was trimmed without a record, for which [no exact rule exists](trimmed-batch-during-upgrade.md).
+
+**Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestRowThatAnEarlierReleaseTrimmedIsNotReportedAsStored`;
+`TestKnownIssueLimitRefusesRowsStoredBeforeTheUpgrade` for the rest.
