@@ -36,8 +36,14 @@ which raises the shards' epochs and so invalidates the route. Nodes that do not 
 | Wait for every node | One dead node would block all new turbines |
 | Rebuild at each election | Needs a leader for every shard, invalidates all caches, and there are 65,535 epochs |
 | Repeat the comparison with the catalogs | Too late: another node has by then assigned the turbine to a second shard, and a rebuild keeps only one |
-| Record each assignment on its shard, and look it up again before its use | Complete, but each new turbine takes two more round trips and a permanent marker, and a failed shard fails the lookups that share its call. Not built |
+| Record each assignment on its shard, and look it up again before its use | Prototyped and discarded; see below |
+| The leader writes its position to a data shard in the background | Misses the last assignments before a crash, and a shard that rolls back too. Not built |
 | Ask all nodes of a large cluster | The relays exist because a small leader cannot take a connection per node |
+
+The prototype wrote a marker for each turbine before a node first used its route, and then repeated the lookup. The known issue's test passed, but there were two counterexamples:
+
+- A node with a cold cache cannot tell a new turbine from a stored one, so the writes of known turbines needed the second lookup too. `TestRolledBackTableDeniesNoTurbineOfAnUnreachableShard` failed.
+- It is not complete, as was first assumed. An old disk holds all replicas of its node, and in a cluster of three nodes the shards roll back with the metadata group. With that fault, the test failed as before.
 
 **What remains.** The node with the route does not answer until the table has grown past its position, or its reply is still in flight. Above 16 nodes: the route's relay has restarted.
 All need two old disks of the metadata group, which are outside the fault model.
