@@ -60,7 +60,7 @@ type Result struct {
 	CopiedBytes int64
 }
 
-// Create adds a backup. After an error or a crash there is no new backup, and the next call reuses the copied files.
+// Create adds a backup. After an error or a crash there is no new backup or a complete one, and the next call reuses the copied files.
 func (d Directory) Create(ctx context.Context, options Options) (Result, error) {
 	if bucket, isBucket := d.FS.(*s3.FS); isBucket {
 		var cancel context.CancelFunc
@@ -70,13 +70,9 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	if err := d.FS.MkdirAll(d.Path); err != nil {
 		return Result{}, err
 	}
-	names, err := d.ListNames()
+	sequence, err := d.findNextSequence()
 	if err != nil {
 		return Result{}, err
-	}
-	sequence := 1
-	if len(names) > 0 {
-		sequence += parseSequence(names[len(names)-1])
 	}
 	manifest := &Manifest{
 		Version: selectVersion(options.LocalityKey), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
@@ -93,17 +89,32 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	for index := range manifest.Shards {
 		manifest.Shards[index].LacksRebuild, manifest.Shards[index].KeptShardEpoch = false, nil
 	}
-	encoded, err := manifest.encode()
-	if err == nil {
-		err = d.writeManifest(ctx, d.locateManifest(manifest.Name), encoded)
-	}
-	if err != nil {
+	if err := d.publishManifest(ctx, manifest); err != nil {
 		return Result{}, err
 	}
-	if err := d.confirmFiles(manifest); err != nil {
-		return Result{}, errors.Join(err, d.FS.Remove(d.locateManifest(manifest.Name)))
-	}
 	return Result{manifest, copiedBytes}, nil
+}
+
+func (d Directory) publishManifest(ctx context.Context, manifest *Manifest) error {
+	encoded, err := manifest.encode()
+	if err != nil {
+		return err
+	}
+	release, err := d.addPendingManifest(ctx, manifest.Name, encoded)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := d.confirmFiles(manifest); err != nil {
+		return err
+	}
+	if err := d.writeManifest(ctx, d.locateManifest(manifest.Name), encoded); err != nil {
+		return err
+	}
+	if err := d.confirmFiles(manifest); err != nil { // The Prune of an earlier release ignores pending copies.
+		return errors.Join(err, d.FS.Remove(d.locateManifest(manifest.Name)))
+	}
+	return nil
 }
 
 // copyShards fills shards with copies that agree on the last rebuild of the directory, unless areDestinationsKept. A rebuild between

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -30,7 +30,7 @@ var ErrBackupRemoved = errors.New("the backup has just been removed")
 func (d Directory) Pin(name, holder string) (release func() error, err error) {
 	if d.isRemote() {
 		release = func() error { return d.removePins(name, holder) }
-		err = d.writeManifest(context.Background(), filepath.Join(d.Path, pinsDirectory, fmt.Sprintf("%s.%d.%s", name, time.Now().Unix(), holder)), []byte{'\n'})
+		err = d.writeManifest(context.Background(), filepath.Join(d.Path, pinsDirectory, formatPinName(name, holder)), []byte{'\n'})
 	} else {
 		lock := flock.New(d.locateManifest(name), flock.SetFlag(os.O_RDONLY))
 		release = lock.Unlock
@@ -53,22 +53,37 @@ func (d Directory) lockManifest(name string) (unlock func(), isLocked bool, err 
 	return func() { _ = lock.Unlock() }, isLocked, err
 }
 
+// pinNamePattern allows for dots in the holder, and in a backup's name that an operator has changed.
+var pinNamePattern = regexp.MustCompile(`^(.+?)\.(\d{10})\.(.*)$`)
+
 // bucketPin is an object named BACKUP.SECONDS.HOLDER.
 type bucketPin struct {
-	path, holder string
-	creationTime time.Time
+	path, backupName, holder string
+	creationTime             time.Time
 }
 
-func (d Directory) listPins(name string) (pins []bucketPin, err error) {
-	fileNames, err := d.FS.List(filepath.Join(d.Path, pinsDirectory))
+func formatPinName(name, holder string) string {
+	return fmt.Sprintf("%s.%d.%s", name, time.Now().Unix(), holder)
+}
+
+// listPinObjects returns nothing unless d is a bucket.
+func (d Directory) listPinObjects(subdirectory string) (pins []bucketPin, err error) {
+	if !d.isRemote() {
+		return nil, nil
+	}
+	fileNames, err := d.FS.List(filepath.Join(d.Path, subdirectory))
 	for _, fileName := range fileNames {
-		rest, isOfBackup := strings.CutPrefix(fileName, name+".")
-		digits, holder, _ := strings.Cut(rest, ".")
-		if seconds, parseErr := strconv.ParseInt(digits, 10, 64); isOfBackup && parseErr == nil {
-			pins = append(pins, bucketPin{filepath.Join(d.Path, pinsDirectory, fileName), holder, time.Unix(seconds, 0)})
+		if parts := pinNamePattern.FindStringSubmatch(fileName); parts != nil {
+			seconds, _ := strconv.ParseInt(parts[2], 10, 64) // The pattern admits only valid numbers.
+			pins = append(pins, bucketPin{filepath.Join(d.Path, subdirectory, fileName), parts[1], parts[3], time.Unix(seconds, 0)})
 		}
 	}
 	return pins, err
+}
+
+func (d Directory) listPins(name string) ([]bucketPin, error) {
+	pins, err := d.listPinObjects(pinsDirectory)
+	return slices.DeleteFunc(pins, func(pin bucketPin) bool { return pin.backupName != name }), err
 }
 
 // isPinned also removes the expired pins of the backup.

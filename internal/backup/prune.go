@@ -75,10 +75,15 @@ func (d Directory) removeManifest(name string) (isRemoved bool, err error) {
 		return false, err
 	}
 	encoded, err := vfs.ReadFile(d.FS, path)
-	if err == nil {
-		err = d.FS.Remove(path)
-	}
 	if err != nil {
+		return false, err
+	}
+	release, err := d.addPendingManifest(context.Background(), name, encoded)
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	if err := d.FS.Remove(path); err != nil {
 		return false, err
 	}
 	// A restore writes its pin and then finds the manifest, so one that has begun meanwhile shows now.
@@ -135,16 +140,23 @@ func (d Directory) listAllFiles() (files []segmentFile, err error) {
 
 // selectUnusedFiles returns the files that no manifest lists.
 func (d Directory) selectUnusedFiles(files []segmentFile) ([]segmentFile, error) {
+	manifests, err := d.readPendingManifests() // They come first, because a copy is removed after its manifest has appeared.
+	if err != nil {
+		return nil, err
+	}
 	names, err := d.ListNames()
 	if err != nil {
 		return nil, err
 	}
-	isUsed := map[segmentFile]bool{}
 	for _, name := range names {
 		manifest, err := d.readNamedManifest(name)
 		if err != nil {
 			return nil, fmt.Errorf("no segment was removed: %w", err)
 		}
+		manifests = append(manifests, manifest)
+	}
+	isUsed := map[segmentFile]bool{}
+	for _, manifest := range manifests {
 		for _, used := range manifest.listFiles() {
 			isUsed[used] = true
 		}

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +20,13 @@ type fakeBucket struct {
 	delaysRemoval bool
 	delayedPath   string
 	unknownCount  int64
+	// delaysManifest makes the next upload of a manifest take effect at finishUpload. Its call fails, unless retriesUpload.
+	delaysManifest, retriesUpload bool
+	finishUpload                  func() error
+	unknownUploadCount            int64
 }
+
+func (b *fakeBucket) CountUnknownUploads() int64 { return b.unknownUploadCount }
 
 func (b *fakeBucket) CountUnknownRemovals() int64 { return b.unknownCount }
 
@@ -33,6 +41,14 @@ func runHook(hooks map[string]func(), path string) {
 
 func (b *fakeBucket) Rename(oldPath, newPath string) error {
 	runHook(b.beforeRename, newPath)
+	if b.delaysManifest && filepath.Dir(newPath) == "/backups" {
+		encoded, err := vfs.ReadFile(b.FS, oldPath)
+		b.delaysManifest, b.finishUpload = false, func() error { return errors.Join(err, vfs.WriteFileAtomically(b.FS, newPath, encoded)) }
+		b.unknownUploadCount++
+		if !b.retriesUpload {
+			return os.ErrDeadlineExceeded
+		}
+	}
 	return b.FS.Rename(oldPath, newPath)
 }
 
@@ -193,4 +209,51 @@ func TestBackupWithoutItsLockFailsIfItsFileIsRemoved(t *testing.T) {
 		t.Error("the backup succeeded, expected an error for its removed file")
 	}
 	requireBackups(t, directory, kept)
+}
+
+func TestDelayedManifestKeepsItsFiles(t *testing.T) {
+	for _, origin := range []string{"failed backup", "retried upload", "pinned backup"} {
+		t.Run(origin, func(t *testing.T) {
+			bucket := &fakeBucket{FS: memfs.New(), delaysManifest: origin != "pinned backup", retriesUpload: origin == "retried upload"}
+			directory := newDirectory(bucket)
+			first, second := newReplicas(t)
+			delayed, err := directory.Create(t.Context(), first.buildOptions(nil))
+			if (err != nil) != (origin == "failed backup") {
+				t.Fatalf("Create returned %v", err)
+			}
+			newest := createBackup(t, directory, second, "")
+			if origin == "pinned backup" { // Prune removes the manifest, and then fails to write it again.
+				bucket.delaysManifest = true
+				bucket.beforeRemove = map[string]func(){manifestSuffix: func() {
+					_, err := directory.Pin(delayed.Manifest.Name, "n1")
+					requireNoError(t, err)
+				}}
+				if _, err := directory.Prune(1); !errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Fatalf("Prune returned %v, expected %v", err, os.ErrDeadlineExceeded)
+				}
+			}
+			pruneToOne(t, directory)
+			requireNoError(t, bucket.finishUpload())
+			names, err := directory.ListNames()
+			requireNoError(t, err)
+			requireBackups(t, directory, &Manifest{Name: names[0]}, newest)
+		})
+	}
+}
+
+func TestPendingManifestExpires(t *testing.T) {
+	bucket := &fakeBucket{FS: memfs.New(), delaysManifest: true}
+	directory := newDirectory(bucket)
+	first, second := newReplicas(t)
+	_, createErr := directory.Create(t.Context(), first.buildOptions(nil))
+	newest := createBackup(t, directory, second, "")
+	copies, err := directory.listPinObjects(pendingDirectory)
+	if err != nil || len(copies) != 1 {
+		t.Fatalf("the pending copies are %v (error: %v), expected only that of the backup that failed with %v", copies, err, createErr)
+	}
+	requireNoError(t, bucket.Rename(copies[0].path, filepath.Join(directory.Path, pendingDirectory, copies[0].backupName+".1000000000.holder")))
+	pruneToOne(t, directory)
+	if files, err := directory.listAllFiles(); err != nil || !slices.Equal(files, newest.listFiles()) {
+		t.Fatalf("the files are %v (error: %v), expected %v", files, err, newest.listFiles())
+	}
 }

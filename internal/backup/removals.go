@@ -19,10 +19,12 @@ import (
 
 const removalsDirectory = "removals"
 
-// remoteFS is a file system whose removals can outlast their call; see s3.FS.
+// remoteFS is a file system whose removals and uploads can outlast their call; see s3.FS.
 type remoteFS interface {
 	// CountUnknownRemovals returns how many requests to remove a file have had no final answer.
 	CountUnknownRemovals() int64
+	// CountUnknownUploads is the same for requests to store a file.
+	CountUnknownUploads() int64
 }
 
 func (d Directory) isRemote() bool {
@@ -83,7 +85,7 @@ func (a announcedFiles) findCopy(file segmentFile) int {
 	return file.Copy
 }
 
-// confirmFiles returns an error if a file of a manifest, which is already written, is announced or missing.
+// confirmFiles returns an error if a file of a manifest, which is already written or pending, is announced or missing.
 func (d Directory) confirmFiles(manifest *Manifest) error {
 	if !d.isRemote() {
 		return nil

@@ -49,7 +49,7 @@ type FS struct {
 	bucket string
 	Root   string // /PREFIX
 
-	removals    *removalCounter
+	unknown     *unknownCounter
 	listTimeout time.Duration
 }
 
@@ -72,34 +72,42 @@ func New(ctx context.Context, config Config) (*FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	removals := &removalCounter{transport: transport}
+	unknown := &unknownCounter{transport: transport}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
-		Secure: isSecure, Region: config.Region, Transport: removals,
+		Secure: isSecure, Region: config.Region, Transport: listingValidator{unknown},
 	})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return &FS{ctx: ctx, client: client, bucket: bucket, Root: path.Join("/", prefix), removals: removals, listTimeout: readTimeout}, nil
+	return &FS{ctx: ctx, client: client, bucket: bucket, Root: path.Join("/", prefix), unknown: unknown, listTimeout: readTimeout}, nil
 }
 
-// removalCounter sees each request, also those that the client repeats.
-type removalCounter struct {
-	transport    http.RoundTripper
-	unknownCount atomic.Int64
+// unknownCounter sees each request, also those that the client repeats.
+type unknownCounter struct {
+	transport                 http.RoundTripper
+	removalCount, uploadCount atomic.Int64
 }
 
-func (c *removalCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+func (c *unknownCounter) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := c.transport.RoundTrip(request)
-	if request.Method == http.MethodDelete && (err != nil || response.StatusCode >= http.StatusInternalServerError) {
-		c.unknownCount.Add(1)
+	if err != nil || response.StatusCode >= http.StatusInternalServerError {
+		switch request.Method {
+		case http.MethodDelete:
+			c.removalCount.Add(1)
+		case http.MethodPut, http.MethodPost:
+			c.uploadCount.Add(1)
+		}
 	}
 	return response, err
 }
 
 // CountUnknownRemovals returns how many requests to remove an object have had no final answer. They may still take effect.
-func (f *FS) CountUnknownRemovals() int64 { return f.removals.unknownCount.Load() }
+func (f *FS) CountUnknownRemovals() int64 { return f.unknown.removalCount.Load() }
+
+// CountUnknownUploads is CountUnknownRemovals for requests to store an object.
+func (f *FS) CountUnknownUploads() int64 { return f.unknown.uploadCount.Load() }
 
 // BindContext returns a context that also ends when f does, as after the loss of its lock.
 func (f *FS) BindContext(parent context.Context) (context.Context, context.CancelFunc) {
@@ -175,7 +183,7 @@ func (f *FS) Upload(ctx context.Context, filePath string, sizeBytes int64, write
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
-		delayed := &delayingWriter{destination: writer, remainingBytes: sizeBytes - 1}
+		delayed := &delayingWriter{destination: writer, remainingBytes: max(0, sizeBytes-1)}
 		err := write(delayed)
 		if err == nil {
 			_, err = writer.Write(delayed.tail)

@@ -65,3 +65,43 @@ func TestNothingIsUploadedAfterTheLockIsLost(t *testing.T) {
 		}
 	}
 }
+
+// The object is empty, like the copy of a truncated manifest.
+func TestRepeatedUploadCountsAsUnknown(t *testing.T) {
+	var requestCount atomic.Int64
+	bucket := startBucket(t.Context(), t, func(response http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 2 {
+			response.WriteHeader(http.StatusGatewayTimeout)
+		}
+	})
+	for expected := range int64(2) {
+		err := bucket.Upload(t.Context(), "/wind/file", 0, func(destination io.Writer) error {
+			_, err := destination.Write(nil)
+			return err
+		})
+		if err != nil || bucket.CountUnknownUploads() != expected {
+			t.Fatalf("error = %v with %d unknown uploads, expected success with %d", err, bucket.CountUnknownUploads(), expected)
+		}
+	}
+}
+
+func TestPagedListingIsCompleteOrFails(t *testing.T) {
+	const firstPage = `<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken>` +
+		`<Contents><Key>wind/a</Key></Contents></ListBucketResult>`
+	const pageStart, pageEnd = `<ListBucketResult><Contents><Key>wind/b</Key></Contents>`, `</ListBucketResult>`
+	for secondPage, isComplete := range map[string]bool{
+		pageStart + pageEnd: true, pageStart: false, "": false, pageStart + `<IsTruncated>true</IsTruncated>` + pageEnd: false,
+		`<Error><Code>InternalError</Code></Error>`: false, `<html><body>Maintenance</body></html>`: false,
+	} {
+		bucket := startBucket(t.Context(), t, func(response http.ResponseWriter, request *http.Request) {
+			page := firstPage
+			if request.URL.Query().Has("continuation-token") {
+				page = secondPage
+			}
+			_, _ = io.WriteString(response, page)
+		})
+		if names, err := bucket.List(bucket.Root); (err == nil) != isComplete || isComplete && len(names) != 2 {
+			t.Errorf("List returned %v and %v for the second page %q", names, err, secondPage)
+		}
+	}
+}

@@ -18,7 +18,7 @@ The first version pinned only after reading the directions from a segment, so th
 Two clusters with the same node names removed each other's pins, so the holder now includes the host, the data directory and the seeds.
 
 **What remains.** A restore whose keys cannot write is not protected in a bucket, nor is a node between two attempts in a directory. Either fails with an error.
-A delayed upload of a manifest can appear after its command has reported a failure, unchecked.
+A delayed upload of a manifest was [fixed later](delayed-backup-manifest.md).
 
 **Cost.** A backup to a bucket lists every shard once more. Other clusters' backups take space until an operator deletes them. Releases before 0.5.0 cannot restore a backup that has a renamed file.
 
