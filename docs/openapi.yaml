@@ -819,6 +819,7 @@ components:
               lag: {type: integer, nullable: true, description: The committed entries after match_index}
               applied_index: {type: integer}
               awaited_nodes: {type: array, items: {type: string}}
+              lacks_download_space: {type: boolean, description: The last download of a segment did not fit on the replica's disk}
     Token:
       type: object
       required: [id, roles, description, created_at]

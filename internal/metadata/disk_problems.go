@@ -10,6 +10,8 @@ const (
 	// fullDiskBytes is the free space below which a disk counts as full before any write has failed.
 	fullDiskBytes = 1 << 20
 	diskRemedy    = "Free space on its disk, repair or replace the disk, or run `sensorlog node remove NAME`."
+
+	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, or run `sensorlog node remove NAME`."
 )
 
 // describeDisk sets DiskFailure and MergeFailure. freeBytesErr is the error of measuring FreeBytes.

@@ -254,6 +254,8 @@ func (list *problemList) addShardProblems(shard ShardStatus, nodes []NodeStatus)
 		case replica.State == ReplicaDiverged:
 			list.add(SeverityWarning, "Shards that have stopped on "+replica.Node+" because their log contradicts the leader's", name,
 				"More than one old disk has returned. Find out which nodes ran on old disks, and start those on empty data directories.")
+		case replica.LacksDownloadSpace && (isCatchingUp || replica.State == ReplicaDamaged):
+			list.add(SeverityWarning, "Shards whose download does not fit on the disk of "+replica.Node, name, downloadSpaceRemedy)
 		case isCatchingUp && hasDiskFailure(replica.Node):
 			list.add(SeverityWarning, "Shards that cannot catch up on "+replica.Node+" because of its disk", name, diskRemedy)
 		case isCatchingUp:

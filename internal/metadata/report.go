@@ -57,6 +57,8 @@ type replicaReport struct {
 	DiskBytes      int64                `json:"disk_bytes"`
 	// DownloadedBytes is zero from releases before 0.5.0.
 	DownloadedBytes int64 `json:"downloaded_bytes,omitempty"`
+	// LacksDownloadSpace is false from earlier releases.
+	LacksDownloadSpace bool `json:"lacks_download_space,omitempty"`
 	// Voters is the latest membership of a leader, or of a replica that knows no leader.
 	Voters []topology.ReplicaID `json:"voters,omitempty"`
 	// Only a leader reports the remaining fields.
@@ -120,7 +122,7 @@ func newReplicaReport(status replica.Status) replicaReport {
 		IsMajorityLost: status.IsMajorityLost, IsPolling: status.IsPolling, HasLostData: status.HasLostData, HasDiverged: status.HasDiverged,
 		AwaitedPeers: status.AwaitedPeers, Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		LastIndex: status.LastIndex, LastTerm: status.LastTerm, DiskBytes: status.Store.SegmentBytes + status.Store.RollupBytes,
-		DownloadedBytes: status.DownloadedBytes,
+		DownloadedBytes: status.DownloadedBytes, LacksDownloadSpace: status.LacksDownloadSpace,
 	}
 	if status.VouchRefusal != nil {
 		report.VouchRefusal = status.VouchRefusal.Error()

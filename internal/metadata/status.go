@@ -122,6 +122,8 @@ type ReplicaStatus struct {
 	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
 	// IsMajorityLost means that the replica's recovery waits for the operator, because most voters have lost data.
 	IsMajorityLost bool `json:"is_majority_lost,omitempty"`
+	// LacksDownloadSpace means that the replica's last download did not fit on its disk. Earlier releases do not report it.
+	LacksDownloadSpace bool `json:"lacks_download_space,omitempty"`
 	// VouchRefusal says why the operator cannot vouch for a recovering replica.
 	VouchRefusal string `json:"vouch_refusal,omitempty"`
 }
@@ -225,6 +227,7 @@ func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) Sha
 		if report := s.findReplica(group.Shard, id); report != nil {
 			replica.AppliedIndex = new(report.AppliedIndex)
 			replica.IsMajorityLost = report.IsMajorityLost
+			replica.LacksDownloadSpace = report.LacksDownloadSpace
 			if report.IsRecovering {
 				replica.VouchRefusal = report.findVouchRefusal(false)
 			}

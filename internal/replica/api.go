@@ -130,6 +130,8 @@ type Status struct {
 	HasDiverged bool
 	// IsDamaged means that a segment awaits repair from a peer.
 	IsDamaged bool
+	// LacksDownloadSpace means that a download has failed for lack of disk space, and that none has succeeded since.
+	LacksDownloadSpace bool
 	// IsNearSeriesLimit means that new series were refused lately, or that under a tenth of their memory is left.
 	IsNearSeriesLimit bool
 	// Membership is the latest one; it is committed if its index is at most CommitIndex.

@@ -199,7 +199,7 @@ func (g *group) status() Status {
 		LastTerm: core.LastTerm(), AppliedBytes: g.appliedBytes,
 		IsRecovering: !core.IsRecoveryDurable(), AwaitedPeers: core.AwaitedPeers(), IsMajorityLost: core.IsMajorityLost(),
 		IsPolling: core.IsPolling(), HasLostData: core.DataLoss() != consensus.LossUnproven, VouchRefusal: core.CheckVouch(), HasDiverged: core.HasDiverged(),
-		IsDamaged:  g.store.NeedsRepair(),
+		IsDamaged: g.store.NeedsRepair(), LacksDownloadSpace: g.transfer.lacksSpace,
 		Membership: core.Membership(), IsMembershipSettled: core.IsMembershipSettled(),
 		Followers: core.Followers(), Store: g.store.Stats(),
 	}

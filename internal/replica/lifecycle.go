@@ -32,9 +32,6 @@ func (c *lifecycle) openGroup(key replicaKey) (*replayedGroup, error) {
 }
 
 func (c *lifecycle) newGroup(key replicaKey, opened *store.Store, report store.OpenReport) *replayedGroup {
-	if report.Damaged {
-		c.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", key.shard, "cause", report.Cause)
-	}
 	durable := opened.Durable()
 	g := &group{shard: key.shard, store: opened, sealedIndex: durable.Index, durableIndex: durable.Index, startTick: c.now}
 	if key.id == topology.NewReplicaID(c.options.Node, 0) {
@@ -42,12 +39,20 @@ func (c *lifecycle) newGroup(key replicaKey, opened *store.Store, report store.O
 			g.founding.Voters = append(g.founding.Voters, topology.NewReplicaID(node, 0))
 		}
 	}
-	replayed := &replayedGroup{replicaKey: key, group: g, isDamaged: report.Damaged}
+	replayed := &replayedGroup{replicaKey: key, group: g, isDamaged: report.Damaged, damageCause: report.Cause}
 	replayed.state.Base, replayed.state.Membership = decodeStorePosition(durable)
 	return replayed
 }
 
+// logDamage must not be called for a dropped replica, whose interrupted deletion looks like damage.
+func (c *lifecycle) logDamage(replayed *replayedGroup) {
+	if replayed.isDamaged {
+		c.options.Logger.Error("damaged files were quarantined; the replica recovers from its peers", "shard", replayed.shard, "cause", replayed.damageCause)
+	}
+}
+
 func (c *lifecycle) startGroup(replayed *replayedGroup, isRecovering bool) {
+	c.logDamage(replayed)
 	g := replayed.group
 	state := replayed.state
 	state.HardState.Recovering = state.HardState.Recovering || isRecovering

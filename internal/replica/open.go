@@ -31,9 +31,10 @@ type replayedGroup struct {
 	// hasGap means that the last entries record did not continue the segments and earlier records.
 	hasGap bool
 	// isReplaced means that state.Entries follow another entry than the segments' last, so an install has discarded them.
-	isReplaced bool
-	isDamaged  bool
-	arena      consensus.Arena
+	isReplaced  bool
+	isDamaged   bool
+	damageCause error
+	arena       consensus.Arena
 }
 
 // replay collects the groups of a data directory.
@@ -281,9 +282,14 @@ func (r *replay) startGroups(isCurrent, hasLostData bool) error {
 	})
 	for _, replayed := range sorted {
 		isUnused := !replayed.hasState && replayed.state.Base.Index == 0 && len(replayed.state.Entries) == 0
-		if h.persistence.isDropped(replayed.replicaKey) || isUnused || h.groups.find(replayed.shard) != nil {
+		isObsolete := h.persistence.isDropped(replayed.replicaKey) || h.groups.find(replayed.shard) != nil
+		if isObsolete || isUnused {
 			delete(r.groups, replayed.replicaKey)
 			replayed.group.store.Close()
+			if replayed.isDamaged && !isObsolete { // Its quarantine may be the last copy of its data.
+				h.lifecycle.logDamage(replayed)
+				continue
+			}
 			if err := h.options.FS.RemoveAll(h.groupDirectory(replayed.shard, replayed.id)); err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -34,6 +35,7 @@ type groupTransfer struct {
 	offerExpiry uint64
 	retryTick   uint64
 	download    *download
+	lacksSpace  bool // See Status.LacksDownloadSpace.
 	// isInstalling suspends apply and seal while the store switches its manifest.
 	isInstalling bool
 	// uncertainIndex is the greatest last index of a failed install, whose manifest a restart may bring up.
@@ -347,6 +349,7 @@ func (r *segmentReceiver) installRollups(d *download) {
 
 func (r *segmentReceiver) endDownload(d *download, err error) {
 	g := d.group
+	g.transfer.lacksSpace = err != nil && (g.transfer.lacksSpace || errors.Is(err, syscall.ENOSPC))
 	if err != nil && d.ctx.Err() == nil {
 		g.transfer.retryTick = r.now + transferRetryTicks
 		r.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)

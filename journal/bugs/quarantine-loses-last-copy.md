@@ -11,7 +11,10 @@
 **Wrong guess.** The earlier fix took the ranges for unknown without the manifest. The footer can be read without checksums, and then verified with those that it implies.
 
 **A regression of the first version,** found by an independent model's test: a truncated segment has no footer, so it was kept, and blocked its own repair on a disk that was 80% full.
-The manifest's entry now identifies it (`TestRepairOnASmallDiskReplacesASegmentWithoutAFooter`). While a repair is blocked, only the log names the quarantine; `status` says to wait.
+The manifest's entry now identifies it (`TestRepairOnASmallDiskReplacesASegmentWithoutAFooter`).
+
+**`status` said to wait** for a blocked repair, because the failed download frees its space, so the disk never counted as full. A replica now reports a download that failed for lack of space,
+and `status` names the quarantine (`TestStatusShowsADownloadWithoutSpace`, `TestDownloadWithoutSpaceNamesItsRemedy`). On real processes, moving it let the repair finish without a restart.
 
 **A regression of the second,** found by a model's review: file numbers began again at 1 when a store was opened with all of its files in quarantine. If a new segment was then lost, its entry also
 identified the old file of that name and size without a footer, which was deleted although a forced recovery had given it up. Numbers in quarantine are no longer reused
