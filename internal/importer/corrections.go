@@ -21,7 +21,10 @@ import (
 const maxCorrections = 1 << 20
 
 // repetition holds the last line of a file that an earlier import may have written, and the last that it certainly has.
-type repetition struct{ lastImportedLine, lastCompletedLine int64 }
+type repetition struct {
+	lastImportedLine, lastCompletedLine int64
+	importedBytes                       int64 // The size at that import if the file has grown since, or 0.
+}
 
 // locateCompletions returns the directory of the receipts for completed imports.
 func (j *job) locateCompletions(current *file) string {
@@ -81,6 +84,11 @@ func (j *job) findCorrections(ctx context.Context, state *checkpoint, repetition
 	corrections, err := listCorrections(differences)
 	if len(corrections) == 0 {
 		return nil, err
+	}
+	for _, current := range j.files {
+		if err := checkTruncatedRow(ctx, current, repetitions[current], differences); err != nil {
+			return nil, err
+		}
 	}
 	return corrections, j.checkOwnValues(ctx, state, differences)
 }

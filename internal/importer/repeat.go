@@ -106,6 +106,7 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 			lines := repetition{lastImportedLine: math.MaxInt64}
 			lines.lastCompletedLine, err = j.findLastCompletedLine(current, namesByDirectory[completionDirectory])
 			if err == nil && importedBytes < totalBytes {
+				lines.importedBytes = importedBytes
 				lines.lastImportedLine, err = j.findLastImportedLine(current, importedBytes)
 			}
 			repetitions[current] = lines

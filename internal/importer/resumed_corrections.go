@@ -36,7 +36,8 @@ func (j *job) refreshCorrections(ctx context.Context, state *checkpoint) (err er
 		if err != nil {
 			return fmt.Errorf("%s: %w", current.input.path, err)
 		}
-		completedRows[current], allRows[current] = repetition{line, line}, repetition{math.MaxInt64, line}
+		completedRows[current] = repetition{lastImportedLine: line, lastCompletedLine: line}
+		allRows[current] = repetition{lastImportedLine: math.MaxInt64, lastCompletedLine: line}
 		if line > 0 {
 			firstCompleted = cmp.Or(firstCompleted, current)
 		}

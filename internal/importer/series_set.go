@@ -194,7 +194,8 @@ func (s *seriesSet) listSelectors(measurementMatcher string) (selectors []string
 		}
 	}
 	for _, pattern := range joinPatterns(slices.Sorted(maps.Keys(s.fields))) {
-		selectors = append(selectors, fmt.Sprintf("{%s=~%q,%s}", row.FieldLabel, pattern, matchers))
+		selector := fmt.Sprintf("{%s=~%q,%s}", row.FieldLabel, pattern, matchers)
+		selectors = append(selectors, strings.ReplaceAll(selector, "\ufffd", `\ufffd`)) // Prometheus's lexer accepts U+FFFD only as an escape.
 	}
 	return selectors
 }

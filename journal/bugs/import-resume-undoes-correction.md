@@ -17,6 +17,7 @@ And only the changed batch would get a new ID, so it could overwrite a later bat
 **Test.** `TestResumedRepetitionKeepsALaterCorrection`, `TestObsoleteCheckpointKeepsALaterCorrection` and `TestResumedImportStopsIfItCannotKeepEveryCorrection`.
 
 **Still open,** since no record shows which value is the later one: `TestKnownIssueEditedFileUndoesACorrection` and `TestKnownIssueImportFromAnotherMachineUndoesACorrection`.
+A receipt for each row would grow with the data, and still not show whether an edited file is meant to replace a correction. Batch IDs from the content would reach other machines, but block an import after a deletion. Stopping at every different value would stop every corrected file.
 
 ## An overwritten value: the import's own, or a correction?
 

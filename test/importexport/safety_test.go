@@ -167,3 +167,27 @@ func TestRepetitionWithAnExpiredRowKeepsACorrection(t *testing.T) {
 	f.requireFailure("Skipped 1 readings", arguments...)
 	requirePowerValues(f, "[9.5 2.5]")
 }
+
+// The first row of t12 is truncated to t1, which no other row can show.
+func TestValueOfATruncatedRowIsNoCorrection(t *testing.T) {
+	f := startFixture(t)
+	const truncated = "time,power,turbine\n1700000000,1.5,t1\n1700000000,2.5,t1"
+	f.writeFile("m.csv", truncated)
+	f.runCommand("import", "m.csv")
+	f.writeFile("m.csv", truncated+"2\n")
+	f.requireFailure("give --restart", "import", "m.csv")
+	f.runCommand("import", "--restart", "m.csv")
+	if actual := f.readReadings(`power{turbine="t1"}`)[0].Value; actual != 1.5 {
+		t.Errorf("the power of t1 is %v, expected 1.5", actual)
+	}
+}
+
+func TestNamesWithAReplacementCharacterImportRepeatedly(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("m\ufffd.csv", "time,turbine,power,temperature (\ufffdC)\n1700000000,t\ufffd,1.5,2.5\n")
+	f.runCommand("import", "m\ufffd.csv")
+	f.writeFile("corrected.lp", "m\ufffd,turbine=t\ufffd power=9.5 1700000000000000000\n")
+	f.runCommand("import", "corrected.lp")
+	f.runCommand("import", "m\ufffd.csv")
+	requirePowerValues(f, "[9.5]")
+}
