@@ -31,7 +31,8 @@ typedef Map {
 Map map[6];
 bit is_stopped[3];
 byte fork_version = NONE;
-/* had_moved: the present metadata group had moved, in a version after the fork's first, when the stale side resumed. is_clock_wrong: that side's timelines seem to be the earlier ones. */
+/* had_moved: the present metadata group had moved when the stale side resumed. A move in the first version after the fork counts only
+ * if its controller also wrote the next version. is_clock_wrong: the stale side's timelines seem to be the earlier ones. */
 bit had_moved, is_clock_wrong, has_stale_side_moved;
 byte a, b;
 hidden byte v, count, older, newer, compared, older_id, newer_id, own_branch, other_branch, is_forked, is_stale, is_same_side, is_tied, shown;
@@ -173,7 +174,9 @@ inline write_map(n) {
 
 inline resume_from_copy() {
 	printf("1 resumes from version %d\n", map[STALE].version);
-	fork_version = map[STALE].version; had_moved = map[PRESENT].metadata_version > fork_version + 1;
+	fork_version = map[STALE].version;
+	had_moved = (map[PRESENT].metadata_version > fork_version + 1 ||
+		map[PRESENT].metadata_version == fork_version + 1 && map[PRESENT].version > fork_version + 1 && !HAS(map[PRESENT].first_versions, fork_version + 2));
 	/* The old disks may end in an update that the next present controller has discarded. */
 	map[STALE].version = fork_version + 1 + (b && HAS(map[PRESENT].first_versions, fork_version + 1) && fork_version + 2 < EPOCH_VERSIONS);
 	map[STALE].is_stale_side = 1;
