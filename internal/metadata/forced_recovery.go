@@ -237,15 +237,7 @@ func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifyi
 		return nil, nil, err
 	}
 	current := observed.clusterMap
-	var candidates []shardReplica
-	for _, recovery := range planForcedRecovery(observed) {
-		reports := slices.DeleteFunc(slices.Clone(observed.replicas[recovery.group.Shard]), func(report *replicaReport) bool {
-			return report.LastIndex == 0 || !slices.Contains(recovery.group.members(), report.ID)
-		})
-		for index := 0; index < len(reports) && len(reports) > 1; index++ {
-			candidates = append(candidates, shardReplica{recovery.group.Shard, reports[index].ID})
-		}
-	}
+	candidates := listReplicasToCheck(observed)
 	if len(candidates) == 0 {
 		return observed, nil, nil
 	}
@@ -260,6 +252,20 @@ func (a *Agent) observeForRecovery(ctx context.Context) (_ *observation, verifyi
 	}
 	observed, err = a.observeWithNewestMap(ctx)
 	return observed, verifying, err
+}
+
+// listReplicasToCheck returns the replicas with data of each group that needs a forced recovery and has several.
+func listReplicasToCheck(observed *observation) (candidates []shardReplica) {
+	for _, recovery := range planForcedRecovery(observed) {
+		reports := slices.DeleteFunc(slices.Clone(observed.replicas[recovery.group.Shard]), func(report *replicaReport) bool {
+			// A former replica of a data shard can become the survivor: preferFormerReplica.
+			return report.LastIndex == 0 || report.Shard == topology.MetadataShard && !slices.Contains(recovery.group.members(), report.ID)
+		})
+		for index := 0; index < len(reports) && len(reports) > 1; index++ {
+			candidates = append(candidates, shardReplica{recovery.group.Shard, reports[index].ID})
+		}
+	}
+	return candidates
 }
 
 type shardReplica struct {

@@ -28,27 +28,37 @@ type announcedMap struct {
 	address string
 }
 
-// runGreetings exchanges hellos with a random seed unless this node is one, and likewise with a founder of the metadata group and any earlier node.
+// runGreetings exchanges hellos with the nodes that may not know this one.
 func (a *Agent) runGreetings(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for sleep(ctx, a.Map().scaleInterval(minGreetingInterval, greetingIntervalPerNode)) {
-		var addresses []string
-		if seeds := a.config.Seeds; !slices.Contains(seeds, a.config.Self.PeerAddress) {
-			addresses = append(addresses, seeds[rand.N(len(seeds))])
-		}
-		current := a.Map()
-		// A node that has created the cluster is in every map, so collectMaps asks it.
-		if founders := current.Group(topology.MetadataShard).Founders; !current.isFounder(a.NodeID()) {
-			addresses = append(addresses, a.findAddresses(founders[rand.N(len(founders))])...)
-		}
-		// A node that was down while this one joined has a map without it, and need not be a seed or a founder.
-		if index := slices.Index(current.listNodeIDs(), a.NodeID()); index > 0 && !current.isFounder(a.NodeID()) {
-			addresses = append(addresses, a.findAddresses(current.Nodes[rand.N(index)].ID)...)
-		}
+	// The random first round spreads the greetings of all nodes.
+	for round := rand.N(1 << 20); sleep(ctx, a.Map().scaleInterval(minGreetingInterval, greetingIntervalPerNode)); round++ {
+		addresses := a.listGreetingAddresses(round)
 		// A seed that was down must not delay the next greeting.
 		calls.Go(func() { a.exchangeHellos(ctx, addresses) })
 	}
+}
+
+// listGreetingAddresses returns a seed unless this node is one, and likewise a founder of the metadata group and any earlier node.
+// Each is chosen round-robin, because random choices can miss a node for all of its greetingTimeout.
+// The three lists often start with the same nodes, so their offsets differ.
+func (a *Agent) listGreetingAddresses(round int) (addresses []string) {
+	if seeds := a.config.Seeds; !slices.Contains(seeds, a.config.Self.PeerAddress) {
+		addresses = append(addresses, seeds[round%len(seeds)])
+	}
+	current := a.Map()
+	// A node that has created the cluster is in every map, so collectMaps asks it.
+	if current.isFounder(a.NodeID()) {
+		return addresses
+	}
+	founders := current.Group(topology.MetadataShard).Founders
+	addresses = append(addresses, a.findAddresses(founders[(round+1)%len(founders)])...)
+	// A node that was down while this one joined has a map without it, and need not be a seed or a founder.
+	if index := slices.Index(current.listNodeIDs(), a.NodeID()); index > 0 {
+		addresses = append(addresses, a.findAddresses(current.Nodes[(round+2)%index].ID)...)
+	}
+	return addresses
 }
 
 // isFounder reports whether the node is a founder of any group.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -113,21 +112,83 @@ func TestSoleVoterWithALogOfAnEarlierEpochIsListed(t *testing.T) {
 	}
 }
 
-// The survivor has returned on a disk from before its recovery, and awaits former members. The second voter cannot be elected without it.
-func TestKnownIssueOldDiskBesideASecondVoterIsNotListed(t *testing.T) {
-	current := newTestMap(3, 1, 1, 1)
-	second := topology.NewReplicaID(2, 7)
-	current.Group(0).Replicas = []topology.ReplicaID{1}
-	current.Group(0).Move.Add = second
-	current.Group(0).Epoch = 1
-	plan := planForcedRecovery(newObservation(current, map[topology.NodeID]*nodeReport{
-		1: {Replicas: []replicaReport{{ID: 1, LastIndex: 4, LastTerm: 2, IsRecovering: true, IsPolling: true}}},
-		2: {Replicas: []replicaReport{{ID: second, LastIndex: 12, LastTerm: consensus.NewEpochTerm(1, 1), Voters: []topology.ReplicaID{1, second}}}},
-		3: {Replicas: []replicaReport{{Shard: topology.MetadataShard, ID: 3, IsLeader: true}}},
-	}))
-	var result error
-	if len(plan) != 1 || plan[0].Node != "n2" {
-		result = fmt.Errorf("the plan is %+v, expected it to keep n2", plan)
+// The sole voter n1 has returned on a disk from before epoch 1, and n2 and n3 still have their former replicas.
+func TestDamagedFormerReplicaDisplacesNoIntactOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastIndexes         [3]topology.LogIndex
+		damaged, failedDisk []topology.NodeID
+		expected            string
+	}{
+		"intact voter":          {[3]topology.LogIndex{5, 0, 9}, []topology.NodeID{3}, nil, "keeps n1, discards [n3] through 9"},
+		"former on a full disk": {[3]topology.LogIndex{5, 0, 9}, nil, []topology.NodeID{3}, "keeps n1, discards [n3] through 9"},
+		"voter on a full disk":  {[3]topology.LogIndex{5, 0, 9}, []topology.NodeID{3}, []topology.NodeID{1}, "keeps n1, discards [n3] through 9"},
+		"intact former":         {[3]topology.LogIndex{5, 7, 9}, []topology.NodeID{3}, nil, "keeps n2, discards [n3] through 9"},
+		"full or damaged":       {[3]topology.LogIndex{0, 7, 9}, []topology.NodeID{3}, []topology.NodeID{2}, "keeps n2, discards [n3] through 9"},
+		"equal former":          {[3]topology.LogIndex{5, 9, 9}, []topology.NodeID{2}, nil, "keeps n3, discards [] through 0"},
+		"damaged equal voter":   {[3]topology.LogIndex{9, 0, 9}, []topology.NodeID{1}, nil, "keeps n3, discards [] through 0"},
+		"both damaged":          {[3]topology.LogIndex{5, 0, 9}, []topology.NodeID{1, 3}, nil, "keeps n3, discards [] through 0"},
+		"empty voter":           {[3]topology.LogIndex{0, 0, 9}, []topology.NodeID{3}, nil, "keeps n3, discards [] through 0"},
+	} {
+		current := newTestMap(3, 1, 1, 1)
+		current.Group(0).Replicas = []topology.ReplicaID{1}
+		current.Group(0).Epoch = 1
+		reports := map[topology.NodeID]*nodeReport{}
+		for index, lastIndex := range test.lastIndexes {
+			node := topology.NodeID(index + 1)
+			id := topology.NewReplicaID(node, 0)
+			reports[node] = &nodeReport{Replicas: []replicaReport{
+				{ID: id, LastIndex: lastIndex, LastTerm: 2, IsRecovering: true, IsDamaged: slices.Contains(test.damaged, node)},
+				{Shard: topology.MetadataShard, ID: id, IsLeader: node == 2},
+			}}
+			if slices.Contains(test.failedDisk, node) {
+				reports[node].DiskFailure = "no space left on device"
+			}
+		}
+		observed := newObservation(current, reports)
+		hasChoice := test.lastIndexes[0]+test.lastIndexes[1] > 0
+		if checked := listReplicasToCheck(observed); slices.Contains(checked, shardReplica{0, 3}) != hasChoice {
+			t.Errorf("%s: the files of %v are checked, expected those of n3 if and only if another replica has data", name, checked)
+		}
+		plan := planForcedRecovery(observed)[0]
+		actual := fmt.Sprintf("keeps %s, discards %v through %d", plan.Node, plan.listGivenUpNodes(), plan.DiscardedLastIndex)
+		if actual != test.expected || plan.IsDamaged != slices.Contains(test.damaged, plan.survivor.Node()) || len(plan.RebuiltNodes) != 2 {
+			t.Errorf("%s: the plan %+v %s, expected that it %s", name, plan, actual, test.expected)
+		}
 	}
-	knownissue.ExpectFailure(t, result)
+}
+
+// The survivor n1 has returned on a disk from before its recovery, and awaits former members. Only a third voter can replace its vote.
+func TestOldDiskBesideASecondVoterIsListed(t *testing.T) {
+	members := []topology.ReplicaID{1, topology.NewReplicaID(2, 7), topology.NewReplicaID(3, 7)}
+	for name, test := range map[string]struct {
+		memberCount, mapVoterCount, logVoterCount int
+		expected                                  string
+	}{
+		"learner":          {2, 1, 1, "keeps n2, loses [], rebuilds [n1]"},
+		"promoted learner": {2, 1, 2, "keeps n2, loses [], rebuilds [n1]"},
+		"two voters":       {2, 2, 2, "keeps n2, loses [], rebuilds [n1]"},
+		"second learner":   {3, 2, 2, "keeps n2, loses [], rebuilds [n1 n3]"},
+		"three voters":     {3, 2, 3, ""},
+	} {
+		current := newTestMap(3, 1, 1, 1)
+		group := current.Group(0)
+		group.Epoch = 1
+		group.Replicas = slices.Clone(members[:test.mapVoterCount])
+		if test.memberCount > test.mapVoterCount {
+			group.Move.Add = members[test.mapVoterCount]
+		}
+		reports := map[topology.NodeID]*nodeReport{1: {Replicas: []replicaReport{
+			{ID: 1, LastIndex: 4, LastTerm: 2, IsRecovering: true, IsPolling: true}, {Shard: topology.MetadataShard, ID: 1, IsLeader: true},
+		}}}
+		for _, id := range members[1:test.memberCount] {
+			reports[id.Node()] = &nodeReport{Replicas: []replicaReport{{ID: id, LastIndex: 12, LastTerm: consensus.NewEpochTerm(1, 1), Voters: members[:test.logVoterCount]}}}
+		}
+		actual := ""
+		for _, plan := range planForcedRecovery(newObservation(current, reports)) {
+			actual += fmt.Sprintf("keeps %s, loses %v, rebuilds %v", plan.Node, plan.LostNodes, plan.RebuiltNodes)
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the plan is %q, expected %q", name, actual, test.expected)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -89,5 +90,28 @@ func TestNodeWithAReassignedIDDoesNotReplaceTheAddressOfItsSuccessor(t *testing.
 	agent.mutex.Unlock()
 	if actual, expected := agent.findAddresses(successor.agent.NodeID())[0], successor.config.Self.PeerAddress; actual != expected {
 		t.Errorf("address = %s, expected %s", actual, expected)
+	}
+}
+
+// n4 is neither a seed nor a founder. If it was down while n5 joined, only n5's greeting may show that its map is outdated.
+func TestEveryEarlierNodeIsGreetedWithinHalfOfTheGreetingTimeout(t *testing.T) {
+	current := newTestMap(3, 1, 1, 1)
+	current.Nodes = append(current.Nodes, Node{ID: 4, Name: "n4"}, Node{ID: 5, Name: "n5"})
+	for index, node := range current.Nodes {
+		current.Nodes[index].PeerAddress = node.Name
+	}
+	greeter := &Agent{config: Config{Self: current.Nodes[4], Seeds: []string{"n1", "n2", "n3"}}}
+	greeter.current.Store(current)
+	greeter.nodeID.Store(5)
+	for firstRound := range 100 {
+		var greeted []string
+		for offset := range int(greetingTimeout / minGreetingInterval / 2) {
+			greeted = append(greeted, greeter.listGreetingAddresses(firstRound+offset)...)
+		}
+		for _, node := range current.Nodes[:4] {
+			if !slices.Contains(greeted, node.PeerAddress) {
+				t.Fatalf("from round %d on the greetings go to %v, expected one to %s", firstRound, greeted, node.Name)
+			}
+		}
 	}
 }

@@ -100,6 +100,7 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		isMajorityLost := recovery.isAbsent || observed.isEmptied(group, newest) || slices.ContainsFunc(observed.replicas[group.Shard], func(report *replicaReport) bool {
 			return report.IsMajorityLost && slices.Contains(group.members(), report.ID)
 		})
+		isMajorityLost = isMajorityLost || observed.needsRolledBackVoter(group, newest)
 		isRolledBack := observed.isRolledBack(group, newest)
 		if !isRolledBack && (len(recovery.LostNodes) == 0 && !isMajorityLost || observed.hasHealthyMajority(group, newest)) {
 			continue
@@ -107,37 +108,48 @@ func planForcedRecovery(observed *observation) []ForcedRecovery {
 		if recovery.survivor != 0 {
 			recovery.Node = m.nodeName(recovery.survivor.Node())
 		}
-		if kept != newest && kept.logEnd().IsOlderThan(newest.logEnd()) {
-			recovery.DiscardedLastIndex = newest.LastIndex
-			recovery.discardedNode = m.nodeName(newest.ID.Node())
-		}
+		observed.recordDiscardedLog(&recovery, kept, newest)
 		if isRolledBack || recovery.LastIndex == 0 || recovery.survivor == group.Move.Add {
-			observed.preferFormerReplica(&recovery)
+			observed.preferFormerReplica(&recovery, kept)
 		}
 		recoveries = append(recoveries, recovery)
 	}
 	return recoveries
 }
 
-// preferFormerReplica makes an orphan the survivor, if its log is newer than every member's.
+// preferFormerReplica lets an orphan replace kept, which may be nil, if its log is newer than every member's, or as new and kept is damaged.
+// A voter with data is never replaced by an orphan of a lower rank.
 // The metadata group needs a member to run its controller, and continues from the cached maps anyway.
-func (s *observation) preferFormerReplica(recovery *ForcedRecovery) {
+func (s *observation) preferFormerReplica(recovery *ForcedRecovery, kept *replicaReport) {
 	group := recovery.group
 	if group.Shard == topology.MetadataShard || recovery.survivor == 0 {
 		return
 	}
-	var best *replicaReport
-	isWorking := func(report *replicaReport) bool { return !report.IsDamaged && !s.hasDiskFailure(report.ID.Node()) }
+	var candidates []*replicaReport
+	if recovery.LastIndex > 0 && recovery.survivor != group.Move.Add {
+		candidates = append(candidates, kept) // The first candidate wins a tie.
+	}
 	for _, id := range s.findOrphans(group) {
 		report := s.findReplica(group.Shard, id)
-		if report.LastIndex == 0 || !recovery.newestLogEnd.IsOlderThan(report.logEnd()) {
-			continue
-		}
-		if best == nil || isWorking(report) && !isWorking(best) || isWorking(report) == isWorking(best) && best.logEnd().IsOlderThan(report.logEnd()) {
-			best = report
+		isIntactCopy := recovery.IsDamaged && !report.IsDamaged && report.logEnd() == recovery.newestLogEnd
+		if report.LastIndex > 0 && (isIntactCopy || recovery.newestLogEnd.IsOlderThan(report.logEnd())) {
+			candidates = append(candidates, report)
 		}
 	}
-	if best == nil {
+	if len(candidates) == 0 || candidates[len(candidates)-1] == kept {
+		return
+	}
+	best, newest := candidates[0], candidates[0]
+	for _, report := range candidates {
+		if order := cmp.Compare(s.rankReplica(report), s.rankReplica(best)); order > 0 || order == 0 && best.logEnd().IsOlderThan(report.logEnd()) {
+			best = report
+		}
+		if newest.logEnd().IsOlderThan(report.logEnd()) {
+			newest = report
+		}
+	}
+	s.recordDiscardedLog(recovery, best, newest)
+	if best == kept {
 		return
 	}
 	name := s.clusterMap.nodeName(best.ID.Node())
@@ -153,8 +165,27 @@ func (s *observation) preferFormerReplica(recovery *ForcedRecovery) {
 	recovery.IsDamaged = best.IsDamaged
 	recovery.isAbsent = false
 	recovery.emptyOrphan = 0
+}
+
+// rankReplica returns 0 for a damaged replica, 1 for an intact one that cannot write, and 2 for a working one.
+func (s *observation) rankReplica(report *replicaReport) int {
+	switch {
+	case report.IsDamaged:
+		return 0
+	case s.hasDiskFailure(report.ID.Node()):
+		return 1
+	}
+	return 2
+}
+
+// recordDiscardedLog makes recovery list the log of newest if that is newer than the log of kept, and otherwise none. Both may be nil.
+func (s *observation) recordDiscardedLog(recovery *ForcedRecovery, kept, newest *replicaReport) {
 	recovery.DiscardedLastIndex = 0
 	recovery.discardedNode = ""
+	if kept != newest && kept.logEnd().IsOlderThan(newest.logEnd()) {
+		recovery.DiscardedLastIndex = newest.LastIndex
+		recovery.discardedNode = s.clusterMap.nodeName(newest.ID.Node())
+	}
 }
 
 // isMemberLost reports whether a member, whose report may be nil, is absent or has lost data. newest is the member with the newest log.
@@ -203,6 +234,18 @@ func (s *observation) listBlockingNodes(group *Group, report *replicaReport) (na
 func (s *observation) isRolledBack(group *Group, newest *replicaReport) bool {
 	return newest != nil && consensus.EpochOf(newest.LastTerm) < group.Epoch &&
 		!slices.ContainsFunc(group.Replicas, func(id topology.ReplicaID) bool { return s.findReplica(group.Shard, id) == nil })
+}
+
+// needsRolledBackVoter reports whether every majority of the voters in the newest log has one that has lost all entries of the group's epoch.
+func (s *observation) needsRolledBackVoter(group *Group, newest *replicaReport) bool {
+	if newest == nil || len(newest.Voters) == 0 {
+		return false
+	}
+	remaining := slices.DeleteFunc(slices.Clone(newest.Voters), func(id topology.ReplicaID) bool {
+		report := s.findReplica(group.Shard, id)
+		return report != nil && consensus.EpochOf(report.LastTerm) < group.Epoch
+	})
+	return len(remaining) <= len(newest.Voters)/2
 }
 
 // isEmptied reports whether no member has a log, and every voter has lost its data. Such a voter may

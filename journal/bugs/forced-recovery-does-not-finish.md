@@ -14,7 +14,17 @@ The tester's script still lost readings in 4 of 14 runs that counted the replica
 **A survivor that returned on an old disk, or with a damaged WAL,** hung in the same way, as another independent model found: both fixes covered only an empty log.
 A group whose members all lack an entry of its epoch is now listed too, and the newest log survives (`TestSoleVoterWithALogOfAnEarlierEpochIsListed`).
 
+**That fix gave up an intact voter for a damaged former replica,** as an independent model's review found. The choice ignored the voter's condition, and only members checked their files, so the listing did not show the damage.
+On real processes it kept the damaged replica of all 8 shards without a word. A newer former replica that was passed over was not listed as discarded either.
+Former replicas of a data shard now check their files too. A working replica outranks one that cannot write, and that a damaged one; a newer log that loses is listed (`TestDamagedFormerReplicaDisplacesNoIntactOne`).
+The cost is the file check, up to 9 s a listing, wherever a former replica has data.
+
+**A survivor on an old disk beside its new second voter** was in no listing, if nothing marked its disk as old.
+A group is now listed if every majority of its newest log's voters has one without an entry of the map's epoch (`TestOldDiskBesideASecondVoterIsListed`).
+The first idea, to count that voter as lost, was dropped: the command would have told the operator to empty a disk that may hold other shards' only copies.
+Twelve runs of 12 shards on real processes did not reach this state again, so only the planner's test covers it.
+
+**A lead that was no bug.** A reboot while the metadata group regrows needs a vouch if the given-up nodes are still down. In 9 such runs `status` named `node vouch NAME` or `--all`, and that command restored every group.
+
 **What remains.** If every other node holds a former replica with data, the first shard has no target until its survivor is upgraded. Deleting those unchecked could delete the only intact copy.
 The same tester once saw the metadata group stuck after the loss of its survivor; that schedule was not repeated.
-If the survivor returns on an old disk just after the second voter was added, the shard still has no leader and is in no listing (`TestKnownIssueOldDiskBesideASecondVoterIsNotListed`).
-Counting a voter of an earlier epoch as lost should fix that. It was not tried, because no time was left for an independent test of another change to this command.

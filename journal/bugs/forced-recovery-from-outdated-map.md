@@ -6,7 +6,7 @@
 
 **Cause.** Without a controller nobody pushes the map, and a node's gossip reaches only the nodes that its own map lists. A greeting announced the newer map, but only a rebooted metadata replica fetched it.
 
-**Fix.** Every node fetches an announced map at once. Joined nodes also greet a random earlier node, since the outdated one need not be a seed or a founder.
+**Fix.** Every node fetches an announced map at once. Joined nodes also greet the earlier nodes, since the outdated one need not be a seed or a founder.
 The command waits for the greetings of the first 3 s, follows newer maps until no reachable node has one, and refuses if it cannot obtain one that it knows of.
 
 **The same mistake elsewhere.**
@@ -23,6 +23,9 @@ The command waits for the greetings of the first 3 s, follows newer maps until n
 `TestNodeThatAForcedRecoveryHasNotKnownIsNotToldOfARemoval`, `TestNodeWithAReassignedIDDoesNotReplaceTheAddressOfItsSuccessor`.
 
 **Cost.** One more hello per greeting of a joined node. The command waits up to 3 s on a node that has just started.
+
+**The system test was once weakened,** on the guess that a greeting could take over 3 s on busy cores. An independent model's review noticed that it then passed with a listing from the outdated map. It is strict again, and repeats `--confirm` only after a change of the group's version.
+Greetings did depend on chance: with four earlier nodes, 12 random ones missed a node that is no seed or founder with probability 3%. They are now round-robin (`TestEveryEarlierNodeIsGreetedWithinHalfOfTheGreetingTimeout`), which reaches every node within 3 s in a cluster of up to ten.
 
 **What remains.** If every node with a newer map is unreachable, nothing shows that it exists, and the listing cannot name those nodes.
 The same holds for a node that returns at a new address while its seeds and all nodes of its map are down: neither side knows where the other is.

@@ -58,11 +58,22 @@ func TestForcedRecoveryOnANodeWithAnOutdatedMapKeepsTheNewestLog(t *testing.T) {
 		node.Kill()
 	}
 	outdated.Start()
-	cluster.WaitUntil("the listing keeps the newest log", func() error { return checkListing(outdated, "shard 0: keeps the log of "+joined.Name) })
-	cluster.WaitUntil("the listing names the metadata group", func() error { return checkListing(outdated, "shard metadata: keeps the log of "+joined.Name) })
+	cluster.WaitUntil("the listing names both groups", func() error {
+		output, _ := outdated.Run("node", "force-recovery")
+		if strings.Contains(output, "keeps the log of "+outdated.Name) {
+			t.Fatalf("the listing keeps a replaced replica:\n%s", output)
+		}
+		if strings.Count(output, "keeps the log of "+joined.Name) != 2 {
+			return fmt.Errorf("the output is:\n%s", output)
+		}
+		return nil
+	})
 	// The recovered metadata log may end in an update of shard 0 that no node had cached. The command then asks for a repetition.
 	cluster.WaitUntil("the forced recovery succeeds", func() error {
-		_, err := outdated.Run("node", "force-recovery", "--confirm")
+		output, err := outdated.Run("node", "force-recovery", "--confirm")
+		if err != nil && !strings.Contains(output+err.Error(), "group has version") {
+			t.Fatalf("the confirmation failed: %v\n%s", err, output)
+		}
 		return err
 	})
 	requireFleetValueOnAllNodes(cluster, 2)
