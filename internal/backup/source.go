@@ -170,6 +170,11 @@ func writeLocalShard(ctx context.Context, dst io.Writer, engine Engine, request 
 			Hash: descriptor.Files[0].Hash, FlushSeconds: descriptor.FlushSeconds, Days: descriptor.Days,
 		})
 	}
+	for index, listed := range listing.Segments { // After the first byte, an error can only abort the stream.
+		if err := pinned[index].CheckDamage(); err != nil && !isPresent[listed.Hash] {
+			return err
+		}
+	}
 	encoded, err := json.Marshal(listing)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
@@ -135,6 +136,14 @@ func (s *Store) pinFile(stored *storedFile, descriptor Descriptor) *PinnedSegmen
 
 // Descriptor describes the file. The result must not be modified.
 func (p *PinnedSegment) Descriptor() Descriptor { return p.descriptor }
+
+// CheckDamage returns an ErrCorruption if a read of the file has found damage.
+func (p *PinnedSegment) CheckDamage() error {
+	if p.stored.Damaged() {
+		return p.stored.ReportCorruption(errors.New("it awaits a repair from another replica; see sensorlog status"))
+	}
+	return nil
+}
 
 // ReadFile copies verified bytes of a file from offset to dst, and returns their number. That is less than
 // len(dst) only at the end of the file, which is no error. It is safe for concurrent use.
