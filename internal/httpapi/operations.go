@@ -61,7 +61,13 @@ func registerClusterRoutes(routes *routeTable, agent *metadata.Agent, tokens *se
 				return
 			}
 		}
-		result, err := agent.ForceRecovery(request.Context(), request.FormValue("confirm") == "true", listing)
+		isConfirmed := request.FormValue("confirm") == "true"
+		if isConfirmed && tokens.MayHaveMissedFirstToken(request.Context(), findSecret(request)) {
+			writeError(response, http.StatusConflict, "conflict", "nothing was changed: the request has a token, but the surviving cluster map has none, "+
+				"so the recovered cluster would admit everyone. Keep clients away from the nodes, repeat the command without a token, and then create new tokens")
+			return
+		}
+		result, err := agent.ForceRecovery(request.Context(), isConfirmed, listing)
 		writeResult(response, result, err)
 	})
 	routes.addNative("POST /api/v1/shards/{id}/verify", roleAdmin, nil, func(response http.ResponseWriter, request *http.Request) {

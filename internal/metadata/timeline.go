@@ -221,3 +221,6 @@ func (a ancestry) describeTieTo(peer ancestry) ancestry {
 func (a ancestry) isTiedWith(other ancestry) bool {
 	return a.isStaleForkOf(other) && other.isStaleForkOf(a)
 }
+
+// Epoch returns the metadata group's epoch, which each of its forced recoveries raises.
+func (m *Map) Epoch() uint32 { return uint32(m.Version >> epochVersionShift) }

@@ -107,6 +107,9 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
+		if isConfirmed || change.Readings != nil {
+			next.Epoch = s.config.Cluster.Map().Epoch()
+		}
 		if change.Directions != nil {
 			next.Directions = *change.Directions
 			next.HasDirections = true
@@ -165,6 +168,10 @@ func (s *Service) planAdvance(ctx context.Context, current settings) (_ settings
 	next, now, err := s.computeDueFloors(ctx, current)
 	if err != nil || now.IsZero() {
 		return current, err
+	}
+	if current.Epoch < s.config.Cluster.Map().Epoch() {
+		return current, errors.New("retention is suspended: a forced recovery of the metadata group may have restored earlier periods; " +
+			"check them, then run sensorlog retention set --confirm")
 	}
 	maxAdvance := maxAutomaticAdvance
 	if len(s.config.Cluster.Map().ShardNodes(topology.MetadataShard)) == 1 {

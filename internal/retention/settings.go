@@ -87,6 +87,8 @@ type settings struct {
 	// Directions applies only if HasDirections is set. Otherwise the shards keep theirs.
 	Directions    store.Directions `json:"directions,omitempty"`
 	HasDirections bool             `json:"has_directions,omitempty"`
+	// Epoch is the metadata group's epoch in which the periods were last set or confirmed. A later one may have lost a change of them.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 var defaultSettings = settings{Version: recordVersion, Floors: store.Floors(segment.NoFloors)}

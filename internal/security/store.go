@@ -95,6 +95,15 @@ func (s *TokenStore) Authenticate(ctx context.Context, secret string) (Roles, er
 	return token.Roles, nil
 }
 
+// MayHaveMissedFirstToken reports whether secret has the form of a token, although this node requires none and cannot ask the metadata group.
+func (s *TokenStore) MayHaveMissedFirstToken(ctx context.Context, secret string) bool {
+	if s.IsRequired() {
+		return false
+	}
+	_, err := s.Authenticate(ctx, secret)
+	return err != nil && !errors.Is(err, ErrInvalidToken)
+}
+
 // FindToken returns the token of a secret if this node knows it, and otherwise nil. It may have expired.
 func (s *TokenStore) FindToken(secret string) *Token {
 	var input [maxSecretBytes]byte
