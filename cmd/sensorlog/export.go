@@ -76,12 +76,18 @@ func (c *exportCommand) openReadings(ctx context.Context, format string) (*readR
 	return result, nil
 }
 
-func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time) error {
+func (f clientFlags) fetchReadingsFloor(ctx context.Context) (time.Time, error) {
 	var status retention.Status
-	if err := c.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status); err != nil {
+	err := f.callAdmin(ctx, http.MethodGet, "/api/v1/retention", statusTimeout, &status)
+	return status.Readings.Floor, err
+}
+
+func (c *exportCommand) checkReadingsFloor(ctx context.Context, start time.Time) error {
+	floor, err := c.fetchReadingsFloor(ctx)
+	if err != nil {
 		return fmt.Errorf("checking --start against the retention: %w", err)
 	}
-	if floor := status.Readings.Floor; !floor.IsZero() && start.Before(floor) {
+	if !floor.IsZero() && start.Before(floor) {
 		return fmt.Errorf("retention has removed the readings before %s, and --start is earlier; start there, omit --start, or export aggregates with --step", floor.Format(time.RFC3339))
 	}
 	return nil

@@ -109,6 +109,7 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 		return fmt.Errorf("--url is not a sensorlog node: %w", err)
 	}
 	config.ClusterID = fmt.Sprint(cluster.Hash())
+	config.FetchReadingsFloor = c.fetchReadingsFloor
 	config.StateDirectory = c.StateDirectory
 	if c.StateDirectory == "" {
 		cacheDirectory, err := os.UserCacheDir()

@@ -90,6 +90,9 @@ func (j *job) findCorrections(ctx context.Context, state *checkpoint, repetition
 			return nil, err
 		}
 	}
+	if err := j.checkRestoredValues(differences); err != nil {
+		return nil, err
+	}
 	return corrections, j.checkOwnValues(ctx, state, differences)
 }
 
@@ -104,12 +107,15 @@ func listCorrections(differences map[uint64]difference) ([]uint64, error) {
 }
 
 // findDifferences returns them by hashReading. It compares up to maxComparedReadings readings at a time.
+// It passes the completed readings that the cluster lacks, and that have not expired, to saveRestoredValues.
 func (j *job) findDifferences(ctx context.Context, repetitions map[*file]repetition) (map[uint64]difference, error) {
+	floor, _ := j.FetchReadingsFloor(ctx) // After an error, expired readings are recorded needlessly.
 	readings := newReadingSet()
 	uncompleted := map[uint64]bool{} // Among readings.
 	differences := map[uint64]difference{}
 	compareBatch := func() error {
 		err := j.compareStored(ctx, readings, func(reading client.Reading, hash uint64, isEqual bool) {
+			delete(readings.valueHashes, hash)
 			if isEqual || len(differences) > maxCorrections {
 				return
 			}
@@ -125,13 +131,18 @@ func (j *job) findDifferences(ctx context.Context, repetitions map[*file]repetit
 		if len(differences) > maxCorrections {
 			return fmt.Errorf("more than %d of their readings now have other values", maxCorrections)
 		}
+		maps.DeleteFunc(readings.valueHashes, func(hash, _ uint64) bool { return uncompleted[hash] })
+		err = j.saveRestoredValues(readings.valueHashes)
 		readings = newReadingSet()
 		clear(uncompleted)
-		return nil
+		return err
 	}
 	for _, current := range j.files {
 		lines := repetitions[current]
 		err := current.visitRows(ctx, func(line int64, parsed row.Row) error {
+			if time.Unix(0, parsed.Timestamp()).Before(floor) {
+				return nil
+			}
 			readings.applyRow(parsed, line <= lines.lastImportedLine, func(hash uint64) {
 				delete(differences, hash)
 				delete(uncompleted, hash)

@@ -9,6 +9,8 @@ func TestStatedZonesAndSourcesAreNotOverridden(t *testing.T) {
 		{name: "a later unit row", content: "time,power\nUTC,kW" + row + "time,power\nUTC+1,kW" + laterRow, expected: "error: line 5"},
 		{name: "only a later source", content: "time,power" + row + "# Turbine: K2" + laterRow, expected: "error: line 3"},
 		{name: "a unit row", content: "# Time zone: UTC\ntime,power\n(CET),kW" + row, expected: "give --time-zone"},
+		{name: "an unlisted abbreviation", content: "# Time zone: UTC\nTime NPT,power" + row, expected: "give --time-zone"},
+		{name: "a name in upper case", content: "# Time zone: UTC\nLAST TIME,power" + row, expected: "2024-01-31T10:00:00Z"},
 		{name: "a confirmed abbreviation", content: "# Time zone: UTC\nTime CET,power" + row, options: paris, expected: "2024-01-31T09:00:00Z"},
 		{name: "a confirmed offset", content: "time_utc_plus_1,power" + row, options: Options{TimeZone: "+01:00"}, expected: "2024-01-31T09:00:00Z"},
 		{name: "rounded times", content: "time,power\n1.70407e+09,1.5\n1.70408e+09,2.5\n", expected: "rounded"},
@@ -16,7 +18,7 @@ func TestStatedZonesAndSourcesAreNotOverridden(t *testing.T) {
 		{name: "a row ID", content: "composite_id,time,turbine,power\na1,1704067200,t1,1.5\na2,1704067800,t1,2.5\n", expected: "give --tags"},
 		{name: "a compound source", content: "WINDPARKID,time,power\na1,1704067200,1.5\n", expected: "{WINDPARKID=a1}"},
 	}
-	for _, name := range []string{"TimestampUTC", "DateTimeUtc", "timestamp_utc_10min", "Time (UTC) start", "Time (Europe/London)"} {
+	for _, name := range []string{"TimestampUTC", "DateTimeUtc", "timestamp_utc_10min", "Time (UTC) start", "Time (Europe/London)", "Zulu time", "Time Z", "time_hkt"} {
 		cases = append(cases, layoutCase{name: name, content: "# Time zone: Europe/Paris\n" + name + ",power" + row, expected: "give --time-zone"},
 			layoutCase{name: name, content: name + ",power" + row, options: paris, expected: "seems to state"})
 	}

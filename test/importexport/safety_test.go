@@ -191,3 +191,15 @@ func TestNamesWithAReplacementCharacterImportRepeatedly(t *testing.T) {
 	f.runCommand("import", "m\ufffd.csv")
 	requirePowerValues(f, "[9.5]")
 }
+
+func TestValueThatARepetitionRestoredIsNoCorrection(t *testing.T) {
+	f := startFixture(t)
+	f.runCommand(prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")...)
+	f.runCommand("delete", "power", "--confirm")
+	f.runCommand("import", "--measurement", "scada", "a.csv")
+	requirePowerValues(f, "[1.5]")
+	f.requireFailure("give --restart", "import", "--measurement", "scada", "b.csv")
+	f.runCommand("import", "--measurement", "scada", "--restart", "b.csv")
+	f.requireOutput("Skipped 1 readings", "import", "--measurement", "scada", "a.csv")
+	requirePowerValues(f, "[2.5]")
+}
