@@ -484,7 +484,7 @@ paths:
       summary: Restart the shards that lost their majority. Acknowledged writes may be lost
       x-roles: [admin]
       responses:
-        "200": {description: The affected shards and whether the change was applied, content: {application/json: {}}}
+        "200": {description: "The affected shards and whether the change was applied. Keep the data directories of `reachable_lost_nodes`. `disk_refusal` explains unlisted shards that need a failed disk", content: {application/json: {}}}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/directory:

@@ -141,16 +141,50 @@ func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
 		}
 	}
 	fmt.Println("\nEvery write that only the given-up replicas hold is lost, even if it was acknowledged. Writes whose")
-	fmt.Println("outcome was unknown may take effect. The given-up nodes must be stopped, and their data directories")
-	fmt.Println("emptied before they start again: otherwise they can accept writes that are later discarded.")
+	fmt.Println("outcome was unknown may take effect.")
+	fmt.Print(describeGivenUpNodes(result))
+	if result.DiskRefusal != "" {
+		fmt.Println("\nNot listed: " + result.DiskRefusal)
+	}
 	switch {
 	case !result.Applied:
 		return errNotConfirmed
 	case len(unrecoverable) > 0:
 		return fmt.Errorf("shards %s were not recovered; start one of their nodes, on an empty data directory if need be", formatList(unrecoverable))
+	case result.DiskRefusal != "":
+		return errors.New("the listed shards were recovered, but not those that need a full or failed disk")
 	}
 	fmt.Printf("\nRecovered %d shards. Replicas are added as nodes are available.\n", len(result.Shards))
 	return nil
+}
+
+// describeGivenUpNodes says which data directories to empty and which to keep. A node can be given up in one shard and have the only copy of another.
+func describeGivenUpNodes(result metadata.ForcedRecoveryResult) (text string) {
+	var lost, unreachable, running []string
+	reachable := slices.Clone(result.ReachableLostNodes)
+	for _, shard := range result.Shards {
+		if shard.Node != "" {
+			lost = append(lost, shard.LostNodes...)
+			reachable = append(reachable, shard.Node) // Releases before 0.5.0 do not send ReachableLostNodes.
+		}
+	}
+	slices.Sort(lost)
+	for _, name := range slices.Compact(lost) {
+		if slices.Contains(reachable, name) {
+			running = append(running, name)
+		} else {
+			unreachable = append(unreachable, name)
+		}
+	}
+	if len(unreachable) > 0 {
+		text += "\nNodes to stop and empty: " + strings.Join(unreachable, ", ") +
+			"\n  Empty their data directories before they start again: otherwise they can accept writes that are later discarded.\n"
+	}
+	if len(running) > 0 {
+		text += "\nNodes to keep running: " + strings.Join(running, ", ") +
+			"\n  Do not empty their data directories, which may hold a shard's only copy. Their given-up replicas are replaced automatically.\n"
+	}
+	return text
 }
 
 func describeForcedRecovery(shard metadata.ForcedRecovery) string {

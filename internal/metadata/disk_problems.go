@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/juniper-grid/sensorlog/internal/replica"
 )
@@ -10,6 +12,9 @@ const (
 	// fullDiskBytes is the free space below which a disk counts as full before any write has failed.
 	fullDiskBytes = 1 << 20
 	diskRemedy    = "Free space on its disk, repair or replace the disk, or run `sensorlog node remove NAME`."
+
+	// blockingDiskRemedy takes the names of the nodes. A forced recovery cannot durably fence a replica that cannot write.
+	blockingDiskRemedy = "Free space on %s or repair the disk, or start the other nodes. If a disk is lost for good, stop its node, and then run `sensorlog node force-recovery`."
 
 	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, or run `sensorlog node remove NAME`."
 )
@@ -37,4 +42,66 @@ func (list *problemList) addDiskProblems(node NodeStatus) {
 	} else if node.MergeFailure != "" {
 		list.add(SeverityWarning, fmt.Sprintf("Nodes that cannot merge segments (%s)", node.MergeFailure), node.Name, diskRemedy)
 	}
+}
+
+// listBlockingDisks returns the nodes with a disk failure without which shard has a working voter, but no majority.
+// They answer heartbeats, so the shard may have a leader that commits nothing.
+func listBlockingDisks(shard ShardStatus, failedNodes []string) (names []string) {
+	voterCount, workingCount := 0, 0
+	for _, replica := range shard.Replicas {
+		if replica.State == ReplicaLearner {
+			continue
+		}
+		voterCount++
+		switch {
+		case slices.Contains([]ReplicaState{ReplicaDown, ReplicaMissing, ReplicaDiverged, ReplicaRecovering}, replica.State):
+		case slices.Contains(failedNodes, replica.Node):
+			names = append(names, replica.Node)
+		default:
+			workingCount++
+		}
+	}
+	if workingCount == 0 || workingCount > voterCount/2 || workingCount+len(names) <= voterCount/2 {
+		return nil
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s Status) listNodesWithDiskFailure() (names []string) {
+	for _, node := range s.Nodes {
+		if node.DiskFailure != "" {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (list *problemList) addBlockingDisks(s Status) {
+	failedNodes := s.listNodesWithDiskFailure()
+	for _, shard := range s.Shards {
+		if names := strings.Join(listBlockingDisks(shard, failedNodes), " and "); names != "" {
+			list.add(SeverityCritical, "Shards that refuse writes because their majority needs the disk of "+names, FormatShard(shard.ID), fmt.Sprintf(blockingDiskRemedy, names))
+		}
+	}
+}
+
+// describeDiskRefusal names the blocking disks of the groups that recoveries lacks, or returns "".
+func (s Status) describeDiskRefusal(recoveries []ForcedRecovery) string {
+	failedNodes := s.listNodesWithDiskFailure()
+	var blockingNodes []string
+	groupCount := 0
+	for _, shard := range s.ListGroups() {
+		isListed := func(recovery ForcedRecovery) bool { return recovery.group.Shard == shard.ID }
+		if names := listBlockingDisks(shard, failedNodes); len(names) > 0 && !slices.ContainsFunc(recoveries, isListed) {
+			blockingNodes = append(blockingNodes, names...)
+			groupCount++
+		}
+	}
+	if groupCount == 0 {
+		return ""
+	}
+	slices.Sort(blockingNodes)
+	names := strings.Join(slices.Compact(blockingNodes), " and ")
+	return fmt.Sprintf("%d shards refuse writes because their majority needs the full or failed disk of %s. "+blockingDiskRemedy, groupCount, names, names)
 }

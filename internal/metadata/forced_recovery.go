@@ -187,7 +187,11 @@ func (a *Agent) ForceRecovery(ctx context.Context, isConfirmed bool, listing []F
 		return ForcedRecoveryResult{}, err
 	}
 	reachable := slices.Collect(maps.Keys(observed.reports))
-	result := ForcedRecoveryResult{ClusterID: observed.clusterMap.ClusterID, Shards: planForcedRecovery(observed), Applied: isConfirmed}
+	result := observed.buildRecoveryResult()
+	result.Applied = isConfirmed
+	if len(result.Shards) == 0 && result.DiskRefusal != "" {
+		return ForcedRecoveryResult{}, refusef("nothing was changed: %s", result.DiskRefusal)
+	}
 	if !isConfirmed {
 		a.exchangePreviews(ctx, reachable, newRecoveryPreview(result.Shards))
 		return result, nil

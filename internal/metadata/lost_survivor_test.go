@@ -3,9 +3,11 @@ package metadata
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
@@ -191,4 +193,57 @@ func TestOldDiskBesideASecondVoterIsListed(t *testing.T) {
 			t.Errorf("%s: the plan is %q, expected %q", name, actual, test.expected)
 		}
 	}
+}
+
+// n1 has lost a WAL tail without entries of this shard, and n3 is down.
+func TestEqualLogWithoutKnownLossSurvives(t *testing.T) {
+	result := observeFounders(
+		replicaReport{LastIndex: 9, LastTerm: 2, IsRecovering: true, HasLostData: true}, replicaReport{LastIndex: 9, LastTerm: 2},
+	).buildRecoveryResult()
+	if result.Shards[0].Node != "n2" || !slices.Equal(result.ReachableLostNodes, []string{"n1"}) {
+		t.Errorf("the result is %+v, expected the survivor n2 and the reachable lost node n1", result)
+	}
+}
+
+func TestFailedDiskThatAMajorityNeedsIsNamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		runningCount int
+		failedDisks  []topology.NodeID
+		expected     string
+	}{
+		"beside a lost node":  {2, []topology.NodeID{2}, "disk of n2"},
+		"two failed disks":    {3, []topology.NodeID{2, 3}, "disk of n2 and n3"},
+		"beside two voters":   {3, []topology.NodeID{2}, ""},
+		"without any failure": {2, nil, ""},
+	} {
+		for _, hasLeader := range []bool{false, true} {
+			replicas := slices.Repeat([]replicaReport{{LastIndex: 9, LastTerm: 2, Voters: []topology.ReplicaID{1, 2, 3}}}, test.runningCount)
+			replicas[0].IsLeader = hasLeader
+			observed := observeFounders(replicas...)
+			for _, node := range test.failedDisks {
+				observed.reports[node].DiskFailure = "input/output error"
+			}
+			if refusal := observed.buildRecoveryResult().DiskRefusal; (refusal == "") != (test.expected == "") || !strings.Contains(refusal, test.expected) {
+				t.Errorf("%s, hasLeader = %t: the refusal is %q, expected %q", name, hasLeader, refusal, test.expected)
+			}
+			problems := observed.buildStatus().Problems
+			isNamed := slices.ContainsFunc(problems, func(problem Problem) bool {
+				return problem.Severity == SeverityCritical && strings.Contains(problem.Condition, "majority needs the "+test.expected)
+			})
+			if isNamed != (test.expected != "") {
+				t.Errorf("%s, hasLeader = %t: the problems are %+v, expected %q", name, hasLeader, problems, test.expected)
+			}
+		}
+	}
+}
+
+// n3 is lost, and n2 runs on a failed disk.
+func TestKnownIssueForcedRecoveryNeedsTheNodeOfAFailedDiskStopped(t *testing.T) {
+	observed := observeFounders(replicaReport{LastIndex: 9, LastTerm: 2, IsLeader: true}, replicaReport{LastIndex: 8, LastTerm: 2})
+	observed.reports[2].DiskFailure = "input/output error"
+	var result error
+	if plan := planForcedRecovery(observed); !slices.ContainsFunc(plan, func(recovery ForcedRecovery) bool { return recovery.Shard == "0" }) {
+		result = fmt.Errorf("the plan is %+v, expected it to list shard 0", plan)
+	}
+	knownissue.ExpectFailure(t, result)
 }

@@ -127,6 +127,7 @@ func (s Status) FindProblems() []Problem {
 		problems.addNodeProblems(node, s.IsHealingSuspended)
 		problems.addDiskProblems(node)
 	}
+	problems.addBlockingDisks(s)
 	problems.addControllerFailure(s)
 	problems.addWaitingRecoveries(s)
 	zones := map[string]string{}

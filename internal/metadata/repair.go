@@ -45,6 +45,24 @@ type ForcedRecoveryResult struct {
 	ClusterID string           `json:"cluster_id"`
 	Shards    []ForcedRecovery `json:"shards"`
 	Applied   bool             `json:"applied"`
+	// ReachableLostNodes are those of the shards' LostNodes that have answered. Their given-up replicas are fenced and deleted,
+	// and their others may be the only copies, so their data directories must be kept.
+	ReachableLostNodes []string `json:"reachable_lost_nodes,omitempty"`
+	// DiskRefusal says why Shards lacks groups that cannot commit because of a running node's disk.
+	DiskRefusal string `json:"disk_refusal,omitempty"`
+}
+
+// buildRecoveryResult plans a forced recovery.
+func (s *observation) buildRecoveryResult() ForcedRecoveryResult {
+	result := ForcedRecoveryResult{ClusterID: s.clusterMap.ClusterID, Shards: planForcedRecovery(s)}
+	for _, node := range s.clusterMap.Nodes {
+		isLost := func(recovery ForcedRecovery) bool { return slices.Contains(recovery.LostNodes, node.Name) }
+		if s.reports[node.ID] != nil && slices.ContainsFunc(result.Shards, isLost) {
+			result.ReachableLostNodes = append(result.ReachableLostNodes, node.Name)
+		}
+	}
+	result.DiskRefusal = s.buildStatus().describeDiskRefusal(result.Shards)
+	return result
 }
 
 // IsComplete reports whether shards were recovered, and none was left. The listing then limits no further confirmation.
@@ -257,11 +275,15 @@ func (s *observation) isEmptied(group *Group, newest *replicaReport) bool {
 	})
 }
 
-// findNewestReplica returns the report of the eligible member with the newest log, or nil.
+// findNewestReplica returns the report of the eligible member with the newest log, or nil. Of equal logs with entries, it prefers one without known loss.
 func (s *observation) findNewestReplica(group *Group, isEligible func(*replicaReport) bool) (newest *replicaReport) {
 	for _, id := range group.members() {
 		report := s.findReplica(group.Shard, id)
-		if report != nil && isEligible(report) && (newest == nil || newest.logEnd().IsOlderThan(report.logEnd())) {
+		if report == nil || !isEligible(report) {
+			continue
+		}
+		if newest == nil || newest.logEnd().IsOlderThan(report.logEnd()) ||
+			newest.logEnd() == report.logEnd() && report.LastIndex > 0 && newest.HasLostData && !report.HasLostData {
 			newest = report
 		}
 	}
