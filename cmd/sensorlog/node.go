@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/metadata"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 // operationTimeout bounds a request that changes the cluster, on one node.
@@ -143,6 +144,13 @@ func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
 	fmt.Println("\nEvery write that only the given-up replicas hold is lost, even if it was acknowledged. Writes whose")
 	fmt.Println("outcome was unknown may take effect.")
 	fmt.Print(describeGivenUpNodes(result))
+	if slices.ContainsFunc(result.Shards, func(shard metadata.ForcedRecovery) bool {
+		return shard.Shard == metadata.FormatShard(topology.MetadataShard) && shard.Node != ""
+	}) {
+		fmt.Println("\nChanges of tokens and retention that only the given-up replicas hold are lost too, so revoked tokens")
+		fmt.Println("may be valid again. Afterwards, check `sensorlog token list` and `sensorlog retention`.")
+		fmt.Println("Nothing expires until `sensorlog retention set --confirm`.")
+	}
 	if result.DiskRefusal != "" {
 		fmt.Println("\nNot listed: " + result.DiskRefusal)
 	}
