@@ -243,6 +243,7 @@ func readAnswer(source io.Reader, sink resultSink, onHeader func()) error {
 			return nil
 		case frameType == frameError && length > 0 && int(payload[0]) < len(peerErrors):
 			err = peerError{peerErrors[payload[0]], string(payload[1:])}
+			_, _ = source.Read(prefix[:]) // Otherwise each refusal would cost an overloaded node a handshake.
 		default:
 			err = fmt.Errorf("unexpected frame of type %d with %d bytes", frameType, length)
 		}

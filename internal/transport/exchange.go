@@ -136,10 +136,8 @@ func (transport *Transport) Exchange(ctx context.Context, node topology.NodeID, 
 	return reply, nil
 }
 
-func (transport *Transport) dialExchange(ctx context.Context, node topology.NodeID, route upgradeRoute) (*exchangeConnection, error) {
-	if transport.lifetime.Err() != nil {
-		return nil, net.ErrClosed
-	}
+func (transport *Transport) dialExchange(node topology.NodeID, route upgradeRoute) (*exchangeConnection, error) {
+	ctx := transport.lifetime
 	plain, err := dialSocket(ctx, newCallDialer(), route.address)
 	if err != nil {
 		return nil, err
@@ -160,20 +158,20 @@ func (link *exchangeConnection) close() { unwrapSocket(link.socket).Close() }
 // acquireExchangeConnection returns the most recently used idle connection for path, or a new one. A slow peer
 // completes dials slowly, so limiting those in progress keeps a backlog of exchanges from flooding it with connections.
 func (remote *peer) acquireExchangeConnection(ctx context.Context, path string) (*exchangeConnection, error) {
-	for {
+	for ctx.Err() == nil { // A canceled exchange would close its connection.
 		route, link, changed := remote.takeExchangeConnection(path)
 		if link != nil {
 			return link, nil
 		}
 		if changed == nil {
-			return remote.completeExchangeDial(ctx, route)
+			return remote.awaitExchangeDial(ctx, route)
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("exchange %s with node %d at %q: waiting for a connection: %w", path, remote.node, route.address, ctx.Err())
 		}
 	}
+	return nil, fmt.Errorf("exchange %s with node %d: waiting for a connection: %w", path, remote.node, ctx.Err())
 }
 
 // takeExchangeConnection returns an idle connection, or a channel to wait on, or neither if the caller must dial.
@@ -197,8 +195,34 @@ func (remote *peer) takeExchangeConnection(path string) (upgradeRoute, *exchange
 	return route, nil, remote.exchangesChanged
 }
 
-func (remote *peer) completeExchangeDial(ctx context.Context, route upgradeRoute) (*exchangeConnection, error) {
-	link, err := remote.transport.dialExchange(ctx, remote.node, route)
+// awaitExchangeDial leaves the dial running when ctx ends, and its connection then joins the pool.
+// Otherwise no exchange would succeed while a handshake takes longer than the callers' timeout.
+func (remote *peer) awaitExchangeDial(ctx context.Context, route upgradeRoute) (*exchangeConnection, error) {
+	type dialResult struct {
+		link *exchangeConnection
+		err  error
+	}
+	results := make(chan dialResult)
+	go func() {
+		link, err := remote.completeExchangeDial(route)
+		select {
+		case results <- dialResult{link, err}:
+		case <-ctx.Done():
+			if err == nil {
+				remote.keepExchangeConnection(link)
+			}
+		}
+	}()
+	select {
+	case result := <-results:
+		return result.link, result.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("exchange %s with node %d at %q: dialing: %w", route.path, remote.node, route.address, ctx.Err())
+	}
+}
+
+func (remote *peer) completeExchangeDial(route upgradeRoute) (*exchangeConnection, error) {
+	link, err := remote.transport.dialExchange(remote.node, route)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	remote.exchangeDialCount--

@@ -8,8 +8,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 func TestExchangesEchoAndReuseOneConnection(t *testing.T) {
@@ -80,5 +83,57 @@ func TestInterruptedExchangeNeverReadsAsComplete(t *testing.T) {
 			t.Fatal("the reply of a canceled handler ended without an error")
 		}
 		ctx = t.Context()
+	}
+}
+
+func countIdleExchanges(node *testNode, remoteID topology.NodeID) int {
+	remote := node.findPeer(remoteID)
+	remote.mutex.Lock()
+	defer remote.mutex.Unlock()
+	return len(remote.idleExchanges)
+}
+
+func echoRequest(_ context.Context, request []byte, reply *Reply) { _, _ = reply.Write(request) }
+
+func TestExchangeSucceedsIfEveryHandshakeOutlastsItsCaller(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, config Config) {
+		first, second := startPair(t, config)
+		second.HandleExchange("/echo", echoRequest)
+		var cancelCaller atomic.Pointer[context.CancelFunc]
+		callerReturned := make(chan struct{})
+		second.routes.HandleFunc("GET /slow", func(writer http.ResponseWriter, request *http.Request) {
+			(*cancelCaller.Load())()
+			<-callerReturned
+			request.URL.Path = "/echo"
+			second.routes.ServeHTTP(writer, request)
+		})
+		sendRequest := func() ([]byte, error) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			cancelCaller.Store(&cancel)
+			return readReply(first.Exchange(ctx, 2, "/slow", []byte("request")))
+		}
+		_, err := sendRequest()
+		close(callerReturned)
+		if !errors.Is(err, context.Canceled) {
+			t.Fatalf("the first exchange returned %v, expected context.Canceled", err)
+		}
+		waitUntil(t, "the connection is in the pool", func() bool { return countIdleExchanges(first, 2) == 1 })
+		if actual, err := sendRequest(); err != nil || string(actual) != "request" {
+			t.Fatalf("the retry returned %q and error %v, expected \"request\"", actual, err)
+		}
+	})
+}
+
+func TestExchangeWithACanceledContextLeavesThePoolIntact(t *testing.T) {
+	first, second := startPair(t, Config{})
+	second.HandleExchange("/echo", echoRequest)
+	_, err := readReply(first.Exchange(t.Context(), 2, "/echo", nil))
+	requireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = readReply(first.Exchange(ctx, 2, "/echo", nil))
+	if idleCount := countIdleExchanges(first, 2); !errors.Is(err, context.Canceled) || idleCount != 1 {
+		t.Fatalf("Exchange returned %v and left %d idle connections, expected context.Canceled and 1", err, idleCount)
 	}
 }
