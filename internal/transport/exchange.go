@@ -20,7 +20,7 @@ import (
 const (
 	// exchangeFlushBytes is the size from which a reply's buffer is sent as a frame.
 	exchangeFlushBytes = 128 << 10
-	// maxExchangeDials bounds the connections for exchanges that are being opened to one peer.
+	// maxExchangeDials bounds the connections that are being opened to one peer. It applies per path, so that queries cannot starve the directory.
 	maxExchangeDials = 2
 )
 
@@ -185,8 +185,8 @@ func (remote *peer) takeExchangeConnection(path string) (upgradeRoute, *exchange
 			return route, link, nil
 		}
 	}
-	if remote.exchangeDialCount < maxExchangeDials {
-		remote.exchangeDialCount++
+	if remote.exchangeDialCounts[path] < maxExchangeDials {
+		remote.exchangeDialCounts[path]++
 		return route, nil, nil
 	}
 	if remote.exchangesChanged == nil {
@@ -225,7 +225,7 @@ func (remote *peer) completeExchangeDial(route upgradeRoute) (*exchangeConnectio
 	link, err := remote.transport.dialExchange(remote.node, route)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
-	remote.exchangeDialCount--
+	remote.exchangeDialCounts[route.path]--
 	remote.wakeExchangeWaitersLocked()
 	if err != nil {
 		return nil, fmt.Errorf("exchange %s with node %d at %q: %w", route.path, remote.node, route.address, err)

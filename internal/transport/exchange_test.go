@@ -137,3 +137,18 @@ func TestExchangeWithACanceledContextLeavesThePoolIntact(t *testing.T) {
 		t.Fatalf("Exchange returned %v and left %d idle connections, expected context.Canceled and 1", err, idleCount)
 	}
 }
+
+func TestDialsForOnePathDoNotBlockAnother(t *testing.T) {
+	first, second := startPair(t, Config{})
+	second.HandleExchange("/echo", echoRequest)
+	for dialCount := range maxExchangeDials + 1 {
+		_, _, changed := first.findPeer(2).takeExchangeConnection("/busy")
+		if mustWait := changed != nil; mustWait != (dialCount == maxExchangeDials) {
+			t.Fatalf("mustWait is %t with %d dials in progress and a limit of %d", mustWait, dialCount, maxExchangeDials)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := readReply(first.Exchange(ctx, 2, "/echo", nil))
+	requireNoError(t, err)
+}

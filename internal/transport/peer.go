@@ -37,13 +37,13 @@ type peer struct {
 	address       string
 	connections   []*connection
 	idleExchanges []*exchangeConnection // Oldest first.
-	// exchangeDialCount is the number of dials for exchanges in progress. The end of one, or an idle connection, closes exchangesChanged.
-	exchangeDialCount int
-	exchangesChanged  chan struct{}
-	sender            *connection // The connection that Send uses, or nil.
-	lastStream        uint32      // Counts the changes of sender.
-	nextDial          time.Time
-	lastWarning       string
+	// exchangeDialCounts has the number of dials in progress by path. The end of one, or an idle connection, closes exchangesChanged.
+	exchangeDialCounts map[string]int
+	exchangesChanged   chan struct{}
+	sender             *connection // The connection that Send uses, or nil.
+	lastStream         uint32      // Counts the changes of sender.
+	nextDial           time.Time
+	lastWarning        string
 
 	compressor compressor
 

@@ -183,7 +183,7 @@ func (transport *Transport) findPeer(node topology.NodeID) *peer {
 	transport.mutex.Lock()
 	defer transport.mutex.Unlock()
 	if transport.peers[node] == nil {
-		transport.peers[node] = &peer{transport: transport, node: node}
+		transport.peers[node] = &peer{transport: transport, node: node, exchangeDialCounts: map[string]int{}}
 	}
 	return transport.peers[node]
 }
