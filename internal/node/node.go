@@ -194,8 +194,9 @@ func (n *Node) Start(ctx context.Context) error {
 	})
 	n.Queries = query.NewService(query.Config{
 		Router: n.Router, Node: id, Engine: n.Engine, Transport: n.transport,
-		Placement: findShardNodes,
-		Queue:     queue, Memory: config.Memory, Registerer: n.Registry,
+		Placement:    findShardNodes,
+		IsMoveTarget: func(shard topology.ShardID) bool { return n.Agent.Map().Group(shard).Move.Add.Node() == id },
+		Queue:        queue, Memory: config.Memory, Registerer: n.Registry,
 	})
 	n.Retention = retention.NewService(retention.Config{
 		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,

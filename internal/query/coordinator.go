@@ -221,7 +221,7 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	// A follower read needs no majority, so it does not wait for a leader alone. But a node whose own replica
 	// has refused may have an old disk, and answers for that shard only through a leader until it has caught up.
 	isFallingBack := c.plan.Consistency != ConsistencyLeader && failed.failureCount > 1 && (failed.linearizable || failed.fallbackCount > 0)
-	if isFallingBack && !slices.ContainsFunc(failed.shards, c.hasLocalReplica) {
+	if isFallingBack && !slices.ContainsFunc(failed.shards, c.mustCatchUp) {
 		failed.fallbackCount++
 		failed.linearizable = failed.fallbackCount%fallbackCycle == 0
 	}
@@ -236,8 +236,18 @@ func (c *coordinator) retry(failed attempt, cause error) {
 	})
 }
 
-func (c *coordinator) hasLocalReplica(shard topology.ShardID) bool {
-	return slices.Contains(c.service.config.Placement(shard), c.service.config.Node)
+// mustCatchUp reports whether this node is a voter of shard whose replica refuses follower reads.
+// A replica with a damaged segment grants the snapshot, and fails only on the damaged page.
+func (c *coordinator) mustCatchUp(shard topology.ShardID) bool {
+	config := &c.service.config
+	if !slices.Contains(config.Placement(shard), config.Node) || config.IsMoveTarget != nil && config.IsMoveTarget(shard) {
+		return false
+	}
+	result := config.Engine.Read(c.ctx, []topology.ShardID{shard}, false)[0]
+	if result.Err == nil {
+		result.Snapshot.Release()
+	}
+	return result.Err != nil
 }
 
 // recordReached counts shards and their series as reached. Negative counts undo that.

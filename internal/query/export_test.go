@@ -5,11 +5,16 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
 	"github.com/juniper-grid/sensorlog/internal/memory"
+	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
 func (s *Service) SetRetryTimeout(timeout time.Duration) { s.retryTimeout = timeout }
 
 func (s *Service) SetMaxSpooledBytes(limitBytes int) { s.maxSpooledBytes = limitBytes }
+
+func (s *Service) SetMoveTarget(target topology.ShardID) {
+	s.config.IsMoveTarget = func(shard topology.ShardID) bool { return shard == target }
+}
 
 // ExhaustMemory charges all that running queries may use, until release is called.
 func (s *Service) ExhaustMemory() (release func()) {

@@ -99,6 +99,44 @@ func TestFollowerReadWithoutLeaderFindsTheIntactReplica(t *testing.T) {
 	}
 }
 
+func TestFollowerReadOnADamagedReplicaNeedsNoLeader(t *testing.T) {
+	damaged := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	written, request := writeLongSeries(cluster), makeRequest(t, `log`)
+	request.Consistency = query.ConsistencyFollower
+	cluster.SetLeader(0, 0)
+	writeLongSeries(damaged)
+	damaged.Compact()
+	damaged.FailDiskReads()
+	damaged.SetLeader(0, 0)
+	damaged.Services[0].SetRetryTimeout(0)
+	if err := damaged.Services[0].Readings(t.Context(), request, discardReadings); !errors.Is(err, query.ErrUnavailable) {
+		t.Fatalf("the damaged replica alone returned %v, expected ErrUnavailable", err)
+	}
+	damaged.Services[0].WrapEngine(func(damagedEngine query.Engine) query.Engine {
+		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damagedEngine })
+		return damagedEngine
+	})
+	requireCompleteReadings(t, cluster.Services[0], written, request)
+}
+
+func TestFollowerReadOnAMoveTargetNeedsNoLeader(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	written, request := writeSmallFleet(cluster), makeRequest(t, `power`)
+	request.Consistency = query.ConsistencyFollower
+	cluster.SetLeader(0, 0)
+	cluster.Services[0].SetMoveTarget(0)
+	for _, refusal := range []error{replica.ErrNoReplica, replica.ErrRecovering} {
+		cluster.SetRefusal(func(node topology.NodeID, _ topology.ShardID) error {
+			if node == 1 {
+				return refusal
+			}
+			return nil
+		})
+		requireCompleteReadings(t, cluster.Services[0], written, request)
+	}
+}
+
 // staleEngine still knows the former leader of each shard, which confirms nothing.
 type staleEngine struct{ query.Engine }
 

@@ -51,7 +51,9 @@ type Config struct {
 	Transport Transport
 	// Placement returns the nodes that hold a replica of shard.
 	Placement func(shard topology.ShardID) []topology.NodeID
-	Queue     *admission.Queue
+	// IsMoveTarget reports whether a move in progress adds this node to shard. It may be nil.
+	IsMoveTarget func(shard topology.ShardID) bool
+	Queue        *admission.Queue
 	// Memory is the node's budget. One query may use half of the class memory.Queries.
 	Memory     *memory.Budget
 	Registerer prometheus.Registerer // May be nil.

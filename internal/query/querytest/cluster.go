@@ -46,6 +46,7 @@ type Cluster struct {
 	t               testing.TB
 	allowsPeerReads bool
 	mutex           sync.Mutex
+	fileSystem      *memfs.FS
 	stores          []*store.Store
 	index           topology.LogIndex
 	leaders         []topology.NodeID
@@ -58,10 +59,10 @@ type Cluster struct {
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, allowsPeerReads: options.AllowsPeerReads, Services: make([]*query.Service, options.NodeCount)}
-	fileSystem := memfs.New()
+	c.fileSystem = memfs.New()
 	shared := store.NewShared(store.SharedOptions{})
 	for shard := range options.ShardCount {
-		opened, _, err := store.Open(fileSystem, fmt.Sprint("/shard", shard), shared)
+		opened, _, err := store.Open(c.fileSystem, fmt.Sprint("/shard", shard), shared)
 		c.requireNoError(err)
 		t.Cleanup(opened.Close)
 		c.stores, c.leaders = append(c.stores, opened), append(c.leaders, c.ListReplicas(topology.ShardID(shard))[0])
@@ -113,6 +114,16 @@ func (c *Cluster) ListReplicas(shard topology.ShardID) (nodes []topology.NodeID)
 		nodes = append(nodes, topology.NodeID((int(shard)+offset)%len(c.Services)+1))
 	}
 	return nodes
+}
+
+// FailDiskReads makes every later read of a segment file fail.
+func (c *Cluster) FailDiskReads() {
+	c.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationRead {
+			return fmt.Errorf("%s: %w", path, store.ErrCorruption)
+		}
+		return nil
+	})
 }
 
 // MakeKey returns the source key of alternating label names and values.
