@@ -117,6 +117,13 @@ Wrong guesses: seven scripts passed with their rule removed, and had to be rewri
 bug, so the runner now checks that the seed passes without the mutation. Restoring one witness twice failed seeds, but that is a memory
 snapshot, which the fault model excludes.
 
+At `f1f4ad5`, the first 1,000 seeds find "voter of a later term confirms a read" only at 723, and "recovery needs no placement" only at 878 and 908. So a model checked that no run can vary:
+
+- Seeds 723 and 878 failed at the same simulated time in each of 100 runs, with `GOMAXPROCS` 1, 2, 8 and 32.
+- 1,000 seeds and 60 directory seeds had equal counts in three processes with different `GOMAXPROCS` and `GOGC`. So had the traces of every tenth seed, and of all directory seeds.
+- A scan with `go/types` listed the map iterations, goroutines, clocks and global random sources. Only a cache eviction could change a run, and the cache of 1 MiB had none in 2,500 seeds; it peaked at 0.9 MiB.
+  A larger cache was tried and dropped: it changed seven seeds, probably by lifting the limits of windows and batch filters, which derive from its size.
+
 ## The largest runs
 
 Seeds 30,000,000 to 31,007,999 at `c259c68` gave no failure, in 12 minutes on six machines of 8 cores. These are the counts of the second million, at `58e15c9`:

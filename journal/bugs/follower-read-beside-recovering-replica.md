@@ -8,7 +8,10 @@
 
 **A regression of the first version.** It also applied on a node whose own replica had refused. `TestUntrustedDiskFormsNoMajority` then saw a node on an old disk answer before it had caught up, with the empty prefix of a lagging peer. Such a node now waits for a leader, as it did before.
 
-**Open.** That also holds for a damaged replica and for a move's target (`TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader`). They refuse with the same two errors as an old or empty disk,
-whose node must catch up before it answers, so the coordinator cannot tell them apart. No further fix was tried.
+**Second fix.** That rule also stopped a damaged replica and a move's target. The coordinator now tells them apart without a new error: a replica with a damaged segment still grants a snapshot,
+and the map names a move's target. Both ask the other replicas, as a node without a replica does. The cost is one local snapshot per shard and retry, while there is no leader.
 
-**Test.** `TestFollowerReadWithoutLeaderFindsTheIntactReplica`.
+**Open.** A recovering voter still needs a leader (`TestKnownIssueFollowerReadOnARecoveringNodeNeedsALeader`), also if damage caused the recovery. It cannot know whether its disk is old until its peers
+have reported, and `TestUntrustedDiskFormsNoMajority` requires that an old disk's node does not answer. The two tests contradict each other, and the stricter one was kept.
+
+**Tests.** `TestFollowerReadWithoutLeaderFindsTheIntactReplica`, `TestFollowerReadOnADamagedReplicaNeedsNoLeader`, `TestFollowerReadOnAMoveTargetNeedsNoLeader`.
