@@ -51,7 +51,8 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return errors.New("--time-zone is required for a --start or --end without an offset, and applies to nothing else")
 	}
 	var preview deletionReply
-	if err := c.postForm(ctx, "/api/v1/delete", form, 0, &preview); err != nil {
+	c.deferUnresponsiveURLs(ctx)
+	if err := c.postWatched(ctx, "/api/v1/delete", form, c.Confirm, &preview); err != nil {
 		return err
 	}
 	if c.Confirm {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
@@ -54,11 +55,26 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 			}
 		}
 		failures = errors.Join(failures, err)
+		if errors.Is(err, errNodeUnresponsive) && watch.isFinal {
+			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
+		}
 	}
 	if failures == nil {
 		return nil, errors.New("--url is empty")
 	}
 	return nil, failures
+}
+
+// deferUnresponsiveURLs moves the leading URLs whose nodes time out to the end.
+func (f *clientFlags) deferUnresponsiveURLs(ctx context.Context) {
+	for range len(f.URL) - 1 {
+		first := *f
+		first.URL = f.URL[:1]
+		if !errors.Is(first.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any)), context.DeadlineExceeded) {
+			return
+		}
+		f.URL = slices.Concat(f.URL[1:], first.URL)
+	}
 }
 
 // takeDelimitedBody refuses a body that ends with its connection, because a cut one would look complete.

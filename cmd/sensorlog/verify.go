@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +23,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if c.Concurrency < 1 {
 		return fmt.Errorf("--concurrency is %d, expected at least 1", c.Concurrency)
 	}
+	c.deferUnresponsiveURLs(ctx)
 	if len(c.Shard) == 0 {
 		status, err := c.fetchStatus(ctx)
 		if err != nil {
@@ -38,7 +38,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	group.SetLimit(c.Concurrency)
 	for index, shard := range c.Shard {
 		group.Go(func() error {
-			if err := c.callAdmin(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/verify", shard), 0, &results[index]); err != nil {
+			if err := c.postWatched(ctx, fmt.Sprintf("/api/v1/shards/%d/verify", shard), nil, false, &results[index]); err != nil {
 				results[index].Replicas = []metadata.ReplicaDigest{{Node: "any replica", Error: err.Error()}}
 			}
 			if c.Verbose || hasDifferentDigests(results[index]) {

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 )
@@ -16,7 +18,14 @@ type requestWatch struct {
 	probeInterval, probeTimeout time.Duration
 	// maxWait bounds each wait, because a proxy may pass the ping to another node.
 	maxWait time.Duration
+	// isFinal forbids a repetition on the next node, because the stopped one may still apply the request.
+	isFinal bool
 }
+
+// maxOperationTime exceeds the time that a node allows for any operation.
+const maxOperationTime = 7 * 24 * time.Hour
+
+var errNodeUnresponsive = errors.New("does not respond")
 
 // newRequestWatch returns the watch of a query that its node ends after timeout.
 func newRequestWatch(timeout time.Duration) *requestWatch {
@@ -37,7 +46,7 @@ func (t *watchedTransport) startWait(ctx context.Context, cancel context.CancelC
 	probe := time.AfterFunc(t.probeInterval, func() {
 		for waitCtx.Err() == nil {
 			if t.isUnresponsive(waitCtx) {
-				cancel(fmt.Errorf("%s does not respond", t.baseURL))
+				cancel(fmt.Errorf("%s %w", t.baseURL, errNodeUnresponsive))
 			}
 			select {
 			case <-waitCtx.Done():
@@ -94,4 +103,16 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 func (b *watchedBody) Close() error {
 	defer b.cancel(nil)
 	return b.ReadCloser.Close()
+}
+
+// postWatched decodes the reply to an operation without a deadline into result. form may be nil. isFinal is that of requestWatch.
+func (f clientFlags) postWatched(ctx context.Context, path string, form url.Values, isFinal bool, result any) error {
+	watch := newRequestWatch(maxOperationTime)
+	watch.isFinal = isFinal
+	body, err := f.sendWatchedRequest(ctx, http.MethodPost, path, form, 0, watch)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(body).Decode(result)
 }

@@ -7,6 +7,7 @@
 | With one stalled or full disk of three, a backup of an idle cluster failed after 5 minutes | A leader notices its disk only through the WAL, which an idle one never writes | A backup's flush also writes the WAL, hands the shard over if the flush fails, and ends once the leader has gone | `TestBackupPassesOverAnIdleLeaderThatCannotFlush` |
 | `verify` waited 48 hours for a paused replica | A digest may take that long, and a paused process keeps its connections | The caller probes the node during the call, and gives up after 10 s of silence, or 2 s for its next shard. A paused leader is watched too | `TestVerifyNamesAPausedReplica` |
 | `verify` waited for a replica whose disk blocks reads (a lead from reading) | Its process answers the probes | The replica gives up once its digest has read nothing for a minute | `TestWatchdogEndsABlockedReadButNotASlowOne`, without a real disk |
+| `verify` and `delete` waited for ever if the first node of `--url` was paused (found by a later test) | Their requests had no timeout, and the first fix watched only the calls between nodes | They start with a node that answers, and ping it during the request. A confirmed deletion then fails instead of being repeated, since the paused node could apply it after a reported success | `TestVerifyPassesOverANodeThatPauses`, `TestDeletionIsNotSentToAPausedNode`, `TestDeletionOnANodeThatPausesIsNotRepeated` |
 | `token create` ended `dev --turbines`, which deleted its data | The generator's 401 ended the command | Only the generator stops | `TestFirstTokenStopsOnlyTheGeneratorOfDev` |
 
 An empty log entry would also have probed the disk, but the next backup would then copy a new segment of every idle shard.

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// startPausedAndRunningNodes returns flags that list the paused node first. It answers its first answerCount requests.
+// The counters hold each node's POST requests.
+func startPausedAndRunningNodes(t *testing.T, answerCount int32) (context.Context, clientFlags, *[2]atomic.Int32) {
+	t.Parallel()
+	var flags clientFlags
+	var postCounts [2]atomic.Int32
+	var requestCount atomic.Int32
+	for index := range postCounts {
+		flags.URL = append(flags.URL, startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				postCounts[index].Add(1)
+			}
+			_, _ = io.Copy(io.Discard, request.Body) // The server notices a closed connection only after the body.
+			if index == 0 && requestCount.Add(1) > answerCount {
+				<-request.Context().Done()
+				return
+			}
+			_, _ = io.WriteString(response, `{"replicas":[{"node":"n2","digest":"d"}]}`) // The client reports a failure.
+		}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	t.Cleanup(cancel)
+	return ctx, flags, &postCounts
+}
+
+func TestVerifyPassesOverANodeThatPauses(t *testing.T) {
+	ctx, flags, _ := startPausedAndRunningNodes(t, 1)
+	if err := (&verifyCommand{clientFlags: flags, Shard: []uint32{0, 1}, Concurrency: 2}).Run(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDeletionIsNotSentToAPausedNode(t *testing.T) {
+	ctx, flags, postCounts := startPausedAndRunningNodes(t, 0)
+	if err := (&deleteCommand{clientFlags: flags, Confirm: true}).Run(ctx); err != nil || postCounts[0].Load() != 0 {
+		t.Errorf("actual %v after %d deletions on the paused node, expected a success after none", err, postCounts[0].Load())
+	}
+}
+
+// The paused node may apply its copy later, and remove what was written after a reported success.
+func TestDeletionOnANodeThatPausesIsNotRepeated(t *testing.T) {
+	ctx, flags, postCounts := startPausedAndRunningNodes(t, 1)
+	err := (&deleteCommand{clientFlags: flags, Confirm: true}).Run(ctx)
+	if err == nil || !strings.Contains(err.Error(), "outcome is unknown") || postCounts[1].Load() != 0 {
+		t.Errorf("actual %v after %d deletions on the second node, expected an unknown outcome after none", err, postCounts[1].Load())
+	}
+}
