@@ -109,6 +109,10 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 		return fmt.Errorf("--url is not a sensorlog node: %w", err)
 	}
 	config.ClusterID = fmt.Sprint(cluster.Hash())
+	if origin := cluster; origin.RestoredFrom != "" {
+		origin.ID = origin.RestoredFrom // A restore keeps the layout.
+		config.OriginClusterID = fmt.Sprint(origin.Hash())
+	}
 	config.FetchReadingsFloor = c.fetchReadingsFloor
 	config.StateDirectory = c.StateDirectory
 	if c.StateDirectory == "" {

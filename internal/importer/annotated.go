@@ -60,6 +60,12 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 	if source.hasNumericTimes {
 		source.lengths = opened.timeLengths
 	}
+	if source.lengths.isLastSuspect() { // A rejected timestamp is no evidence for a unit.
+		source.units = unitEvidence{}
+		if _, err := opened.surveyRows(options); err != nil {
+			return nil, err
+		}
+	}
 	source.appliedFlags["--precision"] = source.hasNumericTimes && options.Precision != spreadsheetUnit
 	_, err := source.numericTimes.selectUnit(&source.units, options.Precision, true)
 	return opened, err

@@ -136,7 +136,11 @@ func openLineProtocol(in *input, options *Options) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	source.lengths = opened.timeLengths
+	if source.lengths = opened.timeLengths; source.lengths.isLastSuspect() { // A rejected timestamp is no evidence for a unit.
+		if units, err = opened.surveyRows(options); err != nil {
+			return nil, err
+		}
+	}
 	unitName, err := source.times.selectUnit(units, options.Precision, true)
 	opened.layout = []string{"format: line protocol, unit " + unitName}
 	return opened, err
@@ -160,7 +164,7 @@ func (f *file) surveyRows(options *Options) (*unitEvidence, error) {
 			current, rows = row.NextRow(rows)
 			text = strconv.AppendInt(text[:0], current.Timestamp(), 10)
 			units.addTimestamp(line, text, float64(current.Timestamp()))
-			f.timeLengths.addTime(line, len(text))
+			f.timeLengths.addTime(line, text)
 			key, _ := current.Names()
 			for _, label := range defaults {
 				value := string(row.FindLabel(key, label.Name))

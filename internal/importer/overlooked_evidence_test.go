@@ -104,6 +104,7 @@ func TestCodesInALongTableNeedAType(t *testing.T) {
 func TestTimeThatMayBeCutIsRejected(t *testing.T) {
 	const table = "power,time\n1.5,2024-01-31 10:00:00\n2.5,2024-01-31 10:10:00\n3.5,"
 	const annotated = "#datatype measurement,double,dateTime:number\nm,power,time\nm,1.5,1706695200000000000\nm,2.5,"
+	const twelveHourTable = "power,time\n1.5,1/9/2024 9:50:00 AM\n2.5,10/31/2024 10:00:00"
 	const lines = "m power=1.5 1706695200000000000\nm power=2.5 1706695800000000000\nm power=3.5 "
 	utc := Options{TimeZone: "UTC"}
 	checkLayoutCases(t, []layoutCase{
@@ -117,6 +118,10 @@ func TestTimeThatMayBeCutIsRejected(t *testing.T) {
 		{name: "a whole timestamp", content: lines + "1706696400000000000", expected: "power=3.5 2024"},
 		{name: "cut annotated CSV", content: annotated + "17066", expected: "10:00:00Z\nrejected 4: the time may be cut"},
 		{name: "whole annotated CSV", content: annotated + "17066\n", expected: "power=2.5 1970"},
+		{name: "a prefix like seconds", content: lines + "1706696400", expected: "10:10:00Z\nrejected 3: the time may be cut"},
+		{name: "a prefix like microseconds", content: annotated + "1706696400000000", expected: "10:00:00Z\nrejected 4: the time may be cut"},
+		{name: "no PM", content: twelveHourTable, options: utc, expected: "09:50:00Z\nrejected 3: the time may be cut"},
+		{name: "PM", content: twelveHourTable + " PM", options: utc, expected: "power=2.5 2024-10-31T22:00:00Z"},
 		{name: "one line", content: "m power=3.5 5", expected: "power=3.5 1970"},
 	})
 }

@@ -29,6 +29,10 @@ import (
 const receiptDirectory = "imported"
 
 func (j *job) locateReceipts(current *file) string {
+	return j.locateClusterReceipts(j.ClusterID, current)
+}
+
+func (j *job) locateClusterReceipts(clusterID string, current *file) string {
 	measurement := j.Options.Measurement
 	if current.table != nil {
 		measurement = cmp.Or(measurement, current.table.assumedMeasurement)
@@ -36,7 +40,7 @@ func (j *job) locateReceipts(current *file) string {
 	labels := slices.DeleteFunc(j.Options.listDefaultLabels(measurement), func(label row.Label) bool {
 		return label.Name == row.BucketLabel && label.Value == row.DefaultBucket // No series has it.
 	})
-	hash := xxh3.HashString128(fmt.Sprintf("%q%q", j.ClusterID, labels))
+	hash := xxh3.HashString128(fmt.Sprintf("%q%q", clusterID, labels))
 	return filepath.Join(j.StateDirectory, receiptDirectory, fmt.Sprintf("%x", hash.Bytes()))
 }
 
@@ -90,7 +94,9 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 	state.Completions = map[int]string{}
 	for fileIndex, current := range j.files {
 		directory, completionDirectory := j.locateReceipts(current), j.locateCompletions(current)
-		for _, listed := range []string{directory, completionDirectory} {
+		// A backup may precede an import, so the completions of the origin do not count.
+		originDirectory := j.locateClusterReceipts(j.OriginClusterID, current)
+		for _, listed := range []string{directory, completionDirectory, originDirectory} {
 			if _, found := namesByDirectory[listed]; found {
 				continue
 			}
@@ -100,7 +106,9 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 			}
 			namesByDirectory[listed] = names
 		}
-		importedBytes, totalBytes, name, err := matchReceipts(current.input, namesByDirectory[directory])
+		receiptNames := slices.Concat(namesByDirectory[directory], namesByDirectory[originDirectory])
+		slices.Sort(receiptNames)
+		importedBytes, totalBytes, name, err := matchReceipts(current.input, receiptNames)
 		if err == nil && importedBytes > 0 && !j.Restart {
 			firstRepeated = cmp.Or(firstRepeated, current)
 			lines := repetition{lastImportedLine: math.MaxInt64}
@@ -118,7 +126,7 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", current.input.path, err)
 		}
-		if importedBytes < totalBytes {
+		if !slices.Contains(namesByDirectory[directory], name) {
 			newPaths = append(newPaths, filepath.Join(filepath.Base(directory), name))
 		}
 	}

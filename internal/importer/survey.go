@@ -179,7 +179,7 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	}
 	c.presentCount++
 	c.trackValue(line, text)
-	c.lengths.addTime(line, len(text))
+	c.lengths.addTime(line, text)
 	if p.times.layout != "" {
 		if parsed, err := time.Parse(p.times.layout, string(text)); err == nil {
 			c.dateCount++

@@ -13,3 +13,6 @@ Rejecting every unterminated row would fail ordinary files, since many editors w
 **Cost.** A complete file that ends in `K1` beside `K12` needs a final line break. A CSV whose last column names the series is read once more.
 
 **Tests.** `TestNameThatMayBeTruncatedIsRejected` and `TestValueOfATruncatedRowIsNoCorrection`.
+
+**Two related faults,** from the same test, are in `TestTimeThatMayBeCutIsRejected`. A time truncated before `PM` was not the shortest, and was stored 12 hours early; it is now rejected if all others have a suffix.
+Nanoseconds truncated to 10 or 16 digits counted as another unit and stopped the import; the unit is now chosen without that row.
