@@ -757,6 +757,7 @@ components:
         locality_key: {type: string, description: Absent or empty in a cluster that hashes the shard key}
         healing_suspended: {type: boolean}
         requires_tokens: {type: boolean, description: Absent if false}
+        complete_omissions: {type: boolean, description: No batch was stored before format version 5. Absent if false}
         is_directory_full: {type: boolean, description: New turbines are refused. Absent if false}
         controller_failure: {type: string, description: Why the leader of the metadata group does not reconcile the cluster}
         health: {type: string, enum: [healthy, degraded, unavailable], description: "Unavailable with a critical problem, degraded with a warning"}

@@ -95,6 +95,8 @@ type Manifest struct {
 	ShardKey  string    `json:"shard_key"`
 	// LocalityKey is empty for a cluster that hashes the shard key. A restore rebuilds the directory from the shards.
 	LocalityKey string `json:"locality_key,omitempty"`
+	// HasCompleteOmissions is that of the cluster's map, on which the meaning of the batch records depends.
+	HasCompleteOmissions bool `json:"complete_omissions,omitempty"`
 	// RequiresTokens means that a restored cluster must not be open.
 	RequiresTokens bool    `json:"requires_tokens,omitempty"`
 	Shards         []Shard `json:"shards"`

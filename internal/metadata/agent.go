@@ -65,6 +65,8 @@ type Origin struct {
 	Backup  string            // Identifies the backup.
 	Records map[string]string // The records of the first map.
 	Term    topology.Term     // Of the restored entries.
+	// HasCompleteOmissions is that of the backed-up cluster's Map.
+	HasCompleteOmissions bool
 }
 
 // Agent is one node's part of the cluster's control plane. Its lifecycle is

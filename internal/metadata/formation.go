@@ -192,7 +192,7 @@ func (a *Agent) buildFirstMap(answers []*helloReply) (*Map, error) {
 	first.FormatVersion = format
 	if format >= topology.Format5 {
 		first.RestoredTerm = a.config.Origin.Term
-		first.HasCompleteOmissions = first.RestoredBackup == ""
+		first.HasCompleteOmissions = first.RestoredBackup == "" || a.config.Origin.HasCompleteOmissions
 	}
 	localityKey, err := chooseLocalityKey(answers, first)
 	if err != nil {

@@ -24,6 +24,8 @@ type Status struct {
 	FormatVersion topology.FormatVersion `json:"format_version"`
 	// RequiresTokens is set by the HTTP handler. Releases before 0.5.0 omit it.
 	RequiresTokens bool `json:"requires_tokens,omitempty"`
+	// HasCompleteOmissions is that of Map, for a backup.
+	HasCompleteOmissions bool `json:"complete_omissions,omitempty"`
 	// IsHealingSuspended is set while too many nodes are unreachable for automatic rebuilding.
 	IsHealingSuspended bool `json:"healing_suspended"`
 	// IsSplitTied means that both sides of a split have stopped, and the answering node is on one of them.
@@ -141,6 +143,7 @@ func (a *Agent) CollectStatus(ctx context.Context) Status {
 func (s *observation) buildStatus() Status {
 	m := s.clusterMap
 	status := Status{ClusterID: m.ClusterID, MapVersion: m.Version, ShardKey: m.ShardKey, LocalityKey: m.LocalityKey, FormatVersion: m.FormatVersion}
+	status.HasCompleteOmissions = m.HasCompleteOmissions
 	replicaCounts := map[string]int{}
 	leaderCounts := map[string]int{}
 	repairPlanner := newPlanner(s, planConstraints{})

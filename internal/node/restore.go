@@ -79,6 +79,8 @@ func (r *Restore) describeOrigin() metadata.Origin {
 		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
 		Records: map[string]string{restoredFromRecordKey: r.Manifest.ClusterID},
 		Term:    backup.GetRestoredTerm(),
+
+		HasCompleteOmissions: r.Manifest.HasCompleteOmissions,
 	}
 }
 

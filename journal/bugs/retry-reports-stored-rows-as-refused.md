@@ -51,17 +51,27 @@ A cluster that was created empty in that version says so in its map, and needs n
 
 | Option | Why not |
 |---|---|
-| Only the entry in the map | Upgraded and restored clusters would keep the bug for good |
+| Only the entry in the map | Upgraded clusters would keep the bug for good |
 | A bit in the content hash, instead of a record | Every lookup of a batch ID would need two keys, and a mistake there applies a batch twice |
 | The leader sets the flag | Built first. The simulation failed: the log held commands that no client had sent |
 
 Three processes got six concurrent copies of each batch beside a deletion, and later retries, in both protocols. Before, 7 of 1,074 copies and 91 of 238 retries listed other rows than those that were missing.
 Afterwards none of 5,310 and 1,180 did, with either limit, in new clusters and in ones upgraded from 0.2.0, 0.3.0 and 0.4.0.
 
-**Cost.** In an upgraded or restored cluster, each part of the Go client, and without a directory each part with an ID, takes 8 more bytes on disk and 64 in the memtable.
+**Cost.** In an upgraded cluster, each part of the Go client, and without a directory each part with an ID, takes 8 more bytes on disk and 64 in the memtable.
 By reading: after a start, the table of recent IDs cannot rule out a segment with such records, so late batches look their IDs up on disk.
 
 **What remains.** Batches that were stored before format version 5. They have the same records as one that was trimmed without a record, for which [no exact rule exists](trimmed-batch-during-upgrade.md).
 
 **Tests.** `TestRetryOfAStoredBatchIsNotRefusedAfterADeletion`, `TestRetryOfATrimmedBatchReportsNoDeletedTurbine`, `TestRowThatAnEarlierReleaseTrimmedIsNotReportedAsStored`;
 `TestKnownIssueLimitRefusesRowsStoredBeforeTheUpgrade` for the rest.
+
+## After a restore
+
+**Found by** an independent model's test of that fix, on real processes. A restored cluster refused the stored rows again.
+
+**Cause.** Every restored cluster required the second record, which its origin had not written if that had the entry in its map.
+
+**Fix.** The backup's manifest carries the entry to the restored cluster's map. It costs nothing.
+
+**Test.** `TestRetryAfterARestoreListsOnlyTheRefusedLines`.
