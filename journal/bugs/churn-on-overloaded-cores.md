@@ -1,6 +1,6 @@
 # Churn runs on overloaded cores
 
-**Found by** the history checker with 0.4.0: reads got 503 for 90 s (seed 8140017), three voters took over 90 s (7330001, 8110005), and backups failed (8110009, 8140011). **Not fixed.**
+**Found by** the history checker with 0.4.0: reads got 503 for 90 s (seed 8140017), three voters took over 90 s (7330001, 8110005), and backups failed (8110009, 8140011). **Partly fixed.**
 
 Each seed of `TestRandomFaultsWithChurn` ran once at 403ef11, on two cores that the full-size overload tests also used.
 
@@ -27,5 +27,7 @@ a rebuild of the directory falls within a round, and the workload rebuilds about
 | 7340001 | 29 and 40 s; both restored and verified | **Failed:** an aggregate after the last write got 503, since one of six nodes sent nothing for its idle timeout. The history had no violation |
 | 8140017, six nodes | Not reached by the test's check | **Failed:** after a forced recovery, the status still showed one of seven nodes as down after 90 s. Writes exceeded the latency limit, and one of a new turbine was never acknowledged |
 
-In the last run the nodes and the test used both cores fully. The two failures were not investigated further.
+In the last run the nodes and the test used both cores fully.
 A single round of a backup can also still exceed 90 s on such cores.
+
+Both seeds later failed again. [aborted-dials-starve-exchanges.md](aborted-dials-starve-exchanges.md) has one cause, its fix, and what remains.
