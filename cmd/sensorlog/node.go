@@ -168,25 +168,33 @@ func (c *nodeForceRecoveryCommand) Run(ctx context.Context) error {
 
 // describeGivenUpNodes says which data directories to empty and which to keep. A node can be given up in one shard and have the only copy of another.
 func describeGivenUpNodes(result metadata.ForcedRecoveryResult) (text string) {
-	var lost, unreachable, running []string
+	var lost, unreachable, running, irreplaceable []string
 	reachable := slices.Clone(result.ReachableLostNodes)
 	for _, shard := range result.Shards {
 		if shard.Node != "" {
 			lost = append(lost, shard.LostNodes...)
 			reachable = append(reachable, shard.Node) // Releases before 0.5.0 do not send ReachableLostNodes.
+		} else {
+			irreplaceable = append(irreplaceable, shard.LostNodes...)
 		}
 	}
 	slices.Sort(lost)
 	for _, name := range slices.Compact(lost) {
 		if slices.Contains(reachable, name) {
 			running = append(running, name)
-		} else {
+		} else if !slices.Contains(irreplaceable, name) {
 			unreachable = append(unreachable, name)
 		}
 	}
 	if len(unreachable) > 0 {
 		text += "\nNodes to stop and empty: " + strings.Join(unreachable, ", ") +
 			"\n  Empty their data directories before they start again: otherwise they can accept writes that are later discarded.\n"
+	}
+	if len(irreplaceable) > 0 {
+		slices.Sort(irreplaceable)
+		text += "\nNodes with the only copies of a shard: " + strings.Join(slices.Compact(irreplaceable), ", ") +
+			"\n  Emptying their data directories loses the shards that have no reachable replica. Start them on their disks if those exist," +
+			"\n  best before you confirm. Afterwards, keep clients away from them until `sensorlog status` is healthy.\n"
 	}
 	if len(running) > 0 {
 		text += "\nNodes to keep running: " + strings.Join(running, ", ") +

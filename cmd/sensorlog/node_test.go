@@ -21,3 +21,15 @@ func TestForcedRecoveryAsksToEmptyOnlyUnreachableGivenUpNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestForcedRecoveryDoesNotAskToEmptyTheNodesOfAnUnrecoveredShard(t *testing.T) {
+	text := describeGivenUpNodes(metadata.ForcedRecoveryResult{Shards: []metadata.ForcedRecovery{
+		{Shard: "0", LostNodes: []string{"n1", "n2", "n3"}},
+		{Shard: "1", Node: "n4", LostNodes: []string{"n3", "n5"}},
+	}})
+	for _, expected := range []string{"Nodes to stop and empty: n5\n", "Nodes with the only copies of a shard: n1, n2, n3\n"} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the output lacks %q:\n%s", expected, text)
+		}
+	}
+}

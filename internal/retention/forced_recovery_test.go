@@ -30,3 +30,15 @@ func TestForcedRecoveryPausesRetentionUntilThePeriodIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedReadingsPeriodDoesNotConfirmTheRollupsPeriod(t *testing.T) {
+	c := newTestCluster(t, 3)
+	if _, err := c.service.Update(t.Context(), Change{Readings: new(Period(30 * day)), Rollups: new(Period(365 * day))}, true); err != nil {
+		t.Fatal(err)
+	}
+	c.clusterMap.Version = 1 << 32
+	status, err := c.service.Update(t.Context(), Change{Readings: new(Period(90 * day))}, false)
+	if warning := c.service.Describe(t.Context()).Warning; err != nil || !status.Applied || status.Warning != warning || !strings.Contains(warning, "forced recovery") {
+		t.Errorf("actual %+v, %v, and then the warning %q; expected an applied change and the warning in both", status, err, warning)
+	}
+}

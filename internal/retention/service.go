@@ -107,7 +107,7 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	err := s.updateSettings(ctx, func(previous settings) (settings, error) {
 		next = previous
 		next.Readings, next.Rollups = *cmp.Or(change.Readings, &previous.Readings), *cmp.Or(change.Rollups, &previous.Rollups)
-		if isConfirmed || change.Readings != nil {
+		if isConfirmed || previous.Readings == Forever {
 			next.Epoch = s.config.Cluster.Map().Epoch()
 		}
 		if change.Directions != nil {
@@ -137,6 +137,8 @@ func (s *Service) Update(ctx context.Context, change Change, isConfirmed bool) (
 	}
 	if err := s.writeSettings(s.listShards(), next); err != nil {
 		status.Warning = fmt.Sprintf("%v; they apply the settings once they have a leader", err)
+	} else if err := next.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
+		status.Warning = err.Error()
 	}
 	return status, nil
 }
@@ -169,9 +171,8 @@ func (s *Service) planAdvance(ctx context.Context, current settings) (_ settings
 	if err != nil || now.IsZero() {
 		return current, err
 	}
-	if current.Epoch < s.config.Cluster.Map().Epoch() {
-		return current, errors.New("retention is suspended: a forced recovery of the metadata group may have restored earlier periods; " +
-			"check them, then run sensorlog retention set --confirm")
+	if err := current.checkEpoch(s.config.Cluster.Map().Epoch()); err != nil {
+		return current, err
 	}
 	maxAdvance := maxAutomaticAdvance
 	if len(s.config.Cluster.Map().ShardNodes(topology.MetadataShard)) == 1 {

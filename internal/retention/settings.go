@@ -4,6 +4,7 @@ package retention
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -137,6 +138,15 @@ func (s settings) checkAutomaticAdvance(next settings, maxAdvance time.Duration)
 	limit := int64(maxAdvance)
 	if next.Floors.Readings > s.Floors.Readings+limit || next.Floors.Rollups > s.Floors.Rollups+limit {
 		return fmt.Errorf("retention is suspended: a floor would move by more than %v at once; %s", model.Duration(maxAdvance), resumeAdvice)
+	}
+	return nil
+}
+
+// checkEpoch refuses periods that nobody has confirmed in the metadata group's epoch.
+func (s settings) checkEpoch(epoch uint32) error {
+	if s.Readings != Forever && s.Epoch < epoch {
+		return errors.New("retention is suspended: a forced recovery of the metadata group may have restored earlier periods; " +
+			"check them, then run sensorlog retention set --confirm")
 	}
 	return nil
 }

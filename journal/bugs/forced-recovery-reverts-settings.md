@@ -18,6 +18,8 @@ After the forced recovery the cluster was open, or accepted the revoked token, a
 | Adopt the request's token as the first admin token | A token for another cluster in the environment would lock out the collectors of an open one, and most discard batches on 401 |
 | Revoke all tokens, as `restore` does | Collectors keep running during a forced recovery, and would discard batches |
 
+The first version also ended the pause at `retention set --readings` without `--confirm`. Another independent model showed that this resumed a reverted period of the rollups (`TestUnconfirmedReadingsPeriodDoesNotConfirmTheRollupsPeriod`).
+
 **Still open.** A revocation that only the lost disks held is lost like any other write that only they held: `TestKnownIssueForcedRecoveryRestoresARevokedToken`. The same holds for the first token, if the operator passes none.
 
 **Tests.** `TestForcedRecoveryPausesRetentionUntilThePeriodIsConfirmed`, `TestForcedRecoveryWithATokenDoesNotOpenTheCluster`.
