@@ -50,7 +50,7 @@ func (g *group) hasOutlivedForcedRecovery() bool {
 // until no final rollup file reflects discarded entries. Before that entry is committed, the files are still valid,
 // and a restart replays it until they are truncated.
 func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
-	if isChecked := m.checkRollupEpoch(g); !isChecked {
+	if isChecked := m.checkRollupEpoch(g, g.core.Leader() != 0); !isChecked {
 		return false
 	}
 	if !g.isAtForcedRecovery() || g.hasOutlivedForcedRecovery() {
@@ -72,7 +72,8 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 
 // checkRollupEpoch reports whether the replica may apply entries and install files. Final rollup files that are ahead of a log of an
 // earlier epoch may reflect entries that a forced recovery has discarded. They do not record their epoch, so they are dropped and fetched again.
-func (m *maintenance) checkRollupEpoch(g *group) (isChecked bool) {
+// Unless hasSender, no peer is known to have them, and they stay for a forced recovery that keeps this replica.
+func (m *maintenance) checkRollupEpoch(g *group, hasSender bool) (isChecked bool) {
 	epoch := consensus.EpochOf(g.core.Term())
 	if epoch == g.transfer.rollupEpoch {
 		return true
@@ -84,6 +85,9 @@ func (m *maintenance) checkRollupEpoch(g *group) (isChecked bool) {
 	}
 	if slices.Equal(g.core.Membership().Voters, []topology.ReplicaID{g.core.ID()}) && (g.core.Leader() == 0 || g.isLeader()) {
 		return true // The survivor has no other copy, and truncates them.
+	}
+	if !hasSender && consensus.EpochOf(g.core.LastTerm()) == consensus.EpochOf(applied.Term) {
+		return false // As a survivor, it would apply no entry of a later epoch before it truncates them.
 	}
 	if !g.isMerging && !g.transfer.isInstalling && m.now >= g.retryTick && m.ctx.Err() == nil {
 		g.isMerging = true

@@ -271,7 +271,7 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 // install checks the conditions for the segment and suspends apply, so that they still hold when the manifest switches.
 func (r *segmentReceiver) install(d *download) {
 	g := d.group
-	if isChecked := r.maintenance.checkRollupEpoch(g); !isChecked {
+	if isChecked := r.maintenance.checkRollupEpoch(g, true); !isChecked {
 		r.endDownload(d, errors.New("final rollups of an earlier epoch are still being removed"))
 		return
 	}
