@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/vfs"
 )
 
@@ -54,7 +53,7 @@ func (d Directory) readPendingManifests() (manifests []*Manifest, err error) {
 		}
 		if err == nil {
 			manifests = append(manifests, manifest)
-		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrCorruption) { // Prune also copies damaged manifests.
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("reading %s: %w", pending.path, err)
 		}
 	}

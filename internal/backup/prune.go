@@ -36,7 +36,8 @@ func (d Directory) Prune(keepCount int) (removedNames []string, err error) {
 	return removedNames, d.removeUnusedSegments()
 }
 
-// listExpiredNames returns the backups that Prune may remove, oldest first. A damaged manifest of any cluster is as old as its name.
+// listExpiredNames returns the backups that Prune may remove, oldest first. A damaged manifest of any cluster is as old as its name,
+// except in a bucket, where a proxy may have answered with another document.
 func (d Directory) listExpiredNames(keepCount int) (expiredNames []string, err error) {
 	names, err := d.ListNames()
 	if err != nil {
@@ -47,7 +48,7 @@ func (d Directory) listExpiredNames(keepCount int) (expiredNames []string, err e
 	for _, name := range slices.Backward(names) {
 		manifest, err := d.readNamedManifest(name)
 		switch {
-		case keptCount == keepCount && (errors.Is(err, store.ErrCorruption) || err == nil && manifest.ClusterID == clusterID):
+		case keptCount == keepCount && (errors.Is(err, store.ErrCorruption) && !d.isRemote() || err == nil && manifest.ClusterID == clusterID):
 			expiredNames = append(expiredNames, name)
 		case err != nil:
 			return nil, err
@@ -75,6 +76,9 @@ func (d Directory) removeManifest(name string) (isRemoved bool, err error) {
 		return false, err
 	}
 	encoded, err := vfs.ReadFile(d.FS, path)
+	if err == nil {
+		_, err = decodeManifest(encoded)
+	}
 	if err != nil {
 		return false, err
 	}

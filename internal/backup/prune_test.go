@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -255,5 +256,38 @@ func TestPendingManifestExpires(t *testing.T) {
 	pruneToOne(t, directory)
 	if files, err := directory.listAllFiles(); err != nil || !slices.Equal(files, newest.listFiles()) {
 		t.Fatalf("the files are %v (error: %v), expected %v", files, err, newest.listFiles())
+	}
+}
+
+// proxiedBucket returns the file at pagePath in place of the read of targetPath at which remainingReadCount reaches 0.
+type proxiedBucket struct {
+	*fakeBucket
+	targetPath, pagePath string
+	remainingReadCount   int
+}
+
+func (b *proxiedBucket) Open(path string) (vfs.File, error) {
+	if path == b.targetPath {
+		if b.remainingReadCount--; b.remainingReadCount == 0 {
+			path = b.pagePath
+		}
+	}
+	return b.FS.Open(path)
+}
+
+func TestPruneKeepsAManifestThatAProxyHasReplaced(t *testing.T) {
+	// The first read selects the backups of the own cluster. The second is what Prune writes again for a pin.
+	for readIndex, clusterID := range []string{"other", "own"} {
+		t.Run(fmt.Sprint("read ", readIndex), func(t *testing.T) {
+			bucket := &proxiedBucket{fakeBucket: &fakeBucket{FS: memfs.New()}, pagePath: "/page"}
+			requireNoError(t, vfs.WriteFileAtomically(bucket.FS, bucket.pagePath, []byte("<html>Maintenance</html>")))
+			directory := newDirectory(bucket)
+			first, second := newReplicas(t)
+			oldest, newest := createBackup(t, directory, first, clusterID), createBackup(t, directory, second, "own")
+			bucket.targetPath, bucket.remainingReadCount = directory.locateManifest(oldest.Name), readIndex+1
+			bucket.beforeRemove = map[string]func(){manifestSuffix: func() { t.Error("Prune removes a manifest that it could not read") }}
+			_, _ = directory.Prune(1) // It may fail.
+			requireBackups(t, directory, oldest, newest)
+		})
 	}
 }

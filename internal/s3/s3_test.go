@@ -66,7 +66,6 @@ func TestNothingIsUploadedAfterTheLockIsLost(t *testing.T) {
 	}
 }
 
-// The object is empty, like the copy of a truncated manifest.
 func TestRepeatedUploadCountsAsUnknown(t *testing.T) {
 	var requestCount atomic.Int64
 	bucket := startBucket(t.Context(), t, func(response http.ResponseWriter, _ *http.Request) {
