@@ -116,7 +116,8 @@ func (b *batch) routeRows() error {
 		record.destination = b.useRoute(route)
 	}
 	if len(reservedRoutes) > 0 {
-		return b.omitReservedRows(reservedRoutes)
+		b.omitReservedRows(reservedRoutes)
+		return nil
 	}
 	return b.omitUnroutedRows()
 }
@@ -214,7 +215,7 @@ func (b *batch) splitRows() error {
 		}
 	})
 	b.freeStaging()
-	return nil
+	return b.chargeOmissions()
 }
 
 func (b *batch) putHeader(command []byte, state *destinationState) {

@@ -72,7 +72,7 @@ func (b *batch) omitUnroutedRows() error {
 	for index := range b.destinations {
 		b.destinations[index].omittedRows = slices.Clip(fingerprints)
 	}
-	return b.chargeOmissions(len(fingerprints) * len(b.destinations))
+	return nil
 }
 
 // omittedLine is a line that the directory or the series limit has refused.
@@ -90,7 +90,7 @@ func (b *batch) omitLine(state *destinationState, record *rowRecord, named row.R
 }
 
 // omitReservedRows replaces omitUnroutedRows if each refused row has a result of findReservedRoutes, whose part alone lists it.
-func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
+func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) {
 	for index, demand := range b.demands.ListDemands() {
 		if route, isReserved := reservedRoutes[index]; isReserved {
 			b.addRefusedTurbine(demand.NameTurbine(), route)
@@ -103,11 +103,6 @@ func (b *batch) omitReservedRows(reservedRoutes map[int]sharding.Route) error {
 			b.omitLine(&b.destinations[index], record, encoded, causeDirectoryLimit)
 		}
 	})
-	omissionBytes := 0
-	for index := range b.destinations {
-		omissionBytes += len(b.destinations[index].omittedRows)
-	}
-	return b.chargeOmissions(omissionBytes)
 }
 
 // reportOmittedLines rejects the omittedLines of part, which has its final outcome, except those that another attempt has stored.
@@ -128,10 +123,19 @@ func (b *batch) reportOmittedLines(part *replica.Part) {
 	}
 }
 
-// chargeOmissions accounts for the copy of each command that attachOmissions makes.
-func (b *batch) chargeOmissions(omissionBytes int) error {
-	copiedBytes := int64(b.sumStagedBytes() + omissionBytes)
-	if b.usedBytes+copiedBytes+int64(2*b.sumStagedBytes()) > b.computeRequestLimit() { // The batch fits once the directory has room.
+// chargeOmissions accounts for the copy of each command that attachOmissions makes. It follows freeStaging, which frees
+// more than that, unless omitUnroutedRows has repeated the omissions in every part.
+func (b *batch) chargeOmissions() error {
+	var copiedBytes int64
+	for index := range b.destinations {
+		if state := &b.destinations[index]; len(state.omittedRows) > 0 {
+			copiedBytes += int64(state.sizeBytes + len(state.omittedRows))
+		}
+	}
+	if copiedBytes == 0 {
+		return nil
+	}
+	if b.usedBytes+copiedBytes > b.computeRequestLimit() { // The batch fits once the directory has room.
 		return errUnroutedOmissions
 	}
 	return b.chargeBytes(copiedBytes)

@@ -128,6 +128,15 @@ func TestManyRefusedLinesDoNotHoldABatchOfManyShards(t *testing.T) {
 	requireValues(t, cluster, node, "speed", 400, 1)
 }
 
+// The batch takes most of the memory that one request may have.
+func TestRefusedLineDoesNotHoldALargeBatch(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.Start(t, harness.Options{Nodes: 1, Shards: 2, Flags: []string{"--directory-limit", "2", "--memory-limit", "256MiB"}})
+	const line = "m,farm=f,turbine=known a=1i 1000000000000000000\n"
+	writeUntilAcknowledged(cluster, cluster.Nodes[0], "", line)
+	requireInvalidLines(t, cluster, cluster.Nodes[0], "large", "m,farm=f,turbine=new a=1i 1\n"+strings.Repeat(line, 140_000), 1)
+}
+
 // requireRefusedRows writes one reading of each turbine of a farm through a new Go client, and requires that exactly expectedRows are refused.
 func writeBinaryBatch(t *testing.T, cluster *harness.Cluster, batchID string, turbineCount int) error {
 	t.Helper()
