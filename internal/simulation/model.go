@@ -166,9 +166,13 @@ func (model *shardModel) checkLeader(status replica.Status) {
 	if other, ok := model.leaders[status.Term]; ok && other != status.ID {
 		model.s.fail("replicas %v and %v both lead term %d of shard %d", other, status.ID, status.Term, model.shard)
 	}
-	if status.Term > model.lastLeaderTerm && status.LastIndex <= topology.LogIndex(len(model.entries)) {
+	inheritedCount := max(status.LastIndex, 1) - 1
+	if status.LastTerm < status.Term && len(status.Membership.Voters) == 1 { // A read-only leader appends no entry.
+		inheritedCount = status.LastIndex
+	}
+	if status.Term > model.lastLeaderTerm && inheritedCount < topology.LogIndex(len(model.entries)) {
 		model.s.fail("replica %v leads term %d of shard %d with %d of the %d committed entries",
-			status.ID, status.Term, model.shard, status.LastIndex-1, len(model.entries))
+			status.ID, status.Term, model.shard, inheritedCount, len(model.entries))
 	}
 	model.leaders[status.Term] = status.ID
 	model.lastLeaderTerm = max(model.lastLeaderTerm, status.Term)
