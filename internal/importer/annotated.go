@@ -82,6 +82,9 @@ func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 			sink.block.endOffset = part.endOffset
 			endLine := part.firstLine + countLines(part.text)
 			scanner.visitRecords(part, func(line int64, syntaxErr error) bool {
+				if parser.converter == nil {
+					clear(names)
+				}
 				if syntaxErr != nil {
 					err = sink.rejectRow(line, syntaxErr)
 				} else if s.lengths.isCut(part, line) {

@@ -67,8 +67,9 @@ func (j *job) findLastCompletedLine(current *file, names []string) (line int64, 
 
 // difference is a stored reading whose value is not that of its repeated row.
 type difference struct {
-	valueHash   uint64
-	description string // Empty for a later correction.
+	valueHash    uint64
+	rowValueHash uint64
+	description  string // Empty for a later correction.
 }
 
 // findCorrections returns the sorted hashReading of the readings for which the import would end with the value of a
@@ -107,19 +108,21 @@ func listCorrections(differences map[uint64]difference) ([]uint64, error) {
 }
 
 // findDifferences returns them by hashReading. It compares up to maxComparedReadings readings at a time.
-// It passes the completed readings that the cluster lacks, and that have not expired, to saveRestoredValues.
+// It passes the repeated readings that the cluster lacks, and that have not expired, to saveRestoredValues.
 func (j *job) findDifferences(ctx context.Context, repetitions map[*file]repetition) (map[uint64]difference, error) {
 	floor, _ := j.FetchReadingsFloor(ctx) // After an error, expired readings are recorded needlessly.
 	readings := newReadingSet()
-	uncompleted := map[uint64]bool{} // Among readings.
+	uncompleted := map[uint64]bool{}       // Among readings.
+	overwritten := map[readingValue]bool{} // Among readings.
 	differences := map[uint64]difference{}
 	compareBatch := func() error {
 		err := j.compareStored(ctx, readings, func(reading client.Reading, hash uint64, isEqual bool) {
+			rowValueHash := readings.valueHashes[hash]
 			delete(readings.valueHashes, hash)
 			if isEqual || len(differences) > maxCorrections {
 				return
 			}
-			found := difference{valueHash: hashValue(convertStoredValue(reading.Value))}
+			found := difference{valueHash: hashValue(convertStoredValue(reading.Value)), rowValueHash: rowValueHash}
 			if uncompleted[hash] {
 				found.description = fmt.Sprintf("%.200q at %s is now %.64v", reading.Labels, reading.Time.UTC().Format(time.RFC3339Nano), reading.Value)
 			}
@@ -131,8 +134,8 @@ func (j *job) findDifferences(ctx context.Context, repetitions map[*file]repetit
 		if len(differences) > maxCorrections {
 			return fmt.Errorf("more than %d of their readings now have other values", maxCorrections)
 		}
-		maps.DeleteFunc(readings.valueHashes, func(hash, _ uint64) bool { return uncompleted[hash] })
-		err = j.saveRestoredValues(readings.valueHashes)
+		err = j.saveRestoredValues(readings.valueHashes, overwritten)
+		clear(overwritten)
 		readings = newReadingSet()
 		clear(uncompleted)
 		return err
@@ -146,6 +149,9 @@ func (j *job) findDifferences(ctx context.Context, repetitions map[*file]repetit
 			readings.applyRow(parsed, line <= lines.lastImportedLine, func(hash uint64) {
 				delete(differences, hash)
 				delete(uncompleted, hash)
+				if previous, found := readings.valueHashes[hash]; found && len(overwritten) < maxCorrections {
+					overwritten[readingValue{hash, previous}] = true
+				}
 				if line > lines.lastCompletedLine && line <= lines.lastImportedLine {
 					uncompleted[hash] = true
 				}

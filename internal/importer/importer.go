@@ -194,7 +194,11 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 		}
 		return nil, fmt.Errorf("%w\nsome rows may be stored", err)
 	}
-	return &job.summary, errors.Join(job.saveCompletions(state), state.remove())
+	err = errors.Join(job.saveCompletions(state), state.remove())
+	if err == nil && state.IsRestart {
+		err = job.removeRestoredValues(ctx)
+	}
+	return &job.summary, err
 }
 
 // job is the state of one call of Run.

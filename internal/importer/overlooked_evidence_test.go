@@ -201,6 +201,8 @@ func TestNameThatMayBeTruncatedIsRejected(t *testing.T) {
 		{name: "a line break", content: table + "K1\n", expected: "{turbine=K1} power=3.5"},
 		{name: "a closing quote", content: table + `"K1"`, expected: "{turbine=K1} power=3.5"},
 		{name: "a whole tag", content: table + "K12", expected: "{turbine=K12} power=3.5"},
+		{name: "a space", content: table + "K1 ", expected: "{turbine=K1} power=3.5"},
+		{name: "another table", content: annotated + "K2\n#datatype measurement,double,dateTime:number,tag\nm,wind,time,mast\nm,4.5,1706695800000000000,K1", expected: "wind=4.5"},
 		{name: "a new tag", content: table + "K2", expected: "{turbine=K2} power=3.5"},
 		{name: "whole annotated CSV", content: annotated + "K1\n", expected: "turbine=K1} power=3.5"},
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
@@ -32,8 +33,9 @@ func (s finalNameSet) checkRecord(t *table, scanner *csvScanner, isTerminated bo
 	if isTerminated || slices.Contains(scanner.quotedColumns, last) || last < t.findLastUsedColumn() || !t.mayHoldReadings(scanner.cells) {
 		return nil
 	}
+	prefix := strings.TrimLeftFunc(string(scanner.cells[last].Text), unicode.IsSpace)
 	for other := range s {
-		if len(other) > len(name) && strings.HasPrefix(other, string(name)) {
+		if len(other) > len(prefix) && strings.HasPrefix(other, prefix) {
 			return errTruncatedName
 		}
 	}
@@ -89,4 +91,19 @@ func checkTruncatedRow(ctx context.Context, current *file, lines repetition, dif
 		}
 		return nil
 	})
+}
+
+// wasLastLineRejected reports whether the completed import of a file that has grown since ended in an unterminated line that gave no row.
+func (j *job) wasLastLineRejected(ctx context.Context, current *file, lines repetition) bool {
+	if lines.importedBytes == 0 || lines.lastCompletedLine != lines.lastImportedLine-1 {
+		return false
+	}
+	start := *current.input
+	start.maxContentBytes = lines.importedBytes
+	earlier, err := detectLayout(&start, &j.Options)
+	var lastRowLine int64
+	if err == nil {
+		err = earlier.visitRows(ctx, func(line int64, _ row.Row) error { lastRowLine = line; return nil })
+	}
+	return err == nil && lastRowLine < lines.lastImportedLine
 }

@@ -16,8 +16,6 @@ var (
 	zoneTokenPattern = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:UTC|GMT)(?:\s*[+-]\s*[\d:.]+)?)`)
 	// zoneAbbreviationPattern matches a zone like (CET) in a column name, which needs --time-zone.
 	zoneAbbreviationPattern = regexp.MustCompile(`[(\[][A-Z]{2,4}T[)\]]`)
-	// bareAbbreviationPattern matches one without brackets, which only a name with lower-case letters tells from a word.
-	bareAbbreviationPattern = regexp.MustCompile(`(^|[^A-Z])[A-Z]{2,3}T($|[^A-Za-z])`)
 	// namedZonePattern matches a zone like Europe/Paris.
 	namedZonePattern = regexp.MustCompile(`[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+`)
 	// bracketedOffsetPattern matches (Z), or an offset like (+01:00).
@@ -108,8 +106,7 @@ func (p *planner) hasLocalTimes() bool {
 
 // mentionsZone reports whether a column name has a zone, even one that findZoneInName is not certain of.
 func mentionsZone(name string) bool {
-	return hasWord(name, zoneWords) || zoneAbbreviationPattern.MatchString(name) || findMentionedZone(name) != nil ||
-		name != strings.ToUpper(name) && bareAbbreviationPattern.MatchString(name)
+	return hasWord(name, zoneWords) || zoneAbbreviationPattern.MatchString(name) || findMentionedZone(name) != nil
 }
 
 // findMentionedZone returns the zone of a name like "TimestampUTC" or "Time (Europe/Paris)", or nil.

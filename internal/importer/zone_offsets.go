@@ -13,6 +13,7 @@ var hoursByAbbreviation = map[string][]float64{
 	"ist": {1, 2, 5.5}, "jst": {9}, "kst": {9}, "awst": {8}, "acst": {9.5}, "aest": {10}, "aedt": {11}, "nzst": {12}, "nzdt": {13}, "brt": {-3},
 	"est": {-5, 10}, "edt": {-4, 11}, "cst": {-6, -5, 8, 9.5}, "cdt": {-5, -4, 10.5}, "mst": {-7, 8}, "mdt": {-6}, "pst": {-8, 5, 8}, "pdt": {-7},
 	"z": {0}, "zulu": {0}, "hkt": {8}, "sgt": {8}, "acdt": {10.5}, "hst": {-10}, "akst": {-9}, "akdt": {-8},
+	"npt": {5.75}, "pkt": {5}, "pht": {8}, "myt": {8}, "wib": {7}, "wita": {8}, "irst": {3.5}, "nst": {-3.5},
 }
 
 // zoneWords are the common abbreviations of zones.

@@ -16,3 +16,5 @@ Rejecting every unterminated row would fail ordinary files, since many editors w
 
 **Two related faults,** from the same test, are in `TestTimeThatMayBeCutIsRejected`. A time truncated before `PM` was not the shortest, and was stored 12 hours early; it is now rejected if all others have a suffix.
 Nanoseconds truncated to 10 or 16 digits counted as another unit and stopped the import; the unit is now chosen without that row.
+
+**A regression,** found by another independent model: after the advised line break was added, the rejected row counted as possibly written, so an older stored value stopped the import. A repetition now parses the file as it was, and a last line that gave no row is new (`TestRejectedLastRowIsImportedWithItsLineBreak`). That costs another layout detection.

@@ -6,8 +6,8 @@
 
 **Cause.** Without brackets, only a list of 30 abbreviations counted as a zone.
 
-**Fix.** In a name with lower-case letters, any three or four capitals that end in T count, so the import asks for `--time-zone`. The list has eight more entries, among them `Z` and `Zulu`. A name all in one case still relies on the list.
+**Fix.** The list has 16 more entries, among them `Z` and `Zulu`. An abbreviation outside it still counts only in brackets.
 
-**Cost.** A name like `LAST time` needs the flag below a zone line.
+**Failed attempt.** Counting any three or four capitals that end in T disabled the zone line for `MQTT_time` and `Time (no DST)`, so that `--time-zone` shifted their readings. Another independent model found that.
 
 **Test.** `TestStatedZonesAndSourcesAreNotOverridden`.

@@ -203,3 +203,36 @@ func TestValueThatARepetitionRestoredIsNoCorrection(t *testing.T) {
 	f.requireOutput("Skipped 1 readings", "import", "--measurement", "scada", "a.csv")
 	requirePowerValues(f, "[2.5]")
 }
+
+func TestRestoredValueIsACorrectionOnceItsOrderIsKnown(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.75\n")
+	importFile := []string{"import", "--measurement", "scada"}
+	f.runCommand(arguments...)
+	f.runCommand("delete", "power", "--confirm")
+	f.runCommand(append(importFile, "b.csv")...)
+	f.requireFailure("give --restart", append(importFile, "a.csv")...)
+	f.runCommand(append(importFile, "--restart", "b.csv")...)
+	f.requireOutput("Skipped 1 readings", append(importFile, "a.csv")...)
+
+	f.runCommand("delete", "power", "--confirm")
+	f.runCommand(arguments...)
+	f.requireOutput("Skipped 1 readings", append(importFile, "a.csv")...)
+	requirePowerValues(f, "[2.75]")
+
+	// With another flag, the restoring rows are not completed.
+	f.runCommand("delete", "power", "--confirm")
+	f.runCommand(append(importFile, "--missing=-9999", "a.csv")...)
+	f.requireFailure("has restored", append(importFile, "b.csv")...)
+}
+
+func TestRejectedLastRowIsImportedWithItsLineBreak(t *testing.T) {
+	f := startFixture(t)
+	importCorrection(f, "1700000000,t1,1.5\n")
+	const content = "time,power,turbine\n1700000000,2.5,t12\n1700000000,2.5,t1"
+	f.writeFile("m.csv", content)
+	f.requireFailure("add a line break", "import", "--measurement", "scada", "m.csv")
+	f.writeFile("m.csv", content+"\n")
+	f.runCommand("import", "--measurement", "scada", "m.csv")
+	requirePowerValues(f, "[2.5 2.5]")
+}
