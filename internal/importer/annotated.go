@@ -74,23 +74,17 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 func (s *annotatedSource) visitTasks(yield func(task) bool) error {
 	yield(task{endOffset: s.input.sizeBytes, run: func(sink *rowSink) error {
 		parser := annotatedParser{annotatedSource: s, sink: sink, annotations: map[string][]string{}}
-		scanner, names := csvScanner{separator: ','}, finalNameSet{}
+		scanner := csvScanner{separator: ','}
 		for part, err := range s.input.readChunks(s.options.Encoding, splitAtCSVRecord(',')) {
 			if err != nil {
 				return err
 			}
 			sink.block.endOffset = part.endOffset
-			endLine := part.firstLine + countLines(part.text)
 			scanner.visitRecords(part, func(line int64, syntaxErr error) bool {
-				if parser.converter == nil {
-					clear(names)
-				}
 				if syntaxErr != nil {
 					err = sink.rejectRow(line, syntaxErr)
 				} else if s.lengths.isCut(part, line) {
 					err = sink.rejectRow(line, errCutTime)
-				} else if parser.converter != nil && names.checkRecord(parser.converter.table, &scanner, line < endLine) != nil {
-					err = sink.rejectRow(line, errTruncatedName)
 				} else {
 					err = parser.parseRecord(line, scanner.cells)
 				}

@@ -111,7 +111,6 @@ type csvSource struct {
 	separator     byte
 	firstDataLine int64
 	table         *table
-	truncatedLine int64 // The result of findTruncatedLine.
 }
 
 func splitAtCSVRecord(separator byte) splitFunc {
@@ -154,8 +153,6 @@ func (s *csvSource) parseChunk(part chunk, sink *rowSink) (fatal error) {
 			fatal = sink.rejectRow(line, err)
 		case s.table.endsWithCutTime(part, line, len(scanner.cells)):
 			fatal = sink.rejectRow(line, errCutTime)
-		case line == s.truncatedLine:
-			fatal = sink.rejectRow(line, errTruncatedName)
 		default:
 			converter.quotedCodeColumns = scanner.quotedCodeColumns
 			fatal = converter.convertRecord(line, scanner.cells)
@@ -171,9 +168,6 @@ func openCSV(in *input, options *Options, start *csvStart) (_ *file, err error) 
 	start.visitRecords = source.visitRecords
 	source.table, err = planTable(in, &start.sample, options)
 	if err != nil {
-		return nil, err
-	}
-	if source.truncatedLine, err = source.findTruncatedLine(); err != nil {
 		return nil, err
 	}
 	return &file{input: in, source: source, layout: append([]string{start.describe()}, source.table.description...), table: source.table}, nil

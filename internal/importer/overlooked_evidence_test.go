@@ -188,22 +188,7 @@ func TestDefaultBucketHasTheSameReceipts(t *testing.T) {
 	}
 }
 
-func TestNameThatMayBeTruncatedIsRejected(t *testing.T) {
-	const table = "time,power,turbine\n1704067200,1.5,K1\n1704067200,2.5,K12\n1704067800,3.5,"
-	const longTable = "time,value,signal\n1704067200,1.5,power\n1704067200,2.5,power_max\n1704067800,3.5,"
-	const annotated = "#datatype measurement,double,dateTime:number,tag\nm,power,time,turbine\nm,1.5,1706695200000000000,K12\nm,3.5,1706695800000000000,"
-	const rejection = "rejected 4: the name in the last cell may be truncated"
-	checkLayoutCases(t, []layoutCase{
-		{name: "a prefix of a tag", content: table + "K1", expected: rejection},
-		{name: "an empty listed tag", content: table, options: Options{Tags: []string{"turbine"}}, expected: rejection},
-		{name: "a prefix of a field name", content: longTable + "power", expected: rejection},
-		{name: "a prefix in annotated CSV", content: annotated + "K1", expected: rejection},
-		{name: "a line break", content: table + "K1\n", expected: "{turbine=K1} power=3.5"},
-		{name: "a closing quote", content: table + `"K1"`, expected: "{turbine=K1} power=3.5"},
-		{name: "a whole tag", content: table + "K12", expected: "{turbine=K12} power=3.5"},
-		{name: "a space", content: table + "K1 ", expected: "{turbine=K1} power=3.5"},
-		{name: "another table", content: annotated + "K2\n#datatype measurement,double,dateTime:number,tag\nm,wind,time,mast\nm,4.5,1706695800000000000,K1", expected: "wind=4.5"},
-		{name: "a new tag", content: table + "K2", expected: "{turbine=K2} power=3.5"},
-		{name: "whole annotated CSV", content: annotated + "K1\n", expected: "turbine=K1} power=3.5"},
-	})
+func TestLastNameNeedsNoLineBreak(t *testing.T) {
+	requireRows(t, "time,power,turbine\n1704067200,1.5,K12\n1704067200,2.5,K1", Options{},
+		"{turbine=K12} power=1.5 2024-01-01T00:00:00Z\n{turbine=K1} power=2.5 2024-01-01T00:00:00Z")
 }

@@ -117,9 +117,6 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 				lines.importedBytes = importedBytes
 				lines.lastImportedLine, err = j.findLastImportedLine(current, importedBytes)
 			}
-			if err == nil && j.wasLastLineRejected(ctx, current, lines) {
-				lines.lastImportedLine--
-			}
 			repetitions[current] = lines
 		}
 		state.LastCompletedLines = append(state.LastCompletedLines, repetitions[current].lastCompletedLine)

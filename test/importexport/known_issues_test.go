@@ -44,3 +44,19 @@ func checkFirstPowerValue(f *fixture, expected float64) error {
 	}
 	return nil
 }
+
+// A complete file without a final line break has the same bytes as the truncated one.
+func TestKnownIssueTruncatedNameLeavesAReading(t *testing.T) {
+	f := startFixture(t)
+	const truncated = "time,power,turbine\n1700000000,1.5,t1\n1700000600,2.5,t1"
+	for _, content := range []string{truncated, truncated + "2\n"} {
+		f.writeFile("m.csv", content)
+		f.runCommand("import", "m.csv")
+	}
+	f.requireCount(`power{turbine="t12"}`, 1)
+	var err error
+	if actual := len(f.readReadings(`power{turbine="t1"}`)); actual != 1 {
+		err = fmt.Errorf("t1 has %d readings, expected 1", actual)
+	}
+	knownissue.ExpectFailure(t, err)
+}

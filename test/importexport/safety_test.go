@@ -168,7 +168,7 @@ func TestRepetitionWithAnExpiredRowKeepsACorrection(t *testing.T) {
 	requirePowerValues(f, "[9.5 2.5]")
 }
 
-// The first row of t12 is truncated to t1, which no other row can show.
+// The row of t12 is truncated to t1.
 func TestValueOfATruncatedRowIsNoCorrection(t *testing.T) {
 	f := startFixture(t)
 	const truncated = "time,power,turbine\n1700000000,1.5,t1\n1700000000,2.5,t1"
@@ -224,15 +224,4 @@ func TestRestoredValueIsACorrectionOnceItsOrderIsKnown(t *testing.T) {
 	f.runCommand("delete", "power", "--confirm")
 	f.runCommand(append(importFile, "--missing=-9999", "a.csv")...)
 	f.requireFailure("has restored", append(importFile, "b.csv")...)
-}
-
-func TestRejectedLastRowIsImportedWithItsLineBreak(t *testing.T) {
-	f := startFixture(t)
-	importCorrection(f, "1700000000,t1,1.5\n")
-	const content = "time,power,turbine\n1700000000,2.5,t12\n1700000000,2.5,t1"
-	f.writeFile("m.csv", content)
-	f.requireFailure("add a line break", "import", "--measurement", "scada", "m.csv")
-	f.writeFile("m.csv", content+"\n")
-	f.runCommand("import", "--measurement", "scada", "m.csv")
-	requirePowerValues(f, "[2.5 2.5]")
 }
