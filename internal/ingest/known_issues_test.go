@@ -49,3 +49,17 @@ func TestKnownIssueLaterQuoteClosesACutString(t *testing.T) {
 		knownissue.ExpectFailure(t, result)
 	}
 }
+
+// A shard finds a batch ID only under the greatest timestamp of the first attempt. 0.4.0 parsed only line 1 of this body.
+func TestKnownIssueBatchWithACutStringAppliesAgainAfterUpgrade(t *testing.T) {
+	var result error
+	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
+		if header, _, _ := row.ParseBatch(part.Command); header.Key.MaxTimestamp != 1 {
+			result = fmt.Errorf("MaxTimestamp = %d, expected 1, under which 0.4.0 has recorded the batch", header.Key.MaxTimestamp)
+		}
+		apply()
+	}}
+	const body = "m v=1 1\nm s=\"cut\nm v=3 3\nm v=4,s=\" OK\" 4\n"
+	requireClass(t, newTestWriter(engine).WriteLines(newRequestWithID("id", body)), Invalid)
+	knownissue.ExpectFailure(t, result)
+}

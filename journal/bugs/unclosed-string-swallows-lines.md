@@ -31,3 +31,19 @@ at the end of an earlier, valid string with newlines and a final `=`, and the li
 - After a cut string, a line without a timestamp whose last string starts with a newline and ends like `a b=`.
 - After a cut string, a comment that ends in its only quote, or a string that starts with a newline and whose last line starts with `#`. Such a body can be valid line protocol, and then gets 204.
   This case was reproduced on a real node. Refusing such a body would change the meaning of valid requests. `TestKnownIssueLaterQuoteClosesACutString` shows it.
+
+## Retries across the upgrade (open)
+
+**Found by** an independent model's test, on real processes. 0.4.0 stored a batch and swallowed some of its lines, and the batch was retried with its ID after the upgrade.
+If a swallowed line had the greatest timestamp, the batch applied again and undid a correction, which is a regression. Otherwise the retry was a duplicate, and those lines were neither stored nor listed.
+
+**Cause.** A batch record is filed under the greatest timestamp of the lines that parse, and the fix changed which lines do.
+
+**Not attempted,** for lack of time. The fix was not undone, since the old bug lost lines without any retry. Options, by reading only:
+
+| Option | Problem |
+|---|---|
+| Compute the timestamp with the parser of 0.4.0 | The record would expire before the batch's later readings, and the swallowed lines would still count as stored |
+| Send that timestamp as a second key, and list the lines that differ if it is found | Seems complete. It needs the old parser, a longer command and a new outcome |
+
+**Test.** `TestKnownIssueBatchWithACutStringAppliesAgainAfterUpgrade`.
