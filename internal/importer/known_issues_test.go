@@ -21,3 +21,11 @@ func TestKnownIssueMisleadingColumnNameMergesSources(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, err)
 }
+
+func TestKnownIssueZoneLineOverridesAnUnlistedAbbreviation(t *testing.T) {
+	var err error
+	if actual := parseContent(t, "# Time zone: UTC\nTime KOST,power\n2024-01-31 10:00:00,1.5\n", Options{}); !strings.Contains(actual, "--time-zone") {
+		err = fmt.Errorf("actual\n%s\nexpected an error that names --time-zone", actual)
+	}
+	knownissue.ExpectFailure(t, err)
+}

@@ -158,8 +158,14 @@ func (q *preparedQuery) Exec(ctx context.Context) *promql.Result {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	delay := q.loader.template.Timeout
-	defer time.AfterFunc(delay, func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", query.ErrTimeout, delay)) }).Stop()
+	expire := func() { cancel(fmt.Errorf("%w: it ran longer than timeout = %v", query.ErrTimeout, delay)) }
+	startTime := time.Now()
+	defer time.AfterFunc(delay, expire).Stop()
 	result := q.evaluate(ctx)
+	if result.Err == nil && time.Since(startTime) > delay { // On busy cores, the timer's goroutine may not have run yet.
+		expire()
+		result = &promql.Result{Err: ctx.Err()}
+	}
 	if _, isTooLarge := errors.AsType[promql.ErrTooManySamples](result.Err); isTooLarge {
 		result.Err = fmt.Errorf("%w: the evaluation needs more than the limit of %d samples in memory; use a longer step or fewer series, or raise --memory-limit",
 			query.ErrLimit, q.owner.maxSamples)
