@@ -71,15 +71,20 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 }
 
 // checkRollupEpoch reports whether the replica may apply entries and install files. Final rollup files that are ahead of a log of an
-// earlier epoch may reflect entries that a forced recovery has discarded. They do not record their epoch, so they are dropped and fetched again.
-// Unless hasSender, no peer is known to have them, and they stay for a forced recovery that keeps this replica.
+// earlier epoch may reflect entries that a forced recovery has discarded. Unless the store's RollupTerm proves the opposite, they are dropped
+// and fetched again. Unless hasSender, no peer is known to have them, and they stay for a forced recovery that keeps this replica.
 func (m *maintenance) checkRollupEpoch(g *group, hasSender bool) (isChecked bool) {
 	epoch := consensus.EpochOf(g.core.Term())
 	if epoch == g.transfer.rollupEpoch {
 		return true
 	}
+	if g.transfer.isInstallingRollups { // The file is from another epoch, and the store may not list it yet.
+		return false
+	}
 	applied, _ := g.core.AppliedState()
-	if consensus.EpochOf(applied.Term) == epoch || !g.store.HasRollupsAfter(applied.Index) {
+	rollupTerm := g.store.RollupTerm()
+	areRollupsCurrent := rollupTerm != 0 && consensus.AreOfOneHistory(rollupTerm, g.core.Term())
+	if areRollupsCurrent || consensus.EpochOf(applied.Term) == epoch || !g.store.HasRollupsAfter(applied.Index) {
 		g.transfer.rollupEpoch = epoch
 		return true
 	}

@@ -1,43 +1,49 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"math"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
-// installFinalRollups gives target a peer's final rollup file of day 0, which reflects log index 2.
-func installFinalRollups(t *testing.T, target *store.Store) error {
+// downloadFinalRollups returns target's finished download of a peer's final rollup file of day 0, which reflects log index 2.
+func downloadFinalRollups(t *testing.T, target *store.Store) receivedFile {
+	t.Helper()
 	sender, _, err := store.Open(memfs.New(), "/sender", store.NewShared(store.SharedOptions{}))
 	if err != nil {
-		return err
+		t.Fatal(err)
 	}
 	sender.Apply(1, encodeBatchAt(0, "power"))
 	sender.Apply(2, store.EncodeRetention(segment.Day, math.MinInt64))
 	sender.Seal(store.Position{Index: 2, Term: 1})
 	if err := errors.Join(sender.Flush(), sender.Compact(t.Context())); err != nil {
-		return err
+		t.Fatal(err)
 	}
 	pinned := sender.PinRollups(0)
 	defer pinned.Release()
 	download, err := target.BeginDownload(pinned.Descriptor())
 	if err != nil {
-		return err
+		t.Fatal(err)
 	}
-	defer download.Close()
 	content := make([]byte, pinned.Descriptor().Bytes())
 	_, err = pinned.ReadFile(0, 0, content)
-	return errors.Join(err, download.Write(content), download.Finish(), target.Install(download, store.Position{}))
+	if err := errors.Join(err, download.Write(content), download.Finish()); err != nil {
+		t.Fatal(err)
+	}
+	return receivedFile{descriptor: pinned.Descriptor(), file: download}
 }
 
-// The replica restarts in mid catch-up after an earlier forced recovery, and its peers are gone.
-func TestReplicaWithoutALeaderKeepsReceivedRollups(t *testing.T) {
+// startEmptyReplica starts a replica without a log or peers in term, after prepareStore.
+func startEmptyReplica(t *testing.T, term topology.Term, prepareStore func(*store.Store) error) (*hostPair, *group) {
+	t.Helper()
 	pair := &hostPair{}
 	options := newHostOptions(2, memfs.New())
 	options.FoundingReplicas = nil
@@ -48,18 +54,86 @@ func TestReplicaWithoutALeaderKeepsReceivedRollups(t *testing.T) {
 	pair.hosts[2] = h
 	replayed, err := h.lifecycle.openGroup(replicaKey{0, topology.NewReplicaID(2, 1)})
 	if err == nil {
-		err = installFinalRollups(t, replayed.group.store)
+		err = prepareStore(replayed.group.store)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	replayed.state.HardState.Term = consensus.NewEpochTerm(1, 0)
+	replayed.state.HardState.Term = term
 	h.lifecycle.startGroup(replayed, true)
+	return pair, replayed.group
+}
+
+// startReplicaWithRollups starts a replica in term, with a final rollup file that is ahead of its log.
+func startReplicaWithRollups(t *testing.T, term, rollupTerm topology.Term) (*hostPair, *group) {
+	t.Helper()
+	return startEmptyReplica(t, term, func(target *store.Store) error {
+		file := downloadFinalRollups(t, target).file
+		defer file.Close()
+		return errors.Join(target.SetRollupTerm(rollupTerm), target.Install(file, store.Position{}))
+	})
+}
+
+// keepsRollupsWithSender reports whether such a replica still has the file after it has learned of a leader.
+func keepsRollupsWithSender(t *testing.T, term, rollupTerm topology.Term) bool {
+	t.Helper()
+	pair, g := startReplicaWithRollups(t, term, rollupTerm)
+	pair.hosts[2].maintenance.checkRollupEpoch(g, true)
+	pair.runTicks(1)
+	return g.store.HasRollupsAfter(0)
+}
+
+// The replica restarts in mid catch-up after an earlier forced recovery, and its peers are gone.
+func TestReplicaWithoutALeaderKeepsReceivedRollups(t *testing.T) {
+	pair, g := startReplicaWithRollups(t, consensus.NewEpochTerm(1, 0), 0)
 	pair.runTicks(ElectionTicks)
-	if !replayed.group.store.HasRollupsAfter(0) {
+	if !g.store.HasRollupsAfter(0) {
 		t.Fatal("the replica has dropped the last copy of its final rollups")
 	}
-	if h.maintenance.prepareNextEntry(replayed.group) {
+	if pair.hosts[2].maintenance.prepareNextEntry(g) {
 		t.Fatal("the replica may apply entries beside rollups of an unknown epoch")
 	}
+}
+
+func TestReplicaKeepsOnlyRollupsOfItsOwnHistory(t *testing.T) {
+	term := consensus.NewEpochTerm(2, 5000)
+	for rollupTerm, expected := range map[topology.Term]bool{
+		term:                            true,
+		term - 3:                        true,
+		consensus.NewEpochTerm(1, 5000): false,
+		consensus.NewEpochTerm(2, 1000): false, // Another forced recovery reached the same epoch.
+		consensus.NewEpochTerm(3, 5000): false,
+	} {
+		if actual := keepsRollupsWithSender(t, term, rollupTerm); actual != expected {
+			t.Errorf("rollups of term %d kept in term %d: %t, expected %t", rollupTerm, term, actual, expected)
+		}
+	}
+}
+
+func TestEpochCheckAwaitsARunningRollupInstall(t *testing.T) {
+	term := consensus.NewEpochTerm(2, 0)
+	pair, g := startEmptyReplica(t, term, func(*store.Store) error { return nil })
+	pair.runTicks(1)
+	h := pair.hosts[2]
+	d := &download{group: g, receivedFile: downloadFinalRollups(t, g.store)}
+	d.senderTerm = term
+	d.ctx, d.cancel = context.WithCancel(t.Context())
+	h.receiver.installRollups(d)
+	g.transfer.rollupEpoch = 1 // As if the epoch had changed since the install began.
+	if h.maintenance.checkRollupEpoch(g, true) {
+		t.Fatal("checkRollupEpoch succeeded before the store listed the file")
+	}
+	pair.runTicks(1)
+	if !g.store.HasRollupsAfter(0) || !h.maintenance.checkRollupEpoch(g, true) {
+		t.Fatal("expected an installed file and a successful checkRollupEpoch")
+	}
+}
+
+// ROLLUPS-TERM is damaged, or an earlier release received the file.
+func TestKnownIssueRollupsOfAnUnknownTermAreDroppedBeforeTheirReplacement(t *testing.T) {
+	var result error
+	if !keepsRollupsWithSender(t, consensus.NewEpochTerm(1, 0), 0) {
+		result = errors.New("the replica dropped its final rollup file before it had a replacement")
+	}
+	knownissue.ExpectFailure(t, result)
 }

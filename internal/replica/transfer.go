@@ -48,6 +48,8 @@ type groupTransfer struct {
 	verification            fileVerification
 	// rollupEpoch is the epoch for which checkRollupEpoch has succeeded.
 	rollupEpoch uint32
+	// isInstallingRollups delays checkRollupEpoch for another epoch.
+	isInstallingRollups bool
 }
 
 // download fetches and installs the segment that covers one index, and the final rollups that it needs first.
@@ -332,10 +334,19 @@ func (r *segmentReceiver) installRollups(d *download) {
 		r.endDownload(d, fmt.Errorf("rollups from term %d do not fit term %d", d.senderTerm, g.core.Term()))
 		return
 	}
+	var rollupTerm topology.Term // Stays 0 before the first forced recovery, and for a survivor whose files are unchecked.
+	if epoch := consensus.EpochOf(d.senderTerm); epoch != 0 && epoch == g.transfer.rollupEpoch {
+		rollupTerm = d.senderTerm
+	}
+	g.transfer.isInstallingRollups = true
 	r.runDownloadStep(d, func() error {
 		defer d.file.Close()
+		if err := g.store.SetRollupTerm(rollupTerm); err != nil {
+			return err
+		}
 		return g.store.Install(d.file, store.Position{})
 	}, func(d *download) {
+		g.transfer.isInstallingRollups = false
 		if d.waiting.file == nil {
 			r.counters.Repairs++
 			r.endDownload(d, nil)
@@ -349,6 +360,7 @@ func (r *segmentReceiver) installRollups(d *download) {
 
 func (r *segmentReceiver) endDownload(d *download, err error) {
 	g := d.group
+	g.transfer.isInstallingRollups = false
 	g.transfer.lacksSpace = err != nil && (g.transfer.lacksSpace || errors.Is(err, syscall.ENOSPC))
 	if err != nil && d.ctx.Err() == nil {
 		g.transfer.retryTick = r.now + transferRetryTicks

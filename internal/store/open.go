@@ -76,6 +76,7 @@ func (s *Store) recoverState() (report OpenReport, err error) {
 			stored.Close()
 		}
 	}()
+	s.loadRollupTerm(names)
 	rollups, lacksRollupManifest, err := s.loadRollups(names)
 	if err != nil {
 		return report, err

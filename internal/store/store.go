@@ -45,6 +45,8 @@ type Store struct {
 	manifest     manifestState
 	catalogState catalogState
 
+	rollupTerm rollupTermState
+
 	// hasDamagedRollups requests a Merge, after a read has found a damaged derived rollup file.
 	hasDamagedRollups atomic.Bool
 	hasMergedLast     bool // The last job under mergeMutex did no work on the rollups.
