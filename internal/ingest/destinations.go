@@ -28,6 +28,8 @@ type destinationState struct {
 	omittedRows             row.Fingerprints
 	// omittedLines describes the last elements of omittedRows. They are reported unless another attempt has stored them.
 	omittedLines []omittedLine
+	// storedParse is set if lookUpEarlierAttempts has found the batch under its maxTimestamp.
+	storedParse *parseResult
 }
 
 // useDestination returns the index of the state of destination. The first call fixes the epoch of its rows.
@@ -48,7 +50,7 @@ func (b *batch) useDestination(destination sharding.Destination) destinationInde
 func (b *batch) findState(part *replica.Part) *destinationState {
 	header, _, _ := row.ParseBatch(part.Command) // splitRows has written the header.
 	state := &b.destinations[b.destinationsByShard[part.Shard]-1]
-	for state.DeriveBatchKey(b.key) != header.Key {
+	for state.DeriveBatchKey(b.key).ID != header.Key.ID {
 		state = &b.destinations[state.next]
 	}
 	return state
@@ -219,9 +221,14 @@ func (b *batch) splitRows() error {
 }
 
 func (b *batch) putHeader(command []byte, state *destinationState) {
-	row.PutBatchHeader(command, row.BatchHeader{
+	header := row.BatchHeader{
 		Key: state.DeriveBatchKey(b.key), HasID: b.hasID, HasNamedRows: state.namedRowCount > 0, Epoch: state.epoch, HasCompleteOmissions: b.hasCompleteOmissions(),
-	})
+	}
+	if state.storedParse != nil {
+		header.Key.MaxTimestamp = state.storedParse.maxTimestamp
+		header.IsLookup = true // A memtable also finds a batch under other timestamps, but may be flushed meanwhile.
+	}
+	row.PutBatchHeader(command, header)
 }
 
 func (b *batch) resetDestinations() {

@@ -105,6 +105,8 @@ type rejections struct {
 	invalidLines []InvalidLine // The first MaxReportedLines, ascending.
 	invalidCount int
 	countByCause [causeCount]int
+	// dependsOnSplitRule means that an invalid line has an unclosed string that linesplit.OldestRule closes.
+	dependsOnSplitRule bool
 }
 
 func (r *rejections) rejectLine(line int, problem lineProblem, text []byte) {

@@ -50,16 +50,14 @@ func TestKnownIssueLaterQuoteClosesACutString(t *testing.T) {
 	}
 }
 
-// A shard finds a batch ID only under the greatest timestamp of the first attempt. 0.4.0 parsed only line 1 of this body.
-func TestKnownIssueBatchWithACutStringAppliesAgainAfterUpgrade(t *testing.T) {
+// 0.4.0 parsed only line 1 of this body. Its record equals that of an attempt which has stored lines 3 and 4 too.
+func TestKnownIssueRetryAfterUpgradeOmitsLinesAfterACutString(t *testing.T) {
+	writer := newTestWriter(newTimestampKeyedEngine())
+	requireWritten(t, writer, newRequestWithID("id", "m v=1 9"))
 	var result error
-	engine := &ingesttest.Engine{Intercept: func(part *replica.Part, _ bool, apply func()) {
-		if header, _, _ := row.ParseBatch(part.Command); header.Key.MaxTimestamp != 1 {
-			result = fmt.Errorf("MaxTimestamp = %d, expected 1, under which 0.4.0 has recorded the batch", header.Key.MaxTimestamp)
-		}
-		apply()
-	}}
-	const body = "m v=1 1\nm s=\"cut\nm v=3 3\nm v=4,s=\" OK\" 4\n"
-	requireClass(t, newTestWriter(engine).WriteLines(newRequestWithID("id", body)), Invalid)
+	const body = "m v=1 9\nm s=\"cut\nm v=3 3\nm v=4,s=\" OK\" 4\n"
+	if lines := listInvalidLines(t, writer.WriteLines(newRequestWithID("id", body))); len(lines) != 3 {
+		result = fmt.Errorf("invalid lines = %v, expected [2 3 4]", lines)
+	}
 	knownissue.ExpectFailure(t, result)
 }

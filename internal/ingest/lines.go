@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/row"
 )
 
@@ -16,6 +17,7 @@ type lineParser struct {
 	text      paddedText
 	namespace namespace
 	precision time.Duration
+	splitRule linesplit.Rule
 	// defaultTimestamp is for lines without one. A batch with an ID has none.
 	defaultTimestamp int64
 
@@ -111,7 +113,7 @@ func (p *lineParser) parseUncachedLine(index int) int {
 	}
 	newline, problem := p.parseNamedLine(start, hash)
 	if problem.cause != causeNone {
-		newline = text.skipInvalidLine(start)
+		newline = p.skipInvalidLine(start)
 		p.stringLineCount = bytes.Count(text[start:newline], []byte{'\n'})
 		p.batch.rejectLine(p.line, problem, text[start:newline])
 	}

@@ -183,7 +183,8 @@ func (p *lineParser) appendString(output []byte, start int) (extended []byte, en
 			return output, 0, errStringEncoding
 		}
 		newlineCount := bytes.Count(content, []byte{'\n'})
-		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && linesplit.IsOpeningQuote(p.text, quote) {
+		if newlineCount > 0 && isTerminator(p.text.byteAt(quote+1)) && p.splitRule.IsOpeningQuote(p.text, quote) {
+			p.batch.dependsOnSplitRule = true
 			return output, 0, errUnclosedString
 		}
 		p.stringLineCount += newlineCount
@@ -244,14 +245,17 @@ func (t paddedText) findNewline(position int) int {
 // skipInvalidLine returns the position of the newline that ends the invalid line at
 // start. It skips well-formed strings, so that their content never parses as lines,
 // but not a string that lacks its closing quote, so that the next lines are kept.
-func (t paddedText) skipInvalidLine(start int) int {
+func (p *lineParser) skipInvalidLine(start int) int {
+	t := p.text
 	position := t.findPrefixEnd(start)
 	for ; t.byteAt(position) != '\n'; position++ {
 		if t.byteAt(position) != '=' || t.byteAt(position+1) != '"' {
 			continue
 		}
-		if quote := linesplit.FindStringEnd(t, position+2); quote >= 0 {
+		if quote := p.splitRule.FindStringEnd(t, position+2); quote >= 0 {
 			position = quote
+		} else if linesplit.OldestRule.FindStringEnd(t, position+2) >= 0 {
+			p.batch.dependsOnSplitRule = true
 		}
 	}
 	return position

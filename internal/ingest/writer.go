@@ -245,11 +245,18 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if err := b.parseRows(body, parse); err != nil {
 		return err
 	}
+	parses, err := b.parseWithEarlierRules(body, parse)
+	if err != nil {
+		return err
+	}
 	b.freeBuffer(body) // The text is several times the size of the rows, and an election may take a second.
 	if err := b.splitRows(); err != nil {
 		return err
 	}
 	if err := b.checkExpiredOmissions(); err != nil {
+		return err
+	}
+	if err := b.lookUpEarlierAttempts(parses); err != nil {
 		return err
 	}
 	if sumCommandBytes(b.parts) > MaxAtomicBytes {

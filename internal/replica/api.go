@@ -68,6 +68,7 @@ const (
 	Expired     = frame.Expired
 	Dropped     = frame.Dropped
 	Omitted     = frame.Omitted
+	Absent      = frame.Absent
 )
 
 // ReadResult is one shard's snapshot, which the caller releases, or an error.

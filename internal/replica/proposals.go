@@ -266,6 +266,10 @@ func (h *proposalHandler) appendBatch(g *group, p *proposal, header row.BatchHea
 			return
 		}
 	}
+	if header.IsLookup {
+		h.answer(g, p, Absent, nil)
+		return
+	}
 	h.appendCommand(g, p, header)
 }
 

@@ -5,8 +5,9 @@ import (
 )
 
 // isFinalRefusal reports whether a client discards rows on outcome, which the leader has derived from its own state.
+// Absent is final too: its sender writes the batch under another key.
 func isFinalRefusal(outcome Outcome) bool {
-	return outcome == SeriesLimit || outcome == Expired || outcome == Conflict || outcome == Invalid
+	return outcome == SeriesLimit || outcome == Expired || outcome == Conflict || outcome == Invalid || outcome == Absent
 }
 
 // confirmRefusal answers p as a linearizable read would: once a majority has confirmed that g still leads, and

@@ -46,6 +46,7 @@ func TestFinalRefusalWaitsForAMajority(t *testing.T) {
 		"series limit": {nil, encodeNamedBatch("other"), SeriesLimit},
 		"retention":    {store.EncodeRetention(1e18, 0), encodeNamedBatch("power"), Expired},
 		"malformed":    {nil, makeTruncatedBatch(), Invalid},
+		"lookup":       {nil, encodeLookup(), Absent},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newHostMesh(t)

@@ -20,6 +20,7 @@ const (
 	flagHasOmissions
 	flagIsJoined
 	flagHasCompleteOmissions
+	flagIsLookup
 )
 
 // BatchKey identifies a request for at-most-once delivery.
@@ -41,6 +42,8 @@ type BatchHeader struct {
 	Epoch        uint32 // The shard epoch in which the IDs were resolved.
 	// HasCompleteOmissions means that a limit has refused no row other than the command's omissions. It needs format version 5.
 	HasCompleteOmissions bool
+	// IsLookup means that the leader answers the command as a retry or with Absent, and never appends it. It needs format version 5.
+	IsLookup bool
 }
 
 // AppendBatchHeader appends the start of a batch command; the rows follow it.
@@ -67,6 +70,9 @@ func PutBatchHeader(command []byte, header BatchHeader) {
 	}
 	if header.HasCompleteOmissions {
 		flags |= flagHasCompleteOmissions
+	}
+	if header.IsLookup {
+		flags |= flagIsLookup
 	}
 	command = command[:BatchHeaderBytes]
 	copy(command, []byte{CommandBatch, batchVersion, flags, 0})
@@ -103,6 +109,7 @@ func ParseBatch(command []byte) (header BatchHeader, rows []byte, err error) {
 		Epoch:        binary.LittleEndian.Uint32(command[4:]),
 
 		HasCompleteOmissions: flags&flagHasCompleteOmissions != 0,
+		IsLookup:             flags&flagIsLookup != 0,
 	}, rows, nil
 }
 

@@ -32,18 +32,27 @@ at the end of an earlier, valid string with newlines and a final `=`, and the li
 - After a cut string, a comment that ends in its only quote, or a string that starts with a newline and whose last line starts with `#`. Such a body can be valid line protocol, and then gets 204.
   This case was reproduced on a real node. Refusing such a body would change the meaning of valid requests. `TestKnownIssueLaterQuoteClosesACutString` shows it.
 
-## Retries across the upgrade (open)
+## Retries across the upgrade
 
 **Found by** an independent model's test, on real processes. 0.4.0 stored a batch and swallowed some of its lines, and the batch was retried with its ID after the upgrade.
 If a swallowed line had the greatest timestamp, the batch applied again and undid a correction, which is a regression. Otherwise the retry was a duplicate, and those lines were neither stored nor listed.
 
 **Cause.** A batch record is filed under the greatest timestamp of the lines that parse, and the fix changed which lines do.
 
-**Not attempted,** for lack of time. The fix was not undone, since the old bug lost lines without any retry. Options, by reading only:
+**Fix.** `linesplit.Rule` keeps the two earlier rules. A request with an ID and an unclosed string that 0.4.0 would close is parsed under each.
+If the greatest timestamps differ, the node looks the batch up under each, with a command that no leader appends. A part that is found becomes a retry of that parse, and its other lines are listed as `earlier_attempt`.
+No log entry or record changes. `Absent` waits for a majority, since a deposed leader may lack the record. Earlier leaders would append a lookup, so before format version 5 such a request gets 503.
 
-| Option | Problem |
+| Rejected, by reading | Problem |
 |---|---|
-| Compute the timestamp with the parser of 0.4.0 | The record would expire before the batch's later readings, and the swallowed lines would still count as stored |
-| Send that timestamp as a second key, and list the lines that differ if it is found | Seems complete. It needs the old parser, a longer command and a new outcome |
+| Compute the timestamp with the parser of 0.4.0 | The record would expire before the batch's later readings, and 403ef11 has a third parse |
+| Search by content hash alone | Records are sorted by time, so each such request would read all of a shard's records |
+| After a successful lookup, send an ordinary retry | A memtable matches any timestamp up to its greatest. After a flush the retry would miss the record and apply, so it is a lookup too |
 
-**Test.** `TestKnownIssueBatchWithACutStringAppliesAgainAfterUpgrade`.
+**Cost.** Only for such requests: three more parses, two or three round trips, and 503 during the upgrade.
+
+**Tests.** `TestBatchWithACutStringAppliesOnceAcrossUpgrade`, `TestFailedLookupStoresNothing`, `TestLookupNeedsFormat5`, `TestLookupIsNeverAppended`, `TestFinalRefusalWaitsForAMajority`.
+
+**Open.** If a newer rule's timestamp finds the record too, because it is in the same tick of about a second or the record's memtable has a later one, the retry is a plain duplicate.
+The lines that the earlier release dropped are then neither stored nor listed. A record does not name its parser, and listing lines that may be stored would make a client write them twice.
+`TestKnownIssueRetryAfterUpgradeOmitsLinesAfterACutString` shows it.

@@ -32,6 +32,8 @@ const (
 	// Repeated answers a command with omissions whose batch ID has committed. Its Detail is a Repetition.
 	// The writer gets Committed.
 	Repeated
+	// Absent answers a command with row.BatchHeader.IsLookup whose batch key has no record.
+	Absent
 )
 
 // swapWireValue converts in both directions. Committed is zero on the wire, but the zero Outcome must promise nothing.

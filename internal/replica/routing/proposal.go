@@ -210,6 +210,8 @@ func (r *Router) handleRefusal(p *proposal, result *frame.Result) {
 	case frame.Omitted:
 		part.RefusedRows = frame.DecodeOrdinals(result.Detail)
 		r.refuse(p, frame.Omitted, "an earlier attempt was stored without some rows")
+	case frame.Absent:
+		r.refuse(p, frame.Absent, "the record of the batch ID was not found")
 	case frame.Invalid:
 		r.refuse(p, frame.Invalid, part.Reason)
 	}
