@@ -99,7 +99,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 		c.decoder = decoder
 	}
 	c.consumePage = func(page []byte, _ bool) error { return decoder.decodePage(page) }
-	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader}}
+	first := attempt{assignment: assignment{shards: shards, conditions: visited.Conditions, linearizable: p.Consistency == ConsistencyLeader || p.avoidsOwnReplicas}}
 	if len(shards) > 0 && first.linearizable && p.prefersOwnReplicas(len(shards)) {
 		first.confirmed = s.config.Engine.ReadWithPeers(ctx, shards)
 	}
@@ -128,7 +128,7 @@ func (s *Service) coordinate(ctx context.Context, p *plan, visited directory.Rea
 // prefersOwnReplicas reports whether sending the result would cost more than the work that it takes off the coordinator.
 // Aggregates stay with the leaders: their results are small, and one node then holds the cached state of each shard.
 func (p *plan) prefersOwnReplicas(shardCount int) bool {
-	return p.operation == operationLatest || p.operation == operationReadings && shardCount <= maxOwnReadingShards
+	return !p.avoidsOwnReplicas && (p.operation == operationLatest || p.operation == operationReadings && shardCount <= maxOwnReadingShards)
 }
 
 // dispatch sends one request to each node that current needs. The last runs on the calling goroutine.

@@ -51,6 +51,8 @@ type plan struct {
 	isRepeatable bool
 	// avoidsRelays is set on the coordinator if the groups are too many for a relay to hold.
 	avoidsRelays bool
+	// avoidsOwnReplicas is set on the coordinator if one of them has failed in mid-stream. The leaders are then asked first.
+	avoidsOwnReplicas bool
 
 	// evaluation is set by prepare for operationAggregate and operationWindows.
 	evaluation *aggregate.Plan

@@ -277,6 +277,9 @@ func (s *stream) resumeAnswer(cause error) error {
 	s.output.lock()
 	resumed := *s.plan
 	resumed.isRepeatable = true
+	if s.node == s.service.config.Node {
+		resumed.avoidsOwnReplicas, resumed.avoidsRelays = true, true
+	}
 	// The order of the shards varies, so a pass can get further than all earlier ones and still deliver nothing new.
 	longestPassBytes := 0
 	for {

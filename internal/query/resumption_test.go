@@ -20,20 +20,35 @@ import (
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
 
-// startClusterWithCuts ends the answers of peers after each of byteCounts in turn, and calls beforeRetry once before the second.
+type closeObserver struct {
+	io.ReadCloser
+	afterClose func()
+}
+
+func (o closeObserver) Close() error {
+	defer o.afterClose()
+	return o.ReadCloser.Close()
+}
+
+// startClusterWithCuts ends the answers of peers after each of byteCounts in turn. It calls beforeRetry
+// at the end of the first, so that the duration of that call does not count against the retry timeout.
 // Services[1] reads all shards from one peer, and holds back up to heldBytes of its answer.
 func startClusterWithCuts(t *testing.T, heldBytes int, beforeRetry func(), byteCounts ...int64) *querytest.Cluster {
 	var callCount atomic.Int64
 	options := querytest.Options{NodeCount: 2, ShardCount: 12}
 	cluster := querytest.NewCluster(t, interceptCalls(options, func(_ context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
 		index := int(callCount.Add(1)) - 1
-		if index == 1 {
+		if index >= len(byteCounts) {
+			return call()
+		}
+		answer, err := truncateAnswer(byteCounts[index], call)
+		if index > 0 {
+			return answer, err
+		} else if err != nil {
 			beforeRetry()
+			return nil, err
 		}
-		if index < len(byteCounts) {
-			return truncateAnswer(byteCounts[index], call)
-		}
-		return call()
+		return closeObserver{answer, sync.OnceFunc(beforeRetry)}, nil
 	}))
 	for shard := range topology.ShardID(options.ShardCount) {
 		cluster.SetLeader(shard, 1)
@@ -180,4 +195,25 @@ func TestSeveralStreamsResumeInOneQuery(t *testing.T) {
 		requireCompleteReadings(t, cluster.Services[0], written, makeRequest(t, `{__name__!=""}`))
 	}
 	waitUntilIdle(t, cluster)
+}
+
+func TestReadingsResumeElsewhereAfterDamageOfTheOwnReplica(t *testing.T) {
+	t.Parallel()
+	damaged := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, AllowsPeerReads: true})
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	var written model
+	for _, target := range []*querytest.Cluster{damaged, cluster} {
+		written = writeLongSeries(target)
+		target.SetLeader(0, 2)
+	}
+	damaged.Compact()
+	damaged.DamageSegments(t)
+	damaged.Services[0].WrapEngine(func(damagedEngine query.Engine) query.Engine {
+		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damagedEngine })
+		return damagedEngine
+	})
+	request := makeRequest(t, `{__name__!=""}`)
+	for _, request.Consistency = range []query.Consistency{query.ConsistencyLeader, query.ConsistencyFollower} {
+		requireCompleteReadings(t, cluster.Services[0], written, request)
+	}
 }

@@ -19,6 +19,12 @@ The first version passed on latest readings one series at a time, which `TestRen
 previous one could still end before the unfinished series. Fifteen local runs did not show it. A pass that is longer than all earlier ones now counts as progress.
 A failure that repeats at one offset takes 5 s instead of 2.5 s to be reported. `TestResumingContinuesWhileEachAnswerIsLonger` fails without that; the test that failed in CI is unchanged.
 
+**The node's own damaged replica,** found by an independent model's test on real processes. Every resumption chose that replica again, so a read was cut after 5 s if the repair took longer.
+It now resumes at the leaders (`TestReadingsResumeElsewhereAfterDamageOfTheOwnReplica`).
+
+`TestReadingsOutlastFailuresInMidStream` failed once more, under the race detector on a busy machine. This time the test was wrong: it compacted the shards inside the second request, which made the peer silent for 11 s,
+and the query rightly gave up after 5 s. It now compacts at the end of the first answer. Its cuts, data, timeouts and checks are the same.
+
 **Cost.** A large answer starts later, passes through a temporary file, and is hashed. None of that was measured. While one part resumes, the others wait.
 
 **What remains.** Beyond the held part, a query fails if a write has changed the series that it has already sent. No answer exists then that is both one snapshot and a continuation (`TestKnownIssueStreamFailsAfterANodeFailureAndAWrite`).

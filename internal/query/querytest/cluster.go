@@ -126,6 +126,18 @@ func (c *Cluster) FailDiskReads() {
 	})
 }
 
+// DamageSegments flips a bit in the middle of each segment of shard 0.
+func (c *Cluster) DamageSegments(t testing.TB) {
+	for _, file := range c.fileSystem.ListFiles("/shard0") {
+		if !strings.HasSuffix(file.Path, ".segment") {
+			continue
+		}
+		if err := c.fileSystem.FlipBits(file.Path, file.Size/2, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // MakeKey returns the source key of alternating label names and values.
 func MakeKey(namesAndValues ...string) []byte {
 	var labels []row.Label
