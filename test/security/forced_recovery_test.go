@@ -23,10 +23,19 @@ func (f *fixture) listRecoveryFromFirstNode(token string) {
 	})
 }
 
-// createAdminToken first waits for a leader of the metadata group, so that the creation needs no second attempt.
+// runUntilSuccess repeats a command, which may fail during an election.
+func (f *fixture) runUntilSuccess(node *harness.Node, arguments ...string) (output string) {
+	f.WaitUntil(fmt.Sprint(arguments[:2], " succeeds"), func() (err error) {
+		output, err = node.Run(arguments...)
+		return err
+	})
+	return strings.TrimSpace(output)
+}
+
+// createAdminToken first waits for a leader of the metadata group, since a first token whose answer is lost locks the test out.
 func (f *fixture) createAdminToken(node *harness.Node, token string) string {
 	f.waitForStatus(node, "GET /api/v1/tokens", token, http.StatusOK)
-	return f.runCommand(node, "token", "create", "--role", "admin", "--token", token)
+	return f.runUntilSuccess(node, "token", "create", "--role", "admin", "--token", token)
 }
 
 func TestForcedRecoveryWithATokenDoesNotOpenTheCluster(t *testing.T) {
@@ -37,7 +46,7 @@ func TestForcedRecoveryWithATokenDoesNotOpenTheCluster(t *testing.T) {
 	f.listRecoveryFromFirstNode(token)
 	_, err := survivor.Run("node", "force-recovery", "--confirm", "--token", token)
 	requireError(t, err, "would admit everyone")
-	f.runCommand(survivor, "node", "force-recovery", "--confirm")
+	f.runUntilSuccess(survivor, "node", "force-recovery", "--confirm")
 }
 
 func TestKnownIssueForcedRecoveryRestoresARevokedToken(t *testing.T) {
@@ -52,7 +61,7 @@ func TestKnownIssueForcedRecoveryRestoresARevokedToken(t *testing.T) {
 		return f.checkStatus(f.Nodes[1], "GET /api/v1/tokens", revoked, http.StatusUnauthorized)
 	})
 	f.listRecoveryFromFirstNode(kept)
-	f.runCommand(survivor, "node", "force-recovery", "--confirm", "--token", kept)
+	f.runUntilSuccess(survivor, "node", "force-recovery", "--confirm", "--token", kept)
 	f.waitForStatus(survivor, "GET /api/v1/tokens", kept, http.StatusOK)
 	knownissue.ExpectFailure(t, f.checkStatus(survivor, "GET /api/v1/tokens", revoked, http.StatusUnauthorized))
 }
