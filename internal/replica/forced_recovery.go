@@ -40,6 +40,12 @@ func (g *group) isAtForcedRecovery() bool {
 		slices.Equal(consensus.UnmarshalMembership(next.Data).Voters, []topology.ReplicaID{g.core.ID()})
 }
 
+// mayHaveDiscardedRollups reports whether final rollup files are ahead of a log of an earlier epoch. Only prepareNextEntry may then admit an entry.
+func (g *group) mayHaveDiscardedRollups() bool {
+	applied, _ := g.core.AppliedState()
+	return consensus.EpochOf(applied.Term) < consensus.EpochOf(g.core.Term()) && g.store.HasRollupsAfter(applied.Index)
+}
+
 // hasOutlivedForcedRecovery reports whether the group has had other members since the forced recovery that is applied next.
 // The replica then replays that entry after a loss of its disk, and has received its files from those members.
 func (g *group) hasOutlivedForcedRecovery() bool {

@@ -170,7 +170,7 @@ func (r *replay) applyCommitted() {
 	h := r.host
 	r.runConcurrently(len(h.sortedGroups), func(index int) {
 		g := h.sortedGroups[index]
-		for !g.isAtForcedRecovery() {
+		for !g.mayHaveDiscardedRollups() {
 			entry := g.core.NextCommitted()
 			if entry == nil {
 				return

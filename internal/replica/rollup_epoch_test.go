@@ -44,6 +44,11 @@ func downloadFinalRollups(t *testing.T, target *store.Store) receivedFile {
 // startEmptyReplica starts a replica without a log or peers in term, after prepareStore.
 func startEmptyReplica(t *testing.T, term topology.Term, prepareStore func(*store.Store) error) (*hostPair, *group) {
 	t.Helper()
+	return startPreparedReplica(t, term, func(replayed *replayedGroup) error { return prepareStore(replayed.group.store) })
+}
+
+func startPreparedReplica(t *testing.T, term topology.Term, prepare func(*replayedGroup) error) (*hostPair, *group) {
+	t.Helper()
 	pair := &hostPair{}
 	options := newHostOptions(2, memfs.New())
 	options.FoundingReplicas = nil
@@ -54,7 +59,7 @@ func startEmptyReplica(t *testing.T, term topology.Term, prepareStore func(*stor
 	pair.hosts[2] = h
 	replayed, err := h.lifecycle.openGroup(replicaKey{0, topology.NewReplicaID(2, 1)})
 	if err == nil {
-		err = prepareStore(replayed.group.store)
+		err = prepare(replayed)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -126,6 +131,28 @@ func TestEpochCheckAwaitsARunningRollupInstall(t *testing.T) {
 	pair.runTicks(1)
 	if !g.store.HasRollupsAfter(0) || !h.maintenance.checkRollupEpoch(g, true) {
 		t.Fatal("expected an installed file and a successful checkRollupEpoch")
+	}
+}
+
+// Once an entry of the new epoch is applied, nothing tells that the rollups may reflect discarded entries.
+func TestReplayAppliesNoNewEpochBesideRollupsAheadOfTheLog(t *testing.T) {
+	term := consensus.NewEpochTerm(1, 0)
+	for hasRollups, expected := range map[bool]topology.LogIndex{false: 1, true: 0} {
+		pair, g := startPreparedReplica(t, term, func(replayed *replayedGroup) error {
+			membership := consensus.Membership{Position: consensus.Position{Index: 1, Term: term}, Voters: []topology.ReplicaID{replayed.id}}
+			replayed.state.Entries = []consensus.Entry{{Term: term, Kind: consensus.EntryMembership, Data: membership.Marshal()}}
+			replayed.state.Commit = 1
+			if !hasRollups {
+				return nil
+			}
+			file := downloadFinalRollups(t, replayed.group.store).file
+			defer file.Close()
+			return replayed.group.store.Install(file, store.Position{})
+		})
+		(&replay{host: pair.hosts[2]}).applyCommitted()
+		if actual := g.core.Applied(); actual != expected {
+			t.Errorf("with hasRollups = %t, the replay applied index %d, expected %d", hasRollups, actual, expected)
+		}
 	}
 }
 
