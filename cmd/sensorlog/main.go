@@ -42,6 +42,9 @@ type clientFlags struct {
 	Token  string   `help:"Access token. Prefer the variable, which the process list does not show."`
 	CAFile string   `name:"ca-file" type:"existingfile" help:"PEM file of the certificate authorities to trust (default: the system's)."`
 	TLSDir string   `name:"tls-dir" type:"existingdir" placeholder:"DIR" help:"A node's certificate directory. Replaces --ca-file, and an admin token."`
+
+	// onUnresponsive, unless nil, receives each URL at which a request has timed out.
+	onUnresponsive func(baseURL string)
 }
 
 func newParser(options ...kong.Option) *kong.Kong {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,9 +37,23 @@ func startPausedAndRunningNodes(t *testing.T, answerCount int32) (context.Contex
 }
 
 func TestVerifyPassesOverANodeThatPauses(t *testing.T) {
-	ctx, flags, _ := startPausedAndRunningNodes(t, 1)
-	if err := (&verifyCommand{clientFlags: flags, Shard: []uint32{0, 1}, Concurrency: 2}).Run(ctx); err != nil {
+	ctx, flags, postCounts := startPausedAndRunningNodes(t, 1)
+	const concurrency = 2
+	if err := (&verifyCommand{clientFlags: flags, Shard: []uint32{0, 1, 2, 3}, Concurrency: concurrency}).Run(ctx); err != nil {
 		t.Error(err)
+	}
+	if count := postCounts[0].Load(); count > concurrency {
+		t.Errorf("the paused node received %d shards, expected at most the first %d", count, concurrency)
+	}
+}
+
+// The kernel accepts connections for a paused process, so the probe ends at the transport's TLSHandshakeTimeout.
+func TestTLSHandshakeTimeoutCountsAsUnresponsive(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	defer server.Close()
+	transport := watchedTransport{*newRequestWatch(0), &http.Transport{TLSHandshakeTimeout: time.Millisecond}, "https://" + server.Listener.Addr().String()}
+	if !transport.isUnresponsive(t.Context()) {
+		t.Error("isUnresponsive is false after a TLS handshake timeout, expected true")
 	}
 }
 

@@ -55,6 +55,9 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 			}
 		}
 		failures = errors.Join(failures, err)
+		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err)) {
+			f.onUnresponsive(baseURL)
+		}
 		if errors.Is(err, errNodeUnresponsive) && watch.isFinal {
 			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
 		}
@@ -70,7 +73,7 @@ func (f *clientFlags) deferUnresponsiveURLs(ctx context.Context) {
 	for range len(f.URL) - 1 {
 		first := *f
 		first.URL = f.URL[:1]
-		if !errors.Is(first.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any)), context.DeadlineExceeded) {
+		if !isTimeout(first.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any))) {
 			return
 		}
 		f.URL = slices.Concat(f.URL[1:], first.URL)

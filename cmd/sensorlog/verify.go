@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,11 +35,21 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 	}
 	results := make([]metadata.Verification, len(c.Shard))
+	var urlMutex sync.Mutex                   // Guards c.URL.
+	c.onUnresponsive = func(baseURL string) { // The remaining shards try it last.
+		urlMutex.Lock()
+		defer urlMutex.Unlock()
+		index := slices.Index(c.URL, baseURL)
+		c.URL = slices.Concat(c.URL[:index], c.URL[index+1:], []string{baseURL})
+	}
 	var group errgroup.Group
 	group.SetLimit(c.Concurrency)
 	for index, shard := range c.Shard {
 		group.Go(func() error {
-			if err := c.postWatched(ctx, fmt.Sprintf("/api/v1/shards/%d/verify", shard), nil, false, &results[index]); err != nil {
+			urlMutex.Lock()
+			flags := c.clientFlags
+			urlMutex.Unlock()
+			if err := flags.postWatched(ctx, fmt.Sprintf("/api/v1/shards/%d/verify", shard), nil, false, &results[index]); err != nil {
 				results[index].Replicas = []metadata.ReplicaDigest{{Node: "any replica", Error: err.Error()}}
 			}
 			if c.Verbose || hasDifferentDigests(results[index]) {

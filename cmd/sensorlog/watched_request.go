@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -73,7 +74,13 @@ func (t *watchedTransport) isUnresponsive(ctx context.Context) bool {
 	if err == nil {
 		response.Body.Close()
 	}
-	return err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	return err != nil && (isTimeout(err) || isTimeout(ctx.Err()))
+}
+
+// isTimeout includes the transport's TLSHandshakeTimeout, which is not a context.DeadlineExceeded.
+func isTimeout(err error) bool {
+	var networkError net.Error
+	return errors.Is(err, context.DeadlineExceeded) || errors.As(err, &networkError) && networkError.Timeout()
 }
 
 func (t *watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
