@@ -3,7 +3,6 @@ package importexport
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -65,6 +64,17 @@ func TestObsoleteCheckpointKeepsALaterCorrection(t *testing.T) {
 // Skipping the first correction changes the batches, so their IDs no longer protect the second.
 func TestResumedImportStopsIfItCannotKeepEveryCorrection(t *testing.T) {
 	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n")
+	f.runCommand("import", "--measurement", "scada", "a.csv")
+	interruptImport(f, 0, arguments...)
+	importCorrection(f, "1700000000,t1,8.5\n1700000600,t1,9.5\n")
+	f.requireFailure("give --restart", arguments...)
+	requirePowerValues(f, "[8.5 9.5]")
+}
+
+// Batch 1 is stored, but the checkpoint does not count it, since batch 0 was refused.
+func TestResumedImportStopsAtACorrectionOfAStoredBatch(t *testing.T) {
+	f := startFixture(t)
 	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t2,2.5\n")
 	f.runCommand("import", "--measurement", "scada", "a.csv")
 	secondBatchStored := make(chan struct{})
@@ -96,13 +106,10 @@ func TestResumedImportStopsIfItCannotKeepEveryCorrection(t *testing.T) {
 	}
 	importCorrection(f, "1700000000,t1,8.5\n1700000600,t2,9.5\n")
 	f.requireFailure("give --restart", arguments...)
-	var values []float64
-	for _, reading := range f.readReadings("power") {
-		values = append(values, reading.Value.(float64))
-	}
-	slices.Sort(values) // The order of series is unspecified.
-	if expected := []float64{8.5, 9.5}; !slices.Equal(values, expected) {
-		t.Errorf("the values are %v, expected %v", values, expected)
+	for turbine, expected := range map[string]float64{"t1": 8.5, "t2": 9.5} {
+		if readings := f.readReadings(fmt.Sprintf("power{turbine=%q}", turbine)); len(readings) != 1 || readings[0].Value != expected {
+			t.Errorf("the readings of %s are %v, expected one with the value %v", turbine, readings, expected)
+		}
 	}
 }
 
@@ -133,12 +140,53 @@ func TestResumedRepetitionCountsNoOwnWriteAsACorrection(t *testing.T) {
 		f.writeFile(name, content.String()+"\n")
 	}
 	arguments := []string{"import", "--measurement", "scada", "--tags", "turbine", "a.csv", "b.csv"}
-	f.runCommand(arguments...)
-	interruptImport(f, firstFileBatchCount, arguments...)
-	f.runCommand(arguments...)
-	if readings := f.readReadings("power"); len(readings) != rowCount || readings[0].Value != 2.0 || readings[rowCount-1].Value != 2.0 {
-		t.Errorf("actual %d readings, the first %v; expected %d of the value 2", len(readings), readings[0].Value, rowCount)
+	requireValueInEveryRow := func(expected float64) {
+		t.Helper()
+		for _, field := range []string{"power", fmt.Sprint("v", fieldCount-1)} {
+			matchCount := 0
+			for _, reading := range f.readReadings(field) {
+				if reading.Value == expected {
+					matchCount++
+				}
+			}
+			if matchCount != rowCount {
+				t.Fatalf("%d readings of %s have the value %v, expected %d", matchCount, field, expected, rowCount)
+			}
+		}
 	}
+	interruptImport(f, firstFileBatchCount, arguments...)
+	requireValueInEveryRow(1) // The interruption is exactly between the files.
+	f.requireOutput("Resuming", arguments...)
+	requireValueInEveryRow(2)
+
+	interruptImport(f, firstFileBatchCount, arguments...)
+	requireValueInEveryRow(2) // A repetition omits the values of a.csv.
+	f.requireOutput("Resuming", arguments...)
+	requireValueInEveryRow(2)
+
+	// Only a separate import can store them again. They are then corrections, and exceed the limit.
+	interruptImport(f, 0, arguments...)
+	f.runCommand("import", "--measurement", "scada", "--tags", "turbine", "--restart", "a.csv")
+	f.requireFailure("more than 1048576 of their readings now have other values", arguments...)
+	requireValueInEveryRow(1)
+}
+
+// correction.csv starts with the bytes of a.csv, so it is a.csv with an appended row, and b.csv has corrected its first row.
+func TestExtendedCopyOfAnOverwrittenFileReportsItsSkippedRow(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000000,t1,2.5\n")
+	f.runCommand(arguments...)
+	interruptImport(f, 1, arguments...)
+	f.writeFile("correction.csv", "time,turbine,power\n1700000000,t1,1.5\n1700000600,t1,3.5\n")
+	f.requireOutput("Skipped 1 readings", "import", "--measurement", "scada", "correction.csv")
+	requirePowerValues(f, "[2.5 3.5]")
+	f.requireOutput("Resuming", arguments...)
+	requirePowerValues(f, "[2.5 3.5]")
+
+	interruptImport(f, 1, arguments...)
+	f.runCommand("import", "--measurement", "scada", "--restart", "correction.csv")
+	f.requireOutput("Resuming", arguments...)
+	requirePowerValues(f, "[1.5 3.5]")
 }
 
 func TestResumedRepetitionKeepsACorrectionToAnOverwrittenValue(t *testing.T) {
