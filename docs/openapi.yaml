@@ -758,6 +758,7 @@ components:
         healing_suspended: {type: boolean}
         requires_tokens: {type: boolean, description: Absent if false}
         complete_omissions: {type: boolean, description: No batch was stored before format version 5. Absent if false}
+        origin_ids: {type: array, items: {type: string}, description: "The clusters from whose backups this one descends, the latest first. Absent if none"}
         is_directory_full: {type: boolean, description: New turbines are refused. Absent if false}
         controller_failure: {type: string, description: Why the leader of the metadata group does not reconcile the cluster}
         health: {type: string, enum: [healthy, degraded, unavailable], description: "Unavailable with a critical problem, degraded with a warning"}

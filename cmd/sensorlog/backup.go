@@ -80,7 +80,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
 		RequiresTokens:    status.RequiresTokens || status.FormatVersion < topology.Format4 && (c.Token != "" || c.TLSDir != ""), // An earlier release does not tell.
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
-		FormatVersion: status.FormatVersion, HasCompleteOmissions: status.HasCompleteOmissions,
+		FormatVersion: status.FormatVersion, HasCompleteOmissions: status.HasCompleteOmissions, OriginIDs: status.OriginIDs,
 		RebuildDirectory: func(ctx context.Context) error {
 			return c.callAdmin(ctx, http.MethodPost, "/api/v1/directory/rebuild", directoryTimeout, new(json.RawMessage))
 		},

@@ -110,8 +110,15 @@ func (c *importCommand) connectCluster(ctx context.Context, config *importer.Con
 	}
 	config.ClusterID = fmt.Sprint(cluster.Hash())
 	if origin := cluster; origin.RestoredFrom != "" {
-		origin.ID = origin.RestoredFrom // A restore keeps the layout.
-		config.OriginClusterID = fmt.Sprint(origin.Hash())
+		status, err := c.fetchStatus(ctx)
+		if err != nil {
+			return err
+		}
+		// A node of an earlier release reports no OriginIDs.
+		for _, originID := range slices.Compact(append([]string{cluster.RestoredFrom}, status.OriginIDs...)) {
+			origin.ID = originID // A restore keeps the layout.
+			config.OriginClusterIDs = append(config.OriginClusterIDs, fmt.Sprint(origin.Hash()))
+		}
 	}
 	config.FetchReadingsFloor = c.fetchReadingsFloor
 	config.StateDirectory = c.StateDirectory

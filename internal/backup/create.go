@@ -41,6 +41,8 @@ type Options struct {
 	FormatVersion topology.FormatVersion
 	// HasCompleteOmissions is that of Manifest.
 	HasCompleteOmissions bool
+	// OriginIDs is that of Manifest.
+	OriginIDs []string
 	// OpenStream returns the output of Source.WriteShard. attempt counts the shard's earlier calls.
 	OpenStream func(ctx context.Context, shard topology.ShardID, present []Hash, attempt int) (io.ReadCloser, error)
 	// IsUploadedByNodes says that OpenStream passes an Upload, so the files do not pass through this process.
@@ -79,7 +81,7 @@ func (d Directory) Create(ctx context.Context, options Options) (Result, error) 
 	manifest := &Manifest{
 		Version: selectVersion(options.LocalityKey), ClusterID: options.ClusterID, StartTime: time.Now().UTC().Truncate(time.Second),
 		ShardKey: options.ShardKey, LocalityKey: options.LocalityKey, RequiresTokens: options.RequiresTokens, Shards: make([]Shard, options.ShardCount),
-		HasCompleteOmissions: options.HasCompleteOmissions,
+		HasCompleteOmissions: options.HasCompleteOmissions, OriginIDs: options.OriginIDs,
 	}
 	if options.FormatVersion >= topology.Format4 {
 		manifest.Version = format4Version

@@ -23,12 +23,12 @@ type Config struct {
 	Options Options
 
 	// Client receives the rows. Nil makes a dry run, which needs none of the next six fields.
-	Client          *client.Client
-	ClusterID       string
-	OriginClusterID string        // The ClusterID of the cluster from whose backup this one was created, or empty.
-	StateDirectory  string        // Holds the checkpoints of unfinished imports, and the receipts of all.
-	Restart         bool          // Discard the checkpoint, and overwrite later corrections.
-	Timeout         time.Duration // For the acknowledgment of each batch.
+	Client           *client.Client
+	ClusterID        string
+	OriginClusterIDs []string      // The ClusterID of each cluster from whose backups this one descends.
+	StateDirectory   string        // Holds the checkpoints of unfinished imports, and the receipts of all.
+	Restart          bool          // Discard the checkpoint, and overwrite later corrections.
+	Timeout          time.Duration // For the acknowledgment of each batch.
 	// FetchReadingsFloor returns the time before which retention has removed all readings, or the zero time.
 	FetchReadingsFloor func(context.Context) (time.Time, error)
 

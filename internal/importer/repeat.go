@@ -94,9 +94,12 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 	state.Completions = map[int]string{}
 	for fileIndex, current := range j.files {
 		directory, completionDirectory := j.locateReceipts(current), j.locateCompletions(current)
-		// A backup may precede an import, so the completions of the origin do not count.
-		originDirectory := j.locateClusterReceipts(j.OriginClusterID, current)
-		for _, listed := range []string{directory, completionDirectory, originDirectory} {
+		// A backup may precede an import, so the completions of the origins do not count.
+		receiptDirectories := []string{directory}
+		for _, originID := range j.OriginClusterIDs {
+			receiptDirectories = append(receiptDirectories, j.locateClusterReceipts(originID, current))
+		}
+		for _, listed := range append([]string{completionDirectory}, receiptDirectories...) {
 			if _, found := namesByDirectory[listed]; found {
 				continue
 			}
@@ -106,7 +109,10 @@ func (j *job) checkRepetition(ctx context.Context, state *checkpoint) error {
 			}
 			namesByDirectory[listed] = names
 		}
-		receiptNames := slices.Concat(namesByDirectory[directory], namesByDirectory[originDirectory])
+		var receiptNames []string
+		for _, listed := range receiptDirectories {
+			receiptNames = append(receiptNames, namesByDirectory[listed]...)
+		}
 		slices.Sort(receiptNames)
 		importedBytes, totalBytes, name, err := matchReceipts(current.input, receiptNames)
 		if err == nil && importedBytes > 0 && !j.Restart {

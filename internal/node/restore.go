@@ -26,9 +26,6 @@ const restoreMarkerName = "restore-incomplete"
 // restoredLocationName holds the last Restore.Location at which the node has found its cluster's backup.
 const restoredLocationName = "restored-location"
 
-// restoredFromRecordKey names the record of the cluster map that holds the ID of the backed-up cluster.
-const restoredFromRecordKey = "restored_from"
-
 // adminTokenName holds the secret of a restored cluster's first token, on the node that has created the cluster.
 const adminTokenName = "admin-token"
 
@@ -75,9 +72,13 @@ func (r *Restore) describeOrigin() metadata.Origin {
 	if r == nil {
 		return metadata.Origin{}
 	}
+	records := map[string]string{metadata.RestoredFromRecordKey: r.Manifest.ClusterID}
+	if len(r.Manifest.OriginIDs) > 0 {
+		records[metadata.EarlierOriginsRecordKey] = strings.Join(r.Manifest.OriginIDs, " ")
+	}
 	return metadata.Origin{
 		Backup:  fmt.Sprintf("%s/%v", r.Manifest.Name, r.Manifest.Checksum),
-		Records: map[string]string{restoredFromRecordKey: r.Manifest.ClusterID},
+		Records: records,
 		Term:    backup.GetRestoredTerm(),
 
 		HasCompleteOmissions: r.Manifest.HasCompleteOmissions,

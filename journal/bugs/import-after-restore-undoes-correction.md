@@ -10,6 +10,18 @@
 
 **Cost.** A file with a correction from before the restore stops, instead of skipping it.
 
-**Limit.** A cluster names only its direct origin. After two restores without an import of the file in between, it has no receipt, as in `TestKnownIssueImportFromAnotherMachineUndoesACorrection`.
-
 **Test.** `TestRepetitionAfterARestoreUndoesNoCorrection`.
+
+## After a second restore
+
+**Found by** an independent model's test of that fix on real processes. The repetition again overwrote the correction and exited with 0.
+
+**Cause.** A cluster named only its direct origin.
+
+**Fix.** The status and the manifest list all origins in `origin_ids`, and a restore keeps them in the record `earlier_origins`. All three are optional, so no format version changes.
+
+**Cost.** One ID for each restore, and one status request for each import into a restored cluster.
+
+**Limit.** A backup that an earlier release made, or whose status came from a node of one, lists no origins.
+
+**Test.** `TestRepetitionAfterSeveralRestoresUndoesNoCorrection`.

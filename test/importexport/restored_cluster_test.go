@@ -26,3 +26,17 @@ func TestRepetitionAfterARestoreUndoesNoCorrection(t *testing.T) {
 	f.runCommand(append(arguments, "--restart")...)
 	requirePowerValues(f, "[1.5 2.5]")
 }
+
+func TestRepetitionAfterSeveralRestoresUndoesNoCorrection(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n")
+	f.runCommand(arguments...)
+	importCorrection(f, "1700000000,t1,9.5\n")
+	for range 3 {
+		backupDirectory := t.TempDir()
+		f.runCommand("backup", backupDirectory)
+		f.cluster = harness.Start(t, harness.Options{Backup: backupDirectory})
+	}
+	f.requireFailure("give --restart", arguments...)
+	requirePowerValues(f, "[9.5 2.5]")
+}
