@@ -43,6 +43,7 @@ The known issue's test never wrote its correction: that file started with the by
 An independent model's review found that three tests had become weaker:
 
 - That original input is now `TestExtendedCopyOfAnOverwrittenFileReportsItsSkippedRow`. Its content equals that of the first file with an appended row, which must not undo the second file. The import reports the skipped reading; `--restart` stores it, and a resumed import keeps it.
-- `TestResumedRepetitionCountsNoOwnWriteAsACorrection` had simulated the repetition's own writes with a separate `--restart` of the first file, and expected them to be overwritten. The test now checks that a repetition that is interrupted exactly between the files leaves none.
+- `TestResumedRepetitionCountsNoOwnWriteAsACorrection` had simulated the repetition's own writes with a separate `--restart` of the first file, and expected them to be overwritten. The test now checks that a repetition that is interrupted at the second file leaves none.
   The separate import is a real later write, so the test expects a stop at the limit of corrections, with the values unchanged.
+  A further check, that an interrupted first import has stored all of the first file, was wrong and failed in 1 of 20 runs: a refusal cancels earlier batches that are still in flight.
 - `TestResumedImportStopsIfItCannotKeepEveryCorrection` has its original input again. The case with a stored batch is `TestResumedImportStopsAtACorrectionOfAStoredBatch`, which checks each turbine's value.

@@ -154,11 +154,7 @@ func TestResumedRepetitionCountsNoOwnWriteAsACorrection(t *testing.T) {
 			}
 		}
 	}
-	interruptImport(f, firstFileBatchCount, arguments...)
-	requireValueInEveryRow(1) // The interruption is exactly between the files.
-	f.requireOutput("Resuming", arguments...)
-	requireValueInEveryRow(2)
-
+	f.runCommand(arguments...)
 	interruptImport(f, firstFileBatchCount, arguments...)
 	requireValueInEveryRow(2) // A repetition omits the values of a.csv.
 	f.requireOutput("Resuming", arguments...)
