@@ -80,7 +80,7 @@ func (d Directory) removeManifest(name string) (isRemoved bool, err error) {
 		_, err = decodeManifest(encoded)
 	}
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("%s: %w", path, err)
 	}
 	release, err := d.addPendingManifest(context.Background(), name, encoded)
 	if err != nil {

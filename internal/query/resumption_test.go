@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
@@ -197,14 +198,14 @@ func TestSeveralStreamsResumeInOneQuery(t *testing.T) {
 	waitUntilIdle(t, cluster)
 }
 
-func TestReadingsResumeElsewhereAfterDamageOfTheOwnReplica(t *testing.T) {
-	t.Parallel()
+// startNodeWithDamagedReplica returns node 1 of three, whose segment is damaged in the middle.
+func startNodeWithDamagedReplica(t *testing.T, leader topology.NodeID) (*query.Service, model) {
 	damaged := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, AllowsPeerReads: true})
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
 	var written model
 	for _, target := range []*querytest.Cluster{damaged, cluster} {
 		written = writeLongSeries(target)
-		target.SetLeader(0, 2)
+		target.SetLeader(0, leader)
 	}
 	damaged.Compact()
 	damaged.DamageSegments(t)
@@ -212,8 +213,22 @@ func TestReadingsResumeElsewhereAfterDamageOfTheOwnReplica(t *testing.T) {
 		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damagedEngine })
 		return damagedEngine
 	})
+	return cluster.Services[0], written
+}
+
+func TestReadingsResumeElsewhereAfterDamageOfTheOwnReplica(t *testing.T) {
+	t.Parallel()
+	service, written := startNodeWithDamagedReplica(t, 2)
 	request := makeRequest(t, `{__name__!=""}`)
 	for _, request.Consistency = range []query.Consistency{query.ConsistencyLeader, query.ConsistencyFollower} {
-		requireCompleteReadings(t, cluster.Services[0], written, request)
+		requireCompleteReadings(t, service, written, request)
 	}
+}
+
+func TestKnownIssueReadOnADamagedLeaderFails(t *testing.T) {
+	t.Parallel()
+	service, _ := startNodeWithDamagedReplica(t, 1)
+	request := makeRequest(t, `{__name__!=""}`)
+	request.Consistency = query.ConsistencyFollower
+	knownissue.ExpectFailure(t, service.Readings(t.Context(), request, discardReadings))
 }
