@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -28,7 +29,11 @@ func (b *batch) parseWithEarlierRules(body []byte, parse func() error) ([]parseR
 	if !b.dependsOnSplitRule || !b.hasID || len(b.records) == 0 {
 		return nil, nil
 	}
-	defer func() { b.parser.splitRule = linesplit.CurrentRule }()
+	startTime := time.Now()
+	defer func() {
+		b.parser.splitRule = linesplit.CurrentRule
+		b.deadline = b.deadline.Add(time.Since(startTime)) // Otherwise every attempt of a large batch would time out.
+	}()
 	currentMaxTimestamp := b.key.MaxTimestamp
 	var parses []parseResult
 	for _, rule := range [...]linesplit.Rule{linesplit.OldestRule, linesplit.Format4Rule, linesplit.CurrentRule} {

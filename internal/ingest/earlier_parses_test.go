@@ -3,6 +3,7 @@ package ingest
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -85,4 +86,22 @@ func TestLookupNeedsFormat5(t *testing.T) {
 	requireClass(t, writer.WriteLines(newRequest(cutStringsBody)), Invalid)
 	requireClass(t, writer.WriteLines(newRequestWithID("other", "m v=1 1\nm s=\"cut\nm s=\"OK\" 3")), Invalid)
 	requireNoMemoryHeld(t, writer)
+}
+
+func TestEarlierParsesDoNotCountAgainstTheDeadline(t *testing.T) {
+	const parseDuration = 10 * time.Millisecond
+	var extension time.Duration
+	err := newTestWriter(&ingesttest.Engine{}).handleRequest(LineProtocol, newRequestWithID("id", "m v=1 1"), func(b *batch, body []byte) error {
+		b.parser.namespace, b.parser.precision = newNamespace(LineProtocol, b.bucket), time.Nanosecond
+		deadline := b.deadline
+		defer func() { extension = b.deadline.Sub(deadline) }()
+		return b.writeParsedRows(LineProtocol, time.Nanosecond, body, func() error {
+			time.Sleep(parseDuration)
+			b.dependsOnSplitRule = true
+			return b.parser.parseLines(padText(body))
+		})
+	})
+	if err != nil || extension < 3*parseDuration {
+		t.Errorf("actual error %v and a deadline that is %v later, expected at least %v", err, extension, 3*parseDuration)
+	}
 }

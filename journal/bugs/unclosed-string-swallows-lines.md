@@ -50,6 +50,7 @@ No log entry or record changes. `Absent` waits for a majority, since a deposed l
 | After a successful lookup, send an ordinary retry | A memtable matches any timestamp up to its greatest. After a flush the retry would miss the record and apply, so it is a lookup too |
 
 **Cost.** Only for such requests: three more parses, two or three round trips, and 503 during the upgrade.
+Another independent model found that those parses made every attempt of a body of 80 MB time out. They no longer count against the deadline (`TestEarlierParsesDoNotCountAgainstTheDeadline`), so that answer can take over 4 s.
 
 **Tests.** `TestBatchWithACutStringAppliesOnceAcrossUpgrade`, `TestFailedLookupStoresNothing`, `TestLookupNeedsFormat5`, `TestLookupIsNeverAppended`, `TestFinalRefusalWaitsForAMajority`.
 
