@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/juniper-grid/sensorlog/internal/security"
 )
 
@@ -23,19 +25,19 @@ type tokenCommand struct {
 }
 
 // printIssuedToken posts form to path, and prints nothing but the new secret on stdout.
-func (f clientFlags) printIssuedToken(ctx context.Context, path string, form url.Values) error {
+func (f clientFlags) printIssuedToken(ctx context.Context, path string, form url.Values) (secret string, err error) {
 	body, err := f.sendRequest(ctx, http.MethodPost, path, form, operationTimeout)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer body.Close()
 	var issued security.IssuedToken
 	if err := json.NewDecoder(body).Decode(&issued); err != nil {
-		return err
+		return "", err
 	}
 	fmt.Fprintf(os.Stderr, "Created token %s with the role %s. It cannot be shown again.\n", issued.ID, issued.Roles)
 	_, err = fmt.Println(issued.Secret)
-	return err
+	return issued.Secret, err
 }
 
 type tokenCreateCommand struct {
@@ -45,7 +47,8 @@ type tokenCreateCommand struct {
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	return c.printIssuedToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}})
+	_, err := c.printIssuedToken(ctx, tokensPath, url.Values{"roles": {c.Role.String()}, "description": {c.Description}})
+	return err
 }
 
 type tokenListCommand struct{ clientFlags }
@@ -74,7 +77,25 @@ type tokenRotateCommand struct {
 }
 
 func (c *tokenRotateCommand) Run(ctx context.Context) error {
-	return c.printIssuedToken(ctx, tokensPath+"/"+url.PathEscape(c.ID)+"/rotate", url.Values{"overlap": {c.Overlap}})
+	path := tokensPath + "/" + url.PathEscape(c.ID)
+	if overlap, err := model.ParseDuration(c.Overlap); err == nil && overlap == 0 && c.ID == security.ComputeTokenID(c.Token) {
+		return c.replaceOwnToken(ctx, path)
+	}
+	_, err := c.printIssuedToken(ctx, path+"/rotate", url.Values{"overlap": {c.Overlap}})
+	return err
+}
+
+// replaceOwnToken revokes f.Token, whose resource is path, only after its replacement is printed.
+// Otherwise a lost response could leave the operator without an admin token.
+func (f clientFlags) replaceOwnToken(ctx context.Context, path string) (err error) {
+	f.Token, err = f.printIssuedToken(ctx, path+"/rotate", nil)
+	if err != nil {
+		return fmt.Errorf("%w; the old token was not revoked, but may expire in one day, so repeat the command", err)
+	}
+	if err := f.callAdmin(ctx, http.MethodDelete, path, operationTimeout, new(any)); err != nil {
+		return fmt.Errorf("the printed token is valid, but the old one may be too; use the printed one for `sensorlog token revoke`: %w", err)
+	}
+	return nil
 }
 
 type tokenRevokeCommand struct {

@@ -15,6 +15,8 @@ const (
 
 	// blockingDiskRemedy takes the names of the nodes. A forced recovery cannot durably fence a replica that cannot write.
 	blockingDiskRemedy = "Free space on %s or repair the disk, or start the other nodes. If a disk is lost for good, stop its node, and then run `sensorlog node force-recovery`."
+	// allDisksRemedy replaces it if no node could take over.
+	allDisksRemedy = "On %s, remove files other than sensorlog's, or enlarge or repair the disk. Deletions and retention free space only once writes succeed again."
 
 	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, or run `sensorlog node remove NAME`."
 )
@@ -44,7 +46,7 @@ func (list *problemList) addDiskProblems(node NodeStatus) {
 	}
 }
 
-// listBlockingDisks returns the nodes with a disk failure without which shard has a working voter, but no majority.
+// listBlockingDisks returns the nodes with a disk failure without which shard has no majority.
 // They answer heartbeats, so the shard may have a leader that commits nothing.
 func listBlockingDisks(shard ShardStatus, failedNodes []string) (names []string) {
 	voterCount, workingCount := 0, 0
@@ -61,7 +63,7 @@ func listBlockingDisks(shard ShardStatus, failedNodes []string) (names []string)
 			workingCount++
 		}
 	}
-	if workingCount == 0 || workingCount > voterCount/2 || workingCount+len(names) <= voterCount/2 {
+	if workingCount > voterCount/2 || workingCount+len(names) <= voterCount/2 {
 		return nil
 	}
 	slices.Sort(names)
@@ -77,11 +79,19 @@ func (s Status) listNodesWithDiskFailure() (names []string) {
 	return names
 }
 
+// describeDiskRemedy returns the remedy for the blocking disks of the nodes in names.
+func (s Status) describeDiskRemedy(names string) string {
+	if slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.State == NodeUp && node.DiskFailure == "" }) {
+		return fmt.Sprintf(blockingDiskRemedy, names)
+	}
+	return fmt.Sprintf(allDisksRemedy, names)
+}
+
 func (list *problemList) addBlockingDisks(s Status) {
 	failedNodes := s.listNodesWithDiskFailure()
 	for _, shard := range s.Shards {
 		if names := strings.Join(listBlockingDisks(shard, failedNodes), " and "); names != "" {
-			list.add(SeverityCritical, "Shards that refuse writes because their majority needs the disk of "+names, FormatShard(shard.ID), fmt.Sprintf(blockingDiskRemedy, names))
+			list.add(SeverityCritical, "Shards that refuse writes because their majority needs the disk of "+names, FormatShard(shard.ID), s.describeDiskRemedy(names))
 		}
 	}
 }
@@ -103,5 +113,5 @@ func (s Status) describeDiskRefusal(recoveries []ForcedRecovery) string {
 	}
 	slices.Sort(blockingNodes)
 	names := strings.Join(slices.Compact(blockingNodes), " and ")
-	return fmt.Sprintf("%d shards refuse writes because their majority needs the full or failed disk of %s. "+blockingDiskRemedy, groupCount, names, names)
+	return fmt.Sprintf("%d shards refuse writes because their majority needs the full or failed disk of %s. %s", groupCount, names, s.describeDiskRemedy(names))
 }

@@ -213,6 +213,8 @@ func TestFailedDiskThatAMajorityNeedsIsNamed(t *testing.T) {
 	}{
 		"beside a lost node":  {2, []topology.NodeID{2}, "disk of n2"},
 		"two failed disks":    {3, []topology.NodeID{2, 3}, "disk of n2 and n3"},
+		"no working disk":     {2, []topology.NodeID{1, 2}, "disk of n1 and n2"},
+		"three failed disks":  {3, []topology.NodeID{1, 2, 3}, "disk of n1 and n2 and n3"},
 		"beside two voters":   {3, []topology.NodeID{2}, ""},
 		"without any failure": {2, nil, ""},
 	} {

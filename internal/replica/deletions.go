@@ -77,6 +77,8 @@ func (r *deletionResolver) advanceDeletions(g *group) {
 		return
 	}
 	switch first := q.queued[0]; {
+	case r.now >= first.expiryTick && !isBarrierApplied:
+		r.refuseDeletion(g, Rejected, "earlier writes were not applied within 10 s")
 	case r.now >= first.expiryTick:
 		r.refuseDeletion(g, Rejected, "matching the selectors took more than 10 s; use fewer or simpler ones")
 	case first.cancel != nil || !isBarrierApplied:

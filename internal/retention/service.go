@@ -329,7 +329,9 @@ func (s *Service) writeCommand(shards []topology.ShardID, command []byte) error 
 		}
 	}
 	if len(failed) > 0 {
-		return fmt.Errorf("%d of %d shards have not confirmed, among them shard %d (%s)", len(failed), len(parts), failed[0].Shard, failed[0].Reason)
+		return fmt.Errorf("%d of %d shards have not confirmed, among them shard %d (%s). "+
+			"If `sensorlog status` shows a full disk, first remove files other than sensorlog's, or enlarge it",
+			len(failed), len(parts), failed[0].Shard, failed[0].Reason)
 	}
 	return nil
 }

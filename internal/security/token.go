@@ -92,10 +92,13 @@ func hashSecret(secret string) string {
 	return hex.EncodeToString(hash[:])
 }
 
+// ComputeTokenID returns the ID of the token that has secret.
+func ComputeTokenID(secret string) string { return hashSecret(secret)[:idLength] }
+
 func generateToken() (secret string, token storedToken) {
 	secret = secretPrefix + rand.Text()
 	token.Hash = hashSecret(secret)
-	token.ID, token.CreatedAt = token.Hash[:idLength], time.Now().UTC().Truncate(time.Second)
+	token.ID, token.CreatedAt = ComputeTokenID(secret), time.Now().UTC().Truncate(time.Second)
 	return secret, token
 }
 

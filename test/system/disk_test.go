@@ -1,11 +1,14 @@
 package system
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -172,5 +175,56 @@ func TestKnownIssueSingleNodeRebootedOnAFullDiskRefusesReads(t *testing.T) {
 	for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); err = checkFleetValue(node, false, 1) {
 		time.Sleep(200 * time.Millisecond)
 	}
+	knownissue.ExpectFailure(t, err)
+}
+
+// startSingleNodeWithFullDisk returns a node that has data and refuses writes, and a function that frees its disk.
+func startSingleNodeWithFullDisk(t *testing.T) (cluster *harness.Cluster, free func()) {
+	cluster = startSingleNodeOnSmallDisk(t)
+	node := cluster.Nodes[0]
+	writeUntilAcknowledged(cluster, node, "first", formatFleetLines(1))
+	free = fillDisk(t, node)
+	cluster.WaitUntil("the write-ahead log is full", func() error {
+		client.Write(node.URL, apiclient.WriteRequest{Body: bytes.Repeat([]byte(formatFleetLines(2)), 1000)})
+		status, err := node.Get("/api/v1/cluster")
+		if !strings.Contains(status, "write-ahead log") {
+			return fmt.Errorf("the status is %s with error %v", status, err)
+		}
+		return nil
+	})
+	// Every shard then has an entry that it cannot apply.
+	client.Write(node.URL, apiclient.WriteRequest{Body: []byte(formatFleetLines(2))})
+	return cluster, free
+}
+
+func TestCommandsOnAFullDiskNameTheRemedy(t *testing.T) {
+	runInParallel(t)
+	cluster, free := startSingleNodeWithFullDisk(t)
+	node := cluster.Nodes[0]
+	commands := [][]string{{"delete", `{turbine="t0"}`, "--confirm"}, {"verify"}, {"backup", t.TempDir()}, {"node", "force-recovery"}}
+	var runs sync.WaitGroup
+	for _, arguments := range commands {
+		runs.Go(func() {
+			const remedy = "remove files other than sensorlog's"
+			if output, err := node.Run(arguments...); err == nil || !strings.Contains(output+err.Error(), remedy) {
+				t.Errorf("%v printed %q with error %v, expected a failure with %q", arguments, output, err, remedy)
+			}
+		})
+	}
+	runs.Wait()
+	free()
+	for _, arguments := range commands {
+		cluster.WaitUntil(fmt.Sprint(arguments, " succeeds"), func() error {
+			_, err := node.Run(arguments...)
+			return err
+		})
+	}
+}
+
+// A deletion is a log entry, and no space is reserved for it or for the segments that it rewrites.
+func TestKnownIssueDeletionNeedsFreeDiskSpace(t *testing.T) {
+	runInParallel(t)
+	cluster, _ := startSingleNodeWithFullDisk(t)
+	_, err := cluster.Nodes[0].Run("delete", `{turbine="t0"}`, "--confirm")
 	knownissue.ExpectFailure(t, err)
 }

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/consensus"
@@ -14,6 +16,9 @@ import (
 
 // digestWait is how long Digest waits for a follower to apply the digest entry.
 const digestWait = 10 * time.Second
+
+// fullDiskTimeout is how long Flush and Digest wait while the disk is full.
+const fullDiskTimeout = 3 * time.Second
 
 // await polls condition, at intervals that grow from 250 µs to one tick.
 func (e *Engine) await(ctx context.Context, condition replica.Condition) error {
@@ -41,6 +46,23 @@ func (e *Engine) perform(ctx context.Context, start func() (replica.Condition, e
 		return err
 	}
 	return e.await(ctx, condition)
+}
+
+// performUnlessDiskIsFull is perform, but fails if the disk is full after fullDiskTimeout. A slow disk does not end the wait.
+func (e *Engine) performUnlessDiskIsFull(ctx context.Context, start func() (replica.Condition, error)) error {
+	deadline := time.Now().Add(fullDiskTimeout)
+	return e.perform(ctx, func() (replica.Condition, error) {
+		condition, err := start()
+		return func() (bool, error) {
+			if isDone, err := condition(); isDone || err != nil || time.Now().Before(deadline) {
+				return isDone, err
+			}
+			if failure := e.host.DiskStatus().WriteFailure; errors.Is(failure, syscall.ENOSPC) {
+				return false, fmt.Errorf("the disk of node %d is full; remove files other than sensorlog's, or enlarge it: %w", e.node, failure)
+			}
+			return false, nil
+		}, err
+	})
 }
 
 // performDurably runs operation and waits until its changes are durable.
@@ -178,12 +200,12 @@ func (e *Engine) FindRouteEpochs() (epochs replica.Epochs) {
 
 // Flush returns once segments cover everything that the local replica has applied.
 func (e *Engine) Flush(ctx context.Context, shard topology.ShardID) error {
-	return e.perform(ctx, func() (replica.Condition, error) { return e.host.FlushOrResign(shard) })
+	return e.performUnlessDiskIsFull(ctx, func() (replica.Condition, error) { return e.host.FlushOrResign(shard) })
 }
 
 // Digest returns every member's digest at one new index. It must run on the shard's leader.
 func (e *Engine) Digest(ctx context.Context, shard topology.ShardID) (digests replica.ShardDigests, err error) {
-	err = e.perform(ctx, func() (condition replica.Condition, err error) {
+	err = e.performUnlessDiskIsFull(ctx, func() (condition replica.Condition, err error) {
 		digests, condition, err = e.host.ProposeDigest(shard)
 		return condition, err
 	})
