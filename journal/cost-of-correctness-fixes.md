@@ -20,3 +20,15 @@ Every run acknowledged 4.04 million readings/s and passed its data check of 2,01
 The vCPUs waited for their host for 7 s in the first run of 0.4.0, and under 0.3 s in the others.
 
 An earlier comparison, at 8149541, gave medians of 4.51 and 3.57 from three pairs. It decided nothing, because the host's other tenants delayed three of its six runs by 77 to 126 s.
+
+## Twenty minutes with faults
+
+b2047fa ran on three nodes of five cores with `--memory-limit 8GiB`, while other tests used the same machine and disk.
+
+```sh
+sensorlog bench --profile fleet --rate 4.1e6 --burst-rate 1e7 --dashboards 1000 --duration 20m --check-replicas
+```
+
+There were two pauses of 60 s, a kill for 30 s, an erased disk and a restart. The cluster acknowledged 5.07 million readings/s, with a p99 of 85 ms and no 503.
+The data check found no mismatch on the leaders or on any replica, and `verify` found all replicas of the 120 shards equal in 78 s.
+`bench` exited with 1 because 3.9% of the 1.2 million queries failed, nearly all with 503 for overload. Their times were not recorded, so it is not shown that they fell within the faults.
