@@ -188,7 +188,7 @@ func startSingleNodeWithFullDisk(t *testing.T) (cluster *harness.Cluster, free f
 		client.Write(node.URL, apiclient.WriteRequest{Body: bytes.Repeat([]byte(formatFleetLines(2)), 1000)})
 		status, err := node.Get("/api/v1/cluster")
 		if !strings.Contains(status, "write-ahead log") {
-			return fmt.Errorf("the status is %s with error %v", status, err)
+			return fmt.Errorf("the status is %s with error %w", status, err)
 		}
 		return nil
 	})
