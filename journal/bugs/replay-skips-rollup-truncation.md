@@ -12,3 +12,7 @@ Correcting only the term would have missed a follower, which replays another rep
 **Test.** `TestReplayAppliesNoNewEpochBesideRollupsAheadOfTheLog`.
 
 **Cost.** Such a replica applies its log after the start, instead of during it.
+
+**A regression,** found by another independent model. A replica that received its rollups under 0.4.0, and has the new epoch only in its WAL, now drops them at its start even if both peers are already lost.
+That widens `TestKnownIssueRollupsOfAnUnknownTermAreDroppedBeforeTheirReplacement`. Without `ROLLUPS-TERM` such a disk looks like the old disk above.
+The fix stays, because the loss gives errors and needs three faults around an upgrade, while the old bug gave wrong answers. Moving the files to `quarantine/` has not been tried.
