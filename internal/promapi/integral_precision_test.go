@@ -108,14 +108,16 @@ func TestCancellationInAnInterpolatedEdge(t *testing.T) {
 	}
 }
 
-// The sum of a series is rounded before its group adds it, so 1e-8 is lost before another series cancels the rest.
-func TestKnownIssueSumOfASeriesIsRoundedOnce(t *testing.T) {
+// The float64 sum of the first series lacks 1e-8, and the second series cancels the rest.
+func TestCancellationBetweenSeriesKeepsTheirRemainders(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
 	for index, value := range []float64{9e8, 1e-8, -9e8} {
 		writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(index/2)), int64(index)*1e9, row.FloatValue(value))
 	}
 	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}, Grouping: &aggregate.Grouping{}}
-	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.AllTime, aggregation, 1e-8))
+	if err := checkNativeAggregate(t, cluster, "power", row.AllTime, aggregation, 1e-8); err != nil {
+		t.Error(err)
+	}
 }
 
 // A rollup stores its sum as one float64, so 1e-8 is lost before the readings of a later rollup cancel the rest.

@@ -23,15 +23,6 @@ func (t *groupTable) drain(visit BucketsVisitor) error {
 	return visitGroups(t.table.TakeGroups(), visit)
 }
 
-func (p *plan) hasCancellation(group *aggregate.Group) bool {
-	for index := range group.Buckets {
-		if p.aggregation.HasCancellation(&group.Buckets[index]) {
-			return true
-		}
-	}
-	return false
-}
-
 func visitGroups(groups []*aggregate.Group, visit BucketsVisitor) error {
 	for index, current := range groups {
 		series := Series{Ordinal: index + 1, Key: current.Key, Name: current.Name}

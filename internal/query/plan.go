@@ -123,16 +123,32 @@ func appendRequest(dst []byte, p *plan, assigned assignment) []byte {
 	}
 	dst = wire.AppendBool(append(dst, byte(aggregation.Calendar)), aggregation.Linear)
 	dst = wire.AppendBool(dst, aggregation.Grouping != nil)
-	if grouping := aggregation.Grouping; grouping != nil {
-		dst = wire.AppendUvarints(wire.AppendBool(dst, grouping.Without), uint64(len(grouping.Labels)))
-		dst = appendStrings(dst, grouping.Labels...)
+	if aggregation.Grouping != nil {
+		dst = appendGrouping(dst, aggregation.Grouping)
 	}
 	if windows.Function == aggregate.WindowCall {
 		dst = appendFloats(appendStrings(dst, windows.Call.Name), windows.Call.Argument)
 	}
 	dst = directory.AppendConditions(wire.AppendUvarints(dst, uint64(p.now)), assigned.conditions)
 	dst = wire.AppendBool(dst, true) // It accepts packed pages.
-	return wire.AppendBool(dst, p.FiltersLabels)
+	dst = wire.AppendBool(dst, p.FiltersLabels)
+	if filter := aggregation.RemainderFilter; filter != nil {
+		dst = wire.AppendBytes(appendGrouping(dst, filter.Grouping), filter.Bits)
+	}
+	return dst
+}
+
+func appendGrouping(dst []byte, grouping *aggregate.Grouping) []byte {
+	dst = wire.AppendUvarints(wire.AppendBool(dst, grouping.Without), uint64(len(grouping.Labels)))
+	return appendStrings(dst, grouping.Labels...)
+}
+
+func decodeGrouping(decoder *wire.Decoder) *aggregate.Grouping {
+	grouping := &aggregate.Grouping{Without: decoder.Bool()}
+	for range decoder.Count() {
+		grouping.Labels = append(grouping.Labels, string(decoder.Bytes()))
+	}
+	return grouping
 }
 
 func appendSelectors(dst []byte, selectors [][]*labels.Matcher) []byte {
@@ -177,10 +193,7 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 	}
 	aggregation.Calendar, aggregation.Linear = aggregate.CalendarUnit(decoder.Byte()), decoder.Bool()
 	if decoder.Bool() {
-		aggregation.Grouping = &aggregate.Grouping{Without: decoder.Bool()}
-		for range decoder.Count() {
-			aggregation.Grouping.Labels = append(aggregation.Grouping.Labels, string(decoder.Bytes()))
-		}
+		aggregation.Grouping = decodeGrouping(&decoder)
 	}
 	if p.windows.Function == aggregate.WindowCall {
 		p.windows.Call = aggregate.Call{Name: string(decoder.Bytes()), Argument: decodeFloat(&decoder)}
@@ -192,6 +205,12 @@ func decodeRequest(encoded []byte) (*plan, assignment, error) {
 	}
 	if decoder.Len() > 0 {
 		p.FiltersLabels = decoder.Bool()
+	}
+	if decoder.Len() > 0 {
+		aggregation.RemainderFilter = &aggregate.BucketFilter{Grouping: decodeGrouping(&decoder), Bits: slices.Clone(decoder.Bytes())}
+		if len(aggregation.RemainderFilter.Bits) == 0 || aggregation.Grouping != nil {
+			decoder.Fail()
+		}
 	}
 	if err := decoder.Err(); err != nil {
 		return nil, assignment{}, fmt.Errorf("%w: %w", ErrInvalid, err)

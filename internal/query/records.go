@@ -16,18 +16,19 @@ import (
 // A result travels from the shards to the coordinator in pages of records, also
 // within one node. docs/formats/query.md has the layout.
 const (
-	recordSource         = iota // The key of the series that follow in this page.
-	recordSeries                // The name of a new series.
-	recordResumed               // The name of the series that the previous page left unfinished.
-	recordReadings              // A chunk of the current series.
-	recordBuckets               // A chunk of the current series.
-	recordText                  // A label name or value.
-	recordLatest                // One reading for each of some series of the current source, which have the current names.
-	recordNames                 // The names of the series in the recordLatest that follow in this page.
-	recordScaledBuckets         // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
-	recordPackedReadings        // Like recordReadings; see packing.go.
-	recordPackedLatest          // Like recordLatest.
-	recordEarlierNames          // The index of a recordNames of this page, whose names become current.
+	recordSource           = iota // The key of the series that follow in this page.
+	recordSeries                  // The name of a new series.
+	recordResumed                 // The name of the series that the previous page left unfinished.
+	recordReadings                // A chunk of the current series.
+	recordBuckets                 // A chunk of the current series.
+	recordText                    // A label name or value.
+	recordLatest                  // One reading for each of some series of the current source, which have the current names.
+	recordNames                   // The names of the series in the recordLatest that follow in this page.
+	recordScaledBuckets           // Like recordBuckets, with two more bytes per bucket: whether its sums and its integral are scaled.
+	recordPackedReadings          // Like recordReadings; see packing.go.
+	recordPackedLatest            // Like recordLatest.
+	recordEarlierNames            // The index of a recordNames of this page, whose names become current.
+	recordRemainderBuckets        // Like recordScaledBuckets, with the aggregate.Bucket.Remainders after those bytes.
 )
 
 const (
@@ -150,6 +151,10 @@ func (e *pageEncoder) appendBuckets(buckets []aggregate.Bucket, needed aggregate
 func appendBucketRecord(page []byte, buckets []aggregate.Bucket, needed aggregate.Statistics) []byte {
 	record := byte(recordBuckets)
 	for index := range buckets {
+		if buckets[index].HasRemainders() {
+			record = recordRemainderBuckets
+			break
+		}
 		if buckets[index].IsScaled || buckets[index].IsIntegralScaled {
 			record = recordScaledBuckets
 		}
@@ -159,8 +164,12 @@ func appendBucketRecord(page []byte, buckets []aggregate.Bucket, needed aggregat
 	for index := range buckets {
 		bucket := &buckets[index]
 		page = binary.AppendUvarint(binary.AppendVarint(page, deltas.encode(bucket.Start)), bucket.Count)
-		if record == recordScaledBuckets {
+		if record != recordBuckets {
 			page = wire.AppendBool(wire.AppendBool(page, bucket.IsScaled), bucket.IsIntegralScaled)
+		}
+		if record == recordRemainderBuckets {
+			sumRemainder, integralRemainder := bucket.Remainders()
+			page = appendFloats(page, sumRemainder, integralRemainder)
 		}
 		if needed&aggregate.StatisticSum != 0 {
 			page = appendFloats(page, bucket.Sum)
@@ -262,8 +271,8 @@ func (d *pageDecoder) decodePage(page []byte) (err error) {
 			if decoder.Err() == nil {
 				err = d.visitReadings(&d.series, d.timestamps, &d.values)
 			}
-		case (record == recordBuckets || record == recordScaledBuckets) && d.visitBuckets != nil:
-			d.decodeBuckets(&decoder, record == recordScaledBuckets)
+		case (record == recordBuckets || record == recordScaledBuckets || record == recordRemainderBuckets) && d.visitBuckets != nil:
+			d.decodeBuckets(&decoder, record)
 			if decoder.Err() == nil {
 				err = d.visitBuckets(&d.series, d.buckets)
 			}
@@ -304,7 +313,7 @@ func (d *pageDecoder) decodeReadings(decoder *wire.Decoder, layout recordLayout)
 	decodeColumn(&d.values, decoder, count, layout.values)
 }
 
-func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
+func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, record byte) {
 	d.buckets = d.buckets[:0]
 	needed := aggregate.Statistics(decoder.Byte())
 	var deltas timestampDeltas
@@ -312,8 +321,11 @@ func (d *pageDecoder) decodeBuckets(decoder *wire.Decoder, hasScales bool) {
 		d.buckets = append(d.buckets, aggregate.Bucket{Start: deltas.decode(decodeVarint(decoder))})
 		bucket := &d.buckets[len(d.buckets)-1]
 		bucket.Count = decoder.Uvarint()
-		if hasScales {
+		if record != recordBuckets {
 			bucket.IsScaled, bucket.IsIntegralScaled = decoder.Bool(), decoder.Bool()
+		}
+		if record == recordRemainderBuckets {
+			bucket.SetRemainders(decodeFloat(decoder), decodeFloat(decoder))
 		}
 		if needed&aggregate.StatisticSum != 0 {
 			bucket.Sum = decodeFloat(decoder)

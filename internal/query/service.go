@@ -78,12 +78,14 @@ type Service struct {
 		retries       prometheus.Counter
 		sharedAnswers prometheus.Counter
 	}
+	maxSpeculativeReadings uint64
 }
 
 // NewService returns a Service, and registers it with config.Transport for the requests of other nodes.
 func NewService(config Config) *Service {
 	s := &Service{config: config, retryTimeout: defaultRetryTimeout, memory: memoryBudget{node: config.Memory, limitBytes: config.Memory.LimitBytes(memory.Queries)}}
 	s.maxSpooledBytes = defaultMaxSpooledBytes
+	s.maxSpeculativeReadings = defaultMaxSpeculativeReadings
 	s.memory.longWorkerBytes.Store(initialLongWorkerBytes)
 	config.Queue.SetGate(admission.LongQuery, s.memory.hasSpareMemory)
 	s.results = cache.New[resultKey, *shardResult](config.Memory, cachePartitionCount)
@@ -147,39 +149,41 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation ag
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	p.isRepeatable = true
 	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
-		attempted := *p // run prepares it.
-		err := s.mergeGroups(ctx, &attempted, nil, visit)
-		if !errors.Is(err, errCancellation) {
+		var canceling *aggregate.CancelingBuckets
+		err := s.mergeGroups(ctx, *p, groupMerger{finishGroups: func(groups []*aggregate.Group) bool {
+			canceling = aggregate.FindCancelingBuckets(&p.aggregation, groups)
+			return canceling == nil
+		}}, visit)
+		if err != nil || canceling == nil {
 			return err
 		}
-		attempted = *p
-		attempted.aggregation.Grouping = nil
-		if p.operation == operationWindows { // Only groups have a bucket for each window, so each series becomes one.
-			attempted.aggregation.Grouping = &aggregate.Grouping{Without: true}
-			attempted.avoidsRelays = true
-		}
-		return s.mergeGroups(ctx, &attempted, p.aggregation.Grouping, visit)
+		return s.mergeCancelingGroups(ctx, p, canceling, visit)
 	})
 }
 
-// errCancellation means that the rounded sums of partial groups cancel, so the coordinator has to add up the series itself.
-var errCancellation = errors.New("the partial sums of a group cancel")
+// groupMerger holds the steps in which the passes of a grouped query differ.
+type groupMerger struct {
+	// addSeries returns the group of series. It is nil if the nodes send groups.
+	addSeries func(series *Series, buckets []aggregate.Bucket) (key, name []byte)
+	// finishGroups reports whether the merged groups are the result.
+	finishGroups func([]*aggregate.Group) bool
+}
 
-// mergeGroups visits nothing before every node has answered. If p has no Grouping, it applies ownGrouping to the series.
-func (s *Service) mergeGroups(ctx context.Context, p *plan, ownGrouping *aggregate.Grouping, visit BucketsVisitor) error {
+// mergeGroups visits nothing before every node has answered.
+func (s *Service) mergeGroups(ctx context.Context, p plan, merger groupMerger, visit BucketsVisitor) error {
 	groups := groupTable{memory: reservation{budget: &s.memory}}
 	defer groups.memory.release()
 	merge := func(series *Series, buckets []aggregate.Bucket) error {
 		key, name := series.Key, series.Name
-		if ownGrouping != nil {
-			key, name = ownGrouping.FindGroup(key, name)
+		if merger.addSeries != nil {
+			key, name = merger.addSeries(series, buckets)
 		}
 		return groups.add(key, name, buckets, p.evaluation.Statistics())
 	}
-	return s.run(ctx, p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
+	return s.run(ctx, &p, &pageDecoder{visitBuckets: merge}, func(c *coordinator) error {
 		merged := groups.table.TakeGroups()
-		if ownGrouping == nil && slices.ContainsFunc(merged, p.hasCancellation) {
-			return errCancellation
+		if !merger.finishGroups(merged) {
+			return nil
 		}
 		return visitGroups(merged, func(series *Series, buckets []aggregate.Bucket) error {
 			return c.pacer.runPaced(c.ctx, func() error { return visit(series, buckets) })

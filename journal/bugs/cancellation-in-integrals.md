@@ -20,7 +20,6 @@ A grouped query with such a bucket runs again by series. An independent model me
 
 **What remains.** A record's sum is one float64. If a later record cancels it, its rounding error shows (`TestKnownIssueSumOfARollupIsRoundedOnce`). Whether that will happen is unknown when the record is written,
 so a fix needs a second number in every record of floats, in a new file format. Rollups of earlier releases keep their plain sums.
-The same holds for each series of a group (`TestKnownIssueSumOfASeriesIsRoundedOnce`), which an independent model's test saw with readings of 1e17. Reading a canceling group's readings again was rejected by arithmetic, and not built:
-the mean of a year of zero-mean noise from 30,000 turbines cancels by this definition, so that query would read 2e12 readings instead of rollups, and time out.
+[The rounding of each series of a group](rounded-series-in-groups.md) was fixed later.
 
 **Tests.** `TestCancellationInIntegralsAndExpiredSums` and `TestCancellationInAnInterpolatedEdge` failed before.

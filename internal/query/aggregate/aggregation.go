@@ -117,6 +117,8 @@ type Aggregation struct {
 	Linear bool
 	// IntegralUnit is the time unit of FunctionIntegral. Zero means one hour.
 	IntegralUnit time.Duration
+	// RemainderFilter selects the buckets that get Bucket.Remainders. It is nil if there is a Grouping.
+	RemainderFilter *BucketFilter
 }
 
 // Grouping combines the series that agree in Labels or, if Without is set, in all other labels.

@@ -18,6 +18,8 @@ type Bucket struct {
 	Integral, CoveredNanoseconds float64
 	// IsIntegralScaled means that Integral was multiplied by rollup.OverflowScale, because it would overflow.
 	IsIntegralScaled bool
+	// hasRemainders means that the compensations hold the Remainders of a series.
+	hasRemainders bool
 	// The compensations are the rounding errors of Sum and Integral in mergeBucket. GroupTable.TakeGroups adds them.
 	compensation, integralCompensation float64
 	// integratedSpan covers the integrated values that Min and Max may not: those of other buckets' readings, and the means of merged buckets.

@@ -97,6 +97,8 @@ func (e *Evaluator) visitFinestRecords(times row.TimeRange, visit func(*rollup.R
 
 func hasSumCancellation(bucket *Bucket) bool { return HasCancellation(&bucket.Summary) }
 
+func needsExactSum(bucket *Bucket) bool { return bucket.hasRemainders || hasSumCancellation(bucket) }
+
 // correctBuckets passes runs of buckets to correct, which together hold all for which hasCancellation is true.
 func correctBuckets(buckets []Bucket, hasCancellation func(*Bucket) bool, correct func([]Bucket) error) error {
 	for first := 0; first < len(buckets); first++ {
@@ -154,6 +156,9 @@ func (e *Evaluator) sumBuckets(buckets []Bucket) error {
 			if total := sum.ComputeTotal(); rollup.IsFinite(total) {
 				current.Sum = total
 			}
+		}
+		if readingCount == current.Count && current.hasRemainders {
+			current.compensation = sum.ComputeRemainder(current.Sum)
 		}
 	})
 }

@@ -17,6 +17,10 @@ func hasIntegralCancellation(bucket *Bucket) bool {
 	return !bucket.IsIntegralScaled && span.mayCancelMean(bucket.computeTimeWeightedMean())
 }
 
+func needsExactIntegral(bucket *Bucket) bool {
+	return bucket.hasRemainders && !bucket.IsIntegralScaled || hasIntegralCancellation(bucket)
+}
+
 // integrator computes the integrals of consecutive buckets of one series again, with compensation.
 type integrator struct {
 	plan *Plan
@@ -35,7 +39,7 @@ func (e *Evaluator) integrateBuckets(buckets []Bucket) error {
 	exact := integrator{plan: e.plan}
 	var targets []*Bucket
 	for index := range buckets {
-		if bucket := &buckets[index]; hasIntegralCancellation(bucket) {
+		if bucket := &buckets[index]; needsExactIntegral(bucket) {
 			targets = append(targets, bucket)
 			exact.bounds = append(exact.bounds, e.locateReadings(bucket))
 		}
@@ -49,8 +53,13 @@ func (e *Evaluator) integrateBuckets(buckets []Bucket) error {
 		exact.addInterval(math.MaxInt64, 0)
 	}
 	for index, bucket := range targets {
-		if total := exact.sums[index].Total(); rollup.IsFinite(total) {
+		sum := &exact.sums[index]
+		if total := sum.Total(); rollup.IsFinite(total) && hasIntegralCancellation(bucket) {
 			bucket.Integral = total / 1e9
+		}
+		if bucket.hasRemainders {
+			sum.AddProduct(bucket.Integral, -1e9)
+			bucket.integralCompensation = sum.Total() / 1e9
 		}
 	}
 	return nil

@@ -1,0 +1,40 @@
+# Each series was rounded before its group added it
+
+**Found by** an independent model's comparison of queries with an exact model, with readings of 1e17.
+
+**Symptom.** With 9e8 and 1e-8 in one series and -9e8 in another, the group's sum was 0. Means and integrals had the same error.
+
+**Cause.** A canceling group was requested again by series, but each series sent one float64, and a plain sum unless its own readings canceled.
+
+**Fix.** The request names the canceling buckets in a Bloom filter. For those, a node reads each series again, and also sends the exact sum minus the rounded one.
+
+- Up to 262,144 readings in such buckets, the second pass asks for these remainders at once.
+- Beyond that, a third pass asks only for the buckets whose total is under a millionth of one series' sum.
+  An earlier estimate had rejected the fix, since a year of zero-mean noise from 30,000 turbines would read 2e12 readings. But noise cancels within each series: the fleet's sum typically exceeds that of any one series.
+- PromQL is unchanged, because Prometheus rounds each series too.
+
+| Rejected, by reading | Problem |
+|---|---|
+| Request the raw readings, which every release can send | They cross the network, and a partly expired range lacks some |
+| Name only the times of the buckets | One canceling turbine in a query by turbine would read all readings of the fleet |
+| Use the remainders that arrive | With 0.1 on an upgraded node and -0.1 on another, 0 would become -6e-18. A bucket needs those of all its series |
+| Add the remainders as they are | They are rounded too, so decimals that cancel could leave 1e-33. A total within that error is 0 |
+
+**Cost.** One node on three cores of a busy machine, 1,000 series of 3,000 readings in 50 groups, 1,000 steps, three alternating runs:
+
+| Buckets that cancel, of 50,000 | Before | After |
+|---|---|---|
+| None | 0.28 to 0.33 s | 0.28 to 0.46 s |
+| 54, in zero-mean noise. Before, only one of them was exactly 0 | 0.88 to 1.28 s | 0.91 to 1.36 s |
+| All | 0.73 to 1.12 s | 3.9 to 4.2 s |
+
+The coordinator needs 160 more bytes for each canceling bucket. A long bucket whose series cancel each other is read from its readings, like a single series that cancels.
+
+**Checks.** With every grouped bucket sent through the new path, the tests of `query` and `promapi` passed. In rolling upgrades from ef75215 and 3d44c85 on real processes,
+every node gave the earlier answers until the last node was upgraded, and then the exact ones.
+
+**What remains.** A bucket that a write makes cancel between two passes of one query keeps the rounded series in that answer. So do sums that need scaling against overflow.
+A sum and its remainder hold about 30 digits together.
+
+**Tests.** `TestCancellationBetweenSeriesKeepsTheirRemainders` was the known issue. `TestRoundingOfSeriesDoesNotShowInACancelingGroup`, `TestDecimalsOfDifferentSeriesCancelExactly`,
+`TestGroupIgnoresRemaindersIfANodeSendsNone`, `TestLargeBucketNeedsRemaindersOnlyIfItsSeriesCancel`.
