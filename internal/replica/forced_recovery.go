@@ -31,13 +31,25 @@ func (g *group) isAtForcedRecovery() bool {
 	if consensus.EpochOf(g.term) == 0 || g.core.Applied() >= min(g.core.Commit(), g.core.LastIndex()) {
 		return false
 	}
-	next := &g.core.Entries(g.core.Applied())[0]
-	if next.Kind != consensus.EntryMembership {
+	return g.isOwnForcedRecovery(g.core.Entries(g.core.Applied())[0])
+}
+
+// isOwnForcedRecovery reports whether entry makes this replica the only voter, in a later epoch than the applied one.
+func (g *group) isOwnForcedRecovery(entry consensus.Entry) bool {
+	if entry.Kind != consensus.EntryMembership {
 		return false
 	}
 	applied, _ := g.core.AppliedState()
-	return consensus.EpochOf(next.Term) > consensus.EpochOf(applied.Term) &&
-		slices.Equal(consensus.UnmarshalMembership(next.Data).Voters, []topology.ReplicaID{g.core.ID()})
+	return consensus.EpochOf(entry.Term) > consensus.EpochOf(applied.Term) &&
+		slices.Equal(consensus.UnmarshalMembership(entry.Data).Voters, []topology.ReplicaID{g.core.ID()})
+}
+
+// hasJoinedAfterLoggedRecoveries reports whether the replica joined after every forced recovery among its unapplied entries, so that
+// none of them has discarded what its files reflect. A recovery removes all members but its survivor, and only one without a log is added again.
+func (g *group) hasJoinedAfterLoggedRecoveries() bool {
+	applied, _ := g.core.AppliedState()
+	return consensus.EpochOf(g.core.LastTerm()) == consensus.EpochOf(applied.Term) ||
+		applied.Index > 0 && !slices.ContainsFunc(g.core.Entries(applied.Index), g.isOwnForcedRecovery)
 }
 
 // mayHaveDiscardedRollups reports whether final rollup files are ahead of a log of an earlier epoch. Only prepareNextEntry may then admit an entry.
@@ -77,33 +89,36 @@ func (m *maintenance) prepareNextEntry(g *group) (isReady bool) {
 }
 
 // checkRollupEpoch reports whether the replica may apply entries and install files. Final rollup files that are ahead of a log of an
-// earlier epoch may reflect entries that a forced recovery has discarded. Unless the store's RollupTerm proves the opposite, they are dropped
+// earlier epoch may reflect entries that a forced recovery has discarded. Unless the store's RollupTerm or the log proves the opposite, they are quarantined
 // and fetched again. Unless hasSender, no peer is known to have them, and they stay for a forced recovery that keeps this replica.
 func (m *maintenance) checkRollupEpoch(g *group, hasSender bool) (isChecked bool) {
 	epoch := consensus.EpochOf(g.core.Term())
 	if epoch == g.transfer.rollupEpoch {
 		return true
 	}
-	if g.transfer.isInstallingRollups { // The file is from another epoch, and the store may not list it yet.
+	if g.transfer.isInstallingRollups || g.transfer.isDroppingRollups { // The store's list of files is about to change.
 		return false
 	}
 	applied, _ := g.core.AppliedState()
 	rollupTerm := g.store.RollupTerm()
 	areRollupsCurrent := rollupTerm != 0 && consensus.AreOfOneHistory(rollupTerm, g.core.Term())
-	if areRollupsCurrent || consensus.EpochOf(applied.Term) == epoch || !g.store.HasRollupsAfter(applied.Index) {
+	if areRollupsCurrent || consensus.EpochOf(applied.Term) == epoch || !g.store.HasRollupsAfter(applied.Index) ||
+		consensus.EpochOf(g.core.LastTerm()) == epoch && g.hasJoinedAfterLoggedRecoveries() {
 		g.transfer.rollupEpoch = epoch
 		return true
 	}
 	if slices.Equal(g.core.Membership().Voters, []topology.ReplicaID{g.core.ID()}) && (g.core.Leader() == 0 || g.isLeader()) {
 		return true // The survivor has no other copy, and truncates them.
 	}
-	if !hasSender && consensus.EpochOf(g.core.LastTerm()) == consensus.EpochOf(applied.Term) {
-		return false // As a survivor, it would apply no entry of a later epoch before it truncates them.
+	if !hasSender && g.hasJoinedAfterLoggedRecoveries() {
+		return false // As a survivor, it would apply only entries of their history before it truncates them.
 	}
 	if !g.isMerging && !g.transfer.isInstalling && m.now >= g.retryTick && m.ctx.Err() == nil {
 		g.isMerging = true
+		g.transfer.isDroppingRollups = true
 		var err error
 		m.runGroupJob(g, func() { err = g.store.DropRollupsAfter(applied.Index) }, func() {
+			g.transfer.isDroppingRollups = false
 			g.isMerging = false
 			m.recordJobResult(g, "removal of rollups", &m.counters.Merges, err)
 		})

@@ -156,7 +156,68 @@ func TestReplayAppliesNoNewEpochBesideRollupsAheadOfTheLog(t *testing.T) {
 	}
 }
 
-// ROLLUPS-TERM is damaged, or an earlier release received the file.
+// startReplicaWithRecoveries starts a replica in term that has applied index 1, and has a final rollup file of an unknown term.
+// Its WAL continues with one committed forced recovery for each of survivors, in epochs 1, 2 and so on.
+func startReplicaWithRecoveries(t *testing.T, term topology.Term, survivors []topology.ReplicaID) (*hostPair, *group) {
+	t.Helper()
+	return startPreparedReplica(t, term, func(replayed *replayedGroup) error {
+		state, target := &replayed.state, replayed.group.store
+		target.Seal(store.Position{Index: 1, Term: 1})
+		state.Base, state.Commit = consensus.Position{Index: 1, Term: 1}, 1
+		for index, survivor := range survivors {
+			state.Commit++
+			position := consensus.Position{Index: state.Commit, Term: consensus.NewEpochTerm(uint32(index+1), 0)}
+			membership := consensus.Membership{Position: position, Voters: []topology.ReplicaID{survivor}}
+			state.Entries = append(state.Entries, consensus.Entry{Term: position.Term, Kind: consensus.EntryMembership, Data: membership.Marshal()})
+		}
+		file := downloadFinalRollups(t, target).file
+		defer file.Close()
+		return errors.Join(target.Flush(), target.Install(file, store.Position{}))
+	})
+}
+
+func TestReplicaThatJoinedAfterTheForcedRecoveriesKeepsItsRollups(t *testing.T) {
+	own, other := topology.NewReplicaID(2, 1), topology.NewReplicaID(1, 0)
+	for name, test := range map[string]struct {
+		survivors                    []topology.ReplicaID
+		epoch                        uint32
+		hasSender, isKept, isApplied bool
+	}{
+		"without a sender":                  {survivors: []topology.ReplicaID{other}, epoch: 1, isKept: true, isApplied: true},
+		"with a sender":                     {survivors: []topology.ReplicaID{other, other}, epoch: 2, hasSender: true, isKept: true, isApplied: true},
+		"unknown recovery without a sender": {survivors: []topology.ReplicaID{other}, epoch: 2, isKept: true},
+		"unknown recovery with a sender":    {survivors: []topology.ReplicaID{other}, epoch: 2, hasSender: true, isApplied: true},
+		"own recovery":                      {survivors: []topology.ReplicaID{own, other}, epoch: 2, isApplied: true},
+		"own recovery between others":       {survivors: []topology.ReplicaID{other, own, other}, epoch: 3, hasSender: true, isApplied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair, g := startReplicaWithRecoveries(t, consensus.NewEpochTerm(test.epoch, 0), test.survivors)
+			pair.hosts[2].maintenance.checkRollupEpoch(g, test.hasSender)
+			pair.runTicks(HeartbeatTicks)
+			if isKept, isApplied := g.store.HasRollupsAfter(1), g.core.Applied() > 1; isKept != test.isKept || isApplied != test.isApplied {
+				t.Errorf("isKept = %t and isApplied = %t, expected %t and %t", isKept, isApplied, test.isKept, test.isApplied)
+			}
+		})
+	}
+}
+
+func TestEpochCheckAwaitsARunningRollupRemoval(t *testing.T) {
+	pair, g := startReplicaWithRollups(t, consensus.NewEpochTerm(1, 0), 0)
+	h := pair.hosts[2]
+	h.maintenance.checkRollupEpoch(g, true)
+	if err := h.ForceRecovery(0); err != nil {
+		t.Fatal(err)
+	}
+	if h.maintenance.checkRollupEpoch(g, false) {
+		t.Fatal("checkRollupEpoch succeeded before the removal of the files ended")
+	}
+	pair.runTicks(1)
+	if !h.maintenance.checkRollupEpoch(g, false) {
+		t.Fatal("checkRollupEpoch failed after the removal of the files")
+	}
+}
+
+// ROLLUPS-TERM is damaged, or an earlier release received the file, and the log has not reached the present epoch.
 func TestKnownIssueRollupsOfAnUnknownTermAreDroppedBeforeTheirReplacement(t *testing.T) {
 	var result error
 	if !keepsRollupsWithSender(t, consensus.NewEpochTerm(1, 0), 0) {

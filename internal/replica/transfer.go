@@ -48,8 +48,8 @@ type groupTransfer struct {
 	verification            fileVerification
 	// rollupEpoch is the epoch for which checkRollupEpoch has succeeded.
 	rollupEpoch uint32
-	// isInstallingRollups delays checkRollupEpoch for another epoch.
-	isInstallingRollups bool
+	// isInstallingRollups and isDroppingRollups delay checkRollupEpoch for another epoch.
+	isInstallingRollups, isDroppingRollups bool
 }
 
 // download fetches and installs the segment that covers one index, and the final rollups that it needs first.

@@ -69,15 +69,39 @@ func (s *Store) TruncateRollups(ctx context.Context, applied Position) error {
 	return nil
 }
 
-// DropRollupsAfter removes the final rollup files that reflect entries after index. FindMissingRollups then reports their days.
+// DropRollupsAfter moves the final rollup files that reflect entries after index to quarantine. FindMissingRollups then reports their days.
 func (s *Store) DropRollupsAfter(index topology.LogIndex) error {
 	s.mergeMutex.Lock()
 	defer s.mergeMutex.Unlock()
+	if err := s.moveFinalsToQuarantine(index); err != nil {
+		return fmt.Errorf("move final rollups to quarantine: %w", err)
+	}
 	return s.commitRollups(func(next *rollupSet, current *version) {
 		for _, stored := range current.selectFinalsAfter(index) {
 			next.dropFinal(stored, current)
 		}
 	})
+}
+
+// moveFinalsToQuarantine moves the files that reflect entries after index. It skips those that an interrupted call has moved.
+func (s *Store) moveFinalsToQuarantine(index topology.LogIndex) error {
+	snapshot := s.pinDurable()
+	defer snapshot.Release()
+	existing, err := s.fileSystem.List(s.directory)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, stored := range snapshot.version.selectFinalsAfter(index) {
+		if name := formatRollupName(stored.number); slices.Contains(existing, name) {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	s.shared.options.Logger.Warn("final rollups that may predate a forced recovery are quarantined, and fetched again", "directory", s.directory, "files", names)
+	return s.quarantineFiles(names)
 }
 
 // quarantineFinalsAfter copies the files, because Open deletes any that the rollup manifest no longer lists.

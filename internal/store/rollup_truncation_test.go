@@ -9,6 +9,7 @@ import (
 
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/segment"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
 )
 
@@ -87,6 +88,32 @@ func TestCrashWhileTruncatingRollups(t *testing.T) {
 		recovered := openReplica(t, fileSystem, survivor.options)
 		requireNoError(t, recovered.TruncateRollups(t.Context(), makePosition(1)))
 		survivor.expected.requireEqual(t, recovered.Store)
+	}
+}
+
+func TestDroppedRollupsReachTheQuarantineAfterAnyCrash(t *testing.T) {
+	t.Parallel()
+	survivor, random := newSurvivor(t, true), rand.New(rand.NewPCG(1, 2))
+	expected, err := vfs.ReadFile(survivor.fileSystem, survivor.version.rollups.finals[0].Path())
+	requireNoError(t, err)
+	var crashed []*memfs.FS
+	survivor.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation != memfs.OperationRead && operation != memfs.OperationOpen {
+			crashed = append(crashed, survivor.fileSystem.Crash(random))
+		}
+		return nil
+	})
+	requireNoError(t, survivor.DropRollupsAfter(1))
+	for index, fileSystem := range append(crashed, survivor.fileSystem.Crash(random)) {
+		recovered := openReplica(t, fileSystem, survivor.options)
+		requireNoError(t, recovered.DropRollupsAfter(1))
+		files, _, err := recovered.listQuarantine()
+		if len(files) == 0 || recovered.HasRollupsAfter(1) || !recovered.NeedsRepair() {
+			t.Fatalf("after crash %d the quarantine holds %v (error: %v), expected a file that the store lacks", index, files, err)
+		}
+		if actual, err := vfs.ReadFile(fileSystem, files[0].path); !slices.Equal(actual, expected) {
+			t.Fatalf("after crash %d, %s differs from the dropped file (error: %v)", index, files[0].path, err)
+		}
 	}
 }
 

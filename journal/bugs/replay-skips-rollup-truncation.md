@@ -13,6 +13,11 @@ Correcting only the term would have missed a follower, which replays another rep
 
 **Cost.** Such a replica applies its log after the start, instead of during it.
 
-**A regression,** found by another independent model. A replica that received its rollups under 0.4.0, and has the new epoch only in its WAL, now drops them at its start even if both peers are already lost.
-That widens `TestKnownIssueRollupsOfAnUnknownTermAreDroppedBeforeTheirReplacement`. Without `ROLLUPS-TERM` such a disk looks like the old disk above.
-The fix stays, because the loss gives errors and needs three faults around an upgrade, while the old bug gave wrong answers. Moving the files to `quarantine/` has not been tried.
+**A regression,** found by another independent model. A replica that received its rollups under 0.4.0, and has the new epoch only in its WAL, then dropped them at its start even if both peers were already lost.
+
+The first guess was that such a disk cannot be told from the old disk above. It can: a forced recovery removes every member but its survivor, and new members get random IDs.
+So only a replica that the recovery's entry names can hold files from before it. One whose log reaches the present epoch without such an entry now keeps its files.
+An empty replica is excluded, because `CreateReplica` can return it twice; no segment relies on its files.
+Entries can now complete that proof while the files are being removed, so the check waits for a running removal.
+
+**Tests.** `TestReplicaThatJoinedAfterTheForcedRecoveriesKeepsItsRollups` and `TestEpochCheckAwaitsARunningRollupRemoval` failed before.

@@ -12,9 +12,12 @@
 It is a term, because two recoveries can reach one epoch. An install in epoch 0, or beside unchecked files, resets it.
 Reading the code showed a related race: the check for a new epoch could pass while a file of the old one was being installed. It now waits for that install.
 
-**What remains.** Files without a matching record are still dropped before their replacement arrives: if an earlier release received them, the record is damaged, or 64 terms have passed in that catch-up.
-So are those of a disk from before the recovery, which may also hold days that the recovery kept. They are lost if all peers are lost before the download.
-Keeping them would need a store that holds final files without reading them, which was not attempted.
+**What remains.** Files that neither a matching record nor [the log](replay-skips-rollup-truncation.md) proves current still leave the store before their replacement arrives: if an earlier release received them, the record is damaged, or 64 terms have passed in that catch-up.
+So are those of a disk from before the recovery, which may also hold days that the recovery kept. They are no longer deleted, but renamed into `quarantine/` before the manifest changes (`TestDroppedRollupsReachTheQuarantineAfterAnyCrash`).
+If all peers are lost before the download, their days get 503, and no command reads the quarantined files.
+
+Two further designs were rejected without being built. Truncating the files at the recovery's entry would silently omit later series if they are in fact current.
+Applying nothing until all replacements have arrived would stall the replica for the whole download, and for good if the peer's file is damaged.
 
 **Cost.** Two syncs for each term in which a replica receives final files, only in a shard that has had a forced recovery.
 
