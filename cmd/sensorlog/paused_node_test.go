@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/juniper-grid/sensorlog/internal/transport/transporttest"
 )
 
 // startPausedAndRunningNodes returns flags that list the paused node first. It answers its first answerCount requests.
@@ -70,5 +73,40 @@ func TestDeletionOnANodeThatPausesIsNotRepeated(t *testing.T) {
 	err := (&deleteCommand{clientFlags: flags, Confirm: true}).Run(ctx)
 	if err == nil || !strings.Contains(err.Error(), "outcome is unknown") || postCounts[1].Load() != 0 {
 		t.Errorf("actual %v after %d deletions on the second node, expected an unknown outcome after none", err, postCounts[1].Load())
+	}
+}
+
+func TestDeletionIsRepeatedOnlyIfItWasNotSent(t *testing.T) {
+	closed, err := net.Listen("tcp", transporttest.ChooseAddress())
+	if err != nil {
+		t.Fatal(err)
+	}
+	closed.Close()
+	failPosts := func(fail func(http.ResponseWriter)) string {
+		return startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				fail(response)
+			}
+			_, _ = io.WriteString(response, "{}") // The client reports a failure.
+		})
+	}
+	for name, test := range map[string]struct {
+		firstURL   string
+		isRepeated bool
+	}{
+		"proxy ends the request": {failPosts(func(response http.ResponseWriter) { response.WriteHeader(http.StatusBadGateway) }), false},
+		"connection breaks":      {failPosts(func(http.ResponseWriter) { panic(http.ErrAbortHandler) }), false},
+		"node is down":           {"http://" + closed.Addr().String(), true},
+		"node is not ready": {startTestServer(t, func(response http.ResponseWriter, _ *http.Request) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}), true},
+	} {
+		var postCount atomic.Int32
+		secondURL := failPosts(func(http.ResponseWriter) { postCount.Add(1) })
+		err := (&deleteCommand{clientFlags: clientFlags{URL: []string{test.firstURL, secondURL}}, Confirm: true}).Run(t.Context())
+		isUnknown := err != nil && strings.Contains(err.Error(), "outcome is unknown")
+		if (postCount.Load() == 1) != test.isRepeated || (err == nil) != test.isRepeated || isUnknown == test.isRepeated {
+			t.Errorf("%s: actual %v after %d deletions on the second node, expected a repetition: %t", name, err, postCount.Load(), test.isRepeated)
+		}
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,7 +34,9 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	client := &http.Client{Transport: transport, Timeout: timeout}
 	var failures error
 	for _, baseURL := range f.URL {
-		request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
+		var isSent atomic.Bool
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isSent.Store(true) }}
+		request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, strings.TrimSuffix(baseURL, "/")+path, strings.NewReader(form.Encode()))
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +62,7 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err)) {
 			f.onUnresponsive(baseURL)
 		}
-		if errors.Is(err, errNodeUnresponsive) && watch.isFinal {
+		if watch != nil && watch.isFinal && isSent.Load() {
 			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
 		}
 	}
@@ -68,16 +72,22 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 	return nil, failures
 }
 
-// deferUnresponsiveURLs moves the leading URLs whose nodes time out to the end.
+// deferUnresponsiveURLs moves the leading URLs whose nodes are not ready to the end, with those that time out last.
 func (f *clientFlags) deferUnresponsiveURLs(ctx context.Context) {
-	for range len(f.URL) - 1 {
+	var unready, timedOut []string
+	remaining := f.URL
+	for ; len(remaining) > 0 && len(remaining)+len(unready) > 1; remaining = remaining[1:] {
 		first := *f
-		first.URL = f.URL[:1]
-		if !isTimeout(first.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any))) {
-			return
+		first.URL = remaining[:1]
+		if err := first.callAdmin(ctx, http.MethodGet, "/ready", statusTimeout, new(any)); err == nil {
+			break
+		} else if isTimeout(err) {
+			timedOut = append(timedOut, remaining[0])
+		} else {
+			unready = append(unready, remaining[0])
 		}
-		f.URL = slices.Concat(f.URL[1:], first.URL)
 	}
+	f.URL = slices.Concat(remaining, unready, timedOut)
 }
 
 // takeDelimitedBody refuses a body that ends with its connection, because a cut one would look complete.

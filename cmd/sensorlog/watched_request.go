@@ -19,7 +19,7 @@ type requestWatch struct {
 	probeInterval, probeTimeout time.Duration
 	// maxWait bounds each wait, because a proxy may pass the ping to another node.
 	maxWait time.Duration
-	// isFinal forbids a repetition on the next node, because the stopped one may still apply the request.
+	// isFinal forbids a repetition on the next node, once a node may have received the request: it may still apply it.
 	isFinal bool
 }
 

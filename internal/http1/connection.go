@@ -33,6 +33,7 @@ const (
 // connection is one client connection. serve runs its requests; sweep and interrupt come from other goroutines.
 type connection struct {
 	server        *Server
+	baseContext   context.Context // Of its requests.
 	socket        net.Conn
 	remoteAddress string
 	tlsState      *tls.ConnectionState
@@ -86,6 +87,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		server: server, socket: socket, remoteAddress: socket.RemoteAddr().String(), header: http.Header{},
 		readDeadline: deadline{apply: socket.SetReadDeadline}, writeDeadline: deadline{apply: socket.SetWriteDeadline},
 	}
+	c.baseContext = context.WithValue(server.baseContext, connectionKey{}, c)
 	c.reader = bufio.NewReader(socket)
 	c.usage.memory = server.budget.NewReservation(memory.Connections)
 	c.usage.waitStart.Store(time.Now().UnixNano())
@@ -240,7 +242,7 @@ func isPlainRequest(request *http.Request) bool {
 
 // serveRequest reports whether the connection can serve another request.
 func (c *connection) serveRequest(parsed *http.Request) (isReusable bool) {
-	ctx, cancel := context.WithCancel(c.server.baseContext)
+	ctx, cancel := context.WithCancel(c.baseContext)
 	running := &runningRequest{cancel: cancel, body: requestBody{reader: parsed.Body, usage: &c.usage}}
 	if parsed.ContentLength == 0 {
 		running.body.markComplete()

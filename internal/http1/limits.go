@@ -152,6 +152,7 @@ func (s *Server) evictConnections() {
 type tcpSocket interface {
 	net.Conn
 	MeasureWriteStall(now time.Time) time.Duration
+	IsClosedByPeer() bool
 }
 
 func (c *connection) findTCPSocket() tcpSocket {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/juniper-grid/sensorlog/internal/http1"
 	"github.com/juniper-grid/sensorlog/internal/security"
 )
 
@@ -56,7 +57,13 @@ func serveAudited(response http.ResponseWriter, request *http.Request, handler h
 	logger = logger.With("request", security.RedactSecrets(request.Method+" "+request.URL.Path), "parameters", security.RedactSecrets(strings.Join(pairs, " ")))
 	logger.Warn("audit: change requested")
 	recorder := &statusRecorder{ResponseWriter: response, status: http.StatusOK}
-	handler(recorder, request)
+	ctx, cancel := http1.WithDisconnectCheck(request.Context())
+	defer cancel()
+	if err := ctx.Err(); err != nil { // A client that has left may have made later changes through another node.
+		writeQueryError(recorder, err)
+	} else {
+		handler(recorder, request.WithContext(ctx))
+	}
 	if created := response.Header().Get("Location"); created != "" {
 		logger = logger.With("created", created)
 	}

@@ -41,6 +41,9 @@ func (s *Socket) WriteVectors(vectors ...[]byte) (int, error) {
 // MeasureWriteStall detects no stall.
 func (s *Socket) MeasureWriteStall(time.Time) time.Duration { return 0 }
 
+// IsClosedByPeer detects no disconnect.
+func (s *Socket) IsClosedByPeer() bool { return false }
+
 // SetInterval has no effect.
 func SetInterval(time.Duration, time.Time) {}
 

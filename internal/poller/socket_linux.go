@@ -232,6 +232,17 @@ func (s *Socket) MeasureWriteStall(now time.Time) time.Duration {
 	return 0
 }
 
+// IsClosedByPeer reports whether the kernel has received the end of the input or a reset, even behind unread data.
+func (s *Socket) IsClosedByPeer() bool {
+	events := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err := s.Control(func(descriptor int) error {
+		events[0].Fd = int32(descriptor)
+		_, err := unix.Poll(events, 0) // It returns EINTR only if there is no event.
+		return err
+	})
+	return errors.Is(err, net.ErrClosed) || events[0].Revents != 0
+}
+
 // skipBytes removes the first count bytes of vectors, and the empty vectors after them.
 func skipBytes(vectors [][]byte, count int) [][]byte {
 	for len(vectors) > 0 && count >= len(vectors[0]) {

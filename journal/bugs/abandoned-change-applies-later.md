@@ -1,0 +1,21 @@
+# A resumed node applied a deletion or a retention period that its client had abandoned
+
+**Found by** an independent model's test of the operator's tools, behind `deploy/haproxy.cfg`.
+
+**How it showed.** haproxy passed a change to a paused node, and ended the request after 5 s with 502. `delete` repeated it at its next URL and exited with 0. The range was written again.
+The node resumed and applied its copy: 0 of 100 acknowledged readings remained. In the same way a period of `forever` went back to `30d`.
+
+**Causes.**
+
+- The server watches a keep-alive connection for a disconnect only after 250 to 500 ms, and net/http does so on another goroutine. These requests take 10 to 80 ms, so their contexts were still live.
+- `delete` refused a repetition only if the node missed its pings. A proxy's 502, a broken connection and a 503 were repeated without a word.
+
+**Fix.** Every audited change gets a context that polls its socket for a disconnect whenever it is consulted: before the handler, before each call to the controller, and between a deletion's count and its proposal.
+`delete --confirm` goes to the next URL only if it got no connection. So that a cut-off first node does not fail it, it starts with a ready node.
+
+**Not chosen.** An ID for each deletion would also cover a node that pauses between its last check and its proposal, or a disconnect that arrives late. It needs a new command format and a new parameter.
+In those cases the command has reported an unknown outcome, after which the guarantees allow a later effect.
+
+**Cost.** A client that half-closes its connection after a change gets 503. `delete` with several URLs now fails where its repetition used to succeed.
+
+**Tests.** `TestChangeWhoseClientHasDisconnectedIsNotApplied`, `TestDeletionIsRepeatedOnlyIfItWasNotSent`.
