@@ -291,3 +291,22 @@ func TestPruneKeepsAManifestThatAProxyHasReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestPruneKeepsTheFilesOfAPendingManifestThatAProxyHasReplaced(t *testing.T) {
+	bucket := &proxiedBucket{fakeBucket: &fakeBucket{FS: memfs.New(), delaysManifest: true}, pagePath: "/page"}
+	requireNoError(t, vfs.WriteFileAtomically(bucket.FS, bucket.pagePath, []byte("<html>Maintenance</html>")))
+	directory := newDirectory(bucket)
+	first, second := newReplicas(t)
+	_, createErr := directory.Create(t.Context(), first.buildOptions(nil))
+	newest := createBackup(t, directory, second, "")
+	copies, err := directory.listPinObjects(pendingDirectory)
+	if err != nil || len(copies) != 1 {
+		t.Fatalf("the pending copies are %v (error: %v), expected only that of the backup that failed with %v", copies, err, createErr)
+	}
+	bucket.targetPath, bucket.remainingReadCount = copies[0].path, 1
+	if _, err := directory.Prune(1); err == nil || !strings.Contains(err.Error(), bucket.targetPath) {
+		t.Errorf("Prune returned %v, expected an error that names %s", err, bucket.targetPath)
+	}
+	requireNoError(t, bucket.finishUpload())
+	requireBackups(t, directory, &Manifest{Name: copies[0].backupName}, newest)
+}

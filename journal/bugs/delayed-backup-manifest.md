@@ -18,4 +18,4 @@ That status does not tell a full disk from an outage, which the retries are for.
 **Cost.** A backup to a bucket lists every shard once more, and each added or removed manifest takes an upload and a removal. After an unanswered upload, one backup's files stay for 7 days.
 A manifest that is delayed for longer, or a `--keep` of an earlier release, can still give a backup that `backup verify` refuses.
 
-**Tests.** `TestDelayedManifestKeepsItsFiles`, `TestPruneKeepsAManifestThatAProxyHasReplaced` and `TestPagedListingIsCompleteOrFails` failed before. `TestPendingManifestExpires` and `TestRepeatedUploadCountsAsUnknown` cover the new parts.
+**Tests.** `TestDelayedManifestKeepsItsFiles`, `TestPruneKeepsAManifestThatAProxyHasReplaced` and `TestPagedListingIsCompleteOrFails` failed before. `TestPendingManifestExpires`, `TestPruneKeepsTheFilesOfAPendingManifestThatAProxyHasReplaced` and `TestRepeatedUploadCountsAsUnknown` cover the new parts.
