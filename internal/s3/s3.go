@@ -72,7 +72,7 @@ func New(ctx context.Context, config Config) (*FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	unknown := &unknownCounter{transport: transport}
+	unknown := &unknownCounter{transport: responseBuffer{transport}}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
 		Secure: isSecure, Region: config.Region, Transport: listingValidator{unknown},
@@ -212,26 +212,34 @@ func (w *delayingWriter) Write(data []byte) (int, error) {
 // Open implements vfs.FS.
 func (f *FS) Open(filePath string) (vfs.File, error) {
 	ctx, cancel := context.WithCancel(f.ctx)
-	object, err := f.client.GetObject(ctx, f.bucket, formatKey(filePath), minio.GetObjectOptions{})
-	var info minio.ObjectInfo
+	object, info, err := f.openObject(ctx, filePath)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return &file{bucket: f, path: filePath, etag: info.ETag, object: object, sizeBytes: info.Size, ctx: ctx, cancel: cancel}, nil
+}
+
+func (f *FS) openObject(ctx context.Context, filePath string) (object *minio.Object, info minio.ObjectInfo, err error) {
+	object, err = f.client.GetObject(ctx, f.bucket, formatKey(filePath), minio.GetObjectOptions{})
 	if err == nil {
 		info, err = object.Stat()
 	}
-	if err != nil {
-		cancel()
-		return nil, f.wrapError("open", filePath, err)
-	}
-	return &file{object: object, sizeBytes: info.Size, cancel: cancel}, nil
+	return object, info, f.wrapError("open", filePath, err)
 }
 
 // file is an object that is open for reading. Consecutive reads share one request.
 type file struct {
 	vfs.File // Nil: the file is read-only.
 
+	bucket     *FS
+	path, etag string
+
 	mutex     sync.Mutex
 	object    *minio.Object
 	offset    int64 // Of object.
 	sizeBytes int64
+	ctx       context.Context
 	cancel    context.CancelFunc
 }
 
@@ -244,16 +252,21 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, io.EOF
 	}
 	defer time.AfterFunc(readTimeout, f.cancel).Stop()
+	count, err := f.readWithRetries(buffer[:min(int64(len(buffer)), f.sizeBytes-offset)], offset)
+	if err == nil && count < len(buffer) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+func (f *file) readRange(buffer []byte, offset int64) (int, error) {
 	if offset != f.offset {
 		if _, err := f.object.Seek(offset, io.SeekStart); err != nil {
 			return 0, err
 		}
 	}
-	count, err := io.ReadFull(f.object, buffer[:min(int64(len(buffer)), f.sizeBytes-offset)])
+	count, err := io.ReadFull(f.object, buffer)
 	f.offset = offset + int64(count)
-	if err == nil && count < len(buffer) {
-		err = io.EOF
-	}
 	return count, err
 }
 
