@@ -58,6 +58,7 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 		}
 	}
 	if source.hasNumericTimes {
+		opened.timeLengths.offsets = source.lengths.offsets
 		source.lengths = opened.timeLengths
 	}
 	if source.lengths.isLastSuspect() { // A rejected timestamp is no evidence for a unit.
@@ -168,8 +169,13 @@ func (p *annotatedParser) checkRow(line int64, cells []row.Value) error {
 		p.units.addTimestamp(line, timeText, float64(count))
 	} else if _, err := p.converter.parseTime(cells); errors.Is(err, errNoZone) {
 		return err
-	} else if parsed, isDate := parseCivilTime(timeText); isDate && !parsed.hasOffset {
-		p.appliedFlags["--time-zone"] = true
+	} else if parsed, isDate := parseCivilTime(timeText); isDate {
+		if !parsed.hasOffset {
+			p.appliedFlags["--time-zone"] = true
+		}
+		if p.converter.timeColumn == len(cells)-1 {
+			p.lengths.offsets.addOffset(line, timeText[len(timeText)-parsed.offsetLength:])
+		}
 	}
 	if p.resultColumn < 0 {
 		return nil

@@ -2,7 +2,7 @@ package importer
 
 import "errors"
 
-var errCutTime = errors.New("the time may be cut: it ends the file, and is shorter than all others or lacks their suffix; if it is whole, add a line break")
+var errCutTime = errors.New("the time may be cut: it ends the file, and is shorter than all others or lacks their suffix or offset; if it is whole, add a line break")
 
 // cutTimeDetector finds a last row whose time may lack its end, as in a file that a logger is still writing.
 type cutTimeDetector struct {
@@ -11,6 +11,7 @@ type cutTimeDetector struct {
 	lastLength, minEarlierLength int
 	// firstLineWithoutSuffix is that of the first time that does not end in a letter, as one with PM does.
 	firstLineWithoutSuffix int64
+	offsets                offsetSpellings
 }
 
 // addTime takes the times of a file in order. text is not empty.
@@ -31,7 +32,7 @@ func (d *cutTimeDetector) isLastSuspect() bool {
 
 // isCut reports whether line has a suspect time, and ends part without a line break. Only a file's last chunk can.
 func (d *cutTimeDetector) isCut(part chunk, line int64) bool {
-	return line == d.lastLine && d.isLastSuspect() && line == part.firstLine+countLines(part.text)
+	return (line == d.lastLine && d.isLastSuspect() || d.offsets.isSuspect(line)) && line == part.firstLine+countLines(part.text)
 }
 
 // endsWithCutTime is isCut for a record whose last cell is the time, or the time of day.

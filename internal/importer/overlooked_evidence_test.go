@@ -192,3 +192,33 @@ func TestLastNameNeedsNoLineBreak(t *testing.T) {
 	requireRows(t, "time,power,turbine\n1704067200,1.5,K12\n1704067200,2.5,K1", Options{},
 		"{turbine=K12} power=1.5 2024-01-01T00:00:00Z\n{turbine=K1} power=2.5 2024-01-01T00:00:00Z")
 }
+
+// A fraction makes each last time longer than the earlier ones.
+func TestTimeWithATruncatedOffsetIsRejected(t *testing.T) {
+	const rejection = ": the time may be cut"
+	var cases []layoutCase
+	for name, start := range map[string]string{
+		"one column":    "power,time\n1.5,2024-01-31 10:00:00+05:30\n2.5,2024-01-31 10:00:00-03\n3.5,2024-01-31 10:10:00.000000",
+		"two columns":   "power,date,time\n1.5,2024-01-31,10:00:00+05:30\n2.5,2024-01-31,10:00:00-03\n3.5,2024-01-31,10:10:00.000000",
+		"annotated CSV": "#datatype measurement,double,dateTime\nm,power,time\nm,1.5,2024-01-31T10:00:00+05:30\nm,3.5,2024-01-31T10:10:00.000000",
+	} {
+		for offset, expected := range map[string]string{
+			"": rejection, "+0": rejection, "+05": rejection, "+05:": rejection,
+			"+05:30": "04:40:00Z", "+05\n": "05:10:00Z", "+06": "04:10:00Z", "-03": "13:10:00Z", "Z": "10:10:00Z",
+		} {
+			cases = append(cases, layoutCase{name: name + " " + offset, content: start + offset, options: Options{TimeZone: "UTC"}, expected: expected})
+		}
+	}
+	checkLayoutCases(t, append(cases,
+		layoutCase{name: "an equal offset", content: "power,time\n1.5,2024-01-31 10:00:00+01:00\n2.5,2024-01-31 10:10:00.000+01", expected: "09:10:00Z"},
+		layoutCase{
+			name: "a repeated offset", expected: "05:10:00Z",
+			content: "power,time\n1.5,2024-01-31 10:00:00+05\n2.5,2024-01-31 10:00:00+05:30\n3.5,2024-01-31 10:10:00+05",
+		},
+		layoutCase{name: "a value follows", content: "time,power\n2024-01-31 10:00:00+05:30,1.5\n2024-01-31 10:10:00+05,2.5", expected: "05:10:00Z"},
+		layoutCase{
+			name: "an annotated value follows", expected: "05:10:00Z",
+			content: "#datatype measurement,dateTime,double\nm,time,power\nm,2024-01-31T10:00:00+05:30,1.5\nm,2024-01-31T10:10:00+05,2.5",
+		},
+	))
+}

@@ -196,13 +196,15 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 	if parsed, isDate := parseCivilTime(text); isDate {
 		c.dateCount++
 		c.dates.addDate(line, text, &parsed)
+		c.lengths.offsets.addOffset(line, text[len(text)-parsed.offsetLength:])
 	} else if isNumberLike(text) {
 		c.addNumber(line, text, shape, isQuoted)
 		c.decimals.addCell(line, text)
 	} else if _, isBoolean := parseBoolean(text); isBoolean {
 		c.booleanCount++
-	} else if isClock(text) {
+	} else if offsetText, isClock := cutClock(text); isClock {
 		c.clockCount++
+		c.lengths.offsets.addOffset(line, offsetText)
 	}
 }
 

@@ -22,6 +22,9 @@
 
 **Cost.** One ID for each restore, and one status request for each import into a restored cluster.
 
-**Limit.** A backup that an earlier release made, or whose status came from a node of one, lists no origins.
+**Limit.** A backup that an earlier release made, or whose status came from a node of one, lists no origins. The repetition then undoes the correction (`TestKnownIssueImportAfterAnUnrecordedRestoreUndoesACorrection`).
+Nothing in such a backup names the earlier cluster, or tells it from the backup of a cluster that was never restored.
+
+**Rejected.** Counting the receipts of all clusters in a restored one. A file of corrections that was first tried on a test cluster would then stop in production.
 
 **Test.** `TestRepetitionAfterSeveralRestoresUndoesNoCorrection`.

@@ -2,9 +2,15 @@ package importexport
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/test/harness"
 )
 
 func TestKnownIssueEditedFileUndoesACorrection(t *testing.T) {
@@ -59,4 +65,50 @@ func TestKnownIssueTruncatedNameLeavesAReading(t *testing.T) {
 		err = fmt.Errorf("t1 has %d readings, expected 1", actual)
 	}
 	knownissue.ExpectFailure(t, err)
+}
+
+// Many programs omit the trailing zeros of a fraction, so the truncated file is also a valid one.
+func TestKnownIssueTruncatedFractionLeavesAReading(t *testing.T) {
+	f := startFixture(t)
+	const truncated = "turbine,power,time\nt1,1.5,1700000000.5\nt1,2.5,1700000600.1"
+	for _, content := range []string{truncated, truncated + "25\n"} {
+		f.writeFile("m.csv", content)
+		f.runCommand("import", "m.csv")
+	}
+	var err error
+	if actual := len(f.readReadings("power")); actual != 2 {
+		err = fmt.Errorf("t1 has %d readings, expected 2", actual)
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+func TestKnownIssueImportAfterAnUnrecordedRestoreUndoesACorrection(t *testing.T) {
+	f := startFixture(t)
+	arguments := prepareTwoFiles(f, "1700000000,t1,1.5\n", "1700000600,t1,2.5\n")
+	f.runCommand(arguments...)
+	importCorrection(f, "1700000000,t1,9.5\n")
+	for range 2 {
+		backupDirectory := t.TempDir()
+		f.runCommand("backup", backupDirectory)
+		removeOriginIDs(t, backupDirectory)
+		f.cluster = harness.Start(t, harness.Options{Nodes: 1, Backup: backupDirectory})
+	}
+	_ = f.newCommand(arguments...).Run() // It is right to stop.
+	knownissue.ExpectFailure(t, checkFirstPowerValue(f, 9.5))
+}
+
+// removeOriginIDs rewrites the only manifest in backupDirectory without the field that earlier releases omit.
+func removeOriginIDs(t *testing.T, backupDirectory string) {
+	paths, err := filepath.Glob(filepath.Join(backupDirectory, "*.backup"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("the manifests are %v (error: %v), expected one", paths, err)
+	}
+	encoded, err := os.ReadFile(paths[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	document := regexp.MustCompile(`^.*\n|,"origin_ids":\[.*?]`).ReplaceAll(encoded, nil) // The first line is the checksum.
+	if err := os.WriteFile(paths[0], fmt.Appendf(nil, "%x\n%s", xxh3.Hash128(document).Bytes(), document), 0o600); err != nil {
+		t.Fatal(err)
+	}
 }
