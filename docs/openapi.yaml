@@ -759,6 +759,12 @@ components:
         requires_tokens: {type: boolean, description: Absent if false}
         complete_omissions: {type: boolean, description: No batch was stored before format version 5. Absent if false}
         origin_ids: {type: array, items: {type: string}, description: "The clusters from whose backups this one descends, the latest first. Absent if none"}
+        retention_problem:
+          type: object
+          description: Why data expires late or not at all. Absent if it expires on time
+          properties:
+            severity: {type: string, enum: [notice, warning]}
+            message: {type: string}
         is_directory_full: {type: boolean, description: New turbines are refused. Absent if false}
         controller_failure: {type: string, description: Why the leader of the metadata group does not reconcile the cluster}
         health: {type: string, enum: [healthy, degraded, unavailable], description: "Unavailable with a critical problem, degraded with a warning"}

@@ -24,7 +24,7 @@ type statusCommand struct {
 	Shards        bool          `env:"SENSORLOG_STATUS_SHARDS" help:"List every shard."`
 	JSON          bool          `env:"SENSORLOG_STATUS_JSON" help:"Print the body of /api/v1/cluster."`
 	Check         bool          `env:"SENSORLOG_STATUS_CHECK" help:"Exit with status 1 unless the cluster is healthy."`
-	Wait          time.Duration `env:"SENSORLOG_STATUS_WAIT" placeholder:"DURATION" help:"Like --check, but first wait up to this long for a healthy cluster. Without --check, a reached series or directory limit passes."`
+	Wait          time.Duration `env:"SENSORLOG_STATUS_WAIT" placeholder:"DURATION" help:"Like --check, but first wait up to this long for a healthy cluster. Without --check, a reached series or directory limit passes, as does paused retention."`
 	AllowDegraded bool          `env:"SENSORLOG_STATUS_ALLOW_DEGRADED" help:"Like --check, but require only that every shard has a leader."`
 }
 

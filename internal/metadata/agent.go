@@ -129,6 +129,8 @@ type Agent struct {
 	controllerHealth controllerHealth
 	isDirectoryFull  atomic.Pointer[func(topology.Term) bool]
 
+	getRetentionProblem atomic.Pointer[func() RetentionProblem]
+
 	registrations     []func()
 	helloProcedure    *procedure[helloRequest, helloReply]
 	joinProcedure     *procedure[joinRequest, []byte]

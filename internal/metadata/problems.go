@@ -87,12 +87,13 @@ func (s *Status) Diagnose() {
 const (
 	seriesLimitCondition   = "Shards that refuse new series, or soon will"
 	fullDirectoryCondition = "Nodes whose directory is full, so that new turbines are refused"
+	retentionCondition     = "Nodes that cannot expire the cluster's data on time"
 )
 
-// IsOnlyAtLimits reports whether the cluster is degraded by nothing but the series limit or a full directory.
+// IsOnlyAtLimits reports whether the cluster is degraded by nothing but the series limit, a full directory or retention.
 func (s Status) IsOnlyAtLimits() bool {
 	return s.Health == Degraded && len(s.Problems) > 0 && !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
-		return problem.Severity != SeverityNotice && problem.Condition != seriesLimitCondition && problem.Condition != fullDirectoryCondition
+		return problem.Severity != SeverityNotice && !slices.Contains([]string{seriesLimitCondition, fullDirectoryCondition, retentionCondition}, problem.Condition)
 	})
 }
 
@@ -143,6 +144,7 @@ func (s Status) FindProblems() []Problem {
 	}
 	problems.addSeriesLimit(s.Shards)
 	problems.addFullDirectory(s)
+	problems.addRetentionProblem(s)
 	return problems
 }
 

@@ -28,6 +28,8 @@ type nodeReport struct {
 	StalledMoves      map[topology.ShardID]string `json:"stalled_moves,omitempty"`
 	// IsDirectoryFull is reported by the leader of the metadata group, from release 0.5.0 on.
 	IsDirectoryFull bool `json:"is_directory_full,omitempty"`
+	// RetentionProblem is reported likewise.
+	RetentionProblem RetentionProblem `json:"retention_problem,omitzero"`
 	// RouteEpochs are those of the leaders that the node has heard of, or the one reserved for the metadata group.
 	RouteEpochs replica.Epochs `json:"route_epochs,omitzero"`
 	// CoreCount is zero from a version that does not report it.
@@ -110,6 +112,7 @@ func (a *Agent) handleReport(context.Context, struct{}) (*nodeReport, error) {
 		report.Replicas = append(report.Replicas, newReplicaReport(status))
 		if status.Shard == topology.MetadataShard && status.IsLeader {
 			a.reportDirectory(report, status.Term)
+			a.reportRetention(report)
 			a.controllerHealth.fillReport(report, time.Now(), a.Map().scaleInterval(minControllerTimeout, 100*time.Millisecond))
 		}
 	}

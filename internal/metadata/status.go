@@ -36,6 +36,8 @@ type Status struct {
 	ControllerFailure string `json:"controller_failure,omitempty"`
 	// IsDirectoryFull means that new turbines are refused.
 	IsDirectoryFull bool `json:"is_directory_full,omitempty"`
+	// RetentionProblem is zero while data expires on time.
+	RetentionProblem RetentionProblem `json:"retention_problem,omitzero"`
 	// StaleNodes names the nodes that have stopped after a split of the cluster, members or not.
 	StaleNodes []string  `json:"stale_nodes,omitempty"`
 	Health     Health    `json:"health"`
@@ -201,6 +203,7 @@ func (s *observation) buildStatus() Status {
 	status.IsHealingSuspended = isMassFailure(downCount, activeCount)
 	status.StaleNodes = slices.Compact(slices.Sorted(maps.Values(s.staleNodes)))
 	status.IsDirectoryFull = s.findControllerReport().IsDirectoryFull
+	status.RetentionProblem = s.findControllerReport().RetentionProblem
 	status.ControllerFailure = s.findControllerReport().ControllerFailure
 	status.Diagnose()
 	return status

@@ -202,6 +202,7 @@ func (n *Node) Start(ctx context.Context) error {
 		Cluster: n.Agent, Engine: n.Engine, Queries: n.Queries, ReadClock: retention.ServeClock(n.transport), Logger: config.Logger,
 		Format: n.Agent.Format(), ReadUptime: wal.ReadUptime, FS: vfs.OS, ClockPath: filepath.Join(config.DataDirectory, "retention-clock"),
 	})
+	n.Agent.AttachRetention(n.Retention.GetProblem)
 	n.Backups = backup.NewSource(n.Engine, n.transport, config.Memory)
 	n.isStarted.Store(true)
 	return nil

@@ -63,6 +63,10 @@ func readAgreedTime(ctx context.Context, nodes []topology.NodeID, readClock Cloc
 			return clocks[first], nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("retention needs %d of the metadata group's %d clocks to agree within %v, but the reachable ones show %v",
+	err := fmt.Errorf("retention needs %d of the metadata group's %d clocks to agree within %v, but the reachable ones show %v",
 		majority, len(nodes), maxClockSkew, clocks)
+	if len(clocks) < len(nodes) {
+		err = missingClockError{err}
+	}
+	return time.Time{}, err
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// advanceInterval is the time between checks whether the record's floors are due to rise.
 	advanceInterval = time.Minute
-	// logInterval is the time between checks whether a shard lacks the record's floors.
+	// logInterval is the time between checks whether a shard lacks the record's floors, and between calls of updateProblem.
 	logInterval  = 2 * time.Second
 	writeTimeout = 10 * time.Second
 )
@@ -59,6 +59,7 @@ type Config struct {
 type Service struct {
 	config  Config
 	current atomic.Pointer[settings]
+	checked atomic.Pointer[checkedProblem]
 	clock   clockWatch
 }
 
@@ -183,8 +184,7 @@ func (s *Service) planAdvance(ctx context.Context, current settings) (_ settings
 		}
 		if lead := now.Sub(measured); lead > maxClockSkew {
 			next = current.raiseFloors(measured)
-			warning = fmt.Errorf("retention is delayed: the clock is %v ahead of the measured running time, after a jump, a reboot or an upgrade; %s",
-				lead.Round(time.Minute), resumeAdvice)
+			warning = delayError{lead}
 		}
 	}
 	if err := current.checkAutomaticAdvance(next, maxAdvance); err != nil {
@@ -204,6 +204,7 @@ func (s *Service) logClockError(err error) {
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runPeriodically(ctx, advanceInterval, s.advanceFloors) })
+	loops.Go(func() { s.runPeriodically(ctx, logInterval, s.updateProblem) })
 	s.runPeriodically(ctx, logInterval, s.logFloors)
 	loops.Wait()
 }
