@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
-	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/internal/query"
 	"github.com/juniper-grid/sensorlog/internal/query/aggregate"
 	"github.com/juniper-grid/sensorlog/internal/query/querytest"
@@ -198,10 +197,10 @@ func TestSeveralStreamsResumeInOneQuery(t *testing.T) {
 	waitUntilIdle(t, cluster)
 }
 
-// startNodeWithDamagedReplica returns node 1 of three, whose segment is damaged in the middle.
-func startNodeWithDamagedReplica(t *testing.T, leader topology.NodeID) (*query.Service, model) {
+// startClusterWithDamagedReplica returns a cluster in which the segment of node 1 is damaged in the middle.
+func startClusterWithDamagedReplica(t *testing.T, options querytest.Options, leader topology.NodeID) (*querytest.Cluster, model) {
 	damaged := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, AllowsPeerReads: true})
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3, ShardCount: 1})
+	cluster := querytest.NewCluster(t, options)
 	var written model
 	for _, target := range []*querytest.Cluster{damaged, cluster} {
 		written = writeLongSeries(target)
@@ -213,22 +212,41 @@ func startNodeWithDamagedReplica(t *testing.T, leader topology.NodeID) (*query.S
 		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damagedEngine })
 		return damagedEngine
 	})
-	return cluster.Services[0], written
+	return cluster, written
 }
 
 func TestReadingsResumeElsewhereAfterDamageOfTheOwnReplica(t *testing.T) {
 	t.Parallel()
-	service, written := startNodeWithDamagedReplica(t, 2)
+	cluster, written := startClusterWithDamagedReplica(t, querytest.Options{NodeCount: 3, ShardCount: 1}, 2)
 	request := makeRequest(t, `{__name__!=""}`)
 	for _, request.Consistency = range []query.Consistency{query.ConsistencyLeader, query.ConsistencyFollower} {
-		requireCompleteReadings(t, service, written, request)
+		requireCompleteReadings(t, cluster.Services[0], written, request)
 	}
 }
 
-func TestKnownIssueReadOnADamagedLeaderFails(t *testing.T) {
+func TestReadsBypassADamagedLeader(t *testing.T) {
 	t.Parallel()
-	service, _ := startNodeWithDamagedReplica(t, 1)
-	request := makeRequest(t, `{__name__!=""}`)
-	request.Consistency = query.ConsistencyFollower
-	knownissue.ExpectFailure(t, service.Readings(t.Context(), request, discardReadings))
+	for _, coordinatorIndex := range []int{0, 3} { // The leader's node, and one without a replica.
+		for _, consistency := range []query.Consistency{query.ConsistencyLeader, query.ConsistencyFollower} {
+			cluster, written := startClusterWithDamagedReplica(t, querytest.Options{NodeCount: 4, ShardCount: 1, AllowsPeerReads: consistency == query.ConsistencyLeader}, 1)
+			request := makeRequest(t, `{__name__!=""}`)
+			request.Consistency = consistency
+			requireCompleteReadings(t, cluster.Services[coordinatorIndex], written, request)
+		}
+	}
+}
+
+// The followers can confirm no read here, so they must not answer for the leader.
+func TestBypassOfADamagedLeaderStaysLinearizable(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startClusterWithDamagedReplica(t, querytest.Options{NodeCount: 3, ShardCount: 1}, 1)
+	service, request := cluster.Services[0], makeRequest(t, `{__name__!=""}`)
+	request.Consistency = query.ConsistencyLeader
+	if err := service.Readings(t.Context(), request, discardReadings); !errors.Is(err, query.ErrUnavailable) {
+		t.Fatalf("Readings of the damaged page returned %v, expected ErrUnavailable", err)
+	}
+	request.Selectors = makeRequest(t, `{turbine="t0"}`).Selectors
+	if err := service.Readings(t.Context(), request, discardReadings); err != nil {
+		t.Fatalf("Readings of intact pages returned %v", err)
+	}
 }
