@@ -67,16 +67,37 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
+	result, err := c.createBackup(ctx, directory, status)
+	if err != nil && status.FormatVersion < topology.NewestFormat { // The nodes refuse a backup that began before the end of an upgrade.
+		if current, statusErr := c.fetchStatus(ctx); statusErr == nil && current.ClusterID == status.ClusterID && current.FormatVersion > status.FormatVersion {
+			result, err = c.createBackup(ctx, directory, current)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
+	}
+	fmt.Printf("%s; copied %s to %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)), directory)
+	if c.Keep == nil {
+		return nil
+	}
+	removedNames, err := directory.Prune(*c.Keep)
+	if len(removedNames) > 0 {
+		fmt.Println("Removed", formatList(removedNames))
+	}
+	return err
+}
+
+func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup.Directory, status metadata.Status) (_ backup.Result, err error) {
 	var upload []byte
 	if c.isBucket() {
 		upload, err = json.Marshal(backup.Upload{Bucket: c.buildS3Config(), TrustsPresentFiles: !c.Recheck})
 		if err != nil {
-			return err
+			return backup.Result{}, err
 		}
 	}
 	progress := progressbar.NewOptions(len(status.Shards), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("shards"),
 		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
-	result, err := directory.Create(ctx, backup.Options{
+	return directory.Create(ctx, backup.Options{
 		ClusterID: status.ClusterID, ShardCount: len(status.Shards), ShardKey: status.ShardKey, LocalityKey: status.LocalityKey,
 		RequiresTokens:    status.RequiresTokens || status.FormatVersion < topology.Format4 && (c.Token != "" || c.TLSDir != ""), // An earlier release does not tell.
 		IsUploadedByNodes: c.isBucket(), TrustsPresentFiles: !c.Recheck, RetryDelay: time.Second, OnShardDone: func() { _ = progress.Add(1) },
@@ -110,18 +131,6 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 			return flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/backup", shard), form, 0)
 		},
 	})
-	if err != nil {
-		return fmt.Errorf("no backup was added; the next attempt reuses the copied files: %w", err)
-	}
-	fmt.Printf("%s; copied %s to %s\n", describeBackup(result.Manifest), humanize.IBytes(uint64(result.CopiedBytes)), directory)
-	if c.Keep == nil {
-		return nil
-	}
-	removedNames, err := directory.Prune(*c.Keep)
-	if len(removedNames) > 0 {
-		fmt.Println("Removed", formatList(removedNames))
-	}
-	return err
 }
 
 // listShardEpochs fails unless status is that of clusterID, and every shard has a leader.
