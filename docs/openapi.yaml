@@ -813,6 +813,7 @@ components:
         move_wait: {type: object, description: Why a repair or move cannot proceed, properties: {reason: {type: string}, remedy: {type: string}}}
         widest_tag: {type: object, description: The tag with the most values, properties: {name: {type: string}, value_count: {type: integer}}}
         near_series_limit: {type: boolean, description: "New series are refused, or soon will be"}
+        at_disk_reserve: {type: boolean, description: "Writes are refused, to keep disk space for deletions and retention"}
         moving_from: {type: string}
         moving_to: {type: string}
         replicas:

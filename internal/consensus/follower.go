@@ -64,6 +64,9 @@ func (r *Replica) handleLeaderMessage(m *Message) {
 				response.Position.Index = declinesAsSlow
 			}
 		}
+		if r.config.IsDiskLow {
+			response.Position.Term = diskLowMark
+		}
 		r.send(response)
 	case MessageSegmentOffer:
 		r.acknowledgment.epoch = m.Epoch

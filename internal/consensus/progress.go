@@ -41,6 +41,7 @@ type progress struct {
 	epoch                                      uint64
 	readRound                                  uint64
 	isRecovering, declinesTransfer, isOnlySlow bool
+	isDiskLow                                  bool
 	// isAfterSeal means that the offered segments end with one that was sealed for this follower.
 	isAfterSeal bool
 	// The remaining fields are tick numbers.
@@ -202,6 +203,7 @@ func (r *Replica) handleFollowerResponse(m *Message) {
 		p.isRecovering = m.Flag
 		p.declinesTransfer = m.Position.Index != 0
 		p.isOnlySlow = m.Position.Index == declinesAsSlow
+		p.isDiskLow = m.Position.Term == diskLowMark
 		if isPeriodic {
 			r.chooseCatchUp(p)
 			r.resendLostAppends(p)

@@ -18,6 +18,8 @@ const (
 	// allDisksRemedy replaces it if no node could take over.
 	allDisksRemedy = "On %s, remove files other than sensorlog's, or enlarge or repair the disk. Deletions and retention free space only once writes succeed again."
 
+	diskReserveRemedy = "The remaining space is reserved for `sensorlog delete` and `sensorlog retention set`. Run one of them, enlarge the disks, or add nodes."
+
 	downloadSpaceRemedy = "Move any replicas/shards/*/quarantine in its data directory to another disk, free other space, or run `sensorlog node remove NAME`."
 )
 
@@ -92,6 +94,8 @@ func (list *problemList) addBlockingDisks(s Status) {
 	for _, shard := range s.Shards {
 		if names := strings.Join(listBlockingDisks(shard, failedNodes), " and "); names != "" {
 			list.add(SeverityCritical, "Shards that refuse writes because their majority needs the disk of "+names, FormatShard(shard.ID), s.describeDiskRemedy(names))
+		} else if shard.IsAtDiskReserve {
+			list.add(SeverityCritical, "Shards that refuse writes because their disks are nearly full", FormatShard(shard.ID), diskReserveRemedy)
 		}
 	}
 }

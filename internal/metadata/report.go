@@ -68,6 +68,7 @@ type replicaReport struct {
 	SeriesCount       int64                `json:"series_count,omitempty"`
 	WidestTag         TagStatus            `json:"widest_tag,omitzero"`
 	IsNearSeriesLimit bool                 `json:"is_near_series_limit,omitempty"`
+	IsAtDiskReserve   bool                 `json:"is_at_disk_reserve,omitempty"`
 	Learners          []topology.ReplicaID `json:"learners,omitempty"`
 	Progress          []memberProgress     `json:"progress,omitempty"`
 }
@@ -138,6 +139,7 @@ func newReplicaReport(status replica.Status) replicaReport {
 		report.SeriesCount = int64(status.Store.SeriesCount)
 		report.WidestTag = TagStatus{Name: status.Store.WidestLabel.Label, ValueCount: status.Store.WidestLabel.ValueCount}
 		report.IsNearSeriesLimit = status.IsNearSeriesLimit
+		report.IsAtDiskReserve = status.IsAtDiskReserve
 		report.Learners = status.Membership.Learners
 		report.Progress = []memberProgress{{ID: status.ID, MatchIndex: status.LastIndex}}
 		for _, follower := range status.Followers {

@@ -86,6 +86,7 @@ type ShardStatus struct {
 	// WidestTag is the tag with the most values in the shard.
 	WidestTag         TagStatus `json:"widest_tag,omitzero"`
 	IsNearSeriesLimit bool      `json:"near_series_limit,omitempty"`
+	IsAtDiskReserve   bool      `json:"at_disk_reserve,omitempty"`
 	// MovingFrom and MovingTo name the nodes of a move in progress.
 	MovingFrom string    `json:"moving_from,omitempty"`
 	MovingTo   string    `json:"moving_to,omitempty"`
@@ -224,6 +225,7 @@ func (s *observation) buildShardStatus(group *Group, repairPlanner *planner) Sha
 		status.CommitIndex = leader.CommitIndex
 		status.WidestTag = leader.WidestTag
 		status.IsNearSeriesLimit = leader.IsNearSeriesLimit
+		status.IsAtDiskReserve = leader.IsAtDiskReserve
 	}
 	if group.Move.Add != 0 {
 		status.MovingTo = m.nodeName(group.Move.Add.Node())

@@ -135,6 +135,8 @@ type Status struct {
 	LacksDownloadSpace bool
 	// IsNearSeriesLimit means that new series were refused lately, or that under a tenth of their memory is left.
 	IsNearSeriesLimit bool
+	// IsAtDiskReserve is set on a leader that refuses batches, to keep disk space for deletions and retention.
+	IsAtDiskReserve bool
 	// Membership is the latest one; it is committed if its index is at most CommitIndex.
 	Membership consensus.Membership
 	// IsMembershipSettled is set on a leader once a replica that Membership excludes may be dropped.

@@ -58,7 +58,9 @@ type group struct {
 	nextDueSealTick       uint64
 	isFlushing, isMerging bool
 	// retryTick delays flushes and merges after an error.
-	retryTick                  uint64
+	retryTick uint64
+	// mergeRetryTick delays only merges. One that does not fit on the disk fails at each retry, while flushes must go on.
+	mergeRetryTick             uint64
 	flushFailure, mergeFailure jobFailure
 
 	appliedBytes int64

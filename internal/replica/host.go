@@ -91,6 +91,8 @@ type Host struct {
 	// Proposals in earlier frames are dropped, so a resend never precedes its original.
 	proposalSequences map[uint64]uint64
 	scratchMessage    consensus.Message
+	// diskLowExpiry is the tick from which a measurement of an exhausted disk clears config.IsDiskLow.
+	diskLowExpiry uint64
 
 	maintenance  *maintenance
 	persistence  *persistence
@@ -228,6 +230,7 @@ func (h *Host) Status() []Status {
 	for i, g := range h.sortedGroups {
 		statuses[i] = g.status()
 		statuses[i].IsNearSeriesLimit = h.seriesMemory.isNearSeriesLimit(g)
+		statuses[i].IsAtDiskReserve = g.isAtDiskReserve()
 		if running := g.transfer.download; running != nil {
 			statuses[i].DownloadedBytes = running.receivedBytes
 		}

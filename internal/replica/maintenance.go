@@ -147,12 +147,12 @@ func (m *maintenance) startFlushes() {
 
 func (m *maintenance) startMerges() {
 	for m.mergeCount < m.options.WorkerCount && m.ctx.Err() == nil {
-		g := m.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && g.store.NeedsMerge() })
+		g := m.findNextGroup(&m.mergeCursor, func(g *group) bool { return !g.isMerging && m.now >= g.mergeRetryTick && g.store.NeedsMerge() })
 		merge := (*store.Store).Merge
 		if g == nil && m.mergeCount == 0 { // Idle merges are optional, so they run one at a time.
 			merge = (*store.Store).MergeIdle
 			g = m.findNextGroup(&m.mergeCursor, func(g *group) bool {
-				return m.now-g.applyTick >= idleMergeTicks && g.store.NeedsIdleMerge()
+				return m.now-g.applyTick >= idleMergeTicks && m.now >= g.mergeRetryTick && g.store.NeedsIdleMerge()
 			})
 		}
 		if g == nil {
@@ -165,16 +165,20 @@ func (m *maintenance) startMerges() {
 			m.mergeCount--
 			g.isMerging = false
 			g.mergeFailure.record(err, m.now)
-			m.recordJobResult(g, "merge", &m.counters.Merges, err)
+			m.recordJobResultWithRetryTick(g, "merge", &m.counters.Merges, &g.mergeRetryTick, err)
 		})
 	}
 }
 
 func (m *maintenance) recordJobResult(g *group, job string, successCount *int64, err error) {
+	m.recordJobResultWithRetryTick(g, job, successCount, &g.retryTick, err)
+}
+
+func (m *maintenance) recordJobResultWithRetryTick(g *group, job string, successCount *int64, retryTick *uint64, err error) {
 	if err == nil {
 		*successCount++
 	} else if m.ctx.Err() == nil {
-		g.retryTick = m.now + ticksPerSecond
+		*retryTick = m.now + ticksPerSecond
 		m.options.Logger.Error("background job failed and is retried", "job", job, "shard", g.shard, "error", err)
 	}
 }

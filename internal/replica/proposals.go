@@ -383,7 +383,7 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 		h.answer(g, p, Invalid, []byte(err.Error()))
 		return
 	}
-	if reason := h.checkOverload(g); reason != "" {
+	if reason := h.checkOverload(g, p); reason != "" {
 		h.answer(g, p, Rejected, fmt.Appendf(nil, "node %d: %s", h.options.Node, reason))
 		return
 	}
@@ -412,8 +412,8 @@ func (h *proposalHandler) appendCommand(g *group, p *proposal, header row.BatchH
 	h.queueAdvance(g)
 }
 
-// checkOverload returns why g takes no proposal now, or "".
-func (h *proposalHandler) checkOverload(g *group) string {
+// checkOverload returns why g does not take p now, or "".
+func (h *proposalHandler) checkOverload(g *group, p *proposal) string {
 	switch {
 	case h.persistence.failure != nil:
 		return "the write-ahead log cannot be written: " + h.persistence.failure.Error()
@@ -425,6 +425,8 @@ func (h *proposalHandler) checkOverload(g *group) string {
 		return "a majority of the replicas is not persisting writes; their disks may be full or stalled"
 	case len(g.waiters) >= maxWaiters || g.core.BytesAfter(g.core.Applied()) > h.maintenance.maxUncommittedBytes:
 		return "too many writes are waiting for a majority"
+	case row.IsBatch(p.data[RequestIDBytes:]) && g.isAtDiskReserve():
+		return diskReserveRefusal
 	}
 	return ""
 }

@@ -174,6 +174,13 @@ func (s *Store) Stats() Stats {
 	}
 }
 
+// MeasureFiles returns the total size of the segments and rollup files, and the size of the largest.
+func (s *Store) MeasureFiles() (totalBytes, largestBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version.sizeBytes + s.version.rollupBytes, s.version.largestFileBytes
+}
+
 // Close releases the file descriptors. It flushes nothing. Background calls must have returned.
 // Snapshots and pinned segments then fail where they need a file.
 func (s *Store) Close() {

@@ -78,6 +78,7 @@ type version struct {
 	// finalFloor is the timestamp below which final rollups have replaced the readings.
 	finalFloor                         int64
 	rollupBytes, newestRollupTimestamp int64
+	largestFileBytes                   int64
 	hasArchives                        bool
 	pendingArchiveTimes                segment.TimeSet // Of the segments that the derived rollups may not reflect.
 
@@ -99,6 +100,7 @@ func (s *Store) newVersion(segments []*storedSegment, rollups *rollupSet, pendin
 		next.purgedFloors, next.purgedIndex = next.purgedFloors.Raise(stored.PurgedFloors), max(next.purgedIndex, stored.PurgedIndex)
 		next.newestTimestamp = max(next.newestTimestamp, stored.Times.Max)
 		next.sizeBytes += stored.Size
+		next.largestFileBytes = max(next.largestFileBytes, stored.Size)
 		next.readingCount += stored.ReadingCount
 	}
 	next.addRollups(rollups)
@@ -123,6 +125,7 @@ func (v *version) addRollups(rollups *rollupSet) {
 	for _, stored := range rollups.listFiles() {
 		v.files = append(v.files, &stored.storedFile)
 		v.rollupBytes += stored.Size
+		v.largestFileBytes = max(v.largestFileBytes, stored.Size)
 		v.newestRollupTimestamp = max(v.newestRollupTimestamp, stored.info.Times.Bounds().Max)
 		// A received file reflects the sender's state.
 		v.purgedIndex = max(v.purgedIndex, stored.info.Index)

@@ -12,4 +12,4 @@
 
 **Cost.** A backup waits about 20 s for space instead of 5 minutes.
 
-**What remains.** Deletions and retention cannot free a disk that is completely full (`TestKnownIssueDeletionNeedsFreeDiskSpace`). That needs reserved space for the earlier log entries, the flush and the rewritten segments, which was not attempted.
+**What remains.** Deletions and retention cannot free a disk that is completely full (`TestKnownIssueDeletionNeedsFreeDiskSpace`). Writes now [leave a reserve](writes-fill-disks-completely.md) for them.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/knownissue"
+	"github.com/juniper-grid/sensorlog/internal/vfs"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 	"github.com/juniper-grid/sensorlog/test/load"
@@ -221,7 +223,76 @@ func TestCommandsOnAFullDiskNameTheRemedy(t *testing.T) {
 	}
 }
 
-// A deletion is a log entry, and no space is reserved for it or for the segments that it rewrites.
+// writeUntilDiskReserve writes incompressible readings of the year 2023 until node refuses a batch.
+func writeUntilDiskReserve(t *testing.T, node *harness.Node, random *rand.Rand) {
+	for {
+		var body []byte
+		for line := range 200 {
+			body = fmt.Appendf(body, "noise,site=test,turbine=t%d ", line%4)
+			for field := range 25 {
+				body = fmt.Appendf(body, "v%d=%di,", field, random.Int64())
+			}
+			body = fmt.Appendf(body[:len(body)-1], " %d\n", 1700000000e9+random.Int64N(int64(time.Hour)))
+		}
+		result := client.Write(node.URL, apiclient.WriteRequest{Body: body})
+		if result.Status == http.StatusServiceUnavailable && strings.Contains(result.Message, "reserved for deletions") {
+			return
+		}
+		if result.Status != http.StatusNoContent && result.Status != http.StatusServiceUnavailable || strings.Contains(result.Message, "cannot be written") {
+			t.Fatalf("the write returned %+v, expected success or a refusal at the disk reserve", result)
+		}
+		time.Sleep(10 * time.Millisecond) // The reserve scales with the disk, so the write rate must too.
+	}
+}
+
+func TestRemovalsFreeADiskThatWritesHaveFilled(t *testing.T) {
+	for name, arguments := range map[string][]string{
+		"deletion":  {"delete", `{_measurement="noise",turbine!="t0"}`, "--confirm"},
+		"retention": {"retention", "set", "--readings", "1d", "--confirm"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			cluster := harness.New(t, harness.Options{Nodes: 1, Shards: 1, Flags: []string{"--seal-size", "256KiB"}})
+			node := cluster.Nodes[0]
+			mountSmallDisk(t, node)
+			requireNoError(t, syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, "size=16m"))
+			cluster.StartStoppedNodes()
+			cluster.WaitUntilReady()
+			random := rand.New(rand.NewPCG(1, 2))
+			cluster.WaitUntil("the status names the nearly full disk", func() error {
+				writeUntilDiskReserve(t, node, random)
+				time.Sleep(500 * time.Millisecond) // A refusal during a merge ends with that merge.
+				if status, err := node.Get("/api/v1/cluster"); !strings.Contains(status, "their disks are nearly full") {
+					return fmt.Errorf("the status is %s with error %w", status, err)
+				}
+				return nil
+			})
+			readFreeBytes := func() int64 {
+				freeBytes, err := vfs.OS.FreeBytes(node.DataDirectory)
+				requireNoError(t, err)
+				return freeBytes
+			}
+			expectedBytes := readFreeBytes() + 2<<20
+			cluster.WaitUntil("the node serves leader reads", func() error {
+				_, err := client.ReadReadings(node.URL, apiclient.Query{Selector: `v0{turbine="t0"}`})
+				return err
+			})
+			cluster.WaitUntil(fmt.Sprint(arguments, " succeeds"), func() error {
+				_, err := node.Run(arguments...)
+				return err
+			})
+			cluster.WaitUntil("space is freed", func() error {
+				if freeBytes := readFreeBytes(); freeBytes < expectedBytes {
+					return fmt.Errorf("%d bytes are free, expected at least %d", freeBytes, expectedBytes)
+				}
+				return nil
+			})
+			writeUntilAcknowledged(cluster, node, "", "probe,site=test value=1")
+		})
+	}
+}
+
+// The disk reserve is only free space, which another program can take.
 func TestKnownIssueDeletionNeedsFreeDiskSpace(t *testing.T) {
 	runInParallel(t)
 	cluster, _ := startSingleNodeWithFullDisk(t)

@@ -149,6 +149,7 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.Handle(callPath, http.HandlerFunc(e.serveCall))
 	config.Transport.SetReceiver((*engineEnvironment)(e))
 	e.jobs.Go(e.serveAlarms)
+	e.jobs.Go(func() { e.pollFreeSpace(config.FS, config.Directory) })
 	return e, nil
 }
 
