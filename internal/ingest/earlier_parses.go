@@ -19,50 +19,87 @@ var errLookupFormat = errors.New("until the cluster's upgrade is complete, a bat
 
 // parseResult describes the rows of a request under one linesplit.Rule.
 type parseResult struct {
+	rule         linesplit.Rule
+	position     int // The start of the next line under rule.
 	maxTimestamp int64
-	lines        []uint32 // Ascending.
+	hasRows      bool
+	droppedLines []uint32 // The lines with a row that rule takes for the content of a string. Ascending.
 }
 
-// parseWithEarlierRules follows parseRows, and leaves the same rows staged. It returns the results of the rules,
-// oldest first and ending with the current one, or nil if no earlier release can have recorded another key.
-func (b *batch) parseWithEarlierRules(body []byte, parse func() error) ([]parseResult, error) {
-	if !b.dependsOnSplitRule || !b.hasID || len(b.records) == 0 {
-		return nil, nil
+// followEarlierRules advances the earlierParses past the line from start to newline, which has just been parsed.
+// It parses text again only where a rule may differ, so a large batch stays within its deadline.
+func (p *lineParser) followEarlierRules(start, newline int) {
+	b := p.batch
+	if !b.hasID {
+		return
 	}
-	startTime := time.Now()
-	defer func() {
-		b.parser.splitRule = linesplit.CurrentRule
-		b.deadline = b.deadline.Add(time.Since(startTime)) // Otherwise every attempt of a large batch would time out.
-	}()
-	currentMaxTimestamp := b.key.MaxTimestamp
-	var parses []parseResult
-	for _, rule := range [...]linesplit.Rule{linesplit.OldestRule, linesplit.Format4Rule, linesplit.CurrentRule} {
-		b.resetRows()
-		b.key.MaxTimestamp = math.MinInt64
-		b.requiredFloor = math.MinInt64
-		b.parser.splitRule = rule
-		if err := b.parseRows(body, parse); err != nil {
-			return nil, err
+	if b.earlierParses == nil {
+		for _, rule := range [...]linesplit.Rule{linesplit.OldestRule, linesplit.Format4Rule} {
+			b.earlierParses = append(b.earlierParses, parseResult{rule: rule, position: start, maxTimestamp: b.key.MaxTimestamp, hasRows: len(b.records) > 0})
 		}
-		if rule != linesplit.CurrentRule && (len(b.records) == 0 || b.key.MaxTimestamp == currentMaxTimestamp) {
-			continue
-		}
-		if err := b.chargeBytes(4 * int64(len(b.records))); err != nil {
-			return nil, err
-		}
-		lines := make([]uint32, len(b.records))
-		for index := range b.records {
-			lines[index] = b.records[index].line
-		}
-		parses = append(parses, parseResult{b.key.MaxTimestamp, lines})
 	}
-	if len(parses) == 1 {
+	isShared, lineTimestamp := !b.dependsOnSplitRule, b.lastTimestamp
+	hasRow := len(b.records) > 0 && b.records[len(b.records)-1].line == uint32(p.line)
+	for index := range b.earlierParses {
+		switch parse := &b.earlierParses[index]; {
+		case parse.position == start && isShared:
+			parse.position = newline + 1
+			parse.maxTimestamp = max(parse.maxTimestamp, lineTimestamp)
+			parse.hasRows = parse.hasRows || hasRow
+		case hasRow:
+			parse.droppedLines = append(parse.droppedLines, uint32(p.line))
+			fallthrough
+		default:
+			p.parseThrough(parse, newline)
+		}
+	}
+	b.dependsOnSplitRule, b.lastTimestamp = false, math.MinInt64
+	p.previousEnd = "" // So that the next line sets lastTimestamp.
+}
+
+// parseThrough adds the lines that start up to the position limit to parse. It neither stages nor rejects them.
+func (p *lineParser) parseThrough(parse *parseResult, limit int) {
+	if parse.position > limit {
+		return
+	}
+	b, startTime := p.batch, time.Now()
+	maxTimestamp, requiredFloor, stringLineCount := b.key.MaxTimestamp, b.requiredFloor, p.stringLineCount
+	b.key.MaxTimestamp, p.splitRule, p.previousEnd = parse.maxTimestamp, parse.rule, ""
+	for parse.position <= min(limit, len(p.text)-1) {
+		newline, isIgnored := p.text.skipIgnoredLine(parse.position)
+		if !isIgnored {
+			var problem lineProblem
+			if _, _, newline, problem = p.encodeNamedLine(parse.position); problem.cause == causeNone {
+				parse.hasRows = true
+			} else {
+				newline = p.skipInvalidLine(parse.position)
+			}
+		}
+		parse.position = newline + 1
+	}
+	parse.maxTimestamp, p.splitRule = b.key.MaxTimestamp, linesplit.CurrentRule
+	b.key.MaxTimestamp, b.requiredFloor, p.stringLineCount = maxTimestamp, requiredFloor, stringLineCount
+	b.deadline = b.deadline.Add(time.Since(startTime)) // Otherwise every attempt of a batch with a million cut strings could time out.
+}
+
+// listParses follows parseRows. It returns the results of the rules, oldest first and ending with the current one,
+// or nil if no earlier release can have recorded another key.
+func (b *batch) listParses() ([]parseResult, error) {
+	parses := slices.DeleteFunc(b.earlierParses, func(parse parseResult) bool {
+		return !parse.hasRows || parse.maxTimestamp == b.key.MaxTimestamp
+	})
+	if len(parses) == 0 || len(b.records) == 0 {
 		return nil, nil
 	}
 	if !b.writer.config.Format.Allows(topology.Format5) { // An earlier leader would append a lookup.
 		return nil, rejectRequest(errLookupFormat)
 	}
-	return parses, nil
+	for _, parse := range parses {
+		if err := b.chargeBytes(4 * int64(cap(parse.droppedLines))); err != nil {
+			return nil, err
+		}
+	}
+	return append(parses, parseResult{maxTimestamp: b.key.MaxTimestamp}), nil
 }
 
 // lookUpEarlierAttempts sets the storedParse of each destination that has the batch, and rejects the lines which that parse lacks.
@@ -116,7 +153,7 @@ func (b *batch) removeUnparsedRows(part *replica.Part, state *destinationState) 
 	refusal := replica.Part{Command: part.Command, Outcome: replica.Omitted}
 	next := state.firstRecord
 	for ordinal := range state.rowCount {
-		if _, isParsed := slices.BinarySearch(state.storedParse.lines, b.records[next].line); !isParsed {
+		if _, isDropped := slices.BinarySearch(state.storedParse.droppedLines, b.records[next].line); isDropped {
 			refusal.RefusedRows = append(refusal.RefusedRows, ordinal)
 		}
 		next = b.records[next].next

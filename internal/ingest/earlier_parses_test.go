@@ -1,11 +1,17 @@
 package ingest
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/ingest/ingesttest"
+	"github.com/juniper-grid/sensorlog/internal/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/replica"
 	"github.com/juniper-grid/sensorlog/internal/row"
 	"github.com/juniper-grid/sensorlog/internal/topology"
@@ -89,19 +95,110 @@ func TestLookupNeedsFormat5(t *testing.T) {
 }
 
 func TestEarlierParsesDoNotCountAgainstTheDeadline(t *testing.T) {
-	const parseDuration = 10 * time.Millisecond
-	var extension time.Duration
-	err := newTestWriter(&ingesttest.Engine{}).handleRequest(LineProtocol, newRequestWithID("id", "m v=1 1"), func(b *batch, body []byte) error {
+	parseCount := 0
+	var extension, parseDuration time.Duration
+	request := newRequestWithID("id", strings.Repeat(cutStringsBody, 10_000))
+	err := newTestWriter(&ingesttest.Engine{}).handleRequest(LineProtocol, request, func(b *batch, body []byte) error {
 		b.parser.namespace, b.parser.precision = newNamespace(LineProtocol, b.bucket), time.Nanosecond
 		deadline := b.deadline
 		defer func() { extension = b.deadline.Sub(deadline) }()
 		return b.writeParsedRows(LineProtocol, time.Nanosecond, body, func() error {
-			time.Sleep(parseDuration)
-			b.dependsOnSplitRule = true
+			parseCount++
+			defer func(startTime time.Time) { parseDuration = time.Since(startTime) }(time.Now())
 			return b.parser.parseLines(padText(body))
 		})
 	})
-	if err != nil || extension < 3*parseDuration {
-		t.Errorf("actual error %v and a deadline that is %v later, expected at least %v", err, extension, 3*parseDuration)
+	requireClass(t, err, Invalid)
+	if parseCount != 1 || extension <= 0 || extension > parseDuration {
+		t.Errorf("%d parses moved the deadline by %v, expected 1 parse and a part of its %v", parseCount, extension, parseDuration)
 	}
+}
+
+func generateBodyWithCutStrings(random *rand.Rand) string {
+	texts := []string{"OK", " OK", ",x", "QUI=", " QUI=", "\nQUI=", "", " ", "a\nb", " 5", " 70\n", ",a=", `a\"b`, "\r", "\nm v=2 60\n", "\n# c\n\n"}
+	var body strings.Builder
+	for range 2 + random.IntN(10) {
+		line := []string{"m v=1", "m v=1", "m v=1", "n w=1", "m v=x", "# m v=1"}[random.IntN(6)]
+		for index := range random.IntN(3) {
+			line += fmt.Sprintf(`,s%d="%s"`, index, texts[random.IntN(len(texts))])
+		}
+		line += fmt.Sprint(" ", random.IntN(1+random.IntN(40)))
+		if random.IntN(3) == 0 {
+			line = line[:random.IntN(len(line))]
+		}
+		body.WriteString(line + "\n")
+	}
+	return body.String()[:body.Len()-random.IntN(2)]
+}
+
+// wholeParse is the result of parsing every line of a body under one rule.
+type wholeParse struct {
+	maxTimestamp, requiredFloor int64
+	lines                       []uint32
+	invalidLines                []InvalidLine
+}
+
+// takeWholeParse describes and removes the rows of b.
+func takeWholeParse(b *batch) wholeParse {
+	result := wholeParse{maxTimestamp: b.key.MaxTimestamp, requiredFloor: b.requiredFloor, invalidLines: b.invalidLines}
+	for _, record := range b.records {
+		result.lines = append(result.lines, record.line)
+	}
+	b.resetRows()
+	b.key.MaxTimestamp, b.requiredFloor = math.MinInt64, math.MinInt64
+	return result
+}
+
+func TestEarlierParsesEqualParsesOfTheWholeBody(t *testing.T) {
+	writer := newTestWriter(&ingesttest.Engine{})
+	requireWritten(t, writer, newRequest(`m v=1,s0="",s1="" 1`)) // Caches the source m.
+	random := rand.New(rand.NewPCG(1, 0))
+	droppedCount := 0
+	for range 20_000 {
+		err := writer.handleRequest(LineProtocol, newRequestWithID("id", generateBodyWithCutStrings(random)), func(b *batch, body []byte) error {
+			p := &b.parser
+			p.namespace, p.precision, b.retentionFloor = newNamespace(LineProtocol, b.bucket), time.Nanosecond, 5*random.Int64N(2)
+			if err := b.parseRows(body, func() error { return p.parseLines(padText(body)) }); err != nil {
+				return err
+			}
+			parses := b.earlierParses
+			current := takeWholeParse(b)
+			for index, rule := range []linesplit.Rule{linesplit.OldestRule, linesplit.Format4Rule, linesplit.CurrentRule} {
+				p.text, p.splitRule, p.line = padText(body), rule, 1
+				for p.lookaheads[0].start = 0; p.lookaheads[0].start < len(body); p.line += 1 + p.stringLineCount {
+					p.lookaheads[0].start = p.parseUncachedLine(0) + 1
+				}
+				p.dropReferences()
+				expected := takeWholeParse(b)
+				expectedDropped := slices.DeleteFunc(slices.Clone(current.lines), func(line uint32) bool { return slices.Contains(expected.lines, line) })
+				droppedCount += len(expectedDropped)
+				actual := parseResult{maxTimestamp: current.maxTimestamp, hasRows: len(current.lines) > 0}
+				if index < len(parses) {
+					actual = parses[index]
+				}
+				if actual.maxTimestamp != expected.maxTimestamp || actual.hasRows != (len(expected.lines) > 0) || !slices.Equal(actual.droppedLines, expectedDropped) ||
+					rule == linesplit.CurrentRule && !reflect.DeepEqual(current, expected) {
+					return fmt.Errorf("rule %d parses %q as %+v beside %+v, expected %+v", rule, body, actual, current, expected)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if droppedCount < 1000 {
+		t.Errorf("earlier rules dropped %d lines, expected at least 1000", droppedCount)
+	}
+}
+
+// The parse with the cache has already seen the timestamps that 0.4.0 dropped.
+func TestBatchThatIsParsedAgainWithoutTheCacheAppliesOnceAcrossUpgrade(t *testing.T) {
+	engine := newTimestampKeyedEngine()
+	writer := NewWriter(Config{ShardCount: 1, Engine: engine, Memory: newTestBudget(8 << 20)})
+	requireWritten(t, writer, newRequestWithID("id", "m v=1 1"))
+	requireWritten(t, writer, newRequest("m v=100 1"))
+	expected := engine.Readings()
+	requireClass(t, writer.WriteLines(newRequestWithID("id", cutStringsBody+strings.Repeat("#", 1500<<10))), Invalid)
+	requireReadings(t, engine, expected)
 }

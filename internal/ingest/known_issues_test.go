@@ -61,3 +61,17 @@ func TestKnownIssueRetryAfterUpgradeOmitsLinesAfterACutString(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, result)
 }
+
+// 0.4.0 joined lines 2 and 3, and stored lines 1 and 4. The current rule joins lines 3 to 5.
+func TestKnownIssueRetryAfterUpgradeListsAStoredLine(t *testing.T) {
+	writer := newTestWriter(newTimestampKeyedEngine())
+	requireWritten(t, writer, newRequestWithID("id", "m v=1 9\nm v=4 4"))
+	const body = "m v=1 9\nm s=\"cut\nm s=\" b c\nm v=4 4\nm s=\" d\n"
+	var result error
+	for _, listed := range requireClass(t, writer.WriteLines(newRequestWithID("id", body)), Invalid).Lines {
+		if listed.Line <= 4 && max(listed.Line, listed.LastLine) >= 4 {
+			result = fmt.Errorf("line 4 is stored, and listed in %+v", listed)
+		}
+	}
+	knownissue.ExpectFailure(t, result)
+}

@@ -66,6 +66,9 @@ func (p *lineParser) parseLines(text paddedText) error {
 			if !isCached {
 				newline = p.parseUncachedLine(index)
 			}
+			if p.batch.dependsOnSplitRule || p.batch.earlierParses != nil {
+				p.followEarlierRules(position, newline)
+			}
 			position = newline + 1
 			p.line += 1 + p.stringLineCount
 		}
@@ -105,10 +108,7 @@ func (p *lineParser) parseUncachedLine(index int) int {
 	start := p.lookaheads[index].start
 	hash := p.batch.lookup.hashes[index]
 	p.stringLineCount = 0
-	if text.byteAt(start) == '#' {
-		return text.findNewline(start)
-	}
-	if newline, isBlank := text.findLineEnd(start); isBlank {
+	if newline, isIgnored := text.skipIgnoredLine(start); isIgnored {
 		return newline
 	}
 	newline, problem := p.parseNamedLine(start, hash)
@@ -118,6 +118,14 @@ func (p *lineParser) parseUncachedLine(index int) int {
 		p.batch.rejectLine(p.line, problem, text[start:newline])
 	}
 	return newline
+}
+
+// skipIgnoredLine returns the position of the final newline if the line at start is a comment or blank.
+func (t paddedText) skipIgnoredLine(start int) (newline int, isIgnored bool) {
+	if t.byteAt(start) == '#' {
+		return t.findNewline(start), true
+	}
+	return t.findLineEnd(start)
 }
 
 // parseCachedLine appends a numbered row. It adds nothing to the batch and reports

@@ -38,33 +38,41 @@ var (
 
 // parseNamedLine appends a named row for the line at start, unless it returns a problem.
 func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, problem lineProblem) {
+	output, fieldCount, newline, problem := p.encodeNamedLine(start)
+	if problem.cause == causeNone {
+		p.batch.addNamedRow(output, p.key, hash, p.line, fieldCount)
+	}
+	return newline, problem
+}
+
+// encodeNamedLine returns the batch's rows followed by a named row for the line at start, and sets key.
+func (p *lineParser) encodeNamedLine(start int) (output []byte, fieldCount, newline int, problem lineProblem) {
 	text := p.text
 	position, problem := p.parseSource(start)
 	if problem.cause != causeNone {
-		return 0, problem
+		return nil, 0, 0, problem
 	}
-	output := row.BeginNamedRow(p.batch.rows, p.key)
+	output = row.BeginNamedRow(p.batch.rows, p.key)
 	p.values = p.values[:0]
-	fieldCount := 0
 	for position = text.skipSpaces(position); ; position++ {
 		var name []byte
 		p.unescaped = p.unescaped[:0]
 		name, position = p.cutToken(position, '=')
 		if text.byteAt(position) != '=' {
-			return 0, lineProblem{cause: causeSyntax, subject: name, err: errField}
+			return nil, 0, 0, lineProblem{cause: causeSyntax, subject: name, err: errField}
 		}
 		if err := row.ValidateFieldName(name); err != nil {
-			return 0, lineProblem{cause: causeName, err: err}
+			return nil, 0, 0, lineProblem{cause: causeName, err: err}
 		}
 		fieldCount++
 		if fieldCount > MaxLineFields {
-			return 0, lineProblem{cause: causeLimit, err: errFieldCount}
+			return nil, 0, 0, lineProblem{cause: causeLimit, err: errFieldCount}
 		}
 		output = row.AppendName(output, name)
 		var err error
 		p.values, position, err = p.appendValue(p.values, position+1)
 		if err != nil {
-			return 0, lineProblem{cause: causeValue, subject: name, err: err}
+			return nil, 0, 0, lineProblem{cause: causeValue, subject: name, err: err}
 		}
 		if text.byteAt(position) != ',' {
 			break
@@ -72,16 +80,15 @@ func (p *lineParser) parseNamedLine(start int, hash sourceHash) (newline int, pr
 	}
 	timestamp, newline, endProblem := p.parseLineEnd(position)
 	if endProblem != nil {
-		return 0, *endProblem
+		return nil, 0, 0, *endProblem
 	}
 	if newline-start > MaxLineBytes {
-		return 0, lineProblem{cause: causeLimit, err: errLineSize}
+		return nil, 0, 0, lineProblem{cause: causeLimit, err: errLineSize}
 	}
 	valuesOffset := len(output) - len(p.batch.rows)
 	output = append(output, p.values...)
 	row.PutNamedHeader(output[len(p.batch.rows):], valuesOffset, timestamp)
-	p.batch.addNamedRow(output, p.key, hash, p.line, fieldCount)
-	return newline, lineProblem{}
+	return output, fieldCount, newline, lineProblem{}
 }
 
 // parseSource sets key from the measurement and tags at start, and returns the position of the space after them.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"math"
 	"unsafe"
 
 	"github.com/juniper-grid/sensorlog/internal/admission"
@@ -35,6 +36,7 @@ func (b *batch) parseRows(body []byte, parse func() error) error {
 		return err
 	}
 	b.resetRows()
+	b.key.MaxTimestamp = math.MinInt64 // followEarlierRules needs that of the lines so far.
 	cache := b.cache
 	b.cache = emptySourceCache
 	defer func() { b.cache = cache }()

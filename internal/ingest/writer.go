@@ -245,7 +245,7 @@ func (b *batch) writeParsedRows(protocol Protocol, precision time.Duration, body
 	if err := b.parseRows(body, parse); err != nil {
 		return err
 	}
-	parses, err := b.parseWithEarlierRules(body, parse)
+	parses, err := b.listParses()
 	if err != nil {
 		return err
 	}

@@ -49,11 +49,32 @@ No log entry or record changes. `Absent` waits for a majority, since a deposed l
 | Search by content hash alone | Records are sorted by time, so each such request would read all of a shard's records |
 | After a successful lookup, send an ordinary retry | A memtable matches any timestamp up to its greatest. After a flush the retry would miss the record and apply, so it is a lookup too |
 
-**Cost.** Only for such requests: three more parses, two or three round trips, and 503 during the upgrade.
-Another independent model found that those parses made every attempt of a body of 80 MB time out. They no longer count against the deadline (`TestEarlierParsesDoNotCountAgainstTheDeadline`), so that answer can take over 4 s.
+**Cost.** Only for such requests: two or three round trips, and 503 during the upgrade.
 
 **Tests.** `TestBatchWithACutStringAppliesOnceAcrossUpgrade`, `TestFailedLookupStoresNothing`, `TestLookupNeedsFormat5`, `TestLookupIsNeverAppended`, `TestFinalRefusalWaitsForAMajority`.
 
 **Open.** If a newer rule's timestamp finds the record too, because it is in the same tick of about a second or the record's memtable has a later one, the retry is a plain duplicate.
 The lines that the earlier release dropped are then neither stored nor listed. A record does not name its parser, and listing lines that may be stored would make a client write them twice.
 `TestKnownIssueRetryAfterUpgradeOmitsLinesAfterACutString` shows it.
+
+**Also open.** An independent model's reading suggested that such a retry can list a stored line. On real processes, that happened to 13 lines of 8,000 random batches in which a third of the lines were cut.
+Several cut strings pair up differently under each rule, so a line that 0.4.0 stored can lie within an invalid line with `last_line`. Sending it again under a new ID can undo a correction.
+No fix was built: the record does not name its parser, and such a line has no row, so its shard is not even asked. `TestKnownIssueRetryAfterUpgradeListsAStoredLine` shows it.
+
+## Late answers to large batches
+
+**Found by** an independent model's test on real processes. The fix above parsed the whole body three more times, so every attempt of a body of 80 MB timed out.
+Excluding those parses from the deadline made one cut string delay the answer to 115 MB from 1 to 5 s.
+
+**Fix.** One parse follows all rules. An earlier rule parses only the lines at which it may differ, until it starts a line where the current rule does.
+
+**Cost.** One branch per line, not measured. On three cores of an overloaded machine, the retry of 98 MB with one cut string took 3.4 to 3.9 s instead of 7.0 to 7.6 s, and 2.1 to 2.6 s without a cut string.
+
+| Failed attempt | Problem |
+|---|---|
+| Never extend the deadline | With 850,000 or more cut strings, 11 of 12 attempts got 503, after over 4 s anyway. So the time for the lines that are parsed again still extends it |
+| Start an earlier rule from the batch's greatest timestamp so far | A large batch is parsed again without the cache, and kept the timestamp of its first parse. Its retry undid a correction. Found by reading, before the commit |
+
+**Checks.** `TestEarlierParsesEqualParsesOfTheWholeBody` also passed with 3 million bodies. For 8,000 batches that 0.4.0 had stored, the answers to the retries equaled those of 3d44c85.
+
+**Tests.** That one, `TestEarlierParsesDoNotCountAgainstTheDeadline` and `TestBatchThatIsParsedAgainWithoutTheCacheAppliesOnceAcrossUpgrade`.
