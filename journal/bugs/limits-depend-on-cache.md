@@ -19,3 +19,9 @@ A further test broke that with one row that a full directory refused: the copy f
 A request that fitted only a warm cache now gets 413 at its first attempt. Nodes with different memory limits can still disagree. Buffers above 8 MiB are not reused.
 
 **Tests.** `TestSizeLimitsDoNotDependOnTheCache`, `TestUncachedRequestNeedsAboutThreeTimesItsBody`, `TestLargestClientBatchFitsASmallNode`, `TestLargestClientBatchWithAnUnroutedRowFitsASmallNode`.
+
+## The upgrade step overstated the limit
+
+An independent model's test got 413 for a request of 3.5% of `--memory-limit`, although the upgrade step said 5%. That figure holds only for long lines, since each row with names also has a fixed cost.
+A bisection on a node of 1 GiB gave 5.8% for 67 fields per line, 3.1% for one field, and 2.0% for lines of 29 bytes. The manual now has the lower figures.
+The limit stays: 0.4.0 accepted more only from a warm cache, which is the bug above.
