@@ -321,15 +321,22 @@ func (w *worker) listLabels() (err error) {
 		}
 	}
 	listsNames := w.plan.operation == operationLabelNames
-	if len(w.plan.Selectors) == 0 {
-		if listsNames {
-			w.catalog.VisitLabelNames(send)
-		} else {
-			w.catalog.VisitLabelValues(w.plan.labelName, send)
+	selectors := w.plan.Selectors
+	if len(selectors) == 0 {
+		texts := w.listIndexedLabels()
+		later, laterErr := w.snapshot.FindLaterSeries()
+		if laterErr != nil {
+			return laterErr
 		}
-		return err
+		if len(later) == 0 {
+			for _, text := range texts {
+				send(text)
+			}
+			return err
+		}
+		selectors = allSeries
 	}
-	return w.selectSources(w.catalog, func(selection catalog.Selection) error {
+	return w.selectExistingSources(selectors, func(selection catalog.Selection) error {
 		cost := seriesCost + len(selection.Fields)
 		if w.plan.filtersLabels() {
 			selection.Fields, err = w.selectFieldsInRange(selection)
