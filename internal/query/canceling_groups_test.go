@@ -145,3 +145,19 @@ func TestLargeBucketNeedsRemaindersOnlyIfItsSeriesCancel(t *testing.T) {
 		writeFarmReading(cluster, 0, 1, origin+2*hour, -9e8)
 	}
 }
+
+func TestPassesOfACancelingGroupShareTheTimeout(t *testing.T) {
+	var firstCallTime, lastDeadline atomic.Pointer[time.Time]
+	cluster := querytest.NewCluster(t, interceptCalls(threeNodes, func(ctx context.Context, _ topology.NodeID, call func() (io.ReadCloser, error)) (io.ReadCloser, error) {
+		firstCallTime.CompareAndSwap(nil, new(time.Now()))
+		deadline, _ := ctx.Deadline()
+		lastDeadline.Store(&deadline)
+		return call()
+	}))
+	writeFarmReading(cluster, 0, 0, origin, 1)
+	writeFarmReading(cluster, 0, 1, origin, -1)
+	requireFarmTotals(t, cluster.Services[0], aggregate.FunctionSum, 0, 1, 0)
+	if actual, limit := lastDeadline.Load(), firstCallTime.Load().Add(query.DefaultTimeout); actual.IsZero() || actual.After(limit) {
+		t.Errorf("the last pass has the deadline %v, expected one up to %v", actual, limit)
+	}
+}

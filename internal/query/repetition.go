@@ -25,8 +25,7 @@ func RepeatAfterNodeFailure(ctx context.Context, timeout time.Duration, read fun
 	if !errors.Is(err, errMidStream) {
 		return err
 	}
-	timeout = cmp.Or(timeout, DefaultTimeout)
-	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(timeout), fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, timeout))
+	ctx, cancel := limitDuration(ctx, startTime, timeout)
 	defer cancel()
 	for count := 0; count < maxRepetitions && errors.Is(err, errMidStream); count++ {
 		select {
@@ -37,4 +36,10 @@ func RepeatAfterNodeFailure(ctx context.Context, timeout time.Duration, read fun
 		}
 	}
 	return err
+}
+
+// limitDuration applies the Request.Timeout of a query that began at startTime to its further passes.
+func limitDuration(ctx context.Context, startTime time.Time, timeout time.Duration) (context.Context, context.CancelFunc) {
+	timeout = cmp.Or(timeout, DefaultTimeout)
+	return context.WithDeadlineCause(ctx, startTime.Add(timeout), fmt.Errorf("%w: it ran longer than timeout = %v", ErrTimeout, timeout))
 }

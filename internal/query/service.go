@@ -149,6 +149,7 @@ func (s *Service) Aggregate(ctx context.Context, request Request, aggregation ag
 func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor) error {
 	p.isRepeatable = true
 	return RepeatAfterNodeFailure(ctx, p.Timeout, func(ctx context.Context) error {
+		startTime := time.Now()
 		var canceling *aggregate.CancelingBuckets
 		err := s.mergeGroups(ctx, *p, groupMerger{finishGroups: func(groups []*aggregate.Group) bool {
 			canceling = aggregate.FindCancelingBuckets(&p.aggregation, groups)
@@ -157,6 +158,8 @@ func (s *Service) runGrouped(ctx context.Context, p *plan, visit BucketsVisitor)
 		if err != nil || canceling == nil {
 			return err
 		}
+		ctx, cancel := limitDuration(ctx, startTime, p.Timeout)
+		defer cancel()
 		return s.mergeCancelingGroups(ctx, p, canceling, visit)
 	})
 }

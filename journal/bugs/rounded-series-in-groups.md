@@ -38,3 +38,5 @@ A sum and its remainder hold about 30 digits together.
 
 **Tests.** `TestCancellationBetweenSeriesKeepsTheirRemainders` was the known issue. `TestRoundingOfSeriesDoesNotShowInACancelingGroup`, `TestDecimalsOfDifferentSeriesCancelExactly`,
 `TestGroupIgnoresRemaindersIfANodeSendsNone`, `TestLargeBucketNeedsRemaindersOnlyIfItsSeriesCancel`.
+
+**Found on the way,** by reading: each pass had the whole `timeout`, so a canceling query could take twice as long as it allowed. The passes now share it (`TestPassesOfACancelingGroupShareTheTimeout`).
