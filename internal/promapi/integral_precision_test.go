@@ -120,15 +120,35 @@ func TestCancellationBetweenSeriesKeepsTheirRemainders(t *testing.T) {
 	}
 }
 
+// startClusterWithCancelingRollups writes two hours whose sum is 1e-8. No field of the first hour's rollup depends on that reading.
+func startClusterWithCancelingRollups(t *testing.T) *querytest.Cluster {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	values := map[int64]float64{1: 9e8, 2: 1e-8, 3601: -9e8}
+	for second := range int64(7200) {
+		writeReading(cluster, labels.FromStrings("__name__", "power"), second*1e9, row.FloatValue(values[second]))
+	}
+	cluster.Compact()
+	return cluster
+}
+
+func TestRoundingOfARollupDoesNotShowWhileItsReadingsAreRetained(t *testing.T) {
+	cluster := startClusterWithCancelingRollups(t)
+	for _, function := range []aggregate.Function{aggregate.FunctionSum, aggregate.FunctionIntegral} {
+		for _, grouping := range []*aggregate.Grouping{nil, {}} {
+			aggregation := aggregate.Aggregation{Functions: []aggregate.Function{function}, Grouping: grouping, MaxGap: time.Minute}
+			if err := checkNativeAggregate(t, cluster, "power", row.TimeRange{Max: segment.Day - 1}, aggregation, 1e-8); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	if actual := evaluateScalar(t, cluster, "sum_over_time(power[1d])", 86400); !isNear(actual, 1e-8) {
+		t.Errorf("sum_over_time = %v, expected 1e-8", actual)
+	}
+}
+
 // A rollup stores its sum as one float64, so 1e-8 is lost before the readings of a later rollup cancel the rest.
 func TestKnownIssueSumOfARollupIsRoundedOnce(t *testing.T) {
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
-	for _, reading := range []struct {
-		seconds int64
-		value   float64
-	}{{1, 9e8}, {2, 1e-8}, {3601, -9e8}} {
-		writeReading(cluster, labels.FromStrings("__name__", "power"), reading.seconds*1e9, row.FloatValue(reading.value))
-	}
+	cluster := startClusterWithCancelingRollups(t)
 	expireReadings(cluster, 1)
 	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}}
 	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.AllTime, aggregation, 1e-8))

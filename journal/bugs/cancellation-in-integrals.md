@@ -18,8 +18,7 @@
 **Cost.** The builder takes 1.6 ns per reading instead of 1.1, in a microbenchmark on a busy machine. Integrals also send the extremes. A bucket that cancels is read twice.
 A grouped query with such a bucket runs again by series. An independent model measured 8 to 14 times the time: 29 s instead of 2 s for 60,000 series and 1,000 steps.
 
-**What remains.** A record's sum is one float64. If a later record cancels it, its rounding error shows (`TestKnownIssueSumOfARollupIsRoundedOnce`). Whether that will happen is unknown when the record is written,
-so a fix needs a second number in every record of floats, in a new file format. Rollups of earlier releases keep their plain sums.
+**What remains.** [A record's sum is one float64](rounded-rollup-sums.md). Rollups of earlier releases keep their plain sums.
 [The rounding of each series of a group](rounded-series-in-groups.md) was fixed later.
 
 **Tests.** `TestCancellationInIntegralsAndExpiredSums` and `TestCancellationInAnInterpolatedEdge` failed before.
