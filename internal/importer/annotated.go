@@ -295,7 +295,9 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 	isOutsideKey := func(index int) bool { return index < 0 || p.lookUpAnnotation("group", index) != "true" }
 	isRegrouped := isOutsideKey(measurementIndex) || isOutsideKey(startIndex) && dataType == "string"
 	hasStatedRoles := p.options.Tags != nil || slices.ContainsFunc(p.annotations["datatype"], isRoleType)
-	mayBeTag := !hasStatedRoles && header != "_value" && (dataType == "" || dataType == "string")
+	isText := header != "_value" && (dataType == "" || dataType == "string")
+	mayBeTag := !hasStatedRoles && isText
+	listsOnlyResult := slices.Equal(p.options.Tags, []string{"result"}) // As checkRow advises. It says nothing about the other columns.
 	planned := column{header: header, name: cmp.Or(p.options.Rename[header], header), typeName: []byte(annotatedTypes[dataType])}
 	switch {
 	case slices.Contains(p.options.Ignore, header), strings.HasPrefix(dataType, "ignore"), header == "" && index == 0:
@@ -313,7 +315,7 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 		planned.name = row.MeasurementLabel
 	case header != "_value" && (group == "true" || dataType == "tag" || slices.Contains(p.options.Tags, header)):
 		planned.role = roleTag
-	case mayBeTag && group == "" && isLong && p.resultColumn >= 0:
+	case (mayBeTag || isText && listsOnlyResult) && group == "" && isLong && p.resultColumn >= 0:
 		planned.role = roleTag
 		p.impliedTags = append(p.impliedTags, index)
 	case mayBeTag && (group == "" || isLong || isRegrouped), !hasStatedRoles && isSourceName(header) && dataType != "double":

@@ -135,6 +135,7 @@ func planTable(in *input, s *sample, options *Options) (*table, error) {
 	}
 	p.planLabels(measurement)
 	p.describeColumns()
+	p.tagsFlag = p.formatTagsFlag()
 	return p.table, p.planSequence()
 }
 
@@ -291,7 +292,7 @@ func (p *planner) detectFieldColumn() ([]int, error) {
 		candidates = others
 	}
 	if len(candidates) > 1 || len(candidates) == 1 && p.columns[candidates[0]].numberCount > 0 {
-		return nil, fmt.Errorf("%s may name the field or the source; give --field-column, or list the source's columns in --tags", p.listHeaders(candidates))
+		return nil, fmt.Errorf("%s may name the field or the source; give --field-column, or list all of the source's columns in --tags", p.listHeaders(candidates))
 	}
 	return candidates, nil
 }

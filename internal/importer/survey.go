@@ -57,6 +57,7 @@ type dateEvidence struct {
 	// intervalExample is a time like T10:00-11:00, and hasProvenOffset shows one like T12:00-11:00, which is no interval.
 	intervalExample             string
 	hasProvenOffset             bool
+	hasProvenInterval           bool // Some time is like T06:00-18:00, which no zone has as its offset.
 	localExample, offsetExample string
 }
 
@@ -193,7 +194,9 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 		c.decimals.addPlainNumber(line, text, shape)
 		return
 	}
-	if parsed, isDate := parseCivilTime(text); isDate {
+	parsed, isDate := parseCivilTime(text)
+	c.dates.hasProvenInterval = c.dates.hasProvenInterval || parsed.mayBeInterval && parsed.offset < -12*time.Hour
+	if isDate {
 		c.dateCount++
 		c.dates.addDate(line, text, &parsed)
 		c.lengths.offsets.addOffset(line, text[len(text)-parsed.offsetLength:])

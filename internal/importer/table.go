@@ -17,6 +17,8 @@ import (
 
 // table is the conversion of a CSV or Parquet file's records to rows.
 type table struct {
+	tagsFlag string // Lists all tags, since --tags makes every other column a field.
+
 	columns []column
 	labels  []labelPlan // Ascending by name.
 	// The indexes of columns; all but timeColumn are -1 if absent.
@@ -118,7 +120,10 @@ func (c *converter) convertRecord(line int64, cells []row.Value) error {
 
 // isBlank reports whether a record has only empty cells and dashes, as a rule or a row without units does.
 func isBlank(cells []row.Value) bool {
-	return !slices.ContainsFunc(cells, func(cell row.Value) bool { return len(bytes.Trim(trimCell(cell.Text), "-")) > 0 })
+	return !slices.ContainsFunc(cells, func(cell row.Value) bool {
+		text := trimCell(cell.Text)
+		return len(text) > 0 && (text[0] != '-' || len(bytes.Trim(text, "-+")) > 0) // psql joins the dashes of its columns with +.
+	})
 }
 
 // listFilledCells returns the trimmed cells that are not empty.
@@ -232,7 +237,7 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 		}
 	}
 	if c.emptyTagHeader != "" && c.sink.fieldCount > 0 {
-		return fmt.Errorf("column %q has no value, so the source is unknown; list the column in --tags to store such rows", c.emptyTagHeader)
+		return fmt.Errorf("column %q has no value, so the source is unknown; give %s to store such rows", c.emptyTagHeader, c.tagsFlag)
 	}
 	if !c.isExport {
 		c.sink.block.missingCount += missingCount

@@ -248,7 +248,7 @@ func checkColumnRoles(files []*file) error {
 			if !found {
 				firstUses[column.header] = use{current.input.path, min(column.role, roleNumber)}
 			} else if first.role != min(column.role, roleNumber) {
-				return fmt.Errorf("column %q is a tag in only one, or names the field in only one, of %s and %s; give --tags", column.header, first.path, current.input.path)
+				return fmt.Errorf("column %q is a tag in only one, or names the field in only one, of %s and %s; give --tags with all tags", column.header, first.path, current.input.path)
 			}
 		}
 	}

@@ -13,6 +13,17 @@ import (
 // epochPattern matches the year in a unit like "seconds since 2000-01-01".
 var epochPattern = regexp.MustCompile(`(?i)since.*?(\d{4})`)
 
+// hourPattern matches a time of day like 10h00, 10h or H10. Its group has the minutes.
+var hourPattern = regexp.MustCompile(`(?i)^(?:[0-2]?\d ?h ?([0-5]\d)?|h[0-2]?\d)$`)
+
+// mayHoldHours reports whether the cells look like times of day that only --time-layout can parse.
+// Without minutes they may be names or durations, so there must be one for each hour of a day.
+func (c *column) mayHoldHours() bool {
+	match := hourPattern.FindStringSubmatch(c.firstText)
+	valueCount := len(c.countByHash)
+	return match != nil && !isSourceName(c.header) && !isFieldName(c.header) && (match[1] != "" && valueCount > 1 && 2*valueCount <= c.presentCount || valueCount == 24 || valueCount == 25)
+}
+
 func (p *planner) selectTimeColumn() error {
 	indexes, err := p.claimColumns("--time-column", roleTime, p.options.TimeColumns...)
 	if err == nil && len(indexes) == 0 {
@@ -84,13 +95,13 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 	}
 	clocks := p.listUndecided(func(c *column) bool {
 		return c != date && (!hasWord(c.header, endWords) || !hasWord(date.header, startWords)) &&
-			(isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.dates.hasDaytime || hasWord(c.header, timeWords)))
+			(isTimeName(c.header) || !date.dates.hasClocks && (c.clockCount > 0 || c.mayHoldHours() || c.dates.hasDaytime || hasWord(c.header, timeWords)))
 	})
 	if len(clocks) == 0 {
 		return candidates, nil
 	}
 	if clock := &p.columns[clocks[0]]; len(clocks) > 1 || !isTimeName(clock.header) || hasWord(clock.header, endWords) || !isCommon(clock.clockCount) {
-		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE or --time-column DATE,TIME", date.header, p.listHeaders(clocks))
+		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE or --time-column DATE,TIME, and see --time-layout", date.header, p.listHeaders(clocks))
 	}
 	return append(candidates, clocks[0]), nil
 }
@@ -139,8 +150,8 @@ func (p *planner) planTimes() (err error) {
 			return fmt.Errorf("column %q, which starts with %.32q: %w", current.header, current.firstText, err)
 		}
 		description += ", unit " + unitName
-	case times.layout == "" && current.dates.intervalExample != "" && !current.dates.hasProvenOffset:
-		return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, give --time-layout 2006-01-02T15:04Z07:00", current.dates.intervalExample)
+	case times.layout == "" && current.dates.intervalExample != "" && (!current.dates.hasProvenOffset || current.dates.hasProvenInterval):
+		return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, give --time-layout 2006-01-02T15:04Z07:00; for an interval, remove its end", current.dates.intervalExample)
 	case times.layout == "":
 		times.order, err = current.dates.selectOrder(p.options.DateOrder)
 		if err != nil {

@@ -17,7 +17,13 @@ var (
 	// zoneAbbreviationPattern matches a zone like (CET) in a column name, which needs --time-zone.
 	zoneAbbreviationPattern = regexp.MustCompile(`[(\[][A-Z]{2,4}T[)\]]`)
 	// namedZonePattern matches a zone like Europe/Paris.
-	namedZonePattern = regexp.MustCompile(`[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+`)
+	namedZonePattern = regexp.MustCompile(`Etc/GMT[+-]\d+|[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+`)
+	// windowsGMTPattern matches the Windows name of Europe/London, by which a person may also mean UTC.
+	windowsGMTPattern = regexp.MustCompile(`(?i)GMT[ _](standard|daylight|summer)`)
+	// britishZonePattern matches GMT/BST.
+	britishZonePattern = regexp.MustCompile(`(?i)(GMT|UTC)\s*([/_-]|or)\s*BST|BST\s*([/_-]|or)\s*GMT`)
+	// eventPattern matches the last word of a comment like "# sensor replaced", which names no source.
+	eventPattern = regexp.MustCompile(`^([a-z]{3,}ed|(?i:offline|online|reset|restart|reboot|fault|failure|error|maintenance|replacement|calibration))[.!]?$`)
 	// bracketedOffsetPattern matches (Z), or an offset like (+01:00).
 	bracketedOffsetPattern = regexp.MustCompile(`[(\[](Z|[+-]\d\d:?\d\d)[)\]]`)
 	// shiftedZonePattern matches a column name that mentions UTC, but may mean another zone.
@@ -59,7 +65,8 @@ func parseStatement(cells []string) (subject, value string) {
 		if len(words) > 2 && sourcePattern.MatchString(joinWords(words[0]+" "+words[1])) && !mayNameSource(words[0]) { // As in "# Wind turbine 1".
 			words = append([]string{words[0] + " " + words[1]}, words[2:]...)
 		}
-		if (len(words) == 2 || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) && mayNameSource(words[0]) && strings.HasPrefix(cells[0], "#") {
+		if (len(words) == 2 && !eventPattern.MatchString(words[1]) || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) &&
+			mayNameSource(words[0]) && strings.HasPrefix(cells[0], "#") {
 			return joinWords(words[0]), strings.Join(words[1:], " ")
 		}
 	case match[1] != "":
@@ -73,7 +80,7 @@ func parseStatement(cells []string) (subject, value string) {
 // findZoneInName returns the zone of a name like "Time (UTC+1)" or "utc_time". One like "time_utc_plus_1" or "UTC+1/UTC+2" states none that is certain.
 func findZoneInName(name string) string {
 	matches := zoneTokenPattern.FindAllStringSubmatchIndex(name, 2)
-	if len(matches) != 1 {
+	if len(matches) != 1 || britishZonePattern.MatchString(name) && !shiftedZonePattern.MatchString(name) {
 		return ""
 	}
 	start, end := matches[0][2], matches[0][3]
@@ -114,10 +121,13 @@ func findMentionedZone(name string) *time.Location {
 	if zone := findExactZone(name); zone != nil {
 		return zone
 	}
-	if hasWord(name, []string{"utc", "gmt"}) && !shiftedZonePattern.MatchString(name) {
-		return time.UTC
+	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) || windowsGMTPattern.MatchString(name) {
+		return nil
 	}
-	return nil
+	if britishZonePattern.MatchString(name) {
+		return findExactZone("Europe/London")
+	}
+	return time.UTC
 }
 
 // findExactZone returns the zone of a text with a name like Europe/Paris or an offset in brackets, or nil.
@@ -274,7 +284,7 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 		isSameStatement = slices.ContainsFunc(p.listColumns(roleTag), func(index int) bool { return joinWords(p.columns[index].header) == subject })
 	}
 	if !isSameStatement || subject == "" && p.statesOtherZone(cells) {
-		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file", line, strings.Join(texts, " "))
+		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file, or remove that line", line, strings.Join(texts, " "))
 	}
 	hasTimeName := slices.Contains(texts, p.columns[p.timeColumn].header) || p.timeColumn < len(cells) && isTimeName(string(cells[p.timeColumn].Text))
 	if hasTimeName && len(texts) > 1 && subject == "" && (len(cells) == len(p.columns) || !p.isComment(cells) || p.sample.hasCommentedHeader) {

@@ -1,0 +1,74 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAdvisedTagsKeepTheOtherTags(t *testing.T) {
+	const table = "time,farm,turbine,power\n1704067200,f1,t1,1.5\n1704067200,,t2,2.5\n"
+	const results = ",result,table,_time,_value,_field,_measurement,turbine\n" +
+		",min,0,2024-01-31T10:00:00Z,1.5,power,m,t1\n,max,1,2024-01-31T11:00:00Z,2.5,power,m,t2\n"
+	checkLayoutCases(t, []layoutCase{
+		{name: "an empty tag", content: table, expected: `give --tags "farm,turbine"`},
+		{name: "its advice", content: table, options: Options{Tags: []string{"farm", "turbine"}}, expected: "{turbine=t2} power=2.5"},
+		{name: "two results", content: results, options: Options{Tags: []string{"result"}}, expected: "result=max,turbine=t2} power=2.5"},
+	})
+}
+
+func TestColumnNameWithGMTAcceptsItsZone(t *testing.T) {
+	var cases []layoutCase
+	for name, zone := range map[string]string{
+		"GMT/BST": "Europe/London", "BST or GMT": "Europe/London", "GMT Standard Time": "Europe/London", "Etc/GMT-1": "Etc/GMT-1",
+	} {
+		cases = append(cases, layoutCase{name: name, content: "Time (" + name + "),power\n2024-07-14 12:00,1.5\n", options: Options{TimeZone: zone}, expected: "T11:00:00Z"})
+	}
+	checkLayoutCases(t, append(cases, layoutCase{
+		name: "a wrong zone", content: "Time (GMT/BST),power\n2024-07-14 12:00,1.5\n", options: Options{TimeZone: "UTC"}, expected: "the zone Europe/London;",
+	}))
+}
+
+func TestCommentAboutAnEventIsSkipped(t *testing.T) {
+	var cases []layoutCase
+	for comment, expected := range map[string]string{
+		"# sensor replaced": "power=2.5", "# Logger restarted": "power=2.5", "# Sensor Offline": "power=2.5",
+		"# Turbine K2": "or remove that line", "# turbine north": "may not hold", "# Turbine Alfred": "may not hold",
+	} {
+		cases = append(cases, layoutCase{name: comment, content: "time,power\n1704067200,1.5\n" + comment + "\n1704067800,2.5\n", expected: expected})
+	}
+	checkLayoutCases(t, cases)
+}
+
+func TestHourColumnIsNoTag(t *testing.T) {
+	buildContent := func(header, hourFormat string) string {
+		var content strings.Builder
+		fmt.Fprintf(&content, "Date,%s,power\n", header)
+		for index := range 7 * 24 {
+			fmt.Fprintf(&content, "2024-07-%d,%s,%d.5\n", 14+index/24, fmt.Sprintf(hourFormat, index%24), index)
+		}
+		return content.String()
+	}
+	utc := Options{TimeZone: "UTC"}
+	checkLayoutCases(t, []layoutCase{
+		{name: "minutes", content: buildContent("Horaire", "%02dh00"), options: utc, expected: "dates without a time of day"},
+		{name: "hours", content: buildContent("Slot", "H%d"), options: utc, expected: "dates without a time of day"},
+		{name: "turbines", content: buildContent("turbine", "H%d"), options: utc, expected: "{turbine=H1} power=1.5"},
+		{
+			name: "the advice", content: buildContent("Horaire", "%02dh00"), expected: "{} power=1.5 2024-07-14T01:00:00Z",
+			options: Options{TimeZone: "UTC", TimeColumns: []string{"Date", "Horaire"}, TimeLayout: "2006-01-02 15h04"},
+		},
+	})
+}
+
+func TestRuleLineOfPsqlIsSkipped(t *testing.T) {
+	requireRows(t, " time | turbine | power\n------+---------+------\n 1704067200 | t1 | 1.5\n 1704067800 | t1 | 2.5\n", Options{},
+		"{turbine=t1} power=1.5 2024-01-01T00:00:00Z\n{turbine=t1} power=2.5 2024-01-01T00:10:00Z")
+}
+
+func TestIntervalAcrossMidnightProvesNoOffset(t *testing.T) {
+	checkLayoutCases(t, []layoutCase{
+		{name: "until 18:00", content: "time,power\n2024-01-31T06:00-18:00,1.5\n2024-01-31T18:00-06:00,2.5\n", expected: "may be an interval"},
+		{name: "until 20:00", content: "time,power\n2024-01-30T20:00-08:00,1.5\n2024-01-31T08:00-20:00,2.5\n", expected: "may be an interval"},
+	})
+}
