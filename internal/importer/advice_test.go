@@ -62,7 +62,9 @@ func TestHourColumnIsNoTag(t *testing.T) {
 }
 
 func TestRuleLineOfPsqlIsSkipped(t *testing.T) {
-	requireRows(t, " time | turbine | power\n------+---------+------\n 1704067200 | t1 | 1.5\n 1704067800 | t1 | 2.5\n", Options{},
+	const content = "          time          | turbine | power \n------------------------+---------+-------\n" +
+		" 2024-01-01 00:00:00+00 | t1      |   1.5\n 2024-01-01 00:10:00+00 | t1      |   2.5\n"
+	requireRows(t, content, Options{},
 		"{turbine=t1} power=1.5 2024-01-01T00:00:00Z\n{turbine=t1} power=2.5 2024-01-01T00:10:00Z")
 }
 
