@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/topology"
 	"github.com/juniper-grid/sensorlog/internal/vfs/memfs"
@@ -106,5 +107,39 @@ func TestStatusShowsADownloadWithoutSpace(t *testing.T) {
 		if actual := g.status().LacksDownloadSpace; actual != isFull {
 			t.Fatalf("LacksDownloadSpace is %t, expected %t", actual, isFull)
 		}
+	}
+}
+
+// timeoutEnvironment is a pairEnvironment whose calls record their timeouts, and fail at once.
+type timeoutEnvironment struct {
+	pairEnvironment
+	timeouts *[]time.Duration
+}
+
+func (env timeoutEnvironment) Call(ctx context.Context, _ topology.NodeID, _ []byte) ([]byte, error) {
+	deadline, _ := ctx.Deadline()
+	*env.timeouts = append(*env.timeouts, time.Until(deadline))
+	return nil, context.DeadlineExceeded
+}
+
+func TestRepairWaitsLongOnlyAfterItHasAskedEachPeer(t *testing.T) {
+	pair := newFlushedHostPair(t)
+	h := pair.hosts[2]
+	var timeouts []time.Duration
+	h.env = timeoutEnvironment{pairEnvironment{pair, 2}, &timeouts}
+	g, disk := h.groups.find(0), h.options.FS.(*memfs.FS)
+	for _, file := range disk.ListFiles(h.groupDirectory(0, g.core.ID())) {
+		if filepath.Ext(file.Path) == ".segment" {
+			if err := disk.FlipBits(file.Path, 1, 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if err := g.store.VerifyFiles(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	pair.runTicks(4 * transferRetryTicks)
+	if len(timeouts) < 2 || timeouts[0] > 2*time.Second || timeouts[1] <= 2*time.Second {
+		t.Fatalf("the calls have the timeouts %v, expected at most 2 s and then more", timeouts)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// chunkMemoryDivisor limits a chunk by the memory for memtables.
 	chunkMemoryDivisor = 64
 	transferTimeout    = 15 * time.Second
+	// firstRepairTimeout applies to a repair's first call to each peer, so that a paused peer does not delay it for transferTimeout.
+	firstRepairTimeout = 2 * time.Second
 	// offerTicks is how long an offer stays valid. The leader repeats it with every heartbeat.
 	offerTicks = 2 * HeartbeatTicks
 	// transferRetryTicks is the delay after a failed download.
@@ -43,6 +45,8 @@ type groupTransfer struct {
 	// repairIndex is the next index of a damaged range to fetch; repairCount rotates the peers.
 	repairIndex topology.LogIndex
 	repairCount int
+	// failureCount is the number of failed downloads since the last successful one.
+	failureCount int
 	// repairsFromPollingPeers is set before a forced recovery, which would delete their segments.
 	repairsFromPollingPeers bool
 	verification            fileVerification
@@ -204,8 +208,12 @@ func (r *segmentReceiver) startDownload(d *download, describeCall []byte) {
 
 // fetchFile receives and installs the file that the sender describes in reply to describeCall.
 func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
+	timeout := transferTimeout
+	if g := d.group; d.isRepair && d.waiting.file == nil && g.transfer.failureCount < len(g.core.Membership().Members())-1 {
+		timeout = firstRepairTimeout
+	}
 	r.runDownloadStep(d, func() error {
-		reply, err := r.callSender(d, describeCall)
+		reply, err := r.callSender(d, describeCall, timeout)
 		if err != nil {
 			return err
 		}
@@ -219,8 +227,8 @@ func (r *segmentReceiver) fetchFile(d *download, describeCall []byte) {
 	}, r.fetchChunk)
 }
 
-func (r *segmentReceiver) callSender(d *download, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(d.ctx, transferTimeout)
+func (r *segmentReceiver) callSender(d *download, request []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(d.ctx, timeout)
 	defer cancel()
 	return r.env.Call(ctx, d.from, request)
 }
@@ -254,7 +262,7 @@ func (r *segmentReceiver) fetchChunk(d *download) {
 	}
 	r.runDownloadStep(d, func() error {
 		key := d.descriptor.Key()
-		chunk, err := r.callSender(d, encodeCall(callRead, d.group.shard, key[0], key[1], uint64(file), uint64(offset), uint64(size)))
+		chunk, err := r.callSender(d, encodeCall(callRead, d.group.shard, key[0], key[1], uint64(file), uint64(offset), uint64(size)), transferTimeout)
 		if err != nil {
 			return err
 		}
@@ -362,7 +370,10 @@ func (r *segmentReceiver) endDownload(d *download, err error) {
 	g := d.group
 	g.transfer.isInstallingRollups = false
 	g.transfer.lacksSpace = err != nil && (g.transfer.lacksSpace || errors.Is(err, syscall.ENOSPC))
-	if err != nil && d.ctx.Err() == nil {
+	if err == nil {
+		g.transfer.failureCount = 0
+	} else if d.ctx.Err() == nil {
+		g.transfer.failureCount++
 		g.transfer.retryTick = r.now + transferRetryTicks
 		r.options.Logger.Info("segment download failed and is retried", "shard", g.shard, "from", d.from, "index", d.index, "error", err)
 	}
