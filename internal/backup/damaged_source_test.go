@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/knownissue"
@@ -29,14 +30,19 @@ func TestKnownDamageIsReportedBeforeTheStream(t *testing.T) {
 	}
 }
 
-// Only a peer's file replaces a damaged segment, even if all of its readings have expired.
-func TestKnownIssueDamagedSoleReplicaBlocksBackups(t *testing.T) {
+func TestBackupSucceedsOnceTheDamagedReadingsHaveExpired(t *testing.T) {
 	engine := newDamagedEngine(t)
 	engine.applyCommand(store.EncodeRetention(segment.Day, segment.Day))
-	requireNoError(t, engine.Flush(t.Context(), 0))
-	if err := engine.store.Compact(t.Context()); err != nil && !errors.Is(err, store.ErrCorruption) {
-		t.Fatal(err)
-	}
+	requireNoError(t, errors.Join(engine.Flush(t.Context(), 0), engine.store.Compact(t.Context())))
+	_, err := newDirectory(memfs.New()).Create(t.Context(), engine.buildOptions(nil))
+	requireNoError(t, err)
+}
+
+// Expired readings stay until final rollups replace them, which cannot be computed from a damaged segment.
+func TestKnownIssueDamagedSoleReplicaBlocksBackups(t *testing.T) {
+	engine := newDamagedEngine(t)
+	engine.applyCommand(store.EncodeRetention(segment.Day, math.MinInt64))
+	requireNoError(t, errors.Join(engine.Flush(t.Context(), 0), engine.store.Compact(t.Context())))
 	_, err := newDirectory(memfs.New()).Create(t.Context(), engine.buildOptions(nil))
 	if err != nil && !errors.Is(err, store.ErrCorruption) {
 		t.Fatalf("Create returned %v, expected ErrCorruption", err)

@@ -100,7 +100,7 @@ func (s *Store) mergeOnce(ctx context.Context, plan func(*version) []*storedSegm
 			err = fmt.Errorf("write rollups at log index %d: %w", snapshot.DurableIndex(), err)
 		}
 	} else if inputs != nil {
-		if err = s.mergeSegments(ctx, snapshot, inputs, chooseEffort(inputs)); err != nil {
+		if err = s.runMerge(ctx, snapshot, inputs, chooseEffort(inputs)); err != nil {
 			err = fmt.Errorf("merge log range [%d, %d]: %w", inputs[0].First, inputs[len(inputs)-1].Last.Index, err)
 		}
 	}
@@ -124,7 +124,7 @@ func (s *Store) reclaimSpace(ctx context.Context, snapshot *Snapshot) (isDone bo
 	floors := choosePurgeFloors(current)
 	for rank, stored := range current.segments {
 		if needsCleanup(current, stored, floors) {
-			jobs = append(jobs, func() error { return s.mergeSegments(ctx, snapshot, current.segments[rank:rank+1], codec.Compact) })
+			jobs = append(jobs, func() error { return s.runMerge(ctx, snapshot, current.segments[rank:rank+1], codec.Compact) })
 		}
 	}
 	// Readings expire only once final rollups replace them.
@@ -356,7 +356,11 @@ type segmentStream struct {
 }
 
 func (s *segmentStream) reset(job *mergeJob, stored *storedSegment, decoder *segment.Decoder) {
-	s.reader.Reset(stored.File, decoder, segment.SequentialAccess)
+	access := segment.SequentialAccess
+	if stored.Damaged() { // A readahead would reach the damage in a skipped block.
+		access = segment.RandomAccess
+	}
+	s.reader.Reset(stored.File, decoder, access)
 	s.job, s.tombstones, s.nextChunk, s.entries = job, findPendingTombstones(job.snapshot.version, stored), 0, nil
 }
 
@@ -372,6 +376,10 @@ func (s *segmentStream) beginSource() error {
 	entry := s.entries[0]
 	s.source = entry.Source
 	s.entries = s.entries[1:]
+	if s.canSkipUnread(entry.Times) {
+		s.blocks = nil
+		return nil
+	}
 	err := s.reader.ReadIndex(&s.index, entry)
 	s.blocks = s.index.Blocks
 	return err
@@ -389,7 +397,7 @@ func (s *segmentStream) DecodeValues(dst *codec.Column, values segment.EncodedVa
 func (s *segmentStream) LoadBlock(block *segment.Block) error {
 	entry := s.blocks[0]
 	s.blocks = s.blocks[1:]
-	if entry.Times.Max < s.job.floors.Readings {
+	if entry.Times.Max < s.job.floors.Readings || s.canSkipUnread(entry.Times) {
 		block.Reset()
 		return nil
 	}

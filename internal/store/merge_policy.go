@@ -186,7 +186,7 @@ func planCleanup(current *version) []*storedSegment {
 }
 
 func needsCleanup(current *version, stored *storedSegment, floors segment.Floors) bool {
-	return !stored.Damaged() && (hasExpiredData(stored, floors) || len(findPendingTombstones(current, stored)) > 0)
+	return !hasCleanupFailed(current, stored) && (hasExpiredData(stored, floors) || len(findPendingTombstones(current, stored)) > 0)
 }
 
 // choosePurgeFloors returns the floors that a merge enforces. Readings stay until final rollups durably replace them.

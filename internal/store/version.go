@@ -42,6 +42,8 @@ type storedSegment struct {
 	recentSpan   recentSpan
 	isFast       bool                           // This process wrote the file with codec.Fast.
 	outliers     atomic.Pointer[[]row.SourceID] // See findOutliers.
+
+	failedCleanup atomic.Pointer[cleanupScope] // See hasCleanupFailed.
 }
 
 func formatSegmentName(number uint64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
