@@ -29,8 +29,11 @@ func (b responseBuffer) RoundTrip(request *http.Request) (*http.Response, error)
 	for attempt := 1; ; attempt++ {
 		response, err := b.fetchResponse(request)
 		// The client never retries its request for the bucket's region, which has no body.
-		if err == nil || !request.URL.Query().Has("location") || attempt == maxAttemptCount || os.IsTimeout(err) || request.Context().Err() != nil {
+		isAnswered := err == nil && response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusTooManyRequests
+		if isAnswered || !request.URL.Query().Has("location") || attempt == maxAttemptCount || os.IsTimeout(err) || request.Context().Err() != nil {
 			return response, err
+		} else if err == nil {
+			response.Body.Close()
 		}
 		time.Sleep(retryDelay)
 	}

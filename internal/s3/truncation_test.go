@@ -114,3 +114,22 @@ func TestTruncatedReadFailsIfItCannotResume(t *testing.T) {
 		}
 	}
 }
+
+func TestRegionLookupIsRetriedAfterAServerError(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("location") && requestCount.Add(1) == 1 {
+			http.Error(response, "no server is available", http.StatusServiceUnavailable)
+		} else {
+			new(truncatingServer).writeResponse(response, request)
+		}
+	}))
+	defer server.Close()
+	bucket, err := New(t.Context(), Config{URL: "s3://backups/wind", Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if names, err := bucket.List(bucket.Root); err != nil || len(names) != 1 {
+		t.Fatalf("List returned %v and %v, expected one name", names, err)
+	}
+}

@@ -16,3 +16,6 @@ A read of an object resumes at its offset if the ETag is unchanged. Both make up
 **Cost.** A truncated response to an upload or a removal counts as an unknown outcome, so `--keep` may leave one backup's files for 7 days.
 
 **Tests.** `TestTruncatedResponseIsRetried` failed before. `TestTruncatedReadFailsIfItCannotResume` covers the limits.
+
+**The region lookup.** Another independent model found that one 503 for the bucket's region still failed a backup. It is now retried too: `TestRegionLookupIsRetriedAfterAServerError`.
+That test's first version passed without the fix, because the client itself retries the code `SlowDown`.
