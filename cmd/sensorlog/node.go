@@ -74,7 +74,7 @@ func (f evictionFlags) evict(ctx context.Context, action string, finalState meta
 	for {
 		status, err = f.fetchStatus(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("the request to %s %s has succeeded, but its progress is unknown; check `sensorlog status` at another node: %w", action, f.Node, err)
 		}
 		index := slices.IndexFunc(status.Nodes, func(node metadata.NodeStatus) bool { return node.Name == f.Node })
 		if index < 0 {
