@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -48,6 +49,8 @@ type backupCreateCommand struct {
 	clientFlags
 	Keep    *int `placeholder:"COUNT" help:"After a successful backup, remove all but this many of the same cluster (default: keep all)."`
 	Recheck bool `default:"true" negatable:"" help:"Verify the files that earlier backups copied, and replace damaged ones."`
+
+	stalledURLs sync.Map
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context) error {
@@ -114,10 +117,6 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 			return listShardEpochs(current, status.ClusterID)
 		},
 		OpenStream: func(ctx context.Context, shard topology.ShardID, present []backup.Hash, attempt int) (io.ReadCloser, error) {
-			// Rotating the URLs spreads the load, and passes over a node that has stalled.
-			flags := c.clientFlags
-			first := (int(shard) + attempt) % len(c.URL)
-			flags.URL = slices.Concat(c.URL[first:], c.URL[:first])
 			form := url.Values{"cluster_id": {status.ClusterID}, "present": {strings.Trim(fmt.Sprint(present), "[]")}}
 			if status.LocalityKey != "" {
 				form.Set("locality_key", status.LocalityKey)
@@ -128,9 +127,24 @@ func (c *backupCreateCommand) createBackup(ctx context.Context, directory backup
 			if upload != nil {
 				form.Set("upload", string(upload))
 			}
-			return flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/backup", shard), form, 0)
+			return c.requestShard(ctx, shard, attempt, form)
 		},
 	})
+}
+
+// requestShard rotates the URLs, which spreads the load, and passes over a node that has stalled.
+func (c *backupCreateCommand) requestShard(ctx context.Context, shard topology.ShardID, attempt int, form url.Values) (io.ReadCloser, error) {
+	flags := c.clientFlags
+	first := (int(shard) + attempt) % len(c.URL)
+	for range c.URL {
+		if _, hasStalled := c.stalledURLs.Load(c.URL[first]); !hasStalled || attempt > 0 { // Retries reach every URL.
+			break
+		}
+		first = (first + 1) % len(c.URL)
+	}
+	flags.onUnresponsive = func(baseURL string) { c.stalledURLs.Store(baseURL, true) }
+	flags.URL = slices.Concat(c.URL[first:], c.URL[:first])
+	return flags.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/api/v1/shards/%d/backup", shard), form, 0)
 }
 
 // listShardEpochs fails unless status is that of clusterID, and every shard has a leader.

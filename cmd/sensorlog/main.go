@@ -43,7 +43,7 @@ type clientFlags struct {
 	CAFile string   `name:"ca-file" type:"existingfile" help:"PEM file of the certificate authorities to trust (default: the system's)."`
 	TLSDir string   `name:"tls-dir" type:"existingdir" placeholder:"DIR" help:"A node's certificate directory. Replaces --ca-file, and an admin token."`
 
-	// onUnresponsive, unless nil, receives each URL at which a request has timed out.
+	// onUnresponsive, unless nil, receives each URL at which a request has timed out or was canceled.
 	onUnresponsive func(baseURL string)
 }
 

@@ -110,3 +110,40 @@ func TestDeletionIsRepeatedOnlyIfItWasNotSent(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionChangeOfUnknownOutcomeIsNotRepeated(t *testing.T) {
+	var postCount atomic.Int32
+	proxyURL := startTestServer(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && postCount.Add(1) == 1 {
+			response.WriteHeader(http.StatusBadGateway)
+		}
+		_, _ = io.WriteString(response, `{"applied":true}`) // The client reports a failure.
+	})
+	err := (&retentionSetCommand{clientFlags: clientFlags{URL: []string{proxyURL, proxyURL}}, Readings: new("30d")}).Run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "outcome is unknown") || postCount.Load() != 1 {
+		t.Errorf("actual %v after %d attempts, expected an unknown outcome after 1", err, postCount.Load())
+	}
+}
+
+func TestBackupDefersAURLThatHasStalled(t *testing.T) {
+	stalledContext, endStall := context.WithCancel(t.Context())
+	defer endStall()
+	var requestCount atomic.Int32
+	command := backupCreateCommand{clientFlags: clientFlags{URL: []string{
+		startTestServer(t, func(_ http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) == 1 {
+				endStall()
+				<-request.Context().Done()
+			}
+		}),
+		startTestServer(t, func(http.ResponseWriter, *http.Request) {}),
+	}}}
+	if _, err := command.requestShard(stalledContext, 0, 0, nil); err == nil {
+		t.Fatal("the stalled request succeeded, expected an error")
+	}
+	stream, err := command.requestShard(t.Context(), 2, 0, nil)
+	if err != nil || requestCount.Load() != 1 {
+		t.Fatalf("actual %v after %d requests to the stalled URL, expected a success after 1", err, requestCount.Load())
+	}
+	stream.Close()
+}

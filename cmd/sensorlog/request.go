@@ -59,11 +59,13 @@ func (f clientFlags) sendWatchedRequest(ctx context.Context, method, path string
 			}
 		}
 		failures = errors.Join(failures, err)
-		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err)) {
+		if f.onUnresponsive != nil && (errors.Is(err, errNodeUnresponsive) || isTimeout(err) || ctx.Err() != nil) {
 			f.onUnresponsive(baseURL)
 		}
 		if watch != nil && watch.isFinal && isSent.Load() {
 			return nil, fmt.Errorf("%w; the outcome is unknown, because that node may still apply the request", failures)
+		} else if ctx.Err() != nil {
+			break
 		}
 	}
 	if failures == nil {

@@ -19,3 +19,10 @@ In those cases the command has reported an unknown outcome, after which the guar
 **Cost.** A client that half-closes its connection after a change gets 503. `delete` with several URLs now fails where its repetition used to succeed.
 
 **Tests.** `TestChangeWhoseClientHasDisconnectedIsNotApplied`, `TestDeletionIsRepeatedOnlyIfItWasNotSent`.
+
+## The first fix was incomplete
+
+Another independent model found that haproxy keeps a node's connection open after its client has left, and that `retention set` still repeated an attempt at the next URL. I had guessed that the check on the node made that repetition safe, but a paused proxy delivers the request later on an open connection.
+The sample now has `option abortonclose`, and `retention set` stops as `delete` does: `TestProxiesPassOnADisconnect`, `TestRetentionChangeOfUnknownOutcomeIsNotRepeated`.
+
+The commands for nodes and tokens still repeat. A late copy of those is dropped only if its disconnect has arrived.

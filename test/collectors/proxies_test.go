@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -152,4 +153,46 @@ func TestHAProxyEndsTheRequestsOfAPausedNode(t *testing.T) {
 		}
 	}
 	cluster.KillAll()
+}
+
+// A node drops an abandoned change only if the proxy passes the disconnect on.
+func TestProxiesPassOnADisconnect(t *testing.T) {
+	for _, name := range []string{"haproxy", "nginx"} {
+		t.Run(name, func(t *testing.T) {
+			requireCommand(t, name)
+			t.Parallel()
+			received, canceled := make(chan struct{}), make(chan bool, 1)
+			backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				if request.Method != http.MethodPost {
+					return
+				}
+				close(received)
+				select {
+				case <-request.Context().Done():
+				case <-time.After(30 * time.Second):
+				}
+				canceled <- request.Context().Err() != nil
+			}))
+			defer backend.Close()
+			cluster := harness.Start(t, harness.Options{})
+			cluster.KillAll()
+			for _, node := range cluster.Nodes {
+				node.URL = backend.URL
+			}
+			connection, err := net.Dial("tcp", startProxy(t, name, cluster))
+			if err != nil {
+				t.Fatal(err)
+			}
+			fmt.Fprint(connection, "POST /api/v1/delete HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
+			select {
+			case <-received:
+			case <-time.After(30 * time.Second):
+				t.Fatal("the backend received no request")
+			}
+			connection.Close()
+			if !<-canceled {
+				t.Error("the backend's connection stayed open after the client's was closed")
+			}
+		})
+	}
 }
