@@ -134,7 +134,7 @@ func (p *plan) prefersOwnReplicas(shardCount int) bool {
 // dispatch sends one request to each node that current needs. The last runs on the calling goroutine.
 func (c *coordinator) dispatch(current attempt) {
 	nodes := c.chooseNodes(current)
-	c.bypassDamagedNodes(current, nodes)
+	c.bypassDamagedReplicas(current, nodes)
 	shardsByNode := map[topology.NodeID][]topology.ShardID{}
 	for index, shard := range current.shards {
 		shardsByNode[nodes[index]] = append(shardsByNode[nodes[index]], shard)
@@ -307,13 +307,11 @@ func (s *stream) run() {
 	case errors.Is(err, ErrInvalid) || errors.Is(err, ErrLimit) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTimeout):
 		s.cancel(err)
 	case s.hasDelivered:
-		s.recordDamage(err)
 		if err = s.resumeAnswer(err); err != nil {
 			s.cancel(err)
 		}
 	default:
-		s.recordDamage(err)
-		s.service.avoided.avoidNode(s.node, failureAvoidance)
+		s.service.recordFailure(s.node, err)
 		if s.hasHeader {
 			_ = s.recordReached(-len(s.shards), -s.matchedCount) // Lowering the count exceeds no limit.
 		}

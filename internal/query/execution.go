@@ -66,6 +66,7 @@ func (l *seriesLock) unlock() {
 
 // shardTask is the work on one shard.
 type shardTask struct {
+	shard      topology.ShardID
 	snapshot   *store.Snapshot
 	selections []catalog.Selection // Nil if countSeries did not retain them.
 	version    catalogVersion      // Of selections.
@@ -115,7 +116,7 @@ func (s *Service) execute(ctx context.Context, p *plan, assigned assignment, usa
 	var answer header
 	for index, result := range results {
 		if result.Err == nil {
-			e.tasks = append(e.tasks, shardTask{snapshot: result.Snapshot})
+			e.tasks = append(e.tasks, shardTask{shard: assigned.shards[index], snapshot: result.Snapshot})
 			continue
 		}
 		answer.refusedShards = append(answer.refusedShards, assigned.shards[index])

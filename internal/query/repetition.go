@@ -11,11 +11,20 @@ import (
 // maxRepetitions is the number of nodes that may fail in mid-stream during one RepeatAfterNodeFailure.
 const maxRepetitions = 2
 
-// repetitionDelay lets a leader that has met damage hand over. It quadruples for each repetition.
+// maxDamageRepetitions is the number of further repetitions, each of which bypasses one more damaged replica.
+const maxDamageRepetitions = 8
+
+// repetitionDelay lets another replica become the leader. It quadruples for each repetition.
 const repetitionDelay = 500 * time.Millisecond
 
 // errMidStream means that a node failed after a part of its answer was visited. It accompanies ErrUnavailable.
 var errMidStream = errors.New("failed in mid-stream")
+
+// errNewDamage accompanies errMidStream if the next read bypasses a replica that this one did not.
+var errNewDamage = errors.New("newly found")
+
+// repetitionKey marks the context of a read that has failed before.
+type repetitionKey struct{}
 
 // RepeatAfterNodeFailure calls read again if a node fails in mid-stream. Each call must discard what the previous one has visited.
 // timeout is the Request.Timeout of read, and applies to all calls together.
@@ -27,9 +36,20 @@ func RepeatAfterNodeFailure(ctx context.Context, timeout time.Duration, read fun
 	}
 	ctx, cancel := limitDuration(ctx, startTime, timeout)
 	defer cancel()
-	for count := 0; count < maxRepetitions && errors.Is(err, errMidStream); count++ {
+	ctx = context.WithValue(ctx, repetitionKey{}, true)
+	for failureCount, damageCount := 0, 0; errors.Is(err, errMidStream); {
+		var delay time.Duration
+		switch {
+		case errors.Is(err, errNewDamage) && damageCount < maxDamageRepetitions:
+			damageCount++
+		case failureCount < maxRepetitions:
+			delay = repetitionDelay << (2 * failureCount)
+			failureCount++
+		default:
+			return err
+		}
 		select {
-		case <-time.After(repetitionDelay << (2 * count)):
+		case <-time.After(delay):
 			err = read(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)

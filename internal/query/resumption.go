@@ -267,11 +267,13 @@ func (l *deliveryLog) runPass(read func() error) error {
 // resumeAnswer completes the answer of a stream that has failed with cause after it delivered a page.
 func (s *stream) resumeAnswer(cause error) error {
 	failure := fmt.Errorf("%w: node %d %w: %s", ErrUnavailable, s.node, errMidStream, cause.Error())
+	if isNewDamage := s.service.recordFailure(s.node, cause); isNewDamage {
+		failure = fmt.Errorf("%w (%w)", failure, errNewDamage)
+	}
 	log := s.delivered
 	if log == nil {
 		return failure
 	}
-	s.service.avoided.avoidNode(s.node, failureAvoidance)
 	s.buffers.release()
 	log.isUnfinished = log.isUnfinished && s.output.isHeld
 	s.output.lock()

@@ -64,7 +64,7 @@ func (w *worker) run() (err error) {
 	}
 	for task := w.takeTask(); task != nil; task = w.takeTask() {
 		if err = w.processShard(task); err != nil {
-			return err
+			return reportDamagedShard(task.shard, err)
 		}
 		if w.hasEstimate {
 			err = w.measureBuffers()
