@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/juniper-grid/sensorlog/internal/linesplit"
 	"github.com/juniper-grid/sensorlog/internal/replica"
@@ -62,7 +61,7 @@ func (p *lineParser) parseThrough(parse *parseResult, limit int) {
 	if parse.position > limit {
 		return
 	}
-	b, startTime := p.batch, time.Now()
+	b, startTime := p.batch, p.batch.writer.readParseClock()
 	maxTimestamp, requiredFloor, stringLineCount := b.key.MaxTimestamp, b.requiredFloor, p.stringLineCount
 	b.key.MaxTimestamp, p.splitRule, p.previousEnd = parse.maxTimestamp, parse.rule, ""
 	for parse.position <= min(limit, len(p.text)-1) {
@@ -79,7 +78,7 @@ func (p *lineParser) parseThrough(parse *parseResult, limit int) {
 	}
 	parse.maxTimestamp, p.splitRule = b.key.MaxTimestamp, linesplit.CurrentRule
 	b.key.MaxTimestamp, b.requiredFloor, p.stringLineCount = maxTimestamp, requiredFloor, stringLineCount
-	b.deadline = b.deadline.Add(time.Since(startTime)) // Otherwise every attempt of a batch with a million cut strings could time out.
+	b.deadline = b.deadline.Add(b.writer.readParseClock().Sub(startTime)) // Otherwise every attempt of a batch with a million cut strings could time out.
 }
 
 // listParses follows parseRows. It returns the results of the rules, oldest first and ending with the current one,

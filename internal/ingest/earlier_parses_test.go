@@ -95,22 +95,32 @@ func TestLookupNeedsFormat5(t *testing.T) {
 }
 
 func TestEarlierParsesDoNotCountAgainstTheDeadline(t *testing.T) {
+	const repeatCount = 100
+	// OldestRule parses all lines but the first again, and Format4Rule all but lines 1, 3 and 4.
+	const reparsedBytes = 2*len(cutStringsBody) - len("m v=1 1\n") - len("m v=1 1\nm v=3 3\nm s=\" OK\" 4\n")
+	const expectedExtension = time.Duration(repeatCount*reparsedBytes) * time.Millisecond
 	parseCount := 0
-	var extension, parseDuration time.Duration
-	request := newRequestWithID("id", strings.Repeat(cutStringsBody, 10_000))
+	var extension time.Duration
+	request := newRequestWithID("id", strings.Repeat(cutStringsBody, repeatCount))
 	err := newTestWriter(&ingesttest.Engine{}).handleRequest(LineProtocol, request, func(b *batch, body []byte) error {
+		b.writer.readParseClock = func() time.Time { // Advances 1 s per line of the current rule, and 1 ms per byte of an earlier rule.
+			now := time.Unix(int64(b.parser.line), 0)
+			for _, parse := range b.earlierParses {
+				now = now.Add(time.Duration(parse.position) * time.Millisecond)
+			}
+			return now
+		}
 		b.parser.namespace, b.parser.precision = newNamespace(LineProtocol, b.bucket), time.Nanosecond
 		deadline := b.deadline
 		defer func() { extension = b.deadline.Sub(deadline) }()
 		return b.writeParsedRows(LineProtocol, time.Nanosecond, body, func() error {
 			parseCount++
-			defer func(startTime time.Time) { parseDuration = time.Since(startTime) }(time.Now())
 			return b.parser.parseLines(padText(body))
 		})
 	})
 	requireClass(t, err, Invalid)
-	if parseCount != 1 || extension <= 0 || extension > parseDuration {
-		t.Errorf("%d parses moved the deadline by %v, expected 1 parse and a part of its %v", parseCount, extension, parseDuration)
+	if parseCount != 1 || extension != expectedExtension {
+		t.Errorf("%d parses moved the deadline by %v, expected 1 parse and %v", parseCount, extension, expectedExtension)
 	}
 }
 

@@ -98,6 +98,7 @@ type Writer struct {
 	batches           sync.Pool
 	rejectionLog      rejectionLog
 	metrics           *metrics
+	readParseClock    func() time.Time // Times parseThrough. Tests replace it.
 }
 
 // NewWriter returns a Writer. It starts no goroutines.
@@ -123,6 +124,7 @@ func NewWriter(config Config) *Writer {
 	}
 	writer.clusterHash = writer.Cluster().Hash()
 	writer.metrics = newMetrics(writer)
+	writer.readParseClock = time.Now
 	return writer
 }
 

@@ -78,3 +78,5 @@ Excluding those parses from the deadline made one cut string delay the answer to
 **Checks.** `TestEarlierParsesEqualParsesOfTheWholeBody` also passed with 3 million bodies. For 8,000 batches that 0.4.0 had stored, the answers to the retries equaled those of 3d44c85.
 
 **Tests.** That one, `TestEarlierParsesDoNotCountAgainstTheDeadline` and `TestBatchThatIsParsedAgainWithoutTheCacheAppliesOnceAcrossUpgrade`.
+An independent model's mutation test showed that the deadline test accepted any positive extension. It now injects a clock that advances with the parsed bytes, and requires the exact extension:
+1 ns per call, half the time, and 1 ns too much each fail it.
