@@ -120,6 +120,19 @@ func TestCancellationBetweenSeriesKeepsTheirRemainders(t *testing.T) {
 	}
 }
 
+// A partial group lacks the extremes of the values held from before its bucket, so the coordinator does not detect that they cancel.
+func TestKnownIssueHeldValuesCancelUnnoticedInAGroup(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	for index, value := range []float64{9e8, -9e8, 1e-8, 0} {
+		writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(index%2)), int64(index/2)*2e9, row.FloatValue(value))
+	}
+	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionIntegral}, Grouping: &aggregate.Grouping{}, MaxGap: time.Minute}
+	if err := checkNativeAggregate(t, cluster, "power", row.TimeRange{Max: 3e9 - 1}, aggregation, 1e-8); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.TimeRange{Min: 1e9, Max: 3e9 - 1}, aggregation, 1e-8))
+}
+
 // startClusterWithCancelingRollups writes two hours whose sum is 1e-8. No field of the first hour's rollup depends on that reading.
 func startClusterWithCancelingRollups(t *testing.T) *querytest.Cluster {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})

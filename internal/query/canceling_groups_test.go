@@ -105,6 +105,26 @@ func TestDecimalsOfDifferentSeriesCancelExactly(t *testing.T) {
 	requireFarmTotals(t, cluster.Services[0], aggregate.FunctionSum, 1e9, 200, 0)
 }
 
+// Line protocol stores 1234.56 as a decimal, and the same float64 written as 1234.5599999999999 as row.KindFloat64.
+func TestOppositeValuesOfDifferentKindsCancelExactly(t *testing.T) {
+	cluster := querytest.NewCluster(t, threeNodes)
+	random := rand.New(rand.NewPCG(3, 0))
+	const secondCount = 400
+	for second := range int64(secondCount) {
+		decimal := row.Value{Kind: row.Kind(random.IntN(int(row.MaxScale) + 1)), Bits: 1 + random.Uint64N(row.MaxMantissa>>random.IntN(50))}
+		opposite := row.Value{Kind: row.KindFloat64, Bits: math.Float64bits(-decimal.Float64())}
+		for farm := range 2 { // Farm 0 has both values in one series.
+			for index, value := range []row.Value{decimal, opposite} {
+				key := querytest.MakeKey("farm", fmt.Sprint(farm), "turbine", fmt.Sprint(farm, "-", farm*index))
+				cluster.Write(key, origin+second*1e9+int64(index), row.NamedField{Name: "power", Value: value})
+			}
+		}
+	}
+	requireFarmTotals(t, cluster.Services[0], aggregate.FunctionSum, 1e9, 2*secondCount, 0)
+	cluster.Compact()
+	requireFarmTotals(t, cluster.Services[0], aggregate.FunctionSum, 1e9, 2*secondCount, 0)
+}
+
 // The remainders of only some series would not cancel.
 func TestGroupIgnoresRemaindersIfANodeSendsNone(t *testing.T) {
 	cluster := startRewritingCluster(t, func(request []byte) []byte {

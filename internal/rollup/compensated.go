@@ -35,6 +35,11 @@ type DecimalSum [row.MaxScale + 1]CompensatedSum
 
 // AddNumber adds number times factor, which is a power of two.
 func (s *DecimalSum) AddNumber(number Number, factor float64) {
+	// The kind of a float depends on the notation in which it was written. Equal floats must add the same amount.
+	isShortDecimal := number.Kind <= row.MaxScale && max(int64(number.Bits), -int64(number.Bits)) <= row.MaxShortMantissa
+	if !isShortDecimal && number.Kind.Type() == row.TypeFloat {
+		number.Kind, number.Bits = row.CompactFloat(number.Float64())
+	}
 	if number.Kind <= row.MaxScale {
 		s[number.Kind].AddValue(float64(int64(number.Bits)) * factor)
 	} else {

@@ -40,3 +40,19 @@ A sum and its remainder hold about 30 digits together.
 `TestGroupIgnoresRemaindersIfANodeSendsNone`, `TestLargeBucketNeedsRemaindersOnlyIfItsSeriesCancel`.
 
 **Found on the way,** by reading: each pass had the whole `timeout`, so a canceling query could take twice as long as it allowed. The passes now share it (`TestPassesOfACancelingGroupShareTheTimeout`).
+
+## Regression: opposite values in different notations did not cancel
+
+**Found by** an independent model's test of the fix. The group sum of `1234.56` and `-1234.5599999999999`, which read back as exact opposites, was 5.5e-14.
+
+**Cause.** Line protocol stores the first as a decimal and the second as a float64. `DecimalSum` took the decimal's exact value, so only that series had a remainder. One series with both values had the same error.
+
+**Fix.** `DecimalSum.AddNumber` passes every float but a short decimal through `row.CompactFloat`, so a term depends only on the value that reads back. Test: `TestOppositeValuesOfDifferentKindsCancelExactly`.
+
+**Cost.** One conversion per such reading in a canceling bucket or rollup, not measured. Decimals of 16 digits, and some of 15, are now added there as their float64 values.
+
+## Open: values from outside the bucket cancel unnoticed
+
+The same test found that a group's integral is 0 instead of 1e-8 if two series hold 9e8 and -9e8 from before the bucket. Earlier releases also give 0.
+The coordinator detects cancellation from the extremes and means of partial groups, and their records lack `integratedSpan`.
+No fix was tried: sending it needs a new record type, negotiated with earlier releases, and there was no time left to test that in mixed clusters. Test: `TestKnownIssueHeldValuesCancelUnnoticedInAGroup`.
