@@ -192,15 +192,24 @@ func (p *annotatedParser) checkRow(line int64, cells []row.Value) error {
 	isSameTable := p.previous != nil && p.previous[p.tableColumn] == texts[p.tableColumn]
 	for _, index := range p.impliedTags {
 		if shape, _ := scanPlainNumber(cells[index].Text); shape.mark != 0 || isSameTable && p.previous[index] != texts[index] {
-			return newUnclearAnnotationError(p.converter.columns[index].header)
+			return p.newUnclearAnnotationError(p.converter.columns[index].header)
 		}
 	}
 	p.previous = texts
 	return nil
 }
 
-func newUnclearAnnotationError(header string) error {
-	return fmt.Errorf("no annotation shows whether column %q is a tag or a field; list all tags in --tags", header)
+// listsOnlyResult reports whether --tags is what checkRow advises, which says nothing about the other columns.
+func (p *annotatedParser) listsOnlyResult() bool {
+	return slices.Equal(p.options.Tags, []string{"result"})
+}
+
+func (p *annotatedParser) newUnclearAnnotationError(header string) error {
+	advice := "list all tags in --tags"
+	if p.listsOnlyResult() {
+		advice += `; if "result" is the only one, give --tags ",result"`
+	}
+	return fmt.Errorf("no annotation shows whether column %q is a tag or a field; %s", header, advice)
 }
 
 var annotationPattern = regexp.MustCompile(`^#(group|datatype|default|constant|concat|timezone)(?: +(.*))?$`)
@@ -294,10 +303,8 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 	startIndex := slices.Index(headers, "_start")
 	isOutsideKey := func(index int) bool { return index < 0 || p.lookUpAnnotation("group", index) != "true" }
 	isRegrouped := isOutsideKey(measurementIndex) || isOutsideKey(startIndex) && dataType == "string"
-	hasStatedRoles := p.options.Tags != nil || slices.ContainsFunc(p.annotations["datatype"], isRoleType)
-	isText := header != "_value" && (dataType == "" || dataType == "string")
-	mayBeTag := !hasStatedRoles && isText
-	listsOnlyResult := slices.Equal(p.options.Tags, []string{"result"}) // As checkRow advises. It says nothing about the other columns.
+	hasStatedRoles := p.options.Tags != nil && !p.listsOnlyResult() || slices.ContainsFunc(p.annotations["datatype"], isRoleType)
+	mayBeTag := !hasStatedRoles && header != "_value" && (dataType == "" || dataType == "string")
 	planned := column{header: header, name: cmp.Or(p.options.Rename[header], header), typeName: []byte(annotatedTypes[dataType])}
 	switch {
 	case slices.Contains(p.options.Ignore, header), strings.HasPrefix(dataType, "ignore"), header == "" && index == 0:
@@ -315,11 +322,11 @@ func (p *annotatedParser) planColumn(index int, headers []string) (column, error
 		planned.name = row.MeasurementLabel
 	case header != "_value" && (group == "true" || dataType == "tag" || slices.Contains(p.options.Tags, header)):
 		planned.role = roleTag
-	case (mayBeTag || isText && listsOnlyResult) && group == "" && isLong && p.resultColumn >= 0:
+	case mayBeTag && group == "" && isLong && p.resultColumn >= 0:
 		planned.role = roleTag
 		p.impliedTags = append(p.impliedTags, index)
 	case mayBeTag && (group == "" || isLong || isRegrouped), !hasStatedRoles && isSourceName(header) && dataType != "double":
-		return planned, newUnclearAnnotationError(header)
+		return planned, p.newUnclearAnnotationError(header)
 	case len(planned.typeName) > 0:
 		planned.role = roleDeclared
 	case dataType == "" || dataType == "field":

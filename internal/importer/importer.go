@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/juniper-grid/sensorlog/client"
@@ -145,6 +146,9 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	for _, path := range config.Paths {
 		detected, err := openFile(ctx, path, &config.Options)
 		if err != nil {
+			if len(config.Paths) > 1 && strings.Contains(err.Error(), " --") {
+				err = fmt.Errorf("%w; import this file alone unless the flag is right for all files", err)
+			}
 			return nil, err
 		}
 		defer detected.input.file.Close()

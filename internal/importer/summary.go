@@ -78,7 +78,7 @@ func (s *Summary) Print(output io.Writer) {
 	if s.UncheckedCount > 0 {
 		fmt.Fprintf(output, "Another %s readings were out of time order, too many to check for duplicates.\n", humanize.Comma(s.UncheckedCount))
 	}
-	s.Overwriting.print(output, "overwrote an earlier row's values. If they are distinct events, list in --tags all present tags and a column that tells them apart, which starts new series", 5)
+	s.Overwriting.print(output, "overwrote an earlier row's values. If they are distinct events, import their file alone, and list in --tags all present tags and a column that tells them apart, which starts new series", 5)
 	s.Rejected.print(output, "were rejected", maxExamples)
 }
 

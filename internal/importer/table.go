@@ -237,7 +237,7 @@ func (c *converter) appendRow(line int64, cells []row.Value) error {
 		}
 	}
 	if c.emptyTagHeader != "" && c.sink.fieldCount > 0 {
-		return fmt.Errorf("column %q has no value, so the source is unknown; give %s to store such rows", c.emptyTagHeader, c.tagsFlag)
+		return fmt.Errorf("column %q has no value, so the source is unknown; import this file alone with %s to store such rows", c.emptyTagHeader, c.tagsFlag)
 	}
 	if !c.isExport {
 		c.sink.block.missingCount += missingCount

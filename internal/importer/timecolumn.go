@@ -13,15 +13,15 @@ import (
 // epochPattern matches the year in a unit like "seconds since 2000-01-01".
 var epochPattern = regexp.MustCompile(`(?i)since.*?(\d{4})`)
 
-// hourPattern matches a time of day like 10h00, 10h or H10. Its group has the minutes.
-var hourPattern = regexp.MustCompile(`(?i)^(?:[0-2]?\d ?h ?([0-5]\d)?|h[0-2]?\d)$`)
+// hourPattern matches a time of day like 10h00, 10h, 10h00-11h00 or H10. Its group has the last spelling.
+var hourPattern = regexp.MustCompile(`(?i)^(?:(?:[0-2]?\d ?h ?(?:[0-5]\d)?[ –-]*){1,2}|(h[0-2]?\d))$`)
 
 // mayHoldHours reports whether the cells look like times of day that only --time-layout can parse.
-// Without minutes they may be names or durations, so there must be one for each hour of a day.
+// Cells like H10 may be names, so there must be one for each hour of a day.
 func (c *column) mayHoldHours() bool {
 	match := hourPattern.FindStringSubmatch(c.firstText)
 	valueCount := len(c.countByHash)
-	return match != nil && !isSourceName(c.header) && !isFieldName(c.header) && (match[1] != "" && valueCount > 1 && 2*valueCount <= c.presentCount || valueCount == 24 || valueCount == 25)
+	return match != nil && !isSourceName(c.header) && !isFieldName(c.header) && (match[1] == "" && valueCount > 1 || valueCount == 24 || valueCount == 25)
 }
 
 func (p *planner) selectTimeColumn() error {
@@ -101,7 +101,8 @@ func (p *planner) detectTimeColumns() ([]int, error) {
 		return candidates, nil
 	}
 	if clock := &p.columns[clocks[0]]; len(clocks) > 1 || !isTimeName(clock.header) || hasWord(clock.header, endWords) || !isCommon(clock.clockCount) {
-		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE or --time-column DATE,TIME, and see --time-layout", date.header, p.listHeaders(clocks))
+		return nil, fmt.Errorf("column %q has dates without a time of day, which may be in %s; give --time-column DATE,TIME if so, and see --time-layout; otherwise give --time-column DATE",
+			date.header, p.listHeaders(clocks))
 	}
 	return append(candidates, clocks[0]), nil
 }

@@ -18,12 +18,13 @@ var (
 	zoneAbbreviationPattern = regexp.MustCompile(`[(\[][A-Z]{2,4}T[)\]]`)
 	// namedZonePattern matches a zone like Europe/Paris.
 	namedZonePattern = regexp.MustCompile(`Etc/GMT[+-]\d+|[A-Z][a-z]+(/[A-Z][A-Za-z_]+)+`)
-	// windowsGMTPattern matches the Windows name of Europe/London, by which a person may also mean UTC.
+	// windowsGMTPattern matches the Windows name of Europe/London.
 	windowsGMTPattern = regexp.MustCompile(`(?i)GMT[ _](standard|daylight|summer)`)
 	// britishZonePattern matches GMT/BST.
-	britishZonePattern = regexp.MustCompile(`(?i)(GMT|UTC)\s*([/_-]|or)\s*BST|BST\s*([/_-]|or)\s*GMT`)
+	britishZonePattern = regexp.MustCompile(`(?i)(GMT|UTC)\s*([/_ -]|or)\s*BST|BST\s*([/_ -]|or)\s*(GMT|UTC)`)
 	// eventPattern matches the last word of a comment like "# sensor replaced", which names no source.
-	eventPattern = regexp.MustCompile(`^([a-z]{3,}ed|(?i:offline|online|reset|restart|reboot|fault|failure|error|maintenance|replacement|calibration))[.!]?$`)
+	eventPattern = regexp.MustCompile(`(?i)^(offline|online|reset|restart|reboot|fault|failure|error|maintenance|replacement|calibration|` +
+		`replaced|(re)?started|rebooted|stopped|failed|(re)?calibrated|cleaned|repaired|serviced|(dis|re)connected)[.!]?$`)
 	// bracketedOffsetPattern matches (Z), or an offset like (+01:00).
 	bracketedOffsetPattern = regexp.MustCompile(`[(\[](Z|[+-]\d\d:?\d\d)[)\]]`)
 	// shiftedZonePattern matches a column name that mentions UTC, but may mean another zone.
@@ -65,8 +66,7 @@ func parseStatement(cells []string) (subject, value string) {
 		if len(words) > 2 && sourcePattern.MatchString(joinWords(words[0]+" "+words[1])) && !mayNameSource(words[0]) { // As in "# Wind turbine 1".
 			words = append([]string{words[0] + " " + words[1]}, words[2:]...)
 		}
-		if (len(words) == 2 && !eventPattern.MatchString(words[1]) || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) &&
-			mayNameSource(words[0]) && strings.HasPrefix(cells[0], "#") {
+		if (len(words) == 2 || len(words) == 3 && strings.ContainsAny(words[2], digitCharacters)) && mayNameSource(words[0]) && strings.HasPrefix(cells[0], "#") {
 			return joinWords(words[0]), strings.Join(words[1:], " ")
 		}
 	case match[1] != "":
@@ -121,13 +121,18 @@ func findMentionedZone(name string) *time.Location {
 	if zone := findExactZone(name); zone != nil {
 		return zone
 	}
-	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) || windowsGMTPattern.MatchString(name) {
+	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) {
 		return nil
 	}
 	if britishZonePattern.MatchString(name) {
 		return findExactZone("Europe/London")
 	}
 	return time.UTC
+}
+
+// mayMeanLondonZone reports whether the GMT of a name like "Time (GMT/IST)" may include daylight saving.
+func mayMeanLondonZone(name string) bool {
+	return (windowsGMTPattern.MatchString(name) || hasWord(name, []string{"ist", "dst", "london", "dublin", "lisbon"})) && !hasWord(name, []string{"no", "not", "without"})
 }
 
 // findExactZone returns the zone of a text with a name like Europe/Paris or an offset in brackets, or nil.
@@ -171,15 +176,20 @@ func (p *planner) checkMentionedZones(flagZone *time.Location) error {
 	if flagZone == nil {
 		return nil
 	}
+	const advice = "give that as --time-zone only if the times are in it all year; otherwise correct that text"
 	texts, findZone := p.listTimeHeadings(), findMentionedZone
 	if !slices.ContainsFunc(texts, mentionsZone) {
 		texts, findZone = []string{p.statements[zoneSubject]}, findExactZone
 	}
 	for _, text := range texts {
-		if zone := findZone(text); zone != nil && !isSameZone(zone, flagZone) {
-			return fmt.Errorf("%.64q seems to state the zone %s; give that as --time-zone, or correct the file", text, zone)
+		zone := findZone(text)
+		if zone == time.UTC && mayMeanLondonZone(text) && isSameZone(findExactZone("Europe/London"), flagZone) {
+			continue
+		}
+		if zone != nil && !isSameZone(zone, flagZone) {
+			return fmt.Errorf("%.64q seems to state the zone %s; %s", text, zone, advice)
 		} else if zone == nil && contradictsOffsets(text, flagZone, p.estimateFirstTime()) {
-			return fmt.Errorf("%.64q seems to state a zone other than %s; give that as --time-zone, or correct the file", text, flagZone)
+			return fmt.Errorf("%.64q seems to state a zone other than %s; %s", text, flagZone, advice)
 		}
 	}
 	if p.isTyped && p.clockColumn >= 0 && p.sample.types[p.clockColumn].isUTCClock && !isSameZone(time.UTC, flagZone) {
@@ -275,6 +285,9 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 	}
 	subject, value := parseStatement(texts)
 	previous, found := p.statements[subject]
+	if !found && eventPattern.MatchString(value) && !statementPattern.MatchString(strings.Join(texts, " ")) {
+		subject = ""
+	}
 	isSameStatement := subject == "" || found && previous == value
 	if mayNameZone(subject) && !isSameStatement {
 		zone, err := loadZone(value)
@@ -284,7 +297,8 @@ func (p *planner) checkInvalidRecord(line int64, cells []row.Value) error {
 		isSameStatement = slices.ContainsFunc(p.listColumns(roleTag), func(index int) bool { return joinWords(p.columns[index].header) == subject })
 	}
 	if !isSameStatement || subject == "" && p.statesOtherZone(cells) {
-		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file, or remove that line", line, strings.Join(texts, " "))
+		return fmt.Errorf("line %d, %.64q, may not hold for the rows above it; import each part as a separate file; remove that line only if it names no source or zone",
+			line, strings.Join(texts, " "))
 	}
 	hasTimeName := slices.Contains(texts, p.columns[p.timeColumn].header) || p.timeColumn < len(cells) && isTimeName(string(cells[p.timeColumn].Text))
 	if hasTimeName && len(texts) > 1 && subject == "" && (len(cells) == len(p.columns) || !p.isComment(cells) || p.sample.hasCommentedHeader) {

@@ -17,3 +17,20 @@ Each test failed before.
 **Rejected.** Skipping every comment whose second word has no digit: `# turbine north` would merge two turbines.
 
 **Cost.** Daily rows of 24 or 25 sources named like `H1`, under a name that is no source word, need `--time-column`. `Time (GMT/BST)` refuses `--time-zone UTC`.
+
+## Faults of that fix
+
+**Found by** another independent model's test of it. The first two rows were regressions.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `# Sensor windspeed` merged two sensors | Every word ending in `ed` counted as an event | A fixed list of words, and only if no line above the header has the same subject | `TestCommentAboutAnEventIsSkipped` |
+| The advice `or remove that line` merged turbines | It had no condition | It states one | The same |
+| `--tags result` merged the turbines of a regrouped or pivoted result | It still disabled the error for unclear columns | It does not. That error advises `--tags ,result` if there is no other tag | `TestResultTagStatesNoOtherRole` |
+| An advised `--tags` dropped a tag of another file of the command | It listed the tags of one file | The messages advise importing that file alone | `TestAdvisedTagsKeepTheOtherTags`, `TestAdviceForOneOfSeveralFilesStatesItsScope` |
+| `Time (GMT/IST)` refused Europe/Dublin and advised UTC; `GMT Standard Time` accepted Europe/Paris | The first counted as UTC, the second as no zone | Such names accept UTC and the offsets of Europe/London. The advice states its condition | `TestColumnNameWithGMTAcceptsItsZone`, `TestZoneAdviceStatesItsCondition` |
+| `10h00` in one day's file, `7h` and `10h00-11h00` became tags | The check required repeated values, or 24 | Two values stop the import | `TestHoursOfOneDayAreNoTags` |
+
+Each test failed before.
+
+**Cost.** A comment with an unlisted event, or `# Turbine stopped` below `# Turbine: K1`, stops the import. Daily rows with durations like `3h20` may need `--time-column`. `--tags result` beside an unclear field must be `--tags ,result`.
