@@ -124,3 +124,12 @@ func TestIntervalAcrossMidnightProvesNoOffset(t *testing.T) {
 		{name: "until 20:00", content: "time,power\n2024-01-30T20:00-08:00,1.5\n2024-01-31T08:00-20:00,2.5\n", expected: "may be an interval"},
 	})
 }
+
+func TestNegatedZoneIsNotStated(t *testing.T) {
+	const content = "Time (CET not UTC),power\n2024-07-14 12:00,1.5\n"
+	checkLayoutCases(t, []layoutCase{
+		{name: "no flag", content: content, expected: "give --time-zone"},
+		{name: "the right zone", content: content, options: Options{TimeZone: "Europe/Paris"}, expected: "T10:00:00Z"},
+		{name: "the negated zone", content: content, options: Options{TimeZone: "UTC"}, expected: "other than UTC"},
+	})
+}

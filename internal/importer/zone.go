@@ -29,6 +29,8 @@ var (
 	bracketedOffsetPattern = regexp.MustCompile(`[(\[](Z|[+-]\d\d:?\d\d)[)\]]`)
 	// shiftedZonePattern matches a column name that mentions UTC, but may mean another zone.
 	shiftedZonePattern = regexp.MustCompile(`(?i)local|(UTC|GMT)[\s_]*([+−-]\s*\d|plus|minus|[pm]?\d+h?([^a-z\d]|$))`)
+	// negatedZonePattern matches a column name like "Time (CET not UTC)".
+	negatedZonePattern = regexp.MustCompile(`(?i)(^|[^a-z])no[tn][ _-]+(UTC|GMT)`)
 	// zoneEndPattern matches what may follow the zone in a column name: its bracket, and then another bracket.
 	zoneEndPattern = regexp.MustCompile(`^(\s*[\])]\s*([(\[].*)?)?$`)
 )
@@ -80,7 +82,7 @@ func parseStatement(cells []string) (subject, value string) {
 // findZoneInName returns the zone of a name like "Time (UTC+1)" or "utc_time". One like "time_utc_plus_1" or "UTC+1/UTC+2" states none that is certain.
 func findZoneInName(name string) string {
 	matches := zoneTokenPattern.FindAllStringSubmatchIndex(name, 2)
-	if len(matches) != 1 || britishZonePattern.MatchString(name) && !shiftedZonePattern.MatchString(name) {
+	if len(matches) != 1 || negatedZonePattern.MatchString(name) || britishZonePattern.MatchString(name) && !shiftedZonePattern.MatchString(name) {
 		return ""
 	}
 	start, end := matches[0][2], matches[0][3]
@@ -121,7 +123,7 @@ func findMentionedZone(name string) *time.Location {
 	if zone := findExactZone(name); zone != nil {
 		return zone
 	}
-	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) {
+	if !hasWord(name, []string{"utc", "gmt"}) || shiftedZonePattern.MatchString(name) || negatedZonePattern.MatchString(name) {
 		return nil
 	}
 	if britishZonePattern.MatchString(name) {

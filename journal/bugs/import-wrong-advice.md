@@ -30,6 +30,7 @@ Each test failed before.
 | An advised `--tags` dropped a tag of another file of the command | It listed the tags of one file | The messages advise importing that file alone | `TestAdvisedTagsKeepTheOtherTags`, `TestAdviceForOneOfSeveralFilesStatesItsScope` |
 | `Time (GMT/IST)` refused Europe/Dublin and advised UTC; `GMT Standard Time` accepted Europe/Paris | The first counted as UTC, the second as no zone | Such names accept UTC and the offsets of Europe/London. The advice states its condition | `TestColumnNameWithGMTAcceptsItsZone`, `TestZoneAdviceStatesItsCondition` |
 | `10h00` in one day's file, `7h` and `10h00-11h00` became tags | The check required repeated values, or 24 | Two values stop the import | `TestHoursOfOneDayAreNoTags` |
+| `Time (CET not UTC)` was read as UTC | The name ends in a zone | A zone after `not` or `non` is not stated | `TestNegatedZoneIsNotStated` |
 
 Each test failed before.
 
