@@ -26,3 +26,6 @@ Another independent model found that haproxy keeps a node's connection open afte
 The sample now has `option abortonclose`, and `retention set` stops as `delete` does: `TestProxiesPassOnADisconnect`, `TestRetentionChangeOfUnknownOutcomeIsNotRepeated`.
 
 The commands for nodes and tokens still repeat. A late copy of those is dropped only if its disconnect has arrived.
+
+**A regression,** found by a third model: with that option in `defaults`, a write whose client half-closes got 400 from haproxy although it was stored. The backends of writes now turn it off: `TestHAProxyAnswersAWriteAfterAHalfClose`.
+Setting it only in the backend of admin changes had no effect with haproxy 2.6.

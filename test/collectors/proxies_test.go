@@ -196,3 +196,25 @@ func TestProxiesPassOnADisconnect(t *testing.T) {
 		})
 	}
 }
+
+func TestHAProxyAnswersAWriteAfterAHalfClose(t *testing.T) {
+	requireCommand(t, "haproxy")
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	address := startProxy(t, "haproxy", cluster)
+	cluster.WaitUntil("the write gets 204", func() error {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		fmt.Fprint(connection, "POST /write HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: 7\r\n\r\nm v=1 1")
+		if err := connection.(*net.TCPConn).CloseWrite(); err != nil {
+			return err
+		}
+		if response, _ := io.ReadAll(connection); !strings.HasPrefix(string(response), "HTTP/1.1 204") { // The status alone decides.
+			return fmt.Errorf("the response is %q", response)
+		}
+		return nil
+	})
+}
