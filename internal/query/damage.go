@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/segment"
 	"github.com/juniper-grid/sensorlog/internal/store"
 	"github.com/juniper-grid/sensorlog/internal/topology"
 )
@@ -22,9 +23,9 @@ const (
 	minFailingDiskShards = 2
 )
 
-// reportDamagedShard names shard in err if that reports damage.
+// reportDamagedShard names shard in err if that reports damage or an unreadable file.
 func reportDamagedShard(shard topology.ShardID, err error) error {
-	if errors.Is(err, store.ErrCorruption) {
+	if errors.Is(err, store.ErrCorruption) || errors.Is(err, segment.ErrRead) {
 		return fmt.Errorf(damagePrefix+" %w", shard, err)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/codec"
@@ -199,6 +200,10 @@ func TestSeveralStreamsResumeInOneQuery(t *testing.T) {
 
 // startClusterWithDamagedReplica returns a cluster in which the segment of node 1 is damaged in the middle.
 func startClusterWithDamagedReplica(t *testing.T, options querytest.Options, leader topology.NodeID) (*querytest.Cluster, model) {
+	return startClusterWithFaultyReplica(t, options, leader, func(replica *querytest.Cluster) { replica.DamageSegments(t) })
+}
+
+func startClusterWithFaultyReplica(t *testing.T, options querytest.Options, leader topology.NodeID, injectFault func(*querytest.Cluster)) (*querytest.Cluster, model) {
 	damaged := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1, AllowsPeerReads: true})
 	cluster := querytest.NewCluster(t, options)
 	var written model
@@ -207,7 +212,7 @@ func startClusterWithDamagedReplica(t *testing.T, options querytest.Options, lea
 		target.SetLeader(0, leader)
 	}
 	damaged.Compact()
-	damaged.DamageSegments(t)
+	injectFault(damaged)
 	damaged.Services[0].WrapEngine(func(damagedEngine query.Engine) query.Engine {
 		cluster.Services[0].WrapEngine(func(query.Engine) query.Engine { return damagedEngine })
 		return damagedEngine
@@ -233,6 +238,17 @@ func TestReadsBypassADamagedLeader(t *testing.T) {
 			request.Consistency = consistency
 			requireCompleteReadings(t, cluster.Services[coordinatorIndex], written, request)
 		}
+	}
+}
+
+func TestReadsBypassALeaderThatCannotOpenASegment(t *testing.T) {
+	t.Parallel()
+	cluster, written := startClusterWithFaultyReplica(t, querytest.Options{NodeCount: 4, ShardCount: 1, AllowsPeerReads: true}, 1,
+		func(replica *querytest.Cluster) { replica.FailSegmentAccess(syscall.EACCES) })
+	request := makeRequest(t, `{__name__!=""}`)
+	request.Consistency = query.ConsistencyLeader
+	for _, service := range cluster.Services {
+		requireCompleteReadings(t, service, written, request)
 	}
 }
 

@@ -139,7 +139,7 @@ func (f *File) readPages(dst []byte, firstPage, endPage int64) ([]byte, error) {
 	case errors.Is(err, ErrCorruption), errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
 		return dst[:start], f.ReportCorruption(err)
 	default:
-		return dst[:start], fmt.Errorf("read segment %s: %w", f.path, err)
+		return dst[:start], fmt.Errorf("%w %s: %w", ErrRead, f.path, err)
 	}
 }
 

@@ -17,6 +17,9 @@ import (
 // ErrCorruption is wrapped by every error that damaged or missing bytes cause.
 var ErrCorruption = errors.New("corrupt data")
 
+// ErrRead is wrapped by the other errors of opening or reading pages, which do not show that the file is damaged.
+var ErrRead = errors.New("read segment")
+
 // ErrUnsupportedVersion marks an intact file of a format version that this program does not know.
 var ErrUnsupportedVersion = errors.New("unsupported format version")
 

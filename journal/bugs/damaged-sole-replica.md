@@ -19,3 +19,6 @@ That needs an operator's confirmation, and so a new command.
 A backup names the damaged file, because the node now checks for known damage before the first byte of its stream.
 
 **Tests.** `TestDamagedSegmentIsRewrittenOnlyWithoutLoss`, `TestBackupSucceedsOnceTheDamagedReadingsHaveExpired`, `TestKnownDamageIsReportedBeforeTheStream` and `TestDamagedSoleReplicaNamesItsRemedy` failed before.
+
+An independent model's test found that deleting exactly the damaged day, or one field after another, repairs nothing. A block's bounds are rounded outward, and its fields are listed inside it,
+so an unreadable block may hold more than such a deletion covers. Skipping it would be a guess; the manual names the deletion that works.

@@ -36,3 +36,6 @@ and the query rightly gave up after 5 s. It now compacts at the end of the first
 **What remains.** Beyond the held part, a query fails if a write has changed the series that it has already sent. No answer exists then that is both one snapshot and a continuation (`TestKnownIssueStreamFailsAfterANodeFailureAndAWrite`).
 
 **Test.** `TestExpressionOutlastsAFailureInMidStream`, `TestGroupedQueryOutlastsAFailureInMidStream`, `TestReadingsSurviveWhenANodeFailsInMidStream`, those of `resumption_test.go`, and `TestExportToAFileStartsAgain`.
+
+**A regression of the bypass by shard,** found by an independent model's test: it applied only to corruption, so reads got 503 if a leader's segment failed with `ELOOP` or `EACCES`.
+Those errors now name the replica too: `TestReadsBypassALeaderThatCannotOpenASegment`. Such a file is still not repaired, and `status` does not name it.

@@ -138,6 +138,16 @@ func (c *Cluster) DamageSegments(t testing.TB) {
 	}
 }
 
+// FailSegmentAccess makes every operation on a segment file return err.
+func (c *Cluster) FailSegmentAccess(err error) {
+	c.fileSystem.SetHook(func(_ memfs.Operation, path string) error {
+		if strings.HasSuffix(path, ".segment") {
+			return err
+		}
+		return nil
+	})
+}
+
 // MakeKey returns the source key of alternating label names and values.
 func MakeKey(namesAndValues ...string) []byte {
 	var labels []row.Label
