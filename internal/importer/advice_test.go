@@ -133,3 +133,9 @@ func TestNegatedZoneIsNotStated(t *testing.T) {
 		{name: "the negated zone", content: content, options: Options{TimeZone: "UTC"}, expected: "other than UTC"},
 	})
 }
+
+func TestIntervalInAnnotatedCSVIsNotTakenForAnOffset(t *testing.T) {
+	const table = "\nm,turbine,power,time\nscada,t1,1.5,2024-01-31T10:00-11:00\n"
+	checkLayoutCases(t, []layoutCase{{name: "no layout", content: "#datatype measurement,tag,double,dateTime" + table, expected: "may be an interval"}})
+	requireRows(t, "#datatype measurement,tag,double,dateTime:2006-01-02T15:04Z07:00"+table, Options{}, "{_measurement=scada,turbine=t1} power=1.5 2024-01-31T21:00:00Z")
+}

@@ -38,6 +38,8 @@ type annotatedSource struct {
 	// It also fills these with the numeric timestamps.
 	units           unitEvidence
 	hasNumericTimes bool
+	// dates has the other times of the tables without a layout.
+	dates dateEvidence
 }
 
 func openAnnotated(in *input, options *Options) (*file, error) {
@@ -56,6 +58,9 @@ func openAnnotated(in *input, options *Options) (*file, error) {
 		if !source.headers[name] {
 			return nil, fmt.Errorf("--tags, --ignore or --rename names the column %q, which no table has", name)
 		}
+	}
+	if err := source.dates.checkIntervals("declare the #datatype dateTime:2006-01-02T15:04Z07:00"); err != nil {
+		return nil, err
 	}
 	if source.hasNumericTimes {
 		opened.timeLengths.offsets = source.lengths.offsets
@@ -169,7 +174,13 @@ func (p *annotatedParser) checkRow(line int64, cells []row.Value) error {
 		p.units.addTimestamp(line, timeText, float64(count))
 	} else if _, err := p.converter.parseTime(cells); errors.Is(err, errNoZone) {
 		return err
-	} else if parsed, isDate := parseCivilTime(timeText); isDate {
+	} else if parsed, isDate := parseCivilTime(timeText); !isDate {
+		p.dates.addIntervalEvidence(&parsed)
+	} else {
+		if p.converter.times.layout == "" {
+			p.dates.addIntervalEvidence(&parsed)
+			p.dates.addDate(line, timeText, &parsed)
+		}
 		if !parsed.hasOffset {
 			p.appliedFlags["--time-zone"] = true
 		}

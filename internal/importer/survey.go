@@ -65,6 +65,19 @@ func formatExample(line int64, text []byte) string {
 	return fmt.Sprintf("%.64q on line %d", text, line)
 }
 
+// addIntervalEvidence also takes a time that is invalid because of its offset.
+func (e *dateEvidence) addIntervalEvidence(parsed *civilTime) {
+	e.hasProvenInterval = e.hasProvenInterval || parsed.mayBeInterval && parsed.offset < -12*time.Hour
+}
+
+// checkIntervals fails if the offsets may be the ends of intervals. offsetRemedy declares them as offsets.
+func (e *dateEvidence) checkIntervals(offsetRemedy string) error {
+	if e.intervalExample == "" || e.hasProvenOffset && !e.hasProvenInterval {
+		return nil
+	}
+	return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, %s; for an interval, remove its end", e.intervalExample, offsetRemedy)
+}
+
 func (e *dateEvidence) addDate(line int64, text []byte, parsed *civilTime) {
 	e.hasClocks = e.hasClocks || parsed.hasClock
 	e.hasDaytime = e.hasDaytime || parsed.clock != 0
@@ -195,7 +208,7 @@ func (p *planner) surveyCell(c *column, line int64, text []byte, isQuoted bool) 
 		return
 	}
 	parsed, isDate := parseCivilTime(text)
-	c.dates.hasProvenInterval = c.dates.hasProvenInterval || parsed.mayBeInterval && parsed.offset < -12*time.Hour
+	c.dates.addIntervalEvidence(&parsed)
 	if isDate {
 		c.dateCount++
 		c.dates.addDate(line, text, &parsed)

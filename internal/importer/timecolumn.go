@@ -151,9 +151,10 @@ func (p *planner) planTimes() (err error) {
 			return fmt.Errorf("column %q, which starts with %.32q: %w", current.header, current.firstText, err)
 		}
 		description += ", unit " + unitName
-	case times.layout == "" && current.dates.intervalExample != "" && (!current.dates.hasProvenOffset || current.dates.hasProvenInterval):
-		return fmt.Errorf("the time %s may be an interval or have an offset; for an offset, give --time-layout 2006-01-02T15:04Z07:00; for an interval, remove its end", current.dates.intervalExample)
 	case times.layout == "":
+		if err := current.dates.checkIntervals("give --time-layout 2006-01-02T15:04Z07:00"); err != nil {
+			return err
+		}
 		times.order, err = current.dates.selectOrder(p.options.DateOrder)
 		if err != nil {
 			return err

@@ -9,3 +9,5 @@
 **Cost.** `2024-01-31 10:00-05:00`, without seconds or a `T`, needs `--time-layout`.
 
 **Test.** `TestTimesNeedEvidence`.
+
+**Annotated CSV** lacked the check, as an independent model's review found: `T10:00-11:00` was stored at 21:00. It now shares it: `TestIntervalInAnnotatedCSVIsNotTakenForAnOffset`.
