@@ -191,3 +191,34 @@ func TestPrefetchWaitsWhileWritesNeedLookups(t *testing.T) {
 		}
 	})
 }
+
+// clockHook calls onNow before each reading of the time.
+type clockHook struct {
+	*fakeCluster
+	onNow func()
+}
+
+func (c *clockHook) Now() time.Time {
+	c.onNow()
+	return time.Now()
+}
+
+// Go and Wait make every lookup time out without a call.
+func (*clockHook) Go(func())                            {}
+func (*clockHook) Wait(<-chan struct{}, time.Time) bool { return false }
+
+func TestReadUsesAScanThatEndsDuringItsRetry(t *testing.T) {
+	cluster := newFakeCluster(3, 1)
+	environment := &clockHook{fakeCluster: cluster, onNow: func() {}}
+	router := NewRouter(Config{Layout: cluster.layout, Environment: environment, Node: 2, Logger: slog.New(slog.DiscardHandler)})
+	expected := cluster.table.turbines[hashTurbine(0)].Shard
+	environment.onNow = func() {
+		environment.onNow = func() {}
+		router.storeInventory(expected, cluster.listInventory(expected))
+		router.outage = outage{startTime: time.Now(), lastErr: errNoLeader, nextScanTime: time.Now().Add(time.Minute)}
+	}
+	request := &lookupRequest{demands: []sharding.Demand{{Key: sharding.Key{Turbine: hashTurbine(0)}}}}
+	if reply, err := router.resolve(request, false, time.Now().Add(time.Minute)); err != nil || reply.routes[0].Shard != expected {
+		t.Fatalf("resolve returned %+v and %v, expected shard %d", reply, err, expected)
+	}
+}

@@ -134,12 +134,13 @@ func (r *Router) chooseCaller() *caller {
 func (r *Router) resolve(request *lookupRequest, needsMarkers bool, deadline time.Time) (*lookupReply, error) {
 	var lastErr error
 	for {
+		// A read need not wait for the directory once a scan has missed its keys. That scan must end before the search begins.
+		isLastSearch := lastErr != nil && (!r.config.Environment.Now().Before(deadline) || request.hasRead() && r.hasScanned(lastErr))
 		reply, missing := r.searchCache(request)
 		if missing.countKeys() == 0 {
 			return reply, nil
 		}
-		// A read need not wait for the directory once a scan has missed its keys.
-		if lastErr != nil && (!r.config.Environment.Now().Before(deadline) || request.hasRead() && r.hasScanned(lastErr)) {
+		if isLastSearch {
 			return nil, lastErr
 		}
 		reply, err := r.completeReply(reply, missing, r.chooseCaller(), deadline)
