@@ -21,6 +21,20 @@ The vCPUs waited for their host for 7 s in the first run of 0.4.0, and under 0.3
 
 An earlier comparison, at 8149541, gave medians of 4.51 and 3.57 from three pairs. It decided nothing, because the host's other tenants delayed three of its six runs by 77 to 126 s.
 
+## The last fixes
+
+The same command, with 0.4.0 and ae1c5a5. A second series had `NODES=12` on one core each, `--memory-limit 3GiB` and 40 s. Million readings per server CPU second:
+
+| Pair | Three nodes: 0.4.0 | Fixed | Twelve nodes: 0.4.0 | Fixed |
+|---|---|---|---|---|
+| 1 | 4.49 | 4.46 | 2.49 | 2.45 |
+| 2 | 5.58 | 4.94 | 2.65 | 2.64 |
+| 3 | 5.31 | 4.47 | 2.89 | 2.54 |
+
+The medians are 16% and 4% lower, and every pair is lower. The range of 0.4.0 exceeds both differences, so the size of the cost is uncertain, and may be above the 5% of the first comparison.
+All runs acknowledged 4.04 million readings/s and passed their data check, with a p99 of 32 to 33 ms on three nodes and 37 to 38 ms on twelve.
+Neither version collapsed on one-core nodes, as 0.4.0 had on [separate machines](small-machines.md).
+
 ## Twenty minutes with faults
 
 b2047fa ran on three nodes of five cores with `--memory-limit 8GiB`, while other tests used the same machine and disk.

@@ -166,3 +166,14 @@ func TestKnownIssueSumOfARollupIsRoundedOnce(t *testing.T) {
 	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}}
 	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.AllTime, aggregation, 1e-8))
 }
+
+// A reading that a short decimal rounds to is added as that decimal.
+func TestKnownIssueBinaryFractionsDoNotCancelExactly(t *testing.T) {
+	const left, right = 127222932.0 / (1 << 16), 193344087.0 / (1 << 16)
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	for index, value := range []float64{left, right, -left - right} {
+		writeReading(cluster, labels.FromStrings("__name__", "power", "turbine", fmt.Sprint(index)), 0, row.FloatValue(value))
+	}
+	aggregation := aggregate.Aggregation{Functions: []aggregate.Function{aggregate.FunctionSum}, Grouping: &aggregate.Grouping{}}
+	knownissue.ExpectFailure(t, checkNativeAggregate(t, cluster, "power", row.TimeRange{Max: 1}, aggregation, 0))
+}

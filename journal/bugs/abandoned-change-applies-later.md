@@ -29,3 +29,5 @@ The commands for nodes and tokens still repeat. A late copy of those is dropped 
 
 **A regression,** found by a third model: with that option in `defaults`, a write whose client half-closes got 400 from haproxy although it was stored. The backends of writes now turn it off: `TestHAProxyAnswersAWriteAfterAHalfClose`.
 Setting it only in the backend of admin changes had no effect with haproxy 2.6.
+
+A fourth model found that this left out `directory rebuild`, which is now included, and queries. Those run on as they did before (`TestKnownIssueHAProxyKeepsAnAbandonedQuery`). Exempting only the write paths was not tried.

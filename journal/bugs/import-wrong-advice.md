@@ -35,3 +35,6 @@ Each test failed before.
 Each test failed before.
 
 **Cost.** A comment with an unlisted event, or `# Turbine stopped` below `# Turbine: K1`, stops the import. Daily rows with durations like `3h20` may need `--time-column`. `--tags result` beside an unclear field must be `--tags ,result`.
+
+**Open,** from a third independent model's test: `CET not in UTC`, `MESZ nicht UTC` and `IST or GMT` are read as UTC, `10h00 à 11h00` becomes a tag, and the interval `T22:00-06:00` counts as proof of an offset.
+No fix was tried: each earlier rule of this kind caused a regression, and no time was left to test another. `TestKnownIssueUnlistedWordingHidesAZoneOrAnInterval`.

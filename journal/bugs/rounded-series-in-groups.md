@@ -56,3 +56,6 @@ A sum and its remainder hold about 30 digits together.
 The same test found that a group's integral is 0 instead of 1e-8 if two series hold 9e8 and -9e8 from before the bucket. Earlier releases also give 0.
 The coordinator detects cancellation from the extremes and means of partial groups, and their records lack `integratedSpan`.
 No fix was tried: sending it needs a new record type, negotiated with earlier releases, and there was no time left to test that in mixed clusters. Test: `TestKnownIssueHeldValuesCancelUnnoticedInAGroup`.
+
+**An open regression,** found by an independent model's test: for a, b and -(a+b) as multiples of 2^-16, 26 of 1,000 group sums differ from 0, by up to 3.1e-13. They were 0 before.
+It is the price of making 0.1 + 0.2 - 0.3 equal 0. Both errors are under one ulp of the largest reading, but the earlier one dropped whole small readings, so the fix stays. No other was tried. `TestKnownIssueBinaryFractionsDoNotCancelExactly`.

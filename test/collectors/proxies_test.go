@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/juniper-grid/sensorlog/internal/knownissue"
 	"github.com/juniper-grid/sensorlog/test/apiclient"
 	"github.com/juniper-grid/sensorlog/test/harness"
 )
@@ -155,46 +156,58 @@ func TestHAProxyEndsTheRequestsOfAPausedNode(t *testing.T) {
 	cluster.KillAll()
 }
 
+// checkDisconnectReachesNode sends a POST to path through the named proxy, disconnects, and waits up to timeout.
+func checkDisconnectReachesNode(t *testing.T, name, path string, timeout time.Duration) error {
+	requireCommand(t, name)
+	t.Parallel()
+	received, canceled := make(chan struct{}), make(chan bool, 1)
+	backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost {
+			return
+		}
+		close(received)
+		select {
+		case <-request.Context().Done():
+		case <-time.After(timeout):
+		}
+		canceled <- request.Context().Err() != nil
+	}))
+	defer backend.Close()
+	cluster := harness.Start(t, harness.Options{})
+	cluster.KillAll()
+	for _, node := range cluster.Nodes {
+		node.URL = backend.URL
+	}
+	connection, err := net.Dial("tcp", startProxy(t, name, cluster))
+	if err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n", path)
+	select {
+	case <-received:
+	case <-time.After(30 * time.Second):
+		t.Fatal("the backend received no request")
+	}
+	connection.Close()
+	if !<-canceled {
+		return errors.New("the backend's connection stayed open after the client's was closed")
+	}
+	return nil
+}
+
 // A node drops an abandoned change only if the proxy passes the disconnect on.
 func TestProxiesPassOnADisconnect(t *testing.T) {
 	for _, name := range []string{"haproxy", "nginx"} {
 		t.Run(name, func(t *testing.T) {
-			requireCommand(t, name)
-			t.Parallel()
-			received, canceled := make(chan struct{}), make(chan bool, 1)
-			backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-				if request.Method != http.MethodPost {
-					return
-				}
-				close(received)
-				select {
-				case <-request.Context().Done():
-				case <-time.After(30 * time.Second):
-				}
-				canceled <- request.Context().Err() != nil
-			}))
-			defer backend.Close()
-			cluster := harness.Start(t, harness.Options{})
-			cluster.KillAll()
-			for _, node := range cluster.Nodes {
-				node.URL = backend.URL
-			}
-			connection, err := net.Dial("tcp", startProxy(t, name, cluster))
-			if err != nil {
-				t.Fatal(err)
-			}
-			fmt.Fprint(connection, "POST /api/v1/delete HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
-			select {
-			case <-received:
-			case <-time.After(30 * time.Second):
-				t.Fatal("the backend received no request")
-			}
-			connection.Close()
-			if !<-canceled {
-				t.Error("the backend's connection stayed open after the client's was closed")
+			if err := checkDisconnectReachesNode(t, name, "/api/v1/delete", 30*time.Second); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+func TestKnownIssueHAProxyKeepsAnAbandonedQuery(t *testing.T) {
+	knownissue.ExpectFailure(t, checkDisconnectReachesNode(t, "haproxy", "/api/v1/query", 3*time.Second))
 }
 
 func TestHAProxyAnswersAWriteAfterAHalfClose(t *testing.T) {
