@@ -23,3 +23,6 @@ Leading a new, unsynced term was rejected: the next process would use that term 
 
 After a reboot it still refuses them (`TestKnownIssueSingleNodeRebootedOnAFullDiskRefusesReads`). Its replicas must then show that their disk is not an old one, through a controller, which cannot start without a write.
 An independent model's test confirmed that, also for follower reads. No fix was tried: it would have to relax the placement read and the check for tokens, both of which guard against old disks.
+
+**A short relapse.** The reproduction of the repeated episodes sometimes gets 204 and then 503, and reports a failure, also with 3d44c85. The full leader's log file presumably still has room for a few writes.
+In eight runs that kept writing for 40 s, the last 503 came within 10.5 s, which is the time for which the freed nodes decline leadership after their own disk failure.
