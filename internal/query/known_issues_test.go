@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/juniper-grid/sensorlog/internal/knownissue"
@@ -42,6 +43,23 @@ func TestKnownIssueSmallQueriesExceedTheMemoryShare(t *testing.T) {
 	var err error
 	if usedBytes > shareBytes {
 		err = fmt.Errorf("results hold %d bytes, expected at most the share of %d", usedBytes, shareBytes)
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+// Only a store that records damage is repaired, and named by the status.
+func TestKnownIssueUnreadableSegmentIsNotRepaired(t *testing.T) {
+	t.Parallel()
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, ShardCount: 1})
+	writeLongSeries(cluster)
+	cluster.Compact()
+	cluster.FailSegmentAccess(syscall.EACCES)
+	if err := cluster.Services[0].Readings(t.Context(), makeRequest(t, `log`), discardReadings); err == nil {
+		t.Fatal("Readings succeeded, expected the segment's error")
+	}
+	var err error
+	if len(cluster.ListDamagedRanges(0)) == 0 {
+		err = errors.New("the store records no damage, expected the unreadable segment's range")
 	}
 	knownissue.ExpectFailure(t, err)
 }

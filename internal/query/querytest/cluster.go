@@ -148,6 +148,11 @@ func (c *Cluster) FailSegmentAccess(err error) {
 	})
 }
 
+// ListDamagedRanges returns the log ranges that the store of shard has recorded as damaged.
+func (c *Cluster) ListDamagedRanges(shard topology.ShardID) []store.IndexRange {
+	return c.stores[shard].DamagedRanges()
+}
+
 // MakeKey returns the source key of alternating label names and values.
 func MakeKey(namesAndValues ...string) []byte {
 	var labels []row.Label
