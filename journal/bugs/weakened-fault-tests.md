@@ -31,3 +31,6 @@ The margins are also small. On four cores `OneShard` had a write of 2 s against 
 
 **A flaky test,** found by a model's repeated runs: `TestForcedRecoveryGivesUpAFounderBeforeTheFirstElection` failed in 2 of 4. It confirmed a forced recovery without a listing, which is refused
 if the dead founder had exited before its first call. The refusal is intended, so the test now lists first, as the refusal advises. Its assertions are unchanged.
+
+**A third review** by a model found that 82ee50f had left `maxUnroutedOmissions` without a test. `TestUnroutedOmissionsAreBounded` checks both paths, and fails without the bound. Unlike the earlier test, it runs no server process.
+The review also found that property 2 of spec/split.pml takes a tie from the comparison under test, so only property 4 limits a false tie. That is unchanged.
